@@ -1,0 +1,22 @@
+package scenario
+
+import "time"
+
+// The limits are well above any real meeting. They bound the time and memory that a file can demand.
+const (
+	maxFileBytes     = 1 << 20
+	maxExtendsDepth  = 16
+	maxListLength    = 1000
+	maxRegionCount   = 32
+	maxClassCount    = 64
+	maxSpeakerCount  = 100
+	maxSiteSize      = 10_000
+	maxAttendeeCount = 2_000_000
+	maxSwitchCount   = 1000
+	maxScale         = 1000
+	maxRunTime       = 24 * time.Hour
+	maxDelay         = 2 * time.Second
+	maxQueueTime     = time.Minute
+	minRate          = Rate(1000)
+	maxRate          = Rate(1e12)
+)

@@ -1,0 +1,68 @@
+package speaker
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording/spool"
+)
+
+// State is the speaker's relation to its region's servers.
+type State uint8
+
+const (
+	// Connecting means that no server has answered yet. Frames are refused with ErrNotConnected.
+	Connecting State = iota
+	// Connected means that at least one server receives the live media.
+	Connected
+	// Reconnecting means that every server is silent. Frames are spooled for the recording.
+	Reconnecting
+	// Refused means that a server rejected the token and none is connected.
+	Refused
+	// Superseded means that a later program publishes with the same speaker ID. It is final.
+	Superseded
+)
+
+func (state State) String() string {
+	if state > Superseded {
+		return fmt.Sprintf("state-%d", uint8(state))
+	}
+	return [...]string{"connecting", "connected", "reconnecting", "refused", "superseded"}[state]
+}
+
+// MarshalText encodes state as its name.
+func (state State) MarshalText() ([]byte, error) { return []byte(state.String()), nil }
+
+// Status is what the speaker's page shows.
+type Status struct {
+	State State
+	// RefusalReason is the cause of the Refused state.
+	RefusalReason string
+	Speaker       media.SpeakerID
+	// Epoch is 0 while the state is Connecting.
+	Epoch                media.Epoch
+	ConnectedServerCount int
+	// RoundTrip is the smoothed round-trip time to the forwarding server.
+	RoundTrip time.Duration
+	Phase     control.Phase
+	// IsLive is true if attendees can receive this speaker: Connected, on stage and in the Live phase.
+	IsLive, IsOnStage, IsMuted bool
+	// ActiveSpeaker is 0 if no speaker has main video.
+	ActiveSpeaker media.SpeakerID
+	// MaxBitrates has the limit of each kind in bit/s. An encoder should stay below it.
+	MaxBitrates [media.KindCount]int
+	// IsRateLimited is true if a frame above MaxBitrates was dropped in the last 5 s.
+	IsRateLimited bool
+	// IsCongested is true if the uplink could not carry the live video in the last 5 s.
+	IsCongested bool
+	// LimitedFrameCount counts the frames dropped by the rate limit.
+	LimitedFrameCount uint64
+	// RetransmittedChunkCount counts the live chunks sent again after a loss on the uplink.
+	RetransmittedChunkCount uint64
+	// MalformedMessageCount counts authenticated messages that could not be parsed.
+	MalformedMessageCount uint64
+	// Recording tells how much is saved.
+	Recording spool.Status
+}

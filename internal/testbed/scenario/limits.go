@@ -17,6 +17,14 @@ const (
 	maxRunTime       = 24 * time.Hour
 	maxDelay         = 2 * time.Second
 	maxQueueTime     = time.Minute
+	maxLossBurst     = 10_000
+	maxChurnPercent  = 1000
 	minRate          = Rate(1000)
 	maxRate          = Rate(1e12)
+)
+
+// The values of link keys that a file omits. Delay, jitter and loss default to 0.
+const (
+	defaultQueueTime    = 100 * time.Millisecond
+	defaultBackboneRate = Rate(10e9)
 )

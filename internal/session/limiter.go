@@ -1,0 +1,88 @@
+package session
+
+import (
+	"net/netip"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+)
+
+const (
+	// The least mean interval between a server's handshakes: 500 a second for any source, and 2,000
+	// more for sources that returned a cookie. Other nodes admit clientRateDivisor times fewer.
+	unverifiedInterval = 2 * time.Millisecond
+	verifiedInterval   = 500 * time.Microsecond
+	clientRateDivisor  = 10
+	// burstDuration times a rate is the burst that the rate's bucket admits.
+	burstDuration = 500 * time.Millisecond
+	// Once half of the verified burst is used, each host is limited to one handshake per
+	// hostInterval, so that one flooding host leaves the other half to the rest.
+	hostInterval    = 50 * time.Millisecond
+	hostBucketCount = 1024
+	// A cookie is valid in its period and the next.
+	cookiePeriod = 30 * time.Second
+)
+
+// rateBucket is a token bucket, stored as the instant at which it is full again.
+type rateBucket clock.Instant
+
+// consumeToken takes one token of a bucket that gains one per interval and holds burst of them.
+func (bucket *rateBucket) consumeToken(now clock.Instant, interval, burst time.Duration) bool {
+	fullTime := max(clock.Instant(*bucket), now).Add(interval)
+	if fullTime.Sub(now) > burst {
+		return false
+	}
+	*bucket = rateBucket(fullTime)
+	return true
+}
+
+// handshakeLimiter bounds the processor time that initiations can consume.
+type handshakeLimiter struct {
+	intervalFactor       time.Duration
+	unverified, verified rateBucket
+	// hosts is allocated on first use and indexed by a keyed hash of the source's network prefix.
+	hosts *[hostBucketCount]rateBucket
+}
+
+func newHandshakeLimiter(isServer bool) handshakeLimiter {
+	if isServer {
+		return handshakeLimiter{intervalFactor: 1}
+	}
+	return handshakeLimiter{intervalFactor: clientRateDivisor}
+}
+
+// admitInitiation reports whether request may start a handshake, and sends a cookie if one is needed.
+func (table *Table) admitInitiation(now clock.Instant, request *initiation) bool {
+	if table.responseCount >= maxResponses || table.slots.isFull() {
+		table.counters.Overloaded++
+		return false
+	}
+	limiter := &table.limiter
+	if limiter.unverified.consumeToken(now, unverifiedInterval*limiter.intervalFactor, burstDuration) {
+		return true
+	}
+	period := uint64(now) / uint64(cookiePeriod)
+	cookie := table.computeToken(typeCookie, request.source, period)
+	if !request.source.IsStream && request.cookie != cookie && request.cookie != table.computeToken(typeCookie, request.source, period-1) {
+		table.counters.CookieChallenges++
+		table.sendRetryNotice(typeCookie, request, cookie)
+		return false
+	}
+	interval := verifiedInterval * limiter.intervalFactor
+	if limiter.verified.consumeToken(now, interval, burstDuration/2) ||
+		table.getHostBucket(request.source.Address.Addr()).consumeToken(now, hostInterval, burstDuration) && limiter.verified.consumeToken(now, interval, burstDuration) {
+		return true
+	}
+	table.counters.Overloaded++
+	return false
+}
+
+func (table *Table) getHostBucket(address netip.Addr) *rateBucket {
+	if table.limiter.hosts == nil {
+		table.limiter.hosts = new([hostBucketCount]rateBucket)
+	}
+	const ipv6HostPrefixBits = 64 // One IPv6 host can use every address of its subnet.
+	host := netip.PrefixFrom(address, min(address.BitLen(), ipv6HostPrefixBits)).Masked().Addr()
+	return &table.limiter.hosts[table.computeToken(0, node.Endpoint{Address: netip.AddrPortFrom(host, 0)}, 0)%hostBucketCount]
+}

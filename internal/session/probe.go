@@ -1,0 +1,55 @@
+package session
+
+import (
+	"encoding/binary"
+	"net/netip"
+
+	"example.com/meshrelay/internal/binenc"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+)
+
+const (
+	addressBytes     = 16 + 2
+	probeHeaderBytes = 1 + 4 + 8 // Type, probe number, token.
+	// probeBytes is the length of a reply and, with padding, of a probe.
+	probeBytes = probeHeaderBytes + addressBytes
+	// maxOutstandingProbes is how many of the latest probes may be answered.
+	maxOutstandingProbes = 256
+)
+
+func appendAddress(buffer []byte, address netip.AddrPort) []byte {
+	ip := address.Addr().As16()
+	return binary.BigEndian.AppendUint16(append(buffer, ip[:]...), address.Port())
+}
+
+// SendProbe asks server for this node's address as server observes it. The answer goes to
+// Config.HandleProbeReply. The probe is not retransmitted.
+func (table *Table) SendProbe(server node.Endpoint) {
+	table.probeCount++
+	packet := appendHeader(make([]byte, 0, probeBytes), typeProbe, table.probeCount)
+	packet = binary.BigEndian.AppendUint64(packet, table.computeToken(typeProbe, server, uint64(table.probeCount)))
+	table.network.SendPacket(server, packet[:probeBytes])
+}
+
+func (table *Table) handleProbe(source node.Endpoint, packet []byte) {
+	if len(packet) != probeBytes || !table.config.IsServer {
+		table.counters.Malformed++
+		return
+	}
+	packet[0] = typeProbeReply
+	table.network.SendPacket(source, appendAddress(packet[:probeHeaderBytes], source.Address))
+}
+
+func (table *Table) handleProbeReply(now clock.Instant, source node.Endpoint, reader *binenc.Reader) {
+	number, token, ip, port := reader.ReadUint32(), reader.ReadUint64(), reader.ReadBytes(16), reader.ReadUint16()
+	switch {
+	case !table.checkFullyRead(reader):
+	case token != table.computeToken(typeProbe, source, uint64(number)):
+		table.counters.FailedAuthentication++
+	case table.probeCount-number >= maxOutstandingProbes:
+		table.counters.Replayed++
+	case table.config.HandleProbeReply != nil:
+		table.config.HandleProbeReply(now, source, netip.AddrPortFrom(netip.AddrFrom16([16]byte(ip)).Unmap(), port))
+	}
+}

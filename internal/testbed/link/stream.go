@@ -1,0 +1,291 @@
+package link
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/node"
+)
+
+const (
+	// tcpHeaderBytes is IPv4 and TCP with timestamps. tlsRecordBytes is TLS 1.3 with a 16-byte tag.
+	tcpHeaderBytes = 52
+	tlsRecordBytes = 22
+
+	// The window counts segments. Only a full queue shrinks it: random loss costs a round trip and no
+	// more, as the scenario format says.
+	minWindow, maxWindow = 4, 256
+	// maxUnsentBytes bounds the queue of a connection; further messages are dropped.
+	maxUnsentBytes = 1 << 20
+
+	// A segment that is dropped maxFastRetransmissions times, or cannot reach the peer, stops the
+	// connection. One probe then repeats with exponential backoff until it passes or the connection ends.
+	maxFastRetransmissions           = 4
+	minProbeTimeout, maxProbeTimeout = 200 * time.Millisecond, 3200 * time.Millisecond
+	maxProbeCount                    = 10
+)
+
+// handshakeBytes has the wire bytes of the client's and the server's part of the three round trips
+// that open a connection: TCP, TLS 1.3 with a certificate, and the WebSocket upgrade.
+var handshakeBytes = [...]struct{ client, server int }{{60, 60}, {350, 1400}, {400, 230}}
+
+const handshakeStepCount = uint32(len(handshakeBytes))
+
+// streamKey names a connection as the host's program does: port is the program's own UDP port.
+type streamKey struct {
+	remote address
+	port   uint16
+}
+
+// stream is one end of a TCP connection that carries one message per segment.
+type stream struct {
+	host      *Host
+	key       streamKey
+	local     address
+	peerIndex int32
+
+	unsent                       []*Packet
+	unsentBytes                  int
+	sentCount, acknowledgedCount uint32
+	window                       float64
+	// recoveryEnd is sentCount when the window last shrank, so that one burst of drops shrinks it once.
+	recoveryEnd uint32
+	probeCount  int
+	// stalled holds the segments to retransmit when a probe has passed.
+	stalled []*Packet
+
+	// unread holds the received segments that the program has not read, sorted by sequence.
+	unread                       []*Packet
+	readCount, lastReportedCount uint32
+}
+
+// GetUnsentBytes returns the bytes that wait for the window of the connection from port to
+// destination. It is 0 for a UDP endpoint.
+func (host *Host) GetUnsentBytes(port uint16, destination node.Endpoint) int {
+	if !destination.IsStream {
+		return 0
+	}
+	if stream := host.streams[streamKey{remote: toAddress(destination.Address), port: port}]; stream != nil {
+		return stream.unsentBytes
+	}
+	return 0
+}
+
+// CloseStream resets the connection from port to destination and discards its queue.
+func (host *Host) CloseStream(now time.Duration, port uint16, destination node.Endpoint) {
+	if stream := host.streams[streamKey{remote: toAddress(destination.Address), port: port}]; stream != nil && destination.IsStream {
+		delete(host.streams, stream.key)
+		stream.transmit(now, newPacket(resetKind, nil, tcpHeaderBytes))
+	}
+}
+
+func (host *Host) addStream(key streamKey, local address, peerIndex int32) *stream {
+	if host.streams == nil {
+		host.streams = map[streamKey]*stream{}
+	}
+	host.streams[key] = &stream{host: host, key: key, local: local, peerIndex: peerIndex, window: maxWindow}
+	return host.streams[key]
+}
+
+// findStream returns the host's end of the connection between two addresses, or nil.
+func (host *Host) findStream(local, remote address) *stream {
+	key := streamKey{remote: remote, port: ClientPort}
+	if host.info.Role == Server {
+		key.port = local.port
+	}
+	if stream := host.streams[key]; stream != nil && stream.local == local {
+		return stream
+	}
+	return nil
+}
+
+func (host *Host) writeStream(now time.Duration, key streamKey, data []byte) {
+	stream, isClient := host.streams[key], host.info.Role != Server
+	if stream == nil {
+		peerIndex := host.network.findHost(host, key.remote)
+		if !isClient || peerIndex == noHost || host.network.routes[peerIndex].info.Role != Server {
+			return
+		}
+		stream = host.addStream(key, address{ip: host.publicIP, port: host.allocatePort()}, peerIndex)
+		stream.sendHandshakeStep(now)
+	}
+	if stream.unsentBytes+len(data) > maxUnsentBytes {
+		return
+	}
+	// A WebSocket header has 2 bytes, 2 more for a long message, and a client's mask.
+	headerBytes := tcpHeaderBytes + tlsRecordBytes + 2
+	if len(data) > 125 {
+		headerBytes += 2
+	}
+	if isClient {
+		headerBytes += 4
+	}
+	if len(data)+headerBytes > int(host.mtu) {
+		headerBytes += tcpHeaderBytes
+	}
+	stream.unsent, stream.unsentBytes = append(stream.unsent, newPacket(segmentKind, data, headerBytes)), stream.unsentBytes+len(data)
+	stream.sendUnsent(now)
+}
+
+func (stream *stream) transmit(now time.Duration, packet *Packet) {
+	packet.from, packet.to = stream.host.info.Index, stream.peerIndex
+	packet.source, packet.destination = stream.local, stream.key.remote
+	stream.host.emulator.enterUplink(now, stream.host, packet)
+}
+
+func (stream *stream) sendSegment(now time.Duration, packet *Packet) {
+	packet.sequence = stream.sentCount
+	stream.sentCount++
+	stream.transmit(now, packet)
+}
+
+func (stream *stream) sendHandshakeStep(now time.Duration) {
+	if stream.sentCount >= handshakeStepCount {
+		return
+	}
+	wireBytes := handshakeBytes[stream.sentCount].client
+	if stream.host.info.Role == Server {
+		wireBytes = handshakeBytes[stream.sentCount].server
+	}
+	stream.sendSegment(now, newPacket(segmentKind, nil, wireBytes))
+}
+
+func (stream *stream) sendUnsent(now time.Duration) {
+	count := 0
+	for count < len(stream.unsent) && stream.readCount >= handshakeStepCount && stream.probeCount == 0 &&
+		stream.sentCount-stream.acknowledgedCount < uint32(stream.window) {
+		stream.unsentBytes -= int(stream.unsent[count].length)
+		stream.sendSegment(now, stream.unsent[count])
+		count++
+	}
+	stream.unsent = slices.Delete(stream.unsent, 0, count)
+}
+
+func (stream *stream) sendAcknowledgment(now time.Duration, kind packetKind) {
+	packet := newPacket(kind, nil, tcpHeaderBytes)
+	packet.sequence, stream.lastReportedCount = stream.readCount, stream.readCount
+	stream.transmit(now, packet)
+}
+
+// recoverSegment handles a dropped segment at its sender.
+func (host *Host) recoverSegment(now time.Duration, packet *Packet) {
+	stream := host.findStream(packet.source, packet.destination)
+	switch {
+	case stream == nil:
+		packet.Release()
+	case packet.stage == retransmissionStage:
+		stream.transmit(now, packet)
+	case packet.kind == segmentKind && stream.probeCount > 0:
+		stream.stalled = append(stream.stalled, packet)
+	case packet.kind == segmentKind && packet.dropCause != unreachable && packet.dropCount <= maxFastRetransmissions:
+		if packet.dropCause == overflowed && packet.sequence >= stream.recoveryEnd {
+			stream.window, stream.recoveryEnd = max(min(stream.window, float64(stream.sentCount-stream.acknowledgedCount))/2, minWindow), stream.sentCount
+		}
+		stream.transmit(now, packet)
+	case stream.probeCount == maxProbeCount:
+		delete(host.streams, stream.key)
+		packet.Release()
+	default:
+		packet.kind, packet.stage = probeKind, retransmissionStage
+		host.emulator.driver.SchedulePacket(now+min(minProbeTimeout<<stream.probeCount, maxProbeTimeout), packet)
+		stream.probeCount++
+	}
+}
+
+func (emulator *Emulator) deliverStreamPacket(now time.Duration, host *Host, packet *Packet) {
+	isSegment := packet.kind == segmentKind || packet.kind == probeKind
+	if host.receiver == nil {
+		if !emulator.dropAtReceiver(now, packet, unreachable) {
+			packet.Release()
+		}
+		return
+	}
+	if packet.length == 0 {
+		emulator.observer.NotePacketReceived(now, emulator.describePacket(packet, false))
+	}
+	key := streamKey{remote: packet.source, port: packet.destination.port}
+	connection := host.findStream(packet.destination, packet.source)
+	if isSegment && packet.sequence == 0 && host.info.Role == Server {
+		connection = host.addStream(key, packet.destination, packet.from)
+	}
+	switch {
+	case connection == nil && isSegment:
+		closed := stream{host: host, key: key, local: packet.destination, peerIndex: packet.from}
+		closed.transmit(now, newPacket(resetKind, nil, tcpHeaderBytes))
+	case connection == nil:
+	case isSegment:
+		connection.receiveSegment(now, packet)
+		return
+	case packet.kind == resetKind:
+		delete(host.streams, connection.key)
+	default:
+		connection.receiveAcknowledgment(now, packet)
+	}
+	packet.Release()
+}
+
+func (stream *stream) receiveAcknowledgment(now time.Duration, packet *Packet) {
+	if packet.sequence > stream.acknowledgedCount {
+		stream.window = min(stream.window+float64(packet.sequence-stream.acknowledgedCount)/stream.window, maxWindow)
+		stream.acknowledgedCount = packet.sequence
+	}
+	if packet.kind == probeAcknowledgmentKind {
+		for _, segment := range stream.stalled {
+			segment.dropCount = 1
+			stream.transmit(now, segment)
+		}
+		stream.probeCount, stream.stalled = 0, nil
+	}
+	stream.sendUnsent(now)
+}
+
+func (stream *stream) receiveSegment(now time.Duration, packet *Packet) {
+	if packet.kind == probeKind {
+		stream.sendAcknowledgment(now, probeAcknowledgmentKind)
+	}
+	position, _ := slices.BinarySearchFunc(stream.unread, packet.sequence, func(unread *Packet, sequence uint32) int {
+		return cmp.Compare(unread.sequence, sequence)
+	})
+	stream.unread = slices.Insert(stream.unread, position, packet)
+	stream.readSegments(now)
+}
+
+// readSegments hands the segments that are in order to the program, which may close the connection.
+func (stream *stream) readSegments(now time.Duration) {
+	host := stream.host
+	for len(stream.unread) > 0 && stream.unread[0].sequence == stream.readCount && !host.isPaused {
+		packet := stream.unread[0]
+		isHandshake := packet.sequence < handshakeStepCount
+		if host.stopsStreamRead && !isHandshake {
+			return
+		}
+		stream.unread = slices.Delete(stream.unread, 0, 1)
+		stream.readCount++
+		if isHandshake {
+			stream.sendHandshakeStep(now)
+			stream.sendUnsent(now)
+		} else {
+			host.emulator.observer.NotePacketReceived(now, host.emulator.describePacket(packet, true))
+			host.receiver.ReceivePacket(now, stream.key.port, node.Endpoint{Address: stream.key.remote.toAddrPort(), IsStream: true}, packet.getData())
+		}
+		packet.Release()
+		if host.streams[stream.key] != stream {
+			return
+		}
+		if stream.readCount-stream.lastReportedCount >= 2 {
+			stream.sendAcknowledgment(now, acknowledgmentKind)
+		}
+	}
+}
+
+func (host *Host) readAllStreams(now time.Duration) {
+	for _, key := range slices.SortedFunc(maps.Keys(host.streams), func(left, right streamKey) int {
+		return cmp.Or(cmp.Compare(left.remote.ip, right.remote.ip), cmp.Compare(left.remote.port, right.remote.port), cmp.Compare(left.port, right.port))
+	}) {
+		if stream := host.streams[key]; stream != nil {
+			stream.readSegments(now)
+		}
+	}
+}

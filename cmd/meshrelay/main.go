@@ -1,0 +1,45 @@
+// Command meshrelay is the server, the agents, the operator's tools and the testbed in one binary.
+package main
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/meshrelay/internal/version"
+)
+
+// commandLine lists the commands. Each has its own file and a Run method, which may take a
+// context.Context that the first SIGINT or SIGTERM cancels, and a *slog.Logger.
+type commandLine struct {
+	LogLevel  slog.Level       `default:"info" env:"MESHRELAY_LOG_LEVEL" help:"Lowest level that is logged: debug, info, warn or error."`
+	LogFormat string           `default:"text" env:"MESHRELAY_LOG_FORMAT" enum:"text,json" help:"Format of the log on standard error: text or json."`
+	Version   kong.VersionFlag `help:"Print the version and exit."`
+}
+
+func main() {
+	var arguments commandLine
+	command := kong.Parse(&arguments,
+		kong.Name("meshrelay"),
+		kong.Description("Relays and records a live meeting through a mesh of its attendees."),
+		kong.Vars{"version": "meshrelay " + version.GetVersion()},
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
+		kong.ShortUsageOnError(),
+	)
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stopSignals) // A second signal ends the process at once.
+	command.BindTo(ctx, (*context.Context)(nil))
+	command.FatalIfErrorf(command.Run(arguments.newLogger()))
+}
+
+func (arguments *commandLine) newLogger() *slog.Logger {
+	options := &slog.HandlerOptions{Level: arguments.LogLevel}
+	if arguments.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}

@@ -1,0 +1,126 @@
+// Package strictyaml reads and writes the product's YAML files. Reading refuses unknown and repeated
+// keys, and every error has the form "file:line: key path: cause". A key path joins mapping keys and
+// sequence indexes with dots, as in "regions.0.name".
+package strictyaml
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+)
+
+// MaxDocumentBytes bounds a file. The largest deployment, 255 regions of 8 servers, needs under 1 MiB.
+const MaxDocumentBytes = 2 << 20
+
+// syntaxErrorPattern matches the line number in the YAML library's errors.
+var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): `)
+
+// Document is a parsed YAML file.
+type Document struct {
+	name string
+	root *yaml.Node
+}
+
+// Load parses the file at path.
+func Load(path string) (*Document, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return Read(path, file)
+}
+
+// Read parses the contents of reader. Errors start with name.
+func Read(name string, reader io.Reader) (*Document, error) {
+	data, err := io.ReadAll(io.LimitReader(reader, MaxDocumentBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	return Parse(name, data)
+}
+
+// Parse parses data, which must hold one YAML document. Errors start with name.
+func Parse(name string, data []byte) (*Document, error) {
+	if len(data) > MaxDocumentBytes {
+		return nil, fmt.Errorf("%s: size exceeds the limit of %d bytes", name, MaxDocumentBytes)
+	}
+	document := &Document{name: name}
+	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
+		var parsed yaml.Node
+		switch err := decoder.Decode(&parsed); {
+		case errors.Is(err, io.EOF) && document.root == nil:
+			return nil, fmt.Errorf("%s: file is empty, expected YAML keys", name)
+		case errors.Is(err, io.EOF):
+			return document, nil
+		case err != nil:
+			return nil, convertSyntaxError(name, err)
+		case isNull(parsed.Content[0]):
+			// A separator without content, such as a final "---", is not a document.
+		case document.root != nil:
+			return nil, fmt.Errorf("%s:%d: a second YAML document starts here, expected one", name, parsed.Line)
+		default:
+			document.root = parsed.Content[0]
+		}
+	}
+}
+
+func convertSyntaxError(name string, err error) error {
+	message := err.Error()
+	if match := syntaxErrorPattern.FindStringSubmatch(message); match != nil {
+		return fmt.Errorf("%s:%s: invalid YAML: %s", name, match[1], message[len(match[0]):])
+	}
+	return fmt.Errorf("%s: invalid YAML: %s", name, strings.TrimPrefix(message, "yaml: "))
+}
+
+// HasKey reports whether the document has a value at keyPath.
+func (document *Document) HasKey(keyPath string) bool {
+	_, isFound := document.findLine(keyPath)
+	return isFound
+}
+
+// Errorf returns an error at the line of keyPath or, if that is absent, of its nearest ancestor. It
+// prefixes the message with the file and line only, so the message should name the key.
+func (document *Document) Errorf(keyPath, format string, arguments ...any) error {
+	line, _ := document.findLine(keyPath)
+	return fmt.Errorf("%s:%d: %w", document.name, line, fmt.Errorf(format, arguments...))
+}
+
+func (document *Document) findLine(keyPath string) (line int, isFound bool) {
+	current, line := document.root, document.root.Line
+	for segment := range strings.SplitSeq(keyPath, ".") {
+		if current, line = findChild(resolveAlias(current), segment, line); current == nil {
+			return line, false
+		}
+	}
+	return line, true
+}
+
+// findChild returns parent's value for a key or index and the line that introduces it, or nil and parentLine.
+func findChild(parent *yaml.Node, segment string, parentLine int) (*yaml.Node, int) {
+	if index, err := strconv.Atoi(segment); parent.Kind == yaml.SequenceNode && err == nil && index >= 0 && index < len(parent.Content) {
+		return parent.Content[index], parent.Content[index].Line
+	}
+	for index := 0; parent.Kind == yaml.MappingNode && index < len(parent.Content); index += 2 {
+		if key := parent.Content[index]; key.Value == segment {
+			return parent.Content[index+1], key.Line
+		}
+	}
+	return nil, parentLine
+}
+
+func resolveAlias(node *yaml.Node) *yaml.Node {
+	if node.Kind == yaml.AliasNode {
+		return node.Alias
+	}
+	return node
+}
+
+func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }

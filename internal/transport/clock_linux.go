@@ -1,0 +1,5 @@
+package transport
+
+import "golang.org/x/sys/unix"
+
+const suspendCountingClockID = unix.CLOCK_BOOTTIME

@@ -1,0 +1,12 @@
+// Package transport is the driver of package node for real clocks, sockets and disks.
+//
+// A Host combines one Loop, Socket, Streams and Disk for one machine. The caller's duties, in order:
+//
+//  1. Call OpenHost, and construct the machine with Host.GetEnvironment and ReadClock.
+//  2. Call Host.Start. Until then no packet, task or disk completion reaches the machine.
+//  3. Reach the machine only through Host.Post and Host.Call.
+//  4. Call Host.Close.
+//
+// A Loop serializes calls with a mutex instead of a queue: the goroutine that receives a packet runs
+// the machine and sends its output, so forwarding costs no copy and no second wake-up.
+package transport

@@ -1,0 +1,132 @@
+package transport
+
+import (
+	"bytes"
+	cryptorand "crypto/rand"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/netip"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/suite"
+)
+
+// HostConfig configures a Host. Every field is optional.
+type HostConfig struct {
+	// ListenAddress is the UDP address. The zero value selects a free port on all addresses.
+	ListenAddress netip.AddrPort
+	// RouteTarget is a server's address. If ListenAddress names no IP address, the route to RouteTarget
+	// determines the local address that the machine sees.
+	RouteTarget netip.AddrPort
+	// DataDirectory holds the machine's files. If it is empty, the machine has no disk.
+	DataDirectory string
+	// ReadClock replaces the package's ReadClock.
+	ReadClock func() clock.Instant
+	// GetStreamURL and HTTPClient are StreamConfig.GetURL and StreamConfig.HTTPClient.
+	GetStreamURL func(address netip.AddrPort) (url string, isKnown bool)
+	HTTPClient   *http.Client
+	Logger       *slog.Logger
+}
+
+// Host drives one machine on a real socket, TCP fallback and disk. It implements node.Network.
+type Host struct {
+	*Loop
+	Socket *Socket
+	// Streams is also the http.Handler that accepts the machine's TCP fallback.
+	Streams      *Streams
+	disk         *Disk
+	environment  node.Environment
+	localAddress localAddressCache
+}
+
+// OpenHost binds the socket and opens the data directory.
+func OpenHost(config HostConfig) (*Host, error) {
+	socket, err := ListenSocket(config.ListenAddress)
+	if err != nil {
+		return nil, err
+	}
+	host := &Host{Socket: socket, localAddress: localAddressCache{boundAddress: socket.GetAddress(), routeTarget: config.RouteTarget}}
+	host.Loop = NewLoop(config.ReadClock, func() {
+		host.Socket.Flush()
+		host.Streams.Flush()
+	})
+	host.Streams = NewStreams(StreamConfig{HandlePackets: host.HandlePackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, Logger: config.Logger})
+	host.environment = NewEnvironment(host, host.Loop, config.Logger)
+	if config.DataDirectory != "" {
+		if host.disk, err = OpenDisk(config.DataDirectory, host.Loop); err != nil {
+			host.Close()
+			return nil, err
+		}
+		host.environment.Disk = host.disk
+	}
+	return host, nil
+}
+
+// NewEnvironment returns an environment without a disk that uses the standard cryptography, the
+// system's entropy and its calendar time. A nil logger discards all records.
+func NewEnvironment(network node.Network, mailbox node.Mailbox, logger *slog.Logger) node.Environment {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	return node.Environment{
+		Network:     network,
+		Mailbox:     mailbox,
+		Suite:       suite.Standard{},
+		Entropy:     cryptorand.Reader,
+		Random:      rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		GetWallTime: time.Now,
+		RetainBytes: bytes.Clone,
+		Logger:      logger,
+	}
+}
+
+// GetEnvironment returns the environment for the machine's constructor.
+func (host *Host) GetEnvironment() node.Environment { return host.environment }
+
+// Start begins to drive machine and to receive its packets.
+func (host *Host) Start(machine node.Machine) {
+	host.Loop.Start(machine)
+	go host.Socket.Serve(host.HandlePackets)
+}
+
+// Close stops the machine, closes its connections and completes its disk requests. It is idempotent.
+func (host *Host) Close() {
+	host.Stop()
+	_ = host.Socket.Close() // It fails only if the socket is closed already.
+	host.Streams.Close()
+	if host.disk != nil {
+		host.disk.Close()
+	}
+}
+
+// SendPacket implements node.Network.
+func (host *Host) SendPacket(destination node.Endpoint, packet []byte) {
+	if destination.IsStream {
+		host.Streams.SendPacket(destination.Address, packet)
+	} else {
+		host.Socket.SendPacket(destination.Address, packet)
+	}
+}
+
+// GetUnsentBytes implements node.Network.
+func (host *Host) GetUnsentBytes(destination node.Endpoint) int {
+	if !destination.IsStream {
+		return 0
+	}
+	return host.Streams.GetUnsentBytes(destination.Address)
+}
+
+// CloseStream implements node.Network.
+func (host *Host) CloseStream(destination node.Endpoint) {
+	if destination.IsStream {
+		host.Streams.CloseStream(destination.Address)
+	}
+}
+
+// GetLocalAddress implements node.Network.
+func (host *Host) GetLocalAddress() (address netip.AddrPort, prefixBits int) {
+	return host.localAddress.getAddress()
+}

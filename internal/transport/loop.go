@@ -1,0 +1,181 @@
+package transport
+
+import (
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+)
+
+// maxTimerDuration bounds how late a deadline is noticed after a suspend, which Go's timers may not count.
+const maxTimerDuration = time.Second
+
+// Packet is one received packet. Its Data is valid only during the call that delivers it.
+type Packet struct {
+	Source node.Endpoint
+	Data   []byte
+}
+
+// Loop serializes all calls into one machine and runs its timer. It implements node.Mailbox. Its
+// methods are safe for concurrent use, but only Post may be called from the machine's own context.
+type Loop struct {
+	readClock func() clock.Instant
+	flush     func()
+	timer     *time.Timer
+	wakeup    chan struct{}
+	stopped   chan struct{}
+	stopOnce  sync.Once
+
+	// machineMutex is held during every call into the machine, and guards the next fields.
+	machineMutex  sync.Mutex
+	machine       node.Machine // nil before Start and after Stop
+	now           clock.Instant
+	timerDeadline clock.Instant
+
+	taskMutex sync.Mutex
+	tasks     []func(now clock.Instant)
+}
+
+// NewLoop returns a loop that waits for Start. A nil readClock selects ReadClock. The loop calls
+// flush, if it is not nil, in the machine's context after each batch of calls into the machine.
+func NewLoop(readClock func() clock.Instant, flush func()) *Loop {
+	if readClock == nil {
+		readClock = ReadClock
+	}
+	if flush == nil {
+		flush = func() {}
+	}
+	return &Loop{
+		readClock: readClock,
+		flush:     flush,
+		timer:     time.NewTimer(0),
+		wakeup:    make(chan struct{}, 1),
+		stopped:   make(chan struct{}),
+	}
+}
+
+// Start begins to drive machine. Tasks that were posted earlier run first.
+func (loop *Loop) Start(machine node.Machine) {
+	loop.machineMutex.Lock()
+	loop.machine = machine
+	loop.machineMutex.Unlock()
+	loop.runTasks(nil)
+	go loop.serveTimerAndTasks()
+}
+
+// Stop waits for the current call into the machine and prevents all further ones.
+func (loop *Loop) Stop() {
+	loop.stopOnce.Do(func() { close(loop.stopped) })
+	loop.machineMutex.Lock()
+	defer loop.machineMutex.Unlock()
+	loop.machine = nil
+	loop.timer.Stop()
+}
+
+// Post implements node.Mailbox. After Stop it discards task.
+func (loop *Loop) Post(task func(now clock.Instant)) {
+	select {
+	case <-loop.stopped:
+		return
+	default:
+	}
+	loop.taskMutex.Lock()
+	loop.tasks = append(loop.tasks, task)
+	loop.taskMutex.Unlock()
+	signalWakeup(loop.wakeup)
+}
+
+// Call runs task in the machine's context, on the calling goroutine, possibly before tasks that were
+// posted earlier. It returns false without running task before Start and after Stop.
+func (loop *Loop) Call(task func(now clock.Instant)) bool {
+	if !loop.beginBatch() {
+		return false
+	}
+	task(loop.now)
+	loop.endBatch()
+	return true
+}
+
+// HandlePacket passes one packet to the machine. It drops the packet before Start and after Stop.
+func (loop *Loop) HandlePacket(source node.Endpoint, data []byte) {
+	loop.HandlePackets([]Packet{{Source: source, Data: data}})
+}
+
+// HandlePackets is HandlePacket for a batch, with one clock reading and one flush.
+func (loop *Loop) HandlePackets(packets []Packet) {
+	if !loop.beginBatch() {
+		return
+	}
+	for _, packet := range packets {
+		loop.machine.HandlePacket(loop.now, packet.Source, packet.Data)
+	}
+	loop.endBatch()
+}
+
+func (loop *Loop) serveTimerAndTasks() {
+	var spare []func(now clock.Instant)
+	for {
+		select {
+		case <-loop.stopped:
+			return
+		case <-loop.wakeup:
+			spare = loop.runTasks(spare)
+		case <-loop.timer.C:
+			if loop.beginBatch() {
+				loop.timerDeadline = 0
+				loop.endBatch()
+			}
+		}
+	}
+}
+
+// runTasks runs the posted tasks, gives spare to Post, and returns the emptied slice for the next call.
+func (loop *Loop) runTasks(spare []func(now clock.Instant)) []func(now clock.Instant) {
+	loop.taskMutex.Lock()
+	tasks := loop.tasks
+	loop.tasks = spare
+	loop.taskMutex.Unlock()
+	if loop.beginBatch() {
+		for _, task := range tasks {
+			task(loop.now)
+		}
+		loop.endBatch()
+	}
+	clear(tasks)
+	return tasks[:0]
+}
+
+// beginBatch enters the machine's context and advances now. If it returns true, endBatch must follow.
+func (loop *Loop) beginBatch() bool {
+	loop.machineMutex.Lock()
+	if loop.machine == nil {
+		loop.machineMutex.Unlock()
+		return false
+	}
+	loop.now = max(loop.now, loop.readClock())
+	return true
+}
+
+// endBatch runs expired timers, flushes the output, sets the timer and leaves the machine's context.
+func (loop *Loop) endBatch() {
+	deadline := loop.machine.GetNextDeadline()
+	if deadline <= loop.now {
+		loop.machine.HandleTimeout(loop.now)
+		deadline = loop.machine.GetNextDeadline()
+	}
+	loop.flush()
+	if deadline != loop.timerDeadline || deadline <= loop.now {
+		loop.timerDeadline = deadline
+		loop.timer.Reset(min(deadline.Sub(loop.readClock()), maxTimerDuration))
+	}
+	loop.machineMutex.Unlock()
+}
+
+// signalWakeup fills wakeup, a channel of capacity 1, unless it is full.
+func signalWakeup(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,231 @@
+package transport
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+)
+
+const (
+	// streamProtocol is the WebSocket subprotocol, which versions the framing.
+	streamProtocol = "meshrelay.v1"
+	// maxStreamCount bounds the connections of one machine, and with it their memory.
+	maxStreamCount = 16384
+	// dialTimeout covers TCP, a proxy, TLS and the WebSocket handshake on a slow link.
+	dialTimeout = 10 * time.Second
+	// redialDelay bounds the rate of connection attempts to a server that refuses them.
+	redialDelay = 250 * time.Millisecond
+)
+
+// StreamConfig configures Streams.
+type StreamConfig struct {
+	// HandlePackets receives the packets of one message. Each connection calls it from its own goroutine.
+	HandlePackets func(packets []Packet)
+	// GetURL returns the WebSocket URL of the machine with a UDP address. If it is nil, no connection
+	// is opened and packets go only to clients of ServeHTTP.
+	GetURL func(address netip.AddrPort) (url string, isKnown bool)
+	// HTTPClient opens connections. If it is nil, http.DefaultClient does, which honors HTTPS_PROXY.
+	HTTPClient *http.Client
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Streams is the TCP fallback of one machine: its WebSocket connections, by remote address. A binary
+// message holds one or more packets, each after its length as a big-endian 16-bit integer. Calls of
+// SendPacket, Flush, GetUnsentBytes and CloseStream must be serialized; none of them blocks.
+type Streams struct {
+	Counters Counters
+	config   StreamConfig
+	// unflushed lists the streams with packets queued since the last Flush.
+	unflushed []*stream
+
+	mutex    sync.Mutex
+	streams  map[netip.AddrPort]*stream
+	isClosed bool
+}
+
+// NewStreams returns a set of no connections.
+func NewStreams(config StreamConfig) *Streams {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	return &Streams{config: config, streams: make(map[netip.AddrPort]*stream)}
+}
+
+// SendPacket queues packet for the next Flush, and opens the connection if GetURL knows destination.
+// It drops the packet if there is no connection or the connection's queue is full.
+func (streams *Streams) SendPacket(destination netip.AddrPort, packet []byte) {
+	target := streams.getStream(destination)
+	if target == nil {
+		target = streams.openStream(destination)
+	}
+	if target == nil || !target.enqueuePacket(packet) {
+		streams.Counters.DroppedPackets.Add(1)
+		return
+	}
+	streams.Counters.countSent(1, len(packet))
+	if !target.isUnflushed {
+		target.isUnflushed = true
+		streams.unflushed = append(streams.unflushed, target)
+	}
+}
+
+// Flush starts to write the queued packets, as one message per connection.
+func (streams *Streams) Flush() {
+	for _, target := range streams.unflushed {
+		target.isUnflushed = false
+		signalWakeup(target.wakeup)
+	}
+	clear(streams.unflushed)
+	streams.unflushed = streams.unflushed[:0]
+}
+
+// GetUnsentBytes returns the bytes for destination that are queued in this process or, on Linux,
+// unsent in the kernel.
+func (streams *Streams) GetUnsentBytes(destination netip.AddrPort) int {
+	if target := streams.getStream(destination); target != nil {
+		return target.getUnsentBytes()
+	}
+	return 0
+}
+
+// CloseStream closes the connection to destination and discards its queue.
+func (streams *Streams) CloseStream(destination netip.AddrPort) {
+	if target := streams.getStream(destination); target != nil {
+		streams.removeStream(target)
+	}
+}
+
+// GetConnectionCount returns the number of connections, including those being opened.
+func (streams *Streams) GetConnectionCount() int {
+	streams.mutex.Lock()
+	defer streams.mutex.Unlock()
+	return len(streams.streams)
+}
+
+// Close closes all connections and refuses new ones.
+func (streams *Streams) Close() {
+	streams.mutex.Lock()
+	defer streams.mutex.Unlock()
+	streams.isClosed = true
+	for _, target := range streams.streams {
+		target.cancel()
+	}
+	clear(streams.streams)
+}
+
+// ServeHTTP accepts a client's connection, whose packets then have the client's TCP address as source.
+func (streams *Streams) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+	address, err := netip.ParseAddrPort(request.RemoteAddr)
+	if err != nil {
+		http.Error(writer, fmt.Sprintf("client address is %q, expected IP:PORT", request.RemoteAddr), http.StatusBadRequest)
+		return
+	}
+	if streams.GetConnectionCount() >= maxStreamCount {
+		writer.Header().Set("Retry-After", "5")
+		http.Error(writer, fmt.Sprintf("connection count is at its limit of %d", maxStreamCount), http.StatusServiceUnavailable)
+		return
+	}
+	hijacker := &recordingHijacker{ResponseWriter: writer}
+	webSocket, err := websocket.Accept(hijacker, request, &websocket.AcceptOptions{Subprotocols: []string{streamProtocol}})
+	if err != nil {
+		return // Accept has written the response.
+	}
+	if webSocket.Subprotocol() != streamProtocol {
+		_ = webSocket.Close(websocket.StatusProtocolError, "expected subprotocol "+streamProtocol)
+		return
+	}
+	accepted := streams.addStream(unmapAddress(address))
+	go func() { // Returning from the handler releases the request's memory.
+		defer streams.removeStream(accepted)
+		accepted.serveConnection(webSocket, hijacker.connection)
+	}()
+}
+
+// recordingHijacker records the connection beneath a WebSocket, for its deadlines and kernel queue.
+type recordingHijacker struct {
+	http.ResponseWriter
+	connection net.Conn
+}
+
+func (hijacker *recordingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	connection, buffers, err := http.NewResponseController(hijacker.ResponseWriter).Hijack()
+	hijacker.connection = connection
+	return connection, buffers, err
+}
+
+// openStream starts to connect to the machine at address. It returns nil if the machine has no URL.
+func (streams *Streams) openStream(address netip.AddrPort) *stream {
+	if streams.config.GetURL == nil {
+		return nil
+	}
+	url, isKnown := streams.config.GetURL(address)
+	if !isKnown {
+		return nil
+	}
+	opened := streams.addStream(address)
+	go func() {
+		defer streams.removeStream(opened)
+		if webSocket, connection, err := dialWebSocket(opened.ctx, streams.config.HTTPClient, url); err == nil {
+			opened.serveConnection(webSocket, connection)
+		} else {
+			streams.config.Logger.Debug("TCP fallback failed to connect", "url", url, "error", err)
+		}
+		select {
+		case <-opened.ctx.Done():
+		case <-time.After(redialDelay):
+		}
+	}()
+	return opened
+}
+
+func dialWebSocket(ctx context.Context, client *http.Client, url string) (*websocket.Conn, net.Conn, error) {
+	var connection net.Conn
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn }}
+	ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(ctx, trace), dialTimeout)
+	defer cancel()
+	//nolint:bodyclose // The WebSocket owns the response body.
+	webSocket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{streamProtocol}})
+	return webSocket, connection, err
+}
+
+func (streams *Streams) getStream(address netip.AddrPort) *stream {
+	streams.mutex.Lock()
+	defer streams.mutex.Unlock()
+	return streams.streams[address]
+}
+
+// addStream registers a stream for address and ends any earlier one. After Close, the stream is
+// canceled from the start.
+func (streams *Streams) addStream(address netip.AddrPort) *stream {
+	added := newStream(address, &streams.Counters, streams.config.HandlePackets)
+	streams.mutex.Lock()
+	defer streams.mutex.Unlock()
+	if streams.isClosed {
+		added.cancel()
+		return added
+	}
+	if replaced := streams.streams[address]; replaced != nil {
+		replaced.cancel()
+	}
+	streams.streams[address] = added
+	return added
+}
+
+func (streams *Streams) removeStream(removed *stream) {
+	removed.cancel()
+	streams.mutex.Lock()
+	defer streams.mutex.Unlock()
+	if streams.streams[removed.address] == removed {
+		delete(streams.streams, removed.address)
+	}
+}

@@ -28,6 +28,16 @@ func (document *Document) Decode(target any) error {
 	return decoder.decodeValue(document.root, reflect.ValueOf(target).Elem(), "")
 }
 
+// DecodeKey is Decode for the value at keyPath alone. It does nothing if that value is absent.
+func (document *Document) DecodeKey(keyPath string, target any) error {
+	value, _ := document.findValue(keyPath)
+	if value == nil {
+		return nil
+	}
+	decoder := valueDecoder{name: document.name}
+	return decoder.decodeValue(value, reflect.ValueOf(target).Elem(), keyPath)
+}
+
 // valueDecoder walks containers itself and leaves scalars to the YAML library, whose own errors name
 // neither the key nor, for custom types, the line.
 type valueDecoder struct {

@@ -82,25 +82,26 @@ func convertSyntaxError(name string, err error) error {
 
 // HasKey reports whether the document has a value at keyPath.
 func (document *Document) HasKey(keyPath string) bool {
-	_, isFound := document.findLine(keyPath)
-	return isFound
+	value, _ := document.findValue(keyPath)
+	return value != nil
 }
 
 // Errorf returns an error at the line of keyPath or, if that is absent, of its nearest ancestor. It
 // prefixes the message with the file and line only, so the message should name the key.
 func (document *Document) Errorf(keyPath, format string, arguments ...any) error {
-	line, _ := document.findLine(keyPath)
+	_, line := document.findValue(keyPath)
 	return fmt.Errorf("%s:%d: %w", document.name, line, fmt.Errorf(format, arguments...))
 }
 
-func (document *Document) findLine(keyPath string) (line int, isFound bool) {
-	current, line := document.root, document.root.Line
+// findValue returns the value at keyPath and its line, or nil and the line of its nearest ancestor.
+func (document *Document) findValue(keyPath string) (value *yaml.Node, line int) {
+	value, line = document.root, document.root.Line
 	for segment := range strings.SplitSeq(keyPath, ".") {
-		if current, line = findChild(resolveAlias(current), segment, line); current == nil {
-			return line, false
+		if value, line = findChild(resolveAlias(value), segment, line); value == nil {
+			break
 		}
 	}
-	return line, true
+	return value, line
 }
 
 // findChild returns parent's value for a key or index and the line that introduces it, or nil and parentLine.

@@ -1,0 +1,53 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"path/filepath"
+
+	"example.com/meshrelay/internal/config"
+)
+
+type initCommand struct {
+	Directory string   `arg:"" type:"path" help:"Directory that receives the files."`
+	Region    []string `required:"" sep:"none" placeholder:"NAME=HOST,HOST,HOST" help:"A region and its servers; repeat the flag for each region. A HOST is a DNS name, an IP address or NAME@IP."`
+	Meeting   string   `default:"all-hands" help:"Name of the first meeting."`
+	Cells     int      `default:"1" help:"Attendee shards per server. Each uses one UDP port and up to one core."`
+	UDPPort   uint16   `name:"udp-port" default:"7400" help:"First UDP port on each host."`
+	HTTPPort  uint16   `name:"http-port" placeholder:"443" help:"TCP port of the pages and the fallback. Without TLS the default is 7480."`
+	NoTLS     bool     `name:"no-tls" help:"Use http URLs. Tokens then cross the network unencrypted, and browsers refuse the camera."`
+	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a relay setting."`
+}
+
+// Run writes the files and prints the next steps.
+func (command *initCommand) Run(ctx context.Context) error {
+	cluster, err := config.NewClusterForHosts(ctx, config.HostList{
+		Meeting: command.Meeting, Regions: command.Region, CellCount: command.Cells,
+		UDPPort: command.UDPPort, HTTPPort: command.HTTPPort, IsTLSDisabled: command.NoTLS,
+	})
+	if err != nil {
+		return err
+	}
+	if err := cluster.Deployment.Settings.ApplyAssignments(command.Set); err != nil {
+		return err
+	}
+	if err := cluster.Write(command.Directory); err != nil {
+		return err
+	}
+	fmt.Printf("Wrote meeting %q to %s. Keep %s secret: it issues tokens.\n", command.Meeting, command.Directory, config.AuthorityKeyFileName)
+	fmt.Printf("Each host needs %s and its own directory under servers/, in the same layout.\n", config.DeploymentFileName)
+	for _, region := range cluster.Deployment.Regions {
+		if len(region.Servers) < 2 {
+			fmt.Printf("Region %s has one server, so nothing that its speakers send will count as saved.\n", region.Name)
+		}
+	}
+	for _, server := range cluster.Servers {
+		advertised, path := cluster.Deployment.GetServer(server.ID), config.GetServerConfigPath(command.Directory, server.Name)
+		fmt.Printf("\n%s: %s, UDP ports %d to %d\n", server.Name, advertised.URL, advertised.IngestAddress.Port(), int(advertised.IngestAddress.Port())+command.Cells)
+		if server.TLS.CertificateFile != "" {
+			fmt.Printf("  put %s and %s in %s\n", server.TLS.CertificateFile, server.TLS.KeyFile, filepath.Dir(path))
+		}
+		fmt.Printf("  meshrelay server --config %s\n", path)
+	}
+	return nil
+}

@@ -1,0 +1,223 @@
+package config
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/strictyaml"
+)
+
+// MaxCellsPerServer bounds a server's attendee shards.
+const MaxCellsPerServer = 64
+
+const deploymentHeader = "The meshrelay deployment. It holds no secret: servers publish it to agents. Every server needs the same " +
+	"copy, and a restart after a change. Keep the order of regions and servers."
+
+// Deployment is the contents of deployment.yaml.
+type Deployment struct {
+	deployment.Deployment
+	Meeting  string
+	Settings settings.Settings
+}
+
+type deploymentFile struct {
+	fileHeader   `yaml:",inline"`
+	Meeting      string          `yaml:"meeting" comment:"Name of the current meeting. A token is valid for one meeting, and each meeting has its own recording. For the next meeting, change the name and restart the servers."`
+	AuthorityKey key             `yaml:"authority_key" comment:"Public key that verifies tokens."`
+	Regions      []regionEntry   `yaml:"regions"`
+	Settings     changedSettings `yaml:"settings,omitempty"`
+}
+
+type regionEntry struct {
+	Name    string        `yaml:"name"`
+	Servers []serverEntry `yaml:"servers" comment:"A chunk is saved once two servers of the speaker's region hold it. Three keep saving while one is down."`
+}
+
+type serverEntry struct {
+	Name          string    `yaml:"name"`
+	URL           string    `yaml:"url" comment:"Base URL of the server's pages and TCP fallback."`
+	IngestAddress address   `yaml:"ingest_address" comment:"UDP address at which speakers and other servers reach the server."`
+	CellAddresses []address `yaml:"cell_addresses,flow" comment:"UDP addresses at which attendees reach the server. Each is one shard, which uses up to one core."`
+	StaticKey     key       `yaml:"static_key" comment:"Public halves of the keys in server.key."`
+	SigningKey    key       `yaml:"signing_key"`
+}
+
+// address is an IP address and port, with a parse error that shows the expected form.
+type address struct{ netip.AddrPort }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (value *address) UnmarshalText(text []byte) error {
+	parsed, err := netip.ParseAddrPort(strings.TrimSpace(string(text)))
+	if err != nil {
+		return fmt.Errorf("address is %q, expected IP:PORT, such as 192.0.2.1:7400 or \"[2001:db8::1]:7400\"", text)
+	}
+	value.AddrPort = netip.AddrPortFrom(parsed.Addr().Unmap(), parsed.Port())
+	return nil
+}
+
+// LoadDeployment reads the deployment file at path.
+func LoadDeployment(path string) (*Deployment, error) {
+	document, err := strictyaml.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return decodeDeployment(document)
+}
+
+func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
+	file := deploymentFile{Settings: changedSettings(settings.GetDefaults())}
+	if err := decodeDocument(document, &file, file.validate); err != nil {
+		return nil, err
+	}
+	decoded := &Deployment{Meeting: file.Meeting, Settings: settings.Settings(file.Settings)}
+	decoded.AuthorityKey = file.AuthorityKey[:]
+	for _, region := range file.Regions {
+		servers := make([]deployment.Server, len(region.Servers))
+		for index, entry := range region.Servers {
+			servers[index] = deployment.Server{
+				Name: entry.Name, URL: strings.TrimRight(entry.URL, "/"), IngestAddress: entry.IngestAddress.AddrPort,
+				StaticKey: entry.StaticKey, SigningKey: entry.SigningKey[:],
+			}
+			for _, cell := range entry.CellAddresses {
+				servers[index].CellAddresses = append(servers[index].CellAddresses, cell.AddrPort)
+			}
+		}
+		decoded.Regions = append(decoded.Regions, deployment.Region{Name: region.Name, Servers: servers})
+	}
+	return decoded, nil
+}
+
+// Encode returns the commented deployment file. It states only the settings that differ from their defaults.
+func (source *Deployment) Encode() ([]byte, error) {
+	encoded, err := strictyaml.Encode(deploymentHeader, source.convertToFile())
+	if err != nil {
+		return nil, err
+	}
+	footer, err := formatDefaultSettings()
+	return append(encoded, footer...), err
+}
+
+func (source *Deployment) convertToFile() *deploymentFile {
+	file := &deploymentFile{fileHeader: fileHeader{FormatVersion}, Meeting: source.Meeting, AuthorityKey: key(source.AuthorityKey), Settings: changedSettings(source.Settings)}
+	for _, region := range source.Regions {
+		entries := make([]serverEntry, len(region.Servers))
+		for index, server := range region.Servers {
+			entries[index] = serverEntry{
+				Name: server.Name, URL: server.URL, IngestAddress: address{server.IngestAddress},
+				StaticKey: server.StaticKey, SigningKey: key(server.SigningKey),
+			}
+			for _, cell := range server.CellAddresses {
+				entries[index].CellAddresses = append(entries[index].CellAddresses, address{cell})
+			}
+		}
+		file.Regions = append(file.Regions, regionEntry{Name: region.Name, Servers: entries})
+	}
+	return file
+}
+
+// FindServer returns the ID of the server with name, in any letter case.
+func (source *Deployment) FindServer(name string) (id deployment.ServerID, isFound bool) {
+	for regionIndex, region := range source.Regions {
+		if index := slices.IndexFunc(region.Servers, func(server deployment.Server) bool { return strings.EqualFold(server.Name, name) }); index >= 0 {
+			return deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}, true
+		}
+	}
+	return deployment.ServerID{}, false
+}
+
+// FindRegion returns the index of the region with name, in any letter case.
+func (source *Deployment) FindRegion(name string) (int, error) {
+	names := make([]string, len(source.Regions))
+	for index, region := range source.Regions {
+		if strings.EqualFold(region.Name, name) {
+			return index, nil
+		}
+		names[index] = region.Name
+	}
+	return 0, fmt.Errorf("region is %q, expected one of: %s", name, strings.Join(names, ", "))
+}
+
+func (file *deploymentFile) validate() error {
+	if err := cmp.Or(checkName("meeting", file.Meeting), checkKey("authority_key", file.AuthorityKey), checkCount("regions", len(file.Regions), math.MaxUint8)); err != nil {
+		return err
+	}
+	firstUses := make(firstUseMap)
+	for regionIndex, region := range file.Regions {
+		keyPath := fmt.Sprintf("regions.%d.", regionIndex)
+		if err := cmp.Or(
+			checkName(keyPath+"name", region.Name),
+			firstUses.checkUnique(keyPath+"name", "region", region.Name),
+			checkCount(keyPath+"servers", len(region.Servers), deployment.MaxServersPerRegion),
+		); err != nil {
+			return err
+		}
+		for index := range region.Servers {
+			if err := region.Servers[index].validate(fmt.Sprintf("%sservers.%d.", keyPath, index), firstUses); err != nil {
+				return err
+			}
+		}
+	}
+	return file.Settings.validate()
+}
+
+func (entry *serverEntry) validate(keyPath string, firstUses firstUseMap) error {
+	checkAddress := func(keyPath string, value address) error {
+		if !value.IsValid() || value.Addr().IsUnspecified() || value.Addr().IsMulticast() || value.Port() == 0 {
+			return newKeyError(keyPath, "is %q, expected the IP:PORT at which others reach the server", value.String())
+		}
+		return firstUses.checkUnique(keyPath, "address", value.String())
+	}
+	errs := []error{
+		checkName(keyPath+"name", entry.Name),
+		firstUses.checkUnique(keyPath+"name", "server", entry.Name),
+		checkServerURL(keyPath+"url", entry.URL),
+		checkAddress(keyPath+"ingest_address", entry.IngestAddress),
+		checkCount(keyPath+"cell_addresses", len(entry.CellAddresses), MaxCellsPerServer),
+		checkKey(keyPath+"static_key", entry.StaticKey),
+		// Two entries with one key would let one server's acknowledgment count twice.
+		firstUses.checkUnique(keyPath+"static_key", "key", fmt.Sprintf("%x", entry.StaticKey[:])),
+		checkKey(keyPath+"signing_key", entry.SigningKey),
+	}
+	for index, cell := range entry.CellAddresses {
+		errs = append(errs, checkAddress(fmt.Sprintf("%scell_addresses.%d", keyPath, index), cell))
+	}
+	return cmp.Or(errs...)
+}
+
+// firstUseMap maps a kind and a value to the key path that first had that value.
+type firstUseMap map[[2]string]string
+
+func (firstUses firstUseMap) checkUnique(keyPath, kind, value string) error {
+	use := [2]string{kind, strings.ToLower(value)}
+	if firstKeyPath, isUsed := firstUses[use]; isUsed {
+		return newKeyError(keyPath, "is %q like %s, expected a unique value", value, firstKeyPath)
+	}
+	firstUses[use] = keyPath
+	return nil
+}
+
+func checkCount(keyPath string, count, highest int) error {
+	if count < 1 || count > highest {
+		return newKeyError(keyPath, "has %d entries, expected 1 to %d", count, highest)
+	}
+	return nil
+}
+
+func checkServerURL(keyPath, text string) error {
+	parsed, err := url.Parse(text)
+	if err != nil || !isHTTPURL(parsed) || strings.Trim(parsed.Path, "/") != "" || parsed.RawQuery != "" || parsed.Fragment != "" || parsed.User != nil {
+		return newKeyError(keyPath, "is %q, expected https://HOST[:PORT] or http://HOST[:PORT]", text)
+	}
+	return nil
+}
+
+func isHTTPURL(parsed *url.URL) bool {
+	return (parsed.Scheme == "http" || parsed.Scheme == "https") && parsed.Hostname() != ""
+}

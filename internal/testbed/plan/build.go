@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
@@ -25,6 +26,9 @@ func New(source *scenario.Scenario) *Plan {
 	}
 	random := plan.newRandom(speakerStream, 0)
 	for index, region := range source.Regions {
+		for server := range region.ServerCount {
+			plan.Servers = append(plan.Servers, deployment.ServerID{Region: uint8(index), Index: uint8(server)})
+		}
 		for range region.SpeakerCount {
 			plan.Speakers = append(plan.Speakers, Speaker{
 				ID: media.SpeakerID(len(plan.Speakers) + 1), Region: index,

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
@@ -33,6 +34,8 @@ type Plan struct {
 	// Attendees lists everyone who is ever present. An attendee's index is its identity.
 	Attendees []Attendee
 	Sites     []Site
+	// Servers is sorted by region and index.
+	Servers []deployment.ServerID
 	// Speakers is sorted by region. The speaker at index i has ID i+1.
 	Speakers []Speaker
 	// Turns is sorted by Start. The first starts at 0.

@@ -1,0 +1,166 @@
+// Package engine is a parallel, deterministic discrete-event scheduler for hosts on the link model.
+//
+// Hosts are split into shards. The shards of a region advance together in windows no longer than the
+// least delay between two of them, so no packet sent in a window is due in it. Regions advance
+// independently for an epoch, which is no longer than the least backbone delay. Between epochs, one
+// goroutine moves the packets between regions and runs the barrier actions, which may touch any shard.
+// The order of events depends on the shards and windows, and not on the number of workers.
+package engine
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/link"
+)
+
+// MinLookahead bounds windows and epochs from below. A packet between two shards whose delay is even
+// shorter arrives up to this much late.
+const MinLookahead = 250 * time.Microsecond
+
+// Config describes how far shards may run ahead of each other.
+type Config struct {
+	Network   *link.Network
+	HostCount int
+	// Windows has, for each region, the least delay between two hosts in different shards.
+	Windows []time.Duration
+	// Epoch is the least delay between two regions.
+	Epoch time.Duration
+}
+
+type region struct {
+	window time.Duration
+	shards []*Shard
+	// outboxes[parity][sender][receiver] holds the packets between two shards. Receivers read one parity
+	// while senders write the other.
+	outboxes [2][][][]transit
+	parity   int
+	// windowEnd is atomic since idle workers compare regions by it.
+	windowEnd atomic.Int64
+	// claimedCount and finishedCount count shards in the current window.
+	claimedCount, finishedCount atomic.Int32
+	_                           [64]byte
+}
+
+type barrierAction struct {
+	at  time.Duration
+	run func(now time.Duration)
+}
+
+// Engine runs one simulation.
+type Engine struct {
+	network   *link.Network
+	locations []hostLocation
+	regions   []*region
+	epoch     time.Duration
+	// actions is sorted by time, then by order of scheduling.
+	actions       []barrierAction
+	epochEnd, end time.Duration
+}
+
+// New returns an engine without shards.
+func New(config Config) *Engine {
+	engine := &Engine{network: config.Network, locations: make([]hostLocation, config.HostCount), epoch: max(config.Epoch, MinLookahead)}
+	for _, window := range config.Windows {
+		engine.regions = append(engine.regions, &region{window: max(window, MinLookahead)})
+	}
+	return engine
+}
+
+// AddShard adds a shard of hosts to a region. Workers start a region's shards in the order of these
+// calls, so the busiest should come first. Every host must be in exactly one shard before Run.
+func (engine *Engine) AddShard(regionIndex int, hosts []int, observer link.Observer) *Shard {
+	region := engine.regions[regionIndex]
+	shard := &Shard{engine: engine, region: region, location: hostLocation{region: uint16(regionIndex), shard: uint16(len(region.shards))}}
+	shard.emulator = engine.network.NewEmulator(shard, observer)
+	region.shards = append(region.shards, shard)
+	for _, host := range hosts {
+		engine.locations[host] = shard.location
+	}
+	return shard
+}
+
+// ScheduleAction runs action at the given time, before that time's events and while no shard runs. It
+// may be called before Run and from another action.
+func (engine *Engine) ScheduleAction(at time.Duration, action func(now time.Duration)) {
+	position := sort.Search(len(engine.actions), func(index int) bool { return engine.actions[index].at > at })
+	engine.actions = slices.Insert(engine.actions, position, barrierAction{at: at, run: action})
+}
+
+// Run advances every shard to end on workerCount goroutines. It is called once.
+func (engine *Engine) Run(ctx context.Context, end time.Duration, workerCount int) error {
+	engine.end = end
+	shardCount := 0
+	for index, region := range engine.regions {
+		if len(region.shards) == 0 {
+			engine.AddShard(index, nil, nil)
+		}
+		region.allocateOutboxes()
+		shardCount += len(region.shards)
+	}
+	newScheduler(ctx, engine).runWorkers(min(max(workerCount, 1), shardCount))
+	if engine.epochEnd < end {
+		return fmt.Errorf("simulation stopped at %v of %v: %w", engine.epochEnd, end, context.Cause(ctx))
+	}
+	return nil
+}
+
+func (region *region) allocateOutboxes() {
+	for parity := range region.outboxes {
+		for range region.shards {
+			region.outboxes[parity] = append(region.outboxes[parity], make([][]transit, len(region.shards)))
+		}
+	}
+	for index, shard := range region.shards {
+		shard.outgoing = region.outboxes[region.parity][index]
+	}
+}
+
+// runBarrier runs the due actions, moves the packets between regions and selects the next epoch's end.
+func (engine *Engine) runBarrier() {
+	now := engine.epochEnd
+	for len(engine.actions) > 0 && engine.actions[0].at <= now {
+		action := engine.actions[0]
+		engine.actions = engine.actions[1:]
+		action.run(now)
+	}
+	for _, region := range engine.regions {
+		for _, shard := range region.shards {
+			for _, sent := range shard.backboneOutbox {
+				location := engine.locations[sent.packet.GetNextHost()]
+				engine.regions[location.region].shards[location.shard].SchedulePacket(sent.at, sent.packet)
+			}
+			shard.backboneOutbox = shard.backboneOutbox[:0]
+		}
+	}
+	engine.epochEnd = min(now+engine.epoch, engine.end)
+	if len(engine.actions) > 0 {
+		engine.epochEnd = min(engine.epochEnd, engine.actions[0].at)
+	}
+}
+
+// Statistics describes the cost of a run.
+type Statistics struct {
+	ShardCount int
+	EventCount int64
+	// BusyTime is the real time that workers spent in shards. MaxShardTime is the part of the busiest
+	// shard, which bounds the duration of the run on any number of cores.
+	BusyTime, MaxShardTime time.Duration
+}
+
+// GetStatistics may be called from a barrier action or after Run.
+func (engine *Engine) GetStatistics() (statistics Statistics) {
+	for _, region := range engine.regions {
+		for _, shard := range region.shards {
+			statistics.ShardCount++
+			statistics.EventCount += shard.eventCount
+			statistics.BusyTime += shard.busyTime
+			statistics.MaxShardTime = max(statistics.MaxShardTime, shard.busyTime)
+		}
+	}
+	return statistics
+}

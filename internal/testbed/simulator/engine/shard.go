@@ -1,0 +1,99 @@
+package engine
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/testbed/link"
+)
+
+// Timer is called by its Shard at the time that it was scheduled for.
+type Timer interface {
+	HandleExpiry(now time.Duration)
+}
+
+// TimerFunc adapts a function to a Timer.
+type TimerFunc func(now time.Duration)
+
+// HandleExpiry implements Timer.
+func (function TimerFunc) HandleExpiry(now time.Duration) { function(now) }
+
+// transit is a packet on its way to another shard.
+type transit struct {
+	at     time.Duration
+	packet *link.Packet
+}
+
+// hostLocation names the shard of a host.
+type hostLocation struct {
+	region, shard uint16
+}
+
+// Shard is a set of hosts whose events run in order of time on one goroutine at a time. It is the
+// link.Driver of their Emulator.
+type Shard struct {
+	now      time.Duration
+	engine   *Engine
+	region   *region
+	location hostLocation
+	emulator *link.Emulator
+	// outgoing is this shard's row of region.outboxes for the running window.
+	outgoing [][]transit
+	// backboneOutbox holds what this shard sends to other regions in an epoch.
+	backboneOutbox []transit
+	eventCount     int64
+	busyTime       time.Duration
+	calendar       calendar
+}
+
+// GetTime returns the time of the running event, or the barrier's time between epochs.
+func (shard *Shard) GetTime() time.Duration { return shard.now }
+
+// GetEmulator returns the emulator of the shard's hosts.
+func (shard *Shard) GetEmulator() *link.Emulator { return shard.emulator }
+
+// ScheduleTimer calls timer at the given time, or after the running event if that time has passed.
+// Only the shard's own events and barrier actions may call it.
+func (shard *Shard) ScheduleTimer(at time.Duration, timer Timer) {
+	shard.calendar.push(event{at: max(at, shard.now), timer: timer})
+}
+
+// SchedulePacket implements link.Driver.
+func (shard *Shard) SchedulePacket(at time.Duration, packet *link.Packet) {
+	shard.calendar.push(event{at: max(at, shard.now), packet: packet})
+}
+
+// ForwardPacket implements link.Driver.
+func (shard *Shard) ForwardPacket(at time.Duration, packet *link.Packet) {
+	at += shard.engine.network.GetArrivalDelay(packet)
+	switch location := shard.engine.locations[packet.GetNextHost()]; {
+	case location == shard.location:
+		shard.SchedulePacket(at, packet)
+	case location.region == shard.location.region:
+		shard.outgoing[location.shard] = append(shard.outgoing[location.shard], transit{at: at, packet: packet})
+	default:
+		shard.backboneOutbox = append(shard.backboneOutbox, transit{at: at, packet: packet})
+	}
+}
+
+// runWindow takes what the region's shards sent in the previous window, and runs every event before end.
+func (shard *Shard) runWindow(end time.Duration, parity int) {
+	for _, sender := range shard.region.outboxes[parity^1] {
+		for _, received := range sender[shard.location.shard] {
+			shard.SchedulePacket(received.at, received.packet)
+		}
+	}
+	shard.outgoing = shard.region.outboxes[parity][shard.location.shard]
+	for index, outbox := range shard.outgoing {
+		shard.outgoing[index] = outbox[:0]
+	}
+	for next := shard.calendar.pop(end); next != nil; next = shard.calendar.pop(end) {
+		shard.now = next.at
+		shard.eventCount++
+		if next.packet != nil {
+			shard.emulator.AdvancePacket(next.at, next.packet)
+		} else {
+			next.timer.HandleExpiry(next.at)
+		}
+	}
+	shard.now = end
+}

@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"slices"
+	"sync"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+)
+
+// maxFanoutViewerCount bounds the pages and players that one agent serves.
+const maxFanoutViewerCount = 8
+
+// Fanout is the media.Player of an agent. It copies the playout to the agent's viewers. The zero value
+// is ready for use.
+type Fanout struct {
+	mutex     sync.Mutex
+	viewers   []*Viewer
+	isReduced bool
+}
+
+// Subscribe adds viewer. At the limit it closes the oldest viewer, which is usually a page that was
+// reloaded without ending its session.
+func (fanout *Fanout) Subscribe(viewer *Viewer) (Subscription, error) {
+	fanout.mutex.Lock()
+	defer fanout.mutex.Unlock()
+	if len(fanout.viewers) == maxFanoutViewerCount {
+		fanout.viewers[0].Close()
+		fanout.viewers = slices.Delete(fanout.viewers, 0, 1)
+	}
+	viewer.isReduced.Store(fanout.isReduced)
+	fanout.viewers = append(fanout.viewers, viewer)
+	return Subscription{Cancel: func() {
+		fanout.mutex.Lock()
+		defer fanout.mutex.Unlock()
+		fanout.viewers = slices.DeleteFunc(fanout.viewers, func(other *Viewer) bool { return other == viewer })
+	}}, nil
+}
+
+// CloseViewers ends the sessions of all viewers.
+func (fanout *Fanout) CloseViewers() {
+	fanout.mutex.Lock()
+	defer fanout.mutex.Unlock()
+	for _, viewer := range fanout.viewers {
+		viewer.Close()
+	}
+	fanout.viewers, fanout.isReduced = nil, false
+}
+
+// PlayFrame implements media.Player.
+func (fanout *Fanout) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
+	fanout.mutex.Lock()
+	defer fanout.mutex.Unlock()
+	for _, viewer := range fanout.viewers {
+		viewer.PlayFrame(now, frame)
+	}
+}
+
+// SkipChunks implements media.Player.
+func (fanout *Fanout) SkipChunks(clock.Instant, media.Skip) {}
+
+// NoteAudioArrival implements media.Player.
+func (fanout *Fanout) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
+
+// SetReducedQuality implements media.Player.
+func (fanout *Fanout) SetReducedQuality(now clock.Instant, isReduced bool) {
+	fanout.mutex.Lock()
+	defer fanout.mutex.Unlock()
+	fanout.isReduced = isReduced
+	for _, viewer := range fanout.viewers {
+		viewer.SetReducedQuality(now, isReduced)
+	}
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"github.com/pion/rtcp"
+	"github.com/pion/rtp"
+	"github.com/pion/webrtc/v4"
+)
+
+const (
+	// historyLength is a power of two that holds a 300 kB frame.
+	historyLength = 256
+	// Retransmissions are limited to 1/repairDivisor of the payload sent, which a server has charged to
+	// its egress budget in advance. packetOverheadBytes is RTP, SRTP, UDP and IPv6.
+	repairDivisor       = 16
+	maxRepairBytes      = 64 << 10
+	packetOverheadBytes = 88
+	// A viewer that reports more than 10% loss (in units of 1/256) twice in a row is congested for
+	// congestionDuration.
+	congestionLossFraction = 26
+	congestionDuration     = 30 * time.Second
+)
+
+// playoutDelay is the header extension that holds a browser's video buffer between 30 and 80 ms, two
+// 12-bit values in units of 10 ms. That matches its audio delay, and a late frame cannot raise it.
+var playoutDelay = []byte{0x00, 0x30, 0x08}
+
+// outputTrack sends one track's packets and answers its NACK messages.
+type outputTrack struct {
+	local          *webrtc.TrackLocalStaticRTP
+	sender         *webrtc.RTPSender
+	playoutDelayID uint8
+
+	mutex sync.Mutex
+	// history is nil for audio, which is never retransmitted.
+	history     []*rtp.Packet
+	repairBytes int
+}
+
+func (track *outputTrack) enableVideoFeatures() {
+	track.history = make([]*rtp.Packet, historyLength)
+	track.playoutDelayID = findExtensionID(track.sender.GetParameters().RTPParameters, playoutDelayURI)
+}
+
+func (track *outputTrack) sendPacket(packet *rtp.Packet) {
+	if track.playoutDelayID != 0 && packet.Marker {
+		_ = packet.SetExtension(track.playoutDelayID, playoutDelay) // Without it the browser selects the delay.
+	}
+	if track.history != nil {
+		track.mutex.Lock()
+		track.history[packet.SequenceNumber%historyLength] = packet
+		track.repairBytes = min(track.repairBytes+len(packet.Payload)/repairDivisor, maxRepairBytes)
+		track.mutex.Unlock()
+	}
+	_ = track.local.WriteRTP(packet) // A failed connection closes the session.
+}
+
+func (track *outputTrack) resendPacket(sequence uint16) bool {
+	track.mutex.Lock()
+	packet := track.history[sequence%historyLength]
+	isAllowed := packet != nil && packet.SequenceNumber == sequence && track.repairBytes >= len(packet.Payload)+packetOverheadBytes
+	if isAllowed {
+		track.repairBytes -= len(packet.Payload) + packetOverheadBytes
+	}
+	track.mutex.Unlock()
+	if isAllowed {
+		_ = track.local.WriteRTP(packet) // A failed connection closes the session.
+	}
+	return true
+}
+
+// readFeedback handles RTCP until the session ends. Key frame requests stop here: speakers send a key
+// frame every 2 s, whatever the size of the audience. setCongested may be nil.
+func (track *outputTrack) readFeedback(session *session, setCongested func(bool)) {
+	ssrc := uint32(track.sender.GetParameters().Encodings[0].SSRC)
+	detector := congestionDetector{setCongested: setCongested}
+	for {
+		packets, _, err := track.sender.ReadRTCP()
+		if isEndOfStream(session, err) {
+			return
+		}
+		for _, packet := range packets {
+			if nack, isNACK := packet.(*rtcp.TransportLayerNack); isNACK && nack.MediaSSRC == ssrc {
+				for _, pair := range nack.Nacks {
+					pair.Range(track.resendPacket)
+				}
+			} else if report, isReport := packet.(*rtcp.ReceiverReport); isReport && setCongested != nil {
+				detector.handleReport(report, ssrc)
+			}
+		}
+	}
+}
+
+type congestionDetector struct {
+	setCongested     func(bool)
+	lossyReportCount int
+	// endTime is zero while the viewer is not congested.
+	endTime time.Time
+}
+
+func (detector *congestionDetector) handleReport(report *rtcp.ReceiverReport, ssrc uint32) {
+	for _, block := range report.Reports {
+		if block.SSRC == ssrc && block.FractionLost >= congestionLossFraction {
+			detector.lossyReportCount++
+		} else if block.SSRC == ssrc {
+			detector.lossyReportCount = 0
+		}
+	}
+	switch isCongested := !detector.endTime.IsZero(); {
+	case detector.lossyReportCount >= 2:
+		detector.lossyReportCount, detector.endTime = 0, time.Now().Add(congestionDuration)
+		if !isCongested {
+			detector.setCongested(true)
+		}
+	case isCongested && time.Now().After(detector.endTime):
+		detector.endTime = time.Time{}
+		detector.setCongested(false)
+	}
+}

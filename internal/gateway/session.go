@@ -1,0 +1,188 @@
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/pion/interceptor"
+	"github.com/pion/interceptor/pkg/report"
+	"github.com/pion/sdp/v3"
+	"github.com/pion/webrtc/v4"
+
+	"example.com/meshrelay/internal/httpapi"
+)
+
+const (
+	// connectTimeout is the time from an answer to the end of the DTLS handshake.
+	connectTimeout = 15 * time.Second
+	// senderReportInterval keeps the reports of a viewer's eight tracks under 400 bytes a second.
+	senderReportInterval = 2 * time.Second
+
+	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
+)
+
+var (
+	opusCodec = webrtc.RTPCodecCapability{MimeType: webrtc.MimeTypeOpus, ClockRate: 48_000, Channels: 2, SDPFmtpLine: "minptime=10;useinbandfec=1"}
+	// h264Codec is Constrained Baseline. Feedback omits transport-cc, so a publisher follows REMB and
+	// does not mistake a busy processor for a congested link.
+	h264Codec = webrtc.RTPCodecCapability{
+		MimeType: webrtc.MimeTypeH264, ClockRate: 90_000, SDPFmtpLine: "level-asymmetry-allowed=1;packetization-mode=1;profile-level-id=42e01f",
+		RTCPFeedback: []webrtc.RTCPFeedback{{Type: webrtc.TypeRTCPFBNACK}, {Type: webrtc.TypeRTCPFBNACK, Parameter: "pli"}, {Type: webrtc.TypeRTCPFBGoogREMB}},
+	}
+)
+
+// session is one WHIP or WHEP resource.
+type session struct {
+	gateway *Gateway
+	id      string
+	// token must accompany every later request for the session.
+	token      string
+	connection *webrtc.PeerConnection
+	// connected is closed once media can flow, and closed when the session has ended.
+	connected, closed      chan struct{}
+	connectOnce, closeOnce sync.Once
+}
+
+// openSession registers a session that closes by itself when its connection reaches closingState,
+// fails or does not connect in time.
+func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*session, error) {
+	api, err := gateway.buildAPI(isPublisher)
+	if err != nil {
+		return nil, fmt.Errorf("configure WebRTC: %w", err)
+	}
+	connection, err := api.NewPeerConnection(webrtc.Configuration{Certificates: []webrtc.Certificate{gateway.certificate}, BundlePolicy: webrtc.BundlePolicyMaxBundle})
+	if err != nil {
+		return nil, fmt.Errorf("create peer connection: %w", err)
+	}
+	opened := &session{
+		gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), connection: connection,
+		connected: make(chan struct{}), closed: make(chan struct{}),
+	}
+	connectTimer := time.AfterFunc(connectTimeout, opened.close)
+	connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
+		isLost := state == webrtc.PeerConnectionStateDisconnected && !isPublisher
+		if isLost || state == webrtc.PeerConnectionStateFailed || state == webrtc.PeerConnectionStateClosed {
+			connectTimer.Stop()
+			opened.close()
+		} else if state == webrtc.PeerConnectionStateConnected {
+			connectTimer.Stop()
+			opened.connectOnce.Do(func() { close(opened.connected) })
+		}
+	})
+	gateway.mutex.Lock()
+	gateway.sessions[opened.id] = opened
+	isClosed := gateway.isClosed
+	gateway.mutex.Unlock()
+	if isClosed {
+		opened.close()
+		return nil, &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the program is shutting down", RetryAfter: time.Second}
+	}
+	return opened, nil
+}
+
+func (gateway *Gateway) buildAPI(isPublisher bool) (*webrtc.API, error) {
+	const opusPayloadType, h264PayloadType = 111, 102
+	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
+	if err := engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opusCodec, PayloadType: opusPayloadType}, webrtc.RTPCodecTypeAudio); err != nil {
+		return nil, err
+	}
+	if err := engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: h264Codec, PayloadType: h264PayloadType}, webrtc.RTPCodecTypeVideo); err != nil {
+		return nil, err
+	}
+	var reports interceptor.Factory
+	var extensions map[string]webrtc.RTPCodecType
+	var err error
+	if isPublisher {
+		reports, err = report.NewReceiverInterceptor(report.WithReceiverLoggerFactory(gateway.settings.LoggerFactory))
+		extensions = map[string]webrtc.RTPCodecType{
+			sdp.AudioLevelURI: webrtc.RTPCodecTypeAudio, sdp.SDESMidURI: webrtc.RTPCodecTypeVideo, sdp.SDESRTPStreamIDURI: webrtc.RTPCodecTypeVideo,
+		}
+	} else {
+		reports, err = report.NewSenderInterceptor(report.SenderInterval(senderReportInterval), report.WithSenderLoggerFactory(gateway.settings.LoggerFactory))
+		extensions = map[string]webrtc.RTPCodecType{playoutDelayURI: webrtc.RTPCodecTypeVideo}
+	}
+	if err != nil {
+		return nil, err
+	}
+	interceptors.Add(reports)
+	for uri, kind := range extensions {
+		if err := engine.RegisterHeaderExtension(webrtc.RTPHeaderExtensionCapability{URI: uri}, kind); err != nil {
+			return nil, err
+		}
+	}
+	return webrtc.NewAPI(webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(gateway.settings)), nil
+}
+
+// createAnswer applies offer, calls addTracks unless it is nil, and returns the answer with all
+// candidates.
+func (session *session) createAnswer(ctx context.Context, offer *offer, addTracks func() error) (*sdp.SessionDescription, error) {
+	connection := session.connection
+	if err := connection.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeOffer, SDP: offer.text}); err != nil {
+		return nil, httpapi.NewProblem(http.StatusBadRequest, "the SDP offer is invalid: %v", err)
+	}
+	if addTracks != nil {
+		if err := addTracks(); err != nil {
+			return nil, fmt.Errorf("add tracks: %w", err)
+		}
+	}
+	gathered := webrtc.GatheringCompletePromise(connection)
+	answer, err := connection.CreateAnswer(nil)
+	if err == nil {
+		err = connection.SetLocalDescription(answer)
+	}
+	if err != nil {
+		return nil, httpapi.NewProblem(http.StatusUnprocessableEntity, "the SDP offer cannot be answered: %v", err)
+	}
+	select {
+	case <-gathered:
+	case <-session.closed:
+		return nil, httpapi.NewProblem(http.StatusConflict, "the session ended before its answer was ready")
+	case <-ctx.Done():
+		return nil, fmt.Errorf("gather ICE candidates: %w", ctx.Err())
+	}
+	var description sdp.SessionDescription
+	if err := description.UnmarshalString(connection.LocalDescription().SDP); err != nil {
+		return nil, fmt.Errorf("parse the SDP answer: %w", err)
+	}
+	return &description, nil
+}
+
+// close ends the session. It is idempotent.
+func (session *session) close() {
+	isFirstCall := false
+	session.closeOnce.Do(func() {
+		isFirstCall = true
+		close(session.closed)
+	})
+	if !isFirstCall {
+		return
+	}
+	session.gateway.mutex.Lock()
+	delete(session.gateway.sessions, session.id)
+	session.gateway.mutex.Unlock()
+	if err := session.connection.Close(); err != nil {
+		session.gateway.config.Logger.Debug("closing a peer connection failed", "error", err)
+	}
+}
+
+func isChannelClosed(channel <-chan struct{}) bool {
+	select {
+	case <-channel:
+		return true
+	default:
+		return false
+	}
+}
+
+func findExtensionID(parameters webrtc.RTPParameters, uri string) uint8 {
+	for _, extension := range parameters.HeaderExtensions {
+		if extension.URI == uri {
+			return uint8(extension.ID)
+		}
+	}
+	return 0
+}

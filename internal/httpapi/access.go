@@ -1,0 +1,56 @@
+package httpapi
+
+import (
+	"crypto/ed25519"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/suite"
+)
+
+// GetBearerToken returns the token of the Authorization header (RFC 6750), or "".
+func GetBearerToken(request *http.Request) string {
+	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// Authenticate returns the claims of the request's bearer token if authorityKey signed it, it has not
+// expired and its role is one of roles. The caller checks the meeting and revocations.
+func Authenticate(request *http.Request, authorityKey ed25519.PublicKey, roles ...auth.Role) (auth.Claims, error) {
+	token := GetBearerToken(request)
+	if token == "" {
+		return auth.Claims{}, NewProblem(http.StatusUnauthorized, "the request has no token, expected the header \"Authorization: Bearer TOKEN\"")
+	}
+	claims, err := auth.VerifyToken(suite.Standard{}, authorityKey, token, time.Now())
+	if err != nil {
+		return auth.Claims{}, NewProblem(http.StatusUnauthorized, "%v", err)
+	}
+	if !slices.Contains(roles, claims.Role) {
+		return auth.Claims{}, NewProblem(http.StatusForbidden, "the token's role is %v, expected one of %v", claims.Role, roles)
+	}
+	return claims, nil
+}
+
+// AllowCrossOrigin lets pages of any origin call handler. That is safe for endpoints that take their
+// authority from a bearer token, because browsers never add one by themselves.
+func AllowCrossOrigin(handler http.Handler) http.Handler {
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		header := writer.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Expose-Headers", "Location, Retry-After")
+		if request.Method != http.MethodOptions {
+			handler.ServeHTTP(writer, request)
+			return
+		}
+		header.Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+		header.Set("Access-Control-Max-Age", "7200")
+		handler.ServeHTTP(writer, request)
+	})
+}

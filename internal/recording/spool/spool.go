@@ -1,13 +1,43 @@
-// Package spool is the speaker's half of the recording.
+// Package spool is the speaker's half of the recording. It performs no I/O.
+//
+// A chunk is unsaved from AddChunk until two distinct servers have acknowledged it within
+// protocol.AcknowledgmentLifetime. Meanwhile it is written to the speaker's disk, and resent to servers
+// that report it missing. Chunks of the last liveWindow come first; older ones are the backlog, of which
+// only the oldest files are in memory.
+//
+// The caller's duties:
+//
+//  1. Call AddChunk for every chunk, with or without a session.
+//  2. Keep a session to every server of the region, and carry messages both ways.
+//  3. Call HandleTimeout at GetNextDeadline.
 package spool
 
 import (
 	"time"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/protocol"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
+)
+
+const (
+	// requiredCopyCount is the number of servers whose acknowledgments make a chunk saved.
+	requiredCopyCount = 2
+	// pollInterval adds 25 ms on average to the time until a chunk is saved.
+	pollInterval = 50 * time.Millisecond
+	// idlePollInterval keeps the servers' health current while every chunk is saved.
+	idlePollInterval = 200 * time.Millisecond
+	// serverTimeout is the silence after which a server no longer counts as a holder of any chunk.
+	serverTimeout = 500 * time.Millisecond
+	// liveWindow is the age up to which a chunk has priority over the backlog.
+	liveWindow = 2 * time.Second
+	// maxWindowChunkCount bounds the live chunks and the backlog chunks that one poll covers.
+	maxWindowChunkCount = 2048
 )
 
 // Config connects a Spool to its speaker. Servers are named by their index in the speaker's region.
@@ -41,23 +71,185 @@ type Status struct {
 	DiskError string
 }
 
-// Spool tracks a speaker's chunks until they are saved.
-type Spool struct{}
+type chunkID struct {
+	stream  media.StreamID
+	counter uint32
+}
 
-// New returns a spool, and starts loading the unsaved chunks of earlier starts from env.Disk.
-func New(now clock.Instant, env node.Environment, config Config) *Spool { return &Spool{} }
+// entry is an unsaved chunk in memory.
+type entry struct {
+	chunk media.Chunk
+	file  *file
+	// addTime is 0 for a chunk that was read from the disk.
+	addTime, lastSendTime clock.Instant
+	// acknowledgmentTimes has, per server, the send time of the latest poll that found the chunk durable.
+	acknowledgmentTimes [deployment.MaxServersPerRegion]clock.Instant
+	// missingServers has a bit for each server that reported the chunk missing since it was last sent there.
+	missingServers     uint8
+	isWritten, isSaved bool
+}
+
+type serverState struct {
+	health       recording.Health
+	replyTime    clock.Instant
+	minRoundTrip time.Duration
+}
+
+// Spool tracks a speaker's chunks until they are saved.
+type Spool struct {
+	config  Config
+	files   fileQueue
+	pacer   resendPacer
+	servers []serverState
+	// live and backlog are the entries that the latest polls covered, oldest first.
+	live, backlog            []*entry
+	nextPollTime, resendTime clock.Instant
+	status                   Status
+	buffer                   []byte
+}
+
+// New returns a spool, and starts loading the unsaved chunks of earlier starts from env.Disk. Without a
+// disk it keeps unsaved chunks in memory only.
+func New(now clock.Instant, env node.Environment, config Config) *Spool {
+	spool := &Spool{config: config, servers: make([]serverState, config.ServerCount), nextPollTime: now, resendTime: clock.Never}
+	spool.files.open(env, config)
+	return spool
+}
 
 // AddChunk tracks a chunk that the caller sends live. The spool retains chunk.Body.
-func (spool *Spool) AddChunk(now clock.Instant, chunk media.Chunk) {}
+func (spool *Spool) AddChunk(now clock.Instant, chunk media.Chunk) {
+	if !segment.IsStorable(chunk) {
+		spool.files.discardedCount++
+		return
+	}
+	spool.files.addChunk(now, chunk)
+	spool.nextPollTime = min(spool.nextPollTime, now.Add(pollInterval))
+}
 
 // HandleMessage processes a reply of a server's Store. It does not retain message.
-func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte) {}
+func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte) {
+	parsed, _ := protocol.ParseMessage(message)
+	reply, isValid := parsed.(protocol.Acknowledgment)
+	if !isValid || reply.SendTime <= 0 || reply.SendTime > now || uint(server) >= uint(len(spool.servers)) ||
+		max(reply.Durable.GetCounterCount(), reply.Missing.GetCounterCount()) > maxWindowChunkCount {
+		spool.status.MalformedMessageCount++
+		return
+	}
+	roundTrip := now.Sub(reply.SendTime)
+	if roundTrip > protocol.AcknowledgmentLifetime {
+		return
+	}
+	state := &spool.servers[server]
+	if !spool.isReachable(now, server) || roundTrip < state.minRoundTrip {
+		state.minRoundTrip = roundTrip
+	}
+	// The minimum rises by about 1 ms a second, so that it follows a longer route.
+	state.minRoundTrip += 50 * time.Microsecond
+	state.health, state.replyTime = reply.Health, now
+	spool.pacer.addDelaySample(roundTrip - state.minRoundTrip)
+	if reply.Health == recording.Deleted {
+		spool.files.discardAll()
+		return
+	}
+	spool.markMissing(now, server, reply)
+	spool.markDurable(now, server, reply)
+}
+
+func (spool *Spool) markDurable(now clock.Instant, server int, reply protocol.Acknowledgment) {
+	var saved ranges.Set
+	for stream, counter := range reply.Durable.IterateCounters() {
+		unsaved := spool.files.entries[chunkID{stream, counter}]
+		if unsaved == nil {
+			continue
+		}
+		unsaved.acknowledgmentTimes[server] = max(unsaved.acknowledgmentTimes[server], reply.SendTime)
+		unsaved.missingServers &^= 1 << server
+		copyCount := 0
+		for index := range spool.servers {
+			if unsaved.isAcknowledged(now, index) {
+				copyCount++
+			}
+		}
+		if copyCount >= requiredCopyCount {
+			spool.files.markSaved(unsaved)
+			saved.AddCounter(stream, counter)
+		}
+	}
+	spool.status.SavedChunkCount += saved.GetCounterCount()
+	if note := spool.config.NoteAcknowledgment; note != nil {
+		for _, part := range reply.Durable {
+			note(now, server, part.Stream, part.First, part.End)
+		}
+	}
+	if note := spool.config.NoteChunksSaved; note != nil {
+		for _, part := range saved {
+			note(now, part.Stream, part.First, part.End)
+		}
+	}
+}
+
+func (unsaved *entry) isAcknowledged(now clock.Instant, server int) bool {
+	sendTime := unsaved.acknowledgmentTimes[server]
+	return sendTime != 0 && now.Sub(sendTime) <= protocol.AcknowledgmentLifetime
+}
+
+func (spool *Spool) isReachable(now clock.Instant, server int) bool {
+	replyTime := spool.servers[server].replyTime
+	return replyTime != 0 && now.Sub(replyTime) <= serverTimeout
+}
 
 // HandleTimeout processes every timer whose deadline is at or before now.
-func (spool *Spool) HandleTimeout(now clock.Instant) {}
+func (spool *Spool) HandleTimeout(now clock.Instant) {
+	if now >= spool.nextPollTime {
+		spool.files.maintainFiles(now)
+		spool.pollServers(now)
+	}
+	if now >= spool.resendTime {
+		spool.resendChunks(now)
+	}
+}
+
+func (spool *Spool) pollServers(now clock.Instant) {
+	spool.live, spool.backlog = spool.files.selectWindows(now, spool.live[:0], spool.backlog[:0])
+	spool.sendPoll(now, spool.live)
+	if len(spool.backlog) > 0 {
+		spool.sendPoll(now, spool.backlog)
+	}
+	spool.nextPollTime = now.Add(pollInterval)
+	if spool.files.getUnsavedBytes() == 0 {
+		spool.nextPollTime = now.Add(idlePollInterval)
+	}
+}
+
+func (spool *Spool) sendPoll(now clock.Instant, window []*entry) {
+	poll := protocol.Poll{SendTime: now}
+	for _, unsaved := range window {
+		poll.Chunks.AddCounter(unsaved.chunk.Stream, unsaved.chunk.Counter)
+	}
+	spool.buffer = poll.AppendEncoding(spool.buffer[:0])
+	for server := range spool.servers {
+		spool.config.Send(now, server, spool.buffer)
+	}
+}
 
 // GetNextDeadline returns the earliest timer deadline.
-func (spool *Spool) GetNextDeadline() clock.Instant { return clock.Never }
+func (spool *Spool) GetNextDeadline() clock.Instant { return min(spool.nextPollTime, spool.resendTime) }
 
 // GetStatus returns the state of the speaker's recording.
-func (spool *Spool) GetStatus(now clock.Instant) Status { return Status{} }
+func (spool *Spool) GetStatus(now clock.Instant) Status {
+	status := spool.status
+	status.UnsavedBytes = spool.files.getUnsavedBytes()
+	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
+	oldestTime, isOfEarlierStart := spool.files.getOldestAddTime(now)
+	status.Lag = now.Sub(oldestTime)
+	if !isOfEarlierStart && status.DiscardedChunkCount == 0 {
+		status.SavedUpTo = oldestTime
+	}
+	status.Servers = make([]recording.Health, len(spool.servers))
+	for server, state := range spool.servers {
+		if spool.isReachable(now, server) {
+			status.Servers[server] = state.health
+		}
+	}
+	return status
+}

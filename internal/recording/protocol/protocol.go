@@ -1,0 +1,159 @@
+// Package protocol defines the recording's messages. They travel as unreliable datagrams over
+// authenticated sessions, so every exchange is a request that its sender repeats.
+//
+// A speaker sends Poll and Resend to the servers of its region, and gets Acknowledgment. A server sends
+// ListRequest and FetchRequest to its siblings, and gets ListReply, or any number of Repair and then
+// FetchReply. A set that exceeds a datagram is cut short, which is safe: no message gives a meaning to
+// the absence of a counter.
+package protocol
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/meshrelay/internal/binenc"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
+)
+
+// AcknowledgmentLifetime is how long after its Poll an Acknowledgment counts. A server may lose its
+// disk right after it answers; the limit keeps that answer from pairing with a much later second one.
+const AcknowledgmentLifetime = 2 * time.Second
+
+// maxSetBytes leaves room for the fixed fields of any message.
+const maxSetBytes = recording.MaxMessageBytes - 20
+
+const (
+	pollType = iota + 1
+	acknowledgmentType
+	resendType
+	listRequestType
+	listReplyType
+	fetchRequestType
+	repairType
+	fetchReplyType
+)
+
+// Message is one of this package's message types.
+type Message interface {
+	// AppendEncoding appends at most recording.MaxMessageBytes to buffer.
+	AppendEncoding(buffer []byte) []byte
+}
+
+// Poll asks a server which of Chunks it holds.
+type Poll struct {
+	// SendTime is on the speaker's clock.
+	SendTime clock.Instant
+	Chunks   ranges.Set
+}
+
+// Acknowledgment answers the Poll of SendTime. A chunk that waits for the disk is in neither set.
+type Acknowledgment struct {
+	SendTime         clock.Instant
+	Health           recording.Health
+	Durable, Missing ranges.Set
+}
+
+// Resend carries a chunk for the recording only.
+type Resend struct{ Chunk media.Chunk }
+
+// Cursor is a position in a server's durable chunks, ordered by meeting, stream and counter.
+type Cursor struct {
+	Meeting segment.MeetingID
+	Stream  media.StreamID
+	Counter uint32
+}
+
+// ListRequest asks a sibling for the page of its durable chunks that starts at Cursor.
+type ListRequest struct {
+	RequestID uint32
+	Cursor    Cursor
+}
+
+// ListReply is one page of one meeting. If Chunks is cut short, the receiver sees HasMoreChunks.
+type ListReply struct {
+	RequestID                                 uint32
+	Meeting                                   segment.MeetingID
+	IsDeleted, HasMoreMeetings, HasMoreChunks bool
+	Chunks                                    ranges.Set
+}
+
+// FetchRequest asks a sibling for some of Chunks.
+type FetchRequest struct {
+	RequestID uint32
+	Meeting   segment.MeetingID
+	// IsNewestFirst selects the end of the log at which the sibling starts.
+	IsNewestFirst bool
+	Chunks        ranges.Set
+}
+
+// Repair carries one chunk of a FetchRequest.
+type Repair struct {
+	Meeting segment.MeetingID
+	Chunk   media.Chunk
+}
+
+// FetchReply follows the Repair messages of a FetchRequest.
+type FetchReply struct {
+	RequestID uint32
+	// HasChunks is false if the sibling holds none of the requested chunks.
+	HasChunks bool
+}
+
+// AppendEncoding implements Message.
+func (message Poll) AppendEncoding(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, pollType), uint64(message.SendTime))
+	buffer, _ = ranges.AppendSet(buffer, message.Chunks, maxSetBytes/2)
+	return buffer
+}
+
+// AppendEncoding implements Message.
+func (message Acknowledgment) AppendEncoding(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, acknowledgmentType, byte(message.Health)), uint64(message.SendTime))
+	buffer, _ = ranges.AppendSet(buffer, message.Durable, maxSetBytes/2)
+	buffer, _ = ranges.AppendSet(buffer, message.Missing, maxSetBytes/2)
+	return buffer
+}
+
+// AppendEncoding implements Message.
+func (message Resend) AppendEncoding(buffer []byte) []byte {
+	return segment.AppendChunk(append(buffer, resendType), message.Chunk)
+}
+
+func appendRequestHeader(buffer []byte, messageType byte, requestID uint32, meeting segment.MeetingID) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint32(append(buffer, messageType), requestID), uint64(meeting))
+}
+
+// AppendEncoding implements Message.
+func (message ListRequest) AppendEncoding(buffer []byte) []byte {
+	buffer = appendRequestHeader(buffer, listRequestType, message.RequestID, message.Cursor.Meeting)
+	return binary.BigEndian.AppendUint32(media.AppendStreamID(buffer, message.Cursor.Stream), message.Cursor.Counter)
+}
+
+// AppendEncoding implements Message.
+func (message ListReply) AppendEncoding(buffer []byte) []byte {
+	buffer = appendRequestHeader(buffer, listReplyType, message.RequestID, message.Meeting)
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.IsDeleted), message.HasMoreMeetings)
+	buffer, rest := ranges.AppendSet(buffer, message.Chunks, maxSetBytes)
+	return binenc.AppendBool(buffer, message.HasMoreChunks || len(rest) > 0)
+}
+
+// AppendEncoding implements Message.
+func (message FetchRequest) AppendEncoding(buffer []byte) []byte {
+	buffer = appendRequestHeader(buffer, fetchRequestType, message.RequestID, message.Meeting)
+	buffer, _ = ranges.AppendSet(binenc.AppendBool(buffer, message.IsNewestFirst), message.Chunks, maxSetBytes)
+	return buffer
+}
+
+// AppendEncoding implements Message.
+func (message Repair) AppendEncoding(buffer []byte) []byte {
+	return segment.AppendChunk(binary.BigEndian.AppendUint64(append(buffer, repairType), uint64(message.Meeting)), message.Chunk)
+}
+
+// AppendEncoding implements Message.
+func (message FetchReply) AppendEncoding(buffer []byte) []byte {
+	return binenc.AppendBool(binary.BigEndian.AppendUint32(append(buffer, fetchReplyType), message.RequestID), message.HasChunks)
+}

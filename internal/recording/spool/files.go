@@ -1,0 +1,306 @@
+package spool
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
+)
+
+const (
+	// A file takes no more chunks after maxFileBytes or maxFileAge. It is removed once all are saved.
+	maxFileBytes = 1 << 20
+	maxFileAge   = 10 * time.Second
+	// maxFileCount bounds the spool at 8 GiB, about 13 hours of a speaker's streams.
+	maxFileCount = 8192
+	// backlogFileCount is the number of oldest files that stay in memory to be resent.
+	backlogFileCount = 2
+	// maxResidentBytes bounds memory when the disk fails or falls behind: about 6 minutes of media.
+	maxResidentBytes = 64 << 20
+	// writeInterval is about the amount of unsaved media that a crash of the speaker loses.
+	writeInterval      = 100 * time.Millisecond
+	writeRetryInterval = time.Second
+)
+
+// file is a group of chunks that share a segment on the speaker's disk.
+type file struct {
+	name string
+	salt segment.Salt
+	// entries is empty unless isLoaded. It may include saved entries until the next maintainFiles.
+	entries []*entry
+	// firstAddTime is 0 for a file of an earlier start.
+	firstAddTime, lastAddTime clock.Instant
+	addedBytes, unsavedBytes  int64
+	// unsavedCount is 0 for a file of an earlier start that is not loaded yet.
+	unsavedCount int
+	// needsRewrite is true after a failed write, which leaves the file's contents unknown.
+	isLoaded, isOnDisk, hasUnwrittenEntries, needsRewrite, isDropped bool
+}
+
+// fileQueue holds the unsaved chunks, oldest first. It has at most one read or write in flight.
+type fileQueue struct {
+	env node.Environment
+	// namePrefix names the meeting and the speaker; startID makes this start's names unique.
+	namePrefix, startID string
+	nextSequence        int
+	files               []*file
+	// current takes new chunks. It is nil or the last of files.
+	current *file
+	entries map[chunkID]*entry
+	// saved keeps a reloaded file from reporting chunks as saved a second time.
+	saved             ranges.Set
+	residentBytes     int64
+	isListing, isBusy bool
+	nextWriteTime     clock.Instant
+	startTime         clock.Instant
+	discardedCount    uint64
+	diskError         string
+}
+
+func (queue *fileQueue) open(env node.Environment, config Config) {
+	queue.env, queue.entries = env, make(map[chunkID]*entry)
+	queue.namePrefix = fmt.Sprintf("spool-%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
+	queue.startID = fmt.Sprintf("%08x%08x", uint32(env.GetWallTime().Unix()), env.Random.Uint32())
+	if env.Disk == nil {
+		return
+	}
+	queue.isListing = true
+	env.Disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(now clock.Instant, result node.DiskResult) {
+		queue.isListing, queue.startTime = false, now
+		queue.noteDiskResult("list", result.Err)
+		var earlier []*file
+		for _, info := range result.Files {
+			if strings.HasPrefix(info.Name, queue.namePrefix) && strings.HasSuffix(info.Name, ".seg") {
+				earlier = append(earlier, &file{name: info.Name, unsavedBytes: info.SizeBytes, isOnDisk: true})
+			}
+		}
+		queue.files = append(earlier, queue.files...)
+	})
+}
+
+func (queue *fileQueue) noteDiskResult(operation string, err error) {
+	if err == nil {
+		queue.diskError = ""
+		return
+	}
+	if queue.diskError == "" {
+		queue.env.Logger.Warn("spool disk failed", "operation", operation, "error", err)
+	}
+	queue.diskError = err.Error()
+}
+
+func (queue *fileQueue) addChunk(now clock.Instant, chunk media.Chunk) {
+	if queue.current == nil || queue.current.addedBytes >= maxFileBytes {
+		name := fmt.Sprintf("%s%s-%08x.seg", queue.namePrefix, queue.startID, queue.nextSequence)
+		queue.nextSequence++
+		queue.current = &file{name: name, salt: segment.Salt(queue.env.Random.Uint32()), firstAddTime: now, isLoaded: true}
+		queue.files = append(queue.files, queue.current)
+	}
+	current := queue.current
+	current.lastAddTime, current.hasUnwrittenEntries = now, true
+	current.addedBytes += int64(segment.RecordOverheadBytes + len(chunk.Body))
+	queue.addEntry(&entry{chunk: chunk, file: current, addTime: now, lastSendTime: now})
+}
+
+func (queue *fileQueue) addEntry(added *entry) {
+	id := chunkID{added.chunk.Stream, added.chunk.Counter}
+	if queue.entries[id] != nil || queue.saved.HasCounter(id.stream, id.counter) {
+		return
+	}
+	queue.entries[id] = added
+	added.file.entries = append(added.file.entries, added)
+	added.file.unsavedCount++
+	added.file.unsavedBytes += int64(len(added.chunk.Body))
+	queue.residentBytes += int64(len(added.chunk.Body))
+}
+
+func (queue *fileQueue) releaseEntry(released *entry) {
+	delete(queue.entries, chunkID{released.chunk.Stream, released.chunk.Counter})
+	queue.residentBytes -= int64(len(released.chunk.Body))
+}
+
+func (queue *fileQueue) markSaved(saved *entry) {
+	queue.releaseEntry(saved)
+	queue.saved.AddCounter(saved.chunk.Stream, saved.chunk.Counter)
+	saved.isSaved = true
+	saved.file.unsavedCount--
+	saved.file.unsavedBytes -= int64(len(saved.chunk.Body))
+}
+
+func (queue *fileQueue) unloadFile(target *file) {
+	for _, unsaved := range target.entries {
+		if !unsaved.isSaved {
+			queue.releaseEntry(unsaved)
+		}
+	}
+	target.entries, target.isLoaded = nil, false
+}
+
+// dropFile forgets target and removes it from the disk. The caller removes it from queue.files.
+func (queue *fileQueue) dropFile(target *file) {
+	queue.unloadFile(target)
+	queue.discardedCount += uint64(target.unsavedCount)
+	target.isDropped = true
+	if target == queue.current {
+		queue.current = nil
+	}
+	if target.isOnDisk {
+		// A file that outlives a failed removal is loaded, found saved and removed after the next start.
+		queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: target.name}, func(clock.Instant, node.DiskResult) {})
+	}
+}
+
+func (queue *fileQueue) discardAll() {
+	for _, target := range queue.files {
+		queue.dropFile(target)
+	}
+	queue.files = nil
+}
+
+// maintainFiles removes saved files, keeps memory within its bound, and starts the next read or write.
+func (queue *fileQueue) maintainFiles(now clock.Instant) {
+	if queue.current != nil && now.Sub(queue.current.firstAddTime) > maxFileAge {
+		queue.current = nil
+	}
+	for index, target := range queue.files {
+		target.entries = slices.DeleteFunc(target.entries, func(candidate *entry) bool { return candidate.isSaved })
+		isClosed := target.isLoaded && target != queue.current
+		switch {
+		case isClosed && target.unsavedCount == 0, index < len(queue.files)-maxFileCount:
+			queue.dropFile(target)
+		case isClosed && target.hasUnwrittenEntries && queue.residentBytes > maxResidentBytes:
+			queue.env.Logger.Error("unsaved chunks discarded", "chunk_count", target.unsavedCount, "disk_error", queue.diskError)
+			queue.dropFile(target)
+		case isClosed && !target.hasUnwrittenEntries && index >= backlogFileCount && now.Sub(target.lastAddTime) > liveWindow:
+			queue.unloadFile(target)
+		}
+	}
+	queue.files = slices.DeleteFunc(queue.files, func(candidate *file) bool { return candidate.isDropped })
+	if queue.env.Disk == nil || queue.isListing || queue.isBusy {
+		return
+	}
+	backlog := queue.files[:min(len(queue.files), backlogFileCount)]
+	if index := slices.IndexFunc(backlog, func(candidate *file) bool { return !candidate.isLoaded }); index >= 0 {
+		queue.loadFile(backlog[index])
+	} else if index := slices.IndexFunc(queue.files, hasUnwrittenEntries); index >= 0 && now >= queue.nextWriteTime {
+		queue.writeFile(now, queue.files[index])
+	}
+}
+
+func hasUnwrittenEntries(target *file) bool {
+	return target.hasUnwrittenEntries && len(target.entries) > 0
+}
+
+func (queue *fileQueue) loadFile(target *file) {
+	queue.isBusy = true
+	request := node.DiskRequest{Operation: node.DiskRead, Name: target.name, Length: 2 * maxFileBytes}
+	queue.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) {
+		queue.isBusy = false
+		if target.isDropped {
+			return
+		}
+		expectedCount := target.unsavedCount
+		target.isLoaded, target.unsavedCount, target.unsavedBytes = true, 0, 0
+		chunks, err := segment.ScanChunks(result.Data)
+		if err = cmp.Or(result.Err, err); err != nil {
+			queue.noteDiskResult("read", err)
+			target.isOnDisk = false // Leaves the file for the next start.
+			queue.discardedCount += uint64(max(expectedCount, 1))
+			return
+		}
+		for chunk := range chunks {
+			queue.addEntry(&entry{chunk: chunk, file: target, isWritten: true})
+		}
+		queue.discardedCount += uint64(max(expectedCount-target.unsavedCount, 0))
+	})
+}
+
+// writeFile makes target's unsaved entries durable.
+func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
+	request := node.DiskRequest{Operation: node.DiskAppend, Name: target.name}
+	if target.needsRewrite {
+		request.Operation = node.DiskReplace
+	}
+	if target.needsRewrite || !target.isOnDisk {
+		request.Data = segment.AppendHeader(nil, target.salt)
+	}
+	for _, unsaved := range target.entries {
+		if target.needsRewrite || !unsaved.isWritten {
+			request.Data, unsaved.isWritten = segment.AppendRecord(request.Data, target.salt, unsaved.chunk), true
+		}
+	}
+	addedBytes := target.addedBytes
+	target.isOnDisk, queue.isBusy = true, true
+	if target == queue.current {
+		queue.nextWriteTime = now.Add(writeInterval)
+	}
+	var writeError error
+	queue.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) { writeError = result.Err })
+	queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskSync, Name: target.name}, func(now clock.Instant, result node.DiskResult) {
+		err := cmp.Or(writeError, result.Err)
+		queue.noteDiskResult("write", err)
+		queue.isBusy, target.needsRewrite = false, err != nil
+		target.hasUnwrittenEntries = err != nil || target.addedBytes != addedBytes
+		if err != nil {
+			queue.nextWriteTime = now.Add(writeRetryInterval)
+		}
+	})
+}
+
+// selectWindows appends the newest entries of the last liveWindow to live, and the oldest other entries
+// to backlog. It follows maintainFiles, so no entry is saved.
+func (queue *fileQueue) selectWindows(now clock.Instant, live, backlog []*entry) (newLive, newBacklog []*entry) {
+newest:
+	for _, source := range slices.Backward(queue.files) {
+		for _, unsaved := range slices.Backward(source.entries) {
+			if unsaved.addTime == 0 || now.Sub(unsaved.addTime) > liveWindow || len(live) == maxWindowChunkCount {
+				break newest
+			}
+			live = append(live, unsaved)
+		}
+	}
+	slices.Reverse(live)
+	for _, source := range queue.files[:min(len(queue.files), backlogFileCount)] {
+		for _, unsaved := range source.entries {
+			if len(backlog) == maxWindowChunkCount || len(live) > 0 && unsaved == live[0] {
+				return live, backlog
+			}
+			backlog = append(backlog, unsaved)
+		}
+	}
+	return live, backlog
+}
+
+func (queue *fileQueue) getUnsavedBytes() int64 {
+	var total int64
+	for _, source := range queue.files {
+		total += source.unsavedBytes
+	}
+	return total
+}
+
+// getOldestAddTime returns a time at or before which the oldest unsaved chunk was added, or now if
+// there is none. For a chunk of an earlier start it returns the time of this start.
+func (queue *fileQueue) getOldestAddTime(now clock.Instant) (addTime clock.Instant, isOfEarlierStart bool) {
+	for _, source := range queue.files {
+		if source.unsavedBytes == 0 {
+			continue
+		}
+		if source.firstAddTime == 0 {
+			return queue.startTime, true
+		}
+		index := slices.IndexFunc(source.entries, func(candidate *entry) bool { return !candidate.isSaved })
+		if index < 0 {
+			return source.firstAddTime, false
+		}
+		return max(source.entries[index].addTime, source.firstAddTime), false
+	}
+	return now, queue.isListing
+}

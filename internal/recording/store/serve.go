@@ -1,0 +1,97 @@
+package store
+
+import (
+	"slices"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording/protocol"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+// maxRepairCount is the burst of chunks that answers one request. The bursts of two siblings fit a
+// default socket buffer with room left for live packets.
+const maxRepairCount = 32
+
+func (store *Store) answerListRequest(now clock.Instant, sibling int, request protocol.ListRequest) {
+	reply := protocol.ListReply{RequestID: request.RequestID, Meeting: store.current.id}
+	if index, isFound := store.findMeeting(request.Cursor.Meeting); index < len(store.meetings) {
+		log := store.meetings[index]
+		reply.Meeting, reply.IsDeleted, reply.HasMoreMeetings, reply.Chunks = log.id, log.isDeleted, index+1 < len(store.meetings), log.durable
+		if isFound {
+			reply.Chunks = log.durable.GetRangesAfter(request.Cursor.Stream, request.Cursor.Counter)
+		}
+	}
+	store.sendToSibling(now, sibling, reply)
+}
+
+// answerFetchRequest sends requested chunks from one segment. It drops the request if that segment must
+// be read while another read is in flight.
+func (store *Store) answerFetchRequest(now clock.Instant, sibling int, request protocol.FetchRequest) {
+	file := store.selectSegment(request)
+	switch {
+	case file == nil:
+		store.sendToSibling(now, sibling, protocol.FetchReply{RequestID: request.RequestID})
+	case file.chunks != nil:
+		store.sendRepairs(now, sibling, request, file.chunks[:file.durableCount])
+	case !store.isReading:
+		store.isReading = true
+		store.readSegment(file, func(now clock.Instant, chunks []media.Chunk, found ranges.Set) {
+			store.isReading = false
+			if file.log.isDeleted {
+				return
+			}
+			if len(file.durable.GetDifference(found)) > 0 {
+				store.forgetCorruptChunks(now, file, found)
+			}
+			store.cacheSegment(file, chunks)
+			store.sendRepairs(now, sibling, request, chunks)
+		})
+	}
+}
+
+// selectSegment returns a segment that holds some of the requested chunks, or nil. It prefers one that is
+// in memory, so that a segment is read only once.
+func (store *Store) selectSegment(request protocol.FetchRequest) *segmentFile {
+	log := store.getMeeting(request.Meeting)
+	isUseful := func(file *segmentFile) bool {
+		return file != nil && file.log == log && len(request.Chunks.GetIntersection(file.durable)) > 0
+	}
+	for _, file := range []*segmentFile{store.cached[0], store.cached[1], log.open} {
+		if isUseful(file) {
+			return file
+		}
+	}
+	iterate := slices.All[[]*segmentFile]
+	if request.IsNewestFirst {
+		iterate = slices.Backward[[]*segmentFile]
+	}
+	for _, file := range iterate(log.segments) {
+		if isUseful(file) {
+			return file
+		}
+	}
+	return nil
+}
+
+func (store *Store) sendRepairs(now clock.Instant, sibling int, request protocol.FetchRequest, chunks []media.Chunk) {
+	sentCount := 0
+	for _, chunk := range chunks {
+		if request.Chunks.HasCounter(chunk.Stream, chunk.Counter) {
+			store.sendToSibling(now, sibling, protocol.Repair{Meeting: request.Meeting, Chunk: chunk})
+			if sentCount++; sentCount == maxRepairCount {
+				break
+			}
+		}
+	}
+	store.sendToSibling(now, sibling, protocol.FetchReply{RequestID: request.RequestID, HasChunks: sentCount > 0})
+}
+
+// cacheSegment keeps the chunks of a closed segment in memory, in place of the oldest cached ones.
+func (store *Store) cacheSegment(file *segmentFile, chunks []media.Chunk) {
+	if evicted := store.cached[1]; evicted != nil && evicted != store.cached[0] {
+		evicted.chunks = nil
+	}
+	store.cached = [2]*segmentFile{file, store.cached[0]}
+	file.chunks, file.durableCount = chunks, len(chunks)
+}

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
+)
+
+const (
+	// targetSegmentBytes is the unit in which siblings and exports read the log.
+	targetSegmentBytes = 4 << 20
+	// groupInterval is the time for which chunks gather before one fsync.
+	groupInterval = 20 * time.Millisecond
+	// maxPendingBytes bounds the chunks that wait for a slow disk: 30 s of 6 speakers.
+	maxPendingBytes   = 32 << 20
+	slowDiskThreshold = time.Second
+	// diskRetryInterval is the time after a failed request during which the disk is not used.
+	diskRetryInterval = 500 * time.Millisecond
+)
+
+// segmentFile is one segment. A file is never appended to after a restart or a failed write, so a torn
+// record can only be at its end.
+type segmentFile struct {
+	log  *meetingLog
+	name segment.FileName
+	// durable lists the chunks in the first durableBytes.
+	durable      ranges.Set
+	durableBytes int
+	// data and chunks are set while the segment is written or cached. The bodies alias data.
+	data   []byte
+	chunks []media.Chunk
+	salt   segment.Salt
+	// durableCount is the number of chunks that are durable.
+	durableCount int
+}
+
+// writerState is the group commit. At most one append and its fsync are in flight.
+type writerState struct {
+	// queue has the segments with pending chunks, oldest first.
+	queue        []*segmentFile
+	pendingBytes int
+	// pendingSince is when the oldest pending chunk arrived, or a later time at which the disk made progress.
+	pendingSince, flushTime, retryTime clock.Instant
+	isBusy                             bool
+	// err is the result of the last write.
+	err error
+}
+
+// appendChunk makes chunk pending, and reports whether it was new and accepted.
+func (store *Store) appendChunk(now clock.Instant, log *meetingLog, chunk media.Chunk) bool {
+	writer := &store.writer
+	if log.isDeleted || log.accepted.HasCounter(chunk.Stream, chunk.Counter) {
+		return false
+	}
+	if writer.pendingBytes >= maxPendingBytes || now < writer.retryTime {
+		store.status.DroppedChunkCount++
+		return false
+	}
+	if log.open == nil || len(log.open.data) >= targetSegmentBytes {
+		store.openSegment(log)
+	}
+	file := log.open
+	if !slices.Contains(writer.queue, file) {
+		writer.queue = append(writer.queue, file)
+	}
+	if writer.pendingBytes == 0 {
+		writer.pendingSince = now
+	}
+	file.data = segment.AppendRecord(file.data, file.salt, chunk)
+	chunk.Body = file.data[len(file.data)-len(chunk.Body):]
+	file.chunks = append(file.chunks, chunk)
+	log.accepted.AddCounter(chunk.Stream, chunk.Counter)
+	writer.pendingBytes += len(chunk.Body)
+	if !writer.isBusy {
+		writer.flushTime = min(writer.flushTime, now.Add(groupInterval))
+	}
+	return true
+}
+
+func (store *Store) openSegment(log *meetingLog) {
+	previous := log.open
+	log.open = &segmentFile{log: log, salt: segment.Salt(store.env.Random.Uint32())}
+	log.segments = append(log.segments, log.open)
+	if previous != nil {
+		// A meeting that has filled one segment will fill the next, so the buffer is not grown in steps.
+		log.open.data = make([]byte, 0, targetSegmentBytes+segment.RecordOverheadBytes+media.MaxBodyBytes)
+		if !slices.Contains(store.writer.queue, previous) {
+			store.closeSegment(previous)
+		}
+	}
+	log.open.data = segment.AppendHeader(log.open.data, log.open.salt)
+}
+
+// closeSegment writes the index of a segment that has no pending chunks and takes no more.
+func (store *Store) closeSegment(file *segmentFile) {
+	file.data, file.durable = nil, slices.Clone(file.durable)
+	store.cacheSegment(file, file.chunks[:file.durableCount])
+	store.writeIndex(file)
+}
+
+// writeIndex ignores a failure, after which the next start scans the segment.
+func (store *Store) writeIndex(file *segmentFile) {
+	data := segment.EncodeIndex(segment.Index{SizeBytes: int64(file.durableBytes), Chunks: file.durable})
+	store.env.Disk.Submit(node.DiskRequest{Operation: node.DiskReplace, Name: file.name.GetIndexName().String(), Data: data}, ignoreResult)
+}
+
+func ignoreResult(clock.Instant, node.DiskResult) {}
+
+// flushSegment appends the pending chunks of the oldest segment that has any, and syncs it.
+func (store *Store) flushSegment(now clock.Instant) {
+	writer := &store.writer
+	writer.flushTime = clock.Never
+	if len(writer.queue) == 0 || writer.isBusy {
+		return
+	}
+	if !store.isListed {
+		writer.flushTime = now.Add(groupInterval)
+		return
+	}
+	file := writer.queue[0]
+	if file.durableBytes == 0 {
+		file.name = segment.FileName{Meeting: file.log.id, Sequence: file.log.nextSequence, Type: segment.SegmentFile}
+		file.log.nextSequence++
+	}
+	writer.isBusy = true
+	name, endBytes, endCount, startTime := file.name.String(), len(file.data), len(file.chunks), now
+	var appendError error
+	store.env.Disk.Submit(node.DiskRequest{Operation: node.DiskAppend, Name: name, Data: file.data[file.durableBytes:endBytes:endBytes]},
+		func(_ clock.Instant, result node.DiskResult) { appendError = result.Err })
+	store.env.Disk.Submit(node.DiskRequest{Operation: node.DiskSync, Name: name}, func(now clock.Instant, result node.DiskResult) {
+		writer.isBusy = false
+		if err := cmp.Or(appendError, result.Err); err != nil {
+			store.handleWriteFailure(now, file, err)
+		} else if !file.log.isDeleted {
+			store.commitChunks(file, endBytes, endCount)
+		}
+		if len(writer.queue) > 0 {
+			writer.pendingSince, writer.flushTime = startTime, max(now, startTime.Add(groupInterval))
+		}
+	})
+}
+
+// commitChunks marks the first endCount chunks of file, which end at endBytes, as durable.
+func (store *Store) commitChunks(file *segmentFile, endBytes, endCount int) {
+	writer := &store.writer
+	for _, chunk := range file.chunks[file.durableCount:endCount] {
+		file.durable.AddCounter(chunk.Stream, chunk.Counter)
+		file.log.durable.AddCounter(chunk.Stream, chunk.Counter)
+		writer.pendingBytes -= len(chunk.Body)
+		store.status.StoredChunkCount++
+	}
+	file.durableBytes, file.durableCount = endBytes, endCount
+	if writer.err != nil {
+		writer.err = nil
+		store.env.Logger.Info("recording disk recovered")
+	}
+	writer.queue = writer.queue[1:]
+	if endCount < len(file.chunks) {
+		writer.queue = append(writer.queue, file)
+	} else if file != file.log.open {
+		store.closeSegment(file)
+	}
+}
+
+// handleWriteFailure drops every pending chunk. After a failed fsync the kernel may show data that is not
+// on the disk, and a second fsync may succeed without writing it, so the segment is cut back to its
+// durable length and never synced again.
+func (store *Store) handleWriteFailure(now clock.Instant, failed *segmentFile, err error) {
+	if store.writer.err == nil {
+		store.env.Logger.Error("recording disk failed", "file", failed.name.String(), "error", err)
+	}
+	store.writer.err, store.writer.retryTime = err, now.Add(diskRetryInterval)
+	request := node.DiskRequest{Operation: node.DiskTruncate, Name: failed.name.String(), Offset: int64(failed.durableBytes)}
+	if failed.durableBytes == 0 {
+		request.Operation = node.DiskRemove
+	}
+	store.env.Disk.Submit(request, ignoreResult)
+	for _, file := range store.writer.queue {
+		store.status.DroppedChunkCount += uint64(len(file.chunks) - file.durableCount)
+		log := file.log
+		log.accepted = slices.Clone(log.durable)
+		if file == log.open {
+			log.open = nil
+		}
+		if file.durableBytes > 0 {
+			store.closeSegment(file)
+		} else {
+			log.segments = slices.DeleteFunc(log.segments, func(candidate *segmentFile) bool { return candidate == file })
+		}
+	}
+	store.writer.queue, store.writer.pendingBytes = nil, 0
+}

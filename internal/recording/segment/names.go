@@ -82,21 +82,22 @@ type RegionNames struct {
 	Servers []string `json:"servers"`
 }
 
-// GetRegionNames lists the regions and servers of a deployment.
-func GetRegionNames(servers *deployment.Deployment) []RegionNames {
-	regions := make([]RegionNames, len(servers.Regions))
-	for index, region := range servers.Regions {
-		regions[index].Name = region.Name
+// NewIdentity returns the identity of server id.
+func NewIdentity(servers *deployment.Deployment, id deployment.ServerID) Identity {
+	identity := Identity{Version: Version, Region: int(id.Region), Server: int(id.Index)}
+	for _, region := range servers.Regions {
+		names := RegionNames{Name: region.Name}
 		for _, server := range region.Servers {
-			regions[index].Servers = append(regions[index].Servers, server.Name)
+			names.Servers = append(names.Servers, server.Name)
 		}
+		identity.Regions = append(identity.Regions, names)
 	}
-	return regions
+	return identity
 }
 
-// EncodeIdentity returns the contents of the identity file of server id.
-func EncodeIdentity(servers *deployment.Deployment, id deployment.ServerID) []byte {
-	data, err := json.Marshal(Identity{Version: Version, Region: int(id.Region), Server: int(id.Index), Regions: GetRegionNames(servers)})
+// EncodeIdentity returns the contents of an identity file.
+func EncodeIdentity(identity Identity) []byte {
+	data, err := json.Marshal(identity)
 	if err != nil {
 		panic(err) // Identity holds only strings and integers.
 	}

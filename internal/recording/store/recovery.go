@@ -41,7 +41,7 @@ func (store *Store) listFiles() {
 				stored = append(stored, storedSegment{name: name, sizeBytes: info.SizeBytes})
 			}
 		}
-		identity := segment.EncodeIdentity(store.config.Deployment, store.config.ID)
+		identity := segment.EncodeIdentity(segment.NewIdentity(store.config.Deployment, store.config.ID))
 		store.env.Disk.Submit(node.DiskRequest{Operation: node.DiskReplace, Name: segment.IdentityFileName, Data: identity}, ignoreResult)
 		store.recoverSegments(now, stored)
 	})

@@ -235,3 +235,11 @@ func (store *Store) GetStatus(now clock.Instant) Status {
 	}
 	return status
 }
+
+// GetDurableChunks returns a copy of the set of a meeting's chunks that are on this server's disk.
+func (store *Store) GetDurableChunks(meeting string) ranges.Set {
+	if index, isFound := store.findMeeting(segment.GetMeetingID(meeting)); isFound {
+		return slices.Clone(store.meetings[index].durable)
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+const (
+	// controlTimeout bounds a listing or a deletion, so that a paused server delays a command only briefly.
+	controlTimeout = 20 * time.Second
+	// segmentTimeout lets prefetchCount segments share a link of 2 Mbit/s.
+	segmentTimeout = 2 * time.Minute
+	// maxListingBytes is enough for 100,000 segments.
+	maxListingBytes = 64 << 20
+	maxErrorBytes   = 512
+)
+
+// errUnreachable marks a failure of the connection, after which a source's other segments are not tried.
+var errUnreachable = errors.New("server is unreachable")
+
+// ServerSource is a running server, reached through the API of NewHandler.
+type ServerSource struct {
+	Name string
+	// URL is the server's base URL.
+	URL string
+	// Token is an operator's or a producer's.
+	Token  string
+	Client *http.Client
+}
+
+func (source ServerSource) String() string { return source.Name }
+
+// sendRequest passes a successful response to readBody.
+func (source ServerSource) sendRequest(ctx context.Context, timeout time.Duration, method, path string, readBody func(*http.Response) error) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(source.URL, "/")+PathPrefix+path, nil)
+	if err != nil {
+		return fmt.Errorf("build request: %w", err)
+	}
+	request.Header.Set("Authorization", "Bearer "+source.Token)
+	response, err := source.Client.Do(request)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	defer func() { _ = response.Body.Close() }()
+	if response.StatusCode >= http.StatusMultipleChoices {
+		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone is enough if this fails.
+		return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+	}
+	if err := readBody(response); err != nil {
+		return fmt.Errorf("%w: %w", errUnreachable, err)
+	}
+	return nil
+}
+
+// ListFiles implements Source.
+func (source ServerSource) ListFiles(ctx context.Context, meeting string) (listing Listing, err error) {
+	err = source.sendRequest(ctx, controlTimeout, http.MethodGet, url.PathEscape(meeting), func(response *http.Response) error {
+		return json.NewDecoder(io.LimitReader(response.Body, maxListingBytes)).Decode(&listing)
+	})
+	return listing, err
+}
+
+// ReadSegment implements Source.
+func (source ServerSource) ReadSegment(ctx context.Context, meeting, name string) (data []byte, err error) {
+	err = source.sendRequest(ctx, segmentTimeout, http.MethodGet, url.PathEscape(meeting)+"/"+url.PathEscape(name), func(response *http.Response) (readError error) {
+		data, readError = readSegmentData(response.Body, name, response.ContentLength)
+		return readError
+	})
+	return data, err
+}
+
+// DeleteMeeting deletes the meeting's recording on this server, which passes the deletion to its siblings.
+func (source ServerSource) DeleteMeeting(ctx context.Context, meeting string) error {
+	return source.sendRequest(ctx, controlTimeout, http.MethodDelete, url.PathEscape(meeting), func(*http.Response) error { return nil })
+}

@@ -1,0 +1,208 @@
+package checker
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/testbed/plan"
+)
+
+// maxClockError is how far the clocks of two workers may differ before a frame counts as played
+// before its capture.
+const maxClockError = 100 * time.Millisecond
+
+// attendeeRecord is what a Summary keeps of one stay.
+type attendeeRecord struct {
+	Host Host
+	Site int
+	Stay Period
+	// FirstAudio and FirstPicture are the times of the first playout, or plan.Never.
+	FirstAudio, FirstPicture time.Duration
+	// The next four cover the measured time.
+	AudioOwed, AudioOnTime, QualityChangeCount, ReceivedBytes int64
+	// StartupMain and StartupThumbnails hold the video slots from 2 s after the start until every stream
+	// has had a key frame. Only the speakers' logs tell from which slot video is owed.
+	StartupMain       []mainOutcome
+	StartupThumbnails []thumbnailOutcome
+}
+
+// playoutPosition is the player's state for one speaker and kind.
+type playoutPosition struct {
+	epoch media.Epoch
+	// nextCounter follows the last chunk played or skipped.
+	nextCounter uint32
+	// nextDecodableIndex is the index of the delta frame that can be decoded next, or 0.
+	nextDecodableIndex uint32
+	hasPlayed          bool
+}
+
+// Attendee is the media.Player of one attendee.
+type Attendee struct {
+	shard  *Shard
+	sums   *group
+	record attendeeRecord
+	// positions is indexed by speaker ID - 1 and kind.
+	positions [][media.KindCount]playoutPosition
+	window    slotWindow
+	// owedFrom is the earliest capture time that is owed, and plan.Never during an exemption.
+	owedFrom       time.Duration
+	exemptionCount int
+	isMisbehaving  bool
+	isReduced      bool
+	hasLeft        bool
+	rescues        rescueState
+}
+
+// AddAttendee starts a stay now. site is plan.NoSite or identifies a site within the whole run.
+func (shard *Shard) AddAttendee(host Host, site int) *Attendee {
+	now := shard.getTime()
+	attendee := &Attendee{
+		shard: shard, sums: shard.getGroup(host), owedFrom: now + startDelay,
+		record:    attendeeRecord{Host: host, Site: site, Stay: Period{now, plan.Never}, FirstAudio: plan.Never, FirstPicture: plan.Never},
+		positions: make([][media.KindCount]playoutPosition, len(shard.meeting.phases)),
+		window:    newSlotWindow(shard.meeting, host.Region, now),
+	}
+	if previous := shard.attendees[host.Index]; previous != nil {
+		previous.endStay(now)
+	}
+	shard.attendees[host.Index] = attendee
+	return attendee
+}
+
+// NoteLeave ends the stay now. Later playout is still checked for violations.
+func (attendee *Attendee) NoteLeave() { attendee.endStay(attendee.shard.getTime()) }
+
+func (attendee *Attendee) endStay(now time.Duration) {
+	if attendee.hasLeft {
+		return
+	}
+	attendee.settleSlots(now)
+	attendee.hasLeft, attendee.record.Stay.End = true, now
+	record := attendee.record
+	attendee.shard.summary.Attendees = append(attendee.shard.summary.Attendees, &record)
+}
+
+// BeginExemption reports that the attendee is paused: nothing is owed until 2 s after the matching
+// EndExemption. Exemptions may overlap.
+func (attendee *Attendee) BeginExemption() {
+	attendee.settleSlots(attendee.shard.getTime())
+	attendee.exemptionCount++
+	attendee.owedFrom = plan.Never
+}
+
+// EndExemption ends what one BeginExemption began.
+func (attendee *Attendee) EndExemption() {
+	now := attendee.shard.getTime()
+	attendee.settleSlots(now)
+	if attendee.exemptionCount--; attendee.exemptionCount == 0 {
+		attendee.owedFrom = now + startDelay
+	}
+}
+
+// SetMisbehaving begins or ends the exemption of a misbehaving attendee.
+func (attendee *Attendee) SetMisbehaving(isMisbehaving bool) {
+	if isMisbehaving == attendee.isMisbehaving {
+		return
+	}
+	if attendee.isMisbehaving = isMisbehaving; isMisbehaving {
+		attendee.BeginExemption()
+	} else {
+		attendee.EndExemption()
+	}
+}
+
+// NoteUplinkQueueDelay records how long one packet waited in the attendee's uplink.
+func (attendee *Attendee) NoteUplinkQueueDelay(delay time.Duration) {
+	if attendee.shard.meeting.measured.containsTime(attendee.shard.getTime()) {
+		attendee.sums.Histograms[uplinkQueueDelay].addSample(delay)
+	}
+}
+
+// NoteBytesReceived counts a packet that crossed the attendee's downlink.
+func (attendee *Attendee) NoteBytesReceived(wireBytes int) {
+	if attendee.record.Site != plan.NoSite && attendee.shard.meeting.measured.containsTime(attendee.shard.getTime()) {
+		attendee.record.ReceivedBytes += int64(wireBytes)
+	}
+}
+
+// PlayFrame implements media.Player.
+func (attendee *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
+	shard := attendee.shard
+	now := shard.getTime()
+	if !shard.meeting.isKnownStream(frame.Stream) || len(frame.Payloads) == 0 {
+		attendee.addViolation(WrongChunk, now, "played %d chunks of %v, expected at least 1 of a speaker of the meeting", len(frame.Payloads), frame.Stream)
+		return
+	}
+	position := &attendee.positions[frame.Stream.Speaker-1][frame.Stream.Kind]
+	isInOrder := attendee.advancePosition(now, position, frame)
+	verified := shard.verifyFrame(frame)
+	if verified == nil || verified.captureTime > now+maxClockError {
+		attendee.addViolation(WrongChunk, now, "played %v from counter %d with a payload that the speaker did not send", frame.Stream, frame.FirstCounter)
+		return
+	}
+	if delay := now - verified.captureTime; frame.Stream.Kind == media.Audio && delay > PlayDeadline {
+		attendee.addViolation(LateAudio, now, "played %v counter %d %v after capture, expected at most %v", frame.Stream, frame.FirstCounter, delay, PlayDeadline)
+	}
+	if !isInOrder || attendee.hasLeft {
+		return
+	}
+	isDecodable := verified.Frame.IsKey || verified.Frame.Index == position.nextDecodableIndex && position.nextDecodableIndex != 0
+	if isDecodable {
+		position.nextDecodableIndex = verified.Frame.Index + 1
+	}
+	attendee.countFrame(now, verified, isDecodable)
+}
+
+func (attendee *Attendee) advancePosition(now time.Duration, position *playoutPosition, frame *media.PlayedFrame) (isInOrder bool) {
+	switch {
+	case !position.hasPlayed || frame.Stream.Epoch > position.epoch:
+		*position = playoutPosition{epoch: frame.Stream.Epoch, hasPlayed: true}
+	case frame.Stream.Epoch < position.epoch || frame.FirstCounter < position.nextCounter:
+		attendee.addViolation(Order, now, "played %v counter %d, expected at least epoch %016x counter %d", frame.Stream, frame.FirstCounter, uint64(position.epoch), position.nextCounter)
+		return false
+	case frame.FirstCounter > position.nextCounter:
+		attendee.addViolation(UnreportedGap, now, "played %v counter %d, expected counter %d or a skip", frame.Stream, frame.FirstCounter, position.nextCounter)
+	}
+	position.nextCounter = frame.FirstCounter + uint32(len(frame.Payloads))
+	return true
+}
+
+// SkipChunks implements media.Player. A skip before the first played frame of an epoch has no effect.
+func (attendee *Attendee) SkipChunks(_ clock.Instant, skip media.Skip) {
+	if !attendee.shard.meeting.isKnownStream(skip.Stream) {
+		return
+	}
+	position := &attendee.positions[skip.Stream.Speaker-1][skip.Stream.Kind]
+	if !position.hasPlayed || skip.Stream.Epoch != position.epoch {
+		return
+	}
+	if skip.FirstCounter != position.nextCounter || skip.EndCounter < skip.FirstCounter {
+		violation := Order
+		if skip.FirstCounter > position.nextCounter {
+			violation = UnreportedGap
+		}
+		attendee.addViolation(violation, attendee.shard.getTime(), "skipped %v from counter %d to %d, expected a skip from counter %d", skip.Stream, skip.FirstCounter, skip.EndCounter, position.nextCounter)
+	}
+	position.nextCounter = max(position.nextCounter, skip.EndCounter)
+}
+
+// NoteAudioArrival implements media.Player.
+func (attendee *Attendee) NoteAudioArrival(_ clock.Instant, stream media.StreamID, counter uint32) {
+	now := attendee.shard.getTime()
+	if now >= attendee.owedFrom && !attendee.hasLeft && stream.Kind == media.Audio && attendee.shard.meeting.isKnownStream(stream) {
+		attendee.shard.addArrival(now, groupKey{attendee.record.Host.Region, attendee.record.Host.Class}, stream, counter)
+	}
+}
+
+// SetReducedQuality implements media.Player.
+func (attendee *Attendee) SetReducedQuality(_ clock.Instant, isReduced bool) {
+	if isReduced != attendee.isReduced && attendee.shard.meeting.measured.containsTime(attendee.shard.getTime()) {
+		attendee.record.QualityChangeCount++
+	}
+	attendee.isReduced = isReduced
+}
+
+func (attendee *Attendee) addViolation(violation Violation, now time.Duration, format string, arguments ...any) {
+	attendee.shard.summary.Violations.addViolation(violation, now, attendee.record.Host, format, arguments...)
+}

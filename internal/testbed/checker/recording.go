@@ -1,0 +1,151 @@
+package checker
+
+import (
+	"hash/crc32"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/synthetic"
+	"example.com/meshrelay/internal/testbed/scenario"
+)
+
+// diskLossInterval is the time within which the loss of two disks of a region is outside the promise.
+const diskLossInterval = 60 * time.Second
+
+const recordingLabel label = "recording"
+
+type recordedChunk struct {
+	Checksum  uint32
+	IsPresent bool
+	// HasConflict tells that two copies differ.
+	HasConflict bool
+}
+
+// NoteRecordedChunk adds a chunk of the exported recording. Chunks may repeat and come in any order.
+func (shard *Shard) NoteRecordedChunk(chunk media.Chunk) {
+	meeting := shard.meeting
+	if !meeting.isKnownStream(chunk.Stream) || int64(chunk.Counter) >= int64(len(meeting.slots[0][chunk.Stream.Kind]))*meeting.getMaxChunkCount(chunk.Stream.Kind) {
+		shard.summary.Violations.addViolation(WrongChunk, meeting.GetEndTime(), recordingLabel, "holds %v counter %d, which no speaker sent", chunk.Stream, chunk.Counter)
+		return
+	}
+	shard.summary.addRecordedChunk(chunk.Stream, chunk.Counter, recordedChunk{Checksum: crc32.ChecksumIEEE(chunk.Body), IsPresent: true})
+}
+
+// getMaxChunkCount returns an upper bound of the chunks in one frame of kind.
+func (meeting *Meeting) getMaxChunkCount(kind media.Kind) int64 {
+	return 2 * max(meeting.countChunks(synthetic.Descriptor{Kind: kind, IsKey: true}), meeting.countChunks(synthetic.Descriptor{Kind: kind}))
+}
+
+func (meeting *Meeting) countChunks(descriptor synthetic.Descriptor) int64 {
+	return int64(meeting.source.GetPayloadBytes(descriptor)+media.MaxPayloadBytes-1) / media.MaxPayloadBytes
+}
+
+func (summary *Summary) addRecordedChunk(stream media.StreamID, counter uint32, chunk recordedChunk) {
+	chunks := extendSlice(summary.Recorded[stream], int(counter)+1)
+	summary.Recorded[stream] = chunks
+	if known := chunks[counter]; known.IsPresent {
+		chunk.HasConflict = chunk.HasConflict || known.HasConflict || known.Checksum != chunk.Checksum
+	}
+	chunks[counter] = chunk
+}
+
+// checkRecording compares the recording with the speakers' logs.
+func (evaluation *evaluation) checkRecording() {
+	meeting, summary := evaluation.meeting, evaluation.summary
+	for stream, recorded := range summary.Recorded {
+		log := summary.Sent[stream]
+		for counter, chunk := range recorded {
+			if chunk.IsPresent && (log == nil || counter >= len(log.Chunks) || chunk.HasConflict || chunk.Checksum != log.Chunks[counter].Checksum) {
+				summary.Violations.addViolation(WrongChunk, meeting.GetEndTime(), recordingLabel, "holds %v counter %d with a body that the speaker did not send", stream, counter)
+			}
+		}
+	}
+	for stream, log := range summary.Sent {
+		recorded, promisedFrom := summary.Recorded[stream], evaluation.findLastDoubleDiskLoss(meeting.getSpeakerRegion(stream.Speaker))
+		for counter, chunk := range log.Chunks {
+			if !chunk.IsSaved || counter < len(recorded) && recorded[counter].IsPresent {
+				continue
+			}
+			frame, _ := log.findFrame(uint32(counter))
+			if captureTime := meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index); captureTime >= promisedFrom {
+				summary.Violations.addViolation(SavedChunkLost, captureTime, recordingLabel, "lacks %v counter %d, which the servers %08b acknowledged", stream, counter, chunk.AcknowledgedBy)
+			}
+		}
+	}
+}
+
+// findLastDoubleDiskLoss returns when region last lost a disk within 60 s of another server's, or 0.
+func (evaluation *evaluation) findLastDoubleDiskLoss(region int) (last time.Duration) {
+	for _, first := range evaluation.summary.ServerOutages {
+		for _, second := range evaluation.summary.ServerOutages {
+			isPair := first.LosesDisk && second.LosesDisk && int(first.Server.Region) == region && int(second.Server.Region) == region && first.Server != second.Server
+			if isPair && (second.Start-first.Start).Abs() <= diskLossInterval {
+				last = max(last, second.Start)
+			}
+		}
+	}
+	return last
+}
+
+// savedCounts counts the chunks that were captured while their speaker could reach two servers.
+type savedCounts struct {
+	captured, savedInTime int64
+}
+
+// countSavedChunks returns the counts of each region and second. A frame that the source produced and
+// the speaker never numbered counts as not saved.
+func (evaluation *evaluation) countSavedChunks() [][]savedCounts {
+	meeting := evaluation.meeting
+	counts := make([][]savedCounts, len(meeting.slots))
+	for region := range counts {
+		counts[region] = make([]savedCounts, meeting.endSecond+1)
+	}
+	addFrame := func(descriptor synthetic.Descriptor, chunkCount, savedCount int64) {
+		if captureTime := meeting.getCaptureTime(descriptor.Speaker, descriptor.Kind, descriptor.Index); evaluation.canSave(descriptor.Speaker, captureTime) {
+			second := &counts[meeting.getSpeakerRegion(descriptor.Speaker)][meeting.getSecond(captureTime)]
+			second.captured, second.savedInTime = second.captured+chunkCount, second.savedInTime+savedCount
+		}
+	}
+	for stream, log := range evaluation.summary.Sent {
+		for _, frame := range log.Frames {
+			var savedCount int64
+			for _, chunk := range log.Chunks[frame.FirstCounter:][:frame.ChunkCount] {
+				if chunk.IsSavedInTime {
+					savedCount++
+				}
+			}
+			addFrame(synthetic.Descriptor{Index: frame.Index, Speaker: stream.Speaker, Kind: stream.Kind}, int64(frame.ChunkCount), savedCount)
+		}
+	}
+	for speaker, sentFrames := range evaluation.sentFrames {
+		for kind, frames := range sentFrames {
+			for index, state := range frames {
+				descriptor := synthetic.Descriptor{Index: uint32(index), Speaker: media.SpeakerID(speaker + 1), Kind: media.Kind(kind), IsKey: kind == int(media.Audio)}
+				if state == notSent && (!descriptor.IsKey || meeting.config.Plan.IsTalking(speaker, meeting.getCaptureTime(descriptor.Speaker, media.Audio, descriptor.Index))) {
+					addFrame(descriptor, meeting.countChunks(descriptor), 0)
+				}
+			}
+		}
+	}
+	return counts
+}
+
+// canSave reports whether speaker was running and could reach two servers at instant.
+func (evaluation *evaluation) canSave(speaker media.SpeakerID, instant time.Duration) bool {
+	meeting := evaluation.meeting
+	if slices.ContainsFunc(meeting.config.SourceOutages, func(outage SourceOutage) bool {
+		return outage.Speaker == speaker && outage.Region == scenario.Any && outage.containsTime(instant)
+	}) {
+		return false
+	}
+	region := meeting.getSpeakerRegion(speaker)
+	reachable := uint(1)<<meeting.scenario.Regions[region].ServerCount - 1
+	for _, outage := range evaluation.summary.ServerOutages {
+		if int(outage.Server.Region) == region && (Period{outage.Start, outage.End}).containsTime(instant) {
+			reachable &^= 1 << outage.Server.Index
+		}
+	}
+	return bits.OnesCount(reachable) >= savedCopyCount
+}

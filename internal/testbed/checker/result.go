@@ -1,0 +1,141 @@
+package checker
+
+import (
+	"encoding/json"
+	"math"
+)
+
+// Figure is a measured value. It is NaN, and null in JSON, if the run has no data for it.
+type Figure float64
+
+func getMissingFigure() Figure { return Figure(math.NaN()) }
+
+// IsMissing reports whether the run has no data for the figure.
+func (figure Figure) IsMissing() bool { return math.IsNaN(float64(figure)) }
+
+// MarshalJSON implements json.Marshaler.
+func (figure Figure) MarshalJSON() ([]byte, error) {
+	if figure.IsMissing() {
+		return []byte("null"), nil
+	}
+	return json.Marshal(float64(figure))
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (figure *Figure) UnmarshalJSON(data []byte) error {
+	*figure = getMissingFigure()
+	return json.Unmarshal(data, (*float64)(figure))
+}
+
+func getRatio(numerator, denominator int64) Figure {
+	if denominator == 0 {
+		return getMissingFigure()
+	}
+	return Figure(numerator) / Figure(denominator)
+}
+
+// EgressCauses splits egress_share: each field is bytes over delivered bytes.
+type EgressCauses struct {
+	Seeds     Figure `json:"seeds"`
+	Rescues   Figure `json:"rescues"`
+	Leases    Figure `json:"leases"`
+	ServerFed Figure `json:"server_fed"`
+	Control   Figure `json:"control"`
+}
+
+// Figures describes the measured time of all attendees, of a region or of a class. docs/testbed.md
+// defines each key.
+type Figures struct {
+	AttendeeCount           int           `json:"attendee_count"`
+	EgressShare             Figure        `json:"egress_share"`
+	MaxWindowEgressShare    Figure        `json:"max_window_egress_share"`
+	MeshEgressShare         Figure        `json:"mesh_egress_share"`
+	AudioOnTime             Figure        `json:"audio_on_time"`
+	MainOnTime              Figure        `json:"main_on_time"`
+	ThumbnailOnTime         Figure        `json:"thumbnail_on_time"`
+	PictureOnTime           Figure        `json:"picture_on_time"`
+	QualityChangesPerMinute Figure        `json:"quality_changes_per_minute"`
+	SavedShare              Figure        `json:"saved_share"`
+	GoodAudioAttendeeShare  Figure        `json:"good_audio_attendee_share"`
+	AudioArrivalP99         Figure        `json:"audio_arrival_p99_ms"`
+	AudioPlayP99            Figure        `json:"audio_play_p99_ms"`
+	FirstAudioP99           Figure        `json:"first_audio_p99_ms"`
+	FirstVideoP99           Figure        `json:"first_video_p99_ms"`
+	UploadPerDelivered      Figure        `json:"upload_per_delivered"`
+	UplinkQueueP99          Figure        `json:"uplink_queue_p99_ms"`
+	SiteCopies              Figure        `json:"site_copies"`
+	EgressByCause           *EgressCauses `json:"egress_by_cause"`
+	StaleRequestShare       Figure        `json:"stale_request_share"`
+	MaxStarvingCount        Figure        `json:"max_starving_count"`
+	MergeP99                Figure        `json:"merge_p99_ms"`
+	ServerCPUSeconds        Figure        `json:"server_cpu_seconds"`
+	ServerMaxResidentBytes  Figure        `json:"server_max_rss_bytes"`
+
+	// The remaining keys explain the ones above.
+	MainLate           Figure `json:"main_late"`
+	MainUndecodable    Figure `json:"main_undecodable"`
+	MainNeverPlayed    Figure `json:"main_never_played"`
+	AudioArrivalMedian Figure `json:"audio_arrival_p50_ms"`
+	EgressBytes        int64  `json:"egress_bytes"`
+	DeliveredBytes     int64  `json:"delivered_bytes"`
+	ChunkRequestCount  int64  `json:"chunk_request_count"`
+	RescueRequestCount int64  `json:"rescue_request_count"`
+	RefusalCount       int64  `json:"refusal_count"`
+}
+
+// EventResult is how long the meeting took to recover from an event.
+type EventResult struct {
+	Action          string  `json:"action"`
+	AtSeconds       float64 `json:"at_s"`
+	RecoverySeconds float64 `json:"recovery_s"`
+}
+
+// TimelinePoint describes one second of a region, or of the whole meeting.
+type TimelinePoint struct {
+	// Second is the start of the second. It counts from the end of the warmup, and is negative before.
+	Second          int    `json:"second"`
+	Region          string `json:"region"`
+	AttendeeCount   int    `json:"attendee_count"`
+	EgressShare     Figure `json:"egress_share"`
+	AudioOnTime     Figure `json:"audio_on_time"`
+	MainOnTime      Figure `json:"main_on_time"`
+	ThumbnailOnTime Figure `json:"thumbnail_on_time"`
+	PictureOnTime   Figure `json:"picture_on_time"`
+	SavedShare      Figure `json:"saved_share"`
+	EgressBytes     int64  `json:"egress_bytes"`
+	DeliveredBytes  int64  `json:"delivered_bytes"`
+	UploadBytes     int64  `json:"upload_bytes"`
+	StarvingCount   int64  `json:"starving_count"`
+	RefusalCount    int64  `json:"refusal_count"`
+	StaleRequests   int64  `json:"stale_request_count"`
+}
+
+// Result is the verdict on a run. It can hold NaN, so two results are compared by their JSON.
+type Result struct {
+	// Violations has the count of each of the nine violations, and Examples the earliest of each.
+	Violations map[string]int64     `json:"violations"`
+	Examples   map[string][]Example `json:"violation_examples"`
+	Total      Figures              `json:"total"`
+	Regions    map[string]Figures   `json:"regions"`
+	Classes    map[string]Figures   `json:"classes"`
+	// RegionNames and ClassNames have the scenario's order.
+	RegionNames []string `json:"region_names"`
+	ClassNames  []string `json:"class_names"`
+	// ServerFedClasses names the classes whose attendees cannot use UDP.
+	ServerFedClasses []string      `json:"server_fed_classes"`
+	Events           []EventResult `json:"events"`
+	// Timeline is sorted by second and region, and TotalTimeline pools the regions.
+	Timeline       []TimelinePoint   `json:"timeline"`
+	TotalTimeline  []TimelinePoint   `json:"total_timeline"`
+	Backbone       []BackboneTraffic `json:"backbone"`
+	SpeakerBytes   int64             `json:"speaker_bytes"`
+	EmulatorLagP99 Figure            `json:"emulator_lag_p99_ms"`
+}
+
+// CountViolations returns the sum of all violation counts.
+func (result *Result) CountViolations() (total int64) {
+	for _, count := range result.Violations {
+		total += count
+	}
+	return total
+}

@@ -1,0 +1,114 @@
+package checker
+
+import (
+	"hash/crc32"
+	"math/bits"
+	"sort"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/synthetic"
+)
+
+const (
+	// saveDeadline is the longest time from capture to saved for a chunk that counts in saved_share.
+	saveDeadline = 2 * time.Second
+	// savedCopyCount is the number of acknowledgments that make a chunk saved.
+	savedCopyCount = 2
+)
+
+type sentChunk struct {
+	Checksum uint32
+	// AcknowledgedBy has one bit for each server of the speaker's region.
+	AcknowledgedBy         uint8
+	IsSaved, IsSavedInTime bool
+}
+
+// streamLog is what a speaker sent in one stream.
+type streamLog struct {
+	// Frames is sorted by FirstCounter, and Chunks is indexed by counter.
+	Frames       []numberedFrame
+	Chunks       []sentChunk
+	PayloadBytes int64
+}
+
+// findFrame returns the frame that contains the chunk at counter. log may be nil.
+func (log *streamLog) findFrame(counter uint32) (frame numberedFrame, isFound bool) {
+	if log == nil || int(counter) >= len(log.Chunks) {
+		return numberedFrame{}, false
+	}
+	index := sort.Search(len(log.Frames), func(index int) bool { return log.Frames[index].FirstCounter > counter })
+	return log.Frames[index-1], true
+}
+
+// Speaker is the speaker.Observer of all programs that one speaker runs.
+type Speaker struct {
+	shard *Shard
+	host  Host
+}
+
+// AddSpeaker returns the observer of the speaker with id.
+func (shard *Shard) AddSpeaker(id media.SpeakerID) *Speaker {
+	return &Speaker{shard: shard, host: Host{Role: RoleSpeaker, Region: uint8(shard.meeting.getSpeakerRegion(id)), Index: int32(id) - 1}}
+}
+
+func (meeting *Meeting) getSpeakerRegion(id media.SpeakerID) int {
+	return meeting.config.Plan.Speakers[id-1].Region
+}
+
+func (speaker *Speaker) addViolation(violation Violation, format string, arguments ...any) {
+	speaker.shard.summary.Violations.addViolation(violation, speaker.shard.getTime(), speaker.host, format, arguments...)
+}
+
+// NoteFrameSent logs the numbers that the speaker gave to the chunks of frame.
+func (speaker *Speaker) NoteFrameSent(_ clock.Instant, stream media.StreamID, firstCounter uint32, frame *media.Frame, bodies [][]byte) {
+	descriptor, isValid := synthetic.ParseDescriptor(frame.Payload)
+	if !isValid || descriptor.Speaker != stream.Speaker || descriptor.Kind != stream.Kind || int32(stream.Speaker) != speaker.host.Index+1 {
+		speaker.addViolation(WrongChunk, "sent frame %+v in %v, expected a frame of that stream", descriptor, stream)
+		return
+	}
+	log := getOrCreate(speaker.shard.summary.Sent, stream)
+	if int(firstCounter) != len(log.Chunks) {
+		speaker.addViolation(WrongChunk, "numbered a new frame of %v from counter %d, expected %d", stream, firstCounter, len(log.Chunks))
+		return
+	}
+	log.Frames = append(log.Frames, numberedFrame{descriptor.Index, firstCounter, uint16(len(bodies)), descriptor.IsKey})
+	log.PayloadBytes += int64(len(frame.Payload))
+	for _, body := range bodies {
+		log.Chunks = append(log.Chunks, sentChunk{Checksum: crc32.ChecksumIEEE(body)})
+	}
+}
+
+// NoteAcknowledgment logs that server acknowledged the chunks from firstCounter up to endCounter.
+func (speaker *Speaker) NoteAcknowledgment(_ clock.Instant, server deployment.ServerID, stream media.StreamID, firstCounter, endCounter uint32) {
+	log := speaker.shard.summary.Sent[stream]
+	if log == nil || server.Region != speaker.host.Region {
+		return
+	}
+	for counter := int(firstCounter); counter < min(int(endCounter), len(log.Chunks)); counter++ {
+		log.Chunks[counter].AcknowledgedBy |= 1 << server.Index
+	}
+}
+
+// NoteChunksSaved checks that two servers acknowledged the chunks from firstCounter up to endCounter.
+func (speaker *Speaker) NoteChunksSaved(_ clock.Instant, stream media.StreamID, firstCounter, endCounter uint32) {
+	log, now := speaker.shard.summary.Sent[stream], speaker.shard.getTime()
+	for counter := firstCounter; counter < endCounter; counter++ {
+		frame, isSent := log.findFrame(counter)
+		if !isSent {
+			speaker.addViolation(SavedChunkLost, "counted %v counter %d as saved, expected a chunk that it has sent", stream, counter)
+			return
+		}
+		chunk := &log.Chunks[counter]
+		if chunk.IsSaved {
+			continue
+		}
+		if serverCount := bits.OnesCount8(chunk.AcknowledgedBy); serverCount < savedCopyCount {
+			speaker.addViolation(SavedChunkLost, "counted %v counter %d as saved with acknowledgments from %d servers of its region, expected %d", stream, counter, serverCount, savedCopyCount)
+		}
+		chunk.IsSaved = true
+		chunk.IsSavedInTime = now-speaker.shard.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index) <= saveDeadline
+	}
+}

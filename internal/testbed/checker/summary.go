@@ -1,0 +1,228 @@
+package checker
+
+import (
+	"cmp"
+	"compress/gzip"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
+)
+
+// summaryVersion changes with every change to the fields of Summary or their meaning.
+const summaryVersion = 1
+
+// The counters of one second. Frames count at their capture time and bytes when they are sent or played.
+const (
+	audioOwed = iota
+	audioOnTime
+	mainOwed
+	mainOnTime
+	thumbnailOwed
+	thumbnailOnTime
+	pictureOnTime
+	mainLate
+	mainUndecodable
+	deliveredBytes
+	egressBytes
+	uploadBytes
+	chunkRequests
+	staleRequests
+	starvingAttendees
+	rescueRequests
+	rescueRefusals
+	seedBytes
+	rescueBytes
+	leaseBytes
+	serverFedBytes
+	controlBytes
+	counterCount
+)
+
+// The histograms of the measured time.
+const (
+	audioArrivalDelay = iota
+	audioPlayDelay
+	uplinkQueueDelay
+	mergeDelay
+	histogramCount
+)
+
+type counters [counterCount]int64
+
+func (sums *counters) addCounters(other *counters) {
+	for index, value := range other {
+		sums[index] += value
+	}
+}
+
+// groupKey selects the attendees of one access class in one region.
+type groupKey struct {
+	Region, Class uint8
+}
+
+// group holds the sums of some attendees.
+type group struct {
+	Seconds                     []counters
+	EgressTicks, DeliveredTicks []int64
+	Histograms                  [histogramCount]histogram
+}
+
+func (meeting *Meeting) newGroup() *group {
+	tickCount := meeting.getTick(meeting.GetEndTime()) + 1
+	return &group{Seconds: make([]counters, meeting.endSecond+1), EgressTicks: make([]int64, tickCount), DeliveredTicks: make([]int64, tickCount)}
+}
+
+func (sums *group) mergeGroup(other *group) {
+	sums.Seconds = extendSlice(sums.Seconds, len(other.Seconds))
+	for second := range other.Seconds {
+		sums.Seconds[second].addCounters(&other.Seconds[second])
+	}
+	sums.EgressTicks, sums.DeliveredTicks = addSlices(sums.EgressTicks, other.EgressTicks), addSlices(sums.DeliveredTicks, other.DeliveredTicks)
+	for index := range sums.Histograms {
+		sums.Histograms[index] = addSlices(sums.Histograms[index], other.Histograms[index])
+	}
+}
+
+// ServerOutage is a time in which a server was killed, paused or isolated.
+type ServerOutage struct {
+	Server deployment.ServerID
+	// End is plan.Never if the server does not return.
+	Start, End time.Duration
+	// LosesDisk is true if the server returns with an old or empty disk, or never.
+	LosesDisk bool
+}
+
+type serverUsage struct {
+	Server           deployment.ServerID
+	CPUTime          time.Duration
+	MaxResidentBytes int64
+}
+
+// Summary is what some shards observed. All its values are integers or sorted before use, so the
+// result does not depend on how a run is split or on the order of merging. Its fields are exported
+// for encoding only.
+type Summary struct {
+	Violations violationLog
+	Groups     map[groupKey]*group
+	Attendees  []*attendeeRecord
+	// Played lists the distinct frames that attendees played, sorted.
+	Played map[media.StreamID][]playedFrame
+	// Arrivals lists the audio arrivals whose capture time only the speaker's log can tell.
+	Arrivals []audioArrival
+	Sent     map[media.StreamID]*streamLog
+	Recorded map[media.StreamID][]recordedChunk
+	// SiteIngressBytes and SpeakerBytes cover the measured time, and Backbone the whole run.
+	SiteIngressBytes  map[int]int64
+	SpeakerBytes      int64
+	Backbone          map[direction]*backboneLog
+	HasDecodedPackets bool
+	ServerOutages     []ServerOutage
+	ServerUsages      []serverUsage
+	EmulatorLag       histogram
+}
+
+// NewSummary returns a summary of nothing, into which others can be merged.
+func NewSummary() *Summary {
+	return &Summary{
+		Groups: map[groupKey]*group{}, Played: map[media.StreamID][]playedFrame{}, Sent: map[media.StreamID]*streamLog{},
+		Recorded: map[media.StreamID][]recordedChunk{}, SiteIngressBytes: map[int]int64{}, Backbone: map[direction]*backboneLog{},
+	}
+}
+
+// Merge adds other to summary. The caller must not use other afterwards.
+func (summary *Summary) Merge(other *Summary) {
+	summary.Violations.mergeLog(&other.Violations)
+	for key, sums := range other.Groups {
+		getOrCreate(summary.Groups, key).mergeGroup(sums)
+	}
+	summary.Attendees = append(summary.Attendees, other.Attendees...)
+	for stream, frames := range other.Played {
+		summary.Played[stream] = compactPlayedFrames(append(summary.Played[stream], frames...))
+	}
+	summary.Arrivals = append(summary.Arrivals, other.Arrivals...)
+	for stream, log := range other.Sent {
+		if _, isDuplicate := summary.Sent[stream]; isDuplicate {
+			summary.Violations.addViolation(WrongChunk, 0, label("speaker"), "two speaker programs published %v", stream)
+		}
+		summary.Sent[stream] = log
+	}
+	for stream, chunks := range other.Recorded {
+		for counter, chunk := range chunks {
+			if chunk.IsPresent {
+				summary.addRecordedChunk(stream, uint32(counter), chunk)
+			}
+		}
+	}
+	for site, byteCount := range other.SiteIngressBytes {
+		summary.SiteIngressBytes[site] += byteCount
+	}
+	summary.SpeakerBytes += other.SpeakerBytes
+	for key, log := range other.Backbone {
+		getOrCreate(summary.Backbone, key).mergeLog(log)
+	}
+	summary.HasDecodedPackets = summary.HasDecodedPackets || other.HasDecodedPackets
+	summary.ServerOutages = append(summary.ServerOutages, other.ServerOutages...)
+	summary.ServerUsages = append(summary.ServerUsages, other.ServerUsages...)
+	summary.EmulatorLag = addSlices(summary.EmulatorLag, other.EmulatorLag)
+}
+
+func getOrCreate[K comparable, V any](values map[K]*V, key K) *V {
+	value := values[key]
+	if value == nil {
+		value = new(V)
+		values[key] = value
+	}
+	return value
+}
+
+// compactPlayedFrames sorts frames and combines the entries that differ only in their count.
+func compactPlayedFrames(frames []playedFrame) []playedFrame {
+	slices.SortFunc(frames, func(left, right playedFrame) int {
+		return cmp.Or(cmp.Compare(left.Frame.FirstCounter, right.Frame.FirstCounter), cmp.Compare(left.Frame.Index, right.Frame.Index), cmp.Compare(left.Frame.ChunkCount, right.Frame.ChunkCount))
+	})
+	compacted := frames[:0]
+	for _, frame := range frames {
+		if last := len(compacted) - 1; last >= 0 && compacted[last].Frame == frame.Frame {
+			compacted[last].PlayCount += frame.PlayCount
+		} else {
+			compacted = append(compacted, frame)
+		}
+	}
+	return compacted
+}
+
+// Encode writes the summary in the format that DecodeSummary reads.
+func (summary *Summary) Encode(writer io.Writer) error {
+	compressor := gzip.NewWriter(writer)
+	encoder := gob.NewEncoder(compressor)
+	if err := errors.Join(encoder.Encode(summaryVersion), encoder.Encode(summary), compressor.Close()); err != nil {
+		return fmt.Errorf("encode checker summary: %w", err)
+	}
+	return nil
+}
+
+// DecodeSummary reads a summary that Encode wrote.
+func DecodeSummary(reader io.Reader) (*Summary, error) {
+	decompressor, err := gzip.NewReader(reader)
+	if err != nil {
+		return nil, fmt.Errorf("decode checker summary: %w", err)
+	}
+	decoder, summary := gob.NewDecoder(decompressor), NewSummary()
+	var version int
+	if err := decoder.Decode(&version); err != nil {
+		return nil, fmt.Errorf("decode checker summary: %w", err)
+	}
+	if version != summaryVersion {
+		return nil, fmt.Errorf("decode checker summary: version is %d, expected %d", version, summaryVersion)
+	}
+	if err := decoder.Decode(summary); err != nil {
+		return nil, fmt.Errorf("decode checker summary: %w", err)
+	}
+	return summary, nil
+}

@@ -16,8 +16,10 @@ import (
 // commandLine lists the commands. Each has its own file and a Run method, which may take a
 // context.Context that the first SIGINT or SIGTERM cancels, and a *slog.Logger.
 type commandLine struct {
-	Init  initCommand  `cmd:"" help:"Write the configuration and keys of a new deployment."`
-	Bench benchCommand `cmd:"" help:"Run a scenario in the testbed and check the promises."`
+	Init    initCommand    `cmd:"" help:"Write the configuration and keys of a new deployment."`
+	Server  serverCommand  `cmd:"" help:"Run a regional server."`
+	Speaker speakerCommand `cmd:"" help:"Publish one speaker to a meeting."`
+	Bench   benchCommand   `cmd:"" help:"Run a scenario in the testbed and check the promises."`
 
 	LogLevel  slog.Level       `default:"info" env:"MESHRELAY_LOG_LEVEL" help:"Lowest level that is logged: debug, info, warn or error."`
 	LogFormat string           `default:"text" env:"MESHRELAY_LOG_FORMAT" enum:"text,json" help:"Format of the log on standard error: text or json."`

@@ -1,15 +1,19 @@
 package config
 
 import (
+	"cmp"
 	"crypto/ed25519"
+	"crypto/rand"
 	"fmt"
 	"net/netip"
 	"os"
 	"path/filepath"
 
+	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/strictyaml"
+	"example.com/meshrelay/internal/suite"
 )
 
 // The names of the files that Cluster.Write creates.
@@ -59,41 +63,29 @@ type ClusterServer struct {
 
 // NewCluster validates spec, and generates keys and default configurations for it.
 func NewCluster(spec ClusterSpec) (*Cluster, error) {
-	cluster := &Cluster{
-		Deployment:   &Deployment{Meeting: spec.Meeting, Settings: settings.GetDefaults()},
-		AuthorityKey: generateSigningKey(),
-		Agent:        GetAgentDefaults(),
-	}
-	cluster.Deployment.AuthorityKey = deriveSigningPublicKey(cluster.AuthorityKey)
+	cluster := &Cluster{Deployment: &Deployment{Meeting: spec.Meeting, Settings: settings.GetDefaults()}, Agent: GetAgentDefaults()}
 	for regionIndex, regionSpec := range spec.Regions {
 		region := deployment.Region{Name: regionSpec.Name}
 		for index, serverSpec := range regionSpec.Servers {
-			server := ClusterServer{
-				Server:  GetServerDefaults(),
-				ID:      deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)},
-				Secrets: deployment.ServerSecrets{StaticKey: generateKey(), SigningKey: generateSigningKey()},
-			}
-			if server.Name = serverSpec.Name; server.Name == "" {
-				server.Name = fmt.Sprintf("%s-%d", region.Name, index+1)
-			}
+			server := ClusterServer{Server: GetServerDefaults(), ID: deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}}
+			server.Name = cmp.Or(serverSpec.Name, fmt.Sprintf("%s-%d", region.Name, index+1))
 			cluster.Servers = append(cluster.Servers, server)
+			cluster.Agent.Servers = append(cluster.Agent.Servers, serverSpec.URL)
 			region.Servers = append(region.Servers, deployment.Server{
 				Name: server.Name, URL: serverSpec.URL, IngestAddress: serverSpec.IngestAddress, CellAddresses: serverSpec.CellAddresses,
-				StaticKey: deriveStaticPublicKey(server.Secrets.StaticKey), SigningKey: deriveSigningPublicKey(server.Secrets.SigningKey),
 			})
-			cluster.Agent.Servers = append(cluster.Agent.Servers, serverSpec.URL)
 		}
 		cluster.Deployment.Regions = append(cluster.Deployment.Regions, region)
 	}
+	keys := auth.GenerateDeploymentKeys(suite.Standard{}, rand.Reader, &cluster.Deployment.Deployment)
 	if err := cluster.Deployment.convertToFile().validate(); err != nil {
 		return nil, err
 	}
+	cluster.AuthorityKey = keys.AuthorityKey
+	for index, server := range cluster.Servers {
+		cluster.Servers[index].Secrets = keys.Servers[server.ID.Region][server.ID.Index]
+	}
 	return cluster, nil
-}
-
-func generateSigningKey() ed25519.PrivateKey {
-	seed := generateKey()
-	return ed25519.NewKeyFromSeed(seed[:])
 }
 
 // GetServerConfigPath returns where Cluster.Write puts the configuration of the server with name.

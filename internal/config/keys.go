@@ -1,24 +1,19 @@
 package config
 
 import (
-	"crypto/ecdh"
 	"crypto/ed25519"
-	"crypto/rand"
 	"encoding/base64"
 	"fmt"
 	"os"
 	"runtime"
 
 	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/suite"
 )
 
 // key is an X25519 key, an Ed25519 public key or an Ed25519 seed. Its text form is base64.
 type key [32]byte
-
-func generateKey() (generated key) {
-	_, _ = rand.Read(generated[:]) // It never returns an error.
-	return generated
-}
 
 // MarshalText implements encoding.TextMarshaler.
 func (value key) MarshalText() ([]byte, error) {
@@ -68,7 +63,7 @@ func loadServerSecrets(path string, server *deployment.Server) (secrets deployme
 	err = loadSecretFile(path, &file, func() error {
 		secrets = deployment.ServerSecrets{StaticKey: file.StaticKey, SigningKey: ed25519.NewKeyFromSeed(file.SigningKey[:])}
 		const cause = "does not belong to the public key of server %q in the deployment file, expected both files from one run of `meshrelay init`"
-		if deriveStaticPublicKey(secrets.StaticKey) != server.StaticKey {
+		if session.DeriveKeypair(suite.Standard{}, secrets.StaticKey).Public != server.StaticKey {
 			return newKeyError("static_private_key", cause, server.Name)
 		}
 		if !server.SigningKey.Equal(secrets.SigningKey.Public()) {
@@ -89,16 +84,4 @@ func loadSecretFile(path string, target any, validate func() error) error {
 		return fmt.Errorf("%s: mode is %04o, which gives every user access to a secret key; run: chmod 600 %s", path, mode, path)
 	}
 	return loadFile(path, target, validate)
-}
-
-func deriveStaticPublicKey(privateKey [32]byte) [32]byte {
-	parsed, err := ecdh.X25519().NewPrivateKey(privateKey[:])
-	if err != nil {
-		panic(err) // Any 32 bytes are a valid key.
-	}
-	return [32]byte(parsed.PublicKey().Bytes())
-}
-
-func deriveSigningPublicKey(privateKey ed25519.PrivateKey) ed25519.PublicKey {
-	return ed25519.PublicKey(privateKey[ed25519.SeedSize:])
 }

@@ -1,0 +1,84 @@
+package daemon
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+)
+
+const (
+	// readHeaderTimeout also bounds the TLS handshake.
+	readHeaderTimeout = 10 * time.Second
+	idleTimeout       = time.Minute
+	// maxHeaderBytes leaves room for a token and an identity provider's redirect.
+	maxHeaderBytes = 32 << 10
+)
+
+// httpService is a bound TCP listener and the handler behind it.
+type httpService struct {
+	listener net.Listener
+	server   *http.Server
+}
+
+// listenHTTP binds address. tlsConfig is nil for plain HTTP.
+func listenHTTP(ctx context.Context, address string, handler http.Handler, tlsConfig *tls.Config, logger *slog.Logger) (*httpService, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("open HTTP listener: %w", err)
+	}
+	return &httpService{listener: listener, server: &http.Server{
+		Handler:           handler,
+		TLSConfig:         tlsConfig,
+		ReadHeaderTimeout: readHeaderTimeout,
+		IdleTimeout:       idleTimeout,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),
+	}}, nil
+}
+
+// startServing serves in the background, and calls fail if the listener breaks.
+func (service *httpService) startServing(fail context.CancelCauseFunc) {
+	go func() {
+		var err error
+		if service.server.TLSConfig != nil {
+			err = service.server.ServeTLS(service.listener, "", "")
+		} else {
+			err = service.server.Serve(service.listener)
+		}
+		if !errors.Is(err, http.ErrServerClosed) {
+			fail(fmt.Errorf("serve HTTP on %v: %w", service.listener.Addr(), err))
+		}
+	}()
+}
+
+// closeService closes the listener and every connection that was not upgraded.
+func (service *httpService) closeService() {
+	_ = service.server.Close()
+	_ = service.listener.Close() // The server has closed it already, unless it never served.
+}
+
+// getFailure returns the cause with which ctx was canceled, or nil if its parent ended it.
+func getFailure(parent, ctx context.Context) error {
+	if parent.Err() != nil {
+		return nil
+	}
+	return context.Cause(ctx)
+}
+
+// pollInterval is the period at which start-up and shutdown read a machine's state.
+const pollInterval = 20 * time.Millisecond
+
+// waitUntil reports whether isSatisfied returned true within timeout.
+func waitUntil(timeout time.Duration, isSatisfied func() bool) bool {
+	for deadline := time.Now().Add(timeout); !isSatisfied(); time.Sleep(pollInterval) {
+		if !time.Now().Before(deadline) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,132 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/ingest"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/server"
+	"example.com/meshrelay/internal/transport"
+	"example.com/meshrelay/internal/version"
+)
+
+// Server is a server process: its machines, their hosts and its HTTP listeners.
+type Server struct {
+	Config *config.LoadedServer
+	Logger *slog.Logger
+	// Machines may be called only through the Post or Call method of the machine's host.
+	Machines   *server.Server
+	IngestHost *transport.Host
+	CellHosts  []*transport.Host
+	// Mux serves the server's URL. See mountRoutes.
+	Mux *http.ServeMux
+
+	services   []*httpService
+	cleanups   []func()
+	isDraining atomic.Bool
+}
+
+// OpenServer binds all of a server's addresses, opens its data directory and constructs its machines.
+// The caller calls Serve, and then Close.
+func OpenServer(ctx context.Context, loaded *config.LoadedServer, logger *slog.Logger) (*Server, error) {
+	process := &Server{Config: loaded, Logger: logger.With("server", loaded.Name), Mux: http.NewServeMux()}
+	for _, step := range []func(ctx context.Context) error{process.openMachines, process.mountRoutes, process.openListeners} {
+		if err := step(ctx); err != nil {
+			process.Close()
+			return nil, err
+		}
+	}
+	return process, nil
+}
+
+// AddCleanup registers a function that Close calls before the cleanups that were added earlier.
+func (process *Server) AddCleanup(cleanup func()) {
+	process.cleanups = append(process.cleanups, cleanup)
+}
+
+// Close releases all of the server's resources, without a drain.
+func (process *Server) Close() {
+	for _, cleanup := range slices.Backward(process.cleanups) {
+		cleanup()
+	}
+	process.cleanups = nil
+}
+
+func (process *Server) openMachines(context.Context) (err error) {
+	loaded := process.Config
+	process.IngestHost, err = transport.OpenHost(transport.HostConfig{
+		ListenAddress: loaded.Listen.Ingest, DataDirectory: loaded.GetMeetingDirectory(), Logger: process.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	process.AddCleanup(process.IngestHost.Close)
+	var cellEnvironments []node.Environment
+	for shard, address := range loaded.Listen.Cells {
+		host, err := transport.OpenHost(transport.HostConfig{ListenAddress: address, Logger: process.Logger.With("shard", shard)})
+		if err != nil {
+			return err
+		}
+		process.AddCleanup(host.Close)
+		process.CellHosts, cellEnvironments = append(process.CellHosts, host), append(cellEnvironments, host.GetEnvironment())
+	}
+	process.Machines = server.New(transport.ReadClock(), server.Config{
+		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets,
+		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive,
+	}, process.IngestHost.GetEnvironment(), cellEnvironments)
+	return nil
+}
+
+func (process *Server) openListeners(ctx context.Context) error {
+	tlsConfig, err := newServerTLSConfig(process.Config.TLS, process.Logger)
+	if err != nil {
+		return err
+	}
+	service, err := listenHTTP(ctx, process.Config.Listen.HTTP, process.Mux, tlsConfig, process.Logger)
+	if err != nil {
+		return err
+	}
+	process.AddCleanup(service.closeService)
+	process.services = append(process.services, service)
+	return nil
+}
+
+// Serve runs the server until ctx ends, and then drains it for at most drainTimeout.
+func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) error {
+	serveCtx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	for shard, host := range process.CellHosts {
+		host.Start(process.Machines.Cells[shard])
+	}
+	process.IngestHost.Start(process.Machines.Ingest)
+	for _, service := range process.services {
+		service.startServing(fail)
+	}
+	process.Logger.Info("server started", "version", version.GetVersion(), "meeting", process.Config.Deployment.Meeting,
+		"url", process.Config.Deployment.GetServer(process.Config.ID).URL, "data_directory", process.Config.GetMeetingDirectory())
+	<-serveCtx.Done()
+	err := getFailure(ctx, serveCtx)
+	process.drainServer(drainTimeout)
+	return err
+}
+
+func (process *Server) drainServer(timeout time.Duration) {
+	process.Logger.Info("server is draining", "timeout", timeout)
+	process.isDraining.Store(true)
+	process.Machines.Drain()
+	time.Sleep(timeout)
+	process.Logger.Info("server stopped")
+}
+
+// GetIngestStatus returns the state of the ingest machine. It is the zero value before Serve and after Close.
+func (process *Server) GetIngestStatus() (status ingest.Status) {
+	process.IngestHost.Call(func(now clock.Instant) { status = process.Machines.Ingest.GetStatus(now) })
+	return status
+}

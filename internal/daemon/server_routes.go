@@ -1,0 +1,33 @@
+package daemon
+
+import (
+	"context"
+	"net/http"
+
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/transport"
+)
+
+// mountRoutes adds every handler of the server's URL. The machines exist and have not started.
+func (process *Server) mountRoutes(_ context.Context) error {
+	process.Mux.Handle("GET "+transport.IngestStreamPath, process.IngestHost.Streams)
+	for shard, host := range process.CellHosts {
+		process.Mux.Handle("GET "+transport.GetCellStreamPath(shard), host.Streams)
+	}
+	process.mountHealthRoutes(process.Mux)
+	return process.mountDeploymentRoute()
+}
+
+// mountDeploymentRoute publishes the advertised addresses and the settings in effect.
+func (process *Server) mountDeploymentRoute() error {
+	encoded, err := process.Config.Deployment.Encode()
+	if err != nil {
+		return err
+	}
+	process.Mux.HandleFunc("GET "+config.DeploymentPath, func(writer http.ResponseWriter, _ *http.Request) {
+		writer.Header().Set("Content-Type", "application/yaml")
+		writer.Header().Set("Cache-Control", "no-cache")
+		_, _ = writer.Write(encoded) // A client that has gone needs no report.
+	})
+	return nil
+}

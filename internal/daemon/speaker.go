@@ -1,0 +1,137 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/speaker"
+	"example.com/meshrelay/internal/transport"
+)
+
+const (
+	// statusInterval is the period at which an agent looks for a change of state to report.
+	statusInterval = 250 * time.Millisecond
+	// saveTimeout bounds how long a stopping speaker waits for its last acknowledgments.
+	saveTimeout = 3 * time.Second
+)
+
+// SpeakerOptions connects a speaker to its source. The callbacks run in the machine's context; see speaker.Config.
+type SpeakerOptions struct {
+	// DataDirectory is the root of the spools. Empty selects a directory in the user's profile.
+	DataDirectory   string
+	RequestKeyFrame func(now clock.Instant, kind media.Kind)
+	Observer        speaker.Observer
+	Player          media.Player
+}
+
+// Speaker is a running speaker machine. Its methods are safe for concurrent use outside the machine's context.
+type Speaker struct {
+	Host *transport.Host
+	// Machine may be called only through Host.Post or Host.Call.
+	Machine        *speaker.Speaker
+	spoolDirectory string
+	logger         *slog.Logger
+}
+
+// StartSpeaker opens the spool and starts to connect. The caller calls Stop.
+func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog.Logger) (*Speaker, error) {
+	if role := participant.Claims.Role; role != auth.Speaker {
+		return nil, fmt.Errorf("token's role is %v, expected %v", role, auth.Speaker)
+	}
+	spoolDirectory, err := getSpoolDirectory(participant, options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	host, err := participant.openHost(spoolDirectory, logger)
+	if err != nil {
+		return nil, err
+	}
+	machine := speaker.New(transport.ReadClock(), host.GetEnvironment(), speaker.Config{
+		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token, Settings: participant.Deployment.Settings,
+		RequestKeyFrame: options.RequestKeyFrame, Observer: options.Observer, Player: options.Player,
+	})
+	host.Start(machine)
+	logger.Info("speaker started", "meeting", participant.Deployment.Meeting, "region", participant.getRegionName(), "speaker", participant.Claims.Speaker, "spool_directory", spoolDirectory)
+	return &Speaker{Host: host, Machine: machine, spoolDirectory: spoolDirectory, logger: logger}, nil
+}
+
+// getSpoolDirectory keeps apart the spools of deployments, meetings and speakers, so that no chunk is
+// resent into another recording.
+func getSpoolDirectory(participant *Participant, root string) (string, error) {
+	if root == "" {
+		profile, err := os.UserConfigDir()
+		if err != nil {
+			return "", fmt.Errorf("select the spool directory (or give --data-directory): %w", err)
+		}
+		root = filepath.Join(profile, "meshrelay", "spool")
+	}
+	name := fmt.Sprintf("%s-%x-speaker-%d", participant.Deployment.Meeting, participant.Deployment.AuthorityKey[:4], participant.Claims.Speaker)
+	return filepath.Join(root, name), nil
+}
+
+// PublishFrame calls the machine's PublishFrame. frame.CaptureTime is on the clock of transport.ReadClock.
+func (agent *Speaker) PublishFrame(frame media.Frame) error {
+	err := speaker.ErrNotConnected
+	agent.Host.Call(func(now clock.Instant) { err = agent.Machine.PublishFrame(now, frame) })
+	return err
+}
+
+// GetStatus returns the machine's state, or the zero value after Stop.
+func (agent *Speaker) GetStatus() (status speaker.Status) {
+	agent.Host.Call(func(now clock.Instant) { status = agent.Machine.GetStatus(now) })
+	return status
+}
+
+// WaitForEnd returns nil when ctx ends, or an error when the speaker is refused or superseded.
+func (agent *Speaker) WaitForEnd(ctx context.Context) error {
+	previous := speaker.Connecting
+	return pollUntilError(ctx, func() error {
+		status := agent.GetStatus()
+		switch {
+		case status.State == speaker.Refused:
+			return errors.New("the servers refused the speaker: " + status.RefusalReason)
+		case status.State == speaker.Superseded:
+			return speaker.ErrSuperseded
+		case status.State != previous:
+			agent.logger.Info("speaker state changed", "state", status.State, "server_count", status.ConnectedServerCount)
+			previous = status.State
+		}
+		return nil
+	})
+}
+
+// Stop waits briefly until all chunks are saved, and then stops the machine. The source must have stopped.
+func (agent *Speaker) Stop() {
+	var unsavedBytes int64
+	if !waitUntil(saveTimeout, func() bool {
+		unsavedBytes = agent.GetStatus().Recording.UnsavedBytes
+		return unsavedBytes == 0
+	}) {
+		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it", "unsaved_bytes", unsavedBytes, "spool_directory", agent.spoolDirectory)
+	}
+	agent.Host.Close()
+}
+
+// pollUntilError calls check every statusInterval, and returns its first error, or nil when ctx ends.
+func pollUntilError(ctx context.Context, check func() error) error {
+	ticker := time.NewTicker(statusInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			if err := check(); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,50 @@
+package daemon
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/synthetic"
+	"example.com/meshrelay/internal/transport"
+)
+
+// RunSyntheticSpeaker publishes pseudo-random frames at the default bit rates until ctx ends.
+func RunSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, logger *slog.Logger) error {
+	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: participant.Claims.Speaker}, 0)
+	agent, err := StartSpeaker(participant, SpeakerOptions{
+		DataDirectory:   dataDirectory,
+		RequestKeyFrame: func(_ clock.Instant, kind media.Kind) { encoder.RequestKeyFrame(kind) },
+	}, logger)
+	if err != nil {
+		return err
+	}
+	defer agent.Stop()
+	var source sync.WaitGroup
+	defer source.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	source.Go(func() { agent.publishSyntheticFrames(ctx, encoder) })
+	return agent.WaitForEnd(ctx)
+}
+
+// publishSyntheticFrames runs encoder in the machine's context, which also delivers its key frame requests.
+func (agent *Speaker) publishSyntheticFrames(ctx context.Context, encoder *synthetic.Encoder) {
+	origin, timer := transport.ReadClock(), time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-timer.C:
+		}
+		agent.Host.Call(func(now clock.Instant) {
+			// The frames are valid, so an error reports a dropped frame, which the status counts.
+			_ = encoder.PublishDueFrames(now.Sub(origin), now, agent.Machine.PublishFrame)
+			timer.Reset(encoder.GetNextCaptureTime() - now.Sub(origin))
+		})
+	}
+}

@@ -15,6 +15,7 @@ import (
 type Settings struct {
 	Playout  Playout  `yaml:"playout"`
 	Layout   Layout   `yaml:"layout"`
+	Speaker  Speaker  `yaml:"speaker"`
 	Backbone Backbone `yaml:"backbone"`
 	Mesh     Mesh     `yaml:"mesh"`
 	Egress   Egress   `yaml:"egress"`
@@ -43,6 +44,7 @@ func GetDefaults() Settings {
 	return Settings{
 		Playout:  Playout{Delay: 480 * time.Millisecond},
 		Layout:   Layout{ThumbnailCount: 4},
+		Speaker:  Speaker{MaxBitrate: 4_000_000},
 		Backbone: Backbone{Parity: true},
 		Mesh:     getDefaultMesh(),
 		Egress:   getDefaultEgress(),
@@ -70,6 +72,7 @@ func (settings *Settings) ApplyAssignments(assignments []string) error {
 func (settings *Settings) Validate() error {
 	for _, err := range append([]error{
 		checkRange("playout.delay", settings.Playout.Delay, 100*time.Millisecond, 500*time.Millisecond),
+		checkRange("speaker.max_bitrate", settings.Speaker.MaxBitrate, 100_000, 20_000_000),
 		checkRange("layout.thumbnail_count", settings.Layout.ThumbnailCount, 0, media.MaxThumbnailCount),
 	}, settings.checkMesh()...) {
 		if err != nil {

@@ -1,0 +1,278 @@
+package backbone
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math/bits"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/binenc"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/session"
+)
+
+const (
+	// Siblings detect a failure quickly, and tell the other regions at once.
+	siblingHeartbeatInterval, siblingTimeout = 20 * time.Millisecond, 120 * time.Millisecond
+	// remoteHeartbeatInterval applies to referencePairCount pairs of servers between two regions, and
+	// grows with their number. That keeps a direction's heartbeats near 60 kbit/s.
+	remoteHeartbeatInterval, referencePairCount = 120 * time.Millisecond, 9
+	// remoteTimeoutFactor tolerates the loss of three heartbeats in a row.
+	remoteTimeoutFactor = 5
+	// redialDelay is how long a peer stays unreachable before a new handshake, and the dial timeout.
+	redialDelay = time.Second
+)
+
+// LinksConfig is the input of NewLinks.
+type LinksConfig struct {
+	Deployment *deployment.Deployment
+	ID         deployment.ServerID
+	// Meeting must be equal on two servers that connect.
+	Meeting string
+	Table   *session.Table
+	// AppendPayload appends the owner's part of a heartbeat to peer.
+	AppendPayload func(now clock.Instant, peer *Peer, buffer []byte) []byte
+	// HandlePayload processes the owner's part of a heartbeat from peer.
+	HandlePayload func(now clock.Instant, peer *Peer, payload []byte) error
+}
+
+// inboundOwner is the Owner of a session that a peer dialed. A dialed session's Owner is the *Peer.
+type inboundOwner struct {
+	peer        *Peer
+	incarnation uint64
+}
+
+// Links keeps a session to every other server, and tracks which are reachable.
+type Links struct {
+	env        node.Environment
+	config     LinksConfig
+	credential []byte
+	peers      []*Peer
+	// regions has the peers of each region.
+	regions    [][]*Peer
+	peersByKey map[[32]byte]*Peer
+	// availableServers is the value that the last heartbeats reported.
+	availableServers uint8
+	isDraining       bool
+	buffer, payload  []byte
+	candidates       []*Peer
+}
+
+// NewLinks returns links that dial on the first HandleTick.
+func NewLinks(env node.Environment, config LinksConfig) *Links {
+	links := &Links{env: env, config: config, regions: make([][]*Peer, len(config.Deployment.Regions)), peersByKey: map[[32]byte]*Peer{}}
+	links.credential = append(binary.BigEndian.AppendUint64(nil, env.Random.Uint64()^uint64(env.GetWallTime().UnixNano())|1), config.Meeting...)
+	ownServerCount := len(config.Deployment.Regions[config.ID.Region].Servers)
+	for regionIndex, region := range config.Deployment.Regions {
+		interval := remoteHeartbeatInterval * time.Duration(max(ownServerCount*len(region.Servers), referencePairCount)) / referencePairCount
+		for index, server := range region.Servers {
+			peer := &Peer{ID: deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}, heartbeatInterval: interval, timeout: remoteTimeoutFactor * interval}
+			if peer.IsSibling = peer.ID.Region == config.ID.Region; peer.IsSibling {
+				peer.heartbeatInterval, peer.timeout = siblingHeartbeatInterval, siblingTimeout
+			}
+			if peer.ID != config.ID {
+				links.peers, links.regions[regionIndex] = append(links.peers, peer), append(links.regions[regionIndex], peer)
+				links.peersByKey[server.StaticKey] = peer
+			}
+		}
+	}
+	return links
+}
+
+// GetPeers returns every other server. The caller must not modify the slice.
+func (links *Links) GetPeers() []*Peer { return links.peers }
+
+// GetSiblings returns the other servers of this region. The caller must not modify the slice.
+func (links *Links) GetSiblings() []*Peer { return links.regions[links.config.ID.Region] }
+
+// IsServerKey reports whether remoteKey belongs to another server.
+func (links *Links) IsServerKey(remoteKey [32]byte) bool { return links.peersByKey[remoteKey] != nil }
+
+// AcceptSession decides on an initiation for whose key IsServerKey is true.
+func (links *Links) AcceptSession(remoteKey [32]byte, credential []byte) (owner any, err error) {
+	reader := binenc.NewReader(credential)
+	incarnation, meeting := reader.ReadUint64(), string(reader.ReadRest())
+	if meeting != links.config.Meeting {
+		return nil, fmt.Errorf("meeting is %q, expected %q", meeting, links.config.Meeting)
+	}
+	return inboundOwner{peer: links.peersByKey[remoteKey], incarnation: incarnation}, nil
+}
+
+// GetSessionPeer returns the server at the other end of link, or nil if it is not a server.
+func GetSessionPeer(link *session.Session) *Peer {
+	if owner, isInbound := link.Owner.(inboundOwner); isInbound {
+		return owner.peer
+	}
+	peer, _ := link.Owner.(*Peer)
+	return peer
+}
+
+// HandleEstablished makes link the peer's session of its direction.
+func (links *Links) HandleEstablished(now clock.Instant, link *session.Session) {
+	peer := GetSessionPeer(link)
+	owner, isInbound := link.Owner.(inboundOwner)
+	if !isInbound {
+		links.closeSession(peer.outbound)
+		peer.outbound, peer.dialing, peer.nextDialTime = link, nil, now.Add(redialDelay+link.GetHandshakeRoundTrip())
+		links.sendHeartbeat(now, peer)
+		return
+	}
+	links.closeSession(peer.inbound)
+	hasRestarted := peer.incarnation != 0 && peer.incarnation != owner.incarnation
+	peer.inbound, peer.incarnation = link, owner.incarnation
+	if hasRestarted {
+		links.closeSession(peer.outbound)
+		peer.outbound, peer.echoTime, peer.reachableUntil = nil, 0, 0
+		peer.Clock.Reset()
+	}
+	if peer.outbound == nil {
+		links.dialPeer(now, peer)
+	}
+}
+
+// HandleClosed processes the failure of a session.
+func (links *Links) HandleClosed(link *session.Session, err error) {
+	if peer := GetSessionPeer(link); peer.dialing == link {
+		peer.dialing = nil
+		links.env.Logger.Debug("dial of server failed", "server", links.config.Deployment.GetServer(peer.ID).Name, "error", err)
+	}
+}
+
+func (links *Links) closeSession(link *session.Session) {
+	if link != nil {
+		links.config.Table.Close(link)
+	}
+}
+
+func (links *Links) dialPeer(now clock.Instant, peer *Peer) {
+	links.closeSession(peer.dialing)
+	server := links.config.Deployment.GetServer(peer.ID)
+	peer.nextDialTime = now.Add(redialDelay)
+	peer.dialing = links.config.Table.Dial(now, session.DialRequest{
+		RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{{Address: server.IngestAddress}}, Credential: links.credential, Timeout: redialDelay, Owner: peer,
+	})
+}
+
+// SendMessage sends message to peer, or drops it if there is no session.
+func (links *Links) SendMessage(peer *Peer, message []byte) {
+	if peer.outbound != nil {
+		links.config.Table.Send(peer.outbound, message)
+	}
+}
+
+// BroadcastMessage sends message to each of peers.
+func (links *Links) BroadcastMessage(peers []*Peer, message []byte) {
+	for _, peer := range peers {
+		links.SendMessage(peer, message)
+	}
+}
+
+// BroadcastHeartbeat sends each of peers a heartbeat now, to spread a change of the payload.
+func (links *Links) BroadcastHeartbeat(now clock.Instant, peers []*Peer) {
+	for _, peer := range peers {
+		links.sendHeartbeat(now, peer)
+	}
+}
+
+func (links *Links) sendHeartbeat(now clock.Instant, peer *Peer) {
+	peer.nextHeartbeatTime = now.Add(peer.heartbeatInterval)
+	links.payload = links.config.AppendPayload(now, peer, links.payload[:0])
+	links.buffer = appendHeartbeat(links.buffer[:0], heartbeat{
+		sendTime: now, echoTime: peer.echoTime, echoDelay: now.Sub(peer.heartbeatTime), availableServers: links.availableServers, payload: links.payload,
+	})
+	links.SendMessage(peer, links.buffer)
+}
+
+func (links *Links) handleHeartbeat(now clock.Instant, peer *Peer, body []byte) error {
+	message, err := parseHeartbeat(body)
+	wasSilent := peer.echoTime == 0 || now.Sub(peer.heartbeatTime) >= peer.timeout
+	if err != nil || !peer.addHeartbeat(now, message) {
+		return err
+	}
+	if wasSilent {
+		links.sendHeartbeat(now, peer)
+	}
+	return links.config.HandlePayload(now, peer, message.payload)
+}
+
+// Drain makes the other servers stop choosing this one as a receiver or requester.
+func (links *Links) Drain() { links.isDraining = true }
+
+// HandleTick dials and sends the heartbeats that are due.
+func (links *Links) HandleTick(now clock.Instant) {
+	var available uint8
+	if !links.isDraining {
+		available = 1 << links.config.ID.Index
+	}
+	for _, sibling := range links.GetSiblings() {
+		if sibling.isAvailable(now) {
+			available |= 1 << sibling.ID.Index
+		}
+	}
+	hasChanged := available != links.availableServers
+	links.availableServers = available
+	for _, peer := range links.peers {
+		if peer.dialing == nil && now >= peer.nextDialTime {
+			links.dialPeer(now, peer)
+		}
+		if hasChanged || now >= peer.nextHeartbeatTime {
+			links.sendHeartbeat(now, peer)
+		}
+	}
+}
+
+// GetReachableRegionCount returns the number of other regions with a reachable server.
+func (links *Links) GetReachableRegionCount(now clock.Instant) (count int) {
+	for region, peers := range links.regions {
+		if region != int(links.config.ID.Region) && slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.IsReachable(now) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// SelectPeer returns one of the best servers of another region, or nil if there is no session.
+// Consecutive values of rotation cycle through them. The best are those that most servers of that
+// region report as available, so a failure shows as soon as the failed server's siblings notice it.
+func (links *Links) SelectPeer(now clock.Instant, region uint8, rotation uint32) *Peer {
+	peers, bestScore := links.regions[region], 0
+	links.candidates = links.candidates[:0]
+	for _, peer := range peers {
+		score := getScore(now, peer, peers)
+		if score > bestScore {
+			links.candidates, bestScore = links.candidates[:0], score
+		}
+		if score == bestScore && peer.outbound != nil {
+			links.candidates = append(links.candidates, peer)
+		}
+	}
+	if len(links.candidates) == 0 {
+		return nil
+	}
+	return links.candidates[rotation%uint32(len(links.candidates))]
+}
+
+func getScore(now clock.Instant, peer *Peer, reporters []*Peer) int {
+	if !peer.IsReachable(now) || peer.outbound == nil {
+		return 0
+	}
+	score := 1
+	for _, reporter := range reporters {
+		if reporter.IsReachable(now) && reporter.availableServers&(1<<peer.ID.Index) != 0 {
+			score++
+		}
+	}
+	return score
+}
+
+// isSelected reports whether rotation selects this server among the available ones of its region.
+func (links *Links) isSelected(rotation uint32) bool {
+	available, ownBit := links.availableServers, uint8(1)<<links.config.ID.Index
+	if available&ownBit == 0 {
+		return available == 0
+	}
+	return int(rotation%uint32(bits.OnesCount8(available))) == bits.OnesCount8(available&(ownBit-1))
+}

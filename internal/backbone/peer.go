@@ -1,0 +1,55 @@
+package backbone
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/clocksync"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/session"
+)
+
+// Peer is another server.
+type Peer struct {
+	ID deployment.ServerID
+	// IsSibling is true for a server of the same region.
+	IsSibling bool
+	// Clock estimates the peer's local clock.
+	Clock clocksync.Estimator
+
+	// outbound carries this server's messages until dialing replaces it. inbound carries the peer's.
+	outbound, dialing, inbound *session.Session
+	nextDialTime               clock.Instant
+	// incarnation identifies the peer's process, and is 0 before its first session.
+	incarnation uint64
+
+	heartbeatInterval, timeout time.Duration
+	nextHeartbeatTime          clock.Instant
+	// echoTime is the send time of the peer's last heartbeat, which arrived at heartbeatTime.
+	echoTime, heartbeatTime clock.Instant
+	// reachableUntil is when the last proof that both directions work expires.
+	reachableUntil   clock.Instant
+	availableServers uint8
+}
+
+// IsReachable reports whether messages have recently passed in both directions.
+func (peer *Peer) IsReachable(now clock.Instant) bool { return now < peer.reachableUntil }
+
+// isAvailable reports whether the peer is reachable and not draining.
+func (peer *Peer) isAvailable(now clock.Instant) bool {
+	return peer.IsReachable(now) && peer.availableServers&(1<<peer.ID.Index) != 0
+}
+
+// addHeartbeat returns false for a heartbeat that a later one has overtaken.
+func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat) bool {
+	if message.sendTime < peer.echoTime {
+		return false
+	}
+	peer.echoTime, peer.heartbeatTime, peer.availableServers = message.sendTime, now, message.availableServers
+	if message.echoTime == 0 || message.echoDelay >= peer.timeout {
+		return true
+	}
+	peer.Clock.AddSample(message.echoTime, message.sendTime.Add(-message.echoDelay), message.sendTime, now)
+	peer.reachableUntil, peer.nextDialTime = now.Add(peer.timeout), now.Add(redialDelay)
+	return true
+}

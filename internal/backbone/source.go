@@ -1,0 +1,44 @@
+package backbone
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/livechunk"
+	"example.com/meshrelay/internal/media"
+)
+
+// Source holds the recent chunks of the latest epoch of one speaker.
+type Source struct {
+	Speaker media.SpeakerID
+	Epoch   media.Epoch
+	// Region is the index of the speaker's region.
+	Region uint8
+	Caches [media.KindCount]*livechunk.Cache
+
+	// The newest chunk's timestamp and capture time, which date a chunk that parity restores.
+	referenceTimestamp   uint32
+	referenceCaptureTime clock.Instant
+	// openGroup collects the video chunks that this server has forwarded since its last parity.
+	openGroup     parityGroup
+	openGroupTime clock.Instant
+	// pendingGroups is the received parity of which two or more chunks are missing.
+	pendingGroups []pendingGroup
+}
+
+type pendingGroup struct {
+	parityGroup
+	arrivalTime clock.Instant
+}
+
+func newSource(speaker media.SpeakerID, epoch media.Epoch, region uint8) *Source {
+	source := &Source{Speaker: speaker, Epoch: epoch, Region: region}
+	for kind := range source.Caches {
+		source.Caches[kind] = livechunk.NewCache(media.StreamID{Epoch: epoch, Speaker: speaker, Kind: media.Kind(kind)})
+	}
+	return source
+}
+
+func (source *Source) estimateCaptureTime(timestamp uint32) clock.Instant {
+	return source.referenceCaptureTime.Add(time.Duration(int32(timestamp-source.referenceTimestamp)) * media.TimestampUnit)
+}

@@ -1,0 +1,129 @@
+// Package speakerwire defines the messages between a speaker and the servers of its region. Each
+// message is one session packet that starts with its type. The handshake credential is the token.
+// Capture times are on the server's local clock in both directions.
+package speakerwire
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"example.com/meshrelay/internal/binenc"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/media"
+)
+
+// The message types. The comment of each names its body and direction.
+const (
+	// ChunkType is a livechunk.Chunk: the speaker's own to a server, or another speaker's from one.
+	ChunkType byte = iota + 0x20
+	// PingType is a Ping to a server.
+	PingType
+	// FeedbackType is a Feedback from a server.
+	FeedbackType
+	// RequestType is a livechunk.Range of another speaker's chunks that the speaker has lost.
+	RequestType
+	// KeyFrameRequestType is one media.Kind from a server.
+	KeyFrameRequestType
+	// RecordingType is a message of the recording protocol in either direction.
+	RecordingType
+)
+
+// KindSet has bit k set for media.Kind k.
+type KindSet uint8
+
+// HasKind reports whether kind is in the set.
+func (set KindSet) HasKind(kind media.Kind) bool { return set&(1<<kind) != 0 }
+
+// Ping elicits a Feedback and tells that the speaker's program runs.
+type Ping struct {
+	// Epoch is 0 until the speaker has chosen one.
+	Epoch media.Epoch
+	// Kinds are the streams that the speaker has published recently.
+	Kinds KindSet
+	// IsForwarder is true for the server that currently forwards the speaker's chunks.
+	IsForwarder bool
+	// HasPlayer asks the forwarder for the other speakers' media.
+	HasPlayer bool
+}
+
+// AppendPing appends the type and the encoding of ping.
+func AppendPing(buffer []byte, ping Ping) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(append(buffer, PingType), uint64(ping.Epoch)), byte(ping.Kinds))
+	return binenc.AppendBool(binenc.AppendBool(buffer, ping.IsForwarder), ping.HasPlayer)
+}
+
+// ParsePing decodes the body of a PingType message.
+func ParsePing(body []byte) (Ping, error) {
+	reader := binenc.NewReader(body)
+	ping := Ping{Epoch: media.Epoch(reader.ReadUint64()), Kinds: KindSet(reader.ReadUint8()), IsForwarder: reader.ReadBool(), HasPlayer: reader.ReadBool()}
+	if err := reader.GetError(); err != nil {
+		return Ping{}, fmt.Errorf("parse ping: %w", err)
+	}
+	return ping, nil
+}
+
+// Receipts tells which of the last 64 packets of a session have arrived.
+type Receipts struct {
+	// LargestCounter is the highest packet counter, and ReceiveTime is when that packet arrived.
+	LargestCounter uint32
+	ReceiveTime    clock.Instant
+	// Bitmap has bit n set if the packet at LargestCounter-n has arrived.
+	Bitmap uint64
+}
+
+// AddPacket records the arrival of the packet at counter.
+func (receipts *Receipts) AddPacket(now clock.Instant, counter uint32) {
+	if counter >= receipts.LargestCounter {
+		receipts.Bitmap <<= counter - receipts.LargestCounter
+		receipts.LargestCounter, receipts.ReceiveTime = counter, now
+	}
+	receipts.Bitmap |= 1 << (receipts.LargestCounter - counter)
+}
+
+// HasPacket reports whether the packet at counter is known to have arrived.
+func (receipts *Receipts) HasPacket(counter uint32) bool {
+	return counter <= receipts.LargestCounter && receipts.Bitmap>>(receipts.LargestCounter-counter)&1 != 0
+}
+
+// Feedback acknowledges the arrival of packets, which says nothing about the recording, and reports
+// the server's state.
+type Feedback struct {
+	Receipts
+	SendTime clock.Instant
+	// MinGeneration is above the server's Unix time and every generation that it knows of the speaker.
+	MinGeneration uint32
+	// HighestEpoch is the latest epoch of the speaker that the server has seen live.
+	HighestEpoch  media.Epoch
+	ActiveSpeaker media.SpeakerID
+	Phase         control.Phase
+	// ReachableRegionCount is the number of other regions to which the server can forward.
+	ReachableRegionCount           uint8
+	IsDraining, IsOnStage, IsMuted bool
+}
+
+// AppendFeedback appends the type and the encoding of feedback.
+func AppendFeedback(buffer []byte, feedback *Feedback) []byte {
+	buffer = binary.BigEndian.AppendUint32(append(buffer, FeedbackType), feedback.LargestCounter)
+	for _, field := range [...]uint64{uint64(feedback.ReceiveTime), feedback.Bitmap, uint64(feedback.SendTime), uint64(feedback.HighestEpoch)} {
+		buffer = binary.BigEndian.AppendUint64(buffer, field)
+	}
+	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(buffer, feedback.MinGeneration), uint16(feedback.ActiveSpeaker))
+	buffer = binenc.AppendBool(append(buffer, byte(feedback.Phase), feedback.ReachableRegionCount), feedback.IsDraining)
+	return binenc.AppendBool(binenc.AppendBool(buffer, feedback.IsOnStage), feedback.IsMuted)
+}
+
+// ParseFeedback decodes the body of a FeedbackType message.
+func ParseFeedback(body []byte) (Feedback, error) {
+	reader := binenc.NewReader(body)
+	feedback := Feedback{
+		Receipts: Receipts{LargestCounter: reader.ReadUint32(), ReceiveTime: clock.Instant(reader.ReadUint64()), Bitmap: reader.ReadUint64()},
+		SendTime: clock.Instant(reader.ReadUint64()), HighestEpoch: media.Epoch(reader.ReadUint64()), MinGeneration: reader.ReadUint32(),
+		ActiveSpeaker: media.SpeakerID(reader.ReadUint16()), Phase: control.Phase(reader.ReadUint8()), ReachableRegionCount: reader.ReadUint8(),
+		IsDraining: reader.ReadBool(), IsOnStage: reader.ReadBool(), IsMuted: reader.ReadBool(),
+	}
+	if err := reader.GetError(); err != nil {
+		return Feedback{}, fmt.Errorf("parse feedback: %w", err)
+	}
+	return feedback, nil
+}

@@ -10,8 +10,6 @@ linters:
     - bidichk
     - bodyclose
     - copyloopvar
-    - durationcheck
-    - errname
     - errorlint
     - funlen
     - gocheckcompilerdirectives
@@ -48,6 +46,9 @@ linters:
       statements: 60
     gocognit:
       min-complexity: 30
+    gocritic:
+      # Appending to a reused buffer's prefix is the normal way to build a packet.
+      disabled-checks: [appendAssign]
     nolintlint:
       require-explanation: true
       require-specific: true

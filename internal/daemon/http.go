@@ -64,10 +64,10 @@ func (service *httpService) closeService() {
 
 // getFailure returns the cause with which ctx was canceled, or nil if its parent ended it.
 func getFailure(parent, ctx context.Context) error {
-	if parent.Err() != nil {
-		return nil
+	if parent.Err() == nil {
+		return context.Cause(ctx)
 	}
-	return context.Cause(ctx)
+	return nil
 }
 
 // pollInterval is the period at which start-up and shutdown read a machine's state.

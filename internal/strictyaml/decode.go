@@ -162,14 +162,15 @@ func (decoder *valueDecoder) visitEntries(node *yaml.Node, keyPath string, depth
 func (decoder *valueDecoder) decodeScalar(node *yaml.Node, target reflect.Value, keyPath string) error {
 	pointer := target.Addr().Interface()
 	_, isText := pointer.(encoding.TextUnmarshaler)
-	var typeError *yaml.TypeError
 	// The library would truncate 1.5 to an integer, and fill a text type's fields from a mapping.
 	isMismatch := node.ShortTag() == "!!float" && (target.CanInt() || target.CanUint()) && !hasCustomFormat(target.Type()) ||
 		isText && node.Kind != yaml.ScalarNode
 	if !isMismatch {
-		if err := node.Decode(pointer); err == nil {
+		err := node.Decode(pointer)
+		if err == nil {
 			return nil
-		} else if !errors.As(err, &typeError) {
+		}
+		if !errors.As(err, new(*yaml.TypeError)) {
 			return decoder.wrapError(node, keyPath, err)
 		}
 	}

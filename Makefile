@@ -1,0 +1,40 @@
+# `make test` installs the programs that the tests need, and runs all tests.
+
+GOLANGCI_LINT_VERSION := v2.15.0
+TOOLS := $(CURDIR)/bin/tools
+export PATH := $(TOOLS)/bin:$(PATH)
+
+# These packages run meetings in real time, so each gets the whole machine.
+REAL_TIME_PATTERN := /(browsertest|systemtest|testbed/runner|demo)$$
+
+.PHONY: build test test-tools lint lint-go lint-web cross-build clean
+
+build:
+	go build -o bin/ ./cmd/meshrelay
+
+test: test-tools
+	go test -timeout 30m $$(go list ./... | grep -Ev '$(REAL_TIME_PATTERN)')
+	go test -timeout 30m -p 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)')
+
+test-tools:
+	scripts/install-test-tools.sh $(TOOLS)
+
+lint: lint-go lint-web
+
+lint-go: $(TOOLS)/golangci-lint-$(GOLANGCI_LINT_VERSION)/golangci-lint
+	$< run ./...
+
+$(TOOLS)/golangci-lint-%/golangci-lint:
+	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$*
+
+lint-web:
+	cd internal/web && npm ci --no-audit --no-fund && npx --no-install tsc
+
+# The attendee's core must also build for browsers.
+cross-build:
+	GOOS=js GOARCH=wasm go build ./internal/attendee
+	GOOS=windows GOARCH=amd64 go build -o bin/windows-amd64/ ./cmd/meshrelay
+	GOOS=darwin GOARCH=arm64 go build -o bin/darwin-arm64/ ./cmd/meshrelay
+
+clean:
+	rm -rf bin dist out internal/web/node_modules

@@ -1,0 +1,40 @@
+#!/bin/sh
+# Installs the programs that the tests need and that are not on PATH.
+# Usage: install-test-tools.sh TOOLS_DIRECTORY, whose bin directory the caller has put on PATH.
+set -eu
+tools_directory=$1
+
+has_program() { command -v "$1" >/dev/null 2>&1; }
+
+# The WHIP muxer first appeared in ffmpeg 8.
+has_whip_muxer() { "${MESHRELAY_FFMPEG:-ffmpeg}" -hide_banner -muxers 2>/dev/null | grep -q ' whip '; }
+
+if ! has_whip_muxer && has_program micromamba; then
+	micromamba create --quiet --yes --prefix "$tools_directory/conda" --override-channels --channel conda-forge 'ffmpeg>=8'
+	mkdir -p "$tools_directory/bin"
+	ln -sf ../conda/bin/ffmpeg ../conda/bin/ffprobe "$tools_directory/bin"
+fi
+
+packages=
+has_program "${MESHRELAY_CHROMIUM:-chromium}" || packages="$packages chromium"
+has_program ffprobe || packages="$packages ffmpeg"
+# The tests in network namespaces run only as root on Linux.
+if [ "$(uname -s)" = Linux ] && [ "$(id -u)" = 0 ]; then
+	has_program nft || packages="$packages nftables"
+	has_program ip || packages="$packages iproute2"
+fi
+
+if [ -n "$packages" ]; then
+	if ! has_program apt-get; then
+		echo "The tests need these programs on PATH; install them and run make test again:$packages" >&2
+		exit 1
+	fi
+	sudo=
+	[ "$(id -u)" = 0 ] || sudo=sudo
+	echo "Installing:$packages"
+	$sudo apt-get update -qq
+	# shellcheck disable=SC2086 # The list is split into words on purpose.
+	$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends $packages >/dev/null
+fi
+
+has_whip_muxer || echo "ffmpeg has no WHIP muxer. The test of WHIP encoders needs ffmpeg 8 or later; set MESHRELAY_FFMPEG to one." >&2

@@ -17,6 +17,7 @@ import (
 // context.Context that the first SIGINT or SIGTERM cancels, and a *slog.Logger.
 type commandLine struct {
 	Init    initCommand    `cmd:"" help:"Write the configuration and keys of a new deployment."`
+	Token   tokenCommand   `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
 	Server  serverCommand  `cmd:"" help:"Run a regional server."`
 	Speaker speakerCommand `cmd:"" help:"Publish one speaker to a meeting."`
 	Bench   benchCommand   `cmd:"" help:"Run a scenario in the testbed and check the promises."`

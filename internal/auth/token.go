@@ -163,3 +163,12 @@ func parseClaims(payload []byte) (Claims, error) {
 	}
 	return claims, nil
 }
+
+// NormalizeSubject returns the form of subject that tokens carry. An email address is converted to
+// lower case, so that a list, an identity provider and a revocation name a person alike.
+func NormalizeSubject(subject string) string {
+	if subject = strings.TrimSpace(subject); strings.Contains(subject, "@") {
+		return strings.ToLower(subject)
+	}
+	return subject
+}

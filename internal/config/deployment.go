@@ -132,14 +132,20 @@ func (source *Deployment) FindServer(name string) (id deployment.ServerID, isFou
 	return deployment.ServerID{}, false
 }
 
-// FindRegion returns the index of the region with name, in any letter case.
-func (source *Deployment) FindRegion(name string) (int, error) {
+// GetRegionNames returns the names of the regions, in order.
+func (source *Deployment) GetRegionNames() []string {
 	names := make([]string, len(source.Regions))
 	for index, region := range source.Regions {
-		if strings.EqualFold(region.Name, name) {
-			return index, nil
-		}
 		names[index] = region.Name
+	}
+	return names
+}
+
+// FindRegion returns the index of the region with name, in any letter case.
+func (source *Deployment) FindRegion(name string) (int, error) {
+	names := source.GetRegionNames()
+	if index := slices.IndexFunc(names, func(candidate string) bool { return strings.EqualFold(candidate, name) }); index >= 0 {
+		return index, nil
 	}
 	return 0, fmt.Errorf("region is %q, expected one of: %s", name, strings.Join(names, ", "))
 }

@@ -11,6 +11,7 @@ import (
 	"strconv"
 
 	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/subnet"
 )
 
 const serverHeader = "Configuration of one meshrelay server. Paths are relative to this file. Start it with: meshrelay server --config server.yaml"
@@ -26,6 +27,8 @@ type Server struct {
 	TLS             TLS                       `yaml:"tls" comment:"Certificate for the host name of the server's https URL, in PEM. A renewed file is read without a restart. Leave both empty for an http URL, or behind a proxy that terminates TLS."`
 	ServerAddresses map[string]netip.AddrPort `yaml:"server_addresses" comment:"Server name to IP:PORT, where this server reaches another at an address other than its ingest_address, as over a private backbone."`
 	StartLive       bool                      `yaml:"start_live" comment:"If true, the meeting is live from the start with every speaker on stage, and needs no producer."`
+	SubnetMapFile   string                    `yaml:"subnet_map_file" comment:"CSV file with the columns subnet, site, region and peering (on, off or receive-only). Every server needs the same copy. Without one, offices are found by their public address."`
+	SignIn          SignIn                    `yaml:"sign_in" comment:"Sign-in by OpenID Connect, as an alternative to personal links."`
 }
 
 // Listen holds a server's local addresses.
@@ -49,6 +52,8 @@ type LoadedServer struct {
 	// Deployment has the advertised addresses. See GetDeploymentView.
 	Deployment *Deployment
 	Secrets    deployment.ServerSecrets
+	// Subnets is nil without a SubnetMapFile.
+	Subnets *subnet.Map
 }
 
 // GetServerDefaults returns the values of the keys that server.yaml omits.
@@ -58,6 +63,7 @@ func GetServerDefaults() Server {
 		DeploymentFile: "../../" + DeploymentFileName,
 		KeyFile:        serverKeyFileName,
 		DataDirectory:  "data",
+		SignIn:         getSignInDefaults(),
 	}
 }
 
@@ -66,6 +72,7 @@ func LoadServer(path string) (*LoadedServer, error) {
 	loaded := &LoadedServer{Server: GetServerDefaults()}
 	err := loadFile(path, &loaded.Server, func() (err error) {
 		resolvePaths(path, &loaded.DeploymentFile, &loaded.KeyFile, &loaded.DataDirectory, &loaded.TLS.CertificateFile, &loaded.TLS.KeyFile)
+		resolvePaths(path, &loaded.SubnetMapFile, &loaded.SignIn.ClientSecretFile, &loaded.SignIn.CAFile, &loaded.SignIn.AuthorityKeyFile, &loaded.SignIn.SpeakersFile)
 		if loaded.Deployment, err = LoadDeployment(loaded.DeploymentFile); err != nil {
 			return newKeyError("deployment_file", "is unusable: %v", err)
 		}
@@ -74,6 +81,11 @@ func LoadServer(path string) (*LoadedServer, error) {
 		}
 		if loaded.Secrets, err = loadServerSecrets(loaded.KeyFile, loaded.Deployment.GetServer(loaded.ID)); err != nil {
 			return newKeyError("key_file", "is unusable: %v", err)
+		}
+		if loaded.SubnetMapFile != "" {
+			if loaded.Subnets, err = subnet.Load(loaded.SubnetMapFile, loaded.Deployment.GetRegionNames()); err != nil {
+				return newKeyError("subnet_map_file", "is unusable: %v", err)
+			}
 		}
 		return nil
 	})
@@ -123,7 +135,7 @@ func (loaded *LoadedServer) validate() error {
 	if loaded.DataDirectory == "" {
 		return newKeyError("data_directory", "is empty, expected a path")
 	}
-	return cmp.Or(checkListenAddress("listen.http", loaded.Listen.HTTP), checkListenAddress("listen.metrics", loaded.Listen.Metrics))
+	return cmp.Or(checkListenAddress("listen.http", loaded.Listen.HTTP), checkListenAddress("listen.metrics", loaded.Listen.Metrics), loaded.SignIn.validate())
 }
 
 // checkListenAddress accepts [HOST]:PORT and the empty string.

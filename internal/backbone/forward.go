@@ -35,10 +35,10 @@ func getRotation(chunk *livechunk.Chunk) uint32 {
 
 // forwardChunk does this server's duties for a new chunk of a speaker of this region.
 func (relay *Relay) forwardChunk(now clock.Instant, source *Source, chunk *livechunk.Chunk) {
-	ownIndex, isBacklog := relay.links.config.ID.Index, chunk.CaptureTime < relay.backlogEnd
-	if isBacklog {
+	if chunk.CaptureTime < relay.backlogEnd {
 		return
 	}
+	ownIndex := relay.links.config.ID.Index
 	isForwarder, credit := chunk.Route.Forwarder == ownIndex, len(chunk.GetPayload())*budgetPercent/100
 	relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], firstCopyType), chunk, 0)
 	for _, region := range relay.remoteRegions {
@@ -52,8 +52,9 @@ func (relay *Relay) forwardChunk(now clock.Instant, source *Source, chunk *livec
 			relay.counters.FirstCopyBytes += uint64(len(relay.buffer))
 		}
 	}
+	// Regions agree on the main video, but each selects its own thumbnails.
 	switch {
-	case !relay.settings.Backbone.Parity || !relay.sink.IsStreamNeeded(chunk.Stream):
+	case !relay.settings.Backbone.Parity || (chunk.Stream.Kind == media.MainVideo && !relay.sink.IsStreamNeeded(chunk.Stream)):
 	case chunk.Stream.Kind == media.Audio && chunk.Route.Backup == ownIndex:
 		relay.sendAudioParity(now, source, chunk)
 	case chunk.Stream.Kind != media.Audio && isForwarder:

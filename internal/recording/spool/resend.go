@@ -31,11 +31,12 @@ const (
 type resendPacer struct {
 	rate, tokenBytes       float64
 	refillTime, changeTime clock.Instant
-	minDelay               time.Duration
+	minDelay, latestDelay  time.Duration
 	hasSample, wasLimited  bool
 }
 
 func (pacer *resendPacer) addDelaySample(delay time.Duration) {
+	pacer.latestDelay = delay
 	if !pacer.hasSample || delay < pacer.minDelay {
 		pacer.minDelay, pacer.hasSample = delay, true
 	}
@@ -48,12 +49,16 @@ func (pacer *resendPacer) refillTokens(now clock.Instant) {
 			pacer.rate = initialResendRate
 		case !pacer.hasSample || pacer.minDelay > maxQueueDelay:
 			pacer.rate = max(pacer.rate/2, minResendRate)
-		case pacer.wasLimited:
-			pacer.rate = min(pacer.rate*1.25, maxResendRate)
+		case pacer.wasLimited && pacer.latestDelay <= maxQueueDelay:
+			pacer.rate = min(pacer.rate*1.125, maxResendRate)
 		}
 		pacer.changeTime, pacer.hasSample, pacer.wasLimited = now, false, false
 	}
-	pacer.tokenBytes = min(pacer.tokenBytes+pacer.rate*now.Sub(pacer.refillTime).Seconds(), pacer.rate*2*resendInterval.Seconds())
+	rate := pacer.rate
+	if pacer.latestDelay > maxQueueDelay {
+		rate = minResendRate // Yields at once, also to a key frame, without waiting for the next rate change.
+	}
+	pacer.tokenBytes = min(pacer.tokenBytes+rate*now.Sub(pacer.refillTime).Seconds(), rate*2*resendInterval.Seconds())
 	pacer.refillTime = now
 }
 

@@ -11,8 +11,10 @@ import (
 const (
 	// passInterval is the time between two passes over a sibling's chunks.
 	passInterval = 250 * time.Millisecond
-	// requestTimeout is the time after which a request is repeated.
-	requestTimeout = 200 * time.Millisecond
+	// A request is repeated after three round trips, within these bounds. A fixed timeout would leave a
+	// LAN idle after each lost packet.
+	minRequestTimeout = 10 * time.Millisecond
+	maxRequestTimeout = 500 * time.Millisecond
 	// maxRepairPendingBytes stops fetching while the disk is behind, so that repairs do not delay the
 	// acknowledgments of live chunks.
 	maxRepairPendingBytes = 2 << 20
@@ -23,9 +25,11 @@ const (
 type siblingState struct {
 	index int
 	// isNewestFirst alternates among the siblings, so that two of them refill a disk from opposite ends.
-	isNewestFirst bool
-	requestID     uint32
-	deadline      clock.Instant
+	isNewestFirst         bool
+	requestID             uint32
+	requestTime, deadline clock.Instant
+	// timeout doubles with each request, and is reset by a reply.
+	timeout time.Duration
 	// passStart is 0 between passes.
 	passStart clock.Instant
 	cursor    protocol.Cursor
@@ -68,7 +72,7 @@ func (store *Store) HandleSiblingMessage(now clock.Instant, sibling int, message
 		store.answerFetchRequest(now, sibling, received)
 	case protocol.ListReply:
 		if received.RequestID == state.requestID {
-			state.page = &received
+			state.page, state.timeout = &received, 3*now.Sub(state.requestTime)
 			store.advanceReconciliation(now, state)
 		}
 	case protocol.Repair:
@@ -86,6 +90,7 @@ func (store *Store) handleFetchReply(now clock.Instant, sibling *siblingState, r
 	switch {
 	case reply.RequestID != sibling.requestID:
 	case reply.HasChunks:
+		sibling.timeout = 3 * now.Sub(sibling.requestTime)
 		store.advanceReconciliation(now, sibling)
 	default: // The sibling has lost what it listed.
 		sibling.stopPass(now)
@@ -103,7 +108,6 @@ func (store *Store) advanceReconciliation(now clock.Instant, sibling *siblingSta
 		sibling.passStart = now
 	}
 	sibling.requestID++
-	sibling.deadline = now.Add(requestTimeout)
 	if page := sibling.page; page != nil {
 		log := store.getMeeting(page.Meeting)
 		if page.IsDeleted && !log.isDeleted {
@@ -124,7 +128,7 @@ func (store *Store) advanceReconciliation(now clock.Instant, sibling *siblingSta
 			return
 		}
 	}
-	store.sendToSibling(now, sibling.index, protocol.ListRequest{RequestID: sibling.requestID, Cursor: sibling.cursor})
+	store.sendRequest(now, sibling, protocol.ListRequest{RequestID: sibling.requestID, Cursor: sibling.cursor})
 }
 
 func (store *Store) fetchPage(now clock.Instant, sibling *siblingState, log *meetingLog) {
@@ -136,7 +140,7 @@ func (store *Store) fetchPage(now clock.Instant, sibling *siblingState, log *mee
 	case len(missing) == 0 || store.writer.pendingBytes > maxRepairPendingBytes:
 		sibling.deadline = now.Add(groupInterval)
 	default:
-		store.sendToSibling(now, sibling.index, protocol.FetchRequest{
+		store.sendRequest(now, sibling, protocol.FetchRequest{
 			RequestID: sibling.requestID, Meeting: log.id, IsNewestFirst: sibling.isNewestFirst, Chunks: missing,
 		})
 	}
@@ -150,6 +154,12 @@ func (store *Store) finishPass(now clock.Instant, sibling *siblingState) {
 		}
 	}
 	sibling.stopPass(now)
+}
+
+func (store *Store) sendRequest(now clock.Instant, sibling *siblingState, request protocol.Message) {
+	timeout := min(max(sibling.timeout, minRequestTimeout), maxRequestTimeout)
+	sibling.requestTime, sibling.deadline, sibling.timeout = now, now.Add(timeout), 2*timeout
+	store.sendToSibling(now, sibling.index, request)
 }
 
 func (store *Store) sendToSibling(now clock.Instant, sibling int, message protocol.Message) {

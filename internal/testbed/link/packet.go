@@ -31,8 +31,8 @@ const (
 	arrivalStage stage = iota
 	// lossNoticeStage returns a dropped segment to its sender. It occupies no link.
 	lossNoticeStage
-	siteUplinkStage
 	downlinkStage
+	siteUplinkStage
 	deliveryStage
 	retransmissionStage
 )
@@ -109,8 +109,8 @@ func (network *Network) ParsePacket(encoded []byte) (*Packet, error) {
 		return nil, fmt.Errorf("parse emulated packet: hosts are %d and %d, expected below %d", from, to, len(network.hosts))
 	case length != packet.length:
 		return nil, fmt.Errorf("parse emulated packet: data is %d bytes, expected %d", packet.length, length)
-	case packet.kind >= kindCount || packet.stage > lossNoticeStage:
-		return nil, fmt.Errorf("parse emulated packet: kind is %d and stage is %d, expected below %d and at most %d", packet.kind, packet.stage, kindCount, lossNoticeStage)
+	case packet.kind >= kindCount || packet.stage > downlinkStage:
+		return nil, fmt.Errorf("parse emulated packet: kind is %d and stage is %d, expected below %d and at most %d", packet.kind, packet.stage, kindCount, downlinkStage)
 	}
 	return packet, nil
 }

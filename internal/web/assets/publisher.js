@@ -1,0 +1,61 @@
+// Publishes a Capture by WHIP as audio, main video and a thumbnail.
+
+import { createConnection, runSession, selectCodec } from "./webrtc.js";
+
+const thumbnailWidth = 320;
+
+/**
+ * @typedef {object} Bitrates The rates in bit/s that the agent asks for.
+ * @property {number} audio
+ * @property {number} main
+ * @property {number} thumbnail
+ */
+
+/** @param {MediaStreamTrack} track */
+function getThumbnailScale(track) {
+  return Math.max(1, (track.getSettings().width ?? 1280) / thumbnailWidth);
+}
+
+/**
+ * Runs one session, and throws when it ends.
+ * @param {import("./capture.js").Capture} capture
+ * @param {Bitrates} bitrates
+ * @param {AbortSignal} signal
+ * @param {(sessionID: string) => void} handleConnected
+ */
+export async function publishCapture(capture, bitrates, signal, handleConnected) {
+  const connection = createConnection();
+  const streams = [new MediaStream()];
+  const audio = connection.addTransceiver(capture.tracks.microphone ?? "audio", { direction: "sendonly", streams, sendEncodings: [{ maxBitrate: bitrates.audio }] });
+  const video = connection.addTransceiver(capture.getVideoTrack(), {
+    direction: "sendonly",
+    streams,
+    sendEncodings: [
+      { rid: "thumbnail", maxBitrate: bitrates.thumbnail, maxFramerate: 15, scaleResolutionDownBy: getThumbnailScale(capture.getVideoTrack()) },
+      { rid: "main", maxBitrate: bitrates.main, maxFramerate: 30, scaleResolutionDownBy: 1 },
+    ],
+  });
+  selectCodec(audio);
+  selectCodec(video);
+  const applyTracks = async () => {
+    const track = capture.getVideoTrack();
+    await Promise.all([audio.sender.replaceTrack(capture.tracks.microphone ?? null), video.sender.replaceTrack(track)]);
+    const parameters = video.sender.getParameters();
+    parameters.encodings[0].scaleResolutionDownBy = getThumbnailScale(track);
+    // A lower resolution would make the browser merge the two layers into one.
+    parameters.degradationPreference = "maintain-resolution";
+    await video.sender.setParameters(parameters);
+  };
+  // Changes apply in order. One fails only if the connection has closed, and the next session repeats it.
+  let pendingChange = Promise.resolve();
+  const handleChange = () => (pendingChange = pendingChange.then(applyTracks).catch(() => {}));
+  capture.addEventListener("change", handleChange);
+  try {
+    await runSession(connection, "/whip", signal, (sessionID) => {
+      handleChange();
+      handleConnected(sessionID);
+    });
+  } finally {
+    capture.removeEventListener("change", handleChange);
+  }
+}

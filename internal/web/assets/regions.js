@@ -1,0 +1,53 @@
+// Selects the region that is nearest to this browser.
+
+const probeTimeoutMs = 3000;
+// The first request pays for the TCP and TLS handshakes.
+const probeCount = 3;
+
+/**
+ * @typedef {object} Region
+ * @property {string} name
+ * @property {string[]} server_urls
+ */
+
+/**
+ * Returns the servers of region from a random one on, which spreads viewers evenly.
+ * @param {Region} region
+ */
+export function shuffleServers({ server_urls: urls }) {
+  const startIndex = Math.floor(Math.random() * urls.length);
+  return [...urls.slice(startIndex), ...urls.slice(0, startIndex)];
+}
+
+/**
+ * Returns the least round-trip time to the first server of region that answers, or Infinity.
+ * @param {Region} region
+ */
+async function measureRoundTripMs(region) {
+  for (const url of shuffleServers(region)) {
+    try {
+      let leastMs = Infinity;
+      for (let index = 0; index < probeCount; index++) {
+        const startTime = performance.now();
+        await fetch(`${url}/api/ping`, { cache: "no-store", signal: AbortSignal.timeout(probeTimeoutMs) });
+        leastMs = Math.min(leastMs, performance.now() - startTime);
+      }
+      return leastMs;
+    } catch {
+      continue;
+    }
+  }
+  return Infinity;
+}
+
+/**
+ * Returns the region named assignedName, or else the one with the least round-trip time.
+ * @param {Region[]} regions
+ * @param {string} assignedName
+ */
+export async function selectRegion(regions, assignedName) {
+  const assigned = regions.length === 1 ? regions[0] : regions.find(({ name }) => name === assignedName);
+  if (assigned) return assigned;
+  const roundTrips = await Promise.all(regions.map(measureRoundTripMs));
+  return regions[roundTrips.indexOf(Math.min(...roundTrips))];
+}

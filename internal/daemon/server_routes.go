@@ -15,6 +15,9 @@ func (process *Server) mountRoutes(_ context.Context) error {
 		process.Mux.Handle("GET "+transport.GetCellStreamPath(shard), host.Streams)
 	}
 	process.mountHealthRoutes(process.Mux)
+	if err := process.mountSignInRoutes(); err != nil {
+		return err
+	}
 	return process.mountDeploymentRoute()
 }
 

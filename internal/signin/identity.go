@@ -1,0 +1,108 @@
+package signin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"strings"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"golang.org/x/oauth2"
+)
+
+// identity holds the verified claims of a person.
+type identity map[string]any
+
+// fetchIdentity redeems code and verifies the ID token as OpenID Connect Core 3.1.3.7 requires.
+func (handler *Handler) fetchIdentity(ctx context.Context, pending attempt, code string) (identity, error) {
+	provider, client, err := handler.discoverProvider(ctx)
+	if err != nil {
+		return nil, err
+	}
+	tokens, err := client.Exchange(ctx, code, oauth2.VerifierOption(pending.verifier))
+	if err != nil {
+		return nil, fmt.Errorf("redeem authorization code: %w", err)
+	}
+	encoded, _ := tokens.Extra("id_token").(string)
+	idToken, err := provider.Verifier(&oidc.Config{ClientID: client.ClientID}).Verify(ctx, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("verify ID token: %w", err)
+	}
+	person := identity{}
+	if err := idToken.Claims(&person); err != nil {
+		return nil, fmt.Errorf("decode ID token: %w", err)
+	}
+	if idToken.Nonce != pending.nonce {
+		return nil, errors.New("verify ID token: its nonce is not the one of this sign-in")
+	}
+	if party := person.getText("azp"); party != "" && party != client.ClientID {
+		return nil, fmt.Errorf("verify ID token: azp is %q, expected %q", party, client.ClientID)
+	}
+	// In the code flow a provider may return the claims of scopes only from the UserInfo endpoint.
+	if provider.UserInfoEndpoint() == "" || handler.hasRequiredClaims(person, pending.role) {
+		return person, nil
+	}
+	userInfo, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
+	if err != nil {
+		return nil, fmt.Errorf("fetch UserInfo: %w", err)
+	}
+	if userInfo.Subject != idToken.Subject {
+		return nil, fmt.Errorf("UserInfo sub is %q, expected the ID token's %q", userInfo.Subject, idToken.Subject)
+	}
+	merged := identity{}
+	if err := userInfo.Claims(&merged); err != nil {
+		return nil, fmt.Errorf("decode UserInfo: %w", err)
+	}
+	maps.Copy(merged, person)
+	return merged, nil
+}
+
+// getClaim returns the claim with name or, if there is none, the nested claim that its dots select.
+func (person identity) getClaim(name string) any {
+	if value, isPresent := person[name]; isPresent {
+		return value
+	}
+	outer, rest, _ := strings.Cut(name, ".")
+	if nested, isObject := person[outer].(map[string]any); isObject {
+		return identity(nested).getClaim(rest)
+	}
+	return nil
+}
+
+func (person identity) getText(name string) string {
+	text, _ := person.getClaim(name).(string)
+	return text
+}
+
+// hasValue reports whether the claim with name is value, an array with value, or an object with
+// the key value.
+func (person identity) hasValue(name, value string) bool {
+	switch claim := person.getClaim(name).(type) {
+	case string:
+		return claim == value
+	case map[string]any:
+		return claim[value] != nil
+	case []any:
+		for _, element := range claim {
+			if element == value {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// getVerifiedEmail returns "" if the provider says that the address is not verified. Some providers
+// send that claim as a string, and enterprise directories omit it.
+func (person identity) getVerifiedEmail() string {
+	if verified := person["email_verified"]; verified != nil && verified != true && verified != "true" {
+		return ""
+	}
+	return person.getText("email")
+}
+
+func (person identity) getDisplayName() string {
+	return cmp.Or(person.getText("name"), strings.TrimSpace(person.getText("given_name")+" "+person.getText("family_name")), person.getText("preferred_username"))
+}

@@ -6,7 +6,6 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
-	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -22,7 +21,7 @@ type Server struct {
 	Name            string                    `yaml:"name" comment:"This server's name in the deployment file."`
 	DeploymentFile  string                    `yaml:"deployment_file" comment:"The deployment, which all servers share."`
 	KeyFile         string                    `yaml:"key_file" comment:"This server's secret keys."`
-	DataDirectory   string                    `yaml:"data_directory" comment:"Holds the recording and control state, in one subdirectory per meeting."`
+	DataDirectory   string                    `yaml:"data_directory" comment:"Holds the recording and control state of every meeting."`
 	Listen          Listen                    `yaml:"listen" comment:"Local addresses. An empty one uses the port that the deployment file advertises, on all local addresses. Set them behind a port forward, or on a host with several addresses."`
 	TLS             TLS                       `yaml:"tls" comment:"Certificate for the host name of the server's https URL, in PEM. A renewed file is read without a restart. Leave both empty for an http URL, or behind a proxy that terminates TLS."`
 	ServerAddresses map[string]netip.AddrPort `yaml:"server_addresses" comment:"Server name to IP:PORT, where this server reaches another at an address other than its ingest_address, as over a private backbone."`
@@ -94,11 +93,6 @@ func LoadServer(path string) (*LoadedServer, error) {
 	}
 	loaded.Listen.applyDefaults(loaded.Deployment.GetServer(loaded.ID))
 	return loaded, nil
-}
-
-// GetMeetingDirectory returns the directory that holds the data of the current meeting.
-func (loaded *LoadedServer) GetMeetingDirectory() string {
-	return filepath.Join(loaded.DataDirectory, loaded.Deployment.Meeting)
 }
 
 // GetDeploymentView returns a copy of the deployment with ServerAddresses applied.

@@ -62,7 +62,7 @@ func (process *Server) Close() {
 func (process *Server) openMachines(context.Context) (err error) {
 	loaded := process.Config
 	process.IngestHost, err = transport.OpenHost(transport.HostConfig{
-		ListenAddress: loaded.Listen.Ingest, DataDirectory: loaded.GetMeetingDirectory(), Logger: process.Logger,
+		ListenAddress: loaded.Listen.Ingest, DataDirectory: loaded.DataDirectory, Logger: process.Logger,
 	})
 	if err != nil {
 		return err
@@ -110,7 +110,7 @@ func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) er
 		service.startServing(fail)
 	}
 	process.Logger.Info("server started", "version", version.GetVersion(), "meeting", process.Config.Deployment.Meeting,
-		"url", process.Config.Deployment.GetServer(process.Config.ID).URL, "data_directory", process.Config.GetMeetingDirectory())
+		"url", process.Config.Deployment.GetServer(process.Config.ID).URL, "data_directory", process.Config.DataDirectory)
 	<-serveCtx.Done()
 	err := getFailure(ctx, serveCtx)
 	process.drainServer(drainTimeout)

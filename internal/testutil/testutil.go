@@ -1,0 +1,53 @@
+// Package testutil holds what the tests on real sockets share.
+package testutil
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+// Timeout bounds every wait. It is long, so that only a fault, and never a busy machine, exceeds it.
+const Timeout = time.Minute
+
+// WaitUntil polls isSatisfied, and fails the test with description if it stays false for Timeout.
+func WaitUntil(tb testing.TB, description string, isSatisfied func() bool) {
+	tb.Helper()
+	interval := 100 * time.Microsecond
+	for deadline := time.Now().Add(Timeout); !isSatisfied(); interval = min(2*interval, 50*time.Millisecond) {
+		if time.Now().After(deadline) {
+			tb.Fatalf("timed out after %v waiting until %s", Timeout, description)
+		}
+		time.Sleep(interval)
+	}
+}
+
+// Receive returns the next value of channel, and fails the test with description if none arrives within Timeout.
+func Receive[T any](tb testing.TB, description string, channel <-chan T) T {
+	tb.Helper()
+	select {
+	case value := <-channel:
+		return value
+	case <-time.After(Timeout):
+		tb.Fatalf("timed out after %v waiting for %s", Timeout, description)
+		panic("unreachable")
+	}
+}
+
+// CheckNoError ends the test if err is not nil.
+func CheckNoError(tb testing.TB, err error) {
+	tb.Helper()
+	if err != nil {
+		tb.Fatalf("error is %q, expected none", err)
+	}
+}
+
+// CheckError fails the test unless err's message contains every fragment.
+func CheckError(tb testing.TB, err error, fragments ...string) {
+	tb.Helper()
+	for _, fragment := range fragments {
+		if err == nil || !strings.Contains(err.Error(), fragment) {
+			tb.Errorf("error is %v, expected one that contains %q", err, fragment)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
@@ -14,9 +15,10 @@ const maxClockError = 100 * time.Millisecond
 
 // attendeeRecord is what a Summary keeps of one stay.
 type attendeeRecord struct {
-	Host Host
-	Site int
-	Stay Period
+	Host         Host
+	Site         int
+	Stay         Period
+	Misbehaviors []Period
 	// FirstAudio and FirstPicture are the times of the first playout, or plan.Never.
 	FirstAudio, FirstPicture time.Duration
 	// The next four cover the measured time.
@@ -35,6 +37,7 @@ type playoutPosition struct {
 	// nextDecodableIndex is the index of the delta frame that can be decoded next, or 0.
 	nextDecodableIndex uint32
 	hasPlayed          bool
+	channels           media.ChannelSet
 }
 
 // Attendee is the media.Player of one attendee.
@@ -51,7 +54,9 @@ type Attendee struct {
 	isMisbehaving  bool
 	isReduced      bool
 	hasLeft        bool
-	rescues        rescueState
+	// layout and nextStarvingSecond are known only from decoded packets.
+	layout             stripe.Layout
+	nextStarvingSecond int
 }
 
 // AddAttendee starts a stay now. site is plan.NoSite or identifies a site within the whole run.
@@ -87,6 +92,9 @@ func (attendee *Attendee) endStay(now time.Duration) {
 // EndExemption. Exemptions may overlap.
 func (attendee *Attendee) BeginExemption() {
 	attendee.settleSlots(attendee.shard.getTime())
+	if decoder := attendee.shard.decoder; decoder != nil && decoder.leases[attendee.record.Host.Index] != nil {
+		decoder.leases[attendee.record.Host.Index].closeAllStripes()
+	}
 	attendee.exemptionCount++
 	attendee.owedFrom = plan.Never
 }
@@ -105,9 +113,12 @@ func (attendee *Attendee) SetMisbehaving(isMisbehaving bool) {
 	if isMisbehaving == attendee.isMisbehaving {
 		return
 	}
+	record, now := &attendee.record, attendee.shard.getTime()
 	if attendee.isMisbehaving = isMisbehaving; isMisbehaving {
+		record.Misbehaviors = append(record.Misbehaviors, Period{now, plan.Never})
 		attendee.BeginExemption()
 	} else {
+		record.Misbehaviors[len(record.Misbehaviors)-1].End = now
 		attendee.EndExemption()
 	}
 }
@@ -164,7 +175,7 @@ func (attendee *Attendee) advancePosition(now time.Duration, position *playoutPo
 	case frame.FirstCounter > position.nextCounter:
 		attendee.addViolation(UnreportedGap, now, "played %v counter %d, expected counter %d or a skip", frame.Stream, frame.FirstCounter, position.nextCounter)
 	}
-	position.nextCounter = frame.FirstCounter + uint32(len(frame.Payloads))
+	position.nextCounter, position.channels = frame.FirstCounter+uint32(len(frame.Payloads)), frame.Channels
 	return true
 }
 

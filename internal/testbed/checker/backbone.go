@@ -121,3 +121,5 @@ func (evaluation *evaluation) checkCrossings(key direction, stream media.StreamI
 		}
 	}
 }
+
+func (shard *Shard) decodeBackbonePacket(direction, []byte) {}

@@ -1,20 +1,229 @@
 package checker
 
 import (
+	"crypto/cipher"
 	"time"
 
+	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/wire"
 )
 
-type rescueState struct{}
+// minRetryHint is the shortest retry hint that a refusal may carry.
+const minRetryHint = 20 * time.Millisecond
 
-type packetDecoder struct{ shard *Shard }
+// causeCounters maps the cause that a server gives for media to its egress counter.
+var causeCounters = [wire.CauseCount]int{
+	wire.StandingCause: seedBytes, wire.SeedCause: seedBytes, wire.RequestCause: rescueBytes, wire.ResendCause: rescueBytes,
+	wire.LeaseCause: leaseBytes, wire.ServerFedCause: serverFedBytes,
+}
 
-func newPacketDecoder(shard *Shard) *packetDecoder { return &packetDecoder{shard: shard} }
+// packetDecoder derives the checks and figures that need the messages inside packets.
+type packetDecoder struct {
+	shard   *Shard
+	servers map[Host]*serverState
+	// leases holds the attendees, by index, that have a lease which no neighbor has taken over.
+	leases map[int32]*leaseState
+	// lastRequest is the latest packet of per-chunk requests that an attendee of the shard received.
+	lastRequest struct {
+		from, to        int32
+		unansweredCount int64
+	}
+}
 
-func (decoder *packetDecoder) decodeSentPacket(time.Duration, Host, Host, int, []byte) {}
-func (decoder *packetDecoder) decodeArrivedPacket(Host, Host, []byte)                  {}
-func (decoder *packetDecoder) decodeUndeliverablePacket(Host, Host, []byte)            {}
+func newPacketDecoder(shard *Shard) *packetDecoder {
+	return &packetDecoder{shard: shard, servers: map[Host]*serverState{}, leases: map[int32]*leaseState{}}
+}
 
-// WrapSuite returns primitives that show the checker the messages that the attendee decrypts.
-func (attendee *Attendee) WrapSuite(primitives suite.Suite) suite.Suite { return primitives }
+// readPacket returns a reader without messages if packet is not a transport packet.
+func readPacket(packet []byte) wire.PacketReader {
+	plaintext, isTransport := session.PeekPlaintext(packet)
+	if !isTransport {
+		plaintext = nil
+	}
+	return wire.NewPacketReader(plaintext)
+}
+
+// getCause returns the cause of a message that carries media.
+func getCause(messageType wire.Type, body []byte) (cause wire.Cause, isMedia bool) {
+	switch messageType {
+	case wire.ChunkType:
+		message, err := wire.ParseChunk(body)
+		return message.Cause, err == nil && message.Cause < wire.CauseCount
+	case wire.ManifestType:
+		message, err := wire.ParseManifest(body)
+		return message.Cause, err == nil && message.Cause < wire.CauseCount
+	default:
+		return 0, false
+	}
+}
+
+func isRequest(messageType wire.Type) bool {
+	return messageType == wire.ChunkRequestType || messageType == wire.ManifestRequestType
+}
+
+func countRequests(packet []byte) (requestCount int64) {
+	reader := readPacket(packet)
+	for messageType, _, isPresent := reader.ReadMessage(); isPresent; messageType, _, isPresent = reader.ReadMessage() {
+		if isRequest(messageType) {
+			requestCount++
+		}
+	}
+	return requestCount
+}
+
+func (shard *Shard) getCurrentSecond(attendee Host) *counters {
+	return &shard.getGroup(attendee).Seconds[shard.meeting.getSecond(shard.getTime())]
+}
+
+func (decoder *packetDecoder) decodeSentPacket(now time.Duration, from, to Host, wireBytes int, packet []byte) {
+	switch {
+	case from.Role == RoleAttendee && to.Role == RoleAttendee:
+		decoder.decodePeerPacket(from, to, packet)
+	case from.Role == RoleAttendee && to.Role == RoleServer:
+		if requestCount := countRequests(packet); requestCount > 0 {
+			decoder.shard.getCurrentSecond(from)[rescueRequests] += requestCount
+			decoder.countStarving(from)
+		}
+	case from.Role == RoleServer && to.Role == RoleAttendee:
+		decoder.decodeEgressPacket(now, from, to, wireBytes, packet)
+	case from.Role == RoleServer && to.Role == RoleServer && from.Region != to.Region:
+		decoder.shard.decodeBackbonePacket(direction{from.Region, to.Region}, packet)
+	}
+}
+
+func (decoder *packetDecoder) countStarving(host Host) {
+	shard := decoder.shard
+	second := shard.meeting.getSecond(shard.getTime())
+	if attendee := shard.attendees[host.Index]; attendee != nil && !attendee.isMisbehaving && attendee.nextStarvingSecond <= second {
+		attendee.nextStarvingSecond = second + 1
+		attendee.sums.Seconds[second][starvingAttendees]++
+	}
+}
+
+// decodePeerPacket counts per-chunk requests. A refusal names only the first chunk that its sender
+// lacks, so all requests of the packet that it has not answered before count as stale.
+func (decoder *packetDecoder) decodePeerPacket(from, to Host, packet []byte) {
+	reader, request := readPacket(packet), &decoder.lastRequest
+	isReply := request.from == to.Index && request.to == from.Index
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		switch {
+		case isRequest(messageType):
+			decoder.shard.getCurrentSecond(from)[chunkRequests]++
+		case messageType == wire.RefusalType:
+			if refusal := decoder.shard.checkRefusal(from, body); refusal.Reason == wire.Unavailable && isReply {
+				decoder.shard.getCurrentSecond(to)[staleRequests] += request.unansweredCount
+				request.unansweredCount = 0
+			}
+		case isReply && request.unansweredCount > 0:
+			if cause, isMedia := getCause(messageType, body); isMedia && cause == wire.RequestCause {
+				request.unansweredCount--
+			}
+		}
+	}
+}
+
+// decodeEgressPacket charges each message's share of the wire bytes to its cause.
+func (decoder *packetDecoder) decodeEgressPacket(now time.Duration, from, to Host, wireBytes int, packet []byte) {
+	second, server := decoder.shard.getCurrentSecond(to), decoder.getServer(from)
+	var mediaBytes [wire.CauseCount]int
+	var messageBytes int
+	server.judgeRequests(now)
+	reader := readPacket(packet)
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		messageBytes += len(body)
+		if cause, isMedia := getCause(messageType, body); isMedia {
+			mediaBytes[cause] += len(body)
+			server.noteMediaSent(now, to, messageType, cause, body)
+		} else if messageType == wire.RefusalType {
+			second[rescueRefusals]++
+			server.noteRefusalSent(to, decoder.shard.checkRefusal(from, body))
+		}
+	}
+	if messageBytes > 0 {
+		server.lastSendTimes[to.Index] = now
+	}
+	remainingBytes := wireBytes
+	for cause, byteCount := range mediaBytes {
+		if byteCount > 0 {
+			second[causeCounters[cause]] += int64(wireBytes * byteCount / messageBytes)
+			remainingBytes -= wireBytes * byteCount / messageBytes
+		}
+	}
+	second[controlBytes] += int64(remainingBytes)
+}
+
+func (decoder *packetDecoder) decodeArrivedPacket(from, to Host, packet []byte) {
+	switch {
+	case from.Role == RoleAttendee && to.Role == RoleServer:
+		decoder.getServer(to).noteArrivedPacket(decoder.shard.getTime(), from, packet)
+	case from.Role == RoleServer && to.Role == RoleAttendee:
+		decoder.trackLeases(from, to, packet)
+	case from.Role == RoleAttendee && to.Role == RoleAttendee:
+		if requestCount := countRequests(packet); requestCount > 0 {
+			decoder.lastRequest.from, decoder.lastRequest.to, decoder.lastRequest.unansweredCount = from.Index, to.Index, requestCount
+		}
+		if decoder.leases[to.Index] != nil {
+			decoder.trackLeases(from, to, packet)
+		}
+	}
+}
+
+func (decoder *packetDecoder) decodeUndeliverablePacket(from, to Host, packet []byte) {
+	if from.Role == RoleAttendee && to.Role == RoleAttendee {
+		decoder.shard.getCurrentSecond(from)[staleRequests] += countRequests(packet)
+	}
+}
+
+func (decoder *packetDecoder) finishDecoding() {
+	for _, server := range decoder.servers {
+		server.judgeRequests(decoder.shard.meeting.GetEndTime())
+	}
+	for _, lease := range decoder.leases {
+		lease.closeAllStripes()
+	}
+}
+
+// checkRefusal parses a refusal that host sent or received.
+func (shard *Shard) checkRefusal(host Host, body []byte) wire.Refusal {
+	refusal, err := wire.ParseRefusal(body)
+	if err != nil || refusal.RetryAfter < minRetryHint {
+		shard.summary.Violations.addViolation(RescuePriority, shard.getTime(), host, "handled a refusal with a retry hint of %v, expected at least %v", refusal.RetryAfter, minRetryHint)
+	}
+	return refusal
+}
+
+// WrapSuite returns primitives that check the refusals which the attendee decrypts. A driver whose
+// packets are not readable gives them to the attendee.
+func (attendee *Attendee) WrapSuite(primitives suite.Suite) suite.Suite {
+	return observedSuite{primitives, attendee}
+}
+
+type observedSuite struct {
+	suite.Suite
+	attendee *Attendee
+}
+
+func (observed observedSuite) NewAEAD(key [32]byte) cipher.AEAD {
+	return observedCipher{observed.Suite.NewAEAD(key), observed.attendee}
+}
+
+type observedCipher struct {
+	cipher.AEAD
+	attendee *Attendee
+}
+
+func (observed observedCipher) Open(destination, nonce, ciphertext, additionalData []byte) ([]byte, error) {
+	result, err := observed.AEAD.Open(destination, nonce, ciphertext, additionalData)
+	if err != nil {
+		return nil, err
+	}
+	reader := wire.NewPacketReader(result[len(destination):])
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		if messageType == wire.RefusalType {
+			observed.attendee.shard.checkRefusal(observed.attendee.record.Host, body)
+			observed.attendee.shard.getCurrentSecond(observed.attendee.record.Host)[rescueRefusals]++
+		}
+	}
+	return result, nil
+}

@@ -37,6 +37,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 	evaluation.indexSentFrames()
 	evaluation.checkPlayedFrames()
 	evaluation.checkRecording()
+	evaluation.checkRescuePriority()
 	evaluation.settleArrivals()
 	for _, record := range summary.Attendees {
 		evaluation.settleStartupMain(record)

@@ -137,6 +137,9 @@ func (shard *Shard) Finish() *Summary {
 	for _, attendee := range shard.attendees {
 		attendee.endStay(shard.meeting.GetEndTime())
 	}
+	if shard.decoder != nil {
+		shard.decoder.finishDecoding()
+	}
 	for speaker := range shard.streams {
 		for _, cache := range shard.streams[speaker] {
 			if cache != nil {

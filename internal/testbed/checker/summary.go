@@ -122,9 +122,11 @@ type Summary struct {
 	SpeakerBytes      int64
 	Backbone          map[direction]*backboneLog
 	HasDecodedPackets bool
-	ServerOutages     []ServerOutage
-	ServerUsages      []serverUsage
-	EmulatorLag       histogram
+	// UnservedAudio lists the audio requests that a server passed over in favor of video.
+	UnservedAudio []audioRequest
+	ServerOutages []ServerOutage
+	ServerUsages  []serverUsage
+	EmulatorLag   histogram
 }
 
 // NewSummary returns a summary of nothing, into which others can be merged.
@@ -167,6 +169,7 @@ func (summary *Summary) Merge(other *Summary) {
 		getOrCreate(summary.Backbone, key).mergeLog(log)
 	}
 	summary.HasDecodedPackets = summary.HasDecodedPackets || other.HasDecodedPackets
+	summary.UnservedAudio = append(summary.UnservedAudio, other.UnservedAudio...)
 	summary.ServerOutages = append(summary.ServerOutages, other.ServerOutages...)
 	summary.ServerUsages = append(summary.ServerUsages, other.ServerUsages...)
 	summary.EmulatorLag = addSlices(summary.EmulatorLag, other.EmulatorLag)

@@ -1,0 +1,174 @@
+package checker
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/synthetic"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// priorityInterval follows an audio request that is not served; no video may be rescued in it.
+	priorityInterval = 100 * time.Millisecond
+	// sessionEvidenceAge is how long after its last message to an attendee a server is known to have a
+	// session with it. Without a session it cannot read a request.
+	sessionEvidenceAge = 3 * time.Second
+)
+
+// heldAudio is a manifest with audio that a server has sent to some attendee, and so holds.
+type heldAudio struct {
+	start, end clock.Instant
+	// deadline is the latest time at which some of its audio is on time.
+	deadline   time.Duration
+	requesters map[int32]bool
+}
+
+// audioRequest is an attendee's first request for a heldAudio.
+type audioRequest struct {
+	Server, Attendee Host
+	Time             time.Duration
+	end              clock.Instant
+	isRefused        bool
+	hasVideoRescue   bool
+}
+
+// serverState follows what one server does with requests for audio.
+type serverState struct {
+	shard *Shard
+	host  Host
+	held  []heldAudio
+	// pending is sorted by Time.
+	pending       []audioRequest
+	lastSendTimes map[int32]time.Duration
+	// parsed is the decoding of encoded, the manifest sent last, and newestEnd is the latest End sent.
+	encoded   []byte
+	parsed    manifest.Manifest
+	newestEnd clock.Instant
+}
+
+func (decoder *packetDecoder) getServer(host Host) *serverState {
+	server := decoder.servers[host]
+	if server == nil {
+		server = &serverState{shard: decoder.shard, host: host, lastSendTimes: map[int32]time.Duration{}}
+		decoder.servers[host] = server
+	}
+	return server
+}
+
+func (server *serverState) noteMediaSent(now time.Duration, to Host, messageType wire.Type, cause wire.Cause, body []byte) {
+	if messageType == wire.ChunkType {
+		if cause == wire.RequestCause || cause == wire.LeaseCause {
+			for index := range server.pending {
+				server.pending[index].hasVideoRescue = true
+			}
+		}
+		return
+	}
+	if message, _ := wire.ParseManifest(body); !bytes.Equal(message.Encoded, server.encoded) {
+		server.encoded = append(server.encoded[:0], message.Encoded...)
+		if manifest.Parse(server.encoded, &server.parsed) != nil {
+			server.parsed = manifest.Manifest{}
+		}
+		server.addHeldAudio(now)
+	}
+	server.pending = slices.DeleteFunc(server.pending, func(request audioRequest) bool {
+		return request.Attendee == to && request.end == server.parsed.End && !request.isRefused
+	})
+}
+
+func (server *serverState) addHeldAudio(now time.Duration) {
+	parsed := &server.parsed
+	if parsed.Start > server.newestEnd || server.newestEnd.Sub(parsed.End) > time.Minute {
+		// A gap in the series may be a restart, after which the server holds no earlier manifest or session.
+		server.held, server.newestEnd = nil, parsed.End
+		clear(server.lastSendTimes)
+	}
+	server.newestEnd = max(server.newestEnd, parsed.End)
+	server.held = slices.DeleteFunc(server.held, func(audio heldAudio) bool { return audio.deadline < now })
+	if slices.ContainsFunc(server.held, func(audio heldAudio) bool { return audio.end == parsed.End }) {
+		return
+	}
+	audio, meeting := heldAudio{start: parsed.Start, end: parsed.End}, server.shard.meeting
+	for _, run := range parsed.Runs {
+		if run.Stream.Kind != media.Audio || !meeting.isKnownStream(run.Stream) {
+			continue
+		}
+		_, payload, _ := media.ParseBody(run.Data)
+		if descriptor, isValid := synthetic.ParseDescriptor(payload); isValid {
+			audio.deadline = max(audio.deadline, meeting.getCaptureTime(run.Stream.Speaker, media.Audio, descriptor.Index)+PlayDeadline)
+		}
+	}
+	if audio.deadline > now {
+		server.held = append(server.held, audio)
+	}
+}
+
+func (server *serverState) noteRefusalSent(to Host, refusal wire.Refusal) {
+	if refusal.Key != 0 || refusal.Reason == wire.Unavailable {
+		return
+	}
+	for index := range server.pending {
+		if request := &server.pending[index]; request.Attendee == to {
+			request.isRefused = true
+		}
+	}
+}
+
+func (server *serverState) noteArrivedPacket(now time.Duration, from Host, packet []byte) {
+	reader := readPacket(packet)
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		if messageType != wire.ManifestRequestType {
+			continue
+		}
+		request, err := wire.ParseManifestRequest(body)
+		if lastSendTime, isKnown := server.lastSendTimes[from.Index]; err == nil && isKnown && now-lastSendTime < sessionEvidenceAge {
+			server.addRequest(now, from, request)
+		}
+	}
+}
+
+func (server *serverState) addRequest(now time.Duration, from Host, request wire.ManifestRequest) {
+	meeting := server.shard.meeting
+	arrival := now + meeting.scenario.AccessClasses[from.Class].Delay + meeting.config.Plan.Attendees[from.Index].Position.GetDelay(plan.Position{})
+	for index := range server.held {
+		audio := &server.held[index]
+		if audio.end <= request.Start || audio.start >= request.End || audio.deadline < arrival || audio.requesters[from.Index] {
+			continue
+		}
+		if audio.requesters == nil {
+			audio.requesters = map[int32]bool{}
+		}
+		audio.requesters[from.Index] = true
+		server.pending = append(server.pending, audioRequest{Server: server.host, Attendee: from, Time: now, end: audio.end})
+	}
+}
+
+// judgeRequests removes the requests whose priorityInterval has passed.
+func (server *serverState) judgeRequests(now time.Duration) {
+	for ; len(server.pending) > 0 && now-server.pending[0].Time > priorityInterval; server.pending = server.pending[1:] {
+		if request := server.pending[0]; request.hasVideoRescue {
+			server.shard.summary.UnservedAudio = append(server.shard.summary.UnservedAudio, request)
+		}
+	}
+}
+
+// checkRescuePriority counts the unserved audio requests of attendees that behaved well, which only
+// the attendee's own shard knew.
+func (evaluation *evaluation) checkRescuePriority() {
+	misbehaviors := map[int32][]Period{}
+	for _, record := range evaluation.summary.Attendees {
+		misbehaviors[record.Host.Index] = append(misbehaviors[record.Host.Index], record.Misbehaviors...)
+	}
+	for _, request := range evaluation.summary.UnservedAudio {
+		if !slices.ContainsFunc(misbehaviors[request.Attendee.Index], func(period Period) bool { return request.Time >= period.Start && request.Time-startDelay < period.End }) {
+			evaluation.summary.Violations.addViolation(RescuePriority, request.Time, request.Server,
+				"did not serve the first request of %v for audio that it held, and rescued video within %v", request.Attendee, priorityInterval)
+		}
+	}
+}

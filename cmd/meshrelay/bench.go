@@ -1,12 +1,16 @@
 package main
 
 import (
+	"os"
+
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/report"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
 type benchCommand struct {
+	Simulate benchSimulateCommand `cmd:"" help:"Run a scenario in the deterministic simulator."`
 }
 
 // benchFlags selects a run. Every bench command has them.
@@ -37,4 +41,15 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 		return nil, relaySettings, err
 	}
 	return plan.New(source), relaySettings, nil
+}
+
+// writeReport writes the report's files and summary. It returns an error for a violation or an invalid run.
+func (flags *benchFlags) writeReport(result *report.Report) error {
+	if err := result.WriteFiles(flags.Out); err != nil {
+		return err
+	}
+	if err := result.WriteSummary(os.Stdout); err != nil {
+		return err
+	}
+	return result.GetError()
 }

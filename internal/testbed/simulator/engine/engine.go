@@ -53,6 +53,9 @@ type barrierAction struct {
 
 // Engine runs one simulation.
 type Engine struct {
+	// Observe, if not nil, is called at every barrier. It must change nothing.
+	Observe func(now time.Duration)
+
 	network   *link.Network
 	locations []hostLocation
 	regions   []*region
@@ -102,7 +105,11 @@ func (engine *Engine) Run(ctx context.Context, end time.Duration, workerCount in
 		region.allocateOutboxes()
 		shardCount += len(region.shards)
 	}
-	newScheduler(ctx, engine).runWorkers(min(max(workerCount, 1), shardCount))
+	scheduler := newScheduler(ctx, engine)
+	scheduler.runWorkers(min(max(workerCount, 1), shardCount))
+	if err := scheduler.failure.Load(); err != nil {
+		return *err
+	}
 	if engine.epochEnd < end {
 		return fmt.Errorf("simulation stopped at %v of %v: %w", engine.epochEnd, end, context.Cause(ctx))
 	}
@@ -123,6 +130,9 @@ func (region *region) allocateOutboxes() {
 // runBarrier runs the due actions, moves the packets between regions and selects the next epoch's end.
 func (engine *Engine) runBarrier() {
 	now := engine.epochEnd
+	if engine.Observe != nil {
+		engine.Observe(now)
+	}
 	for len(engine.actions) > 0 && engine.actions[0].at <= now {
 		action := engine.actions[0]
 		engine.actions = engine.actions[1:]

@@ -2,6 +2,9 @@ package engine
 
 import (
 	"context"
+	"fmt"
+	"math"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,6 +22,7 @@ type scheduler struct {
 	cancellation       <-chan struct{}
 	runningRegionCount atomic.Int32
 	isFinished         atomic.Bool
+	failure            atomic.Pointer[error]
 
 	sleeperCount atomic.Int32
 	mutex        sync.Mutex
@@ -41,7 +45,19 @@ func (scheduler *scheduler) runWorkers(workerCount int) {
 	workers.Wait()
 }
 
+// stopOnPanic turns a panic of a simulated program into the run's error, so that the caller can name
+// the seed that causes it.
+func (scheduler *scheduler) stopOnPanic() {
+	if value := recover(); value != nil {
+		err := fmt.Errorf("simulation panicked before %v: %v\n%s", scheduler.engine.epochEnd, value, debug.Stack())
+		scheduler.failure.CompareAndSwap(nil, &err)
+		scheduler.isFinished.Store(true)
+		scheduler.wakeWorkers(math.MaxInt)
+	}
+}
+
 func (scheduler *scheduler) runWorker() {
+	defer scheduler.stopOnPanic()
 	for !scheduler.isFinished.Load() {
 		region := scheduler.findRegion()
 		if region == nil {
@@ -107,7 +123,7 @@ func (scheduler *scheduler) openEpoch() {
 			scheduler.openWindow(region)
 		}
 	}
-	scheduler.wakeWorkers(int(scheduler.sleeperCount.Load()))
+	scheduler.wakeWorkers(math.MaxInt)
 }
 
 func (scheduler *scheduler) wakeWorkers(count int) {

@@ -1,0 +1,78 @@
+package simulator
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/script"
+	"example.com/meshrelay/internal/testbed/simulator/engine"
+)
+
+// scheduleScript reads the plan's actions one step ahead. An action on one node becomes a timer of its
+// shard, so that churn needs no barrier.
+func (simulation *Simulation) scheduleScript(step time.Duration) {
+	actions := script.New(simulation.options.Plan, script.Config{
+		GetSentBytes: func(host int, _ time.Duration) int64 { return simulation.network.GetHost(host).GetUploadedBytes() },
+	})
+	var advanceScript func(now time.Duration)
+	advanceScript = func(now time.Duration) {
+		for _, action := range actions.Advance(now + step - 1) {
+			if action.Kind == script.SetAccess || action.Host == script.NoHost {
+				simulation.engine.ScheduleAction(action.At, func(now time.Duration) { simulation.applyLinkAction(now, action) })
+				continue
+			}
+			target := &simulation.nodes[action.Host]
+			target.shard.ScheduleTimer(action.At, engine.TimerFunc(func(time.Duration) { target.applyAction(action) }))
+		}
+		simulation.engine.ScheduleAction(now+step, advanceScript)
+	}
+	simulation.engine.ScheduleAction(0, advanceScript)
+}
+
+func (simulation *Simulation) applyLinkAction(now time.Duration, action script.Action) {
+	if action.Kind == script.SetAccess {
+		simulation.network.GetHost(action.Host).SetAccess(now, action.Access)
+		return
+	}
+	for index, from := range action.Regions {
+		if to := action.Regions[1-index]; action.Kind == script.SetBackbone {
+			simulation.network.SetBackbone(from, to, action.Backbone)
+		} else {
+			simulation.network.SetPartitioned(from, to, action.IsOn)
+		}
+	}
+}
+
+func (target *Node) applyAction(action script.Action) {
+	switch action.Kind {
+	case script.Start:
+		target.Start()
+	case script.Stop:
+		switch {
+		case target.role == link.Server:
+			target.CutPower()
+		case target.role == link.Attendee && !action.IsSilent:
+			target.Leave()
+		default:
+			target.Kill()
+		}
+	case script.SetPaused:
+		target.SetPaused(action.IsOn)
+	case script.ChangeAddress:
+		target.host.ChangeAddress()
+	case script.SetMisbehavior:
+		target.SetMisbehavior(action.Mode)
+	case script.SetIsolated:
+		target.SetBlocked(action.IsOn, action.IsOn)
+	case script.SaveDisk:
+		target.SaveDisk(action.Event)
+	case script.RestoreDisk:
+		if action.Disk == scenario.DiskEmpty {
+			target.EraseDisk()
+		} else {
+			target.RestoreDisk(action.Event)
+		}
+	case script.SetAccess, script.SetBackbone, script.SetPartitioned: // These run at a barrier.
+	}
+}

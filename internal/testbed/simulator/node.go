@@ -1,0 +1,246 @@
+package simulator
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/misbehavior"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator/disk"
+)
+
+var roleNames = [...]string{link.Attendee: "attendee", link.Speaker: "speaker", link.Server: "server"}
+
+type outageCause int
+
+const (
+	stoppedCause outageCause = iota
+	pausedCause
+	blockedCause
+	outageCauseCount
+)
+
+// Node is one host with its disk, its clock and the program that runs on it, if any. Each method does
+// nothing if it does not apply to the node's role or state, and tells the checker what it needs to know
+// about attendees and servers.
+type Node struct {
+	simulation *Simulation
+	shard      *shard
+	host       *link.Host
+	role       link.Role
+	// index is an index of the plan's Servers, Speakers or Attendees.
+	index    int
+	token    string
+	clock    plan.ClockError
+	wallStep time.Duration
+	// random seeds each program, and decides the disk's behavior.
+	random     *rand.Rand
+	disk       *disk.Disk
+	savedDisks map[int]disk.Snapshot
+	// machines is empty while no program runs.
+	machines []*machine
+
+	attendee *checker.Attendee
+	rewriter *misbehavior.Rewriter
+	speaker  *checker.Speaker
+	// outages holds the current one of each cause, or nil.
+	outages [outageCauseCount]*checker.ServerOutage
+}
+
+func (simulation *Simulation) initializeNode(host int, owner *shard) (err error) {
+	run, target := simulation.options.Plan, &simulation.nodes[host]
+	tokenHost := host
+	if host >= run.GetHostCount() {
+		tokenHost = run.GetSpeakerHost(simulation.options.SpareSpeakers[host-run.GetHostCount()])
+	}
+	*target = Node{simulation: simulation, shard: owner, host: simulation.network.GetHost(host), random: rand.New(rand.NewPCG(run.Scenario.Seed, uint64(host)))}
+	switch target.role, target.index = run.LocateHost(tokenHost); target.role {
+	case link.Server:
+		target.disk = disk.New(target.random)
+		return nil
+	case link.Speaker:
+		target.disk, target.clock, target.speaker = disk.New(target.random), run.Speakers[target.index].Clock, simulation.nodes[tokenHost].speaker
+		if target.speaker == nil {
+			target.speaker = owner.checker.AddSpeaker(run.Speakers[target.index].ID)
+		}
+	case link.Attendee:
+		target.clock = run.Attendees[target.index].Clock
+	}
+	target.token, err = simulation.credentials.IssueToken(tokenHost)
+	return err
+}
+
+// GetName returns the role and the index in the plan, or the region and the index in it for a server:
+// attendee-17, speaker-0 or server-europe-2.
+func (target *Node) GetName() string {
+	if run := target.simulation.options.Plan; target.role == link.Server {
+		server := run.Servers[target.index]
+		return fmt.Sprintf("server-%s-%d", run.Scenario.Regions[server.Region].Name, server.Index)
+	}
+	return fmt.Sprintf("%s-%d", roleNames[target.role], target.index)
+}
+
+// GetHost returns the node's link, for impairments, address changes and blocked peers.
+func (target *Node) GetHost() *link.Host { return target.host }
+
+// GetDisk returns the disk of a server or speaker, to make it slow or full. It is nil for an attendee.
+func (target *Node) GetDisk() *disk.Disk { return target.disk }
+
+// IsRunning reports whether a program runs, even if it is paused or leaving.
+func (target *Node) IsRunning() bool { return len(target.machines) > 0 }
+
+// Start starts the node's program.
+func (target *Node) Start() {
+	if target.IsRunning() {
+		return
+	}
+	target.endOutage(stoppedCause, target.shard.GetTime())
+	switch target.role {
+	case link.Server:
+		target.startServer()
+	case link.Speaker:
+		target.startSpeaker()
+	case link.Attendee:
+		target.startAttendee()
+	}
+	if target.attendee != nil && target.outages[blockedCause] != nil {
+		target.attendee.BeginExemption()
+	}
+	for _, machine := range target.machines {
+		machine.scheduleWake(target.shard.GetTime())
+	}
+}
+
+// Kill ends the program without a goodbye. Its completed disk writes survive, synced or not.
+func (target *Node) Kill() {
+	if !target.IsRunning() {
+		return
+	}
+	target.endOutage(pausedCause, target.shard.GetTime())
+	if target.attendee != nil {
+		target.attendee.NoteLeave()
+	}
+	for _, machine := range target.machines {
+		machine.handler, machine.tasks = nil, nil
+	}
+	target.machines, target.attendee, target.rewriter = nil, nil, nil
+	target.host.Detach()
+	target.beginOutage(stoppedCause)
+}
+
+// CutPower is Kill, and drops or tears the disk's unsynced writes.
+func (target *Node) CutPower() {
+	target.Kill()
+	if target.disk != nil {
+		target.disk.CutPower()
+	}
+}
+
+// SetPaused freezes the program or lets it go on. Its clock keeps running.
+func (target *Node) SetPaused(isPaused bool) {
+	if !target.IsRunning() || target.machines[0].isPaused == isPaused {
+		return
+	}
+	now := target.shard.GetTime()
+	target.setOutage(pausedCause, isPaused)
+	for _, machine := range target.machines {
+		machine.isPaused = isPaused
+		machine.scheduleWake(now)
+	}
+	if program, isSpeaker := target.machines[0].handler.(*speakerProgram); isSpeaker && !isPaused {
+		program.restartEncoder()
+	}
+	target.host.SetPaused(now, isPaused)
+}
+
+// SetBlocked selects whether the packets from the node, and those to it, are dropped.
+func (target *Node) SetBlocked(blocksOutgoing, blocksIncoming bool) {
+	target.host.SetBlocked(blocksOutgoing, blocksIncoming)
+	target.setOutage(blockedCause, blocksOutgoing || blocksIncoming)
+}
+
+// SetMisbehavior makes an attendee misbehave, or behave if mode is empty. It needs Options.CanMisbehave.
+func (target *Node) SetMisbehavior(mode scenario.Misbehavior) {
+	if target.attendee != nil {
+		target.rewriter.SetMode(mode)
+		target.attendee.SetMisbehaving(mode != "")
+	}
+}
+
+// StepWallClock moves the node's calendar time. Its monotonic clock does not change.
+func (target *Node) StepWallClock(step time.Duration) { target.wallStep += step }
+
+// SaveDisk copies the disk under key, which is an event's index or else negative.
+func (target *Node) SaveDisk(key int) {
+	if target.savedDisks == nil {
+		target.savedDisks = map[int]disk.Snapshot{}
+	}
+	if target.disk != nil {
+		target.savedDisks[key] = target.disk.TakeSnapshot()
+	}
+}
+
+// RestoreDisk replaces a stopped node's disk by the copy under key, or empties it if there is none.
+func (target *Node) RestoreDisk(key int) {
+	target.replaceDisk(target.savedDisks[key])
+	delete(target.savedDisks, key)
+}
+
+// EraseDisk empties a stopped node's disk.
+func (target *Node) EraseDisk() { target.replaceDisk(nil) }
+
+func (target *Node) replaceDisk(snapshot disk.Snapshot) {
+	if outage := target.outages[stoppedCause]; outage != nil && target.disk != nil {
+		target.disk.RestoreSnapshot(snapshot)
+		outage.LosesDisk = true
+	}
+}
+
+// PostTask runs task in the context of the program's first machine, with that machine: an
+// *attendee.Attendee, a *speaker.Speaker or an *ingest.Machine.
+func (target *Node) PostTask(task func(now clock.Instant, machine any)) {
+	if !target.IsRunning() {
+		return
+	}
+	var handler any = target.machines[0].handler
+	if program, isSpeaker := handler.(*speakerProgram); isSpeaker {
+		handler = program.Speaker
+	}
+	target.machines[0].Post(func(now clock.Instant) { task(now, handler) })
+}
+
+func (target *Node) setOutage(cause outageCause, isOn bool) {
+	if isOn {
+		target.beginOutage(cause)
+	} else {
+		target.endOutage(cause, target.shard.GetTime())
+	}
+}
+
+func (target *Node) beginOutage(cause outageCause) {
+	if target.outages[cause] != nil {
+		return
+	}
+	target.outages[cause] = &checker.ServerOutage{}
+	target.outages[cause].Start = target.shard.GetTime()
+	if target.attendee != nil {
+		target.attendee.BeginExemption()
+	}
+}
+
+func (target *Node) endOutage(cause outageCause, end time.Duration) {
+	outage := target.outages[cause]
+	target.outages[cause] = nil
+	switch {
+	case outage != nil && target.role == link.Server:
+		outage.Server, outage.End = target.simulation.options.Plan.Servers[target.index], end
+		target.shard.checker.NoteServerOutage(*outage)
+	case outage != nil && target.attendee != nil:
+		target.attendee.EndExemption()
+	}
+}

@@ -1,0 +1,158 @@
+package simulator
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/server"
+	"example.com/meshrelay/internal/speaker"
+	"example.com/meshrelay/internal/synthetic"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/misbehavior"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/provision"
+	"example.com/meshrelay/internal/testbed/simulator/engine"
+	"example.com/meshrelay/internal/testbed/standin"
+)
+
+const (
+	// maxServerOrigin bounds the origin of a server's monotonic clock, which is new at every boot.
+	maxServerOrigin = 10 * time.Hour
+	// An attendee that says goodbye is polled until it has left, and killed after leaveTimeout.
+	leavePollInterval, leaveTimeout = 20 * time.Millisecond, time.Second
+)
+
+// addMachine returns the environment of the program's next machine, whose handler the caller sets.
+func (target *Node) addMachine(port uint16, monotonicClock plan.ClockError) (*machine, node.Environment) {
+	added := &machine{shard: target.shard.Shard, host: target.host, clock: monotonicClock, wakeTime: plan.Never, wakeReading: clock.Never, port: port, owner: target}
+	var entropySeed [32]byte
+	for offset := 0; offset < len(entropySeed); offset += 8 {
+		binary.BigEndian.PutUint64(entropySeed[offset:], target.random.Uint64())
+	}
+	env := node.Environment{
+		Network: added, Mailbox: added, Suite: standin.Suite{},
+		Entropy: rand.NewChaCha8(entropySeed), Random: rand.New(rand.NewPCG(target.random.Uint64(), target.random.Uint64())),
+		GetWallTime: target.getWallTime, RetainBytes: target.shard.byteCache.retainBytes, Logger: target.newLogger(),
+	}
+	if target.disk != nil && len(target.machines) == 0 {
+		env.Disk = &diskQueue{disk: target.disk, machine: added}
+	}
+	target.machines = append(target.machines, added)
+	return added, env
+}
+
+func (target *Node) getWallTime() time.Time {
+	return startWallTime.Add(target.clock.ReadClock(target.shard.GetTime()).Sub(plan.ClockError{}.ReadClock(0)) + target.wallStep)
+}
+
+func (target *Node) attachReceiver(receiver link.Receiver) {
+	target.shard.GetEmulator().AttachHost(int(target.host.GetInfo().Index), receiver)
+}
+
+func (target *Node) startServer() {
+	simulation := target.simulation
+	id, credentials := simulation.options.Plan.Servers[target.index], simulation.credentials
+	monotonicClock := plan.ClockError{Offset: time.Duration(target.random.Int64N(int64(maxServerOrigin)))}
+	ingestMachine, ingestEnv := target.addMachine(provision.IngestPort, monotonicClock)
+	var cellEnvs []node.Environment
+	for _, address := range credentials.Deployment.GetServer(id).CellAddresses {
+		_, env := target.addMachine(address.Port(), monotonicClock)
+		cellEnvs = append(cellEnvs, env)
+	}
+	target.attachReceiver(machineSet(target.machines))
+	program := server.New(monotonicClock.ReadClock(target.shard.GetTime()), server.Config{
+		Deployment: credentials.Deployment, ID: id, Secrets: credentials.Keys.Servers[id.Region][id.Index],
+		Settings: simulation.options.Settings, Meeting: provision.MeetingName, StartLive: true,
+	}, ingestEnv, cellEnvs)
+	ingestMachine.handler = program.Ingest
+	for index, cell := range program.Cells {
+		target.machines[1+index].handler = cell
+	}
+}
+
+func (target *Node) startAttendee() {
+	simulation, info := target.simulation, target.host.GetInfo()
+	added, env := target.addMachine(link.ClientPort, target.clock)
+	if simulation.options.CanMisbehave {
+		target.rewriter, env = misbehavior.New(env, simulation.credentials.Deployment.Regions[info.Region].Servers)
+	}
+	target.attendee = simulation.meters.AddAttendee(target.shard.checker, info)
+	target.attachReceiver(added)
+	_ = env
+	added.handler = &idleAttendee{}
+}
+
+// Leave makes an attendee say goodbye, and ends its program when it has. It kills a paused one.
+func (target *Node) Leave() {
+	if target.attendee == nil || target.machines[0].isPaused {
+		target.Kill()
+		return
+	}
+	leaving, start := target.machines[0], target.shard.GetTime()
+	program, _ := leaving.handler.(*idleAttendee)
+	target.attendee.NoteLeave()
+	leaving.Post(program.Leave)
+	var pollProgram engine.TimerFunc
+	pollProgram = func(now time.Duration) {
+		switch {
+		case leaving.handler == nil:
+		case program.HasLeft() || now-start >= leaveTimeout:
+			target.Kill()
+		default:
+			target.shard.ScheduleTimer(now+leavePollInterval, pollProgram)
+		}
+	}
+	target.shard.ScheduleTimer(start+leavePollInterval, pollProgram)
+}
+
+// speakerProgram is a speaker with its synthetic encoder.
+type speakerProgram struct {
+	*speaker.Speaker
+	machine *machine
+	encoder *synthetic.Encoder
+}
+
+func (target *Node) startSpeaker() {
+	simulation := target.simulation
+	added, env := target.addMachine(link.ClientPort, target.clock)
+	target.attachReceiver(added)
+	program := &speakerProgram{machine: added}
+	program.restartEncoder()
+	program.Speaker = speaker.New(target.clock.ReadClock(target.shard.GetTime()), env, speaker.Config{
+		Deployment: simulation.credentials.Deployment, Region: int(target.host.GetInfo().Region), Token: target.token,
+		Settings: simulation.options.Settings, Observer: target.speaker,
+		RequestKeyFrame: func(_ clock.Instant, kind media.Kind) { program.encoder.RequestKeyFrame(kind) },
+	})
+	added.handler = program
+}
+
+// restartEncoder captures from now on. A frozen program has captured nothing meanwhile.
+func (program *speakerProgram) restartEncoder() {
+	owner := program.machine.owner
+	encoder := owner.simulation.meeting.NewEncoder(owner.simulation.options.Plan.Speakers[owner.index].ID, owner.shard.GetTime())
+	program.encoder = encoder
+	var captureFrames engine.TimerFunc
+	captureFrames = func(now time.Duration) {
+		if program.encoder != encoder || program.machine.handler == nil || program.machine.isPaused {
+			return
+		}
+		// The errors name frames that the speaker drops on purpose, which the checker counts as missed.
+		_ = encoder.PublishDueFrames(now, owner.clock.ReadClock(now), program.PublishFrame)
+		program.machine.scheduleWake(now)
+		owner.shard.ScheduleTimer(encoder.GetNextCaptureTime(), captureFrames)
+	}
+	owner.shard.ScheduleTimer(encoder.GetNextCaptureTime(), captureFrames)
+}
+
+// idleAttendee does nothing. It stands for package attendee until that exists.
+type idleAttendee struct{}
+
+func (*idleAttendee) HandlePacket(clock.Instant, node.Endpoint, []byte) {}
+func (*idleAttendee) HandleTimeout(clock.Instant)                       {}
+func (*idleAttendee) GetNextDeadline() clock.Instant                    { return clock.Never }
+func (*idleAttendee) Leave(clock.Instant)                               {}
+func (*idleAttendee) HasLeft() bool                                     { return true }

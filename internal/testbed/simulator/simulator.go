@@ -1,0 +1,247 @@
+// Package simulator runs the shipped server, speaker and attendee machines on a virtual clock, over
+// the link model, with the stand-in suite and simulated disks. Equal Options give an equal Result on any
+// number of cores. docs/simulator.md describes the model.
+package simulator
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"regexp"
+	"runtime"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording/archive"
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/meter"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/provision"
+	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator/engine"
+	"example.com/meshrelay/internal/testbed/standin"
+)
+
+// startWallTime is the calendar time at the start of every run.
+var startWallTime = time.Date(2030, time.January, 1, 9, 0, 0, 0, time.UTC)
+
+// Fault is a change beyond the plan's events.
+type Fault struct {
+	At time.Duration
+	// Apply runs while no shard does, so it may call any method of any Node, Host and the Network. A
+	// delay that it sets must not be below the scenario's.
+	Apply func(simulation *Simulation)
+}
+
+// Options describes one run. Only Plan and Settings are required.
+type Options struct {
+	Plan     *plan.Plan
+	Settings settings.Settings
+	// WorkerCount is the number of goroutines. 0 means GOMAXPROCS.
+	WorkerCount int
+
+	Faults []Fault
+	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
+	SourceOutages []checker.SourceOutage
+	// SpareSpeakers adds one host for each element, with the token of the speaker at that index and a
+	// disk of its own. Their host indexes follow the plan's, and only a Fault starts them.
+	SpareSpeakers []int
+	// CanMisbehave lets Faults call Node.SetMisbehavior. It costs time per packet.
+	CanMisbehave bool
+
+	// Logger receives the logs of the nodes whose name matches LogNodes, or of all if that is nil.
+	Logger   *slog.Logger
+	LogNodes *regexp.Regexp
+	// ReportProgress is called once per simulated second.
+	ReportProgress func(progress Progress)
+}
+
+// Progress describes how far a run is, and its cost so far.
+type Progress struct {
+	Now, End    time.Duration
+	PacketCount int64
+	engine.Statistics
+}
+
+// Outcome is what a run produces.
+type Outcome struct {
+	// Result depends only on the Options.
+	Result *checker.Result
+	// Cost holds real times, which differ between runs.
+	Cost Progress
+	// Warnings names the breaches of the contract of package node.
+	Warnings []string
+}
+
+// shard is an engine.Shard with the state that its nodes share.
+type shard struct {
+	*engine.Shard
+	checker  *checker.Shard
+	observer *meter.Observer
+	// expiredDeadlineCounts counts, by role, the HandleTimeout calls that left a deadline in the past.
+	expiredDeadlineCounts [link.Server + 1]int64
+	byteCache             byteCache
+}
+
+// Simulation is a run in progress.
+type Simulation struct {
+	options     Options
+	network     *link.Network
+	engine      *engine.Engine
+	meeting     *checker.Meeting
+	credentials *provision.Credentials
+	meters      *meter.Table
+	shards      []*shard
+	// nodes is indexed by host.
+	nodes []Node
+}
+
+// Run simulates a meeting and checks it. An error means that the run did not finish; violations are in
+// the Outcome.
+func Run(ctx context.Context, options Options) (*Outcome, error) {
+	simulation, err := newSimulation(options)
+	if err != nil {
+		return nil, err
+	}
+	workerCount := options.WorkerCount
+	if workerCount == 0 {
+		workerCount = runtime.GOMAXPROCS(0)
+	}
+	if err := simulation.engine.Run(ctx, simulation.meeting.GetEndTime(), workerCount); err != nil {
+		return nil, err
+	}
+	if err := simulation.checkRecording(ctx); err != nil {
+		return nil, err
+	}
+	return simulation.evaluateRun(), nil
+}
+
+func newSimulation(options Options) (*Simulation, error) {
+	run := options.Plan
+	checkerConfig := checker.NewConfig(run)
+	checkerConfig.SourceOutages = append(checkerConfig.SourceOutages, options.SourceOutages...)
+	meeting, err := checker.NewMeeting(checkerConfig)
+	if err != nil {
+		return nil, err
+	}
+	options.CanMisbehave = options.CanMisbehave || slices.ContainsFunc(run.Events, func(event plan.Event) bool { return event.Action == scenario.ActionMisbehave })
+	linkConfig := run.GetLinkConfig()
+	for _, speaker := range options.SpareSpeakers {
+		linkConfig.Hosts = append(linkConfig.Hosts, linkConfig.Hosts[run.GetSpeakerHost(speaker)])
+	}
+	network := link.NewNetwork(linkConfig)
+	engineConfig := computeLookahead(run.Scenario, linkConfig)
+	engineConfig.Network = network
+	simulation := &Simulation{
+		options: options, network: network, engine: engine.New(engineConfig), meeting: meeting,
+		credentials: provision.New(run, network, standin.Suite{}, startWallTime),
+		meters:      meter.NewTable(run, options.SpareSpeakers...), nodes: make([]Node, len(linkConfig.Hosts)),
+	}
+	for region := range run.Scenario.Regions {
+		for _, hosts := range splitRegion(linkConfig.Hosts, region, getShardAttendees(run)) {
+			if err := simulation.addShard(region, hosts); err != nil {
+				return nil, err
+			}
+		}
+	}
+	simulation.scheduleScript(engineConfig.Epoch)
+	for _, fault := range options.Faults {
+		simulation.engine.ScheduleAction(fault.At, func(time.Duration) { fault.Apply(simulation) })
+	}
+	if options.ReportProgress != nil {
+		simulation.engine.Observe = simulation.observeProgress()
+	}
+	return simulation, nil
+}
+
+func (simulation *Simulation) addShard(region int, hosts []int) error {
+	added := &shard{}
+	added.checker = simulation.meeting.NewShard(func() time.Duration { return added.GetTime() }, true)
+	added.observer = simulation.meters.NewObserver(added.checker)
+	added.Shard = simulation.engine.AddShard(region, hosts, added.observer)
+	simulation.shards = append(simulation.shards, added)
+	for _, host := range hosts {
+		if err := simulation.initializeNode(host, added); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetNode returns the node on the host with the given index.
+func (simulation *Simulation) GetNode(host int) *Node { return &simulation.nodes[host] }
+
+// GetNetwork returns the links between regions.
+func (simulation *Simulation) GetNetwork() *link.Network { return simulation.network }
+
+// observeProgress returns a barrier observer, which unlike an action does not change the epochs.
+func (simulation *Simulation) observeProgress() func(now time.Duration) {
+	var nextReport time.Duration
+	return func(now time.Duration) {
+		if now >= nextReport {
+			nextReport = now.Truncate(time.Second) + time.Second
+			simulation.options.ReportProgress(simulation.getProgress(now))
+		}
+	}
+}
+
+func (simulation *Simulation) getProgress(now time.Duration) Progress {
+	progress := Progress{Now: now, End: simulation.meeting.GetEndTime(), Statistics: simulation.engine.GetStatistics()}
+	for _, shard := range simulation.shards {
+		progress.PacketCount += shard.observer.PacketCount
+	}
+	return progress
+}
+
+// checkRecording passes the checker what an export from the running servers would hold. A region with
+// several servers down is exported after their restart, since only one crash is promised.
+func (simulation *Simulation) checkRecording(ctx context.Context) error {
+	run := simulation.options.Plan
+	downCounts := make([]int, len(run.Scenario.Regions))
+	for host, server := range run.Servers {
+		if !simulation.nodes[host].IsRunning() {
+			downCounts[server.Region]++
+		}
+	}
+	var directories []fs.FS
+	for host, server := range run.Servers {
+		if target := &simulation.nodes[host]; target.IsRunning() || downCounts[server.Region] > 1 {
+			directories = append(directories, target.disk.TakeSnapshot().GetFS())
+		}
+	}
+	err := archive.ReadDirectories(ctx, provision.MeetingName, directories, func(chunk media.Chunk) error {
+		simulation.shards[0].checker.NoteRecordedChunk(chunk)
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("read simulated recording: %w", err)
+	}
+	return nil
+}
+
+func (simulation *Simulation) evaluateRun() *Outcome {
+	for host := range simulation.options.Plan.Servers {
+		for cause := range outageCauseCount {
+			simulation.nodes[host].endOutage(cause, plan.Never)
+		}
+	}
+	outcome, summary := &Outcome{Cost: simulation.getProgress(simulation.meeting.GetEndTime())}, checker.NewSummary()
+	for role, name := range roleNames {
+		var count int64
+		for _, shard := range simulation.shards {
+			count += shard.expiredDeadlineCounts[role]
+		}
+		if count > 0 {
+			outcome.Warnings = append(outcome.Warnings, fmt.Sprintf("HandleTimeout left a deadline in the past %d times in role %s, expected never", count, name))
+		}
+	}
+	for _, shard := range simulation.shards {
+		summary.Merge(shard.checker.Finish())
+	}
+	outcome.Result = simulation.meeting.Evaluate(summary)
+	return outcome
+}

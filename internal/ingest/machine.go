@@ -1,39 +1,236 @@
-// Package ingest is the machine of a server that talks to speakers and to other servers.
 package ingest
 
 import (
+	"errors"
+	"time"
+
+	"example.com/meshrelay/internal/backbone"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/layout"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/regionclock"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/settings"
 )
 
-// Machine is a node.Machine. Goroutines call its methods through the Mailbox of its environment.
-type Machine struct{}
+// pauseThreshold is the time without a call after which the process counts as having been paused.
+// By then its speakers have chosen another forwarder.
+const pauseThreshold = 300 * time.Millisecond
 
-// ApplyAction adds a producer's action to the control state. actor is the subject of the producer's
-// token. It returns an error if action is invalid or the server is not ready.
+// ErrNotReady is returned for an action on a server that has not yet merged the control state.
+var ErrNotReady = errors.New("the server is starting")
+
+// Cells receives what the server's cells need. Its methods run in the ingest machine's context, and
+// may retain their arguments.
+type Cells interface {
+	// PublishRegionClock is called before the first batch, and on each change.
+	PublishRegionClock(region clock.Region)
+	// PublishControl is called when the server is ready, and on each change.
+	PublishControl(snapshot *control.Snapshot)
+	PublishBatch(batch *manifest.Batch)
+	// PublishSummary delivers the summary of a cell of another server of the region.
+	PublishSummary(server deployment.ServerID, shard int, summary []byte)
+}
+
+// Config is the input of New.
+type Config struct {
+	Deployment *deployment.Deployment
+	ID         deployment.ServerID
+	Secrets    deployment.ServerSecrets
+	Settings   settings.Settings
+	Meeting    string
+	// StartLive begins the meeting live with every speaker on stage.
+	StartLive bool
+	Cells     Cells
+}
+
+// Machine is a node.Machine. Goroutines call its methods through the Mailbox of its environment.
+type Machine struct {
+	env    node.Environment
+	config Config
+
+	table     *session.Table
+	links     *backbone.Links
+	relay     *backbone.Relay
+	layout    *layout.Layout
+	replica   *control.Replica
+	keeper    *regionclock.Keeper
+	recording *store.Store
+	// builder is nil until the server is ready.
+	builder *manifest.Builder
+
+	// region and snapshot are the values in effect. Cells have them once the server is ready.
+	region   clock.Region
+	snapshot *control.Snapshot
+	// liveTime is when the meeting was last seen Waiting. Chunks captured earlier are not on air.
+	liveTime    clock.Instant
+	gossip      gossipState
+	connections []*connection
+	keyFrames   map[media.StreamID]*keyFrameState
+
+	startTime, eventTime, nextTickTime clock.Instant
+	isDraining                         bool
+	counters                           Counters
+	buffer                             []byte
+}
+
+// New returns a machine that starts to connect to the other servers.
+func New(now clock.Instant, env node.Environment, config Config) *Machine {
+	machine := &Machine{env: env, config: config, startTime: now, eventTime: now, nextTickTime: now, keyFrames: map[media.StreamID]*keyFrameState{}}
+	machine.table = session.NewTable(env, session.Config{Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: (*sessionHandler)(machine), IsServer: true})
+	machine.links = backbone.NewLinks(env, backbone.LinksConfig{
+		Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, Table: machine.table,
+		AppendPayload: machine.appendGossip, HandlePayload: machine.handleGossip,
+	})
+	machine.relay = backbone.NewRelay(now, machine.links, config.Settings, (*relaySink)(machine))
+	machine.layout = layout.New(layout.Config{ThumbnailCount: config.Settings.Layout.ThumbnailCount, GetCache: machine.relay.GetCache, PublishChunk: machine.publishChunk})
+	machine.replica = control.NewReplica(env, config.Meeting, config.StartLive)
+	machine.keeper = regionclock.NewKeeper(now, env, config.ID.Index, len(config.Deployment.Regions[config.ID.Region].Servers))
+	machine.recording = store.New(now, env, store.Config{Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, SendToSibling: machine.sendRecordingMessage})
+	machine.gossip.peers = map[*backbone.Peer]*peerGossip{}
+	for _, peer := range machine.links.GetPeers() {
+		machine.gossip.peers[peer] = &peerGossip{}
+	}
+	machine.resetSeniority(now)
+	machine.applyControl(now)
+	return machine
+}
+
+func (machine *Machine) isReady() bool { return machine.builder != nil }
+
+// HandlePacket implements node.Machine.
+func (machine *Machine) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
+	machine.detectPause(now)
+	machine.table.HandlePacket(now, source, packet)
+}
+
+// HandleTimeout implements node.Machine.
+func (machine *Machine) HandleTimeout(now clock.Instant) {
+	machine.detectPause(now)
+	if now >= machine.getBatchDeadline() {
+		for _, batch := range machine.builder.SealBatches(machine.region.ToRegionTime(now)) {
+			machine.config.Cells.PublishBatch(batch)
+		}
+	}
+	if now >= machine.table.GetNextDeadline() {
+		machine.table.HandleTimeout(now)
+	}
+	if now >= machine.nextTickTime {
+		machine.nextTickTime = now.Add(backbone.TickInterval)
+		machine.handleTick(now)
+	}
+	if now >= machine.recording.GetNextDeadline() {
+		machine.recording.HandleTimeout(now)
+	}
+}
+
+// GetNextDeadline implements node.Machine.
+func (machine *Machine) GetNextDeadline() clock.Instant {
+	return min(machine.nextTickTime, machine.getBatchDeadline(), machine.table.GetNextDeadline(), machine.recording.GetNextDeadline())
+}
+
+func (machine *Machine) getBatchDeadline() clock.Instant {
+	if !machine.isReady() {
+		return clock.Never
+	}
+	return machine.region.ToLocalTime(machine.builder.GetNextDeadline())
+}
+
+func (machine *Machine) detectPause(now clock.Instant) {
+	if pause := now.Sub(machine.eventTime); pause > pauseThreshold {
+		machine.env.Logger.Warn("server was paused", "duration", pause)
+		machine.relay.DiscardBacklog(now)
+		machine.resetSeniority(now)
+	}
+	machine.eventTime = now
+}
+
+func (machine *Machine) handleTick(now clock.Instant) {
+	machine.keeper.HandleTick(now)
+	machine.replica.HandleTick(now)
+	machine.applyControl(now)
+	machine.applyRegionClock(now)
+	if machine.layout.HandleTick(now); machine.layout.GetActiveSpeaker() == 0 {
+		machine.resetSeniority(now)
+	}
+	machine.links.HandleTick(now)
+	machine.relay.HandleTick(now)
+	machine.requestAwaitedKeyFrames(now)
+	machine.updateConnections(now)
+}
+
+// applyRegionClock makes the server ready when it can, and passes on changes of the region clock.
+func (machine *Machine) applyRegionClock(now clock.Instant) {
+	region, wasReady := machine.keeper.GetRegion(), machine.isReady()
+	if region == machine.region || (!wasReady && !machine.hasMergedControl(now)) {
+		return
+	}
+	if region.ID != machine.region.ID {
+		machine.builder = manifest.NewBuilder(region.ToRegionTime(now), machine.env.Suite, machine.config.Secrets.SigningKey, machine.config.ID.Index, region.ID)
+		machine.env.Logger.Info("region clock selected", "clock_id", region.ID, "uptime", now.Sub(machine.startTime))
+	}
+	machine.region = region
+	machine.config.Cells.PublishRegionClock(region)
+	if !wasReady {
+		machine.config.Cells.PublishControl(machine.snapshot)
+	}
+}
+
+// applyControl puts a change of the control log into effect.
+func (machine *Machine) applyControl(now clock.Instant) {
+	previous, snapshot := machine.snapshot, machine.replica.GetSnapshot()
+	if snapshot == previous {
+		return
+	}
+	machine.snapshot = snapshot
+	machine.layout.SetControl(now, snapshot)
+	if previous != nil && previous.Phase == control.Waiting && snapshot.Phase == control.Live {
+		machine.liveTime = now
+		for stream := range machine.layout.GetAwaitedStreams(true) {
+			machine.requestKeyFrame(now, stream)
+		}
+	}
+	if machine.isReady() {
+		machine.config.Cells.PublishControl(snapshot)
+	}
+}
+
+// ApplyAction adds an action to the control state of all servers. actor is the subject of the
+// producer's token. It returns ErrNotReady, or an error that names the invalid field.
 func (machine *Machine) ApplyAction(now clock.Instant, actor string, action control.Action) error {
-	return action.Validate()
+	if !machine.isReady() {
+		return ErrNotReady
+	}
+	message, err := machine.replica.ApplyAction(actor, action)
+	if err != nil {
+		return err
+	}
+	machine.env.Logger.Info("action applied", "actor", actor, "kind", action.Kind, "speaker", action.Speaker, "text", action.Text)
+	machine.links.BroadcastMessage(machine.links.GetPeers(), machine.buildMessage(controlType, message))
+	machine.applyControl(now)
+	return nil
 }
 
 // GetAuditLog returns the producers' actions, oldest first.
-func (machine *Machine) GetAuditLog() []control.Entry { return nil }
-
-// GetStatus returns a copy of the current state.
-func (machine *Machine) GetStatus(now clock.Instant) Status { return Status{} }
+func (machine *Machine) GetAuditLog() []control.Entry { return machine.replica.GetAuditLog() }
 
 // GetRecordingStore returns the server's recording. Its methods need this machine's context.
-func (machine *Machine) GetRecordingStore() *store.Store { return nil }
+func (machine *Machine) GetRecordingStore() *store.Store { return machine.recording }
 
-// Drain asks speakers and other regions to use the other servers of the region.
-func (machine *Machine) Drain(now clock.Instant) {}
+// Drain asks speakers and other regions to use the other servers of the region. The machine goes on
+// serving whatever still reaches it.
+func (machine *Machine) Drain(now clock.Instant) {
+	machine.isDraining = true
+	machine.links.Drain()
+}
 
-// HandlePacket implements node.Machine.
-func (machine *Machine) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {}
-
-// HandleTimeout implements node.Machine.
-func (machine *Machine) HandleTimeout(now clock.Instant) {}
-
-// GetNextDeadline implements node.Machine.
-func (machine *Machine) GetNextDeadline() clock.Instant { return clock.Never }
+// buildMessage returns messageType and body in a buffer that the next message reuses.
+func (machine *Machine) buildMessage(messageType byte, body []byte) []byte {
+	machine.buffer = append(append(machine.buffer[:0], messageType), body...)
+	return machine.buffer
+}

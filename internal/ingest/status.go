@@ -3,6 +3,7 @@ package ingest
 import (
 	"time"
 
+	"example.com/meshrelay/internal/backbone"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/deployment"
@@ -33,18 +34,11 @@ type PeerStatus struct {
 
 // Counters count events since the start.
 type Counters struct {
+	backbone.Counters
 	// PublishedChunkCount counts the chunks that entered manifests.
 	PublishedChunkCount uint64
-	// ExpiredChunkCount counts the chunks that arrived too late to play.
-	ExpiredChunkCount uint64
-	// LostChunkCount counts the chunks of displayed or audible streams that never arrived.
-	LostChunkCount uint64
-	// RecoveredChunkCount counts the chunks rebuilt from parity.
-	RecoveredChunkCount uint64
 	// LimitedChunkCount counts the chunks dropped because their speaker exceeded the rate limit.
 	LimitedChunkCount uint64
-	// FirstCopyBytes, ResentBytes and ParityBytes are the message bytes sent to other regions.
-	FirstCopyBytes, ResentBytes, ParityBytes uint64
 	// MalformedMessageCount counts authenticated messages that were invalid.
 	MalformedMessageCount uint64
 	// RejectedPacketCount counts the packets that the session layer discarded.
@@ -68,4 +62,30 @@ type Status struct {
 	Peers     []PeerStatus
 	Counters  Counters
 	Recording store.Status
+}
+
+// GetStatus returns a copy of the current state.
+func (machine *Machine) GetStatus(now clock.Instant) Status {
+	status := Status{
+		IsReady: machine.isReady(), IsDraining: machine.isDraining, Clock: machine.region, Counters: machine.counters,
+		ActiveSpeaker: machine.layout.GetActiveSpeaker(), ThumbnailSpeakers: machine.layout.GetThumbnailSpeakers(), Recording: machine.recording.GetStatus(now),
+	}
+	if status.IsReady {
+		status.Control = machine.snapshot
+	}
+	sessions := machine.table.GetCounters()
+	status.Counters.Counters = machine.relay.GetCounters()
+	status.Counters.RejectedPacketCount = sessions.Malformed + sessions.UnknownSession + sessions.FailedAuthentication + sessions.Replayed + sessions.WrongVersion
+	for _, state := range machine.snapshot.GetSpeakers() {
+		activity := machine.layout.GetActivity(now, state.ID)
+		speaker := SpeakerStatus{SpeakerState: state, IsPresent: activity.IsPresent, IsTalking: activity.IsTalking, HasMainVideo: activity.HasMainVideo, HasThumbnail: activity.HasThumbnail}
+		if source := machine.relay.GetSource(state.ID); source != nil {
+			speaker.Region = int(source.Region)
+		}
+		status.Speakers = append(status.Speakers, speaker)
+	}
+	for _, peer := range machine.links.GetPeers() {
+		status.Peers = append(status.Peers, PeerStatus{ID: peer.ID, IsReachable: peer.IsReachable(now), RoundTrip: peer.Clock.GetSmoothedRoundTrip()})
+	}
+	return status
 }

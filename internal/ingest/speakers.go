@@ -1,0 +1,234 @@
+package ingest
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/binenc"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/layout"
+	"example.com/meshrelay/internal/livechunk"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/speakerwire"
+	"example.com/meshrelay/internal/tokenbucket"
+)
+
+const (
+	// connectionTimeout closes a silent speaker's session.
+	connectionTimeout = 5 * time.Second
+	// maxConnectionsPerSpeaker allows a superseded program and a session that is being replaced.
+	maxConnectionsPerSpeaker = 4
+	// forwarderTimeout is how long a ping's IsForwarder holds.
+	forwarderTimeout = 250 * time.Millisecond
+	// presenceInterval tolerates the loss of two presence messages.
+	presenceInterval = layout.PresenceTimeout / 4
+	// feedbackPacketCount is the number of packets that are acknowledged without waiting for a tick.
+	feedbackPacketCount = 2
+	// The server's rate limit is limitFactor times the speaker's own, so that it stops only a program
+	// that ignores the limit. That leaves room for retransmissions and small chunks' headers.
+	limitFactor = 2
+	// limitBurstBytes admits a frame of the largest size.
+	limitBurstBytes = media.MaxFrameChunkCount * media.MaxBodyBytes
+)
+
+// connection is the session of one speaker program.
+type connection struct {
+	claims auth.Claims
+	link   *session.Session
+	// ping is the latest one, which arrived at pingTime.
+	ping                    speakerwire.Ping
+	pingTime, messageTime   clock.Instant
+	nextPresenceTime        clock.Instant
+	receipts                speakerwire.Receipts
+	unreportedPacketCount   int
+	limits                  [media.KindCount]tokenbucket.Bucket
+	isNamed, hasLoggedLimit bool
+}
+
+func (machine *Machine) acceptSpeaker(token string) (any, error) {
+	claims, err := auth.VerifyToken(machine.env.Suite, machine.config.Deployment.AuthorityKey, token, machine.env.GetWallTime())
+	switch {
+	case err != nil:
+		return nil, err
+	case claims.Role != auth.Speaker:
+		return nil, fmt.Errorf("token role is %v, expected %v", claims.Role, auth.Speaker)
+	case claims.Meeting != machine.config.Meeting:
+		return nil, fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, machine.config.Meeting)
+	case !machine.isReady():
+		return nil, session.ErrIgnore
+	case machine.snapshot.IsRevoked(claims.Subject):
+		return nil, fmt.Errorf("a producer has removed %q from the meeting", claims.Subject)
+	}
+	return &connection{claims: claims}, nil
+}
+
+func (machine *Machine) addConnection(now clock.Instant, speaker *connection, link *session.Session) {
+	speaker.link, speaker.messageTime = link, now
+	for kind, bitrate := range machine.config.Settings.Speaker.GetMaxBitrates() {
+		burstBytes := limitFactor * bitrate / 8
+		if media.Kind(kind) == media.MainVideo {
+			burstBytes += limitBurstBytes
+		}
+		speaker.limits[kind] = tokenbucket.New(now, limitFactor*bitrate, burstBytes, burstBytes)
+	}
+	count := 1
+	for _, other := range slices.Backward(machine.connections) {
+		if other.claims.Speaker == speaker.claims.Speaker {
+			if count++; count > maxConnectionsPerSpeaker {
+				machine.table.Close(other.link)
+			}
+		}
+	}
+	machine.connections = append(machine.connections, speaker)
+	machine.env.Logger.Info("speaker connected", "speaker", speaker.claims.Speaker, "address", link.GetEndpoint().Address)
+}
+
+// updateConnections closes silent and revoked speakers' sessions, and sends the delayed feedback.
+func (machine *Machine) updateConnections(now clock.Instant) {
+	machine.connections = slices.DeleteFunc(machine.connections, func(speaker *connection) bool {
+		if speaker.link.IsEstablished() && now.Sub(speaker.messageTime) < connectionTimeout && !machine.snapshot.IsRevoked(speaker.claims.Subject) {
+			return false
+		}
+		machine.table.Close(speaker.link)
+		machine.env.Logger.Info("speaker disconnected", "speaker", speaker.claims.Speaker)
+		return true
+	})
+	for _, speaker := range machine.connections {
+		if speaker.unreportedPacketCount > 0 {
+			machine.sendFeedback(now, speaker)
+		}
+	}
+}
+
+func (machine *Machine) handleSpeakerMessage(now clock.Instant, speaker *connection, counter uint32, message []byte) (err error) {
+	speaker.receipts.AddPacket(now, counter)
+	speaker.messageTime = now
+	speaker.unreportedPacketCount++
+	switch body := message[1:]; message[0] {
+	case speakerwire.ChunkType:
+		err = machine.handleSpeakerChunk(now, speaker, body)
+	case speakerwire.PingType:
+		err = machine.handlePing(now, speaker, body)
+	case speakerwire.RequestType:
+		err = machine.handleSpeakerRequest(now, speaker, body)
+	case speakerwire.RecordingType:
+		if reply := machine.recording.HandleSpeakerMessage(now, speaker.claims.Speaker, body); reply != nil {
+			machine.table.Send(speaker.link, machine.buildMessage(speakerwire.RecordingType, reply))
+		}
+	default:
+		err = fmt.Errorf("message type from speaker %d is %d, expected a chunk, ping, request or recording message", speaker.claims.Speaker, message[0])
+	}
+	if speaker.unreportedPacketCount >= feedbackPacketCount || message[0] == speakerwire.PingType {
+		machine.sendFeedback(now, speaker)
+	}
+	return err
+}
+
+func (machine *Machine) handleSpeakerChunk(now clock.Instant, speaker *connection, body []byte) error {
+	chunk, err := livechunk.ParseChunk(body)
+	switch {
+	case err != nil:
+		return err
+	case chunk.Stream.Speaker != speaker.claims.Speaker:
+		return fmt.Errorf("chunk is of speaker %d, expected the token's speaker %d", chunk.Stream.Speaker, speaker.claims.Speaker)
+	case speaker.limits[chunk.Stream.Kind].ConsumeBytes(now, len(chunk.Body)):
+		machine.relay.AddSpeakerChunk(now, &chunk)
+		return nil
+	case !speaker.hasLoggedLimit:
+		speaker.hasLoggedLimit = true
+		machine.env.Logger.Warn("speaker exceeds the rate limit", "stream", chunk.Stream)
+	}
+	machine.counters.LimitedChunkCount++
+	return nil
+}
+
+func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body []byte) error {
+	ping, err := speakerwire.ParsePing(body)
+	if err != nil {
+		return err
+	}
+	speaker.ping, speaker.pingTime = ping, now
+	if ping.Epoch == 0 {
+		return nil
+	}
+	source := machine.relay.NoteEpoch(speaker.claims.Speaker, ping.Epoch, machine.config.ID.Region)
+	if source == nil || !ping.IsForwarder {
+		return nil
+	}
+	isIdle := ping.Kinds == 0
+	for kind, cache := range source.Caches {
+		isIdle = isIdle || (ping.Kinds.HasKind(media.Kind(kind)) && now.Sub(cache.GetArrivalTime()) > presenceInterval)
+	}
+	if isIdle && now >= speaker.nextPresenceTime {
+		speaker.nextPresenceTime = now.Add(presenceInterval)
+		machine.broadcastPresence(now, source, ping.Kinds)
+	}
+	if !speaker.isNamed {
+		speaker.isNamed = true
+		return machine.nameSpeaker(now, speaker.claims)
+	}
+	return nil
+}
+
+// nameSpeaker adds the speaker to the control state, unless it is there under the token's name.
+func (machine *Machine) nameSpeaker(now clock.Instant, claims auth.Claims) error {
+	if slices.ContainsFunc(machine.snapshot.GetSpeakers(), func(state control.SpeakerState) bool { return state.ID == claims.Speaker && state.Name == claims.Name }) {
+		return nil
+	}
+	return machine.ApplyAction(now, "", control.Action{Kind: control.NameSpeaker, Speaker: claims.Speaker, Text: claims.Name})
+}
+
+func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
+	id := speaker.claims.Speaker
+	state := machine.snapshot.GetSpeaker(id)
+	feedback := speakerwire.Feedback{
+		Receipts: speaker.receipts, SendTime: now, ActiveSpeaker: machine.layout.GetActiveSpeaker(), Phase: machine.snapshot.Phase,
+		ReachableRegionCount: uint8(machine.links.GetReachableRegionCount(now)), IsDraining: machine.isDraining, IsOnStage: state.IsOnStage, IsMuted: state.IsMuted,
+	}
+	if source := machine.relay.GetSource(id); source != nil {
+		feedback.HighestEpoch = source.Epoch
+	}
+	if speaker.ping.Epoch == 0 {
+		feedback.MinGeneration = 1 + max(uint32(machine.env.GetWallTime().Unix()), feedback.HighestEpoch.GetGeneration(), machine.recording.GetHighestGeneration(id))
+	}
+	speaker.unreportedPacketCount = 0
+	machine.buffer = speakerwire.AppendFeedback(machine.buffer[:0], &feedback)
+	machine.table.Send(speaker.link, machine.buffer)
+}
+
+// sendToSpeakers sends chunk to the other speakers for whom this server is the forwarder.
+func (machine *Machine) sendToSpeakers(now clock.Instant, chunk *livechunk.Chunk, captureTime clock.Instant) {
+	for _, speaker := range machine.connections {
+		if speaker.ping.HasPlayer && speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout {
+			machine.sendToSpeaker(speaker, chunk, captureTime)
+		}
+	}
+}
+
+func (machine *Machine) sendToSpeaker(speaker *connection, chunk *livechunk.Chunk, captureTime clock.Instant) {
+	if speaker.claims.Speaker != chunk.Stream.Speaker {
+		machine.buffer = livechunk.AppendChunk(append(machine.buffer[:0], speakerwire.ChunkType), chunk, captureTime.Sub(chunk.CaptureTime))
+		machine.table.Send(speaker.link, machine.buffer)
+	}
+}
+
+// handleSpeakerRequest resends shown video. The answers count against the speaker's own rate limit.
+func (machine *Machine) handleSpeakerRequest(now clock.Instant, speaker *connection, body []byte) error {
+	reader := binenc.NewReader(body)
+	gaps, err := livechunk.ReadRange(&reader)
+	if err != nil {
+		return err
+	}
+	if cache := machine.relay.GetCache(gaps.Stream); cache != nil && machine.layout.IsStreamShown(gaps.Stream) {
+		for chunk := range cache.GetChunks(gaps.FirstCounter, gaps.FirstCounter+uint32(gaps.Count)) {
+			if !chunk.IsExpired(now) && speaker.limits[media.MainVideo].ConsumeBytes(now, len(chunk.Body)) {
+				machine.sendToSpeaker(speaker, chunk, chunk.CaptureTime)
+			}
+		}
+	}
+	return nil
+}

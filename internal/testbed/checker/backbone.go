@@ -6,7 +6,9 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/meshrelay/internal/backbone"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/session"
 )
 
 const (
@@ -26,34 +28,62 @@ func (key direction) String() string {
 	return fmt.Sprintf("backbone from region %d to region %d", key.From, key.To)
 }
 
-// crossingLog counts, by counter, how often the chunks of a stream entered a region, and how often that
-// region reported them lost.
-type crossingLog struct {
-	Copies, Requests []int32
-	// PayloadBytes is the sum of the payload lengths of all copies of each chunk.
-	PayloadBytes []int32
+// crossing counts how often one chunk entered a region, and how often that region reported it lost.
+type crossing struct {
+	// UnaskedCount is the number of the CopyCount copies that were not sent as answers.
+	CopyCount, UnaskedCount, RequestCount uint16
+	PayloadBytes                          uint16
 }
 
 // backboneLog is the traffic of one direction during the whole run.
 type backboneLog struct {
 	WireBytes, ParityBytes int64
-	Streams                map[media.StreamID]*crossingLog
+	// Streams is indexed by stream and counter.
+	Streams map[media.StreamID][]crossing
 }
 
-func (log *backboneLog) getStream(stream media.StreamID) *crossingLog {
+func (log *backboneLog) addCrossing(stream media.StreamID, counter int, added crossing) {
 	if log.Streams == nil {
-		log.Streams = map[media.StreamID]*crossingLog{}
+		log.Streams = map[media.StreamID][]crossing{}
 	}
-	return getOrCreate(log.Streams, stream)
+	crossings := log.Streams[stream]
+	if counter >= len(crossings) {
+		crossings = extendSlice(crossings, counter+1)
+		log.Streams[stream] = crossings
+	}
+	sum := &crossings[counter]
+	*sum = crossing{sum.CopyCount + added.CopyCount, sum.UnaskedCount + added.UnaskedCount, sum.RequestCount + added.RequestCount, max(sum.PayloadBytes, added.PayloadBytes)}
 }
 
 func (log *backboneLog) mergeLog(other *backboneLog) {
 	log.WireBytes += other.WireBytes
 	log.ParityBytes += other.ParityBytes
 	for stream, crossings := range other.Streams {
-		sums := log.getStream(stream)
-		sums.Copies, sums.Requests = addSlices(sums.Copies, crossings.Copies), addSlices(sums.Requests, crossings.Requests)
-		sums.PayloadBytes = addSlices(sums.PayloadBytes, crossings.PayloadBytes)
+		for counter, added := range slices.Backward(crossings) {
+			log.addCrossing(stream, counter, added)
+		}
+	}
+}
+
+func (shard *Shard) decodeBackbonePacket(key direction, packet []byte) {
+	plaintext, _ := session.PeekPlaintext(packet)
+	message := backbone.Inspect(plaintext)
+	if message.Kind == backbone.Other || !shard.meeting.isPossibleChunk(message.Stream, message.FirstCounter) {
+		return
+	}
+	log, counter := getOrCreate(shard.summary.Backbone, key), int(message.FirstCounter)
+	switch {
+	case message.Kind == backbone.Request:
+		log = getOrCreate(shard.summary.Backbone, direction{key.To, key.From})
+		for offset := range message.Count {
+			log.addCrossing(message.Stream, counter+offset, crossing{RequestCount: 1})
+		}
+	case message.Kind == backbone.Resend:
+		log.addCrossing(message.Stream, counter, crossing{CopyCount: 1, PayloadBytes: uint16(message.PayloadBytes)})
+	case message.Kind == backbone.Parity && message.Count >= 2:
+		log.ParityBytes += int64(message.PayloadBytes)
+	default: // Parity over one chunk is a copy.
+		log.addCrossing(message.Stream, counter, crossing{CopyCount: 1, UnaskedCount: 1, PayloadBytes: uint16(message.PayloadBytes)})
 	}
 }
 
@@ -100,26 +130,22 @@ func (evaluation *evaluation) checkBackbone() []BackboneTraffic {
 	return traffic
 }
 
-func (evaluation *evaluation) checkCrossings(key direction, stream media.StreamID, crossings *crossingLog, traffic *BackboneTraffic) {
+func (evaluation *evaluation) checkCrossings(key direction, stream media.StreamID, crossings []crossing, traffic *BackboneTraffic) {
 	meeting, summary := evaluation.meeting, evaluation.summary
-	requests := extendSlice(crossings.Requests, len(crossings.Copies))
-	for counter, copyCount := range crossings.Copies {
-		if copyCount == 0 {
+	var freeCount uint16 // Only the speaker's region sends a copy that nobody asked for.
+	if meeting.getSpeakerRegion(stream.Speaker) == int(key.From) {
+		freeCount = 1
+	}
+	for counter, chunk := range crossings {
+		if chunk.CopyCount == 0 {
 			continue
 		}
-		firstCopyBytes := int64(crossings.PayloadBytes[counter] / copyCount)
-		traffic.FirstCopyBytes += firstCopyBytes
-		traffic.ResentBytes += int64(crossings.PayloadBytes[counter]) - firstCopyBytes
-		allowedCount := requests[counter]
-		if meeting.getSpeakerRegion(stream.Speaker) == int(key.From) {
-			allowedCount++
-		}
-		if copyCount > allowedCount {
+		traffic.FirstCopyBytes += int64(chunk.PayloadBytes)
+		traffic.ResentBytes += int64(chunk.PayloadBytes) * int64(chunk.CopyCount-1)
+		if chunk.UnaskedCount > freeCount || chunk.CopyCount > freeCount+chunk.RequestCount {
 			frame, _ := summary.Sent[stream].findFrame(uint32(counter))
 			summary.Violations.addViolation(BackboneDuplicate, meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index), key,
-				"carried %v counter %d %d times after %d loss reports, expected at most %d", stream, counter, copyCount, requests[counter], allowedCount)
+				"carried %v counter %d %d times, %d of them unasked, after %d loss reports", stream, counter, chunk.CopyCount, chunk.UnaskedCount, chunk.RequestCount)
 		}
 	}
 }
-
-func (shard *Shard) decodeBackbonePacket(direction, []byte) {}

@@ -51,7 +51,7 @@ func extendSlice[S ~[]T, T any](values S, length int) S {
 }
 
 // addSlices adds other to sums, element by element.
-func addSlices[S ~[]T, T int64 | int32](sums, other S) S {
+func addSlices[S ~[]int64](sums, other S) S {
 	sums = extendSlice(sums, len(other))
 	for index, value := range other {
 		sums[index] += value

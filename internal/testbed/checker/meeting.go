@@ -96,8 +96,9 @@ type Meeting struct {
 	profile  synthetic.Profile
 	source   *synthetic.Source
 	// slots is indexed by region, kind and slot index.
-	slots     [][media.KindCount][]slot
-	intervals [media.KindCount]time.Duration
+	slots       [][media.KindCount][]slot
+	intervals   [media.KindCount]time.Duration
+	maxCounters [media.KindCount]int64
 	// phases is indexed by speaker ID - 1 and kind.
 	phases [][media.KindCount]time.Duration
 	// Seconds and ticks are counted from origin, which is at most 0, so that one of each starts with
@@ -126,6 +127,8 @@ func NewMeeting(config Config) (*Meeting, error) {
 			meeting.phases[index][kind] = meeting.source.GetCaptureTime(speaker.ID, kind, 0)
 		}
 		meeting.buildSlots(kind)
+		frameChunkCount := 2 * max(meeting.countChunks(synthetic.Descriptor{Kind: kind, IsKey: true}), meeting.countChunks(synthetic.Descriptor{Kind: kind}))
+		meeting.maxCounters[kind] = int64(len(meeting.slots[0][kind])) * frameChunkCount
 	}
 	return meeting, nil
 }

@@ -26,16 +26,16 @@ type recordedChunk struct {
 // NoteRecordedChunk adds a chunk of the exported recording. Chunks may repeat and come in any order.
 func (shard *Shard) NoteRecordedChunk(chunk media.Chunk) {
 	meeting := shard.meeting
-	if !meeting.isKnownStream(chunk.Stream) || int64(chunk.Counter) >= int64(len(meeting.slots[0][chunk.Stream.Kind]))*meeting.getMaxChunkCount(chunk.Stream.Kind) {
+	if !meeting.isPossibleChunk(chunk.Stream, chunk.Counter) {
 		shard.summary.Violations.addViolation(WrongChunk, meeting.GetEndTime(), recordingLabel, "holds %v counter %d, which no speaker sent", chunk.Stream, chunk.Counter)
 		return
 	}
 	shard.summary.addRecordedChunk(chunk.Stream, chunk.Counter, recordedChunk{Checksum: crc32.ChecksumIEEE(chunk.Body), IsPresent: true})
 }
 
-// getMaxChunkCount returns an upper bound of the chunks in one frame of kind.
-func (meeting *Meeting) getMaxChunkCount(kind media.Kind) int64 {
-	return 2 * max(meeting.countChunks(synthetic.Descriptor{Kind: kind, IsKey: true}), meeting.countChunks(synthetic.Descriptor{Kind: kind}))
+// isPossibleChunk reports whether a speaker of the meeting can reach counter, which bounds the logs.
+func (meeting *Meeting) isPossibleChunk(stream media.StreamID, counter uint32) bool {
+	return meeting.isKnownStream(stream) && int64(counter) < meeting.maxCounters[stream.Kind]
 }
 
 func (meeting *Meeting) countChunks(descriptor synthetic.Descriptor) int64 {

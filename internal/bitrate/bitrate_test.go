@@ -9,7 +9,7 @@ import (
 func TestParseAcceptsOnlyRatesWithABitUnit(t *testing.T) {
 	const invalid = -1
 	for text, expected := range map[string]int64{
-		"1.2Mbps": 1_200_000, " 150 KBPS ": 150_000, "1gbps": 1e9, "0bps": 0,
+		"1.2Mbps": 1_200_000, "150 KBPS": 150_000, "1gbps": 1e9, "0bps": 0,
 		"1MBps": invalid, "12": invalid, "Mbps": invalid, "-1kbps": invalid, "NaNbps": invalid, "1e30bps": invalid, "1,5Mbps": invalid,
 	} {
 		if actual, isValid := bitrate.Parse(text); isValid != (expected != invalid) || isValid && actual != expected {

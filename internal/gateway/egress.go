@@ -21,11 +21,14 @@ type Subscription struct {
 	SetCongested func(isCongested bool)
 }
 
+// SubscribeFunc starts to feed viewer.
+type SubscribeFunc func(viewer *Viewer) (Subscription, error)
+
 // EgressConfig is the input of MountEgress. Its functions refuse with an *httpapi.Problem.
 type EgressConfig struct {
 	// Authorize checks the request before its body is read, and returns the function that starts to
 	// feed its viewer.
-	Authorize func(request *http.Request) (subscribe func(viewer *Viewer) (Subscription, error), err error)
+	Authorize func(request *http.Request) (SubscribeFunc, error)
 }
 
 // MountEgress serves a WHEP endpoint at path and its sessions below it.
@@ -48,7 +51,7 @@ func (gateway *Gateway) MountEgress(mux *http.ServeMux, path string, config Egre
 	(&endpoint{gateway: gateway, path: path, createSession: createSession}).mount(mux)
 }
 
-func (gateway *Gateway) startViewer(request *http.Request, offer *offer, subscribe func(*Viewer) (Subscription, error)) (*session, *sdp.SessionDescription, error) {
+func (gateway *Gateway) startViewer(request *http.Request, offer *offer, subscribe SubscribeFunc) (*session, *sdp.SessionDescription, error) {
 	// Admission comes first, so a refusal costs no peer connection.
 	viewer := newViewer(gateway.config.ReadClock)
 	subscription, err := subscribe(viewer)

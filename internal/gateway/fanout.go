@@ -19,9 +19,9 @@ type Fanout struct {
 	isReduced bool
 }
 
-// Subscribe adds viewer. At the limit it closes the oldest viewer, which is usually a page that was
+// AddViewer adds viewer. At the limit it closes the oldest viewer, which is usually a page that was
 // reloaded without ending its session.
-func (fanout *Fanout) Subscribe(viewer *Viewer) (Subscription, error) {
+func (fanout *Fanout) AddViewer(viewer *Viewer) Subscription {
 	fanout.mutex.Lock()
 	defer fanout.mutex.Unlock()
 	if len(fanout.viewers) == maxFanoutViewerCount {
@@ -34,7 +34,7 @@ func (fanout *Fanout) Subscribe(viewer *Viewer) (Subscription, error) {
 		fanout.mutex.Lock()
 		defer fanout.mutex.Unlock()
 		fanout.viewers = slices.DeleteFunc(fanout.viewers, func(other *Viewer) bool { return other == viewer })
-	}}, nil
+	}}
 }
 
 // CloseViewers ends the sessions of all viewers.

@@ -47,8 +47,8 @@ type session struct {
 	connectOnce, closeOnce sync.Once
 }
 
-// openSession registers a session that closes by itself when its connection reaches closingState,
-// fails or does not connect in time.
+// openSession registers a session that closes by itself when its connection is lost or is not
+// established in time.
 func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*session, error) {
 	api, err := gateway.buildAPI(isPublisher)
 	if err != nil {

@@ -49,7 +49,9 @@ type Frame struct {
 func LoadFrames(index int) []Frame {
 	var frames []Frame
 	offset := time.Duration(0)
-	for payload := range slices.Chunk(readFile(fmt.Sprintf("data/%d.opus", index)), audioPacketBytes) {
+	// The encoder's delay adds a packet at the end.
+	audio := readFile(fmt.Sprintf("data/%d.opus", index))[:Duration/audioInterval*audioPacketBytes]
+	for payload := range slices.Chunk(audio, audioPacketBytes) {
 		frames = append(frames, Frame{media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: audioLevel, Payload: payload}, offset})
 		offset += audioInterval
 	}

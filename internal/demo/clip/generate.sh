@@ -24,7 +24,7 @@ generate_clip() {
 	# An arpeggio of four notes a second: 1, 5/4, 3/2 and 2 times the base pitch.
 	pitch="$5*(1+mod(floor(4*t),4)/4+eq(mod(floor(4*t),4),3)/4)"
 	$ffmpeg -f lavfi -i "aevalsrc='0.12*sin(2*PI*$pitch*mod(t,0.25))*sin(4*PI*mod(t,0.25))':s=48000:d=$seconds" \
-		-map 0:a -c:a libopus -b:a 24k -vbr off -frame_duration 20 -frames:a $((seconds * 50)) -f data "data/$1.opus"
+		-map 0:a -c:a libopus -b:a 24k -vbr off -frame_duration 20 -f data "data/$1.opus"
 }
 
 generate_clip 0 A 170 104 262

@@ -95,8 +95,10 @@ function renderAgent(agent) {
 function watchThroughAgent(meeting) {
   const select = getElement("upload-limit", HTMLSelectElement);
   select.addEventListener("change", () => postJSON("/api/sharing", { upload_limit: select.value }).catch(() => select.blur()));
+  let hasJoined = false;
   const join = async () => {
-    await postJSON("/api/join", { region: linkParameters.get("region") ?? "" });
+    await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined });
+    hasJoined = true;
     return "";
   };
   return watchMeeting(meeting, join, "The meshrelay agent on this computer is not answering.");

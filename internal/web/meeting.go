@@ -1,0 +1,64 @@
+package web
+
+import (
+	"cmp"
+	"net/http"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/gateway/rtpinput"
+	"example.com/meshrelay/internal/httpapi"
+)
+
+// SpeakerAgentPort is the default port of the speaker agent's pages. It differs from the attendee
+// agent's, since a speaker's laptop usually runs both.
+const SpeakerAgentPort = 7391
+
+// meetingResponse is what a page needs before it connects. It is the body of /api/meeting.
+type meetingResponse struct {
+	IsAgent         bool      `json:"is_agent"`
+	Name            string    `json:"name"`
+	ParticipantName string    `json:"participant_name"`
+	Role            auth.Role `json:"role"`
+	ThumbnailCount  int       `json:"thumbnail_count"`
+	AgentPort       uint16    `json:"agent_port"`
+	// Region is the region that the token or the subnet map names, or empty.
+	Region   string           `json:"region"`
+	Regions  []regionResponse `json:"regions,omitempty"`
+	Bitrates map[string]int   `json:"bitrates,omitempty"`
+}
+
+type regionResponse struct {
+	Name       string   `json:"name"`
+	ServerURLs []string `json:"server_urls"`
+}
+
+// viewerEvent is an event of an attendee page's /api/events.
+type viewerEvent struct {
+	// View is nil until a server has sent the meeting's state.
+	View  *control.View `json:"view"`
+	Agent *agentEvent   `json:"agent,omitempty"`
+}
+
+func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingResponse {
+	response := meetingResponse{
+		Name: claims.Meeting, ParticipantName: cmp.Or(claims.Name, claims.Subject), Role: claims.Role,
+		ThumbnailCount: current.Settings.Layout.ThumbnailCount, AgentPort: config.GetAgentDefaults().ListenHTTP.Port(),
+	}
+	if claims.Role == auth.Speaker {
+		response.AgentPort = SpeakerAgentPort
+		response.Bitrates = map[string]int{"audio": rtpinput.AudioBitsPerSecond, "main": rtpinput.MainBitsPerSecond, "thumbnail": rtpinput.ThumbnailBitsPerSecond}
+	}
+	return response
+}
+
+// authenticateForMeeting returns the claims of the request's token if it has one of roles in the
+// current meeting.
+func authenticateForMeeting(request *http.Request, current *config.Deployment, roles ...auth.Role) (auth.Claims, error) {
+	claims, err := httpapi.Authenticate(request, current.AuthorityKey, roles...)
+	if err == nil && claims.Meeting != current.Meeting {
+		err = httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the current meeting %q", claims.Meeting, current.Meeting)
+	}
+	return claims, err
+}

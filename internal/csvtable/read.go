@@ -59,7 +59,8 @@ func Load(path string, columns []Column) (*Table, error) {
 }
 
 // Read parses UTF-8 text, or UTF-16 with a byte order mark. It skips the lines above the header, empty
-// rows, rows that start with # and repeated headers. name appears in errors.
+// rows, repeated headers and comments, which start with #. columns[0] is the key, whose values never
+// start with #. name appears in errors.
 func Read(name string, input io.Reader, columns []Column) (*Table, error) {
 	text, err := readText(name, input)
 	if err != nil {
@@ -81,8 +82,14 @@ func Read(name string, input io.Reader, columns []Column) (*Table, error) {
 		}
 		line, _ := reader.FieldPos(0)
 		row := Row{Line: found.line + line}
-		if record = trimRecord(record); len(record) == 0 || strings.HasPrefix(record[0], "#") || slices.Equal(record, found.headings) {
+		if record = trimRecord(record); len(record) == 0 || slices.Equal(record, found.headings) {
 			continue
+		}
+		if strings.HasPrefix(record[0], "#") {
+			if len(record) == 1 || found.positions[0] == 0 {
+				continue
+			}
+			return nil, table.WrapError(row, fmt.Errorf("first cell is %q, which could be a comment or a value; delete the row, or make %q the first column", record[0], columns[0].Names[0]))
 		}
 		if len(record) > len(found.headings) {
 			return nil, table.WrapError(row, fmt.Errorf("row has %d cells, expected at most the header's %d; enclose a cell that contains %q in quotes", len(record), len(found.headings), found.separator))

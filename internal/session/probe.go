@@ -12,7 +12,7 @@ import (
 const (
 	addressBytes     = 16 + 2
 	probeHeaderBytes = 1 + 4 + 8 // Type, probe number, token.
-	// probeBytes is the length of a reply and, with padding, of a probe.
+	// probeBytes is the least length of a probe. A reply has the length of its probe.
 	probeBytes = probeHeaderBytes + addressBytes
 	// maxOutstandingProbes is how many of the latest probes may be answered.
 	maxOutstandingProbes = 256
@@ -25,24 +25,32 @@ func appendAddress(buffer []byte, address netip.AddrPort) []byte {
 
 // SendProbe asks server for this node's address as server observes it. The answer goes to
 // Config.HandleProbeReply. The probe is not retransmitted.
-func (table *Table) SendProbe(server node.Endpoint) {
+func (table *Table) SendProbe(server node.Endpoint) { table.sendPaddedProbe(server, probeBytes) }
+
+// SendMTUProbe is SendProbe with a request and a reply of node.MaxPacketBytes.
+func (table *Table) SendMTUProbe(server node.Endpoint) {
+	table.sendPaddedProbe(server, node.MaxPacketBytes)
+}
+
+func (table *Table) sendPaddedProbe(server node.Endpoint, length int) {
 	table.probeCount++
-	packet := appendHeader(make([]byte, 0, probeBytes), typeProbe, table.probeCount)
+	packet := appendHeader(make([]byte, 0, length), typeProbe, table.probeCount)
 	packet = binary.BigEndian.AppendUint64(packet, table.computeToken(typeProbe, server, uint64(table.probeCount)))
-	table.network.SendPacket(server, packet[:probeBytes])
+	table.network.SendPacket(server, packet[:length])
 }
 
 func (table *Table) handleProbe(source node.Endpoint, packet []byte) {
-	if len(packet) != probeBytes || !table.config.IsServer {
+	if len(packet) < probeBytes || !table.config.IsServer {
 		table.counters.Malformed++
 		return
 	}
 	packet[0] = typeProbeReply
-	table.network.SendPacket(source, appendAddress(packet[:probeHeaderBytes], source.Address))
+	table.network.SendPacket(source, appendAddress(packet[:probeHeaderBytes], source.Address)[:len(packet)])
 }
 
 func (table *Table) handleProbeReply(now clock.Instant, source node.Endpoint, reader *binenc.Reader) {
 	number, token, ip, port := reader.ReadUint32(), reader.ReadUint64(), reader.ReadBytes(16), reader.ReadUint16()
+	reader.ReadRest() // Padding.
 	switch {
 	case !table.checkFullyRead(reader):
 	case token != table.computeToken(typeProbe, source, uint64(number)):

@@ -9,8 +9,8 @@ import (
 	"example.com/meshrelay/internal/node"
 )
 
-// socketBufferBytes holds a burst of about 1,800 packets. The kernel may grant less (net.core.rmem_max).
-const socketBufferBytes = 4 << 20
+// SocketBufferBytes holds a burst of about 1,800 packets. The kernel may grant less (net.core.rmem_max).
+const SocketBufferBytes = 4 << 20
 
 // Socket is a UDP socket. One goroutine calls Serve; calls of SendPacket and Flush must be serialized.
 type Socket struct {
@@ -26,8 +26,8 @@ func ListenSocket(address netip.AddrPort) (*Socket, error) {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
 	}
 	// A system that refuses the size keeps its default, which only tolerates smaller bursts.
-	_ = connection.SetReadBuffer(socketBufferBytes)
-	_ = connection.SetWriteBuffer(socketBufferBytes)
+	_ = connection.SetReadBuffer(SocketBufferBytes)
+	_ = connection.SetWriteBuffer(SocketBufferBytes)
 	return &Socket{connection: connection}, nil
 }
 

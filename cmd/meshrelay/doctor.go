@@ -1,0 +1,68 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/doctor"
+)
+
+type doctorCommand struct {
+	Link         string        `arg:"" optional:"" env:"MESHRELAY_LINK" help:"A meeting link, or the URL of a server."`
+	Config       string        `type:"path" env:"MESHRELAY_AGENT_CONFIG" placeholder:"FILE" help:"Managed configuration (agent.yaml) that names the servers."`
+	Deployment   string        `type:"path" placeholder:"FILE" help:"A deployment.yaml that names the servers."`
+	ServerConfig string        `type:"path" placeholder:"FILE" help:"Check a server's host instead of a laptop: its server.yaml, disk and certificate too."`
+	Region       string        `help:"Check only the servers of this region."`
+	CAFile       string        `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM certificates to trust besides the system's."`
+	Timeout      time.Duration `default:"5s" help:"Longest wait for a server."`
+}
+
+// Run prints the findings, and fails if a check failed.
+func (command *doctorCommand) Run(ctx context.Context) error {
+	if command.Timeout <= 0 {
+		return fmt.Errorf("--timeout is %v, expected a positive duration", command.Timeout)
+	}
+	agent, err := (&agentFlags{Config: command.Config, Deployment: command.Deployment, CAFile: command.CAFile}).loadAgent()
+	if err != nil {
+		return err
+	}
+	checkConfig := doctor.Config{Region: command.Region, Timeout: command.Timeout}
+	if checkConfig.HTTPClient, err = daemon.NewHTTPClient(agent.CAFile); err != nil {
+		return err
+	}
+	if link, err := config.ParseLink(command.Link); err == nil {
+		agent.Servers, checkConfig.Token = []string{link.ServerURL}, link.Token
+	} else if strings.HasPrefix(command.Link, "http://") || strings.HasPrefix(command.Link, "https://") {
+		agent.Servers = []string{command.Link}
+	} else if command.Link != "" {
+		return err
+	}
+	var findings []doctor.Finding
+	switch {
+	case command.ServerConfig != "":
+		if checkConfig.Server, err = config.LoadServer(command.ServerConfig); err != nil {
+			return err
+		}
+		checkConfig.Deployment = checkConfig.Server.Deployment
+	case agent.DeploymentFile != "":
+		if checkConfig.Deployment, err = config.LoadDeployment(agent.DeploymentFile); err != nil {
+			return err
+		}
+	case len(agent.Servers) == 0:
+		return errors.New("no server is known: give a link, --config, --deployment or --server-config")
+	default:
+		if checkConfig.Deployment, findings = doctor.FetchDeployment(ctx, &checkConfig, agent.Servers); checkConfig.Deployment == nil {
+			return doctor.WriteReport(os.Stdout, findings)
+		}
+	}
+	if findings, err = doctor.RunChecks(ctx, checkConfig); err != nil {
+		return err
+	}
+	return doctor.WriteReport(os.Stdout, findings)
+}

@@ -172,11 +172,7 @@ func TestEgressCap(t *testing.T) {
 			h.scheduleTask(15*time.Second-50*time.Millisecond, func() { h.shard.NotePacketSent(eastServer, checker.Host{}, testCase.burstBytes/2, nil) })
 			h.scheduleTask(15*time.Second+50*time.Millisecond, func() { h.shard.NotePacketSent(eastServer, checker.Host{}, (testCase.burstBytes+1)/2, nil) })
 			h.repeatTask(8*time.Second, h.plan.End, time.Second, func() { h.shard.NotePacketSent(eastServer, checker.Host{}, testCase.steadyBytes, nil) })
-			if testCase.isViolation {
-				checkViolations(t, h.evaluateRun(), checker.EgressCap)
-			} else {
-				checkViolations(t, h.evaluateRun())
-			}
+			checkViolations(t, h.evaluateRun(), expectIf(testCase.isViolation, checker.EgressCap)...)
 		})
 	}
 }

@@ -1,0 +1,233 @@
+package checker_test
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/livechunk"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/wire"
+)
+
+// The first bytes of the backbone's messages.
+const (
+	firstCopyType = 2
+	resendType    = 3
+	requestType   = 5
+	parityType    = 6
+)
+
+var westServer = checker.Host{Role: checker.RoleServer, Region: 1}
+
+// sealPlaintext returns a transport packet whose plaintext is readable.
+func sealPlaintext(plaintext []byte) []byte {
+	return slices.Concat([]byte{0xff, 0, 0, 0, 0, 0, 0, 0}, plaintext, make([]byte, 16))
+}
+
+func encodeMessages(messages ...wire.Message) []byte {
+	plaintext := wire.AppendPacketHeader(nil, 0)
+	for _, message := range messages {
+		plaintext = message.AppendTo(plaintext)
+	}
+	return plaintext
+}
+
+// sendMessages delivers one packet of 1,000 wire bytes at once.
+func (h *history) sendMessages(from, to checker.Host, messages ...wire.Message) {
+	packet := sealPlaintext(encodeMessages(messages...))
+	h.shard.NotePacketSent(from, to, 1000, packet)
+	h.shard.NotePacketArrived(from, to, packet)
+}
+
+// observeFrames calls handle at the capture of every frame.
+func (h *history) observeFrames(handle func(frame *sentFrame)) {
+	saveCorrectly := h.saveFrame
+	h.saveFrame = func(frame *sentFrame) { saveCorrectly(frame); handle(frame) }
+}
+
+func buildManifest(frame *sentFrame) *manifest.Batch {
+	captureTime := clock.Instant(frame.captureTime)
+	builder := manifest.NewBuilder(captureTime, suite.Standard{}, ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)), 0, 1)
+	builder.AddChunk(media.Chunk{Stream: frame.Stream, Counter: frame.FirstCounter, Body: frame.bodies[0]}, 0, captureTime)
+	return builder.SealBatches(captureTime.Add(20 * time.Millisecond))[0]
+}
+
+func TestRescuePriority(t *testing.T) {
+	refusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: 20 * time.Millisecond, Stripes: stripe.GetMask(stripe.Base)}
+	const requestAge, rescueDelay = 300 * time.Millisecond, 100 * time.Millisecond
+	testCases := []struct {
+		name                    string
+		requestAge, rescueDelay time.Duration
+		answer                  wire.Message
+		isServed, isMisbehaving bool
+		isRepeated, isViolation bool
+	}{
+		{name: "served", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true},
+		{name: "refused", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isViolation: true},
+		{name: "ignored", requestAge: requestAge, rescueDelay: rescueDelay, isViolation: true},
+		{name: "refused with no video rescue in 100 ms", requestAge: requestAge, rescueDelay: rescueDelay + step, answer: refusal},
+		{name: "refused past the deadline", requestAge: 545 * time.Millisecond, rescueDelay: rescueDelay, answer: refusal},
+		{name: "refused to a misbehaving attendee", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isMisbehaving: true},
+		{name: "second request ignored", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, isRepeated: true},
+		{name: "hint of 19 ms", requestAge: requestAge, rescueDelay: time.Second, answer: wire.Refusal{RetryAfter: 19 * time.Millisecond}, isViolation: true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			h := newHistory(t, newPlan(), true)
+			seed, requester := h.addViewer(), h.addViewer()
+			requester.SetMisbehaving(testCase.isMisbehaving)
+			h.observeFrames(func(frame *sentFrame) {
+				if !isFaultyAudio(frame) {
+					return
+				}
+				batch := buildManifest(frame)
+				request := wire.ManifestRequest{Start: batch.Manifest.Start, End: batch.Manifest.End}
+				h.sendMessages(eastServer, seed.host, wire.Manifest{Cause: wire.SeedCause, Encoded: batch.Encoded})
+				h.sendMessages(eastServer, requester.host, wire.Status{})
+				h.scheduleTask(h.now+testCase.requestAge, func() {
+					if h.sendMessages(requester.host, eastServer, request); testCase.isServed {
+						h.sendMessages(eastServer, requester.host, wire.Manifest{Cause: wire.RequestCause, Encoded: batch.Encoded})
+					}
+					if testCase.answer != nil {
+						h.sendMessages(eastServer, requester.host, testCase.answer)
+					}
+					if testCase.isRepeated {
+						h.sendMessages(requester.host, eastServer, request)
+					}
+				})
+				h.scheduleTask(h.now+testCase.requestAge+testCase.rescueDelay, func() { h.sendMessages(eastServer, seed.host, wire.Chunk{Cause: wire.RequestCause}) })
+			})
+			checkViolations(t, h.evaluateRun(), expectIf(testCase.isViolation, checker.RescuePriority)...)
+		})
+	}
+}
+
+func expectIf(isExpected bool, violation checker.Violation) []checker.Violation {
+	if isExpected {
+		return []checker.Violation{violation}
+	}
+	return nil
+}
+
+func TestRetryHintOnSockets(t *testing.T) {
+	for _, hint := range []time.Duration{19 * time.Millisecond, 20 * time.Millisecond} {
+		h := newHistory(t, newPlan(), false)
+		aead, nonce := h.addViewer().WrapSuite(suite.Standard{}).NewAEAD([32]byte{1}), make([]byte, 12)
+		if _, err := aead.Open(nil, nonce, aead.Seal(nil, nonce, encodeMessages(wire.Refusal{RetryAfter: hint}), nil), nil); err != nil {
+			t.Fatal(err)
+		}
+		checkViolations(t, h.evaluateRun(), expectIf(hint < 20*time.Millisecond, checker.RescuePriority)...)
+	}
+}
+
+func (h *history) sendOverBackbone(messageType byte, frame *sentFrame) {
+	chunks := livechunk.Range{Stream: frame.Stream, FirstCounter: frame.FirstCounter, Count: 1}
+	switch messageType {
+	case requestType:
+		h.shard.NotePacketSent(westServer, eastServer, 100, sealPlaintext(livechunk.AppendRange([]byte{messageType}, chunks)))
+	case parityType:
+		chunks.Count = 2
+		h.shard.NotePacketSent(eastServer, westServer, 100, sealPlaintext(slices.Concat(livechunk.AppendRange([]byte{messageType, 1}, chunks), []byte{0, 0}, frame.bodies[0])))
+	default:
+		chunk := livechunk.Chunk{Chunk: media.Chunk{Stream: frame.Stream, Counter: frame.FirstCounter, Body: frame.bodies[0]}}
+		// Each copy comes from another server, in a shard of its own.
+		sender := checker.Host{Role: checker.RoleServer, Index: int32(len(h.shards) % 3)}
+		shard := h.shard
+		if isFaultyAudio(frame) {
+			shard = h.addShard(true)
+		}
+		shard.NotePacketSent(sender, westServer, 100, sealPlaintext(livechunk.AppendChunk([]byte{messageType}, &chunk, 0)))
+	}
+}
+
+func TestBackboneCopies(t *testing.T) {
+	testCases := []struct {
+		name string
+		// once follows the first copy of one chunk, and always follows that of every video chunk.
+		once, always []byte
+		isViolation  bool
+	}{
+		{name: "one copy"},
+		{name: "resend after a loss report", once: []byte{requestType, resendType}},
+		{name: "second server forwards too", once: []byte{firstCopyType}, isViolation: true},
+		{name: "second server forwards after a loss report", once: []byte{requestType, firstCopyType}, isViolation: true},
+		{name: "resend without a loss report", once: []byte{resendType}, isViolation: true},
+		{name: "two resends for one loss report", once: []byte{requestType, resendType, resendType}, isViolation: true},
+		{name: "100% parity", always: []byte{parityType}, isViolation: true},
+		{name: "100% requested resends", always: []byte{requestType, resendType}, isViolation: true},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			h := newHistory(t, newPlan(), true)
+			h.observeFrames(func(frame *sentFrame) {
+				if frame.Stream.Speaker != 1 {
+					return
+				}
+				messageTypes := []byte{firstCopyType}
+				if isFaultyAudio(frame) {
+					messageTypes = append(messageTypes, testCase.once...)
+				} else if frame.Stream.Kind != media.Audio {
+					messageTypes = append(messageTypes, testCase.always...)
+				}
+				for _, messageType := range messageTypes {
+					h.sendOverBackbone(messageType, frame)
+				}
+			})
+			checkViolations(t, h.evaluateRun(), expectIf(testCase.isViolation, checker.BackboneDuplicate)...)
+		})
+	}
+}
+
+func TestFiguresFromMessages(t *testing.T) {
+	h := newHistory(t, newPlan(), true)
+	first, second, departed := h.addViewer(), h.addViewer(), h.addViewerTo(h.shard, checker.Host{}, plan.NoSite)
+	h.scheduleTask(12*time.Second, func() {
+		for _, cause := range []wire.Cause{wire.SeedCause, wire.SeedCause, wire.SeedCause, wire.RequestCause, wire.ResendCause, wire.ServerFedCause} {
+			h.sendMessages(eastServer, first.host, wire.Chunk{Cause: cause, Body: []byte{1}})
+		}
+		h.sendMessages(eastServer, first.host, wire.Status{Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 2}})
+		h.sendMessages(first.host, eastServer, wire.ChunkRequest{Key: 1})
+		h.sendMessages(first.host, eastServer, wire.ChunkRequest{Key: 2})
+		h.sendMessages(second.host, eastServer, wire.ManifestRequest{})
+		// Of four requests to neighbors, one is served, two are refused and one finds nobody.
+		h.sendMessages(first.host, second.host, wire.ChunkRequest{Key: 1}, wire.ChunkRequest{Key: 2}, wire.ChunkRequest{Key: 3})
+		h.sendMessages(second.host, first.host, wire.Chunk{Cause: wire.RequestCause, Key: 1}, wire.Refusal{Key: 2, RetryAfter: time.Second})
+		packet := sealPlaintext(encodeMessages(wire.ChunkRequest{Key: 4}))
+		h.shard.NotePacketSent(first.host, departed.host, 100, packet)
+		h.shard.NotePacketUndeliverable(first.host, departed.host, packet)
+	})
+	// The server leases the even stripe from 14 s to 15.5 s. The odd one comes from a neighbor throughout,
+	// and so do some chunks of the even one.
+	var leasePacketCount float64
+	h.observeFrames(func(frame *sentFrame) {
+		for counter := frame.FirstCounter; frame.Stream.Speaker == 1 && frame.Stream.Kind == media.MainVideo && counter < frame.getEndCounter(); counter++ {
+			chunk := wire.Chunk{Key: media.NewChunkKey(frame.Stream, counter)}
+			if counter%2 == 0 && counter%10 != 0 && frame.isCapturedIn(media.MainVideo, 14*time.Second, 1500*time.Millisecond) {
+				chunk.Cause, leasePacketCount = wire.LeaseCause, leasePacketCount+1
+				h.sendMessages(eastServer, first.host, chunk)
+			} else {
+				h.sendMessages(second.host, first.host, chunk)
+			}
+		}
+	})
+	result := h.evaluateRun()
+	checkViolations(t, result)
+	total := result.Total
+	packetShare := 1000 / float64(total.DeliveredBytes)
+	checkFigure(t, "seeds", total.EgressByCause.Seeds, 3*packetShare, 0)
+	checkFigure(t, "rescues", total.EgressByCause.Rescues, 2*packetShare, 0)
+	checkFigure(t, "leases", total.EgressByCause.Leases, leasePacketCount*packetShare, 0)
+	checkFigure(t, "server_fed", total.EgressByCause.ServerFed, packetShare, 0)
+	checkFigure(t, "control", total.EgressByCause.Control, packetShare, 0)
+	checkFigure(t, "stale_request_share", total.StaleRequestShare, 0.75, 0)
+	checkFigure(t, "max_starving_count", total.MaxStarvingCount, 2, 0)
+	checkFigure(t, "merge_p99_ms", total.MergeP99, 1500, 50)
+}

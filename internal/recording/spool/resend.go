@@ -23,8 +23,10 @@ const (
 	// rateInterval is the time between rate changes. It spans four polls, so that the least delay in
 	// it is that of a standing queue and not that of a key frame.
 	rateInterval = 200 * time.Millisecond
-	// maxQueueDelay is the standing queue above which resends yield to live media.
-	maxQueueDelay = 15 * time.Millisecond
+	// Resends pause while the latest delay exceeds maxQueueDelay. Their rate halves when a whole interval's
+	// delay exceeds maxStandingDelay, which drains the queue and so keeps the minimum round trip true.
+	maxQueueDelay    = 15 * time.Millisecond
+	maxStandingDelay = 5 * time.Millisecond
 )
 
 // resendPacer is a token bucket whose rate follows the queueing delay that polls measure.
@@ -47,7 +49,7 @@ func (pacer *resendPacer) refillTokens(now clock.Instant) {
 		switch {
 		case pacer.rate == 0 || now.Sub(pacer.changeTime) > 5*rateInterval:
 			pacer.rate = initialResendRate
-		case !pacer.hasSample || pacer.minDelay > maxQueueDelay:
+		case !pacer.hasSample || pacer.minDelay > maxStandingDelay:
 			pacer.rate = max(pacer.rate/2, minResendRate)
 		case pacer.wasLimited && pacer.latestDelay <= maxQueueDelay:
 			pacer.rate = min(pacer.rate*1.125, maxResendRate)

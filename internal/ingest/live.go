@@ -28,9 +28,11 @@ func (sink *relaySink) HandleLoss(now clock.Instant, source *backbone.Source, ki
 
 func (sink *relaySink) HandleChunk(now clock.Instant, source *backbone.Source, chunk *livechunk.Chunk) {
 	machine := (*Machine)(sink)
-	isPermitted := machine.layout.AddChunk(now, chunk)
-	if chunk.Header.Index == 0 {
-		machine.noteInRecording(now, chunk, isPermitted, 0)
+	channels, isPermitted := machine.layout.AddChunk(now, chunk)
+	if chunk.Header.Index == 0 && machine.isReady() { // A starting server does not know what is on air.
+		machine.recording.NoteLiveChunk(now, store.LiveChunk{
+			Stream: chunk.Stream, Timestamp: chunk.Header.Timestamp, CaptureTime: chunk.CaptureTime, IsOnAir: isPermitted && machine.isOnAir(chunk), Channels: channels,
+		})
 	}
 	if chunk.Stream.Kind != media.Audio {
 		if chunk.Header.IsKey && chunk.Header.Index == 0 {
@@ -50,15 +52,6 @@ func (sink *relaySink) HandleChunk(now clock.Instant, source *backbone.Source, c
 
 func (machine *Machine) isOnAir(chunk *livechunk.Chunk) bool {
 	return machine.snapshot.Phase == control.Live && chunk.CaptureTime >= machine.liveTime
-}
-
-// noteInRecording adds to the on-air history. A server that is not ready does not know what is on air.
-func (machine *Machine) noteInRecording(now clock.Instant, chunk *livechunk.Chunk, isPermitted bool, channels media.ChannelSet) {
-	if machine.isReady() {
-		machine.recording.NoteLiveChunk(now, store.LiveChunk{
-			Stream: chunk.Stream, Timestamp: chunk.Header.Timestamp, CaptureTime: chunk.CaptureTime, IsOnAir: isPermitted && machine.isOnAir(chunk), Channels: channels,
-		})
-	}
 }
 
 // publishChunk receives the layout's output.

@@ -49,7 +49,7 @@ func (channel *channel) startSpan(firstCounter uint32, captureTime clock.Instant
 	channel.previous, channel.current = channel.current, span{stream: channel.target, firstCounter: firstCounter, startTime: startTime}
 }
 
-func (layout *Layout) addVideoChunk(now clock.Instant, speaker *speakerState, chunk *livechunk.Chunk) {
+func (layout *Layout) addVideoChunk(now clock.Instant, speaker *speakerState, chunk *livechunk.Chunk) (channels media.ChannelSet) {
 	// A chunk is published once, so a channel cannot start at a key frame that another has passed.
 	frameStart, hasSwitched := chunk.GetFrameStart(), false
 	if chunk.Header.IsKey && frameStart >= speaker.publishedEnds[chunk.Stream.Kind] {
@@ -61,17 +61,16 @@ func (layout *Layout) addVideoChunk(now clock.Instant, speaker *speakerState, ch
 		}
 	}
 	if !hasSwitched {
-		layout.publishVideoChunk(now, speaker, chunk)
-		return
+		return layout.publishVideoChunk(now, speaker, chunk)
 	}
 	// Chunks of this and later frames may have overtaken chunk. The cache has them, and chunk itself.
 	for cached := range layout.config.GetCache(chunk.Stream).GetChunks(frameStart, math.MaxUint32) {
-		layout.publishVideoChunk(now, speaker, cached)
+		channels = layout.publishVideoChunk(now, speaker, cached)
 	}
+	return channels
 }
 
-func (layout *Layout) publishVideoChunk(now clock.Instant, speaker *speakerState, chunk *livechunk.Chunk) {
-	var channels media.ChannelSet
+func (layout *Layout) publishVideoChunk(now clock.Instant, speaker *speakerState, chunk *livechunk.Chunk) (channels media.ChannelSet) {
 	captureTime := chunk.CaptureTime
 	for index := range layout.channels {
 		if channel := &layout.channels[index]; channel.current.hasChunk(chunk) {
@@ -81,7 +80,7 @@ func (layout *Layout) publishVideoChunk(now clock.Instant, speaker *speakerState
 		}
 	}
 	if channels == 0 {
-		return
+		return 0
 	}
 	for index := range layout.channels {
 		if channel := &layout.channels[index]; channels&(1<<index) != 0 {
@@ -90,6 +89,7 @@ func (layout *Layout) publishVideoChunk(now clock.Instant, speaker *speakerState
 	}
 	speaker.publishedEnds[chunk.Stream.Kind] = max(speaker.publishedEnds[chunk.Stream.Kind], chunk.Counter+1)
 	layout.config.PublishChunk(now, chunk, channels, captureTime)
+	return channels
 }
 
 // IsStreamShown reports whether a channel carries or awaits stream.

@@ -132,9 +132,9 @@ func (layout *Layout) NotePresence(now clock.Instant, id media.SpeakerID, epoch 
 	}
 }
 
-// AddChunk publishes chunk if it is audible or on a channel. It returns false if the producers do not
-// permit attendees to receive it.
-func (layout *Layout) AddChunk(now clock.Instant, chunk *livechunk.Chunk) (isPermitted bool) {
+// AddChunk publishes chunk if it is audible or on a channel. It returns the chunk's channels, and
+// whether the producers permit attendees to receive it.
+func (layout *Layout) AddChunk(now clock.Instant, chunk *livechunk.Chunk) (channels media.ChannelSet, isPermitted bool) {
 	stream := chunk.Stream
 	layout.NotePresence(now, stream.Speaker, stream.Epoch, func(kind media.Kind) bool { return kind == stream.Kind })
 	speaker := layout.getSpeaker(stream.Speaker)
@@ -143,13 +143,13 @@ func (layout *Layout) AddChunk(now clock.Instant, chunk *livechunk.Chunk) (isPer
 	}
 	switch {
 	case !speaker.isPermitted(stream.Kind) || chunk.CaptureTime < speaker.permissionTimes[stream.Kind]:
-		return false
+		return 0, false
 	case stream.Kind != media.Audio:
-		layout.addVideoChunk(now, speaker, chunk)
+		channels = layout.addVideoChunk(now, speaker, chunk)
 	case layout.admitAudio(now, speaker, chunk):
 		layout.config.PublishChunk(now, chunk, 0, chunk.CaptureTime)
 	}
-	return true
+	return channels, true
 }
 
 // Activity describes what a speaker is doing.

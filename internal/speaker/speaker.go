@@ -1,14 +1,27 @@
-// Package speaker publishes one speaker's frames to the servers of a region.
 package speaker
 
 import (
 	"errors"
+	"fmt"
+	"time"
 
+	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/recording/spool"
+	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/speakerwire"
+	"example.com/meshrelay/internal/tokenbucket"
+)
+
+const (
+	// tickInterval is the resolution of the timeouts.
+	tickInterval = 10 * time.Millisecond
+	// maxCaptureAge is how long before the start of its epoch a frame may have been captured.
+	maxCaptureAge = time.Second
 )
 
 // PublishFrame returns these errors for a valid frame that it drops without numbering it. The caller
@@ -45,24 +58,120 @@ type Config struct {
 }
 
 // Speaker is a node.Machine. Its Disk holds the spool.
-type Speaker struct{}
+type Speaker struct {
+	env    node.Environment
+	config Config
+	id     media.SpeakerID
 
-// New returns a speaker that starts to connect.
-func New(now clock.Instant, env node.Environment, config Config) *Speaker { return &Speaker{} }
+	table *session.Table
+	spool *spool.Spool
+	// links has one element for each server of the region.
+	links []*serverLink
+	// forwarder is nil while no server responds. backup equals it while only one does.
+	forwarder, backup *serverLink
+	// feedback is the forwarder's latest.
+	feedback speakerwire.Feedback
+	sender   sender
+	monitor  monitor
+
+	// epoch is 0 until epochTime, which the first feedback sets. originTime has the timestamp 0.
+	epoch                 media.Epoch
+	epochTime, originTime clock.Instant
+	minGeneration         uint32
+	streams               [media.KindCount]stream
+
+	isSuperseded  bool
+	refusalReason string
+	// limitTime and congestionTime are when a frame was last dropped for each cause.
+	limitTime, congestionTime  clock.Instant
+	nextTickTime, nextPingTime clock.Instant
+	status                     Status
+	buffer                     []byte
+}
+
+// New returns a speaker that starts to connect. config.Region must be a region of the deployment.
+func New(now clock.Instant, env node.Environment, config Config) *Speaker {
+	// The servers refuse an unreadable token with a reason, which the status then shows.
+	claims, _ := auth.ReadClaims(config.Token)
+	speaker := &Speaker{env: env, config: config, id: claims.Speaker, nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
+	speaker.table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: (*sessionHandler)(speaker)})
+	for index := range config.Deployment.Regions[config.Region].Servers {
+		speaker.links = append(speaker.links, &serverLink{id: deployment.ServerID{Region: uint8(config.Region), Index: uint8(index)}})
+	}
+	for kind, bitrate := range config.Settings.Speaker.GetMaxBitrates() {
+		speaker.streams[kind].limit = tokenbucket.New(now, bitrate, bitrate/8, bitrate/8)
+	}
+	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
+	if observer := config.Observer; observer != nil {
+		spoolConfig.NoteChunksSaved = observer.NoteChunksSaved
+		spoolConfig.NoteAcknowledgment = func(now clock.Instant, server int, stream media.StreamID, firstCounter, endCounter uint32) {
+			observer.NoteAcknowledgment(now, speaker.links[server].id, stream, firstCounter, endCounter)
+		}
+	}
+	speaker.spool = spool.New(now, env, spoolConfig)
+	return speaker
+}
 
 // PublishFrame numbers frame and sends it. It does not retain frame.Payload.
 func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error {
-	return ErrNotConnected
+	switch {
+	case frame.Kind >= media.KindCount:
+		return fmt.Errorf("publish frame: kind is %d, expected below %d", uint8(frame.Kind), media.KindCount)
+	case speaker.isSuperseded:
+		return ErrSuperseded
+	case speaker.epoch == 0 || speaker.getState() == Refused:
+		return ErrNotConnected
+	}
+	frame.CaptureTime = min(frame.CaptureTime, now)
+	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
+	if err != nil {
+		return err
+	}
+	state := &speaker.streams[frame.Kind]
+	if !state.admitFrame(now, &frame) {
+		speaker.limitTime = now
+		speaker.status.LimitedFrameCount++
+		return ErrRateLimited
+	}
+	id, firstCounter := media.StreamID{Epoch: speaker.epoch, Speaker: speaker.id, Kind: frame.Kind}, state.nextCounter
+	state.nextCounter += uint32(len(bodies))
+	if speaker.config.Observer != nil {
+		speaker.config.Observer.NoteFrameSent(now, id, firstCounter, &frame, bodies)
+	}
+	for index, body := range bodies {
+		chunk := media.Chunk{Stream: id, Counter: firstCounter + uint32(index), Body: body}
+		if !state.isInterrupted {
+			speaker.queueChunk(chunk, frame.CaptureTime)
+		}
+		speaker.spool.AddChunk(now, chunk)
+	}
+	speaker.sendQueuedChunks(now)
+	return nil
 }
 
-// GetStatus returns the current state.
-func (speaker *Speaker) GetStatus(now clock.Instant) Status { return Status{} }
-
 // HandlePacket implements node.Machine.
-func (speaker *Speaker) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {}
+func (speaker *Speaker) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
+	speaker.table.HandlePacket(now, source, packet)
+}
 
 // HandleTimeout implements node.Machine.
-func (speaker *Speaker) HandleTimeout(now clock.Instant) {}
+func (speaker *Speaker) HandleTimeout(now clock.Instant) {
+	if now >= speaker.table.GetNextDeadline() {
+		speaker.table.HandleTimeout(now)
+	}
+	if now >= speaker.nextTickTime {
+		speaker.nextTickTime = now.Add(tickInterval)
+		speaker.updateLinks(now)
+		speaker.requestKeyFrames(now)
+		speaker.monitor.repairGaps(now, speaker.getRoundTrip(), speaker.requestChunks)
+	}
+	speaker.sendQueuedChunks(now)
+	if now >= speaker.spool.GetNextDeadline() {
+		speaker.spool.HandleTimeout(now)
+	}
+}
 
 // GetNextDeadline implements node.Machine.
-func (speaker *Speaker) GetNextDeadline() clock.Instant { return clock.Never }
+func (speaker *Speaker) GetNextDeadline() clock.Instant {
+	return min(speaker.nextTickTime, speaker.sender.pacingTime, speaker.table.GetNextDeadline(), speaker.spool.GetNextDeadline())
+}

@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/recording/spool"
 )
+
+// warningDuration is how long a dropped frame shows in the status.
+const warningDuration = 5 * time.Second
 
 // State is the speaker's relation to its region's servers.
 type State uint8
@@ -65,4 +69,37 @@ type Status struct {
 	MalformedMessageCount uint64
 	// Recording tells how much is saved.
 	Recording spool.Status
+}
+
+func (speaker *Speaker) getState() State {
+	switch {
+	case speaker.isSuperseded:
+		return Superseded
+	case speaker.forwarder != nil && speaker.epoch != 0:
+		return Connected
+	case speaker.refusalReason != "":
+		return Refused
+	case speaker.epoch != 0:
+		return Reconnecting
+	default:
+		return Connecting
+	}
+}
+
+// GetStatus returns the current state.
+func (speaker *Speaker) GetStatus(now clock.Instant) Status {
+	status, feedback := speaker.status, &speaker.feedback
+	status.State, status.RefusalReason, status.Speaker, status.Epoch = speaker.getState(), speaker.refusalReason, speaker.id, speaker.epoch
+	status.Phase, status.IsOnStage, status.IsMuted, status.ActiveSpeaker = feedback.Phase, feedback.IsOnStage, feedback.IsMuted, feedback.ActiveSpeaker
+	status.IsLive = status.State == Connected && status.IsOnStage && status.Phase == control.Live
+	status.RoundTrip, status.MaxBitrates = speaker.getRoundTrip(), speaker.config.Settings.Speaker.GetMaxBitrates()
+	status.IsRateLimited = speaker.limitTime != 0 && now.Sub(speaker.limitTime) < warningDuration
+	status.IsCongested = speaker.congestionTime != 0 && now.Sub(speaker.congestionTime) < warningDuration
+	status.Recording = speaker.spool.GetStatus(now)
+	for _, link := range speaker.links {
+		if link.isResponsive(now) {
+			status.ConnectedServerCount++
+		}
+	}
+	return status
 }

@@ -1,0 +1,235 @@
+package speaker
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/clocksync"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/livechunk"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/speakerwire"
+)
+
+const (
+	// pingInterval is the time between two pings to each server.
+	pingInterval = 30 * time.Millisecond
+	// maxLag is how far a server's acknowledgments may be behind another's before it is replaced. The
+	// comparison ignores a queue or a stall of the uplink, which delays all alike.
+	maxLag = 100 * time.Millisecond
+	// responseTimeout is the silence after which a server counts as unreachable, and is dialed again.
+	responseTimeout = 600 * time.Millisecond
+	// dialTimeout restarts a handshake before its retransmissions become rare.
+	dialTimeout = time.Second
+	// refusalRetryDelay is the time between two dials of a server that refuses the token.
+	refusalRetryDelay = 5 * time.Second
+	// epochDelay is how long after the first server's feedback the others may raise the generation.
+	epochDelay = 100 * time.Millisecond
+)
+
+// serverLink is the connection to one server.
+type serverLink struct {
+	id deployment.ServerID
+	// session stays in use while dialing is under way, since a paused server can resume.
+	session, dialing *session.Session
+	nextDialTime     clock.Instant
+	clock            clocksync.Estimator
+	// feedback is the latest of session, which arrived at feedbackTime.
+	feedback     speakerwire.Feedback
+	feedbackTime clock.Instant
+	// acknowledgedTime is the send time of the latest packet that the server has received.
+	acknowledgedTime clock.Instant
+	// inFlight is ordered by counter. inFlightBytes counts only its chunks.
+	inFlight      []sentPacket
+	inFlightBytes int
+}
+
+func (link *serverLink) isResponsive(now clock.Instant) bool {
+	return link.feedbackTime != 0 && now.Sub(link.feedbackTime) < responseTimeout
+}
+
+func (speaker *Speaker) getRoundTrip() time.Duration {
+	if speaker.forwarder == nil {
+		return 0
+	}
+	return speaker.forwarder.clock.GetSmoothedRoundTrip()
+}
+
+// updateLinks dials, pings and selects servers.
+func (speaker *Speaker) updateLinks(now clock.Instant) {
+	for _, link := range speaker.links {
+		speaker.expirePackets(now, link)
+		if link.dialing == nil && now >= link.nextDialTime {
+			server := speaker.config.Deployment.GetServer(link.id)
+			link.dialing = speaker.table.Dial(now, session.DialRequest{
+				RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{{Address: server.IngestAddress}}, Credential: []byte(speaker.config.Token), Timeout: dialTimeout, Owner: link,
+			})
+		}
+	}
+	speaker.selectServers(now)
+	if speaker.epoch == 0 && speaker.forwarder != nil && now >= speaker.epochTime {
+		speaker.epoch, speaker.originTime = media.NewEpoch(speaker.minGeneration, speaker.env.Random.Uint32()), now.Add(-maxCaptureAge)
+		speaker.env.Logger.Info("speaker admitted", "speaker", speaker.id, "epoch", uint64(speaker.epoch))
+	}
+	if now >= speaker.nextPingTime {
+		speaker.nextPingTime = now.Add(pingInterval)
+		for _, link := range speaker.links {
+			speaker.sendPing(now, link)
+		}
+	}
+}
+
+func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
+	ping := speakerwire.Ping{Epoch: speaker.epoch, Kinds: speaker.getActiveKinds(now), IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil}
+	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], ping)
+	speaker.sendPacket(now, link, speaker.buffer, nil)
+}
+
+// selectServers changes the forwarder or the backup only for a server that is better.
+func (speaker *Speaker) selectServers(now clock.Instant) {
+	var latestTime clock.Instant
+	for _, link := range speaker.links {
+		latestTime = max(latestTime, link.acknowledgedTime)
+	}
+	getScore := func(link *serverLink) int {
+		switch {
+		case link == nil || !link.isResponsive(now):
+			return 0
+		case latestTime.Sub(link.acknowledgedTime) > maxLag:
+			return 1
+		case link.feedback.IsDraining:
+			return 2
+		default:
+			return 3 + int(link.feedback.ReachableRegionCount)
+		}
+	}
+	// Starting at the speaker's ID spreads a region's speakers over its servers.
+	selectBest := func(best, excluded *serverLink) *serverLink {
+		if best == excluded || getScore(best) == 0 {
+			best = nil
+		}
+		for offset := range speaker.links {
+			if link := speaker.links[(int(speaker.id)+offset)%len(speaker.links)]; link != excluded && getScore(link) > getScore(best) {
+				best = link
+			}
+		}
+		return best
+	}
+	previous := speaker.forwarder
+	speaker.forwarder = selectBest(previous, nil)
+	if speaker.backup = selectBest(speaker.backup, speaker.forwarder); getScore(speaker.backup) <= 1 {
+		speaker.backup = speaker.forwarder
+	}
+	if previous == nil || previous == speaker.forwarder {
+		return
+	}
+	speaker.nextPingTime = now
+	if getScore(previous) <= 1 && speaker.epoch != 0 {
+		speaker.env.Logger.Warn("forwarding server stopped responding", "server", speaker.config.Deployment.GetServer(previous.id).Name)
+		speaker.abandonChunks(previous)
+		// The other regions must request what the failed server did not forward, which can take too long.
+		speaker.streams[media.MainVideo].needsKeyFrame, speaker.streams[media.ThumbnailVideo].needsKeyFrame = true, true
+	}
+}
+
+func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body []byte) error {
+	feedback, err := speakerwire.ParseFeedback(body)
+	if err != nil || !speaker.applyReceipts(now, link, &feedback) {
+		return err
+	}
+	link.feedback, link.feedbackTime, link.nextDialTime = feedback, now, now.Add(responseTimeout)
+	speaker.refusalReason, speaker.minGeneration = "", max(speaker.minGeneration, feedback.MinGeneration)
+	if speaker.epochTime == 0 {
+		speaker.epochTime = now.Add(epochDelay)
+	}
+	if link == speaker.forwarder {
+		speaker.feedback = feedback
+	}
+	if speaker.epoch != 0 && feedback.HighestEpoch > speaker.epoch && !speaker.isSuperseded {
+		speaker.isSuperseded = true
+		speaker.env.Logger.Error("a later program publishes with the same speaker ID", "speaker", speaker.id)
+	}
+	speaker.sendQueuedChunks(now)
+	return nil
+}
+
+func (speaker *Speaker) sendRecordingMessage(now clock.Instant, server int, message []byte) {
+	speaker.buffer = append(append(speaker.buffer[:0], speakerwire.RecordingType), message...)
+	speaker.sendPacket(now, speaker.links[server], speaker.buffer, nil)
+}
+
+func (speaker *Speaker) requestChunks(now clock.Instant, gaps livechunk.Range) {
+	if speaker.forwarder != nil {
+		speaker.buffer = livechunk.AppendRange(append(speaker.buffer[:0], speakerwire.RequestType), gaps)
+		speaker.sendPacket(now, speaker.forwarder, speaker.buffer, nil)
+	}
+}
+
+func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messageType byte, body []byte) error {
+	switch {
+	case messageType == speakerwire.FeedbackType:
+		return speaker.handleFeedback(now, link, body)
+	case messageType == speakerwire.RecordingType:
+		speaker.spool.HandleMessage(now, int(link.id.Index), body)
+	case messageType == speakerwire.KeyFrameRequestType && len(body) == 1 && body[0] < media.KindCount:
+		speaker.handleKeyFrameRequest(now, media.Kind(body[0]))
+	case messageType == speakerwire.ChunkType:
+		chunk, err := livechunk.ParseChunk(body)
+		if offset, isKnown := link.clock.GetOffset(now); err == nil && isKnown {
+			chunk.CaptureTime = chunk.CaptureTime.Add(-offset)
+			speaker.monitor.addChunk(now, &chunk)
+		}
+		return err
+	default:
+		return fmt.Errorf("message has type %d and a body of %d bytes, expected feedback, a chunk, a key frame request or a recording message", messageType, len(body))
+	}
+	return nil
+}
+
+// sessionHandler is the speaker as a session.Handler.
+type sessionHandler Speaker
+
+func (*sessionHandler) AcceptSession(clock.Instant, node.Endpoint, [32]byte, []byte) (any, error) {
+	return nil, session.ErrIgnore
+}
+
+func getLink(established *session.Session) *serverLink {
+	link, _ := established.Owner.(*serverLink) // A speaker accepts no session, and dials with this Owner.
+	return link
+}
+
+func (handler *sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
+	speaker, link := (*Speaker)(handler), getLink(established)
+	if link.session != nil {
+		speaker.table.Close(link.session)
+	}
+	speaker.abandonChunks(link)
+	// The server may have restarted with another clock.
+	*link = serverLink{id: link.id, session: established, nextDialTime: now.Add(responseTimeout + 2*established.GetHandshakeRoundTrip())}
+	speaker.selectServers(now)
+	speaker.sendPing(now, link)
+}
+
+func (handler *sessionHandler) HandleMessage(now clock.Instant, source *session.Session, _ uint32, message []byte) {
+	speaker := (*Speaker)(handler)
+	if len(message) == 0 || speaker.handleMessage(now, getLink(source), message[0], message[1:]) != nil {
+		speaker.status.MalformedMessageCount++
+	}
+}
+
+func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.Session, err error) {
+	link := getLink(closed)
+	if link.dialing == closed {
+		link.dialing = nil
+	}
+	if refusal, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
+		if refusal.Reason != handler.refusalReason {
+			handler.env.Logger.Error("server refused the speaker", "reason", refusal.Reason)
+		}
+		handler.refusalReason, link.nextDialTime = refusal.Reason, now.Add(refusalRetryDelay)
+	}
+}

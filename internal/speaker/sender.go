@@ -1,0 +1,218 @@
+package speaker
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/livechunk"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/speakerwire"
+	"example.com/meshrelay/internal/tokenbucket"
+)
+
+const (
+	// maxQueueAge is the age at which a queued video chunk shows that the uplink is too slow.
+	maxQueueAge = 600 * time.Millisecond
+	// maxCopyAge is the age after which a retransmission serves better than a second copy.
+	maxCopyAge = 150 * time.Millisecond
+	// Second copies of video are paced, so that those of a key frame do not delay audio.
+	copyBitrate, copyBurstBytes = 8_000_000, 8 << 10
+	// A packet is lost once reorderCount later ones have arrived, or one that was sent reorderDelay later.
+	reorderCount, reorderDelay = 3, 5 * time.Millisecond
+	// inFlightTimeout ends the wait for a packet's acknowledgment. It exceeds a deep access queue.
+	inFlightTimeout = 1500 * time.Millisecond
+)
+
+// outgoingChunk is a chunk until a server has received it or it has expired.
+type outgoingChunk struct {
+	livechunk.Chunk
+	hasRoute, isDelivered bool
+	inFlightCount         int
+}
+
+type sentPacket struct {
+	counter  uint32
+	sendTime clock.Instant
+	// chunk is nil for a packet without a live chunk.
+	chunk *outgoingChunk
+}
+
+// sender holds the video that waits for the window. Audio never waits.
+type sender struct {
+	// queues has the chunks for the forwarder, and copies those for the backup.
+	queues    [media.KindCount][]*outgoingChunk
+	copies    []*outgoingChunk
+	window    window
+	copyPacer tokenbucket.Bucket
+	// pacingTime is when copyPacer admits the next copy, or clock.Never.
+	pacingTime clock.Instant
+}
+
+func newSender(now clock.Instant) sender {
+	return sender{window: window{sizeBytes: initialWindowBytes}, copyPacer: tokenbucket.New(now, copyBitrate, copyBurstBytes, copyBurstBytes), pacingTime: clock.Never}
+}
+
+func (speaker *Speaker) queueChunk(chunk media.Chunk, captureTime clock.Instant) {
+	queue := &speaker.sender.queues[chunk.Stream.Kind]
+	*queue = append(*queue, &outgoingChunk{Chunk: livechunk.Chunk{Chunk: chunk, CaptureTime: captureTime}})
+}
+
+// sendQueuedChunks sends audio, then thumbnails, then main video, then second copies.
+func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
+	sender := &speaker.sender
+	sender.pacingTime = clock.Never
+	isBlocked := false
+	for _, kind := range [...]media.Kind{media.Audio, media.ThumbnailVideo, media.MainVideo} {
+		speaker.dropLateChunks(now, kind)
+		queue := &sender.queues[kind]
+		for len(*queue) > 0 && (kind == media.Audio || speaker.forwarder.inFlightBytes < sender.window.sizeBytes) {
+			speaker.sendToForwarder(now, (*queue)[0])
+			*queue = (*queue)[1:]
+		}
+		isBlocked = isBlocked || len(*queue) > 0
+	}
+	sender.copies = slices.DeleteFunc(sender.copies, func(chunk *outgoingChunk) bool {
+		return speaker.backup == speaker.forwarder || now.Sub(chunk.CaptureTime) > maxCopyAge
+	})
+	for ; !isBlocked && len(sender.copies) > 0; sender.copies = sender.copies[1:] {
+		if isBlocked = speaker.getInFlightBytes() >= sender.window.sizeBytes; isBlocked {
+			break
+		}
+		if !sender.copyPacer.ConsumeBytes(now, len(sender.copies[0].Body)) {
+			sender.pacingTime = sender.copyPacer.GetAvailableTime()
+			break
+		}
+		speaker.sendChunk(now, speaker.backup, sender.copies[0])
+	}
+	sender.window.isLimiting = isBlocked
+}
+
+// dropLateChunks leaves to the spool what cannot be played in time. Video resumes at a key frame.
+func (speaker *Speaker) dropLateChunks(now clock.Instant, kind media.Kind) {
+	queue := &speaker.sender.queues[kind]
+	*queue = slices.DeleteFunc(*queue, func(chunk *outgoingChunk) bool {
+		return chunk.isDelivered || ((chunk.hasRoute || kind == media.Audio) && chunk.IsExpired(now))
+	})
+	if len(*queue) == 0 {
+		return
+	}
+	if speaker.forwarder != nil {
+		if head := (*queue)[0]; kind == media.Audio || head.hasRoute || now.Sub(head.CaptureTime) < maxQueueAge {
+			return
+		}
+		speaker.congestionTime = now
+	}
+	*queue, speaker.streams[kind].isInterrupted = nil, true
+}
+
+func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk) {
+	if chunk.hasRoute {
+		speaker.status.RetransmittedChunkCount++
+	} else {
+		chunk.hasRoute, chunk.Route = true, livechunk.Route{Forwarder: speaker.forwarder.id.Index, Backup: speaker.backup.id.Index}
+	}
+	speaker.sendChunk(now, speaker.forwarder, chunk)
+	switch {
+	case speaker.backup == speaker.forwarder:
+	case chunk.Stream.Kind == media.Audio:
+		speaker.sendChunk(now, speaker.backup, chunk)
+	default:
+		speaker.sender.copies = append(speaker.sender.copies, chunk)
+	}
+}
+
+func (speaker *Speaker) sendChunk(now clock.Instant, link *serverLink, chunk *outgoingChunk) {
+	offset, _ := link.clock.GetOffset(now) // A responsive server has given a sample.
+	speaker.buffer = livechunk.AppendChunk(append(speaker.buffer[:0], speakerwire.ChunkType), &chunk.Chunk, offset)
+	speaker.sendPacket(now, link, speaker.buffer, chunk)
+}
+
+func (speaker *Speaker) sendPacket(now clock.Instant, link *serverLink, message []byte, chunk *outgoingChunk) {
+	if link.session == nil {
+		return
+	}
+	link.inFlight = append(link.inFlight, sentPacket{counter: speaker.table.Send(link.session, message), sendTime: now, chunk: chunk})
+	if chunk != nil {
+		chunk.inFlightCount++
+		link.inFlightBytes += len(chunk.Body)
+	}
+}
+
+// getInFlightBytes leaves out what a failed server will never acknowledge.
+func (speaker *Speaker) getInFlightBytes() int {
+	if speaker.forwarder == nil {
+		return 0
+	}
+	if speaker.backup == speaker.forwarder {
+		return speaker.forwarder.inFlightBytes
+	}
+	return speaker.forwarder.inFlightBytes + speaker.backup.inFlightBytes
+}
+
+// applyReceipts settles the packets up to the largest received one. It returns false for feedback that
+// acknowledges no new packet.
+func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedback *speakerwire.Feedback) bool {
+	index := slices.IndexFunc(link.inFlight, func(packet sentPacket) bool { return packet.counter == feedback.LargestCounter })
+	if index < 0 {
+		return false
+	}
+	link.acknowledgedTime = link.inFlight[index].sendTime
+	link.clock.AddSample(link.acknowledgedTime, feedback.ReceiveTime, feedback.SendTime, now)
+	queueDelay := now.Sub(link.acknowledgedTime) - feedback.SendTime.Sub(feedback.ReceiveTime) - link.clock.GetMinRoundTrip()
+	inFlightBytes, acknowledgedBytes := speaker.getInFlightBytes(), 0
+	link.inFlight = slices.DeleteFunc(link.inFlight, func(packet sentPacket) bool {
+		isReceived := feedback.HasPacket(packet.counter)
+		isLost := !isReceived && (packet.counter+reorderCount <= feedback.LargestCounter || link.acknowledgedTime.Sub(packet.sendTime) >= reorderDelay)
+		if packet.chunk != nil && isReceived {
+			acknowledgedBytes += len(packet.chunk.Body)
+		} else if packet.chunk != nil && isLost {
+			speaker.sender.window.addLoss(len(packet.chunk.Body))
+		}
+		if isReceived || isLost {
+			speaker.settlePacket(link, packet, isReceived)
+		}
+		return isReceived || isLost
+	})
+	if acknowledgedBytes > 0 {
+		speaker.sender.window.addAcknowledgment(acknowledgedBytes, inFlightBytes, queueDelay)
+	}
+	_, hasOffset := link.clock.GetOffset(now)
+	return hasOffset
+}
+
+// settlePacket queues the packet's chunk again if no server has it and no other copy is in flight.
+func (speaker *Speaker) settlePacket(link *serverLink, packet sentPacket, isReceived bool) {
+	chunk := packet.chunk
+	if chunk == nil {
+		return
+	}
+	link.inFlightBytes -= len(chunk.Body)
+	chunk.inFlightCount--
+	if chunk.isDelivered = chunk.isDelivered || isReceived; chunk.isDelivered || chunk.inFlightCount > 0 {
+		return
+	}
+	queue := &speaker.sender.queues[chunk.Stream.Kind]
+	index := slices.IndexFunc(*queue, func(other *outgoingChunk) bool { return other.Counter >= chunk.Counter })
+	if index < 0 {
+		*queue = append(*queue, chunk)
+	} else if (*queue)[index] != chunk {
+		*queue = slices.Insert(*queue, index, chunk)
+	}
+}
+
+// expirePackets gives up the packets that have been in flight for inFlightTimeout.
+func (speaker *Speaker) expirePackets(now clock.Instant, link *serverLink) {
+	for len(link.inFlight) > 0 && now.Sub(link.inFlight[0].sendTime) > inFlightTimeout {
+		speaker.settlePacket(link, link.inFlight[0], false)
+		link.inFlight = link.inFlight[1:]
+	}
+}
+
+// abandonChunks counts the chunks in flight to link as lost.
+func (speaker *Speaker) abandonChunks(link *serverLink) {
+	for index, packet := range link.inFlight {
+		speaker.settlePacket(link, packet, false)
+		link.inFlight[index].chunk = nil
+	}
+}

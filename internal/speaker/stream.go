@@ -1,0 +1,90 @@
+package speaker
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/speakerwire"
+	"example.com/meshrelay/internal/tokenbucket"
+)
+
+const (
+	// keyFrameInterval is the longest wait of a joining attendee for a picture. It is just above 2 s, so
+	// that an encoder with that interval gets no request.
+	keyFrameInterval = 2100 * time.Millisecond
+	// keyFrameRequestInterval is the least time between two requests to an encoder.
+	keyFrameRequestInterval = 500 * time.Millisecond
+	// keyFrameCrossingMargin is added to the round trip within which a server's request has crossed a
+	// key frame.
+	keyFrameCrossingMargin = 10 * time.Millisecond
+	// idleStreamTimeout is how long a video stream without frames, such as a still screen, stays selectable.
+	idleStreamTimeout = 15 * time.Second
+)
+
+// stream is the state of one kind of the current epoch.
+type stream struct {
+	nextCounter uint32
+	limit       tokenbucket.Bucket
+	// frameTime and keyFrameTime are when the encoder last delivered a frame and a key frame.
+	frameTime, keyFrameTime clock.Instant
+	// isLimited is true from a frame that the rate limit dropped until the next admitted key frame.
+	isLimited bool
+	// isInterrupted is true from a frame that was numbered and not sent live until the next key frame.
+	isInterrupted   bool
+	needsKeyFrame   bool
+	nextRequestTime clock.Instant
+}
+
+// admitFrame applies the rate limit. It also drops the frames that depend on a dropped one.
+func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame) bool {
+	isKey := frame.IsKey || frame.Kind == media.Audio
+	if stream.frameTime == 0 {
+		stream.needsKeyFrame = true
+	}
+	stream.frameTime = now
+	stream.isLimited = (stream.isLimited && !isKey) || !stream.limit.ConsumeBytes(now, len(frame.Payload))
+	if isKey && !stream.isLimited {
+		stream.keyFrameTime, stream.needsKeyFrame, stream.isInterrupted = now, false, false
+	}
+	return !stream.isLimited
+}
+
+func (stream *stream) isActive(now clock.Instant) bool {
+	return stream.frameTime != 0 && now.Sub(stream.frameTime) < idleStreamTimeout
+}
+
+var videoKinds = [...]media.Kind{media.ThumbnailVideo, media.MainVideo}
+
+func (speaker *Speaker) getActiveKinds(now clock.Instant) (kinds speakerwire.KindSet) {
+	for _, kind := range videoKinds {
+		if speaker.streams[kind].isActive(now) {
+			kinds |= 1 << kind
+		}
+	}
+	return kinds
+}
+
+// handleKeyFrameRequest processes a server's request.
+func (speaker *Speaker) handleKeyFrameRequest(now clock.Instant, kind media.Kind) {
+	if stream := &speaker.streams[kind]; now.Sub(stream.keyFrameTime) > speaker.getRoundTrip()+keyFrameCrossingMargin {
+		stream.needsKeyFrame = true
+		speaker.requestKeyFrames(now)
+	}
+}
+
+// requestKeyFrames asks the encoder, and repeats a request until a key frame comes.
+func (speaker *Speaker) requestKeyFrames(now clock.Instant) {
+	if speaker.config.RequestKeyFrame == nil || speaker.isSuperseded {
+		return
+	}
+	for _, kind := range videoKinds {
+		stream := &speaker.streams[kind]
+		isNeeded := stream.needsKeyFrame || (stream.isInterrupted && speaker.forwarder != nil) ||
+			(stream.isLimited && stream.limit.GetBalance(now) > 0) || now.Sub(stream.keyFrameTime) >= keyFrameInterval
+		if isNeeded && stream.isActive(now) && now >= stream.nextRequestTime {
+			stream.nextRequestTime = now.Add(keyFrameRequestInterval)
+			speaker.config.RequestKeyFrame(now, kind)
+		}
+	}
+}

@@ -21,16 +21,17 @@ const (
 	Version = 1
 	// MaxFileBytes bounds a segment that a reader loads. Writers start a new one well before.
 	MaxFileBytes = 8 << 20
+	// HeaderBytes is the size of the start of a segment, before its records.
+	HeaderBytes = len(segmentMagic) + 1 + 4 + checksumBytes
 	// RecordOverheadBytes is the size of a record without its chunk body.
 	RecordOverheadBytes = checksumBytes + 2 + media.StreamIDBytes + 4
 
 	segmentMagic  = "MRSG"
 	indexMagic    = "MRIX"
 	checksumBytes = 4
-	headerBytes   = len(segmentMagic) + 1 + 4 + checksumBytes
 )
 
-// ErrCorrupt reports a header or an index that is torn or fails its checksum.
+// ErrCorrupt reports a header, a record or an index that is torn or fails its checksum.
 var ErrCorrupt = errors.New("wrong magic number or checksum")
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -62,6 +63,18 @@ type Salt uint32
 // AppendHeader appends the start of a segment.
 func AppendHeader(buffer []byte, salt Salt) []byte {
 	return appendEnvelope(buffer, segmentMagic, binary.BigEndian.AppendUint32(nil, uint32(salt)))
+}
+
+// ParseHeader decodes the header at the start of data.
+func ParseHeader(data []byte) (Salt, error) {
+	if len(data) < HeaderBytes {
+		return 0, fmt.Errorf("parse segment header: %w", ErrCorrupt)
+	}
+	content, err := parseEnvelope(data[:HeaderBytes], segmentMagic)
+	if err != nil {
+		return 0, fmt.Errorf("parse segment header: %w", err)
+	}
+	return Salt(binary.BigEndian.Uint32(content)), nil
 }
 
 // IsStorable reports whether a record can hold chunk.
@@ -109,16 +122,15 @@ func ParseRecord(data []byte, salt Salt) (chunk media.Chunk, isValid bool) {
 // over torn or corrupt bytes, so damage costs only the records that it touches. A file with a torn
 // header has no records. The only error is an unknown version. The bodies alias data.
 func ScanChunks(data []byte) (iter.Seq[media.Chunk], error) {
-	content, err := parseEnvelope(data[:min(len(data), headerBytes)], segmentMagic)
-	if errors.Is(err, ErrCorrupt) || len(data) < headerBytes {
+	salt, err := ParseHeader(data)
+	if errors.Is(err, ErrCorrupt) {
 		return func(func(media.Chunk) bool) {}, nil
 	}
 	if err != nil {
-		return nil, fmt.Errorf("scan segment: %w", err)
+		return nil, err
 	}
-	salt := Salt(binary.BigEndian.Uint32(content))
 	return func(yield func(media.Chunk) bool) {
-		for rest := data[headerBytes:]; len(rest) > RecordOverheadBytes; {
+		for rest := data[HeaderBytes:]; len(rest) > RecordOverheadBytes; {
 			chunk, isValid := ParseRecord(rest, salt)
 			if !isValid {
 				rest = rest[1:]

@@ -1,0 +1,70 @@
+package export
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"os/exec"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/media"
+)
+
+// MixedFileName is the MP4 with the programme's picture and all voices.
+const MixedFileName = "programme.mp4"
+
+// getMixArguments returns ffmpeg's arguments, with paths relative to the output directory. The picture is
+// copied if it is H.264 with one set of parameters; MP4 players expect that, so any other is transcoded.
+func getMixArguments(programme *MediaFile, voices []*MediaFile) []string {
+	arguments := []string{"-nostdin", "-loglevel", "error", "-progress", "pipe:1", "-i", programme.Path}
+	var inputLabels strings.Builder
+	for index, voice := range voices {
+		arguments = append(arguments, "-i", voice.Path)
+		fmt.Fprintf(&inputLabels, "[%d:a]", index+1)
+	}
+	if len(voices) > 0 {
+		mix := fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:latency=1[mix]", inputLabels.String(), len(voices))
+		arguments = append(arguments, "-filter_complex", mix, "-map", "[mix]", "-c:a", "aac", "-b:a", "128k")
+	}
+	switch video := programme.video; {
+	case video.frameCount == 0:
+	case video.isUniform && video.first.Codec == media.H264:
+		arguments = append(arguments, "-map", "0:v", "-c:v", "copy")
+	default:
+		size := fmt.Sprintf("%d:%d", (video.largest.Width+1)&^1, (video.largest.Height+1)&^1)
+		fit := fmt.Sprintf("scale=%s:force_original_aspect_ratio=decrease:force_divisible_by=2,pad=%s:-1:-1,setsar=1", size, size)
+		arguments = append(arguments, "-map", "0:v", "-vf", fit, "-fps_mode", "vfr", "-enc_time_base:v", "1:1000",
+			"-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-force_key_frames", "source")
+	}
+	return append(arguments, "-movflags", "+faststart", MixedFileName)
+}
+
+// writeMixedFile runs ffmpeg.
+func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile) error {
+	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices)...) //nolint:gosec // The user names the program.
+	command.Dir = job.options.OutputDirectory
+	var errorOutput bytes.Buffer
+	command.Stderr = &errorOutput
+	progress, err := command.StdoutPipe()
+	if err == nil {
+		err = command.Start()
+	}
+	if err != nil {
+		return fmt.Errorf("start ffmpeg: %w", err)
+	}
+	for lines := bufio.NewScanner(progress); lines.Scan(); {
+		value, _ := strings.CutPrefix(lines.Text(), "out_time_us=")
+		if microseconds, err := strconv.ParseInt(value, 10, 64); err == nil {
+			job.reportProgress(MixingStage, int64(time.Duration(microseconds)*time.Microsecond), int64(job.timeline.Duration))
+		}
+	}
+	if err := command.Wait(); err != nil {
+		const maxMessageBytes = 1000
+		message := bytes.TrimSpace(errorOutput.Bytes())
+		return fmt.Errorf("write %s with %s (the other files are complete): %w: %s",
+			MixedFileName, job.options.FFmpegPath, err, message[max(len(message)-maxMessageBytes, 0):])
+	}
+	return nil
+}

@@ -9,7 +9,7 @@ const (
 	maxListLength    = 1000
 	maxRegionCount   = 32
 	maxClassCount    = 64
-	maxSpeakerCount  = 100
+	maxSpeakerCount  = 64
 	maxSiteSize      = 10_000
 	maxAttendeeCount = 2_000_000
 	maxSwitchCount   = 1000

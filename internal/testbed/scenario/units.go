@@ -5,42 +5,27 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"example.com/meshrelay/internal/bitrate"
 )
 
-var rateUnits = []struct {
-	suffix string
-	factor float64
-}{{"Gbps", 1e9}, {"Mbps", 1e6}, {"kbps", 1e3}, {"bps", 1}}
-
 // String formats the rate as a scenario file does.
-func (rate Rate) String() string {
-	for _, unit := range rateUnits {
-		if float64(rate) >= unit.factor {
-			return strconv.FormatFloat(float64(rate)/unit.factor, 'f', -1, 64) + unit.suffix
-		}
-	}
-	return "0bps"
-}
+func (rate Rate) String() string { return bitrate.Format(int64(rate)) }
 
 // parseQuantity parses a number followed by suffix. It returns NaN, which is outside every range, for
-// other text. The suffix's prefix letter may have either case, but "Bps" means bytes and is rejected.
+// other text.
 func parseQuantity(text, suffix string) float64 {
-	split := len(text) - len(suffix)
-	if split < 0 || !strings.EqualFold(text[split:], suffix) || strings.HasSuffix(text, "Bps") {
-		return math.NaN()
-	}
-	value, err := strconv.ParseFloat(strings.TrimSpace(text[:split]), 64)
-	if err != nil {
+	number, hasSuffix := strings.CutSuffix(text, suffix)
+	value, err := strconv.ParseFloat(strings.TrimSpace(number), 64)
+	if err != nil || !hasSuffix {
 		return math.NaN()
 	}
 	return value
 }
 
 func (field field) readRate(lowest, highest Rate) Rate {
-	for _, unit := range rateUnits {
-		if rate := math.Round(parseQuantity(field.getScalar(), unit.suffix) * unit.factor); rate >= float64(lowest) && rate <= float64(highest) {
-			return Rate(rate)
-		}
+	if rate, isValid := bitrate.Parse(field.getScalar()); isValid && Rate(rate) >= lowest && Rate(rate) <= highest {
+		return Rate(rate)
 	}
 	if lowest > 0 || field.getScalar() != "0" {
 		field.rejectValue("a rate from %v to %v, in bps, kbps, Mbps or Gbps", lowest, highest)

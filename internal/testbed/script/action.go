@@ -60,3 +60,19 @@ type Action struct {
 	Backbone       link.Backbone
 	Regions        [2]int
 }
+
+// ApplyToLinks applies a SetAccess, SetBackbone or SetPartitioned action to network, and ignores any other.
+func (action *Action) ApplyToLinks(now time.Duration, network *link.Network) {
+	first, second := action.Regions[0], action.Regions[1]
+	switch action.Kind {
+	case SetAccess:
+		network.GetHost(action.Host).SetAccess(now, action.Access)
+	case SetBackbone:
+		network.SetBackbone(first, second, action.Backbone)
+		network.SetBackbone(second, first, action.Backbone)
+	case SetPartitioned:
+		network.SetPartitioned(first, second, action.IsOn)
+		network.SetPartitioned(second, first, action.IsOn)
+	default:
+	}
+}

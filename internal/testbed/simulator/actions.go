@@ -19,7 +19,7 @@ func (simulation *Simulation) scheduleScript(step time.Duration) {
 	advanceScript = func(now time.Duration) {
 		for _, action := range actions.Advance(now + step - 1) {
 			if action.Kind == script.SetAccess || action.Host == script.NoHost {
-				simulation.engine.ScheduleAction(action.At, func(now time.Duration) { simulation.applyLinkAction(now, action) })
+				simulation.engine.ScheduleAction(action.At, func(now time.Duration) { action.ApplyToLinks(now, simulation.network) })
 				continue
 			}
 			target := &simulation.nodes[action.Host]
@@ -28,20 +28,6 @@ func (simulation *Simulation) scheduleScript(step time.Duration) {
 		simulation.engine.ScheduleAction(now+step, advanceScript)
 	}
 	simulation.engine.ScheduleAction(0, advanceScript)
-}
-
-func (simulation *Simulation) applyLinkAction(now time.Duration, action script.Action) {
-	if action.Kind == script.SetAccess {
-		simulation.network.GetHost(action.Host).SetAccess(now, action.Access)
-		return
-	}
-	for index, from := range action.Regions {
-		if to := action.Regions[1-index]; action.Kind == script.SetBackbone {
-			simulation.network.SetBackbone(from, to, action.Backbone)
-		} else {
-			simulation.network.SetPartitioned(from, to, action.IsOn)
-		}
-	}
 }
 
 func (target *Node) applyAction(action script.Action) {

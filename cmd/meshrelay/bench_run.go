@@ -1,0 +1,56 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"example.com/meshrelay/internal/testbed/runner"
+	"example.com/meshrelay/internal/testbed/runner/part"
+)
+
+type benchRunCommand struct {
+	benchFlags
+	Workers int    `default:"1" help:"Number of worker processes. Each uses all cores."`
+	Port    uint16 `default:"12000" help:"First of the loopback ports that a worker uses, one for each of its hosts."`
+}
+
+// Run starts the workers, merges their parts and writes the report.
+func (command *benchRunCommand) Run(ctx context.Context) error {
+	if _, _, err := command.loadRun(); err != nil {
+		return err
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return fmt.Errorf("find this program: %w", err)
+	}
+	directory := filepath.Join(command.Out, "workers")
+	if err := runner.RunWorkers(ctx, runner.Config{
+		Executable: executable, Arguments: command.formatArguments(), Directory: directory,
+		WorkerCount: command.Workers, Port: command.Port, Progress: os.Stderr, Log: os.Stderr,
+	}); err != nil {
+		return err
+	}
+	merged, err := part.Merge([]string{directory})
+	if err != nil {
+		return err
+	}
+	command.describeOverrides(merged.Extra)
+	return writeReport(merged, command.Out)
+}
+
+// formatArguments returns the arguments that select the same run.
+func (flags *benchFlags) formatArguments() []string {
+	arguments := []string{
+		flags.Scenario, fmt.Sprint("--scale=", flags.Scale), "--region=" + flags.Region,
+		fmt.Sprint("--warmup=", flags.Warmup), fmt.Sprint("--duration=", flags.Duration),
+	}
+	if flags.Seed != nil {
+		arguments = append(arguments, fmt.Sprint("--seed=", *flags.Seed))
+	}
+	for _, assignment := range flags.Set {
+		arguments = append(arguments, "--set="+assignment)
+	}
+	return arguments
+}

@@ -1,0 +1,138 @@
+package part
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"slices"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/report"
+	"example.com/meshrelay/internal/testbed/scenario"
+)
+
+const (
+	// maxLostShare is the share of packets that real sockets may lose. A lost packet is late by more
+	// than any threshold, so the limit is that of the 99th percentile.
+	maxLostShare = 0.01
+	// maxListedCount bounds the workers and problems that a report lists.
+	maxListedCount = 20
+)
+
+// Merge returns the report of the parts in paths, which name files or directory trees. A missing part
+// makes the report invalid. Parts of different runs are an error.
+func Merge(paths []string) (*report.Report, error) {
+	parts, err := readParts(paths)
+	if err != nil {
+		return nil, err
+	}
+	var source scenario.Scenario
+	if err := json.Unmarshal(parts[0].Scenario, &source); err != nil {
+		return nil, fmt.Errorf("read scenario of part: %w", err)
+	}
+	meeting, err := checker.NewMeeting(checker.NewConfig(plan.New(&source)))
+	if err != nil {
+		return nil, err
+	}
+	summary := checker.NewSummary()
+	var problems []string
+	var workers []Statistics
+	for _, part := range parts {
+		decoded, err := checker.DecodeSummary(bytes.NewReader(part.Summary))
+		if err != nil {
+			return nil, fmt.Errorf("read part of worker %d: %w", part.Statistics.Worker, err)
+		}
+		summary.Merge(decoded)
+		workers = append(workers, part.Statistics)
+		for _, problem := range part.Problems {
+			problems = append(problems, fmt.Sprintf("worker %d: %s", part.Statistics.Worker, problem))
+		}
+	}
+	extra, lostShare := summarizeWorkers(workers)
+	extra["warmup_s"], extra["duration_s"] = source.Warmup.Seconds(), source.Duration.Seconds()
+	if missing := listMissingWorkers(parts); len(missing) > 0 {
+		problems = slices.Insert(problems, 0, fmt.Sprintf("the parts of %d workers are missing, among them %v", len(missing), missing[:min(len(missing), maxListedCount)]))
+	} else if lostShare > maxLostShare {
+		problems = slices.Insert(problems, 0, fmt.Sprintf("real sockets lost %.2f%% of the packets, expected at most %v%%", lostShare*100, maxLostShare*100))
+	}
+	merged := report.New(report.Run{
+		Mode: report.ModeSockets, Scenario: source.Name, Scale: source.Scale, Seed: source.Seed, Settings: parts[0].Settings, Extra: extra,
+	}, meeting.Evaluate(summary))
+	for _, problem := range problems[:min(len(problems), maxListedCount)] {
+		merged.MarkInvalid(problem)
+	}
+	return merged, nil
+}
+
+// readParts returns at least one part, sorted by worker.
+func readParts(paths []string) (parts []*Part, err error) {
+	pathsByWorker := map[int]string{}
+	visit := func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || entry.IsDir() || filepath.Ext(path) != fileExtension {
+			return err
+		}
+		part, err := readFile(path)
+		if err != nil {
+			return fmt.Errorf("read part %s: %w", path, err)
+		}
+		if len(parts) > 0 && part.RunID != parts[0].RunID {
+			return fmt.Errorf("%s and %s are parts of different runs, expected one scenario, scale, seed, worker list and start time", pathsByWorker[parts[0].Statistics.Worker], path)
+		}
+		if earlier, isSeen := pathsByWorker[part.Statistics.Worker]; isSeen {
+			return fmt.Errorf("%s and %s are both parts of worker %d, expected one", earlier, path, part.Statistics.Worker)
+		}
+		parts, pathsByWorker[part.Statistics.Worker] = append(parts, part), path
+		return nil
+	}
+	for _, path := range paths {
+		if err := filepath.WalkDir(path, visit); err != nil {
+			return nil, err
+		}
+	}
+	if len(parts) == 0 {
+		return nil, fmt.Errorf("%v holds no %s file, expected the output of `bench worker`", paths, fileExtension)
+	}
+	slices.SortFunc(parts, func(left, right *Part) int { return cmp.Compare(left.Statistics.Worker, right.Statistics.Worker) })
+	return parts, nil
+}
+
+func listMissingWorkers(parts []*Part) (missing []int) {
+	for worker := range parts[0].WorkerCount {
+		if !slices.ContainsFunc(parts, func(part *Part) bool { return part.Statistics.Worker == worker }) {
+			missing = append(missing, worker)
+		}
+	}
+	return missing
+}
+
+func getLateShare(worker Statistics) float64 {
+	return float64(worker.LateStageCount) / float64(max(worker.StageCount, 1))
+}
+
+// summarizeWorkers returns the report's figures on the testbed itself.
+func summarizeWorkers(workers []Statistics) (extra map[string]any, lostShare float64) {
+	var total Statistics
+	for _, worker := range workers {
+		total.CPUSeconds += worker.CPUSeconds
+		total.StageCount += worker.StageCount
+		total.LateStageCount += worker.LateStageCount
+		total.SentCount += worker.SentCount
+		total.ReceivedCount += worker.ReceivedCount
+		total.ClockErrorBound = max(total.ClockErrorBound, worker.ClockErrorBound)
+	}
+	lostShare = float64(total.SentCount-total.ReceivedCount) / float64(max(total.SentCount, 1))
+	slices.SortStableFunc(workers, func(left, right Statistics) int { return cmp.Compare(getLateShare(right), getLateShare(left)) })
+	return map[string]any{
+		"worker_count":         len(workers),
+		"worker_cpu_seconds":   total.CPUSeconds,
+		"socket_packet_count":  total.SentCount,
+		"socket_loss_share":    lostShare,
+		"late_stage_share":     getLateShare(total),
+		"clock_error_bound_ms": total.ClockErrorBound,
+		"slowest_workers":      workers[:min(len(workers), maxListedCount)],
+	}, lostShare
+}

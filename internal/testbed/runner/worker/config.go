@@ -1,0 +1,92 @@
+// Package worker runs one machine's part of a scenario on real sockets and disks, in real time.
+//
+// A worker derives its hosts from the plan and its index, and needs no coordinator. It has:
+//
+//   - event loops, which drive attendees and speakers and run the link model for their hosts. Each host
+//     has a real UDP socket. A packet that changes host is sent from the one to the other as soon as
+//     the sender's side of the link model has given it an arrival time;
+//   - a process of `meshrelay server` for each of its servers, behind a proxy on the loopback network;
+//   - TCP connections to other workers, for the packets that must not be lost;
+//   - a clock that follows worker 0's.
+//
+// Emulated addresses appear in packet contents only. Real sockets send to the listed workers and to
+// 127.0.0.0/8. docs/bench.md describes the design.
+package worker
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/testbed/plan"
+)
+
+// DefaultPort is the first port of a worker whose address names none.
+const DefaultPort = 12000
+
+// Config is the input of Run. The fields up to StartTime must be equal in all workers.
+type Config struct {
+	Plan     *plan.Plan
+	Settings settings.Settings
+	// Assignments holds the KEY=VALUE text that produced Settings, for the report.
+	Assignments []string
+	// Addresses has HOST or HOST:PORT for each worker. A worker uses PORT for TCP and UDP, and one of
+	// the following UDP ports for each of its hosts.
+	Addresses []string
+	// ServerWorkerCount is the number of workers, from the first on, that host only servers.
+	ServerWorkerCount int
+	// StartTime is the start of the warmup on the calendar clock of worker 0.
+	StartTime time.Time
+
+	Index int
+	// Executable is the meshrelay program.
+	Executable string
+	// OutputDirectory receives the part and the servers' logs.
+	OutputDirectory string
+	// DataDirectory holds the disks of servers and speakers, and is kept. If it is empty, a temporary
+	// directory in OutputDirectory is used.
+	DataDirectory string
+	// Progress receives a line every few seconds.
+	Progress io.Writer
+	// Logger receives the records of attendees and speakers if it is enabled for debug records.
+	Logger *slog.Logger
+}
+
+// computeRunID hashes everything on which workers must agree.
+func (config *Config) computeRunID() (uint64, error) {
+	encoded, err := json.Marshal([]any{config.Plan.Scenario, config.Settings, config.Addresses, config.ServerWorkerCount, config.StartTime.UnixNano()})
+	if err != nil {
+		return 0, fmt.Errorf("encode run: %w", err)
+	}
+	sum := sha256.Sum256(encoded)
+	return binary.BigEndian.Uint64(sum[:]), nil
+}
+
+func (config *Config) resolveAddresses(ctx context.Context) ([]netip.AddrPort, error) {
+	resolved := make([]netip.AddrPort, len(config.Addresses))
+	for index, address := range config.Addresses {
+		host, portText, err := net.SplitHostPort(address)
+		if err != nil {
+			host, portText = address, strconv.Itoa(DefaultPort)
+		}
+		port, err := strconv.ParseUint(portText, 10, 16)
+		if err != nil || port == 0 {
+			return nil, fmt.Errorf("address of worker %d is %q, expected HOST or HOST:PORT", index, address)
+		}
+		addresses, err := net.DefaultResolver.LookupNetIP(ctx, "ip4", host)
+		if err != nil {
+			return nil, fmt.Errorf("resolve address of worker %d: %w", index, err)
+		}
+		resolved[index] = netip.AddrPortFrom(addresses[0].Unmap(), uint16(port))
+	}
+	return resolved, nil
+}

@@ -1,0 +1,188 @@
+//go:build linux
+
+package worker
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/runner/part"
+)
+
+const (
+	// A loop starts at most one iteration per interval, so that one wakeup serves many packets. A packet
+	// reaches its socket milliseconds before it is due, unless it is from a server process.
+	clientLoopInterval = time.Millisecond
+	serverLoopInterval = 250 * time.Microsecond
+	maxSleep           = time.Second
+	maxReadyCount      = 1024
+	// maxBatchesPerSocket keeps one busy socket from delaying the rest of an iteration.
+	maxBatchesPerSocket = 16
+)
+
+// loop is one goroutine with the hosts that it owns. Only postTask and postPacket are for other goroutines.
+type loop struct {
+	worker   *worker
+	interval time.Duration
+	emulator *link.Emulator
+	shard    *checker.Shard
+	// now is the testbed's clock at the start of the running event. It never decreases.
+	now   time.Duration
+	queue eventQueue
+
+	poller, wakeup int
+	// readers maps each socket to the handler of its datagrams.
+	readers         map[int32]func(data []byte)
+	input, output   *batch
+	servers         []*serverProxy
+	statistics      part.Statistics
+	maxLag          time.Duration
+	isStopRequested bool
+
+	inboxMutex sync.Mutex
+	tasks      []func()
+	packets    []arrival
+}
+
+func newLoop(worker *worker, interval time.Duration) (created *loop, err error) {
+	created = &loop{worker: worker, interval: interval, readers: map[int32]func([]byte){}, input: newBatch(), output: newBatch()}
+	created.shard = worker.meeting.NewShard(func() time.Duration { return created.now }, false)
+	created.emulator = worker.network.NewEmulator(created, worker.meters.NewObserver(created.shard))
+	if created.poller, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return nil, fmt.Errorf("create epoll instance: %w", err)
+	}
+	if created.wakeup, err = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK); err != nil {
+		return nil, fmt.Errorf("create eventfd: %w", err)
+	}
+	// An edge-triggered eventfd reports every write without being read.
+	return created, created.watchDescriptor(created.wakeup, unix.EPOLLIN|unix.EPOLLET)
+}
+
+func (loop *loop) watchDescriptor(descriptor int, events uint32) error {
+	if err := unix.EpollCtl(loop.poller, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: events, Fd: int32(descriptor)}); err != nil {
+		return fmt.Errorf("add descriptor to epoll instance: %w", err)
+	}
+	return nil
+}
+
+// addSocket passes the socket's datagrams to handle until closeSocket.
+func (loop *loop) addSocket(descriptor int, handle func(data []byte)) error {
+	loop.readers[int32(descriptor)] = handle
+	return loop.watchDescriptor(descriptor, unix.EPOLLIN)
+}
+
+func (loop *loop) closeSocket(descriptor int) {
+	loop.output.flushDatagrams() // The next socket may get the same descriptor.
+	delete(loop.readers, int32(descriptor))
+	loop.worker.noteProblem(unix.Close(descriptor))
+}
+
+// postTask runs task in the loop's next iteration.
+func (loop *loop) postTask(task func()) {
+	loop.inboxMutex.Lock()
+	defer loop.inboxMutex.Unlock()
+	loop.tasks = append(loop.tasks, task)
+	loop.signalFirstItem()
+}
+
+// postPacket hands over a packet that came through a TCP connection.
+func (loop *loop) postPacket(posted arrival) {
+	loop.inboxMutex.Lock()
+	defer loop.inboxMutex.Unlock()
+	loop.packets = append(loop.packets, posted)
+	loop.signalFirstItem()
+}
+
+func (loop *loop) signalFirstItem() {
+	if len(loop.tasks)+len(loop.packets) == 1 {
+		_, err := unix.Write(loop.wakeup, binary.NativeEndian.AppendUint64(nil, 1))
+		loop.worker.noteProblem(err)
+	}
+}
+
+func (loop *loop) readClock() time.Duration {
+	loop.now = max(loop.now, loop.worker.clock.getTime())
+	return loop.now
+}
+
+// serveEvents runs until a task sets isStopRequested.
+func (loop *loop) serveEvents() {
+	ready := make([]unix.EpollEvent, maxReadyCount)
+	for !loop.isStopRequested {
+		timeout := min(max(loop.queue.getNextTime()-loop.readClock(), 0), maxSleep)
+		readyCount, err := unix.EpollWait(loop.poller, ready, int((timeout+time.Millisecond-1)/time.Millisecond))
+		if err != nil && !errors.Is(err, unix.EINTR) {
+			loop.worker.noteProblem(fmt.Errorf("wait for sockets: %w", err))
+			return
+		}
+		start := loop.readClock()
+		loop.runIteration(ready[:max(readyCount, 0)])
+		if remainder := start + loop.interval - loop.readClock(); remainder > 0 && readyCount < maxReadyCount {
+			duration := unix.NsecToTimespec(int64(remainder))
+			_ = unix.Nanosleep(&duration, nil) // A signal only shortens the pause.
+		}
+	}
+}
+
+func (loop *loop) runIteration(ready []unix.EpollEvent) {
+	loop.worker.networkMutex.RLock()
+	defer loop.worker.networkMutex.RUnlock()
+	for _, socket := range ready {
+		handle := loop.readers[socket.Fd]
+		for count := 0; handle != nil && count < maxBatchesPerSocket; count++ {
+			if loop.input.receiveDatagrams(int(socket.Fd), handle) < batchLength {
+				break
+			}
+		}
+	}
+	loop.runInbox()
+	for end := loop.readClock(); loop.queue.getNextTime() <= end; {
+		due := loop.queue.popEvent()
+		if loop.readClock(); due.packet != nil {
+			loop.advancePacket(due.at, due.packet)
+		} else {
+			due.client.handleWakeup(due.at)
+		}
+	}
+	for _, server := range loop.servers {
+		server.maintainFlows()
+	}
+	loop.output.flushDatagrams()
+}
+
+func (loop *loop) runInbox() {
+	loop.inboxMutex.Lock()
+	tasks, packets := loop.tasks, loop.packets
+	loop.tasks, loop.packets = nil, nil
+	loop.inboxMutex.Unlock()
+	for _, posted := range packets {
+		loop.acceptArrival(posted)
+	}
+	for _, task := range tasks {
+		loop.readClock()
+		task()
+	}
+}
+
+func (loop *loop) advancePacket(at time.Duration, packet *link.Packet) {
+	lag := loop.now - at
+	loop.shard.NoteEmulatorLag(lag)
+	loop.statistics.StageCount++
+	if lag > part.LateThreshold {
+		loop.statistics.LateStageCount++
+	}
+	loop.maxLag = max(loop.maxLag, lag)
+	if site := loop.worker.network.DescribeHop(packet).Site; site != link.NoSite {
+		loop.output.getBuffer() // A flush must not run while other loops wait for the site.
+		loop.worker.siteMutexes[site].Lock()
+		defer loop.worker.siteMutexes[site].Unlock()
+	}
+	loop.emulator.AdvancePacket(at, packet)
+}

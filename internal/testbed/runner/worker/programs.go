@@ -1,0 +1,125 @@
+//go:build linux
+
+package worker
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/speaker"
+	"example.com/meshrelay/internal/synthetic"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/misbehavior"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/transport"
+)
+
+// startClient starts the attendee or speaker with the given host index.
+func (local *localHost) startClient(host int) error {
+	worker := local.loop.worker
+	token, err := worker.credentials.IssueToken(host)
+	if err != nil {
+		return err
+	}
+	started := &client{loop: local.loop, local: local, wakeTime: plan.Never, wakeReading: clock.Never}
+	var logger *slog.Logger
+	if worker.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		logger = worker.Logger.With("host", host)
+	}
+	env := transport.NewEnvironment(started, started, logger)
+	env.GetWallTime = func() time.Time { return worker.StartTime.Add(started.loop.now + started.clock.Offset) }
+	started.host = local.loop.emulator.AttachHost(host, started)
+	if role, index := worker.Plan.LocateHost(host); role == link.Attendee {
+		started.startAttendee(index, token, env)
+	} else if err := started.startSpeaker(index, token, env); err != nil {
+		started.detachHost()
+		return err
+	}
+	local.client = started
+	started.updateTimer()
+	return nil
+}
+
+func (client *client) startAttendee(index int, token string, env node.Environment) {
+	loop, worker := client.loop, client.loop.worker
+	planned, servers := &worker.Plan.Attendees[index], worker.credentials.Deployment
+	observer := worker.meters.AddAttendee(loop.shard, client.host.GetInfo())
+	env.Suite = observer.WrapSuite(env.Suite)
+	client.rewriter, env = misbehavior.New(env, servers.Regions[planned.Region].Servers)
+	client.clock, client.local.observer = planned.Clock, observer
+	program := &idleAttendee{}
+	_, _ = env, token
+	client.machine = program
+	client.stopProgram = func(isSilent bool) {
+		observer.NoteLeave()
+		if isSilent {
+			client.detachHost()
+			return
+		}
+		program.Leave(client.readClock())
+		client.hasEnded = program.HasLeft
+		client.updateTimer()
+	}
+	loop.statistics.AttendeeCount++
+}
+
+func (client *client) startSpeaker(index int, token string, env node.Environment) error {
+	loop, worker := client.loop, client.loop.worker
+	planned := &worker.Plan.Speakers[index]
+	disk, err := transport.OpenDisk(filepath.Join(worker.DataDirectory, fmt.Sprintf("speaker-%d", planned.ID)), client)
+	if err != nil {
+		return err
+	}
+	client.clock, env.Disk = planned.Clock, disk
+	program := &encodingSpeaker{client: client, encoder: worker.meeting.NewEncoder(planned.ID, loop.now)}
+	if client.local.speakerObserver == nil {
+		client.local.speakerObserver = loop.shard.AddSpeaker(planned.ID)
+	}
+	program.Speaker = speaker.New(client.readClock(), env, speaker.Config{
+		Deployment: worker.credentials.Deployment, Region: planned.Region, Token: token, Settings: worker.Settings,
+		RequestKeyFrame: func(_ clock.Instant, kind media.Kind) { program.encoder.RequestKeyFrame(kind) },
+		Observer:        client.local.speakerObserver,
+	})
+	client.machine = program
+	client.stopProgram = func(bool) {
+		client.detachHost()
+		disk.Close()
+	}
+	return nil
+}
+
+// encodingSpeaker is a speaker and the encoder that feeds it.
+type encodingSpeaker struct {
+	*speaker.Speaker
+	client  *client
+	encoder *synthetic.Encoder
+}
+
+// GetNextDeadline implements node.Machine.
+func (program *encodingSpeaker) GetNextDeadline() clock.Instant {
+	return min(program.Speaker.GetNextDeadline(), program.client.clock.ReadClock(program.encoder.GetNextCaptureTime()))
+}
+
+// HandleTimeout implements node.Machine.
+func (program *encodingSpeaker) HandleTimeout(now clock.Instant) {
+	// A frame that the speaker refuses is still owed, so the checker counts it as missed.
+	_ = program.encoder.PublishDueFrames(program.client.loop.now, now, program.PublishFrame)
+	if program.Speaker.GetNextDeadline() <= now {
+		program.Speaker.HandleTimeout(now)
+	}
+}
+
+// idleAttendee does nothing. It stands for package attendee until that exists.
+type idleAttendee struct{}
+
+func (*idleAttendee) HandlePacket(clock.Instant, node.Endpoint, []byte) {}
+func (*idleAttendee) HandleTimeout(clock.Instant)                       {}
+func (*idleAttendee) GetNextDeadline() clock.Instant                    { return clock.Never }
+func (*idleAttendee) Leave(clock.Instant)                               {}
+func (*idleAttendee) HasLeft() bool                                     { return true }

@@ -1,0 +1,168 @@
+//go:build linux
+
+package worker
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/provision"
+	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/script"
+)
+
+const (
+	// flowTimeout closes an unused flow, which bounds the descriptors. The server may send only on an open
+	// flow, so this is longer than any silence that its sessions survive.
+	flowTimeout       = 30 * time.Second
+	flowSweepInterval = time.Second
+)
+
+// flowKey names the packets between one of a server's emulated ports and one emulated remote endpoint.
+type flowKey struct {
+	remote node.Endpoint
+	port   uint16
+}
+
+// flow is a real socket or connection to the server process whose source is the remote endpoint's
+// visible address. What the server sends to that address therefore comes back on the flow.
+type flow struct {
+	// socket is -1 if the flow has a bridge.
+	socket  int
+	bridge  *streamBridge
+	lastUse time.Duration
+}
+
+// serverProxy connects a server process to its host in the link model. Only its loop uses it.
+type serverProxy struct {
+	loop      *loop
+	hostIndex int
+	host      *link.Host
+	process   *serverProcess
+	flows     map[flowKey]*flow
+	// congestedBridges holds the bridges that do not read, since their emulated connection is full.
+	congestedBridges              []*streamBridge
+	nextSweepTime, nextSampleTime time.Duration
+}
+
+func newServerProxy(owner *loop, host int) (*serverProxy, error) {
+	process, err := newServerProcess(owner.worker, owner.worker.Plan.Servers[host])
+	if err != nil {
+		return nil, err
+	}
+	return &serverProxy{loop: owner, hostIndex: host, host: owner.worker.network.GetHost(host), process: process, flows: map[flowKey]*flow{}}, nil
+}
+
+func (server *serverProxy) applyAction(action script.Action) {
+	switch action.Kind {
+	case script.Start:
+		server.loop.emulator.AttachHost(server.hostIndex, server)
+		server.openServerFlows()
+	case script.Stop:
+		server.host.Detach()
+		server.closeFlows()
+	case script.SetIsolated:
+		server.host.SetBlocked(action.IsOn, action.IsOn)
+	default:
+	}
+	if action.Kind == script.Stop || action.IsOn {
+		event := &server.loop.worker.Plan.Events[action.Event]
+		losesDisk := action.Kind == script.Stop && (event.Disk != scenario.DiskKept || event.End == plan.Never)
+		server.loop.shard.NoteServerOutage(checker.ServerOutage{Server: server.process.id, Start: event.Start, End: event.End, LosesDisk: losesDisk})
+	}
+	server.process.submitAction(action)
+}
+
+// openServerFlows opens the flows on which the server sends first: those to the other servers.
+func (server *serverProxy) openServerFlows() {
+	worker := server.loop.worker
+	for host, id := range worker.Plan.Servers {
+		if host != server.hostIndex {
+			remote := node.Endpoint{Address: mapToEmulated(worker.credentials.Deployment.GetServer(id).IngestAddress)}
+			if opened := server.openFlow(flowKey{remote, provision.IngestPort}); opened != nil {
+				opened.lastUse = plan.Never
+			}
+		}
+	}
+}
+
+// openFlow returns nil if the server has no such port or no socket is available.
+func (server *serverProxy) openFlow(key flowKey) *flow {
+	machineIndex := int(key.port - provision.IngestPort)
+	if machineIndex >= len(server.process.addresses) {
+		return nil
+	}
+	opened := &flow{socket: -1}
+	if key.remote.IsStream {
+		opened.bridge = newStreamBridge(server, key, machineIndex)
+	} else if err := server.openFlowSocket(key, opened, server.process.addresses[machineIndex]); err != nil {
+		server.loop.worker.noteProblem(fmt.Errorf("open a flow to %s: %w", server.process.name, err))
+		return nil
+	}
+	server.flows[key] = opened
+	return opened
+}
+
+func (server *serverProxy) openFlowSocket(key flowKey, opened *flow, destination netip.AddrPort) (err error) {
+	source := mapToVisible(key.remote.Address)
+	if opened.socket, err = openSocket(source, destination); err != nil {
+		// Only a symmetric NAT's later ports map outside the reserved range, and any other port stands
+		// for such a mapping equally well.
+		if opened.socket, err = openSocket(netip.AddrPortFrom(source.Addr(), 0), destination); err != nil {
+			return err
+		}
+	}
+	return server.loop.addSocket(opened.socket, func(data []byte) { server.host.SendPacket(server.loop.readClock(), key.port, key.remote, data) })
+}
+
+// ReceivePacket implements link.Receiver.
+func (server *serverProxy) ReceivePacket(now time.Duration, port uint16, source node.Endpoint, data []byte) {
+	key := flowKey{source, port}
+	target := server.flows[key]
+	if target == nil {
+		if target = server.openFlow(key); target == nil {
+			return
+		}
+	}
+	target.lastUse = max(target.lastUse, now)
+	if target.bridge != nil {
+		target.bridge.sendPacket(data)
+		return
+	}
+	output := server.loop.output
+	output.addDatagram(target.socket, netip.AddrPort{}, append(output.getBuffer(), data...))
+}
+
+// maintainFlows runs once in each iteration of the loop.
+func (server *serverProxy) maintainFlows() {
+	server.resumeBridges()
+	server.publishTraffic()
+	if now := server.loop.now; now >= server.nextSweepTime {
+		server.nextSweepTime = now + flowSweepInterval
+		for key, candidate := range server.flows {
+			if candidate.lastUse < now-flowTimeout {
+				server.closeFlow(key)
+			}
+		}
+	}
+}
+
+func (server *serverProxy) closeFlow(key flowKey) {
+	if closed := server.flows[key]; closed.bridge != nil {
+		closed.bridge.closeConnection()
+	} else {
+		server.loop.closeSocket(closed.socket)
+	}
+	delete(server.flows, key)
+}
+
+func (server *serverProxy) closeFlows() {
+	for key := range server.flows {
+		server.closeFlow(key)
+	}
+}

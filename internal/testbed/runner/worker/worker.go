@@ -1,0 +1,302 @@
+//go:build linux
+
+package worker
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/meter"
+	"example.com/meshrelay/internal/testbed/provision"
+	"example.com/meshrelay/internal/testbed/runner/part"
+	"example.com/meshrelay/internal/testbed/runner/placement"
+)
+
+const (
+	// clientsPerLoop is a load of about a fifth of a core, so that a burst of work lasts a few ms.
+	clientsPerLoop = 25
+	// garbageCollectionPercent trades memory for fewer collections, which delay the loops.
+	garbageCollectionPercent = 400
+	// maxStartDelay is how late a worker may be ready without making the run invalid.
+	maxStartDelay   = 500 * time.Millisecond
+	maxProblemCount = 10
+	directoryMode   = 0o750
+)
+
+// worker is the state of one Run.
+type worker struct {
+	Config
+	runID       uint64
+	addresses   []netip.AddrPort
+	placement   *placement.Placement
+	clock       *runClock
+	peers       *peerSet
+	meeting     *checker.Meeting
+	meters      *meter.Table
+	credentials *provision.Credentials
+	traffic     *serverTraffic
+
+	// A loop holds networkMutex for reading during each iteration. A change of a link holds it for
+	// writing. The hosts of a site are in several loops, and siteMutexes guards each site's link.
+	networkMutex sync.RWMutex
+	siteMutexes  []sync.Mutex
+	network      *link.Network
+
+	// hosts is indexed by host, and is nil for those of other workers.
+	hosts   []*localHost
+	loops   []*loop
+	servers []*serverProxy
+	// uploadedBytes holds, by slot, the counts that runScript has read for the current actions.
+	uploadedBytes []int64
+
+	problemMutex sync.Mutex
+	problems     []string
+}
+
+// localHost is a host of this worker. Only its loop uses the client and the observers.
+type localHost struct {
+	loop   *loop
+	socket int
+	// client is the running program of an attendee or speaker, or nil.
+	client          *client
+	observer        *checker.Attendee
+	speakerObserver *checker.Speaker
+	server          *serverProxy
+}
+
+// Run runs the worker until the end of the scenario and writes its part. It takes over the process:
+// it tunes the garbage collector, and leaves its sockets for the process's exit to close. A worker that
+// starts after the end only reads its servers' recordings.
+func Run(ctx context.Context, config Config) (err error) {
+	debug.SetGCPercent(garbageCollectionPercent)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	worker, err := newWorker(ctx, config)
+	if err != nil {
+		return err
+	}
+	worker.DataDirectory = filepath.Join(config.DataDirectory, fmt.Sprintf("data-%016x-%d", worker.runID, config.Index))
+	if config.DataDirectory == "" {
+		worker.DataDirectory = filepath.Join(config.OutputDirectory, worker.DataDirectory)
+		defer func() { err = errors.Join(err, os.RemoveAll(worker.DataDirectory)) }()
+	}
+	if err := errors.Join(os.MkdirAll(config.OutputDirectory, directoryMode), worker.openHosts(), worker.connectWorkers(ctx)); err != nil {
+		return err
+	}
+	if err := worker.runScenario(ctx); err != nil {
+		return err
+	}
+	return worker.writePart(ctx)
+}
+
+func newWorker(ctx context.Context, config Config) (created *worker, err error) {
+	run := config.Plan
+	if config.Index < 0 || config.Index >= len(config.Addresses) {
+		return nil, fmt.Errorf("worker index is %d, expected 0 to %d", config.Index, len(config.Addresses)-1)
+	}
+	if run.GetHostCount() > maxHostCount {
+		return nil, fmt.Errorf("host count is %d, expected at most %d on sockets", run.GetHostCount(), maxHostCount)
+	}
+	created = &worker{
+		Config: config, network: link.NewNetwork(run.GetLinkConfig()), meters: meter.NewTable(run), traffic: newServerTraffic(len(run.Servers)),
+		siteMutexes: make([]sync.Mutex, len(run.Sites)), hosts: make([]*localHost, run.GetHostCount()),
+	}
+	if created.runID, err = config.computeRunID(); err != nil {
+		return nil, err
+	}
+	if created.addresses, err = config.resolveAddresses(ctx); err != nil {
+		return nil, err
+	}
+	if created.placement, err = placement.New(run, len(config.Addresses), config.ServerWorkerCount); err != nil {
+		return nil, err
+	}
+	for index, hosts := range created.placement.Hosts {
+		if port := int(created.addresses[index].Port()); port+len(hosts) >= visibleClientPort {
+			return nil, fmt.Errorf("worker %d needs the ports %d to %d, expected below %d; select a lower port or more workers", index, port, port+len(hosts), visibleClientPort)
+		}
+	}
+	if created.meeting, err = checker.NewMeeting(checker.NewConfig(run)); err != nil {
+		return nil, err
+	}
+	created.clock = newRunClock(created.runID, config.StartTime)
+	created.credentials = provision.New(run, created.network, suite.Standard{}, config.StartTime)
+	for _, id := range run.Servers {
+		server := created.credentials.Deployment.GetServer(id)
+		server.IngestAddress = mapToVisible(server.IngestAddress)
+		for shard, address := range server.CellAddresses {
+			server.CellAddresses[shard] = mapToVisible(address)
+		}
+	}
+	return created, nil
+}
+
+// noteProblem makes the run invalid unless err is nil. It is safe for concurrent use.
+func (worker *worker) noteProblem(err error) {
+	if err == nil {
+		return
+	}
+	worker.problemMutex.Lock()
+	defer worker.problemMutex.Unlock()
+	if len(worker.problems) < maxProblemCount && !slices.Contains(worker.problems, err.Error()) {
+		worker.problems = append(worker.problems, err.Error())
+		worker.Logger.Error("the run is invalid", "worker", worker.Index, "error", err)
+	}
+}
+
+// getSocketAddress returns the real address of a host's socket.
+func (worker *worker) getSocketAddress(host int) netip.AddrPort {
+	address := worker.addresses[worker.placement.Workers[host]]
+	return netip.AddrPortFrom(address.Addr(), address.Port()+1+uint16(worker.placement.Slots[host]))
+}
+
+// getListenAddress returns the local address that receives what is sent to address.
+func getListenAddress(address netip.AddrPort) netip.AddrPort {
+	if address.Addr().IsLoopback() {
+		return address
+	}
+	return netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
+}
+
+// openHosts creates the loops, and a socket for every host that this worker ever runs.
+func (worker *worker) openHosts() error {
+	hosts := worker.placement.Hosts[worker.Index]
+	serverCount, _ := slices.BinarySearchFunc(hosts, len(worker.Plan.Servers), func(host, end int) int { return min(host-end, 0) })
+	clientLoopCount := min((len(hosts)-serverCount+clientsPerLoop-1)/clientsPerLoop, runtime.GOMAXPROCS(0))
+	// The servers of a region share a loop, since they share the backbone's queues.
+	loopsByKey := map[int]*loop{}
+	for slot, host := range hosts {
+		key, interval := 0, clientLoopInterval
+		if slot < serverCount {
+			key, interval = -1-int(worker.Plan.Servers[host].Region), serverLoopInterval
+		} else {
+			key = slot % clientLoopCount
+		}
+		if loopsByKey[key] == nil {
+			created, err := newLoop(worker, interval)
+			if err != nil {
+				return err
+			}
+			loopsByKey[key], worker.loops = created, append(worker.loops, created)
+		}
+		if err := worker.openHost(host, loopsByKey[key]); err != nil {
+			return err
+		}
+	}
+	return worker.writeServerConfigurations()
+}
+
+func (worker *worker) openHost(host int, owner *loop) (err error) {
+	local := &localHost{loop: owner}
+	worker.hosts[host] = local
+	if local.socket, err = openSocket(getListenAddress(worker.getSocketAddress(host)), netip.AddrPort{}); err != nil {
+		return err
+	}
+	if role, _ := worker.Plan.LocateHost(host); role == link.Server {
+		if local.server, err = newServerProxy(owner, host); err != nil {
+			return err
+		}
+		worker.servers, owner.servers = append(worker.servers, local.server), append(owner.servers, local.server)
+	}
+	owner.emulator.AttachHost(host, nil)
+	return owner.addSocket(local.socket, owner.receiveArrival)
+}
+
+func (worker *worker) connectWorkers(ctx context.Context) (err error) {
+	local := getListenAddress(worker.addresses[worker.Index])
+	worker.peers, err = listenForPeers(ctx, local, worker.addresses, func(messageType byte, body []byte) {
+		if messageType == serverTrafficMessage {
+			worker.traffic.addSample(worker.runID, body)
+		} else if received, owner := worker.parseArrival(body); owner != nil {
+			owner.postPacket(received)
+		}
+	})
+	switch {
+	case err != nil:
+		return err
+	case worker.addresses[0].Addr().IsLoopback(): // All workers read one machine's clock.
+		worker.clock.isSynchronized.Store(true)
+		return nil
+	case worker.Index == 0:
+		return worker.clock.serveTime(ctx, local)
+	default:
+		return worker.clock.followReference(ctx, worker.addresses[0])
+	}
+}
+
+func (worker *worker) runScenario(ctx context.Context) error {
+	if delay := worker.clock.getTime(); delay > maxStartDelay {
+		worker.noteProblem(fmt.Errorf("the worker was ready %v after the start time, expected at most %v", delay.Round(time.Millisecond), maxStartDelay))
+	}
+	var group sync.WaitGroup
+	for _, loop := range worker.loops {
+		group.Go(loop.serveEvents)
+	}
+	err := worker.runScript(ctx)
+	for _, loop := range worker.loops {
+		loop.postTask(func() { loop.isStopRequested = true })
+	}
+	group.Wait()
+	for _, server := range worker.servers {
+		server.closeFlows()
+		server.process.finishRun(server.loop.shard)
+	}
+	return err
+}
+
+func (worker *worker) writePart(ctx context.Context) (err error) {
+	written := part.Part{RunID: worker.runID, WorkerCount: len(worker.addresses), Settings: worker.Assignments, Statistics: worker.getStatistics()}
+	for _, server := range worker.servers {
+		worker.noteProblem(server.process.readRecording(ctx, server.loop.shard))
+	}
+	summary := checker.NewSummary()
+	for _, loop := range worker.loops {
+		summary.Merge(loop.shard.Finish())
+	}
+	var encoded bytes.Buffer
+	if err := summary.Encode(&encoded); err != nil {
+		return err
+	}
+	if written.Scenario, err = json.Marshal(worker.Plan.Scenario); err != nil {
+		return fmt.Errorf("encode scenario: %w", err)
+	}
+	worker.problemMutex.Lock()
+	written.Summary, written.Problems = encoded.Bytes(), slices.Clone(worker.problems)
+	worker.problemMutex.Unlock()
+	return written.WriteFile(worker.OutputDirectory)
+}
+
+// getStatistics requires that no loop is in an iteration.
+func (worker *worker) getStatistics() part.Statistics {
+	var usage unix.Rusage
+	worker.noteProblem(unix.Getrusage(unix.RUSAGE_SELF, &usage))
+	total := part.Statistics{
+		Worker: worker.Index, ServerCount: len(worker.servers), CoreCount: runtime.GOMAXPROCS(0),
+		CPUSeconds:      time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
+		ClockErrorBound: time.Duration(worker.clock.errorBound.Load()).Seconds() * 1000,
+	}
+	for _, loop := range worker.loops {
+		total.AttendeeCount += loop.statistics.AttendeeCount
+		total.StageCount += loop.statistics.StageCount
+		total.LateStageCount += loop.statistics.LateStageCount
+		total.SentCount += loop.statistics.SentCount
+		total.ReceivedCount += loop.statistics.ReceivedCount
+		total.MaxLag = max(total.MaxLag, loop.maxLag.Seconds()*1000)
+	}
+	return total
+}

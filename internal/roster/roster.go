@@ -100,6 +100,10 @@ func (issuer *Issuer) LoadPeople(path string, defaults Person) (people []auth.Cl
 		if err != nil {
 			return nil, nil, table.WrapError(row, err)
 		}
+		// A totals row or a footer must not become a person.
+		if len(people) > 0 && strings.Contains(people[0].Subject, "@") && !strings.Contains(claims.Subject, "@") {
+			return nil, nil, table.WrapError(row, fmt.Errorf("subject is %q, expected an email address as in the first row", claims.Subject))
+		}
 		key := identity{claims.Subject, claims.Role}
 		if first, isRepeated := firstUses[key]; !isRepeated {
 			firstUses[key], people = firstUse{len(people), row.Line}, append(people, claims)

@@ -92,6 +92,7 @@ func TestInvalidInputIssuesNoLink(t *testing.T) {
 		{",A", "", "people.csv:2: subject is empty"},
 		{"a@x; b@x", "", `people.csv:2: subject is "a@x; b@x"`},
 		{"a@x,A\nA@x,B", "", `people.csv:3: attendee "a@x" is also in line 2`},
+		{"a@x,A\nTotal,1", "", `people.csv:3: subject is "Total"`},
 		{"", "", "no row follows the header"},
 		{"a@x,A,speaker", "b@x,1\nc@x,1", `speakers.csv:3: subject "c@x" or speaker_id 1 is in an earlier row`},
 		{"a@x,A,speaker", "b@x,4095", "needs ID 4096"},

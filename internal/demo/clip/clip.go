@@ -7,11 +7,13 @@ package clip
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"embed"
 	"fmt"
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 )
 
@@ -72,4 +74,25 @@ func readFile(name string) []byte {
 		panic(fmt.Sprintf("clip index is outside 0 to %d: %v", Count-1, err))
 	}
 	return data
+}
+
+// Play passes the frames of the clip at index to publish in real time, in a loop, until ctx ends.
+func Play(ctx context.Context, index int, readClock func() clock.Instant, publish func(frame media.Frame)) {
+	// Frames that a stalled process has missed by more than this are dropped up to the next key frame.
+	const maxLag = 200 * time.Millisecond
+	frames := LoadFrames(index)
+	var isDecodable [media.KindCount]bool
+	for loopStart := readClock(); ; loopStart = loopStart.Add(Duration) {
+		for _, frame := range frames {
+			frame.CaptureTime = loopStart.Add(frame.Offset)
+			time.Sleep(frame.CaptureTime.Sub(readClock()))
+			if ctx.Err() != nil {
+				return
+			}
+			isDecodable[frame.Kind] = (isDecodable[frame.Kind] || frame.IsKey) && readClock().Sub(frame.CaptureTime) <= maxLag
+			if isDecodable[frame.Kind] {
+				publish(frame.Frame)
+			}
+		}
+	}
 }

@@ -1,0 +1,72 @@
+// Replaces the camera, microphone and screen with generated signals that tell speakers apart. The test
+// defines `devices` as {color, frequency} before this script.
+
+// While devices.isTalking, a tone sounds for 700 ms of each second and the picture's corner is white.
+const periodSeconds = 1;
+const toneSeconds = 0.7;
+devices.isTalking = false;
+devices.soundOnsets = [];
+devices.flashOnsets = [];
+let isSounding = () => false;
+
+function createMicrophone() {
+  const context = new AudioContext({ sampleRate: 48000 });
+  const gain = new GainNode(context, { gain: 0 });
+  const destination = new MediaStreamAudioDestinationNode(context, { channelCount: 1 });
+  const oscillator = new OscillatorNode(context, { frequency: devices.frequency });
+  oscillator.connect(gain).connect(destination);
+  oscillator.start();
+  let nextStart = 0;
+  setInterval(() => {
+    if (!devices.isTalking || context.currentTime < nextStart - 0.2) return;
+    nextStart = Math.max(nextStart, context.currentTime + 0.05);
+    gain.gain.setValueAtTime(0.3, nextStart).setValueAtTime(0, nextStart + toneSeconds);
+    nextStart += periodSeconds;
+  }, 50);
+  isSounding = () => gain.gain.value > 0;
+  // A block is delivered when its last sample has been captured.
+  const handleOnset = (offsetMs, blockMs) => devices.soundOnsets.push(probe.getTime() - blockMs + offsetMs);
+  probe.readSamples(destination.stream.getAudioTracks()[0].clone(), probe.detectOnsets(handleOnset));
+  return destination.stream;
+}
+
+function createPicture(width, height, draw, intervalMs) {
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  const context = canvas.getContext("2d");
+  draw(context);
+  if (intervalMs) setInterval(() => draw(context), intervalMs);
+  else setTimeout(() => draw(context), 500);
+  return canvas.captureStream();
+}
+
+function createCamera() {
+  let wasWhite = false;
+  const draw = (context) => {
+    context.fillStyle = devices.color;
+    context.fillRect(0, 0, 640, 360);
+    context.fillStyle = "#000";
+    context.fillRect((performance.now() / 10) % 600, 160, 40, 40);
+    const isWhite = isSounding();
+    context.fillStyle = isWhite ? "#fff" : "#000";
+    context.fillRect(0, 0, 48, 28);
+    if (isWhite && !wasWhite) devices.flashOnsets.push(probe.getTime());
+    wasWhite = isWhite;
+  };
+  return createPicture(640, 360, draw, 50);
+}
+
+// The screen is a yellow slide that is drawn and then never changes.
+function createScreen() {
+  return createPicture(1280, 720, (context) => {
+    context.fillStyle = "#f0e020";
+    context.fillRect(0, 0, 1280, 720);
+    context.fillStyle = "#000";
+    context.font = "64px sans-serif";
+    context.fillText("Quarterly results", 120, 200);
+  });
+}
+
+if (navigator.mediaDevices) {
+  navigator.mediaDevices.getUserMedia = async (constraints) => (constraints.audio ? createMicrophone() : createCamera());
+  navigator.mediaDevices.getDisplayMedia = async () => createScreen();
+}

@@ -16,6 +16,8 @@ import (
 type benchCommand struct {
 	RunOnSockets benchRunCommand      `cmd:"" name:"run" help:"Run a scenario on real sockets and disks of this machine, in real time."`
 	Simulate     benchSimulateCommand `cmd:"" help:"Run a scenario in the deterministic simulator."`
+	Campaign     benchCampaignCommand `cmd:"" help:"Simulate small meetings under seeded random faults."`
+	Plot         benchPlotCommand     `cmd:"" help:"Overlay the timelines of several reports in one SVG image."`
 	Worker       benchWorkerCommand   `cmd:"" help:"Run one machine's part of a scenario on real sockets."`
 	Merge        benchMergeCommand    `cmd:"" help:"Write the report from the parts of all workers."`
 }

@@ -21,8 +21,12 @@ type attendeeRecord struct {
 	Misbehaviors []Period
 	// FirstAudio and FirstPicture are the times of the first playout, or plan.Never.
 	FirstAudio, FirstPicture time.Duration
-	// The next four cover the measured time.
+	// The counts cover the measured time. Those of video leave out the startup slots.
+	MainOwed, PictureOnTime                                   int64
 	AudioOwed, AudioOnTime, QualityChangeCount, ReceivedBytes int64
+	// AudioLoss covers the measured time. EventAudioLosses is indexed by event, and may be shorter.
+	AudioLoss        audioLoss
+	EventAudioLosses []audioLoss
 	// StartupMain and StartupThumbnails hold the video slots from 2 s after the start until every stream
 	// has had a key frame. Only the speakers' logs tell from which slot video is owed.
 	StartupMain       []mainOutcome
@@ -49,7 +53,9 @@ type Attendee struct {
 	positions [][media.KindCount]playoutPosition
 	window    slotWindow
 	// owedFrom is the earliest capture time that is owed, and plan.Never during an exemption.
-	owedFrom       time.Duration
+	owedFrom time.Duration
+	// audioGap is the length of the current run of slots with missed audio.
+	audioGap       time.Duration
 	exemptionCount int
 	isMisbehaving  bool
 	isReduced      bool

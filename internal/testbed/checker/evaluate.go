@@ -49,7 +49,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 	result := &Result{
 		Violations: map[string]int64{}, Examples: map[string][]Example{}, Regions: map[string]Figures{}, Classes: map[string]Figures{},
 		Total: total.computeFigures(), TotalTimeline: total.buildTimeline("total"), Backbone: evaluation.checkBackbone(),
-		SpeakerBytes: summary.SpeakerBytes, EmulatorLagP99: summary.EmulatorLag.getPercentile(0.99),
+		UnsavedChunkCounts: evaluation.countUnsavedChunks(), SpeakerBytes: summary.SpeakerBytes, EmulatorLagP99: summary.EmulatorLag.getPercentile(0.99),
 	}
 	total.checkMeetingCap()
 	var regions []*audience
@@ -70,7 +70,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 	if meeting.scenario.Scale < 1 {
 		regions = []*audience{total}
 	}
-	result.Events = meeting.measureRecoveries(regions)
+	result.Events = evaluation.measureRecoveries(regions)
 	for violation, entry := range summary.Violations {
 		name := Violation(violation).String()
 		if result.Violations[name] = entry.Count; entry.Count > 0 {

@@ -156,7 +156,11 @@ func (audience *audience) addAttendeeFigures(figures *Figures) {
 	var owedCount, goodCount int64
 	var changeRates []float64
 	var firstAudio, firstVideo histogram
+	figures.WorstAudio.OnTime, figures.WorstPicture.OnTime = getMissingFigure(), getMissingFigure()
 	for _, record := range audience.records {
+		figures.LongestAudioGap = max(figures.LongestAudioGap, record.AudioLoss.LongestGap.Milliseconds())
+		figures.WorstAudio.addCandidate(record.Host.Index, getRatio(record.AudioOnTime, record.AudioOwed))
+		figures.WorstPicture.addCandidate(record.Host.Index, getRatio(record.PictureOnTime, record.MainOwed))
 		if record.AudioOwed > 0 {
 			if owedCount++; 100*record.AudioOnTime >= goodAudioPercent*record.AudioOwed {
 				goodCount++

@@ -89,6 +89,8 @@ func TestSkippedAudioIsAMiss(t *testing.T) {
 	total := h.evaluateRun().Total
 	checkOnTime(t, total, 1-21.0/(2*owedAudio), 1, 1, 1)
 	checkFigure(t, "good_audio_attendee_share", total.GoodAudioAttendeeShare, 0.5, 0)
+	checkFigure(t, "longest_audio_gap_ms", checker.Figure(total.LongestAudioGap), 220, 0)
+	checkFigure(t, "worst_audio_attendee", total.WorstAudio.OnTime, 1-11.0/owedAudio, 0)
 }
 
 // A key frame is requested at 12 s, so the group of frames from 12 s to 14 s is known.
@@ -223,7 +225,10 @@ func TestRecoveryTime(t *testing.T) {
 			return frame.isCapturedIn(media.Audio, warmup+second*time.Second, 100*time.Millisecond)
 		})
 	})
-	expected := []checker.EventResult{{Action: "leave", AtSeconds: 1, RecoverySeconds: 3}, {Action: "leave", AtSeconds: 7, RecoverySeconds: 0}, {Action: "leave", AtSeconds: 12, RecoverySeconds: 2}}
+	expected := []checker.EventResult{
+		{Action: "leave", AtSeconds: 1, RecoverySeconds: 3, LongestAudioGap: 100, MaxAudioLoss: 200}, {Action: "leave", AtSeconds: 7},
+		{Action: "leave", AtSeconds: 12, RecoverySeconds: 2, LongestAudioGap: 100, MaxAudioLoss: 100},
+	}
 	if actual := h.evaluateRun().Events; !slices.Equal(actual, expected) {
 		t.Errorf("events are %v, expected %v", actual, expected)
 	}

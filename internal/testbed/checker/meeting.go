@@ -21,9 +21,9 @@ const (
 	startDelay = 2 * time.Second
 	// switchDelay is the time after the overlap of two turns during which both speakers' video counts.
 	switchDelay = time.Second
-	// drainTime follows the measured time, so that its last frames can be played and saved, and its
+	// DrainTime follows the measured time, so that its last frames can be played and saved, and its
 	// last egress window can be compared with later delivery.
-	drainTime = 3 * time.Second
+	DrainTime = 3 * time.Second
 	// tickDuration is the step of the sliding egress window.
 	tickDuration = 100 * time.Millisecond
 )
@@ -106,6 +106,8 @@ type Meeting struct {
 	origin                 time.Duration
 	firstSecond, endSecond int
 	measured               Period
+	// recoveryHorizons has, for each event, the period whose bad seconds are attributed to it.
+	recoveryHorizons []Period
 }
 
 // NewMeeting computes what is owed to whom and when.
@@ -119,6 +121,7 @@ func NewMeeting(config Config) (*Meeting, error) {
 	meeting.firstSecond = int((source.Warmup + time.Second - 1) / time.Second)
 	meeting.endSecond = meeting.firstSecond + int((source.Duration+time.Second-1)/time.Second)
 	meeting.origin = source.Warmup - time.Duration(meeting.firstSecond)*time.Second
+	meeting.recoveryHorizons = listRecoveryHorizons(runPlan)
 	meeting.phases = make([][media.KindCount]time.Duration, len(runPlan.Speakers))
 	meeting.slots = make([][media.KindCount][]slot, len(source.Regions))
 	for kind := range media.Kind(media.KindCount) {
@@ -144,7 +147,7 @@ func newProfile(source scenario.Media) synthetic.Profile {
 }
 
 // GetEndTime returns when the driver stops. Media must flow until then.
-func (meeting *Meeting) GetEndTime() time.Duration { return meeting.measured.End + drainTime }
+func (meeting *Meeting) GetEndTime() time.Duration { return meeting.measured.End + DrainTime }
 
 // NewEncoder returns the encoder of a speaker program that starts at start.
 func (meeting *Meeting) NewEncoder(speaker media.SpeakerID, start time.Duration) *synthetic.Encoder {
@@ -218,6 +221,10 @@ func (meeting *Meeting) findUnavailableSpeakers(region int, captureTime time.Dur
 
 func (meeting *Meeting) getCaptureTime(speaker media.SpeakerID, kind media.Kind, index uint32) time.Duration {
 	return meeting.phases[speaker-1][kind] + time.Duration(index)*meeting.intervals[kind]
+}
+
+func (meeting *Meeting) isMeasuredSlot(entry *slot) bool {
+	return int(entry.second) >= meeting.firstSecond && int(entry.second) < meeting.endSecond
 }
 
 func (meeting *Meeting) isKnownStream(stream media.StreamID) bool {

@@ -132,6 +132,22 @@ func (evaluation *evaluation) countSavedChunks() [][]savedCounts {
 	return counts
 }
 
+func (evaluation *evaluation) countUnsavedChunks() []int64 {
+	meeting := evaluation.meeting
+	counts := make([]int64, len(meeting.phases))
+	for stream, log := range evaluation.summary.Sent {
+		for counter, chunk := range log.Chunks {
+			if chunk.IsSaved {
+				continue
+			}
+			if frame, _ := log.findFrame(uint32(counter)); meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index) < meeting.measured.End {
+				counts[stream.Speaker-1]++
+			}
+		}
+	}
+	return counts
+}
+
 // canSave reports whether speaker was running and could reach two servers at instant.
 func (evaluation *evaluation) canSave(speaker media.SpeakerID, instant time.Duration) bool {
 	meeting := evaluation.meeting

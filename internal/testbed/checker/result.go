@@ -43,6 +43,19 @@ type EgressCauses struct {
 	Control   Figure `json:"control"`
 }
 
+// WorstAttendee is the attendee with the lowest share of frames on time.
+type WorstAttendee struct {
+	// Index is an index of the plan's attendees.
+	Index  int32  `json:"index"`
+	OnTime Figure `json:"on_time"`
+}
+
+func (worst *WorstAttendee) addCandidate(index int32, onTime Figure) {
+	if worst.OnTime.IsMissing() || onTime < worst.OnTime {
+		*worst = WorstAttendee{index, onTime}
+	}
+}
+
 // Figures describes the measured time of all attendees, of a region or of a class. docs/testbed.md
 // defines each key.
 type Figures struct {
@@ -72,15 +85,18 @@ type Figures struct {
 	ServerMaxResidentBytes  Figure        `json:"server_max_rss_bytes"`
 
 	// The remaining keys explain the ones above.
-	MainLate           Figure `json:"main_late"`
-	MainUndecodable    Figure `json:"main_undecodable"`
-	MainNeverPlayed    Figure `json:"main_never_played"`
-	AudioArrivalMedian Figure `json:"audio_arrival_p50_ms"`
-	EgressBytes        int64  `json:"egress_bytes"`
-	DeliveredBytes     int64  `json:"delivered_bytes"`
-	ChunkRequestCount  int64  `json:"chunk_request_count"`
-	RescueRequestCount int64  `json:"rescue_request_count"`
-	RefusalCount       int64  `json:"refusal_count"`
+	MainLate           Figure        `json:"main_late"`
+	MainUndecodable    Figure        `json:"main_undecodable"`
+	MainNeverPlayed    Figure        `json:"main_never_played"`
+	AudioArrivalMedian Figure        `json:"audio_arrival_p50_ms"`
+	LongestAudioGap    int64         `json:"longest_audio_gap_ms"`
+	WorstAudio         WorstAttendee `json:"worst_audio_attendee"`
+	WorstPicture       WorstAttendee `json:"worst_picture_attendee"`
+	EgressBytes        int64         `json:"egress_bytes"`
+	DeliveredBytes     int64         `json:"delivered_bytes"`
+	ChunkRequestCount  int64         `json:"chunk_request_count"`
+	RescueRequestCount int64         `json:"rescue_request_count"`
+	RefusalCount       int64         `json:"refusal_count"`
 }
 
 // EventResult is how long the meeting took to recover from an event.
@@ -88,6 +104,9 @@ type EventResult struct {
 	Action          string  `json:"action"`
 	AtSeconds       float64 `json:"at_s"`
 	RecoverySeconds float64 `json:"recovery_s"`
+	// The audio that the worst attendee missed from the event's start to the end of its horizon.
+	LongestAudioGap int64 `json:"longest_audio_gap_ms"`
+	MaxAudioLoss    int64 `json:"max_audio_loss_ms"`
 }
 
 // TimelinePoint describes one second of a region, or of the whole meeting.
@@ -125,11 +144,14 @@ type Result struct {
 	ServerFedClasses []string      `json:"server_fed_classes"`
 	Events           []EventResult `json:"events"`
 	// Timeline is sorted by second and region, and TotalTimeline pools the regions.
-	Timeline       []TimelinePoint   `json:"timeline"`
-	TotalTimeline  []TimelinePoint   `json:"total_timeline"`
-	Backbone       []BackboneTraffic `json:"backbone"`
-	SpeakerBytes   int64             `json:"speaker_bytes"`
-	EmulatorLagP99 Figure            `json:"emulator_lag_p99_ms"`
+	Timeline      []TimelinePoint   `json:"timeline"`
+	TotalTimeline []TimelinePoint   `json:"total_timeline"`
+	Backbone      []BackboneTraffic `json:"backbone"`
+	SpeakerBytes  int64             `json:"speaker_bytes"`
+	// UnsavedChunkCounts has, for each speaker, the chunks that it numbered before the end of the measured
+	// time and never counted as saved.
+	UnsavedChunkCounts []int64 `json:"unsaved_chunk_counts"`
+	EmulatorLagP99     Figure  `json:"emulator_lag_p99_ms"`
 }
 
 // CountViolations returns the sum of all violation counts.

@@ -192,15 +192,43 @@ func (attendee *Attendee) settleSlots(now time.Duration) {
 func (attendee *Attendee) settleAudio(index int, truth *slot, isSlotOwed bool) {
 	count := &attendee.window.audioCounts[index&(len(attendee.window.audioCounts)-1)]
 	owedCount, onTimeCount := int64(truth.owedCount), int64(min(*count, truth.owedCount))
-	if *count = 0; !isSlotOwed {
+	if *count = 0; !isSlotOwed || onTimeCount == owedCount {
+		attendee.audioGap = 0
+	} else {
+		attendee.countAudioMiss(index, truth)
+	}
+	if !isSlotOwed {
 		return
 	}
 	second := &attendee.sums.Seconds[truth.second]
 	second[audioOwed] += owedCount
 	second[audioOnTime] += onTimeCount
-	if meeting := attendee.shard.meeting; int(truth.second) >= meeting.firstSecond && int(truth.second) < meeting.endSecond {
+	if attendee.shard.meeting.isMeasuredSlot(truth) {
 		attendee.record.AudioOwed += owedCount
 		attendee.record.AudioOnTime += onTimeCount
+	}
+}
+
+// audioLoss is the time in which an attendee missed some of the audio that it was owed.
+type audioLoss struct {
+	Total, LongestGap time.Duration
+}
+
+func (attendee *Attendee) countAudioMiss(index int, truth *slot) {
+	meeting, record := attendee.shard.meeting, &attendee.record
+	interval := meeting.intervals[media.Audio]
+	attendee.audioGap += interval
+	addMiss := func(loss *audioLoss) {
+		*loss = audioLoss{loss.Total + interval, max(loss.LongestGap, attendee.audioGap)}
+	}
+	if meeting.isMeasuredSlot(truth) {
+		addMiss(&record.AudioLoss)
+	}
+	for event, horizon := range meeting.recoveryHorizons {
+		if captureTime := time.Duration(index) * interval; captureTime+PlayDeadline >= meeting.config.Plan.Events[event].Start && captureTime < horizon.End {
+			record.EventAudioLosses = extendSlice(record.EventAudioLosses, event+1)
+			addMiss(&record.EventAudioLosses[event])
+		}
 	}
 }
 
@@ -221,8 +249,13 @@ func (attendee *Attendee) settleMain(index int, truth *slot, isSlotOwed bool) {
 	}
 	if attendee.isStartupSlot(media.MainVideo, index) {
 		attendee.record.StartupMain = append(attendee.record.StartupMain, outcome)
-	} else {
-		attendee.sums.Seconds[truth.second].addMainOutcome(outcome)
+		return
+	}
+	attendee.sums.Seconds[truth.second].addMainOutcome(outcome)
+	if outcome&isOwed != 0 && attendee.shard.meeting.isMeasuredSlot(truth) {
+		if attendee.record.MainOwed++; outcome&isPictureOnTime != 0 {
+			attendee.record.PictureOnTime++
+		}
 	}
 }
 

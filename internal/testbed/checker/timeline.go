@@ -3,6 +3,7 @@ package checker
 import (
 	"time"
 
+	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -40,25 +41,39 @@ func (audience *audience) buildTimeline(name string) []TimelinePoint {
 	return points
 }
 
-func (meeting *Meeting) measureRecoveries(audiences []*audience) []EventResult {
-	events := meeting.config.Plan.Events
-	results := make([]EventResult, len(events))
-	for index, event := range events {
+func listRecoveryHorizons(runPlan *plan.Plan) []Period {
+	horizons := make([]Period, len(runPlan.Events))
+	for index, event := range runPlan.Events {
 		origin := event.Start
 		if event.Action == scenario.ActionPartition || event.Action == scenario.ActionRestartSpeaker {
-			origin = min(event.End, meeting.measured.End)
+			origin = min(event.End, runPlan.End)
 		}
-		horizon := Period{origin, min(origin+recoveryHorizon, meeting.measured.End)}
-		for _, other := range events {
+		horizons[index] = Period{origin, min(origin+recoveryHorizon, runPlan.End)}
+		for _, other := range runPlan.Events {
 			if other.Start > origin {
-				horizon.End = min(horizon.End, other.Start)
+				horizons[index].End = min(horizons[index].End, other.Start)
 			}
 		}
-		recoveredAt := origin
+	}
+	return horizons
+}
+
+func (evaluation *evaluation) measureRecoveries(audiences []*audience) []EventResult {
+	events := evaluation.meeting.config.Plan.Events
+	results := make([]EventResult, len(events))
+	for index, event := range events {
+		horizon := evaluation.meeting.recoveryHorizons[index]
+		recoveredAt := horizon.Start
 		for _, selected := range audiences {
 			recoveredAt = max(recoveredAt, selected.findLastBadSecond(event.Start, horizon))
 		}
-		results[index] = EventResult{Action: string(event.Action), AtSeconds: event.At.Seconds(), RecoverySeconds: (recoveredAt - origin).Seconds()}
+		results[index] = EventResult{Action: string(event.Action), AtSeconds: event.At.Seconds(), RecoverySeconds: (recoveredAt - horizon.Start).Seconds()}
+	}
+	for _, record := range evaluation.summary.Attendees {
+		for index, loss := range record.EventAudioLosses {
+			result := &results[index]
+			result.LongestAudioGap, result.MaxAudioLoss = max(result.LongestAudioGap, loss.LongestGap.Milliseconds()), max(result.MaxAudioLoss, loss.Total.Milliseconds())
+		}
 	}
 	return results
 }

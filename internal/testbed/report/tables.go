@@ -31,7 +31,7 @@ var qualityColumns = []column{
 
 var delayColumns = []column{
 	{"arrival p50", "audio_arrival_p50_ms"}, {"p99", "audio_arrival_p99_ms"}, {"play", "audio_play_p99_ms"}, {"1st audio", "first_audio_p99_ms"},
-	{"1st video", "first_video_p99_ms"}, {"queue", "uplink_queue_p99_ms"}, {"merge", "merge_p99_ms"}, {"upload", "upload_per_delivered"},
+	{"1st video", "first_video_p99_ms"}, {"max gap", "longest_audio_gap_ms"}, {"queue", "uplink_queue_p99_ms"}, {"merge", "merge_p99_ms"}, {"upload", "upload_per_delivered"},
 	{"site", "site_copies"}, {"changes", "quality_changes_per_minute"}, {"stale", "stale_request_share"}, {"starving", "max_starving_count"},
 }
 
@@ -131,9 +131,9 @@ func (report *Report) buildProcessTable() table {
 }
 
 func (report *Report) buildEventTable() table {
-	rows := [][]string{{"event", "recovery_s"}}
+	rows := [][]string{{"event", "recovery_s", "longest audio gap ms", "max audio loss ms"}}
 	for _, event := range report.Events {
-		rows = append(rows, []string{describeEvent(event), formatFigure("", checker.Figure(event.RecoverySeconds))})
+		rows = append(rows, []string{describeEvent(event), formatFigure("", checker.Figure(event.RecoverySeconds)), strconv.FormatInt(event.LongestAudioGap, 10), strconv.FormatInt(event.MaxAudioLoss, 10)})
 	}
 	return table{"Events", rows}
 }

@@ -1,0 +1,228 @@
+package campaign
+
+import (
+	"fmt"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/misbehavior"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator"
+)
+
+// Kind is what a Fault does to its host.
+type Kind string
+
+// The program of the first five kinds starts again at the fault's End.
+const (
+	// Crash kills the program, whose completed writes survive.
+	Crash Kind = "crash"
+	// PowerLoss also drops or tears unsynced writes.
+	PowerLoss Kind = "power_loss"
+	// OldDisk is a PowerLoss after which the disk is as it was at half the time.
+	OldDisk Kind = "old_disk"
+	// EmptyDisk is a PowerLoss after which the disk is empty.
+	EmptyDisk Kind = "empty_disk"
+	// Leave makes an attendee say goodbye.
+	Leave Kind = "leave"
+
+	Pause         Kind = "pause"
+	Isolate       Kind = "isolate"
+	BlockOutgoing Kind = "block_outgoing"
+	BlockIncoming Kind = "block_incoming"
+	// BlockPeer drops the host's packets to the fault's Peer, and no others.
+	BlockPeer Kind = "block_peer"
+	// Partition separates the host's region from all others, and OneWayPartition drops the packets from
+	// the host's region to the Peer's.
+	Partition       Kind = "partition"
+	OneWayPartition Kind = "one_way_partition"
+	Reorder         Kind = "reorder"
+	Duplicate       Kind = "duplicate"
+	SmallMTU        Kind = "mtu_1280"
+	// Congest gives the host 10% loss and an uplink of 500 kbit/s behind a deep queue.
+	Congest       Kind = "congest"
+	ChangeAddress Kind = "change_address"
+	// StopReading makes a host stop reading its TCP connections.
+	StopReading Kind = "stop_reading"
+	// The wall clock steps by an hour at Start, and stays wrong.
+	ClockForward  Kind = "clock_forward"
+	ClockBackward Kind = "clock_backward"
+	SlowDisk      Kind = "slow_disk"
+	FullDisk      Kind = "full_disk"
+	// SecondProgram starts another program with the speaker's token on another host, for good.
+	SecondProgram Kind = "second_program"
+
+	Corrupt    = Kind(scenario.MisbehaviorCorrupt)
+	Withhold   = Kind(scenario.MisbehaviorWithhold)
+	Greedy     = Kind(scenario.MisbehaviorGreedy)
+	Overreport = Kind(misbehavior.Overreport)
+)
+
+const (
+	reorderShare, reorderDelay = 0.2, 60 * time.Millisecond
+	duplicateShare             = 0.2
+	smallMTU                   = 1280
+	slowDiskLatency            = 400 * time.Millisecond
+	congestedLoss              = 0.1
+	congestedUplink            = 500_000
+	congestedQueue             = 800 * time.Millisecond
+)
+
+// Fault is one disturbance of a trial.
+type Fault struct {
+	Kind Kind
+	// Host and Peer are host indexes of the plan.
+	Host, Peer int
+	Start, End time.Duration
+}
+
+func describeHost(run *plan.Plan, host int) string {
+	switch role, index := run.LocateHost(host); role {
+	case link.Server:
+		return fmt.Sprintf("server-%s-%d", run.Scenario.Regions[run.Servers[index].Region].Name, run.Servers[index].Index)
+	case link.Speaker:
+		return fmt.Sprintf("speaker-%d (region%d)", index, run.Speakers[index].Region)
+	default:
+		attendee := &run.Attendees[index]
+		return fmt.Sprintf("attendee-%d (region%d, %s)", index, attendee.Region, run.Scenario.AccessClasses[attendee.Class].Name)
+	}
+}
+
+func (fault *Fault) describeFault(run *plan.Plan) string {
+	text := fmt.Sprintf("%6.3f s to %6.3f s: %s of %s", fault.Start.Seconds(), fault.End.Seconds(), fault.Kind, describeHost(run, fault.Host))
+	if fault.Kind == BlockPeer || fault.Kind == OneWayPartition {
+		text += " toward " + describeHost(run, fault.Peer)
+	}
+	return text
+}
+
+func (kind Kind) stopsProgram() bool {
+	return kind == Crash || kind == PowerLoss || kind == OldDisk || kind == EmptyDisk || kind == Leave
+}
+
+// addToOptions schedules the fault. index is unique among the faults of options.
+func (fault Fault) addToOptions(options *simulator.Options, index int) {
+	addAction := func(at time.Duration, apply func(simulation *simulator.Simulation)) {
+		options.Faults = append(options.Faults, simulator.Fault{At: at, Apply: apply})
+	}
+	diskKey := -1 - index
+	switch fault.Kind {
+	case SecondProgram:
+		spareHost := options.Plan.GetHostCount() + len(options.SpareSpeakers)
+		options.SpareSpeakers = append(options.SpareSpeakers, fault.Host-options.Plan.GetSpeakerHost(0))
+		addAction(fault.Start, func(simulation *simulator.Simulation) { simulation.GetNode(spareHost).Start() })
+		return
+	case OldDisk:
+		addAction(fault.Start/2, func(simulation *simulator.Simulation) { simulation.GetNode(fault.Host).SaveDisk(diskKey) })
+	case Corrupt, Withhold, Greedy, Overreport:
+		options.CanMisbehave = true
+	default:
+	}
+	addAction(fault.Start, func(simulation *simulator.Simulation) {
+		fault.applyOnce(simulation.GetNode(fault.Host), diskKey)
+		fault.setActive(simulation, options.Plan, true)
+	})
+	addAction(fault.End, func(simulation *simulator.Simulation) {
+		target := simulation.GetNode(fault.Host)
+		if fault.Kind == Leave {
+			target.Kill()
+		}
+		if fault.setActive(simulation, options.Plan, false); fault.Kind.stopsProgram() {
+			target.Start()
+		}
+	})
+}
+
+// applyOnce does what is not undone at the fault's End.
+func (fault Fault) applyOnce(target *simulator.Node, diskKey int) {
+	switch fault.Kind {
+	case Crash:
+		target.Kill()
+	case PowerLoss:
+		target.CutPower()
+	case OldDisk:
+		target.CutPower()
+		target.RestoreDisk(diskKey)
+	case EmptyDisk:
+		target.CutPower()
+		target.EraseDisk()
+	case Leave:
+		target.Leave()
+	case ChangeAddress:
+		target.GetHost().ChangeAddress()
+	case ClockForward:
+		target.StepWallClock(time.Hour)
+	case ClockBackward:
+		target.StepWallClock(-time.Hour)
+	default:
+	}
+}
+
+// selectIf returns value if condition is true, and otherwise the zero value.
+func selectIf[T any](condition bool, value T) (selected T) {
+	if condition {
+		return value
+	}
+	return selected
+}
+
+// setActive begins or ends a lasting fault. Of two overlapping faults of a kind, the first End ends both.
+func (fault Fault) setActive(simulation *simulator.Simulation, run *plan.Plan, isActive bool) {
+	target := simulation.GetNode(fault.Host)
+	switch fault.Kind {
+	case Pause:
+		target.SetPaused(isActive)
+	case Isolate, BlockOutgoing, BlockIncoming:
+		target.SetBlocked(isActive && fault.Kind != BlockIncoming, isActive && fault.Kind != BlockOutgoing)
+	case SlowDisk:
+		target.GetDisk().ExtraLatency = selectIf(isActive, slowDiskLatency)
+	case FullDisk:
+		target.GetDisk().IsFull = isActive
+	case Corrupt, Withhold, Greedy, Overreport:
+		target.SetMisbehavior(selectIf(isActive, scenario.Misbehavior(fault.Kind)))
+	case Partition, OneWayPartition:
+		region, peerRegion := int(target.GetHost().GetInfo().Region), int(simulation.GetNode(fault.Peer).GetHost().GetInfo().Region)
+		for other := range run.Scenario.Regions {
+			if other != region && (fault.Kind == Partition || other == peerRegion) {
+				simulation.GetNetwork().SetPartitioned(region, other, isActive)
+			}
+			if other != region && fault.Kind == Partition {
+				simulation.GetNetwork().SetPartitioned(other, region, isActive)
+			}
+		}
+	default:
+		fault.setLinkFault(target.GetHost(), run, isActive)
+	}
+}
+
+func (fault Fault) setLinkFault(host *link.Host, run *plan.Plan, isActive bool) {
+	now, impairment := fault.End, host.GetImpairment()
+	if isActive {
+		now = fault.Start
+	}
+	switch fault.Kind {
+	case BlockPeer:
+		if isActive {
+			host.BlockPeer(fault.Peer)
+		} else {
+			host.UnblockPeer(fault.Peer)
+		}
+	case StopReading:
+		host.SetStreamReading(now, !isActive)
+	case Congest:
+		access := run.GetLinkConfig().Hosts[fault.Host].Access
+		if isActive {
+			access.Loss, access.Uplink, access.Queue = congestedLoss, congestedUplink, congestedQueue
+		}
+		host.SetAccess(now, access)
+	case Reorder:
+		impairment.ReorderShare, impairment.ReorderDelay = selectIf(isActive, reorderShare), reorderDelay
+	case Duplicate:
+		impairment.DuplicateShare = selectIf(isActive, duplicateShare)
+	case SmallMTU:
+		impairment.MTU = selectIf(isActive, smallMTU)
+	default:
+	}
+	host.SetImpairment(impairment)
+}

@@ -1,0 +1,80 @@
+package campaign
+
+import (
+	"bytes"
+	_ "embed"
+	"fmt"
+	"math/rand/v2"
+	"text/template"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/scenario"
+)
+
+// arrivalTime is the period in which the attendees start.
+const arrivalTime = 3 * time.Second
+
+//go:embed meeting.yaml.tmpl
+var meetingText string
+
+var meetingTemplate = template.Must(template.New("meeting").Parse(meetingText))
+
+// Region is the size of one region of a Meeting.
+type Region struct {
+	AttendeeCount, SpeakerCount, ServerCount int
+	// IsOverloaded puts most attendees behind proxies, so that the egress cap limits their video.
+	IsOverloaded bool
+}
+
+// Meeting holds the values that differ between the scenarios of trials.
+type Meeting struct {
+	Seed uint64
+	// Warmup contains the faults and the recovery from them. Duration is the time that must be good.
+	Warmup, Duration          time.Duration
+	Regions                   []Region
+	BackboneDelay, TurnLength time.Duration
+	// MainBitrate is in kbit/s.
+	MainBitrate, FrameRate, DriftPPM int
+}
+
+func drawMeeting(seed uint64, random *rand.Rand) Meeting {
+	meeting := Meeting{
+		Seed: seed, Warmup: faultTime + recoveryTime, Duration: livenessTime, DriftPPM: 200,
+		BackboneDelay: drawElement[time.Duration](random, 30, 70, 120, 169) * time.Millisecond, TurnLength: drawElement[time.Duration](random, 4, 8, 16) * time.Second,
+		MainBitrate: drawElement(random, 300, 300, 600), FrameRate: drawElement(random, 15, 30),
+	}
+	for range drawElement(random, 1, 2, 2, 2, 2, 3) {
+		meeting.Regions = append(meeting.Regions, Region{AttendeeCount: 3 + random.IntN(8), ServerCount: drawElement(random, 2, 3, 3, 3, 3, 4)})
+	}
+	for range drawElement(random, 2, 2, 3, 4) {
+		meeting.Regions[random.IntN(len(meeting.Regions))].SpeakerCount++
+	}
+	switch first := &meeting.Regions[0]; random.IntN(10) {
+	case 0: // Main video for all would need about twice the floor of the cap.
+		first.AttendeeCount, first.IsOverloaded, meeting.MainBitrate = 24, true, 1200
+	case 1: // The mesh is several hops deep.
+		first.AttendeeCount = 40
+	}
+	return meeting
+}
+
+// BuildPlan returns the plan of the meeting, in which all attendees start within 3 s.
+func (meeting *Meeting) BuildPlan() (*plan.Plan, error) {
+	var text bytes.Buffer
+	if err := meetingTemplate.Execute(&text, meeting); err != nil {
+		return nil, fmt.Errorf("render campaign scenario: %w", err)
+	}
+	source, err := scenario.Parse("campaign.yaml", text.Bytes())
+	if err != nil {
+		return nil, err
+	}
+	run := plan.New(source)
+	for index := range run.Attendees {
+		attendee := &run.Attendees[index]
+		attendee.Start = time.Duration(float64(attendee.Start) / float64(source.Warmup/2) * float64(arrivalTime))
+	}
+	return run, nil
+}
+
+func drawElement[T any](random *rand.Rand, values ...T) T { return values[random.IntN(len(values))] }

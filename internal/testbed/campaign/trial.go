@@ -1,0 +1,167 @@
+// Package campaign simulates small meetings under random faults. A seed determines a Trial, so every
+// failure can be replayed.
+//
+// A trial has 16 s of faults, 10 s for recovery, and 6 s in which audio, video and saving must work
+// again. The promises are checked throughout. At the end all servers lose power and one of each region
+// stays down, so the recording is judged by what the others have synced.
+package campaign
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/simulator"
+)
+
+const faultTime, recoveryTime, livenessTime = 16 * time.Second, 10 * time.Second, 6 * time.Second
+
+// The least shares on time after the recovery. The links still lose packets, and one lost video frame
+// can cost the 2 s until the next key frame, so these show that nothing is stuck; they are not targets.
+const (
+	minAttendeeAudio   = 0.95
+	minAttendeePicture = 0.5
+	minRegionVideo     = 0.6
+	minSavedShare      = 0.999
+)
+
+// Trial is one meeting and its faults.
+type Trial struct {
+	Meeting Meeting
+	Plan    *plan.Plan
+	Faults  []Fault
+}
+
+// Problem is one reason why a trial failed.
+type Problem struct {
+	// Kind is a violation's name, "liveness_" and what did not recover, or "error".
+	Kind, Detail string
+}
+
+func listProblemKinds() []string {
+	kinds := []string{"error", "liveness_audio", "liveness_picture", "liveness_main", "liveness_thumbnails", "liveness_saving", "liveness_backlog"}
+	for violation := range checker.Violation(checker.ViolationCount) {
+		kinds = append(kinds, violation.String())
+	}
+	return kinds
+}
+
+// Verdict is the outcome of a trial. It passed if Problems is empty.
+type Verdict struct {
+	// Result is nil if the simulation did not finish.
+	Result   *checker.Result
+	Problems []Problem
+}
+
+func (verdict *Verdict) addProblem(kind, format string, arguments ...any) {
+	verdict.Problems = append(verdict.Problems, Problem{kind, fmt.Sprintf(format, arguments...)})
+}
+
+// HasProblem reports whether the verdict has a problem of kind.
+func (verdict *Verdict) HasProblem(kind string) bool {
+	return slices.ContainsFunc(verdict.Problems, func(problem Problem) bool { return problem.Kind == kind })
+}
+
+func (verdict *Verdict) String() string {
+	var text strings.Builder
+	for _, problem := range verdict.Problems {
+		fmt.Fprintf(&text, "  %s: %s\n", problem.Kind, problem.Detail)
+	}
+	return text.String()
+}
+
+// SelectFaults returns the trial with only the faults at indexes.
+func (trial *Trial) SelectFaults(indexes []int) (*Trial, error) {
+	selected := &Trial{Meeting: trial.Meeting, Plan: trial.Plan}
+	for _, index := range indexes {
+		if index < 0 || index >= len(trial.Faults) {
+			return nil, fmt.Errorf("select faults of seed %d: index is %d, expected 0 to %d", trial.Meeting.Seed, index, len(trial.Faults)-1)
+		}
+		selected.Faults = append(selected.Faults, trial.Faults[index])
+	}
+	return selected, nil
+}
+
+func (trial *Trial) String() string {
+	var text strings.Builder
+	meeting := &trial.Meeting
+	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s\n  turns:", meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate)
+	for _, turn := range trial.Plan.Turns {
+		fmt.Fprintf(&text, " %.1f s speaker-%d,", turn.Start.Seconds(), turn.Speaker)
+	}
+	fmt.Fprintf(&text, " measured from %v\n", meeting.Warmup)
+	for _, fault := range trial.Faults {
+		fmt.Fprintf(&text, "  %s\n", fault.describeFault(trial.Plan))
+	}
+	return text.String()
+}
+
+// Run simulates the trial on one core. options supplies the settings, the logger and further faults.
+func (trial *Trial) Run(ctx context.Context, options simulator.Options) *Verdict {
+	options.Plan, options.WorkerCount, options.Faults = trial.Plan, 1, slices.Clone(options.Faults)
+	for index, fault := range trial.Faults {
+		fault.addToOptions(&options, index)
+	}
+	options.Faults = append(options.Faults, simulator.Fault{At: trial.Plan.End + checker.DrainTime - time.Microsecond, Apply: trial.cutAllPower})
+	verdict := &Verdict{}
+	outcome, err := simulator.Run(ctx, options)
+	if err != nil {
+		verdict.addProblem("error", "%v", err)
+		return verdict
+	}
+	verdict.Result = outcome.Result
+	for violation := range checker.Violation(checker.ViolationCount) {
+		if name := violation.String(); outcome.Result.Violations[name] > 0 {
+			first := outcome.Result.Examples[name][0]
+			verdict.addProblem(name, "count is %d; at %.3f s %s %s", outcome.Result.Violations[name], first.RunSeconds, first.Node, first.Detail)
+		}
+	}
+	for _, warning := range outcome.Warnings {
+		verdict.addProblem("error", "%s", warning)
+	}
+	trial.checkLiveness(verdict)
+	return verdict
+}
+
+func (trial *Trial) cutAllPower(simulation *simulator.Simulation) {
+	for host, server := range trial.Plan.Servers {
+		target := simulation.GetNode(host)
+		if target.CutPower(); uint64(server.Index) != trial.Meeting.Seed%uint64(trial.Meeting.Regions[server.Region].ServerCount) {
+			target.Start()
+		}
+	}
+}
+
+func (trial *Trial) checkLiveness(verdict *Verdict) {
+	result := verdict.Result
+	checkMinimum := func(kind, subject string, share checker.Figure, minimum float64) {
+		if share.IsMissing() || float64(share) < minimum {
+			verdict.addProblem("liveness_"+kind, "%s has a share of %.3f after the recovery time, expected at least %g", subject, share, minimum)
+		}
+	}
+	describeAttendee := func(worst checker.WorstAttendee) string {
+		return describeHost(trial.Plan, trial.Plan.GetAttendeeHost(int(worst.Index)))
+	}
+	checkMinimum("audio", describeAttendee(result.Total.WorstAudio), result.Total.WorstAudio.OnTime, minAttendeeAudio)
+	checkMinimum("picture", describeAttendee(result.Total.WorstPicture), result.Total.WorstPicture.OnTime, minAttendeePicture)
+	for index, name := range result.RegionNames {
+		if !trial.Meeting.Regions[index].IsOverloaded {
+			checkMinimum("main", name, result.Regions[name].MainOnTime, minRegionVideo)
+			checkMinimum("thumbnails", name, result.Regions[name].ThumbnailOnTime, minRegionVideo)
+		}
+		if trial.Meeting.Regions[index].SpeakerCount > 0 {
+			checkMinimum("saving", name, result.Regions[name].SavedShare, minSavedShare)
+		}
+	}
+	for speaker, unsavedCount := range result.UnsavedChunkCounts {
+		// A program that stops loses the chunks that had not reached its spool.
+		host := trial.Plan.GetSpeakerHost(speaker)
+		if unsavedCount > 0 && !slices.ContainsFunc(trial.Faults, func(fault Fault) bool { return fault.Host == host && fault.Kind.stopsProgram() }) {
+			verdict.addProblem("liveness_backlog", "%s never saved %d chunks, expected 0", describeHost(trial.Plan, host), unsavedCount)
+		}
+	}
+}

@@ -47,6 +47,8 @@ type Emulator struct {
 	driver   Driver
 	observer Observer
 	transfer Transfer
+	// prefetchSum keeps the compiler from removing the reads of PrefetchPackets.
+	prefetchSum int
 }
 
 // NewEmulator returns an emulator without hosts.

@@ -22,11 +22,14 @@ type natTable struct {
 
 func toSeconds(now time.Duration) uint32 { return uint32(max(now, 0) / time.Second) }
 
+func (table *natTable) getFirstIndex(remote address) int {
+	return int((uint64(remote.ip)<<16|uint64(remote.port))*0x9e3779b97f4a7c15>>40) & (len(table.entries) - 1)
+}
+
 // findEntry returns the entry of remote, or the unused one where it belongs. The table is not empty.
 func (table *natTable) findEntry(remote address) *natEntry {
-	mask := uint64(len(table.entries) - 1)
-	for index := (uint64(remote.ip)<<16 | uint64(remote.port)) * 0x9e3779b97f4a7c15 >> 40; ; index++ {
-		entry := &table.entries[index&mask]
+	for index := table.getFirstIndex(remote); ; index++ {
+		entry := &table.entries[index&(len(table.entries)-1)]
 		if entry.expirySeconds == 0 || entry.remoteIP == remote.ip && entry.remotePort == remote.port {
 			return entry
 		}

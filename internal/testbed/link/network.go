@@ -19,6 +19,7 @@ type HostInfo struct {
 type route struct {
 	info  HostInfo
 	x, y  float32
+	owner uint32
 	delay time.Duration
 }
 
@@ -120,6 +121,16 @@ func (network *Network) initializeHost(index int, config HostConfig) {
 
 // GetHost returns the host at index of Config.Hosts.
 func (network *Network) GetHost(index int) *Host { return &network.hosts[index] }
+
+// SetOwner stores a driver's own label of the host at index, before the run.
+func (network *Network) SetOwner(index int, owner uint32) {
+	network.hosts[index].owner, network.routes[index].owner = owner, owner
+}
+
+// GetOwner returns the label of packet.GetNextHost(). It is in a cache line that the sender has just read.
+func (network *Network) GetOwner(packet *Packet) uint32 {
+	return network.routes[packet.GetNextHost()].owner
+}
 
 // SetBackbone replaces the link from one region to another.
 func (network *Network) SetBackbone(from, to int, config Backbone) {

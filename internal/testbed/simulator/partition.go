@@ -70,7 +70,7 @@ func getShardAttendees(run *plan.Plan) int {
 
 // computeLookahead returns the least delays between shards and between regions that occur at any time.
 func computeLookahead(source *scenario.Scenario, config link.Config) engine.Config {
-	lookahead := engine.Config{HostCount: len(config.Hosts), Windows: slices.Repeat([]time.Duration{maxEpoch}, len(source.Regions)), Epoch: maxEpoch}
+	lookahead := engine.Config{Windows: slices.Repeat([]time.Duration{maxEpoch}, len(source.Regions)), Epoch: maxEpoch}
 	leastEventDelay := maxEpoch
 	for _, event := range source.Events {
 		if event.Access.Delay != nil {

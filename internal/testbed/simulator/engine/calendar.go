@@ -49,8 +49,10 @@ type calendar struct {
 	occupied [slotCount / 64]uint64
 	nodes    []listNode
 	free     *block
-	slots    [slotCount]struct{ first, last int32 }
-	buckets  [bucketCount]bucket
+	// prefetchEvents is called with the events of each bucket that becomes current.
+	prefetchEvents func(nodes []listNode)
+	slots          [slotCount]struct{ first, last int32 }
+	buckets        [bucketCount]bucket
 }
 
 // push adds an event, which is not earlier than the limit of the last pop that returned none, nor than
@@ -125,6 +127,7 @@ func (calendar *calendar) pop(limit time.Duration) *event {
 			return nil
 		}
 		calendar.openNextBucket()
+		calendar.prefetchEvents(calendar.nodes)
 	}
 }
 

@@ -22,10 +22,11 @@ import (
 // shorter arrives up to this much late.
 const MinLookahead = 250 * time.Microsecond
 
+const cacheLineBytes = 64
+
 // Config describes how far shards may run ahead of each other.
 type Config struct {
-	Network   *link.Network
-	HostCount int
+	Network *link.Network
 	// Windows has, for each region, the least delay between two hosts in different shards.
 	Windows []time.Duration
 	// Epoch is the least delay between two regions.
@@ -39,11 +40,12 @@ type region struct {
 	// while senders write the other.
 	outboxes [2][][][]transit
 	parity   int
-	// windowEnd is atomic since idle workers compare regions by it.
+	// windowEnd opens a window when it is stored. A shard is ready while its claimedEnd is less.
 	windowEnd atomic.Int64
-	// claimedCount and finishedCount count shards in the current window.
-	claimedCount, finishedCount atomic.Int32
-	_                           [64]byte
+	_         [cacheLineBytes]byte
+	// offeredCount counts the shards that idle workers have tried to take in the current window.
+	offeredCount, finishedCount atomic.Int32
+	_                           [cacheLineBytes]byte
 }
 
 type barrierAction struct {
@@ -56,10 +58,9 @@ type Engine struct {
 	// Observe, if not nil, is called at every barrier. It must change nothing.
 	Observe func(now time.Duration)
 
-	network   *link.Network
-	locations []hostLocation
-	regions   []*region
-	epoch     time.Duration
+	network *link.Network
+	regions []*region
+	epoch   time.Duration
 	// actions is sorted by time, then by order of scheduling.
 	actions       []barrierAction
 	epochEnd, end time.Duration
@@ -67,7 +68,7 @@ type Engine struct {
 
 // New returns an engine without shards.
 func New(config Config) *Engine {
-	engine := &Engine{network: config.Network, locations: make([]hostLocation, config.HostCount), epoch: max(config.Epoch, MinLookahead)}
+	engine := &Engine{network: config.Network, epoch: max(config.Epoch, MinLookahead)}
 	for _, window := range config.Windows {
 		engine.regions = append(engine.regions, &region{window: max(window, MinLookahead)})
 	}
@@ -79,12 +80,18 @@ func New(config Config) *Engine {
 func (engine *Engine) AddShard(regionIndex int, hosts []int, observer link.Observer) *Shard {
 	region := engine.regions[regionIndex]
 	shard := &Shard{engine: engine, region: region, location: hostLocation{region: uint16(regionIndex), shard: uint16(len(region.shards))}}
+	shard.calendar.prefetchEvents = shard.prefetchEvents
 	shard.emulator = engine.network.NewEmulator(shard, observer)
 	region.shards = append(region.shards, shard)
 	for _, host := range hosts {
-		engine.locations[host] = shard.location
+		engine.network.SetOwner(host, uint32(shard.location.region)<<16|uint32(shard.location.shard))
 	}
 	return shard
+}
+
+func (engine *Engine) locateReceiver(packet *link.Packet) hostLocation {
+	owner := engine.network.GetOwner(packet)
+	return hostLocation{region: uint16(owner >> 16), shard: uint16(owner)}
 }
 
 // ScheduleAction runs action at the given time, before that time's events and while no shard runs. It
@@ -141,7 +148,7 @@ func (engine *Engine) runBarrier() {
 	for _, region := range engine.regions {
 		for _, shard := range region.shards {
 			for _, sent := range shard.backboneOutbox {
-				location := engine.locations[sent.packet.GetNextHost()]
+				location := engine.locateReceiver(sent.packet)
 				engine.regions[location.region].shards[location.shard].SchedulePacket(sent.at, sent.packet)
 			}
 			shard.backboneOutbox = shard.backboneOutbox[:0]

@@ -1,18 +1,24 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
-// spinDuration is how long an idle worker polls before it sleeps. It is about the cost of waking one,
-// so a loaded machine loses little to polling.
-const spinDuration = 30 * time.Microsecond
+const (
+	// stealDelay lets a polling worker take its own shard before an idle one does.
+	stealDelay = 3 * time.Microsecond
+	// spinDuration is how long an idle worker polls before it sleeps. It is about the cost of waking one,
+	// so a loaded machine loses little to polling.
+	spinDuration = 50 * time.Microsecond
+)
 
 // scheduler hands shards to workers. No worker waits at a barrier: the one that finishes a region's
 // window opens the next, and the others meanwhile take shards of other regions.
@@ -58,40 +64,75 @@ func (scheduler *scheduler) stopOnPanic() {
 
 func (scheduler *scheduler) runWorker() {
 	defer scheduler.stopOnPanic()
-	for !scheduler.isFinished.Load() {
-		region := scheduler.findRegion()
-		if region == nil {
+	current := &worker{}
+	for idleStart := time.Now(); !scheduler.isFinished.Load(); {
+		shard, start := current.claimOwnShard(), time.Now()
+		if shard == nil && start.Sub(idleStart) >= stealDelay {
+			shard = current.stealShard(scheduler.engine.regions)
+		}
+		switch {
+		case shard != nil:
+			windowEnd := time.Duration(shard.claimedEnd.Load())
+			shard.runWindow(windowEnd, shard.region.parity)
+			idleStart = time.Now()
+			shard.busyTime += idleStart.Sub(start)
+			scheduler.finishShard(shard.region, windowEnd)
+		case start.Sub(idleStart) >= spinDuration:
 			scheduler.waitForWork()
-			continue
-		}
-		// The claim is ordered after openWindow's writes, even if that window opened after findRegion.
-		index := int(region.claimedCount.Add(1)) - 1
-		if index >= len(region.shards) {
-			continue
-		}
-		shard, windowEnd, start := region.shards[index], time.Duration(region.windowEnd.Load()), time.Now()
-		shard.runWindow(windowEnd, region.parity)
-		shard.busyTime += time.Since(start)
-		if int(region.finishedCount.Add(1)) < len(region.shards) {
-			continue
-		}
-		if windowEnd < scheduler.engine.epochEnd {
-			scheduler.openWindow(region)
-			scheduler.wakeWorkers(len(region.shards) - 1)
-		} else if scheduler.runningRegionCount.Add(-1) == 0 {
-			scheduler.openEpoch()
+			idleStart = time.Now()
 		}
 	}
 }
 
-// findRegion returns the region that is furthest behind among those with an unclaimed shard, or nil.
-func (scheduler *scheduler) findRegion() (found *region) {
-	for _, region := range scheduler.engine.regions {
-		if int(region.claimedCount.Load()) < len(region.shards) && (found == nil || region.windowEnd.Load() < found.windowEnd.Load()) {
-			found = region
+// worker keeps to the shards that it ran last, whose state may still be in its core's cache.
+type worker struct {
+	// shards is sorted by region. Preferring the first region finishes its epoch before the others evict it.
+	shards []*Shard
+}
+
+func claimShard(shard *Shard) bool {
+	claimedEnd, windowEnd := shard.claimedEnd.Load(), shard.region.windowEnd.Load()
+	return claimedEnd < windowEnd && shard.claimedEnd.CompareAndSwap(claimedEnd, windowEnd)
+}
+
+func (worker *worker) claimOwnShard() *Shard {
+	for _, shard := range worker.shards {
+		if shard.lastWorker.Load() == worker && claimShard(shard) {
+			return shard
 		}
 	}
-	return found
+	return nil
+}
+
+// stealShard takes a ready shard from another worker, for this window and the following ones.
+func (worker *worker) stealShard(regions []*region) *Shard {
+	for _, region := range regions {
+		for int(region.offeredCount.Load()) < len(region.shards) {
+			index := int(region.offeredCount.Add(1)) - 1
+			if index >= len(region.shards) || !claimShard(region.shards[index]) {
+				continue
+			}
+			stolen := region.shards[index]
+			worker.shards = append(slices.DeleteFunc(worker.shards, func(shard *Shard) bool { return shard == stolen || shard.lastWorker.Load() != worker }), stolen)
+			slices.SortFunc(worker.shards, func(left, right *Shard) int {
+				return cmp.Or(cmp.Compare(left.location.region, right.location.region), cmp.Compare(left.location.shard, right.location.shard))
+			})
+			stolen.lastWorker.Store(worker)
+			return stolen
+		}
+	}
+	return nil
+}
+
+func (scheduler *scheduler) finishShard(region *region, windowEnd time.Duration) {
+	switch {
+	case int(region.finishedCount.Add(1)) < len(region.shards):
+	case windowEnd < scheduler.engine.epochEnd:
+		scheduler.openWindow(region)
+		scheduler.wakeWorkers(len(region.shards) - 1)
+	case scheduler.runningRegionCount.Add(-1) == 0:
+		scheduler.openEpoch()
+	}
 }
 
 func (scheduler *scheduler) openWindow(region *region) {
@@ -101,9 +142,9 @@ func (scheduler *scheduler) openWindow(region *region) {
 		end = start + (end-start+windowCount-1)/windowCount
 	}
 	region.parity ^= 1
-	region.windowEnd.Store(int64(end))
 	region.finishedCount.Store(0)
-	region.claimedCount.Store(0)
+	region.windowEnd.Store(int64(end))
+	region.offeredCount.Store(0)
 }
 
 func (scheduler *scheduler) openEpoch() {
@@ -139,16 +180,11 @@ func (scheduler *scheduler) wakeWorkers(count int) {
 }
 
 func (scheduler *scheduler) waitForWork() {
-	isIdle := func() bool { return scheduler.findRegion() == nil && !scheduler.isFinished.Load() }
-	for start := time.Now(); time.Since(start) < spinDuration; {
-		if !isIdle() {
-			return
-		}
-	}
 	scheduler.mutex.Lock()
 	defer scheduler.mutex.Unlock()
 	scheduler.sleeperCount.Add(1)
-	if isIdle() {
+	hasOffer := func(region *region) bool { return int(region.offeredCount.Load()) < len(region.shards) }
+	if !slices.ContainsFunc(scheduler.engine.regions, hasOffer) && !scheduler.isFinished.Load() {
 		scheduler.wakeup.Wait()
 	}
 	scheduler.sleeperCount.Add(-1)

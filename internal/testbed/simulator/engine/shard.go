@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/testbed/link"
@@ -31,17 +32,23 @@ type hostLocation struct {
 // Shard is a set of hosts whose events run in order of time on one goroutine at a time. It is the
 // link.Driver of their Emulator.
 type Shard struct {
-	now      time.Duration
-	engine   *Engine
-	region   *region
-	location hostLocation
-	emulator *link.Emulator
+	// claimedEnd is the end of the last window that a worker has taken, and lastWorker is that worker.
+	claimedEnd atomic.Int64
+	lastWorker atomic.Pointer[worker]
+	_          [cacheLineBytes]byte
+
+	now, windowEnd time.Duration
+	engine         *Engine
+	region         *region
+	location       hostLocation
+	emulator       *link.Emulator
 	// outgoing is this shard's row of region.outboxes for the running window.
 	outgoing [][]transit
 	// backboneOutbox holds what this shard sends to other regions in an epoch.
 	backboneOutbox []transit
 	eventCount     int64
 	busyTime       time.Duration
+	prefetched     []*link.Packet
 	calendar       calendar
 }
 
@@ -65,7 +72,7 @@ func (shard *Shard) SchedulePacket(at time.Duration, packet *link.Packet) {
 // ForwardPacket implements link.Driver.
 func (shard *Shard) ForwardPacket(at time.Duration, packet *link.Packet) {
 	at += shard.engine.network.GetArrivalDelay(packet)
-	switch location := shard.engine.locations[packet.GetNextHost()]; {
+	switch location := shard.engine.locateReceiver(packet); {
 	case location == shard.location:
 		shard.SchedulePacket(at, packet)
 	case location.region == shard.location.region:
@@ -75,13 +82,25 @@ func (shard *Shard) ForwardPacket(at time.Duration, packet *link.Packet) {
 	}
 }
 
+func (shard *Shard) prefetchEvents(nodes []listNode) {
+	shard.prefetched = shard.prefetched[:0]
+	for index := range nodes {
+		if packet := nodes[index].packet; packet != nil && nodes[index].at >= shard.now && nodes[index].at < shard.windowEnd {
+			shard.prefetched = append(shard.prefetched, packet)
+		}
+	}
+	shard.emulator.PrefetchPackets(shard.prefetched)
+}
+
 // runWindow takes what the region's shards sent in the previous window, and runs every event before end.
 func (shard *Shard) runWindow(end time.Duration, parity int) {
+	shard.windowEnd = end
 	for _, sender := range shard.region.outboxes[parity^1] {
 		for _, received := range sender[shard.location.shard] {
 			shard.SchedulePacket(received.at, received.packet)
 		}
 	}
+	shard.prefetchEvents(shard.calendar.nodes)
 	shard.outgoing = shard.region.outboxes[parity][shard.location.shard]
 	for index, outbox := range shard.outgoing {
 		shard.outgoing[index] = outbox[:0]

@@ -1,0 +1,29 @@
+package engine
+
+import (
+	"runtime/debug"
+
+	"golang.org/x/sys/unix"
+)
+
+// ReserveHugePages makes Linux back the next heapBytes of the Go heap with transparent huge pages, where
+// those need madvise. A large simulation is bound by cache and TLB misses. It allocates that much
+// without touching it, marks it and frees it, so no memory becomes resident.
+func ReserveHugePages(heapBytes int) {
+	var system unix.Sysinfo_t
+	if unix.Sysinfo(&system) != nil {
+		return
+	}
+	// A mapping larger than the machine's memory would be refused, which ends the process.
+	halfOfMemory := uint64(system.Totalram) / 2 * uint64(system.Unit) //nolint:unconvert // The type depends on the architecture.
+	// The runtime clears a block that overlaps used memory, so small blocks keep that cheap.
+	const blockBytes = 32 << 20
+	blocks := make([][]byte, min(uint64(heapBytes), halfOfMemory)/blockBytes)
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	for index := range blocks {
+		blocks[index] = make([]byte, blockBytes)
+		// A kernel without transparent huge pages refuses the advice, and the run is only slower.
+		_ = unix.Madvise(blocks[index], unix.MADV_HUGEPAGE)
+	}
+	debug.FreeOSMemory()
+}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package engine
+
+// ReserveHugePages does nothing on this system.
+func ReserveHugePages(int) {}

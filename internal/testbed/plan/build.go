@@ -93,9 +93,10 @@ func (plan *Plan) resolveEvent(index int, populations []*population) {
 	if event.Action == scenario.ActionJoin {
 		weights := make([]float64, len(populations))
 		for region := range weights {
-			if event.Region == scenario.Any {
+			switch event.Region {
+			case scenario.Any:
 				weights[region] = float64(plan.Scenario.Regions[region].AttendeeCount)
-			} else if event.Region == region {
+			case region:
 				weights[region] = 1
 			}
 		}

@@ -178,7 +178,8 @@ func FuzzScenarioToPlan(f *testing.F) {
 		if err != nil {
 			f.Fatal(err)
 		}
-		f.Add(bytes.Replace(slices.Concat(base, data[bytes.Index(data, []byte("events:")):]), []byte("duration: 2m"), []byte("duration: 3m"), 1))
+		_, events, _ := bytes.Cut(data, []byte("events:"))
+		f.Add(bytes.Replace(slices.Concat(base, []byte("events:"), events), []byte("duration: 2m"), []byte("duration: 3m"), 1))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if bytes.Contains(bytes.ToLower(data), []byte("extends")) {

@@ -126,18 +126,17 @@ func (mapping mapping) getField(key string) field {
 }
 
 // readList reads minLength to maxLength items. An absent or empty value is an empty list.
-func (list field) readList(minLength, maxLength int) []field {
-	if minLength == 0 && (list.node == nil || list.node.Tag == nullTag) {
+func (field field) readList(minLength, maxLength int) (items []field) {
+	if minLength == 0 && (field.node == nil || field.node.Tag == nullTag) {
 		return nil
 	}
-	if !list.hasKind(yaml.SequenceNode) || len(list.node.Content) < minLength || len(list.node.Content) > maxLength {
-		list.rejectValue("a list of %d to %d items", minLength, maxLength)
+	if !field.hasKind(yaml.SequenceNode) || len(field.node.Content) < minLength || len(field.node.Content) > maxLength {
+		field.rejectValue("a list of %d to %d items", minLength, maxLength)
 		return nil
 	}
-	items := make([]field, len(list.node.Content))
-	for index, node := range list.node.Content {
-		items[index] = list.newChild("", node.Line, node)
-		items[index].path = fmt.Sprintf("%s[%d]", list.path, index)
+	for index, node := range field.node.Content {
+		items = append(items, field.newChild("", node.Line, node))
+		items[index].path = fmt.Sprintf("%s[%d]", field.path, index)
 	}
 	return items
 }

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/plan"
@@ -19,6 +20,8 @@ const (
 	// maxLostShare is the share of packets that real sockets may lose. A lost packet is late by more
 	// than any threshold, so the limit is that of the 99th percentile.
 	maxLostShare = 0.01
+	// maxStartDelay is how late a worker may be ready.
+	maxStartDelay = 500 * time.Millisecond
 	// maxListedCount bounds the workers and problems that a report lists.
 	maxListedCount = 20
 )
@@ -54,6 +57,12 @@ func Merge(paths []string) (*report.Report, error) {
 	}
 	extra, lostShare := summarizeWorkers(workers)
 	extra["warmup_s"], extra["duration_s"] = source.Warmup.Seconds(), source.Duration.Seconds()
+	if len(problems) > 0 {
+		extra["failures"] = slices.Clone(problems[:min(len(problems), maxListedCount)])
+	}
+	if latest := slices.MaxFunc(parts, func(left, right *Part) int { return cmp.Compare(left.StartDelay, right.StartDelay) }); latest.StartDelay > maxStartDelay {
+		problems = slices.Insert(problems, 0, fmt.Sprintf("worker %d was ready %v after the start time, expected at most %v", latest.Statistics.Worker, latest.StartDelay.Round(time.Millisecond), maxStartDelay))
+	}
 	if missing := listMissingWorkers(parts); len(missing) > 0 {
 		problems = slices.Insert(problems, 0, fmt.Sprintf("the parts of %d workers are missing, among them %v", len(missing), missing[:min(len(missing), maxListedCount)]))
 	} else if lostShare > maxLostShare {

@@ -32,8 +32,10 @@ type Part struct {
 	// Summary is an encoded checker.Summary.
 	Summary    []byte
 	Statistics Statistics
-	// Problems lists why the run is invalid.
+	// Problems lists the failures of the worker and its servers. Each makes the run invalid.
 	Problems []string
+	// StartDelay is how long after the start time the worker was ready, or negative.
+	StartDelay time.Duration
 }
 
 // Statistics describes the testbed's own work in one worker.

@@ -37,12 +37,11 @@ func New(run *plan.Plan, workerCount, serverWorkerCount int) (*Placement, error)
 		placement.assignHost(host, host*cmp.Or(serverWorkerCount, workerCount)/len(run.Servers))
 	}
 	units := listUnits(run)
-	ranges := divideWorkers(units, len(run.Scenario.Regions), workerCount-serverWorkerCount)
-	loads := make([]int, workerCount-serverWorkerCount)
+	capacities := divideWorkers(units, len(run.Scenario.Regions), workerCount-serverWorkerCount)
 	for _, unit := range units {
-		first, end := ranges[unit.region][0], ranges[unit.region][1]
-		worker := first + slices.Index(loads[first:end], slices.Min(loads[first:end]))
-		loads[worker] += unit.weight
+		remaining := capacities[unit.region]
+		worker := slices.Index(remaining, slices.Max(remaining))
+		remaining[worker] -= float64(unit.weight)
 		for _, host := range unit.hosts {
 			placement.assignHost(host, serverWorkerCount+worker)
 		}
@@ -76,18 +75,21 @@ func listUnits(run *plan.Plan) (units []unit) {
 	return units
 }
 
-// divideWorkers gives each region a range of workers in proportion to its load, so that a worker
-// exchanges packets with few others. Adjacent regions share the worker at their boundary.
-func divideWorkers(units []unit, regionCount, workerCount int) [][2]int {
-	cumulative := make([]int, regionCount+1)
+// divideWorkers returns the load that each region may put on each worker. A region gets consecutive
+// workers, so that a worker exchanges packets with few others, and shares those at its boundaries.
+func divideWorkers(units []unit, regionCount, workerCount int) [][]float64 {
+	boundaries := make([]float64, regionCount+1)
 	for _, unit := range units {
 		for region := unit.region; region < regionCount; region++ {
-			cumulative[region+1] += unit.weight
+			boundaries[region+1] += float64(unit.weight)
 		}
 	}
-	total, ranges := cumulative[regionCount], make([][2]int, regionCount)
-	for region := range ranges {
-		ranges[region] = [2]int{cumulative[region] * workerCount / total, (cumulative[region+1]*workerCount + total - 1) / total}
+	workerLoad, capacities := boundaries[regionCount]/float64(workerCount), make([][]float64, regionCount)
+	for region := range capacities {
+		for worker := range workerCount {
+			overlap := min(boundaries[region+1], float64(worker+1)*workerLoad) - max(boundaries[region], float64(worker)*workerLoad)
+			capacities[region] = append(capacities[region], overlap)
+		}
 	}
-	return ranges
+	return capacities
 }

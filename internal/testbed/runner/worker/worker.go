@@ -33,10 +33,8 @@ const (
 	clientsPerLoop = 25
 	// garbageCollectionPercent trades memory for fewer collections, which delay the loops.
 	garbageCollectionPercent = 400
-	// maxStartDelay is how late a worker may be ready without making the run invalid.
-	maxStartDelay   = 500 * time.Millisecond
-	maxProblemCount = 10
-	directoryMode   = 0o750
+	maxProblemCount          = 10
+	directoryMode            = 0o750
 )
 
 // worker is the state of one Run.
@@ -99,10 +97,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := errors.Join(os.MkdirAll(config.OutputDirectory, directoryMode), worker.openHosts(), worker.connectWorkers(ctx)); err != nil {
 		return err
 	}
+	startDelay := worker.clock.getTime()
 	if err := worker.runScenario(ctx); err != nil {
 		return err
 	}
-	return worker.writePart(ctx)
+	return worker.writePart(ctx, startDelay)
 }
 
 func newWorker(ctx context.Context, config Config) (created *worker, err error) {
@@ -181,11 +180,9 @@ func (worker *worker) openHosts() error {
 	// The servers of a region share a loop, since they share the backbone's queues.
 	loopsByKey := map[int]*loop{}
 	for slot, host := range hosts {
-		key, interval := 0, clientLoopInterval
+		key, interval := slot%max(clientLoopCount, 1), clientLoopInterval
 		if slot < serverCount {
 			key, interval = -1-int(worker.Plan.Servers[host].Region), serverLoopInterval
-		} else {
-			key = slot % clientLoopCount
 		}
 		if loopsByKey[key] == nil {
 			created, err := newLoop(worker, interval)
@@ -240,9 +237,6 @@ func (worker *worker) connectWorkers(ctx context.Context) (err error) {
 }
 
 func (worker *worker) runScenario(ctx context.Context) error {
-	if delay := worker.clock.getTime(); delay > maxStartDelay {
-		worker.noteProblem(fmt.Errorf("the worker was ready %v after the start time, expected at most %v", delay.Round(time.Millisecond), maxStartDelay))
-	}
 	var group sync.WaitGroup
 	for _, loop := range worker.loops {
 		group.Go(loop.serveEvents)
@@ -259,8 +253,8 @@ func (worker *worker) runScenario(ctx context.Context) error {
 	return err
 }
 
-func (worker *worker) writePart(ctx context.Context) (err error) {
-	written := part.Part{RunID: worker.runID, WorkerCount: len(worker.addresses), Settings: worker.Assignments, Statistics: worker.getStatistics()}
+func (worker *worker) writePart(ctx context.Context, startDelay time.Duration) (err error) {
+	written := part.Part{RunID: worker.runID, WorkerCount: len(worker.addresses), Settings: worker.Assignments, Statistics: worker.getStatistics(), StartDelay: startDelay}
 	for _, server := range worker.servers {
 		worker.noteProblem(server.process.readRecording(ctx, server.loop.shard))
 	}

@@ -1,0 +1,55 @@
+package placement_test
+
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/runner/placement"
+	"example.com/meshrelay/internal/testbed/scenario"
+)
+
+func checkSitesAreWhole(t *testing.T, run *plan.Plan, placed *placement.Placement) {
+	t.Helper()
+	for index, site := range run.Sites {
+		for _, attendee := range site.Attendees {
+			if placed.Workers[run.GetAttendeeHost(attendee)] != placed.Workers[run.GetAttendeeHost(site.Attendees[0])] {
+				t.Fatalf("%d workers split site %d, expected it in one", len(placed.Hosts), index)
+			}
+		}
+	}
+}
+
+func TestPlacementIsBalancedAndKeepsSitesWhole(t *testing.T) {
+	source, err := scenario.Load("../../../../scenarios/all-hands.yaml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	run := plan.New(source)
+	for _, testCase := range []struct{ workerCount, serverWorkerCount, maxHostCount int }{{1, 0, 41600}, {7, 0, 6000}, {230, 18, 225}, {1000, 0, 225}} {
+		placed, err := placement.New(run, testCase.workerCount, testCase.serverWorkerCount)
+		if err != nil {
+			t.Fatal(err)
+		}
+		hostCount := 0
+		for worker, hosts := range placed.Hosts {
+			hostCount += len(hosts)
+			if len(hosts) > testCase.maxHostCount || worker < testCase.serverWorkerCount && len(hosts) != 1 {
+				t.Fatalf("%+v: worker %d has %d hosts", testCase, worker, len(hosts))
+			}
+			for slot, host := range hosts {
+				role, _ := run.LocateHost(host)
+				if placed.Workers[host] != worker || placed.Slots[host] != slot || testCase.serverWorkerCount > 0 && (role == link.Server) != (worker < testCase.serverWorkerCount) {
+					t.Fatalf("%+v: host %d with role %d is in slot %d of worker %d", testCase, host, role, slot, worker)
+				}
+			}
+		}
+		if hostCount != run.GetHostCount() {
+			t.Errorf("%+v: %d hosts are placed, expected %d", testCase, hostCount, run.GetHostCount())
+		}
+		checkSitesAreWhole(t, run, placed)
+	}
+	if _, err := placement.New(run, 3, 3); err == nil {
+		t.Error("New accepted 3 server workers of 3, expected an error")
+	}
+}

@@ -1,0 +1,52 @@
+//go:build linux
+
+package runner_test
+
+import (
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/report"
+)
+
+// TestBenchRunKeepsThePromises runs the program on real sockets. A violation always fails it. The
+// quality figures count only if the machine kept up, which the report's validity tells.
+func TestBenchRunKeepsThePromises(t *testing.T) {
+	t.Skip("package attendee does not exist yet")
+	directory := t.TempDir()
+	executable := filepath.Join(directory, "meshrelay")
+	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "example.com/meshrelay/cmd/meshrelay").CombinedOutput(); err != nil {
+		t.Fatalf("build failed: %v\n%s", err, output)
+	}
+	scale := min(max(runtime.GOMAXPROCS(0)/4, 1), 4)
+	output, runError := exec.CommandContext(t.Context(), executable, "bench", "run", "testdata/small.yaml", "--workers=3", fmt.Sprint("--scale=", scale), "--out", directory).CombinedOutput()
+	t.Logf("%s", output)
+	result, err := report.ReadFile(filepath.Join(directory, "report.json"))
+	if err != nil {
+		t.Fatal(errors.Join(runError, err))
+	}
+	if (runError == nil) != (result.GetError() == nil) {
+		t.Errorf("the command ended with %v and the report says %v, expected both or neither to be an error", runError, result.GetError())
+	}
+	if result.CountViolations() > 0 {
+		t.Fatalf("violations are %v, expected none: %+v", result.Violations, result.Examples)
+	}
+	if problems, hasProblems := result.Extra["failures"]; hasProblems {
+		t.Fatalf("the run failed: %v", problems)
+	}
+	if !result.IsValid {
+		t.Skipf("no promise was broken, but the machine is too busy to judge quality: %v", result.InvalidReasons)
+	}
+	for name, figures := range result.Classes {
+		if !(figures.AudioOnTime > 0.8 && figures.PictureOnTime > 0.5) {
+			t.Errorf("class %s has %v of its audio and %v of its picture on time, expected above 0.8 and 0.5", name, figures.AudioOnTime, figures.PictureOnTime)
+		}
+	}
+	if total := result.Total; !(total.SavedShare > 0.9 && total.ServerCPUSeconds > 0 && total.ServerMaxResidentBytes > 0) {
+		t.Errorf("saved share is %v, and servers used %v s and %v bytes, expected above 0.9, 0 and 0", total.SavedShare, total.ServerCPUSeconds, total.ServerMaxResidentBytes)
+	}
+}

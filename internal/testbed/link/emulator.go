@@ -95,11 +95,13 @@ func (emulator *Emulator) AdvancePacket(now time.Duration, packet *Packet) {
 	}
 }
 
-func (emulator *Emulator) describePacket(packet *Packet, hasData bool) *Transfer {
+// describePacket returns the transfer of a packet from or to host. It reads only the other end's route.
+func (emulator *Emulator) describePacket(host *Host, packet *Packet, hasData bool) *Transfer {
 	routes, transfer := emulator.network.routes, &emulator.transfer
-	transfer.From = routes[packet.from].info
-	transfer.To, transfer.WireBytes, transfer.QueueDelay, transfer.Data = transfer.From, int(packet.wireBytes), 0, nil
-	if packet.to != noHost {
+	transfer.From, transfer.To, transfer.WireBytes, transfer.QueueDelay, transfer.Data = host.info, host.info, int(packet.wireBytes), 0, nil
+	if packet.from != host.info.Index {
+		transfer.From = routes[packet.from].info
+	} else if packet.to != noHost {
 		transfer.To = routes[packet.to].info
 	}
 	if hasData {
@@ -111,7 +113,7 @@ func (emulator *Emulator) describePacket(packet *Packet, hasData bool) *Transfer
 func (emulator *Emulator) enterUplink(now time.Duration, host *Host, packet *Packet) {
 	departure, queueDelay, result := host.uplink.transmit(now, int(packet.wireBytes), &host.random)
 	host.uploadedBytes += int64(packet.wireBytes)
-	transfer := emulator.describePacket(packet, packet.length > 0 && packet.dropCount == 0)
+	transfer := emulator.describePacket(host, packet, packet.length > 0 && packet.dropCount == 0)
 	transfer.QueueDelay = queueDelay
 	emulator.observer.NotePacketSent(now, transfer)
 
@@ -215,13 +217,13 @@ func (emulator *Emulator) applyImpairment(departure time.Duration, host *Host, p
 func (emulator *Emulator) deliverDatagram(now time.Duration, host *Host, packet *Packet) {
 	switch {
 	case host.receiver == nil:
-		emulator.observer.NotePacketUndeliverable(now, emulator.describePacket(packet, true))
+		emulator.observer.NotePacketUndeliverable(now, emulator.describePacket(host, packet, true))
 	case !host.isPaused:
 		port := uint16(ClientPort)
 		if host.info.Role == Server {
 			port = packet.destination.port
 		}
-		emulator.observer.NotePacketReceived(now, emulator.describePacket(packet, true))
+		emulator.observer.NotePacketReceived(now, emulator.describePacket(host, packet, true))
 		host.receiver.ReceivePacket(now, port, node.Endpoint{Address: packet.source.toAddrPort()}, packet.getData())
 	case host.bufferedBytes+int(packet.wireBytes) <= socketBufferBytes:
 		host.buffered, host.bufferedBytes = append(host.buffered, packet), host.bufferedBytes+int(packet.wireBytes)

@@ -203,7 +203,7 @@ func (emulator *Emulator) deliverStreamPacket(now time.Duration, host *Host, pac
 		return
 	}
 	if packet.length == 0 {
-		emulator.observer.NotePacketReceived(now, emulator.describePacket(packet, false))
+		emulator.observer.NotePacketReceived(now, emulator.describePacket(host, packet, false))
 	}
 	key := streamKey{remote: packet.source, port: packet.destination.port}
 	connection := host.findStream(packet.destination, packet.source)
@@ -267,7 +267,7 @@ func (stream *stream) readSegments(now time.Duration) {
 			stream.sendHandshakeStep(now)
 			stream.sendUnsent(now)
 		} else {
-			host.emulator.observer.NotePacketReceived(now, host.emulator.describePacket(packet, true))
+			host.emulator.observer.NotePacketReceived(now, host.emulator.describePacket(host, packet, true))
 			host.receiver.ReceivePacket(now, stream.key.port, node.Endpoint{Address: stream.key.remote.toAddrPort(), IsStream: true}, packet.getData())
 		}
 		packet.Release()

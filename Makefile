@@ -1,13 +1,14 @@
 # `make test` installs the programs that the tests need, and runs all tests.
 
 GOLANGCI_LINT_VERSION := v2.15.0
+NFPM_VERSION := v2.48.0
 TOOLS := $(CURDIR)/bin/tools
 export PATH := $(TOOLS)/bin:$(PATH)
 
 # These packages run meetings in real time, so each gets the whole machine.
 REAL_TIME_PATTERN := /(browsertest|systemtest|testbed/runner|demo)$$
 
-.PHONY: build test test-tools lint lint-go lint-web cross-build clean
+.PHONY: build test test-tools lint lint-go lint-web cross-build dist clean
 
 build:
 	go build -o bin/ ./cmd/meshrelay
@@ -35,6 +36,16 @@ cross-build:
 	GOOS=js GOARCH=wasm go build ./internal/attendee
 	GOOS=windows GOARCH=amd64 go build -o bin/windows-amd64/ ./cmd/meshrelay
 	GOOS=darwin GOARCH=arm64 go build -o bin/darwin-arm64/ ./cmd/meshrelay
+
+# The default version sorts by commit time, as dpkg requires for an upgrade.
+VERSION ?= 0.$(shell TZ=UTC git log -1 --date=format-local:%Y%m%d.%H%M%S --format=%cd+g%h)
+DIST_TARGETS ?= linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64 windows/arm64
+
+dist: $(TOOLS)/nfpm-$(NFPM_VERSION)/nfpm
+	scripts/build-dist.sh $< $(VERSION) $(DIST_TARGETS)
+
+$(TOOLS)/nfpm-%/nfpm:
+	GOBIN=$(@D) go install github.com/goreleaser/nfpm/v2/cmd/nfpm@$*
 
 clean:
 	rm -rf bin dist out internal/web/node_modules

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// halfOpenTimeout is how long a response is kept after the last copy of its initiation. It covers
-	// all of the initiator's key confirmations.
+	// halfOpenTimeout is how long a response is kept. Half of it covers all of the initiator's key
+	// confirmations.
 	halfOpenTimeout = 5 * time.Second
 	// maxResponses bounds the cached responses at about 10 MB, above what the rate limits admit in
 	// one halfOpenTimeout.
@@ -63,12 +63,18 @@ func (table *Table) handleInitiation(now clock.Instant, source node.Endpoint, pa
 		if answer = table.buildResponse(now, &request); answer == nil {
 			return
 		}
-		table.cacheResponse(id, answer)
+		table.cacheResponse(now, id, answer)
 	case answer == nil || answer.session != nil && answer.session.state != stateHalfOpen:
 		table.counters.Replayed++
 		return
+	case answer.timer.deadline.Sub(now) < halfOpenTimeout/2:
+		// The initiator needs time to confirm. An extension counts against the rate limits, or repeats
+		// could keep the cache full.
+		if !table.admitInitiation(now, &request) {
+			return
+		}
+		table.timers.setTimer(&answer.timer, now.Add(halfOpenTimeout))
 	}
-	table.timers.setTimer(&answer.timer, now.Add(halfOpenTimeout))
 	table.sendResponse(&request, answer)
 }
 
@@ -114,7 +120,7 @@ func (table *Table) buildResponse(now clock.Instant, request *initiation) *respo
 	return answer
 }
 
-func (table *Table) cacheResponse(id uint64, answer *response) {
+func (table *Table) cacheResponse(now clock.Instant, id uint64, answer *response) {
 	table.initiations[id] = answer
 	table.responseCount++
 	session := answer.session
@@ -133,6 +139,7 @@ func (table *Table) cacheResponse(id uint64, answer *response) {
 			delete(table.initiations, id)
 		}
 	}
+	table.timers.setTimer(&answer.timer, now.Add(halfOpenTimeout))
 }
 
 func (table *Table) sendResponse(request *initiation, answer *response) {

@@ -24,6 +24,8 @@ const (
 	maxPreferenceDelay = 100 * time.Millisecond
 	// maxImmediateRetries bounds the transmissions that unauthenticated packets trigger in one dial.
 	maxImmediateRetries = 8
+	// maxInvalidResponses bounds the key agreements that forged responses cause in one dial.
+	maxInvalidResponses = 16
 	// maxConfirmations bounds the key confirmations for a responder that sends nothing.
 	maxConfirmations = 6
 )
@@ -54,6 +56,7 @@ type dial struct {
 	startTime, endTime clock.Instant
 	transmissionCount  int
 	immediateCount     int
+	invalidCount       int
 	punchID            uint64
 	// remoteVersion is the version in an unauthenticated mismatch notice, or 0.
 	remoteVersion uint64
@@ -236,7 +239,9 @@ func (table *Table) readResponse(now clock.Instant, attempt *dial, message []byt
 	if err != nil {
 		table.counters.FailedAuthentication++
 		// noise.HandshakeState does not roll back after a Diffie-Hellman error, so it is rebuilt.
-		if err := table.writeInitiation(attempt); err != nil {
+		if attempt.invalidCount++; attempt.invalidCount == maxInvalidResponses {
+			table.closeWithError(now, session, fmt.Errorf("%d handshake responses from %v failed authentication", attempt.invalidCount, session.endpoint.Address))
+		} else if err := table.writeInitiation(attempt); err != nil {
 			table.closeWithError(now, session, err)
 		}
 		return false

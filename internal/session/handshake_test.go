@@ -158,7 +158,7 @@ func TestLongestCredentialFitsOnePacket(t *testing.T) {
 	assertEqual(t, "credential length", len(server.credentials[0]), session.MaxCredentialBytes)
 }
 
-func TestForgedResponseDoesNotEndDial(t *testing.T) {
+func TestDialToleratesBoundedForgedResponses(t *testing.T) {
 	network := newNetwork(suite.Standard{})
 	client, server := network.addHost("192.0.2.1:1000", false), network.addHost("192.0.2.2:2000", true)
 	initiator := client.dialHost(server)
@@ -170,6 +170,13 @@ func TestForgedResponseDoesNotEndDial(t *testing.T) {
 	network.advanceTime(network.delay)
 	assertEqual(t, "failed authentication count", client.table.GetCounters().FailedAuthentication, 1)
 	assertEqual(t, "established", initiator.IsEstablished(), true)
+
+	client.dialHost(server)
+	copy(forged.data[1:5], network.getLastPacket().data[2:])
+	for range 100 {
+		network.deliverPacket(forged)
+	}
+	assertEqual(t, "errors after 100 forged responses", fmt.Sprint(client.closeErrors), "[16 handshake responses from 192.0.2.2:2000 failed authentication]")
 }
 
 func TestSimultaneousDialsCreateTwoSessions(t *testing.T) {
@@ -223,6 +230,29 @@ func TestServerAdmitsTwoThousandJoinsPerSecond(t *testing.T) {
 	}
 	network.advanceTime(5 * network.delay)
 	assertEqual(t, "established count", len(server.established), 6000)
+}
+
+func TestRepeatedInitiationsCannotFillResponseCache(t *testing.T) {
+	network, client, server := newPair()
+	flooder := network.addHost("198.51.100.1:1", false)
+	network.filter = func(packet *datagram) bool { return packet.destination != flooder.endpoint }
+	server.refusal = errors.New("no token")
+	var initiations []datagram
+	for range 45 {
+		for range 400 {
+			flooder.table.Close(flooder.dialHost(server))
+			initiations = append(initiations, network.getLastPacket())
+			network.advanceTime(time.Second / 400)
+		}
+		for _, packet := range initiations {
+			network.deliverPacket(packet)
+		}
+		network.history = nil
+	}
+	server.refusal = nil
+	client.dialHost(server)
+	network.advanceTime(6 * network.delay)
+	assertEqual(t, "established count", len(server.established), 1)
 }
 
 func TestInitiationFloodLeavesRoomForJoins(t *testing.T) {

@@ -40,7 +40,7 @@ type Standard struct{}
 
 // GetNoiseSuite implements Suite.
 func (Standard) GetNoiseSuite() noise.CipherSuite {
-	return noise.NewCipherSuite(noise.DH25519, noise.CipherAESGCM, noise.HashSHA256)
+	return noise.NewCipherSuite(x25519Agreement{}, noise.CipherAESGCM, noise.HashSHA256)
 }
 
 // NewAEAD implements Suite.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,13 +15,14 @@ import (
 )
 
 type doctorCommand struct {
-	Link         string        `arg:"" optional:"" env:"MESHRELAY_LINK" help:"A meeting link, or the URL of a server."`
-	Config       string        `type:"path" env:"MESHRELAY_AGENT_CONFIG" placeholder:"FILE" help:"Managed configuration (agent.yaml) that names the servers."`
-	Deployment   string        `type:"path" placeholder:"FILE" help:"A deployment.yaml that names the servers."`
-	ServerConfig string        `type:"path" placeholder:"FILE" help:"Check a server's host instead of a laptop: its server.yaml, disk and certificate too."`
-	Region       string        `help:"Check only the servers of this region."`
-	CAFile       string        `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM certificates to trust besides the system's."`
-	Timeout      time.Duration `default:"5s" help:"Longest wait for a server."`
+	Link          string        `arg:"" optional:"" env:"MESHRELAY_LINK" help:"A meeting link, or the URL of a server."`
+	Config        string        `type:"path" env:"MESHRELAY_AGENT_CONFIG" placeholder:"FILE" help:"Managed configuration (agent.yaml) that names the servers."`
+	Deployment    string        `type:"path" placeholder:"FILE" help:"A deployment.yaml that names the servers."`
+	ServerConfig  string        `type:"path" placeholder:"FILE" help:"Check a server's host instead of a laptop: its server.yaml, disk and certificate too."`
+	DataDirectory string        `type:"path" env:"MESHRELAY_DATA_DIRECTORY" placeholder:"DIR" help:"Replaces the data_directory of --server-config."`
+	Region        string        `help:"Check only the servers of this region."`
+	CAFile        string        `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM certificates to trust besides the system's."`
+	Timeout       time.Duration `default:"5s" help:"Longest wait for a server."`
 }
 
 // Run prints the findings, and fails if a check failed.
@@ -50,6 +52,7 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 			return err
 		}
 		checkConfig.Deployment = checkConfig.Server.Deployment
+		checkConfig.Server.DataDirectory = cmp.Or(command.DataDirectory, checkConfig.Server.DataDirectory)
 	case agent.DeploymentFile != "":
 		if checkConfig.Deployment, err = config.LoadDeployment(agent.DeploymentFile); err != nil {
 			return err

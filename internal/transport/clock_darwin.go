@@ -1,6 +1,17 @@
 package transport
 
-import "golang.org/x/sys/unix"
+import (
+	"golang.org/x/sys/unix"
 
-// On macOS, CLOCK_MONOTONIC_RAW continues during sleep; the Go runtime's clock does not.
-const suspendCountingClockID = unix.CLOCK_MONOTONIC_RAW
+	"example.com/meshrelay/internal/clock"
+)
+
+// ReadClock returns the time since the machine's boot. On macOS, CLOCK_MONOTONIC_RAW continues during
+// sleep; the Go runtime's clock does not.
+func ReadClock() clock.Instant {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading); err != nil {
+		panic(err) // Every release that Go supports has this clock.
+	}
+	return clock.Instant(reading.Nano())
+}

@@ -57,7 +57,11 @@ func openHost(tb testing.TB, config transport.HostConfig) *transport.Host {
 
 func startHost(tb testing.TB, config transport.HostConfig) *testHost {
 	tb.Helper()
-	host := &testHost{Host: openHost(tb, config), received: make(chan transport.Packet, 4096)}
+	return startRecording(openHost(tb, config))
+}
+
+func startRecording(opened *transport.Host) *testHost {
+	host := &testHost{Host: opened, received: make(chan transport.Packet, 4096)}
 	host.Start(&callbackMachine{handlePacket: func(source node.Endpoint, packet []byte) {
 		host.received <- transport.Packet{Source: source, Data: bytes.Clone(packet)}
 	}})

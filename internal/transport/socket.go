@@ -16,11 +16,25 @@ const SocketBufferBytes = 4 << 20
 type Socket struct {
 	Counters   Counters
 	connection *net.UDPConn
+	packetIO
+}
+
+// packetIO is the part of a Socket that depends on the system.
+type packetIO interface {
+	// Serve passes received packets to handlePackets until the socket is closed.
+	Serve(handlePackets func(packets []Packet))
+	// SendPacket copies packet and sends it, at the latest in the next Flush. Packets to one
+	// destination keep their order. A packet that the kernel refuses is dropped and counted.
+	SendPacket(destination netip.AddrPort, packet []byte)
+	// Flush sends the packets that SendPacket has queued.
+	Flush()
 }
 
 // ListenSocket binds a UDP socket. Port 0 selects a free port. The zero address, like an unspecified
 // one, selects all IPv4 and IPv6 addresses.
-func ListenSocket(address netip.AddrPort) (*Socket, error) {
+func ListenSocket(address netip.AddrPort) (*Socket, error) { return listenSocket(address, newPacketIO) }
+
+func listenSocket(address netip.AddrPort, newIO func(*net.UDPConn, *Counters) packetIO) (*Socket, error) {
 	connection, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return nil, fmt.Errorf("open UDP socket: %w", err)
@@ -28,7 +42,9 @@ func ListenSocket(address netip.AddrPort) (*Socket, error) {
 	// A system that refuses the size keeps its default, which only tolerates smaller bursts.
 	_ = connection.SetReadBuffer(SocketBufferBytes)
 	_ = connection.SetWriteBuffer(SocketBufferBytes)
-	return &Socket{connection: connection}, nil
+	socket := &Socket{connection: connection}
+	socket.packetIO = newIO(connection, &socket.Counters)
+	return socket, nil
 }
 
 // GetAddress returns the address to which the socket is bound.
@@ -36,8 +52,20 @@ func (socket *Socket) GetAddress() netip.AddrPort {
 	return convertAddress(socket.connection.LocalAddr())
 }
 
-// Serve passes received packets to handlePackets until the socket is closed.
-func (socket *Socket) Serve(handlePackets func(packets []Packet)) {
+// Close closes the socket, which ends Serve.
+func (socket *Socket) Close() error { return socket.connection.Close() }
+
+// portableIO makes one system call per packet.
+type portableIO struct {
+	connection *net.UDPConn
+	counters   *Counters
+}
+
+func newPortableIO(connection *net.UDPConn, counters *Counters) packetIO {
+	return portableIO{connection: connection, counters: counters}
+}
+
+func (socket portableIO) Serve(handlePackets func(packets []Packet)) {
 	buffer := make([]byte, maxDatagramBytes+1)
 	packets := make([]Packet, 1)
 	for {
@@ -46,26 +74,21 @@ func (socket *Socket) Serve(handlePackets func(packets []Packet)) {
 			return
 		}
 		if err != nil || length > maxDatagramBytes {
-			socket.Counters.MalformedPackets.Add(1)
+			socket.counters.MalformedPackets.Add(1)
 			continue
 		}
 		packets[0] = Packet{Source: node.Endpoint{Address: unmapAddress(source)}, Data: buffer[:length]}
-		socket.Counters.countReceived(packets)
+		socket.counters.countReceived(packets)
 		handlePackets(packets)
 	}
 }
 
-// SendPacket copies packet and sends it, at the latest in the next Flush.
-func (socket *Socket) SendPacket(destination netip.AddrPort, packet []byte) {
+func (socket portableIO) SendPacket(destination netip.AddrPort, packet []byte) {
 	if _, err := socket.connection.WriteToUDPAddrPort(packet, destination); err != nil {
-		socket.Counters.DroppedPackets.Add(1)
+		socket.counters.DroppedPackets.Add(1)
 		return
 	}
-	socket.Counters.countSent(1, len(packet))
+	socket.counters.countSent(1, len(packet))
 }
 
-// Flush sends the packets that SendPacket has queued.
-func (socket *Socket) Flush() {}
-
-// Close closes the socket, which ends Serve.
-func (socket *Socket) Close() error { return socket.connection.Close() }
+func (portableIO) Flush() {}

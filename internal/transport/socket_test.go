@@ -19,17 +19,21 @@ func TestSocketKeepsPacketBoundariesAndOrder(t *testing.T) {
 		"short last packet":     {1200, 1200, 90},
 		"short packet between":  {1200, 90, 1200, 1200, 1201, 1199, 1199},
 		"empty packets between": {0, 700, 700, 0, 0, 700},
-		"many short packets":    slices.Repeat([]int{20}, 150),
+		"many short packets":    slices.Repeat([]int{20}, 270),
 	} {
 		t.Run(name, func(t *testing.T) {
-			sender, receiver := startHost(t, transport.HostConfig{}), startHost(t, transport.HostConfig{})
-			packets := makePackets(lengths...)
-			sender.sendPackets(receiver.getEndpoint(), packets...)
-			if source := receiver.expectPackets(t, packets...); source != sender.getEndpoint() {
-				t.Errorf("source is %v, expected %v", source, sender.getEndpoint())
-			}
-			if count := sender.Socket.Counters.SentPackets.Load(); count != uint64(len(packets)) {
-				t.Errorf("sent packet count is %d, expected %d", count, len(packets))
+			portable := openHost(t, transport.HostConfig{})
+			testutil.CheckNoError(t, portable.UsePortableSocket(anyLoopbackPort))
+			hosts, packets := []*testHost{startHost(t, transport.HostConfig{}), startHost(t, transport.HostConfig{}), startRecording(portable)}, makePackets(lengths...)
+			for index, sender := range hosts {
+				receiver := hosts[(index+1)%len(hosts)]
+				sender.sendPackets(receiver.getEndpoint(), packets...)
+				if source := receiver.expectPackets(t, packets...); source != sender.getEndpoint() {
+					t.Errorf("source is %v, expected %v", source, sender.getEndpoint())
+				}
+				if count := sender.Socket.Counters.SentPackets.Load(); count != uint64(len(packets)) {
+					t.Errorf("sent packet count of host %d is %d, expected %d", index, count, len(packets))
+				}
 			}
 		})
 	}
@@ -84,6 +88,19 @@ func TestHostOnAllAddressesReportsItsRouteAndUnmappedSources(t *testing.T) {
 	server.sendPackets(observed, packets...)
 	if source := client.expectPackets(t, packets...); source != server.getEndpoint() {
 		t.Errorf("source is %v, expected %v", source, server.getEndpoint())
+	}
+}
+
+func TestSocketCarriesIPv6(t *testing.T) {
+	opened, err := transport.OpenHost(transport.HostConfig{ListenAddress: netip.MustParseAddrPort("[::1]:0")})
+	if err != nil {
+		t.Skipf("this machine has no IPv6 loopback address: %v", err)
+	}
+	defer opened.Close()
+	host, packets := startRecording(opened), makePackets(1200, 1200, 7)
+	host.sendPackets(host.getEndpoint(), packets...)
+	if source := host.expectPackets(t, packets...); source != host.getEndpoint() {
+		t.Errorf("source is %v, expected %v", source, host.getEndpoint())
 	}
 }
 

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package transport
+
+import "net"
+
+func newPacketIO(connection *net.UDPConn, counters *Counters) packetIO {
+	return newPortableIO(connection, counters)
+}

@@ -1,11 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"net/netip"
 
+	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/web"
 )
 
 type speakerCommand struct {
@@ -30,5 +35,13 @@ func (command *speakerCommand) Run(ctx context.Context, logger *slog.Logger) err
 	if command.Synthetic {
 		return daemon.RunSyntheticSpeaker(ctx, participant, command.DataDirectory, logger)
 	}
-	return daemon.RunSpeaker(ctx, participant, command.DataDirectory, logger)
+	// The managed listen_http belongs to the attendee agent, which may run on the same machine.
+	participant.Agent.ListenHTTP = cmp.Or(command.ListenHTTP, netip.AddrPortFrom(agent.ListenHTTP.Addr(), web.SpeakerAgentPort))
+	speaker, err := daemon.StartSpeakerAgent(ctx, participant, daemon.SpeakerOptions{DataDirectory: command.DataDirectory}, logger)
+	if err != nil {
+		return err
+	}
+	defer speaker.Stop()
+	fmt.Printf("Speaker page:  %s\nWHIP endpoint: %s/whip (the bearer token is the link's token)\n", config.FormatLink(speaker.URL, participant.Token), speaker.URL)
+	return speaker.WaitForEnd(ctx)
 }

@@ -15,6 +15,9 @@ import (
 
 const serverHeader = "Configuration of one meshrelay server. Paths are relative to this file. Start it with: meshrelay server --config server.yaml"
 
+// webRTCPortOffset keeps the default WebRTC port clear of the ingest and cell ports of a host's servers.
+const webRTCPortOffset = 1000
+
 // Server is the contents of server.yaml.
 type Server struct {
 	fileHeader      `yaml:",inline"`
@@ -35,6 +38,7 @@ type Listen struct {
 	HTTP    string           `yaml:"http" comment:"[HOST]:PORT of the pages and the TCP fallback."`
 	Ingest  netip.AddrPort   `yaml:"ingest" comment:"IP:PORT for ingest_address."`
 	Cells   []netip.AddrPort `yaml:"cells,flow" comment:"IP:PORT for each of cell_addresses."`
+	WebRTC  netip.AddrPort   `yaml:"webrtc" comment:"IP:PORT, UDP and TCP, for browsers that watch without the agent. The default port is that of ingest_address plus 1000. Browsers are told the IP address of ingest_address and this port."`
 	Metrics string           `yaml:"metrics" comment:"[HOST]:PORT of Prometheus metrics, over plain HTTP without authentication. Empty turns them off."`
 }
 
@@ -152,6 +156,12 @@ func (listen *Listen) applyDefaults(advertised *deployment.Server) {
 	}
 	if !listen.Ingest.IsValid() {
 		listen.Ingest = deriveAddress(advertised.IngestAddress)
+	}
+	// Answers name the port, so on loopback, where no firewall needs to know it, any free one serves.
+	if ingest := advertised.IngestAddress; !listen.WebRTC.IsValid() && ingest.Addr().IsLoopback() {
+		listen.WebRTC = netip.AddrPortFrom(ingest.Addr(), 0)
+	} else if !listen.WebRTC.IsValid() {
+		listen.WebRTC = deriveAddress(netip.AddrPortFrom(ingest.Addr(), ingest.Port()+webRTCPortOffset))
 	}
 	if len(listen.Cells) == 0 {
 		listen.Cells = make([]netip.AddrPort, len(advertised.CellAddresses))

@@ -18,6 +18,9 @@ func (process *Server) mountRoutes(_ context.Context) error {
 	if err := process.mountSignInRoutes(); err != nil {
 		return err
 	}
+	if err := process.mountPages(); err != nil {
+		return err
+	}
 	return process.mountDeploymentRoute()
 }
 

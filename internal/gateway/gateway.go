@@ -49,7 +49,8 @@ type Config struct {
 	// ListenAddress is the UDP and TCP address that all sessions share. With the zero value, each
 	// session opens its own UDP port on every interface, which follows a laptop between networks.
 	ListenAddress netip.AddrPort
-	// PublicAddress, if valid, replaces the local addresses in answers.
+	// PublicAddress is the IP address that answers name for ListenAddress. An unspecified ListenAddress
+	// selects the local address that routes to it.
 	PublicAddress netip.Addr
 	// IsLocalOnly refuses media connections from other machines.
 	IsLocalOnly bool
@@ -102,7 +103,17 @@ func Open(config Config) (*Gateway, error) {
 
 func (gateway *Gateway) listen(logger logging.LeveledLogger) error {
 	address, settings := gateway.config.ListenAddress, &gateway.settings
-	isSelected := func(ip net.IP) bool { return address.Addr().IsUnspecified() || ip.Equal(address.Addr().AsSlice()) }
+	public := gateway.config.PublicAddress
+	if address.Addr().IsUnspecified() {
+		// Connecting a UDP socket selects a route and sends nothing.
+		probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(public, max(address.Port(), 1))))
+		if err != nil {
+			return err
+		}
+		defer probe.Close()
+		address = netip.AddrPortFrom(netip.MustParseAddrPort(probe.LocalAddr().String()).Addr(), address.Port())
+	}
+	isSelected := func(ip net.IP) bool { return ip.Equal(address.Addr().AsSlice()) }
 	tcpListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
 	if err != nil {
 		return err
@@ -113,18 +124,18 @@ func (gateway *Gateway) listen(logger logging.LeveledLogger) error {
 		FirstStunBindTimeout: connectTimeout, AliveDurationForConnFromStun: connectTimeout,
 	})
 	gateway.listeners = append(gateway.listeners, tcpMux)
-	udpMux, err := ice.NewMultiUDPMuxFromPort(int(netip.MustParseAddrPort(tcpListener.Addr().String()).Port()),
-		ice.UDPMuxFromPortWithIPFilter(isSelected), ice.UDPMuxFromPortWithLoopback(), ice.UDPMuxFromPortWithLogger(logger),
-		ice.UDPMuxFromPortWithReadBufferSize(socketBufferBytes), ice.UDPMuxFromPortWithWriteBufferSize(socketBufferBytes))
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
 	if err != nil {
 		return err
 	}
+	_ = socket.SetWriteBuffer(socketBufferBytes) // The system's default is merely smaller.
+	udpMux := ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket, Logger: logger})
 	gateway.listeners = append(gateway.listeners, udpMux)
 	settings.SetIPFilter(isSelected)
 	settings.SetICETCPMux(tcpMux)
 	settings.SetICEUDPMux(udpMux)
 	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6})
-	if public := gateway.config.PublicAddress; public.IsValid() {
+	if public.IsValid() && public != address.Addr() {
 		return settings.SetICEAddressRewriteRules(webrtc.ICEAddressRewriteRule{
 			External: []string{public.String()}, AsCandidateType: webrtc.ICECandidateTypeHost, Mode: webrtc.ICEAddressRewriteReplace,
 		})

@@ -122,7 +122,7 @@ export class AttendeeView {
       tile.show(getSpeakerName(this.meeting?.speaker_names, speakerID), picture !== undefined, talkingIDs.includes(speakerID));
     });
     const isAudioOnly = stageID !== 0 && now - this.#lastPictureTime > pictureTimeoutMs;
-    setText("notice", main?.isThumbnail ? "Video quality is reduced to keep the sound clear" : isAudioOnly ? "Sound only: video is not available now" : "");
+    setText("notice", main?.isThumbnail ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "");
     return stageID !== 0;
   }
 }

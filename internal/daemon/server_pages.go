@@ -1,0 +1,56 @@
+package daemon
+
+import (
+	"net/http"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/gateway"
+	"example.com/meshrelay/internal/httpapi"
+	"example.com/meshrelay/internal/transport"
+	"example.com/meshrelay/internal/web"
+)
+
+// controlCacheDuration bounds how often viewers' requests call the ingest machine.
+const controlCacheDuration = 100 * time.Millisecond
+
+// mountPages serves the page that meeting links open, and its direct viewers.
+func (process *Server) mountPages() error {
+	loaded := process.Config
+	webRTC, err := gateway.Open(gateway.Config{
+		ListenAddress: loaded.Listen.WebRTC, PublicAddress: loaded.Deployment.GetServer(loaded.ID).IngestAddress.Addr(),
+		ReadClock: transport.ReadClock, Logger: process.Logger,
+	})
+	if err != nil {
+		return err
+	}
+	process.AddCleanup(webRTC.Close)
+	web.MountServerSite(process.Mux, web.ServerSiteConfig{
+		Deployment: loaded.Deployment, Subnets: loaded.Subnets, Gateway: webRTC, GetControl: process.newControlCache(), AddViewer: process.addViewer,
+	})
+	return nil
+}
+
+func (process *Server) newControlCache() func() *control.Snapshot {
+	var mutex sync.Mutex
+	var snapshot *control.Snapshot
+	var readTime time.Time
+	return func() *control.Snapshot {
+		if process.isDraining.Load() {
+			return nil
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if time.Since(readTime) >= controlCacheDuration {
+			snapshot, readTime = process.GetIngestStatus().Control, time.Now()
+		}
+		return snapshot
+	}
+}
+
+func (process *Server) addViewer(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {
+	return gateway.Subscription{}, httpapi.NewProblem(http.StatusNotImplemented, "this server cannot feed browsers directly yet")
+}

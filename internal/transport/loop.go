@@ -8,8 +8,12 @@ import (
 	"example.com/meshrelay/internal/node"
 )
 
-// maxTimerDuration bounds how late a deadline is noticed after a suspend, which Go's timers may not count.
-const maxTimerDuration = time.Second
+const (
+	// maxTimerDuration bounds how late a deadline is noticed after a suspend that the timer did not count.
+	maxTimerDuration = time.Second
+	// timerResolution rounds deadlines up, so that near ones, also of different loops, share a wake-up.
+	timerResolution = clock.Instant(time.Millisecond)
+)
 
 // Packet is one received packet. Its Data is valid only during the call that delivers it.
 type Packet struct {
@@ -22,7 +26,7 @@ type Packet struct {
 type Loop struct {
 	readClock func() clock.Instant
 	flush     func()
-	timer     *time.Timer
+	timer     loopTimer
 	wakeup    chan struct{}
 	stopped   chan struct{}
 	stopOnce  sync.Once
@@ -37,8 +41,8 @@ type Loop struct {
 	tasks     []func(now clock.Instant)
 }
 
-// NewLoop returns a loop that waits for Start. A nil readClock selects ReadClock. The loop calls
-// flush, if it is not nil, in the machine's context after each batch of calls into the machine.
+// NewLoop returns a loop that waits for Start, and that Stop releases. A nil readClock selects
+// ReadClock. The loop calls flush, if it is not nil, in the machine's context after each batch of calls.
 func NewLoop(readClock func() clock.Instant, flush func()) *Loop {
 	if readClock == nil {
 		readClock = ReadClock
@@ -49,7 +53,7 @@ func NewLoop(readClock func() clock.Instant, flush func()) *Loop {
 	return &Loop{
 		readClock: readClock,
 		flush:     flush,
-		timer:     time.NewTimer(0),
+		timer:     newLoopTimer(),
 		wakeup:    make(chan struct{}, 1),
 		stopped:   make(chan struct{}),
 	}
@@ -61,7 +65,8 @@ func (loop *Loop) Start(machine node.Machine) {
 	loop.machine = machine
 	loop.machineMutex.Unlock()
 	loop.runTasks(nil)
-	go loop.serveTimerAndTasks()
+	go loop.serveTimer()
+	go loop.serveTasks()
 }
 
 // Stop waits for the current call into the machine and prevents all further ones.
@@ -70,7 +75,7 @@ func (loop *Loop) Stop() {
 	loop.machineMutex.Lock()
 	defer loop.machineMutex.Unlock()
 	loop.machine = nil
-	loop.timer.Stop()
+	loop.timer.closeTimer()
 }
 
 // Post implements node.Mailbox. After Stop it discards task.
@@ -113,7 +118,14 @@ func (loop *Loop) HandlePackets(packets []Packet) {
 	loop.endBatch()
 }
 
-func (loop *Loop) serveTimerAndTasks() {
+func (loop *Loop) serveTimer() {
+	for loop.timer.waitForExpiry() && loop.beginBatch() {
+		loop.timerDeadline = 0
+		loop.endBatch()
+	}
+}
+
+func (loop *Loop) serveTasks() {
 	var spare []func(now clock.Instant)
 	for {
 		select {
@@ -121,11 +133,6 @@ func (loop *Loop) serveTimerAndTasks() {
 			return
 		case <-loop.wakeup:
 			spare = loop.runTasks(spare)
-		case <-loop.timer.C:
-			if loop.beginBatch() {
-				loop.timerDeadline = 0
-				loop.endBatch()
-			}
 		}
 	}
 }
@@ -165,9 +172,12 @@ func (loop *Loop) endBatch() {
 		deadline = loop.machine.GetNextDeadline()
 	}
 	loop.flush()
+	if deadline > loop.now && deadline != clock.Never {
+		deadline += timerResolution - 1 - (deadline-1)%timerResolution
+	}
 	if deadline != loop.timerDeadline || deadline <= loop.now {
 		loop.timerDeadline = deadline
-		loop.timer.Reset(min(deadline.Sub(loop.readClock()), maxTimerDuration))
+		loop.timer.setTimer(min(deadline.Sub(loop.readClock()), maxTimerDuration))
 	}
 	loop.machineMutex.Unlock()
 }

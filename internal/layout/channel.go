@@ -71,21 +71,23 @@ func (layout *Layout) addVideoChunk(now clock.Instant, speaker *speakerState, ch
 }
 
 func (layout *Layout) publishVideoChunk(now clock.Instant, speaker *speakerState, chunk *livechunk.Chunk) (channels media.ChannelSet) {
+	// A thumbnail can leave one channel while it enters another, so all spans together decide its time.
 	captureTime := chunk.CaptureTime
 	for index := range layout.channels {
-		if channel := &layout.channels[index]; channel.current.hasChunk(chunk) {
-			channels, captureTime = channels|1<<index, max(captureTime, channel.current.startTime)
-		} else if channel.previous.hasChunk(chunk) && max(chunk.CaptureTime, channel.previous.startTime) < channel.current.startTime {
-			channels, captureTime = channels|1<<index, max(captureTime, channel.previous.startTime)
+		for _, span := range [...]span{layout.channels[index].current, layout.channels[index].previous} {
+			if span.hasChunk(chunk) {
+				captureTime = max(captureTime, span.startTime)
+			}
+		}
+	}
+	for index := range layout.channels {
+		channel := &layout.channels[index]
+		if channel.current.hasChunk(chunk) || (channel.previous.hasChunk(chunk) && captureTime < channel.current.startTime) {
+			channels, channel.latestTime = channels|1<<index, max(channel.latestTime, captureTime)
 		}
 	}
 	if channels == 0 {
 		return 0
-	}
-	for index := range layout.channels {
-		if channel := &layout.channels[index]; channels&(1<<index) != 0 {
-			channel.latestTime = max(channel.latestTime, captureTime)
-		}
 	}
 	speaker.publishedEnds[chunk.Stream.Kind] = max(speaker.publishedEnds[chunk.Stream.Kind], chunk.Counter+1)
 	layout.config.PublishChunk(now, chunk, channels, captureTime)

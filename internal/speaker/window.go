@@ -3,8 +3,8 @@ package speaker
 import "time"
 
 const (
-	// The window holds a usual key frame at the start, and never less than four packets.
-	initialWindowBytes, minWindowBytes, maxWindowBytes = 48 << 10, 4800, 256 << 10
+	// The window holds a usual key frame at the start, and never less than two packets.
+	initialWindowBytes, minWindowBytes, maxWindowBytes = 48 << 10, 2400, 256 << 10
 	// targetQueueDelay is the most that video should delay audio in the uplink's queue.
 	targetQueueDelay = 40 * time.Millisecond
 	// lossPenalty is how many times its size a lost packet shrinks the window. With a queue too short to

@@ -1,0 +1,179 @@
+package ingest_test
+
+import (
+	"container/heap"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/simulator/disk"
+	"example.com/meshrelay/internal/testbed/standin"
+)
+
+var startWallTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+
+type event struct {
+	at       time.Duration
+	sequence int
+	run      func()
+}
+
+type eventHeap []event
+
+func (events *eventHeap) Len() int { return len(*events) }
+func (events *eventHeap) Less(left, right int) bool {
+	first, second := &(*events)[left], &(*events)[right]
+	return first.at < second.at || (first.at == second.at && first.sequence < second.sequence)
+}
+func (events *eventHeap) Swap(left, right int) {
+	(*events)[left], (*events)[right] = (*events)[right], (*events)[left]
+}
+func (events *eventHeap) Push(value any) {
+	added, _ := value.(event)
+	*events = append(*events, added)
+}
+func (events *eventHeap) Pop() any {
+	last := (*events)[len(*events)-1]
+	*events = (*events)[:len(*events)-1]
+	return last
+}
+
+// scheduler is a virtual clock and the link.Driver of one emulator.
+type scheduler struct {
+	now      time.Duration
+	events   eventHeap
+	sequence int
+	emulator *link.Emulator
+}
+
+func (scheduler *scheduler) scheduleAt(at time.Duration, run func()) {
+	scheduler.sequence++
+	heap.Push(&scheduler.events, event{at: max(at, scheduler.now), sequence: scheduler.sequence, run: run})
+}
+
+func (scheduler *scheduler) SchedulePacket(at time.Duration, packet *link.Packet) {
+	scheduler.scheduleAt(at, func() { scheduler.emulator.AdvancePacket(at, packet) })
+}
+
+func (scheduler *scheduler) ForwardPacket(at time.Duration, packet *link.Packet) {
+	scheduler.SchedulePacket(at, packet)
+}
+
+func (scheduler *scheduler) runFor(duration time.Duration) {
+	end := scheduler.now + duration
+	for len(scheduler.events) > 0 && scheduler.events[0].at <= end {
+		next, _ := heap.Pop(&scheduler.events).(event)
+		scheduler.now = next.at
+		next.run()
+	}
+	scheduler.now = end
+}
+
+// host is one machine. Its disk outlives its processes.
+type host struct {
+	scheduler *scheduler
+	link      *link.Host
+	port      uint16
+	disk      *disk.Disk
+	random    *rand.Rand
+	// wallStep is added to the calendar time.
+	wallStep time.Duration
+	// process is nil while nothing runs.
+	process *process
+}
+
+// process drives one node.Machine, and is its Network and Disk.
+type process struct {
+	*host
+	machine  node.Machine
+	clock    plan.ClockError
+	wakeTime time.Duration
+	isPaused bool
+	// heldTasks are the disk completions of a paused process.
+	heldTasks []func(now clock.Instant)
+}
+
+// startProcess gives the new process a clock with another origin and drift.
+func (host *host) startProcess(newMachine func(now clock.Instant, env node.Environment) node.Machine) {
+	started := &process{host: host, wakeTime: plan.Never}
+	started.clock = plan.ClockError{Offset: time.Duration(host.random.Int64N(int64(time.Hour))), DriftPPM: 400*host.random.Float64() - 200}
+	host.process = started
+	host.scheduler.emulator.AttachHost(int(host.link.GetInfo().Index), started)
+	var entropySeed [32]byte
+	for index := range entropySeed {
+		entropySeed[index] = byte(host.random.Uint32())
+	}
+	started.machine = newMachine(started.readClock(), node.Environment{
+		Network: started, Disk: started, Suite: standin.Suite{}, Entropy: rand.NewChaCha8(entropySeed), Random: host.random, Logger: slog.New(slog.DiscardHandler),
+		GetWallTime: func() time.Time { return startWallTime.Add(host.scheduler.now + host.wallStep) },
+	})
+	started.runTask(func(clock.Instant) {})
+}
+
+func (host *host) cutPower() {
+	host.process = nil
+	host.link.Detach()
+	host.disk.CutPower()
+}
+
+func (host *host) setPaused(isPaused bool) {
+	running := host.process
+	running.isPaused = isPaused
+	host.link.SetPaused(host.scheduler.now, isPaused)
+	if !isPaused {
+		for _, task := range append(running.heldTasks, running.machine.HandleTimeout) {
+			running.runTask(task)
+		}
+		running.heldTasks = nil
+	}
+}
+
+func (running *process) readClock() clock.Instant {
+	return running.clock.ReadClock(running.scheduler.now)
+}
+
+// runTask calls task in the machine's context, and then sets the machine's timer.
+func (running *process) runTask(task func(now clock.Instant)) {
+	if running.process != running {
+		return
+	}
+	if running.isPaused {
+		running.heldTasks = append(running.heldTasks, task)
+		return
+	}
+	task(running.readClock())
+	at := max(running.clock.GetElapsed(running.machine.GetNextDeadline()), running.scheduler.now+time.Microsecond)
+	if at < running.wakeTime {
+		running.wakeTime = at
+		running.scheduler.scheduleAt(at, func() {
+			if running.wakeTime == at {
+				running.wakeTime = plan.Never
+				running.runTask(running.machine.HandleTimeout)
+			}
+		})
+	}
+}
+
+func (running *process) ReceivePacket(_ time.Duration, _ uint16, source node.Endpoint, data []byte) {
+	running.runTask(func(now clock.Instant) { running.machine.HandlePacket(now, source, data) })
+}
+
+func (running *process) Submit(request node.DiskRequest, done func(now clock.Instant, result node.DiskResult)) {
+	running.scheduler.scheduleAt(running.scheduler.now+time.Millisecond, func() {
+		running.runTask(func(now clock.Instant) { done(now, running.disk.ExecuteRequest(&request)) })
+	})
+}
+
+func (running *process) SendPacket(destination node.Endpoint, packet []byte) {
+	running.link.SendPacket(running.scheduler.now, running.port, destination, packet)
+}
+func (running *process) GetUnsentBytes(node.Endpoint) int { return 0 }
+func (running *process) CloseStream(node.Endpoint)        {}
+func (running *process) GetLocalAddress() (netip.AddrPort, int) {
+	return running.link.GetLocalAddress()
+}

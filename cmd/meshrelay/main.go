@@ -16,12 +16,13 @@ import (
 // commandLine lists the commands. Each has its own file and a Run method, which may take a
 // context.Context that the first SIGINT or SIGTERM cancels, and a *slog.Logger.
 type commandLine struct {
-	Init    initCommand    `cmd:"" help:"Write the configuration and keys of a new deployment."`
-	Token   tokenCommand   `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
-	Server  serverCommand  `cmd:"" help:"Run a regional server."`
-	Speaker speakerCommand `cmd:"" help:"Publish one speaker to a meeting."`
-	Doctor  doctorCommand  `cmd:"" help:"Check UDP, NAT type, clock, certificates and disk, and say what to change."`
-	Bench   benchCommand   `cmd:"" help:"Run a scenario in the testbed and check the promises."`
+	Init      initCommand      `cmd:"" help:"Write the configuration and keys of a new deployment."`
+	Token     tokenCommand     `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
+	Server    serverCommand    `cmd:"" help:"Run a regional server."`
+	Speaker   speakerCommand   `cmd:"" help:"Publish one speaker to a meeting."`
+	Recording recordingCommand `cmd:"" help:"Export or delete the recording of a meeting."`
+	Doctor    doctorCommand    `cmd:"" help:"Check UDP, NAT type, clock, certificates and disk, and say what to change."`
+	Bench     benchCommand     `cmd:"" help:"Run a scenario in the testbed and check the promises."`
 
 	LogLevel  slog.Level       `default:"info" env:"MESHRELAY_LOG_LEVEL" help:"Lowest level that is logged: debug, info, warn or error."`
 	LogFormat string           `default:"text" env:"MESHRELAY_LOG_FORMAT" enum:"text,json" help:"Format of the log on standard error: text or json."`

@@ -9,7 +9,10 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"sync"
 	"time"
+
+	"example.com/meshrelay/internal/deployment"
 )
 
 const (
@@ -33,6 +36,17 @@ type ServerSource struct {
 	// Token is an operator's or a producer's.
 	Token  string
 	Client *http.Client
+}
+
+// GetServerSources returns every server of a deployment.
+func GetServerSources(servers *deployment.Deployment, token string, client *http.Client) []ServerSource {
+	var sources []ServerSource
+	for _, region := range servers.Regions {
+		for _, server := range region.Servers {
+			sources = append(sources, ServerSource{Name: server.Name, URL: server.URL, Token: token, Client: client})
+		}
+	}
+	return sources
 }
 
 func (source ServerSource) String() string { return source.Name }
@@ -78,7 +92,28 @@ func (source ServerSource) ReadSegment(ctx context.Context, meeting, name string
 	return data, err
 }
 
-// DeleteMeeting deletes the meeting's recording on this server, which passes the deletion to its siblings.
-func (source ServerSource) DeleteMeeting(ctx context.Context, meeting string) error {
-	return source.sendRequest(ctx, controlTimeout, http.MethodDelete, url.PathEscape(meeting), func(*http.Response) error { return nil })
+// DeleteMeeting deletes a meeting's recording on every server. It refuses a name that no reachable server
+// knows, since the tombstone would keep a future meeting of that name from being recorded.
+func DeleteMeeting(ctx context.Context, meeting string, servers []ServerSource) error {
+	sources := make([]Source, len(servers))
+	for index, server := range servers {
+		sources[index] = server
+	}
+	if _, err := Open(ctx, meeting, sources); err != nil && !errors.Is(err, ErrDeleted) {
+		return err
+	}
+	failures := make([]error, len(servers))
+	var group sync.WaitGroup
+	for index, server := range servers {
+		group.Go(func() {
+			if err := server.sendRequest(ctx, controlTimeout, http.MethodDelete, url.PathEscape(meeting), func(*http.Response) error { return nil }); err != nil {
+				failures[index] = fmt.Errorf("%v: %w", server, err)
+			}
+		})
+	}
+	group.Wait()
+	if err := errors.Join(failures...); err != nil {
+		return fmt.Errorf("these servers did not confirm the deletion of meeting %q; each deletes it once it reaches a server of its region that did, or when the deletion is repeated:\n%w", meeting, err)
+	}
+	return nil
 }

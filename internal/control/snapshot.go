@@ -67,7 +67,7 @@ func NewSnapshot(meeting string, startLive bool, actions ...Action) *Snapshot {
 	for _, action := range actions {
 		snapshot.applyAction(action)
 	}
-	snapshot.view = encodeView(snapshot)
+	snapshot.view = encodeView(snapshot, false)
 	return snapshot
 }
 
@@ -137,3 +137,6 @@ func (snapshot *Snapshot) GetSpeakers() []SpeakerState {
 
 // GetView returns the encoded View, at most MaxViewBytes long. The caller must not modify it.
 func (snapshot *Snapshot) GetView() []byte { return snapshot.view }
+
+// GetSpeakerView returns the encoded View for speakers, which also names those backstage.
+func (snapshot *Snapshot) GetSpeakerView() []byte { return encodeView(snapshot, true) }

@@ -24,15 +24,15 @@ const (
 type View struct {
 	Phase  Phase  `json:"phase"`
 	Banner string `json:"banner"`
-	// SpeakerNames has the speakers on stage, and is empty while the meeting is Waiting.
+	// SpeakerNames has, for attendees, the speakers on stage, and is empty while the meeting is Waiting.
 	SpeakerNames map[media.SpeakerID]string `json:"speaker_names"`
 }
 
-func encodeView(snapshot *Snapshot) []byte {
+func encodeView(snapshot *Snapshot, namesAllSpeakers bool) []byte {
 	buffer := binenc.AppendPrefixedBytes([]byte{byte(snapshot.Phase)}, []byte(snapshot.Banner))
 	var speakers []SpeakerState
 	for _, speaker := range snapshot.GetSpeakers() {
-		if speaker.IsOnStage && speaker.Name != "" && snapshot.Phase != Waiting {
+		if speaker.Name != "" && (namesAllSpeakers || (speaker.IsOnStage && snapshot.Phase != Waiting)) {
 			speakers = append(speakers, speaker)
 		}
 	}

@@ -37,6 +37,9 @@ func TestProducerRunsTheShow(t *testing.T) {
 	if playedCount, sentCount := cluster.countPlayedFrames(1, 3, media.Audio, startupTime, maxDelay); playedCount < sentCount-2 || sentCount == 0 {
 		t.Errorf("speaker 1 heard %d of %d backstage frames, expected all", playedCount, sentCount)
 	}
+	if names := cluster.speakers[1].getStatus().View.SpeakerNames; names[3] != "Name 3" {
+		t.Errorf("speaker 1 knows the names %v, expected the backstage speaker's too", names)
+	}
 
 	liveTime := cluster.now
 	cluster.applyActions(console, goLive)

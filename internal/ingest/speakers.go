@@ -70,7 +70,7 @@ func (machine *Machine) addConnection(now clock.Instant, speaker *connection, li
 	speaker.link, speaker.messageTime = link, now
 	for kind, bitrate := range machine.config.Settings.Speaker.GetMaxBitrates() {
 		burstBytes := limitFactor * bitrate / 8
-		if media.Kind(kind) == media.MainVideo {
+		if media.Kind(kind) != media.Audio {
 			burstBytes += limitBurstBytes
 		}
 		speaker.limits[kind] = tokenbucket.New(now, limitFactor*bitrate, burstBytes, burstBytes)
@@ -158,6 +158,10 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	source := machine.relay.NoteEpoch(speaker.claims.Speaker, ping.Epoch, machine.config.ID.Region)
 	if source == nil || !ping.IsForwarder {
 		return nil
+	}
+	if digest := machine.replica.GetDigest(); ping.ViewDigest != digest {
+		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, machine.snapshot.GetSpeakerView())
+		machine.table.Send(speaker.link, machine.buffer)
 	}
 	isIdle := ping.Kinds == 0
 	for kind, cache := range source.Caches {

@@ -149,7 +149,7 @@ func TestServerLimitsAProgramThatIgnoresTheLimit(t *testing.T) {
 	config := getSingleRegionConfig(1)
 	config.settings.Speaker.MaxBitrate = 200_000
 	cluster := newCluster(t, config)
-	cluster.config.settings.Speaker.MaxBitrate = 4_000_000
+	cluster.config.settings.Speaker.MaxBitrate, cluster.speakers[1].profile.Main.Bitrate = 8_000_000, 6_000_000
 	cluster.startSpeakers()
 	cluster.runFor(2 * time.Second)
 	var limitedCount uint64
@@ -157,7 +157,7 @@ func TestServerLimitsAProgramThatIgnoresTheLimit(t *testing.T) {
 		limitedCount += server.getStatus().Counters.LimitedChunkCount
 	}
 	if limitedCount == 0 {
-		t.Error("no chunk was limited, expected the thumbnail's excess")
+		t.Error("no chunk was limited, expected the excess after the burst")
 	}
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: startupTime})
 }

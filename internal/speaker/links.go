@@ -84,8 +84,10 @@ func (speaker *Speaker) updateLinks(now clock.Instant) {
 }
 
 func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
-	ping := speakerwire.Ping{Epoch: speaker.epoch, Kinds: speaker.getActiveKinds(now), IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil}
-	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], ping)
+	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], speakerwire.Ping{
+		Epoch: speaker.epoch, ViewDigest: speaker.viewDigest, Kinds: speaker.getActiveKinds(now),
+		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil,
+	})
 	speaker.sendPacket(now, link, speaker.buffer, nil)
 }
 
@@ -177,6 +179,12 @@ func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messa
 		speaker.spool.HandleMessage(now, int(link.id.Index), body)
 	case messageType == speakerwire.KeyFrameRequestType && len(body) == 1 && body[0] < media.KindCount:
 		speaker.handleKeyFrameRequest(now, media.Kind(body[0]))
+	case messageType == speakerwire.ViewType:
+		digest, view, err := speakerwire.ParseView(body)
+		if err == nil {
+			speaker.viewDigest, speaker.status.View = digest, view
+		}
+		return err
 	case messageType == speakerwire.ChunkType:
 		chunk, err := livechunk.ParseChunk(body)
 		if offset, isKnown := link.clock.GetOffset(now); err == nil && isKnown {
@@ -185,7 +193,7 @@ func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messa
 		}
 		return err
 	default:
-		return fmt.Errorf("message has type %d and a body of %d bytes, expected feedback, a chunk, a key frame request or a recording message", messageType, len(body))
+		return fmt.Errorf("message has type %d and a body of %d bytes, expected feedback, a view, a chunk, a key frame request or a recording message", messageType, len(body))
 	}
 	return nil
 }

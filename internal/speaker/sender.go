@@ -20,6 +20,9 @@ const (
 	copyBitrate, copyBurstBytes = 8_000_000, 8 << 10
 	// A packet is lost once reorderCount later ones have arrived, or one that was sent reorderDelay later.
 	reorderCount, reorderDelay = 3, 5 * time.Millisecond
+	// lossDelay is how much later a received packet must be to shrink the window. Reordering then costs a
+	// retransmission, but no throughput.
+	lossDelay = 30 * time.Millisecond
 	// inFlightTimeout ends the wait for a packet's acknowledgment. It exceeds a deep access queue.
 	inFlightTimeout = 1500 * time.Millisecond
 )
@@ -36,6 +39,8 @@ type sentPacket struct {
 	sendTime clock.Instant
 	// chunk is nil for a packet without a live chunk.
 	chunk *outgoingChunk
+	// settledBytes is the size of the chunk once it is settled. A missing packet may still prove reordered.
+	settledBytes int
 }
 
 // sender holds the video that waits for the window. Audio never waits.
@@ -161,19 +166,24 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 	link.clock.AddSample(link.acknowledgedTime, feedback.ReceiveTime, feedback.SendTime, now)
 	queueDelay := now.Sub(link.acknowledgedTime) - feedback.SendTime.Sub(feedback.ReceiveTime) - link.clock.GetMinRoundTrip()
 	inFlightBytes, acknowledgedBytes := speaker.getInFlightBytes(), 0
-	link.inFlight = slices.DeleteFunc(link.inFlight, func(packet sentPacket) bool {
-		isReceived := feedback.HasPacket(packet.counter)
-		isLost := !isReceived && (packet.counter+reorderCount <= feedback.LargestCounter || link.acknowledgedTime.Sub(packet.sendTime) >= reorderDelay)
-		if packet.chunk != nil && isReceived {
-			acknowledgedBytes += len(packet.chunk.Body)
-		} else if packet.chunk != nil && isLost {
-			speaker.sender.window.addLoss(len(packet.chunk.Body))
-		}
-		if isReceived || isLost {
+	remaining := link.inFlight[:0]
+	for _, packet := range link.inFlight {
+		isReceived, lead := feedback.HasPacket(packet.counter), link.acknowledgedTime.Sub(packet.sendTime)
+		if packet.chunk != nil && (isReceived || packet.counter+reorderCount <= feedback.LargestCounter || lead >= reorderDelay) {
 			speaker.settlePacket(link, packet, isReceived)
+			packet.chunk, packet.settledBytes = nil, len(packet.chunk.Body)
 		}
-		return isReceived || isLost
-	})
+		switch {
+		case isReceived:
+			acknowledgedBytes += packet.settledBytes
+		case lead >= lossDelay:
+			speaker.sender.window.addLoss(packet.settledBytes)
+		default:
+			remaining = append(remaining, packet)
+		}
+	}
+	clear(link.inFlight[len(remaining):])
+	link.inFlight = remaining
 	if acknowledgedBytes > 0 {
 		speaker.sender.window.addAcknowledgment(acknowledgedBytes, inFlightBytes, queueDelay)
 	}

@@ -71,8 +71,10 @@ type Speaker struct {
 	forwarder, backup *serverLink
 	// feedback is the forwarder's latest.
 	feedback speakerwire.Feedback
-	sender   sender
-	monitor  monitor
+	// viewDigest identifies status.View.
+	viewDigest uint64
+	sender     sender
+	monitor    monitor
 
 	// epoch is 0 until epochTime, which the first feedback sets. originTime has the timestamp 0.
 	epoch                 media.Epoch

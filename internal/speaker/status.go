@@ -51,6 +51,8 @@ type Status struct {
 	// RoundTrip is the smoothed round-trip time to the forwarding server.
 	RoundTrip time.Duration
 	Phase     control.Phase
+	// View has the banner and the names of all speakers. The caller must not modify it.
+	View control.View
 	// IsLive is true if attendees can receive this speaker: Connected, on stage and in the Live phase.
 	IsLive, IsOnStage, IsMuted bool
 	// ActiveSpeaker is 0 if no speaker has main video.

@@ -27,6 +27,8 @@ const (
 	KeyFrameRequestType
 	// RecordingType is a message of the recording protocol in either direction.
 	RecordingType
+	// ViewType is a digest and the speakers' control.View, from the forwarder.
+	ViewType
 )
 
 // KindSet has bit k set for media.Kind k.
@@ -39,6 +41,8 @@ func (set KindSet) HasKind(kind media.Kind) bool { return set&(1<<kind) != 0 }
 type Ping struct {
 	// Epoch is 0 until the speaker has chosen one.
 	Epoch media.Epoch
+	// ViewDigest is the digest of the last view. The forwarder sends a view if its own differs.
+	ViewDigest uint64
 	// Kinds are the streams that the speaker has published recently.
 	Kinds KindSet
 	// IsForwarder is true for the server that currently forwards the speaker's chunks.
@@ -49,18 +53,32 @@ type Ping struct {
 
 // AppendPing appends the type and the encoding of ping.
 func AppendPing(buffer []byte, ping Ping) []byte {
-	buffer = append(binary.BigEndian.AppendUint64(append(buffer, PingType), uint64(ping.Epoch)), byte(ping.Kinds))
+	buffer = binary.BigEndian.AppendUint64(append(buffer, PingType), uint64(ping.Epoch))
+	buffer = append(binary.BigEndian.AppendUint64(buffer, ping.ViewDigest), byte(ping.Kinds))
 	return binenc.AppendBool(binenc.AppendBool(buffer, ping.IsForwarder), ping.HasPlayer)
 }
 
 // ParsePing decodes the body of a PingType message.
 func ParsePing(body []byte) (Ping, error) {
 	reader := binenc.NewReader(body)
-	ping := Ping{Epoch: media.Epoch(reader.ReadUint64()), Kinds: KindSet(reader.ReadUint8()), IsForwarder: reader.ReadBool(), HasPlayer: reader.ReadBool()}
+	ping := Ping{Epoch: media.Epoch(reader.ReadUint64()), ViewDigest: reader.ReadUint64(), Kinds: KindSet(reader.ReadUint8()), IsForwarder: reader.ReadBool(), HasPlayer: reader.ReadBool()}
 	if err := reader.GetError(); err != nil {
 		return Ping{}, fmt.Errorf("parse ping: %w", err)
 	}
 	return ping, nil
+}
+
+// AppendView appends the type, digest and an encoded view.
+func AppendView(buffer []byte, digest uint64, view []byte) []byte {
+	return append(binary.BigEndian.AppendUint64(append(buffer, ViewType), digest), view...)
+}
+
+// ParseView decodes the body of a ViewType message.
+func ParseView(body []byte) (digest uint64, view control.View, err error) {
+	reader := binenc.NewReader(body)
+	digest = reader.ReadUint64()
+	view, err = control.ParseView(reader.ReadRest()) // A truncated digest leaves an empty view, which is invalid.
+	return digest, view, err
 }
 
 // Receipts tells which of the last 64 packets of a session have arrived.

@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"time"
+
+	"example.com/meshrelay/internal/transport"
 )
 
 const (
@@ -31,7 +33,7 @@ func listenHTTP(ctx context.Context, address string, handler http.Handler, tlsCo
 	if err != nil {
 		return nil, fmt.Errorf("open HTTP listener: %w", err)
 	}
-	return &httpService{listener: listener, server: &http.Server{
+	return &httpService{listener: transport.NewStreamListener(listener), server: &http.Server{
 		Handler:           handler,
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: readHeaderTimeout,

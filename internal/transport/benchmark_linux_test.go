@@ -180,7 +180,7 @@ func BenchmarkServerSend(b *testing.B) {
 	for _, variant := range []struct {
 		name      string
 		newServer func(http.Handler) *httptest.Server
-	}{{"UDP", nil}, {"TCP", httptest.NewServer}, {"TLS", httptest.NewTLSServer}} {
+	}{{"UDP", nil}, {"TCP", httptest.NewServer}, {"TLS", newTLSServer}} {
 		b.Run(variant.name, func(b *testing.B) {
 			measured := startBenchmarkNode(b, variant.newServer, 250, false)
 			buffer, packets, offeredBytes := make([]byte, node.MaxPacketBytes), [][]byte(nil), 0

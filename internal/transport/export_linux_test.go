@@ -1,6 +1,8 @@
 package transport
 
-// ControlDescriptor calls control with the socket's file descriptor. Only tests have it.
-func (socket *Socket) ControlDescriptor(control func(descriptor int)) {
-	controlSocket(socket.connection, control)
+import "syscall"
+
+// GetRawConnection gives tests the socket's file descriptor.
+func (socket *Socket) GetRawConnection() (syscall.RawConn, error) {
+	return socket.connection.SyscallConn()
 }

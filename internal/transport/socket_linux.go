@@ -22,9 +22,9 @@ func newPacketIO(connection *net.UDPConn, counters *Counters) packetIO {
 		return newPortableIO(connection, counters)
 	}
 	hasSegmentation := false
-	controlSocket(connection, func(descriptor int) {
-		_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each message is one packet.
-		_, err := unix.GetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each message is one packet.
+		_, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT)
 		hasSegmentation = err == nil
 	})
 	return batchIO{&batchReceiver{raw: raw, counters: counters}, newBatchSender(raw, counters, hasSegmentation)}

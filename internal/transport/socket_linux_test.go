@@ -12,9 +12,11 @@ import (
 
 func TestSocketSendsSinglePacketsWhenTheKernelRefusesSegmentation(t *testing.T) {
 	sender, receiver := startHost(t, transport.HostConfig{}), startHost(t, transport.HostConfig{})
-	sender.Socket.ControlDescriptor(func(descriptor int) { // Segmentation requires checksums.
-		testutil.CheckNoError(t, unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
-	})
+	raw, err := sender.Socket.GetRawConnection()
+	testutil.CheckNoError(t, err)
+	testutil.CheckNoError(t, raw.Control(func(descriptor uintptr) { // Segmentation requires checksums.
+		testutil.CheckNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
+	}))
 	packets := makePackets(slices.Repeat([]int{900, 900, 900, 400}, 5)...)
 	sender.sendPackets(receiver.getEndpoint(), packets...)
 	receiver.expectPackets(t, packets...)

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"net"
 	"net/netip"
@@ -27,103 +26,83 @@ const (
 	kernelSampleLifetime = 10 * time.Millisecond
 )
 
-// stream is one WebSocket connection and its send queue.
+// stream is one WebSocket connection and the packets that wait for its next flush.
 type stream struct {
 	address       netip.AddrPort
 	counters      *Counters
 	handlePackets func(packets []Packet)
 	ctx           context.Context
 	cancel        context.CancelFunc
-	wakeup        chan struct{}
-
-	// The machine's context owns these fields.
-	isUnflushed      bool
-	kernelBytes      int
-	kernelSampleTime time.Time
+	// isUnflushed belongs to the machine's context.
+	isUnflushed bool
 
 	mutex sync.Mutex
-	// queue holds framed packets that the writer has not taken. unwrittenBytes also counts those it has.
-	queue          []byte
-	unwrittenBytes int
-	// socket is the TCP connection beneath TLS, and nil until the stream is connected.
-	socket net.Conn
+	// queue holds framed packets.
+	queue []byte
+	// webSocket and the socket beneath it are nil until the stream is connected.
+	webSocket *websocket.Conn
+	socket    *streamSocket
 }
 
 func newStream(address netip.AddrPort, counters *Counters, handlePackets func(packets []Packet)) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &stream{address: address, counters: counters, handlePackets: handlePackets, ctx: ctx, cancel: cancel, wakeup: make(chan struct{}, 1)}
+	return &stream{address: address, counters: counters, handlePackets: handlePackets, ctx: ctx, cancel: cancel}
 }
 
 func (stream *stream) enqueuePacket(packet []byte) bool {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
-	framedBytes := packetLengthBytes + len(packet)
-	if stream.unwrittenBytes+framedBytes > maxQueuedBytes || len(packet) > maxDatagramBytes {
+	queuedBytes := len(stream.queue) + packetLengthBytes + len(packet)
+	if stream.socket != nil {
+		queuedBytes += stream.socket.getBacklogBytes()
+	}
+	if queuedBytes > maxQueuedBytes || len(packet) > maxDatagramBytes {
 		return false
 	}
 	stream.queue = append(binary.BigEndian.AppendUint16(stream.queue, uint16(len(packet))), packet...)
-	stream.unwrittenBytes += framedBytes
 	return true
 }
 
 func (stream *stream) getUnsentBytes() int {
 	stream.mutex.Lock()
-	unwrittenBytes, socket := stream.unwrittenBytes, stream.socket
-	stream.mutex.Unlock()
-	if socket != nil && time.Since(stream.kernelSampleTime) >= kernelSampleLifetime {
-		stream.kernelBytes, stream.kernelSampleTime = readKernelUnsentBytes(socket), time.Now()
+	defer stream.mutex.Unlock()
+	if stream.socket == nil {
+		return len(stream.queue)
 	}
-	return unwrittenBytes + stream.kernelBytes
+	return len(stream.queue) + stream.socket.getUnsentBytes()
+}
+
+// flushQueue passes the queue to the socket, in one system call and without blocking.
+func (stream *stream) flushQueue() {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	if stream.socket == nil {
+		return
+	}
+	stream.socket.setCorked(true)
+	for remainder := stream.queue; len(remainder) > 0; {
+		length := getMessageLength(remainder)
+		if stream.webSocket.Write(context.Background(), websocket.MessageBinary, remainder[:length]) != nil {
+			_ = stream.socket.Close() // The reader then fails, and ends the stream.
+			break
+		}
+		remainder = remainder[length:]
+	}
+	stream.socket.setCorked(false)
+	stream.queue = resetBuffer(stream.queue)
 }
 
 // serveConnection exchanges packets until either direction fails or the stream is canceled.
-func (stream *stream) serveConnection(webSocket *websocket.Conn, connection net.Conn) {
-	socket := connection
-	for tlsConnection, isTLS := socket.(*tls.Conn); isTLS; tlsConnection, isTLS = socket.(*tls.Conn) {
-		socket = tlsConnection.NetConn()
-	}
-	limitKernelQueue(socket)
+func (stream *stream) serveConnection(webSocket *websocket.Conn, socket *streamSocket) {
+	defer webSocket.CloseNow()
+	defer socket.Close()
+	defer context.AfterFunc(stream.ctx, func() { _ = socket.Close() })()
+	socket.enableBacklog()
 	stream.mutex.Lock()
-	stream.socket = socket
+	stream.webSocket, stream.socket = webSocket, socket
 	stream.mutex.Unlock()
-
-	ctx, cancel := context.WithCancel(stream.ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() {
-		// Closing the socket first interrupts blocked calls, and keeps TLS from waiting to send an alert.
-		_ = socket.Close()
-		_ = webSocket.CloseNow()
-	})
-	go func() {
-		defer cancel()
-		stream.writeMessages(ctx, webSocket, socket)
-	}()
+	stream.flushQueue()
 	stream.readMessages(webSocket, socket)
-}
-
-func (stream *stream) writeMessages(ctx context.Context, webSocket *websocket.Conn, socket net.Conn) {
-	var taken []byte
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-stream.wakeup:
-		}
-		stream.mutex.Lock()
-		taken, stream.queue = stream.queue, taken[:0]
-		stream.mutex.Unlock()
-		for remainder := taken; len(remainder) > 0; {
-			length := getMessageLength(remainder)
-			if socket.SetWriteDeadline(time.Now().Add(streamTimeout)) != nil ||
-				webSocket.Write(context.WithoutCancel(ctx), websocket.MessageBinary, remainder[:length]) != nil {
-				return
-			}
-			remainder = remainder[length:]
-			stream.mutex.Lock()
-			stream.unwrittenBytes -= length
-			stream.mutex.Unlock()
-		}
-	}
 }
 
 // getMessageLength returns the length of the longest run of whole packets of queue that fits a message.

@@ -4,13 +4,19 @@ package transport
 
 import "net"
 
-// sendBufferBytes bounds the backlog that readKernelUnsentBytes cannot see on this system.
+// sendBufferBytes bounds the kernel's queue, whose length this system does not report.
 const sendBufferBytes = 128 << 10
 
-func limitKernelQueue(socket net.Conn) {
-	if tcpSocket, isTCP := socket.(*net.TCPConn); isTCP {
-		_ = tcpSocket.SetWriteBuffer(sendBufferBytes) // A refusal leaves the system's default.
+// kernelQueue leaves all writing to the backlog's goroutine.
+type kernelQueue struct{}
+
+func newKernelQueue(connection net.Conn) *kernelQueue {
+	if socket, isTCP := unwrapTLS(connection).(*net.TCPConn); isTCP {
+		_ = socket.SetWriteBuffer(sendBufferBytes) // A refusal leaves the system's default.
 	}
+	return &kernelQueue{}
 }
 
-func readKernelUnsentBytes(net.Conn) int { return 0 }
+func (*kernelQueue) writeAvailable([]byte) int { return 0 }
+
+func (*kernelQueue) readUnsentBytes() int { return 0 }

@@ -2,7 +2,9 @@ package transport
 
 import (
 	"bufio"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -33,7 +35,8 @@ type StreamConfig struct {
 	// GetURL returns the WebSocket URL of the machine with a UDP address. If it is nil, no connection
 	// is opened and packets go only to clients of ServeHTTP.
 	GetURL func(address netip.AddrPort) (url string, isKnown bool)
-	// HTTPClient opens connections. If it is nil, http.DefaultClient does, which honors HTTPS_PROXY.
+	// HTTPClient supplies the *http.Transport whose dialer, proxy and TLS settings open connections. If
+	// it is nil, http.DefaultClient does, which honors HTTPS_PROXY.
 	HTTPClient *http.Client
 	// Logger may be nil.
 	Logger *slog.Logger
@@ -79,11 +82,11 @@ func (streams *Streams) SendPacket(destination netip.AddrPort, packet []byte) {
 	}
 }
 
-// Flush starts to write the queued packets, as one message per connection.
+// Flush writes the queued packets, with one system call per connection.
 func (streams *Streams) Flush() {
 	for _, target := range streams.unflushed {
 		target.isUnflushed = false
-		signalWakeup(target.wakeup)
+		target.flushQueue()
 	}
 	clear(streams.unflushed)
 	streams.unflushed = streams.unflushed[:0]
@@ -135,7 +138,7 @@ func (streams *Streams) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		http.Error(writer, fmt.Sprintf("connection count is at its limit of %d", maxStreamCount), http.StatusServiceUnavailable)
 		return
 	}
-	hijacker := &recordingHijacker{ResponseWriter: writer}
+	hijacker := &socketHijacker{ResponseWriter: writer}
 	webSocket, err := websocket.Accept(hijacker, request, &websocket.AcceptOptions{Subprotocols: []string{streamProtocol}})
 	if err != nil {
 		return // Accept has written the response.
@@ -147,20 +150,27 @@ func (streams *Streams) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	accepted := streams.addStream(unmapAddress(address))
 	go func() { // Returning from the handler releases the request's memory.
 		defer streams.removeStream(accepted)
-		accepted.serveConnection(webSocket, hijacker.connection)
+		accepted.serveConnection(webSocket, hijacker.socket)
 	}()
 }
 
-// recordingHijacker records the connection beneath a WebSocket, for its deadlines and kernel queue.
-type recordingHijacker struct {
+// socketHijacker finds the streamSocket beneath an HTTP connection, or puts one on top of it.
+type socketHijacker struct {
 	http.ResponseWriter
-	connection net.Conn
+	socket *streamSocket
 }
 
-func (hijacker *recordingHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+func (hijacker *socketHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	connection, buffers, err := http.NewResponseController(hijacker.ResponseWriter).Hijack()
-	hijacker.connection = connection
-	return connection, buffers, err
+	if err != nil {
+		return nil, nil, err
+	}
+	if hijacker.socket = findStreamSocket(connection); hijacker.socket == nil {
+		hijacker.socket = &streamSocket{Conn: connection}
+		connection = hijacker.socket
+	}
+	buffers.Writer.Reset(connection)
+	return connection, buffers, nil
 }
 
 // openStream starts to connect to the machine at address. It returns nil if the machine has no URL.
@@ -175,8 +185,8 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 	opened := streams.addStream(address)
 	go func() {
 		defer streams.removeStream(opened)
-		if webSocket, connection, err := dialWebSocket(opened.ctx, streams.config.HTTPClient, url); err == nil {
-			opened.serveConnection(webSocket, connection)
+		if webSocket, socket, err := dialWebSocket(opened.ctx, streams.config.HTTPClient, url); err == nil {
+			opened.serveConnection(webSocket, socket)
 		} else {
 			streams.config.Logger.Debug("TCP fallback failed to connect", "url", url, "error", err)
 		}
@@ -188,14 +198,32 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 	return opened
 }
 
-func dialWebSocket(ctx context.Context, client *http.Client, url string) (*websocket.Conn, net.Conn, error) {
-	var connection net.Conn
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { connection = info.Conn }}
+// dialWebSocket connects with a copy of client's transport that puts a streamSocket beneath TLS.
+func dialWebSocket(ctx context.Context, client *http.Client, url string) (*websocket.Conn, *streamSocket, error) {
+	transport, isCopyable := cmp.Or(cmp.Or(client, http.DefaultClient).Transport, http.DefaultTransport).(*http.Transport)
+	if !isCopyable {
+		return nil, nil, errors.New("the HTTP client's transport is not an *http.Transport")
+	}
+	dial := transport.DialContext
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
+	transport = transport.Clone()
+	defer transport.CloseIdleConnections()
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		connection, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &streamSocket{Conn: connection}, nil
+	}
+	var socket *streamSocket
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { socket = findStreamSocket(info.Conn) }}
 	ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(ctx, trace), dialTimeout)
 	defer cancel()
 	//nolint:bodyclose // The WebSocket owns the response body.
-	webSocket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: client, Subprotocols: []string{streamProtocol}})
-	return webSocket, connection, err
+	webSocket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{streamProtocol}})
+	return webSocket, socket, err
 }
 
 func (streams *Streams) getStream(address netip.AddrPort) *stream {

@@ -63,7 +63,16 @@ func (host *testHost) getUnsentBytes(destination node.Endpoint) (byteCount int) 
 	return byteCount
 }
 
-var serverConstructors = map[string]func(http.Handler) *httptest.Server{"plain": httptest.NewServer, "TLS": httptest.NewTLSServer}
+var serverConstructors = map[string]func(http.Handler) *httptest.Server{
+	"plain": httptest.NewServer, "TLS": newTLSServer, "TLS on another listener": httptest.NewTLSServer,
+}
+
+func newTLSServer(handler http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener, server.EnableHTTP2 = transport.NewStreamListener(server.Listener), true
+	server.StartTLS()
+	return server
+}
 
 func TestStreamCarriesPacketsBothWays(t *testing.T) {
 	for name, newServer := range serverConstructors {

@@ -1,0 +1,169 @@
+package transport
+
+import (
+	"crypto/tls"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+// maxBacklogBytes is reached only by replies to a client's pings, since packets stop at maxQueuedBytes.
+const maxBacklogBytes = maxQueuedBytes + 64<<10
+
+var errBacklogFull = errors.New("the connection's backlog is full")
+
+// NewStreamListener prepares the connections of listener for Streams.ServeHTTP. It is optional: beneath
+// TLS, it lets a machine write to a connection without waking a goroutine.
+func NewStreamListener(listener net.Listener) net.Listener { return streamListener{listener} }
+
+type streamListener struct{ net.Listener }
+
+func (listener streamListener) Accept() (net.Conn, error) {
+	connection, err := listener.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &streamSocket{Conn: connection}, nil
+}
+
+// streamSocket is a connection whose Write never blocks after enableBacklog. It writes what the kernel
+// accepts at once, and leaves the remainder to a goroutine that exists only while there is one.
+type streamSocket struct {
+	net.Conn
+
+	mutex sync.Mutex
+	// kernel is nil until enableBacklog.
+	kernel *kernelQueue
+	// isCorked makes Write collect its data for one system call.
+	isCorked bool
+	// backlog holds the bytes that writeBacklog has not taken, and takenBytes counts those that it has not written.
+	backlog    []byte
+	takenBytes int
+	hasWriter  bool
+	// kernelBytes was unsent in the kernel at kernelSampleTime.
+	kernelBytes      int
+	kernelSampleTime time.Time
+}
+
+// findStreamSocket returns the streamSocket that is connection or lies beneath its TLS layers, or nil.
+func findStreamSocket(connection net.Conn) *streamSocket {
+	socket, _ := unwrapTLS(connection).(*streamSocket)
+	return socket
+}
+
+func unwrapTLS(connection net.Conn) net.Conn {
+	if tlsConnection, isTLS := connection.(*tls.Conn); isTLS {
+		return unwrapTLS(tlsConnection.NetConn())
+	}
+	return connection
+}
+
+func (socket *streamSocket) enableBacklog() {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	socket.kernel = newKernelQueue(socket.Conn)
+}
+
+// Write implements net.Conn.
+func (socket *streamSocket) Write(data []byte) (int, error) {
+	socket.mutex.Lock()
+	if socket.kernel == nil {
+		socket.mutex.Unlock()
+		return socket.Conn.Write(data)
+	}
+	defer socket.mutex.Unlock()
+	if socket.takenBytes+len(socket.backlog)+len(data) > maxBacklogBytes {
+		return 0, errBacklogFull
+	}
+	socket.backlog = append(socket.backlog, data...)
+	socket.flushBacklog()
+	return len(data), nil
+}
+
+// Close closes the innermost connection, which interrupts blocked calls and sends no TLS alert.
+func (socket *streamSocket) Close() error { return unwrapTLS(socket.Conn).Close() }
+
+// CloseWrite lets the HTTP server deliver a refusal to a client that is still sending.
+func (socket *streamSocket) CloseWrite() error {
+	if closer, isCloser := socket.Conn.(interface{ CloseWrite() error }); isCloser {
+		return closer.CloseWrite()
+	}
+	return errors.ErrUnsupported
+}
+
+func (socket *streamSocket) setCorked(isCorked bool) {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	socket.isCorked = isCorked
+	socket.flushBacklog()
+}
+
+// flushBacklog needs the mutex.
+func (socket *streamSocket) flushBacklog() {
+	if socket.isCorked || socket.hasWriter || len(socket.backlog) == 0 {
+		return
+	}
+	writtenBytes := socket.kernel.writeAvailable(socket.backlog)
+	socket.kernelSampleTime = time.Time{}
+	if writtenBytes == len(socket.backlog) {
+		socket.backlog = resetBuffer(socket.backlog)
+		return
+	}
+	socket.backlog, socket.hasWriter = socket.backlog[writtenBytes:], true
+	go socket.writeBacklog()
+}
+
+// writeBacklog writes until the backlog is empty. It closes the connection on failure.
+func (socket *streamSocket) writeBacklog() {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	for len(socket.backlog) > 0 {
+		socket.takenBytes = min(len(socket.backlog), maxMessageBytes)
+		taken := socket.backlog[:socket.takenBytes]
+		socket.backlog = socket.backlog[socket.takenBytes:]
+		socket.mutex.Unlock()
+		err := socket.writeWithTimeout(taken)
+		socket.mutex.Lock()
+		socket.takenBytes, socket.kernelSampleTime = 0, time.Time{}
+		if err != nil {
+			_ = socket.Close() // The reader then fails, and ends the stream.
+			break
+		}
+	}
+	socket.backlog, socket.hasWriter = nil, false
+}
+
+func (socket *streamSocket) writeWithTimeout(data []byte) error {
+	if err := socket.SetWriteDeadline(time.Now().Add(streamTimeout)); err != nil {
+		return err
+	}
+	_, err := socket.Conn.Write(data)
+	return err
+}
+
+// getBacklogBytes returns the bytes that the kernel has not accepted.
+func (socket *streamSocket) getBacklogBytes() int {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	return socket.takenBytes + len(socket.backlog)
+}
+
+// getUnsentBytes returns the backlog and the bytes that the kernel has not transmitted. It asks the
+// kernel once after each write, and then periodically until the answer is 0.
+func (socket *streamSocket) getUnsentBytes() int {
+	socket.mutex.Lock()
+	defer socket.mutex.Unlock()
+	if socket.kernelSampleTime.IsZero() || socket.kernelBytes > 0 && time.Since(socket.kernelSampleTime) >= kernelSampleLifetime {
+		socket.kernelBytes, socket.kernelSampleTime = socket.kernel.readUnsentBytes(), time.Now()
+	}
+	return socket.takenBytes + len(socket.backlog) + socket.kernelBytes
+}
+
+// resetBuffer empties buffer, and releases it if a burst has enlarged it.
+func resetBuffer(buffer []byte) []byte {
+	if cap(buffer) > 2*maxMessageBytes {
+		return nil
+	}
+	return buffer[:0]
+}

@@ -37,6 +37,11 @@ func (loop *loop) ForwardPacket(at time.Duration, packet *link.Packet) {
 
 func (loop *loop) sendArrival(hop link.Hop, sent arrival) {
 	worker := loop.worker
+	loop.statistics.SentCount++
+	if target := worker.hosts[hop.Owner]; target != nil && target.server != nil && worker.hosts[hop.Peer].server != nil {
+		target.loop.postPacket(sent) // It crosses the real sockets of both server processes anyway.
+		return
+	}
 	encoded := binary.BigEndian.AppendUint32(loop.output.getBuffer(), uint32(worker.runID))
 	encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(sent.at)), 0)
 	if sent.isForwarded {
@@ -44,7 +49,6 @@ func (loop *loop) sendArrival(hop link.Hop, sent arrival) {
 	}
 	encoded = link.AppendPacket(encoded, sent.packet)
 	sent.packet.Release()
-	loop.statistics.SentCount++
 	if hop.IsStream {
 		worker.peers.sendMessage(worker.placement.Workers[hop.Owner], packetMessage, encoded)
 	} else {

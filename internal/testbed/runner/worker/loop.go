@@ -17,12 +17,13 @@ import (
 )
 
 const (
-	// A loop starts at most one iteration per interval, so that one wakeup serves many packets. A packet
-	// reaches its socket milliseconds before it is due, unless it is from a server process.
-	clientLoopInterval = time.Millisecond
-	serverLoopInterval = 250 * time.Microsecond
-	maxSleep           = time.Second
-	maxReadyCount      = 1024
+	// A loop starts at most one iteration per interval, so that one wakeup serves many packets, here and
+	// in the server processes. A packet reaches its socket milliseconds before it is due, unless it is
+	// from a server process; a worker with nothing but one server can afford the shorter interval.
+	loopInterval          = time.Millisecond
+	dedicatedLoopInterval = 250 * time.Microsecond
+	maxSleep              = time.Second
+	maxReadyCount         = 1024
 	// maxBatchesPerSocket keeps one busy socket from delaying the rest of an iteration.
 	maxBatchesPerSocket = 16
 )
@@ -92,7 +93,7 @@ func (loop *loop) postTask(task func()) {
 	loop.signalFirstItem()
 }
 
-// postPacket hands over a packet that came through a TCP connection.
+// postPacket hands over a packet that did not come through its host's socket.
 func (loop *loop) postPacket(posted arrival) {
 	loop.inboxMutex.Lock()
 	defer loop.inboxMutex.Unlock()
@@ -116,8 +117,10 @@ func (loop *loop) readClock() time.Duration {
 func (loop *loop) serveEvents() {
 	ready := make([]unix.EpollEvent, maxReadyCount)
 	for !loop.isStopRequested {
-		timeout := min(max(loop.queue.getNextTime()-loop.readClock(), 0), maxSleep)
-		readyCount, err := unix.EpollWait(loop.poller, ready, int((timeout+time.Millisecond-1)/time.Millisecond))
+		readyCount, err := pollSockets(loop.poller, ready), error(nil)
+		if idleTime := loop.queue.getNextTime() - loop.readClock(); readyCount == 0 && idleTime > 0 {
+			readyCount, err = unix.EpollWait(loop.poller, ready, int((min(idleTime, maxSleep)+time.Millisecond-1)/time.Millisecond))
+		}
 		if err != nil && !errors.Is(err, unix.EINTR) {
 			loop.worker.noteProblem(fmt.Errorf("wait for sockets: %w", err))
 			return
@@ -125,8 +128,7 @@ func (loop *loop) serveEvents() {
 		start := loop.readClock()
 		loop.runIteration(ready[:max(readyCount, 0)])
 		if remainder := start + loop.interval - loop.readClock(); remainder > 0 && readyCount < maxReadyCount {
-			duration := unix.NsecToTimespec(int64(remainder))
-			_ = unix.Nanosleep(&duration, nil) // A signal only shortens the pause.
+			sleepBriefly(remainder)
 		}
 	}
 }

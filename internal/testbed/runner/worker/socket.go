@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -76,7 +77,7 @@ func newBatch() *batch {
 // transferMessages makes a system call on the messages from first up to end, and returns how many it
 // transferred. An error, such as an empty or full buffer or a refused port, transfers none.
 func (batch *batch) transferMessages(call uintptr, descriptor, first, end int) int {
-	//nolint:gosec // The kernel's interface takes a pointer; the socket is non-blocking, as RawSyscall6 requires.
+	// The socket is non-blocking, so the call needs no hand-over of the processor.
 	count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(&batch.headers[first])), uintptr(end-first), 0, 0, 0)
 	if errno != 0 {
 		return 0
@@ -111,7 +112,6 @@ func (batch *batch) addDatagram(descriptor int, destination netip.AddrPort, data
 	header.Name, header.Namelen = nil, 0
 	if destination.IsValid() {
 		batch.addresses[index] = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: convertToNetworkOrder(destination.Port()), Addr: destination.Addr().As4()}
-		//nolint:gosec // The kernel's interface takes the address as bytes.
 		header.Name, header.Namelen = (*byte)(unsafe.Pointer(&batch.addresses[index])), unix.SizeofSockaddrInet4
 	}
 }
@@ -131,4 +131,20 @@ func (batch *batch) flushDatagrams() {
 		first += max(batch.transferMessages(unix.SYS_SENDMMSG, batch.descriptors[first], first, end), 1)
 	}
 	batch.count = 0
+}
+
+// pollSockets is epoll_wait without a timeout. Like sleepBriefly, it keeps the goroutine's processor:
+// handing that to another thread and back costs more than the work of a typical iteration.
+func pollSockets(poller int, ready []unix.EpollEvent) (readyCount int) {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(poller), uintptr(unsafe.Pointer(&ready[0])), uintptr(len(ready)), 0, 0, 0)
+	if errno != 0 {
+		return 0
+	}
+	return int(count)
+}
+
+// sleepBriefly returns after duration, or earlier on a signal, which is how the runtime preempts it.
+func sleepBriefly(duration time.Duration) {
+	timeout := unix.NsecToTimespec(int64(duration))
+	_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&timeout)), 0, 0)
 }

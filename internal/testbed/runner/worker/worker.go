@@ -33,6 +33,7 @@ const (
 	clientsPerLoop = 25
 	// garbageCollectionPercent trades memory for fewer collections, which delay the loops.
 	garbageCollectionPercent = 400
+	spareProcessorCount      = 3
 	maxProblemCount          = 10
 	directoryMode            = 0o750
 )
@@ -179,10 +180,14 @@ func (worker *worker) openHosts() error {
 	clientLoopCount := min((len(hosts)-serverCount+clientsPerLoop-1)/clientsPerLoop, runtime.GOMAXPROCS(0))
 	// The servers of a region share a loop, since they share the backbone's queues.
 	loopsByKey := map[int]*loop{}
+	interval := loopInterval
+	if len(hosts) == 1 && serverCount == 1 {
+		interval = dedicatedLoopInterval
+	}
 	for slot, host := range hosts {
-		key, interval := slot%max(clientLoopCount, 1), clientLoopInterval
+		key := slot % max(clientLoopCount, 1)
 		if slot < serverCount {
-			key, interval = -1-int(worker.Plan.Servers[host].Region), serverLoopInterval
+			key = -1 - int(worker.Plan.Servers[host].Region)
 		}
 		if loopsByKey[key] == nil {
 			created, err := newLoop(worker, interval)
@@ -195,6 +200,8 @@ func (worker *worker) openHosts() error {
 			return err
 		}
 	}
+	// A busy loop keeps its processor while it sleeps, so the other goroutines need some more.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(worker.loops)+spareProcessorCount))
 	return worker.writeServerConfigurations()
 }
 
@@ -280,7 +287,7 @@ func (worker *worker) getStatistics() part.Statistics {
 	var usage unix.Rusage
 	worker.noteProblem(unix.Getrusage(unix.RUSAGE_SELF, &usage))
 	total := part.Statistics{
-		Worker: worker.Index, ServerCount: len(worker.servers), CoreCount: runtime.GOMAXPROCS(0),
+		Worker: worker.Index, ServerCount: len(worker.servers), CoreCount: runtime.NumCPU(),
 		CPUSeconds:      time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		ClockErrorBound: time.Duration(worker.clock.errorBound.Load()).Seconds() * 1000,
 	}

@@ -3,6 +3,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -175,16 +176,18 @@ func (job *exportJob) runWorkers(count int, work func(index int) error) error {
 	group.SetLimit(min(runtime.GOMAXPROCS(0), maxWorkerCount))
 	for index := range count {
 		group.Go(func() error {
-			if job.ctx.Err() != nil {
-				return nil
+			err := job.ctx.Err()
+			if err == nil {
+				err = work(index)
 			}
-			if err := work(index); err != nil {
+			if err != nil {
 				job.fail(err)
 			}
-			return nil
+			return err
 		})
 	}
-	return errors.Join(group.Wait(), context.Cause(job.ctx))
+	err := group.Wait()
+	return cmp.Or(context.Cause(job.ctx), err)
 }
 
 func (job *exportJob) sortChunks() error {

@@ -42,7 +42,7 @@ func findToneOnsets(t *testing.T, directory, name string) (onsets []time.Duratio
 func findWhiteOnsets(t *testing.T, directory, name string) (onsets []time.Duration) {
 	lumas := runProgram(t, directory, "ffmpeg", "-filter_threads", "1", "-i", name, "-an", "-fps_mode", "passthrough", "-enc_time_base", "1:1000", "-s", "1x1", "-pix_fmt", "gray", "-f", "rawvideo", "-")
 	var times []time.Duration
-	for _, field := range strings.Fields(string(runProgram(t, directory, "ffprobe", "-select_streams", "v", "-show_entries", "packet=pts_time", "-of", "csv=p=0", name))) {
+	for field := range strings.FieldsSeq(string(runProgram(t, directory, "ffprobe", "-select_streams", "v", "-show_entries", "packet=pts_time", "-of", "csv=p=0", name))) {
 		frameTime, err := time.ParseDuration(strings.TrimSuffix(field, ",") + "s")
 		testutil.CheckNoError(t, err)
 		times = append(times, frameTime)

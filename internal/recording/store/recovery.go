@@ -35,9 +35,10 @@ func (store *Store) listFiles() {
 			}
 			log := store.getMeeting(name.Meeting)
 			log.nextSequence = max(log.nextSequence, name.Sequence+1)
-			if name.Type == segment.TombstoneFile {
+			switch name.Type {
+			case segment.TombstoneFile:
 				store.deleteLog(log, func(error) {}) // Completes a deletion that a crash interrupted.
-			} else if name.Type == segment.SegmentFile {
+			case segment.SegmentFile:
 				stored = append(stored, storedSegment{name: name, sizeBytes: info.SizeBytes})
 			}
 		}

@@ -1,0 +1,211 @@
+package recording_test
+
+import (
+	"crypto/ed25519"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording/archive"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/recordingtest"
+	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
+)
+
+var authorityKey = ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+
+// httpServer is the mailbox and the files of a simulated server behind a real HTTP listener.
+type httpServer struct {
+	lock   *sync.Mutex
+	region *recordingtest.Region
+	server *recordingtest.Server
+}
+
+// Post runs task, and then the disk requests that it made.
+func (adapter httpServer) Post(task func(now clock.Instant)) {
+	adapter.lock.Lock()
+	defer adapter.lock.Unlock()
+	adapter.server.CallMachine(func() { task(adapter.region.Now) })
+	adapter.region.RunFor(10 * time.Millisecond)
+}
+
+func (adapter httpServer) Open(name string) (fs.File, error) {
+	adapter.lock.Lock()
+	defer adapter.lock.Unlock()
+	return adapter.server.Disk.TakeSnapshot().GetFS().Open(name)
+}
+
+// serveRecordings starts the HTTP API of the running servers. The others' URLs answer 404.
+func (run *meeting) serveRecordings(role auth.Role, tokenMeeting string) []archive.ServerSource {
+	run.Deployment.AuthorityKey = ed25519.PublicKey(authorityKey[ed25519.SeedSize:])
+	var lock sync.Mutex
+	for index, server := range run.Servers {
+		adapter, handler := httpServer{lock: &lock, region: run.Region, server: server}, http.NotFoundHandler()
+		if server.IsRunning() {
+			handler = archive.NewHandler(archive.HandlerConfig{
+				Deployment: run.Deployment, ID: deployment.ServerID{Index: uint8(index)}, Suite: suite.Standard{},
+				Files: adapter, Store: server.Store, Mailbox: adapter, Logger: slog.New(slog.DiscardHandler),
+			})
+		}
+		listener := httptest.NewServer(handler)
+		run.t.Cleanup(listener.Close)
+		run.Deployment.Regions[0].Servers[index].URL = listener.URL
+	}
+	claims := auth.Claims{Meeting: tokenMeeting, Subject: "user@example.com", Role: role, Expiry: time.Now().Add(time.Hour)}
+	if role == auth.Speaker {
+		claims.Speaker = 1
+	}
+	token, err := auth.IssueToken(suite.Standard{}, authorityKey, claims)
+	testutil.CheckNoError(run.t, err)
+	return archive.GetServerSources(run.Deployment, token, http.DefaultClient)
+}
+
+func toSources(servers []archive.ServerSource) (sources []archive.Source) {
+	for _, server := range servers {
+		sources = append(sources, server)
+	}
+	return sources
+}
+
+func (run *meeting) getDirectorySources(indexes ...int) (sources []archive.Source) {
+	for _, index := range indexes {
+		sources = append(sources, archive.DirectorySource{Files: run.GetDirectories()[index]})
+	}
+	return sources
+}
+
+func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
+	getServers := func(run *meeting) []archive.Source { return toSources(run.serveRecordings(auth.Producer, "all-hands")) }
+	emptyDisk := func(server *recordingtest.Server) {
+		server.ReplaceDisk(nil)
+		server.StartProcess()
+	}
+	testCases := []struct {
+		name               string
+		getSources         func(run *meeting) []archive.Source
+		expectedStates     string
+		expectedIsComplete bool
+	}{
+		{"all running", getServers, "reconciled reconciled reconciled", true},
+		{"one gone", func(run *meeting) []archive.Source {
+			run.Servers[0].KillProcess()
+			return getServers(run)
+		}, "missing reconciled reconciled", true},
+		{"one stale", func(run *meeting) []archive.Source {
+			emptyDisk(run.Servers[0])
+			return getServers(run)
+		}, "unconfirmed reconciled reconciled", true},
+		{"one gone and one stale", func(run *meeting) []archive.Source {
+			run.Servers[0].KillProcess()
+			emptyDisk(run.Servers[1])
+			run.RunFor(5 * time.Second)
+			return getServers(run)
+		}, "missing unconfirmed reconciled", false},
+		{"all directories", func(run *meeting) []archive.Source { return run.getDirectorySources(0, 1, 2) }, "unconfirmed unconfirmed unconfirmed", true},
+		{"one directory twice", func(run *meeting) []archive.Source { return run.getDirectorySources(1, 1, 2) }, "missing unconfirmed unconfirmed", false},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			run := startMeeting(t, 10, 3, 2, 1100)
+			run.LossShare = 0.01
+			run.RunFor(14 * time.Second)
+			run.finishPublishing(time.Second)
+			found, report := run.readArchive(testCase.getSources(run))
+			run.requireSubset("exported chunks", run.published, found)
+			var states []string
+			for _, server := range report.Servers {
+				states = append(states, string(server.State))
+			}
+			if strings.Join(states, " ") != testCase.expectedStates || report.IsComplete != testCase.expectedIsComplete || report.GapChunkCount != 0 {
+				t.Errorf("report is %+v, expected states %q, IsComplete %t and no gaps", report, testCase.expectedStates, testCase.expectedIsComplete)
+			}
+		})
+	}
+}
+
+func (run *meeting) readArchive(sources []archive.Source) (found ranges.Set, report archive.Report) {
+	recording, err := archive.Open(run.t.Context(), "all-hands", sources)
+	testutil.CheckNoError(run.t, err)
+	report, err = recording.ReadChunks(run.t.Context(), func(chunk media.Chunk) error {
+		if found.HasCounter(chunk.Stream, chunk.Counter) || !slices.Equal(chunk.Body, run.bodies[chunk.Stream][chunk.Counter]) {
+			run.t.Fatalf("chunk %d of %v is repeated or wrong, expected the published body once", chunk.Counter, chunk.Stream)
+		}
+		found.AddCounter(chunk.Stream, chunk.Counter)
+		return nil
+	})
+	testutil.CheckNoError(run.t, err)
+	return found, report
+}
+
+func TestArchiveReplacesCorruptRecordsFromAnotherServer(t *testing.T) {
+	run := startMeeting(t, 11, 2, 2, 1100)
+	run.RunFor(14 * time.Second)
+	run.finishPublishing(time.Second)
+	name := segment.FileName{Meeting: segment.GetMeetingID("all-hands"), Type: segment.SegmentFile}.String()
+	for index, server := range run.Servers {
+		snapshot := server.Disk.TakeSnapshot()
+		snapshot[name] = slices.Clone(snapshot[name])
+		clear(snapshot[name][50_000:60_000])
+		server.ReplaceDisk(snapshot)
+		found, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
+		hasIntactCopy := index == 0
+		if slices.Equal(found, run.published) != hasIntactCopy || report.IsComplete != hasIntactCopy {
+			t.Errorf("with %d of 2 copies corrupt the report is %+v, expected IsComplete %t", index+1, report, hasIntactCopy)
+		}
+	}
+}
+
+func TestOnlyProducersAndOperatorsReachRecordings(t *testing.T) {
+	run := startMeeting(t, 12, 2, 1, 100)
+	run.RunFor(time.Second)
+	run.finishPublishing(6 * time.Second)
+	name := segment.FileName{Meeting: segment.GetMeetingID("all-hands"), Type: segment.SegmentFile}.String()
+	forged := run.serveRecordings(auth.Operator, "all-hands")[0]
+	forged.Token = forged.Token[:len(forged.Token)-4]
+	otherProducer := run.serveRecordings(auth.Producer, "other")[0]
+	for _, source := range []archive.ServerSource{run.serveRecordings(auth.Attendee, "all-hands")[0], run.serveRecordings(auth.Speaker, "all-hands")[0], otherProducer, forged} {
+		for _, route := range [][2]string{{http.MethodGet, "all-hands"}, {http.MethodGet, "all-hands/" + name}, {http.MethodDelete, "all-hands"}} {
+			request, err := http.NewRequestWithContext(t.Context(), route[0], source.URL+archive.PathPrefix+route[1], nil)
+			testutil.CheckNoError(t, err)
+			request.Header.Set("Authorization", "Bearer "+source.Token)
+			response, err := source.Client.Do(request)
+			testutil.CheckNoError(t, err)
+			testutil.CheckNoError(t, response.Body.Close())
+			if response.StatusCode != http.StatusForbidden && response.StatusCode != http.StatusUnauthorized {
+				t.Errorf("%s with token %s: status is %d, expected 401 or 403", route, source.Token, response.StatusCode)
+			}
+		}
+	}
+	for _, foreignName := range []string{name, segment.IdentityFileName} {
+		_, err := otherProducer.ReadSegment(t.Context(), "other", foreignName)
+		testutil.CheckError(t, err, "404")
+	}
+}
+
+func TestDeleteMeetingOverHTTP(t *testing.T) {
+	run := startMeeting(t, 13, 3, 1, 100)
+	run.RunFor(time.Second)
+	testutil.CheckError(t, archive.DeleteMeeting(t.Context(), "all-hands", run.serveRecordings(auth.Operator, "any")), "still being recorded")
+	run.finishPublishing(6 * time.Second)
+	run.Servers[2].KillProcess()
+	servers := run.serveRecordings(auth.Operator, "any")
+	testutil.CheckError(t, archive.DeleteMeeting(t.Context(), "all-hnads", servers), `no source holds a recording of meeting "all-hnads"`)
+	testutil.CheckError(t, archive.DeleteMeeting(t.Context(), "all-hands", servers), "did not confirm", "europe-3")
+	run.Servers[2].StartProcess()
+	servers = run.serveRecordings(auth.Operator, "any")
+	testutil.CheckNoError(t, archive.DeleteMeeting(t.Context(), "all-hands", servers))
+	_, err := archive.Open(t.Context(), "all-hands", toSources(servers))
+	testutil.CheckError(t, err, "was deleted")
+}

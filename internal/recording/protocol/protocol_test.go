@@ -1,0 +1,75 @@
+package protocol_test
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/protocol"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+func getExampleMessages(set ranges.Set) []protocol.Message {
+	chunk := media.Chunk{Stream: set[0].Stream, Counter: 7, Body: make([]byte, media.MaxBodyBytes)}
+	return []protocol.Message{
+		protocol.Poll{SendTime: 1, Chunks: set},
+		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:]},
+		protocol.Resend{Chunk: chunk},
+		protocol.ListRequest{RequestID: 3, Cursor: protocol.Cursor{Meeting: 4, Stream: chunk.Stream, Counter: 5}},
+		protocol.ListReply{RequestID: 6, Meeting: 7, HasMoreMeetings: true, Chunks: set},
+		protocol.FetchRequest{RequestID: 8, Meeting: 9, IsNewestFirst: true, Chunks: set},
+		protocol.Repair{Meeting: 10, Chunk: chunk},
+		protocol.FetchReply{RequestID: 11, HasChunks: true},
+	}
+}
+
+func newSet(streamCount int) (set ranges.Set) {
+	for index := range streamCount {
+		set.AddRange(ranges.Range{Stream: media.StreamID{Speaker: 3, Kind: media.MainVideo, Epoch: media.Epoch(index)}, First: 1 << 30, End: math.MaxUint32})
+	}
+	return set
+}
+
+func TestMessagesRoundTripAndRefuseTruncation(t *testing.T) {
+	for _, expected := range getExampleMessages(newSet(3)) {
+		encoded := expected.AppendEncoding(nil)
+		if actual, err := protocol.ParseMessage(encoded); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Errorf("round trip returned %+v and error %v, expected %+v", actual, err, expected)
+		}
+		for length := range min(len(encoded), 15) {
+			if actual, err := protocol.ParseMessage(encoded[:length]); err == nil {
+				t.Errorf("%x parses as %+v, expected an error", encoded[:length], actual)
+			}
+		}
+	}
+}
+
+func TestLargeSetsAreCutToOneDatagram(t *testing.T) {
+	for _, message := range getExampleMessages(newSet(1000)) {
+		encoded := message.AppendEncoding(nil)
+		parsed, err := protocol.ParseMessage(encoded)
+		if err != nil || len(encoded) > recording.MaxMessageBytes {
+			t.Errorf("%T has %d bytes and error %v, expected at most %d and none", message, len(encoded), err, recording.MaxMessageBytes)
+		}
+		if page, isPage := parsed.(protocol.ListReply); isPage && !page.HasMoreChunks {
+			t.Errorf("a page with %d of 1000 ranges has no HasMoreChunks, expected it", len(page.Chunks))
+		}
+	}
+}
+
+func FuzzParseMessage(f *testing.F) {
+	for _, message := range getExampleMessages(newSet(3)) {
+		f.Add(message.AppendEncoding(nil))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		expected, err := protocol.ParseMessage(data)
+		if err != nil || len(data) > recording.MaxMessageBytes/3 { // A longer set may be cut.
+			return
+		}
+		if actual, err := protocol.ParseMessage(expected.AppendEncoding(nil)); err != nil || !reflect.DeepEqual(actual, expected) {
+			t.Fatalf("round trip returned %+v and error %v, expected %+v", actual, err, expected)
+		}
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"regexp"
 	"runtime/pprof"
+	"time"
 
 	"example.com/meshrelay/internal/testbed/report"
 	"example.com/meshrelay/internal/testbed/simulator"
@@ -13,9 +14,10 @@ import (
 
 type benchSimulateCommand struct {
 	benchFlags
-	LogNodes    *regexp.Regexp `help:"Log the nodes whose name matches, such as server-europe-0, speaker-3 or attendee-17, at --log-level." placeholder:"REGEXP"`
-	CPUProfile  string         `name:"cpuprofile" help:"Write a CPU profile." placeholder:"FILE" type:"path"`
-	HeapProfile string         `name:"memprofile" help:"Write a heap profile, taken at the end of the measured time." placeholder:"FILE" type:"path"`
+	LogNodes         *regexp.Regexp `help:"Log the nodes whose name matches, such as server-europe-0, speaker-3 or attendee-17, at --log-level." placeholder:"REGEXP"`
+	SegmentRetention time.Duration  `help:"For long meetings without server faults: check recording segments older than this early, and free them." placeholder:"D"`
+	CPUProfile       string         `name:"cpuprofile" help:"Write a CPU profile." placeholder:"FILE" type:"path"`
+	HeapProfile      string         `name:"memprofile" help:"Write a heap profile, taken at the end of the measured time." placeholder:"FILE" type:"path"`
 }
 
 // Run simulates the scenario and writes its report.
@@ -24,7 +26,7 @@ func (command *benchSimulateCommand) Run(ctx context.Context, logger *slog.Logge
 	if err != nil {
 		return err
 	}
-	options := simulator.Options{Plan: run, Settings: relaySettings, LogNodes: command.LogNodes}
+	options := simulator.Options{Plan: run, Settings: relaySettings, LogNodes: command.LogNodes, SegmentRetention: command.SegmentRetention}
 	if command.LogNodes != nil {
 		options.Logger = logger
 	}

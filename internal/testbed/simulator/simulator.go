@@ -6,15 +6,12 @@ package simulator
 import (
 	"context"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"regexp"
 	"runtime"
 	"slices"
 	"time"
 
-	"example.com/meshrelay/internal/media"
-	"example.com/meshrelay/internal/recording/archive"
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
@@ -52,6 +49,9 @@ type Options struct {
 	SpareSpeakers []int
 	// CanMisbehave lets Faults call Node.SetMisbehavior. It costs time per packet.
 	CanMisbehave bool
+	// SegmentRetention, if not 0, bounds the memory of a long run. A recording segment that has not grown
+	// for so long is checked at once and its contents are dropped. A later use of it fails the run.
+	SegmentRetention time.Duration
 
 	// Logger receives the logs of the nodes whose name matches LogNodes, or of all if that is nil.
 	Logger   *slog.Logger
@@ -98,6 +98,8 @@ type Simulation struct {
 	shards      []*shard
 	// nodes is indexed by host.
 	nodes []Node
+	// releaseError is the first error of reading a segment before the end of the run.
+	releaseError error
 }
 
 // Run simulates a meeting and checks it. An error means that the run did not finish; violations are in
@@ -107,6 +109,7 @@ func Run(ctx context.Context, options Options) (*Outcome, error) {
 	if err != nil {
 		return nil, err
 	}
+	simulation.scheduleSegmentRelease(ctx)
 	workerCount := options.WorkerCount
 	if workerCount == 0 {
 		workerCount = runtime.GOMAXPROCS(0)
@@ -195,32 +198,6 @@ func (simulation *Simulation) getProgress(now time.Duration) Progress {
 		progress.PacketCount += shard.observer.PacketCount
 	}
 	return progress
-}
-
-// checkRecording passes the checker what an export from the running servers would hold. A region with
-// several servers down is exported after their restart, since only one crash is promised.
-func (simulation *Simulation) checkRecording(ctx context.Context) error {
-	run := simulation.options.Plan
-	downCounts := make([]int, len(run.Scenario.Regions))
-	for host, server := range run.Servers {
-		if !simulation.nodes[host].IsRunning() {
-			downCounts[server.Region]++
-		}
-	}
-	var directories []fs.FS
-	for host, server := range run.Servers {
-		if target := &simulation.nodes[host]; target.IsRunning() || downCounts[server.Region] > 1 {
-			directories = append(directories, target.disk.TakeSnapshot().GetFS())
-		}
-	}
-	err := archive.ReadDirectories(ctx, provision.MeetingName, directories, func(chunk media.Chunk) error {
-		simulation.shards[0].checker.NoteRecordedChunk(chunk)
-		return nil
-	})
-	if err != nil {
-		return fmt.Errorf("read simulated recording: %w", err)
-	}
-	return nil
 }
 
 func (simulation *Simulation) evaluateRun() *Outcome {

@@ -45,6 +45,9 @@ type Disk struct {
 	files  map[string]*file
 	// removed holds the durable contents of the files that were removed since the last sync.
 	removed map[string][]byte
+	// released holds the names of the files that ReleaseFile has dropped.
+	released     map[string]bool
+	releaseError error
 }
 
 // Snapshot is the contents of every file at one time. It is immutable.
@@ -52,7 +55,7 @@ type Snapshot map[string][]byte
 
 // New returns an empty disk.
 func New(random *rand.Rand) *Disk {
-	return &Disk{random: random, files: map[string]*file{}, removed: map[string][]byte{}}
+	return &Disk{random: random, files: map[string]*file{}, removed: map[string][]byte{}, released: map[string]bool{}}
 }
 
 // DrawLatency returns how long request takes.
@@ -66,6 +69,9 @@ func (disk *Disk) DrawLatency(request *node.DiskRequest) time.Duration {
 
 // ExecuteRequest applies request at once. It copies request.Data.
 func (disk *Disk) ExecuteRequest(request *node.DiskRequest) node.DiskResult {
+	if disk.released[request.Name] || request.Operation == node.DiskList && len(disk.released) > 0 {
+		disk.releaseError = fmt.Errorf("disk operation %d on %q needs a file that was released", request.Operation, request.Name)
+	}
 	target := disk.files[request.Name]
 	switch request.Operation {
 	case node.DiskList:
@@ -166,6 +172,15 @@ func (disk *Disk) CutPower() {
 	maps.Copy(survivors, disk.removed)
 	disk.RestoreSnapshot(survivors)
 }
+
+// ReleaseFile frees the memory of a file that the program is not expected to use again.
+func (disk *Disk) ReleaseFile(name string) {
+	delete(disk.files, name)
+	disk.released[name] = true
+}
+
+// GetReleaseError returns an error if a request has needed a released file, so that its result was wrong.
+func (disk *Disk) GetReleaseError() error { return disk.releaseError }
 
 // TakeSnapshot returns the current contents, durable or not.
 func (disk *Disk) TakeSnapshot() Snapshot {

@@ -9,7 +9,7 @@ for target in "$@"; do
 	os=${target%/*} arch=${target#*/}
 	name=meshrelay-$version-$os-$arch
 	mkdir -p "dist/$name"
-	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -trimpath -ldflags=-s -o "dist/$name/" ./cmd/meshrelay
+	CGO_ENABLED=0 GOOS=$os GOARCH=$arch go build -buildvcs=auto -trimpath -ldflags=-s -o "dist/$name/" ./cmd/meshrelay
 	cp -R docs "dist/$name/"
 	cp packaging/agent.yaml "dist/$name/agent.example.yaml"
 	case $os in

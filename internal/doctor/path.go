@@ -23,7 +23,7 @@ func (paths *pathResults) checkServer(server *deployment.Server, isWebReachable,
 			severity = Warning
 		}
 		findings = append(findings, newFinding(severity, "udp",
-			"Check that the server runs, and allow UDP to its ports and the replies in each firewall on the path. Without UDP a participant uses the TCP fallback, and servers must send it every byte.",
+			"Check that the server runs, and allow UDP to its ports and the replies in each firewall on the path. On a server with several addresses, set listen.ingest and listen.cells. Without UDP a participant uses the TCP fallback, and servers must send it every byte.",
 			"%s: no reply from %v", server.Name, silentUDP))
 	case len(paths.mtu.listSilent(addresses)) > 0:
 		findings = append(findings, newFinding(Failed, "udp",
@@ -64,6 +64,8 @@ func (paths *pathResults) checkNAT() []Finding {
 		return []Finding{newFinding(Warning, "nat",
 			"Turn on endpoint-independent mapping (also called persistent or cone NAT) for UDP, or exclude the meeting from the VPN. Until then this machine pairs only with peers on its own network or without a NAT.",
 			"symmetric: the servers see %d addresses for one socket, such as %v and %v", len(observed), observed[0], observed[1])}
+	case len(paths.udp.replies) == 1:
+		return []Finding{newFinding(Warning, "nat", "Run this check again when at least two server ports answer.", "unknown type: %v is mapped to %v", local, observed[0])}
 	case len(serverIPs) == 1:
 		return []Finding{newFinding(Passed, "nat", "", "probably cone: %v is mapped to %v, but only one server address answered", local, observed[0])}
 	default:

@@ -201,6 +201,9 @@ func (attendee *Attendee) SkipChunks(_ clock.Instant, skip media.Skip) {
 		}
 		attendee.addViolation(violation, attendee.shard.getTime(), "skipped %v from counter %d to %d, expected a skip from counter %d", skip.Stream, skip.FirstCounter, skip.EndCounter, position.nextCounter)
 	}
+	if skip.Stream.Kind == media.Audio {
+		attendee.shard.getCurrentSecond(attendee.record.Host)[audioSkips]++
+	}
 	position.nextCounter = max(position.nextCounter, skip.EndCounter)
 }
 

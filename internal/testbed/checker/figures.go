@@ -128,6 +128,7 @@ func (audience *audience) computeFigures() Figures {
 		MainNeverPlayed:      getRatio(max(total[mainOwed]-total[mainOnTime]-total[mainLate]-total[mainUndecodable], 0), total[mainOwed]),
 		EgressBytes:          total[egressBytes],
 		DeliveredBytes:       total[deliveredBytes],
+		AudioSkipCount:       total[audioSkips],
 		ChunkRequestCount:    total[chunkRequests],
 		RescueRequestCount:   total[rescueRequests],
 		RefusalCount:         total[rescueRefusals],

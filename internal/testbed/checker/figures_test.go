@@ -89,6 +89,7 @@ func TestSkippedAudioIsAMiss(t *testing.T) {
 	total := h.evaluateRun().Total
 	checkOnTime(t, total, 1-21.0/(2*owedAudio), 1, 1, 1)
 	checkFigure(t, "good_audio_attendee_share", total.GoodAudioAttendeeShare, 0.5, 0)
+	checkFigure(t, "audio_skip_count", checker.Figure(total.AudioSkipCount), 1, 0)
 	checkFigure(t, "longest_audio_gap_ms", checker.Figure(total.LongestAudioGap), 220, 0)
 	checkFigure(t, "worst_audio_attendee", total.WorstAudio.OnTime, 1-11.0/owedAudio, 0)
 }

@@ -216,8 +216,10 @@ func (h *history) publishFrame(speaker media.SpeakerID, frame media.Frame) error
 
 func (h *history) runToEnd() {
 	for ; h.now < h.meeting.GetEndTime(); h.now += step {
-		for index := 0; index < len(h.tasks[h.now]); index++ {
-			h.tasks[h.now][index]()
+		for len(h.tasks[h.now]) > 0 {
+			task := h.tasks[h.now][0]
+			h.tasks[h.now] = h.tasks[h.now][1:]
+			task()
 		}
 		for index, encoder := range h.encoders {
 			publish := func(_ clock.Instant, frame media.Frame) error { return h.publishFrame(media.SpeakerID(index+1), frame) }

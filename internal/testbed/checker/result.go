@@ -94,6 +94,7 @@ type Figures struct {
 	WorstPicture       WorstAttendee `json:"worst_picture_attendee"`
 	EgressBytes        int64         `json:"egress_bytes"`
 	DeliveredBytes     int64         `json:"delivered_bytes"`
+	AudioSkipCount     int64         `json:"audio_skip_count"`
 	ChunkRequestCount  int64         `json:"chunk_request_count"`
 	RescueRequestCount int64         `json:"rescue_request_count"`
 	RefusalCount       int64         `json:"refusal_count"`

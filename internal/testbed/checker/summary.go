@@ -26,6 +26,7 @@ const (
 	thumbnailOwed
 	thumbnailOnTime
 	pictureOnTime
+	audioSkips
 	mainLate
 	mainUndecodable
 	deliveredBytes

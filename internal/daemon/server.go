@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/tls"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -89,7 +90,14 @@ func (process *Server) openListeners(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	service, err := listenHTTP(ctx, process.Config.Listen.HTTP, process.Mux, tlsConfig, process.Logger)
+	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.Mux, tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
+		return err
+	}
+	return process.openListener(ctx, process.Config.Listen.Metrics, process.newMetricsMux(), nil)
+}
+
+func (process *Server) openListener(ctx context.Context, address string, handler http.Handler, tlsConfig *tls.Config) error {
+	service, err := listenHTTP(ctx, address, handler, tlsConfig, process.Logger)
 	if err != nil {
 		return err
 	}

@@ -3,8 +3,11 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"os"
 
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/recording/archive"
+	"example.com/meshrelay/internal/suite"
 	"example.com/meshrelay/internal/transport"
 )
 
@@ -15,6 +18,10 @@ func (process *Server) mountRoutes(_ context.Context) error {
 		process.Mux.Handle("GET "+transport.GetCellStreamPath(shard), host.Streams)
 	}
 	process.mountHealthRoutes(process.Mux)
+	process.Mux.Handle(archive.PathPrefix, archive.NewHandler(archive.HandlerConfig{
+		Deployment: &process.Config.Deployment.Deployment, ID: process.Config.ID, Suite: suite.Standard{}, Files: os.DirFS(process.Config.DataDirectory),
+		Store: process.Machines.Ingest.GetRecordingStore(), Mailbox: process.IngestHost, Logger: process.Logger,
+	}))
 	if err := process.mountSignInRoutes(); err != nil {
 		return err
 	}

@@ -117,7 +117,8 @@ func ParseBody(body []byte) (Header, []byte, error) {
 	return header, payload, nil
 }
 
-// SplitFrame encodes frame as chunk bodies of nearly equal size, so that stripes carry equal rates.
+// SplitFrame encodes frame as chunk bodies of equal size, except for a slightly shorter last one, so
+// that stripes carry equal rates and one system call can send them all (UDP segmentation offload).
 func SplitFrame(frame Frame, timestamp uint32) ([][]byte, error) {
 	limit := MaxFrameChunkCount * MaxPayloadBytes
 	if frame.Kind == Audio {
@@ -130,9 +131,10 @@ func SplitFrame(frame Frame, timestamp uint32) ([][]byte, error) {
 	count := (size + MaxPayloadBytes - 1) / MaxPayloadBytes
 	header := Header{Timestamp: timestamp, Count: uint16(count), Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level}
 	bodies := make([][]byte, count)
+	payloadBytes := (size + count - 1) / count
 	for index := range bodies {
 		header.Index = uint16(index)
-		payload := frame.Payload[index*size/count : (index+1)*size/count]
+		payload := frame.Payload[index*payloadBytes : min(size, (index+1)*payloadBytes)]
 		bodies[index] = AppendBody(make([]byte, 0, len(payload)+MaxBodyBytes-MaxPayloadBytes), header, payload)
 	}
 	return bodies, nil

@@ -92,8 +92,9 @@ func (shard *Shard) verifyFrame(frame *media.PlayedFrame) *verifiedFrame {
 	}
 	shard.scratch = shard.meeting.source.AppendPayload(shard.scratch[:0], descriptor)
 	size, chunkCount := len(shard.scratch), len(frame.Payloads)
+	payloadBytes := (size + chunkCount - 1) / chunkCount
 	for index, payload := range frame.Payloads {
-		if !bytes.Equal(payload, shard.scratch[index*size/chunkCount:(index+1)*size/chunkCount]) {
+		if !bytes.Equal(payload, shard.scratch[min(size, index*payloadBytes):min(size, (index+1)*payloadBytes)]) {
 			return nil
 		}
 	}

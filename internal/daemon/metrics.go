@@ -1,0 +1,95 @@
+package daemon
+
+import (
+	"net/http"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/meshrelay/internal/ingest"
+	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/transport"
+	"example.com/meshrelay/internal/version"
+)
+
+// newMetricsMux returns the handler of listen.metrics.
+func (process *Server) newMetricsMux() *http.ServeMux {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), serverCollector{process})
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	process.mountHealthRoutes(mux)
+	return mux
+}
+
+// serverCollector reads the machines' own counters at each scrape, so the media path has no metrics code.
+type serverCollector struct{ process *Server }
+
+// Describe implements prometheus.Collector. Describing nothing makes the collector unchecked.
+func (serverCollector) Describe(chan<- *prometheus.Desc) {}
+
+// Collect implements prometheus.Collector.
+func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
+	process, sink := collector.process, metricSink{metrics: metrics}
+	loaded, status := process.Config, process.GetIngestStatus()
+	sink.addLabel("version", version.GetVersion()).addLabel("meeting", loaded.Deployment.Meeting).addLabel("server", loaded.Name).
+		addLabel("region", loaded.Deployment.Regions[loaded.ID.Region].Name).putGauge("server_info", "Identity of the server. Always 1.", 1)
+	sink.putFlag("ready", "1 if the server admits participants.", status.IsReady && !process.isDraining.Load())
+	collectIngest(sink, &status)
+	collectRecording(sink, &status)
+	for _, peer := range status.Peers {
+		peerSink := sink.addLabel("peer", loaded.Deployment.GetServer(peer.ID).Name)
+		peerSink.putFlag("peer_reachable", "1 while messages pass both ways between this server and the peer.", peer.IsReachable)
+		peerSink.putGauge("peer_round_trip_seconds", "Round-trip time to another server.", peer.RoundTrip.Seconds())
+	}
+	collectHost(sink.addLabel("machine", "ingest"), process.IngestHost)
+	for shard, host := range process.CellHosts {
+		collectHost(sink.addLabel("machine", "cell-"+strconv.Itoa(shard)), host)
+	}
+}
+
+func collectIngest(sink metricSink, status *ingest.Status) {
+	presentCount := 0
+	for _, speaker := range status.Speakers {
+		if speaker.IsPresent {
+			presentCount++
+		}
+	}
+	sink.putGauge("speakers", "Speakers of all regions that are present.", float64(presentCount))
+	counters := &status.Counters
+	sink.putCounters("live_chunks_total", "Chunks on the live path, by outcome.", "outcome", map[string]uint64{
+		"published": counters.PublishedChunkCount, "expired": counters.ExpiredChunkCount, "lost": counters.LostChunkCount,
+		"recovered": counters.RecoveredChunkCount, "rate_limited": counters.LimitedChunkCount,
+	})
+	sink.putCounters("backbone_sent_bytes_total", "Message bytes sent to other regions.", "kind", map[string]uint64{
+		"first_copy": counters.FirstCopyBytes, "resend": counters.ResentBytes, "parity": counters.ParityBytes,
+	})
+	sink.addLabel("machine", "ingest").putInvalidInput(counters.RejectedPacketCount, counters.MalformedMessageCount+status.Recording.MalformedMessageCount)
+}
+
+func collectRecording(sink metricSink, status *ingest.Status) {
+	store := &status.Recording
+	sink.putFlag("recording_healthy", "1 if the disk takes writes in time.", store.Health == recording.Healthy)
+	sink.putFlag("recording_stale", "1 from the start until the recording is reconciled with the region's other servers.", store.IsStale)
+	sink.putGauge("recording_stored_bytes", "Size of the current meeting's recording on this server.", float64(store.StoredBytes))
+	sink.putGauge("recording_pending_bytes", "Size of the chunks that wait for the disk.", float64(store.PendingBytes))
+	sink.putCounters("recording_chunks_total", "Chunks offered to the recording, by outcome. A dropped chunk is sent again.", "outcome", map[string]uint64{
+		"stored": store.StoredChunkCount, "repaired": store.RepairedChunkCount, "dropped": store.DroppedChunkCount,
+	})
+}
+
+func collectHost(sink metricSink, host *transport.Host) {
+	sink.putGauge("fallback_connections", "Open connections of the TCP fallback.", float64(host.Streams.GetConnectionCount()))
+	for name, counters := range map[string]*transport.Counters{"udp": &host.Socket.Counters, "tcp": &host.Streams.Counters} {
+		transportSink := sink.addLabel("transport", name)
+		transportSink.putCounters("packets_total", "Packets, by outcome. A dropped packet met a full send queue or had no route.", "outcome", map[string]uint64{
+			"sent": counters.SentPackets.Load(), "received": counters.ReceivedPackets.Load(),
+			"dropped": counters.DroppedPackets.Load(), "malformed": counters.MalformedPackets.Load(),
+		})
+		transportSink.putCounters("packet_bytes_total", "Bytes of packets, without IP, UDP, TCP and TLS headers.", "direction", map[string]uint64{
+			"sent": counters.SentBytes.Load(), "received": counters.ReceivedBytes.Load(),
+		})
+	}
+}

@@ -69,7 +69,10 @@ func (capture *captureClock) setReference(timestamp uint32, captureTime clock.In
 
 // getCaptureTime returns the capture time of the frame at timestamp, which is at most latest.
 func (capture *captureClock) getCaptureTime(timestamp uint32, latest clock.Instant) clock.Instant {
-	elapsedTicks := int64(int32(timestamp - capture.lastTimestamp))
+	var elapsedTicks int64
+	if capture.isStarted {
+		elapsedTicks = int64(int32(timestamp - capture.lastTimestamp))
+	}
 	capture.lastTimestamp = timestamp
 	capture.tickCount += elapsedTicks
 	mediaTime := capture.convertTicks(capture.tickCount)

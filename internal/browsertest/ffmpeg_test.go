@@ -1,0 +1,61 @@
+package browsertest
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"os/exec"
+	"strings"
+	"testing"
+)
+
+// ffmpegVideoOptions are the settings that docs/speaking.md recommends.
+const ffmpegVideoOptions = "-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -bf 0 -g 60 -b:v 1200k -maxrate 1200k -bufsize 1200k"
+
+// startFFmpeg publishes a moving picture in background and a tone of frequency. stop kills the encoder,
+// which leaves its session open.
+func startFFmpeg(t *testing.T, relay *directRelay, background color, frequency int, videoOptions string) (stop func()) {
+	t.Helper()
+	source := fmt.Sprintf("color=c=0x%02x%02x%02x:s=640x360:r=30[back];testsrc2=s=128x72:r=30[front];[back][front]overlay=x='mod(t*40,500)'",
+		int(background[0]), int(background[1]), int(background[2]))
+	arguments := strings.Fields(fmt.Sprintf(
+		"-loglevel warning -re -f lavfi -i %s -re -f lavfi -i sine=frequency=%d:sample_rate=48000 %s -c:a libopus -ac 2 -b:a 48k -f whip -handshake_timeout 60000 -authorization %s %s/whip",
+		source, frequency, videoOptions, relay.speakerToken, relay.speakerURL))
+	ctx, cancel := context.WithCancel(t.Context())
+	command := exec.CommandContext(ctx, findProgram(t, "ffmpeg"), arguments...)
+	var output bytes.Buffer
+	command.Stderr = &output
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if err := command.Wait(); t.Failed() {
+			t.Logf("ffmpeg ended with %v: %s", err, &output)
+		}
+	})
+	return cancel
+}
+
+func TestFFmpegPublishesAndRestarts(t *testing.T) {
+	relay := startDirectRelay(t)
+	viewer := startBrowser(t).openPage(relay.getAttendeeLink())
+	for index, background := range []color{{30, 60, 200}, {200, 120, 20}} {
+		frequency := 1000 + 500*index
+		stop := startFFmpeg(t, relay, background, frequency, ffmpegVideoOptions)
+		viewer.waitForPicture("#stage", picture{name: "Speaker One", width: 640, color: background})
+		viewer.waitForTone(frequency)
+		// ffmpeg sends no level extension. Its sine has an amplitude of 1/8, spread over two channels.
+		if level := relay.getLastAudioLevel(); level < 20 || level > 26 {
+			t.Errorf("the decoded audio level is -%d dBov, expected -20 to -26", level)
+		}
+		stop()
+	}
+
+	startFFmpeg(t, relay, color{}, 1000, "-c:v libx264 -pix_fmt yuv444p -tune zerolatency -bf 0")
+	waitUntil(t, func() error {
+		if refusal := relay.speakerSite.Ingest.GetStatus().Refusal; !strings.Contains(refusal, "-pix_fmt yuv420p") {
+			return fmt.Errorf("the refusal of 4:4:4 video is %q, expected it to name the pixel format", refusal)
+		}
+		return nil
+	})
+}

@@ -55,7 +55,7 @@ func startDirectRelay(t *testing.T) *directRelay {
 	t.Cleanup(webRTC.Close)
 	relay := &directRelay{deployment: cluster.Deployment, counters: map[media.StreamID]uint32{}}
 	relay.attendeeState.View = &control.View{Phase: control.Live, SpeakerNames: map[media.SpeakerID]string{1: "Speaker One"}}
-	relay.speakerStatus = speaker.Status{State: speaker.Connected, ConnectedServerCount: 2, Phase: control.Live, IsOnStage: true}
+	relay.speakerStatus = speaker.Status{State: speaker.Connected, ConnectedServerCount: 2, View: control.View{Phase: control.Live}, IsOnStage: true}
 	issueToken := func(claims auth.Claims) string {
 		claims.Meeting, claims.Expiry = cluster.Deployment.Meeting, time.Now().Add(time.Hour)
 		token, err := auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, claims)

@@ -40,7 +40,7 @@ func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
 	const frequency = 1000
 	cameraColor := color{200, 40, 160}
 	relay := startDirectRelay(t)
-	relay.update(func() { relay.speakerStatus.IsOnStage, relay.speakerStatus.Phase = false, control.Waiting })
+	relay.update(func() { relay.speakerStatus.IsOnStage, relay.speakerStatus.View.Phase = false, control.Waiting })
 	browser := startBrowser(t)
 	viewer := browser.openPage(relay.getAttendeeLink())
 	publisher := browser.openPage(relay.getSpeakerLink(), getDeviceScript(cameraColor.String(), frequency))
@@ -54,7 +54,7 @@ func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
 	publisher.waitForText("#phase", "Backstage")
 	relay.update(func() {
 		status := &relay.speakerStatus
-		status.IsOnStage, status.Phase = true, control.Live
+		status.IsOnStage, status.View.Phase = true, control.Live
 		status.Recording.SavedUpTo, status.Recording.SavedChunkCount = transport.ReadClock(), 1
 		status.Recording.Servers = []recording.Health{recording.Healthy, recording.DiskFailing}
 	})

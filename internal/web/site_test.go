@@ -58,7 +58,7 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	t.Cleanup(webRTC.Close)
-	subnets, err := subnet.Read("subnets.csv", strings.NewReader("subnet,site,region\n10.1.0.0/16,Pune,india\n"), []string{"europe", "india"})
+	subnets, err := subnet.Read("subnets.csv", strings.NewReader("subnet,site,region,peering\n10.1.0.0/16,Pune,india,on\n"), []string{"europe", "india"})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -115,7 +115,7 @@ func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.R
 func (site *SpeakerSite) buildEvent() speakerEvent {
 	status, ingest := site.config.GetStatus(), site.Ingest.GetStatus()
 	event := speakerEvent{
-		State: status.State, View: control.View{Phase: status.Phase}, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted,
+		State: status.State, View: status.View, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted,
 		IsActive: status.ActiveSpeaker == site.config.Speaker, SessionID: ingest.SessionID, IsPublishing: ingest.IsConnected,
 		SavedLag: status.Recording.Lag.Truncate(time.Second).Milliseconds(),
 		Warnings: slices.DeleteFunc(append(getSpeakerWarnings(&status), ingest.Refusal, ingest.Warning), func(text string) bool { return text == "" }),

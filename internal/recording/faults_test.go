@@ -1,6 +1,7 @@
 package recording_test
 
 import (
+	"io/fs"
 	"maps"
 	"runtime"
 	"slices"
@@ -10,9 +11,11 @@ import (
 
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/archive"
 	"example.com/meshrelay/internal/recording/protocol"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/recordingtest"
+	"example.com/meshrelay/internal/testutil"
 )
 
 func TestChunksAreSavedWithinTwoSecondsWhileOneServerFails(t *testing.T) {
@@ -254,5 +257,38 @@ func TestDeletionSpreadsAndSurvivesAnOldDisk(t *testing.T) {
 	}
 	if health := run.Speakers[0].Spool.GetStatus(run.Now).Servers[0]; health != recording.Deleted {
 		t.Errorf("the speaker sees %v, expected %v", health, recording.Deleted)
+	}
+}
+
+func TestUnsyncedRecordsOfKilledProcessAreSyncedBeforeTheyAreAcknowledged(t *testing.T) {
+	region := recordingtest.NewRegion(14, 2, 1)
+	region.RunFor(time.Second)
+	server := region.Servers[0]
+	server.Disk.ExtraLatency = 100 * time.Millisecond
+	region.Speakers[0].PublishChunk(media.Audio, []byte("chunk"))
+	region.RunFor(180 * time.Millisecond) // The append has completed, and its fsync has not.
+	countChunks := func(files fs.FS) (count int) {
+		testutil.CheckNoError(t, archive.ReadDirectories(t.Context(), "all-hands", []fs.FS{files}, func(media.Chunk) error { count++; return nil }))
+		return count
+	}
+	if written, durable := countChunks(region.GetDirectories()[0]), countChunks(server.GetDurableFiles()); written != 1 || durable != 0 {
+		t.Fatalf("setup: %d chunks are written and %d durable, expected 1 and 0", written, durable)
+	}
+	region.Servers[1].PauseProcess(2 * time.Second) // Keeps the chunk from being repaired or resent in between.
+	region.Speakers[0].PauseProcess(2 * time.Second)
+	server.StartProcess()
+	region.RunFor(4 * time.Second)
+	if durable := countChunks(server.GetDurableFiles()); len(region.Saved) == 0 || durable != 1 {
+		t.Errorf("%v are saved and %d chunks durable, expected the one chunk to be both", region.Saved, durable)
+	}
+}
+
+func TestServerIsStaleUntilItsEarlierAcknowledgmentsHaveExpired(t *testing.T) {
+	region := recordingtest.NewRegion(15, 3, 0)
+	for _, isExpected := range []bool{true, false} {
+		region.RunFor(protocol.AcknowledgmentLifetime)
+		if isStale := region.Servers[0].Store.GetStatus(region.Now).IsStale; isStale != isExpected {
+			t.Errorf("IsStale is %t at %d, expected %t", isStale, region.Now, isExpected)
+		}
 	}
 }

@@ -1,0 +1,154 @@
+// Package localcluster runs a deployment on loopback, each server its own `meshrelay server` process.
+// Packets between regions cross a proxy that counts them, and can delay and drop them.
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"path/filepath"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/suite"
+)
+
+const (
+	// Ports are below the ephemeral range, so no other socket takes one before its server binds it, and
+	// above the ports that browsers refuse.
+	firstPort, portCount = 11_000, 19_000
+	maxPortAttemptCount  = 1000
+	tokenLifetime        = 24 * time.Hour
+)
+
+var loopback = netip.MustParseAddr("127.0.0.1")
+
+// Config is the input of Start.
+type Config struct {
+	// Executable is the path of the meshrelay program.
+	Executable string
+	// Directory receives the configuration, and each server's data and log.
+	Directory        string
+	Meeting          string
+	RegionNames      []string
+	ServersPerRegion int
+	// BackboneDelay is the one-way delay between regions, and BackboneLoss the share of packets lost.
+	BackboneDelay time.Duration
+	BackboneLoss  float64
+	// EditCluster may change the configuration before it is written. It may be nil.
+	EditCluster func(cluster *config.Cluster)
+}
+
+// Cluster is a running deployment whose meeting is live from the start.
+type Cluster struct {
+	*config.Cluster
+	// Processes is in the order of Servers.
+	Processes []*Process
+	Backbone  *Backbone
+	directory string
+}
+
+// Start writes the configuration, starts the servers and waits until they are ready. The caller calls Stop.
+func Start(ctx context.Context, clusterConfig Config) (*Cluster, error) {
+	spec, err := buildSpec(clusterConfig)
+	if err != nil {
+		return nil, err
+	}
+	files, err := config.NewCluster(spec)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{Cluster: files, directory: clusterConfig.Directory, Backbone: newBackbone(clusterConfig)}
+	if err := cluster.startServers(ctx, clusterConfig); err != nil {
+		cluster.Stop()
+		return nil, err
+	}
+	return cluster, nil
+}
+
+func (cluster *Cluster) startServers(ctx context.Context, clusterConfig Config) error {
+	for index := range cluster.Servers {
+		cluster.Servers[index].StartLive = true
+	}
+	if err := cluster.Backbone.connectServers(cluster.Cluster); err != nil {
+		return err
+	}
+	if clusterConfig.EditCluster != nil {
+		clusterConfig.EditCluster(cluster.Cluster)
+	}
+	if err := cluster.Write(cluster.directory); err != nil {
+		return err
+	}
+	for _, server := range cluster.Servers {
+		process, err := startProcess(clusterConfig.Executable, config.GetServerConfigPath(cluster.directory, server.Name))
+		if err != nil {
+			return fmt.Errorf("start server %s: %w", server.Name, err)
+		}
+		cluster.Processes = append(cluster.Processes, process)
+	}
+	for index, server := range cluster.Servers {
+		if err := cluster.Processes[index].waitUntilReady(ctx, cluster.Deployment.GetServer(server.ID).URL, cluster.Agent.CAFile); err != nil {
+			return fmt.Errorf("start server %s: %w", server.Name, err)
+		}
+	}
+	return nil
+}
+
+func buildSpec(clusterConfig Config) (config.ClusterSpec, error) {
+	spec := config.ClusterSpec{Meeting: clusterConfig.Meeting}
+	port := uint16(firstPort + rand.IntN(portCount))
+	for _, name := range clusterConfig.RegionNames {
+		region := config.RegionSpec{Name: name}
+		for attempt := 0; len(region.Servers) < clusterConfig.ServersPerRegion; attempt, port = attempt+1, port+2 {
+			if attempt == maxPortAttemptCount {
+				return spec, errors.New("no free ports were found on 127.0.0.1")
+			}
+			if ingest, cell := netip.AddrPortFrom(loopback, port), netip.AddrPortFrom(loopback, port+1); isAddressFree(ingest) && isAddressFree(cell) {
+				region.Servers = append(region.Servers, config.ServerSpec{URL: "http://" + ingest.String(), IngestAddress: ingest, CellAddresses: []netip.AddrPort{cell}})
+			}
+		}
+		spec.Regions = append(spec.Regions, region)
+	}
+	return spec, nil
+}
+
+func isAddressFree(address netip.AddrPort) bool {
+	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
+	if err != nil {
+		return false
+	}
+	defer listener.Close()
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	return err == nil && socket.Close() == nil
+}
+
+// IssueToken signs claims for the cluster's meeting.
+func (cluster *Cluster) IssueToken(claims auth.Claims) (string, error) {
+	claims.Meeting, claims.Expiry = cluster.Deployment.Meeting, time.Now().Add(tokenLifetime)
+	return auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, claims)
+}
+
+// GetAgentConfig returns the configuration of an agent that uses free loopback ports.
+func (cluster *Cluster) GetAgentConfig() config.Agent {
+	agent := cluster.Agent
+	agent.ListenHTTP, agent.ListenUDP = netip.AddrPortFrom(loopback, 0), netip.AddrPortFrom(loopback, 0)
+	return agent
+}
+
+// GetDataDirectory returns the data directory of the server at index of Servers.
+func (cluster *Cluster) GetDataDirectory(index int) string {
+	server := &cluster.Servers[index]
+	return filepath.Join(filepath.Dir(config.GetServerConfigPath(cluster.directory, server.Name)), server.DataDirectory)
+}
+
+// Stop kills the servers, as a crash would. It is idempotent.
+func (cluster *Cluster) Stop() {
+	for _, process := range cluster.Processes {
+		process.Kill()
+	}
+	cluster.Backbone.closeSockets()
+}

@@ -36,8 +36,9 @@ type directRelay struct {
 	mutex         sync.Mutex
 	attendeeState web.AttendeeState
 	speakerStatus speaker.Status
-	lastLevel     uint8
-	counters      map[media.StreamID]uint32
+	// observeAudio receives each audio frame unless it is nil.
+	observeAudio func(frame media.Frame)
+	counters     map[media.StreamID]uint32
 }
 
 func startDirectRelay(t *testing.T) *directRelay {
@@ -128,8 +129,8 @@ func (relay *directRelay) playFrame(id media.SpeakerID, frame media.Frame) {
 		Header: media.Header{Count: 1, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level},
 	}
 	switch {
-	case frame.Kind == media.Audio:
-		relay.lastLevel = frame.Level
+	case frame.Kind == media.Audio && relay.observeAudio != nil:
+		relay.observeAudio(frame)
 	case frame.Kind == media.MainVideo:
 		played.Channels = media.MainChannel
 	case frame.Kind == media.ThumbnailVideo && id == 1:
@@ -146,11 +147,6 @@ func (relay *directRelay) update(change func()) {
 	relay.mutex.Lock()
 	defer relay.mutex.Unlock()
 	change()
-}
-
-func (relay *directRelay) getLastAudioLevel() (level uint8) {
-	relay.update(func() { level = relay.lastLevel })
-	return level
 }
 
 func (relay *directRelay) setView(view control.View) {

@@ -6,7 +6,10 @@ import (
 	"fmt"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"example.com/meshrelay/internal/media"
 )
 
 // ffmpegVideoOptions are the settings that docs/speaking.md recommends.
@@ -38,6 +41,8 @@ func startFFmpeg(t *testing.T, relay *directRelay, background color, frequency i
 
 func TestFFmpegPublishesAndRestarts(t *testing.T) {
 	relay := startDirectRelay(t)
+	var lastLevel atomic.Uint32
+	relay.update(func() { relay.observeAudio = func(frame media.Frame) { lastLevel.Store(uint32(frame.Level)) } })
 	viewer := startBrowser(t).openPage(relay.getAttendeeLink())
 	for index, background := range []color{{30, 60, 200}, {200, 120, 20}} {
 		frequency := 1000 + 500*index
@@ -45,7 +50,7 @@ func TestFFmpegPublishesAndRestarts(t *testing.T) {
 		viewer.waitForPicture("#stage", picture{name: "Speaker One", width: 640, color: background})
 		viewer.waitForTone(frequency)
 		// ffmpeg sends no level extension. Its sine has an amplitude of 1/8, spread over two channels.
-		if level := relay.getLastAudioLevel(); level < 20 || level > 26 {
+		if level := lastLevel.Load(); level < 20 || level > 26 {
 			t.Errorf("the decoded audio level is -%d dBov, expected -20 to -26", level)
 		}
 		stop()

@@ -201,7 +201,7 @@ func TestDeleteMeetingOverHTTP(t *testing.T) {
 	run.finishPublishing(6 * time.Second)
 	run.Servers[2].KillProcess()
 	servers := run.serveRecordings(auth.Operator, "any")
-	testutil.CheckError(t, archive.DeleteMeeting(t.Context(), "all-hnads", servers), `no source holds a recording of meeting "all-hnads"`)
+	testutil.CheckError(t, archive.DeleteMeeting(t.Context(), "all-hnads", servers), `found no recording of meeting "all-hnads"`)
 	testutil.CheckError(t, archive.DeleteMeeting(t.Context(), "all-hands", servers), "did not confirm", "europe-3")
 	run.Servers[2].StartProcess()
 	servers = run.serveRecordings(auth.Operator, "any")

@@ -53,7 +53,7 @@ func Open(ctx context.Context, meeting string, sources []Source) (*Archive, erro
 		group.Go(func() { state.listFiles(ctx, meeting) })
 	}
 	group.Wait()
-	problems := []error{fmt.Errorf("no source holds a recording of meeting %q", meeting)}
+	problems := []error{fmt.Errorf("found no recording of meeting %q", meeting)}
 	hasSegments := false
 	for _, state := range archive.sources {
 		if state.listError != nil {

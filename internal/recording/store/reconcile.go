@@ -117,6 +117,10 @@ func (store *Store) advanceReconciliation(now clock.Instant, sibling *siblingSta
 			store.fetchPage(now, sibling, log)
 			return
 		}
+		if file := log.open; log != store.current && file != nil && !slices.Contains(store.writer.queue, file) {
+			log.open = nil // Only the current meeting keeps a segment in memory.
+			store.closeSegment(file)
+		}
 		switch sibling.page = nil; {
 		case page.HasMoreChunks && len(page.Chunks) > 0:
 			last := page.Chunks[len(page.Chunks)-1]

@@ -1,0 +1,63 @@
+package store_test
+
+import (
+	"flag"
+	"log/slog"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/recording/store"
+)
+
+// The store's behaviour under faults is tested in package recording, together with the spool.
+
+var meetingDuration = flag.Duration("store.duration", 20*time.Minute, "length of the meeting in TestMemoryStaysFlat")
+
+// discardingDisk succeeds at everything and stores nothing.
+type discardingDisk struct {
+	completions []func(clock.Instant, node.DiskResult)
+}
+
+func (disk *discardingDisk) Submit(_ node.DiskRequest, done func(clock.Instant, node.DiskResult)) {
+	disk.completions = append(disk.completions, done)
+}
+
+// TestMemoryStaysFlat records five speakers at 7 Mbit/s in total.
+func TestMemoryStaysFlat(t *testing.T) {
+	const streamCount, chunkInterval, maxGrowthPerHour = 15, 20 * time.Millisecond, 1 << 20
+	disk, now, body := new(discardingDisk), clock.Instant(1), make([]byte, 1140)
+	env := node.Environment{Disk: disk, Random: rand.New(rand.NewPCG(1, 1)), GetWallTime: func() time.Time { return time.Unix(0, 0) }, Logger: slog.New(slog.DiscardHandler)}
+	server := store.New(now, env, store.Config{Deployment: &deployment.Deployment{Regions: []deployment.Region{{Servers: make([]deployment.Server, 1)}}}})
+	var counter uint32
+	// measureHeap records for duration, and returns the heap's size.
+	measureHeap := func(duration time.Duration) int64 {
+		for end := now.Add(duration); now < end; now = now.Add(chunkInterval) {
+			for index := range streamCount {
+				stream := media.StreamID{Speaker: media.SpeakerID(1 + index/media.KindCount), Kind: media.Kind(index % media.KindCount)}
+				server.AddChunk(now, media.Chunk{Stream: stream, Counter: counter, Body: body})
+				server.NoteLiveChunk(now, store.LiveChunk{Stream: stream, Timestamp: counter * 200, CaptureTime: now, IsOnAir: true})
+			}
+			counter++
+			server.HandleTimeout(now)
+			for ; len(disk.completions) > 0; disk.completions = disk.completions[1:] {
+				disk.completions[0](now, node.DiskResult{})
+			}
+		}
+		runtime.GC()
+		var statistics runtime.MemStats
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	before, after := measureHeap(time.Minute), measureHeap(*meetingDuration)
+	status := server.GetStatus(now)
+	t.Logf("the heap went from %d to %d bytes while %d bytes were stored", before, after, status.StoredBytes)
+	if limit := int64(maxGrowthPerHour * meetingDuration.Hours()); after-before > limit || status.StoredChunkCount < uint64(counter-2)*streamCount {
+		t.Errorf("the heap grew by %d bytes with status %+v, expected at most %d and all chunks stored", after-before, status, limit)
+	}
+}

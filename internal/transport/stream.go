@@ -16,6 +16,8 @@ import (
 
 const (
 	packetLengthBytes = 2
+	// frameHeaderBytes is the longest header of a server's WebSocket frame of at most maxMessageBytes.
+	frameHeaderBytes = 4
 	// maxQueuedBytes bounds the queue of one connection. It holds a 300 kB frame with room to spare.
 	maxQueuedBytes = 512 << 10
 	// maxMessageBytes bounds a message, whose first packet is delivered only once its last has arrived.
@@ -37,16 +39,16 @@ type stream struct {
 	isUnflushed bool
 
 	mutex sync.Mutex
-	// queue holds framed packets.
+	// queue holds frameHeaderBytes of room, and then each packet after its length.
 	queue []byte
-	// webSocket and the socket beneath it are nil until the stream is connected.
-	webSocket *websocket.Conn
-	socket    *streamSocket
+	// socket and writeMessage are nil until the stream is connected.
+	writeMessage messageWriter
+	socket       *streamSocket
 }
 
 func newStream(address netip.AddrPort, counters *Counters, handlePackets func(packets []Packet)) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	return &stream{address: address, counters: counters, handlePackets: handlePackets, ctx: ctx, cancel: cancel}
+	return &stream{address: address, counters: counters, handlePackets: handlePackets, ctx: ctx, cancel: cancel, queue: make([]byte, frameHeaderBytes)}
 }
 
 func (stream *stream) enqueuePacket(packet []byte) bool {
@@ -67,39 +69,66 @@ func (stream *stream) getUnsentBytes() int {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.socket == nil {
-		return len(stream.queue)
+		return len(stream.queue) - frameHeaderBytes
 	}
-	return len(stream.queue) + stream.socket.getUnsentBytes()
+	return len(stream.queue) - frameHeaderBytes + stream.socket.getUnsentBytes()
 }
 
-// flushQueue passes the queue to the socket, in one system call and without blocking.
+// flushQueue writes the queue without blocking.
 func (stream *stream) flushQueue() {
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.socket == nil {
 		return
 	}
-	stream.socket.setCorked(true)
-	for remainder := stream.queue; len(remainder) > 0; {
-		length := getMessageLength(remainder)
-		if stream.webSocket.Write(context.Background(), websocket.MessageBinary, remainder[:length]) != nil {
+	for remainder := stream.queue; len(remainder) > frameHeaderBytes; {
+		length := getMessageLength(remainder[frameHeaderBytes:])
+		if stream.writeMessage(remainder[:frameHeaderBytes+length]) != nil {
 			_ = stream.socket.Close() // The reader then fails, and ends the stream.
 			break
 		}
-		remainder = remainder[length:]
+		remainder = remainder[length:] // The end of this message is the room for the next header.
 	}
-	stream.socket.setCorked(false)
-	stream.queue = resetBuffer(stream.queue)
+	if stream.queue = stream.queue[:frameHeaderBytes]; cap(stream.queue) > 2*maxMessageBytes {
+		stream.queue = make([]byte, frameHeaderBytes)
+	}
+}
+
+// messageWriter sends message[frameHeaderBytes:] as one WebSocket message. It may overwrite the bytes before.
+type messageWriter func(message []byte) error
+
+// newServerWriter writes each message as one unmasked frame (RFC 6455, section 5.2), with its header
+// in place. The library's buffer would add a copy and split the frame into two system calls. The
+// library's own control frames are single writes too, so frames never interleave.
+func newServerWriter(connection net.Conn) messageWriter {
+	const finalBinaryFrame, hasTwoLengthBytes = 0x82, 126
+	return func(message []byte) error {
+		if length := len(message) - frameHeaderBytes; length < hasTwoLengthBytes {
+			message = message[2:]
+			message[0], message[1] = finalBinaryFrame, byte(length)
+		} else {
+			message[0], message[1] = finalBinaryFrame, hasTwoLengthBytes
+			binary.BigEndian.PutUint16(message[2:], uint16(length))
+		}
+		_, err := connection.Write(message)
+		return err
+	}
+}
+
+func newClientWriter(webSocket *websocket.Conn) messageWriter {
+	return func(message []byte) error {
+		return webSocket.Write(context.Background(), websocket.MessageBinary, message[frameHeaderBytes:])
+	}
 }
 
 // serveConnection exchanges packets until either direction fails or the stream is canceled.
-func (stream *stream) serveConnection(webSocket *websocket.Conn, socket *streamSocket) {
+func (stream *stream) serveConnection(webSocket *websocket.Conn, socket *streamSocket, writeMessage messageWriter) {
 	defer webSocket.CloseNow()
 	defer socket.Close()
 	defer context.AfterFunc(stream.ctx, func() { _ = socket.Close() })()
 	socket.enableBacklog()
 	stream.mutex.Lock()
-	stream.webSocket, stream.socket = webSocket, socket
+	stream.socket, stream.writeMessage = socket, writeMessage
 	stream.mutex.Unlock()
 	stream.flushQueue()
 	stream.readMessages(webSocket, socket)

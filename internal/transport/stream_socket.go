@@ -35,8 +35,6 @@ type streamSocket struct {
 	mutex sync.Mutex
 	// kernel is nil until enableBacklog.
 	kernel *kernelQueue
-	// isCorked makes Write collect its data for one system call.
-	isCorked bool
 	// backlog holds the bytes that writeBacklog has not taken, and takenBytes counts those that it has not written.
 	backlog    []byte
 	takenBytes int
@@ -76,8 +74,15 @@ func (socket *streamSocket) Write(data []byte) (int, error) {
 	if socket.takenBytes+len(socket.backlog)+len(data) > maxBacklogBytes {
 		return 0, errBacklogFull
 	}
-	socket.backlog = append(socket.backlog, data...)
-	socket.flushBacklog()
+	remainder := data
+	if !socket.hasWriter && len(data) > 0 {
+		remainder = data[socket.kernel.writeAvailable(data):]
+		socket.sampleKernelQueue()
+	}
+	if socket.backlog = append(socket.backlog, remainder...); len(remainder) > 0 && !socket.hasWriter {
+		socket.hasWriter = true
+		go socket.writeBacklog()
+	}
 	return len(data), nil
 }
 
@@ -92,26 +97,11 @@ func (socket *streamSocket) CloseWrite() error {
 	return errors.ErrUnsupported
 }
 
-func (socket *streamSocket) setCorked(isCorked bool) {
-	socket.mutex.Lock()
-	defer socket.mutex.Unlock()
-	socket.isCorked = isCorked
-	socket.flushBacklog()
-}
-
-// flushBacklog needs the mutex.
-func (socket *streamSocket) flushBacklog() {
-	if socket.isCorked || socket.hasWriter || len(socket.backlog) == 0 {
-		return
+// sampleKernelQueue needs the mutex. It is cheapest right after a write, while the socket is in the cache.
+func (socket *streamSocket) sampleKernelQueue() {
+	if socket.kernelBytes = socket.kernel.readUnsentBytes(); socket.kernelBytes > 0 {
+		socket.kernelSampleTime = time.Now()
 	}
-	writtenBytes := socket.kernel.writeAvailable(socket.backlog)
-	socket.kernelSampleTime = time.Time{}
-	if writtenBytes == len(socket.backlog) {
-		socket.backlog = resetBuffer(socket.backlog)
-		return
-	}
-	socket.backlog, socket.hasWriter = socket.backlog[writtenBytes:], true
-	go socket.writeBacklog()
 }
 
 // writeBacklog writes until the backlog is empty. It closes the connection on failure.
@@ -125,7 +115,8 @@ func (socket *streamSocket) writeBacklog() {
 		socket.mutex.Unlock()
 		err := socket.writeWithTimeout(taken)
 		socket.mutex.Lock()
-		socket.takenBytes, socket.kernelSampleTime = 0, time.Time{}
+		socket.takenBytes = 0
+		socket.sampleKernelQueue()
 		if err != nil {
 			_ = socket.Close() // The reader then fails, and ends the stream.
 			break
@@ -149,21 +140,12 @@ func (socket *streamSocket) getBacklogBytes() int {
 	return socket.takenBytes + len(socket.backlog)
 }
 
-// getUnsentBytes returns the backlog and the bytes that the kernel has not transmitted. It asks the
-// kernel once after each write, and then periodically until the answer is 0.
+// getUnsentBytes returns the backlog and the bytes that the kernel has not transmitted.
 func (socket *streamSocket) getUnsentBytes() int {
 	socket.mutex.Lock()
 	defer socket.mutex.Unlock()
-	if socket.kernelSampleTime.IsZero() || socket.kernelBytes > 0 && time.Since(socket.kernelSampleTime) >= kernelSampleLifetime {
-		socket.kernelBytes, socket.kernelSampleTime = socket.kernel.readUnsentBytes(), time.Now()
+	if socket.kernelBytes > 0 && time.Since(socket.kernelSampleTime) >= kernelSampleLifetime {
+		socket.sampleKernelQueue()
 	}
 	return socket.takenBytes + len(socket.backlog) + socket.kernelBytes
-}
-
-// resetBuffer empties buffer, and releases it if a burst has enlarged it.
-func resetBuffer(buffer []byte) []byte {
-	if cap(buffer) > 2*maxMessageBytes {
-		return nil
-	}
-	return buffer[:0]
 }

@@ -22,6 +22,8 @@ const (
 	streamProtocol = "meshrelay.v1"
 	// maxStreamCount bounds the connections of one machine, and with it their memory.
 	maxStreamCount = 16384
+	// maxControlFrameBytes is all the write buffer that the library needs on a server.
+	maxControlFrameBytes = 2 + 125
 	// dialTimeout covers TCP, a proxy, TLS and the WebSocket handshake on a slow link.
 	dialTimeout = 10 * time.Second
 	// redialDelay bounds the rate of connection attempts to a server that refuses them.
@@ -150,14 +152,15 @@ func (streams *Streams) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	accepted := streams.addStream(unmapAddress(address))
 	go func() { // Returning from the handler releases the request's memory.
 		defer streams.removeStream(accepted)
-		accepted.serveConnection(webSocket, hijacker.socket)
+		accepted.serveConnection(webSocket, hijacker.socket, newServerWriter(hijacker.connection))
 	}()
 }
 
 // socketHijacker finds the streamSocket beneath an HTTP connection, or puts one on top of it.
 type socketHijacker struct {
 	http.ResponseWriter
-	socket *streamSocket
+	connection net.Conn
+	socket     *streamSocket
 }
 
 func (hijacker *socketHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
@@ -169,7 +172,8 @@ func (hijacker *socketHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 		hijacker.socket = &streamSocket{Conn: connection}
 		connection = hijacker.socket
 	}
-	buffers.Writer.Reset(connection)
+	hijacker.connection = connection
+	buffers.Writer = bufio.NewWriterSize(connection, maxControlFrameBytes)
 	return connection, buffers, nil
 }
 
@@ -186,7 +190,7 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 	go func() {
 		defer streams.removeStream(opened)
 		if webSocket, socket, err := dialWebSocket(opened.ctx, streams.config.HTTPClient, url); err == nil {
-			opened.serveConnection(webSocket, socket)
+			opened.serveConnection(webSocket, socket, newClientWriter(webSocket))
 		} else {
 			streams.config.Logger.Debug("TCP fallback failed to connect", "url", url, "error", err)
 		}

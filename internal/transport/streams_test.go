@@ -84,6 +84,10 @@ func TestStreamCarriesPacketsBothWays(t *testing.T) {
 			if actual := client.expectPackets(t, packets...); actual != server.endpoint || !source.IsStream {
 				t.Errorf("sources are %v and %v, expected %v and a stream", actual, source, server.endpoint)
 			}
+			for _, packet := range makePackets(0, 123, 124, 125) { // The frame header grows at 126 bytes.
+				server.sendPackets(source, packet)
+				client.expectPackets(t, packet)
+			}
 			testutil.WaitUntil(t, "no byte is unsent", func() bool { return server.getUnsentBytes(source) == 0 })
 		})
 	}
@@ -170,6 +174,28 @@ func TestSlowReaderReceivesEveryAcceptedPacketIntact(t *testing.T) {
 				client.expectPackets(t, packets...)
 			}
 		})
+	}
+}
+
+func TestServerAnswersPingsBetweenMessages(t *testing.T) {
+	server := startStreamServer(t, newTLSServer)
+	connection := server.dialRaw(t, "meshrelay.v1")
+	testutil.CheckNoError(t, connection.Write(t.Context(), websocket.MessageBinary, []byte{0, 1, 7}))
+	source := server.expectPackets(t, []byte{7})
+	for range 100 {
+		pingErr := make(chan error)
+		go func() {
+			err := connection.Ping(t.Context())
+			server.sendPackets(source, []byte{9})
+			pingErr <- err
+		}()
+		server.sendPackets(source, []byte{9})
+		for range 2 {
+			if _, message, err := connection.Read(t.Context()); !slices.Equal(message, []byte{0, 1, 9}) {
+				t.Fatalf("message is %x with error %v, expected 000109", message, err)
+			}
+		}
+		testutil.CheckNoError(t, <-pingErr)
 	}
 }
 

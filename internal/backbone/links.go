@@ -3,8 +3,6 @@ package backbone
 import (
 	"encoding/binary"
 	"fmt"
-	"math/bits"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/binenc"
@@ -222,57 +220,4 @@ func (links *Links) HandleTick(now clock.Instant) {
 			links.sendHeartbeat(now, peer)
 		}
 	}
-}
-
-// GetReachableRegionCount returns the number of other regions with a reachable server.
-func (links *Links) GetReachableRegionCount(now clock.Instant) (count int) {
-	for region, peers := range links.regions {
-		if region != int(links.config.ID.Region) && slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.IsReachable(now) }) {
-			count++
-		}
-	}
-	return count
-}
-
-// SelectPeer returns one of the best servers of another region, or nil if there is no session.
-// Consecutive values of rotation cycle through them. The best are those that most servers of that
-// region report as available, so a failure shows as soon as the failed server's siblings notice it.
-func (links *Links) SelectPeer(now clock.Instant, region uint8, rotation uint32) *Peer {
-	peers, bestScore := links.regions[region], 0
-	links.candidates = links.candidates[:0]
-	for _, peer := range peers {
-		score := getScore(now, peer, peers)
-		if score > bestScore {
-			links.candidates, bestScore = links.candidates[:0], score
-		}
-		if score == bestScore && peer.outbound != nil {
-			links.candidates = append(links.candidates, peer)
-		}
-	}
-	if len(links.candidates) == 0 {
-		return nil
-	}
-	return links.candidates[rotation%uint32(len(links.candidates))]
-}
-
-func getScore(now clock.Instant, peer *Peer, reporters []*Peer) int {
-	if !peer.IsReachable(now) || peer.outbound == nil {
-		return 0
-	}
-	score := 1
-	for _, reporter := range reporters {
-		if reporter.IsReachable(now) && reporter.availableServers&(1<<peer.ID.Index) != 0 {
-			score++
-		}
-	}
-	return score
-}
-
-// isSelected reports whether rotation selects this server among the available ones of its region.
-func (links *Links) isSelected(rotation uint32) bool {
-	available, ownBit := links.availableServers, uint8(1)<<links.config.ID.Index
-	if available&ownBit == 0 {
-		return available == 0
-	}
-	return int(rotation%uint32(bits.OnesCount8(available))) == bits.OnesCount8(available&(ownBit-1))
 }

@@ -19,6 +19,7 @@ const (
 	firstCopyType
 	resendType
 	sharedType
+	// requestType is a livechunk.Range, and whether it has been requested before.
 	requestType
 	parityType
 	// FirstOwnerType is the lowest message type that belongs to the owner of the Links.

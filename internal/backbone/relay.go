@@ -31,7 +31,7 @@ type Counters struct {
 	ExpiredChunkCount uint64
 	// LostChunkCount counts the chunks of needed streams that never arrived.
 	LostChunkCount uint64
-	// RecoveredChunkCount counts the chunks restored from parity.
+	// RecoveredChunkCount counts the chunks restored from parity, also where it overtook the chunk.
 	RecoveredChunkCount uint64
 	// FirstCopyBytes, ResentBytes and ParityBytes are the message bytes sent to other regions.
 	FirstCopyBytes, ResentBytes, ParityBytes uint64

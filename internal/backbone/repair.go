@@ -15,6 +15,8 @@ const (
 	pendingGroupTimeout = 500 * time.Millisecond
 	// maxPendingGroupCount holds the audio parity of pendingGroupTimeout and some video parity.
 	maxPendingGroupCount = 64
+	// maxRandomGapCount separates packet loss from the whole frames that a failed server leaves missing.
+	maxRandomGapCount = 3
 )
 
 // repairSource requests the source's gaps from the siblings and, if it is this server's turn, from the
@@ -27,9 +29,9 @@ func (relay *Relay) repairSource(now clock.Instant, source *Source) {
 		roundTrip = responder.Clock.GetSmoothedRoundTrip()
 	}
 	sendRequest := func(gaps livechunk.Range, attempt int) {
-		relay.buffer = livechunk.AppendRange(append(relay.buffer[:0], requestType), gaps)
+		relay.buffer = binenc.AppendBool(livechunk.AppendRange(append(relay.buffer[:0], requestType), gaps), attempt > 0)
 		relay.links.BroadcastMessage(relay.links.GetSiblings(), relay.buffer)
-		if !isRemote || !relay.links.isSelected(uint32(source.Speaker)+uint32(attempt)) {
+		if !isRemote || !relay.links.isSelected(now, uint32(source.Speaker)+uint32(attempt)) {
 			return
 		}
 		if responder := relay.links.SelectPeer(now, source.Region, gaps.FirstCounter+uint32(attempt)); responder != nil {
@@ -52,7 +54,7 @@ func (relay *Relay) handleRequest(now clock.Instant, peer *Peer, body []byte) er
 	if err != nil {
 		return err
 	}
-	cache := relay.GetCache(gaps.Stream)
+	isRetry, cache := reader.ReadBool(), relay.GetCache(gaps.Stream)
 	if cache == nil {
 		return nil
 	}
@@ -64,17 +66,26 @@ func (relay *Relay) handleRequest(now clock.Instant, peer *Peer, body []byte) er
 			relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], sharedType), chunk, 0)
 			relay.links.SendMessage(peer, relay.buffer)
 		case chunk.Route.Region == relay.links.config.ID.Region:
-			relay.resendChunk(now, peer, chunk)
+			relay.resendChunk(now, peer, chunk, getResendReserve(gaps, isRetry))
 		}
 	}
 	return nil
 }
 
-func (relay *Relay) resendChunk(now clock.Instant, peer *Peer, chunk *livechunk.Chunk) {
-	reserveBytes := videoResendReserveBytes
-	if chunk.Stream.Kind == media.Audio {
-		reserveBytes = 0
+// getResendReserve returns the budget that the answer to a request must leave. A retry on a long link
+// is sent before the first answer can arrive, so a large one must not displace first requests.
+func getResendReserve(gaps livechunk.Range, isRetry bool) int {
+	switch {
+	case gaps.Stream.Kind == media.Audio:
+		return 0
+	case isRetry && gaps.Count > maxRandomGapCount:
+		return videoParityReserveBytes
+	default:
+		return videoResendReserveBytes
 	}
+}
+
+func (relay *Relay) resendChunk(now clock.Instant, peer *Peer, chunk *livechunk.Chunk, reserveBytes int) {
 	relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], resendType), chunk, 0)
 	if relay.budget.consumeBytes(now, peer.ID.Region, len(relay.buffer), reserveBytes) {
 		relay.links.SendMessage(peer, relay.buffer)

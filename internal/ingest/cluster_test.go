@@ -52,7 +52,7 @@ func getDefaultConfig() clusterConfig {
 }
 
 // cluster runs ingest machines and speakers on the testbed's link model. It checks the invariants of
-// manifests and of the backbone in every test.
+// manifests and of the backbone, unless the test corrupts messages.
 type cluster struct {
 	scheduler
 	t          *testing.T
@@ -165,6 +165,8 @@ func (cluster *cluster) issueToken(claims auth.Claims) string {
 	}
 	return token
 }
+
+func (cluster *cluster) isChecked() bool { return cluster.corruptMessage == nil }
 
 func (cluster *cluster) getServer(region, index int) *testServer {
 	return cluster.servers[region*cluster.config.serverCount+index]

@@ -112,17 +112,17 @@ func (machine *Machine) HandlePacket(now clock.Instant, source node.Endpoint, pa
 // HandleTimeout implements node.Machine.
 func (machine *Machine) HandleTimeout(now clock.Instant) {
 	machine.detectPause(now)
-	if now >= machine.getBatchDeadline() {
-		for _, batch := range machine.builder.SealBatches(machine.region.ToRegionTime(now)) {
-			machine.config.Cells.PublishBatch(batch)
-		}
-	}
 	if now >= machine.table.GetNextDeadline() {
 		machine.table.HandleTimeout(now)
 	}
 	if now >= machine.nextTickTime {
 		machine.nextTickTime = now.Add(backbone.TickInterval)
 		machine.handleTick(now)
+	}
+	if now >= machine.getBatchDeadline() {
+		for _, batch := range machine.builder.SealBatches(machine.region.ToRegionTime(now)) {
+			machine.config.Cells.PublishBatch(batch)
+		}
 	}
 	if now >= machine.recording.GetNextDeadline() {
 		machine.recording.HandleTimeout(now)

@@ -12,7 +12,6 @@ import (
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
-	"example.com/meshrelay/internal/testbed/standin"
 )
 
 var startWallTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
@@ -49,6 +48,8 @@ type scheduler struct {
 	events   eventHeap
 	sequence int
 	emulator *link.Emulator
+	// corruptMessage, if not nil, changes every message before it is sealed.
+	corruptMessage func(message []byte) []byte
 }
 
 func (scheduler *scheduler) scheduleAt(at time.Duration, run func()) {
@@ -62,6 +63,13 @@ func (scheduler *scheduler) SchedulePacket(at time.Duration, packet *link.Packet
 
 func (scheduler *scheduler) ForwardPacket(at time.Duration, packet *link.Packet) {
 	scheduler.SchedulePacket(at, packet)
+}
+
+func (scheduler *scheduler) filterMessage(message []byte) []byte {
+	if scheduler.corruptMessage == nil {
+		return message
+	}
+	return scheduler.corruptMessage(message)
 }
 
 func (scheduler *scheduler) runFor(duration time.Duration) {
@@ -109,7 +117,7 @@ func (host *host) startProcess(newMachine func(now clock.Instant, env node.Envir
 		entropySeed[index] = byte(host.random.Uint32())
 	}
 	started.machine = newMachine(started.readClock(), node.Environment{
-		Network: started, Disk: started, Suite: standin.Suite{}, Entropy: rand.NewChaCha8(entropySeed), Random: host.random, Logger: slog.New(slog.DiscardHandler),
+		Network: started, Disk: started, Suite: corruptingSuite{corruptMessage: host.scheduler.filterMessage}, Entropy: rand.NewChaCha8(entropySeed), Random: host.random, Logger: slog.New(slog.DiscardHandler),
 		GetWallTime: func() time.Time { return startWallTime.Add(host.scheduler.now + host.wallStep) },
 	})
 	started.runTask(func(clock.Instant) {})

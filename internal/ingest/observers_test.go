@@ -50,12 +50,15 @@ func (*testSpeaker) NoteAcknowledgment(clock.Instant, deployment.ServerID, media
 }
 
 func (publisher *testSpeaker) NoteChunksSaved(_ clock.Instant, stream media.StreamID, firstCounter, endCounter uint32) {
-	for counter := firstCounter; counter < endCounter; counter++ {
+	for counter := firstCounter; counter < endCounter && publisher.cluster.isChecked(); counter++ {
 		publisher.cluster.sent[chunkID{stream, counter}].savedCount++
 	}
 }
 
 func (publisher *testSpeaker) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
+	if !publisher.cluster.isChecked() {
+		return
+	}
 	sent := publisher.cluster.sent[chunkID{frame.Stream, frame.FirstCounter}]
 	if frame.Stream.Speaker == publisher.id || !slices.EqualFunc(sent.bodies, frame.Payloads, bytes.HasSuffix) {
 		publisher.cluster.t.Errorf("speaker %d played %v counter %d, expected another speaker's unchanged frame", publisher.id, frame.Stream, frame.FirstCounter)
@@ -112,6 +115,9 @@ func (cells *cellRecorder) PublishSummary(_ deployment.ServerID, _ int, summary 
 }
 
 func (cells *cellRecorder) PublishBatch(batch *manifest.Batch) {
+	if !cells.cluster.isChecked() {
+		return
+	}
 	if batch.Manifest.ClockID != cells.region.ID || (cells.lastEnd != 0 && batch.Manifest.Start != cells.lastEnd) {
 		cells.cluster.t.Errorf("server %v: manifest of clock %d starts at %d, expected clock %d and %d", cells.server.id, batch.Manifest.ClockID, batch.Manifest.Start, cells.region.ID, cells.lastEnd)
 	}
@@ -248,7 +254,7 @@ func (observer *backboneObserver) getDirection(from, to uint8) *direction {
 }
 
 func (observer *backboneObserver) NotePacketSent(_ time.Duration, transfer *link.Transfer) {
-	if transfer.From.Region == transfer.To.Region {
+	if transfer.From.Region == transfer.To.Region || !observer.cluster.isChecked() {
 		return
 	}
 	plaintext, _ := session.PeekPlaintext(transfer.Data)
@@ -279,7 +285,7 @@ func (*backboneObserver) NotePacketUndeliverable(time.Duration, *link.Transfer) 
 func (*backboneObserver) NoteSiteIngress(time.Duration, int, int)               {}
 
 func (observer *backboneObserver) checkLimits() {
-	if len(observer.cluster.frames) == 0 {
+	if len(observer.cluster.frames) == 0 || !observer.cluster.isChecked() {
 		return // The limits are about media. Tests without it fill the control log at once.
 	}
 	seconds := observer.cluster.now.Seconds()

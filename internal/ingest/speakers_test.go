@@ -73,6 +73,25 @@ func TestSpeakerRestartsInTheSameSecondWithHigherEpochs(t *testing.T) {
 	cluster.checkCompleteDelivery(cluster.servers, 1, start+500*time.Millisecond)
 }
 
+func TestFramesBeforeTheFirstSessionAreRecorded(t *testing.T) {
+	cluster := newCluster(t, getSingleRegionConfig(1))
+	publisher := cluster.speakers[1]
+	publisher.link.SetBlocked(true, true)
+	cluster.startSpeakers()
+	publisher.link.SetBlocked(false, false)
+	cluster.runFor(2 * time.Second)
+	if len(cluster.frames) == 0 || cluster.frames[0].captureTime > 40*time.Millisecond {
+		t.Fatalf("%d frames were numbered, expected all from the start of the program", len(cluster.frames))
+	}
+	cluster.checkNothingAnnounced(1, 0, startupTime-time.Second, media.Audio, media.MainVideo)
+	if publisher.getStatus().IsCongested {
+		t.Error("IsCongested is true, expected the wait for a session not to count")
+	}
+	cluster.runFor(6 * time.Second)
+	cluster.checkCompleteDelivery(cluster.servers, 1, startupTime+1500*time.Millisecond)
+	cluster.checkSaved()
+}
+
 func TestImpairedUplink(t *testing.T) {
 	testCases := map[string]struct {
 		change                     func(access *link.Access)
@@ -89,6 +108,12 @@ func TestImpairedUplink(t *testing.T) {
 				access.Stall = link.Stall{Interval: 2 * time.Second, Duration: 150 * time.Millisecond}
 			},
 			audioDelay: 400 * time.Millisecond, videoDelay: 500 * time.Millisecond, video: media.MainChannel, isSaved: true,
+		},
+		"mobile link with jitter": {
+			change: func(access *link.Access) {
+				access.Uplink, access.Delay, access.Jitter, access.Loss, access.Queue = 5e6, 20*time.Millisecond, 8*time.Millisecond, 0.01, 300*time.Millisecond
+			},
+			audioDelay: 200 * time.Millisecond, videoDelay: 400 * time.Millisecond, video: media.MainChannel, isSaved: true,
 		},
 		"room for one copy": {
 			change:     func(access *link.Access) { access.Uplink, access.Queue = 2.5e6, 400*time.Millisecond },
@@ -109,8 +134,10 @@ func TestImpairedUplink(t *testing.T) {
 			publisher, access := cluster.speakers[1], speakerAccess
 			testCase.change(&access)
 			publisher.link.SetAccess(cluster.now, access)
-			start := cluster.now + time.Second
-			cluster.runFor(12 * time.Second)
+			// The speaker learns of a lower rate from the first key frame, which delays audio once.
+			start := cluster.now + 2500*time.Millisecond
+			cluster.runFor(13500 * time.Millisecond)
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: startupTime + time.Second, maxDelay: 400 * time.Millisecond})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start, maxDelay: testCase.audioDelay})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: testCase.videoDelay})
 			if isCongested := publisher.getStatus().IsCongested; isCongested != testCase.expectedCongested {

@@ -46,7 +46,9 @@ type Cache struct {
 	baseCounter uint32
 	slots       []slot
 	// frameEnd is the counter after the newest frame of which a chunk has arrived.
-	frameEnd     uint32
+	frameEnd uint32
+	// firstCounter is the start of the first frame seen. Earlier chunks may never have been sent live.
+	firstCounter uint32
 	arrivalTime  clock.Instant
 	openGapCount int
 	lostCount    int
@@ -97,10 +99,11 @@ func (cache *Cache) AddChunk(now clock.Instant, chunk *Chunk) *Chunk {
 	if cache.arrivalTime == 0 || now.Sub(cache.arrivalTime) > maxVideoAge {
 		gapLimit = maxResumeGap
 	}
+	if cache.arrivalTime == 0 {
+		cache.firstCounter = frameStart
+	}
 	if end := cache.getEndCounter(); frameStart > end && frameStart-end > gapLimit {
-		if cache.arrivalTime != 0 {
-			cache.lostCount += int(frameStart - end)
-		}
+		cache.lostCount += int(frameStart - max(end, cache.firstCounter))
 		cache.removeSlots(len(cache.slots))
 		cache.baseCounter = frameStart
 	}
@@ -157,7 +160,9 @@ func (cache *Cache) RepairGaps(now clock.Instant, roundTrip time.Duration, reque
 		case gap.requestTime == 0:
 		case now.Sub(gap.creationTime) >= gapTimeout:
 			cache.closeGap(gap)
-			cache.lostCount++
+			if cache.baseCounter+uint32(index) >= cache.firstCounter {
+				cache.lostCount++
+			}
 		case request != nil && gap.requestTime <= now:
 			attempt := gap.attemptCount
 			count := cache.scheduleRetries(now, index, roundTrip)

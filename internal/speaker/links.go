@@ -72,8 +72,7 @@ func (speaker *Speaker) updateLinks(now clock.Instant) {
 	}
 	speaker.selectServers(now)
 	if speaker.epoch == 0 && speaker.forwarder != nil && now >= speaker.epochTime {
-		speaker.epoch, speaker.originTime = media.NewEpoch(speaker.minGeneration, speaker.env.Random.Uint32()), now.Add(-maxCaptureAge)
-		speaker.env.Logger.Info("speaker admitted", "speaker", speaker.id, "epoch", uint64(speaker.epoch))
+		speaker.startEpoch(now)
 	}
 	if now >= speaker.nextPingTime {
 		speaker.nextPingTime = now.Add(pingInterval)

@@ -18,6 +18,9 @@ const (
 	maxCopyAge = 150 * time.Millisecond
 	// Second copies of video are paced, so that those of a key frame do not delay audio.
 	copyBitrate, copyBurstBytes = 8_000_000, 8 << 10
+	// A queue of copyPauseDelay stops second copies of video for copyPauseDuration, past the next key frame.
+	// The forwarder shares each chunk with its siblings, so the recording still gets two copies.
+	copyPauseDelay, copyPauseDuration = 40 * time.Millisecond, 3 * time.Second
 	// A packet is lost once reorderCount later ones have arrived, or one that was sent reorderDelay later.
 	reorderCount, reorderDelay = 3, 5 * time.Millisecond
 	// lossDelay is how much later a received packet must be to shrink the window. Reordering then costs a
@@ -37,6 +40,8 @@ type outgoingChunk struct {
 type sentPacket struct {
 	counter  uint32
 	sendTime clock.Instant
+	// inFlightBytes is the speaker's total just before the packet was sent.
+	inFlightBytes int
 	// chunk is nil for a packet without a live chunk.
 	chunk *outgoingChunk
 	// settledBytes is the size of the chunk once it is settled. A missing packet may still prove reordered.
@@ -50,6 +55,10 @@ type sender struct {
 	copies    []*outgoingChunk
 	window    window
 	copyPacer tokenbucket.Bucket
+	// copyPauseEnd is when second copies of video resume.
+	copyPauseEnd clock.Instant
+	// videoPauseEnd is when video resumes after audio has been lost, so that a full queue can drain.
+	videoPauseEnd clock.Instant
 	// pacingTime is when copyPacer admits the next copy, or clock.Never.
 	pacingTime clock.Instant
 }
@@ -66,31 +75,28 @@ func (speaker *Speaker) queueChunk(chunk media.Chunk, captureTime clock.Instant)
 // sendQueuedChunks sends audio, then thumbnails, then main video, then second copies.
 func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
 	sender := &speaker.sender
-	sender.pacingTime = clock.Never
-	isBlocked := false
+	sender.pacingTime, sender.window.backlog = clock.Never, 0
 	for _, kind := range [...]media.Kind{media.Audio, media.ThumbnailVideo, media.MainVideo} {
 		speaker.dropLateChunks(now, kind)
 		queue := &sender.queues[kind]
-		for len(*queue) > 0 && (kind == media.Audio || speaker.forwarder.inFlightBytes < sender.window.sizeBytes) {
+		for len(*queue) > 0 && (kind == media.Audio || (now >= sender.videoPauseEnd && speaker.forwarder.inFlightBytes < sender.window.sizeBytes)) {
 			speaker.sendToForwarder(now, (*queue)[0])
 			*queue = (*queue)[1:]
 		}
-		isBlocked = isBlocked || len(*queue) > 0
+		if len(*queue) > 0 {
+			sender.window.backlog = max(sender.window.backlog, now.Sub((*queue)[0].CaptureTime), time.Nanosecond)
+		}
 	}
 	sender.copies = slices.DeleteFunc(sender.copies, func(chunk *outgoingChunk) bool {
-		return speaker.backup == speaker.forwarder || now.Sub(chunk.CaptureTime) > maxCopyAge
+		return speaker.backup == speaker.forwarder || now < sender.copyPauseEnd || now.Sub(chunk.CaptureTime) > maxCopyAge
 	})
-	for ; !isBlocked && len(sender.copies) > 0; sender.copies = sender.copies[1:] {
-		if isBlocked = speaker.getInFlightBytes() >= sender.window.sizeBytes; isBlocked {
-			break
-		}
+	for ; len(sender.copies) > 0 && speaker.getInFlightBytes() < sender.window.sizeBytes; sender.copies = sender.copies[1:] {
 		if !sender.copyPacer.ConsumeBytes(now, len(sender.copies[0].Body)) {
 			sender.pacingTime = sender.copyPacer.GetAvailableTime()
 			break
 		}
 		speaker.sendChunk(now, speaker.backup, sender.copies[0])
 	}
-	sender.window.isLimiting = isBlocked
 }
 
 // dropLateChunks leaves to the spool what cannot be played in time. Video resumes at a key frame.
@@ -114,6 +120,9 @@ func (speaker *Speaker) dropLateChunks(now clock.Instant, kind media.Kind) {
 func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk) {
 	if chunk.hasRoute {
 		speaker.status.RetransmittedChunkCount++
+		if chunk.Stream.Kind == media.Audio {
+			speaker.sender.videoPauseEnd = now.Add(speaker.forwarder.clock.GetMinRoundTrip())
+		}
 	} else {
 		chunk.hasRoute, chunk.Route = true, livechunk.Route{Forwarder: speaker.forwarder.id.Index, Backup: speaker.backup.id.Index}
 	}
@@ -137,7 +146,7 @@ func (speaker *Speaker) sendPacket(now clock.Instant, link *serverLink, message 
 	if link.session == nil {
 		return
 	}
-	link.inFlight = append(link.inFlight, sentPacket{counter: speaker.table.Send(link.session, message), sendTime: now, chunk: chunk})
+	link.inFlight = append(link.inFlight, sentPacket{counter: speaker.table.Send(link.session, message), sendTime: now, inFlightBytes: speaker.getInFlightBytes(), chunk: chunk})
 	if chunk != nil {
 		chunk.inFlightCount++
 		link.inFlightBytes += len(chunk.Body)
@@ -164,8 +173,9 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 	}
 	link.acknowledgedTime = link.inFlight[index].sendTime
 	link.clock.AddSample(link.acknowledgedTime, feedback.ReceiveTime, feedback.SendTime, now)
-	queueDelay := now.Sub(link.acknowledgedTime) - feedback.SendTime.Sub(feedback.ReceiveTime) - link.clock.GetMinRoundTrip()
-	inFlightBytes, acknowledgedBytes := speaker.getInFlightBytes(), 0
+	offset, hasOffset := link.clock.GetOffset(now)
+	sample := acknowledgment{inFlightBytes: link.inFlight[index].inFlightBytes, minRoundTrip: link.clock.GetMinRoundTrip()}
+	sample.queueDelay = feedback.ReceiveTime.Sub(link.acknowledgedTime) - offset - sample.minRoundTrip/2
 	remaining := link.inFlight[:0]
 	for _, packet := range link.inFlight {
 		isReceived, lead := feedback.HasPacket(packet.counter), link.acknowledgedTime.Sub(packet.sendTime)
@@ -173,21 +183,21 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 			speaker.settlePacket(link, packet, isReceived)
 			packet.chunk, packet.settledBytes = nil, len(packet.chunk.Body)
 		}
-		switch {
-		case isReceived:
-			acknowledgedBytes += packet.settledBytes
-		case lead >= lossDelay:
-			speaker.sender.window.addLoss(packet.settledBytes)
-		default:
+		if isReceived {
+			sample.acknowledgedBytes += packet.settledBytes
+		}
+		if !isReceived && lead < lossDelay {
 			remaining = append(remaining, packet)
+		} else if packet.settledBytes > 0 {
+			speaker.sender.window.addOutcome(packet.settledBytes, isReceived)
 		}
 	}
 	clear(link.inFlight[len(remaining):])
 	link.inFlight = remaining
-	if acknowledgedBytes > 0 {
-		speaker.sender.window.addAcknowledgment(acknowledgedBytes, inFlightBytes, queueDelay)
+	if sample.queueDelay > copyPauseDelay {
+		speaker.sender.copyPauseEnd = now.Add(copyPauseDuration)
 	}
-	_, hasOffset := link.clock.GetOffset(now)
+	speaker.sender.window.addAcknowledgment(sample)
 	return hasOffset
 }
 

@@ -2,7 +2,6 @@ package speaker
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"example.com/meshrelay/internal/auth"
@@ -20,7 +19,7 @@ import (
 const (
 	// tickInterval is the resolution of the timeouts.
 	tickInterval = 10 * time.Millisecond
-	// maxCaptureAge is how long before the start of its epoch a frame may have been captured.
+	// maxCaptureAge is how long before the start of the program a frame may have been captured.
 	maxCaptureAge = time.Second
 )
 
@@ -81,6 +80,9 @@ type Speaker struct {
 	epochTime, originTime clock.Instant
 	minGeneration         uint32
 	streams               [media.KindCount]stream
+	// heldFrames wait for the epoch. heldBytes is the size of their payloads.
+	heldFrames []splitFrame
+	heldBytes  int
 
 	isSuperseded  bool
 	refusalReason string
@@ -95,7 +97,7 @@ type Speaker struct {
 func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	// The servers refuse an unreadable token with a reason, which the status then shows.
 	claims, _ := auth.ReadClaims(config.Token)
-	speaker := &Speaker{env: env, config: config, id: claims.Speaker, nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
+	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
 	speaker.table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: (*sessionHandler)(speaker)})
 	for index := range config.Deployment.Regions[config.Region].Servers {
 		speaker.links = append(speaker.links, &serverLink{id: deployment.ServerID{Region: uint8(config.Region), Index: uint8(index)}})
@@ -112,43 +114,6 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	}
 	speaker.spool = spool.New(now, env, spoolConfig)
 	return speaker
-}
-
-// PublishFrame numbers frame and sends it. It does not retain frame.Payload.
-func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error {
-	switch {
-	case frame.Kind >= media.KindCount:
-		return fmt.Errorf("publish frame: kind is %d, expected below %d", uint8(frame.Kind), media.KindCount)
-	case speaker.isSuperseded:
-		return ErrSuperseded
-	case speaker.epoch == 0 || speaker.getState() == Refused:
-		return ErrNotConnected
-	}
-	frame.CaptureTime = min(frame.CaptureTime, now)
-	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
-	if err != nil {
-		return err
-	}
-	state := &speaker.streams[frame.Kind]
-	if !state.admitFrame(now, &frame) {
-		speaker.limitTime = now
-		speaker.status.LimitedFrameCount++
-		return ErrRateLimited
-	}
-	id, firstCounter := media.StreamID{Epoch: speaker.epoch, Speaker: speaker.id, Kind: frame.Kind}, state.nextCounter
-	state.nextCounter += uint32(len(bodies))
-	if speaker.config.Observer != nil {
-		speaker.config.Observer.NoteFrameSent(now, id, firstCounter, &frame, bodies)
-	}
-	for index, body := range bodies {
-		chunk := media.Chunk{Stream: id, Counter: firstCounter + uint32(index), Body: body}
-		if !state.isInterrupted {
-			speaker.queueChunk(chunk, frame.CaptureTime)
-		}
-		speaker.spool.AddChunk(now, chunk)
-	}
-	speaker.sendQueuedChunks(now)
-	return nil
 }
 
 // HandlePacket implements node.Machine.

@@ -17,7 +17,7 @@ const warningDuration = 5 * time.Second
 type State uint8
 
 const (
-	// Connecting means that no server has answered yet. Frames are refused with ErrNotConnected.
+	// Connecting means that no server has answered yet. The first frames wait in memory.
 	Connecting State = iota
 	// Connected means that at least one server receives the live media.
 	Connected

@@ -28,7 +28,7 @@ type stream struct {
 	limit       tokenbucket.Bucket
 	// frameTime and keyFrameTime are when the encoder last delivered a frame and a key frame.
 	frameTime, keyFrameTime clock.Instant
-	// isLimited is true from a frame that the rate limit dropped until the next admitted key frame.
+	// isLimited is true from a frame that admitFrame dropped until the next admitted key frame.
 	isLimited bool
 	// isInterrupted is true from a frame that was numbered and not sent live until the next key frame.
 	isInterrupted   bool
@@ -36,16 +36,16 @@ type stream struct {
 	nextRequestTime clock.Instant
 }
 
-// admitFrame applies the rate limit. It also drops the frames that depend on a dropped one.
-func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame) bool {
+// admitFrame drops a frame without room or above the rate limit, and the frames that depend on it.
+func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame, hasRoom bool) bool {
 	isKey := frame.IsKey || frame.Kind == media.Audio
 	if stream.frameTime == 0 {
 		stream.needsKeyFrame = true
 	}
 	stream.frameTime = now
-	stream.isLimited = (stream.isLimited && !isKey) || !stream.limit.ConsumeBytes(now, len(frame.Payload))
+	stream.isLimited = !hasRoom || (stream.isLimited && !isKey) || !stream.limit.ConsumeBytes(now, len(frame.Payload))
 	if isKey && !stream.isLimited {
-		stream.keyFrameTime, stream.needsKeyFrame, stream.isInterrupted = now, false, false
+		stream.keyFrameTime, stream.needsKeyFrame = now, false
 	}
 	return !stream.isLimited
 }

@@ -5,37 +5,54 @@ import "time"
 const (
 	// The window holds a usual key frame at the start, and never less than two packets.
 	initialWindowBytes, minWindowBytes, maxWindowBytes = 48 << 10, 2400, 256 << 10
-	// targetQueueDelay is the most that video should delay audio in the uplink's queue.
-	targetQueueDelay = 40 * time.Millisecond
-	// lossPenalty is how many times its size a lost packet shrinks the window. With a queue too short to
-	// show delay, the window settles near 10% loss; random loss of a few percent leaves it open.
-	lossPenalty = 8
+	// The target is the most that video should delay audio in the uplink's queue. It rises by the age of
+	// the waiting video over backlogDivisor, so that jitter, which looks like a queue, cannot starve video.
+	minTargetDelay, maxTargetDelay, backlogDivisor = 25 * time.Millisecond, 70 * time.Millisecond, 4
+	// Above maxLossShare, averaged over about lossSampleCount chunks, loss counts as a queue that is too
+	// short to show delay. Each lost chunk then shrinks the window by lossPenalty times its size.
+	maxLossShare, lossSampleCount, lossPenalty = 0.12, 128, 4
 )
 
 // window is the number of video bytes that may be in flight. It follows the queueing delay, so that
 // acknowledgments pace a large frame at the uplink's rate without a configured rate.
 type window struct {
 	sizeBytes int
-	// isLimiting is true if the window has held back a chunk since the queue was last empty.
-	isLimiting bool
+	// backlog is the age of the oldest chunk that the window holds back, or 0.
+	backlog   time.Duration
+	lossShare float64
 }
 
-func (window *window) addAcknowledgment(acknowledgedBytes, inFlightBytes int, queueDelay time.Duration) {
-	switch {
-	case queueDelay > 2*targetQueueDelay:
-		window.setSize(min(window.sizeBytes, inFlightBytes) - acknowledgedBytes/2)
-	case queueDelay > targetQueueDelay:
-		window.setSize(window.sizeBytes - acknowledgedBytes/4)
-	case !window.isLimiting:
-	case queueDelay > targetQueueDelay/2:
-		window.setSize(window.sizeBytes + acknowledgedBytes/8)
+// acknowledgment describes one feedback message.
+type acknowledgment struct {
+	acknowledgedBytes int
+	// inFlightBytes were in flight when the latest acknowledged packet was sent. It met queueDelay.
+	inFlightBytes            int
+	queueDelay, minRoundTrip time.Duration
+}
+
+func (window *window) addAcknowledgment(sample acknowledgment) {
+	switch target := min(minTargetDelay+window.backlog/backlogDivisor, maxTargetDelay); {
+	case sample.queueDelay > target:
+		// The bound on each step keeps one delayed packet from closing the window.
+		fittingBytes := int(int64(sample.inFlightBytes) * int64(sample.minRoundTrip+target) / int64(sample.minRoundTrip+sample.queueDelay))
+		window.setSize(min(window.sizeBytes, max(fittingBytes, window.sizeBytes-sample.acknowledgedBytes)))
+	case window.backlog == 0 || window.lossShare > maxLossShare:
+	case sample.queueDelay > target/2:
+		window.setSize(window.sizeBytes + sample.acknowledgedBytes/4)
 	default:
-		window.setSize(window.sizeBytes + acknowledgedBytes)
+		window.setSize(window.sizeBytes + sample.acknowledgedBytes)
 	}
 }
 
-func (window *window) addLoss(lostBytes int) {
-	window.setSize(window.sizeBytes - lossPenalty*lostBytes)
+// addOutcome records whether a chunk of chunkBytes arrived.
+func (window *window) addOutcome(chunkBytes int, isReceived bool) {
+	window.lossShare -= window.lossShare / lossSampleCount
+	if isReceived {
+		return
+	}
+	if window.lossShare += 1.0 / lossSampleCount; window.lossShare > maxLossShare {
+		window.setSize(window.sizeBytes - lossPenalty*chunkBytes)
+	}
 }
 
 func (window *window) setSize(sizeBytes int) {

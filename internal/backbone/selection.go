@@ -1,0 +1,68 @@
+package backbone
+
+import (
+	"slices"
+
+	"example.com/meshrelay/internal/clock"
+)
+
+// GetReachableRegionCount returns the number of other regions with a reachable server.
+func (links *Links) GetReachableRegionCount(now clock.Instant) (count int) {
+	for region, peers := range links.regions {
+		if region != int(links.config.ID.Region) && slices.ContainsFunc(peers, func(peer *Peer) bool { return peer.IsReachable(now) }) {
+			count++
+		}
+	}
+	return count
+}
+
+// SelectPeer returns one of the best servers of another region, or nil if there is no session.
+// Consecutive values of rotation cycle through them. The best are those that most servers of that
+// region report as available, so a failure shows as soon as the failed server's siblings notice it.
+func (links *Links) SelectPeer(now clock.Instant, region uint8, rotation uint32) *Peer {
+	peers, bestScore := links.regions[region], 0
+	links.candidates = links.candidates[:0]
+	for _, peer := range peers {
+		score := getScore(now, peer, peers)
+		if score > bestScore {
+			links.candidates, bestScore = links.candidates[:0], score
+		}
+		if score == bestScore && peer.outbound != nil {
+			links.candidates = append(links.candidates, peer)
+		}
+	}
+	if len(links.candidates) == 0 {
+		return nil
+	}
+	return links.candidates[rotation%uint32(len(links.candidates))]
+}
+
+func getScore(now clock.Instant, peer *Peer, reporters []*Peer) int {
+	if !peer.IsReachable(now) || peer.outbound == nil {
+		return 0
+	}
+	score := 1
+	for _, reporter := range reporters {
+		if reporter.IsReachable(now) && reporter.availableServers&(1<<peer.ID.Index) != 0 {
+			score++
+		}
+	}
+	return score
+}
+
+// isSelected reports whether rotation selects this server among the available ones of its region. It
+// passes over a sibling that has missed one heartbeat, since a sibling's failure causes gaps at once.
+func (links *Links) isSelected(now clock.Instant, rotation uint32) bool {
+	var count, lowerCount uint32
+	for _, sibling := range links.GetSiblings() {
+		if sibling.isAvailable(now) && now.Sub(sibling.heartbeatTime) < siblingHeartbeatInterval+TickInterval {
+			if count++; sibling.ID.Index < links.config.ID.Index {
+				lowerCount++
+			}
+		}
+	}
+	if links.isDraining {
+		return count == 0
+	}
+	return rotation%(count+1) == lowerCount
+}

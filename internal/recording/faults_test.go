@@ -292,3 +292,20 @@ func TestServerIsStaleUntilItsEarlierAcknowledgmentsHaveExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestBacklogYieldsToLiveMediaButNotToALongerRoute(t *testing.T) {
+	run := startMeeting(t, 16, 3, 1, 1000)
+	speaker := run.Speakers[0]
+	run.RunFor(time.Second)
+	speaker.IsIsolated = true
+	run.RunFor(20 * time.Second)
+	speaker.IsIsolated, speaker.IsLiveWaiting, speaker.Delay, run.Jitter = false, true, 100*time.Millisecond, 40*time.Millisecond
+	run.RunFor(10 * time.Second)
+	if count := speaker.Spool.GetStatus(run.Now).ResentChunkCount; count > 100 {
+		t.Errorf("%d chunks were resent in 10 s while live media waited, expected at most 100", count)
+	}
+	speaker.IsLiveWaiting = false
+	run.RunFor(20 * time.Second)
+	run.finishPublishing(2 * time.Second)
+	run.requireAllOnEveryServer()
+}

@@ -21,10 +21,7 @@ import (
 	"example.com/meshrelay/internal/recording/store"
 )
 
-const (
-	speakerDelay = 15 * time.Millisecond
-	siblingDelay = 500 * time.Microsecond
-)
+const siblingDelay = 500 * time.Microsecond
 
 type event struct {
 	time     clock.Instant
@@ -87,6 +84,10 @@ type Speaker struct {
 	Epoch media.Epoch
 	// UplinkBytesPerSecond limits what the speaker sends, with an unbounded queue. 0 is no limit.
 	UplinkBytesPerSecond int
+	// Delay is the one-way delay to the servers.
+	Delay time.Duration
+	// IsLiveWaiting is the result of spool.Config.IsLiveWaiting.
+	IsLiveWaiting bool
 	// MaxQueueDelay is the longest wait in the uplink's queue so far.
 	MaxQueueDelay time.Duration
 
@@ -108,7 +109,7 @@ func NewRegion(seed uint64, serverCount, speakerCount int) *Region {
 		server.StartProcess()
 	}
 	for index := range speakerCount {
-		region.Speakers = append(region.Speakers, &Speaker{Host: region.newHost(), ID: media.SpeakerID(index + 1)})
+		region.Speakers = append(region.Speakers, &Speaker{Host: region.newHost(), ID: media.SpeakerID(index + 1), Delay: 15 * time.Millisecond})
 		region.Speakers[index].StartProcess()
 	}
 	return region
@@ -189,6 +190,7 @@ func (speaker *Speaker) StartProcess() {
 	speaker.startMachine(func() timedMachine {
 		speaker.Spool = spool.New(region.Now, region.newEnvironment(&speaker.Host), spool.Config{
 			Meeting: region.Meeting, Speaker: speaker.ID, ServerCount: len(region.Servers), Send: speaker.sendToServer,
+			IsLiveWaiting: func() bool { return speaker.IsLiveWaiting },
 			NoteChunksSaved: func(_ clock.Instant, stream media.StreamID, firstCounter, endCounter uint32) {
 				saved := ranges.Range{Stream: stream, First: firstCounter, End: endCounter}
 				region.Saved.AddRange(saved)
@@ -204,12 +206,12 @@ func (speaker *Speaker) StartProcess() {
 // getUplinkDelay queues a message of sizeBytes, and returns the time until it reaches a server.
 func (speaker *Speaker) getUplinkDelay(sizeBytes int) time.Duration {
 	if speaker.UplinkBytesPerSecond == 0 {
-		return speakerDelay
+		return speaker.Delay
 	}
 	now := speaker.region.Now
 	speaker.uplinkFreeTime = max(speaker.uplinkFreeTime, now).Add(time.Duration(sizeBytes) * time.Second / time.Duration(speaker.UplinkBytesPerSecond))
 	speaker.MaxQueueDelay = max(speaker.MaxQueueDelay, speaker.uplinkFreeTime.Sub(now))
-	return speakerDelay + speaker.uplinkFreeTime.Sub(now)
+	return speaker.Delay + speaker.uplinkFreeTime.Sub(now)
 }
 
 func (speaker *Speaker) sendToServer(_ clock.Instant, index int, message []byte) {
@@ -217,7 +219,7 @@ func (speaker *Speaker) sendToServer(_ clock.Instant, index int, message []byte)
 	region.sendMessage(&speaker.Host, &server.Host, speaker.getUplinkDelay(len(message)), message, func(message []byte) {
 		// A reply belongs to its session, so it never reaches a later process of the speaker.
 		if reply := server.Store.HandleSpeakerMessage(region.Now, speaker.ID, message); reply != nil && speaker.Spool == current {
-			region.sendMessage(&server.Host, &speaker.Host, speakerDelay, reply, func(reply []byte) { current.HandleMessage(region.Now, index, reply) })
+			region.sendMessage(&server.Host, &speaker.Host, speaker.Delay, reply, func(reply []byte) { current.HandleMessage(region.Now, index, reply) })
 		}
 	})
 }

@@ -15,64 +15,7 @@ const (
 	reorderTolerance = 120 * time.Millisecond
 	// resendInterval is the time between bursts of resends.
 	resendInterval = 10 * time.Millisecond
-
-	// The resend rates are in bytes per second.
-	minResendRate     = 8_000
-	initialResendRate = 64_000
-	maxResendRate     = 2_000_000
-	// rateInterval is the time between rate changes. It spans four polls, so that the least delay in
-	// it is that of a standing queue and not that of a key frame.
-	rateInterval = 200 * time.Millisecond
-	// Resends pause while the latest delay exceeds maxQueueDelay. Their rate halves when a whole interval's
-	// delay exceeds maxStandingDelay, which drains the queue and so keeps the minimum round trip true.
-	maxQueueDelay    = 15 * time.Millisecond
-	maxStandingDelay = 5 * time.Millisecond
 )
-
-// resendPacer is a token bucket whose rate follows the queueing delay that polls measure.
-type resendPacer struct {
-	rate, tokenBytes       float64
-	refillTime, changeTime clock.Instant
-	minDelay, latestDelay  time.Duration
-	hasSample, wasLimited  bool
-}
-
-func (pacer *resendPacer) addDelaySample(delay time.Duration) {
-	pacer.latestDelay = delay
-	if !pacer.hasSample || delay < pacer.minDelay {
-		pacer.minDelay, pacer.hasSample = delay, true
-	}
-}
-
-func (pacer *resendPacer) refillTokens(now clock.Instant) {
-	if now.Sub(pacer.changeTime) >= rateInterval {
-		switch {
-		case pacer.rate == 0 || now.Sub(pacer.changeTime) > 5*rateInterval:
-			pacer.rate = initialResendRate
-		case !pacer.hasSample || pacer.minDelay > maxStandingDelay:
-			pacer.rate = max(pacer.rate/2, minResendRate)
-		case pacer.wasLimited && pacer.latestDelay <= maxQueueDelay:
-			pacer.rate = min(pacer.rate*1.125, maxResendRate)
-		}
-		pacer.changeTime, pacer.hasSample, pacer.wasLimited = now, false, false
-	}
-	rate := pacer.rate
-	if pacer.latestDelay > maxQueueDelay {
-		rate = minResendRate // Yields at once, also to a key frame, without waiting for the next rate change.
-	}
-	pacer.tokenBytes = min(pacer.tokenBytes+rate*now.Sub(pacer.refillTime).Seconds(), rate*2*resendInterval.Seconds())
-	pacer.refillTime = now
-}
-
-// consumeTokens reports whether a message may be sent now. The bucket may go into debt by one message.
-func (pacer *resendPacer) consumeTokens(messageBytes int) bool {
-	if pacer.tokenBytes <= 0 {
-		pacer.wasLimited = true
-		return false
-	}
-	pacer.tokenBytes -= float64(messageBytes)
-	return true
-}
 
 func (spool *Spool) markMissing(now clock.Instant, server int, reply protocol.Acknowledgment) {
 	for stream, counter := range reply.Missing.IterateCounters() {
@@ -106,7 +49,7 @@ func (spool *Spool) getWritableServers(now clock.Instant) uint8 {
 // resendChunks sends each missing chunk to as many servers as it needs for requiredCopyCount copies.
 func (spool *Spool) resendChunks(now clock.Instant) {
 	spool.resendTime = clock.Never
-	spool.pacer.refillTokens(now)
+	spool.pacer.refillTokens(now, spool.config.IsLiveWaiting != nil && spool.config.IsLiveWaiting())
 	writable := spool.getWritableServers(now)
 	for _, window := range [][]*entry{spool.live, spool.backlog} {
 		for _, unsaved := range window {

@@ -48,6 +48,8 @@ type Config struct {
 	// Send delivers message to the server's Store.HandleSpeakerMessage, or drops it if there is no
 	// session. It must not retain message.
 	Send func(now clock.Instant, server int, message []byte)
+	// IsLiveWaiting reports whether live media is waiting for the uplink, in which case resends yield. It may be nil.
+	IsLiveWaiting func() bool
 	// NoteAcknowledgment reports that a server holds the chunks durably. It may be nil.
 	NoteAcknowledgment func(now clock.Instant, server int, stream media.StreamID, firstCounter, endCounter uint32)
 	// NoteChunksSaved reports chunks that two servers have acknowledged. It may be nil.
@@ -90,9 +92,8 @@ type entry struct {
 }
 
 type serverState struct {
-	health       recording.Health
-	replyTime    clock.Instant
-	minRoundTrip time.Duration
+	health    recording.Health
+	replyTime clock.Instant
 }
 
 // Spool tracks a speaker's chunks until they are saved.
@@ -135,18 +136,11 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 		spool.status.MalformedMessageCount++
 		return
 	}
-	roundTrip := now.Sub(reply.SendTime)
-	if roundTrip > protocol.AcknowledgmentLifetime {
+	if now.Sub(reply.SendTime) > protocol.AcknowledgmentLifetime {
 		return
 	}
-	state := &spool.servers[server]
-	if !spool.isReachable(now, server) || roundTrip < state.minRoundTrip {
-		state.minRoundTrip = roundTrip
-	}
-	// The minimum rises by about 1 ms a second, so that it follows a longer route.
-	state.minRoundTrip += 50 * time.Microsecond
-	state.health, state.replyTime = reply.Health, now
-	spool.pacer.addDelaySample(roundTrip - state.minRoundTrip)
+	spool.servers[server] = serverState{health: reply.Health, replyTime: now}
+	spool.pacer.addReply(now, reply.SendTime)
 	if reply.Health == recording.Deleted {
 		spool.files.discardAll()
 		return

@@ -29,7 +29,8 @@ func (process *Server) mountPages() error {
 	}
 	process.AddCleanup(webRTC.Close)
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
-		Deployment: loaded.Deployment, Subnets: loaded.Subnets, Gateway: webRTC, GetControl: process.newControlCache(), AddViewer: process.addViewer,
+		Deployment: loaded.Deployment, Subnets: loaded.Subnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
+		GetControl: process.newControlCache(), AddViewer: process.addViewer,
 	})
 	return nil
 }

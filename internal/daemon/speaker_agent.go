@@ -34,7 +34,7 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 		Deployment: participant.Deployment, Speaker: participant.Claims.Speaker, Gateway: site.gateway, Monitor: monitor, ReadClock: transport.ReadClock,
 		// The status tells the page why frames are dropped.
 		PublishFrame: func(frame media.Frame) { _ = agent.PublishFrame(frame) },
-		GetStatus:    func() speaker.Status { return agent.GetStatus() }, //nolint:gocritic // agent.Speaker is set below.
+		GetStatus:    func() speaker.Status { return agent.GetStatus() },
 	})
 	agent.Ingest = pages.Ingest
 	options.Player = monitor

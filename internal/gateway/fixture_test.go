@@ -54,7 +54,7 @@ func newFixture(t *testing.T, config gateway.Config) *fixture {
 	}
 	test.ingest = opened.NewIngest(gateway.IngestConfig{Authorize: authorize, PublishFrame: func(frame media.Frame) { test.frames <- frame }})
 	test.ingest.Mount(test.mux, "/whip")
-	subscribe := func(viewer *gateway.Viewer) (gateway.Subscription, error) {
+	var subscribe gateway.SubscribeFunc = func(viewer *gateway.Viewer) (gateway.Subscription, error) {
 		subscription := test.fanout.AddViewer(viewer)
 		return gateway.Subscription{
 			Cancel: func() {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"net/http"
 	"path"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -107,7 +108,9 @@ func TestEndpointAnswersAsTheSpecificationsRequire(t *testing.T) {
 			t.Fatalf("POST returned %d %v %s, expected 201 and an answer with %q", created.Code, created.Header(), created.Body, line)
 		}
 	}
-	session, ownFragment := created.Header().Get("Location"), offer[strings.Index(offer, "a=ice-ufrag"):]
+	session := created.Header().Get("Location")
+	_, videoSection, _ := strings.Cut(offer, "m=video")
+	ownFragment := "m=video" + regexp.MustCompile(`(?m)^c=.*\n`).ReplaceAllString(videoSection, "")
 	for _, testCase := range []struct {
 		name, method, path, token, contentType, body string
 		expectedStatus                               int
@@ -121,7 +124,7 @@ func TestEndpointAnswersAsTheSpecificationsRequire(t *testing.T) {
 		{"oversized SDP", "POST", "/whip", validToken, sdpType, offer + strings.Repeat("a=x\r\n", 30_000), 413, "larger than"},
 		{"unsupported video codec", "POST", "/whip", validToken, sdpType, strings.ReplaceAll(offer, "H264", "VP8"), 422, "set the video codec to H.264"},
 		{"unsupported audio codec", "POST", "/whip", validToken, sdpType, strings.ReplaceAll(audioOffer, "opus", "MP4A-LATM"), 422, "set the audio codec to Opus"},
-		{"two video tracks", "POST", "/whip", validToken, sdpType, offer + offer[strings.Index(offer, "m=video"):], 422, "2 video sections"},
+		{"two video tracks", "POST", "/whip", validToken, sdpType, offer + "m=video" + videoSection, 422, "2 video sections"},
 		{"sending to WHEP", "POST", "/whep", validToken, sdpType, offer, 422, "expected recvonly"},
 		{"preflight", "OPTIONS", "/whip", "", "", "", 200, ""},
 		{"discovery", "HEAD", "/whep", "", "", "", 200, ""},

@@ -91,15 +91,15 @@ func ServePage(name string, otherOrigins []string) http.Handler {
 }
 
 func setPageHeaders(header http.Header, otherOrigins []string) {
-	sources := "'self'"
+	sources := []string{"'self'"}
 	for _, origin := range otherOrigins {
 		// A policy cannot name an IPv6 address, so the whole scheme stands in for it.
 		if scheme, host, _ := strings.Cut(origin, "//"); strings.HasPrefix(host, "[") {
 			origin = scheme
 		}
-		sources += " " + origin
+		sources = append(sources, origin)
 	}
-	header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; connect-src "+sources)
+	header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; connect-src "+strings.Join(sources, " "))
 	header.Set("Referrer-Policy", "no-referrer")
 }
 

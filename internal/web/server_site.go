@@ -22,6 +22,8 @@ type ServerSiteConfig struct {
 	// Subnets may be nil.
 	Subnets *subnet.Map
 	Gateway *gateway.Gateway
+	// HasSignIn makes the page offer sign-in to those without a valid link.
+	HasSignIn bool
 	// GetControl returns the meeting's state, or nil while the server starts or drains. It must be cheap.
 	GetControl func() *control.Snapshot
 	// AddViewer admits a direct viewer within the egress budget, or returns an *httpapi.Problem.
@@ -37,6 +39,9 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mountAssets(mux)
 	mux.Handle("GET /{$}", ServePage("attendee.html", GetServerURLs(&site.Deployment.Deployment)))
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
+	mux.HandleFunc("GET /api/options", func(writer http.ResponseWriter, _ *http.Request) {
+		httpapi.WriteJSON(writer, map[string]bool{"has_sign_in": site.HasSignIn})
+	})
 	answerEmpty := httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) }))
 	mux.Handle("GET /api/ping", answerEmpty)
 	mux.Handle("OPTIONS /api/events", answerEmpty)

@@ -26,8 +26,9 @@ import (
 const (
 	// TimeoutInterval is how often the caller calls HandleTimeout.
 	TimeoutInterval = 5 * time.Millisecond
-	// MainBitsPerSecond and ThumbnailBitsPerSecond are the rates that publishers are asked for.
-	MainBitsPerSecond      = 1_200_000
+	// MainBitsPerSecond is the main video rate that publishers are asked for.
+	MainBitsPerSecond = 1_200_000
+	// ThumbnailBitsPerSecond is the thumbnail rate that publishers are asked for.
 	ThumbnailBitsPerSecond = 150_000
 	// AudioBitsPerSecond is the Opus rate that publishers are asked for.
 	AudioBitsPerSecond = 32_000

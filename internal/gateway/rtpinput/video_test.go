@@ -118,7 +118,9 @@ func TestKeyFramesGetParameterSetsThatWereSentOnlyOnce(t *testing.T) {
 	video := test.addSender(media.MainVideo, 0, 0)
 	test.sendFrames(1, video)
 	keyFrame := mainPayloads[keyFrameDistance]
-	test.deliverPackets(video.packetize(keyFrame[bytes.Index(keyFrame, []byte{0, 0, 1, 0x65}):])...)
+	sliceStart := []byte{0, 0, 1, 0x65}
+	_, slice, _ := bytes.Cut(keyFrame, sliceStart)
+	test.deliverPackets(video.packetize(append(sliceStart, slice...))...)
 	test.checkPayloads(media.MainVideo, 1, [][]byte{keyFrame})
 }
 

@@ -149,7 +149,15 @@ function showSpeakerInstructions(tryAgent) {
   setVisible("speaker-actions", true);
 }
 
+/** Shows the sign-in buttons if this page comes from a server that has sign-in, and reports whether it did. */
+async function offerSignIn() {
+  const options = await getJSON("/api/options").catch(() => ({}));
+  setVisible("sign-in", Boolean(options.has_sign_in));
+  return Boolean(options.has_sign_in);
+}
+
 async function startPage() {
+  if (!token && (await offerSignIn())) return showSlate("Welcome", "Sign in, or open the personal link from your invitation.");
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
   /** @type {Meeting} */
   const meeting = await retry(() => getJSON("/api/meeting"), (error) => showSlate("Connecting", formatError(error), true));
@@ -166,4 +174,7 @@ async function startPage() {
   return meeting.role === "speaker" ? showSpeakerInstructions(tryAgent) : watchFromServer(meeting, region, tryAgent);
 }
 
-startPage().catch((error) => showSlate("You cannot join this meeting", formatError(error)));
+startPage().catch(async (error) => {
+  showSlate("You cannot join this meeting", formatError(error));
+  if (error instanceof RequestError && error.status === 401) await offerSignIn();
+});

@@ -1,0 +1,65 @@
+# The WebRTC gateway
+
+## Capture times
+
+**Problem.** Playout is a fixed delay after capture, and lip sync comes from capture times, but RTP
+gives only timestamps with a random origin.
+
+| Option | Outcome |
+| --- | --- |
+| Arrival time | Carries the encoder's and the scheduler's jitter into the recording, and a backlog after a stall would be stamped as new and played late. Not built. |
+| `abs-capture-time` header extension | Chromium does not offer it by default and ffmpeg has none. Not built. |
+| Sender reports alone | The first audio report can take seconds, and ffmpeg derives its reports from its start time, whatever its real schedule. Not built. |
+| Minimum of arrival minus media time, corrected by sender reports within 60 ms | Chosen. |
+
+With Chromium, the packet that holds a tone's onset is stamped 2 to 11 ms before the onset (30 samples);
+a perfect estimate is 0 to 20 ms before. On a virtual clock with 200 ppm of drift and 0 to 14 ms of
+jitter, the error stays under 2 ms.
+
+A stall and a stopped media clock both make frames arrive late. The first design reset the mapping at
+the first late frame, which would have stamped a whole backlog as current. A backlog drains within
+milliseconds and a stopped clock stays late, so the mapping now resets only after 500 ms of late frames.
+
+## Rate feedback without transport-cc
+
+The publisher is on the same machine, so a delay-based estimate would measure only CPU scheduling, and
+libwebrtc answers a low estimate by suspending the main layer. The answer therefore omits transport-cc
+and RTX, sets `x-google-start-bitrate`, and the gateway sends a constant REMB. The real uplink is the
+speaker agent's concern. We did not measure the transport-cc variant.
+
+## Which layer is which
+
+RID names differ between publishers, and a browser may suspend a layer. The gateway compares picture
+sizes from the SPS at each key frame instead. An encoder with one layer would have no thumbnail, and
+attendees at reduced quality would see nothing of that speaker; its key frames alone now serve as the
+thumbnail, inside the thumbnail's rate limit.
+
+## Still screens
+
+A publisher that sends nothing cannot answer a key frame request, so a joiner would have no picture.
+Caching pictures in every server and agent would put a second path into the mesh. The gateway instead
+publishes the frames since the last key frame again. An IDR followed by the same P frames leaves a
+decoder in the same state, so the publisher's next frame still decodes. The cost: a viewer may glimpse
+the last 2 s of motion at each repetition, and nothing is repeated if those frames exceed 450 kB.
+
+## Names in the CSRC
+
+The page must know who is on each track. A data channel costs 143 KiB and an SCTP association per
+viewer, and an event stream would race the picture at each switch. Each RTP packet instead carries the
+speaker ID as a CSRC, which the browser reports for the frame it has just decoded. It costs 4 bytes a
+packet.
+
+## Own retransmissions
+
+pion's NACK responder resends whatever is asked for, outside the egress budget. A server charges 1/16 of
+the payload in advance, and the gateway resends only within that, so no budget call crosses goroutines.
+
+## Finding the agent
+
+A public page cannot fetch from loopback without a permission prompt, and a blind navigation strands
+everyone without an agent on an error page. Two buttons ("with the agent", "without") leave the choice
+to people who do not know the answer. The page opens the agent's `/hello` in a popup from the Join click
+and waits 2 s for its message. Those without an agent see that popup fail, which is the price.
+
+Chromium reaches the agent's ICE candidates without `--allow-loopback-in-peer-connection`, because the
+agent also offers its LAN addresses. It accepts checks only from this machine's own addresses.

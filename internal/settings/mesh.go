@@ -1,9 +1,46 @@
 package settings
 
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// The values of Mesh.Scheduler.
+const (
+	// PullAheadScheduler requests the future chunks of a stripe from one supplier.
+	PullAheadScheduler = "pull-ahead"
+	// PerChunkScheduler requests every chunk separately from a neighbor whose map lists it.
+	PerChunkScheduler = "per-chunk"
+)
+
+// The values of Mesh.SecondAudio.
+const (
+	// SecondAudioAlways gives every attendee two suppliers of manifests.
+	SecondAudioAlways = "always"
+	// SecondAudioRelays gives two to attendees with many descendants.
+	SecondAudioRelays = "relays"
+	// SecondAudioStandby relies on the server when the only supplier fails.
+	SecondAudioStandby = "standby"
+)
+
 // Mesh configures how attendees exchange chunks.
 type Mesh struct {
-	// MainStripeCount is the number of stripes into which main video is split.
-	MainStripeCount int `yaml:"main_stripes"`
+	// Scheduler selects how attendees request chunks.
+	Scheduler string `yaml:"scheduler"`
+	// MainStripeCount and ThumbnailStripeCount are the numbers of stripes of the two classes of video.
+	MainStripeCount      int `yaml:"main_stripes"`
+	ThumbnailStripeCount int `yaml:"thumbnail_stripes"`
+	// SecondAudio selects who receives audio from two independent suppliers.
+	SecondAudio string `yaml:"second_audio"`
+	// LagTarget is the longest predicted time from the server until a supplier has passed a chunk on.
+	// A lower value makes the mesh shallower and costs more seeds.
+	LagTarget time.Duration `yaml:"lag_target"`
+	// RescueMargin is added to the server round trip to give the time left at which a missing chunk is
+	// requested from the server.
+	RescueMargin time.Duration `yaml:"rescue_margin"`
+	// MaxFanOut bounds the neighbors that one attendee supplies with one stripe.
+	MaxFanOut int `yaml:"max_fan_out"`
 }
 
 // Egress configures what servers send to attendees.
@@ -12,13 +49,32 @@ type Egress struct {
 	Cap float64 `yaml:"cap"`
 }
 
-func getDefaultMesh() Mesh { return Mesh{MainStripeCount: 4} }
+func getDefaultMesh() Mesh {
+	return Mesh{
+		Scheduler: PerChunkScheduler, MainStripeCount: 4, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
+		LagTarget: 110 * time.Millisecond, RescueMargin: 50 * time.Millisecond, MaxFanOut: 24,
+	}
+}
 
 func getDefaultEgress() Egress { return Egress{Cap: 0.25} }
 
 func (settings *Settings) checkMesh() []error {
+	mesh := &settings.Mesh
 	return []error{
-		checkRange("mesh.main_stripes", settings.Mesh.MainStripeCount, 1, 8),
+		checkChoice("mesh.scheduler", mesh.Scheduler, PullAheadScheduler, PerChunkScheduler),
+		checkRange("mesh.main_stripes", mesh.MainStripeCount, 1, 8),
+		checkRange("mesh.thumbnail_stripes", mesh.ThumbnailStripeCount, 1, 5),
+		checkChoice("mesh.second_audio", mesh.SecondAudio, SecondAudioAlways, SecondAudioRelays, SecondAudioStandby),
+		checkRange("mesh.lag_target", mesh.LagTarget, 10*time.Millisecond, 400*time.Millisecond),
+		checkRange("mesh.rescue_margin", mesh.RescueMargin, 0, 400*time.Millisecond),
+		checkRange("mesh.max_fan_out", mesh.MaxFanOut, 0, 64),
 		checkRange("egress.cap", settings.Egress.Cap, 0.01, 100),
 	}
+}
+
+func checkChoice(key, value string, choices ...string) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("%s is %q, expected one of %q", key, value, choices)
 }

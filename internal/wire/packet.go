@@ -7,6 +7,7 @@ package wire
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -138,4 +139,16 @@ func appendAddress(buffer []byte, address netip.AddrPort) []byte {
 func readAddress(reader *binenc.Reader) netip.AddrPort {
 	ip, _ := netip.AddrFromSlice(reader.ReadPrefixedBytes())
 	return netip.AddrPortFrom(ip, reader.ReadUint16())
+}
+
+// ErrUnexpectedType reports a message type that is unknown, or not valid in its direction.
+var ErrUnexpectedType = errors.New("unexpected message type")
+
+// Dispatch parses body and passes the message to handle, unless it is malformed.
+func Dispatch[M any](body []byte, parse func([]byte) (M, error), handle func(M)) error {
+	message, err := parse(body)
+	if err == nil {
+		handle(message)
+	}
+	return err
 }

@@ -1,0 +1,77 @@
+package cell
+
+import (
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/stripe"
+)
+
+const (
+	// The header bytes of a packet on the wire. streamHeaderBytes covers IPv4, TCP with timestamps, a
+	// TLS record and a WebSocket frame, and a share of the acknowledgments.
+	datagramHeaderBytes = 28
+	streamHeaderBytes   = 90
+	extraIPv6Bytes      = 20
+	// payloadShare is the payload in a video stripe's wire rate, and nominalAudioRate the payload of one
+	// talking speaker. Errors in both cancel out, because the efficiency is measured on the same scale.
+	payloadShare     = 0.93
+	nominalAudioRate = 5_500
+	// efficiencyGain is the weight of one second in the efficiency.
+	efficiencyGain = 0.25
+)
+
+// meteredNetwork pays for every packet of the cell, handshakes included, and drops what it cannot pay for.
+type meteredNetwork struct {
+	node.Network
+	cell *Cell
+}
+
+func (network meteredNetwork) SendPacket(destination node.Endpoint, packet []byte) {
+	wireBytes := len(packet) + datagramHeaderBytes
+	if destination.IsStream {
+		wireBytes = len(packet) + streamHeaderBytes
+	}
+	if !destination.Address.Addr().Is4() {
+		wireBytes += extraIPv6Bytes
+	}
+	if network.cell.spendBudget(wireBytes) {
+		network.Network.SendPacket(destination, packet)
+	}
+}
+
+func (cell *Cell) spendBudget(wireBytes int) bool {
+	if !cell.budget.Spend(cell.now, wireBytes) {
+		cell.counters.DroppedPackets++
+		return false
+	}
+	cell.counters.EgressBytes += uint64(wireBytes)
+	return true
+}
+
+// getExpectedDelivery returns the payload per second that the audience plays at the stripe rates of getRate.
+func (cell *Cell) getExpectedDelivery(getRate func(stripe.Mask) int) float64 {
+	total := 0.0
+	for level := range stripe.Level(stripe.LevelCount) {
+		videoRate := getRate(cell.store.Layout.GetLevelStripes(level) &^ stripe.Manifests)
+		total += float64(cell.tracker.GetLevelCount(level)+cell.viewers.levelCounts[level]) * (payloadShare*float64(videoRate) + nominalAudioRate)
+	}
+	return total
+}
+
+// updateForecast follows the stripes' rates and the share of them that attendees play. Both hold their
+// values while nothing is published, so the plan is ready when media starts.
+func (cell *Cell) updateForecast() {
+	cell.meter.CloseSecond()
+	if cell.ledger.GetPublishedRate(stripe.FullLevel) == 0 {
+		return
+	}
+	cell.tracker.UpdateCosts(&cell.meter)
+	if expected := cell.getExpectedDelivery(cell.meter.GetRate); expected > 0 {
+		cell.efficiency += efficiencyGain * (min(cell.deliveredRate/expected, 1.1) - cell.efficiency)
+	}
+}
+
+// getForecastAllowance returns the fill rate that the budget will have if the plan is delivered. The
+// bucket itself fills only from reports, so a wrong forecast cannot break the cap.
+func (cell *Cell) getForecastAllowance() float64 {
+	return cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount())
+}

@@ -1,0 +1,209 @@
+// Package cell is the part of a server that faces attendees: one shard with its own UDP port, tracker
+// and egress budget.
+//
+// A client is an attendee with a session. It is a standby client, which may be rescued, until it joins;
+// then it is a member, which the tracker gives suppliers. Every byte to a client is paid from the budget.
+//
+// The owner drives the Cell as a node.Machine, and passes in the region clock, the control state, each
+// manifest batch and the other cells' summaries. The cell admits nobody before it has the first two.
+package cell
+
+import (
+	"encoding/binary"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/rescue"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/subnet"
+	"example.com/meshrelay/internal/tracker"
+)
+
+const (
+	tickInterval = rescue.SlotDuration
+	// ticksPerSummary keeps the other cells' view of this one's surplus under half a second old.
+	ticksPerSummary = 4
+	ticksPerSecond  = int(time.Second / tickInterval)
+)
+
+// Config identifies a cell.
+type Config struct {
+	Deployment *deployment.Deployment
+	Server     deployment.ServerID
+	Shard      int
+	Secrets    deployment.ServerSecrets
+	Settings   settings.Settings
+	// Subnets may be nil.
+	Subnets *subnet.Map
+	// PublishSummary sends summary to HandleSummary of every other cell of the region.
+	PublishSummary func(now clock.Instant, summary []byte)
+}
+
+// Cell is one attendee shard of a server.
+type Cell struct {
+	env    node.Environment
+	config Config
+	now    clock.Instant
+
+	table   *session.Table
+	sender  *peerlink.Sender
+	store   store.Store
+	tracker *tracker.Tracker
+	budget  *rescue.Budget
+	ledger  rescue.Ledger
+	meter   stripe.Meter
+	// efficiency is reported delivery over what the members' levels would deliver without loss.
+	efficiency    float64
+	deliveredRate float64
+
+	region     clock.Region
+	control    *control.Snapshot
+	isDraining bool
+
+	clients     []*client
+	clientByKey map[[32]byte]*client
+	subscribers []*client
+	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
+	unacknowledged, unsent []*client
+	// unmeasured holds the members that wait for their turn to measure their uplink.
+	unmeasured []*client
+	sweepIndex int
+	items      []batchItem
+	viewers    viewerSet
+
+	nextTick  clock.Instant
+	tickCount int
+	counters  Counters
+	sites     map[string]*SiteStatistics
+}
+
+// New returns a cell without clients.
+func New(now clock.Instant, env node.Environment, config Config) *Cell {
+	cell := &Cell{
+		env: env, config: config, now: now, efficiency: 1, nextTick: now.Add(tickInterval),
+		clientByKey: map[[32]byte]*client{}, sites: map[string]*SiteStatistics{},
+	}
+	_, cellCount := cell.getCellIndex(config.Server, config.Shard)
+	cell.budget = rescue.NewBudget(now, config.Settings.Egress.Cap, cellCount)
+	cell.tracker = tracker.New(config.Settings.Mesh, env.Random, directiveOutbox{cell})
+	cell.tracker.Tick(now, cell.budget.GetRate())
+	cell.store.Reset(cell.tracker.GetLayout(), 0)
+	env.Network = meteredNetwork{Network: env.Network, cell: cell}
+	cell.table = session.NewTable(env, session.Config{Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true})
+	cell.sender = peerlink.NewSender(cell.table)
+	return cell
+}
+
+// getCellIndex numbers the cells of the region. index is -1 for a cell that the region does not have.
+func (cell *Cell) getCellIndex(id deployment.ServerID, shard int) (index, cellCount int) {
+	index = -1
+	for serverIndex, server := range cell.config.Deployment.Regions[cell.config.Server.Region].Servers {
+		if id.Region == cell.config.Server.Region && serverIndex == int(id.Index) && shard >= 0 && shard < len(server.CellAddresses) {
+			index = cellCount + shard
+		}
+		cellCount += len(server.CellAddresses)
+	}
+	return index, cellCount
+}
+
+func (cell *Cell) beginEvent(now clock.Instant) {
+	cell.now = now
+	cell.sender.Begin(now)
+}
+
+func (cell *Cell) finishEvent() {
+	cell.sendNewDirectives()
+	cell.sender.Flush()
+}
+
+// HandlePacket implements node.Machine.
+func (cell *Cell) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
+	cell.beginEvent(now)
+	cell.table.HandlePacket(now, source, packet)
+	cell.finishEvent()
+}
+
+// GetNextDeadline implements node.Machine.
+func (cell *Cell) GetNextDeadline() clock.Instant {
+	return min(cell.nextTick, cell.table.GetNextDeadline(), cell.viewers.getNextDeadline())
+}
+
+// HandleTimeout implements node.Machine.
+func (cell *Cell) HandleTimeout(now clock.Instant) {
+	cell.beginEvent(now)
+	cell.table.HandleTimeout(now)
+	cell.advanceViewers()
+	if now >= cell.nextTick {
+		cell.nextTick = now.Add(tickInterval - time.Duration(now)%tickInterval)
+		cell.runTick()
+	}
+	cell.finishEvent()
+}
+
+func (cell *Cell) runTick() {
+	cell.tickCount++
+	cell.store.Expire(cell.region.ToRegionTime(cell.now))
+	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
+	cell.deliveredRate = deliveredRate
+	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount)
+	if cell.tickCount%ticksPerSecond == 0 {
+		cell.updateForecast()
+	}
+	if cell.tickCount%ticksPerSummary == 0 && cell.config.PublishSummary != nil {
+		cell.config.PublishSummary(cell.now, binary.AppendVarint(nil, cell.budget.GetSurplus()))
+	}
+	cell.sweepClients()
+	if !cell.isDraining {
+		cell.tracker.Tick(cell.now, cell.planViewers(cell.getForecastAllowance()))
+		cell.startMeasurements()
+		cell.resendDirectives()
+	}
+}
+
+// HandleRegionClock sets the translation to region time.
+func (cell *Cell) HandleRegionClock(now clock.Instant, region clock.Region) {
+	if region.ID != cell.region.ID {
+		cell.store.Reset(cell.tracker.GetLayout(), region.ToRegionTime(now))
+	}
+	cell.region = region
+}
+
+// HandleControl applies the meeting's state: it expels removed participants and applies site policies.
+func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
+	cell.beginEvent(now)
+	cell.control = snapshot
+	for _, attendee := range cell.clients {
+		cell.enforcePolicy(attendee)
+	}
+	cell.enforceViewerPolicy()
+	cell.finishEvent()
+}
+
+// HandleSummary takes what another cell of the region has published.
+func (cell *Cell) HandleSummary(now clock.Instant, server deployment.ServerID, shard int, summary []byte) {
+	index, _ := cell.getCellIndex(server, shard)
+	ownIndex, _ := cell.getCellIndex(cell.config.Server, cell.config.Shard)
+	surplus, length := binary.Varint(summary)
+	if index < 0 || index == ownIndex || length <= 0 {
+		return
+	}
+	if index > ownIndex {
+		index--
+	}
+	cell.budget.SetSiblingSurplus(now, index, surplus)
+}
+
+// Drain tells every client to move to another server. The cell serves each one until it has moved.
+func (cell *Cell) Drain(now clock.Instant) {
+	cell.beginEvent(now)
+	cell.isDraining = true
+	cell.enforceViewerPolicy()
+	cell.finishEvent()
+}

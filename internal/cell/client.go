@@ -1,0 +1,178 @@
+package cell
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// memberTimeout spans three reports, and clientTimeout three pings of a standby client.
+	memberTimeout = 3200 * time.Millisecond
+	clientTimeout = 10 * time.Second
+	// ticksPerSweep is the number of ticks in which every client is checked for a timeout.
+	ticksPerSweep = 4
+	// minStatusInterval bounds the egress that a client's pings cause.
+	minStatusInterval = 20 * time.Millisecond
+)
+
+var errRemoved = errors.New("a producer has removed this participant from the meeting")
+
+// client is an attendee with a session.
+type client struct {
+	link peerlink.Link
+	subscription
+	rescueState
+	membership
+
+	subject    string
+	index      int
+	lastStatus clock.Instant
+	isExpelled bool
+}
+
+// checkAdmission returns why the holder of claims may not watch.
+func (cell *Cell) checkAdmission(claims *auth.Claims) error {
+	if claims.Meeting != cell.control.Meeting {
+		return fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, cell.control.Meeting)
+	}
+	if cell.control.IsRevoked(claims.Subject) {
+		return errRemoved
+	}
+	return nil
+}
+
+func (cell *Cell) isReady() bool {
+	return cell.control != nil && cell.region.ID != 0 && !cell.isDraining
+}
+
+type sessionHandler struct{ *Cell }
+
+func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ [32]byte, credential []byte) (any, error) {
+	if !handler.isReady() {
+		return nil, session.ErrIgnore
+	}
+	claims, err := auth.VerifyToken(handler.env.Suite, handler.config.Deployment.AuthorityKey, string(credential), handler.env.GetWallTime())
+	if err == nil {
+		err = handler.checkAdmission(&claims)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &client{subject: claims.Subject}, nil
+}
+
+func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
+	attendee := established.Owner.(*client)
+	if previous := handler.clientByKey[established.GetRemoteKey()]; previous != nil {
+		attendee.rescueState = previous.rescueState // A new session does not renew the fair share.
+		handler.removeClient(previous, previous.link.Session.GetEndpoint() != established.GetEndpoint())
+	}
+	attendee.link, attendee.index = peerlink.Link{Session: established, LastReceive: now}, len(handler.clients)
+	handler.clients, handler.clientByKey[established.GetRemoteKey()] = append(handler.clients, attendee), attendee
+	handler.enforcePolicy(attendee)
+}
+
+func (handler sessionHandler) HandleClosed(_ clock.Instant, closed *session.Session, _ error) {
+	handler.removeClient(closed.Owner.(*client), true)
+}
+
+func (handler sessionHandler) HandleMessage(now clock.Instant, source *session.Session, counter uint32, plaintext []byte) {
+	attendee := source.Owner.(*client)
+	_, isNewest := attendee.link.NoteReceive(now, counter)
+	packet := wire.NewPacketReader(plaintext)
+	var join *wire.Join
+	for messageType, body, isPresent := packet.ReadMessage(); isPresent; messageType, body, isPresent = packet.ReadMessage() {
+		if attendee.isExpelled && messageType != wire.PingType {
+			continue
+		}
+		if handler.handleMessage(attendee, messageType, body, isNewest, &join) != nil {
+			handler.counters.MalformedMessages++
+		}
+	}
+	if packet.GetError() != nil {
+		handler.counters.MalformedMessages++
+	}
+}
+
+// handleMessage keeps a Join in join until the Report that follows it in the same packet.
+func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []byte, isNewest bool, join **wire.Join) error {
+	switch messageType {
+	case wire.PingType:
+		return wire.Dispatch(body, wire.ParsePing, func(ping wire.Ping) { cell.sendStatus(attendee, ping) })
+	case wire.JoinType:
+		return wire.Dispatch(body, wire.ParseJoin, func(parsed wire.Join) { *join = &parsed })
+	case wire.ReportType:
+		return wire.Dispatch(body, wire.ParseReport, func(report wire.Report) { cell.handleReport(attendee, *join, &report) })
+	case wire.DirectiveAckType:
+		return wire.Dispatch(body, wire.ParseDirectiveAck, attendee.acknowledgeDirectives)
+	case wire.FaultType:
+		return wire.Dispatch(body, wire.ParseFault, func(fault wire.Fault) { cell.handleFault(attendee, fault) })
+	case wire.TrainPacketType:
+		return wire.Dispatch(body, wire.ParseTrainPacket, func(train wire.TrainPacket) { cell.handleTrainPacket(attendee, train) })
+	case wire.DemandType:
+		return wire.Dispatch(body, wire.ParseDemand, func(demand wire.Demand) { cell.handleDemand(attendee, demand, isNewest) })
+	case wire.NackType:
+		return wire.Dispatch(body, wire.ParseNack, func(nack wire.Nack) { cell.handleNack(attendee, nack) })
+	case wire.ChunkRequestType:
+		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { cell.rescueChunk(attendee, request.Key, wire.RequestCause) })
+	case wire.ManifestRequestType:
+		return wire.Dispatch(body, wire.ParseManifestRequest, func(request wire.ManifestRequest) { cell.rescueManifests(attendee, request) })
+	case wire.GoodbyeType:
+		cell.removeMember(attendee)
+		return nil
+	default:
+		return wire.ErrUnexpectedType
+	}
+}
+
+func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
+	if cell.now.Sub(attendee.lastStatus) < minStatusInterval {
+		return
+	}
+	attendee.lastStatus = cell.now
+	status := wire.Status{PingTime: ping.SendTime, RegionTime: cell.region.ToRegionTime(cell.now), ClockID: cell.region.ID, Layout: cell.store.Layout}
+	switch {
+	case attendee.isExpelled:
+		status.Standing = wire.RemovedStanding
+	case cell.isDraining:
+		status.Standing = wire.DrainingStanding
+	case attendee.member != nil:
+		status.Standing = wire.MemberStanding
+	}
+	peerlink.Send(cell.sender, &attendee.link, status)
+}
+
+func (cell *Cell) sweepClients() {
+	for range (len(cell.clients) + ticksPerSweep - 1) / ticksPerSweep {
+		cell.sweepIndex = (cell.sweepIndex + len(cell.clients) - 1) % len(cell.clients)
+		attendee := cell.clients[cell.sweepIndex]
+		if cell.now.Sub(attendee.link.LastReceive) > clientTimeout {
+			cell.removeClient(attendee, true)
+		} else if cell.now.Sub(attendee.lastReport) > memberTimeout {
+			cell.removeMember(attendee)
+		}
+	}
+}
+
+func (cell *Cell) removeClient(attendee *client, closesStream bool) {
+	cell.sender.Flush()
+	cell.removeMember(attendee)
+	attendee.granted = 0
+	last := cell.clients[len(cell.clients)-1]
+	cell.clients[attendee.index], last.index = last, attendee.index
+	cell.clients[len(cell.clients)-1] = nil
+	cell.clients = cell.clients[:len(cell.clients)-1]
+	delete(cell.clientByKey, attendee.link.Session.GetRemoteKey())
+	if endpoint := attendee.link.Session.GetEndpoint(); endpoint.IsStream && closesStream {
+		cell.env.Network.CloseStream(endpoint)
+	}
+	cell.table.Close(attendee.link.Session)
+}

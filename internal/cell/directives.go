@@ -1,0 +1,100 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/tracker"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// directiveTimeout is above the round trip of nearly every attendee.
+	directiveTimeout = 150 * time.Millisecond
+	// directiveSilence is how long after its last packet a member is still sent directives.
+	directiveSilence = 1500 * time.Millisecond
+	// maxDirectiveCount bounds one member's queue. A member that is this far behind joins again.
+	maxDirectiveCount = 512
+)
+
+// directiveQueue delivers one member's directives in order, by go-back-N.
+type directiveQueue struct {
+	// directives holds the unacknowledged ones, of which the first sentCount have been sent.
+	directives           []wire.Directive
+	sentCount            int
+	lastSend             clock.Instant
+	joinID, nextSequence uint16
+	// isListed and hasUnsent tell whether the client is in Cell.unacknowledged and Cell.unsent.
+	isListed, hasUnsent bool
+}
+
+type directiveOutbox struct{ cell *Cell }
+
+func (outbox directiveOutbox) SendDirective(member *tracker.Member, directive wire.Directive) {
+	if !outbox.cell.isDraining {
+		outbox.cell.queueDirective(member.Owner.(*client), directive)
+	}
+}
+
+func (cell *Cell) queueDirective(attendee *client, directive wire.Directive) {
+	directive.JoinID, directive.Sequence = attendee.joinID, attendee.nextSequence
+	attendee.directives, attendee.nextSequence = append(attendee.directives, directive), attendee.nextSequence+1
+	if !attendee.hasUnsent {
+		attendee.hasUnsent, cell.unsent = true, append(cell.unsent, attendee)
+	}
+	if !attendee.isListed {
+		attendee.isListed, cell.unacknowledged = true, append(cell.unacknowledged, attendee)
+	}
+}
+
+func (cell *Cell) sendNewDirectives() {
+	for _, attendee := range cell.unsent {
+		attendee.hasUnsent = false
+		cell.sendDirectives(attendee)
+	}
+	clear(cell.unsent)
+	cell.unsent = cell.unsent[:0]
+}
+
+func (cell *Cell) sendDirectives(attendee *client) {
+	if attendee.member == nil || cell.now.Sub(attendee.link.LastReceive) > directiveSilence {
+		return
+	}
+	if attendee.sentCount == 0 {
+		attendee.lastSend = cell.now
+	}
+	for _, directive := range attendee.directives[attendee.sentCount:] {
+		peerlink.Send(cell.sender, &attendee.link, directive)
+	}
+	attendee.sentCount = len(attendee.directives)
+}
+
+func (cell *Cell) resendDirectives() {
+	var overloaded []*client
+	cell.unacknowledged = slices.DeleteFunc(cell.unacknowledged, func(attendee *client) bool {
+		if attendee.isListed = len(attendee.directives) > 0; len(attendee.directives) > maxDirectiveCount {
+			overloaded = append(overloaded, attendee)
+		} else if attendee.isListed && cell.now.Sub(attendee.lastSend) >= directiveTimeout {
+			attendee.sentCount = 0
+			cell.sendDirectives(attendee)
+		}
+		return !attendee.isListed
+	})
+	for _, attendee := range overloaded {
+		cell.removeMember(attendee)
+	}
+}
+
+func (queue *directiveQueue) acknowledgeDirectives(acknowledgment wire.DirectiveAck) {
+	if len(queue.directives) == 0 || acknowledgment.JoinID != queue.joinID {
+		return
+	}
+	if count := int(acknowledgment.NextSequence - queue.directives[0].Sequence); count <= len(queue.directives) {
+		queue.directives, queue.sentCount = queue.directives[count:], max(queue.sentCount-count, 0)
+		if len(queue.directives) == 0 {
+			queue.directives = nil
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package cell
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/rescue"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// A TCP client is sent no video above maxUnsentVideoBytes, about 300 ms of a full stream, and nothing
+	// above maxUnsentBytes.
+	maxUnsentVideoBytes = 80_000
+	maxUnsentBytes      = 160_000
+	// maxBackfill is how far back a new subscription may start.
+	maxBackfill = 600 * time.Millisecond
+)
+
+// subscription is a client's standing request.
+type subscription struct {
+	granted      stripe.Mask
+	height       uint8
+	isSubscriber bool
+	demandExpiry clock.Instant
+}
+
+// batchItem is a video chunk of the batch being sent.
+type batchItem struct {
+	key     media.ChunkKey
+	stripes stripe.Mask
+	body    []byte
+}
+
+// HandleBatch stores a manifest and its chunks, and sends them to the clients with a standing request.
+func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
+	cell.beginEvent(now)
+	record := cell.storeBatch(batch)
+	cell.subscribers = slices.DeleteFunc(cell.subscribers, func(attendee *client) bool {
+		if now >= attendee.demandExpiry {
+			attendee.granted = 0
+		}
+		attendee.isSubscriber = attendee.granted != 0
+		if attendee.isSubscriber {
+			cell.feedClient(attendee, record, !batch.Manifest.IsIdle)
+		}
+		return !attendee.isSubscriber
+	})
+	cell.finishEvent()
+}
+
+// storeBatch fills cell.items and counts the batch as published.
+func (cell *Cell) storeBatch(batch *manifest.Batch) *store.Record {
+	record, _ := cell.store.AddManifest(cell.region.ToRegionTime(cell.now), &batch.Manifest, batch.Encoded, func(track *store.Track, counter uint32, entry *store.Entry) {
+		if track.Stream.Kind == media.Audio {
+			cell.countPublished(entry)
+			cell.viewers.noteAudio(cell.now, track.Stream, counter, entry)
+		}
+	})
+	cell.meter.AddBytes(stripe.Manifests, peerlink.GetWireBytes(record.GetItem(), batch.Encoded))
+	cell.items = cell.items[:0]
+	bodies := batch.Bodies
+	for runIndex := range batch.Manifest.Runs {
+		run := &batch.Manifest.Runs[runIndex]
+		for index := 0; run.Stream.Kind != media.Audio && index < run.GetChunkCount(); index++ {
+			key := media.NewChunkKey(run.Stream, run.FirstCounter+uint32(index))
+			if entry := cell.store.FindEntry(key); entry != nil && entry.Body == nil {
+				entry.Body = bodies[0]
+				cell.items = append(cell.items, batchItem{key: key, stripes: entry.Stripes, body: entry.Body})
+				cell.meter.AddBytes(entry.Stripes, peerlink.GetWireBytes(store.GetChunkItem(key), entry.Body))
+				cell.countPublished(entry)
+			}
+			bodies = bodies[1:]
+		}
+	}
+	return record
+}
+
+func (cell *Cell) countPublished(entry *store.Entry) {
+	_, payload, _ := media.ParseBody(entry.Body) // A malformed body has no payload and is never played.
+	for level := range stripe.Level(stripe.LevelCount) {
+		if entry.Channels == 0 || entry.Channels&level.GetChannels() != 0 {
+			cell.ledger.AddPublished(level, len(payload))
+		}
+	}
+}
+
+func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bool) {
+	unsentBytes := cell.getUnsentBytes(attendee)
+	if stripes := attendee.granted & stripe.Manifests; stripes != 0 && unsentBytes < maxUnsentBytes {
+		cell.sendManifest(attendee, record, attendee.getCause(stripes))
+	}
+	for index := 0; index < len(cell.items) && unsentBytes < maxUnsentVideoBytes; index++ {
+		if item := &cell.items[index]; item.stripes&attendee.granted != 0 {
+			cell.sendStandingChunk(attendee, item.key, item.stripes, item.body)
+		}
+	}
+	if isActive && cell.now.Sub(attendee.link.LastSend) >= peerlink.KeepaliveInterval && cell.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
+		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
+	}
+}
+
+func (cell *Cell) getUnsentBytes(attendee *client) int {
+	if endpoint := attendee.link.Session.GetEndpoint(); endpoint.IsStream {
+		return cell.env.Network.GetUnsentBytes(endpoint)
+	}
+	return 0
+}
+
+func (attendee *client) getPlannedStripes() stripe.Mask {
+	if attendee.member == nil {
+		return 0
+	}
+	return attendee.member.GetServerStripes()
+}
+
+// getCause returns why the client receives a chunk that is on stripes, which it was granted.
+func (attendee *client) getCause(stripes stripe.Mask) wire.Cause {
+	switch planned := stripes & attendee.getPlannedStripes(); {
+	case planned == 0:
+		return wire.LeaseCause
+	case attendee.member.IsSeed(planned.GetFirst()):
+		return wire.SeedCause
+	default:
+		return wire.ServerFedCause
+	}
+}
+
+func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripes stripe.Mask, body []byte) {
+	item, cause, priority := store.GetChunkItem(key), attendee.getCause(stripes&attendee.granted), rescue.SeedPriority
+	if stripes &= attendee.granted; stripes == 0 {
+		return
+	}
+	switch {
+	case cause == wire.LeaseCause:
+		if reason, isAdmitted := cell.admitRescue(attendee, stripes.GetFirst(), peerlink.GetWireBytes(item, body)); !isAdmitted {
+			leased := attendee.granted &^ attendee.getPlannedStripes() &^ (stripe.GetMask(stripes.GetFirst()) - 1)
+			attendee.granted &^= leased
+			cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Stripes: leased})
+			return
+		}
+		cell.sendItem(attendee, item, body, cause)
+		return
+	case cause == wire.SeedCause:
+	case stripes.Contains(stripe.Fallback):
+		priority = rescue.PicturePriority
+	default:
+		priority = rescue.ServerFedPriority
+	}
+	if cell.budget.CanSpend(cell.now, priority, len(body)) {
+		cell.sendItem(attendee, item, body, cause)
+	}
+}
+
+func (cell *Cell) sendItem(attendee *client, item store.Item, data []byte, cause wire.Cause) {
+	cell.sender.SendItem(&attendee.link, item, data, cause)
+	cell.counters.MediaBytes[cause] += uint64(len(data))
+	if attendee.site != nil {
+		attendee.site.EgressBytes += uint64(len(data))
+	}
+}
+
+// handleDemand grants the planned stripes and the manifests, and leases other stripes as the budget allows.
+func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bool) {
+	if !isNewest {
+		return
+	}
+	requested := demand.Stripes & (stripe.GetMask(cell.store.Layout.GetCount()) - 1)
+	added := requested &^ attendee.granted
+	var refusal wire.Refusal
+	attendee.height = demand.Height
+	for index := range (added &^ attendee.getPlannedStripes() &^ stripe.Manifests).IterateIndices() {
+		if reason, isAdmitted := cell.admitRescue(attendee, index, leaseFeeBytes); !isAdmitted {
+			refusal.Reason, refusal.Stripes = reason, refusal.Stripes|stripe.GetMask(index)
+		}
+	}
+	added &^= refusal.Stripes
+	attendee.granted, attendee.demandExpiry = requested&^refusal.Stripes, cell.now.Add(peerlink.LeaseDuration)
+	if attendee.granted != 0 && !attendee.isSubscriber {
+		attendee.isSubscriber, cell.subscribers = true, append(cell.subscribers, attendee)
+	}
+	if refusal.Stripes != 0 {
+		cell.refuseRequest(attendee, refusal)
+	}
+	if added != 0 || demand.NeedsOffer && refusal.Stripes == 0 {
+		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
+	}
+	cell.backfillStripes(attendee, added, max(demand.Since, cell.region.ToRegionTime(cell.now).Add(-maxBackfill)))
+}
+
+func (cell *Cell) backfillStripes(attendee *client, added stripe.Mask, since clock.Instant) {
+	if added == 0 || cell.getUnsentBytes(attendee) >= maxUnsentVideoBytes {
+		return
+	}
+	if stripes := added & stripe.Manifests; stripes != 0 {
+		for record := range cell.store.IterateRecords(since, clock.Never) {
+			cell.sendManifest(attendee, record, attendee.getCause(stripes))
+		}
+	}
+	for key, entry := range cell.store.IterateChunks(added, since) {
+		// A subscription that is renewed again and again must not draw more than its fair share.
+		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.share.Spend(cell.now, len(entry.Body), 2) {
+			cell.sendStandingChunk(attendee, key, entry.Stripes, entry.Body)
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/rescue"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// leaseFeeBytes is charged for each new lease, which needs room for at least one chunk.
+	leaseFeeBytes = 1200
+	// minRetryHint is the least retry hint, and shareRetryHint the least after a spent share.
+	minRetryHint   = 25 * time.Millisecond
+	shareRetryHint = 250 * time.Millisecond
+	// maxAudioAge is the age of a manifest above which none of its audio can be played.
+	maxAudioAge = 600 * time.Millisecond
+)
+
+// rescueState is what a client has drawn from the budget outside the plan.
+type rescueState struct {
+	// share pays for video, and manifestShare for manifests that the client has been sent before.
+	share, manifestShare rescue.Share
+	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been sent.
+	servedManifests uint64
+	newestServed    uint32
+	// refusalExpiry is the end of the last retry hint. No further refusal is sent before it.
+	refusalExpiry clock.Instant
+}
+
+// markServed reports whether the manifest with serial is sent to the client for the first time.
+func (state *rescueState) markServed(serial uint32) (isFirst bool) {
+	if advance := int32(serial - state.newestServed); advance > 0 || state.servedManifests == 0 {
+		state.servedManifests, state.newestServed = state.servedManifests<<uint32(advance), serial
+	}
+	bit := uint64(1) << (state.newestServed - serial)
+	isFirst = bit != 0 && state.servedManifests&bit == 0
+	state.servedManifests |= bit
+	return isFirst
+}
+
+// sendManifest sends each manifest once outside the fair share, so audio never competes with the
+// client's own video. It reports whether it sent the manifest.
+func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wire.Cause) bool {
+	wireBytes := peerlink.GetWireBytes(record.GetItem(), record.Encoded)
+	if !cell.budget.CanSpend(cell.now, rescue.AudioPriority, wireBytes) {
+		return false
+	}
+	if !attendee.markServed(record.Serial) && !attendee.manifestShare.Spend(cell.now, wireBytes, 1) {
+		return false
+	}
+	cell.sendItem(attendee, record.GetItem(), record.Encoded, cause)
+	return true
+}
+
+func (cell *Cell) rescueManifests(attendee *client, request wire.ManifestRequest) {
+	refusal, sentCount := wire.Refusal{Reason: wire.Unavailable, Stripes: stripe.GetMask(stripe.Base)}, 0
+	for record := range cell.store.IterateRecords(max(request.Start, cell.region.ToRegionTime(cell.now).Add(-maxAudioAge)), request.End) {
+		if cell.getUnsentBytes(attendee) < maxUnsentBytes && cell.sendManifest(attendee, record, wire.RequestCause) {
+			sentCount++
+		} else {
+			refusal.Reason = wire.OverBudget
+		}
+	}
+	cell.counters.AudioRescues += uint64(sentCount)
+	if sentCount == 0 || refusal.Reason != wire.Unavailable {
+		cell.refuseRequest(attendee, refusal)
+	}
+}
+
+func (cell *Cell) rescueChunk(attendee *client, key media.ChunkKey, cause wire.Cause) {
+	entry, reason := cell.store.FindEntry(key), wire.Unavailable
+	if entry != nil && entry.Stripes != 0 && entry.Body != nil {
+		item, isAdmitted := store.GetChunkItem(key), false
+		if reason = wire.OverBudget; cell.getUnsentBytes(attendee) < maxUnsentVideoBytes {
+			reason, isAdmitted = cell.admitRescue(attendee, entry.Stripes.GetFirst(), peerlink.GetWireBytes(item, entry.Body))
+		}
+		if isAdmitted {
+			cell.counters.VideoRescues++
+			cell.sendItem(attendee, item, entry.Body, cause)
+			return
+		}
+	}
+	cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Key: key})
+}
+
+func (cell *Cell) handleNack(attendee *client, nack wire.Nack) {
+	for item := range attendee.link.IterateLostItems(nack) {
+		if !item.IsManifest() {
+			cell.rescueChunk(attendee, item.GetKey(), wire.ResendCause)
+		} else if record := cell.store.FindRecord(item); record != nil {
+			cell.sendManifest(attendee, record, wire.ResendCause)
+		}
+	}
+}
+
+// admitRescue decides whether byteCount of video on the stripe at index may be sent outside the plan,
+// and charges the client's share if so. The more attendees the bytes feed, the higher their priority.
+func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wire.RefusalReason, isAdmitted bool) {
+	weight := 1 + int(min(attendee.height, 1)) // Only a member's descendants are known.
+	if attendee.member != nil {
+		weight = attendee.member.GetWeight(index)
+	}
+	priority := rescue.LeafRescuePriority
+	switch {
+	case attendee.share.GetSpentFraction(cell.now) > 0.5:
+		priority = rescue.ExcessPriority
+	case index == stripe.Fallback:
+		priority = rescue.PicturePriority
+	case weight > 1:
+		priority = rescue.RelayRescuePriority
+	}
+	if !cell.budget.CanSpend(cell.now, priority, byteCount) {
+		return wire.OverBudget, false
+	}
+	return wire.OverShare, attendee.share.Spend(cell.now, byteCount, weight)
+}
+
+// refuseRequest adds a jittered retry hint, so that refused clients do not return together. A client
+// that ignores the hint gets no answer until it has passed.
+func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
+	cell.counters.Refusals++
+	if attendee.site != nil {
+		attendee.site.Refusals++
+	}
+	if cell.now < attendee.refusalExpiry {
+		return
+	}
+	refusal.RetryAfter = minRetryHint
+	switch {
+	case refusal.Reason == wire.OverShare:
+		refusal.RetryAfter = shareRetryHint
+	case refusal.Reason == wire.OverBudget && refusal.Stripes != stripe.GetMask(stripe.Base):
+		refusal.RetryAfter += cell.budget.GetWait(rescue.LeafRescuePriority)
+	}
+	attendee.refusalExpiry = cell.now.Add(min(refusal.RetryAfter, 4*minRetryHint))
+	refusal.RetryAfter += time.Duration(cell.env.Random.Int64N(int64(refusal.RetryAfter)))
+	peerlink.Send(cell.sender, &attendee.link, refusal)
+}

@@ -1,0 +1,102 @@
+package peerlink
+
+import (
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/wire"
+)
+
+// PacketOverheadBytes is what the IPv4, UDP, session and packet headers add to a packet's messages.
+const PacketOverheadBytes = 28 + session.OverheadBytes + wire.PacketHeaderBytes
+
+// Sender assembles the packets of one machine. Consecutive messages to one link share a packet. The
+// owner calls Begin when an event starts and Flush when it ends.
+type Sender struct {
+	table  *session.Table
+	now    clock.Instant
+	link   *Link
+	buffer []byte
+	items  []store.Item
+	// SentBytes counts every packet with its headers.
+	SentBytes int64
+}
+
+// NewSender returns a sender that sends through table.
+func NewSender(table *session.Table) *Sender {
+	return &Sender{table: table, buffer: make([]byte, 0, session.MaxPlaintextBytes)}
+}
+
+// Begin sets the send time of the following packets.
+func (sender *Sender) Begin(now clock.Instant) { sender.now = now }
+
+// Send adds message to the packet for link.
+func Send[M wire.Message](sender *Sender, link *Link, message M) {
+	sender.selectLink(link)
+	start := len(sender.buffer)
+	sender.buffer = message.AppendTo(sender.buffer)
+	if len(sender.buffer) > session.MaxPlaintextBytes {
+		overflow := sender.buffer[start:]
+		sender.buffer = sender.buffer[:start]
+		sender.Flush()
+		sender.selectLink(link)
+		sender.buffer = append(sender.buffer, overflow...)
+	}
+}
+
+// SendItem sends a manifest or a chunk whose bytes are data, and remembers it for a Nack.
+func (sender *Sender) SendItem(link *Link, item store.Item, data []byte, cause wire.Cause) {
+	if sender.GetFreeBytes(link) < GetItemBytes(item, data) {
+		sender.Flush()
+	}
+	sender.selectLink(link)
+	if item.IsManifest() {
+		sender.buffer = wire.Manifest{Cause: cause, Encoded: data}.AppendTo(sender.buffer)
+	} else {
+		sender.buffer = wire.Chunk{Cause: cause, Key: item.GetKey(), Body: data}.AppendTo(sender.buffer)
+	}
+	sender.items = append(sender.items, item)
+}
+
+// GetItemBytes returns the length of the message that carries data.
+func GetItemBytes(item store.Item, data []byte) int {
+	if item.IsManifest() {
+		return len(data) + 3
+	}
+	return len(data) + 7
+}
+
+// GetWireBytes returns the length on the wire of a packet that carries only data.
+func GetWireBytes(item store.Item, data []byte) int {
+	return GetItemBytes(item, data) + PacketOverheadBytes
+}
+
+// GetFreeBytes returns the room left in the open packet for link, and 0 if there is none.
+func (sender *Sender) GetFreeBytes(link *Link) int {
+	if sender.link != link {
+		return 0
+	}
+	return session.MaxPlaintextBytes - len(sender.buffer)
+}
+
+func (sender *Sender) selectLink(link *Link) {
+	if sender.link != link {
+		sender.Flush()
+		sender.link, sender.buffer = link, wire.AppendPacketHeader(sender.buffer[:0], sender.now)
+	}
+}
+
+// Flush sends the open packet, if any.
+func (sender *Sender) Flush() {
+	link := sender.link
+	if link == nil {
+		return
+	}
+	sender.link, link.LastSend = nil, sender.now
+	sender.SentBytes += int64(len(sender.buffer) - wire.PacketHeaderBytes + PacketOverheadBytes)
+	counter := sender.table.Send(link.Session, sender.buffer)
+	for _, item := range sender.items {
+		link.recordItem(counter, item)
+	}
+	sender.items = sender.items[:0]
+}

@@ -1,0 +1,216 @@
+// Package playout is the one place that orders, plays and skips live media.
+//
+// It walks each stream of a store with a cursor that only advances. Audio is released at a fixed delay
+// after capture, and skipped once it is too late. Video is released at the same delay; a late frame is
+// still handed over for a while, because later frames depend on it, and after that the stream is
+// skipped up to a key frame.
+//
+// The owner calls SetClock before the first Advance and after each clock sample, and calls Advance at
+// GetNextAudioTime, about every 20 ms otherwise, and when an overdue chunk arrives.
+package playout
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+)
+
+const (
+	// OnTimeLimit is the age up to which a frame counts as on time. The promise is 540 ms; the rest
+	// covers errors of the clock offsets.
+	OnTimeLimit = 530 * time.Millisecond
+	// VideoLimit is the age after which an incomplete video frame is skipped.
+	VideoLimit = 800 * time.Millisecond
+	// maxAudioLateness bounds how far behind the even schedule an audio chunk is still played.
+	maxAudioLateness = 30 * time.Millisecond
+	// minAudioWindow is the least time between an audio chunk's release and its skip. It absorbs timer lag.
+	minAudioWindow = 12 * time.Millisecond
+	// videoLead releases video with the nearest audio chunk instead of on a timer of its own.
+	videoLead = 10 * time.Millisecond
+)
+
+// Counts holds totals since the last call of TakeCounts. Due chunks include the skipped ones.
+type Counts struct {
+	// DeliveredBytes is the payload played on time, with only one picture of the active speaker.
+	DeliveredBytes                  int
+	AudioDueCount, AudioOnTimeCount int
+	VideoDueCount, VideoOnTimeCount int
+}
+
+// cursor is the position in one speaker's audio, main video or thumbnail.
+type cursor struct {
+	epoch media.Epoch
+	// next is the first counter that is neither played nor skipped.
+	next uint32
+	// playedEnd is the counter after the last played frame. The chunks from it to next await their Skip.
+	playedEnd   uint32
+	hasPlayed   bool
+	isStarted   bool
+	isDecodable bool
+}
+
+// Playout releases a store's media to a player.
+type Playout struct {
+	store  *store.Store
+	player media.Player
+
+	region                  clock.Region
+	targetDelay             time.Duration
+	audioDelay, audioCutoff time.Duration
+	nextAudioTime           clock.Instant
+
+	// cursorKeys[index] identifies the speaker and kind of cursors[index].
+	cursorKeys []uint16
+	cursors    []cursor
+	channels   channelSelector
+	counts     Counts
+	frame      media.PlayedFrame
+}
+
+// New returns a playout at stripe.AudioLevel that releases media delay after capture.
+func New(source *store.Store, player media.Player, delay time.Duration) *Playout {
+	return &Playout{store: source, player: player, targetDelay: delay, nextAudioTime: clock.Never}
+}
+
+// SetClock sets the translation to region time, which is wrong by at most errorBound. Audio is
+// released early enough to be on time even at that error.
+func (playout *Playout) SetClock(region clock.Region, errorBound time.Duration) {
+	playout.region = region
+	playout.audioCutoff = min(playout.targetDelay+maxAudioLateness, OnTimeLimit-errorBound)
+	playout.audioDelay = min(playout.targetDelay, playout.audioCutoff-minAudioWindow)
+}
+
+// GetDelay returns the current time from capture to release.
+func (playout *Playout) GetDelay() time.Duration { return playout.audioDelay }
+
+// SetLevel selects the video channels. The active speaker's old picture runs until the new one plays.
+func (playout *Playout) SetLevel(now clock.Instant, level stripe.Level) {
+	playout.channels.setLevel(now, level, playout.player)
+}
+
+// IsChangingPicture reports whether the picture of the previous level is still being shown.
+func (playout *Playout) IsChangingPicture() bool { return playout.channels.isChangingPicture() }
+
+// GetNextAudioTime returns the local time at which the next buffered audio chunk is due.
+func (playout *Playout) GetNextAudioTime() clock.Instant { return playout.nextAudioTime }
+
+// NoteAudio schedules an audio chunk that has entered the store.
+func (playout *Playout) NoteAudio(now clock.Instant, stream media.StreamID, counter uint32, entry *store.Entry) {
+	playout.player.NoteAudioArrival(now, stream, counter)
+	playout.nextAudioTime = min(playout.nextAudioTime, max(now, playout.region.ToLocalTime(entry.CaptureTime).Add(playout.audioDelay)))
+}
+
+// TakeCounts returns and resets the totals.
+func (playout *Playout) TakeCounts() Counts {
+	counts := playout.counts
+	playout.counts = Counts{}
+	return counts
+}
+
+// Advance plays or skips everything that is due.
+func (playout *Playout) Advance(now clock.Instant) {
+	playout.nextAudioTime = clock.Never
+	for index := range playout.store.Tracks {
+		track := &playout.store.Tracks[index]
+		position := playout.getCursor(now, track)
+		switch {
+		case position == nil:
+		case track.Stream.Kind == media.Audio:
+			playout.advanceAudio(now, track, position)
+		default:
+			playout.advanceVideo(now, track, position)
+		}
+	}
+}
+
+// getCursor returns nil for a superseded epoch, and for a new one until its first chunk is due.
+func (playout *Playout) getCursor(now clock.Instant, track *store.Track) *cursor {
+	key, index := uint16(track.Stream.Speaker)<<2|uint16(track.Stream.Kind), 0
+	for index < len(playout.cursorKeys) && playout.cursorKeys[index] != key {
+		index++
+	}
+	if index == len(playout.cursorKeys) {
+		playout.cursorKeys, playout.cursors = append(playout.cursorKeys, key), append(playout.cursors, cursor{})
+	}
+	position := &playout.cursors[index]
+	if position.isStarted && track.Stream.Epoch == position.epoch {
+		return position
+	}
+	first, entry := track.FindAnnounced(track.First)
+	if entry == nil || track.Stream.Epoch < position.epoch || !playout.isDue(now, track, entry) {
+		return nil
+	}
+	*position = cursor{epoch: track.Stream.Epoch, next: first, isStarted: true}
+	return position
+}
+
+func (playout *Playout) getAge(now clock.Instant, entry *store.Entry) time.Duration {
+	return playout.region.ToRegionTime(now).Sub(entry.CaptureTime)
+}
+
+// isDue also schedules the timer for an audio entry that is not due.
+func (playout *Playout) isDue(now clock.Instant, track *store.Track, entry *store.Entry) bool {
+	wait := playout.audioDelay - playout.getAge(now, entry)
+	if track.Stream.Kind != media.Audio {
+		return wait <= videoLead
+	}
+	if wait > 0 {
+		playout.nextAudioTime = min(playout.nextAudioTime, now.Add(wait))
+	}
+	return wait <= 0
+}
+
+func (playout *Playout) advanceAudio(now clock.Instant, track *store.Track, position *cursor) {
+	for {
+		counter, entry := track.FindAnnounced(position.next)
+		if entry == nil || !playout.isDue(now, track, entry) {
+			return
+		}
+		playout.counts.AudioDueCount += int(min(counter-position.next, store.RecordCount)) + 1
+		position.next = counter + 1
+		if playout.getAge(now, entry) <= playout.audioCutoff && playout.assembleFrame(track, counter) {
+			playout.counts.AudioOnTimeCount++
+			playout.counts.DeliveredBytes += playout.playFrame(now, position, 0)
+		}
+	}
+}
+
+// assembleFrame fills playout.frame with the frame that starts at first, and reports whether it is complete.
+func (playout *Playout) assembleFrame(track *store.Track, first uint32) bool {
+	frame := &playout.frame
+	frame.Payloads = frame.Payloads[:0]
+	for index := uint16(0); index == 0 || index < frame.Header.Count; index++ {
+		entry := track.GetEntry(first + uint32(index))
+		if entry == nil || entry.Body == nil {
+			return false
+		}
+		header, payload, err := media.ParseBody(entry.Body)
+		if err != nil || header.Index != index {
+			return false
+		}
+		if index == 0 {
+			frame.Stream, frame.FirstCounter, frame.Header, frame.CaptureTime = track.Stream, first, header, playout.region.ToLocalTime(entry.CaptureTime)
+		}
+		frame.Payloads = append(frame.Payloads, payload)
+	}
+	return true
+}
+
+// playFrame reports the gap before playout.frame, plays it and returns its payload bytes.
+func (playout *Playout) playFrame(now clock.Instant, position *cursor, channels media.ChannelSet) (payloadBytes int) {
+	frame := &playout.frame
+	if position.hasPlayed && position.playedEnd != frame.FirstCounter {
+		playout.player.SkipChunks(now, media.Skip{Stream: frame.Stream, FirstCounter: position.playedEnd, EndCounter: frame.FirstCounter})
+	}
+	position.hasPlayed, position.playedEnd = true, frame.FirstCounter+uint32(len(frame.Payloads))
+	position.next = position.playedEnd
+	for _, payload := range frame.Payloads {
+		payloadBytes += len(payload)
+	}
+	frame.Channels = channels
+	playout.player.PlayFrame(now, frame)
+	return payloadBytes
+}

@@ -1,0 +1,81 @@
+package playout
+
+import (
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/store"
+)
+
+func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, position *cursor) {
+	for {
+		counter, entry := track.FindAnnounced(position.next)
+		if entry == nil || !playout.isDue(now, track, entry) {
+			return
+		}
+		if entry.Channels&playout.channels.selected == 0 {
+			position.next, position.isDecodable = counter+1, false
+			continue
+		}
+		if playout.assembleFrame(track, counter) {
+			canDecode := playout.frame.Header.IsKey || position.isDecodable && counter == position.next
+			if canDecode || !position.isDecodable {
+				playout.finishVideoFrame(now, position, entry, canDecode)
+				continue
+			}
+		}
+		// The frame at the cursor is incomplete, or one before it has not been announced.
+		resumeCounter, hasKeyFrame := playout.findDueKeyFrame(now, track, counter+1)
+		switch {
+		case hasKeyFrame:
+		case playout.getAge(now, entry) > VideoLimit:
+			resumeCounter = counter + 1
+		default:
+			return
+		}
+		if position.hasPlayed {
+			playout.counts.VideoDueCount += int(resumeCounter - counter)
+		}
+		position.next, position.isDecodable = resumeCounter, false
+	}
+}
+
+// finishVideoFrame plays or skips the complete frame in playout.frame, whose first chunk is entry.
+func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, entry *store.Entry, canDecode bool) {
+	frame := &playout.frame
+	chunkCount := len(frame.Payloads)
+	var channels media.ChannelSet
+	if canDecode && playout.getAge(now, entry) <= store.Retention {
+		channels = playout.channels.admitFrame(now, frame, entry.Channels, playout.player)
+	}
+	position.isDecodable = channels != 0
+	if position.hasPlayed || position.isDecodable {
+		playout.counts.VideoDueCount += chunkCount
+	}
+	if !position.isDecodable {
+		position.next = frame.FirstCounter + uint32(chunkCount)
+		return
+	}
+	payloadBytes := playout.playFrame(now, position, channels)
+	if playout.getAge(now, entry) <= OnTimeLimit {
+		playout.counts.VideoOnTimeCount += chunkCount
+		if channels&playout.channels.getShown() != 0 {
+			playout.counts.DeliveredBytes += payloadBytes
+		}
+	}
+}
+
+// findDueKeyFrame returns the first complete key frame from counter on that is already due.
+func (playout *Playout) findDueKeyFrame(now clock.Instant, track *store.Track, counter uint32) (first uint32, isFound bool) {
+	for ; ; counter = first + 1 {
+		var entry *store.Entry
+		if first, entry = track.FindAnnounced(counter); entry == nil || !playout.isDue(now, track, entry) {
+			return 0, false
+		}
+		if entry.Body == nil {
+			continue
+		}
+		if header, _, err := media.ParseBody(entry.Body); err == nil && header.IsKey && header.Index == 0 && playout.assembleFrame(track, first) {
+			return first, true
+		}
+	}
+}

@@ -1,0 +1,171 @@
+// Package rescue holds a cell's egress under the cap.
+//
+// A Ledger turns attendees' delivery reports into a credible delivery rate. A Budget is a token bucket
+// that fills from that rate, pays for every byte to attendees, and serves priorities in order. A Share
+// bounds what one attendee may draw from it. docs/promises.md states the cap and its floor.
+package rescue
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+)
+
+const (
+	// The floor of a region is floorBytesPerSecond plus floorBytesPerAttendee for each attendee.
+	floorBytesPerSecond   = 16_000_000 / 8
+	floorBytesPerAttendee = 2_000 / 8
+	// burstDuration is the bucket's depth. A full bucket adds 8% to a 5 s window.
+	burstDuration = 400 * time.Millisecond
+	// capUsage leaves room under the cap for the bucket's depth and for false reports, and floorUsage
+	// for the depth alone.
+	capUsage   = 0.88
+	floorUsage = 0.9
+	// videoBlockDuration is how long no video is sent after audio or control could not be paid for.
+	videoBlockDuration = 150 * time.Millisecond
+)
+
+// Priority orders the uses of the budget, from the highest.
+type Priority uint8
+
+// The priorities.
+const (
+	// AudioPriority also covers control messages.
+	AudioPriority Priority = iota
+	// SeedPriority is video that the mesh passes on.
+	SeedPriority
+	// PicturePriority is the active speaker's thumbnail, the last picture of an attendee.
+	PicturePriority
+	// RelayRescuePriority is a video rescue or lease that feeds descendants.
+	RelayRescuePriority
+	// LeafRescuePriority is a video rescue or lease for one attendee.
+	LeafRescuePriority
+	// ServerFedPriority is the video of an attendee that no peer supplies.
+	ServerFedPriority
+	// ExcessPriority is a rescue for an attendee that has spent over half of its Share.
+	ExcessPriority
+	priorityCount
+)
+
+// reserves is the fraction of the bucket that each priority leaves to the higher ones.
+var reserves = [priorityCount]float64{0, 0.12, 0.16, 0.22, 0.3, 0.38, 0.7}
+
+// Budget is one cell's token bucket, in wire bytes.
+type Budget struct {
+	capShare float64
+	// cellFloor is this cell's fixed part of the region's floor.
+	cellFloor float64
+	// siblings has an element for every other cell of the region.
+	siblings          []siblingSurplus
+	rate              float64
+	surplus           float64
+	tokens            float64
+	lastRefill        clock.Instant
+	videoBlockedUntil clock.Instant
+}
+
+type siblingSurplus struct {
+	bytesPerSecond float64
+	expiry         clock.Instant
+}
+
+// NewBudget returns the budget of one of cellCount cells in a region whose egress is at most capShare
+// of delivery.
+func NewBudget(now clock.Instant, capShare float64, cellCount int) *Budget {
+	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]siblingSurplus, cellCount-1), lastRefill: now}
+	budget.SetDelivery(now, 0, 0)
+	budget.tokens = budget.getDepth() / 2
+	return budget
+}
+
+// SetDelivery sets the fill rate from the bytes per second delivered to attendeeCount attendees.
+func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, attendeeCount int) {
+	budget.refill(now)
+	budget.rate = budget.GetAllowance(now, deliveredRate, attendeeCount)
+	budget.surplus = budget.getSurplus(deliveredRate, attendeeCount)
+	budget.tokens = min(budget.tokens, budget.getDepth())
+}
+
+func (budget *Budget) getFloor(attendeeCount int) float64 {
+	return floorUsage * (budget.cellFloor + floorBytesPerAttendee*float64(attendeeCount))
+}
+
+func (budget *Budget) getSurplus(deliveredRate float64, attendeeCount int) float64 {
+	return capUsage*budget.capShare*deliveredRate - budget.getFloor(attendeeCount)
+}
+
+// GetAllowance returns the fill rate that deliveredRate would give. A cell may always use its part of
+// the floor. What it takes above its own cap is paid by the cells above their floor, in proportion, so
+// the region stays under the greater of the floor and the cap.
+func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
+	ownSurplus := budget.getSurplus(deliveredRate, attendeeCount)
+	if ownSurplus <= 0 {
+		return budget.getFloor(attendeeCount)
+	}
+	totalSurplus, totalDeficit := ownSurplus, 0.0
+	for _, sibling := range budget.siblings {
+		switch {
+		case now >= sibling.expiry:
+			totalDeficit += budget.getFloor(0)
+		case sibling.bytesPerSecond < 0:
+			totalDeficit -= sibling.bytesPerSecond
+		default:
+			totalSurplus += sibling.bytesPerSecond
+		}
+	}
+	return budget.getFloor(attendeeCount) + ownSurplus*max(0, 1-totalDeficit/totalSurplus)
+}
+
+// GetSurplus returns by how many bytes per second this cell's cap exceeds its floor.
+func (budget *Budget) GetSurplus() int64 { return int64(budget.surplus) }
+
+// SetSiblingSurplus records the GetSurplus result of the other cell at index.
+func (budget *Budget) SetSiblingSurplus(now clock.Instant, index int, surplus int64) {
+	budget.siblings[index] = siblingSurplus{bytesPerSecond: float64(surplus), expiry: now.Add(1200 * time.Millisecond)}
+}
+
+// GetRate returns the fill rate in bytes per second.
+func (budget *Budget) GetRate() float64 { return budget.rate }
+
+// CanSpend reports whether byteCount can be sent at priority. It takes no tokens.
+func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount int) bool {
+	budget.refill(now)
+	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.getDepth()
+	if priority != AudioPriority {
+		return hasTokens && now >= budget.videoBlockedUntil
+	}
+	if !hasTokens {
+		budget.videoBlockedUntil = now.Add(videoBlockDuration)
+	}
+	return hasTokens
+}
+
+// Spend takes byteCount tokens, or takes none and returns false if the bucket holds fewer.
+func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
+	if !budget.CanSpend(now, AudioPriority, byteCount) {
+		return false
+	}
+	budget.tokens -= float64(byteCount)
+	return true
+}
+
+// GetWait returns how long the bucket needs to refill to the reserve of priority.
+func (budget *Budget) GetWait(priority Priority) time.Duration {
+	return time.Duration(max(0, reserves[priority]*budget.getDepth()-budget.tokens) / budget.rate * float64(time.Second))
+}
+
+func (budget *Budget) getDepth() float64 { return budget.rate * burstDuration.Seconds() }
+
+func (budget *Budget) refill(now clock.Instant) {
+	if now == budget.lastRefill {
+		return
+	}
+	// A longer gap means that the process was frozen, and the rate is out of date.
+	if elapsed := now.Sub(budget.lastRefill); elapsed < time.Second {
+		budget.tokens = min(budget.tokens+budget.rate*elapsed.Seconds(), budget.getDepth())
+	} else {
+		budget.rate = budget.getFloor(0)
+		budget.tokens = min(budget.tokens, budget.getDepth())
+	}
+	budget.lastRefill = now
+}

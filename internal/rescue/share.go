@@ -1,0 +1,41 @@
+package rescue
+
+import "example.com/meshrelay/internal/clock"
+
+const (
+	// shareDepthBytes lets an attendee that has lost every supplier lease all stripes for 2 s.
+	shareDepthBytes = 500_000
+	// shareBytesPerSecond is a tenth of a full stream.
+	shareBytesPerSecond = 25_000
+	// maxShareWeight bounds how much descendants multiply a share.
+	maxShareWeight = 8
+)
+
+// Share is one attendee's token bucket for rescues and leases. The zero value is full.
+type Share struct {
+	spentBytes float64
+	lastRefill clock.Instant
+}
+
+// Spend charges byteCount, divided by the number of attendees that the bytes feed. It charges nothing
+// and returns false if the share is exhausted.
+func (share *Share) Spend(now clock.Instant, byteCount, weight int) bool {
+	share.refill(now)
+	cost := float64(byteCount) / float64(min(max(weight, 1), maxShareWeight))
+	if share.spentBytes+cost > shareDepthBytes {
+		return false
+	}
+	share.spentBytes += cost
+	return true
+}
+
+// GetSpentFraction returns how much of the share is spent, from 0 to 1.
+func (share *Share) GetSpentFraction(now clock.Instant) float64 {
+	share.refill(now)
+	return share.spentBytes / shareDepthBytes
+}
+
+func (share *Share) refill(now clock.Instant) {
+	share.spentBytes = max(0, share.spentBytes-shareBytesPerSecond*now.Sub(share.lastRefill).Seconds())
+	share.lastRefill = now
+}

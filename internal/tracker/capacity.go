@@ -1,0 +1,173 @@
+package tracker
+
+import (
+	"container/heap"
+
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// An uplink is booked to between minUtilization and maxUtilization of its rate. The rest drains key
+	// frames and carries repairs.
+	minUtilization = 0.4
+	maxUtilization = 0.82
+	// supplyHeadroom is the booked supply over demand that the utilization aims for.
+	supplyHeadroom = 1.2
+	// maxUploadRate bounds what any attendee is asked to upload, in bytes per second.
+	maxUploadRate = 16_000_000 / 8
+	// overbookingTolerance keeps small changes of rates from moving children.
+	overbookingTolerance = 1.15
+	// costDecay is how much of a stripe's cost remains after a second at a lower rate. It is slow because
+	// a still screen or a pause ends without notice.
+	costDecay = 0.98
+	minCost   = 4_000
+)
+
+// getNominalCost returns the wire rate of a stripe in the reference meeting, which applies until
+// media is measured.
+func getNominalCost(index int, layout stripe.Layout) int {
+	switch layout.GetClass(index) {
+	case stripe.ThumbnailLevel:
+		return 82_000 / int(layout.ThumbnailCount)
+	case stripe.FullLevel:
+		return 160_000 / int(layout.MainCount)
+	default:
+		return 20_500
+	}
+}
+
+// UpdateCosts follows the wire rates in meter. The owner calls it once a second while media flows.
+func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
+	for index := range tracker.trees {
+		owner := &tracker.trees[index]
+		measured := meter.GetRate(stripe.GetMask(index))
+		if measured > owner.cost {
+			owner.cost += (measured - owner.cost) / 3
+		} else {
+			owner.cost = max(int(float64(owner.cost)*costDecay), measured, minCost)
+		}
+	}
+}
+
+// GetCost returns the planned wire rate of one copy of stripes in bytes per second.
+func (tracker *Tracker) GetCost(stripes stripe.Mask) int {
+	total := 0
+	for index := range stripes.IterateIndices() {
+		total += tracker.trees[index].cost
+	}
+	return total
+}
+
+func (tracker *Tracker) updateUtilization() {
+	demand := float64(len(tracker.members) * tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel)))
+	target := min(max(supplyHeadroom*demand/float64(tracker.totalUplink+1), minUtilization), maxUtilization)
+	tracker.utilization += (target - tracker.utilization) * 0.05
+}
+
+// getCountedUplink returns the member's part of the cell's supply.
+func (member *Member) getCountedUplink() int {
+	if !member.CanSupply() {
+		return 0
+	}
+	return min(member.uplinkRate, member.uploadLimit, maxUploadRate)
+}
+
+// updateCapacity recomputes the member's spare upload and its position in a relay pool.
+func (tracker *Tracker) updateCapacity(member *Member) {
+	member.capacity = 0
+	if member.CanSupply() && member.profile.Reachability <= wire.Cone {
+		member.capacity = min(int(float64(member.uplinkRate)*tracker.utilization), member.uploadLimit, maxUploadRate)
+		if member.site != nil {
+			member.capacity /= len(member.site.members) // The members share the link that they measured.
+		}
+	}
+	member.spare = member.capacity
+	for index := range member.nodes {
+		member.spare -= int(member.nodes[index].quota) * tracker.trees[index].cost
+	}
+	var pool *relayPool
+	if member.spare >= minCost && member.isAvailable(tracker.now) {
+		if pool = &tracker.conePool; member.profile.Reachability == wire.Open {
+			pool = &tracker.openPool
+		}
+	}
+	if member.pool != pool {
+		member.leavePool()
+	}
+	switch {
+	case pool == nil:
+	case member.pool == nil:
+		member.pool = pool
+		heap.Push(pool, member)
+	default:
+		heap.Fix(pool, member.poolIndex)
+	}
+}
+
+func (member *Member) leavePool() {
+	if member.pool != nil {
+		heap.Remove(member.pool, member.poolIndex)
+		member.pool = nil
+	}
+}
+
+// setQuota books the node's upload for quota remote children, and reschedules those above it.
+func (tracker *Tracker) setQuota(own *node, quota int) {
+	for int(own.remoteCount) > quota {
+		tracker.orphanNode(own.findWeakestChild())
+	}
+	if int(own.quota) != quota {
+		own.quota = int16(quota)
+		own.updateSets()
+		tracker.updateCapacity(own.member)
+	}
+	if own.parent != nil && !own.isNeeded() {
+		tracker.detachNode(own)
+	}
+}
+
+// trimQuotas gives up children, in the lowest class first, until the member's upload carries the rest.
+func (tracker *Tracker) trimQuotas(member *Member) {
+	if !member.CanSupply() {
+		tracker.releaseMember(member)
+		return
+	}
+	isOverbooked := float64(member.capacity-member.spare) > overbookingTolerance*float64(member.capacity)
+	for index := len(member.nodes) - 1; index >= 0 && isOverbooked && member.spare < 0; index-- {
+		if own := &member.nodes[index]; own.quota > 0 {
+			excessCount := (-member.spare + own.tree.cost - 1) / own.tree.cost
+			tracker.setQuota(own, max(0, int(own.quota)-excessCount))
+		}
+	}
+}
+
+func (tracker *Tracker) releaseMember(member *Member) {
+	for index := range member.nodes {
+		tracker.releaseChildren(&member.nodes[index])
+	}
+}
+
+// relayPool is a heap of members with the largest spare upload on top.
+type relayPool []*Member
+
+func (pool *relayPool) Len() int { return len(*pool) }
+
+func (pool *relayPool) Less(left, right int) bool { return (*pool)[left].spare > (*pool)[right].spare }
+
+func (pool *relayPool) Swap(left, right int) {
+	members := *pool
+	members[left], members[right] = members[right], members[left]
+	members[left].poolIndex, members[right].poolIndex = left, right
+}
+
+func (pool *relayPool) Push(element any) {
+	member := element.(*Member)
+	member.poolIndex, *pool = len(*pool), append(*pool, member)
+}
+
+func (pool *relayPool) Pop() any {
+	members := *pool
+	members[len(members)-1], *pool = nil, members[:len(members)-1]
+	return nil
+}

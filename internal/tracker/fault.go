@@ -1,0 +1,149 @@
+package tracker
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// avoidDuration is how long a member is not given a supplier that has failed it.
+	avoidDuration = 15 * time.Second
+	// blameWindow is the time within which faults from different children add up.
+	blameWindow = 3 * time.Second
+	// A blamed supplier is suspended for minSuspension, and twice as long each time after that.
+	minSuspension     = 8 * time.Second
+	maxSuspension     = 4 * time.Minute
+	corruptSuspension = time.Minute
+	// unreachableLimit is the number of failed dials in a row after which a member's network is assumed
+	// to be more restrictive than it appeared.
+	unreachableLimit = 3
+	// unreachableWindow separates dials that failed together, such as during an outage, and
+	// unreachableMemory is the time after which a failed dial is forgotten.
+	unreachableWindow = 700 * time.Millisecond
+	unreachableMemory = 10 * time.Second
+)
+
+type avoidedPeer struct {
+	id     wire.PeerID
+	expiry clock.Instant
+}
+
+// reputation is a member's record of failures, as a supplier and as a receiver.
+type reputation struct {
+	avoided    [4]avoidedPeer
+	avoidCount int
+
+	blamers        []wire.PeerID
+	firstBlame     clock.Instant
+	suspendedUntil clock.Instant
+	suspension     time.Duration
+
+	unreachableCount int
+	lastUnreachable  clock.Instant
+}
+
+func (record *reputation) isAvoiding(now clock.Instant, id wire.PeerID) bool {
+	for _, peer := range record.avoided[:min(record.avoidCount, len(record.avoided))] {
+		if peer.id == id && now < peer.expiry {
+			return true
+		}
+	}
+	return false
+}
+
+// HandleFault replaces a supplier that has failed member. It ignores a fault that names a replaced
+// supplier, and then returns false.
+func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
+	tracker.now = now
+	for index := range member.nodes {
+		own := &member.nodes[index]
+		if fault.Stripes.Contains(index) && own.announced == fault.Supplier && fault.Supplier.IsAttendee() {
+			own.announced, own.isAdopting, isCurrent = noAnnouncement, false, true
+			tracker.orphanNode(own)
+		}
+	}
+	if !isCurrent {
+		return false
+	}
+	tracker.faults[fault.Reason]++
+	record := &member.reputation
+	record.avoided[record.avoidCount%len(record.avoided)] = avoidedPeer{id: fault.Supplier, expiry: now.Add(avoidDuration)}
+	record.avoidCount++
+	if supplier := tracker.memberByID[fault.Supplier]; supplier != nil {
+		tracker.blameSupplier(supplier, member, fault)
+		if fault.Reason == wire.UnreachableFault {
+			tracker.noteUnreachable(member, supplier)
+		}
+	}
+	tracker.settle()
+	return true
+}
+
+// blameSupplier moves all children of a supplier once several have given up on it, so that one member's
+// bad link or false claim affects nobody else.
+func (tracker *Tracker) blameSupplier(supplier, blamer *Member, fault wire.Fault) {
+	childCount := 0
+	for index := range supplier.nodes {
+		own := &supplier.nodes[index]
+		childCount += len(own.children)
+		if fault.Stripes.Contains(index) {
+			tracker.setQuota(own, int(own.remoteCount))
+		}
+	}
+	supplier.leavePool()
+	record := &supplier.reputation
+	if fault.Reason == wire.ShedFault {
+		return
+	}
+	if tracker.now.Sub(record.firstBlame) > blameWindow {
+		record.firstBlame, record.blamers = tracker.now, record.blamers[:0]
+	}
+	if !slices.Contains(record.blamers, blamer.id) {
+		record.blamers = append(record.blamers, blamer.id)
+	}
+	if len(record.blamers) < max(2, (childCount+len(record.blamers))/6) || tracker.now < record.suspendedUntil {
+		return
+	}
+	record.suspension = min(max(2*record.suspension, minSuspension), maxSuspension)
+	if fault.Reason == wire.CorruptFault {
+		record.suspension = max(record.suspension, corruptSuspension)
+	}
+	record.suspendedUntil = tracker.now.Add(record.suspension)
+	tracker.releaseMember(supplier)
+}
+
+// noteUnreachable lowers the member's reachability after repeated failed dials: a LAN that isolates
+// its clients, a NAT that is stricter than its probes showed, or a firewall.
+func (tracker *Tracker) noteUnreachable(member, supplier *Member) {
+	record := &member.reputation
+	switch elapsed := tracker.now.Sub(record.lastUnreachable); {
+	case elapsed < unreachableWindow:
+		return
+	case elapsed > unreachableMemory:
+		record.unreachableCount = 0
+	}
+	record.lastUnreachable = tracker.now
+	if record.unreachableCount++; record.unreachableCount < unreachableLimit {
+		return
+	}
+	record.unreachableCount = 0
+	tracker.releaseMember(member)
+	for index := range member.nodes {
+		if own := &member.nodes[index]; own.getSupplierID().IsAttendee() {
+			tracker.orphanNode(own)
+		}
+	}
+	tracker.countLevel(member, -1)
+	tracker.totalUplink -= int64(member.getCountedUplink())
+	if member.sharesSite(supplier) {
+		tracker.leaveSite(member)
+	} else if member.profile.Reachability = min(max(member.profile.Reachability+1, wire.Symmetric), wire.Blocked); member.profile.Reachability == wire.Blocked {
+		tracker.leaveSite(member)
+	}
+	tracker.totalUplink += int64(member.getCountedUplink())
+	tracker.countLevel(member, 1)
+	tracker.updateCapacity(member)
+}

@@ -1,0 +1,198 @@
+package tracker
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/stripe"
+)
+
+const (
+	// The server is booked up to a share of its allowance; the rest is for rescues and leases. The gaps
+	// between the shares are the hysteresis of demotion and promotion.
+	promotionShare = 0.76
+	admissionShare = 0.82
+	sheddingShare  = 0.92
+	// busyShare is the booking above which a deeper mesh is preferred to more server load.
+	busyShare = 0.5
+	// A member waits minPromotionHold after its first demotion, and three times as long after each later one.
+	minPromotionHold = 4 * time.Second
+	maxPromotionHold = 2 * time.Minute
+	// maxVictimCount bounds the demotions that one placement causes.
+	maxVictimCount = 6
+	// secondBaseWeight is the number of descendants from which a relay gets a second supplier of manifests.
+	secondBaseWeight = 16
+	// tolerableLimitedShare of members may lack a level before nobody of their kind rises above it.
+	tolerableLimitedShare = 0.03
+)
+
+func (tracker *Tracker) countLevel(member *Member, sign int) {
+	tracker.levelCounts[member.profile.Reachability][member.level] += sign
+	if member.level < member.maxLevel {
+		tracker.limitedCounts[member.profile.Reachability][member.level] += sign
+	}
+}
+
+// getLevelCeiling returns the highest level that member may take while others of its reachability wait
+// for a lower one.
+func (tracker *Tracker) getLevelCeiling(member *Member) stripe.Level {
+	reachability, totalCount, limitedCount := member.profile.Reachability, 0, 0
+	for _, count := range tracker.levelCounts[reachability] {
+		totalCount += count
+	}
+	for level := range stripe.ThumbnailLevel {
+		if limitedCount += tracker.limitedCounts[reachability][level]; float64(limitedCount) > 1+tolerableLimitedShare*float64(totalCount) {
+			return level + 1
+		}
+	}
+	return stripe.FullLevel
+}
+
+// setLevel schedules the stripes that level adds and releases those that it drops.
+func (tracker *Tracker) setLevel(member *Member, level stripe.Level) {
+	tracker.countLevel(member, -1)
+	member.level, member.wanted = level, tracker.layout.GetLevelStripes(level)
+	tracker.countLevel(member, 1)
+	if tracker.needsSecondBase(member) {
+		member.wanted |= stripe.GetMask(stripe.SecondBase)
+	}
+	for index := range member.nodes {
+		own := &member.nodes[index]
+		if own.parent == nil && own.isNeeded() {
+			tracker.enqueueNode(own)
+		} else if own.parent != nil && !own.isNeeded() {
+			tracker.detachNode(own)
+		}
+	}
+	tracker.markChanged(member)
+}
+
+func (tracker *Tracker) needsSecondBase(member *Member) bool {
+	if tracker.settings.Scheduler == settings.PerChunkScheduler || member.nodes[stripe.Base].isOnServer() || tracker.isServerBusy() {
+		return false
+	}
+	if tracker.settings.SecondAudio != settings.SecondAudioRelays {
+		return tracker.settings.SecondAudio == settings.SecondAudioAlways
+	}
+	descendantCount := 0
+	for index := range member.nodes {
+		if index != stripe.SecondBase && member.nodes[index].quota > 0 {
+			descendantCount += int(member.nodes[index].weight) - 1
+		}
+	}
+	return descendantCount >= secondBaseWeight || descendantCount >= secondBaseWeight/2 && member.wanted.Contains(stripe.SecondBase)
+}
+
+// abandonNode takes a stripe that nobody can supply away from the node and its subtree.
+func (tracker *Tracker) abandonNode(own *node) {
+	member := own.member
+	tracker.releaseChildren(own)
+	tracker.detachNode(own)
+	if !tracker.layout.GetLevelStripes(member.level).Contains(own.tree.index) {
+		return
+	}
+	member.promotionTime, member.promotionHold = tracker.now.Add(member.promotionHold), min(3*member.promotionHold, maxPromotionHold)
+	tracker.setLevel(member, own.tree.class-1)
+}
+
+// promoteMember raises the member's level if every added stripe finds a supplier.
+func (tracker *Tracker) promoteMember(member *Member) {
+	level := min(member.maxLevel, tracker.getLevelCeiling(member))
+	if level <= member.level || tracker.now < member.promotionTime {
+		return
+	}
+	if member.level == stripe.AudioLevel {
+		level = stripe.PictureLevel
+	}
+	tracker.serverShare = promotionShare
+	for ; level > member.level && !tracker.placeLevel(member, level); level-- {
+	}
+	tracker.serverShare, tracker.canPreempt = admissionShare, true
+	tracker.setLevel(member, level)
+}
+
+// placeLevel attaches the stripes that level adds. setLevel releases those that turn out not to be needed.
+func (tracker *Tracker) placeLevel(member *Member, level stripe.Level) bool {
+	tracker.canPreempt = level < stripe.FullLevel
+	stripes := tracker.layout.GetLevelStripes(level)
+	member.wanted |= stripes
+	for index := range stripes.IterateIndices() {
+		if own := &member.nodes[index]; own.parent == nil && !tracker.placeNode(own) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetServerLoad returns the planned egress in bytes per second.
+func (tracker *Tracker) GetServerLoad() float64 {
+	load := 0
+	for index := range tracker.trees {
+		load += tracker.trees[index].cost * len(tracker.trees[index].root.children)
+	}
+	return float64(load)
+}
+
+func (tracker *Tracker) isServerBusy() bool {
+	return tracker.GetServerLoad() > busyShare*tracker.allowance
+}
+
+// getServerValue orders nodes by their claim to the server: audio, the last picture, seeds, then the
+// video of single members.
+func (own *node) getServerValue() int {
+	value := 2 * int(stripe.FullLevel-own.tree.class)
+	if own.tree.class >= stripe.ThumbnailLevel && (own.quota > 0 || own.weight > 1 || own.member.isSwarmSeed) {
+		value += 3
+	} else if own.tree.class < stripe.ThumbnailLevel {
+		value += 2
+	}
+	if own.tree.index == stripe.SecondBase {
+		value = 1
+	}
+	return value
+}
+
+// placeOnServer attaches own to the server if the allowance has room, or if room can be made at the
+// expense of nodes of lower value. The base stripe is never refused.
+func (tracker *Tracker) placeOnServer(own *node, canPreempt bool) bool {
+	for victimCount := 0; tracker.GetServerLoad()+float64(own.tree.cost) > tracker.serverShare*tracker.allowance; victimCount++ {
+		victim := tracker.findCheapestServerNode()
+		if canPreempt && tracker.canPreempt && victimCount < maxVictimCount && victim != nil && victim.getServerValue() < own.getServerValue() && victim.member != own.member {
+			tracker.abandonNode(victim)
+		} else if own.tree.index == stripe.Base && canPreempt {
+			break
+		} else {
+			return false
+		}
+	}
+	tracker.attachNode(own, &own.tree.root)
+	return true
+}
+
+// findCheapestServerNode returns a node on the server that has a low value and a small subtree, or nil.
+func (tracker *Tracker) findCheapestServerNode() *node {
+	var cheapest *node
+	cheapestValue := 0
+	for index := len(tracker.trees) - 1; index > stripe.Base; index-- {
+		for candidate := range tracker.sampleNodes(tracker.trees[index].root.children) {
+			value := candidate.getServerValue()
+			if cheapest == nil || value < cheapestValue || value == cheapestValue && candidate.weight < cheapest.weight {
+				if cheapest, cheapestValue = candidate, value; value == 0 {
+					return cheapest
+				}
+			}
+		}
+	}
+	return cheapest
+}
+
+// shedServerLoad demotes members when the allowance has shrunk below the plan.
+func (tracker *Tracker) shedServerLoad() {
+	for tracker.GetServerLoad() > sheddingShare*tracker.allowance {
+		victim := tracker.findCheapestServerNode()
+		if victim == nil {
+			return
+		}
+		tracker.abandonNode(victim)
+	}
+}

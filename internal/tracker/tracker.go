@@ -1,0 +1,171 @@
+// Package tracker keeps a cell's membership and advises each member whom to pull each stripe from.
+//
+// For every stripe it maintains a tree whose root is the server, so no loop can form. Relays are
+// recruited only as needed, the largest spare uplink first; a relay takes the position of a leaf near
+// the server; a site gets one copy; and a member stays on the server only if no position within the lag
+// target exists. When peers and the egress budget cannot carry everything, members lose the lowest
+// class of stripes first.
+//
+// The trees are soft state: a tracker that takes over a cell adopts the suppliers that members report.
+// The owner passes every event in, and calls Tick every TickInterval. Directives leave through Outbox
+// before each call returns.
+package tracker
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+// TickInterval is the interval at which to call Tick.
+const TickInterval = 100 * time.Millisecond
+
+// Outbox delivers directives to members reliably and in order.
+type Outbox interface {
+	// SendDirective must not call the tracker.
+	SendDirective(member *Member, directive wire.Directive)
+}
+
+// Tracker is the membership and topology of one cell.
+type Tracker struct {
+	settings settings.Mesh
+	layout   stripe.Layout
+	random   *rand.Rand
+	outbox   Outbox
+	now      clock.Instant
+
+	members    []*Member
+	memberByID map[wire.PeerID]*Member
+	sites      map[string]*site
+	trees      []tree
+	// openPool and conePool order the members that can relay by their spare upload.
+	openPool, conePool relayPool
+	// levelCounts counts members by reachability and level; limitedCounts only those that the tracker,
+	// not their own link, holds at that level.
+	levelCounts, limitedCounts [wire.Blocked + 1][stripe.LevelCount]int
+
+	// utilization is the share of an uplink that is booked. It follows demand over supply.
+	utilization float64
+	totalUplink int64
+	// allowance is the egress in bytes per second that the budget is expected to give.
+	allowance float64
+	// canPreempt and serverShare govern the placement in progress.
+	canPreempt  bool
+	serverShare float64
+
+	pending    []*node
+	changed    []*Member
+	adoptions  adoptions
+	visitIndex int
+	faults     [wire.FaultReasonCount]uint64
+}
+
+// New returns a tracker without members.
+func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
+	tracker := &Tracker{
+		settings: config, random: random, outbox: outbox, utilization: minUtilization, canPreempt: true, serverShare: admissionShare,
+		layout:     stripe.Layout{ThumbnailCount: uint8(config.ThumbnailStripeCount), MainCount: uint8(config.MainStripeCount)},
+		memberByID: map[wire.PeerID]*Member{}, sites: map[string]*site{}, adoptions: adoptions{bySupplier: map[wire.PeerID][]*node{}},
+	}
+	tracker.trees = make([]tree, tracker.layout.GetCount())
+	for index := range tracker.trees {
+		tracker.trees[index].initialize(index, tracker.layout)
+	}
+	return tracker
+}
+
+// GetLayout returns the stripes that the tracker plans.
+func (tracker *Tracker) GetLayout() stripe.Layout { return tracker.layout }
+
+// GetMemberCount returns the number of members.
+func (tracker *Tracker) GetMemberCount() int { return len(tracker.members) }
+
+// GetLevelCount returns the number of members at level.
+func (tracker *Tracker) GetLevelCount(level stripe.Level) int {
+	count := 0
+	for _, counts := range tracker.levelCounts {
+		count += counts[level]
+	}
+	return count
+}
+
+// GetFaultCounts returns the number of replaced suppliers by wire.FaultReason.
+func (tracker *Tracker) GetFaultCounts() [wire.FaultReasonCount]uint64 { return tracker.faults }
+
+// Tick enforces allowance, the expected egress budget in bytes per second, and improves part of the topology.
+func (tracker *Tracker) Tick(now clock.Instant, allowance float64) {
+	tracker.now, tracker.allowance = now, allowance
+	tracker.updateUtilization()
+	tracker.expireAdoptions()
+	tracker.shedServerLoad()
+	tracker.visitMembers()
+	tracker.settle()
+}
+
+// settle finds a supplier for every pending node, then tells the members what has changed.
+func (tracker *Tracker) settle() {
+	for index := 0; index < len(tracker.pending); index++ {
+		pending := tracker.pending[index]
+		pending.isPending = false
+		if pending.parent == nil && pending.isNeeded() && !tracker.placeNode(pending) {
+			tracker.abandonNode(pending)
+		}
+	}
+	clear(tracker.pending)
+	tracker.pending = tracker.pending[:0]
+	for _, member := range tracker.changed {
+		if member.isChanged = false; !member.isRemoved {
+			tracker.announceChanges(member)
+		}
+	}
+	clear(tracker.changed)
+	tracker.changed = tracker.changed[:0]
+}
+
+func (tracker *Tracker) enqueueNode(orphan *node) {
+	if !orphan.isPending {
+		orphan.isPending, tracker.pending = true, append(tracker.pending, orphan)
+	}
+}
+
+func (tracker *Tracker) markChanged(member *Member) {
+	if !member.isChanged {
+		member.isChanged, tracker.changed = true, append(tracker.changed, member)
+	}
+}
+
+// announceChanges sends one directive per new supplier, and the supplier's ticket.
+func (tracker *Tracker) announceChanges(member *Member) {
+	if !member.isLevelAnnounced || member.announcedLevel != member.level {
+		member.isLevelAnnounced, member.announcedLevel = true, member.level
+		tracker.outbox.SendDirective(member, wire.Directive{Action: wire.SetLevelAction, Level: member.level})
+	}
+	for index := range member.nodes {
+		first := &member.nodes[index]
+		supplierID := first.getSupplierID()
+		if supplierID == first.announced || first.isAdopting {
+			continue
+		}
+		var stripes stripe.Mask
+		for other := index; other < len(member.nodes); other++ {
+			if same := &member.nodes[other]; same.getSupplierID() == supplierID && same.announced != supplierID && !same.isAdopting {
+				same.announced, stripes = supplierID, stripes|stripe.GetMask(other)
+			}
+		}
+		if supplierID.IsAttendee() {
+			tracker.introduceMembers(member, first.parent.member, stripes, stripes)
+		} else {
+			tracker.outbox.SendDirective(member, wire.Directive{Action: wire.PullAction, Stripes: stripes, Peer: supplierID})
+		}
+	}
+}
+
+// introduceMembers tells receiver to pull pulled from supplier, and supplier to allow allowed.
+func (tracker *Tracker) introduceMembers(receiver, supplier *Member, pulled, allowed stripe.Mask) {
+	tracker.outbox.SendDirective(supplier, receiver.newDirective(wire.ServeAction, allowed, supplier))
+	tracker.outbox.SendDirective(receiver, supplier.newDirective(wire.PullAction, pulled, receiver))
+}

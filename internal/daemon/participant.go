@@ -3,24 +3,27 @@ package daemon
 import (
 	"cmp"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
+	"io"
 	"log/slog"
-	"math/rand/v2"
 	"net/http"
 	"net/netip"
-	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
-	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/strictyaml"
 	"example.com/meshrelay/internal/suite"
 	"example.com/meshrelay/internal/transport"
 )
 
-// regionProbeTimeout bounds the search for the nearest region.
-const regionProbeTimeout = 5 * time.Second
+const (
+	// regionProbeTimeout bounds the search for the nearest region.
+	regionProbeTimeout = 5 * time.Second
+	// probedServerCount servers of each region are asked, so that one dead server sends nobody to another region.
+	probedServerCount = 2
+)
 
 // Participant is everything that an agent needs to join a meeting.
 type Participant struct {
@@ -37,106 +40,87 @@ type Participant struct {
 // credential is a link, or a bare token if agent names servers or a deployment file. The servers
 // check the token's expiry, since this machine's calendar time may be wrong.
 func ResolveParticipant(ctx context.Context, agent config.Agent, credential string) (*Participant, error) {
-	client, err := NewHTTPClient(agent.CAFile)
+	source, token, err := newDeploymentSource(agent, credential)
 	if err != nil {
 		return nil, err
 	}
-	participant := &Participant{Agent: agent, Token: strings.TrimSpace(credential), HTTPClient: client}
-	sources := shuffleCopy(agent.Servers)
-	if strings.Contains(credential, "/") {
-		link, err := config.ParseLink(credential)
-		if err != nil {
-			return nil, err
-		}
-		participant.Token, sources = link.Token, append([]string{link.ServerURL}, sources...)
-	}
-	if agent.DeploymentFile != "" {
-		sources = []string{agent.DeploymentFile}
-	}
-	if participant.Deployment, err = fetchFirstDeployment(ctx, client, sources); err != nil {
+	fetched, err := source.fetchDeployment(ctx)
+	if err != nil {
 		return nil, err
 	}
+	return newParticipant(ctx, Participant{Agent: agent, Deployment: fetched, Token: token, HTTPClient: source.client})
+}
+
+// newParticipant returns participant with its Claims and Region.
+func newParticipant(ctx context.Context, participant Participant) (_ *Participant, err error) {
 	if participant.Claims, err = auth.VerifyToken(suite.Standard{}, participant.Deployment.AuthorityKey, participant.Token, time.Time{}); err != nil {
 		return nil, err
 	}
 	if actual, expected := participant.Claims.Meeting, participant.Deployment.Meeting; actual != expected {
 		return nil, fmt.Errorf("token is for meeting %q, expected the current meeting %q", actual, expected)
 	}
-	if name := cmp.Or(participant.Claims.Region, agent.Region); name != "" {
-		participant.Region, err = participant.Deployment.FindRegion(name)
-	} else {
-		participant.Region, err = findNearestRegion(ctx, client, participant.Deployment.Regions)
+	name := cmp.Or(participant.Claims.Region, participant.Agent.Region)
+	if name == "" {
+		if name, err = participant.findRegionName(ctx); err != nil {
+			return nil, err
+		}
 	}
-	if err != nil {
+	if participant.Region, err = participant.Deployment.FindRegion(name); err != nil {
 		return nil, err
 	}
-	return participant, nil
+	return &participant, nil
 }
 
-func shuffleCopy[T any](values []T) []T {
-	shuffled := make([]T, len(values))
-	for index, source := range rand.Perm(len(values)) {
-		shuffled[index] = values[source]
-	}
-	return shuffled
-}
-
-// fetchFirstDeployment returns the deployment of the first source that has one, or the first source's error.
-func fetchFirstDeployment(ctx context.Context, client *http.Client, sources []string) (*config.Deployment, error) {
-	var firstErr error
-	for _, source := range sources {
-		fetched, err := config.FetchDeployment(ctx, client, source)
-		if err == nil {
-			return fetched, nil
-		}
-		firstErr = cmp.Or(firstErr, err)
-	}
-	return nil, cmp.Or(firstErr, errors.New("no server is known: give the whole link, or a token with --server or --deployment"))
-}
-
-// findNearestRegion returns the region that first answers a request on a new connection. That takes
-// three round trips with TLS, which magnifies the difference, and also works where UDP is blocked.
-func findNearestRegion(ctx context.Context, client *http.Client, regions []deployment.Region) (int, error) {
+// findRegionName returns the region that the servers' subnet map names, or else the one that first
+// answers on a new connection. With TLS that takes three round trips, which magnifies the difference,
+// and it also works where UDP is blocked.
+func (participant *Participant) findRegionName(ctx context.Context) (string, error) {
+	regions := participant.Deployment.Regions
 	if len(regions) == 1 {
-		return 0, nil
+		return regions[0].Name, nil
 	}
-	client.CloseIdleConnections()
-	defer client.CloseIdleConnections()
+	participant.HTTPClient.CloseIdleConnections()
+	defer participant.HTTPClient.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, regionProbeTimeout)
 	defer cancel()
-	answers := make(chan int, 1)
-	for index, region := range regions {
-		// Two servers per region, so that one dead server does not send a participant to another region.
-		for _, server := range shuffleCopy(region.Servers)[:min(2, len(region.Servers))] {
+	answers := make(chan string, probedServerCount*len(regions))
+	for _, region := range regions {
+		for _, server := range shuffleCopy(region.Servers)[:min(probedServerCount, len(region.Servers))] {
 			go func() {
-				if isServerHealthy(ctx, client, server.URL) {
-					select {
-					case answers <- index:
-					default:
-					}
+				if name, err := participant.fetchAssignedRegion(ctx, server.URL); err == nil {
+					answers <- cmp.Or(name, region.Name)
 				}
 			}()
 		}
 	}
 	select {
-	case index := <-answers:
-		return index, nil
+	case name := <-answers:
+		return name, nil
 	case <-ctx.Done():
-		return 0, fmt.Errorf("find the nearest region (or name one with --region): no server answered within %v: %w", regionProbeTimeout, ctx.Err())
+		return "", fmt.Errorf("find the nearest region (or name one with --region): no server answered within %v: %w", regionProbeTimeout, ctx.Err())
 	}
 }
 
-func isServerHealthy(ctx context.Context, client *http.Client, serverURL string) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodHead, serverURL+HealthPath, nil)
+// fetchAssignedRegion returns the region that a server assigns to the participant, or "" if it assigns
+// none. A refusal also assigns none: the handshake reports its cause.
+func (participant *Participant) fetchAssignedRegion(ctx context.Context, serverURL string) (string, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, serverURL+"/api/meeting", nil)
 	if err != nil {
-		return false
+		return "", err
 	}
-	response, err := client.Do(request)
+	request.Header.Set("Authorization", "Bearer "+participant.Token)
+	response, err := participant.HTTPClient.Do(request)
 	if err != nil {
-		return false
+		return "", err
 	}
 	defer response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	var meeting struct {
+		Region string `json:"region"`
+	}
+	if response.StatusCode != http.StatusUnauthorized && response.StatusCode != http.StatusForbidden {
+		err = json.NewDecoder(io.LimitReader(response.Body, strictyaml.MaxDocumentBytes)).Decode(&meeting)
+	}
+	return meeting.Region, err
 }
 
 // openHost opens the driver of an agent's machine. dataDirectory is empty for a machine without a disk.

@@ -162,6 +162,12 @@ func (decoder *valueDecoder) visitEntries(node *yaml.Node, keyPath string, depth
 func (decoder *valueDecoder) decodeScalar(node *yaml.Node, target reflect.Value, keyPath string) error {
 	pointer := target.Addr().Interface()
 	_, isText := pointer.(encoding.TextUnmarshaler)
+	if isNumber := target.CanInt() || target.CanUint() || target.CanFloat(); node.ShortTag() == "!!str" && (isNumber || target.Kind() == reflect.Bool) && !hasCustomFormat(target.Type()) {
+		// Templates and JSON exports quote numbers. Without its tag and style, the text is resolved again.
+		if unquoted := (&yaml.Node{Kind: yaml.ScalarNode, Value: node.Value, Line: node.Line}); !isNull(unquoted) {
+			node = unquoted
+		}
+	}
 	// The library would truncate 1.5 to an integer, and fill a text type's fields from a mapping.
 	isMismatch := node.ShortTag() == "!!float" && (target.CanInt() || target.CanUint()) && !hasCustomFormat(target.Type()) ||
 		isText && node.Kind != yaml.ScalarNode

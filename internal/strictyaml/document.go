@@ -20,7 +20,16 @@ import (
 const MaxDocumentBytes = 2 << 20
 
 // syntaxErrorPattern matches the line number in the YAML library's errors.
-var syntaxErrorPattern = regexp.MustCompile(`^yaml: line (\d+): `)
+var syntaxErrorPattern = regexp.MustCompile(`^line (\d+): `)
+
+var syntaxHints = []struct {
+	pattern *regexp.Regexp
+	text    string
+}{
+	{regexp.MustCompile(`(?m)^ *\t`), "is indented with a tab, expected spaces"},
+	{regexp.MustCompile(`\x{a0}`), "has a non-breaking space, expected an ordinary one"},
+	{regexp.MustCompile("(?m)^```"), "is a Markdown code fence, expected YAML only"},
+}
 
 // Document is a parsed YAML file.
 type Document struct {
@@ -61,7 +70,7 @@ func Parse(name string, data []byte) (*Document, error) {
 		case errors.Is(err, io.EOF):
 			return document, nil
 		case err != nil:
-			return nil, convertSyntaxError(name, err)
+			return nil, convertSyntaxError(name, data, err)
 		case isNull(parsed.Content[0]):
 			// A separator without content, such as a final "---", is not a document.
 		case document.root != nil:
@@ -72,12 +81,18 @@ func Parse(name string, data []byte) (*Document, error) {
 	}
 }
 
-func convertSyntaxError(name string, err error) error {
-	message := err.Error()
-	if match := syntaxErrorPattern.FindStringSubmatch(message); match != nil {
-		return fmt.Errorf("%s:%s: invalid YAML: %s", name, match[1], message[len(match[0]):])
+// convertSyntaxError names the line, and any invisible or pasted character that the library only alludes to.
+func convertSyntaxError(name string, data []byte, err error) error {
+	location, cause := name, strings.TrimPrefix(err.Error(), "yaml: ")
+	if match := syntaxErrorPattern.FindStringSubmatch(cause); match != nil {
+		location, cause = name+":"+match[1], cause[len(match[0]):]
 	}
-	return fmt.Errorf("%s: invalid YAML: %s", name, strings.TrimPrefix(message, "yaml: "))
+	for _, hint := range syntaxHints {
+		if match := hint.pattern.FindIndex(data); match != nil {
+			cause += fmt.Sprintf("; line %d %s", 1+bytes.Count(data[:match[0]], []byte("\n")), hint.text)
+		}
+	}
+	return fmt.Errorf("%s: invalid YAML: %s", location, cause)
 }
 
 // HasKey reports whether the document has a value at keyPath.

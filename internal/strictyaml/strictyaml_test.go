@@ -35,7 +35,7 @@ func decodeSample(text string) (sample, error) {
 }
 
 func TestDecodeKeepsDefaultsAndExpandsAnchors(t *testing.T) {
-	actual, err := decodeSample("\ufeff---\r\nport: 7\r\nname:\r\nlive: yes\r\nlinks:\r\n- &first {delay: 2s, port: 1}\r\n- {port: 2, <<: *first}\r\nnamed: {a: *first}\r\n---\r\n")
+	actual, err := decodeSample("\ufeff---\r\nport: '7'\r\nname:\r\nlive: yes\r\nlinks:\r\n- &first {delay: 2s, port: 1}\r\n- {port: 2, <<: *first}\r\nnamed: {a: *first}\r\n---\r\n")
 	testutil.CheckNoError(t, err)
 	first := link{Delay: 2 * time.Second, Port: 1}
 	expected := sample{Default: link{Port: 7}, Name: "default", IsLive: true, Links: []link{first, {Delay: 2 * time.Second, Port: 2}}, Named: map[string]link{"a": first}}
@@ -46,21 +46,25 @@ func TestDecodeKeepsDefaultsAndExpandsAnchors(t *testing.T) {
 
 func TestErrorsNameTheLineTheKeyAndTheValue(t *testing.T) {
 	for text, expected := range map[string]string{
-		"":                               "test.yaml: file is empty",
-		"- a":                            "test.yaml:1: value is a list, expected a mapping",
-		"name: a\n\tport: 1":             "test.yaml:2: invalid YAML",
-		"name: a\n---\nname: b":          "test.yaml:2: a second YAML document",
-		"name: a\nname: b":               `test.yaml:2: key "name" repeats line 1`,
-		"links:\n- port: 1\n- prot: 2":   `test.yaml:3: links.1: unknown key "prot", expected one of: delay, port`,
-		"named:\n  a:\n    port: 70000":  `test.yaml:3: named.a.port: value is "70000", expected an integer from 0 to 65535`,
-		"port: 1.5":                      `test.yaml:1: port: value is "1.5", expected an integer`,
-		"delay: 20":                      `test.yaml:1: delay: value is "20", expected a duration with a unit`,
-		"live: maybe":                    `test.yaml:1: live: value is "maybe", expected true or false`,
-		"links: 3":                       `test.yaml:1: links: value is "3", expected a list`,
-		"\naddress: 1.2.3":               `test.yaml:2: address: ParseAddr("1.2.3")`,
-		"address: {a: 1}":                "test.yaml:1: address: value is a mapping, expected a single value",
-		"links: [&loop {<<: *loop}]":     "test.yaml:1: links.0: merge key refers to a mapping, expected a mapping nested at most 16 deep",
-		strings.Repeat("#", 2<<20) + "#": "test.yaml: size exceeds the limit",
+		"":                                  "test.yaml: file is empty",
+		"- a":                               "test.yaml:1: value is a list, expected a mapping",
+		"name: a\n\tport: 1":                "test.yaml:2: invalid YAML",
+		"live: true\n\n\tport: 1":           "line 3 is indented with a tab",
+		"name: a\nport:\u00a01\nlive: true": "line 2 has a non-breaking space",
+		"```yaml\nname: a\n```":             "line 1 is a Markdown code fence",
+		"port: ''":                          `test.yaml:1: port: value is "", expected an integer`,
+		"name: a\n---\nname: b":             "test.yaml:2: a second YAML document",
+		"name: a\nname: b":                  `test.yaml:2: key "name" repeats line 1`,
+		"links:\n- port: 1\n- prot: 2":      `test.yaml:3: links.1: unknown key "prot", expected one of: delay, port`,
+		"named:\n  a:\n    port: 70000":     `test.yaml:3: named.a.port: value is "70000", expected an integer from 0 to 65535`,
+		"port: 1.5":                         `test.yaml:1: port: value is "1.5", expected an integer`,
+		"delay: 20":                         `test.yaml:1: delay: value is "20", expected a duration with a unit`,
+		"live: maybe":                       `test.yaml:1: live: value is "maybe", expected true or false`,
+		"links: 3":                          `test.yaml:1: links: value is "3", expected a list`,
+		"\naddress: 1.2.3":                  `test.yaml:2: address: ParseAddr("1.2.3")`,
+		"address: {a: 1}":                   "test.yaml:1: address: value is a mapping, expected a single value",
+		"links: [&loop {<<: *loop}]":        "test.yaml:1: links.0: merge key refers to a mapping, expected a mapping nested at most 16 deep",
+		strings.Repeat("#", 2<<20) + "#":    "test.yaml: size exceeds the limit",
 	} {
 		_, err := decodeSample(text)
 		testutil.CheckError(t, err, expected)

@@ -54,7 +54,7 @@ type Cluster struct {
 
 // Start writes the configuration, starts the servers and waits until they are ready. The caller calls Stop.
 func Start(ctx context.Context, clusterConfig Config) (*Cluster, error) {
-	spec, err := buildSpec(clusterConfig)
+	spec, err := BuildSpec(clusterConfig)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +98,8 @@ func (cluster *Cluster) startServers(ctx context.Context, clusterConfig Config) 
 	return nil
 }
 
-func buildSpec(clusterConfig Config) (config.ClusterSpec, error) {
+// BuildSpec lists the servers of clusterConfig on free loopback ports.
+func BuildSpec(clusterConfig Config) (config.ClusterSpec, error) {
 	spec := config.ClusterSpec{Meeting: clusterConfig.Meeting}
 	port := uint16(firstPort + rand.IntN(portCount))
 	for _, name := range clusterConfig.RegionNames {

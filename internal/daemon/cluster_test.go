@@ -1,0 +1,149 @@
+package daemon_test
+
+import (
+	"cmp"
+	"context"
+	"crypto/x509"
+	"encoding/pem"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/demo/localcluster"
+	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
+)
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// testCluster runs the servers of a deployment in this process, with TLS.
+type testCluster struct {
+	*localcluster.Cluster
+	directory string
+	client    *http.Client
+	// stopServers has, for each server, a function that drains and closes it.
+	stopServers []func()
+}
+
+// writeCluster writes the files of regions with two servers each. editCluster may be nil.
+func writeCluster(t *testing.T, editCluster func(*testCluster), regionNames ...string) *testCluster {
+	t.Helper()
+	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: regionNames, ServersPerRegion: 2})
+	testutil.CheckNoError(t, err)
+	files, err := config.NewCluster(spec)
+	testutil.CheckNoError(t, err)
+	cluster := &testCluster{Cluster: &localcluster.Cluster{Cluster: files}, directory: t.TempDir()}
+	certificate := writeCertificate(t, cluster.directory)
+	cluster.Agent.CAFile, cluster.Agent.Servers = certificate.CertificateFile, nil
+	for index := range cluster.Servers {
+		server := &cluster.Servers[index]
+		advertised := cluster.Deployment.GetServer(server.ID)
+		advertised.URL = strings.Replace(advertised.URL, "http:", "https:", 1)
+		server.TLS, server.StartLive, server.Listen.Metrics = certificate, true, advertised.CellAddresses[0].String()
+		server.Listen.WebRTC = netip.MustParseAddrPort("127.0.0.1:0")
+	}
+	if editCluster != nil {
+		editCluster(cluster)
+	}
+	testutil.CheckNoError(t, cluster.Write(cluster.directory))
+	cluster.client, err = daemon.NewHTTPClient(certificate.CertificateFile)
+	testutil.CheckNoError(t, err)
+	return cluster
+}
+
+// writeCertificate stores the certificate of package httptest, which is valid for 127.0.0.1.
+func writeCertificate(t *testing.T, directory string) config.TLS {
+	t.Helper()
+	server := httptest.NewTLSServer(nil)
+	defer server.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	testutil.CheckNoError(t, err)
+	files := config.TLS{CertificateFile: filepath.Join(directory, "tls.crt"), KeyFile: filepath.Join(directory, "tls.key")}
+	testutil.CheckNoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
+	testutil.CheckNoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	return files
+}
+
+func (cluster *testCluster) openServer(t *testing.T, index int) (*daemon.Server, error) {
+	t.Helper()
+	loaded, err := config.LoadServer(config.GetServerConfigPath(cluster.directory, cluster.Servers[index].Name))
+	testutil.CheckNoError(t, err)
+	return daemon.OpenServer(t.Context(), loaded, discardLogger)
+}
+
+// startServers starts the first count servers and waits until they are ready.
+func (cluster *testCluster) startServers(t *testing.T, count int) {
+	t.Helper()
+	cluster.stopServers = nil
+	for index := range count {
+		server, err := cluster.openServer(t, index)
+		testutil.CheckNoError(t, err)
+		ctx, cancel := context.WithCancel(t.Context())
+		result := make(chan error)
+		go func() { result <- server.Serve(ctx, 0) }()
+		stopServer := sync.OnceFunc(func() {
+			cancel()
+			testutil.CheckNoError(t, <-result)
+			server.Close()
+		})
+		cluster.stopServers = append(cluster.stopServers, stopServer)
+		t.Cleanup(stopServer)
+	}
+	for index := range count {
+		testutil.WaitUntil(t, "the server is ready", func() bool { return cluster.fetchText(t, cluster.getURL(index)+daemon.ReadinessPath) == "ready\n" })
+	}
+}
+
+func (cluster *testCluster) getURL(index int) string {
+	return cluster.Deployment.GetServer(cluster.Servers[index].ID).URL
+}
+
+func (cluster *testCluster) fetchText(t *testing.T, url string) string {
+	t.Helper()
+	response, err := cluster.client.Get(url)
+	testutil.CheckNoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	testutil.CheckNoError(t, err)
+	return string(body)
+}
+
+func (cluster *testCluster) fetchMetrics(t *testing.T, index int) string {
+	t.Helper()
+	return cluster.fetchText(t, "http://"+cluster.Servers[index].Listen.Metrics+"/metrics")
+}
+
+// issueLink returns a link to the first server. A zero Meeting or Expiry gets a valid value.
+func (cluster *testCluster) issueLink(t *testing.T, claims auth.Claims) string {
+	t.Helper()
+	claims.Meeting, claims.Expiry = cmp.Or(claims.Meeting, cluster.Deployment.Meeting), cmp.Or(claims.Expiry, time.Now().Add(time.Hour))
+	token, err := auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, claims)
+	testutil.CheckNoError(t, err)
+	return config.FormatLink(cluster.getURL(0), token)
+}
+
+func (cluster *testCluster) resolveParticipant(t *testing.T, claims auth.Claims) *daemon.Participant {
+	t.Helper()
+	participant, err := daemon.ResolveParticipant(t.Context(), cluster.GetAgentConfig(), cluster.issueLink(t, claims))
+	testutil.CheckNoError(t, err)
+	return participant
+}
+
+// startSpeaker publishes synthetic media until the test ends.
+func (cluster *testCluster) startSpeaker(t *testing.T) {
+	t.Helper()
+	participant, directory, result := cluster.resolveParticipant(t, speakerClaims), t.TempDir(), make(chan error)
+	go func() { result <- daemon.RunSyntheticSpeaker(t.Context(), participant, directory, discardLogger) }()
+	t.Cleanup(func() { testutil.CheckNoError(t, <-result) })
+}

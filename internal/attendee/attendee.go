@@ -1,0 +1,258 @@
+// Package attendee composes the attendee role: it finds its cell, keeps a warm backup server, follows
+// the tracker's directives, reports delivery, and plays what the mesh receives.
+//
+// Its states:
+//
+//	Connecting -> Joined -> Left
+//	     ^----------'  (both servers lost, a new network, or a long suspend)
+//	any -> Refused     (a server rejects the token, or a producer removes the attendee)
+//
+// The owner drives the Attendee as a node.Machine, and after Leave until HasLeft.
+package attendee
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/mesh"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/playout"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// A tick runs with the first audio release after minTickInterval, or else after maxTickInterval, so
+	// that one timer serves playout and repair.
+	minTickInterval = 15 * time.Millisecond
+	maxTickInterval = 22 * time.Millisecond
+	// suspendThreshold is the gap between ticks after which servers and neighbors have dropped this attendee.
+	suspendThreshold = 2 * time.Second
+	// handoverDuration is how long a leaving attendee keeps supplying while its consumers move.
+	handoverDuration = 800 * time.Millisecond
+)
+
+// Config describes one attendee.
+type Config struct {
+	Deployment *deployment.Deployment
+	// Region is an index of Deployment.Regions.
+	Region   int
+	Token    string
+	Settings settings.Settings
+	Player   media.Player
+	// UploadLimit is the user's ceiling in bits per second: 0 for none, negative for no sharing.
+	UploadLimit int64
+}
+
+// State is the stage of an attendee's connection.
+type State uint8
+
+// The states.
+const (
+	// Connecting has no cell yet, or is looking for another.
+	Connecting State = iota
+	// Joined is tracked by a cell.
+	Joined
+	// Refused is final. Status.Refusal has the cause.
+	Refused
+	// Left is final.
+	Left
+)
+
+func (state State) String() string {
+	return [...]string{"connecting", "joined", "refused", "left"}[state]
+}
+
+// Status is what an attendee's page shows.
+type Status struct {
+	State State
+	// Refusal is the server's reason if State is Refused.
+	Refusal string
+	View    control.View
+	Level   stripe.Level
+	// IsStream is true if the attendee uses the TCP fallback.
+	IsStream bool
+	mesh.Counters
+	Sessions session.Counters
+	// HopCount is the largest number of attendees between the server and this one.
+	HopCount                     int
+	SupplierCount, ConsumerCount int
+	// UplinkRate is the estimate in bits per second, or 0.
+	UplinkRate int64
+	RoundTrip  time.Duration
+}
+
+// Attendee is the state machine of one attendee.
+type Attendee struct {
+	table    *session.Table
+	mesh     *mesh.Mesh
+	playout  *playout.Playout
+	now      clock.Instant
+	lastTick clock.Instant
+	state    State
+	// hasOverdueVideo and hasDirectives are work for the end of the current event.
+	hasOverdueVideo, hasDirectives bool
+
+	sender     *peerlink.Sender
+	connection connection
+	membership membership
+	quality    qualityGovernor
+	refusal    string
+	leaveTime  clock.Instant
+	view       control.View
+	env        node.Environment
+	config     Config
+	store      store.Store
+}
+
+// New returns an attendee that starts to join.
+func New(now clock.Instant, env node.Environment, config Config) *Attendee {
+	attendee := &Attendee{env: env, config: config, lastTick: now, quality: newQualityGovernor()}
+	handler := eventHandler{attendee}
+	attendee.table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: handler, HandleProbeReply: attendee.handleProbeReply})
+	attendee.sender = peerlink.NewSender(attendee.table)
+	attendee.playout = playout.New(&attendee.store, config.Player, config.Settings.Playout.Delay)
+	attendee.mesh = mesh.New(env, mesh.Config{
+		Settings: config.Settings.Mesh, Servers: attendee.getServers(), Table: attendee.table, Sender: attendee.sender, Store: &attendee.store, Listener: handler,
+	})
+	attendee.SetUploadLimit(now, config.UploadLimit)
+	attendee.startDiscovery()
+	attendee.finishEvent()
+	return attendee
+}
+
+func (attendee *Attendee) getServers() []deployment.Server {
+	return attendee.config.Deployment.Regions[attendee.config.Region].Servers
+}
+
+func (attendee *Attendee) isStopped() bool { return attendee.state >= Refused }
+
+func (attendee *Attendee) beginEvent(now clock.Instant) {
+	attendee.now = now
+	attendee.mesh.BeginEvent(now)
+	if now.Sub(attendee.lastTick) > suspendThreshold && !attendee.isStopped() {
+		attendee.lastTick = now.Add(-maxTickInterval)
+		attendee.reconnect()
+	}
+}
+
+func (attendee *Attendee) finishEvent() {
+	if attendee.hasDirectives {
+		attendee.hasDirectives = false
+		attendee.acknowledgeDirectives()
+		attendee.mesh.FinishDirectives()
+	}
+	if attendee.hasOverdueVideo {
+		attendee.hasOverdueVideo = false
+		attendee.playout.Advance(attendee.now)
+	}
+	attendee.mesh.FinishEvent()
+}
+
+// HandlePacket implements node.Machine.
+func (attendee *Attendee) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
+	if attendee.isStopped() {
+		return
+	}
+	attendee.beginEvent(now)
+	attendee.table.HandlePacket(now, source, packet)
+	attendee.finishEvent()
+}
+
+// GetNextDeadline implements node.Machine.
+func (attendee *Attendee) GetNextDeadline() clock.Instant {
+	if attendee.isStopped() {
+		return clock.Never
+	}
+	return min(attendee.lastTick.Add(maxTickInterval), attendee.playout.GetNextAudioTime(), attendee.mesh.GetNextDeadline(), attendee.table.GetNextDeadline())
+}
+
+// HandleTimeout implements node.Machine.
+func (attendee *Attendee) HandleTimeout(now clock.Instant) {
+	if attendee.isStopped() {
+		return
+	}
+	attendee.beginEvent(now)
+	if now >= attendee.table.GetNextDeadline() {
+		attendee.table.HandleTimeout(now)
+	}
+	isAudioDue, elapsed := now >= attendee.playout.GetNextAudioTime(), now.Sub(attendee.lastTick)
+	if isAudioDue || elapsed >= maxTickInterval {
+		attendee.playout.Advance(now)
+	}
+	if isAudioDue && elapsed >= minTickInterval || elapsed >= maxTickInterval {
+		attendee.lastTick = now
+		attendee.runTick()
+	}
+	attendee.finishEvent()
+}
+
+func (attendee *Attendee) runTick() {
+	if attendee.leaveTime != 0 {
+		if _, consumerCount := attendee.mesh.GetNeighborCounts(); consumerCount == 0 || attendee.now.Sub(attendee.leaveTime) >= handoverDuration {
+			attendee.stop(Left)
+		}
+	} else {
+		attendee.superviseConnection()
+	}
+	if !attendee.isStopped() {
+		attendee.mesh.Tick()
+	}
+}
+
+// SetUploadLimit changes Config.UploadLimit.
+func (attendee *Attendee) SetUploadLimit(now clock.Instant, bitsPerSecond int64) {
+	attendee.beginEvent(now)
+	limit := int(min((bitsPerSecond+7)/8, 1<<30))
+	if bitsPerSecond < 0 {
+		limit = -1
+	}
+	attendee.mesh.SetUploadLimit(limit)
+	attendee.finishEvent()
+}
+
+// Leave says goodbye to the cell, which moves this attendee's consumers to other suppliers.
+func (attendee *Attendee) Leave(now clock.Instant) {
+	if attendee.isStopped() || attendee.leaveTime != 0 {
+		return
+	}
+	attendee.beginEvent(now)
+	attendee.leaveTime = now
+	attendee.sendToPrimary(wire.Goodbye{})
+	attendee.finishEvent()
+}
+
+// HasLeft reports whether the attendee has stopped, after Leave or a refusal.
+func (attendee *Attendee) HasLeft() bool { return attendee.isStopped() }
+
+func (attendee *Attendee) stop(state State) {
+	attendee.sendToPrimary(wire.Goodbye{})
+	attendee.mesh.SetServer(nil, 0)
+	attendee.mesh.Reset()
+	attendee.closeServers()
+	attendee.state = state
+}
+
+func (attendee *Attendee) refuse(reason string) {
+	attendee.refusal = reason
+	attendee.stop(Refused)
+}
+
+// GetStatus returns the attendee's state and counters.
+func (attendee *Attendee) GetStatus(clock.Instant) Status {
+	uplinkRate, _ := attendee.mesh.GetUplink()
+	status := Status{
+		State: attendee.state, Refusal: attendee.refusal, View: attendee.view, Level: attendee.membership.level, IsStream: attendee.connection.isStream,
+		Counters: attendee.mesh.GetCounters(), Sessions: attendee.table.GetCounters(), HopCount: attendee.mesh.GetHopCount(^stripe.Mask(0)),
+		UplinkRate: 8 * int64(uplinkRate), RoundTrip: attendee.connection.clock.GetMinRoundTrip(),
+	}
+	status.SupplierCount, status.ConsumerCount = attendee.mesh.GetNeighborCounts()
+	return status
+}

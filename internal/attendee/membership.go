@@ -1,0 +1,156 @@
+package attendee
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	reportInterval = time.Second
+	// joinRetrySlack is added to the round trip to give the timeout of a Join.
+	joinRetrySlack = 60 * time.Millisecond
+	// uplinkReportInterval bounds the extra reports that changes of the uplink cause.
+	uplinkReportInterval = 100 * time.Millisecond
+)
+
+// membership is this attendee's standing with its primary server.
+type membership struct {
+	join         wire.Join
+	joinTime     clock.Instant
+	nextSequence uint16
+	level        stripe.Level
+	viewVersion  uint64
+	// nextReport is when the next delivery report is due, and lastReport when the last Report was sent.
+	nextReport, lastReport        clock.Instant
+	reportedUplink, reportedLimit int
+}
+
+// startJoin asks the primary to track this attendee with the suppliers that it has.
+func (attendee *Attendee) startJoin() {
+	member, found := &attendee.membership, &attendee.connection.discovery
+	attendee.state, member.nextSequence, member.viewVersion, member.joinTime = Connecting, 0, 0, attendee.now
+	member.join = wire.Join{
+		ID: member.join.ID + 1, Reachability: found.getReachability(), LocalAddress: found.localAddress, PrefixBits: uint8(found.prefixBits),
+		Level: member.level, Suppliers: attendee.mesh.GetSuppliers(),
+	}
+	attendee.sendReport()
+}
+
+func (attendee *Attendee) superviseMembership() {
+	member := &attendee.membership
+	uplinkRate, uploadLimit := attendee.mesh.GetUplink()
+	switch elapsed := attendee.now.Sub(member.lastReport); {
+	case attendee.state == Connecting && elapsed < attendee.getRoundTrip()+joinRetrySlack:
+	case attendee.state == Connecting || attendee.now >= member.nextReport:
+		attendee.sendReport()
+	case (uplinkRate != member.reportedUplink || uploadLimit != member.reportedLimit) && elapsed >= uplinkReportInterval:
+		attendee.sendReport()
+	}
+}
+
+// sendReport sends a Report and a Ping in one packet, after a Join until the cell has confirmed it.
+// Delivery is reported exactly once a second, so that the cell counts each second once.
+func (attendee *Attendee) sendReport() {
+	member, primary := &attendee.membership, attendee.connection.primary
+	report := wire.Report{RoundTrip: attendee.connection.clock.GetMinRoundTrip(), ViewVersion: member.viewVersion}
+	if report.RoundTrip == 0 && !attendee.connection.isStream {
+		report.RoundTrip = primary.session.GetHandshakeRoundTrip()
+	}
+	if attendee.now >= member.nextReport {
+		if member.nextReport = member.nextReport.Add(reportInterval); member.nextReport <= attendee.now {
+			// A random phase spreads the reports of attendees that join together.
+			member.nextReport = attendee.now.Add(reportInterval/2 + time.Duration(attendee.env.Random.Int64N(int64(reportInterval))))
+		}
+		counts := attendee.playout.TakeCounts()
+		attendee.quality.addSecond(attendee.now, member.level, counts, attendee.mesh.GetCounters().LateChunks)
+		report.DeliveredBytes, report.AudioDueCount, report.AudioOnTimeCount = counts.DeliveredBytes, counts.AudioDueCount, counts.AudioOnTimeCount
+		report.VideoDueCount, report.VideoOnTimeCount = counts.VideoDueCount, counts.VideoOnTimeCount
+	}
+	report.MaxLevel = attendee.quality.maxLevel
+	report.UplinkRate, report.UploadLimit = attendee.mesh.GetUplink()
+	member.lastReport, member.reportedUplink, member.reportedLimit = attendee.now, report.UplinkRate, report.UploadLimit
+	attendee.sender.Flush()
+	if attendee.state == Connecting {
+		peerlink.Send(attendee.sender, &primary.supplier.Link, member.join)
+	}
+	peerlink.Send(attendee.sender, &primary.supplier.Link, report)
+	attendee.sendPing(primary)
+}
+
+func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
+	connection := &attendee.connection
+	link.isDraining = status.Standing == wire.DrainingStanding
+	if status.Standing == wire.RemovedStanding {
+		attendee.refuse("a producer has removed this participant from the meeting")
+		return
+	}
+	if link == connection.primary || status.ClockID == connection.clockID && status.Layout == attendee.store.Layout {
+		attendee.addClockSample(status)
+	}
+	if link != connection.primary || status.PingTime < attendee.membership.joinTime || attendee.leaveTime != 0 {
+		return
+	}
+	if status.Standing == wire.MemberStanding {
+		attendee.state, attendee.refusal, connection.refusedServers = Joined, "", 0
+	} else if status.Standing == wire.StandbyStanding && attendee.state == Joined {
+		attendee.startJoin()
+	}
+}
+
+func (attendee *Attendee) addClockSample(status wire.Status) {
+	connection := &attendee.connection
+	if status.ClockID != connection.clockID {
+		connection.clock.Reset()
+		connection.clockID, connection.sampleCount = status.ClockID, 0
+	}
+	connection.clock.AddSample(status.PingTime, status.RegionTime, status.RegionTime, attendee.now)
+	offset, isKnown := connection.clock.GetOffset(attendee.now)
+	if !isKnown {
+		return
+	}
+	connection.sampleCount++
+	region := clock.Region{ID: status.ClockID, Offset: offset}
+	attendee.playout.SetClock(region, connection.clock.GetErrorBound(attendee.now))
+	attendee.mesh.SetClock(region, status.Layout, attendee.playout.GetDelay())
+	roundTrip := attendee.now.Sub(status.PingTime)
+	attendee.mesh.NoteServerQueue(min(roundTrip, connection.lastRoundTrip) - connection.clock.GetMinRoundTrip())
+	connection.lastRoundTrip = roundTrip
+}
+
+func (attendee *Attendee) handleDirective(link *serverLink, directive *wire.Directive) {
+	member := &attendee.membership
+	if link != attendee.connection.primary || directive.JoinID != member.join.ID {
+		return
+	}
+	attendee.hasDirectives = true
+	if directive.Sequence != member.nextSequence {
+		return
+	}
+	member.nextSequence++
+	if directive.Action == wire.SetLevelAction {
+		member.level = directive.Level
+		attendee.playout.SetLevel(attendee.now, directive.Level)
+	}
+	attendee.mesh.ApplyDirective(directive)
+}
+
+func (attendee *Attendee) acknowledgeDirectives() {
+	attendee.sendToPrimary(wire.DirectiveAck{JoinID: attendee.membership.join.ID, NextSequence: attendee.membership.nextSequence})
+}
+
+func (attendee *Attendee) handleView(body []byte) error {
+	message, err := wire.ParseView(body)
+	if err != nil {
+		return err
+	}
+	view, err := control.ParseView(message.Data)
+	if err == nil {
+		attendee.view, attendee.membership.viewVersion = view, message.Version
+	}
+	return err
+}

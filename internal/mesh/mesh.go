@@ -1,0 +1,216 @@
+// Package mesh is an attendee's exchange of media with its neighbors and its server.
+//
+// Links are directed. A Supplier is a neighbor or server that this attendee pulls from; it dials its
+// neighbor suppliers. A Consumer is a neighbor that pulls from this attendee, with a ticket from the
+// tracker. A chunk is obtained, in the order of preference, by:
+//
+//  1. a standing request for its stripe, and a Nack if the packet is lost;
+//  2. a request to a neighbor whose availability map lists it, once it is overdue;
+//  3. a lease of the stripe from the server, if the supplier stalls;
+//  4. a rescue from the server, when its time left nears the server round trip.
+//
+// Nothing is stored or forwarded before it matches a signed manifest.
+//
+// The owner brackets every event with BeginEvent and FinishEvent, passes in the sessions' events and the
+// tracker's directives, calls SetClock before media can be accepted, calls Tick about every 20 ms, and
+// calls FinishEvent again at GetNextDeadline.
+package mesh
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+// joinBackfill is how much recent audio a new attendee requests, so that it can play at once.
+const joinBackfill = 300 * time.Millisecond
+
+// Listener is the mesh's view of the attendee that owns it.
+type Listener interface {
+	// NoteAudio reports an audio chunk that has entered the store.
+	NoteAudio(stream media.StreamID, counter uint32, entry *store.Entry)
+	// NoteOverdueVideo reports a video chunk that has arrived after its release time.
+	NoteOverdueVideo()
+	// ReportFault asks the tracker for another supplier.
+	ReportFault(fault wire.Fault)
+	// IsChangingPicture reports whether the player still shows the picture of the previous level.
+	IsChangingPicture() bool
+	// HandleControl processes a message from a server that is not the mesh's.
+	HandleControl(server *Supplier, messageType wire.Type, body []byte) error
+}
+
+// Config is what a Mesh shares with its owner.
+type Config struct {
+	Settings settings.Mesh
+	// Servers are the signers of manifests.
+	Servers  []deployment.Server
+	Table    *session.Table
+	Sender   *peerlink.Sender
+	Store    *store.Store
+	Listener Listener
+}
+
+// Counters holds totals since the start. Bytes are those of chunks and manifests that were new.
+type Counters struct {
+	BytesFromPeers, BytesFromServers, UploadedBytes int64
+	// LateChunks counts needed video chunks that were announced in time and not received in time.
+	LateChunks                       int64
+	CorruptChunks, MalformedMessages int64
+}
+
+// Mesh is one attendee's links and requests.
+type Mesh struct {
+	now, regionNow clock.Instant
+	region         clock.Region
+	store          *store.Store
+	sender         *peerlink.Sender
+	// lastReceive is the time of the last packet from any supplier.
+	lastReceive clock.Instant
+	// quietUntil suspends the blame of suppliers just after this attendee's own link has stalled.
+	quietUntil   clock.Instant
+	playoutDelay time.Duration
+	counters     Counters
+
+	// trackedStripes are those whose missing chunks are repaired.
+	trackedStripes stripe.Mask
+	stripes        [stripe.MaxCount]stripeState
+	server         *Supplier
+	suppliers      []*Supplier
+	repair         repairState
+	early          []earlyChunk
+	upload         uploader
+	meter          stripe.Meter
+
+	// activeSince is when manifests last changed from idle to active, and 0 while they are idle.
+	activeSince clock.Instant
+	parsed      manifest.Manifest
+	nextSecond  clock.Instant
+	env         node.Environment
+	config      Config
+}
+
+// New returns a mesh without links.
+func New(env node.Environment, config Config) *Mesh {
+	return &Mesh{env: env, config: config, store: config.Store, sender: config.Sender}
+}
+
+// BeginEvent sets the time of the following calls.
+func (mesh *Mesh) BeginEvent(now clock.Instant) {
+	mesh.now, mesh.regionNow = now, mesh.region.ToRegionTime(now)
+	mesh.sender.Begin(now)
+}
+
+// FinishEvent sends what the pacer allows, and the open packet.
+func (mesh *Mesh) FinishEvent() {
+	if mesh.upload.queuedCount > 0 {
+		mesh.drainQueues()
+	}
+	mesh.sender.Flush()
+	mesh.chargePacer()
+}
+
+// GetNextDeadline returns when the pacer lets queued media go.
+func (mesh *Mesh) GetNextDeadline() clock.Instant {
+	if mesh.upload.queuedCount == 0 {
+		return clock.Never
+	}
+	return mesh.upload.pacer.GetWakeTime()
+}
+
+// SetClock sets the translation to region time, the stripe layout and the playout delay. A new timeline
+// or layout discards all media.
+func (mesh *Mesh) SetClock(region clock.Region, layout stripe.Layout, playoutDelay time.Duration) {
+	isNewTimeline := region.ID != mesh.region.ID || layout != mesh.store.Layout || (region.Offset-mesh.region.Offset).Abs() > store.Retention
+	mesh.region, mesh.regionNow, mesh.playoutDelay = region, region.ToRegionTime(mesh.now), playoutDelay
+	if !isNewTimeline {
+		return
+	}
+	mesh.store.Reset(layout, mesh.regionNow.Add(-joinBackfill))
+	mesh.repair, mesh.early = repairState{roundTrip: mesh.repair.roundTrip, manifestInterval: manifest.ActiveInterval, transitTime: defaultTransitTime}, nil
+	for index := range mesh.stripes {
+		mesh.stripes[index].waitingSince, mesh.stripes[index].newestAnnounce = 0, 0
+	}
+}
+
+// Tick runs the timers of suppliers, repairs and consumers.
+func (mesh *Mesh) Tick() {
+	if mesh.region.ID == 0 {
+		return
+	}
+	mesh.store.Expire(mesh.regionNow)
+	mesh.superviseStripes()
+	mesh.superviseSuppliers()
+	mesh.repairManifests()
+	mesh.repairChunks()
+	mesh.superviseConsumers()
+	if mesh.now >= mesh.nextSecond {
+		mesh.nextSecond = mesh.now.Add(time.Second)
+		mesh.meter.CloseSecond()
+		mesh.judgeSuppliers()
+		mesh.shedConsumers()
+		mesh.expireEarlyChunks()
+	}
+}
+
+// ApplyDirective follows a directive about a supplier or consumer.
+func (mesh *Mesh) ApplyDirective(directive *wire.Directive) {
+	switch directive.Action {
+	case wire.PullAction:
+		mesh.assignStripes(directive)
+	case wire.ServeAction:
+		mesh.addTicket(directive)
+	case wire.DisconnectAction:
+		mesh.disconnectConsumer(directive.Key)
+		if supplier := mesh.findSupplier(directive.Peer); supplier != nil {
+			mesh.dropSupplier(supplier, wire.ShedFault)
+		}
+	case wire.MeasureAction:
+		mesh.upload.prober.Start(mesh.now)
+	case wire.SetLevelAction:
+	}
+}
+
+// Reset says goodbye to every neighbor and forgets all assignments, as after a change of network.
+func (mesh *Mesh) Reset() {
+	for len(mesh.suppliers) > 0 {
+		mesh.closeSupplier(mesh.suppliers[0])
+	}
+	for len(mesh.upload.consumers) > 0 {
+		mesh.closeConsumer(mesh.upload.consumers[0])
+	}
+	for index := range mesh.stripes {
+		state := &mesh.stripes[index]
+		*state = stripeState{newestAnnounce: state.newestAnnounce, isLeased: mesh.trackedStripes.Contains(index) && index != stripe.SecondBase, assignTime: mesh.now}
+	}
+	mesh.upload.tickets = nil
+	mesh.sendDemands()
+}
+
+// GetCounters returns the totals.
+func (mesh *Mesh) GetCounters() Counters { return mesh.counters }
+
+// GetNeighborCounts returns the number of neighbors that this attendee pulls from and supplies.
+func (mesh *Mesh) GetNeighborCounts() (supplierCount, consumerCount int) {
+	return len(mesh.suppliers), len(mesh.upload.consumers)
+}
+
+// GetHopCount returns the largest number of attendees between the server and this one on stripes.
+func (mesh *Mesh) GetHopCount(stripes stripe.Mask) int {
+	hopCount := 0
+	for index := range stripes.IterateIndices() {
+		if supplier := mesh.stripes[index].supplier; supplier != nil {
+			hopCount = max(hopCount, int(supplier.hopCount))
+		}
+	}
+	return hopCount
+}

@@ -1,0 +1,175 @@
+package mesh
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/playout"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// maxEarlyChunkCount bounds the chunks that wait for their manifest: 400 ms of 12 Mbit/s.
+	maxEarlyChunkCount = 512
+	// earlyChunkTimeout is how long they wait.
+	earlyChunkTimeout = 500 * time.Millisecond
+)
+
+// earlyChunk is a chunk that cannot be verified yet.
+type earlyChunk struct {
+	chunk   wire.Chunk
+	from    *Supplier
+	arrival clock.Instant
+}
+
+func (mesh *Mesh) receiveManifest(from *Supplier, message wire.Manifest) {
+	parsed := &mesh.parsed
+	encoded := mesh.env.RetainBytes(message.Encoded)
+	if manifest.Parse(encoded, parsed) != nil || int(parsed.Signer) >= len(mesh.config.Servers) {
+		mesh.rejectCorruption(from)
+		return
+	}
+	if parsed.ClockID != mesh.region.ID || mesh.region.ID == 0 || mesh.regionNow.Sub(parsed.End).Abs() > store.Retention {
+		return
+	}
+	if !mesh.store.HasManifest(parsed.Signer, parsed.End) {
+		signed, signature := manifest.SplitSignature(encoded)
+		if !mesh.env.Suite.VerifySignature(mesh.config.Servers[parsed.Signer].SigningKey, signed, signature) {
+			mesh.rejectCorruption(from)
+			return
+		}
+		mesh.acceptManifest(from, parsed, encoded)
+	}
+	if message.Cause != wire.RequestCause {
+		for index := range (from.demanded & stripe.Manifests).IterateIndices() {
+			mesh.noteDelivery(from, index, parsed.End, max(parsed.End.Add(parsed.GetNextInterval()), mesh.stripes[index].waitingSince))
+		}
+	}
+}
+
+func (mesh *Mesh) acceptManifest(from *Supplier, parsed *manifest.Manifest, encoded []byte) {
+	record, isUseful := mesh.store.AddManifest(mesh.regionNow, parsed, encoded, mesh.noteAnnouncement)
+	if parsed.End == mesh.store.Coverage.NewestEnd {
+		mesh.repair.manifestInterval, mesh.repair.signer = parsed.GetNextInterval(), parsed.Signer
+		if parsed.IsIdle {
+			mesh.activeSince = 0
+		} else if mesh.activeSince == 0 {
+			mesh.activeSince = mesh.now
+		}
+	}
+	if !isUseful {
+		return
+	}
+	mesh.countReceived(from, stripe.Manifests, record.GetItem(), encoded)
+	mesh.forwardItem(record.GetItem(), stripe.Manifests)
+	mesh.verifyEarlyChunks()
+	if mesh.stripes[stripe.Base].planned == wire.SwarmSupplier {
+		mesh.repairChunks()
+	}
+}
+
+func (mesh *Mesh) noteAnnouncement(track *store.Track, counter uint32, entry *store.Entry) {
+	if track.Stream.Kind == media.Audio {
+		mesh.repair.noteTransit(entry.AnnounceTime.Sub(entry.CaptureTime))
+		mesh.config.Listener.NoteAudio(track.Stream, counter, entry)
+		return
+	}
+	for index := range entry.Stripes.IterateIndices() {
+		state := &mesh.stripes[index]
+		if state.announcedCount++; state.waitingSince == 0 && state.planned != wire.NoSupplier {
+			state.waitingSince = entry.AnnounceTime
+		}
+	}
+	if entry.Stripes&mesh.trackedStripes != 0 {
+		mesh.addMissingChunk(media.NewChunkKey(track.Stream, counter), entry)
+	}
+}
+
+func (mesh *Mesh) receiveChunk(from *Supplier, chunk wire.Chunk) {
+	entry := mesh.store.FindEntry(chunk.Key)
+	if entry != nil {
+		mesh.verifyChunk(from, chunk, entry, false)
+		return
+	}
+	if len(mesh.early) == maxEarlyChunkCount {
+		mesh.expireEarlyChunks()
+	}
+	if len(mesh.early) < maxEarlyChunkCount {
+		chunk.Body = mesh.env.RetainBytes(chunk.Body)
+		mesh.early = append(mesh.early, earlyChunk{chunk: chunk, from: from, arrival: mesh.now})
+	}
+}
+
+func (mesh *Mesh) verifyEarlyChunks() {
+	waiting := mesh.early[:0]
+	for _, early := range mesh.early {
+		if entry := mesh.store.FindEntry(early.chunk.Key); entry != nil {
+			mesh.verifyChunk(early.from, early.chunk, entry, true)
+		} else if mesh.now.Sub(early.arrival) < earlyChunkTimeout {
+			waiting = append(waiting, early)
+		}
+	}
+	clear(mesh.early[len(waiting):])
+	mesh.early = waiting
+}
+
+func (mesh *Mesh) expireEarlyChunks() {
+	mesh.early = slices.DeleteFunc(mesh.early, func(early earlyChunk) bool { return mesh.now.Sub(early.arrival) >= earlyChunkTimeout })
+}
+
+// verifyChunk stores and forwards a chunk that matches its announcement. isRetained tells whether
+// chunk.Body is already an immutable copy.
+func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Entry, isRetained bool) {
+	if entry.Stripes == 0 || mesh.env.Suite.ComputeDigest(chunk.Body) != entry.Digest {
+		mesh.rejectCorruption(from)
+		return
+	}
+	if entry.Body == nil {
+		if entry.Body = chunk.Body; !isRetained {
+			entry.Body = mesh.env.RetainBytes(chunk.Body)
+		}
+		item := store.GetChunkItem(chunk.Key)
+		mesh.countReceived(from, entry.Stripes, item, entry.Body)
+		mesh.forwardItem(item, entry.Stripes)
+		mesh.noteArrival(from, chunk.Cause, entry)
+	}
+	if chunk.Cause != wire.RequestCause {
+		for index := range (entry.Stripes & from.demanded).IterateIndices() {
+			mesh.noteDelivery(from, index, entry.AnnounceTime, 0)
+		}
+	}
+}
+
+func (mesh *Mesh) noteArrival(from *Supplier, cause wire.Cause, entry *store.Entry) {
+	if from.isServer && cause == wire.RequestCause && entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge {
+		mesh.stripes[entry.Stripes.GetFirst()].rescuedCount++
+	}
+	if age := mesh.regionNow.Sub(entry.CaptureTime); age > mesh.playoutDelay {
+		mesh.config.Listener.NoteOverdueVideo()
+		if age > playout.OnTimeLimit {
+			mesh.noteLateChunk(entry)
+		}
+	}
+}
+
+func (mesh *Mesh) countReceived(from *Supplier, stripes stripe.Mask, item store.Item, data []byte) {
+	mesh.meter.AddBytes(stripes, peerlink.GetWireBytes(item, data))
+	if from.isServer {
+		mesh.counters.BytesFromServers += int64(len(data))
+	} else {
+		mesh.counters.BytesFromPeers += int64(len(data))
+	}
+}
+
+// rejectCorruption drops a neighbor whose data failed verification. Links are authenticated, so the
+// neighbor itself has altered it.
+func (mesh *Mesh) rejectCorruption(from *Supplier) {
+	mesh.counters.CorruptChunks++
+	mesh.dropSupplier(from, wire.CorruptFault)
+}

@@ -1,0 +1,236 @@
+package mesh
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/playout"
+	"example.com/meshrelay/internal/store"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// levelAllowance is the time that each mesh level below an attendee needs, by which it asks earlier.
+	levelAllowance = 45 * time.Millisecond
+	// pullDelay is how far behind its stripe's lag a chunk falls before other neighbors are asked. It
+	// leaves time for one Nack.
+	pullDelay = 120 * time.Millisecond
+	// manifestRescueDelay is how far behind its lag a manifest falls before the server is asked. Video
+	// waits for it, so it is requested long before its audio is due.
+	manifestRescueDelay = 130 * time.Millisecond
+	// mapLifetime is how long an availability map is trusted, and mapInterest how long after a rescue
+	// maps are requested.
+	mapLifetime = 250 * time.Millisecond
+	mapInterest = 3 * time.Second
+	// requestSlack is added to a round trip to give the timeout of a request.
+	requestSlack = 30 * time.Millisecond
+	// signerMargin covers the difference between the times at which two servers publish one chunk.
+	signerMargin = 2 * time.Millisecond
+	// defaultTransitTime is the assumed age of audio at the server until some has been seen.
+	defaultTransitTime = 200 * time.Millisecond
+	// sourceLateAge is the age at the server above which a chunk's lateness is not the mesh's fault.
+	sourceLateAge = 280 * time.Millisecond
+)
+
+// missingChunk is an announced chunk of a tracked stripe that has not been seen to arrive.
+type missingChunk struct {
+	key media.ChunkKey
+	// nextAttempt is the local time before which nothing is done about it.
+	nextAttempt clock.Instant
+}
+
+// repairState is what the attendee lacks, and what it has requested.
+type repairState struct {
+	missing []missingChunk
+	// roundTrip is the round trip to the server.
+	roundTrip time.Duration
+	// retryTimes holds the server's retry hint for each class of stripes.
+	retryTimes      [stripe.LevelCount]clock.Instant
+	mapsNeededUntil clock.Instant
+
+	// manifestInterval and signer come from the newest manifest.
+	manifestInterval time.Duration
+	signer           uint8
+	// transitTime is the recent peak of audio's age at the server.
+	transitTime time.Duration
+	// The manifests up to rescuedEnd have been requested from the server, and those up to pulledEnd from a
+	// neighbor. They are not requested again before the corresponding retry time.
+	rescuedEnd, manifestRetryTime clock.Instant
+	pulledEnd, pullRetryTime      clock.Instant
+}
+
+func (repair *repairState) noteTransit(age time.Duration) {
+	repair.transitTime = max(age, repair.transitTime-time.Millisecond)
+}
+
+func (mesh *Mesh) addMissingChunk(key media.ChunkKey, entry *store.Entry) {
+	mesh.repair.missing = append(mesh.repair.missing, missingChunk{key: key, nextAttempt: min(mesh.getPullTime(entry), mesh.getRescueTime(entry))})
+}
+
+// getPullTime returns the local time from which other neighbors are asked for entry.
+func (mesh *Mesh) getPullTime(entry *store.Entry) clock.Instant {
+	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
+	if state.planned == wire.SwarmSupplier {
+		return 0
+	}
+	return mesh.region.ToLocalTime(entry.AnnounceTime).Add(state.lag + pullDelay)
+}
+
+// getRescueTime returns the local time from which the server is asked for entry.
+func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
+	timeLeft := mesh.repair.roundTrip + mesh.config.Settings.RescueMargin + levelAllowance*time.Duration(mesh.getHeight(entry.Stripes))
+	deadline := mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - timeLeft)
+	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
+	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
+	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(state.lag+requestSlack))
+}
+
+func (mesh *Mesh) noteLateChunk(entry *store.Entry) {
+	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge {
+		mesh.counters.LateChunks++
+	}
+}
+
+// repairChunks requests the missing chunks that are due, and forgets those that have arrived or expired.
+func (mesh *Mesh) repairChunks() {
+	remaining := mesh.repair.missing[:0]
+	for _, missing := range mesh.repair.missing {
+		if mesh.now >= missing.nextAttempt {
+			entry := mesh.store.FindEntry(missing.key)
+			if entry == nil || entry.Body != nil || entry.Stripes&mesh.trackedStripes == 0 {
+				continue
+			}
+			if mesh.regionNow.Sub(entry.CaptureTime) > playout.VideoLimit-mesh.repair.roundTrip {
+				mesh.noteLateChunk(entry)
+				continue
+			}
+			missing.nextAttempt = mesh.requestChunk(missing.key, entry)
+		}
+		remaining = append(remaining, missing)
+	}
+	mesh.repair.missing = remaining
+}
+
+// requestChunk asks a neighbor or the server for a missing chunk, and returns when to look at it again.
+func (mesh *Mesh) requestChunk(key media.ChunkKey, entry *store.Entry) (nextAttempt clock.Instant) {
+	rescueTime := mesh.getRescueTime(entry)
+	if mesh.now < rescueTime {
+		if holder := mesh.findHolder(key); holder != nil {
+			peerlink.Send(mesh.sender, &holder.Link, wire.ChunkRequest{Key: key})
+			return min(mesh.now.Add(holder.Link.Session.GetHandshakeRoundTrip()+3*requestSlack), rescueTime)
+		}
+		return mesh.now
+	}
+	server, index := mesh.server, (entry.Stripes & mesh.trackedStripes).GetFirst()
+	isBackfilling := server != nil && server.demanded.Contains(index) && !server.granted.Contains(index)
+	if server == nil || isBackfilling || mesh.now < mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)] || mesh.stripes[index].planned == wire.NoSupplier && !mesh.stripes[index].isLeased && mesh.stripes[index].previous == nil {
+		return mesh.now
+	}
+	mesh.repair.mapsNeededUntil = mesh.now.Add(mapInterest)
+	server.NoteRequest(mesh.now)
+	peerlink.Send(mesh.sender, &server.Link, wire.ChunkRequest{Key: key})
+	return mesh.now.Add(mesh.repair.roundTrip + requestSlack)
+}
+
+// findHolder returns a random neighbor whose current map lists key.
+func (mesh *Mesh) findHolder(key media.ChunkKey) *Supplier {
+	var holder *Supplier
+	holderCount := 0
+	for _, supplier := range mesh.suppliers {
+		if mesh.now.Sub(supplier.mapTime) < mapLifetime && mesh.now >= supplier.busyUntil && supplier.availability.HasChunk(key) {
+			if holderCount++; holderCount == 1 || mesh.env.Random.IntN(holderCount) == 0 {
+				holder = supplier
+			}
+		}
+	}
+	return holder
+}
+
+func (mesh *Mesh) handleAvailability(from *Supplier, availability *wire.Availability) {
+	if from.availability == nil {
+		from.availability = new(wire.Availability)
+	}
+	*from.availability, from.mapTime = *availability, mesh.now
+	if !from.isSwarmNeighbor {
+		return
+	}
+	start := mesh.store.Coverage.GetContiguousEnd()
+	if mesh.now < mesh.repair.pullRetryTime {
+		start = max(start, mesh.repair.pulledEnd)
+	} else if availability.ManifestEnd > start {
+		mesh.repair.pullRetryTime = mesh.now.Add(from.Link.Session.GetHandshakeRoundTrip() + requestSlack)
+	}
+	if availability.ManifestEnd > start && availability.ManifestEnd <= mesh.regionNow {
+		mesh.repair.pulledEnd = availability.ManifestEnd
+		peerlink.Send(mesh.sender, &from.Link, wire.ManifestRequest{Start: start, End: availability.ManifestEnd})
+	}
+	mesh.repairChunks()
+}
+
+func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {
+	retryTime := mesh.now.Add(refusal.RetryAfter)
+	if !from.isServer {
+		from.busyUntil = retryTime
+		for index := range mesh.repair.missing {
+			if missing := &mesh.repair.missing[index]; missing.key == refusal.Key {
+				missing.nextAttempt = mesh.now
+			}
+		}
+		return
+	}
+	if entry := mesh.store.FindEntry(refusal.Key); entry != nil && entry.Stripes != 0 && refusal.Reason != wire.Unavailable {
+		for class := mesh.store.Layout.GetClass(entry.Stripes.GetFirst()); class < stripe.LevelCount; class++ {
+			mesh.repair.retryTimes[class] = retryTime
+		}
+	}
+	if refusal.Stripes.Contains(stripe.Base) {
+		mesh.repair.retryTimes[stripe.AudioLevel] = retryTime
+	}
+	if leases := refusal.Stripes &^ stripe.Manifests; leases != 0 {
+		for index := range leases.IterateIndices() {
+			mesh.stripes[index].leaseRetryTime = retryTime
+		}
+		from.granted &^= leases
+		mesh.sendDemands()
+	}
+}
+
+// repairManifests asks the server for the overdue intervals that no manifest covers.
+func (mesh *Mesh) repairManifests() {
+	repair, coverage, base := &mesh.repair, &mesh.store.Coverage, &mesh.stripes[stripe.Base]
+	if mesh.server == nil || mesh.now < repair.retryTimes[stripe.AudioLevel] || !mesh.trackedStripes.Contains(stripe.Base) {
+		return
+	}
+	earliness := levelAllowance * time.Duration(mesh.getHeight(^stripe.Mask(0)))
+	wait := mesh.playoutDelay - repair.transitTime - repair.roundTrip - mesh.config.Settings.RescueMargin - earliness
+	if base.planned != wire.SwarmSupplier {
+		wait = max(min(wait, base.lag+manifestRescueDelay-earliness/2), base.lag+requestSlack)
+	}
+	if mesh.now >= repair.manifestRetryTime {
+		repair.rescuedEnd = 0
+	}
+	for _, gap := range coverage.Gaps {
+		if gap.End > repair.rescuedEnd && mesh.regionNow.Sub(gap.Start) > wait+repair.manifestInterval/2 {
+			mesh.rescueManifests(max(gap.Start, repair.rescuedEnd), gap.End)
+		}
+	}
+	isBackfilling := mesh.server.demanded&^mesh.server.granted&stripe.Manifests != 0
+	if coverage.NewestEnd >= repair.rescuedEnd && !isBackfilling && mesh.regionNow.Sub(coverage.NewestEnd) > wait+repair.manifestInterval {
+		mesh.rescueManifests(coverage.NewestEnd, mesh.regionNow.Add(repair.roundTrip))
+	}
+}
+
+func (mesh *Mesh) rescueManifests(start, end clock.Instant) {
+	if mesh.repair.rescuedEnd == 0 {
+		mesh.repair.manifestRetryTime = mesh.now.Add(mesh.repair.roundTrip + requestSlack)
+	}
+	mesh.repair.rescuedEnd = end
+	if mesh.repair.signer != mesh.server.serverIndex {
+		start, end = start.Add(-signerMargin), end.Add(signerMargin)
+	}
+	mesh.server.NoteRequest(mesh.now)
+	peerlink.Send(mesh.sender, &mesh.server.Link, wire.ManifestRequest{Start: start, End: end})
+}

@@ -1,0 +1,318 @@
+package mesh
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/manifest"
+	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
+)
+
+const (
+	// silenceTimeout spans two keepalives, so that one lost packet is not silence.
+	silenceTimeout = 140 * time.Millisecond
+	// stallTimeout is how far behind its usual lag a stripe falls before it is leased. A supplier that
+	// says it is repairing the stripe itself gets starvingAllowance more, so that one lease feeds a subtree.
+	stallTimeout      = 150 * time.Millisecond
+	starvingAllowance = 220 * time.Millisecond
+	// starvingThreshold is how far behind a stripe falls before consumers are told to wait.
+	starvingThreshold = 50 * time.Millisecond
+	// ownStallAllowance delays leases while no supplier at all is heard.
+	ownStallAllowance = 300 * time.Millisecond
+	// A stalled supplier is reported after faultDelay, or starvingFaultDelay if it says it is repairing.
+	faultDelay         = 250 * time.Millisecond
+	starvingFaultDelay = 1200 * time.Millisecond
+	faultRetryInterval = 250 * time.Millisecond
+	// startTimeout is how long a new stripe waits for its supplier before it is leased, and grantTimeout
+	// how long before the supplier is reported.
+	startTimeout = 600 * time.Millisecond
+	grantTimeout = 1500 * time.Millisecond
+	// freshLag is the greatest lag at which a delivery shows that a supplier works.
+	freshLag   = 320 * time.Millisecond
+	initialLag = 90 * time.Millisecond
+	// A dropped stripe is kept for releaseDelay, in which consumers move, and up to pictureChangeTimeout
+	// while the player waits for a key frame of the other picture.
+	releaseDelay         = 400 * time.Millisecond
+	pictureChangeTimeout = 3 * time.Second
+	// rejoinTimeout is how long leases bridge the time without a plan.
+	rejoinTimeout = 3 * time.Second
+	// A supplier is slow if it misses slowShare of a stripe's chunks in two consecutive seconds, or
+	// failedShare in one.
+	slowShare   = 0.25
+	failedShare = 0.6
+	// manifestIdleAllowance is the extra silence of a healthy link while nothing is published.
+	manifestIdleAllowance = 2 * manifest.IdleInterval
+	// newStripeBackfill is how far back a stripe that was not being received starts.
+	newStripeBackfill = 150 * time.Millisecond
+)
+
+// stripeState is where one stripe comes from, and how well.
+type stripeState struct {
+	// supplier is the link to planned if that is a neighbor. previous is the neighbor that supplies the
+	// stripe until planned delivers.
+	supplier, previous *Supplier
+	planned            wire.PeerID
+	// waitingSince is the region time of the oldest announcement since planned last delivered, or 0.
+	waitingSince clock.Instant
+	// newestAnnounce is the announce time of the newest chunk received.
+	newestAnnounce clock.Instant
+	// lag is the mean time from announcement to delivery by planned.
+	lag time.Duration
+	// announcedCount and rescuedCount cover the current second.
+	announcedCount, rescuedCount int32
+	hasDelivered, isLeased       bool
+	isFaulty, wasSlow            bool
+	faultReason                  wire.FaultReason
+	assignTime, stallTime        clock.Instant
+	faultTime, leaseRetryTime    clock.Instant
+}
+
+// GetSuppliers returns the planned supplier of each stripe that is working, for a Join.
+func (mesh *Mesh) GetSuppliers() (suppliers [stripe.MaxCount]wire.PeerID) {
+	for index := range mesh.stripes {
+		if state := &mesh.stripes[index]; state.planned != wire.SwarmSupplier {
+			suppliers[index] = state.planned
+		}
+	}
+	return suppliers
+}
+
+func (mesh *Mesh) assignStripes(directive *wire.Directive) {
+	var supplier *Supplier
+	if directive.Peer.IsAttendee() {
+		supplier = mesh.getOrDialSupplier(directive)
+		supplier.isSwarmNeighbor = directive.Stripes == 0
+	}
+	for index := range directive.Stripes.IterateIndices() {
+		state := &mesh.stripes[index]
+		if state.supplier != nil && state.hasDelivered && !state.isFaulty && state.supplier != supplier {
+			state.previous = state.supplier
+		}
+		isStartingAudio := index == stripe.Base && !mesh.trackedStripes.Contains(index)
+		*state = stripeState{
+			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag,
+			isLeased: state.isLeased || state.planned == wire.ServerSupplier || isStartingAudio, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
+		}
+		if state.previous == supplier {
+			state.previous = nil
+		}
+		if directive.Peer == wire.SwarmSupplier {
+			mesh.trackedStripes |= stripe.GetMask(index)
+		}
+	}
+}
+
+// FinishDirectives sends the requests that the preceding ApplyDirective calls have changed.
+func (mesh *Mesh) FinishDirectives() { mesh.sendDemands() }
+
+// noteDelivery records that from delivered something of the stripe at index. The stripe's next
+// announcement is due at nextExpected, which is 0 if unknown.
+func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpected clock.Instant) {
+	state := &mesh.stripes[index]
+	state.newestAnnounce = max(state.newestAnnounce, announceTime)
+	if from.isServer && state.isLeased && state.planned != wire.NoSupplier {
+		mesh.trackedStripes |= stripe.GetMask(index)
+	}
+	lag := mesh.regionNow.Sub(announceTime)
+	if state.supplier != from && (!from.isServer || state.planned != wire.ServerSupplier) || lag > freshLag {
+		return
+	}
+	state.waitingSince, state.stallTime = nextExpected, 0
+	state.lag += (lag - state.lag) / 16
+	if !state.hasDelivered || state.isLeased {
+		mesh.confirmSupplier(index)
+	}
+}
+
+// confirmSupplier merges the stripe back: its planned supplier delivers, so the other sources are dropped.
+func (mesh *Mesh) confirmSupplier(index int) {
+	state := &mesh.stripes[index]
+	if state.isFaulty && state.faultReason != wire.SilentFault {
+		return
+	}
+	state.hasDelivered, state.isLeased, state.isFaulty, state.previous = true, false, false, nil
+	mesh.trackedStripes |= stripe.GetMask(index)
+	mesh.sendDemands()
+}
+
+// failStripes gives up on supplier for stripes.
+func (mesh *Mesh) failStripes(supplier *Supplier, stripes stripe.Mask, reason wire.FaultReason) {
+	for index := range stripes.IterateIndices() {
+		state := &mesh.stripes[index]
+		if state.previous == supplier {
+			state.previous, state.isLeased = nil, state.planned != wire.NoSupplier && index != stripe.SecondBase
+		}
+		if state.supplier == supplier {
+			state.supplier = nil
+			mesh.markFaulty(index, reason)
+		}
+	}
+	mesh.reportFaults()
+}
+
+func (mesh *Mesh) markFaulty(index int, reason wire.FaultReason) {
+	state := &mesh.stripes[index]
+	state.isFaulty, state.faultReason, state.faultTime = true, reason, 0
+	state.isLeased = state.isLeased || state.previous == nil && mesh.needsLease(index)
+}
+
+// needsLease is false for a stripe of manifests while the other one works.
+func (mesh *Mesh) needsLease(index int) bool {
+	if index > stripe.SecondBase {
+		return true
+	}
+	other := &mesh.stripes[index^1]
+	return !other.isLeased && (!other.hasDelivered || other.stallTime != 0 || other.isFaulty)
+}
+
+func (mesh *Mesh) reportFaults() {
+	for index := range mesh.store.Layout.GetCount() {
+		first := &mesh.stripes[index]
+		if !first.isFaulty || mesh.now.Sub(first.faultTime) < faultRetryInterval {
+			continue
+		}
+		fault := wire.Fault{Supplier: first.planned, Reason: first.faultReason}
+		for other := index; other < mesh.store.Layout.GetCount(); other++ {
+			if state := &mesh.stripes[other]; state.isFaulty && state.planned == fault.Supplier {
+				state.faultTime, fault.Stripes = mesh.now, fault.Stripes|stripe.GetMask(other)
+			}
+		}
+		mesh.config.Listener.ReportFault(fault)
+	}
+}
+
+// getDelay returns how far the stripe is behind its usual lag.
+func (mesh *Mesh) getDelay(state *stripeState) time.Duration {
+	if state.waitingSince == 0 {
+		return 0
+	}
+	return mesh.regionNow.Sub(state.waitingSince) - state.lag
+}
+
+func (mesh *Mesh) superviseStripes() {
+	isOwnStall := mesh.now < mesh.quietUntil || mesh.now.Sub(mesh.lastReceive) > ownStallSilence && mesh.now.Sub(mesh.lastReceive) < ownStallAllowance
+	needsDemands, hasFault := false, false
+	mesh.upload.starving = 0
+	for index := range mesh.store.Layout.GetCount() {
+		state := &mesh.stripes[index]
+		wasLeased, previous := state.isLeased, state.previous
+		switch {
+		case state.planned == wire.NoSupplier:
+			mesh.releaseStripe(index)
+		case state.planned == wire.SwarmSupplier:
+			state.isLeased = state.isLeased && mesh.now.Sub(state.assignTime) < startTimeout
+		case !state.hasDelivered:
+			mesh.superviseStart(index)
+		case state.planned != wire.ServerSupplier && !isOwnStall:
+			mesh.superviseFlow(index)
+		}
+		if mesh.getDelay(state) > starvingThreshold {
+			mesh.upload.starving |= stripe.GetMask(index)
+		}
+		if state.leaseRetryTime != 0 && mesh.now >= state.leaseRetryTime {
+			state.leaseRetryTime, needsDemands = 0, true
+		}
+		needsDemands, hasFault = needsDemands || state.isLeased != wasLeased || state.previous != previous, hasFault || state.isFaulty
+	}
+	if needsDemands {
+		mesh.sendDemands()
+	}
+	if hasFault {
+		mesh.reportFaults()
+	}
+}
+
+// releaseStripe stops receiving a stripe that is no longer planned.
+func (mesh *Mesh) releaseStripe(index int) {
+	state, class := &mesh.stripes[index], mesh.store.Layout.GetClass(index)
+	if state.assignTime == 0 {
+		return
+	}
+	timeout := releaseDelay
+	if mesh.stripes[stripe.Base].planned == wire.NoSupplier {
+		timeout = rejoinTimeout
+	} else if (class == stripe.FullLevel || class == stripe.PictureLevel) && mesh.config.Listener.IsChangingPicture() {
+		timeout = pictureChangeTimeout
+	}
+	if mesh.now.Sub(state.assignTime) >= timeout {
+		*state = stripeState{}
+		mesh.trackedStripes &^= stripe.GetMask(index)
+	}
+}
+
+// superviseStart watches a stripe whose planned supplier has not delivered yet.
+func (mesh *Mesh) superviseStart(index int) {
+	state, source := &mesh.stripes[index], mesh.stripes[index].supplier
+	if state.planned == wire.ServerSupplier {
+		source = mesh.server
+	}
+	elapsed, isGranted := mesh.now.Sub(state.assignTime), source != nil && source.granted.Contains(index)
+	hasStalledPrevious := state.previous != nil && mesh.GetSilence(state.previous) > silenceTimeout
+	switch {
+	case isGranted && elapsed > startTimeout && state.waitingSince == 0 && index > stripe.SecondBase:
+		mesh.confirmSupplier(index) // Nothing is published on the stripe.
+	case state.planned == wire.ServerSupplier:
+	case elapsed > grantTimeout && !state.isFaulty && (!isGranted || index <= stripe.SecondBase || mesh.getDelay(state) > stallTimeout):
+		mesh.markFaulty(index, wire.SilentFault)
+	case hasStalledPrevious || state.previous == nil && (elapsed > startTimeout || mesh.trackedStripes.Contains(index)):
+		state.previous, state.isLeased = nil, state.isLeased || mesh.needsLease(index)
+	}
+}
+
+// superviseFlow leases a stripe whose neighbor has stopped delivering, and reports the neighbor if that lasts.
+func (mesh *Mesh) superviseFlow(index int) {
+	state, supplier := &mesh.stripes[index], mesh.stripes[index].supplier
+	isStalled, reportDelay := true, faultDelay
+	if supplier != nil && mesh.GetSilence(supplier) <= silenceTimeout {
+		timeout := stallTimeout
+		if supplier.starving.Contains(index) {
+			timeout, reportDelay = stallTimeout+starvingAllowance, starvingFaultDelay
+		}
+		isStalled = mesh.getDelay(state) > timeout
+	}
+	if !isStalled {
+		return
+	}
+	if state.stallTime == 0 {
+		state.stallTime = mesh.now
+	}
+	state.isLeased = state.isLeased || mesh.needsLease(index)
+	if !state.isFaulty && mesh.now.Sub(state.stallTime) >= reportDelay {
+		mesh.markFaulty(index, wire.SilentFault)
+	}
+}
+
+// judgeSuppliers reports, once a second, the neighbors that deliver too late.
+func (mesh *Mesh) judgeSuppliers() {
+	for index := stripe.Fallback; index < mesh.store.Layout.GetCount(); index++ {
+		state := &mesh.stripes[index]
+		share := float64(state.rescuedCount) / float64(max(state.announcedCount, 10))
+		isSlow := share >= slowShare && state.supplier != nil && state.hasDelivered && !state.isFaulty
+		if isSlow && (state.wasSlow || share >= failedShare) {
+			state.isFaulty, state.faultReason, state.faultTime = true, wire.SlowFault, 0
+		}
+		state.wasSlow, state.announcedCount, state.rescuedCount = isSlow, 0, 0
+	}
+}
+
+// getResumeTime returns the announce time from which a new source of stripes has to send.
+func (mesh *Mesh) getResumeTime(stripes stripe.Mask) clock.Instant {
+	since := mesh.regionNow
+	for index := range stripes.IterateIndices() {
+		switch {
+		case index <= stripe.SecondBase:
+			since = min(since, mesh.store.Coverage.GetContiguousEnd().Add(-signerMargin))
+		case mesh.trackedStripes.Contains(index):
+			since = min(since, mesh.store.Coverage.NewestEnd+1)
+		default:
+			since = min(since, mesh.regionNow.Add(-newStripeBackfill))
+		}
+	}
+	for _, missing := range mesh.repair.missing {
+		if entry := mesh.store.FindEntry(missing.key); entry != nil && entry.Body == nil && entry.Stripes&stripes != 0 {
+			since = min(since, entry.AnnounceTime)
+		}
+	}
+	return since
+}

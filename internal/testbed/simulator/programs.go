@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
@@ -82,8 +83,10 @@ func (target *Node) startAttendee() {
 	}
 	target.attendee = simulation.meters.AddAttendee(target.shard.checker, info)
 	target.attachReceiver(added)
-	_ = env
-	added.handler = &idleAttendee{}
+	added.handler = attendee.New(target.clock.ReadClock(target.shard.GetTime()), env, attendee.Config{
+		Deployment: simulation.credentials.Deployment, Region: int(info.Region), Token: target.token,
+		Settings: simulation.options.Settings, Player: target.attendee,
+	})
 }
 
 // Leave makes an attendee say goodbye, and ends its program when it has. It kills a paused one.
@@ -93,7 +96,7 @@ func (target *Node) Leave() {
 		return
 	}
 	leaving, start := target.machines[0], target.shard.GetTime()
-	program, _ := leaving.handler.(*idleAttendee)
+	program, _ := leaving.handler.(*attendee.Attendee)
 	target.attendee.NoteLeave()
 	leaving.Post(program.Leave)
 	var pollProgram engine.TimerFunc
@@ -147,12 +150,3 @@ func (program *speakerProgram) restartEncoder() {
 	}
 	owner.shard.ScheduleTimer(encoder.GetNextCaptureTime(), captureFrames)
 }
-
-// idleAttendee does nothing. It stands for package attendee until that exists.
-type idleAttendee struct{}
-
-func (*idleAttendee) HandlePacket(clock.Instant, node.Endpoint, []byte) {}
-func (*idleAttendee) HandleTimeout(clock.Instant)                       {}
-func (*idleAttendee) GetNextDeadline() clock.Instant                    { return clock.Never }
-func (*idleAttendee) Leave(clock.Instant)                               {}
-func (*idleAttendee) HasLeft() bool                                     { return true }

@@ -2,6 +2,7 @@
 package server
 
 import (
+	"example.com/meshrelay/internal/cell"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/deployment"
@@ -9,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/manifest"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/subnet"
 )
 
 // Config is the input of New.
@@ -18,6 +20,8 @@ type Config struct {
 	Secrets    deployment.ServerSecrets
 	Settings   settings.Settings
 	Meeting    string
+	// Subnets may be nil.
+	Subnets *subnet.Map
 	// StartLive begins the meeting live with every speaker on stage, so that it needs no producer.
 	StartLive bool
 }
@@ -25,7 +29,7 @@ type Config struct {
 // Server holds the machines of one server. The driver runs each on its own port.
 type Server struct {
 	Ingest *ingest.Machine
-	Cells  []*idleCell
+	Cells  []*cell.Cell
 
 	ingestMailbox node.Mailbox
 	cellMailboxes []node.Mailbox
@@ -34,9 +38,15 @@ type Server struct {
 // New returns a server with one cell for each element of cellEnvs.
 func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs []node.Environment) *Server {
 	server := &Server{ingestMailbox: ingestEnv.Mailbox}
-	for _, env := range cellEnvs {
+	for shard, env := range cellEnvs {
 		server.cellMailboxes = append(server.cellMailboxes, env.Mailbox)
-		server.Cells = append(server.Cells, &idleCell{})
+		server.Cells = append(server.Cells, cell.New(now, env, cell.Config{
+			Deployment: config.Deployment, Server: config.ID, Shard: shard, Secrets: config.Secrets, Settings: config.Settings, Subnets: config.Subnets,
+			PublishSummary: func(_ clock.Instant, summary []byte) {
+				server.ingestMailbox.Post(func(clock.Instant) { server.Ingest.BroadcastSummary(shard, summary) })
+				(*cellPublisher)(server).PublishSummary(config.ID, shard, summary)
+			},
+		}))
 	}
 	server.Ingest = ingest.New(now, ingestEnv, ingest.Config{
 		Deployment: config.Deployment, ID: config.ID, Secrets: config.Secrets, Settings: config.Settings,
@@ -49,10 +59,10 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 // posts to mailboxes, so any goroutine may call it.
 func (server *Server) Drain() {
 	server.ingestMailbox.Post(server.Ingest.Drain)
-	server.postToCells((*idleCell).Drain)
+	server.postToCells((*cell.Cell).Drain)
 }
 
-func (server *Server) postToCells(task func(target *idleCell, now clock.Instant)) {
+func (server *Server) postToCells(task func(target *cell.Cell, now clock.Instant)) {
 	for shard, mailbox := range server.cellMailboxes {
 		mailbox.Post(func(now clock.Instant) { task(server.Cells[shard], now) })
 	}
@@ -62,17 +72,17 @@ func (server *Server) postToCells(task func(target *idleCell, now clock.Instant)
 type cellPublisher Server
 
 func (publisher *cellPublisher) PublishRegionClock(region clock.Region) {
-	(*Server)(publisher).postToCells(func(target *idleCell, now clock.Instant) { target.HandleRegionClock(now, region) })
+	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleRegionClock(now, region) })
 }
 
 func (publisher *cellPublisher) PublishControl(snapshot *control.Snapshot) {
-	(*Server)(publisher).postToCells(func(target *idleCell, now clock.Instant) { target.HandleControl(now, snapshot) })
+	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleControl(now, snapshot) })
 }
 
 func (publisher *cellPublisher) PublishBatch(batch *manifest.Batch) {
-	(*Server)(publisher).postToCells(func(target *idleCell, now clock.Instant) { target.HandleBatch(now, batch) })
+	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleBatch(now, batch) })
 }
 
 func (publisher *cellPublisher) PublishSummary(id deployment.ServerID, shard int, summary []byte) {
-	(*Server)(publisher).postToCells(func(target *idleCell, now clock.Instant) { target.HandleSummary(now, id, shard, summary) })
+	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSummary(now, id, shard, summary) })
 }

@@ -20,6 +20,7 @@ type commandLine struct {
 	Token     tokenCommand     `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
 	Server    serverCommand    `cmd:"" help:"Run a regional server."`
 	Speaker   speakerCommand   `cmd:"" help:"Publish one speaker to a meeting."`
+	Attendee  attendeeCommand  `cmd:"" help:"Run the agent that plays a meeting from the mesh and relays it."`
 	Recording recordingCommand `cmd:"" help:"Export or delete the recording of a meeting."`
 	Doctor    doctorCommand    `cmd:"" help:"Check UDP, NAT type, clock, certificates and disk, and say what to change."`
 	Bench     benchCommand     `cmd:"" help:"Run a scenario in the testbed and check the promises."`

@@ -82,11 +82,11 @@ func (cluster *testCluster) openServer(t *testing.T, index int) (*daemon.Server,
 	return daemon.OpenServer(t.Context(), loaded, discardLogger)
 }
 
-// startServers starts the first count servers and waits until they are ready.
-func (cluster *testCluster) startServers(t *testing.T, count int) {
+// startServers starts the servers of the first region and waits until they are ready.
+func (cluster *testCluster) startServers(t *testing.T) {
 	t.Helper()
 	cluster.stopServers = nil
-	for index := range count {
+	for index := range cluster.Deployment.Regions[0].Servers {
 		server, err := cluster.openServer(t, index)
 		testutil.CheckNoError(t, err)
 		ctx, cancel := context.WithCancel(t.Context())
@@ -100,7 +100,7 @@ func (cluster *testCluster) startServers(t *testing.T, count int) {
 		cluster.stopServers = append(cluster.stopServers, stopServer)
 		t.Cleanup(stopServer)
 	}
-	for index := range count {
+	for index := range cluster.Deployment.Regions[0].Servers {
 		testutil.WaitUntil(t, "the server is ready", func() bool { return cluster.fetchText(t, cluster.getURL(index)+daemon.ReadinessPath) == "ready\n" })
 	}
 }

@@ -37,10 +37,14 @@ func (sink metricSink) putFlag(name, help string, isSet bool) {
 	sink.putGauge(name, help, value)
 }
 
+func (sink metricSink) putCounter(name, help string, value uint64) {
+	sink.putSample(name, help, prometheus.CounterValue, float64(value))
+}
+
 // putCounters sends one counter for each key of values, which becomes the value of label.
 func (sink metricSink) putCounters(name, help, label string, values map[string]uint64) {
 	for labelValue, value := range values {
-		sink.addLabel(label, labelValue).putSample(name, help, prometheus.CounterValue, float64(value))
+		sink.addLabel(label, labelValue).putCounter(name, help, value)
 	}
 }
 

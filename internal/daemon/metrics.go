@@ -8,10 +8,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/meshrelay/internal/cell"
 	"example.com/meshrelay/internal/ingest"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/transport"
 	"example.com/meshrelay/internal/version"
+	"example.com/meshrelay/internal/wire"
 )
 
 // newMetricsMux returns the handler of listen.metrics.
@@ -46,7 +48,10 @@ func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	collectHost(sink.addLabel("machine", "ingest"), process.IngestHost)
 	for shard, host := range process.CellHosts {
-		collectHost(sink.addLabel("machine", "cell-"+strconv.Itoa(shard)), host)
+		cellSink, statistics := sink.addLabel("machine", "cell-"+strconv.Itoa(shard)), process.GetCellStatistics(shard)
+		collectHost(cellSink, host)
+		collectCell(cellSink, &statistics)
+		collectAudience(cellSink, statistics.Sites)
 	}
 }
 
@@ -78,6 +83,42 @@ func collectRecording(sink metricSink, status *ingest.Status) {
 	sink.putCounters("recording_chunks_total", "Chunks offered to the recording, by outcome. A dropped chunk is sent again.", "outcome", map[string]uint64{
 		"stored": store.StoredChunkCount, "repaired": store.RepairedChunkCount, "dropped": store.DroppedChunkCount,
 	})
+}
+
+func collectCell(sink metricSink, statistics *cell.Statistics) {
+	sink.putCounter("joins_total", "Attendees that joined the cell, also after a failover.", statistics.Joins)
+	sink.putCounter("egress_bytes_total", "Bytes sent to attendees, with all headers.", statistics.EgressBytes)
+	sink.putGauge("egress_budget_bytes_per_second", "Rate at which the cap lets the cell send.", statistics.AllowedRate)
+	sink.putCounter("egress_dropped_packets_total", "Packets not sent because the budget was spent.", statistics.DroppedPackets)
+	for cause, byteCount := range statistics.MediaBytes {
+		sink.addLabel("cause", wire.Cause(cause).String()).putCounter("egress_media_bytes_total", "Media bytes sent to attendees, by cause.", byteCount)
+	}
+	sink.putCounters("rescues_total", "Rescue requests, by outcome.", "outcome", map[string]uint64{
+		"audio": statistics.AudioRescues, "video": statistics.VideoRescues, "refused": statistics.Refusals,
+	})
+	sink.putCounters("handshakes_total", "Handshakes of attendees, by outcome.", "outcome", map[string]uint64{
+		"accepted": statistics.Sessions.Accepted, "refused": statistics.Sessions.Refused, "overloaded": statistics.Sessions.Overloaded,
+	})
+	sink.putInvalidInput(statistics.Sessions.GetRejectedPacketCount(), statistics.MalformedMessages)
+}
+
+// collectAudience sums over sites, whose number is unbounded. The console shows each site.
+func collectAudience(sink metricSink, sites []cell.SiteStatistics) {
+	var total cell.SiteStatistics
+	for _, site := range sites {
+		for sharing, count := range site.AttendeeCounts {
+			total.AttendeeCounts[sharing] += count
+		}
+		total.DeliveredBytes += site.DeliveredBytes
+		total.AudioDueCount, total.AudioOnTimeCount = total.AudioDueCount+site.AudioDueCount, total.AudioOnTimeCount+site.AudioOnTimeCount
+		total.VideoDueCount, total.VideoOnTimeCount = total.VideoDueCount+site.VideoDueCount, total.VideoOnTimeCount+site.VideoOnTimeCount
+	}
+	for sharing, count := range total.AttendeeCounts {
+		sink.addLabel("sharing", cell.Sharing(sharing).String()).putGauge("attendees", "Present attendees, by whether they can upload or why not.", float64(count))
+	}
+	sink.putCounter("delivered_bytes_total", "Payload that attendees report as played on time.", total.DeliveredBytes)
+	sink.putCounters("due_chunks_total", "Chunks that attendees report as due.", "kind", map[string]uint64{"audio": total.AudioDueCount, "video": total.VideoDueCount})
+	sink.putCounters("on_time_chunks_total", "Chunks that attendees report as on time.", "kind", map[string]uint64{"audio": total.AudioOnTimeCount, "video": total.VideoOnTimeCount})
 }
 
 func collectHost(sink metricSink, host *transport.Host) {

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/cell"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/ingest"
@@ -17,6 +18,10 @@ import (
 	"example.com/meshrelay/internal/transport"
 	"example.com/meshrelay/internal/version"
 )
+
+// ingestHandoverDuration is the shortest drain. Within it, speakers and other regions hear of the drain
+// over the longest link, and the chunks already sent to this server are played or passed on.
+const ingestHandoverDuration = time.Second
 
 // Server is a server process: its machines, their hosts and its HTTP listeners.
 type Server struct {
@@ -129,8 +134,24 @@ func (process *Server) drainServer(timeout time.Duration) {
 	process.Logger.Info("server is draining", "timeout", timeout)
 	process.isDraining.Store(true)
 	process.Machines.Drain()
-	time.Sleep(timeout)
-	process.Logger.Info("server stopped")
+	handoverTime := min(timeout, ingestHandoverDuration)
+	time.Sleep(handoverTime)
+	var remainingCount int
+	waitUntil(timeout-handoverTime, func() bool {
+		remainingCount = 0
+		for shard := range process.CellHosts {
+			statistics := process.GetCellStatistics(shard)
+			remainingCount += max(statistics.MemberCount, statistics.SubscriberCount) + statistics.ViewerCount
+		}
+		return remainingCount == 0
+	})
+	process.Logger.Info("server stopped", "remaining_attendee_count", remainingCount)
+}
+
+// GetCellStatistics returns the state of the cell at index shard. It is the zero value before Serve and after Close.
+func (process *Server) GetCellStatistics(shard int) (statistics cell.Statistics) {
+	process.CellHosts[shard].Call(func(now clock.Instant) { statistics = process.Machines.Cells[shard].GetStatistics(now) })
+	return statistics
 }
 
 // GetIngestStatus returns the state of the ingest machine. It is the zero value before Serve and after Close.

@@ -21,7 +21,7 @@ var (
 func TestServersRecordASpeakerWhoHasOnlyALink(t *testing.T) {
 	t.Parallel()
 	cluster := writeCluster(t, nil, "europe")
-	cluster.startServers(t, 2)
+	cluster.startServers(t)
 	cluster.startSpeaker(t)
 	for index := range 2 {
 		for _, pattern := range []string{
@@ -39,7 +39,7 @@ func TestServersRecordASpeakerWhoHasOnlyALink(t *testing.T) {
 func TestEveryMetricIsDocumented(t *testing.T) {
 	t.Parallel()
 	cluster := writeCluster(t, nil, "europe")
-	cluster.startServers(t, 2)
+	cluster.startServers(t)
 	manual, err := os.ReadFile("../../docs/operations.md")
 	testutil.CheckNoError(t, err)
 	matches := regexp.MustCompile(`(?m)^# TYPE meshrelay_(\w+)`).FindAllStringSubmatch(cluster.fetchMetrics(t, 0), -1)
@@ -56,7 +56,7 @@ func TestEveryMetricIsDocumented(t *testing.T) {
 func TestBadLinksAreRefusedWithTheCause(t *testing.T) {
 	t.Parallel()
 	cluster, otherCluster := writeCluster(t, nil, "europe"), writeCluster(t, nil, "europe")
-	cluster.startServers(t, 2)
+	cluster.startServers(t)
 	editClaims := func(edit func(claims *auth.Claims)) string {
 		claims := speakerClaims
 		edit(&claims)
@@ -102,7 +102,7 @@ func TestRegionComesFromTheTokenThenTheSubnetMapThenTheFirstAnswer(t *testing.T)
 		expectedRegion int
 	}{{nil, "", 0}, {withMap, "", 1}, {withMap, "INDIA", 2}} {
 		cluster, claims := writeCluster(t, testCase.editCluster, "europe", "asia", "india"), attendeeClaims
-		cluster.startServers(t, 2) // Only the first region answers.
+		cluster.startServers(t) // Only the first region answers.
 		claims.Region = testCase.tokenRegion
 		if actual := cluster.resolveParticipant(t, claims).Region; actual != testCase.expectedRegion {
 			t.Errorf("region for a token with %q is %d, expected %d", testCase.tokenRegion, actual, testCase.expectedRegion)
@@ -118,7 +118,7 @@ func TestOpenServerNamesTheResourceAndReleasesTheOthers(t *testing.T) {
 	_, err := cluster.openServer(t, 0)
 	testutil.CheckError(t, err, "tls.key_file "+keyPath)
 	testutil.CheckNoError(t, os.Rename(keyPath+".moved", keyPath))
-	cluster.startServers(t, 2)
+	cluster.startServers(t)
 	_, err = cluster.openServer(t, 0)
 	testutil.CheckError(t, err, cluster.Deployment.GetServer(cluster.Servers[0].ID).IngestAddress.String())
 }

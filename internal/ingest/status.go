@@ -75,7 +75,7 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 	}
 	sessions := machine.table.GetCounters()
 	status.Counters.Counters = machine.relay.GetCounters()
-	status.Counters.RejectedPacketCount = sessions.Malformed + sessions.UnknownSession + sessions.FailedAuthentication + sessions.Replayed + sessions.WrongVersion
+	status.Counters.RejectedPacketCount = sessions.GetRejectedPacketCount()
 	for _, state := range machine.snapshot.GetSpeakers() {
 		activity := machine.layout.GetActivity(now, state.ID)
 		speaker := SpeakerStatus{SpeakerState: state, IsPresent: activity.IsPresent, IsTalking: activity.IsTalking, HasMainVideo: activity.HasMainVideo, HasThumbnail: activity.HasThumbnail}

@@ -41,6 +41,11 @@ type Counters struct {
 	DroppedSends uint64
 }
 
+// GetRejectedPacketCount returns the received packets that were dropped, for any cause.
+func (counters *Counters) GetRejectedPacketCount() uint64 {
+	return counters.Malformed + counters.UnknownSession + counters.FailedAuthentication + counters.Replayed + counters.WrongVersion
+}
+
 // Table holds all sessions of one UDP port. It can dial and accept at the same time.
 type Table struct {
 	network node.Network

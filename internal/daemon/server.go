@@ -85,7 +85,7 @@ func (process *Server) openMachines(context.Context) (err error) {
 	}
 	process.Machines = server.New(transport.ReadClock(), server.Config{
 		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets,
-		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive,
+		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive, Subnets: loaded.Subnets,
 	}, process.IngestHost.GetEnvironment(), cellEnvironments)
 	return nil
 }

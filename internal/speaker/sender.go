@@ -128,7 +128,7 @@ func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk)
 	}
 	speaker.sendChunk(now, speaker.forwarder, chunk)
 	switch {
-	case speaker.backup == speaker.forwarder:
+	case speaker.backup == speaker.forwarder || speaker.isCongested(now):
 	case chunk.Stream.Kind == media.Audio:
 		speaker.sendChunk(now, speaker.backup, chunk)
 	default:

@@ -106,6 +106,9 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		speaker.streams[kind].limit = tokenbucket.New(now, bitrate, bitrate/8, bitrate/8)
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
+	spoolConfig.IsLiveWaiting = func() bool {
+		return speaker.sender.window.isFull() || speaker.isCongested(speaker.nextTickTime)
+	}
 	if observer := config.Observer; observer != nil {
 		spoolConfig.NoteChunksSaved = observer.NoteChunksSaved
 		spoolConfig.NoteAcknowledgment = func(now clock.Instant, server int, stream media.StreamID, firstCounter, endCounter uint32) {

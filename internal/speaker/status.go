@@ -88,6 +88,10 @@ func (speaker *Speaker) getState() State {
 	}
 }
 
+func (speaker *Speaker) isCongested(now clock.Instant) bool {
+	return speaker.congestionTime != 0 && now.Sub(speaker.congestionTime) < warningDuration
+}
+
 // GetStatus returns the current state.
 func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status, feedback := speaker.status, &speaker.feedback
@@ -96,7 +100,7 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status.IsLive = status.State == Connected && status.IsOnStage && status.Phase == control.Live
 	status.RoundTrip, status.MaxBitrates = speaker.getRoundTrip(), speaker.config.Settings.Speaker.GetMaxBitrates()
 	status.IsRateLimited = speaker.limitTime != 0 && now.Sub(speaker.limitTime) < warningDuration
-	status.IsCongested = speaker.congestionTime != 0 && now.Sub(speaker.congestionTime) < warningDuration
+	status.IsCongested = speaker.isCongested(now)
 	status.Recording = speaker.spool.GetStatus(now)
 	for _, link := range speaker.links {
 		if link.isResponsive(now) {

@@ -7,7 +7,10 @@ const (
 	initialWindowBytes, minWindowBytes, maxWindowBytes = 48 << 10, 2400, 256 << 10
 	// The target is the most that video should delay audio in the uplink's queue. It rises by the age of
 	// the waiting video over backlogDivisor, so that jitter, which looks like a queue, cannot starve video.
-	minTargetDelay, maxTargetDelay, backlogDivisor = 25 * time.Millisecond, 70 * time.Millisecond, 4
+	minTargetDelay, maxTargetDelay, backlogDivisor = 25 * time.Millisecond, 60 * time.Millisecond, 3
+	// foreignDelaySampleCount is the inverse weight of a new sample of the foreign delay. On a very
+	// slow link the speaker's own audio counts as foreign, which maxForeignDelay bounds.
+	foreignDelaySampleCount, maxForeignDelay = 16, 100 * time.Millisecond
 	// Above maxLossShare, averaged over about lossSampleCount chunks, loss counts as a queue that is too
 	// short to show delay. Each lost chunk then shrinks the window by lossPenalty times its size.
 	maxLossShare, lossSampleCount, lossPenalty = 0.12, 128, 4
@@ -20,6 +23,9 @@ type window struct {
 	// backlog is the age of the oldest chunk that the window holds back, or 0.
 	backlog   time.Duration
 	lossShare float64
+	// foreignDelay is the part of the queueing delay that remains when the speaker sends almost nothing:
+	// jitter, another program's queue, or a longer route.
+	foreignDelay time.Duration
 }
 
 // acknowledgment describes one feedback message.
@@ -31,6 +37,10 @@ type acknowledgment struct {
 }
 
 func (window *window) addAcknowledgment(sample acknowledgment) {
+	if sample.queueDelay < window.foreignDelay || min(sample.inFlightBytes, window.sizeBytes) <= minWindowBytes {
+		window.foreignDelay += (min(max(sample.queueDelay, 0), maxForeignDelay) - window.foreignDelay) / foreignDelaySampleCount
+	}
+	sample.queueDelay, sample.minRoundTrip = sample.queueDelay-window.foreignDelay, sample.minRoundTrip+window.foreignDelay
 	switch target := min(minTargetDelay+window.backlog/backlogDivisor, maxTargetDelay); {
 	case sample.queueDelay > target:
 		// The bound on each step keeps one delayed packet from closing the window.
@@ -43,6 +53,9 @@ func (window *window) addAcknowledgment(sample acknowledgment) {
 		window.setSize(window.sizeBytes + sample.acknowledgedBytes)
 	}
 }
+
+// isFull reports whether the uplink has no room beside the live media.
+func (window *window) isFull() bool { return window.backlog > 0 || window.lossShare > maxLossShare }
 
 // addOutcome records whether a chunk of chunkBytes arrived.
 func (window *window) addOutcome(chunkBytes int, isReceived bool) {

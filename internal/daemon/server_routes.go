@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/recording/archive"
-	"example.com/meshrelay/internal/suite"
 	"example.com/meshrelay/internal/transport"
 )
 
@@ -19,7 +18,7 @@ func (process *Server) mountRoutes(_ context.Context) error {
 	}
 	process.mountHealthRoutes(process.Mux)
 	process.Mux.Handle(archive.PathPrefix, archive.NewHandler(archive.HandlerConfig{
-		Deployment: &process.Config.Deployment.Deployment, ID: process.Config.ID, Suite: suite.Standard{}, Files: os.DirFS(process.Config.DataDirectory),
+		Deployment: &process.Config.Deployment.Deployment, ID: process.Config.ID, GetControl: process.newControlCache(), Files: os.DirFS(process.Config.DataDirectory),
 		Store: process.Machines.Ingest.GetRecordingStore(), Mailbox: process.IngestHost, Logger: process.Logger,
 	}))
 	if err := process.mountSignInRoutes(); err != nil {

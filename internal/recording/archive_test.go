@@ -14,6 +14,7 @@ import (
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/recording/archive"
@@ -51,25 +52,28 @@ func (adapter httpServer) Open(name string) (fs.File, error) {
 func (run *meeting) serveRecordings(role auth.Role, tokenMeeting string) []archive.ServerSource {
 	run.Deployment.AuthorityKey = ed25519.PublicKey(authorityKey[ed25519.SeedSize:])
 	var lock sync.Mutex
+	snapshot := control.NewSnapshot("all-hands", true, control.Action{Kind: control.RevokeSubject, Text: "removed"})
 	for index, server := range run.Servers {
 		adapter, handler := httpServer{lock: &lock, region: run.Region, server: server}, http.NotFoundHandler()
 		if server.IsRunning() {
 			handler = archive.NewHandler(archive.HandlerConfig{
-				Deployment: run.Deployment, ID: deployment.ServerID{Index: uint8(index)}, Suite: suite.Standard{},
-				Files: adapter, Store: server.Store, Mailbox: adapter, Logger: slog.New(slog.DiscardHandler),
+				Deployment: run.Deployment, ID: deployment.ServerID{Index: uint8(index)},
+				GetControl: func() *control.Snapshot { return snapshot },
+				Files:      adapter, Store: server.Store, Mailbox: adapter, Logger: slog.New(slog.DiscardHandler),
 			})
 		}
 		listener := httptest.NewServer(handler)
 		run.t.Cleanup(listener.Close)
 		run.Deployment.Regions[0].Servers[index].URL = listener.URL
 	}
-	claims := auth.Claims{Meeting: tokenMeeting, Subject: "user@example.com", Role: role, Expiry: time.Now().Add(time.Hour)}
-	if role == auth.Speaker {
-		claims.Speaker = 1
-	}
+	return archive.GetServerSources(run.Deployment, run.issueToken(auth.Claims{Meeting: tokenMeeting, Subject: "user", Role: role}), http.DefaultClient)
+}
+
+func (run *meeting) issueToken(claims auth.Claims) string {
+	claims.Expiry = time.Now().Add(time.Hour)
 	token, err := auth.IssueToken(suite.Standard{}, authorityKey, claims)
 	testutil.CheckNoError(run.t, err)
-	return archive.GetServerSources(run.Deployment, token, http.DefaultClient)
+	return token
 }
 
 func toSources(servers []archive.ServerSource) (sources []archive.Source) {
@@ -172,24 +176,28 @@ func TestOnlyProducersAndOperatorsReachRecordings(t *testing.T) {
 	run.RunFor(time.Second)
 	run.finishPublishing(6 * time.Second)
 	name := segment.FileName{Meeting: segment.GetMeetingID("all-hands"), Type: segment.SegmentFile}.String()
-	forged := run.serveRecordings(auth.Operator, "all-hands")[0]
-	forged.Token = forged.Token[:len(forged.Token)-4]
-	otherProducer := run.serveRecordings(auth.Producer, "other")[0]
-	for _, source := range []archive.ServerSource{run.serveRecordings(auth.Attendee, "all-hands")[0], run.serveRecordings(auth.Speaker, "all-hands")[0], otherProducer, forged} {
+	source := run.serveRecordings(auth.Operator, "all-hands")[0]
+	for _, token := range []string{
+		"", source.Token[:len(source.Token)-4],
+		run.issueToken(auth.Claims{Meeting: "all-hands", Subject: "user", Role: auth.Attendee}),
+		run.issueToken(auth.Claims{Meeting: "all-hands", Subject: "user", Role: auth.Speaker, Speaker: 1}),
+		run.issueToken(auth.Claims{Meeting: "other", Subject: "user", Role: auth.Producer}),
+		run.issueToken(auth.Claims{Meeting: "all-hands", Subject: "removed", Role: auth.Producer}),
+	} {
 		for _, route := range [][2]string{{http.MethodGet, "all-hands"}, {http.MethodGet, "all-hands/" + name}, {http.MethodDelete, "all-hands"}} {
 			request, err := http.NewRequestWithContext(t.Context(), route[0], source.URL+archive.PathPrefix+route[1], nil)
 			testutil.CheckNoError(t, err)
-			request.Header.Set("Authorization", "Bearer "+source.Token)
+			request.Header.Set("Authorization", "Bearer "+token)
 			response, err := source.Client.Do(request)
 			testutil.CheckNoError(t, err)
 			testutil.CheckNoError(t, response.Body.Close())
 			if response.StatusCode != http.StatusForbidden && response.StatusCode != http.StatusUnauthorized {
-				t.Errorf("%s with token %s: status is %d, expected 401 or 403", route, source.Token, response.StatusCode)
+				t.Errorf("%s with token %s: status is %d, expected 401 or 403", route, token, response.StatusCode)
 			}
 		}
 	}
 	for _, foreignName := range []string{name, segment.IdentityFileName} {
-		_, err := otherProducer.ReadSegment(t.Context(), "other", foreignName)
+		_, err := source.ReadSegment(t.Context(), "other", foreignName)
 		testutil.CheckError(t, err, "404")
 	}
 }

@@ -22,7 +22,7 @@ const (
 	segmentTimeout = 2 * time.Minute
 	// maxListingBytes is enough for 100,000 segments.
 	maxListingBytes = 64 << 20
-	maxErrorBytes   = 512
+	maxErrorBytes   = 4096
 )
 
 // errUnreachable marks a failure of the connection, after which a source's other segments are not tried.
@@ -66,8 +66,9 @@ func (source ServerSource) sendRequest(ctx context.Context, timeout time.Duratio
 	}
 	defer func() { _ = response.Body.Close() }()
 	if response.StatusCode >= http.StatusMultipleChoices {
-		reason, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes)) // The status alone is enough if this fails.
-		return fmt.Errorf("%s: %s", response.Status, strings.TrimSpace(string(reason)))
+		var problem struct{ Detail string }
+		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&problem) // The status alone is enough if this fails.
+		return fmt.Errorf("%s: %s", response.Status, problem.Detail)
 	}
 	if err := readBody(response); err != nil {
 		return fmt.Errorf("%w: %w", errUnreachable, err)

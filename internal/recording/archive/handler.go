@@ -2,22 +2,21 @@ package archive
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
-	"example.com/meshrelay/internal/suite"
 )
 
 // PathPrefix is the pattern under which a server mounts NewHandler.
@@ -27,7 +26,8 @@ const PathPrefix = "/api/recordings/"
 type HandlerConfig struct {
 	Deployment *deployment.Deployment
 	ID         deployment.ServerID
-	Suite      suite.Suite
+	// GetControl returns the current meeting's state, or nil while the server starts or drains.
+	GetControl func() *control.Snapshot
 	// Files is the directory behind the store's disk.
 	Files fs.FS
 	// Store is used only in tasks posted to Mailbox.
@@ -38,32 +38,41 @@ type HandlerConfig struct {
 
 type handler struct{ HandlerConfig }
 
-// NewHandler returns the HTTP API that lists, reads and deletes recordings. A request needs the bearer
-// token of an operator, or of a producer of that meeting.
+// NewHandler returns the HTTP API that lists, reads and deletes recordings. A request needs an operator's
+// bearer token, or a producer's for the server's current meeting: only that meeting's revocations are known.
 func NewHandler(config HandlerConfig) http.Handler {
 	api := handler{config}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+PathPrefix+"{meeting}", api.requireAccess(api.serveListing))
-	mux.HandleFunc("GET "+PathPrefix+"{meeting}/{name}", api.requireAccess(api.serveSegment))
-	mux.HandleFunc("DELETE "+PathPrefix+"{meeting}", api.requireAccess(api.deleteMeeting))
+	mux.Handle("GET "+PathPrefix+"{meeting}", api.requireAccess(api.serveListing))
+	mux.Handle("GET "+PathPrefix+"{meeting}/{name}", api.requireAccess(api.serveSegment))
+	mux.Handle("DELETE "+PathPrefix+"{meeting}", api.requireAccess(api.deleteMeeting))
 	return mux
 }
 
-func (api handler) requireAccess(next func(http.ResponseWriter, *http.Request, auth.Claims)) http.HandlerFunc {
-	return func(writer http.ResponseWriter, request *http.Request) {
-		writer.Header().Set("Cache-Control", "no-store")
-		token := strings.TrimPrefix(request.Header.Get("Authorization"), "Bearer ")
-		claims, err := auth.VerifyToken(api.Suite, api.Deployment.AuthorityKey, token, time.Now())
-		switch meeting := request.PathValue("meeting"); {
-		case err != nil:
-			writer.Header().Set("WWW-Authenticate", "Bearer")
-			http.Error(writer, err.Error(), http.StatusUnauthorized)
-		case claims.Role == auth.Operator, claims.Role == auth.Producer && claims.Meeting == meeting:
-			next(writer, request, claims)
-		default:
-			http.Error(writer, fmt.Sprintf("token has role %v in meeting %q, expected operator, or producer in meeting %q", claims.Role, claims.Meeting, meeting), http.StatusForbidden)
+func (api handler) requireAccess(next func(http.ResponseWriter, *http.Request, auth.Claims) error) httpapi.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) error {
+		claims, err := httpapi.Authenticate(request, api.Deployment.AuthorityKey, auth.Producer, auth.Operator)
+		if err == nil && claims.Role == auth.Producer {
+			err = api.checkProducer(claims, request.PathValue("meeting"))
 		}
+		if err != nil {
+			return err
+		}
+		return next(writer, request, claims)
 	}
+}
+
+func (api handler) checkProducer(claims auth.Claims, meeting string) error {
+	switch snapshot := api.GetControl(); {
+	case snapshot == nil:
+		return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
+	case claims.Meeting != meeting || snapshot.Meeting != meeting:
+		return httpapi.NewProblem(http.StatusForbidden, "the producer's token is for meeting %q and the server runs %q, expected both to be %q or an operator's token",
+			claims.Meeting, snapshot.Meeting, meeting)
+	case snapshot.IsRevoked(claims.Subject):
+		return httpapi.NewProblem(http.StatusForbidden, "%s was removed from the meeting", claims.Subject)
+	}
+	return nil
 }
 
 // awaitTask posts task, and waits for the one result that it sends.
@@ -78,50 +87,51 @@ func awaitTask[T any](ctx context.Context, mailbox node.Mailbox, task func(now c
 	}
 }
 
-func (api handler) serveListing(writer http.ResponseWriter, request *http.Request, claims auth.Claims) {
+func (api handler) serveListing(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
 	meeting := request.PathValue("meeting")
 	// The store's state is read first, so the files hold at least the chunks that it lists.
-	live, liveError := awaitTask(request.Context(), api.Mailbox, func(now clock.Instant, results chan<- Listing) {
+	live, err := awaitTask(request.Context(), api.Mailbox, func(now clock.Instant, results chan<- Listing) {
 		results <- Listing{
 			IsReconciled: !api.Store.GetStatus(now).IsStale,
 			DurableIndex: segment.EncodeIndex(segment.Index{Chunks: api.Store.GetDurableChunks(meeting)}),
 		}
 	})
+	if err != nil {
+		return err
+	}
 	listing, err := listSegments(api.Files, meeting)
-	if err = errors.Join(liveError, err); err != nil {
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-		return
+	if err != nil {
+		return err
 	}
 	listing.Identity, listing.IsReconciled, listing.DurableIndex = segment.NewIdentity(api.Deployment, api.ID), live.IsReconciled, live.DurableIndex
 	api.Logger.Info("recording listed", "meeting", meeting, "subject", claims.Subject)
-	writer.Header().Set("Content-Type", "application/json")
-	if err := json.NewEncoder(writer).Encode(listing); err != nil {
-		api.Logger.Debug("recording listing not delivered", "error", err)
-	}
+	httpapi.WriteJSON(writer, listing)
+	return nil
 }
 
-func (api handler) serveSegment(writer http.ResponseWriter, request *http.Request, _ auth.Claims) {
+func (api handler) serveSegment(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
 	name, isValid := segment.ParseFileName(request.PathValue("name"))
 	if !isValid || name.Type != segment.SegmentFile || name.Meeting != segment.GetMeetingID(request.PathValue("meeting")) {
-		http.Error(writer, "expected the name of one of the meeting's segments", http.StatusNotFound)
-		return
+		return httpapi.NewProblem(http.StatusNotFound, "name is %q, expected one of the meeting's segments", request.PathValue("name"))
 	}
+	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("Content-Type", "application/octet-stream")
 	http.ServeFileFS(writer, request, api.Files, name.String())
+	return nil
 }
 
-func (api handler) deleteMeeting(writer http.ResponseWriter, request *http.Request, claims auth.Claims) {
+func (api handler) deleteMeeting(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
 	meeting := request.PathValue("meeting")
 	deleteError, waitError := awaitTask(request.Context(), api.Mailbox, func(now clock.Instant, results chan<- error) {
 		api.Store.DeleteMeeting(now, meeting, func(err error) { results <- err })
 	})
 	switch err := errors.Join(deleteError, waitError); {
 	case errors.Is(err, store.ErrMeetingActive):
-		http.Error(writer, err.Error(), http.StatusConflict)
+		return httpapi.NewProblem(http.StatusConflict, "%v", err)
 	case err != nil:
-		http.Error(writer, err.Error(), http.StatusInternalServerError)
-	default:
-		api.Logger.Info("recording deleted", "meeting", meeting, "subject", claims.Subject)
-		writer.WriteHeader(http.StatusNoContent)
+		return err
 	}
+	api.Logger.Info("recording deleted", "meeting", meeting, "subject", claims.Subject)
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }

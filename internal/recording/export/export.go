@@ -73,7 +73,7 @@ type speakerFiles struct {
 
 type exportJob struct {
 	// ctx is cancelled, with the cause, by fail.
-	ctx      context.Context //nolint:containedctx // The job lasts for one call of WriteFiles.
+	ctx      context.Context
 	fail     context.CancelCauseFunc
 	options  Options
 	files    chunkFiles

@@ -43,7 +43,7 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile) []string {
 
 // writeMixedFile runs ffmpeg.
 func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile) error {
-	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices)...) //nolint:gosec // The user names the program.
+	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices)...)
 	command.Dir = job.options.OutputDirectory
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput

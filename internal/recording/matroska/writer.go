@@ -4,6 +4,7 @@ package matroska
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"os"
@@ -31,6 +32,7 @@ type Writer struct {
 	// segmentStart is the file offset from which positions count. position is the next one.
 	segmentStart, firstClusterPosition, position uint64
 	cluster                                      webm.Cluster
+	clusterBuffer                                bytes.Buffer
 	cues                                         webm.Cues
 	duration                                     time.Duration
 }
@@ -69,7 +71,7 @@ func CreateFile(path string, video *VideoFormat, hasAudio bool) (*Writer, error)
 // Write appends encoded elements. It implements io.Writer for the EBML encoder.
 func (writer *Writer) Write(data []byte) (int, error) {
 	writer.position += uint64(len(data))
-	return writer.output.Write(data) //nolint:wrapcheck // writeElements adds the context.
+	return writer.output.Write(data)
 }
 
 func (writer *Writer) writeElements(elements any) error {
@@ -137,11 +139,22 @@ func (writer *Writer) flushCluster() error {
 	if len(writer.cluster.SimpleBlock) == 0 {
 		return nil
 	}
-	err := writer.writeElements(&struct {
-		Cluster webm.Cluster `ebml:"Cluster"`
-	}{writer.cluster})
+	// For an element of known size the encoder grows a new buffer each time, which took a tenth of an export.
+	// So the cluster is encoded with the 8-byte unknown size after its 4-byte ID, and the size is filled in.
+	const sizeOffset, contentOffset, eightByteMarker = 4, 12, 1 << 56
+	writer.clusterBuffer.Reset()
+	err := ebml.Marshal(&struct {
+		Cluster webm.Cluster `ebml:"Cluster,size=unknown"`
+	}{writer.cluster}, &writer.clusterBuffer)
+	if encoded := writer.clusterBuffer.Bytes(); err == nil {
+		binary.BigEndian.PutUint64(encoded[sizeOffset:], eightByteMarker|uint64(len(encoded)-contentOffset))
+		_, err = writer.Write(encoded)
+	}
+	if err != nil {
+		return fmt.Errorf("write %s: %w", writer.file.Name(), err)
+	}
 	writer.cluster.SimpleBlock = writer.cluster.SimpleBlock[:0]
-	return err
+	return nil
 }
 
 // Close writes the cues and the header, and closes the file.

@@ -16,7 +16,6 @@ import (
 // TestBenchRunKeepsThePromises runs the program on real sockets. A violation always fails it. The
 // quality figures count only if the machine kept up, which the report's validity tells.
 func TestBenchRunKeepsThePromises(t *testing.T) {
-	t.Skip("package attendee does not exist yet")
 	directory := t.TempDir()
 	executable := filepath.Join(directory, "meshrelay")
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "example.com/meshrelay/cmd/meshrelay").CombinedOutput(); err != nil {

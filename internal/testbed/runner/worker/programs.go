@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
@@ -53,8 +54,7 @@ func (client *client) startAttendee(index int, token string, env node.Environmen
 	env.Suite = observer.WrapSuite(env.Suite)
 	client.rewriter, env = misbehavior.New(env, servers.Regions[planned.Region].Servers)
 	client.clock, client.local.observer = planned.Clock, observer
-	program := &idleAttendee{}
-	_, _ = env, token
+	program := attendee.New(client.readClock(), env, attendee.Config{Deployment: servers, Region: planned.Region, Token: token, Settings: worker.Settings, Player: observer})
 	client.machine = program
 	client.stopProgram = func(isSilent bool) {
 		observer.NoteLeave()
@@ -114,12 +114,3 @@ func (program *encodingSpeaker) HandleTimeout(now clock.Instant) {
 		program.Speaker.HandleTimeout(now)
 	}
 }
-
-// idleAttendee does nothing. It stands for package attendee until that exists.
-type idleAttendee struct{}
-
-func (*idleAttendee) HandlePacket(clock.Instant, node.Endpoint, []byte) {}
-func (*idleAttendee) HandleTimeout(clock.Instant)                       {}
-func (*idleAttendee) GetNextDeadline() clock.Instant                    { return clock.Never }
-func (*idleAttendee) Leave(clock.Instant)                               {}
-func (*idleAttendee) HasLeft() bool                                     { return true }

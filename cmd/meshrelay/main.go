@@ -16,6 +16,7 @@ import (
 // commandLine lists the commands. Each has its own file and a Run method, which may take a
 // context.Context that the first SIGINT or SIGTERM cancels, and a *slog.Logger.
 type commandLine struct {
+	Demo      demoCommand      `cmd:"" help:"Run a whole meeting on this machine, and print the pages to open."`
 	Init      initCommand      `cmd:"" help:"Write the configuration and keys of a new deployment."`
 	Token     tokenCommand     `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
 	Server    serverCommand    `cmd:"" help:"Run a regional server."`

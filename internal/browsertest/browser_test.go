@@ -10,11 +10,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/chromedp/cdproto/emulation"
 	cdppage "github.com/chromedp/cdproto/page"
+	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
 )
 
@@ -93,6 +95,8 @@ type page struct {
 	ctx context.Context
 	// closePage closes the tab.
 	closePage context.CancelFunc
+	// isPolicyErrorExpected is set by a test that provokes the browser's security rules.
+	isPolicyErrorExpected atomic.Bool
 }
 
 // openPage opens url in a new tab with the probe and scripts. An uncaught exception or a violation of
@@ -114,7 +118,7 @@ func (browser *browser) openPage(url string, scripts ...string) *page {
 	go func() {
 		defer close(isDone)
 		for message, err := range messages {
-			if err == nil && (message.IsException() || message.Source == "security" && message.Type == "error") {
+			if err == nil && (message.IsException() || message.Source == "security" && message.Type == "error" && !opened.isPolicyErrorExpected.Load()) {
 				t.Errorf("page reported: %v", message)
 			}
 		}
@@ -154,6 +158,8 @@ func evaluate[T any](page *page, expression string) (T, error) {
 	defer cancel()
 	return chromedp.Run(ctx, chromedp.Evaluate[T](expression, chromedp.EvalAwaitPromise))
 }
+
+func withUserGesture(parameters *runtime.EvaluateParams) { parameters.UserGesture = new(true) }
 
 func getValue[T any](page *page, expression string) T {
 	page.t.Helper()

@@ -1,15 +1,11 @@
 package daemon
 
 import (
-	"net/http"
-	"net/netip"
 	"sync"
 	"time"
 
-	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/gateway"
-	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/transport"
 	"example.com/meshrelay/internal/web"
 )
@@ -50,8 +46,4 @@ func (process *Server) newControlCache() func() *control.Snapshot {
 		}
 		return snapshot
 	}
-}
-
-func (process *Server) addViewer(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {
-	return gateway.Subscription{}, httpapi.NewProblem(http.StatusNotImplemented, "this server cannot feed browsers directly yet")
 }

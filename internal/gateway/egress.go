@@ -21,6 +21,16 @@ type Subscription struct {
 	SetCongested func(isCongested bool)
 }
 
+// AddCleanup returns a copy of subscription whose Cancel also calls cleanup.
+func (subscription Subscription) AddCleanup(cleanup func()) Subscription {
+	cancel := subscription.Cancel
+	subscription.Cancel = func() {
+		cancel()
+		cleanup()
+	}
+	return subscription
+}
+
 // SubscribeFunc starts to feed viewer.
 type SubscribeFunc func(viewer *Viewer) (Subscription, error)
 

@@ -63,6 +63,7 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, fanout *gatew
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
 	mux.Handle("POST /api/join", httpapi.HandlerFunc(site.serveJoin))
 	mux.Handle("POST /api/sharing", httpapi.HandlerFunc(site.serveSharing))
+	mux.Handle("GET /api/traffic", httpapi.HandlerFunc(site.serveTraffic))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
 	webRTC.MountEgress(mux, "/whep", gateway.EgressConfig{Authorize: site.authorizeViewer})
 	return restrictToLocalPages(mux)
@@ -163,6 +164,15 @@ func (site *attendeeSite) serveSharing(writer http.ResponseWriter, request *http
 	return nil
 }
 
+func (site *attendeeSite) serveTraffic(writer http.ResponseWriter, request *http.Request) error {
+	if err := site.authorizeJoined(request); err != nil {
+		return err
+	}
+	state := site.agent.GetState()
+	httpapi.WriteJSON(writer, map[string]uint64{"peer_bytes": state.PeerBytes, "server_bytes": state.ServerBytes})
+	return nil
+}
+
 func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.Request) error {
 	if err := site.authorizeJoined(request); err != nil {
 		return err
@@ -177,10 +187,6 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 
 func (site *attendeeSite) authorizeViewer(request *http.Request) (gateway.SubscribeFunc, error) {
 	return func(viewer *gateway.Viewer) (gateway.Subscription, error) {
-		subscription, release := site.fanout.AddViewer(viewer), site.agent.HoldMeeting()
-		return gateway.Subscription{Cancel: func() {
-			subscription.Cancel()
-			release()
-		}}, nil
+		return site.fanout.AddViewer(viewer).AddCleanup(site.agent.HoldMeeting()), nil
 	}, site.authorizeJoined(request)
 }

@@ -30,12 +30,15 @@ type ServerSiteConfig struct {
 	AddViewer func(claims auth.Claims, address netip.Addr, viewer *gateway.Viewer) (gateway.Subscription, error)
 }
 
-type serverSite struct{ ServerSiteConfig }
+type serverSite struct {
+	ServerSiteConfig
+	eventStreams, viewers subjectLimit
+}
 
 // MountServerSite adds the page that meeting links open, and the endpoints of direct viewers. A page of
 // any server may call any other server.
 func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
-	site := &serverSite{siteConfig}
+	site := &serverSite{ServerSiteConfig: siteConfig}
 	mountAssets(mux)
 	mux.Handle("GET /{$}", ServePage("attendee.html", GetServerURLs(&site.Deployment.Deployment)))
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
@@ -67,7 +70,7 @@ func (site *serverSite) getControl(claims auth.Claims) (*control.Snapshot, error
 }
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := authenticateForMeeting(request, site.Deployment, auth.Attendee, auth.Speaker, auth.Producer)
+	claims, err := authenticateForMeeting(request, site.Deployment, auth.Attendee, auth.Speaker, auth.Producer, auth.Operator)
 	if err != nil {
 		return err
 	}
@@ -97,6 +100,11 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return err
 	}
+	release, err := site.eventStreams.acquireSession(claims.Subject)
+	if err != nil {
+		return err
+	}
+	defer release()
 	return httpapi.StreamState(writer, request, serverStateInterval, func() (any, error) {
 		snapshot, err := site.getControl(claims)
 		if err != nil {
@@ -114,6 +122,15 @@ func (site *serverSite) authorizeViewer(request *http.Request) (gateway.Subscrib
 	}
 	address := getRemoteAddress(request)
 	return func(viewer *gateway.Viewer) (gateway.Subscription, error) {
-		return site.AddViewer(claims, address, viewer)
+		release, err := site.viewers.acquireSession(claims.Subject)
+		if err != nil {
+			return gateway.Subscription{}, err
+		}
+		subscription, err := site.AddViewer(claims, address, viewer)
+		if err != nil {
+			release()
+			return gateway.Subscription{}, err
+		}
+		return subscription.AddCleanup(release), nil
 	}, err
 }

@@ -2,6 +2,7 @@ package web_test
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -23,13 +24,15 @@ import (
 	"example.com/meshrelay/internal/speaker"
 	"example.com/meshrelay/internal/subnet"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
 	"example.com/meshrelay/internal/transport"
 	"example.com/meshrelay/internal/web"
 )
 
 const (
 	agentHost   = "127.0.0.1:7390"
-	viewerOffer = "v=0\r\no=- 1 2 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=recvonly\r\na=rtpmap:111 opus/48000/2\r\n"
+	viewerOffer = "v=0\r\no=- 1 2 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\na=fingerprint:sha-256 00\r\na=ice-ufrag:abcd\r\na=ice-pwd:abcdabcdabcdabcdabcdabcd\r\n" +
+		"m=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=mid:0\r\na=recvonly\r\na=rtpmap:111 opus/48000/2\r\n"
 )
 
 // fixture holds the three sites of one deployment, and is the attendee site's agent.
@@ -40,6 +43,7 @@ type fixture struct {
 	snapshot  atomic.Pointer[control.Snapshot]
 	state     web.AttendeeState
 	joinCount int
+	hasBudget bool
 }
 
 func newCluster(t *testing.T) *config.Cluster {
@@ -66,6 +70,9 @@ func newFixture(t *testing.T) *fixture {
 	web.MountServerSite(serverMux, web.ServerSiteConfig{
 		Deployment: test.cluster.Deployment, Subnets: subnets, Gateway: webRTC, GetControl: test.snapshot.Load,
 		AddViewer: func(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {
+			if test.hasBudget {
+				return gateway.Subscription{Cancel: func() {}}, nil
+			}
 			return gateway.Subscription{}, &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "no budget", RetryAfter: 2500 * time.Millisecond}
 		},
 	})
@@ -114,7 +121,10 @@ func issueToken(t *testing.T, cluster *config.Cluster, role auth.Role, change fu
 func (test *fixture) sendRequest(site, route, token, body string, change func(*http.Request)) *httptest.ResponseRecorder {
 	method, path, _ := strings.Cut(route, " ")
 	ctx, cancel := context.WithCancel(test.t.Context())
-	cancel()
+	defer cancel()
+	if path == "/api/events" {
+		cancel()
+	}
 	request := httptest.NewRequestWithContext(ctx, method, "http://"+agentHost+path, strings.NewReader(body))
 	request.RemoteAddr = "127.0.0.1:50000"
 	request.Header.Set("Authorization", "Bearer "+token)
@@ -131,9 +141,9 @@ func TestEveryEndpointEnforcesRolesAndTokens(t *testing.T) {
 	const viewers, speakers = "attendee producer", "speaker"
 	test := newFixture(t)
 	for _, endpoint := range []struct{ site, route, admittedRoles string }{
-		{"server", "GET /api/meeting", viewers + " speaker"}, {"server", "GET /api/events", viewers}, {"server", "POST /whep", viewers},
+		{"server", "GET /api/meeting", viewers + " speaker operator"}, {"server", "GET /api/events", viewers}, {"server", "POST /whep", viewers},
 		{"attendee", "GET /api/meeting", viewers}, {"attendee", "POST /api/join", viewers}, {"attendee", "POST /api/sharing", viewers},
-		{"attendee", "GET /api/events", viewers}, {"attendee", "POST /whep", viewers},
+		{"attendee", "GET /api/events", viewers}, {"attendee", "GET /api/traffic", viewers}, {"attendee", "POST /whep", viewers},
 		{"speaker", "GET /api/meeting", speakers}, {"speaker", "GET /api/state", speakers}, {"speaker", "GET /api/events", speakers},
 		{"speaker", "POST /whip", speakers}, {"speaker", "POST /whep", speakers},
 	} {
@@ -224,6 +234,26 @@ func TestRefusedViewerGetsARetryHint(t *testing.T) {
 	if response.Code != http.StatusServiceUnavailable || response.Header().Get("Retry-After") != "3" || !strings.Contains(response.Body.String(), "no budget") {
 		t.Errorf("response is %d %v %s, expected 503 with the reason and Retry-After rounded up to 3", response.Code, response.Header(), response.Body)
 	}
+}
+
+func TestOneLinkHasALimitedNumberOfSessions(t *testing.T) {
+	test := newFixture(t)
+	test.hasBudget = true
+	token := issueToken(t, test.cluster, auth.Attendee, nil)
+	var sessionURL string
+	for index, expected := range []int{201, 201, 201, 429} {
+		response := test.sendRequest("server", "POST /whep", token, viewerOffer, nil)
+		if sessionURL = cmp.Or(response.Header().Get("Location"), sessionURL); response.Code != expected {
+			t.Fatalf("session %d: response is %d %s, expected %d", index, response.Code, response.Body, expected)
+		}
+	}
+	if code := test.sendRequest("server", "POST /whep", issueToken(t, test.cluster, auth.Producer, nil), viewerOffer, nil).Code; code != http.StatusCreated {
+		t.Errorf("another participant's status is %d, expected 201", code)
+	}
+	test.sendRequest("server", "DELETE "+sessionURL, token, "", nil)
+	testutil.WaitUntil(t, "a deleted session makes room", func() bool {
+		return test.sendRequest("server", "POST /whep", token, viewerOffer, nil).Code == http.StatusCreated
+	})
 }
 
 func TestEventStreamFollowsTheMeetingAndEndsForARemovedViewer(t *testing.T) {

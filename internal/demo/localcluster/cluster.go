@@ -14,6 +14,8 @@ import (
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/suite"
 )
 
@@ -47,9 +49,10 @@ type Config struct {
 type Cluster struct {
 	*config.Cluster
 	// Processes is in the order of Servers.
-	Processes []*Process
-	Backbone  *Backbone
-	directory string
+	Processes    []*Process
+	Backbone     *Backbone
+	directory    string
+	speakerCount media.SpeakerID
 }
 
 // Start writes the configuration, starts the servers and waits until they are ready. The caller calls Stop.
@@ -140,10 +143,13 @@ func (cluster *Cluster) GetAgentConfig() config.Agent {
 	return agent
 }
 
-// GetDataDirectory returns the data directory of the server at index of Servers.
-func (cluster *Cluster) GetDataDirectory(index int) string {
-	server := &cluster.Servers[index]
-	return filepath.Join(filepath.Dir(config.GetServerConfigPath(cluster.directory, server.Name)), server.DataDirectory)
+// GetDataDirectories returns each server's data directory.
+func (cluster *Cluster) GetDataDirectories() map[deployment.ServerID]string {
+	directories := map[deployment.ServerID]string{}
+	for _, server := range cluster.Servers {
+		directories[server.ID] = filepath.Join(filepath.Dir(config.GetServerConfigPath(cluster.directory, server.Name)), server.DataDirectory)
+	}
+	return directories
 }
 
 // Stop kills the servers, as a crash would. It is idempotent.

@@ -9,6 +9,8 @@ import { selectRegion, shuffleServers } from "./regions.js";
 
 // Direct viewers spread their handshakes over this time when the meeting goes live.
 const goLiveSpreadMs = 1500;
+// A server has verified the token before this is shown, so it has no character that a shell interprets.
+const quotedLink = `"${location.origin}/#token=${token}"`;
 
 /**
  * @typedef {object} Meeting The response of /api/meeting.
@@ -75,7 +77,7 @@ async function watchSource(view, baseURL) {
 async function watchMeeting(meeting, connect, failureText) {
   const view = new AttendeeView(meeting.thumbnail_count);
   try {
-    await retry(async () => watchSource(view, await connect()), () => (view.interruption = failureText));
+    await retry(async () => watchSource(view, await connect()), (error) => (view.interruption = error instanceof RequestError ? formatError(error) : failureText));
   } catch (error) {
     view.close();
     throw error;
@@ -142,11 +144,17 @@ async function watchFromServer(meeting, region, tryAgent) {
 
 /** @param {() => Promise<boolean>} tryAgent */
 function showSpeakerInstructions(tryAgent) {
-  const command = `meshrelay speaker "${location.origin}/#token=${token}"`;
   showSlate("You are a speaker", "Speakers publish through the meshrelay speaker program. Copy the command, run it in a terminal, then open the speaker page.");
-  bindCopyButton("copy-command", () => command);
+  bindCopyButton("copy-command", () => `meshrelay speaker ${quotedLink}`);
   bindButton("open-speaker", async () => (await tryAgent()) || setText("slate-detail", "The speaker program is not running on this computer. Copy the command and run it first."));
-  setVisible("speaker-actions", true);
+  setVisible("command-actions", true);
+}
+
+function showOperatorInstructions() {
+  showSlate("You are an operator", "An operator's link does not play the meeting. It exports and deletes recordings from a terminal.");
+  bindCopyButton("copy-command", () => `meshrelay recording export ${quotedLink} --out recording`);
+  setVisible("open-speaker", false);
+  setVisible("command-actions", true);
 }
 
 /** Shows the sign-in buttons if this page comes from a server that has sign-in, and reports whether it did. */
@@ -164,6 +172,7 @@ async function startPage() {
   document.title = meeting.name;
   setText("title", meeting.name);
   if (meeting.is_agent) return watchThroughAgent(meeting);
+  if (meeting.role === "operator") return showOperatorInstructions();
   const region = selectRegion(meeting.regions, meeting.region);
   const agentOrigin = getAgentOrigin(meeting.agent_port);
   const tryAgent = async () => {

@@ -1,0 +1,63 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"time"
+
+	"example.com/meshrelay/internal/demo"
+)
+
+type demoCommand struct {
+	Duration  time.Duration `help:"End the meeting after this time. The default is to run until interrupted."`
+	Directory string        `type:"path" placeholder:"DIR" help:"Keep the configuration, recording and logs in this new directory instead of a temporary one."`
+}
+
+// Run holds the meeting, and fails if a promise was broken.
+func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	if command.Duration < 0 {
+		return fmt.Errorf("--duration is %v, expected a positive duration", command.Duration)
+	}
+	executable, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	directory := command.Directory
+	if directory == "" {
+		if directory, err = os.MkdirTemp("", "meshrelay-demo-"); err != nil {
+			return err
+		}
+		defer func() { _ = os.RemoveAll(directory) }() // The system cleans up what is left.
+	}
+	// Twenty agents' lifecycle records would hide the links.
+	if !logger.Enabled(ctx, slog.LevelDebug) {
+		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+	}
+	fmt.Println("Starting 6 servers in 2 regions, 5 speakers and 12 attendees on this machine...")
+	meeting, err := demo.Start(ctx, demo.Config{Executable: executable, Directory: directory, Logger: logger})
+	if err != nil {
+		return err
+	}
+	defer meeting.Close()
+	fmt.Printf("\nWatch, through the mesh:\n  %s\n\nSpeak, with your camera and microphone (use headphones):\n  %s\n\nWatch without the agent, from a server:\n  %s\n\n",
+		meeting.Links.Watch, meeting.Links.Speak, meeting.Links.WatchDirect)
+	if command.Duration > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, command.Duration)
+		defer cancel()
+	} else {
+		fmt.Println("Press Ctrl-C to end the meeting.")
+	}
+	result, err := meeting.Run(ctx)
+	if err != nil {
+		return err
+	}
+	result.WriteSummary(os.Stdout)
+	if err := result.GetError(); err != nil {
+		return err
+	}
+	fmt.Println("No promise was broken.")
+	return nil
+}

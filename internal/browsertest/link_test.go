@@ -1,0 +1,164 @@
+package browsertest
+
+import (
+	"crypto/sha256"
+	"crypto/x509"
+	"encoding/base64"
+	"encoding/pem"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/demo/localcluster"
+	"example.com/meshrelay/internal/testutil"
+)
+
+// noAgentParameter names a port that browsers refuse, so a test never finds a real agent of this machine.
+const noAgentParameter = "&agent=9"
+
+// startPublicCluster starts HTTPS servers, and a browser that trusts them and treats them as public.
+func startPublicCluster(t *testing.T, regionNames ...string) (*localcluster.Cluster, *browser) {
+	t.Helper()
+	source := httptest.NewTLSServer(nil)
+	source.Close()
+	key, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
+	testutil.CheckNoError(t, err)
+	files := config.TLS{CertificateFile: filepath.Join(t.TempDir(), "tls.crt"), KeyFile: filepath.Join(t.TempDir(), "tls.key")}
+	testutil.CheckNoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
+	testutil.CheckNoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	var overrides []string
+	cluster := startCluster(t, localcluster.Config{RegionNames: regionNames, ServersPerRegion: 2, EditCluster: func(cluster *config.Cluster) {
+		cluster.Agent.CAFile = files.CertificateFile
+		for index := range cluster.Servers {
+			server := cluster.Deployment.GetServer(cluster.Servers[index].ID)
+			server.URL = "https://" + server.IngestAddress.String()
+			cluster.Servers[index].TLS, cluster.Agent.Servers[index] = files, server.URL
+			overrides = append(overrides, server.IngestAddress.String()+"=public")
+		}
+	}})
+	keyHash := sha256.Sum256(source.Certificate().RawSubjectPublicKeyInfo)
+	return cluster, startBrowser(t,
+		chromedp.Flag("ip-address-space-overrides", strings.Join(overrides, ",")),
+		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))
+}
+
+// joinThroughAgent clicks button until the page has moved to agentURL. On a busy machine the agent's
+// answer can miss the page's timeout, which leaves retryButton.
+func (page *page) joinThroughAgent(button, retryButton, agentURL string) {
+	page.t.Helper()
+	page.click(button)
+	waitUntil(page.t, func() error {
+		time.Sleep(time.Second)
+		origin, _ := evaluate[string](page, "location.origin")
+		if origin == agentURL {
+			return nil
+		}
+		_, _ = chromedp.Run(page.ctx, chromedp.Evaluate[any](fmt.Sprintf("((button) => button?.checkVisibility() && button.click())(document.querySelector(%q))", retryButton), withUserGesture))
+		return fmt.Errorf("the page's origin is %q, expected %s", origin, agentURL)
+	})
+}
+
+func getAgentParameter(agentURL string) string {
+	return "&agent=" + agentURL[strings.LastIndex(agentURL, ":")+1:]
+}
+
+func TestPublicLinkLeadsToTheAgents(t *testing.T) {
+	cluster, browser := startPublicCluster(t, "europe", "america")
+	expected := startClipSpeaker(t, cluster)
+	agent, err := daemon.StartAttendeeAgent(t.Context(), cluster.GetAgentConfig(), daemon.AttendeeOptions{}, quietLogger)
+	testutil.CheckNoError(t, err)
+	t.Cleanup(agent.Stop)
+
+	// The health page has no content security policy, so only the browser's loopback rule can stop this.
+	control := browser.openPage(cluster.Deployment.Regions[0].Servers[0].URL + daemon.HealthPath)
+	control.isPolicyErrorExpected.Store(true)
+	if getValue[bool](control, fmt.Sprintf(`fetch(%q, {mode: "no-cors", signal: AbortSignal.timeout(2000)}).then(() => true, () => false)`, agent.URL)) {
+		t.Fatal("the server's page can fetch from loopback, expected the browser to treat it as public")
+	}
+
+	viewer := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}) + getAgentParameter(agent.URL))
+	viewer.waitForText("#join", "Join the meeting")
+	viewer.saveScreenshot("link-lobby")
+	viewer.joinThroughAgent("#join", "#use-agent", agent.URL)
+	viewer.waitForPicture("#stage", expected)
+	viewer.waitForSound()
+
+	speakerAgent, speakerLink, err := cluster.StartSpeaker(t.Context(), "Speaker B", 0, nil, quietLogger)
+	testutil.CheckNoError(t, err)
+	t.Cleanup(speakerAgent.Stop)
+	publisher := browser.openPage(strings.Replace(speakerLink, speakerAgent.URL, cluster.Deployment.Regions[0].Servers[0].URL, 1) + getAgentParameter(speakerAgent.URL))
+	publisher.waitForText("#slate", "You are a speaker")
+	publisher.saveScreenshot("link-speaker")
+	publisher.joinThroughAgent("#open-speaker", "#open-speaker", speakerAgent.URL)
+	publisher.waitForText("#phase", "Not joined")
+}
+
+func TestLinkWithoutAnAgentPlaysFromAServerAndSurvivesItsDeath(t *testing.T) {
+	cluster, browser := startPublicCluster(t, "europe", "america")
+	expected := startClipSpeaker(t, cluster)
+	viewer := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee, Region: "america"}) + noAgentParameter)
+	viewer.click("#join")
+	viewer.waitForText("#source", "Playing from a server in america")
+	viewer.waitForPicture("#stage", expected)
+	viewer.waitForSound()
+	viewer.saveScreenshot("link-direct")
+
+	sessionURL := getValue[string](viewer, `performance.getEntriesByType("resource").findLast(({name}) => name.endsWith("/whep")).name`)
+	for index, server := range cluster.Servers {
+		if sessionURL == cluster.Deployment.GetServer(server.ID).URL+"/whep" {
+			cluster.Processes[index].Kill()
+		}
+	}
+	viewer.waitForTrue(fmt.Sprintf(`performance.getEntriesByType("resource").some(({name}) => name.endsWith("/whep") && name !== %q)`, sessionURL))
+	viewer.waitForSound()
+	viewer.waitForPicture("#stage", expected)
+}
+
+func TestDirectViewersLoseQualityBeforeOneIsRefused(t *testing.T) {
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	expected := startClipSpeaker(t, cluster)
+	browser := startBrowser(t)
+	viewer := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}) + noAgentParameter)
+	viewer.click("#join")
+	viewer.waitForPicture("#stage", expected)
+
+	// A session that never connects holds its share of the budget for 15 s, so these keep the server full.
+	const offer = "v=0\r\no=- 1 2 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\na=fingerprint:sha-256 00\r\na=ice-ufrag:abcd\r\n" +
+		"a=ice-pwd:abcdabcdabcdabcdabcdabcd\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=mid:0\r\na=recvonly\r\na=rtpmap:111 opus/48000/2\r\n"
+	sessionCount := 0
+	fillServer := func() error {
+		for {
+			sessionCount++
+			token, err := cluster.IssueToken(auth.Claims{Subject: fmt.Sprint(sessionCount), Role: auth.Attendee})
+			testutil.CheckNoError(t, err)
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Deployment.Regions[0].Servers[0].URL+"/whep", strings.NewReader(offer))
+			testutil.CheckNoError(t, err)
+			request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/sdp"}}
+			response, err := http.DefaultClient.Do(request)
+			testutil.CheckNoError(t, err)
+			testutil.CheckNoError(t, response.Body.Close())
+			if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "" {
+				break
+			} else if response.StatusCode != http.StatusCreated || sessionCount > 10_000 {
+				t.Fatalf("session %d got %s %v, expected 201, or 503 with Retry-After", sessionCount, response.Status, response.Header)
+			}
+		}
+		if notice := getValue[string](viewer, "document.querySelector('#notice').textContent"); notice == "" {
+			return fmt.Errorf("after %d sessions the first viewer has no notice, expected one of reduced quality", sessionCount)
+		}
+		return nil
+	}
+	waitUntil(t, fillServer)
+	viewer.waitForSound()
+	viewer.saveScreenshot("link-reduced")
+}

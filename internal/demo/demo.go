@@ -1,0 +1,187 @@
+// Package demo runs a whole meeting on this machine: two regions of three server processes, four
+// speakers that play clips, a speaker agent for the user, and attendee agents. It audits the promises.
+//
+// The caller calls Start, then Meeting.Run, and always Meeting.Close.
+package demo
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/demo/audit"
+	"example.com/meshrelay/internal/demo/clip"
+	"example.com/meshrelay/internal/demo/localcluster"
+	"example.com/meshrelay/internal/transport"
+)
+
+const (
+	serversPerRegion   = 3
+	attendeesPerRegion = 6
+	// backboneDelay is about that of a transatlantic link.
+	backboneDelay = 40 * time.Millisecond
+	checkInterval = 500 * time.Millisecond
+	// The user speaks in one region and watches in the other.
+	watchRegion, speakRegion = 0, 1
+)
+
+var regionNames = []string{"europe", "america"}
+
+// Config is the input of Start.
+type Config struct {
+	// Executable is the path of the meshrelay program, which runs the servers.
+	Executable string
+	// Directory is empty, and receives the configuration, the recording and the servers' logs.
+	Directory string
+	Logger    *slog.Logger
+}
+
+// Links are the pages that the user opens.
+type Links struct {
+	// Watch is the page of an agent that other attendees feed, and WatchDirect a meeting link without one.
+	Watch, WatchDirect string
+	Speak              string
+	// Producer is a producer's meeting link.
+	Producer string
+}
+
+// Meeting is a running demo.
+type Meeting struct {
+	Links Links
+
+	config    Config
+	startTime time.Time
+	audit     *audit.Audit
+	cluster   *localcluster.Cluster
+	user      *daemon.SpeakerAgent
+	speakers  []*daemon.SpeakerAgent
+	// attendees is indexed by region. viewer is the one behind Links.Watch.
+	attendees [][]*daemon.AttendeeAgent
+	viewer    *daemon.AttendeeAgent
+
+	stopClips context.CancelFunc
+	clips     sync.WaitGroup
+	closeOnce sync.Once
+}
+
+// Start returns once the viewer's agent plays.
+func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
+	meeting := &Meeting{config: demoConfig, startTime: time.Now(), audit: audit.New(), attendees: make([][]*daemon.AttendeeAgent, len(regionNames))}
+	var err error
+	meeting.cluster, err = localcluster.Start(ctx, localcluster.Config{
+		Executable: demoConfig.Executable, Directory: demoConfig.Directory, Meeting: "demo",
+		RegionNames: regionNames, ServersPerRegion: serversPerRegion, BackboneDelay: backboneDelay,
+	})
+	if err != nil {
+		return nil, err
+	}
+	clipCtx, stopClips := context.WithCancel(context.WithoutCancel(ctx))
+	meeting.stopClips = stopClips
+	for _, step := range []func() error{
+		func() error { return meeting.startSpeakers(clipCtx) },
+		func() error { return meeting.startAttendees(ctx) },
+		meeting.issueServerLinks,
+	} {
+		if err := step(); err != nil {
+			meeting.Close()
+			return nil, err
+		}
+	}
+	return meeting, nil
+}
+
+func (meeting *Meeting) startSpeakers(ctx context.Context) (err error) {
+	start := func(name string, region int) (*daemon.SpeakerAgent, string, error) {
+		agent, link, err := meeting.cluster.StartSpeaker(ctx, name, region, meeting.audit.NewSpeaker(region), meeting.config.Logger)
+		if err == nil {
+			meeting.speakers = append(meeting.speakers, agent)
+		}
+		return agent, link, err
+	}
+	if meeting.user, meeting.Links.Speak, err = start("You", speakRegion); err != nil {
+		return err
+	}
+	for index := range clip.Count {
+		agent, _, err := start(fmt.Sprintf("Speaker %c", 'A'+index), index%len(regionNames))
+		if err != nil {
+			return err
+		}
+		meeting.clips.Go(func() { meeting.playClip(ctx, index, agent) })
+	}
+	return nil
+}
+
+func (meeting *Meeting) startAttendees(ctx context.Context) error {
+	for region, regionName := range regionNames {
+		for index := range attendeesPerRegion {
+			name := fmt.Sprintf("%s-attendee-%d", regionName, index+1)
+			agent, link, err := meeting.cluster.StartAttendee(ctx, name, region, 0, meeting.audit.NewAttendee(name), meeting.config.Logger)
+			if err != nil {
+				return err
+			}
+			meeting.attendees[region] = append(meeting.attendees[region], agent)
+			if region == watchRegion {
+				meeting.viewer, meeting.Links.Watch = agent, link
+			}
+		}
+	}
+	return nil
+}
+
+func (meeting *Meeting) issueServerLinks() error {
+	serverURL := meeting.cluster.Deployment.Regions[watchRegion].Servers[0].URL
+	for role, link := range map[auth.Role]*string{auth.Attendee: &meeting.Links.WatchDirect, auth.Producer: &meeting.Links.Producer} {
+		token, err := meeting.cluster.IssueToken(auth.Claims{Subject: role.String(), Role: role})
+		if err != nil {
+			return err
+		}
+		*link = config.FormatLink(serverURL, token)
+	}
+	return nil
+}
+
+// Run holds the meeting until ctx ends, stops it, and returns what the audit found. It fails early if a
+// server ends by itself.
+func (meeting *Meeting) Run(ctx context.Context) (*Result, error) {
+	ticker := time.NewTicker(checkInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return meeting.finishMeeting(context.WithoutCancel(ctx))
+		case <-ticker.C:
+		}
+		for index, process := range meeting.cluster.Processes {
+			// Outside Linux an interrupt also reaches the servers.
+			if err := process.GetExitError(); err != nil && ctx.Err() == nil {
+				return nil, fmt.Errorf("%s: %w", meeting.cluster.Servers[index].Name, err)
+			}
+		}
+		for region, agents := range meeting.attendees {
+			meeting.audit.CheckEgress(transport.ReadClock(), region, sumTraffic(agents...).ServerBytes)
+		}
+	}
+}
+
+// Close stops every node. It is idempotent.
+func (meeting *Meeting) Close() {
+	meeting.closeOnce.Do(func() {
+		meeting.stopClips()
+		meeting.clips.Wait()
+		var agents sync.WaitGroup
+		for _, agent := range meeting.speakers {
+			agents.Go(agent.Stop)
+		}
+		for _, agent := range slices.Concat(meeting.attendees...) {
+			agents.Go(agent.Stop)
+		}
+		agents.Wait()
+		meeting.cluster.Stop()
+	})
+}

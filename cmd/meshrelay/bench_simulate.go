@@ -30,6 +30,7 @@ func (command *benchSimulateCommand) Run(ctx context.Context, logger *slog.Logge
 	if command.LogNodes != nil {
 		options.Logger = logger
 	}
+	simulator.TuneMemory(options.Plan)
 	printer := simulator.NewProgressPrinter(os.Stderr)
 	options.ReportProgress = func(progress simulator.Progress) {
 		printer.PrintProgress(progress)

@@ -9,7 +9,7 @@ import (
 // ReserveHugePages makes Linux back the next heapBytes of the Go heap with transparent huge pages, where
 // those need madvise. A large simulation is bound by cache and TLB misses. It allocates that much
 // without touching it, marks it and frees it, so no memory becomes resident.
-func ReserveHugePages(heapBytes int) {
+func ReserveHugePages(heapBytes int64) {
 	var system unix.Sysinfo_t
 	if unix.Sysinfo(&system) != nil {
 		return

@@ -3,4 +3,4 @@
 package engine
 
 // ReserveHugePages does nothing on this system.
-func ReserveHugePages(int) {}
+func ReserveHugePages(int64) {}

@@ -15,7 +15,7 @@ const (
 	badSecondLimit = 3
 	// The next level is tried after minQualityHold, and after twice as long each time it fails again
 	// within qualityMemory.
-	minQualityHold = 30 * time.Second
+	minQualityHold = 20 * time.Second
 	maxQualityHold = 8 * time.Minute
 	qualityMemory  = time.Minute
 )

@@ -69,7 +69,9 @@ type Cell struct {
 
 	clients     []*client
 	clientByKey map[[32]byte]*client
-	subscribers []*client
+	// clientsBySubject lists each person's sessions from the oldest.
+	clientsBySubject map[string][]*client
+	subscribers      []*client
 	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
 	unacknowledged, unsent []*client
 	// unmeasured holds the members that wait for their turn to measure their uplink.
@@ -88,7 +90,7 @@ type Cell struct {
 func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell := &Cell{
 		env: env, config: config, now: now, efficiency: 1, nextTick: now.Add(tickInterval),
-		clientByKey: map[[32]byte]*client{}, sites: map[string]*SiteStatistics{},
+		clientByKey: map[[32]byte]*client{}, clientsBySubject: map[string][]*client{}, sites: map[string]*SiteStatistics{},
 	}
 	_, cellCount := cell.getCellIndex(config.Server, config.Shard)
 	cell.budget = rescue.NewBudget(now, config.Settings.Egress.Cap, cellCount)
@@ -155,6 +157,7 @@ func (cell *Cell) runTick() {
 	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount)
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.updateForecast()
+		cell.logState()
 	}
 	if cell.tickCount%ticksPerSummary == 0 && cell.config.PublishSummary != nil {
 		cell.config.PublishSummary(cell.now, binary.AppendVarint(nil, cell.budget.GetSurplus()))

@@ -3,6 +3,7 @@ package cell
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/auth"
@@ -19,6 +20,9 @@ const (
 	clientTimeout = 10 * time.Second
 	// ticksPerSweep is the number of ticks in which every client is checked for a timeout.
 	ticksPerSweep = 4
+	// maxSubjectSessionCount bounds the devices of one person, each of which has a fair share and reports
+	// delivery. A further session replaces the oldest.
+	maxSubjectSessionCount = 4
 	// minStatusInterval bounds the egress that a client's pings cause.
 	minStatusInterval = 20 * time.Millisecond
 )
@@ -42,6 +46,9 @@ type client struct {
 func (cell *Cell) checkAdmission(claims *auth.Claims) error {
 	if claims.Meeting != cell.control.Meeting {
 		return fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, cell.control.Meeting)
+	}
+	if claims.Role == auth.Operator {
+		return errors.New("token has the operator role, expected attendee, speaker or producer")
 	}
 	if cell.control.IsRevoked(claims.Subject) {
 		return errRemoved
@@ -75,6 +82,11 @@ func (handler sessionHandler) HandleEstablished(now clock.Instant, established *
 		attendee.rescueState = previous.rescueState // A new session does not renew the fair share.
 		handler.removeClient(previous, previous.link.Session.GetEndpoint() != established.GetEndpoint())
 	}
+	if sessions := handler.clientsBySubject[attendee.subject]; len(sessions) == maxSubjectSessionCount {
+		attendee.rescueState = sessions[0].rescueState
+		handler.removeClient(sessions[0], sessions[0].link.Session.GetEndpoint() != established.GetEndpoint())
+	}
+	handler.clientsBySubject[attendee.subject] = append(handler.clientsBySubject[attendee.subject], attendee)
 	attendee.link, attendee.index = peerlink.Link{Session: established, LastReceive: now}, len(handler.clients)
 	handler.clients, handler.clientByKey[established.GetRemoteKey()] = append(handler.clients, attendee), attendee
 	handler.enforcePolicy(attendee)
@@ -171,6 +183,11 @@ func (cell *Cell) removeClient(attendee *client, closesStream bool) {
 	cell.clients[len(cell.clients)-1] = nil
 	cell.clients = cell.clients[:len(cell.clients)-1]
 	delete(cell.clientByKey, attendee.link.Session.GetRemoteKey())
+	if sessions := slices.DeleteFunc(cell.clientsBySubject[attendee.subject], func(other *client) bool { return other == attendee }); len(sessions) > 0 {
+		cell.clientsBySubject[attendee.subject] = sessions
+	} else {
+		delete(cell.clientsBySubject, attendee.subject)
+	}
 	if endpoint := attendee.link.Session.GetEndpoint(); endpoint.IsStream && closesStream {
 		cell.env.Network.CloseStream(endpoint)
 	}

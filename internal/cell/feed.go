@@ -94,7 +94,7 @@ func (cell *Cell) countPublished(entry *store.Entry) {
 func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bool) {
 	unsentBytes := cell.getUnsentBytes(attendee)
 	if stripes := attendee.granted & stripe.Manifests; stripes != 0 && unsentBytes < maxUnsentBytes {
-		cell.sendManifest(attendee, record, attendee.getCause(stripes))
+		cell.sendManifest(attendee, record, attendee.getCause(stripes), false)
 	}
 	for index := 0; index < len(cell.items) && unsentBytes < maxUnsentVideoBytes; index++ {
 		if item := &cell.items[index]; item.stripes&attendee.granted != 0 {
@@ -200,7 +200,7 @@ func (cell *Cell) backfillStripes(attendee *client, added stripe.Mask, since clo
 	}
 	if stripes := added & stripe.Manifests; stripes != 0 {
 		for record := range cell.store.IterateRecords(since, clock.Never) {
-			cell.sendManifest(attendee, record, attendee.getCause(stripes))
+			cell.sendManifest(attendee, record, attendee.getCause(stripes), true)
 		}
 	}
 	for key, entry := range cell.store.IterateChunks(added, since) {

@@ -78,6 +78,9 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Report) {
 	endpoint := attendee.link.Session.GetEndpoint()
 	profile := tracker.Profile{Key: attendee.link.Session.GetRemoteKey(), PublicAddress: endpoint.Address, LocalAddress: join.LocalAddress, Reachability: join.Reachability}
+	if local := join.LocalAddress.Addr(); !local.IsPrivate() && local != endpoint.Address.Addr() && !cell.isMapped(local) {
+		profile.LocalAddress = netip.AddrPort{} // Peers must not be made to send to an arbitrary host.
+	}
 	entry := cell.findSubnet(join.LocalAddress.Addr(), endpoint.Address.Addr())
 	if prefix, err := join.LocalAddress.Addr().Prefix(int(join.PrefixBits)); entry.Site == "" && err == nil && prefix.IsValid() && join.Reachability != wire.Open {
 		profile.Site = endpoint.Address.Addr().String() + " " + prefix.String()
@@ -105,11 +108,16 @@ func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Repo
 	}
 }
 
-// findSubnet prefers the entry of the private address, which is more specific than the NAT's.
+func (cell *Cell) isMapped(address netip.Addr) bool {
+	_, isFound := cell.config.Subnets.Lookup(address)
+	return isFound
+}
+
+// findSubnet prefers the entry of the public address, which the attendee cannot forge.
 func (cell *Cell) findSubnet(local, public netip.Addr) subnet.Entry {
-	entry, isFound := cell.config.Subnets.Lookup(local)
+	entry, isFound := cell.config.Subnets.Lookup(public)
 	if !isFound {
-		entry, _ = cell.config.Subnets.Lookup(public)
+		entry, _ = cell.config.Subnets.Lookup(local)
 	}
 	return entry
 }

@@ -15,9 +15,12 @@ import (
 const (
 	// leaseFeeBytes is charged for each new lease, which needs room for at least one chunk.
 	leaseFeeBytes = 1200
-	// minRetryHint is the least retry hint, and shareRetryHint the least after a spent share.
-	minRetryHint   = 25 * time.Millisecond
-	shareRetryHint = 250 * time.Millisecond
+	// A client's retry hint doubles from minRetryHint to maxRetryHint while refusals continue, so that
+	// refusals cannot spend the budget themselves. shareRetryHint is the least after a spent share.
+	minRetryHint      = 25 * time.Millisecond
+	maxRetryHint      = 800 * time.Millisecond
+	maxAudioRetryHint = 200 * time.Millisecond
+	shareRetryHint    = 250 * time.Millisecond
 	// maxAudioAge is the age of a manifest above which none of its audio can be played.
 	maxAudioAge = 600 * time.Millisecond
 )
@@ -26,14 +29,15 @@ const (
 type rescueState struct {
 	// share pays for video, and manifestShare for manifests that the client has been sent before.
 	share, manifestShare rescue.Share
-	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been sent.
+	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been rescued.
 	servedManifests uint64
 	newestServed    uint32
 	// refusalExpiry is the end of the last retry hint. No further refusal is sent before it.
 	refusalExpiry clock.Instant
+	retryHint     time.Duration
 }
 
-// markServed reports whether the manifest with serial is sent to the client for the first time.
+// markServed reports whether the manifest with serial is rescued for the first time.
 func (state *rescueState) markServed(serial uint32) (isFirst bool) {
 	if advance := int32(serial - state.newestServed); advance > 0 || state.servedManifests == 0 {
 		state.servedManifests, state.newestServed = state.servedManifests<<uint32(advance), serial
@@ -44,14 +48,20 @@ func (state *rescueState) markServed(serial uint32) (isFirst bool) {
 	return isFirst
 }
 
-// sendManifest sends each manifest once outside the fair share, so audio never competes with the
-// client's own video. It reports whether it sent the manifest.
-func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wire.Cause) bool {
-	wireBytes := peerlink.GetWireBytes(record.GetItem(), record.Encoded)
-	if !cell.budget.CanSpend(cell.now, rescue.AudioPriority, wireBytes) {
+// sendManifest reports whether the budget paid for the manifest. A manifest's first push and its first
+// request are outside the fair share; with isExtra, it is charged.
+func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wire.Cause, isExtra bool) bool {
+	wireBytes, priority := peerlink.GetWireBytes(record.GetItem(), record.Encoded), rescue.AudioPriority
+	if cause == wire.SeedCause && !isExtra {
+		priority = rescue.ControlPriority
+	}
+	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {
 		return false
 	}
-	if !attendee.markServed(record.Serial) && !attendee.manifestShare.Spend(cell.now, wireBytes, 1) {
+	if cause == wire.RequestCause {
+		isExtra = !attendee.markServed(record.Serial)
+	}
+	if isExtra && !attendee.manifestShare.Spend(cell.now, wireBytes, 1) {
 		return false
 	}
 	cell.sendItem(attendee, record.GetItem(), record.Encoded, cause)
@@ -61,7 +71,7 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 func (cell *Cell) rescueManifests(attendee *client, request wire.ManifestRequest) {
 	refusal, sentCount := wire.Refusal{Reason: wire.Unavailable, Stripes: stripe.GetMask(stripe.Base)}, 0
 	for record := range cell.store.IterateRecords(max(request.Start, cell.region.ToRegionTime(cell.now).Add(-maxAudioAge)), request.End) {
-		if cell.getUnsentBytes(attendee) < maxUnsentBytes && cell.sendManifest(attendee, record, wire.RequestCause) {
+		if cell.getUnsentBytes(attendee) < maxUnsentBytes && cell.sendManifest(attendee, record, wire.RequestCause, false) {
 			sentCount++
 		} else {
 			refusal.Reason = wire.OverBudget
@@ -94,7 +104,7 @@ func (cell *Cell) handleNack(attendee *client, nack wire.Nack) {
 		if !item.IsManifest() {
 			cell.rescueChunk(attendee, item.GetKey(), wire.ResendCause)
 		} else if record := cell.store.FindRecord(item); record != nil {
-			cell.sendManifest(attendee, record, wire.ResendCause)
+			cell.sendManifest(attendee, record, wire.ResendCause, true)
 		}
 	}
 }
@@ -132,10 +142,19 @@ func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
 		return
 	}
 	refusal.RetryAfter = minRetryHint
+	if refusal.Reason != wire.Unavailable {
+		if attendee.retryHint = min(2*attendee.retryHint, maxRetryHint); cell.now.Sub(attendee.refusalExpiry) > 2*maxRetryHint {
+			attendee.retryHint = 0
+		}
+		attendee.retryHint = max(attendee.retryHint, minRetryHint)
+		refusal.RetryAfter = attendee.retryHint
+	}
 	switch {
+	case refusal.Stripes.Contains(stripe.Base):
+		refusal.RetryAfter = min(refusal.RetryAfter, maxAudioRetryHint)
 	case refusal.Reason == wire.OverShare:
-		refusal.RetryAfter = shareRetryHint
-	case refusal.Reason == wire.OverBudget && refusal.Stripes != stripe.GetMask(stripe.Base):
+		refusal.RetryAfter = max(refusal.RetryAfter, shareRetryHint)
+	case refusal.Reason == wire.OverBudget:
 		refusal.RetryAfter += cell.budget.GetWait(rescue.LeafRescuePriority)
 	}
 	attendee.refusalExpiry = cell.now.Add(min(refusal.RetryAfter, 4*minRetryHint))

@@ -2,6 +2,8 @@ package cell
 
 import (
 	"cmp"
+	"context"
+	"log/slog"
 	"slices"
 
 	"example.com/meshrelay/internal/clock"
@@ -136,4 +138,13 @@ func (cell *Cell) GetStatistics(clock.Instant) Statistics {
 	}
 	slices.SortFunc(statistics.Sites, func(left, right SiteStatistics) int { return cmp.Compare(left.Name, right.Name) })
 	return statistics
+}
+
+// logState describes the plan and the budget at the debug level.
+func (cell *Cell) logState() {
+	if !cell.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
+		return
+	}
+	cell.env.Logger.Debug("cell state", "topology", cell.tracker.GetTopology(), "delivered_rate", int(cell.deliveredRate), "allowed_rate", int(cell.budget.GetRate()),
+		"forecast_rate", int(cell.getForecastAllowance()), "planned_rate", int(cell.tracker.GetServerLoad()), "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
 }

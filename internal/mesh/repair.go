@@ -89,7 +89,8 @@ func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
 }
 
 func (mesh *Mesh) noteLateChunk(entry *store.Entry) {
-	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge {
+	supplier := mesh.stripes[entry.Stripes.GetFirst()].supplier
+	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && (supplier == nil || supplier.starving&entry.Stripes == 0) {
 		mesh.counters.LateChunks++
 	}
 }
@@ -182,14 +183,18 @@ func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {
 		return
 	}
 	if entry := mesh.store.FindEntry(refusal.Key); entry != nil && entry.Stripes != 0 && refusal.Reason != wire.Unavailable {
-		for class := mesh.store.Layout.GetClass(entry.Stripes.GetFirst()); class < stripe.LevelCount; class++ {
-			mesh.repair.retryTimes[class] = retryTime
+		refusal.Stripes = entry.Stripes
+	}
+	if refusal.Stripes == 0 {
+		return
+	}
+	// What the server refuses for one class, it also refuses for the lower ones.
+	for class := mesh.store.Layout.GetClass(refusal.Stripes.GetFirst()); class < stripe.LevelCount; class++ {
+		if mesh.repair.retryTimes[class] = retryTime; refusal.Reason == wire.Unavailable {
+			break
 		}
 	}
-	if refusal.Stripes.Contains(stripe.Base) {
-		mesh.repair.retryTimes[stripe.AudioLevel] = retryTime
-	}
-	if leases := refusal.Stripes &^ stripe.Manifests; leases != 0 {
+	if leases := refusal.Stripes &^ stripe.Manifests; leases != 0 && refusal.Key == 0 {
 		for index := range leases.IterateIndices() {
 			mesh.stripes[index].leaseRetryTime = retryTime
 		}

@@ -89,10 +89,9 @@ func (mesh *Mesh) assignStripes(directive *wire.Directive) {
 		if state.supplier != nil && state.hasDelivered && !state.isFaulty && state.supplier != supplier {
 			state.previous = state.supplier
 		}
-		isStartingAudio := index == stripe.Base && !mesh.trackedStripes.Contains(index)
 		*state = stripeState{
 			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag,
-			isLeased: state.isLeased || state.planned == wire.ServerSupplier || isStartingAudio, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
+			isLeased: state.isLeased || state.planned == wire.ServerSupplier, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
 		}
 		if state.previous == supplier {
 			state.previous = nil
@@ -128,7 +127,7 @@ func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpe
 // confirmSupplier merges the stripe back: its planned supplier delivers, so the other sources are dropped.
 func (mesh *Mesh) confirmSupplier(index int) {
 	state := &mesh.stripes[index]
-	if state.isFaulty && state.faultReason != wire.SilentFault {
+	if state.isFaulty && state.faultReason != wire.SilentFault && state.faultReason != wire.StarvedFault {
 		return
 	}
 	state.hasDelivered, state.isLeased, state.isFaulty, state.previous = true, false, false, nil
@@ -263,11 +262,11 @@ func (mesh *Mesh) superviseStart(index int) {
 // superviseFlow leases a stripe whose neighbor has stopped delivering, and reports the neighbor if that lasts.
 func (mesh *Mesh) superviseFlow(index int) {
 	state, supplier := &mesh.stripes[index], mesh.stripes[index].supplier
-	isStalled, reportDelay := true, faultDelay
+	isStalled, reportDelay, reason := true, faultDelay, wire.SilentFault
 	if supplier != nil && mesh.GetSilence(supplier) <= silenceTimeout {
 		timeout := stallTimeout
 		if supplier.starving.Contains(index) {
-			timeout, reportDelay = stallTimeout+starvingAllowance, starvingFaultDelay
+			timeout, reportDelay, reason = stallTimeout+starvingAllowance, starvingFaultDelay, wire.StarvedFault
 		}
 		isStalled = mesh.getDelay(state) > timeout
 	}
@@ -279,7 +278,7 @@ func (mesh *Mesh) superviseFlow(index int) {
 	}
 	state.isLeased = state.isLeased || mesh.needsLease(index)
 	if !state.isFaulty && mesh.now.Sub(state.stallTime) >= reportDelay {
-		mesh.markFaulty(index, wire.SilentFault)
+		mesh.markFaulty(index, reason)
 	}
 }
 

@@ -21,7 +21,7 @@ const (
 	// for the depth alone.
 	capUsage   = 0.88
 	floorUsage = 0.9
-	// videoBlockDuration is how long no video is sent after audio or control could not be paid for.
+	// videoBlockDuration is how long no video but seeds is sent after audio or control could not be paid for.
 	videoBlockDuration = 150 * time.Millisecond
 )
 
@@ -30,8 +30,11 @@ type Priority uint8
 
 // The priorities.
 const (
-	// AudioPriority also covers control messages.
-	AudioPriority Priority = iota
+	// ControlPriority covers control messages and the audio that the mesh passes on. Without either, every
+	// attendee would turn to the server, so a flood of audio rescues must not displace them.
+	ControlPriority Priority = iota
+	// AudioPriority is the audio of one attendee.
+	AudioPriority
 	// SeedPriority is video that the mesh passes on.
 	SeedPriority
 	// PicturePriority is the active speaker's thumbnail, the last picture of an attendee.
@@ -48,7 +51,7 @@ const (
 )
 
 // reserves is the fraction of the bucket that each priority leaves to the higher ones.
-var reserves = [priorityCount]float64{0, 0.12, 0.16, 0.22, 0.3, 0.38, 0.7}
+var reserves = [priorityCount]float64{0, 0.08, 0.14, 0.2, 0.3, 0.36, 0.42, 0.7}
 
 // Budget is one cell's token bucket, in wire bytes.
 type Budget struct {
@@ -131,8 +134,8 @@ func (budget *Budget) GetRate() float64 { return budget.rate }
 func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount int) bool {
 	budget.refill(now)
 	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.getDepth()
-	if priority != AudioPriority {
-		return hasTokens && now >= budget.videoBlockedUntil
+	if priority > AudioPriority {
+		return hasTokens && (priority == SeedPriority || now >= budget.videoBlockedUntil)
 	}
 	if !hasTokens {
 		budget.videoBlockedUntil = now.Add(videoBlockDuration)
@@ -142,7 +145,7 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 
 // Spend takes byteCount tokens, or takes none and returns false if the bucket holds fewer.
 func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
-	if !budget.CanSpend(now, AudioPriority, byteCount) {
+	if !budget.CanSpend(now, ControlPriority, byteCount) {
 		return false
 	}
 	budget.tokens -= float64(byteCount)

@@ -95,7 +95,7 @@ func (tracker *Tracker) blameSupplier(supplier, blamer *Member, fault wire.Fault
 	}
 	supplier.leavePool()
 	record := &supplier.reputation
-	if fault.Reason == wire.ShedFault {
+	if fault.Reason == wire.ShedFault || fault.Reason == wire.StarvedFault {
 		return
 	}
 	if tracker.now.Sub(record.firstBlame) > blameWindow {

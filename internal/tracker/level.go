@@ -91,7 +91,9 @@ func (tracker *Tracker) abandonNode(own *node) {
 	if !tracker.layout.GetLevelStripes(member.level).Contains(own.tree.index) {
 		return
 	}
-	member.promotionTime, member.promotionHold = tracker.now.Add(member.promotionHold), min(3*member.promotionHold, maxPromotionHold)
+	if tracker.now >= member.promotionTime {
+		member.promotionTime, member.promotionHold = tracker.now.Add(member.promotionHold), min(3*member.promotionHold, maxPromotionHold)
+	}
 	tracker.setLevel(member, own.tree.class-1)
 }
 
@@ -158,7 +160,7 @@ func (tracker *Tracker) placeOnServer(own *node, canPreempt bool) bool {
 	for victimCount := 0; tracker.GetServerLoad()+float64(own.tree.cost) > tracker.serverShare*tracker.allowance; victimCount++ {
 		victim := tracker.findCheapestServerNode()
 		if canPreempt && tracker.canPreempt && victimCount < maxVictimCount && victim != nil && victim.getServerValue() < own.getServerValue() && victim.member != own.member {
-			tracker.abandonNode(victim)
+			tracker.orphanNode(victim)
 		} else if own.tree.index == stripe.Base && canPreempt {
 			break
 		} else {
@@ -186,13 +188,13 @@ func (tracker *Tracker) findCheapestServerNode() *node {
 	return cheapest
 }
 
-// shedServerLoad demotes members when the allowance has shrunk below the plan.
+// shedServerLoad takes members off the server when the allowance has shrunk below the plan.
 func (tracker *Tracker) shedServerLoad() {
 	for tracker.GetServerLoad() > sheddingShare*tracker.allowance {
 		victim := tracker.findCheapestServerNode()
 		if victim == nil {
 			return
 		}
-		tracker.abandonNode(victim)
+		tracker.orphanNode(victim)
 	}
 }

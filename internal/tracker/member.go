@@ -17,6 +17,9 @@ const (
 	serverAccessDelay = 4 * time.Millisecond
 	// reportTimeout is how long after its last report a member is still chosen as a new supplier.
 	reportTimeout = 1500 * time.Millisecond
+	// joinTimeout is how long a new member may wait for a position. When many join at once, the relays
+	// that they need are among them, and usable as soon as their uplinks are measured.
+	joinTimeout = 1100 * time.Millisecond
 )
 
 // Profile is what the cell knows of an attendee when it joins.
@@ -40,8 +43,8 @@ type Member struct {
 	site    *site
 	nodes   []node
 	// accessDelay is the member's part of the delay of a hop.
-	accessDelay time.Duration
-	lastReport  clock.Instant
+	accessDelay          time.Duration
+	joinTime, lastReport clock.Instant
 	// uplinkRate is 0 until measured. All rates are in bytes per second.
 	uplinkRate, uploadLimit int
 	// capacity is what may be booked for members outside the site, and spare what no quota holds.
@@ -96,6 +99,10 @@ func (member *Member) isAvailable(now clock.Instant) bool {
 	return member.CanSupply() && now >= member.reputation.suspendedUntil && now.Sub(member.lastReport) < reportTimeout
 }
 
+func (tracker *Tracker) isNew(member *Member) bool {
+	return tracker.now.Sub(member.joinTime) < joinTimeout && member.profile.Reachability != wire.Blocked
+}
+
 func (member *Member) sharesSite(other *Member) bool {
 	return member.site != nil && member.site == other.site
 }
@@ -121,7 +128,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 	tracker.now = now
 	member := &Member{
 		Owner: owner, id: wire.GetPeerID(profile.Key), profile: profile, nodes: make([]node, len(tracker.trees)),
-		accessDelay: defaultAccessDelay, index: len(tracker.members), promotionHold: minPromotionHold,
+		joinTime: now, accessDelay: defaultAccessDelay, index: len(tracker.members), promotionHold: minPromotionHold,
 	}
 	for index := range member.nodes {
 		member.nodes[index] = newNode(member, &tracker.trees[index])

@@ -46,6 +46,9 @@ func (tracker *Tracker) placeNode(own *node) bool {
 		if tracker.placeOnPeer(own, time.Duration(float64(limit)*lagRelaxation)) || tracker.reclaimUpload(own) && tracker.placeOnPeer(own, limit) {
 			return true
 		}
+		if tracker.isNew(member) && own.weight == 1 {
+			return false
+		}
 	}
 	return tracker.placeOnServer(own, true) || tracker.placeUnderRelay(own, time.Duration(float64(limit)*lagRelaxation))
 }

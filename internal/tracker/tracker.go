@@ -57,11 +57,12 @@ type Tracker struct {
 	canPreempt  bool
 	serverShare float64
 
-	pending    []*node
-	changed    []*Member
-	adoptions  adoptions
-	visitIndex int
-	faults     [wire.FaultReasonCount]uint64
+	// deferred holds the nodes of new members that found no supplier, until the next tick.
+	pending, deferred []*node
+	changed           []*Member
+	adoptions         adoptions
+	visitIndex        int
+	faults            [wire.FaultReasonCount]uint64
 }
 
 // New returns a tracker without members.
@@ -102,6 +103,11 @@ func (tracker *Tracker) Tick(now clock.Instant, allowance float64) {
 	tracker.updateUtilization()
 	tracker.expireAdoptions()
 	tracker.shedServerLoad()
+	for _, waiting := range tracker.deferred {
+		tracker.enqueueNode(waiting)
+	}
+	tracker.deferred = nil
+	tracker.settle()
 	tracker.visitMembers()
 	tracker.settle()
 }
@@ -111,7 +117,12 @@ func (tracker *Tracker) settle() {
 	for index := 0; index < len(tracker.pending); index++ {
 		pending := tracker.pending[index]
 		pending.isPending = false
-		if pending.parent == nil && pending.isNeeded() && !tracker.placeNode(pending) {
+		switch {
+		case pending.parent != nil || !pending.isNeeded() || tracker.placeNode(pending):
+		case tracker.isNew(pending.member) && len(pending.children) == 0:
+			tracker.setQuota(pending, 0)
+			tracker.deferred = append(tracker.deferred, pending)
+		default:
 			tracker.abandonNode(pending)
 		}
 	}

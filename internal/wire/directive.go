@@ -118,9 +118,11 @@ const (
 	SlowFault
 	// ShedFault means that it withdrew the stripes or left.
 	ShedFault
+	// StarvedFault means that it has been waiting for its own supplier for too long.
+	StarvedFault
 	// CorruptFault means that it sent a chunk or manifest that failed verification.
 	CorruptFault
-	FaultReasonCount = 5
+	FaultReasonCount = 6
 )
 
 // Fault asks the tracker to replace Supplier on Stripes. It is repeated until a Directive does.

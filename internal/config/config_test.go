@@ -22,7 +22,7 @@ import (
 
 var testHosts = config.HostList{
 	Meeting: "q1", CellCount: 2, UDPPort: 7400,
-	Regions: []string{"europe=a.example@192.0.2.1, b.example@192.0.2.2", "lab=127.0.0.1;127.0.0.1"},
+	Regions: []string{"europe=a.example@203.0.113.1, b.example@203.0.113.2", "lab=127.0.0.1;127.0.0.1"},
 }
 
 func newCluster(tb testing.TB) *config.Cluster {
@@ -136,10 +136,10 @@ func TestErrorsNameTheFileTheLineAndTheCause(t *testing.T) {
 		{"deployment.yaml", `authority_key: .*`, "authority_key: abc", "authority_key: key of 3 characters is invalid"},
 		{"deployment.yaml", `name: lab-1`, "name: EUROPE-1", `regions.1.servers.0.name is "EUROPE-1" like regions.0.servers.0.name`},
 		{"deployment.yaml", `url: .*`, "url: a.example", `regions.0.servers.0.url is "a.example", expected https://HOST[:PORT]`},
-		{"deployment.yaml", `ingest_address: .*`, "ingest_address: 192.0.2.1", `regions.0.servers.0.ingest_address: address is "192.0.2.1", expected IP:PORT`},
+		{"deployment.yaml", `ingest_address: .*`, "ingest_address: 203.0.113.1", `regions.0.servers.0.ingest_address: address is "203.0.113.1", expected IP:PORT`},
 		{"deployment.yaml", `ingest_address: .*`, "ingest_address: 0.0.0.0:1", `regions.0.servers.0.ingest_address is "0.0.0.0:1"`},
 		{"deployment.yaml", `cell_addresses: .*`, "cell_addresses: []", "regions.0.servers.0.cell_addresses has 0 entries, expected 1 to 64"},
-		{"deployment.yaml", `cell_addresses: .*`, "cell_addresses: ['192.0.2.1:7400']", `regions.0.servers.0.cell_addresses.0 is "192.0.2.1:7400" like`},
+		{"deployment.yaml", `cell_addresses: .*`, "cell_addresses: ['203.0.113.1:7400']", `regions.0.servers.0.cell_addresses.0 is "203.0.113.1:7400" like`},
 		{"deployment.yaml", `#settings:`, "settings: {playout: {delay: 9s}}", "settings.playout.delay is 9s, expected"},
 		{"deployment.yaml", `#settings:`, "settings: {playout: {dealy: 1s}}", `settings.playout: unknown key "dealy"`},
 		{serverFile, `name: .*`, "name: asia-1", `name is "asia-1", expected the name of a server`},
@@ -147,7 +147,7 @@ func TestErrorsNameTheFileTheLineAndTheCause(t *testing.T) {
 		{serverFile, `http: ""`, "http: 443", `listen.http is "443", expected [HOST]:PORT`},
 		{serverFile, `cells: .*`, "cells: ['0.0.0.0:1']", "listen.cells has 1 entries, expected none or 2"},
 		{serverFile, `tls:\n.*`, "tls:", "tls has only one of certificate_file and key_file"},
-		{serverFile, `server_addresses: .*`, "server_addresses: {asia-1: '192.0.2.9:1'}", "server_addresses.asia-1 is invalid"},
+		{serverFile, `server_addresses: .*`, "server_addresses: {asia-1: '203.0.113.9:1'}", "server_addresses.asia-1 is invalid"},
 		{keyFile, `static_private_key: .*`, "static_private_key: " + strings.Repeat("B", 42) + "A=", "static_private_key does not belong to the public key"},
 		{keyFile, `signing_private_key: .*`, "signing_private_key: " + strings.Repeat("B", 42) + "A=", "signing_private_key does not belong to the public key"},
 		{"agent.yaml", `listen_http: .*`, "listen_http: 0.0.0.0:80", `listen_http is "0.0.0.0:80", expected a loopback address`},
@@ -182,10 +182,10 @@ func TestHostListErrorsNameTheEntry(t *testing.T) {
 	for entry, expected := range map[string]string{
 		"europe":                     `region is "europe", expected REGION=HOST`,
 		"europe=":                    "regions.0.servers has 0 entries",
-		"north america=192.0.2.1":    `regions.0.name is "north america"`,
+		"north america=203.0.113.1":  `regions.0.name is "north america"`,
 		"europe=https://a.example":   "without a scheme or port",
 		"europe=a.example@b.example": "expected NAME, IP or NAME@IP",
-		"europe=" + strings.Repeat("192.0.2.1,", 9): "has 9 entries, expected 1 to 8",
+		"europe=" + strings.Repeat("203.0.113.1,", 9): "has 9 entries, expected 1 to 8",
 	} {
 		hosts := testHosts
 		hosts.Regions = []string{entry}

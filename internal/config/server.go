@@ -25,7 +25,7 @@ type Server struct {
 	DeploymentFile  string                    `yaml:"deployment_file" comment:"The deployment, which all servers share."`
 	KeyFile         string                    `yaml:"key_file" comment:"This server's secret keys."`
 	DataDirectory   string                    `yaml:"data_directory" comment:"Holds the recording and control state of every meeting."`
-	Listen          Listen                    `yaml:"listen" comment:"Local addresses. An empty one uses the port that the deployment file advertises, on all local addresses. Set them behind a port forward, or on a host with several addresses."`
+	Listen          Listen                    `yaml:"listen" comment:"Local addresses. An empty one uses the advertised port: for UDP on the advertised IP address if this host has it, and otherwise on all addresses. Set them behind a port forward."`
 	TLS             TLS                       `yaml:"tls" comment:"Certificate for the host name of the server's https URL, in PEM. A renewed file is read without a restart. Leave both empty for an http URL, or behind a proxy that terminates TLS."`
 	ServerAddresses map[string]netip.AddrPort `yaml:"server_addresses" comment:"Server name to IP:PORT, where this server reaches another at an address other than its ingest_address, as over a private backbone."`
 	StartLive       bool                      `yaml:"start_live" comment:"If true, the meeting is live from the start with every speaker on stage, and needs no producer."`
@@ -95,7 +95,7 @@ func LoadServer(path string) (*LoadedServer, error) {
 	if err != nil {
 		return nil, err
 	}
-	loaded.Listen.applyDefaults(loaded.Deployment.GetServer(loaded.ID))
+	loaded.Listen.applyDefaults(loaded.Deployment.GetServer(loaded.ID), len(loaded.ServerAddresses) > 0)
 	return loaded, nil
 }
 
@@ -145,11 +145,22 @@ func checkListenAddress(keyPath, text string) error {
 	return nil
 }
 
-// applyDefaults derives each empty address from the advertised one. A server that is advertised on
-// loopback listens only there.
-func (listen *Listen) applyDefaults(advertised *deployment.Server) {
+// isLocalAddress reports whether an interface of this host has ip.
+func isLocalAddress(ip netip.Addr) bool {
+	addresses, _ := net.InterfaceAddrs() // After a failure, the server listens on all addresses.
+	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		prefix, err := netip.ParsePrefix(address.String())
+		return err == nil && prefix.Addr() == ip
+	})
+}
+
+// applyDefaults derives each empty address from the advertised one. A UDP port is bound to its
+// advertised IP address if the host has it, since a socket on all addresses may reply from another,
+// which NATs and sessions discard. With a private backbone, the ingest port needs all addresses.
+func (listen *Listen) applyDefaults(advertised *deployment.Server, hasPrivateBackbone bool) {
 	deriveAddress := func(address netip.AddrPort) netip.AddrPort {
-		if address.Addr().IsLoopback() {
+		needsAllAddresses := hasPrivateBackbone && address == advertised.IngestAddress
+		if address.Addr().IsLoopback() || isLocalAddress(address.Addr()) && !needsAllAddresses {
 			return address
 		}
 		return netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())

@@ -20,7 +20,7 @@ func TestAttendeesConnectThroughRealNATs(t *testing.T) {
 		{symmetricAccess, [2]access{openAccess, symmetricAccess}, true},
 		{openAccess, [2]access{symmetricAccess, sharedAccess}, true},
 		{openAccess, [2]access{coneAccess, symmetricAccess}, false},
-		{blockedAccess, [2]access{openAccess, blockedAccess}, false},
+		{coneAccess, [2]access{openAccess, blockedAccess}, false},
 	} {
 		t.Run(fmt.Sprintf("%s and %s", testCase.attendees[0], testCase.attendees[1]), func(t *testing.T) {
 			t.Parallel()

@@ -137,21 +137,20 @@ func newSimulation(options Options) (*Simulation, error) {
 		linkConfig.Hosts = append(linkConfig.Hosts, linkConfig.Hosts[run.GetSpeakerHost(speaker)])
 	}
 	network := link.NewNetwork(linkConfig)
-	engineConfig := computeLookahead(run.Scenario, linkConfig)
-	engineConfig.Network = network
+	epoch := computeEpoch(run.Scenario)
 	simulation := &Simulation{
-		options: options, network: network, engine: engine.New(engineConfig), meeting: meeting,
+		options: options, network: network, engine: engine.New(network, len(run.Scenario.Regions), epoch), meeting: meeting,
 		credentials: provision.New(run, network, standin.Suite{}, startWallTime),
 		meters:      meter.NewTable(run, options.SpareSpeakers...), nodes: make([]Node, len(linkConfig.Hosts)),
 	}
 	for region := range run.Scenario.Regions {
-		for _, hosts := range splitRegion(linkConfig.Hosts, region, getShardAttendees(run)) {
-			if err := simulation.addShard(region, hosts); err != nil {
+		for _, group := range splitRegion(run, linkConfig.Hosts, region) {
+			if err := simulation.addShard(region, group); err != nil {
 				return nil, err
 			}
 		}
 	}
-	simulation.scheduleScript(engineConfig.Epoch)
+	simulation.scheduleScript(epoch)
 	for _, fault := range options.Faults {
 		simulation.engine.ScheduleAction(fault.At, func(time.Duration) { fault.Apply(simulation) })
 	}
@@ -161,13 +160,13 @@ func newSimulation(options Options) (*Simulation, error) {
 	return simulation, nil
 }
 
-func (simulation *Simulation) addShard(region int, hosts []int) error {
+func (simulation *Simulation) addShard(region int, group hostGroup) error {
 	added := &shard{}
 	added.checker = simulation.meeting.NewShard(func() time.Duration { return added.GetTime() }, true)
 	added.observer = simulation.meters.NewObserver(added.checker)
-	added.Shard = simulation.engine.AddShard(region, hosts, added.observer)
+	added.Shard = simulation.engine.AddShard(region, group.hosts, group.lookahead, added.observer)
 	simulation.shards = append(simulation.shards, added)
-	for _, host := range hosts {
+	for _, host := range group.hosts {
 		if err := simulation.initializeNode(host, added); err != nil {
 			return err
 		}

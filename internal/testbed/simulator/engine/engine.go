@@ -1,9 +1,12 @@
 // Package engine is a parallel, deterministic discrete-event scheduler for hosts on the link model.
 //
-// Hosts are split into shards. The shards of a region advance together in windows no longer than the
-// least delay between two of them, so no packet sent in a window is due in it. Regions advance
-// independently for an epoch, which is no longer than the least backbone delay. Between epochs, one
-// goroutine moves the packets between regions and runs the barrier actions, which may touch any shard.
+// Hosts are split into shards. A shard's lookahead is the least delay of a packet from another shard of
+// its region. When all of those have reached a time, the shard can therefore run up to that time plus
+// its lookahead. A region advances in windows of its least lookahead, and a shard with a longer one runs
+// only in some of them. Regions advance independently for an epoch, which is no longer than the least
+// backbone delay. Between epochs, one goroutine moves the packets between regions and runs the barrier
+// actions, which may touch any shard.
+//
 // The order of events depends on the shards and windows, and not on the number of workers.
 package engine
 
@@ -24,28 +27,18 @@ const MinLookahead = 250 * time.Microsecond
 
 const cacheLineBytes = 64
 
-// Config describes how far shards may run ahead of each other.
-type Config struct {
-	Network *link.Network
-	// Windows has, for each region, the least delay between two hosts in different shards.
-	Windows []time.Duration
-	// Epoch is the least delay between two regions.
-	Epoch time.Duration
-}
-
 type region struct {
 	window time.Duration
 	shards []*Shard
-	// outboxes[parity][sender][receiver] holds the packets between two shards. Receivers read one parity
-	// while senders write the other.
+	// outboxes[parity][sender][receiver] holds the packets between two shards. Senders write the parity
+	// in parities[receiver], which flips before the receiver runs and empties the other one.
 	outboxes [2][][][]transit
-	parity   int
-	// windowEnd opens a window when it is stored. A shard is ready while its claimedEnd is less.
-	windowEnd atomic.Int64
-	_         [cacheLineBytes]byte
-	// offeredCount counts the shards that idle workers have tried to take in the current window.
-	offeredCount, finishedCount atomic.Int32
-	_                           [cacheLineBytes]byte
+	parities []uint8
+	_        [cacheLineBytes]byte
+	// offeredCount counts the shards that idle workers have tried to take in the current window, and
+	// runningCount those that have not finished it.
+	offeredCount, runningCount atomic.Int32
+	_                          [cacheLineBytes]byte
 }
 
 type barrierAction struct {
@@ -66,20 +59,25 @@ type Engine struct {
 	epochEnd, end time.Duration
 }
 
-// New returns an engine without shards.
-func New(config Config) *Engine {
-	engine := &Engine{network: config.Network, epoch: max(config.Epoch, MinLookahead)}
-	for _, window := range config.Windows {
-		engine.regions = append(engine.regions, &region{window: max(window, MinLookahead)})
+// New returns an engine without shards. epoch is the least delay between two regions.
+func New(network *link.Network, regionCount int, epoch time.Duration) *Engine {
+	engine := &Engine{network: network, epoch: max(epoch, MinLookahead)}
+	for range regionCount {
+		engine.regions = append(engine.regions, &region{window: engine.epoch})
 	}
 	return engine
 }
 
 // AddShard adds a shard of hosts to a region. Workers start a region's shards in the order of these
-// calls, so the busiest should come first. Every host must be in exactly one shard before Run.
-func (engine *Engine) AddShard(regionIndex int, hosts []int, observer link.Observer) *Shard {
+// calls, so the busiest should come first. Before Run, every host must be in exactly one shard and every
+// region must have a shard.
+func (engine *Engine) AddShard(regionIndex int, hosts []int, lookahead time.Duration, observer link.Observer) *Shard {
 	region := engine.regions[regionIndex]
-	shard := &Shard{engine: engine, region: region, location: hostLocation{region: uint16(regionIndex), shard: uint16(len(region.shards))}}
+	shard := &Shard{
+		engine: engine, region: region, lookahead: max(lookahead, MinLookahead),
+		location: hostLocation{region: uint16(regionIndex), shard: uint16(len(region.shards))},
+	}
+	region.window = min(region.window, shard.lookahead)
 	shard.calendar.prefetchEvents = shard.prefetchEvents
 	shard.emulator = engine.network.NewEmulator(shard, observer)
 	region.shards = append(region.shards, shard)
@@ -105,10 +103,7 @@ func (engine *Engine) ScheduleAction(at time.Duration, action func(now time.Dura
 func (engine *Engine) Run(ctx context.Context, end time.Duration, workerCount int) error {
 	engine.end = end
 	shardCount := 0
-	for index, region := range engine.regions {
-		if len(region.shards) == 0 {
-			engine.AddShard(index, nil, nil)
-		}
+	for _, region := range engine.regions {
 		region.allocateOutboxes()
 		shardCount += len(region.shards)
 	}
@@ -129,9 +124,7 @@ func (region *region) allocateOutboxes() {
 			region.outboxes[parity] = append(region.outboxes[parity], make([][]transit, len(region.shards)))
 		}
 	}
-	for index, shard := range region.shards {
-		shard.outgoing = region.outboxes[region.parity][index]
-	}
+	region.parities = make([]uint8, len(region.shards))
 }
 
 // runBarrier runs the due actions, moves the packets between regions and selects the next epoch's end.

@@ -48,7 +48,7 @@ func (forwarder *forwarder) ReceivePacket(now time.Duration, _ uint16, _ node.En
 	}
 }
 
-// newBroadcast builds two regions of hosts. Host 0 publishes into random trees that span both.
+// newBroadcast builds two regions of hosts, sorted by delay. Host 0 publishes into random trees that span both.
 func newBroadcast(hostCount, shardHostCount int) (*engine.Engine, []forwarder) {
 	random, backbone := rand.New(rand.NewPCG(1, 1)), link.Backbone{Delay: backboneDelay}
 	config := link.Config{Seed: 1, Backbone: [][]link.Backbone{{{}, backbone}, {backbone, {}}}}
@@ -56,11 +56,11 @@ func newBroadcast(hostCount, shardHostCount int) (*engine.Engine, []forwarder) {
 		config.Hosts = append(config.Hosts, link.HostConfig{
 			Region: 2 * index / hostCount, Site: link.NoSite,
 			Position: link.Position{X: time.Duration(random.Int64N(10e6)), Y: time.Duration(random.Int64N(10e6))},
-			Access:   link.Access{Uplink: 50e6, Downlink: 100e6, Delay: accessDelay, Jitter: 2 * time.Millisecond, Loss: 0.002, Queue: 50 * time.Millisecond},
+			Access:   link.Access{Uplink: 50e6, Downlink: 100e6, Delay: accessDelay << (8 * index / hostCount % 4), Jitter: 2 * time.Millisecond, Loss: 0.002, Queue: 50 * time.Millisecond},
 		})
 	}
 	network, forwarders := link.NewNetwork(config), make([]forwarder, hostCount)
-	simulation := engine.New(engine.Config{Network: network, Windows: []time.Duration{2 * accessDelay, 2 * accessDelay}, Epoch: backboneDelay})
+	simulation := engine.New(network, 2, backboneDelay)
 	indexes := make([]int, hostCount)
 	for index := range indexes {
 		indexes[index] = index
@@ -68,7 +68,7 @@ func newBroadcast(hostCount, shardHostCount int) (*engine.Engine, []forwarder) {
 	var shards []*engine.Shard
 	for region, regionHosts := range [][]int{indexes[:hostCount/2], indexes[hostCount/2:]} {
 		for hosts := range slices.Chunk(regionHosts, shardHostCount) {
-			shards = append(shards, simulation.AddShard(region, hosts, nullObserver{}))
+			shards = append(shards, simulation.AddShard(region, hosts, accessDelay+config.Hosts[hosts[0]].Access.Delay, nullObserver{}))
 			for _, index := range hosts {
 				forwarders[index].host = shards[len(shards)-1].GetEmulator().AttachHost(index, &forwarders[index])
 			}
@@ -114,8 +114,8 @@ func TestHistoryIsIndependentOfShardsAndWorkers(t *testing.T) {
 		if expected == nil {
 			expected = actual
 		}
-		if count := actual[hostCount-1].receivedCount; count < 600 {
-			t.Fatalf("%+v: the last host received %d packets, expected at least 600", testCase, count)
+		if count := actual[hostCount-1].receivedCount; count < 550 {
+			t.Fatalf("%+v: the last host received %d packets, expected at least 550", testCase, count)
 		}
 		for index := range actual {
 			if actual[index].history != expected[index].history {
@@ -126,8 +126,8 @@ func TestHistoryIsIndependentOfShardsAndWorkers(t *testing.T) {
 }
 
 func newSingleShard() (*engine.Engine, *engine.Shard) {
-	simulation := engine.New(engine.Config{Network: link.NewNetwork(link.Config{}), Windows: []time.Duration{accessDelay}, Epoch: backboneDelay})
-	return simulation, simulation.AddShard(0, nil, nil)
+	simulation := engine.New(link.NewNetwork(link.Config{}), 1, backboneDelay)
+	return simulation, simulation.AddShard(0, nil, accessDelay, nil)
 }
 
 func TestTimersExpireInOrderOfTimeThenOfScheduling(t *testing.T) {

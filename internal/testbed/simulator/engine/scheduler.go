@@ -18,6 +18,8 @@ const (
 	// spinDuration is how long an idle worker polls before it sleeps. It is about the cost of waking one,
 	// so a loaded machine loses little to polling.
 	spinDuration = 50 * time.Microsecond
+	// maxStackShardCount is the number of ready shards that openWindow lists without allocating.
+	maxStackShardCount = 256
 )
 
 // scheduler hands shards to workers. No worker waits at a barrier: the one that finishes a region's
@@ -72,11 +74,10 @@ func (scheduler *scheduler) runWorker() {
 		}
 		switch {
 		case shard != nil:
-			windowEnd := time.Duration(shard.claimedEnd.Load())
-			shard.runWindow(windowEnd, shard.region.parity)
+			shard.runWindow(shard.nextEnd)
 			idleStart = time.Now()
 			shard.busyTime += idleStart.Sub(start)
-			scheduler.finishShard(shard.region, windowEnd)
+			scheduler.finishShard(shard.region)
 		case start.Sub(idleStart) >= spinDuration:
 			scheduler.waitForWork()
 			idleStart = time.Now()
@@ -91,8 +92,7 @@ type worker struct {
 }
 
 func claimShard(shard *Shard) bool {
-	claimedEnd, windowEnd := shard.claimedEnd.Load(), shard.region.windowEnd.Load()
-	return claimedEnd < windowEnd && shard.claimedEnd.CompareAndSwap(claimedEnd, windowEnd)
+	return shard.isReady.Load() && shard.isReady.Swap(false)
 }
 
 func (worker *worker) claimOwnShard() *Shard {
@@ -124,27 +124,36 @@ func (worker *worker) stealShard(regions []*region) *Shard {
 	return nil
 }
 
-func (scheduler *scheduler) finishShard(region *region, windowEnd time.Duration) {
-	switch {
-	case int(region.finishedCount.Add(1)) < len(region.shards):
-	case windowEnd < scheduler.engine.epochEnd:
-		scheduler.openWindow(region)
-		scheduler.wakeWorkers(len(region.shards) - 1)
-	case scheduler.runningRegionCount.Add(-1) == 0:
+func (scheduler *scheduler) finishShard(region *region) {
+	if region.runningCount.Add(-1) > 0 {
+		return
+	}
+	if readyCount := region.openWindow(scheduler.engine.epochEnd); readyCount > 0 {
+		scheduler.wakeWorkers(readyCount - 1)
+	} else if scheduler.runningRegionCount.Add(-1) == 0 {
 		scheduler.openEpoch()
 	}
 }
 
-func (scheduler *scheduler) openWindow(region *region) {
-	start, end := time.Duration(region.windowEnd.Load()), scheduler.engine.epochEnd
-	if len(region.shards) > 1 {
-		windowCount := (end - start + region.window - 1) / region.window
-		end = start + (end-start+windowCount-1)/windowCount
+// openWindow makes the shards ready that are within one window of the earliest. None is at epochEnd.
+func (region *region) openWindow(epochEnd time.Duration) (readyCount int) {
+	start := epochEnd
+	for _, shard := range region.shards {
+		start = min(start, shard.nextEnd)
 	}
-	region.parity ^= 1
-	region.finishedCount.Store(0)
-	region.windowEnd.Store(int64(end))
+	ready := make([]*Shard, 0, maxStackShardCount)
+	for index, shard := range region.shards {
+		if shard.nextEnd < min(start+region.window, epochEnd) {
+			shard.nextEnd, ready = min(start+shard.lookahead, epochEnd), append(ready, shard)
+			region.parities[index] ^= 1
+		}
+	}
+	region.runningCount.Store(int32(len(ready)))
+	for _, shard := range ready {
+		shard.isReady.Store(true)
+	}
 	region.offeredCount.Store(0)
+	return len(ready)
 }
 
 func (scheduler *scheduler) openEpoch() {
@@ -161,7 +170,7 @@ func (scheduler *scheduler) openEpoch() {
 		engine.runBarrier()
 		scheduler.runningRegionCount.Store(int32(len(engine.regions)))
 		for _, region := range engine.regions {
-			scheduler.openWindow(region)
+			region.openWindow(engine.epochEnd)
 		}
 	}
 	scheduler.wakeWorkers(math.MaxInt)

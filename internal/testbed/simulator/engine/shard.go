@@ -32,8 +32,9 @@ type hostLocation struct {
 // Shard is a set of hosts whose events run in order of time on one goroutine at a time. It is the
 // link.Driver of their Emulator.
 type Shard struct {
-	// claimedEnd is the end of the last window that a worker has taken, and lastWorker is that worker.
-	claimedEnd atomic.Int64
+	// isReady is true from the opening of a window until lastWorker takes the shard to run it to nextEnd.
+	isReady    atomic.Bool
+	nextEnd    time.Duration
 	lastWorker atomic.Pointer[worker]
 	_          [cacheLineBytes]byte
 
@@ -42,8 +43,7 @@ type Shard struct {
 	region         *region
 	location       hostLocation
 	emulator       *link.Emulator
-	// outgoing is this shard's row of region.outboxes for the running window.
-	outgoing [][]transit
+	lookahead      time.Duration
 	// backboneOutbox holds what this shard sends to other regions in an epoch.
 	backboneOutbox []transit
 	eventCount     int64
@@ -76,7 +76,8 @@ func (shard *Shard) ForwardPacket(at time.Duration, packet *link.Packet) {
 	case location == shard.location:
 		shard.SchedulePacket(at, packet)
 	case location.region == shard.location.region:
-		shard.outgoing[location.shard] = append(shard.outgoing[location.shard], transit{at: at, packet: packet})
+		outbox := &shard.region.outboxes[shard.region.parities[location.shard]][shard.location.shard][location.shard]
+		*outbox = append(*outbox, transit{at: at, packet: packet})
 	default:
 		shard.backboneOutbox = append(shard.backboneOutbox, transit{at: at, packet: packet})
 	}
@@ -92,19 +93,18 @@ func (shard *Shard) prefetchEvents(nodes []listNode) {
 	shard.emulator.PrefetchPackets(shard.prefetched)
 }
 
-// runWindow takes what the region's shards sent in the previous window, and runs every event before end.
-func (shard *Shard) runWindow(end time.Duration, parity int) {
+// runWindow takes what the region's shards sent since the last call, and runs every event before end.
+func (shard *Shard) runWindow(end time.Duration) {
 	shard.windowEnd = end
-	for _, sender := range shard.region.outboxes[parity^1] {
-		for _, received := range sender[shard.location.shard] {
-			shard.SchedulePacket(received.at, received.packet)
+	for _, sender := range shard.region.outboxes[shard.region.parities[shard.location.shard]^1] {
+		if outbox := sender[shard.location.shard]; len(outbox) > 0 {
+			for _, received := range outbox {
+				shard.SchedulePacket(received.at, received.packet)
+			}
+			sender[shard.location.shard] = outbox[:0]
 		}
 	}
 	shard.prefetchEvents(shard.calendar.nodes)
-	shard.outgoing = shard.region.outboxes[parity][shard.location.shard]
-	for index, outbox := range shard.outgoing {
-		shard.outgoing[index] = outbox[:0]
-	}
 	for next := shard.calendar.pop(end); next != nil; next = shard.calendar.pop(end) {
 		shard.now = next.at
 		shard.eventCount++

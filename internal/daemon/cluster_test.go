@@ -13,7 +13,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
@@ -32,8 +31,6 @@ type testCluster struct {
 	*localcluster.Cluster
 	directory string
 	client    *http.Client
-	// stopServers has, for each server, a function that drains and closes it.
-	stopServers []func()
 }
 
 // writeCluster writes the files of regions with two servers each. editCluster may be nil.
@@ -85,20 +82,17 @@ func (cluster *testCluster) openServer(t *testing.T, index int) (*daemon.Server,
 // startServers starts the servers of the first region and waits until they are ready.
 func (cluster *testCluster) startServers(t *testing.T) {
 	t.Helper()
-	cluster.stopServers = nil
 	for index := range cluster.Deployment.Regions[0].Servers {
 		server, err := cluster.openServer(t, index)
 		testutil.CheckNoError(t, err)
-		ctx, cancel := context.WithCancel(t.Context())
+		ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context())) // Servers outlive the speaker.
 		result := make(chan error)
 		go func() { result <- server.Serve(ctx, 0) }()
-		stopServer := sync.OnceFunc(func() {
+		t.Cleanup(func() {
 			cancel()
 			testutil.CheckNoError(t, <-result)
 			server.Close()
 		})
-		cluster.stopServers = append(cluster.stopServers, stopServer)
-		t.Cleanup(stopServer)
 	}
 	for index := range cluster.Deployment.Regions[0].Servers {
 		testutil.WaitUntil(t, "the server is ready", func() bool { return cluster.fetchText(t, cluster.getURL(index)+daemon.ReadinessPath) == "ready\n" })

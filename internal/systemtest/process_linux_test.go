@@ -70,7 +70,7 @@ func startProcess(tb testing.TB, prefix []string, arguments ...string) *process 
 	started.command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	testutil.CheckNoError(tb, started.command.Start())
 	go func() {
-		_ = started.command.Wait() // waitForExit reports the status.
+		_ = started.command.Wait() // expectExit reports the status.
 		close(started.exited)
 	}()
 	tb.Cleanup(func() {
@@ -95,18 +95,17 @@ func (running *process) waitForLog(tb testing.TB, fragment string) {
 	testutil.WaitUntil(tb, "the log contains "+fragment, func() bool { return strings.Contains(running.readLog(tb), fragment) })
 }
 
-func (running *process) waitForExit(tb testing.TB) (exitCode int) {
-	tb.Helper()
-	testutil.Receive(tb, "the process to exit", running.exited)
-	return running.command.ProcessState.ExitCode()
-}
-
-// stopProcess sends SIGTERM and expects the exit code 0.
-func (running *process) stopProcess(tb testing.TB) {
+func (running *process) sendTermination(tb testing.TB) {
 	tb.Helper()
 	testutil.CheckNoError(tb, running.command.Process.Signal(syscall.SIGTERM))
-	if exitCode := running.waitForExit(tb); exitCode != 0 {
-		tb.Errorf("exit code after SIGTERM is %d, expected 0", exitCode)
+}
+
+// expectExit waits for the process to end with expectedCode, and with fragment in its log.
+func (running *process) expectExit(tb testing.TB, expectedCode int, fragment string) {
+	tb.Helper()
+	testutil.Receive(tb, "the process to exit", running.exited)
+	if code := running.command.ProcessState.ExitCode(); code != expectedCode || !strings.Contains(running.readLog(tb), fragment) {
+		tb.Errorf("exit code of %q is %d, expected %d and a log that contains %q", running.command.Args[1:], code, expectedCode, fragment)
 	}
 }
 

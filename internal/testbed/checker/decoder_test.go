@@ -68,7 +68,8 @@ func TestRescuePriority(t *testing.T) {
 		requestAge, rescueDelay time.Duration
 		answer                  wire.Message
 		isServed, isMisbehaving bool
-		isRepeated, isViolation bool
+		isRepeated, isBlocked   bool
+		isViolation             bool
 	}{
 		{name: "served", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true},
 		{name: "refused", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isViolation: true},
@@ -76,6 +77,7 @@ func TestRescuePriority(t *testing.T) {
 		{name: "refused with no video rescue in 100 ms", requestAge: requestAge, rescueDelay: rescueDelay + step, answer: refusal},
 		{name: "refused past the deadline", requestAge: 545 * time.Millisecond, rescueDelay: rescueDelay, answer: refusal},
 		{name: "refused to a misbehaving attendee", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isMisbehaving: true},
+		{name: "TCP window full", requestAge: requestAge, rescueDelay: rescueDelay, isBlocked: true},
 		{name: "second request ignored", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, isRepeated: true},
 		{name: "hint of 19 ms", requestAge: requestAge, rescueDelay: time.Second, answer: wire.Refusal{RetryAfter: 19 * time.Millisecond}, isViolation: true},
 	}
@@ -98,6 +100,9 @@ func TestRescuePriority(t *testing.T) {
 					}
 					if testCase.answer != nil {
 						h.sendMessages(eastServer, requester.host, testCase.answer)
+					}
+					if testCase.isBlocked {
+						h.shard.NoteStreamBlocked(eastServer, requester.host)
 					}
 					if testCase.isRepeated {
 						h.sendMessages(requester.host, eastServer, request)

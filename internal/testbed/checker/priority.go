@@ -149,6 +149,16 @@ func (server *serverState) addRequest(now time.Duration, from Host, request wire
 	}
 }
 
+// NoteStreamBlocked reports that server's TCP connection to attendee has no window left. The server
+// cannot be shown to deliver audio in time then, and its answers do not reach the link.
+func (shard *Shard) NoteStreamBlocked(server, attendee Host) {
+	if shard.decoder != nil {
+		state := shard.decoder.getServer(server)
+		state.judgeRequests(shard.getTime())
+		state.pending = slices.DeleteFunc(state.pending, func(request audioRequest) bool { return request.Attendee == attendee })
+	}
+}
+
 // judgeRequests removes the requests whose priorityInterval has passed.
 func (server *serverState) judgeRequests(now time.Duration) {
 	for ; len(server.pending) > 0 && now-server.pending[0].Time > priorityInterval; server.pending = server.pending[1:] {

@@ -25,6 +25,9 @@ type Transfer struct {
 	WireBytes int
 	// QueueDelay is the time that the packet waits in the sender's uplink. It is set when sending.
 	QueueDelay time.Duration
+	// IsStreamBlocked is true if a server's end of the packet's TCP connection cannot send another
+	// segment at once.
+	IsStreamBlocked bool
 	// Data is the program's message. It is nil for TCP's handshake, acknowledgments and retransmissions.
 	Data []byte
 }
@@ -104,6 +107,7 @@ func (emulator *Emulator) describePacket(host *Host, packet *Packet, hasData boo
 	} else if packet.to != noHost {
 		transfer.To = routes[packet.to].info
 	}
+	transfer.IsStreamBlocked = packet.kind == segmentKind && host.info.Role == Server && host.isStreamBlocked(packet)
 	if hasData {
 		transfer.Data = packet.getData()
 	}

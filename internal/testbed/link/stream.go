@@ -101,6 +101,20 @@ func (host *Host) findStream(local, remote address) *stream {
 	return nil
 }
 
+// isStreamBlocked reports whether the host's end of the connection of packet has no window left.
+func (host *Host) isStreamBlocked(packet *Packet) bool {
+	local, remote := packet.destination, packet.source
+	if packet.from == host.info.Index {
+		local, remote = remote, local
+	}
+	stream := host.findStream(local, remote)
+	return stream != nil && !stream.hasWindow()
+}
+
+func (stream *stream) hasWindow() bool {
+	return stream.probeCount == 0 && stream.sentCount-stream.acknowledgedCount < uint32(stream.window)
+}
+
 func (host *Host) writeStream(now time.Duration, key streamKey, data []byte) {
 	stream, isClient := host.streams[key], host.info.Role != Server
 	if stream == nil {
@@ -154,8 +168,7 @@ func (stream *stream) sendHandshakeStep(now time.Duration) {
 
 func (stream *stream) sendUnsent(now time.Duration) {
 	count := 0
-	for count < len(stream.unsent) && stream.readCount >= handshakeStepCount && stream.probeCount == 0 &&
-		stream.sentCount-stream.acknowledgedCount < uint32(stream.window) {
+	for count < len(stream.unsent) && stream.readCount >= handshakeStepCount && stream.hasWindow() {
 		stream.unsentBytes -= int(stream.unsent[count].length)
 		stream.sendSegment(now, stream.unsent[count])
 		count++

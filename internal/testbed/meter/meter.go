@@ -63,6 +63,9 @@ func (observer *Observer) NotePacketSent(_ time.Duration, transfer *link.Transfe
 	from := observer.table.convertHost(&transfer.From)
 	observer.PacketCount++
 	observer.shard.NotePacketSent(from, observer.table.convertHost(&transfer.To), transfer.WireBytes, transfer.Data)
+	if transfer.IsStreamBlocked {
+		observer.shard.NoteStreamBlocked(from, observer.table.convertHost(&transfer.To))
+	}
 	if from.Role == checker.RoleAttendee {
 		observer.table.attendees[from.Index].NoteUplinkQueueDelay(transfer.QueueDelay)
 	}
@@ -73,6 +76,9 @@ func (observer *Observer) NotePacketReceived(_ time.Duration, transfer *link.Tra
 	to := observer.table.convertHost(&transfer.To)
 	if transfer.Data != nil {
 		observer.shard.NotePacketArrived(observer.table.convertHost(&transfer.From), to, transfer.Data)
+	}
+	if transfer.IsStreamBlocked {
+		observer.shard.NoteStreamBlocked(to, observer.table.convertHost(&transfer.From))
 	}
 	if transfer.To.Site != link.NoSite {
 		observer.table.attendees[to.Index].NoteBytesReceived(transfer.WireBytes)

@@ -8,17 +8,23 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/demo"
+	"example.com/meshrelay/internal/settings"
 )
 
 type demoCommand struct {
 	Duration  time.Duration `help:"End the meeting after this time. The default is to run until interrupted."`
 	Directory string        `type:"path" placeholder:"DIR" help:"Keep the configuration, recording and logs in this new directory instead of a temporary one."`
+	Set       []string      `sep:"none" placeholder:"KEY=VALUE" help:"Change a relay setting in every node."`
 }
 
 // Run holds the meeting, and fails if a promise was broken.
 func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if command.Duration < 0 {
 		return fmt.Errorf("--duration is %v, expected a positive duration", command.Duration)
+	}
+	relaySettings := settings.GetDefaults()
+	if err := relaySettings.ApplyAssignments(command.Set); err != nil {
+		return err
 	}
 	executable, err := os.Executable()
 	if err != nil {
@@ -36,7 +42,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
 	}
 	fmt.Println("Starting 6 servers in 2 regions, 5 speakers and 12 attendees on this machine...")
-	meeting, err := demo.Start(ctx, demo.Config{Executable: executable, Directory: directory, Logger: logger})
+	meeting, err := demo.Start(ctx, demo.Config{Executable: executable, Directory: directory, Settings: relaySettings, Logger: logger})
 	if err != nil {
 		return err
 	}

@@ -74,7 +74,7 @@ func TestDemoCarriesCameraAndMicrophoneThroughTheMesh(t *testing.T) {
 	publisher.click("#join")
 	publisher.waitForText("#phase", "Live")
 	viewer.waitUntilFedByPeers(func() {
-		viewer.waitForPicture("#stage", picture{name: "You", width: 1280, color: fakeCameraColor})
+		viewer.waitForPicture("#stage", picture{name: "Presenter", width: 1280, color: fakeCameraColor})
 		viewer.waitForTone(frequency)
 	})
 	publisher.waitForText("#saved", "Saved up to")

@@ -64,3 +64,14 @@ func TestFFmpegPublishesAndRestarts(t *testing.T) {
 		return nil
 	})
 }
+
+// decodeWithFFmpeg returns what ffmpeg writes for the file at path with outputOptions.
+func decodeWithFFmpeg(t *testing.T, path, outputOptions string) []byte {
+	t.Helper()
+	arguments := append([]string{"-loglevel", "error", "-i", path}, strings.Fields(outputOptions+" -")...)
+	output, err := exec.CommandContext(t.Context(), findProgram(t, "ffmpeg"), arguments...).Output()
+	if err != nil {
+		t.Fatalf("ffmpeg %v: %v", arguments, err)
+	}
+	return output
+}

@@ -1,24 +1,29 @@
 package browsertest
 
 import (
+	"context"
 	"fmt"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/daemon"
 	"example.com/meshrelay/internal/demo/audit"
 	"example.com/meshrelay/internal/demo/localcluster"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/testutil"
 )
 
 const (
 	farRegion, viewerRegion = 0, 1
-	meetingAttendeeCount    = 8
+	meetingAttendeeCount    = 10
 )
 
 // panelist is a speaker with their agent and page.
@@ -31,25 +36,32 @@ type panelist struct {
 
 // wholeMeeting is two regions 169 ms apart, with three speakers in browsers and a viewer behind peers.
 type wholeMeeting struct {
-	t         *testing.T
-	cluster   *localcluster.Cluster
-	audit     *audit.Audit
-	panelists []*panelist
-	attendees []*daemon.AttendeeAgent
-	viewer    *page
+	t           *testing.T
+	cluster     *localcluster.Cluster
+	audit       *audit.Audit
+	panelists   []*panelist
+	uplinks     uplinkEmulator
+	viewerAgent *daemon.AttendeeAgent
+	viewer      *page
 }
 
 func startWholeMeeting(t *testing.T) *wholeMeeting {
 	meeting := &wholeMeeting{t: t, audit: audit.New(), cluster: startCluster(t, localcluster.Config{
-		RegionNames: []string{"india", "america"}, ServersPerRegion: 3, BackboneDelay: 169 * time.Millisecond, BackboneLoss: 0.005,
+		RegionNames: []string{"india", "america"}, ServersPerRegion: 3, BackboneDelay: 169 * time.Millisecond, BackboneLoss: lossShare,
+		// A fan-out of 2 makes a few attendees as deep as a mesh of thousands.
+		EditCluster: func(cluster *config.Cluster) {
+			cluster.Deployment.Settings.Mesh.Scheduler, cluster.Deployment.Settings.Mesh.MaxFanOut = settings.PullAheadScheduler, 2
+		},
 	})}
 	var viewerLink string
 	for index := range meetingAttendeeCount {
-		name, uploadLimit := fmt.Sprintf("attendee-%d", index), config.UploadLimit(0)
-		agent, link, err := meeting.cluster.StartAttendee(t.Context(), name, viewerRegion, uploadLimit, meeting.audit.NewAttendee(name), quietLogger)
+		name := fmt.Sprintf("attendee-%d", index)
+		options := daemon.AttendeeOptions{Player: meeting.audit.NewAttendee(name), WrapNetwork: meeting.uplinks.wrapNetwork}
+		agent, link, err := meeting.cluster.StartAttendee(t.Context(), name, viewerRegion, options, quietLogger)
 		testutil.CheckNoError(t, err)
 		t.Cleanup(agent.Stop)
-		meeting.attendees, viewerLink = append(meeting.attendees, agent), link
+		meeting.viewerAgent, viewerLink = agent, link
+		testutil.WaitUntil(t, name+" has joined", func() bool { return agent.GetStatus().State == attendee.Joined })
 	}
 	browser := startBrowser(t)
 	meeting.viewer = browser.openPage(viewerLink)
@@ -93,9 +105,7 @@ func TestWholeMeeting(t *testing.T) {
 	finance.page.waitForPicture("#monitor-stage", chair.picture)
 	finance.page.saveScreenshot("meeting-speaker")
 	if *measureDuration > 0 {
-		captured, played := recordOnsets(chair.page, viewer)
-		t.Logf("the viewer is %d attendees away from its server", meeting.attendees[meetingAttendeeCount-1].GetStatus().HopCount)
-		reportDelays(t, captured, played)
+		meeting.measureDelays(chair)
 	}
 
 	meeting.giveTurn(finance)
@@ -104,12 +114,8 @@ func TestWholeMeeting(t *testing.T) {
 	viewer.saveScreenshot("meeting-screen-share")
 	finance.page.click("#share")
 
-	// One server of each region dies, and the meeting and its recording go on.
-	for index, server := range meeting.cluster.Servers {
-		if server.ID.Index == 1 {
-			meeting.cluster.Processes[index].Kill()
-		}
-	}
+	// The server that feeds the attendees dies, and the meeting and its recording go on.
+	meeting.cluster.Processes[meeting.uplinks.findBusiestServer(meeting.cluster)].Kill()
 	meeting.giveTurn(product)
 	for _, speaker := range meeting.panelists {
 		if count := getValue[int](speaker.page, fmt.Sprintf("probe.toneBlockCounts[%d]", speaker.frequency)); count > 0 {
@@ -119,18 +125,49 @@ func TestWholeMeeting(t *testing.T) {
 		speaker.page.waitForText("#phase", "Not joined")
 		testutil.WaitUntil(t, "all chunks of "+speaker.name+" are saved", func() bool { return speaker.agent.GetStatus().Recording.UnsavedBytes == 0 })
 	}
-	meeting.checkExport()
+	meeting.checkExport(chair.color, finance.color, screenColor, product.color)
 }
 
-func (meeting *wholeMeeting) checkExport() {
+func (meeting *wholeMeeting) measureDelays(talker *panelist) {
+	hopCounts := map[int]int{}
+	ctx, cancel := context.WithCancel(meeting.t.Context())
+	var sampler sync.WaitGroup
+	sampler.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(time.Second) {
+			hopCounts[meeting.viewerAgent.GetStatus().HopCount]++
+		}
+	})
+	before := meeting.viewerAgent.GetStatus()
+	captured, played := recordOnsets(talker.page, meeting.viewer)
+	cancel()
+	sampler.Wait()
+	after := meeting.viewerAgent.GetStatus()
+	reportDelays(meeting.t, captured, played)
+	meeting.t.Logf("seconds by the viewer's number of peer hops: %v; %d bytes from peers and %d from servers; %d audio frames played and %d skipped",
+		hopCounts, after.BytesFromPeers-before.BytesFromPeers, after.BytesFromServers-before.BytesFromServers,
+		after.PlayedFrameCounts[media.Audio]-before.PlayedFrameCounts[media.Audio], after.SkippedChunkCounts[media.Audio]-before.SkippedChunkCounts[media.Audio])
+}
+
+// checkExport checks that the programme shows expectedColors in order, and that no promise was broken.
+func (meeting *wholeMeeting) checkExport(expectedColors ...color) {
 	t, directory := meeting.t, meeting.t.TempDir()
 	link := issueLink(t, meeting.cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", link, "--out", directory, "--no-mp4").CombinedOutput()
 	if err != nil {
 		t.Fatalf("export: %v: %s", err, output)
 	}
-	t.Logf("%s", output)
-	_, _ = filepath.Join, strings.Contains
+	if *measureDuration > 0 {
+		reportRecordedSync(t, filepath.Join(directory, "speakers", "speaker-1.mkv"))
+	}
+	pixels := decodeWithFFmpeg(t, filepath.Join(directory, "programme.mkv"), "-vf scale=1:1:flags=area -fps_mode passthrough -pix_fmt rgb24 -f rawvideo")
+	for pixel := range slices.Chunk(pixels, len(color{})) {
+		if len(expectedColors) > 0 && (color{float64(pixel[0]), float64(pixel[1]), float64(pixel[2])}).isNear(expectedColors[0]) {
+			expectedColors = expectedColors[1:]
+		}
+	}
+	if len(expectedColors) > 0 {
+		t.Errorf("the programme's %d frames end before the pictures %v", len(pixels)/len(color{}), expectedColors)
+	}
 	meeting.cluster.Stop()
 	testutil.CheckNoError(t, meeting.audit.CheckRecording(t.Context(), meeting.cluster.Deployment.Meeting, meeting.cluster.GetDataDirectories()))
 	if report := meeting.audit.GetReport(); len(report.Violations) > 0 || report.SavedChunkCount != report.SentChunkCount {

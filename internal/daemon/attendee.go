@@ -48,7 +48,11 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 		return nil, err
 	}
 	agent := &Attendee{Participant: participant, host: host, player: countingPlayer{players: players}, logger: logger}
-	agent.machine = attendee.New(transport.ReadClock(), host.GetEnvironment(), attendee.Config{
+	env := host.GetEnvironment()
+	if participant.WrapNetwork != nil {
+		env.Network = participant.WrapNetwork(env)
+	}
+	agent.machine = attendee.New(transport.ReadClock(), env, attendee.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token,
 		Settings: participant.Deployment.Settings, Player: &agent.player, UploadLimit: int64(participant.Agent.UploadLimit),
 	})

@@ -13,6 +13,7 @@ import (
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/gateway"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/web"
 )
 
@@ -32,6 +33,8 @@ type AttendeeOptions struct {
 	Assignments []string
 	// Player receives the playout besides the browser.
 	Player media.Player
+	// WrapNetwork is Participant.WrapNetwork.
+	WrapNetwork func(env node.Environment) node.Network
 }
 
 // AttendeeAgent is the program on an attendee's laptop: the attendee page, its WHEP endpoint, and the
@@ -180,7 +183,7 @@ func (agent *AttendeeAgent) Join(ctx context.Context, token, regionName string) 
 	agent.leaveMeeting()
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()
-	participant.Agent.UploadLimit = agent.uploadLimit
+	participant.Agent.UploadLimit, participant.WrapNetwork = agent.uploadLimit, agent.options.WrapNetwork
 	agent.current, err = StartAttendee(participant, agent.logger, agent.players...)
 	return err
 }

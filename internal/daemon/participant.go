@@ -13,6 +13,7 @@ import (
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/strictyaml"
 	"example.com/meshrelay/internal/suite"
 	"example.com/meshrelay/internal/transport"
@@ -34,6 +35,8 @@ type Participant struct {
 	// Region is an index of Deployment.Regions.
 	Region     int
 	HTTPClient *http.Client
+	// WrapNetwork, unless it is nil, puts an emulated link between an attendee and its socket.
+	WrapNetwork func(env node.Environment) node.Network
 }
 
 // ResolveParticipant obtains the deployment, checks the token against it and selects the region.

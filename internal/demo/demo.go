@@ -18,6 +18,7 @@ import (
 	"example.com/meshrelay/internal/demo/audit"
 	"example.com/meshrelay/internal/demo/clip"
 	"example.com/meshrelay/internal/demo/localcluster"
+	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/transport"
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	Executable string
 	// Directory is empty, and receives the configuration, the recording and the servers' logs.
 	Directory string
+	Settings  settings.Settings
 	Logger    *slog.Logger
 }
 
@@ -77,6 +79,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	meeting.cluster, err = localcluster.Start(ctx, localcluster.Config{
 		Executable: demoConfig.Executable, Directory: demoConfig.Directory, Meeting: "demo",
 		RegionNames: regionNames, ServersPerRegion: serversPerRegion, BackboneDelay: backboneDelay,
+		EditCluster: func(cluster *config.Cluster) { cluster.Deployment.Settings = demoConfig.Settings },
 	})
 	if err != nil {
 		return nil, err
@@ -104,7 +107,7 @@ func (meeting *Meeting) startSpeakers(ctx context.Context) (err error) {
 		}
 		return agent, link, err
 	}
-	if meeting.user, meeting.Links.Speak, err = start("You", speakRegion); err != nil {
+	if meeting.user, meeting.Links.Speak, err = start("Presenter", speakRegion); err != nil {
 		return err
 	}
 	for index := range clip.Count {
@@ -121,7 +124,7 @@ func (meeting *Meeting) startAttendees(ctx context.Context) error {
 	for region, regionName := range regionNames {
 		for index := range attendeesPerRegion {
 			name := fmt.Sprintf("%s-attendee-%d", regionName, index+1)
-			agent, link, err := meeting.cluster.StartAttendee(ctx, name, region, 0, meeting.audit.NewAttendee(name), meeting.config.Logger)
+			agent, link, err := meeting.cluster.StartAttendee(ctx, name, region, daemon.AttendeeOptions{Player: meeting.audit.NewAttendee(name)}, meeting.config.Logger)
 			if err != nil {
 				return err
 			}

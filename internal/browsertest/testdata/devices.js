@@ -46,6 +46,11 @@ function createCamera() {
     context.fillRect(0, 0, 640, 360);
     context.fillStyle = "#000";
     context.fillRect((performance.now() / 10) % 600, 160, 40, 40);
+    // Noise makes the encoder use its whole bit rate.
+    for (let index = 0; devices.hasNoise && index < 400; index++) {
+      context.fillStyle = index % 2 ? "#000" : "#fff";
+      context.fillRect(Math.random() * 636, 240 + Math.random() * 116, 4, 4);
+    }
     const isWhite = isSounding();
     context.fillStyle = isWhite ? "#fff" : "#000";
     context.fillRect(0, 0, 48, 28);

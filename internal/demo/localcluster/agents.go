@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/daemon"
-	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/speaker"
 )
 
@@ -34,17 +33,14 @@ func (cluster *Cluster) StartSpeaker(ctx context.Context, name string, region in
 }
 
 // StartAttendee starts an attendee agent in this process, and returns it with the link of its page.
-// player may be nil. The caller calls the agent's Stop.
-func (cluster *Cluster) StartAttendee(
-	ctx context.Context, name string, region int, uploadLimit config.UploadLimit, player media.Player, logger *slog.Logger,
-) (*daemon.AttendeeAgent, string, error) {
+// It sets options.Link. The caller calls the agent's Stop.
+func (cluster *Cluster) StartAttendee(ctx context.Context, name string, region int, options daemon.AttendeeOptions, logger *slog.Logger) (*daemon.AttendeeAgent, string, error) {
 	token, err := cluster.IssueToken(auth.Claims{Subject: name, Role: auth.Attendee, Region: cluster.Deployment.Regions[region].Name})
 	if err != nil {
 		return nil, "", err
 	}
-	agentConfig := cluster.GetAgentConfig()
-	agentConfig.UploadLimit = uploadLimit
-	agent, err := daemon.StartAttendeeAgent(ctx, agentConfig, daemon.AttendeeOptions{Link: token, Player: player}, logger.With("attendee", name))
+	options.Link = token
+	agent, err := daemon.StartAttendeeAgent(ctx, cluster.GetAgentConfig(), options, logger.With("attendee", name))
 	if err != nil {
 		return nil, "", fmt.Errorf("start attendee %s: %w", name, err)
 	}

@@ -89,8 +89,10 @@ func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
 }
 
 func (mesh *Mesh) noteLateChunk(entry *store.Entry) {
-	supplier := mesh.stripes[entry.Stripes.GetFirst()].supplier
-	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && (supplier == nil || supplier.starving&entry.Stripes == 0) {
+	// A planned stripe that the server refuses to repair lacks budget, which the tracker answers.
+	index := entry.Stripes.GetFirst()
+	isRefused := mesh.now.Sub(mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)]) < time.Second && mesh.stripes[index].planned != wire.SwarmSupplier
+	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused {
 		mesh.counters.LateChunks++
 	}
 }

@@ -1,6 +1,8 @@
 package mesh
 
 import (
+	"context"
+	"log/slog"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -314,4 +316,13 @@ func (mesh *Mesh) getResumeTime(stripes stripe.Mask) clock.Instant {
 		}
 	}
 	return since
+}
+
+func (mesh *Mesh) logLeases(stripes stripe.Mask) {
+	for index := range stripes.IterateIndices() {
+		if state := &mesh.stripes[index]; state.isLeased && mesh.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
+			mesh.env.Logger.Debug("stripe leased", "stripe", index, "has_delivered", state.hasDelivered, "is_faulty", state.isFaulty, "reason", state.faultReason,
+				"assigned_for", mesh.now.Sub(state.assignTime), "delay", mesh.getDelay(state), "lag", state.lag)
+		}
+	}
 }

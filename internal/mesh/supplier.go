@@ -209,6 +209,9 @@ func (mesh *Mesh) sendDemand(supplier *Supplier, stripes stripe.Mask) {
 		supplier.receiveRate = int(time.Duration(supplier.receivedBytes) * time.Second / elapsed)
 		supplier.rateStart, supplier.receivedBytes = mesh.now, 0
 	}
+	if supplier.isServer && stripes != supplier.demanded {
+		mesh.logLeases(stripes &^ supplier.demanded)
+	}
 	supplier.demanded, supplier.granted, supplier.lastDemand = stripes, supplier.granted&stripes, mesh.now
 	demand := wire.Demand{
 		Stripes: stripes, Height: mesh.getHeight(stripes), NeedsOffer: supplier.granted != stripes,

@@ -50,8 +50,9 @@ const (
 	priorityCount
 )
 
-// reserves is the fraction of the bucket that each priority leaves to the higher ones.
-var reserves = [priorityCount]float64{0, 0.08, 0.14, 0.2, 0.3, 0.36, 0.42, 0.7}
+// reserves is the fraction of the bucket that each priority leaves to the higher ones. The gap above the
+// seeds holds a key frame for all of them.
+var reserves = [priorityCount]float64{0, 0.06, 0.1, 0.3, 0.42, 0.46, 0.5, 0.75}
 
 // Budget is one cell's token bucket, in wire bytes.
 type Budget struct {

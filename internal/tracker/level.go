@@ -56,6 +56,9 @@ func (tracker *Tracker) setLevel(member *Member, level stripe.Level) {
 	if tracker.needsSecondBase(member) {
 		member.wanted |= stripe.GetMask(stripe.SecondBase)
 	}
+	if member.isSwarmSeed {
+		member.wanted |= stripe.GetMask(stripe.Fallback)
+	}
 	for index := range member.nodes {
 		own := &member.nodes[index]
 		if own.parent == nil && own.isNeeded() {

@@ -139,7 +139,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 	tracker.applyReport(member, report)
 	level := min(member.maxLevel, tracker.getLevelCeiling(member))
 	if tracker.settings.Scheduler == settings.PerChunkScheduler {
-		tracker.joinSwarm(member)
+		tracker.visitSwarmMember(member)
 	} else if tracker.adoptSuppliers(member, join) {
 		level = min(member.maxLevel, join.Level)
 	}

@@ -35,7 +35,7 @@ func (tracker *Tracker) visitMember(member *Member) {
 	tracker.updateCapacity(member)
 	tracker.trimQuotas(member)
 	if tracker.settings.Scheduler == settings.PerChunkScheduler {
-		tracker.refillNeighbors(member)
+		tracker.visitSwarmMember(member)
 	} else if member.profile.Reachability != wire.Blocked {
 		for index := range member.nodes {
 			if own := &member.nodes[index]; own.lag < detachedLag {

@@ -10,27 +10,32 @@ import (
 const (
 	// swarmSeedShare of the members receive everything from the server under the per-chunk scheduler.
 	swarmSeedShare = 0.1
-	// swarmNeighborCount is the number of members that each one pulls from.
-	swarmNeighborCount = 8
+	// swarmSeedLoad is the share of the allowance up to which seeds are added. Rescues need the rest.
+	swarmSeedLoad = 0.7
+	// Each member pulls from swarmSeedNeighborCount seeds and swarmNeighborCount others.
+	swarmSeedNeighborCount = 2
+	swarmNeighborCount     = 6
 )
 
-// joinSwarm prepares a member for the per-chunk scheduler, which has random neighbors and no trees.
-func (tracker *Tracker) joinSwarm(member *Member) {
-	if member.profile.Reachability == wire.Blocked {
+// visitSwarmMember maintains a member under the per-chunk scheduler, which has seeds and random
+// neighbors instead of trees.
+func (tracker *Tracker) visitSwarmMember(member *Member) {
+	if member.isSwarmSeed || member.profile.Reachability == wire.Blocked {
 		return
 	}
-	base := &tracker.trees[stripe.Base]
-	seedCount := len(base.root.children) - tracker.countBlockedMembers()
-	member.isSwarmSeed = member.CanSupply() && member.profile.Reachability <= wire.Cone && float64(seedCount) < swarmSeedShare*float64(len(tracker.members))
-	tracker.refillNeighbors(member)
-}
-
-func (tracker *Tracker) countBlockedMembers() int {
-	count := 0
-	for _, levelCount := range tracker.levelCounts[wire.Blocked] {
-		count += levelCount
+	tracker.swarmSeeds = slices.DeleteFunc(tracker.swarmSeeds, func(seed *Member) bool { return seed.isRemoved })
+	fullCost := tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel) | stripe.GetMask(stripe.Fallback))
+	isStrong := member.capacity > 0 && int64(member.getCountedUplink())*int64(len(tracker.members)) >= tracker.totalUplink
+	hasRoom := tracker.GetServerLoad()+float64(fullCost) < swarmSeedLoad*tracker.allowance
+	if !isStrong || !hasRoom || float64(len(tracker.swarmSeeds)) >= swarmSeedShare*float64(len(tracker.members)) {
+		tracker.refillNeighbors(member)
+		return
 	}
-	return count
+	member.isSwarmSeed, tracker.swarmSeeds = true, append(tracker.swarmSeeds, member)
+	for index := range member.nodes {
+		tracker.detachNode(&member.nodes[index])
+	}
+	tracker.setLevel(member, member.maxLevel)
 }
 
 func (tracker *Tracker) placeInSwarm(own *node) bool {
@@ -40,23 +45,31 @@ func (tracker *Tracker) placeInSwarm(own *node) bool {
 	return true
 }
 
-// refillNeighbors replaces the neighbors that have left. It draws from the member's site, from the
-// seeds and from all members in turn.
+// refillNeighbors replaces the neighbors that have left. A member pulls from a few seeds, and from
+// random members of its site and of the cell.
 func (tracker *Tracker) refillNeighbors(member *Member) {
-	if member.isSwarmSeed || member.profile.Reachability == wire.Blocked {
-		return
-	}
 	member.neighbors = slices.DeleteFunc(member.neighbors, func(neighbor *Member) bool { return neighbor.isRemoved })
-	seeds := tracker.trees[stripe.Base].root.children
-	for attempt := 0; attempt < 4*swarmNeighborCount && len(member.neighbors) < swarmNeighborCount; attempt++ {
-		candidate := tracker.members[tracker.random.IntN(len(tracker.members))]
-		if attempt%3 == 0 && member.site != nil {
-			candidate = member.site.members[tracker.random.IntN(len(member.site.members))]
-		} else if attempt%3 == 1 && len(seeds) > 0 {
-			candidate = seeds[tracker.random.IntN(len(seeds))].member
+	seedCount := 0
+	for _, neighbor := range member.neighbors {
+		if neighbor.isSwarmSeed {
+			seedCount++
 		}
+	}
+	for attempt := range 4 * swarmNeighborCount {
+		pool := tracker.members
+		switch {
+		case attempt < swarmNeighborCount && seedCount < swarmSeedNeighborCount && len(tracker.swarmSeeds) > 0:
+			pool = tracker.swarmSeeds
+		case len(member.neighbors)-seedCount >= swarmNeighborCount:
+			return
+		case attempt%2 == 0 && member.site != nil:
+			pool = member.site.members
+		}
+		candidate := pool[tracker.random.IntN(len(pool))]
 		if candidate != member && (member.sharesSite(candidate) || member.canReach(candidate)) && candidate.isAvailable(tracker.now) && !slices.Contains(member.neighbors, candidate) {
-			member.neighbors = append(member.neighbors, candidate)
+			if member.neighbors = append(member.neighbors, candidate); candidate.isSwarmSeed {
+				seedCount++
+			}
 			tracker.introduceMembers(member, candidate, 0, 0)
 		}
 	}

@@ -42,6 +42,7 @@ type Tracker struct {
 	memberByID map[wire.PeerID]*Member
 	sites      map[string]*site
 	trees      []tree
+	swarmSeeds []*Member
 	// openPool and conePool order the members that can relay by their spare upload.
 	openPool, conePool relayPool
 	// levelCounts counts members by reachability and level; limitedCounts only those that the tracker,

@@ -27,12 +27,13 @@ func RunSyntheticSpeaker(ctx context.Context, participant *Participant, dataDire
 	defer source.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	source.Go(func() { agent.publishSyntheticFrames(ctx, encoder) })
+	source.Go(func() { agent.PublishSyntheticFrames(ctx, encoder, agent.Machine.PublishFrame) })
 	return agent.WaitForEnd(ctx)
 }
 
-// publishSyntheticFrames runs encoder in the machine's context, which also delivers its key frame requests.
-func (agent *Speaker) publishSyntheticFrames(ctx context.Context, encoder *synthetic.Encoder) {
+// PublishSyntheticFrames runs encoder until ctx ends, and passes its frames to publish. Both run in the
+// machine's context, which also delivers the key frame requests.
+func (agent *Speaker) PublishSyntheticFrames(ctx context.Context, encoder *synthetic.Encoder, publish func(now clock.Instant, frame media.Frame) error) {
 	origin, timer := transport.ReadClock(), time.NewTimer(0)
 	defer timer.Stop()
 	for {
@@ -43,7 +44,7 @@ func (agent *Speaker) publishSyntheticFrames(ctx context.Context, encoder *synth
 		}
 		agent.Host.Call(func(now clock.Instant) {
 			// The frames are valid, so an error reports a dropped frame, which the status counts.
-			_ = encoder.PublishDueFrames(now.Sub(origin), now, agent.Machine.PublishFrame)
+			_ = encoder.PublishDueFrames(now.Sub(origin), now, publish)
 			timer.Reset(encoder.GetNextCaptureTime() - now.Sub(origin))
 		})
 	}

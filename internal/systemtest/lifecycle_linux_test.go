@@ -19,7 +19,7 @@ import (
 )
 
 // writeLoopbackMeeting writes a live meeting with serverCount servers on free loopback ports.
-func writeLoopbackMeeting(tb testing.TB, serverCount int) (*meeting, *config.Cluster) {
+func writeLoopbackMeeting(tb testing.TB, serverCount int, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {
 	tb.Helper()
 	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: []string{"lab"}, ServersPerRegion: serverCount})
 	testutil.CheckNoError(tb, err)
@@ -28,6 +28,9 @@ func writeLoopbackMeeting(tb testing.TB, serverCount int) (*meeting, *config.Clu
 	for index := range cluster.Servers {
 		server := &cluster.Servers[index]
 		server.StartLive, server.Listen.Metrics = true, cluster.Deployment.GetServer(server.ID).CellAddresses[0].String()
+	}
+	for _, edit := range edits {
+		edit(cluster)
 	}
 	written := &meeting{directory: tb.TempDir()}
 	testutil.CheckNoError(tb, cluster.Write(written.directory))

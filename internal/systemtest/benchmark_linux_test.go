@@ -1,0 +1,129 @@
+package systemtest_test
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/meshrelay/internal/testutil"
+)
+
+// The benchmarks measure one unmodified meshrelay process from outside, for one second per iteration.
+// The load runs in the benchmark's process, and needs a large idle machine.
+//
+//	go test ./internal/systemtest -run '^$' -bench . -benchtime 10x
+
+// settleDuration lets an audience reach full quality.
+const settleDuration = 6 * time.Second
+
+func (running *process) readCPUSeconds(b *testing.B) float64 {
+	const schedulerClock = 2 // The encoding of clock_getcpuclockid(3).
+	var reading unix.Timespec
+	testutil.CheckNoError(b, unix.ClockGettime(int32(^running.command.Process.Pid<<3|schedulerClock), &reading))
+	return float64(reading.Nano()) / 1e9
+}
+
+func (running *process) readResidentKibibytes(b *testing.B) float64 {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", running.command.Process.Pid))
+	testutil.CheckNoError(b, err)
+	value, err := strconv.ParseFloat(string(regexp.MustCompile(`VmRSS:\s*(\d+)`).FindSubmatch(status)[1]), 64)
+	testutil.CheckNoError(b, err)
+	return value
+}
+
+// measureRates returns the cores that the process uses, and the rate of each byte counter in Mbit/s.
+func (running *process) measureRates(b *testing.B, counters ...func() int64) (coreCount float64, rates []float64) {
+	time.Sleep(settleDuration)
+	startSeconds, startValues := running.readCPUSeconds(b), make([]int64, len(counters))
+	for index, counter := range counters {
+		startValues[index] = counter()
+	}
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	for index, counter := range counters {
+		rates = append(rates, float64(counter()-startValues[index])*8/1e6/b.Elapsed().Seconds())
+	}
+	return (running.readCPUSeconds(b) - startSeconds) / b.Elapsed().Seconds(), rates
+}
+
+// BenchmarkServerFeed lifts the cap, and lets the server feed every attendee. It counts the payload
+// that they play, against all of the server's work, ingest and recording included.
+func BenchmarkServerFeed(b *testing.B) {
+	const attendeeCount = 300
+	for _, path := range []string{"UDP", "TCP", "WHEP"} {
+		b.Run(path, func(b *testing.B) {
+			load := startLoad(b, "egress.cap=100")
+			load.startSpeakers(true)
+			payloadBytes := new(atomic.Int64)
+			if path == "WHEP" {
+				for range attendeeCount {
+					token, _ := load.issueAttendeeToken()
+					watchByWHEP(b, load.cluster.Agent.Servers[0], token, payloadBytes)
+				}
+			} else {
+				payloadBytes = &load.startAudience(audienceSpec{count: attendeeCount, joinRate: 100, uploadLimit: -1, isUDPBlocked: path == "TCP"}).payloadBytes
+			}
+			coreCount, rates := load.server.measureRates(b, payloadBytes.Load)
+			b.ReportMetric(rates[0]/coreCount, "Mbit/s/core")
+			b.ReportMetric(rates[0]/attendeeCount, "Mbit/s/attendee")
+		})
+	}
+}
+
+// BenchmarkServerJoins lets 4,000 attendees join in two seconds, while others listen to a speaker without video.
+func BenchmarkServerJoins(b *testing.B) {
+	const joinCount, joinRate = 4000, 2000
+	for _, presentCount := range []int{1000, 10_000} {
+		b.Run(fmt.Sprint("present=", presentCount), func(b *testing.B) {
+			load := startLoad(b)
+			load.startSpeakers(false)
+			emptyKibibytes := load.server.readResidentKibibytes(b)
+			present := load.startAudience(audienceSpec{count: presentCount, joinRate: 1000})
+			coreCount, _ := load.server.measureRates(b)
+			b.ReportMetric(100*coreCount, "%core-before")
+			b.ReportMetric((load.server.readResidentKibibytes(b)-emptyKibibytes)/float64(presentCount), "KiB/attendee")
+
+			playedCount, skippedCount := present.audioFrames.Load(), present.skippedAudioChunks.Load()
+			joined := load.startAudience(audienceSpec{count: joinCount, joinRate: joinRate})
+			time.Sleep(time.Second) // Audio that was captured during the joins is due.
+			b.ReportMetric(joinCount/joined.joinDuration.Seconds(), "joins/s")
+			b.ReportMetric(float64(present.audioFrames.Load()-playedCount), "audio-played")
+			b.ReportMetric(float64(present.skippedAudioChunks.Load()-skippedCount), "audio-skipped")
+		})
+	}
+}
+
+// BenchmarkAgent measures an attendee process that plays the meeting to a WHEP client: as a leaf, and
+// as the only uploader for 25 other attendees.
+func BenchmarkAgent(b *testing.B) {
+	for _, role := range []struct {
+		name, uploadLimit string
+		others            audienceSpec
+	}{
+		{"leaf", "off", audienceSpec{count: 6, joinRate: 10}},
+		{"relay", "unlimited", audienceSpec{count: 25, joinRate: 10, uploadLimit: -1}},
+	} {
+		b.Run(role.name, func(b *testing.B) {
+			load := startLoad(b, "mesh.max_fan_out=25")
+			load.startSpeakers(true)
+			token, _ := load.issueAttendeeToken()
+			agent := startProcess(b, nil, "attendee", "--listen-http=127.0.0.1:0", "--upload-limit", role.uploadLimit, "--server", load.cluster.Agent.Servers[0], token)
+			agent.waitForLog(b, `"state":"joined"`)
+			load.startAudience(role.others)
+			var playedBytes atomic.Int64
+			watchByWHEP(b, regexp.MustCompile(`http://[\d.:]+`).FindString(agent.readLog(b)), token, &playedBytes)
+			coreCount, rates := agent.measureRates(b, playedBytes.Load, func() int64 { return agent.readStatus(b).UploadedBytes })
+			b.ReportMetric(100*coreCount, "%core")
+			b.ReportMetric(agent.readResidentKibibytes(b)/1024, "MiB")
+			b.ReportMetric(rates[0], "Mbit/s-played")
+			b.ReportMetric(rates[1], "Mbit/s-uploaded")
+		})
+	}
+}

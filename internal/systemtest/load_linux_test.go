@@ -1,0 +1,222 @@
+package systemtest_test
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/pion/ice/v4"
+	"github.com/pion/webrtc/v4"
+
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/synthetic"
+	"example.com/meshrelay/internal/testutil"
+	"example.com/meshrelay/internal/transport"
+)
+
+// load is one server process, and speakers and attendees in the benchmark's own process.
+type load struct {
+	b       *testing.B
+	meeting *meeting
+	cluster *config.Cluster
+	server  *process
+	// attendeeCount numbers the tokens and the loopback addresses.
+	attendeeCount atomic.Uint32
+}
+
+func startLoad(b *testing.B, assignments ...string) *load {
+	started := &load{b: b}
+	started.meeting, started.cluster = writeLoopbackMeeting(b, 1, func(cluster *config.Cluster) {
+		testutil.CheckNoError(b, cluster.Deployment.Settings.ApplyAssignments(append(assignments, strings.Fields(os.Getenv(settingsVariable))...)))
+	})
+	started.server = startServers(b, started.meeting, started.cluster)[0]
+	return started
+}
+
+// settingsVariable holds further KEY=VALUE settings for the benchmarks, separated by spaces.
+const settingsVariable = "MESHRELAY_BENCHMARK_SETTINGS"
+
+func (load *load) issueToken(claims auth.Claims) string {
+	claims.Meeting, claims.Expiry = load.cluster.Deployment.Meeting, time.Now().Add(time.Hour)
+	token, err := auth.IssueToken(suite.Standard{}, load.cluster.AuthorityKey, claims)
+	testutil.CheckNoError(load.b, err)
+	return token
+}
+
+func (load *load) issueAttendeeToken() (token string, number uint32) {
+	number = load.attendeeCount.Add(1)
+	return load.issueToken(auth.Claims{Subject: fmt.Sprint("load-", number), Role: auth.Attendee}), number
+}
+
+// startSpeakers starts five speakers, of whom the first talks. Their synthetic frames are labelled as
+// Opus and H.264, so that WHEP carries them.
+func (load *load) startSpeakers(hasVideo bool) {
+	for id := media.SpeakerID(1); id <= 5; id++ {
+		token := load.issueToken(auth.Claims{Subject: fmt.Sprint("speaker-", id), Role: auth.Speaker, Speaker: id})
+		participant, err := daemon.ResolveParticipant(load.b.Context(), load.cluster.Agent, token)
+		testutil.CheckNoError(load.b, err)
+		encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: id, IsTalking: func(time.Duration) bool { return id == 1 }}, 0)
+		agent, err := daemon.StartSpeaker(participant, daemon.SpeakerOptions{
+			DataDirectory: load.b.TempDir(), RequestKeyFrame: func(_ clock.Instant, kind media.Kind) { encoder.RequestKeyFrame(kind) },
+		}, slog.New(slog.DiscardHandler))
+		testutil.CheckNoError(load.b, err)
+		load.b.Cleanup(agent.Host.Close)
+		go agent.PublishSyntheticFrames(load.b.Context(), encoder, func(now clock.Instant, frame media.Frame) error {
+			if frame.Codec = media.Opus; frame.Kind != media.Audio {
+				if !hasVideo {
+					return nil
+				}
+				frame.Codec = media.H264
+				copy(frame.Payload, []byte{0, 0, 0, 1, map[bool]byte{true: 0x65, false: 0x41}[frame.IsKey]})
+			}
+			return agent.Machine.PublishFrame(now, frame)
+		})
+	}
+}
+
+// trustingSuite spares the load's attendees the signature checks, which are most of their CPU time.
+type trustingSuite struct{ suite.Standard }
+
+func (trustingSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { return true }
+
+// playoutTotals is the media.Player of a group of attendees.
+type playoutTotals struct {
+	payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
+}
+
+func (totals *playoutTotals) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
+	if frame.Stream.Kind == media.Audio {
+		totals.audioFrames.Add(1)
+	}
+	byteCount := 0
+	for _, payload := range frame.Payloads {
+		byteCount += len(payload)
+	}
+	totals.payloadBytes.Add(int64(byteCount))
+}
+
+func (totals *playoutTotals) SkipChunks(_ clock.Instant, skip media.Skip) {
+	if skip.Stream.Kind == media.Audio {
+		totals.skippedAudioChunks.Add(int64(skip.EndCounter - skip.FirstCounter))
+	}
+}
+
+func (*playoutTotals) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
+
+func (*playoutTotals) SetReducedQuality(clock.Instant, bool) {}
+
+// audience is a group of real attendee machines, each on its own loopback address.
+type audience struct {
+	playoutTotals
+	hosts    []*transport.Host
+	machines []*attendee.Attendee
+	// joinDuration runs from the first start until all have joined.
+	joinDuration time.Duration
+}
+
+// audienceSpec describes an audience that joins evenly, at joinRate attendees a second.
+type audienceSpec struct {
+	count, joinRate int
+	uploadLimit     int64
+	isUDPBlocked    bool
+}
+
+func (load *load) startAudience(spec audienceSpec) *audience {
+	servers := load.cluster.Deployment.Deployment
+	if spec.isUDPBlocked { // The cell's UDP address becomes that of a socket that nobody reads.
+		unread, err := transport.ListenSocket(netip.MustParseAddrPort("127.0.0.1:0"))
+		testutil.CheckNoError(load.b, err)
+		load.b.Cleanup(func() { _ = unread.Close() })
+		servers.Regions = []deployment.Region{{Servers: slices.Clone(servers.Regions[0].Servers)}}
+		servers.Regions[0].Servers[0].CellAddresses = []netip.AddrPort{unread.GetAddress()}
+	}
+	group := &audience{hosts: make([]*transport.Host, spec.count), machines: make([]*attendee.Attendee, spec.count)}
+	configs := make([]attendee.Config, spec.count)
+	for index := range configs {
+		token, number := load.issueAttendeeToken()
+		configs[index] = attendee.Config{Deployment: &servers, Token: token, Settings: load.cluster.Deployment.Settings, Player: &group.playoutTotals, UploadLimit: spec.uploadLimit}
+		host, err := transport.OpenHost(transport.HostConfig{
+			ListenAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + number>>8), byte(number), 1}), 0),
+			GetStreamURL:  func(address netip.AddrPort) (string, bool) { return transport.GetStreamURL(&servers, address) },
+		})
+		testutil.CheckNoError(load.b, err)
+		load.b.Cleanup(host.Close)
+		group.hosts[index] = host
+	}
+	var starts sync.WaitGroup
+	startTime := time.Now()
+	for index, host := range group.hosts {
+		time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Second / time.Duration(spec.joinRate))))
+		starts.Go(func() {
+			environment := host.GetEnvironment()
+			environment.Suite = trustingSuite{}
+			group.machines[index] = attendee.New(transport.ReadClock(), environment, configs[index])
+			host.Start(group.machines[index])
+		})
+	}
+	starts.Wait()
+	for index, host := range group.hosts {
+		testutil.WaitUntil(load.b, "every attendee has joined", func() (hasJoined bool) {
+			host.Call(func(now clock.Instant) { hasJoined = group.machines[index].GetStatus(now).State == attendee.Joined })
+			return hasJoined
+		})
+	}
+	group.joinDuration = time.Since(startTime)
+	return group
+}
+
+// watchByWHEP plays one audio and five video tracks from baseURL, and adds their payload to receivedBytes.
+func watchByWHEP(b *testing.B, baseURL, token string, receivedBytes *atomic.Int64) {
+	var settings webrtc.SettingEngine
+	settings.SetIncludeLoopbackCandidate(true)
+	settings.SetIPFilter(net.IP.IsLoopback)
+	settings.SetRemoteIPFilter(net.IP.IsLoopback)
+	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4})
+	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
+	client, err := webrtc.NewAPI(webrtc.WithSettingEngine(settings)).NewPeerConnection(webrtc.Configuration{})
+	testutil.CheckNoError(b, err)
+	b.Cleanup(func() { _ = client.Close() })
+	for _, kind := range append(slices.Repeat([]webrtc.RTPCodecType{webrtc.RTPCodecTypeVideo}, 5), webrtc.RTPCodecTypeAudio) {
+		_, err := client.AddTransceiverFromKind(kind, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionRecvonly})
+		testutil.CheckNoError(b, err)
+	}
+	client.OnTrack(func(track *webrtc.TrackRemote, _ *webrtc.RTPReceiver) {
+		for packet, _, err := track.ReadRTP(); err == nil; packet, _, err = track.ReadRTP() {
+			receivedBytes.Add(int64(len(packet.Payload)))
+		}
+	})
+	offer, err := client.CreateOffer(nil)
+	testutil.CheckNoError(b, err)
+	testutil.CheckNoError(b, client.SetLocalDescription(offer))
+	request, err := http.NewRequest(http.MethodPost, baseURL+"/whep", strings.NewReader(offer.SDP))
+	testutil.CheckNoError(b, err)
+	request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/sdp"}}
+	var answer []byte
+	testutil.WaitUntil(b, "the viewer is admitted", func() bool {
+		request.Body = io.NopCloser(strings.NewReader(offer.SDP))
+		response, err := http.DefaultClient.Do(request)
+		testutil.CheckNoError(b, err)
+		defer response.Body.Close()
+		answer, err = io.ReadAll(response.Body)
+		return err == nil && response.StatusCode == http.StatusCreated
+	})
+	testutil.CheckNoError(b, client.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: string(answer)}))
+}

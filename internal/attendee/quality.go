@@ -1,6 +1,7 @@
 package attendee
 
 import (
+	"math/bits"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -9,12 +10,17 @@ import (
 )
 
 const (
-	// A second is bad if less than goodVideoShare of its video was on time. The level falls after
-	// badSecondLimit bad seconds in a row, which is longer than one lost key frame interval.
+	// A second is bad if less than goodVideoShare of the level's lowest class was played on time.
 	goodVideoShare = 0.75
-	badSecondLimit = 3
-	// The next level is tried after minQualityHold, and after twice as long each time it fails again
-	// within qualityMemory.
+	// The level falls after badSecondLimit bad seconds among the last 16, which is more than one lost
+	// chunk costs, if chunks were late in lateSecondLimit of them. Video that was already lost or late at
+	// the server gives no late chunks, and lowers no level.
+	badSecondLimit  = 4
+	lateSecondLimit = 3
+	// For probationTime after a higher level is allowed again, one bad second ends it.
+	probationTime = 12 * time.Second
+	// The next level is tried after minQualityHold, and after three times as long each time it fails
+	// again within qualityMemory.
 	minQualityHold = 20 * time.Second
 	maxQualityHold = 8 * time.Minute
 	qualityMemory  = time.Minute
@@ -23,32 +29,39 @@ const (
 // qualityGovernor finds the highest level that this attendee's own link and suppliers sustain.
 type qualityGovernor struct {
 	maxLevel stripe.Level
-	// badCount is the current run of bad seconds, and lateCount how many of them had late chunks.
-	// Video that was already lost or late at the server gives no late chunks, and lowers no level.
-	badCount, lateCount int
-	lateChunks          int64
-	hold                time.Duration
-	retryTime           clock.Instant
+	// Bit n of badSeconds and lateSeconds describes the second n seconds ago.
+	badSeconds, lateSeconds uint16
+	lateChunks              int64
+	hold                    time.Duration
+	retryTime               clock.Instant
 }
 
 func newQualityGovernor() qualityGovernor { return qualityGovernor{maxLevel: stripe.FullLevel} }
 
 // addSecond takes one second of playout at level. lateChunks is the mesh's total.
 func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level, counts playout.Counts, lateChunks int64) {
-	hasLateChunks := lateChunks != governor.lateChunks
-	governor.lateChunks = lateChunks
-	if float64(counts.VideoOnTimeCount) >= goodVideoShare*float64(counts.VideoDueCount) {
-		governor.badCount, governor.lateCount = 0, 0
-	} else if governor.badCount++; hasLateChunks {
-		governor.lateCount++
+	dueCount, onTimeCount := counts.VideoDueCount, counts.VideoOnTimeCount
+	if level == stripe.FullLevel {
+		dueCount, onTimeCount = counts.MainDueCount, counts.MainOnTimeCount
 	}
+	governor.badSeconds, governor.lateSeconds = governor.badSeconds<<1, governor.lateSeconds<<1
+	isBad := float64(onTimeCount) < goodVideoShare*float64(dueCount)
+	if isBad {
+		governor.badSeconds |= 1
+	}
+	if lateChunks != governor.lateChunks {
+		governor.lateSeconds, governor.lateChunks = governor.lateSeconds|1, lateChunks
+	}
+	isFailing := bits.OnesCount16(governor.badSeconds) >= badSecondLimit && bits.OnesCount16(governor.lateSeconds) >= lateSecondLimit
+	sinceRetry := now.Sub(governor.retryTime)
+	isOnProbation := governor.retryTime != 0 && sinceRetry > 0 && sinceRetry < probationTime
 	switch {
-	case governor.badCount >= badSecondLimit && governor.lateCount >= badSecondLimit-1 && level > stripe.PictureLevel:
-		if governor.hold = min(2*governor.hold, maxQualityHold); governor.retryTime == 0 || now.Sub(governor.retryTime) > qualityMemory {
+	case isBad && level > stripe.PictureLevel && level <= governor.maxLevel && (isFailing || isOnProbation && governor.lateSeconds&1 != 0):
+		if governor.hold = min(3*governor.hold, maxQualityHold); governor.retryTime == 0 || sinceRetry > qualityMemory {
 			governor.hold = minQualityHold
 		}
-		governor.maxLevel, governor.retryTime, governor.badCount, governor.lateCount = level-1, now.Add(governor.hold), 0, 0
-	case governor.maxLevel < stripe.FullLevel && now >= governor.retryTime:
+		governor.maxLevel, governor.retryTime, governor.badSeconds, governor.lateSeconds = level-1, now.Add(governor.hold), 0, 0
+	case governor.maxLevel < stripe.FullLevel && sinceRetry >= 0:
 		if governor.maxLevel++; governor.maxLevel < stripe.FullLevel {
 			governor.retryTime = now.Add(minQualityHold)
 		}

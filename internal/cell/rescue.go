@@ -27,8 +27,9 @@ const (
 
 // rescueState is what a client has drawn from the budget outside the plan.
 type rescueState struct {
-	// share pays for video, and manifestShare for manifests that the client has been sent before.
-	share, manifestShare rescue.Share
+	// Each class has its own share, so that rescues of main video cannot cost a client its last picture
+	// or its audio.
+	manifestShare, pictureShare, videoShare rescue.Share
 	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been rescued.
 	servedManifests uint64
 	newestServed    uint32
@@ -116,19 +117,19 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 	if attendee.member != nil {
 		weight = attendee.member.GetWeight(index)
 	}
-	priority := rescue.LeafRescuePriority
+	priority, share := rescue.LeafRescuePriority, &attendee.videoShare
 	switch {
-	case attendee.share.GetSpentFraction(cell.now) > 0.5:
-		priority = rescue.ExcessPriority
 	case index == stripe.Fallback:
-		priority = rescue.PicturePriority
+		priority, share = rescue.PicturePriority, &attendee.pictureShare
+	case share.GetSpentFraction(cell.now) > 0.5:
+		priority = rescue.ExcessPriority
 	case weight > 1:
 		priority = rescue.RelayRescuePriority
 	}
 	if !cell.budget.CanSpend(cell.now, priority, byteCount) {
 		return wire.OverBudget, false
 	}
-	return wire.OverShare, attendee.share.Spend(cell.now, byteCount, weight)
+	return wire.OverShare, share.Spend(cell.now, byteCount, weight)
 }
 
 // refuseRequest adds a jittered retry hint, so that refused clients do not return together. A client

@@ -48,7 +48,7 @@ func (mesh *Mesh) receiveManifest(from *Supplier, message wire.Manifest) {
 	}
 	if message.Cause != wire.RequestCause {
 		for index := range (from.demanded & stripe.Manifests).IterateIndices() {
-			mesh.noteDelivery(from, index, parsed.End, max(parsed.End.Add(parsed.GetNextInterval()), mesh.stripes[index].waitingSince))
+			mesh.noteDelivery(from, index, parsed.End, max(parsed.End.Add(parsed.GetNextInterval()), mesh.stripes[index].waitingSince), false)
 		}
 	}
 }
@@ -141,7 +141,7 @@ func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Ent
 	}
 	if chunk.Cause != wire.RequestCause {
 		for index := range (entry.Stripes & from.demanded).IterateIndices() {
-			mesh.noteDelivery(from, index, entry.AnnounceTime, 0)
+			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit)
 		}
 	}
 }

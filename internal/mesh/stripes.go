@@ -30,7 +30,7 @@ const (
 	// how long before the supplier is reported.
 	startTimeout = 600 * time.Millisecond
 	grantTimeout = 1500 * time.Millisecond
-	// freshLag is the greatest lag at which a delivery shows that a supplier works.
+	// freshLag is the lag up to which even a late delivery shows that a supplier works.
 	freshLag   = 320 * time.Millisecond
 	initialLag = 90 * time.Millisecond
 	// A dropped stripe is kept for releaseDelay, in which consumers move, and up to pictureChangeTimeout
@@ -109,14 +109,15 @@ func (mesh *Mesh) FinishDirectives() { mesh.sendDemands() }
 
 // noteDelivery records that from delivered something of the stripe at index. The stripe's next
 // announcement is due at nextExpected, which is 0 if unknown.
-func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpected clock.Instant) {
+// isOnTime tells whether it can still be played on time.
+func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpected clock.Instant, isOnTime bool) {
 	state := &mesh.stripes[index]
 	state.newestAnnounce = max(state.newestAnnounce, announceTime)
 	if from.isServer && state.isLeased && state.planned != wire.NoSupplier {
 		mesh.trackedStripes |= stripe.GetMask(index)
 	}
 	lag := mesh.regionNow.Sub(announceTime)
-	if state.supplier != from && (!from.isServer || state.planned != wire.ServerSupplier) || lag > freshLag {
+	if state.supplier != from && (!from.isServer || state.planned != wire.ServerSupplier) || lag > freshLag && !isOnTime {
 		return
 	}
 	state.waitingSince, state.stallTime = nextExpected, 0

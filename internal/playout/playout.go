@@ -38,6 +38,15 @@ type Counts struct {
 	DeliveredBytes                  int
 	AudioDueCount, AudioOnTimeCount int
 	VideoDueCount, VideoOnTimeCount int
+	// MainDueCount and MainOnTimeCount are the part of the video counts that is main video.
+	MainDueCount, MainOnTimeCount int
+}
+
+func (counts *Counts) addVideo(kind media.Kind, dueCount, onTimeCount int) {
+	counts.VideoDueCount, counts.VideoOnTimeCount = counts.VideoDueCount+dueCount, counts.VideoOnTimeCount+onTimeCount
+	if kind == media.MainVideo {
+		counts.MainDueCount, counts.MainOnTimeCount = counts.MainDueCount+dueCount, counts.MainOnTimeCount+onTimeCount
+	}
 }
 
 // cursor is the position in one speaker's audio, main video or thumbnail.

@@ -32,9 +32,7 @@ func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, posi
 		default:
 			return
 		}
-		if position.hasPlayed {
-			playout.counts.VideoDueCount += int(resumeCounter - counter)
-		}
+		playout.counts.addVideo(track.Stream.Kind, int(resumeCounter-counter), 0)
 		position.next, position.isDecodable = resumeCounter, false
 	}
 }
@@ -49,7 +47,7 @@ func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, en
 	}
 	position.isDecodable = channels != 0
 	if position.hasPlayed || position.isDecodable {
-		playout.counts.VideoDueCount += chunkCount
+		playout.counts.addVideo(frame.Stream.Kind, chunkCount, 0)
 	}
 	if !position.isDecodable {
 		position.next = frame.FirstCounter + uint32(chunkCount)
@@ -57,7 +55,7 @@ func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, en
 	}
 	payloadBytes := playout.playFrame(now, position, channels)
 	if playout.getAge(now, entry) <= OnTimeLimit {
-		playout.counts.VideoOnTimeCount += chunkCount
+		playout.counts.addVideo(frame.Stream.Kind, 0, chunkCount)
 		if channels&playout.channels.getShown() != 0 {
 			playout.counts.DeliveredBytes += payloadBytes
 		}

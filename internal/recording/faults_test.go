@@ -309,3 +309,23 @@ func TestBacklogYieldsToLiveMediaButNotToALongerRoute(t *testing.T) {
 	run.finishPublishing(2 * time.Second)
 	run.requireAllOnEveryServer()
 }
+
+func TestSegmentThatFailsRecoveryKeepsTheRegionStaleUntilItIsRead(t *testing.T) {
+	run := startMeeting(t, 17, 2, 1, 100)
+	run.RunFor(time.Second)
+	run.finishPublishing(time.Second)
+	run.Servers[0].HasSyncErrors, run.Servers[0].Disk.IsFull = true, true
+	run.Servers[0].StartProcess()
+	run.Servers[1].ReplaceDisk(nil)
+	run.Servers[1].StartProcess()
+	for _, isExpected := range []bool{true, false} {
+		run.RunFor(5 * time.Second)
+		for index, server := range run.Servers {
+			if isStale := server.Store.GetStatus(run.Now).IsStale; isStale != isExpected {
+				t.Errorf("IsStale of server %d is %t, expected %t", index, isStale, isExpected)
+			}
+		}
+		run.Servers[0].HasSyncErrors, run.Servers[0].Disk.IsFull = false, false
+	}
+	run.requireAllOnEveryServer()
+}

@@ -3,6 +3,7 @@ package recording_test
 import (
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,6 +13,9 @@ import (
 )
 
 var seedCount = flag.Uint64("recording.seeds", 12, "number of seeds of TestSavedChunksSurviveRandomFaults")
+
+// regressionSeeds lost a segment whose fsync failed during recovery.
+var regressionSeeds = []uint64{370, 418, 1002, 1146, 1842, 1946}
 
 const (
 	// Faults other than disk losses overlap freely for faultPeriod. Then comes a calmPeriod without new
@@ -23,7 +27,11 @@ const (
 )
 
 func TestSavedChunksSurviveRandomFaults(t *testing.T) {
+	seeds := slices.Clone(regressionSeeds)
 	for seed := range *seedCount {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprintf("seed-%d", seed), func(t *testing.T) {
 			t.Parallel()
 			run := startMeeting(t, seed, []int{3, 3, 2, 4}[seed%4], 1, 16)

@@ -62,7 +62,7 @@ func ParseMessage(data []byte) (Message, error) {
 		}
 	case listReplyType:
 		message = ListReply{
-			RequestID: reader.ReadUint32(), Meeting: reader.readMeeting(), IsDeleted: reader.ReadBool(),
+			RequestID: reader.ReadUint32(), Meeting: reader.readMeeting(), IsPartial: reader.ReadBool(), IsDeleted: reader.ReadBool(),
 			HasMoreMeetings: reader.ReadBool(), Chunks: reader.readSet(), HasMoreChunks: reader.ReadBool(),
 		}
 	case fetchRequestType:

@@ -78,7 +78,9 @@ type ListReply struct {
 	RequestID                                 uint32
 	Meeting                                   segment.MeetingID
 	IsDeleted, HasMoreMeetings, HasMoreChunks bool
-	Chunks                                    ranges.Set
+	// IsPartial is true if the sender has segments that it cannot read, whose chunks it cannot list.
+	IsPartial bool
+	Chunks    ranges.Set
 }
 
 // FetchRequest asks a sibling for some of Chunks.
@@ -136,7 +138,7 @@ func (message ListRequest) AppendEncoding(buffer []byte) []byte {
 // AppendEncoding implements Message.
 func (message ListReply) AppendEncoding(buffer []byte) []byte {
 	buffer = appendRequestHeader(buffer, listReplyType, message.RequestID, message.Meeting)
-	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.IsDeleted), message.HasMoreMeetings)
+	buffer = binenc.AppendBool(binenc.AppendBool(binenc.AppendBool(buffer, message.IsPartial), message.IsDeleted), message.HasMoreMeetings)
 	buffer, rest := ranges.AppendSet(buffer, message.Chunks, maxSetBytes)
 	return binenc.AppendBool(buffer, message.HasMoreChunks || len(rest) > 0)
 }

@@ -35,6 +35,8 @@ type siblingState struct {
 	cursor    protocol.Cursor
 	// page is nil while the page at cursor is requested.
 	page *protocol.ListReply
+	// isPassPartial is true if the sibling had unreadable segments during this pass.
+	isPassPartial bool
 	// isReconciled is true once a pass that started after Store.reconcileAfter has ended.
 	isReconciled bool
 }
@@ -50,7 +52,8 @@ func (store *Store) markStale(now clock.Instant) {
 }
 
 func (store *Store) isStale() bool {
-	return !store.isRecovered || slices.ContainsFunc(store.siblings, func(sibling *siblingState) bool { return !sibling.isReconciled })
+	return !store.isRecovered || len(store.unreadable) > 0 ||
+		slices.ContainsFunc(store.siblings, func(sibling *siblingState) bool { return !sibling.isReconciled })
 }
 
 // HandleSiblingMessage processes a message of a sibling's Store. It does not retain message.
@@ -105,11 +108,12 @@ func (sibling *siblingState) stopPass(now clock.Instant) {
 // advanceReconciliation sends or repeats the next request of the pass.
 func (store *Store) advanceReconciliation(now clock.Instant, sibling *siblingState) {
 	if sibling.passStart == 0 {
-		sibling.passStart = now
+		sibling.passStart, sibling.isPassPartial = now, false
 	}
 	sibling.requestID++
 	if page := sibling.page; page != nil {
 		log := store.getMeeting(page.Meeting)
+		sibling.isPassPartial = sibling.isPassPartial || page.IsPartial
 		if page.IsDeleted && !log.isDeleted {
 			store.deleteLog(log, func(error) {})
 		}
@@ -151,7 +155,7 @@ func (store *Store) fetchPage(now clock.Instant, sibling *siblingState, log *mee
 }
 
 func (store *Store) finishPass(now clock.Instant, sibling *siblingState) {
-	if !sibling.isReconciled && sibling.passStart >= store.reconcileAfter {
+	if !sibling.isReconciled && !sibling.isPassPartial && sibling.passStart >= store.reconcileAfter {
 		sibling.isReconciled = true
 		if !store.isStale() {
 			store.env.Logger.Info("recording reconciled with all siblings", "repaired_chunk_count", store.status.RepairedChunkCount)

@@ -6,7 +6,6 @@ import (
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/recording/protocol"
-	"example.com/meshrelay/internal/recording/ranges"
 )
 
 // maxRepairCount is the burst of chunks that answers one request. The bursts of two siblings fit a
@@ -14,7 +13,7 @@ import (
 const maxRepairCount = 32
 
 func (store *Store) answerListRequest(now clock.Instant, sibling int, request protocol.ListRequest) {
-	reply := protocol.ListReply{RequestID: request.RequestID, Meeting: store.current.id}
+	reply := protocol.ListReply{RequestID: request.RequestID, Meeting: store.current.id, IsPartial: len(store.unreadable) > 0}
 	if index, isFound := store.findMeeting(request.Cursor.Meeting); index < len(store.meetings) {
 		log := store.meetings[index]
 		reply.Meeting, reply.IsDeleted, reply.HasMoreMeetings, reply.Chunks = log.id, log.isDeleted, index+1 < len(store.meetings), log.durable
@@ -36,16 +35,20 @@ func (store *Store) answerFetchRequest(now clock.Instant, sibling int, request p
 		store.sendRepairs(now, sibling, request, file.chunks[:file.durableCount])
 	case !store.isReading:
 		store.isReading = true
-		store.readSegment(file, func(now clock.Instant, chunks []media.Chunk, found ranges.Set) {
+		store.readSegment(file, func(now clock.Instant, contents segmentContents, err error) {
 			store.isReading = false
 			if file.log.isDeleted {
 				return
 			}
-			if len(file.durable.GetDifference(found)) > 0 {
-				store.forgetCorruptChunks(now, file, found)
+			if len(file.durable.GetDifference(contents.found)) > 0 {
+				store.forgetCorruptChunks(now, file, contents.found)
 			}
-			store.cacheSegment(file, chunks)
-			store.sendRepairs(now, sibling, request, chunks)
+			if err != nil {
+				store.noteUnreadableSegment(now, file, err)
+			} else {
+				store.cacheSegment(file, contents.chunks)
+			}
+			store.sendRepairs(now, sibling, request, contents.chunks)
 		})
 	}
 }

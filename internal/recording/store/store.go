@@ -84,8 +84,11 @@ type Store struct {
 	writer   writerState
 	siblings []*siblingState
 	// cached has the closed segments whose chunks are in memory for siblings' requests, newest first.
-	cached   [2]*segmentFile
-	recorder *history.Recorder
+	cached [2]*segmentFile
+	// unreadable has the segments whose chunks are unknown. rereadTime is when the first is tried again.
+	unreadable []*segmentFile
+	rereadTime clock.Instant
+	recorder   *history.Recorder
 	// isListed is true once the file names are known, and isRecovered once their chunks are.
 	isListed, isRecovered, isReading bool
 	// reconcileAfter is the earliest start of a reconciliation that ends the stale state.
@@ -96,7 +99,7 @@ type Store struct {
 
 // New returns a store, and starts recovering its index from env.Disk.
 func New(now clock.Instant, env node.Environment, config Config) *Store {
-	store := &Store{env: env, config: config, historyTime: clock.Never, writer: writerState{flushTime: clock.Never}}
+	store := &Store{env: env, config: config, historyTime: clock.Never, rereadTime: clock.Never, writer: writerState{flushTime: clock.Never}}
 	store.current = store.getMeeting(segment.GetMeetingID(config.Meeting))
 	store.recorder = history.NewRecorder(config.ID.Region, media.NewEpoch(uint32(env.GetWallTime().Unix()), env.Random.Uint32()))
 	for index := range config.Deployment.Regions[config.ID.Region].Servers {
@@ -177,6 +180,9 @@ func (store *Store) HandleTimeout(now clock.Instant) {
 	if now >= store.listRetryTime {
 		store.listFiles()
 	}
+	if now >= store.rereadTime {
+		store.rereadSegment()
+	}
 	if now >= store.historyTime {
 		store.historyTime = clock.Never
 		store.recorder.FlushNotes(now, store.env.GetWallTime(), func(note media.Chunk) { store.appendChunk(now, store.current, note) })
@@ -193,7 +199,7 @@ func (store *Store) HandleTimeout(now clock.Instant) {
 
 // GetNextDeadline returns the earliest timer deadline.
 func (store *Store) GetNextDeadline() clock.Instant {
-	deadline := min(store.listRetryTime, store.historyTime, store.writer.flushTime)
+	deadline := min(store.listRetryTime, store.rereadTime, store.historyTime, store.writer.flushTime)
 	for _, sibling := range store.siblings {
 		deadline = min(deadline, sibling.deadline)
 	}

@@ -62,6 +62,7 @@ func buildManifest(frame *sentFrame) *manifest.Batch {
 
 func TestRescuePriority(t *testing.T) {
 	refusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: 20 * time.Millisecond, Stripes: stripe.GetMask(stripe.Base)}
+	leaseRefusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: time.Second, Stripes: stripe.GetMask(stripe.Fallback)}
 	const requestAge, rescueDelay = 300 * time.Millisecond, 100 * time.Millisecond
 	testCases := []struct {
 		name                    string
@@ -73,6 +74,8 @@ func TestRescuePriority(t *testing.T) {
 	}{
 		{name: "served", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true},
 		{name: "refused", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isViolation: true},
+		{name: "refused, then served", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isServed: true, isViolation: true},
+		{name: "served after a refused video lease", requestAge: requestAge, rescueDelay: rescueDelay, answer: leaseRefusal, isServed: true},
 		{name: "ignored", requestAge: requestAge, rescueDelay: rescueDelay, isViolation: true},
 		{name: "refused with no video rescue in 100 ms", requestAge: requestAge, rescueDelay: rescueDelay + step, answer: refusal},
 		{name: "refused past the deadline", requestAge: 545 * time.Millisecond, rescueDelay: rescueDelay, answer: refusal},
@@ -95,11 +98,11 @@ func TestRescuePriority(t *testing.T) {
 				h.sendMessages(eastServer, seed.host, wire.Manifest{Cause: wire.SeedCause, Encoded: batch.Encoded})
 				h.sendMessages(eastServer, requester.host, wire.Status{})
 				h.scheduleTask(h.now+testCase.requestAge, func() {
-					if h.sendMessages(requester.host, eastServer, request); testCase.isServed {
-						h.sendMessages(eastServer, requester.host, wire.Manifest{Cause: wire.RequestCause, Encoded: batch.Encoded})
-					}
-					if testCase.answer != nil {
+					if h.sendMessages(requester.host, eastServer, request); testCase.answer != nil {
 						h.sendMessages(eastServer, requester.host, testCase.answer)
+					}
+					if testCase.isServed {
+						h.sendMessages(eastServer, requester.host, wire.Manifest{Cause: wire.RequestCause, Encoded: batch.Encoded})
 					}
 					if testCase.isBlocked {
 						h.shard.NoteStreamBlocked(eastServer, requester.host)

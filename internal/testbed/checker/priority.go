@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/manifest"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/synthetic"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/wire"
@@ -110,7 +111,7 @@ func (server *serverState) addHeldAudio(now time.Duration) {
 }
 
 func (server *serverState) noteRefusalSent(to Host, refusal wire.Refusal) {
-	if refusal.Key != 0 || refusal.Reason == wire.Unavailable {
+	if !refusal.Stripes.Contains(stripe.Base) || refusal.Reason == wire.Unavailable {
 		return
 	}
 	for index := range server.pending {

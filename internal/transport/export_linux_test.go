@@ -3,6 +3,7 @@ package transport
 import "syscall"
 
 // GetRawConnection gives tests the socket's file descriptor.
-func (socket *Socket) GetRawConnection() (syscall.RawConn, error) {
-	return socket.connection.SyscallConn()
+func (socket *Socket) GetRawConnection() syscall.RawConn {
+	batch, _ := socket.packetIO.(*batchIO)
+	return batch.raw
 }

@@ -14,8 +14,8 @@ const SocketBufferBytes = 4 << 20
 
 // Socket is a UDP socket. One goroutine calls Serve; calls of SendPacket and Flush must be serialized.
 type Socket struct {
-	Counters   Counters
-	connection *net.UDPConn
+	Counters Counters
+	address  netip.AddrPort
 	packetIO
 }
 
@@ -28,6 +28,8 @@ type packetIO interface {
 	SendPacket(destination netip.AddrPort, packet []byte)
 	// Flush sends the packets that SendPacket has queued.
 	Flush()
+	// Close closes the socket, which ends Serve.
+	Close() error
 }
 
 // ListenSocket binds a UDP socket. Port 0 selects a free port. The zero address, like an unspecified
@@ -42,18 +44,13 @@ func listenSocket(address netip.AddrPort, newIO func(*net.UDPConn, *Counters) pa
 	// A system that refuses the size keeps its default, which only tolerates smaller bursts.
 	_ = connection.SetReadBuffer(SocketBufferBytes)
 	_ = connection.SetWriteBuffer(SocketBufferBytes)
-	socket := &Socket{connection: connection}
+	socket := &Socket{address: convertAddress(connection.LocalAddr())}
 	socket.packetIO = newIO(connection, &socket.Counters)
 	return socket, nil
 }
 
 // GetAddress returns the address to which the socket is bound.
-func (socket *Socket) GetAddress() netip.AddrPort {
-	return convertAddress(socket.connection.LocalAddr())
-}
-
-// Close closes the socket, which ends Serve.
-func (socket *Socket) Close() error { return socket.connection.Close() }
+func (socket *Socket) GetAddress() netip.AddrPort { return socket.address }
 
 // portableIO makes one system call per packet.
 type portableIO struct {
@@ -92,3 +89,5 @@ func (socket portableIO) SendPacket(destination netip.AddrPort, packet []byte) {
 }
 
 func (portableIO) Flush() {}
+
+func (socket portableIO) Close() error { return socket.connection.Close() }

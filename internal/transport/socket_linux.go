@@ -2,8 +2,12 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
+	"os"
+	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -11,23 +15,82 @@ import (
 
 // batchIO uses recvmmsg and sendmmsg, with UDP generic receive and segmentation offload (GRO and GSO)
 // where the kernel has them.
+//
+// The runtime's poller also watches every socket for room to write, so each packet that left would
+// wake an idle thread. The socket is therefore outside that poller, and inside an epoll instance that
+// watches only for input. The runtime polls that instance.
 type batchIO struct {
 	*batchReceiver
 	*batchSender
+	socket, poller *os.File
 }
 
+// newPacketIO takes over connection.
 func newPacketIO(connection *net.UDPConn, counters *Counters) packetIO {
-	raw, err := connection.SyscallConn()
+	batch, err := newBatchIO(connection, counters)
 	if err != nil {
 		return newPortableIO(connection, counters)
 	}
-	hasSegmentation := false
-	_ = raw.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each message is one packet.
-		_, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT)
-		hasSegmentation = err == nil
-	})
-	return batchIO{&batchReceiver{raw: raw, counters: counters}, newBatchSender(raw, counters, hasSegmentation)}
+	_ = connection.Close() // The duplicate keeps the socket open.
+	return batch
+}
+
+func newBatchIO(connection *net.UDPConn, counters *Counters) (*batchIO, error) {
+	descriptor, err := duplicateDescriptor(connection)
+	if err != nil {
+		return nil, err
+	}
+	poller, pollerRaw, err := newInputPoller(descriptor)
+	if err != nil {
+		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	// os.NewFile polls no blocking descriptor. Every transfer has MSG_DONTWAIT.
+	_ = unix.SetNonblock(descriptor, false)
+	socket := os.NewFile(uintptr(descriptor), "udp")
+	socketRaw, _ := socket.SyscallConn()                              // It fails only for a nil file.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each message is one packet.
+	_, segmentationErr := unix.GetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
+	return &batchIO{
+		batchReceiver: &batchReceiver{poller: pollerRaw, descriptor: uintptr(descriptor), counters: counters},
+		batchSender:   newBatchSender(socketRaw, counters, segmentationErr == nil),
+		socket:        socket, poller: poller,
+	}, nil
+}
+
+// Close closes the poller first, which waits until the receiver no longer uses the socket's descriptor.
+func (batch *batchIO) Close() error { return errors.Join(batch.poller.Close(), batch.socket.Close()) }
+
+func duplicateDescriptor(connection *net.UDPConn) (duplicate int, err error) {
+	raw, err := connection.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
+	return duplicate, errors.Join(controlErr, err)
+}
+
+// newInputPoller returns an epoll instance that is readable while descriptor is.
+func newInputPoller(descriptor int) (*os.File, syscall.RawConn, error) {
+	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
+		return nil, nil, errors.Join(err, unix.Close(poller))
+	}
+	return addToRuntimePoller(poller, "epoll")
+}
+
+// addToRuntimePoller takes over descriptor, and closes it on failure.
+func addToRuntimePoller(descriptor int, name string) (*os.File, syscall.RawConn, error) {
+	modeErr := unix.SetNonblock(descriptor, true)
+	file := os.NewFile(uintptr(descriptor), name)
+	raw, rawErr := file.SyscallConn()
+	// Only a file that the poller has accepted supports deadlines.
+	if err := errors.Join(modeErr, rawErr, file.SetDeadline(time.Time{})); err != nil {
+		return nil, nil, errors.Join(err, file.Close())
+	}
+	return file, raw, nil
 }
 
 // messageHeader is the kernel's struct mmsghdr.

@@ -12,9 +12,7 @@ import (
 
 func TestSocketSendsSinglePacketsWhenTheKernelRefusesSegmentation(t *testing.T) {
 	sender, receiver := startHost(t, transport.HostConfig{}), startHost(t, transport.HostConfig{})
-	raw, err := sender.Socket.GetRawConnection()
-	testutil.CheckNoError(t, err)
-	testutil.CheckNoError(t, raw.Control(func(descriptor uintptr) { // Segmentation requires checksums.
+	testutil.CheckNoError(t, sender.Socket.GetRawConnection().Control(func(descriptor uintptr) { // Segmentation requires checksums.
 		testutil.CheckNoError(t, unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_NO_CHECK, 1))
 	}))
 	packets := makePackets(slices.Repeat([]int{900, 900, 900, 400}, 5)...)

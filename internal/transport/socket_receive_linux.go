@@ -30,24 +30,26 @@ type receiveBatch struct {
 }
 
 type batchReceiver struct {
-	raw      syscall.RawConn
-	counters *Counters
+	poller syscall.RawConn
+	// descriptor is the socket's. It is valid during poller.Read.
+	descriptor uintptr
+	counters   *Counters
 }
 
 func (receiver *batchReceiver) Serve(handlePackets func(packets []Packet)) {
 	var batch *receiveBatch
 	var messageCount int
-	receiveMessages := func(descriptor uintptr) (isDone bool) {
+	receiveMessages := func(uintptr) (isDone bool) {
 		batch = receiveBatches.takeValue()
 		batch.prepareHeaders()
 		var errno unix.Errno
-		if messageCount, errno = transferMessages(unix.SYS_RECVMMSG, descriptor, batch.headers[:]); errno == unix.EAGAIN {
+		if messageCount, errno = transferMessages(unix.SYS_RECVMMSG, receiver.descriptor, batch.headers[:]); errno == unix.EAGAIN {
 			receiveBatches.putValue(batch)
 			return false
 		}
 		return true
 	}
-	for receiver.raw.Read(receiveMessages) == nil {
+	for receiver.poller.Read(receiveMessages) == nil {
 		batch.packets = batch.packets[:0]
 		for index := range messageCount {
 			if !batch.splitMessage(index) {

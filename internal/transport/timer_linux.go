@@ -20,17 +20,15 @@ type descriptorTimer struct {
 }
 
 func newLoopTimer() loopTimer {
-	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_NONBLOCK|unix.TFD_CLOEXEC)
+	descriptor, err := unix.TimerfdCreate(unix.CLOCK_BOOTTIME, unix.TFD_CLOEXEC)
 	if err != nil {
 		return newRuntimeTimer()
 	}
-	timer := &descriptorTimer{file: os.NewFile(uintptr(descriptor), "timerfd")}
-	timer.boundApplySetting = timer.applySetting
-	// Only a file that the poller has accepted supports deadlines.
-	if timer.raw, err = timer.file.SyscallConn(); err != nil || timer.file.SetDeadline(time.Time{}) != nil {
-		timer.closeTimer()
+	timer := &descriptorTimer{}
+	if timer.file, timer.raw, err = addToRuntimePoller(descriptor, "timerfd"); err != nil {
 		return newRuntimeTimer()
 	}
+	timer.boundApplySetting = timer.applySetting
 	return timer
 }
 

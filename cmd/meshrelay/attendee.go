@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
+	"runtime"
 
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/daemon"
@@ -16,6 +18,11 @@ type attendeeCommand struct {
 
 // Run serves the attendee page until a signal arrives, or the servers refuse the link.
 func (command *attendeeCommand) Run(ctx context.Context, logger *slog.Logger) error {
+	// An agent needs a few percent of one core. With more processors, each packet and frame wakes a second
+	// thread only to look for work (journal/sockets-driver.md).
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
 	agentConfig, err := command.loadAgent()
 	if err != nil {
 		return err

@@ -61,16 +61,17 @@ func BenchmarkServerFeed(b *testing.B) {
 		b.Run(path, func(b *testing.B) {
 			load := startLoad(b, "egress.cap=100")
 			load.startSpeakers(true)
-			payloadBytes := new(atomic.Int64)
+			var viewerBytes atomic.Int64
+			getPayloadBytes := viewerBytes.Load
 			if path == "WHEP" {
 				for range attendeeCount {
-					token, _ := load.issueAttendeeToken()
-					watchByWHEP(b, load.cluster.Agent.Servers[0], token, payloadBytes)
+					watchByWHEP(b, load.cluster.Agent.Servers[0], load.issueAttendeeToken(), &viewerBytes)
 				}
 			} else {
-				payloadBytes = &load.startAudience(audienceSpec{count: attendeeCount, joinRate: 100, uploadLimit: -1, isUDPBlocked: path == "TCP"}).payloadBytes
+				group := load.startAudience(audienceSpec{Count: attendeeCount, JoinDuration: 2 * time.Second, UploadLimit: -1, IsUDPBlocked: path == "TCP"})
+				getPayloadBytes = func() int64 { return group.getTotals().PayloadBytes }
 			}
-			coreCount, rates := load.server.measureRates(b, payloadBytes.Load)
+			coreCount, rates := load.server.measureRates(b, getPayloadBytes)
 			b.ReportMetric(rates[0]/coreCount, "Mbit/s/core")
 			b.ReportMetric(rates[0]/attendeeCount, "Mbit/s/attendee")
 		})
@@ -79,23 +80,24 @@ func BenchmarkServerFeed(b *testing.B) {
 
 // BenchmarkServerJoins lets 4,000 attendees join in two seconds, while others listen to a speaker without video.
 func BenchmarkServerJoins(b *testing.B) {
-	const joinCount, joinRate = 4000, 2000
+	const joinCount = 4000
 	for _, presentCount := range []int{1000, 10_000} {
 		b.Run(fmt.Sprint("present=", presentCount), func(b *testing.B) {
 			load := startLoad(b)
 			load.startSpeakers(false)
 			emptyKibibytes := load.server.readResidentKibibytes(b)
-			present := load.startAudience(audienceSpec{count: presentCount, joinRate: 1000})
+			present := load.startAudience(audienceSpec{Count: presentCount, JoinDuration: time.Duration(presentCount) * time.Millisecond})
 			coreCount, _ := load.server.measureRates(b)
 			b.ReportMetric(100*coreCount, "%core-before")
 			b.ReportMetric((load.server.readResidentKibibytes(b)-emptyKibibytes)/float64(presentCount), "KiB/attendee")
 
-			playedCount, skippedCount := present.audioFrames.Load(), present.skippedAudioChunks.Load()
-			joined := load.startAudience(audienceSpec{count: joinCount, joinRate: joinRate})
+			before := present.getTotals()
+			joined := load.startAudience(audienceSpec{Count: joinCount, JoinDuration: 2 * time.Second})
 			time.Sleep(time.Second) // Audio that was captured during the joins is due.
 			b.ReportMetric(joinCount/joined.joinDuration.Seconds(), "joins/s")
-			b.ReportMetric(float64(present.audioFrames.Load()-playedCount), "audio-played")
-			b.ReportMetric(float64(present.skippedAudioChunks.Load()-skippedCount), "audio-skipped")
+			after := present.getTotals()
+			b.ReportMetric(float64(after.AudioFrames-before.AudioFrames), "audio-played")
+			b.ReportMetric(float64(after.SkippedAudioChunks-before.SkippedAudioChunks), "audio-skipped")
 		})
 	}
 }
@@ -107,13 +109,13 @@ func BenchmarkAgent(b *testing.B) {
 		name, uploadLimit string
 		others            audienceSpec
 	}{
-		{"leaf", "off", audienceSpec{count: 6, joinRate: 10}},
-		{"relay", "unlimited", audienceSpec{count: 25, joinRate: 10, uploadLimit: -1}},
+		{"leaf", "off", audienceSpec{Count: 6, JoinDuration: time.Second}},
+		{"relay", "unlimited", audienceSpec{Count: 25, JoinDuration: time.Second, UploadLimit: -1}},
 	} {
 		b.Run(role.name, func(b *testing.B) {
 			load := startLoad(b, "mesh.max_fan_out=25")
 			load.startSpeakers(true)
-			token, _ := load.issueAttendeeToken()
+			token := load.issueAttendeeToken()
 			agent := startProcess(b, nil, "attendee", "--listen-http=127.0.0.1:0", "--upload-limit", role.uploadLimit, "--server", load.cluster.Agent.Servers[0], token)
 			agent.waitForLog(b, `"state":"joined"`)
 			load.startAudience(role.others)

@@ -1,17 +1,14 @@
 package systemtest_test
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"io"
 	"log/slog"
 	"net"
 	"net/http"
-	"net/netip"
 	"os"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -19,27 +16,24 @@ import (
 	"github.com/pion/ice/v4"
 	"github.com/pion/webrtc/v4"
 
-	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/daemon"
-	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/suite"
 	"example.com/meshrelay/internal/synthetic"
 	"example.com/meshrelay/internal/testutil"
-	"example.com/meshrelay/internal/transport"
 )
 
-// load is one server process, and speakers and attendees in the benchmark's own process.
+// load is one server process, with speakers and WHEP clients in the benchmark's own process.
 type load struct {
 	b       *testing.B
 	meeting *meeting
 	cluster *config.Cluster
 	server  *process
 	// attendeeCount numbers the tokens and the loopback addresses.
-	attendeeCount atomic.Uint32
+	attendeeCount int
 }
 
 func startLoad(b *testing.B, assignments ...string) *load {
@@ -61,9 +55,9 @@ func (load *load) issueToken(claims auth.Claims) string {
 	return token
 }
 
-func (load *load) issueAttendeeToken() (token string, number uint32) {
-	number = load.attendeeCount.Add(1)
-	return load.issueToken(auth.Claims{Subject: fmt.Sprint("load-", number), Role: auth.Attendee}), number
+func (load *load) issueAttendeeToken() string {
+	load.attendeeCount++
+	return load.issueToken(auth.Claims{Subject: fmt.Sprint("load-", load.attendeeCount), Role: auth.Attendee})
 }
 
 // startSpeakers starts five speakers, of whom the first talks. Their synthetic frames are labelled as
@@ -90,97 +84,6 @@ func (load *load) startSpeakers(hasVideo bool) {
 			return agent.Machine.PublishFrame(now, frame)
 		})
 	}
-}
-
-// trustingSuite spares the load's attendees the signature checks, which are most of their CPU time.
-type trustingSuite struct{ suite.Standard }
-
-func (trustingSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { return true }
-
-// playoutTotals is the media.Player of a group of attendees.
-type playoutTotals struct {
-	payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
-}
-
-func (totals *playoutTotals) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
-	if frame.Stream.Kind == media.Audio {
-		totals.audioFrames.Add(1)
-	}
-	byteCount := 0
-	for _, payload := range frame.Payloads {
-		byteCount += len(payload)
-	}
-	totals.payloadBytes.Add(int64(byteCount))
-}
-
-func (totals *playoutTotals) SkipChunks(_ clock.Instant, skip media.Skip) {
-	if skip.Stream.Kind == media.Audio {
-		totals.skippedAudioChunks.Add(int64(skip.EndCounter - skip.FirstCounter))
-	}
-}
-
-func (*playoutTotals) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
-
-func (*playoutTotals) SetReducedQuality(clock.Instant, bool) {}
-
-// audience is a group of real attendee machines, each on its own loopback address.
-type audience struct {
-	playoutTotals
-	hosts    []*transport.Host
-	machines []*attendee.Attendee
-	// joinDuration runs from the first start until all have joined.
-	joinDuration time.Duration
-}
-
-// audienceSpec describes an audience that joins evenly, at joinRate attendees a second.
-type audienceSpec struct {
-	count, joinRate int
-	uploadLimit     int64
-	isUDPBlocked    bool
-}
-
-func (load *load) startAudience(spec audienceSpec) *audience {
-	servers := load.cluster.Deployment.Deployment
-	if spec.isUDPBlocked { // The cell's UDP address becomes that of a socket that nobody reads.
-		unread, err := transport.ListenSocket(netip.MustParseAddrPort("127.0.0.1:0"))
-		testutil.CheckNoError(load.b, err)
-		load.b.Cleanup(func() { _ = unread.Close() })
-		servers.Regions = []deployment.Region{{Servers: slices.Clone(servers.Regions[0].Servers)}}
-		servers.Regions[0].Servers[0].CellAddresses = []netip.AddrPort{unread.GetAddress()}
-	}
-	group := &audience{hosts: make([]*transport.Host, spec.count), machines: make([]*attendee.Attendee, spec.count)}
-	configs := make([]attendee.Config, spec.count)
-	for index := range configs {
-		token, number := load.issueAttendeeToken()
-		configs[index] = attendee.Config{Deployment: &servers, Token: token, Settings: load.cluster.Deployment.Settings, Player: &group.playoutTotals, UploadLimit: spec.uploadLimit}
-		host, err := transport.OpenHost(transport.HostConfig{
-			ListenAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + number>>8), byte(number), 1}), 0),
-			GetStreamURL:  func(address netip.AddrPort) (string, bool) { return transport.GetStreamURL(&servers, address) },
-		})
-		testutil.CheckNoError(load.b, err)
-		load.b.Cleanup(host.Close)
-		group.hosts[index] = host
-	}
-	var starts sync.WaitGroup
-	startTime := time.Now()
-	for index, host := range group.hosts {
-		time.Sleep(time.Until(startTime.Add(time.Duration(index) * time.Second / time.Duration(spec.joinRate))))
-		starts.Go(func() {
-			environment := host.GetEnvironment()
-			environment.Suite = trustingSuite{}
-			group.machines[index] = attendee.New(transport.ReadClock(), environment, configs[index])
-			host.Start(group.machines[index])
-		})
-	}
-	starts.Wait()
-	for index, host := range group.hosts {
-		testutil.WaitUntil(load.b, "every attendee has joined", func() (hasJoined bool) {
-			host.Call(func(now clock.Instant) { hasJoined = group.machines[index].GetStatus(now).State == attendee.Joined })
-			return hasJoined
-		})
-	}
-	group.joinDuration = time.Since(startTime)
-	return group
 }
 
 // watchByWHEP plays one audio and five video tracks from baseURL, and adds their payload to receivedBytes.

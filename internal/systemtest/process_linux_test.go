@@ -20,6 +20,10 @@ import (
 var executable string
 
 func TestMain(m *testing.M) {
+	if os.Getenv(audienceVariable) != "" {
+		m.Run()
+		return
+	}
 	directory, err := os.MkdirTemp("", "meshrelay-systemtest-")
 	if err != nil {
 		panic(err)

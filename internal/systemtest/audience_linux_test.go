@@ -1,0 +1,184 @@
+package systemtest_test
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"net/netip"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
+	"example.com/meshrelay/internal/transport"
+)
+
+const (
+	// audienceVariable is set in the processes that host the benchmarks' attendees.
+	audienceVariable = "MESHRELAY_BENCHMARK_AUDIENCE"
+	// maxProcessAttendeeCount keeps a process within the usual limits on open files.
+	maxProcessAttendeeCount = 1000
+)
+
+// audienceSpec describes attendees that start evenly over JoinDuration.
+type audienceSpec struct {
+	Count        int
+	JoinDuration time.Duration
+	UploadLimit  int64
+	IsUDPBlocked bool
+	// startAudience sets the remaining fields for each process.
+	DeploymentPath string
+	FirstNumber    int
+	Tokens         []string
+}
+
+// audienceTotals is what a group of attendees has played.
+type audienceTotals struct {
+	PayloadBytes, AudioFrames, SkippedAudioChunks int64
+}
+
+// audience is a group of real attendee machines in other processes, each on its own loopback address.
+type audience struct {
+	b        *testing.B
+	requests []*json.Encoder
+	replies  []*json.Decoder
+	// joinDuration runs from the first start until all have joined.
+	joinDuration time.Duration
+}
+
+// startAudience returns once all attendees have joined.
+func (load *load) startAudience(spec audienceSpec) *audience {
+	group := &audience{b: load.b}
+	spec.DeploymentPath = filepath.Join(load.meeting.directory, config.DeploymentFileName)
+	for remainingCount := spec.Count; remainingCount > 0; remainingCount -= maxProcessAttendeeCount {
+		spec.FirstNumber, spec.Tokens = load.attendeeCount, nil
+		for range min(remainingCount, maxProcessAttendeeCount) {
+			spec.Tokens = append(spec.Tokens, load.issueAttendeeToken())
+		}
+		command := exec.CommandContext(load.b.Context(), os.Args[0], "-test.run=^TestAudienceProcess$", "-test.timeout=0")
+		command.Env = append(os.Environ(), audienceVariable+"=1", "GOMAXPROCS=4")
+		input, err := command.StdinPipe()
+		testutil.CheckNoError(load.b, err)
+		output, err := command.StdoutPipe()
+		testutil.CheckNoError(load.b, err)
+		testutil.CheckNoError(load.b, command.Start())
+		load.b.Cleanup(func() { _ = command.Wait() }) // The end of the context kills it.
+		group.requests, group.replies = append(group.requests, json.NewEncoder(input)), append(group.replies, json.NewDecoder(output))
+		testutil.CheckNoError(load.b, group.requests[len(group.requests)-1].Encode(spec))
+	}
+	group.readReplies()
+	startTime := time.Now()
+	group.getTotals()
+	group.joinDuration = time.Since(startTime)
+	return group
+}
+
+func (group *audience) getTotals() audienceTotals {
+	for _, request := range group.requests {
+		testutil.CheckNoError(group.b, request.Encode(struct{}{}))
+	}
+	return group.readReplies()
+}
+
+func (group *audience) readReplies() (sum audienceTotals) {
+	for _, reply := range group.replies {
+		var totals audienceTotals
+		testutil.CheckNoError(group.b, reply.Decode(&totals))
+		sum = audienceTotals{sum.PayloadBytes + totals.PayloadBytes, sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks}
+	}
+	return sum
+}
+
+// TestAudienceProcess reads a spec and opens its sockets. It answers that and each later request with its
+// totals. The first request starts the attendees, and is answered once all have joined.
+func TestAudienceProcess(t *testing.T) {
+	if os.Getenv(audienceVariable) == "" {
+		t.Skip("only the benchmarks run this process")
+	}
+	requests, replies := json.NewDecoder(os.Stdin), json.NewEncoder(os.Stdout)
+	var spec audienceSpec
+	testutil.CheckNoError(t, requests.Decode(&spec))
+	loaded, err := config.LoadDeployment(spec.DeploymentPath)
+	testutil.CheckNoError(t, err)
+	if spec.IsUDPBlocked { // The cell's UDP address becomes that of a socket that nobody reads.
+		unread, err := transport.ListenSocket(netip.MustParseAddrPort("127.0.0.1:0"))
+		testutil.CheckNoError(t, err)
+		defer unread.Close()
+		loaded.Regions[0].Servers[0].CellAddresses[0] = unread.GetAddress()
+	}
+	hosts := make([]*transport.Host, len(spec.Tokens))
+	for index := range hosts {
+		number := spec.FirstNumber + index
+		hosts[index], err = transport.OpenHost(transport.HostConfig{
+			ListenAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + number>>8), byte(number), 1}), 0),
+			GetStreamURL: func(address netip.AddrPort) (string, bool) {
+				return transport.GetStreamURL(&loaded.Deployment, address)
+			},
+		})
+		testutil.CheckNoError(t, err)
+		hosts[index].GetLocalAddress() // The first call lists the interfaces, which would delay the joins.
+	}
+	var totals playoutTotals
+	startAttendees := sync.OnceFunc(func() {
+		joinMeeting(t, hosts, &spec, attendee.Config{Deployment: &loaded.Deployment, Settings: loaded.Settings, Player: &totals, UploadLimit: spec.UploadLimit})
+	})
+	for replies.Encode(audienceTotals{totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load()}) == nil && requests.Decode(&struct{}{}) == nil {
+		startAttendees()
+	}
+}
+
+func joinMeeting(t *testing.T, hosts []*transport.Host, spec *audienceSpec, attendeeConfig attendee.Config) {
+	machines, startTime := make([]*attendee.Attendee, len(hosts)), time.Now()
+	for index, host := range hosts {
+		time.Sleep(time.Until(startTime.Add(time.Duration(index) * spec.JoinDuration / time.Duration(len(hosts)))))
+		environment := host.GetEnvironment()
+		environment.Suite, attendeeConfig.Token = trustingSuite{}, spec.Tokens[index]
+		machines[index] = attendee.New(transport.ReadClock(), environment, attendeeConfig)
+		host.Start(machines[index])
+	}
+	for index, host := range hosts {
+		testutil.WaitUntil(t, "every attendee has joined", func() (hasJoined bool) {
+			host.Call(func(now clock.Instant) { hasJoined = machines[index].GetStatus(now).State == attendee.Joined })
+			return hasJoined
+		})
+	}
+}
+
+// trustingSuite spares the load's attendees the signature checks, which are most of their CPU time.
+type trustingSuite struct{ suite.Standard }
+
+func (trustingSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { return true }
+
+// playoutTotals is the media.Player of a group of attendees.
+type playoutTotals struct {
+	payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
+}
+
+func (totals *playoutTotals) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
+	if frame.Stream.Kind == media.Audio {
+		totals.audioFrames.Add(1)
+	}
+	byteCount := 0
+	for _, payload := range frame.Payloads {
+		byteCount += len(payload)
+	}
+	totals.payloadBytes.Add(int64(byteCount))
+}
+
+func (totals *playoutTotals) SkipChunks(_ clock.Instant, skip media.Skip) {
+	if skip.Stream.Kind == media.Audio {
+		totals.skippedAudioChunks.Add(int64(skip.EndCounter - skip.FirstCounter))
+	}
+}
+
+func (*playoutTotals) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
+
+func (*playoutTotals) SetReducedQuality(clock.Instant, bool) {}

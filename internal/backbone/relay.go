@@ -93,13 +93,13 @@ func (relay *Relay) GetCache(stream media.StreamID) *livechunk.Cache {
 }
 
 // NoteEpoch records that speaker publishes epoch in region. It returns nil if a later epoch is known.
-func (relay *Relay) NoteEpoch(speaker media.SpeakerID, epoch media.Epoch, region uint8) *Source {
+func (relay *Relay) NoteEpoch(now clock.Instant, speaker media.SpeakerID, epoch media.Epoch, region uint8) *Source {
 	index, isFound := relay.findSource(speaker)
 	switch {
 	case !isFound:
-		relay.sources = slices.Insert(relay.sources, index, newSource(speaker, epoch, region))
+		relay.sources = slices.Insert(relay.sources, index, newSource(now, speaker, epoch, region))
 	case epoch > relay.sources[index].Epoch:
-		relay.sources[index] = newSource(speaker, epoch, region)
+		relay.sources[index] = newSource(now, speaker, epoch, region)
 	case epoch < relay.sources[index].Epoch:
 		return nil
 	}
@@ -147,7 +147,7 @@ func (relay *Relay) handleChunk(now clock.Instant, peer *Peer, body []byte) erro
 func (relay *Relay) addChunk(now clock.Instant, chunk *livechunk.Chunk, mustShare bool) {
 	chunk.CaptureTime = min(chunk.CaptureTime, now)
 	isLocal := chunk.Route.Region == relay.links.config.ID.Region
-	source := relay.NoteEpoch(chunk.Stream.Speaker, chunk.Stream.Epoch, chunk.Route.Region)
+	source := relay.NoteEpoch(now, chunk.Stream.Speaker, chunk.Stream.Epoch, chunk.Route.Region)
 	var stored *livechunk.Chunk
 	if source != nil {
 		cache := source.Caches[chunk.Stream.Kind]

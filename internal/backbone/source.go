@@ -14,7 +14,9 @@ type Source struct {
 	Epoch   media.Epoch
 	// Region is the index of the speaker's region.
 	Region uint8
-	Caches [media.KindCount]*livechunk.Cache
+	// CreationTime is when this server learned of Epoch.
+	CreationTime clock.Instant
+	Caches       [media.KindCount]*livechunk.Cache
 
 	// The newest chunk's timestamp and capture time, which date a chunk that parity restores.
 	referenceTimestamp   uint32
@@ -31,8 +33,8 @@ type pendingGroup struct {
 	arrivalTime clock.Instant
 }
 
-func newSource(speaker media.SpeakerID, epoch media.Epoch, region uint8) *Source {
-	source := &Source{Speaker: speaker, Epoch: epoch, Region: region}
+func newSource(now clock.Instant, speaker media.SpeakerID, epoch media.Epoch, region uint8) *Source {
+	source := &Source{Speaker: speaker, Epoch: epoch, Region: region, CreationTime: now}
 	for kind := range source.Caches {
 		source.Caches[kind] = livechunk.NewCache(media.StreamID{Epoch: epoch, Speaker: speaker, Kind: media.Kind(kind)})
 	}

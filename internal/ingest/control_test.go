@@ -28,7 +28,7 @@ func TestProducerRunsTheShow(t *testing.T) {
 	allKinds := []media.Kind{media.Audio, media.MainVideo, media.ThumbnailVideo}
 	const gossipDelay = longDelay + 20*time.Millisecond
 	config := getDefaultConfig()
-	config.startLive, config.backbone.Loss = false, 0
+	config.startLive = false
 	cluster := startMeeting(t, config)
 	console := cluster.getServer(1, 1)
 	cluster.speakers[3].isTalking = true

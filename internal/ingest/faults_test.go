@@ -21,7 +21,7 @@ func TestEveryServerAnnouncesEveryChunk(t *testing.T) {
 	for _, shape := range [][2]int{{2, 3}, {2, 1}, {1, 1}, {2, 8}} {
 		t.Run(fmt.Sprintf("%d regions of %d servers", shape[0], shape[1]), func(t *testing.T) {
 			config := getSingleSpeakerConfig()
-			config.regionCount, config.serverCount, config.backbone.Loss = shape[0], shape[1], 0
+			config.regionCount, config.serverCount = shape[0], shape[1]
 			cluster := startMeeting(t, config)
 			cluster.runFor(3 * time.Second)
 			cluster.checkCompleteDelivery(cluster.servers, 1, startupTime)
@@ -48,8 +48,8 @@ func TestParityAndResendsRepairALossyLongLink(t *testing.T) {
 	cluster.network.SetBackbone(1, 0, config.backbone)
 	cluster.runFor(21 * time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start})
-	// Without parity, 9% of the 600 frames would need a resend.
-	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxMissedCount: 18})
+	// Of the 600 frames, about 7 need a resend, and about 54 would without parity.
+	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxMissedCount: 30})
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxDelay: time.Second})
 }
 
@@ -91,7 +91,6 @@ func TestServerFailureCostsNoAudio(t *testing.T) {
 			for _, duration := range []time.Duration{150 * time.Millisecond, 2 * time.Second} {
 				t.Run(fmt.Sprintf("%s of a %s for %v", name, role, duration), func(t *testing.T) {
 					config := getSingleSpeakerConfig()
-					config.backbone.Loss = 0
 					cluster := startMeeting(t, config)
 					cluster.runFor(2 * time.Second)
 					failed, start := cluster.getServer(1, 0), cluster.now
@@ -116,7 +115,6 @@ func TestServerFailureCostsNoAudio(t *testing.T) {
 
 func TestDrainedServerStopsWithoutLoss(t *testing.T) {
 	config := getSingleSpeakerConfig()
-	config.backbone.Loss = 0
 	cluster := startMeeting(t, config)
 	drained := []*testServer{cluster.findForwarder(0), cluster.getServer(1, 2)}
 	for _, server := range drained {

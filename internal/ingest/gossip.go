@@ -59,6 +59,13 @@ func (machine *Machine) findLayoutLeader(now clock.Instant) (leader *backbone.Pe
 	return leader
 }
 
+// isJoining reports whether this server has just started, resumed or left an isolation, while leader
+// has been running. It then has no attendees that a switch without a key frame would disturb.
+func (machine *Machine) isJoining(now clock.Instant, leader *backbone.Peer) bool {
+	gossip := &machine.gossip
+	return now.Sub(gossip.joinTime) < joinDuration && leader != nil && gossip.peers[leader].seniority < gossip.seniority-joinDuration.Milliseconds()
+}
+
 // hasMergedControl reports whether the control log is as current as the reachable servers can make it.
 func (machine *Machine) hasMergedControl(now clock.Instant) bool {
 	uptime := now.Sub(machine.startTime)
@@ -108,7 +115,7 @@ func (machine *Machine) handleGossip(now clock.Instant, peer *backbone.Peer, pay
 		machine.keeper.HandleAnnouncement(now, regionclock.Sibling{Index: peer.ID.Index, Offset: offset, ErrorBound: peer.Clock.GetErrorBound(now)}, announcement)
 	}
 	if machine.gossip.peers[peer].seniority = seniority; machine.findLayoutLeader(now) == peer {
-		machine.layout.AdoptState(now, state, now.Sub(machine.gossip.joinTime) < joinDuration)
+		machine.layout.AdoptState(now, state, machine.isJoining(now, peer))
 	}
 	return nil
 }

@@ -34,7 +34,7 @@ func (machine *Machine) getKeyFrameState(stream media.StreamID) *keyFrameState {
 }
 
 func (machine *Machine) requestAwaitedKeyFrames(now clock.Instant) {
-	if now.Sub(machine.gossip.joinTime) < joinRequestDelay && machine.findLayoutLeader(now) != nil {
+	if now.Sub(machine.gossip.joinTime) < joinRequestDelay && machine.isJoining(now, machine.findLayoutLeader(now)) {
 		return
 	}
 	for stream := range machine.layout.GetAwaitedStreams(false) {

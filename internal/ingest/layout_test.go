@@ -28,7 +28,7 @@ func (cluster *cluster) checkLayout(active media.SpeakerID, start time.Duration)
 
 func getPanelConfig() clusterConfig {
 	config := getDefaultConfig()
-	config.speakerRegions, config.settings.Layout.ThumbnailCount, config.backbone.Loss = []int{0, 1, 1, 0}, 2, 0
+	config.speakerRegions, config.settings.Layout.ThumbnailCount = []int{0, 1, 1, 0}, 2
 	return config
 }
 

@@ -111,7 +111,7 @@ func (machine *Machine) handlePresence(now clock.Instant, peer *backbone.Peer, m
 	if !peer.IsSibling {
 		machine.links.BroadcastMessage(machine.links.GetSiblings(), message)
 	}
-	if machine.relay.NoteEpoch(stream.Speaker, stream.Epoch, region) != nil {
+	if machine.relay.NoteEpoch(now, stream.Speaker, stream.Epoch, region) != nil {
 		machine.layout.NotePresence(now, stream.Speaker, stream.Epoch, kinds.HasKind)
 	}
 	return nil

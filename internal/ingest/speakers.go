@@ -155,7 +155,7 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	if ping.Epoch == 0 {
 		return nil
 	}
-	source := machine.relay.NoteEpoch(speaker.claims.Speaker, ping.Epoch, machine.config.ID.Region)
+	source := machine.relay.NoteEpoch(now, speaker.claims.Speaker, ping.Epoch, machine.config.ID.Region)
 	if source == nil || !ping.IsForwarder {
 		return nil
 	}
@@ -195,8 +195,9 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 	}
 	if source := machine.relay.GetSource(id); source != nil {
 		feedback.HighestEpoch = source.Epoch
+		feedback.IsHighestEpochRunning = now.Sub(source.CreationTime) < layout.PresenceTimeout || machine.layout.GetActivity(now, id).IsPresent
 	}
-	if speaker.ping.Epoch == 0 {
+	if speaker.ping.Epoch == 0 || speaker.ping.Epoch < feedback.HighestEpoch {
 		feedback.MinGeneration = 1 + max(uint32(machine.env.GetWallTime().Unix()), feedback.HighestEpoch.GetGeneration(), machine.recording.GetHighestGeneration(id))
 	}
 	speaker.unreportedPacketCount = 0

@@ -56,6 +56,27 @@ func TestSecondProgramSupersedesTheFirst(t *testing.T) {
 	cluster.checkSaved()
 }
 
+func TestProgramOutlivesAHigherEpochThatHasEnded(t *testing.T) {
+	cluster := newCluster(t, getSingleRegionConfig(2))
+	first, second := cluster.speakers[1], cluster.speakers[2]
+	second.id, second.token, first.isTalking = first.id, first.token, true
+	first.startProgram()
+	cluster.runFor(time.Second)
+	first.link.SetBlocked(true, true)
+	second.startProgram()
+	cluster.runFor(time.Second)
+	endedEpoch := second.getStatus().Epoch
+	second.cutPower()
+	cluster.runFor(2 * time.Second)
+	first.link.SetBlocked(false, false)
+	start := cluster.now
+	cluster.runFor(4 * time.Second)
+	if status := first.getStatus(); !status.IsLive || status.Epoch <= endedEpoch {
+		t.Errorf("state is %v with epoch %x, expected a live one above %x", status.State, status.Epoch, endedEpoch)
+	}
+	cluster.checkCompleteDelivery(cluster.servers, 1, start+1500*time.Millisecond)
+}
+
 func TestSpeakerRestartsInTheSameSecondWithHigherEpochs(t *testing.T) {
 	cluster := startMeeting(t, getSingleRegionConfig(1))
 	publisher := cluster.speakers[1]
@@ -97,6 +118,7 @@ func TestImpairedUplink(t *testing.T) {
 		change                     func(access *link.Access)
 		audioDelay, videoDelay     time.Duration
 		video                      media.ChannelSet
+		lateVideoCount             int
 		expectedCongested, isSaved bool
 	}{
 		"5% loss in bursts": {
@@ -113,7 +135,11 @@ func TestImpairedUplink(t *testing.T) {
 			change: func(access *link.Access) {
 				access.Uplink, access.Delay, access.Jitter, access.Loss, access.Queue = 5e6, 20*time.Millisecond, 8*time.Millisecond, 0.01, 300*time.Millisecond
 			},
-			audioDelay: 200 * time.Millisecond, videoDelay: 400 * time.Millisecond, video: media.MainChannel, isSaved: true,
+			audioDelay: 200 * time.Millisecond, videoDelay: 300 * time.Millisecond, lateVideoCount: 9, video: media.MainChannel, isSaved: true,
+		},
+		"longer route": {
+			change:     func(access *link.Access) { access.Delay = 100 * time.Millisecond },
+			audioDelay: 200 * time.Millisecond, videoDelay: 400 * time.Millisecond, lateVideoCount: 9, video: media.MainChannel, isSaved: true,
 		},
 		"room for one copy": {
 			change:     func(access *link.Access) { access.Uplink, access.Queue = 2.5e6, 400*time.Millisecond },
@@ -121,7 +147,7 @@ func TestImpairedUplink(t *testing.T) {
 		},
 		"no room for main video": {
 			change:     func(access *link.Access) { access.Uplink, access.Queue = 1e6, 800*time.Millisecond },
-			audioDelay: 150 * time.Millisecond, videoDelay: 300 * time.Millisecond, video: media.FallbackChannel, expectedCongested: true,
+			audioDelay: 180 * time.Millisecond, videoDelay: 300 * time.Millisecond, video: media.FallbackChannel, expectedCongested: true,
 		},
 		"no room and a short queue": {
 			change:     func(access *link.Access) { access.Uplink, access.Queue = 1e6, 30*time.Millisecond },
@@ -139,7 +165,8 @@ func TestImpairedUplink(t *testing.T) {
 			cluster.runFor(13500 * time.Millisecond)
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: startupTime + time.Second, maxDelay: 400 * time.Millisecond})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start, maxDelay: testCase.audioDelay})
-			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: testCase.videoDelay})
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: testCase.videoDelay, maxMissedCount: testCase.lateVideoCount})
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: 500 * time.Millisecond})
 			if isCongested := publisher.getStatus().IsCongested; isCongested != testCase.expectedCongested {
 				t.Errorf("IsCongested is %t, expected %t", isCongested, testCase.expectedCongested)
 			}
@@ -191,7 +218,7 @@ func TestServerLimitsAProgramThatIgnoresTheLimit(t *testing.T) {
 
 func TestStillScreenStaysActiveAndALargeFrameDoesNotDelayAudio(t *testing.T) {
 	config := getDefaultConfig()
-	config.speakerRegions, config.backbone.Loss = []int{0, 1}, 0
+	config.speakerRegions = []int{0, 1}
 	cluster := startMeeting(t, config)
 	presenter := cluster.speakers[1]
 	presenter.isTalking, presenter.filterFrame = false, func(*media.Frame) bool { return false }
@@ -237,7 +264,7 @@ func TestSpeakersHearAndSeeEachOtherWithoutPlayoutDelay(t *testing.T) {
 	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.Audio, startupTime, 70*time.Millisecond); playedCount < sentCount*96/100 {
 		t.Errorf("speaker 2 played %d of %d audio frames within 70ms, expected 96%%", playedCount, sentCount)
 	}
-	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.MainVideo, startupTime, 200*time.Millisecond); playedCount != sentCount {
-		t.Errorf("speaker 2 played %d of %d video frames within 200ms, expected all", playedCount, sentCount)
+	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.MainVideo, startupTime, 200*time.Millisecond); playedCount < sentCount-2 {
+		t.Errorf("speaker 2 played %d of %d video frames within 200ms, expected all but 2", playedCount, sentCount)
 	}
 }

@@ -21,13 +21,13 @@ const (
 	reorderDelay = 4 * time.Millisecond
 	// tailDelay is how long an incomplete frame may make no progress before its rest counts as a gap.
 	tailDelay = 40 * time.Millisecond
-	// gapTimeout is how long a gap is requested. It covers two attempts on a 169 ms link.
+	// gapTimeout is how long a gap is requested. It covers the early retries on a 169 ms link.
 	gapTimeout = 500 * time.Millisecond
 	// minRetryDelay and retryMargin make a retry wait for the previous answer.
 	minRetryDelay, retryMargin = 30 * time.Millisecond, 15 * time.Millisecond
-	// maxFirstRetryDelay sends a second request on a long link before the first can be answered,
-	// because the answer to a later one would expire.
-	maxFirstRetryDelay = 100 * time.Millisecond
+	// On a long link, earlyRetryCount retries follow at earlyRetryDelay before the first request can be
+	// answered, because the answer to a later one would expire.
+	earlyRetryCount, earlyRetryDelay = 2, 70 * time.Millisecond
 )
 
 type slot struct {
@@ -181,8 +181,8 @@ func (cache *Cache) RepairGaps(now clock.Instant, roundTrip time.Duration, reque
 // scheduleRetries postpones the run of due gaps that starts at firstIndex, and returns its length.
 func (cache *Cache) scheduleRetries(now clock.Instant, firstIndex int, roundTrip time.Duration) (count int) {
 	attempt, delay := cache.slots[firstIndex].attemptCount, max(roundTrip+retryMargin, minRetryDelay)
-	if attempt == 0 {
-		delay = min(delay, maxFirstRetryDelay)
+	if attempt < earlyRetryCount && delay > 2*earlyRetryDelay {
+		delay = earlyRetryDelay
 	}
 	for ; firstIndex+count < len(cache.slots); count++ {
 		gap := &cache.slots[firstIndex+count]

@@ -41,10 +41,10 @@ func TestCacheRequestsGaps(t *testing.T) {
 			arrivals: map[int][]uint32{0: {1000, 1003}, 5: {1001, 1002}}, expectedRequests: []string{"10ms 1001+2"},
 		},
 		"lost end of a frame": {
-			arrivals: map[int][]uint32{0: {1000, 1001, 1002}}, expectedRequests: []string{"50ms 1003+1", "150ms 1003+1", "510ms 1003+1"}, expectedLost: 1,
+			arrivals: map[int][]uint32{0: {1000, 1001, 1002}}, expectedRequests: []string{"50ms 1003+1", "120ms 1003+1", "190ms 1003+1"}, expectedLost: 1,
 		},
 		"outage":                 {arrivals: map[int][]uint32{0: {1000, 1001, 1002, 1003}, 90: {1200, 1201, 1202, 1203}}, expectedLost: 196},
-		"lost start of a stream": {arrivals: map[int][]uint32{0: {4, 5, 6, 7}}, expectedRequests: []string{"10ms 0+4", "110ms 0+4", "470ms 0+4"}},
+		"lost start of a stream": {arrivals: map[int][]uint32{0: {4, 5, 6, 7}}, expectedRequests: []string{"10ms 0+4", "80ms 0+4", "150ms 0+4"}},
 	}
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {

@@ -150,7 +150,13 @@ func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body
 	if link == speaker.forwarder {
 		speaker.feedback = feedback
 	}
-	if speaker.epoch != 0 && feedback.HighestEpoch > speaker.epoch && !speaker.isSuperseded {
+	switch {
+	case speaker.epoch == 0 || feedback.HighestEpoch <= speaker.epoch || speaker.isSuperseded:
+	case !feedback.IsHighestEpochRunning:
+		// Players drop this program's epoch, although the other program has ended.
+		speaker.minGeneration = max(speaker.minGeneration, feedback.HighestEpoch.GetGeneration()+1)
+		speaker.startEpoch(now)
+	default:
 		speaker.isSuperseded = true
 		speaker.env.Logger.Error("a later program publishes with the same speaker ID", "speaker", speaker.id)
 	}

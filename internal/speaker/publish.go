@@ -56,10 +56,15 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 	return nil
 }
 
-// startEpoch chooses the epoch, and numbers the frames that have waited for it.
+// startEpoch chooses a new epoch, and numbers the frames that have waited for it.
 func (speaker *Speaker) startEpoch(now clock.Instant) {
 	speaker.epoch = media.NewEpoch(speaker.minGeneration, speaker.env.Random.Uint32())
 	speaker.env.Logger.Info("speaker admitted", "speaker", speaker.id, "epoch", uint64(speaker.epoch))
+	for kind := range speaker.streams {
+		stream := &speaker.streams[kind]
+		stream.isInterrupted = stream.nextCounter > 0
+		stream.nextCounter = 0
+	}
 	for _, frame := range speaker.heldFrames {
 		speaker.numberFrame(now, frame, now.Sub(frame.CaptureTime) <= maxLiveAge)
 	}

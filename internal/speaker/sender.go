@@ -112,7 +112,7 @@ func (speaker *Speaker) dropLateChunks(now clock.Instant, kind media.Kind) {
 		if head := (*queue)[0]; kind == media.Audio || head.hasRoute || now.Sub(head.CaptureTime) < maxQueueAge {
 			return
 		}
-		speaker.congestionTime = now
+		speaker.streams[kind].congestionTime = now
 	}
 	*queue, speaker.streams[kind].isInterrupted = nil, true
 }
@@ -128,7 +128,8 @@ func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk)
 	}
 	speaker.sendChunk(now, speaker.forwarder, chunk)
 	switch {
-	case speaker.backup == speaker.forwarder || speaker.isCongested(now):
+	case speaker.backup == speaker.forwarder:
+	case speaker.isCongested(now, media.ThumbnailVideo): // The uplink has no room for any copy.
 	case chunk.Stream.Kind == media.Audio:
 		speaker.sendChunk(now, speaker.backup, chunk)
 	default:
@@ -176,6 +177,7 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 	offset, hasOffset := link.clock.GetOffset(now)
 	sample := acknowledgment{inFlightBytes: link.inFlight[index].inFlightBytes, minRoundTrip: link.clock.GetMinRoundTrip()}
 	sample.queueDelay = feedback.ReceiveTime.Sub(link.acknowledgedTime) - offset - sample.minRoundTrip/2
+	sample.returnDelay = now.Sub(feedback.SendTime) + offset - sample.minRoundTrip/2
 	remaining := link.inFlight[:0]
 	for _, packet := range link.inFlight {
 		isReceived, lead := feedback.HasPacket(packet.counter), link.acknowledgedTime.Sub(packet.sendTime)

@@ -86,8 +86,8 @@ type Speaker struct {
 
 	isSuperseded  bool
 	refusalReason string
-	// limitTime and congestionTime are when a frame was last dropped for each cause.
-	limitTime, congestionTime  clock.Instant
+	// limitTime is when the rate limit last dropped a frame.
+	limitTime                  clock.Instant
 	nextTickTime, nextPingTime clock.Instant
 	status                     Status
 	buffer                     []byte
@@ -107,7 +107,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
 	spoolConfig.IsLiveWaiting = func() bool {
-		return speaker.sender.window.isFull() || speaker.isCongested(speaker.nextTickTime)
+		return speaker.sender.window.isFull() || speaker.isCongested(speaker.nextTickTime, media.MainVideo)
 	}
 	if observer := config.Observer; observer != nil {
 		spoolConfig.NoteChunksSaved = observer.NoteChunksSaved

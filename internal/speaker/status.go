@@ -25,7 +25,7 @@ const (
 	Reconnecting
 	// Refused means that a server rejected the token and none is connected.
 	Refused
-	// Superseded means that a later program publishes with the same speaker ID. It is final.
+	// Superseded means that a later program has published with the same speaker ID. It is final.
 	Superseded
 )
 
@@ -88,8 +88,10 @@ func (speaker *Speaker) getState() State {
 	}
 }
 
-func (speaker *Speaker) isCongested(now clock.Instant) bool {
-	return speaker.congestionTime != 0 && now.Sub(speaker.congestionTime) < warningDuration
+// isCongested reports whether the uplink has recently been too slow for kind.
+func (speaker *Speaker) isCongested(now clock.Instant, kind media.Kind) bool {
+	congestionTime := speaker.streams[kind].congestionTime
+	return congestionTime != 0 && now.Sub(congestionTime) < warningDuration
 }
 
 // GetStatus returns the current state.
@@ -100,7 +102,7 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status.IsLive = status.State == Connected && status.IsOnStage && status.Phase == control.Live
 	status.RoundTrip, status.MaxBitrates = speaker.getRoundTrip(), speaker.config.Settings.Speaker.GetMaxBitrates()
 	status.IsRateLimited = speaker.limitTime != 0 && now.Sub(speaker.limitTime) < warningDuration
-	status.IsCongested = speaker.isCongested(now)
+	status.IsCongested = speaker.isCongested(now, media.MainVideo)
 	status.Recording = speaker.spool.GetStatus(now)
 	for _, link := range speaker.links {
 		if link.isResponsive(now) {

@@ -28,6 +28,8 @@ type stream struct {
 	limit       tokenbucket.Bucket
 	// frameTime and keyFrameTime are when the encoder last delivered a frame and a key frame.
 	frameTime, keyFrameTime clock.Instant
+	// congestionTime is when chunks last waited too long for the uplink.
+	congestionTime clock.Instant
 	// isLimited is true from a frame that admitFrame dropped until the next admitted key frame.
 	isLimited bool
 	// isInterrupted is true from a frame that was numbered and not sent live until the next key frame.

@@ -11,6 +11,7 @@ const (
 	// foreignDelaySampleCount is the inverse weight of a new sample of the foreign delay. On a very
 	// slow link the speaker's own audio counts as foreign, which maxForeignDelay bounds.
 	foreignDelaySampleCount, maxForeignDelay = 16, 100 * time.Millisecond
+	returnDelaySampleCount                   = 4
 	// Above maxLossShare, averaged over about lossSampleCount chunks, loss counts as a queue that is too
 	// short to show delay. Each lost chunk then shrinks the window by lossPenalty times its size.
 	maxLossShare, lossSampleCount, lossPenalty = 0.12, 128, 4
@@ -26,21 +27,31 @@ type window struct {
 	// foreignDelay is the part of the queueing delay that remains when the speaker sends almost nothing:
 	// jitter, another program's queue, or a longer route.
 	foreignDelay time.Duration
+	// returnDelay is the smoothed excess delay of the feedback. The speaker's queue adds nothing to it,
+	// so it shows a longer route before the window has closed.
+	returnDelay time.Duration
 }
 
 // acknowledgment describes one feedback message.
 type acknowledgment struct {
 	acknowledgedBytes int
 	// inFlightBytes were in flight when the latest acknowledged packet was sent. It met queueDelay.
-	inFlightBytes            int
-	queueDelay, minRoundTrip time.Duration
+	inFlightBytes int
+	queueDelay    time.Duration
+	// returnDelay is the feedback's delay above half of minRoundTrip.
+	returnDelay, minRoundTrip time.Duration
 }
 
 func (window *window) addAcknowledgment(sample acknowledgment) {
-	if sample.queueDelay < window.foreignDelay || min(sample.inFlightBytes, window.sizeBytes) <= minWindowBytes {
-		window.foreignDelay += (min(max(sample.queueDelay, 0), maxForeignDelay) - window.foreignDelay) / foreignDelaySampleCount
+	switch difference := min(max(sample.queueDelay, 0), maxForeignDelay) - window.foreignDelay; {
+	case window.sizeBytes == minWindowBytes:
+		window.foreignDelay += difference
+	case difference < 0 || sample.inFlightBytes <= minWindowBytes:
+		window.foreignDelay += difference / foreignDelaySampleCount
 	}
-	sample.queueDelay, sample.minRoundTrip = sample.queueDelay-window.foreignDelay, sample.minRoundTrip+window.foreignDelay
+	window.returnDelay += (min(sample.returnDelay, maxForeignDelay) - window.returnDelay) / returnDelaySampleCount
+	foreignDelay := max(window.foreignDelay, window.returnDelay)
+	sample.queueDelay, sample.minRoundTrip = sample.queueDelay-foreignDelay, sample.minRoundTrip+foreignDelay
 	switch target := min(minTargetDelay+window.backlog/backlogDivisor, maxTargetDelay); {
 	case sample.queueDelay > target:
 		// The bound on each step keeps one delayed packet from closing the window.

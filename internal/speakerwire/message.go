@@ -110,11 +110,14 @@ type Feedback struct {
 	Receipts
 	SendTime clock.Instant
 	// MinGeneration is above the server's Unix time and every generation that it knows of the speaker.
+	// It is 0 for a program that has the highest epoch.
 	MinGeneration uint32
 	// HighestEpoch is the latest epoch of the speaker that the server has seen live.
-	HighestEpoch  media.Epoch
-	ActiveSpeaker media.SpeakerID
-	Phase         control.Phase
+	HighestEpoch media.Epoch
+	// IsHighestEpochRunning is false if the program of HighestEpoch has gone silent.
+	IsHighestEpochRunning bool
+	ActiveSpeaker         media.SpeakerID
+	Phase                 control.Phase
 	// ReachableRegionCount is the number of other regions to which the server can forward.
 	ReachableRegionCount           uint8
 	IsDraining, IsOnStage, IsMuted bool
@@ -128,7 +131,7 @@ func AppendFeedback(buffer []byte, feedback *Feedback) []byte {
 	}
 	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(buffer, feedback.MinGeneration), uint16(feedback.ActiveSpeaker))
 	buffer = binenc.AppendBool(append(buffer, byte(feedback.Phase), feedback.ReachableRegionCount), feedback.IsDraining)
-	return binenc.AppendBool(binenc.AppendBool(buffer, feedback.IsOnStage), feedback.IsMuted)
+	return binenc.AppendBool(binenc.AppendBool(binenc.AppendBool(buffer, feedback.IsOnStage), feedback.IsMuted), feedback.IsHighestEpochRunning)
 }
 
 // ParseFeedback decodes the body of a FeedbackType message.
@@ -138,7 +141,7 @@ func ParseFeedback(body []byte) (Feedback, error) {
 		Receipts: Receipts{LargestCounter: reader.ReadUint32(), ReceiveTime: clock.Instant(reader.ReadUint64()), Bitmap: reader.ReadUint64()},
 		SendTime: clock.Instant(reader.ReadUint64()), HighestEpoch: media.Epoch(reader.ReadUint64()), MinGeneration: reader.ReadUint32(),
 		ActiveSpeaker: media.SpeakerID(reader.ReadUint16()), Phase: control.Phase(reader.ReadUint8()), ReachableRegionCount: reader.ReadUint8(),
-		IsDraining: reader.ReadBool(), IsOnStage: reader.ReadBool(), IsMuted: reader.ReadBool(),
+		IsDraining: reader.ReadBool(), IsOnStage: reader.ReadBool(), IsMuted: reader.ReadBool(), IsHighestEpochRunning: reader.ReadBool(),
 	}
 	if err := reader.GetError(); err != nil {
 		return Feedback{}, fmt.Errorf("parse feedback: %w", err)

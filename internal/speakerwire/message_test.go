@@ -21,7 +21,7 @@ func TestReceiptsHoldTheLast64Packets(t *testing.T) {
 
 func FuzzParseMessages(f *testing.F) {
 	f.Add(speakerwire.AppendPing(nil, speakerwire.Ping{Epoch: 1, ViewDigest: 2, Kinds: 3, IsForwarder: true})[1:])
-	f.Add([]byte("a body of forty-seven bytes, which is a feedback"))
+	f.Add([]byte("any body of at least 48 bytes is a valid feedback"))
 	f.Add(speakerwire.AppendView(nil, 9, control.NewSnapshot("meeting", true).GetSpeakerView())[1:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if ping, err := speakerwire.ParsePing(body); err == nil {

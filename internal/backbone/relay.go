@@ -137,7 +137,7 @@ func (relay *Relay) handleChunk(now clock.Instant, peer *Peer, body []byte) erro
 		return fmt.Errorf("chunk from region %d has region %d, expected the sender's or, from a sibling, one below %d", peer.ID.Region, region, len(relay.links.regions))
 	}
 	if offset, isKnown := peer.Clock.GetOffset(now); isKnown {
-		chunk.CaptureTime = chunk.CaptureTime.Add(-offset)
+		chunk.CaptureTime = chunk.CaptureTime.Add(-offset - relay.links.getClockMargin(now, peer))
 		relay.addChunk(now, &chunk, !peer.IsSibling)
 	}
 	return nil

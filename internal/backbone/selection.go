@@ -2,9 +2,13 @@ package backbone
 
 import (
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/clock"
 )
+
+// maxClockError is the uncertainty of a clock offset that the playout's margin absorbs.
+const maxClockError = 5 * time.Millisecond
 
 // GetReachableRegionCount returns the number of other regions with a reachable server.
 func (links *Links) GetReachableRegionCount(now clock.Instant) (count int) {
@@ -48,6 +52,21 @@ func getScore(now clock.Instant, peer *Peer, reporters []*Peer) int {
 		}
 	}
 	return score
+}
+
+// getClockMargin returns by how much a queue may have made peer's times too late, beyond maxClockError.
+// The fastest path to the peer's region counts as symmetric.
+func (links *Links) getClockMargin(now clock.Instant, peer *Peer) time.Duration {
+	var symmetricDelay time.Duration
+	if !peer.IsSibling {
+		symmetricDelay = peer.Clock.GetMinRoundTrip() / 2
+		for _, other := range links.regions[peer.ID.Region] {
+			if other.IsReachable(now) {
+				symmetricDelay = min(symmetricDelay, other.Clock.GetMinRoundTrip()/2)
+			}
+		}
+	}
+	return max(peer.Clock.GetErrorBound(now)-symmetricDelay-maxClockError, 0)
 }
 
 // isSelected reports whether rotation selects this server among the available ones of its region. It

@@ -40,13 +40,14 @@ type clusterConfig struct {
 	regionCount, serverCount int
 	backbone                 link.Backbone
 	settings                 settings.Settings
+	speakerNAT               link.NAT
 	startLive                bool
 }
 
 // getDefaultConfig returns two regions at the longest distance without loss, with speaker 1 alone in region 0.
 func getDefaultConfig() clusterConfig {
 	return clusterConfig{
-		seed: 1, speakerRegions: []int{0, 1, 1}, regionCount: 2, serverCount: 3, settings: settings.GetDefaults(), startLive: true,
+		seed: 1, speakerRegions: []int{0, 1, 1}, regionCount: 2, serverCount: 3, settings: settings.GetDefaults(), startLive: true, speakerNAT: link.ConeNAT,
 		backbone: link.Backbone{Delay: longDelay, Jitter: time.Millisecond, Bandwidth: 1e9},
 	}
 }
@@ -107,7 +108,7 @@ func newCluster(t *testing.T, config clusterConfig) *cluster {
 		}
 	}
 	for _, region := range config.speakerRegions {
-		links.Hosts = append(links.Hosts, link.HostConfig{Role: link.Speaker, Region: region, Site: link.NoSite, NAT: link.ConeNAT, Access: speakerAccess, Position: link.Position{X: 10 * time.Millisecond}})
+		links.Hosts = append(links.Hosts, link.HostConfig{Role: link.Speaker, Region: region, Site: link.NoSite, NAT: config.speakerNAT, Access: speakerAccess, Position: link.Position{X: 10 * time.Millisecond}})
 	}
 	result.network = link.NewNetwork(links)
 	result.emulator = result.network.NewEmulator(&result.scheduler, result.traffic)

@@ -181,7 +181,9 @@ func (running *process) SendPacket(destination node.Endpoint, packet []byte) {
 	running.link.SendPacket(running.scheduler.now, running.port, destination, packet)
 }
 func (running *process) GetUnsentBytes(node.Endpoint) int { return 0 }
-func (running *process) CloseStream(node.Endpoint)        {}
+func (running *process) CloseStream(destination node.Endpoint) {
+	running.link.CloseStream(running.scheduler.now, running.port, destination)
+}
 func (running *process) GetLocalAddress() (netip.AddrPort, int) {
 	return running.link.GetLocalAddress()
 }

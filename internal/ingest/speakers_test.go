@@ -113,6 +113,34 @@ func TestFramesBeforeTheFirstSessionAreRecorded(t *testing.T) {
 	cluster.checkSaved()
 }
 
+func TestSpeakerWithoutUDPUsesTheFallback(t *testing.T) {
+	config := getSingleRegionConfig(1)
+	config.speakerNAT = link.UDPBlocked
+	cluster := startMeeting(t, config)
+	cluster.runFor(6 * time.Second)
+	cluster.checkCompleteDelivery(cluster.servers, 1, startupTime)
+	cluster.checkSaved()
+}
+
+func TestQueueFromTheFirstSampleNeverMakesCaptureTimesLate(t *testing.T) {
+	cluster := newCluster(t, getSingleRegionConfig(1))
+	access := speakerAccess
+	access.CrossTraffic, access.Queue = 22e6, 200*time.Millisecond
+	cluster.speakers[1].link.SetAccess(0, access)
+	cluster.runFor(startupTime)
+	cluster.startSpeakers()
+	cluster.runFor(2 * time.Second)
+	frames := cluster.servers[0].cells.getFrames(audioChannel)
+	for _, frame := range frames {
+		if lateness := frame.manifestTime - frame.captureTime; lateness > 25*time.Millisecond {
+			t.Fatalf("%v is dated %v too late, expected at most 25ms", frame.chunkID, lateness)
+		}
+	}
+	if len(frames) == 0 {
+		t.Error("no audio was announced")
+	}
+}
+
 func TestImpairedUplink(t *testing.T) {
 	testCases := map[string]struct {
 		change                     func(access *link.Access)

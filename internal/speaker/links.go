@@ -37,7 +37,9 @@ type serverLink struct {
 	// session stays in use while dialing is under way, since a paused server can resume.
 	session, dialing *session.Session
 	nextDialTime     clock.Instant
-	clock            clocksync.Estimator
+	// triesStream is true from a dial's timeout until a session over UDP.
+	triesStream bool
+	clock       clocksync.Estimator
 	// feedback is the latest of session, which arrived at feedbackTime.
 	feedback     speakerwire.Feedback
 	feedbackTime clock.Instant
@@ -64,10 +66,7 @@ func (speaker *Speaker) updateLinks(now clock.Instant) {
 	for _, link := range speaker.links {
 		speaker.expirePackets(now, link)
 		if link.dialing == nil && now >= link.nextDialTime {
-			server := speaker.config.Deployment.GetServer(link.id)
-			link.dialing = speaker.table.Dial(now, session.DialRequest{
-				RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{{Address: server.IngestAddress}}, Credential: []byte(speaker.config.Token), Timeout: dialTimeout, Owner: link,
-			})
+			speaker.dialServer(now, link)
 		}
 	}
 	speaker.selectServers(now)
@@ -80,6 +79,20 @@ func (speaker *Speaker) updateLinks(now clock.Instant) {
 			speaker.sendPing(now, link)
 		}
 	}
+}
+
+// dialServer tries UDP, and also the TCP fallback once UDP has failed. UDP wins if both answer.
+func (speaker *Speaker) dialServer(now clock.Instant, link *serverLink) {
+	server := speaker.config.Deployment.GetServer(link.id)
+	endpoints := []node.Endpoint{{Address: server.IngestAddress}}
+	if link.triesStream {
+		endpoints = append(endpoints, speaker.getStreamEndpoint(link))
+	}
+	link.dialing = speaker.table.Dial(now, session.DialRequest{RemoteKey: server.StaticKey, Endpoints: endpoints, Credential: []byte(speaker.config.Token), Timeout: dialTimeout, Owner: link})
+}
+
+func (speaker *Speaker) getStreamEndpoint(link *serverLink) node.Endpoint {
+	return node.Endpoint{Address: speaker.config.Deployment.GetServer(link.id).IngestAddress, IsStream: true}
 }
 
 func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
@@ -221,8 +234,12 @@ func (handler *sessionHandler) HandleEstablished(now clock.Instant, established 
 		speaker.table.Close(link.session)
 	}
 	speaker.abandonChunks(link)
+	isStream := established.GetEndpoint().IsStream
+	if link.triesStream && !isStream {
+		speaker.env.Network.CloseStream(speaker.getStreamEndpoint(link))
+	}
 	// The server may have restarted with another clock.
-	*link = serverLink{id: link.id, session: established, nextDialTime: now.Add(responseTimeout + 2*established.GetHandshakeRoundTrip())}
+	*link = serverLink{id: link.id, session: established, triesStream: isStream, nextDialTime: now.Add(responseTimeout + 2*established.GetHandshakeRoundTrip())}
 	speaker.selectServers(now)
 	speaker.sendPing(now, link)
 }
@@ -237,7 +254,7 @@ func (handler *sessionHandler) HandleMessage(now clock.Instant, source *session.
 func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.Session, err error) {
 	link := getLink(closed)
 	if link.dialing == closed {
-		link.dialing = nil
+		link.dialing, link.triesStream = nil, link.triesStream || errors.Is(err, session.ErrDialTimeout)
 	}
 	if refusal, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
 		if refusal.Reason != handler.refusalReason {

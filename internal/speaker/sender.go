@@ -26,6 +26,9 @@ const (
 	// lossDelay is how much later a received packet must be to shrink the window. Reordering then costs a
 	// retransmission, but no throughput.
 	lossDelay = 30 * time.Millisecond
+	// maxClockError is the most by which a capture time may be too late, which would make attendees play
+	// late. A queue that stands since the first sample makes the offset uncertain; it then errs early.
+	maxClockError = 20 * time.Millisecond
 	// inFlightTimeout ends the wait for a packet's acknowledgment. It exceeds a deep access queue.
 	inFlightTimeout = 1500 * time.Millisecond
 )
@@ -139,6 +142,7 @@ func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk)
 
 func (speaker *Speaker) sendChunk(now clock.Instant, link *serverLink, chunk *outgoingChunk) {
 	offset, _ := link.clock.GetOffset(now) // A responsive server has given a sample.
+	offset -= max(link.clock.GetErrorBound(now)-maxClockError, 0)
 	speaker.buffer = livechunk.AppendChunk(append(speaker.buffer[:0], speakerwire.ChunkType), &chunk.Chunk, offset)
 	speaker.sendPacket(now, link, speaker.buffer, chunk)
 }

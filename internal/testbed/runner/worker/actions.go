@@ -25,14 +25,16 @@ func (worker *worker) runScript(ctx context.Context) error {
 		GetSentBytes: worker.getSentBytes, Worker: worker.Index,
 		GetWorker: func(host int) int { return worker.placement.Workers[host] },
 	})
-	if err := worker.clock.waitUntil(ctx, 0); err != nil {
-		return err
-	}
-	if !worker.clock.isSynchronized.Load() {
-		worker.noteProblem(errors.New("worker 0 answered no time request before the start, expected it to run with the same arguments"))
+	if worker.clock.getTime() < 0 {
+		if err := worker.clock.waitUntil(ctx, 0); err != nil {
+			return err
+		}
+		if !worker.clock.isSynchronized.Load() {
+			worker.noteProblem(errors.New("worker 0 answered no time request before the start, expected it to run with the same arguments"))
+		}
 	}
 	var previous part.Statistics
-	for progressTime := progressInterval; ; {
+	for progressTime := worker.clock.getTime().Truncate(progressInterval) + progressInterval; ; {
 		now := min(actions.GetNextTime(), progressTime, end)
 		if err := worker.clock.waitUntil(ctx, now); err != nil || now == end {
 			return err

@@ -1,0 +1,69 @@
+# The testbed on real sockets
+
+Unless stated otherwise, figures are from one 32-vCPU AMD EPYC virtual machine that ran other work at
+the same time, so CPU figures are uncertain by tens of percent.
+
+## Showing emulated addresses to an unmodified server
+
+A cell tells attendees the source address that it observes, and they infer NAT types and sites from it.
+So the server process must see one IP address per site and one port per mapping.
+
+| Option | Verdict |
+| --- | --- |
+| A network namespace and a TUN device per server | Needs privileges. Not built. |
+| A PROXY protocol header that the server trusts | One socket and exact addresses, but a receive path that only the testbed would use. Not built. |
+| Map public addresses into 127.0.0.0/8, and bind one connected socket per flow | Chosen. No privileges and no change to the server. It is Linux-only, and costs a descriptor per flow. |
+
+Ports map by rotation, so that the ones that must be exact (no NAT, cone NAT) lie between the workers'
+ports and the ephemeral range. A symmetric NAT's later ports can collide with other programs; they fall
+back to any free port, which changes nothing, since nobody can dial such a mapping.
+
+## Sending early, holding at the receiver
+
+The sender's side of the link model yields an arrival time when a packet is enqueued. The packet is sent
+at once and held by the receiver. The real network's delay (about 1 ms between our machines) is thereby
+hidden inside the emulated one, and whatever exceeds it shows up in the lag figure. The link model's TCP
+has no timer for packets that the driver loses, so its segments travel over real TCP between workers.
+
+## A site does not fit one goroutine
+
+The link model first required a site's hosts to share a goroutine. An office of 200 verifies 200
+signatures of 62 µs for each manifest: a burst of 12 ms, 50 times a second, which alone breaks the 10 ms
+limit. Hosts are now dealt to all loops, and a mutex guards each site's link.
+
+## Where the time goes
+
+With 18 servers, 12 speakers and idle attendees, the worker used 2.6 cores and the servers 5.5, for
+only 50,000 packets/s. Context switches and `sendmmsg` dominated: about 10 µs per datagram.
+
+- Guess: the scheduler's hand-over of processors around `nanosleep` and `epoll_wait` is the cost. Raw
+  system calls and a 1 ms instead of a 250 µs interval for the servers' loops gave 2.2 cores against 2.2
+  in adjacent runs. No gain was measurable; the change stays because it wakes less often.
+- Packets between two servers of one worker crossed three pairs of sockets, and now cross two. Not
+  measured alone.
+- A timer wheel was planned. The binary heap takes 0.5% of a worker's time, so it stays.
+
+With real attendees, Ed25519 verification is 24 to 33% of a worker, and the kernel 33%. An attendee costs
+1.15 to 1.5% of a core. The verification takes 62 µs with the standard library, 66 µs with circl and
+31 µs with curve25519-voi, whose last release is from 2023; we kept the standard library. Sharing
+verifications among attendees, or bundling the packets of many attendees into one datagram, would remove
+most of both costs, and with them the claim that every attendee does its own work on its own socket.
+
+Load matters well before saturation. On 8-vCPU machines, 200 attendees used 3 cores with at most 0.01%
+of stages late; 400 used 4.6 to 5.1 cores, and 7 of 11 scenarios were invalid, with p99 lags of 12 to
+73 ms. Late attendees ask for more rescues, which makes them later.
+
+## Power loss
+
+`SIGKILL` leaves the page cache, so `kill_server` on sockets cannot show a missing `fsync`. We cut the
+power of virtual machines instead, with each of the 18 servers on its own machine and 390 attendees in
+North America (build 1940df4, pull-ahead). The workers that lost power were started again to read their
+disks, so these reports are marked invalid and their egress figures are incomplete.
+
+| Power cut | Saved chunks missing | Longest audio gap |
+| --- | --- | --- |
+| One server, back after 8 s | 0 | 40 ms |
+| All three servers of the region, not restarted | 0 | until the end |
+| The same, in a build whose `DiskSync` skips `fsync` | 16,059 | until the end |
+
+The last row is the control: the check can fail.

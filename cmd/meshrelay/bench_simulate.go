@@ -49,7 +49,7 @@ func (command *benchSimulateCommand) Run(ctx context.Context, logger *slog.Logge
 		return err
 	}
 	// The report holds no real time, so that equal runs give equal files.
-	extra := map[string]any{"packet_count": outcome.Cost.PacketCount}
+	extra := map[string]any{"packet_count": outcome.Cost.PacketCount, "late_packet_count": outcome.Cost.LatePacketCount}
 	source := run.Scenario
 	command.describeOverrides(extra)
 	for _, warning := range outcome.Warnings {

@@ -181,3 +181,10 @@ func TestBlockingAndPartitionsHaveADirection(t *testing.T) {
 		}
 	}
 }
+
+func TestSetAccessChangesTheDelayOfBothDirections(t *testing.T) {
+	forEachDirection(t, link.Access{Delay: 4 * millisecond}, func(t *testing.T, harness *harness, from, to int) {
+		harness.network.GetHost(0).SetAccess(0, link.Access{Delay: 90 * millisecond})
+		checkNear(t, "delay", harness.exchangePacket(from, to, harness.getLocalEndpoint(to)).at, 90*millisecond, 0)
+	})
+}

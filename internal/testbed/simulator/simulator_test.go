@@ -54,8 +54,8 @@ func runSimulation(t *testing.T, options simulator.Options) *simulator.Outcome {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if len(outcome.Warnings) > 0 {
-		t.Errorf("warnings are %q, expected none", outcome.Warnings)
+	if len(outcome.Warnings) > 0 || outcome.Cost.LatePacketCount > 0 {
+		t.Errorf("warnings are %q and %d packets arrived late, expected none", outcome.Warnings, outcome.Cost.LatePacketCount)
 	}
 	return outcome
 }

@@ -142,7 +142,7 @@ func (engine *Engine) runBarrier() {
 		for _, shard := range region.shards {
 			for _, sent := range shard.backboneOutbox {
 				location := engine.locateReceiver(sent.packet)
-				engine.regions[location.region].shards[location.shard].SchedulePacket(sent.at, sent.packet)
+				engine.regions[location.region].shards[location.shard].receiveTransit(sent)
 			}
 			shard.backboneOutbox = shard.backboneOutbox[:0]
 		}
@@ -157,6 +157,8 @@ func (engine *Engine) runBarrier() {
 type Statistics struct {
 	ShardCount int
 	EventCount int64
+	// LatePacketCount counts the packets whose delay was below a lookahead or the epoch.
+	LatePacketCount int64
 	// BusyTime is the real time that workers spent in shards. MaxShardTime is the part of the busiest
 	// shard, which bounds the duration of the run on any number of cores.
 	BusyTime, MaxShardTime time.Duration
@@ -168,6 +170,7 @@ func (engine *Engine) GetStatistics() (statistics Statistics) {
 		for _, shard := range region.shards {
 			statistics.ShardCount++
 			statistics.EventCount += shard.eventCount
+			statistics.LatePacketCount += shard.latePacketCount
 			statistics.BusyTime += shard.busyTime
 			statistics.MaxShardTime = max(statistics.MaxShardTime, shard.busyTime)
 		}

@@ -45,11 +45,12 @@ type Shard struct {
 	emulator       *link.Emulator
 	lookahead      time.Duration
 	// backboneOutbox holds what this shard sends to other regions in an epoch.
-	backboneOutbox []transit
-	eventCount     int64
-	busyTime       time.Duration
-	prefetched     []*link.Packet
-	calendar       calendar
+	backboneOutbox  []transit
+	eventCount      int64
+	latePacketCount int64
+	busyTime        time.Duration
+	prefetched      []*link.Packet
+	calendar        calendar
 }
 
 // GetTime returns the time of the running event, or the barrier's time between epochs.
@@ -83,6 +84,13 @@ func (shard *Shard) ForwardPacket(at time.Duration, packet *link.Packet) {
 	}
 }
 
+func (shard *Shard) receiveTransit(received transit) {
+	if received.at < shard.now {
+		shard.latePacketCount++
+	}
+	shard.SchedulePacket(received.at, received.packet)
+}
+
 func (shard *Shard) prefetchEvents(nodes []listNode) {
 	shard.prefetched = shard.prefetched[:0]
 	for index := range nodes {
@@ -99,7 +107,7 @@ func (shard *Shard) runWindow(end time.Duration) {
 	for _, sender := range shard.region.outboxes[shard.region.parities[shard.location.shard]^1] {
 		if outbox := sender[shard.location.shard]; len(outbox) > 0 {
 			for _, received := range outbox {
-				shard.SchedulePacket(received.at, received.packet)
+				shard.receiveTransit(received)
 			}
 			sender[shard.location.shard] = outbox[:0]
 		}

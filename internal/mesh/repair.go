@@ -160,17 +160,25 @@ func (mesh *Mesh) handleAvailability(from *Supplier, availability *wire.Availabi
 	if !from.isSwarmNeighbor {
 		return
 	}
-	start := mesh.store.Coverage.GetContiguousEnd()
-	if mesh.now < mesh.repair.pullRetryTime {
-		start = max(start, mesh.repair.pulledEnd)
-	} else if availability.ManifestEnd > start {
-		mesh.repair.pullRetryTime = mesh.now.Add(from.Link.Session.GetHandshakeRoundTrip() + requestSlack)
-	}
-	if availability.ManifestEnd > start && availability.ManifestEnd <= mesh.regionNow {
-		mesh.repair.pulledEnd = availability.ManifestEnd
-		peerlink.Send(mesh.sender, &from.Link, wire.ManifestRequest{Start: start, End: availability.ManifestEnd})
-	}
+	mesh.pullManifests(from)
 	mesh.repairChunks()
+}
+
+// pullManifests requests, under the per-chunk scheduler, the manifests that the map of from adds.
+func (mesh *Mesh) pullManifests(from *Supplier) {
+	repair, coverage, offeredEnd := &mesh.repair, &mesh.store.Coverage, min(from.availability.ManifestEnd, mesh.regionNow)
+	if start := max(coverage.NewestEnd, repair.pulledEnd); offeredEnd > start {
+		repair.pulledEnd = offeredEnd
+		peerlink.Send(mesh.sender, &from.Link, wire.ManifestRequest{Start: start, End: offeredEnd})
+	}
+	for _, gap := range coverage.Gaps {
+		if gap.End <= offeredEnd && mesh.now >= repair.pullRetryTime {
+			peerlink.Send(mesh.sender, &from.Link, wire.ManifestRequest{Start: gap.Start, End: gap.End})
+		}
+	}
+	if mesh.now >= repair.pullRetryTime && len(coverage.Gaps) > 0 {
+		repair.pullRetryTime = mesh.now.Add(from.Link.Session.GetHandshakeRoundTrip())
+	}
 }
 
 func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {

@@ -179,7 +179,7 @@ func (mesh *Mesh) getSwarmMapInterval() time.Duration {
 func (mesh *Mesh) sendMap(consumer *Consumer) {
 	availability := &mesh.upload.availability
 	if !mesh.upload.hasMap {
-		mesh.upload.hasMap, availability.ManifestEnd, availability.StreamCount = true, mesh.store.Coverage.GetContiguousEnd(), 0
+		mesh.upload.hasMap, availability.ManifestEnd, availability.StreamCount = true, mesh.store.Coverage.NewestEnd, 0
 		for index := 0; index < len(mesh.store.Tracks) && availability.StreamCount < wire.MaxMapStreamCount; index++ {
 			if streamMap := mesh.mapTrack(&mesh.store.Tracks[index]); streamMap.Held != 0 {
 				availability.Streams[availability.StreamCount] = streamMap

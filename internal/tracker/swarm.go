@@ -3,17 +3,14 @@ package tracker
 import (
 	"slices"
 
-	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
 )
 
 const (
 	// swarmSeedShare of the members receive everything from the server under the per-chunk scheduler.
-	swarmSeedShare = 0.1
-	// swarmSeedLoad is the share of the allowance up to which seeds are added. Rescues need the rest.
-	swarmSeedLoad = 0.7
+	swarmSeedShare = 0.08
 	// Each member pulls from swarmSeedNeighborCount seeds and swarmNeighborCount others.
-	swarmSeedNeighborCount = 2
+	swarmSeedNeighborCount = 3
 	swarmNeighborCount     = 6
 )
 
@@ -24,10 +21,8 @@ func (tracker *Tracker) visitSwarmMember(member *Member) {
 		return
 	}
 	tracker.swarmSeeds = slices.DeleteFunc(tracker.swarmSeeds, func(seed *Member) bool { return seed.isRemoved })
-	fullCost := tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel) | stripe.GetMask(stripe.Fallback))
-	isStrong := member.capacity > 0 && int64(member.getCountedUplink())*int64(len(tracker.members)) >= tracker.totalUplink
-	hasRoom := tracker.GetServerLoad()+float64(fullCost) < swarmSeedLoad*tracker.allowance
-	if !isStrong || !hasRoom || float64(len(tracker.swarmSeeds)) >= swarmSeedShare*float64(len(tracker.members)) {
+	isStrong := member.uplinkRate > 0 && int64(member.getCountedUplink())*int64(len(tracker.members)) >= tracker.totalUplink*3/4
+	if !isStrong || !tracker.needsSwarmSeed(member) {
 		tracker.refillNeighbors(member)
 		return
 	}
@@ -36,6 +31,22 @@ func (tracker *Tracker) visitSwarmMember(member *Member) {
 		tracker.detachNode(&member.nodes[index])
 	}
 	tracker.setLevel(member, member.maxLevel)
+}
+
+// needsSwarmSeed reports whether too few of the members that can reach member are seeds.
+func (tracker *Tracker) needsSwarmSeed(member *Member) bool {
+	seedCount, audienceCount := 0, len(tracker.members)
+	if member.HasSiteNeighbor() {
+		audienceCount = len(member.site.members)
+	} else if member.capacity == 0 {
+		return false
+	}
+	for _, seed := range tracker.swarmSeeds {
+		if member.sharesSite(seed) || !member.HasSiteNeighbor() && !seed.HasSiteNeighbor() {
+			seedCount++
+		}
+	}
+	return float64(seedCount) < swarmSeedShare*float64(audienceCount)
 }
 
 func (tracker *Tracker) placeInSwarm(own *node) bool {
@@ -55,10 +66,10 @@ func (tracker *Tracker) refillNeighbors(member *Member) {
 			seedCount++
 		}
 	}
-	for attempt := range 4 * swarmNeighborCount {
+	for attempt := range 6 * swarmNeighborCount {
 		pool := tracker.members
 		switch {
-		case attempt < swarmNeighborCount && seedCount < swarmSeedNeighborCount && len(tracker.swarmSeeds) > 0:
+		case attempt < 3*swarmNeighborCount && seedCount < swarmSeedNeighborCount && len(tracker.swarmSeeds) > 0:
 			pool = tracker.swarmSeeds
 		case len(member.neighbors)-seedCount >= swarmNeighborCount:
 			return

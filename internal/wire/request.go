@@ -97,7 +97,7 @@ type StreamMap struct {
 
 // Availability is a map of what the sender holds.
 type Availability struct {
-	// ManifestEnd is the region time up to which the sender holds all recent manifests.
+	// ManifestEnd is the End of the newest manifest that the sender holds.
 	ManifestEnd clock.Instant
 	StreamCount int
 	Streams     [MaxMapStreamCount]StreamMap

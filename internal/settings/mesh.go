@@ -26,7 +26,9 @@ const (
 
 // Mesh configures how attendees exchange chunks.
 type Mesh struct {
-	// Scheduler selects how attendees request chunks.
+	// Scheduler selects how attendees request chunks. PerChunkScheduler needs no uplink estimate and no
+	// trees, but spends the whole cap and still loses most main video, so it is only for comparisons
+	// (journal/pull-ahead.md).
 	Scheduler string `yaml:"scheduler"`
 	// MainStripeCount and ThumbnailStripeCount are the numbers of stripes of the two classes of video.
 	MainStripeCount      int `yaml:"main_stripes"`
@@ -51,7 +53,7 @@ type Egress struct {
 
 func getDefaultMesh() Mesh {
 	return Mesh{
-		Scheduler: PerChunkScheduler, MainStripeCount: 4, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
+		Scheduler: PullAheadScheduler, MainStripeCount: 4, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
 		LagTarget: 110 * time.Millisecond, RescueMargin: 50 * time.Millisecond, MaxFanOut: 24,
 	}
 }

@@ -12,7 +12,8 @@ import (
 
 const (
 	reportInterval = time.Second
-	// joinRetrySlack is added to the round trip to give the timeout of a Join.
+	// joinRetrySlack is added to the round trip to give the first timeout of a Join. A cell defers joins
+	// while its budget is short, so later timeouts grow to the report interval.
 	joinRetrySlack = 60 * time.Millisecond
 	// uplinkReportInterval bounds the extra reports that changes of the uplink cause.
 	uplinkReportInterval = 100 * time.Millisecond
@@ -45,7 +46,7 @@ func (attendee *Attendee) superviseMembership() {
 	member := &attendee.membership
 	uplinkRate, uploadLimit := attendee.mesh.GetUplink()
 	switch elapsed := attendee.now.Sub(member.lastReport); {
-	case attendee.state == Connecting && elapsed < attendee.getRoundTrip()+joinRetrySlack:
+	case attendee.state == Connecting && elapsed < min(max(attendee.getRoundTrip()+joinRetrySlack, attendee.now.Sub(member.joinTime)/2), reportInterval):
 	case attendee.state == Connecting || attendee.now >= member.nextReport:
 		attendee.sendReport()
 	case (uplinkRate != member.reportedUplink || uploadLimit != member.reportedLimit) && elapsed >= uplinkReportInterval:

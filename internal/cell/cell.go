@@ -76,6 +76,8 @@ type Cell struct {
 	unacknowledged, unsent []*client
 	// unmeasured holds the members that wait for their turn to measure their uplink.
 	unmeasured []*client
+	// joinTime is the virtual time of the guaranteed rate of joins.
+	joinTime   clock.Instant
 	sweepIndex int
 	items      []batchItem
 	viewers    viewerSet

@@ -11,8 +11,10 @@ import (
 )
 
 const (
-	// directiveTimeout is above the round trip of nearly every attendee.
+	// directiveTimeout is above the round trip of nearly every attendee. It doubles with each resend, up to
+	// maxBackoffCount times.
 	directiveTimeout = 150 * time.Millisecond
+	maxBackoffCount  = 3
 	// directiveSilence is how long after its last packet a member is still sent directives.
 	directiveSilence = 1500 * time.Millisecond
 	// maxDirectiveCount bounds one member's queue. A member that is this far behind joins again.
@@ -22,10 +24,10 @@ const (
 // directiveQueue delivers one member's directives in order, by go-back-N.
 type directiveQueue struct {
 	// directives holds the unacknowledged ones, of which the first sentCount have been sent.
-	directives           []wire.Directive
-	sentCount            int
-	lastSend             clock.Instant
-	joinID, nextSequence uint16
+	directives             []wire.Directive
+	sentCount, resendCount int
+	lastSend               clock.Instant
+	joinID, nextSequence   uint16
 	// isListed and hasUnsent tell whether the client is in Cell.unacknowledged and Cell.unsent.
 	isListed, hasUnsent bool
 }
@@ -76,8 +78,8 @@ func (cell *Cell) resendDirectives() {
 	cell.unacknowledged = slices.DeleteFunc(cell.unacknowledged, func(attendee *client) bool {
 		if attendee.isListed = len(attendee.directives) > 0; len(attendee.directives) > maxDirectiveCount {
 			overloaded = append(overloaded, attendee)
-		} else if attendee.isListed && cell.now.Sub(attendee.lastSend) >= directiveTimeout {
-			attendee.sentCount = 0
+		} else if attendee.isListed && cell.now.Sub(attendee.lastSend) >= directiveTimeout<<attendee.resendCount {
+			attendee.sentCount, attendee.resendCount = 0, min(attendee.resendCount+1, maxBackoffCount)
 			cell.sendDirectives(attendee)
 		}
 		return !attendee.isListed
@@ -93,7 +95,7 @@ func (queue *directiveQueue) acknowledgeDirectives(acknowledgment wire.Directive
 	}
 	if count := int(acknowledgment.NextSequence - queue.directives[0].Sequence); count <= len(queue.directives) {
 		queue.directives, queue.sentCount = queue.directives[count:], max(queue.sentCount-count, 0)
-		if len(queue.directives) == 0 {
+		if queue.resendCount = 0; len(queue.directives) == 0 {
 			queue.directives = nil
 		}
 	}

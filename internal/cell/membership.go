@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/rescue"
+	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/subnet"
 	"example.com/meshrelay/internal/tracker"
 	"example.com/meshrelay/internal/wire"
@@ -16,6 +17,10 @@ import (
 const (
 	// measurementsPerTick bounds the ingress of packet trains at about 250 Mbit/s.
 	measurementsPerTick = 30
+	// A join costs about joinCostBytes of directives. Joins may always use guaranteedJoinShare of the
+	// budget's rate, and more while the bucket is nearly full.
+	joinCostBytes       = 3000
+	guaranteedJoinShare = 0.1
 	// minReportInterval bounds the tracker's work for one member.
 	minReportInterval = 50 * time.Millisecond
 	// minViewInterval bounds the egress that a member with an old view causes.
@@ -55,8 +60,9 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 	switch {
 	case cell.isDraining:
 	case join != nil && !isRepeated && (attendee.member == nil || join.ID != attendee.joinID):
-		cell.removeMember(attendee)
-		cell.addMember(attendee, join, report)
+		if cell.removeMember(attendee); cell.admitJoin(join) {
+			cell.addMember(attendee, join, report)
+		}
 	case attendee.member != nil && attendee.link.Session.GetEndpoint().Address != attendee.publicAddress:
 		cell.removeMember(attendee)
 	case attendee.member != nil && !isRepeated:
@@ -73,6 +79,22 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 			peerlink.Send(cell.sender, &attendee.link, wire.View{Version: version, Data: view})
 		}
 	}
+}
+
+// admitJoin paces new members by the budget. A crowd that arrives before anything is delivered would
+// otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
+// A member that brings its suppliers needs few directives.
+func (cell *Cell) admitJoin(join *wire.Join) bool {
+	if join.Suppliers[stripe.Base] != wire.NoSupplier || cell.budget.CanSpend(cell.now, rescue.ExcessPriority, joinCostBytes) {
+		return true
+	}
+	cell.joinTime = max(cell.joinTime, cell.now.Add(-tickInterval))
+	if cell.joinTime > cell.now {
+		cell.counters.DeferredJoins++
+		return false
+	}
+	cell.joinTime = cell.joinTime.Add(time.Duration(joinCostBytes / (guaranteedJoinShare * cell.budget.GetRate()) * float64(time.Second)))
+	return true
 }
 
 func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Report) {

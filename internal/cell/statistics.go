@@ -46,9 +46,9 @@ type Counters struct {
 	EgressBytes uint64
 	MediaBytes  [wire.CauseCount]uint64
 	// DroppedPackets counts packets that the budget could not pay for.
-	DroppedPackets                       uint64
-	AudioRescues, VideoRescues, Refusals uint64
-	Joins, MalformedMessages             uint64
+	DroppedPackets                          uint64
+	AudioRescues, VideoRescues, Refusals    uint64
+	Joins, DeferredJoins, MalformedMessages uint64
 }
 
 // SiteStatistics describes the attendees of one site of the subnet map.

@@ -138,6 +138,9 @@ func (decoder *packetDecoder) decodeEgressPacket(now time.Duration, from, to Hos
 		} else if messageType == wire.RefusalType {
 			second[rescueRefusals]++
 			server.noteRefusalSent(to, decoder.shard.checkRefusal(from, body))
+		} else if messageType == wire.StatusType {
+			status, _ := wire.ParseStatus(body)
+			server.noteClockID(status.ClockID)
 		}
 	}
 	if messageBytes > 0 {

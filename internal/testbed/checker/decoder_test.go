@@ -96,7 +96,7 @@ func TestRescuePriority(t *testing.T) {
 				batch := buildManifest(frame)
 				request := wire.ManifestRequest{Start: batch.Manifest.Start, End: batch.Manifest.End}
 				h.sendMessages(eastServer, seed.host, wire.Manifest{Cause: wire.SeedCause, Encoded: batch.Encoded})
-				h.sendMessages(eastServer, requester.host, wire.Status{})
+				h.sendMessages(eastServer, requester.host, wire.Status{ClockID: 1, Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
 				h.scheduleTask(h.now+testCase.requestAge, func() {
 					if h.sendMessages(requester.host, eastServer, request); testCase.answer != nil {
 						h.sendMessages(eastServer, requester.host, testCase.answer)

@@ -47,10 +47,10 @@ type serverState struct {
 	// pending is sorted by Time.
 	pending       []audioRequest
 	lastSendTimes map[int32]time.Duration
-	// parsed is the decoding of encoded, the manifest sent last, and newestEnd is the latest End sent.
-	encoded   []byte
-	parsed    manifest.Manifest
-	newestEnd clock.Instant
+	// parsed is the decoding of encoded, the manifest sent last.
+	encoded []byte
+	parsed  manifest.Manifest
+	clockID uint16
 }
 
 func (decoder *packetDecoder) getServer(host Host) *serverState {
@@ -78,21 +78,37 @@ func (server *serverState) noteMediaSent(now time.Duration, to Host, messageType
 		}
 		server.addHeldAudio(now)
 	}
+	if index := server.findHeldAudio(server.parsed.End); index >= 0 && cause == wire.RequestCause {
+		server.held[index].addRequester(to) // This answer may be the first evidence that the server holds it.
+	}
 	server.pending = slices.DeleteFunc(server.pending, func(request audioRequest) bool {
 		return request.Attendee == to && request.end == server.parsed.End && !request.isRefused
 	})
 }
 
+func (server *serverState) findHeldAudio(end clock.Instant) int {
+	return slices.IndexFunc(server.held, func(audio heldAudio) bool { return audio.end == end })
+}
+
+func (audio *heldAudio) addRequester(attendee Host) {
+	if audio.requesters == nil {
+		audio.requesters = map[int32]bool{}
+	}
+	audio.requesters[attendee.Index] = true
+}
+
+// noteClockID forgets the manifests of an earlier timeline, which no attendee can play or name any more.
+func (server *serverState) noteClockID(clockID uint16) {
+	if clockID != server.clockID {
+		server.clockID, server.held, server.pending = clockID, nil, nil
+	}
+}
+
 func (server *serverState) addHeldAudio(now time.Duration) {
 	parsed := &server.parsed
-	if parsed.Start > server.newestEnd || server.newestEnd.Sub(parsed.End) > time.Minute {
-		// A gap in the series may be a restart, after which the server holds no earlier manifest or session.
-		server.held, server.newestEnd = nil, parsed.End
-		clear(server.lastSendTimes)
-	}
-	server.newestEnd = max(server.newestEnd, parsed.End)
+	server.noteClockID(parsed.ClockID)
 	server.held = slices.DeleteFunc(server.held, func(audio heldAudio) bool { return audio.deadline < now })
-	if slices.ContainsFunc(server.held, func(audio heldAudio) bool { return audio.end == parsed.End }) {
+	if server.findHeldAudio(parsed.End) >= 0 {
 		return
 	}
 	audio, meeting := heldAudio{start: parsed.Start, end: parsed.End}, server.shard.meeting
@@ -142,10 +158,7 @@ func (server *serverState) addRequest(now time.Duration, from Host, request wire
 		if audio.end <= request.Start || audio.start >= request.End || audio.deadline < arrival || audio.requesters[from.Index] {
 			continue
 		}
-		if audio.requesters == nil {
-			audio.requesters = map[int32]bool{}
-		}
-		audio.requesters[from.Index] = true
+		audio.addRequester(from)
 		server.pending = append(server.pending, audioRequest{Server: server.host, Attendee: from, Time: now, end: audio.end})
 	}
 }

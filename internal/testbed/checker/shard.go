@@ -118,8 +118,15 @@ func (shard *Shard) NoteSiteIngress(site, wireBytes int) {
 	}
 }
 
-// NoteServerOutage records a fault. One shard of the run reports each.
+// NoteServerOutage records a fault. One shard of the run reports each; if it decodes packets, it is the
+// server's shard, at the outage's end, since a restarted server holds no earlier audio or session.
 func (shard *Shard) NoteServerOutage(outage ServerOutage) {
+	if shard.decoder != nil {
+		state := shard.decoder.getServer(Host{Role: RoleServer, Region: outage.Server.Region, Index: int32(outage.Server.Index)})
+		state.judgeRequests(outage.Start)
+		state.held, state.pending = nil, nil
+		clear(state.lastSendTimes)
+	}
 	shard.summary.ServerOutages = append(shard.summary.ServerOutages, outage)
 }
 

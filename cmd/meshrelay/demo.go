@@ -47,8 +47,10 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 		return err
 	}
 	defer meeting.Close()
-	fmt.Printf("\nWatch, through the mesh:\n  %s\n\nSpeak, with your camera and microphone (use headphones):\n  %s\n\nWatch without the agent, from a server:\n  %s\n\n",
-		meeting.Links.Watch, meeting.Links.Speak, meeting.Links.WatchDirect)
+	fmt.Printf("\nWatch, through the mesh:\n  %s\n\n", meeting.Links.Watch)
+	fmt.Printf("Speak, with your camera and microphone (use headphones):\n  %s\n\n", meeting.Links.Speak)
+	fmt.Printf("Watch without the agent, from a server:\n  %s\n\n", meeting.Links.WatchDirect)
+	fmt.Printf("Produce:\n  %s\n\n", meeting.Links.Produce)
 	if command.Duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, command.Duration)

@@ -106,7 +106,11 @@ func (browser *browser) openPage(url string, scripts ...string) *page {
 	t.Helper()
 	ctx, cancel := chromedp.NewContext(browser.ctx)
 	opened := &page{t: t, ctx: ctx, closePage: cancel}
-	opened.run(chromedp.EmulateViewport(1280, 760), chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
+	width, height := int64(640), int64(400) // Software compositing costs in proportion to the area.
+	if *screenshotDirectory != "" {
+		width, height = 1280, 760
+	}
+	opened.run(chromedp.EmulateViewport(width, height), chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
 		if _, err := chromedp.Call(ctx, emulation.SetFocusEmulationEnabled, emulation.SetFocusEmulationEnabledParams{Enabled: true}); err != nil {
 			return err
 		}
@@ -136,7 +140,11 @@ func (browser *browser) openPage(url string, scripts ...string) *page {
 
 // getDeviceScript returns a script that gives a page a camera of color and a microphone of frequency.
 func getDeviceScript(color string, frequency int) string {
-	return fmt.Sprintf("window.devices = {color: %q, frequency: %d};\n%s", color, frequency, devicesScript)
+	frameInterval := 125 * time.Millisecond // Three encoders and the relay must fit two cores.
+	if *measureDuration > 0 {
+		frameInterval = 50 * time.Millisecond
+	}
+	return fmt.Sprintf("window.devices = {color: %q, frequency: %d, frameIntervalMs: %d};\n%s", color, frequency, frameInterval.Milliseconds(), devicesScript)
 }
 
 func (page *page) run(actions ...chromedp.Action[chromedp.Void]) {

@@ -21,10 +21,7 @@ import (
 	"example.com/meshrelay/internal/testutil"
 )
 
-const (
-	farRegion, viewerRegion = 0, 1
-	meetingAttendeeCount    = 10
-)
+const farRegion, viewerRegion = 0, 1
 
 // panelist is a speaker with their agent and page.
 type panelist struct {
@@ -54,7 +51,11 @@ func startWholeMeeting(t *testing.T) *wholeMeeting {
 		},
 	})}
 	var viewerLink string
-	for index := range meetingAttendeeCount {
+	attendeeCount := 4
+	if *measureDuration > 0 {
+		attendeeCount = 10 // Three peer hops or more.
+	}
+	for index := range attendeeCount {
 		name := fmt.Sprintf("attendee-%d", index)
 		options := daemon.AttendeeOptions{Player: meeting.audit.NewAttendee(name), WrapNetwork: meeting.uplinks.wrapNetwork}
 		agent, link, err := meeting.cluster.StartAttendee(t.Context(), name, viewerRegion, options, quietLogger)
@@ -63,6 +64,7 @@ func startWholeMeeting(t *testing.T) *wholeMeeting {
 		meeting.viewerAgent, viewerLink = agent, link
 		testutil.WaitUntil(t, name+" has joined", func() bool { return agent.GetStatus().State == attendee.Joined })
 	}
+	meeting.viewerAgent.SetUploadLimit(-1) // So it is never a seed.
 	browser := startBrowser(t)
 	meeting.viewer = browser.openPage(viewerLink)
 	meeting.panelists = []*panelist{

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -49,8 +50,8 @@ type Links struct {
 	// Watch is the page of an agent that other attendees feed, and WatchDirect a meeting link without one.
 	Watch, WatchDirect string
 	Speak              string
-	// Producer is a producer's meeting link.
-	Producer string
+	// Produce is a producer's link to the console.
+	Produce string
 }
 
 // Meeting is a running demo.
@@ -72,7 +73,7 @@ type Meeting struct {
 	closeOnce sync.Once
 }
 
-// Start returns once the viewer's agent plays.
+// Start returns once the servers are ready and the agents have started.
 func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	meeting := &Meeting{config: demoConfig, startTime: time.Now(), audit: audit.New(), attendees: make([][]*daemon.AttendeeAgent, len(regionNames))}
 	var err error
@@ -134,18 +135,21 @@ func (meeting *Meeting) startAttendees(ctx context.Context) error {
 			}
 		}
 	}
+	// An attendee that shares nothing is never a seed, so its media crosses at least one other attendee.
+	meeting.viewer.SetUploadLimit(-1)
 	return nil
 }
 
 func (meeting *Meeting) issueServerLinks() error {
 	serverURL := meeting.cluster.Deployment.Regions[watchRegion].Servers[0].URL
-	for role, link := range map[auth.Role]*string{auth.Attendee: &meeting.Links.WatchDirect, auth.Producer: &meeting.Links.Producer} {
+	for role, link := range map[auth.Role]*string{auth.Attendee: &meeting.Links.WatchDirect, auth.Producer: &meeting.Links.Produce} {
 		token, err := meeting.cluster.IssueToken(auth.Claims{Subject: role.String(), Role: role})
 		if err != nil {
 			return err
 		}
 		*link = config.FormatLink(serverURL, token)
 	}
+	meeting.Links.Produce = strings.Replace(meeting.Links.Produce, "/#", "/console#", 1)
 	return nil
 }
 

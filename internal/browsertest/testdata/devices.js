@@ -1,5 +1,5 @@
 // Replaces the camera, microphone and screen with generated signals that tell speakers apart. The test
-// defines `devices` as {color, frequency} before this script.
+// defines `devices` as {color, frequency, frameIntervalMs} before this script.
 
 // While devices.isTalking, a tone sounds for 700 ms of each second and the picture's corner is white.
 const periodSeconds = 1;
@@ -57,7 +57,7 @@ function createCamera() {
     if (isWhite && !wasWhite) devices.flashOnsets.push(probe.getTime());
     wasWhite = isWhite;
   };
-  return createPicture(640, 360, draw, 50);
+  return createPicture(640, 360, draw, devices.frameIntervalMs);
 }
 
 // The screen is a yellow slide that is drawn and then never changes.

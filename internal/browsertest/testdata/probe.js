@@ -22,9 +22,10 @@ async function readSamples(track, handleBlock) {
   }
 }
 
+const context = new OffscreenCanvas(32, 18).getContext("2d", { willReadFrequently: true });
+
 /** Returns the mean red, green and blue of a part of a video's current frame, and a hash of all of it. */
 function samplePicture(video, [x, y, width, height] = [0, 0, 1, 1]) {
-  const context = new OffscreenCanvas(32, 18).getContext("2d");
   const { videoWidth, videoHeight } = video;
   context.drawImage(video, x * videoWidth, y * videoHeight, width * videoWidth, height * videoHeight, 0, 0, 32, 18);
   const color = [0, 0, 0];

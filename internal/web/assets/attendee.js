@@ -172,6 +172,8 @@ async function startPage() {
   document.title = meeting.name;
   setText("title", meeting.name);
   if (meeting.is_agent) return watchThroughAgent(meeting);
+  getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;
+  setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");
   if (meeting.role === "operator") return showOperatorInstructions();
   const region = selectRegion(meeting.regions, meeting.region);
   const agentOrigin = getAgentOrigin(meeting.agent_port);

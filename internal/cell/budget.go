@@ -34,6 +34,9 @@ func (network meteredNetwork) SendPacket(destination node.Endpoint, packet []byt
 		wireBytes += extraIPv6Bytes
 	}
 	if network.cell.spendBudget(wireBytes) {
+		if !network.cell.sender.IsSendingMedia() {
+			network.cell.counters.ControlBytes += uint64(wireBytes)
+		}
 		network.Network.SendPacket(destination, packet)
 	}
 }
@@ -61,6 +64,8 @@ func (cell *Cell) getExpectedDelivery(getRate func(stripe.Mask) int) float64 {
 // values while nothing is published, so the plan is ready when media starts.
 func (cell *Cell) updateForecast() {
 	cell.meter.CloseSecond()
+	cell.controlRate += efficiencyGain * (float64(cell.counters.ControlBytes-cell.controlBytes) - cell.controlRate)
+	cell.controlBytes = cell.counters.ControlBytes
 	if cell.ledger.GetPublishedRate(stripe.FullLevel) == 0 {
 		return
 	}
@@ -70,8 +75,9 @@ func (cell *Cell) updateForecast() {
 	}
 }
 
-// getForecastAllowance returns the fill rate that the budget will have if the plan is delivered. The
+// getForecastAllowance returns the rate that the budget will have for media if the plan is delivered. The
 // bucket itself fills only from reports, so a wrong forecast cannot break the cap.
 func (cell *Cell) getForecastAllowance() float64 {
-	return cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount())
+	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount())
+	return max(allowance-cell.controlRate, allowance/2)
 }

@@ -62,6 +62,11 @@ type Cell struct {
 	// efficiency is reported delivery over what the members' levels would deliver without loss.
 	efficiency    float64
 	deliveredRate float64
+	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
+	controlRate  float64
+	controlBytes uint64
+	// lastSeedDrop is when the budget last failed to pay for a seed's video.
+	lastSeedDrop clock.Instant
 
 	region     clock.Region
 	control    *control.Snapshot

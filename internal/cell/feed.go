@@ -147,6 +147,8 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 		}
 		cell.sendItem(attendee, item, body, cause)
 		return
+	case cause == wire.SeedCause && key.GetKind() == media.MainVideo:
+		priority = rescue.MainSeedPriority
 	case cause == wire.SeedCause:
 	case stripes.Contains(stripe.Fallback):
 		priority = rescue.PicturePriority
@@ -155,6 +157,8 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 	}
 	if cell.budget.CanSpend(cell.now, priority, len(body)) {
 		cell.sendItem(attendee, item, body, cause)
+	} else if cause == wire.SeedCause {
+		cell.lastSeedDrop = cell.now
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	minReportInterval = 50 * time.Millisecond
 	// minViewInterval bounds the egress that a member with an old view causes.
 	minViewInterval = 900 * time.Millisecond
+	// seedDropMemory is how long after a seed was starved its subtree reports faults for that reason.
+	seedDropMemory = 1500 * time.Millisecond
 	// faultInterval and faultBurst bound the suppliers that one member can have replaced.
 	faultInterval = 250 * time.Millisecond
 	faultBurst    = 20
@@ -163,6 +165,9 @@ func (cell *Cell) enforcePolicy(attendee *client) {
 }
 
 func (cell *Cell) handleFault(attendee *client, fault wire.Fault) {
+	if cell.now.Sub(cell.lastSeedDrop) < seedDropMemory && (fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault) {
+		return // Another supplier would starve too.
+	}
 	attendee.faultTime = max(attendee.faultTime, cell.now.Add(-faultBurst*faultInterval))
 	if attendee.member != nil && !cell.isDraining && attendee.faultTime < cell.now && cell.tracker.HandleFault(cell.now, attendee.member, fault) {
 		attendee.faultTime = attendee.faultTime.Add(faultInterval)

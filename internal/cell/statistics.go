@@ -42,9 +42,10 @@ func (sharing Sharing) String() string {
 
 // Counters holds a cell's totals since its start.
 type Counters struct {
-	// EgressBytes is every wire byte to attendees. MediaBytes is the media among them, by wire.Cause.
-	EgressBytes uint64
-	MediaBytes  [wire.CauseCount]uint64
+	// EgressBytes is every wire byte to attendees. ControlBytes is the packets without media among them,
+	// and MediaBytes the manifests and chunks, by wire.Cause.
+	EgressBytes, ControlBytes uint64
+	MediaBytes                [wire.CauseCount]uint64
 	// DroppedPackets counts packets that the budget could not pay for.
 	DroppedPackets                          uint64
 	AudioRescues, VideoRescues, Refusals    uint64

@@ -80,6 +80,7 @@ type Mesh struct {
 	quietUntil   clock.Instant
 	playoutDelay time.Duration
 	counters     Counters
+	tickCount    uint8
 
 	// trackedStripes are those whose missing chunks are repaired.
 	trackedStripes stripe.Mask
@@ -147,9 +148,15 @@ func (mesh *Mesh) Tick() {
 	if mesh.region.ID == 0 {
 		return
 	}
-	mesh.store.Expire(mesh.regionNow)
-	mesh.superviseStripes()
-	mesh.superviseSuppliers()
+	// What tolerates more delay takes turns, because a tick's cost is the memory that it touches.
+	switch mesh.tickCount++; mesh.tickCount % 4 {
+	case 1:
+		mesh.store.Expire(mesh.regionNow)
+	case 3:
+		mesh.superviseSuppliers()
+	default:
+		mesh.superviseStripes()
+	}
 	mesh.repairManifests()
 	mesh.repairChunks()
 	mesh.superviseConsumers()

@@ -13,7 +13,7 @@ import (
 
 const (
 	// silenceTimeout spans two keepalives, so that one lost packet is not silence.
-	silenceTimeout = 140 * time.Millisecond
+	silenceTimeout = 130 * time.Millisecond
 	// stallTimeout is how far behind its usual lag a stripe falls before it is leased. A supplier that
 	// says it is repairing the stripe itself gets starvingAllowance more, so that one lease feeds a subtree.
 	stallTimeout      = 150 * time.Millisecond
@@ -256,7 +256,11 @@ func (mesh *Mesh) superviseStart(index int) {
 		mesh.confirmSupplier(index) // Nothing is published on the stripe.
 	case state.planned == wire.ServerSupplier:
 	case elapsed > grantTimeout && !state.isFaulty && (!isGranted || index <= stripe.SecondBase || mesh.getDelay(state) > stallTimeout):
-		mesh.markFaulty(index, wire.SilentFault)
+		if isGranted && source.starving.Contains(index) {
+			mesh.markFaulty(index, wire.StarvedFault)
+		} else {
+			mesh.markFaulty(index, wire.SilentFault)
+		}
 	case hasStalledPrevious || state.previous == nil && (elapsed > startTimeout || mesh.trackedStripes.Contains(index)):
 		state.previous, state.isLeased = nil, state.isLeased || mesh.needsLease(index)
 	}

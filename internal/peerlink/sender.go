@@ -79,6 +79,9 @@ func (sender *Sender) GetFreeBytes(link *Link) int {
 	return session.MaxPlaintextBytes - len(sender.buffer)
 }
 
+// IsSendingMedia tells a node.Network whether the packet that Flush is passing to it carries an item.
+func (sender *Sender) IsSendingMedia() bool { return sender.link == nil && len(sender.items) > 0 }
+
 func (sender *Sender) selectLink(link *Link) {
 	if sender.link != link {
 		sender.Flush()

@@ -30,6 +30,8 @@ const (
 	minAudioWindow = 12 * time.Millisecond
 	// videoLead releases video with the nearest audio chunk instead of on a timer of its own.
 	videoLead = 10 * time.Millisecond
+	// maxSleep bounds how long a cursor trusts a release time, which a clock sample can change.
+	maxSleep = 100 * time.Millisecond
 )
 
 // Counts holds totals since the last call of TakeCounts. Due chunks include the skipped ones.
@@ -52,6 +54,8 @@ func (counts *Counts) addVideo(kind media.Kind, dueCount, onTimeCount int) {
 // cursor is the position in one speaker's audio, main video or thumbnail.
 type cursor struct {
 	epoch media.Epoch
+	// wakeTime is the local time before which the video frame at next is known not to be due.
+	wakeTime clock.Instant
 	// next is the first counter that is neither played nor skipped.
 	next uint32
 	// playedEnd is the counter after the last played frame. The chunks from it to next await their Skip.
@@ -135,7 +139,7 @@ func (playout *Playout) Advance(now clock.Instant) {
 	}
 }
 
-// getCursor returns nil for a superseded epoch, and for a new one until its first chunk is due.
+// getCursor returns nil for a superseded epoch, and while nothing of the track can be due.
 func (playout *Playout) getCursor(now clock.Instant, track *store.Track) *cursor {
 	key, index := uint16(track.Stream.Speaker)<<2|uint16(track.Stream.Kind), 0
 	for index < len(playout.cursorKeys) && playout.cursorKeys[index] != key {
@@ -146,6 +150,9 @@ func (playout *Playout) getCursor(now clock.Instant, track *store.Track) *cursor
 	}
 	position := &playout.cursors[index]
 	if position.isStarted && track.Stream.Epoch == position.epoch {
+		if now < position.wakeTime {
+			return nil
+		}
 		return position
 	}
 	first, entry := track.FindAnnounced(track.First)

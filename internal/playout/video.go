@@ -9,7 +9,13 @@ import (
 func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, position *cursor) {
 	for {
 		counter, entry := track.FindAnnounced(position.next)
-		if entry == nil || !playout.isDue(now, track, entry) {
+		if entry == nil {
+			return
+		}
+		if !playout.isDue(now, track, entry) {
+			if counter == position.next {
+				position.wakeTime = now.Add(min(playout.audioDelay-videoLead-playout.getAge(now, entry), maxSleep))
+			}
 			return
 		}
 		if entry.Channels&playout.channels.selected == 0 {

@@ -35,8 +35,10 @@ const (
 	ControlPriority Priority = iota
 	// AudioPriority is the audio of one attendee.
 	AudioPriority
-	// SeedPriority is video that the mesh passes on.
+	// SeedPriority is thumbnail video that the mesh passes on, and MainSeedPriority is main video. A budget
+	// too small for both then delivers one of them whole, which raises it.
 	SeedPriority
+	MainSeedPriority
 	// PicturePriority is the active speaker's thumbnail, the last picture of an attendee.
 	PicturePriority
 	// RelayRescuePriority is a video rescue or lease that feeds descendants.
@@ -52,7 +54,7 @@ const (
 
 // reserves is the fraction of the bucket that each priority leaves to the higher ones. The gap above the
 // seeds holds a key frame for all of them.
-var reserves = [priorityCount]float64{0, 0.06, 0.1, 0.3, 0.42, 0.46, 0.5, 0.75}
+var reserves = [priorityCount]float64{0, 0.05, 0.08, 0.24, 0.34, 0.48, 0.52, 0.56, 0.78}
 
 // Budget is one cell's token bucket, in wire bytes.
 type Budget struct {
@@ -136,7 +138,7 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 	budget.refill(now)
 	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.getDepth()
 	if priority > AudioPriority {
-		return hasTokens && (priority == SeedPriority || now >= budget.videoBlockedUntil)
+		return hasTokens && (priority <= MainSeedPriority || now >= budget.videoBlockedUntil)
 	}
 	if !hasTokens {
 		budget.videoBlockedUntil = now.Add(videoBlockDuration)

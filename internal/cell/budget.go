@@ -81,3 +81,8 @@ func (cell *Cell) getForecastAllowance() float64 {
 	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount())
 	return max(allowance-cell.controlRate, allowance/2)
 }
+
+func (cell *Cell) buildSummary() []byte {
+	isLimited := cell.tracker.HasLimitedMembers() || cell.viewers.levelCounts[stripe.FullLevel] < len(cell.viewers.list)
+	return cell.budget.BuildSummary(cell.now, cell.tracker.GetServerLoad()+cell.getViewerLoad(stripe.FullLevel), isLimited)
+}

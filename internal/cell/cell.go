@@ -9,7 +9,6 @@
 package cell
 
 import (
-	"encoding/binary"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -99,8 +98,8 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 		env: env, config: config, now: now, efficiency: 1, nextTick: now.Add(tickInterval),
 		clientByKey: map[[32]byte]*client{}, clientsBySubject: map[string][]*client{}, sites: map[string]*SiteStatistics{},
 	}
-	_, cellCount := cell.getCellIndex(config.Server, config.Shard)
-	cell.budget = rescue.NewBudget(now, config.Settings.Egress.Cap, cellCount)
+	cellIndex, cellCount := cell.getCellIndex(config.Server, config.Shard)
+	cell.budget = rescue.NewBudget(now, config.Settings.Egress.Cap, cellIndex, cellCount)
 	cell.tracker = tracker.New(config.Settings.Mesh, env.Random, directiveOutbox{cell})
 	cell.tracker.Tick(now, cell.budget.GetRate())
 	cell.store.Reset(cell.tracker.GetLayout(), 0)
@@ -167,7 +166,7 @@ func (cell *Cell) runTick() {
 		cell.logState()
 	}
 	if cell.tickCount%ticksPerSummary == 0 && cell.config.PublishSummary != nil {
-		cell.config.PublishSummary(cell.now, binary.AppendVarint(nil, cell.budget.GetSurplus()))
+		cell.config.PublishSummary(cell.now, cell.buildSummary())
 	}
 	cell.sweepClients()
 	if !cell.isDraining {
@@ -198,16 +197,9 @@ func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
 
 // HandleSummary takes what another cell of the region has published.
 func (cell *Cell) HandleSummary(now clock.Instant, server deployment.ServerID, shard int, summary []byte) {
-	index, _ := cell.getCellIndex(server, shard)
-	ownIndex, _ := cell.getCellIndex(cell.config.Server, cell.config.Shard)
-	surplus, length := binary.Varint(summary)
-	if index < 0 || index == ownIndex || length <= 0 {
-		return
+	if index, _ := cell.getCellIndex(server, shard); index >= 0 {
+		cell.budget.HandleSummary(now, index, summary)
 	}
-	if index > ownIndex {
-		index--
-	}
-	cell.budget.SetSiblingSurplus(now, index, surplus)
 }
 
 // Drain tells every client to move to another server. The cell serves each one until it has moved.

@@ -1,8 +1,9 @@
 // Package rescue holds a cell's egress under the cap.
 //
 // A Ledger turns attendees' delivery reports into a credible delivery rate. A Budget is a token bucket
-// that fills from that rate, pays for every byte to attendees, and serves priorities in order. A Share
-// bounds what one attendee may draw from it. docs/promises.md states the cap and its floor.
+// that fills from that rate, pays for every byte to attendees, and serves priorities in order. Idle
+// cells lend their part of the floor to busy ones. A Share bounds what one attendee may draw.
+// docs/promises.md states the cap and its floor.
 package rescue
 
 import (
@@ -61,24 +62,27 @@ type Budget struct {
 	capShare float64
 	// cellFloor is this cell's fixed part of the region's floor.
 	cellFloor float64
-	// siblings has an element for every other cell of the region.
-	siblings          []siblingSurplus
-	rate              float64
+	// siblings is indexed by cell. The element at cellIndex is not used.
+	siblings  []sibling
+	cellIndex int
+	// offers lists the recent loans to siblings, oldest first.
+	offers []offer
+	// rate is the fill rate: ownRate with the loans.
+	rate, ownRate     float64
 	surplus           float64
 	tokens            float64
 	lastRefill        clock.Instant
 	videoBlockedUntil clock.Instant
 }
 
-type siblingSurplus struct {
-	bytesPerSecond float64
-	expiry         clock.Instant
-}
-
-// NewBudget returns the budget of one of cellCount cells in a region whose egress is at most capShare
-// of delivery.
-func NewBudget(now clock.Instant, capShare float64, cellCount int) *Budget {
-	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]siblingSurplus, cellCount-1), lastRefill: now}
+// NewBudget returns the budget of the cell at cellIndex among the cellCount cells of a region whose
+// egress is at most capShare of delivery.
+func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *Budget {
+	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]sibling, cellCount), cellIndex: cellIndex, lastRefill: now}
+	if cellCount > 1 {
+		// A loan of the cell's previous process may still be in use. It is booked on the unused index.
+		budget.offers = []offer{{rate: maxLentShare * budget.getFloor(0), borrowers: 1 << cellIndex, expiry: now.Add(loanHold)}}
+	}
 	budget.SetDelivery(now, 0, 0)
 	budget.tokens = budget.getDepth() / 2
 	return budget
@@ -86,10 +90,8 @@ func NewBudget(now clock.Instant, capShare float64, cellCount int) *Budget {
 
 // SetDelivery sets the fill rate from the bytes per second delivered to attendeeCount attendees.
 func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, attendeeCount int) {
-	budget.refill(now)
-	budget.rate = budget.GetAllowance(now, deliveredRate, attendeeCount)
-	budget.surplus = budget.getSurplus(deliveredRate, attendeeCount)
-	budget.tokens = min(budget.tokens, budget.getDepth())
+	budget.ownRate, budget.surplus = budget.getOwnAllowance(now, deliveredRate, attendeeCount), budget.getSurplus(deliveredRate, attendeeCount)
+	budget.applyLoans(now)
 }
 
 func (budget *Budget) getFloor(attendeeCount int) float64 {
@@ -100,34 +102,32 @@ func (budget *Budget) getSurplus(deliveredRate float64, attendeeCount int) float
 	return capUsage*budget.capShare*deliveredRate - budget.getFloor(attendeeCount)
 }
 
-// GetAllowance returns the fill rate that deliveredRate would give. A cell may always use its part of
+// GetAllowance returns the fill rate that deliveredRate would give.
+func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
+	return budget.getOwnAllowance(now, deliveredRate, attendeeCount) + budget.getLoanBalance(now)
+}
+
+// getOwnAllowance returns the fill rate without loans. A cell may always use its part of
 // the floor. What it takes above its own cap is paid by the cells above their floor, in proportion, so
 // the region stays under the greater of the floor and the cap.
-func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
+func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
 	ownSurplus := budget.getSurplus(deliveredRate, attendeeCount)
 	if ownSurplus <= 0 {
 		return budget.getFloor(attendeeCount)
 	}
 	totalSurplus, totalDeficit := ownSurplus, 0.0
-	for _, sibling := range budget.siblings {
+	for index, sibling := range budget.siblings {
 		switch {
+		case index == budget.cellIndex:
 		case now >= sibling.expiry:
 			totalDeficit += budget.getFloor(0)
-		case sibling.bytesPerSecond < 0:
-			totalDeficit -= sibling.bytesPerSecond
+		case sibling.surplus < 0:
+			totalDeficit -= sibling.surplus
 		default:
-			totalSurplus += sibling.bytesPerSecond
+			totalSurplus += sibling.surplus
 		}
 	}
 	return budget.getFloor(attendeeCount) + ownSurplus*max(0, 1-totalDeficit/totalSurplus)
-}
-
-// GetSurplus returns by how many bytes per second this cell's cap exceeds its floor.
-func (budget *Budget) GetSurplus() int64 { return int64(budget.surplus) }
-
-// SetSiblingSurplus records the GetSurplus result of the other cell at index.
-func (budget *Budget) SetSiblingSurplus(now clock.Instant, index int, surplus int64) {
-	budget.siblings[index] = siblingSurplus{bytesPerSecond: float64(surplus), expiry: now.Add(1200 * time.Millisecond)}
 }
 
 // GetRate returns the fill rate in bytes per second.
@@ -170,7 +170,8 @@ func (budget *Budget) refill(now clock.Instant) {
 	if elapsed := now.Sub(budget.lastRefill); elapsed < time.Second {
 		budget.tokens = min(budget.tokens+budget.rate*elapsed.Seconds(), budget.getDepth())
 	} else {
-		budget.rate = budget.getFloor(0)
+		budget.ownRate = budget.getFloor(0)
+		budget.rate = budget.ownRate + budget.getLoanBalance(now)
 		budget.tokens = min(budget.tokens, budget.getDepth())
 	}
 	budget.lastRefill = now

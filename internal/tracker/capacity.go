@@ -22,6 +22,8 @@ const (
 	// a still screen or a pause ends without notice.
 	costDecay = 0.98
 	minCost   = 4_000
+	// calibrationSeconds of media fill the meter's window. Its rates then replace the nominal costs.
+	calibrationSeconds = 5
 )
 
 // getNominalCost returns the wire rate of a stripe in the reference meeting, which applies until
@@ -39,15 +41,24 @@ func getNominalCost(index int, layout stripe.Layout) int {
 
 // UpdateCosts follows the wire rates in meter. The owner calls it once a second while media flows.
 func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
+	tracker.measuredSeconds++
 	for index := range tracker.trees {
 		owner := &tracker.trees[index]
 		measured := meter.GetRate(stripe.GetMask(index))
-		if measured > owner.cost {
+		switch {
+		case tracker.measuredSeconds == calibrationSeconds:
+			owner.cost = max(measured, minCost)
+		case measured > owner.cost:
 			owner.cost += (measured - owner.cost) / 3
-		} else {
+		default:
 			owner.cost = max(int(float64(owner.cost)*costDecay), measured, minCost)
 		}
 	}
+}
+
+// HasLimitedMembers reports whether the tracker holds some member below the level that its link sustains.
+func (tracker *Tracker) HasLimitedMembers() bool {
+	return tracker.limitedCounts != [len(tracker.limitedCounts)][stripe.LevelCount]int{}
 }
 
 // GetCost returns the planned wire rate of one copy of stripes in bytes per second.

@@ -52,6 +52,8 @@ type Tracker struct {
 	// utilization is the share of an uplink that is booked. It follows demand over supply.
 	utilization float64
 	totalUplink int64
+	// measuredSeconds counts the calls of UpdateCosts.
+	measuredSeconds int
 	// allowance is the egress in bytes per second that the budget is expected to give.
 	allowance float64
 	// canPreempt and serverShare govern the placement in progress.

@@ -1,0 +1,41 @@
+# Small regions: lending the floor between cells
+
+## Problem
+
+The fault campaign's first run with the full mesh failed without any fault. Six attendees and a 300 kbit/s main
+stream used 2 of the region's 16 Mbit/s floor, and only 33% to 66% of main video was played during the first 30 s.
+With 24 attendees, most behind proxies, and one server paused for a while, some had no picture at all while the
+region sent 7 Mbit/s.
+
+## Causes and changes
+
+1. The tracker planned with the reference meeting's stripe rates until measurements replaced them at 2% a second.
+   The first full meter window now replaces them at once.
+2. Each cell owned a fixed third or quarter of the floor. Attendees hash unevenly when there are few, and after a
+   failover they stay where they are. Idle cells now lend up to 70% of their part to cells that ask.
+
+A loan is safe without acknowledgment: the lender gives up the rate when it publishes the offer and for 1.5 s
+afterwards, and the borrower uses it for 1.2 s after receiving it. A restarted cell assumes that its predecessor
+had lent everything. The part of an unreachable cell stays unused, since it may be alive behind a partition.
+
+The first version withheld only the largest recent total. A property test broke it in 30 slots: one borrower
+missed the offer that halved its loan while a second one took the other half. Loans are now booked per borrower.
+
+Changing each cell's floor itself was considered first. The split of the cap above the floor is computed from
+the floors, so every unheard sibling would have needed a worst case. A loan on top of the unchanged split keeps
+the sum constant by construction.
+
+## Results (simulated, both changes together)
+
+| Case | Before | After |
+| --- | --- | --- |
+| 6 attendees, main video on time from 8 s on | 50% to 66% | 100% |
+| 24 attendees, one of four servers paused for 11 s, picture on time at the end | 95% | 100% |
+| `home-day` at scale 0.01, 30 s, main on time, seeds 1 and 2 | 78.4%, 77.1% | 83.3%, 85.7% |
+| The same, egress share | 14.0%, 13.4% | 15.1%, 14.3% |
+| `all-hands` at scale 0.01, main on time | 82.3%, 83.8% | 82.9%, 84.4% |
+| `few-agents` at scale 0.01, main on time | 9.0%, 10.0% | 7.7%, 8.2% |
+
+The guess that lending would repair the regions of 20 attendees at scale 0.01 was wrong. All three cells there are
+limited, because each seeds its own copy of every stripe for seven attendees, so nobody has anything to lend.
+Those regions need fewer cells.

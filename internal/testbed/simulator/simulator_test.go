@@ -61,6 +61,7 @@ func runSimulation(t *testing.T, options simulator.Options) *simulator.Outcome {
 }
 
 func TestResultDependsOnTheSeedAndNotOnTheWorkerCount(t *testing.T) {
+	t.Parallel()
 	encodeResult := func(seed uint64, workerCount int) []byte {
 		source := loadScenario(t, "testdata/events.yaml", 1, simulator.Overrides{})
 		source.Seed = seed

@@ -1,0 +1,40 @@
+package simulator_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/simulator"
+)
+
+// The limits are the targets of the full-size meeting. Only egress has an allowance, of 2 points, since
+// the seeds of three cells are shared by just 200 attendees.
+func TestSmallAllHandsKeepsItsQuality(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "../../../scenarios/all-hands.yaml", 0.02, simulator.Overrides{Region: "europe", Warmup: 12 * time.Second, Duration: 8 * time.Second})
+	result := runSimulation(t, newOptions(source)).Result
+	if result.CountViolations() > 0 {
+		t.Errorf("violations are %v, expected none", result.Examples)
+	}
+	total := result.Total
+	for key, limits := range map[string]struct{ actual, lowest, highest checker.Figure }{
+		"egress_share":              {total.EgressShare, 0.05, 0.095},
+		"mesh_egress_share":         {total.MeshEgressShare, 0, 0.04},
+		"audio_on_time":             {total.AudioOnTime, 0.999, 1},
+		"main_on_time":              {total.MainOnTime, 0.995, 1},
+		"thumbnail_on_time":         {total.ThumbnailOnTime, 0.995, 1},
+		"good_audio_attendee_share": {total.GoodAudioAttendeeShare, 0.99, 1},
+		"saved_share":               {total.SavedShare, 0.999, 1},
+		"audio_arrival_p99_ms":      {total.AudioArrivalP99, 0, 300},
+		"audio_play_p99_ms":         {total.AudioPlayP99, 0, 520},
+		"upload_per_delivered":      {total.UploadPerDelivered, 0, 1.25},
+		"uplink_queue_p99_ms":       {total.UplinkQueueP99, 0, 50},
+		"site_copies":               {total.SiteCopies, 0, 1.5},
+	} {
+		t.Logf("%s is %.4f", key, limits.actual)
+		if limits.actual.IsMissing() || limits.actual < limits.lowest || limits.actual > limits.highest {
+			t.Errorf("%s is %v, expected %v to %v", key, limits.actual, limits.lowest, limits.highest)
+		}
+	}
+}

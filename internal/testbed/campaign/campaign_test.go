@@ -1,0 +1,96 @@
+package campaign_test
+
+import (
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/settings"
+	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/simulator"
+)
+
+// quickSeedCount is the fixed part of the campaign that every test run includes.
+const quickSeedCount = 16
+
+func getDefaultOptions() simulator.Options {
+	return simulator.Options{Settings: settings.GetDefaults()}
+}
+
+func runCampaign(t *testing.T, config campaign.Config) (failures []*campaign.Failure) {
+	t.Helper()
+	trialCount := 0
+	config.WorkerCount, config.ReportTrial = runtime.GOMAXPROCS(0), func(failure *campaign.Failure) {
+		if trialCount++; failure != nil {
+			failures = append(failures, failure)
+		}
+	}
+	if err := campaign.Run(t.Context(), config); err != nil || trialCount != config.SeedCount {
+		t.Fatalf("Run ran %d trials and returned %v, expected %d", trialCount, err, config.SeedCount)
+	}
+	return failures
+}
+
+func TestQuickCampaign(t *testing.T) {
+	t.Parallel()
+	for _, failure := range runCampaign(t, campaign.Config{FirstSeed: 1, SeedCount: quickSeedCount, Options: getDefaultOptions()}) {
+		t.Error(failure)
+	}
+}
+
+func TestSeedsDrawEveryKindOfFaultWithinTheFaultTime(t *testing.T) {
+	const kindCount = 27
+	kinds := map[campaign.Kind]bool{}
+	for seed := range uint64(300) {
+		trial, err := campaign.DrawTrial(seed)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if repeated, _ := campaign.DrawTrial(seed); !reflect.DeepEqual(trial, repeated) {
+			t.Fatalf("seed %d drew\n%vand then\n%v", seed, trial, repeated)
+		}
+		for _, fault := range trial.Faults {
+			if kinds[fault.Kind] = true; fault.Start <= 0 || fault.End <= fault.Start || fault.End > 16*time.Second {
+				t.Errorf("seed %d drew %+v, expected a period within the first 16 s", seed, fault)
+			}
+		}
+	}
+	if len(kinds) != kindCount {
+		t.Errorf("300 seeds drew %d kinds of fault, expected %d: %v", len(kinds), kindCount, kinds)
+	}
+}
+
+// A playout delay of 100 ms is below the backbone's delay, which no fault is needed to show.
+func TestFailureIsReducedAndReplays(t *testing.T) {
+	t.Parallel()
+	options := getDefaultOptions()
+	options.Settings.Playout.Delay = 100 * time.Millisecond
+	seed := uint64(0)
+	for ; ; seed++ {
+		if trial, _ := campaign.DrawTrial(seed); len(trial.Meeting.Regions) == 2 && trial.Meeting.BackboneDelay > 150*time.Millisecond {
+			break
+		}
+	}
+	failures := runCampaign(t, campaign.Config{FirstSeed: seed, SeedCount: 1, Kinds: []string{"liveness_audio"}, Options: options})
+	if len(failures) != 1 || len(failures[0].FaultIndexes) != 0 || !strings.HasSuffix(failures[0].GetReplayCommand(), " --faults=") {
+		t.Fatalf("failures are %v, expected one without faults", failures)
+	}
+	trial, _ := campaign.DrawTrial(seed)
+	trial, _ = trial.SelectFaults(nil)
+	if replayed := trial.Run(t.Context(), options); !slices.Equal(replayed.Problems, failures[0].Verdict.Problems) {
+		t.Errorf("the replay found\n%vexpected\n%v", replayed, failures[0].Verdict)
+	}
+}
+
+func TestBadArgumentsAreRefused(t *testing.T) {
+	trial, _ := campaign.DrawTrial(1)
+	if _, err := trial.SelectFaults([]int{999}); err == nil || !strings.Contains(err.Error(), "index is 999") {
+		t.Errorf("SelectFaults returned %v, expected an error that names the index", err)
+	}
+	if err := campaign.Run(t.Context(), campaign.Config{Kinds: []string{"late"}}); err == nil || !strings.Contains(err.Error(), "late_audio") {
+		t.Errorf("Run returned %v, expected an error that lists the kinds", err)
+	}
+}

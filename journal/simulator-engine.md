@@ -2,7 +2,7 @@
 
 ## Problem
 
-A full-size `all-hands` sends about 2.4 billion packets and must finish in 15 minutes on 32 cores: 12 µs
+A full-size `all-hands` sends an estimated 2.2 to 2.4 billion packets and must finish in 15 minutes on 32 cores: 12 µs
 of one core per packet, for the relay, the links, the checker and all waiting. The result must not depend on
 the number of cores.
 

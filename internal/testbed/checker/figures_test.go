@@ -353,3 +353,16 @@ func BenchmarkPlayFrame(b *testing.B) {
 	}
 	b.ReportMetric(float64(elapsed)/float64(frameCount), "ns/frame")
 }
+
+func FuzzDecodeSummary(f *testing.F) {
+	var encoded bytes.Buffer
+	if err := checker.NewSummary().Encode(&encoded); err != nil {
+		f.Fatal(err)
+	}
+	f.Add(encoded.Bytes())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if summary, err := checker.DecodeSummary(bytes.NewReader(data)); (summary == nil) == (err == nil) {
+			t.Fatalf("DecodeSummary returned %v and error %v, expected exactly one of them", summary, err)
+		}
+	})
+}

@@ -1,13 +1,11 @@
 package checker
 
 import (
-	"cmp"
 	"compress/gzip"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/deployment"
@@ -15,7 +13,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 1
+const summaryVersion = 2
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -113,7 +111,7 @@ type Summary struct {
 	Groups     map[groupKey]*group
 	Attendees  []*attendeeRecord
 	// Played lists the distinct frames that attendees played, sorted.
-	Played map[media.StreamID][]playedFrame
+	Played map[media.StreamID]playedFrames
 	// Arrivals lists the audio arrivals whose capture time only the speaker's log can tell.
 	Arrivals []audioArrival
 	Sent     map[media.StreamID]*streamLog
@@ -133,7 +131,7 @@ type Summary struct {
 // NewSummary returns a summary of nothing, into which others can be merged.
 func NewSummary() *Summary {
 	return &Summary{
-		Groups: map[groupKey]*group{}, Played: map[media.StreamID][]playedFrame{}, Sent: map[media.StreamID]*streamLog{},
+		Groups: map[groupKey]*group{}, Played: map[media.StreamID]playedFrames{}, Sent: map[media.StreamID]*streamLog{},
 		Recorded: map[media.StreamID][]recordedChunk{}, SiteIngressBytes: map[int]int64{}, Backbone: map[direction]*backboneLog{},
 	}
 }
@@ -183,22 +181,6 @@ func getOrCreate[K comparable, V any](values map[K]*V, key K) *V {
 		values[key] = value
 	}
 	return value
-}
-
-// compactPlayedFrames sorts frames and combines the entries that differ only in their count.
-func compactPlayedFrames(frames []playedFrame) []playedFrame {
-	slices.SortFunc(frames, func(left, right playedFrame) int {
-		return cmp.Or(cmp.Compare(left.Frame.FirstCounter, right.Frame.FirstCounter), cmp.Compare(left.Frame.Index, right.Frame.Index), cmp.Compare(left.Frame.ChunkCount, right.Frame.ChunkCount))
-	})
-	compacted := frames[:0]
-	for _, frame := range frames {
-		if last := len(compacted) - 1; last >= 0 && compacted[last].Frame == frame.Frame {
-			compacted[last].PlayCount += frame.PlayCount
-		} else {
-			compacted = append(compacted, frame)
-		}
-	}
-	return compacted
 }
 
 // Encode writes the summary in the format that DecodeSummary reads.

@@ -39,3 +39,6 @@ Simulated, two regions 169 ms apart, 24 turns. The time is from the start of a t
   is now settled over all channels before its channels are.
 - Servers that started together copied each other's channels without a key frame, which left one without a picture
   for about 1 s in 3 of 20 seeds. Only a server that joins clearly older siblings does that now.
+- With random faults, 1 of 300 seeds left a speaker unplayed in the other region for good: its new epoch was below an
+  ended one that only that region still knew. The region now reports the ended epoch, and the speaker starts a
+  higher one.

@@ -6,7 +6,8 @@ A speaker sends 1.4 Mbit/s twice, with key frames of 36 kB and at times 300 kB. 
 them, the rate is unknown, and every millisecond is taken from the mesh.
 
 All figures are simulated: 120 s, one seed, from capture to the manifest in the speaker's region, where the
-path takes 14 ms. The link changes after 3 s.
+path takes 14 ms. The link changes after 3 s. The harness left out the access delay of the downlink in these
+runs, so round trips were 4 to 20 ms shorter than the link model's, and the longer route was one-way.
 
 ## Options
 
@@ -20,7 +21,7 @@ knowing it. It was fine on the reference link, and wrong in several ways elsewhe
 | One-way delay, and a target that rises with the backlog | Mobile link, main frames over 300 ms | 100% | 1.4% | Yes. It costs audio 40 ms on a link that is really too slow. |
 | Shrink for loss only above 7% | 5% loss, main p99 | 122 ms | 359 ms | No. The average often crossed 7%. |
 | The same above 12%, over 128 chunks | The same | 122 ms | 66 ms | Yes |
-| Learn the delay that remains at the least window | Route 96 ms longer and 5% loss, main over 300 ms | 42% | 1.5% | Yes. It costs audio about 45 ms at 500 kbit/s. |
+| Learn the delay that remains at the least window | Uplink 96 ms longer and 5% loss, main over 300 ms | 42% | 1.5% | Yes. It costs audio about 45 ms at 500 kbit/s. |
 | Subtract the feedback's excess delay | 20 ms jitter, main over 300 ms | 40% | 1.6% | Yes |
 | Spool resends yield to waiting live media | 1 Mbit/s with a 30 ms queue, audio over 300 ms | 13% | 0 | Yes |
 | One audio copy whenever main video is shed | 1 Mbit/s, worst audio | 156 ms | 256 ms | Only when thumbnails are shed too |

@@ -19,6 +19,8 @@ type Sink interface {
 	// HandleChunk receives each chunk of a speaker's latest epoch at most once, unless it has expired.
 	// It may retain chunk, whose capture time is on the local clock.
 	HandleChunk(now clock.Instant, source *Source, chunk *livechunk.Chunk)
+	// HandleLowerEpoch reports a chunk from region whose epoch is below the latest known one of speaker.
+	HandleLowerEpoch(now clock.Instant, speaker media.SpeakerID, region uint8)
 	// IsStreamNeeded reports whether the losses of stream are worth parity and requests.
 	IsStreamNeeded(stream media.StreamID) bool
 	// HandleLoss reports that a needed stream has a gap that will not be filled.
@@ -149,12 +151,13 @@ func (relay *Relay) addChunk(now clock.Instant, chunk *livechunk.Chunk, mustShar
 	isLocal := chunk.Route.Region == relay.links.config.ID.Region
 	source := relay.NoteEpoch(now, chunk.Stream.Speaker, chunk.Stream.Epoch, chunk.Route.Region)
 	var stored *livechunk.Chunk
-	if source != nil {
-		cache := source.Caches[chunk.Stream.Kind]
-		if cache.GetChunk(chunk.Counter) != nil {
-			return
-		}
-		stored = cache.AddChunk(now, chunk)
+	switch {
+	case source == nil:
+		relay.sink.HandleLowerEpoch(now, chunk.Stream.Speaker, chunk.Route.Region)
+	case source.Caches[chunk.Stream.Kind].GetChunk(chunk.Counter) != nil:
+		return
+	default:
+		stored = source.Caches[chunk.Stream.Kind].AddChunk(now, chunk)
 	}
 	isLive := stored != nil && !stored.IsExpired(now)
 	if isLive && isLocal {

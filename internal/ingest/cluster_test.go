@@ -58,7 +58,6 @@ type cluster struct {
 	scheduler
 	t          *testing.T
 	config     clusterConfig
-	network    *link.Network
 	deployment *deployment.Deployment
 	keys       auth.DeploymentKeys
 	servers    []*testServer

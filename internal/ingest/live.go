@@ -4,6 +4,7 @@ import (
 	"example.com/meshrelay/internal/backbone"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/layout"
 	"example.com/meshrelay/internal/livechunk"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/recording/store"
@@ -14,6 +15,22 @@ type relaySink Machine
 
 func (sink *relaySink) RecordChunk(now clock.Instant, chunk media.Chunk) {
 	sink.recording.AddChunk(now, chunk)
+}
+
+// HandleLowerEpoch tells the speaker's region of a higher epoch that has ended. Its servers have lost
+// that knowledge, and the speaker must start a new epoch to be played here.
+func (sink *relaySink) HandleLowerEpoch(now clock.Instant, speaker media.SpeakerID, region uint8) {
+	machine := (*Machine)(sink)
+	if source := machine.relay.GetSource(speaker); region != machine.config.ID.Region && now >= machine.nextEpochNoticeTime && !machine.isRunning(now, source) {
+		machine.nextEpochNoticeTime = now.Add(presenceInterval)
+		machine.buffer = media.AppendStreamID(append(machine.buffer[:0], endedEpochType), source.Caches[media.Audio].GetStream())
+		machine.sendToRegion(now, region, machine.buffer)
+	}
+}
+
+// isRunning reports whether the program of source has given a recent sign.
+func (machine *Machine) isRunning(now clock.Instant, source *backbone.Source) bool {
+	return now.Sub(source.CreationTime) < layout.PresenceTimeout || machine.layout.GetActivity(now, source.Speaker, source.Epoch).IsPresent
 }
 
 func (sink *relaySink) IsStreamNeeded(stream media.StreamID) bool {

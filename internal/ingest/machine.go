@@ -74,6 +74,7 @@ type Machine struct {
 	keyFrames   map[media.StreamID]*keyFrameState
 
 	startTime, eventTime, nextTickTime clock.Instant
+	nextEpochNoticeTime                clock.Instant
 	isDraining                         bool
 	counters                           Counters
 	buffer                             []byte

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/backbone"
 	"example.com/meshrelay/internal/binenc"
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/layout"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/speakerwire"
@@ -26,6 +27,8 @@ const (
 	presenceType
 	// keyFrameRequestType is a stream ID, to the speaker's region.
 	keyFrameRequestType
+	// endedEpochType is the audio stream ID of an ended epoch, to a region that publishes a lower one.
+	endedEpochType
 )
 
 // maxSummaryBytes lets a summary fit one datagram.
@@ -59,8 +62,15 @@ func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Pe
 			machine.handleKeyFrameRequest(now, peer, stream)
 		}
 		return err
+	case messageType == endedEpochType:
+		stream, err := media.ReadStreamID(&reader)
+		if err == nil {
+			// The epoch is noted as old, so that its program does not count as running.
+			machine.relay.NoteEpoch(now.Add(-layout.PresenceTimeout), stream.Speaker, stream.Epoch, machine.config.ID.Region)
+		}
+		return err
 	default:
-		return fmt.Errorf("message type from region %d is %d, expected at most %d and none that only siblings exchange", peer.ID.Region, messageType, keyFrameRequestType)
+		return fmt.Errorf("message type from region %d is %d, expected at most %d and none that only siblings exchange", peer.ID.Region, messageType, endedEpochType)
 	}
 }
 

@@ -47,6 +47,7 @@ type scheduler struct {
 	now      time.Duration
 	events   eventHeap
 	sequence int
+	network  *link.Network
 	emulator *link.Emulator
 	// corruptMessage, if not nil, changes every message before it is sealed.
 	corruptMessage func(message []byte) []byte
@@ -62,7 +63,7 @@ func (scheduler *scheduler) SchedulePacket(at time.Duration, packet *link.Packet
 }
 
 func (scheduler *scheduler) ForwardPacket(at time.Duration, packet *link.Packet) {
-	scheduler.SchedulePacket(at, packet)
+	scheduler.SchedulePacket(at+scheduler.network.GetArrivalDelay(packet), packet)
 }
 
 func (scheduler *scheduler) filterMessage(message []byte) []byte {

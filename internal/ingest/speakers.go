@@ -195,7 +195,7 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 	}
 	if source := machine.relay.GetSource(id); source != nil {
 		feedback.HighestEpoch = source.Epoch
-		feedback.IsHighestEpochRunning = now.Sub(source.CreationTime) < layout.PresenceTimeout || machine.layout.GetActivity(now, id).IsPresent
+		feedback.IsHighestEpochRunning = machine.isRunning(now, source)
 	}
 	if speaker.ping.Epoch == 0 || speaker.ping.Epoch < feedback.HighestEpoch {
 		feedback.MinGeneration = 1 + max(uint32(machine.env.GetWallTime().Unix()), feedback.HighestEpoch.GetGeneration(), machine.recording.GetHighestGeneration(id))

@@ -77,6 +77,22 @@ func TestProgramOutlivesAHigherEpochThatHasEnded(t *testing.T) {
 	cluster.checkCompleteDelivery(cluster.servers, 1, start+1500*time.Millisecond)
 }
 
+func TestEpochRisesAboveOneThatOnlyAnotherRegionRemembers(t *testing.T) {
+	cluster := startMeeting(t, getSingleSpeakerConfig())
+	cluster.speakers[1].cutPower()
+	cluster.runFor(time.Second)
+	for _, server := range cluster.servers[:3] {
+		server.cutPower()
+		server.disk.RestoreSnapshot(nil)
+		server.wallStep = -time.Hour
+		cluster.startServer(server)
+	}
+	cluster.speakers[1].disk.RestoreSnapshot(nil)
+	cluster.speakers[1].startProgram()
+	cluster.runFor(6 * time.Second)
+	cluster.checkCompleteDelivery(cluster.servers, 1, cluster.now-2*time.Second)
+}
+
 func TestSpeakerRestartsInTheSameSecondWithHigherEpochs(t *testing.T) {
 	cluster := startMeeting(t, getSingleRegionConfig(1))
 	publisher := cluster.speakers[1]

@@ -77,10 +77,11 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 	status.Counters.Counters = machine.relay.GetCounters()
 	status.Counters.RejectedPacketCount = sessions.GetRejectedPacketCount()
 	for _, state := range machine.snapshot.GetSpeakers() {
-		activity := machine.layout.GetActivity(now, state.ID)
-		speaker := SpeakerStatus{SpeakerState: state, IsPresent: activity.IsPresent, IsTalking: activity.IsTalking, HasMainVideo: activity.HasMainVideo, HasThumbnail: activity.HasThumbnail}
+		speaker := SpeakerStatus{SpeakerState: state}
 		if source := machine.relay.GetSource(state.ID); source != nil {
-			speaker.Region = int(source.Region)
+			activity := machine.layout.GetActivity(now, state.ID, source.Epoch)
+			speaker.Region, speaker.IsPresent, speaker.IsTalking = int(source.Region), activity.IsPresent, activity.IsTalking
+			speaker.HasMainVideo, speaker.HasThumbnail = activity.HasMainVideo, activity.HasThumbnail
 		}
 		status.Speakers = append(status.Speakers, speaker)
 	}

@@ -157,10 +157,10 @@ type Activity struct {
 	IsPresent, IsTalking, HasMainVideo, HasThumbnail bool
 }
 
-// GetActivity returns the activity of id.
-func (layout *Layout) GetActivity(now clock.Instant, id media.SpeakerID) Activity {
+// GetActivity returns the activity of the program of id with epoch.
+func (layout *Layout) GetActivity(now clock.Instant, id media.SpeakerID, epoch media.Epoch) Activity {
 	speaker := layout.findSpeaker(id)
-	if speaker == nil || now.Sub(speaker.presenceTime) >= PresenceTimeout {
+	if speaker == nil || speaker.epoch != epoch || now.Sub(speaker.presenceTime) >= PresenceTimeout {
 		return Activity{}
 	}
 	return Activity{

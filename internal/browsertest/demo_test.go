@@ -3,6 +3,7 @@ package browsertest
 import (
 	"encoding/binary"
 	"fmt"
+	"io/fs"
 	"math"
 	"os"
 	"os/exec"
@@ -16,8 +17,11 @@ import (
 	"example.com/meshrelay/internal/testutil"
 )
 
-// Chromium's fake camera shows a green test pattern.
-var fakeCameraColor = color{8, 140, 3}
+var (
+	// Chromium's fake camera and screen show a green test pattern.
+	fakeCameraColor = color{8, 140, 3}
+	linkPattern     = regexp.MustCompile(`http://\S+#token=\S+`)
+)
 
 // writeToneFile writes a WAV file of bursts of frequency. Noise suppression would remove a steady tone.
 func writeToneFile(t *testing.T, frequency float64) string {
@@ -41,28 +45,55 @@ func writeToneFile(t *testing.T, frequency float64) string {
 	return path
 }
 
-// The demo runs outside the checkout, and the speaker page uses Chromium's own capture path.
-func TestDemoCarriesCameraAndMicrophoneThroughTheMesh(t *testing.T) {
-	const frequency = 1500 // The clips' notes are below 700 Hz.
-	command := exec.CommandContext(t.Context(), getProgram(t), "demo")
+// startDemo runs the demo outside the checkout, and returns once it has printed its links.
+func startDemo(t *testing.T, arguments ...string) (command *exec.Cmd, readOutput func() string) {
+	t.Helper()
+	command = exec.CommandContext(t.Context(), getProgram(t), append([]string{"demo"}, arguments...)...)
 	command.Dir = t.TempDir()
 	output, err := os.Create(filepath.Join(command.Dir, "output"))
 	testutil.CheckNoError(t, err)
 	defer output.Close()
 	command.Stdout, command.Stderr, command.Env = output, output, append(os.Environ(), "TMPDIR="+t.TempDir())
 	testutil.CheckNoError(t, command.Start())
-	readOutput := func() string {
+	readOutput = func() string {
 		text, _ := os.ReadFile(output.Name())
 		return string(text)
 	}
-	var links []string
 	waitUntil(t, func() error {
-		if links = regexp.MustCompile(`http://\S+#token=\S+`).FindAllString(readOutput(), -1); len(links) < 2 {
-			return fmt.Errorf("the demo printed %q, expected the links to watch and to speak", readOutput())
+		if !strings.Contains(readOutput(), "Ctrl-C") {
+			return fmt.Errorf("the demo printed %q, expected its links and how to end it", readOutput())
 		}
 		return nil
 	})
+	return command, readOutput
+}
 
+// Deleting two of a region's three recordings loses saved chunks, which the demo must notice.
+func TestDemoExitsWithItsVerdict(t *testing.T) {
+	if output, err := exec.CommandContext(t.Context(), getProgram(t), "demo", "--duration", "1s").CombinedOutput(); err != nil {
+		t.Fatalf("the demo ended with %v, expected success:\n%s", err, output)
+	}
+	directory := filepath.Join(t.TempDir(), "demo")
+	command, readOutput := startDemo(t, "--directory", directory)
+	for _, server := range []string{"europe-1", "europe-2", "america-1", "america-2"} {
+		testutil.CheckNoError(t, filepath.WalkDir(filepath.Join(directory, "servers", server, "data"), func(path string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.Type().IsRegular() {
+				_ = os.Remove(path) // A temporary file may be gone already.
+			}
+			return nil
+		}))
+	}
+	testutil.CheckNoError(t, command.Process.Signal(os.Interrupt))
+	if err := command.Wait(); err == nil || !strings.Contains(readOutput(), "saved_chunk_lost") {
+		t.Errorf("the demo ended with %v, expected it to report saved_chunk_lost:\n%s", err, readOutput())
+	}
+}
+
+// The speaker page uses Chromium's own capture path.
+func TestDemoCarriesCameraAndMicrophoneThroughTheMesh(t *testing.T) {
+	const frequency = 1500 // The clips' notes are below 700 Hz.
+	command, readOutput := startDemo(t)
+	links := linkPattern.FindAllString(readOutput(), -1)
 	browser := startBrowser(t, chromedp.Flag("use-file-for-fake-audio-capture", writeToneFile(t, frequency)))
 	viewer := browser.openPage(links[0])
 	viewer.waitForSound()

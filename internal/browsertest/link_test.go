@@ -124,6 +124,26 @@ func TestLinkWithoutAnAgentPlaysFromAServerAndSurvivesItsDeath(t *testing.T) {
 	viewer.waitForPicture("#stage", expected)
 }
 
+func TestLinkSelectsTheNearestRegionAndPlaysWithoutUDP(t *testing.T) {
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe", "america", "india"}, ServersPerRegion: 1})
+	expected := startClipSpeaker(t, cluster)
+	// Only america answers probes promptly, and answers lose their UDP candidates.
+	script := fmt.Sprintf(`
+		const {fetch} = window, {setRemoteDescription} = RTCPeerConnection.prototype;
+		window.fetch = async (url, options) => {
+			if (url.endsWith("/api/ping") && !url.startsWith(%q)) await new Promise((resolve) => setTimeout(resolve, 1000));
+			return fetch(url, options);
+		};
+		RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {
+			return setRemoteDescription.call(this, {type, sdp: sdp.replace(/^a=candidate.* udp .*\r\n/gm, "")});
+		};`, cluster.Deployment.Regions[1].Servers[0].URL)
+	viewer := startBrowser(t).openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee})+noAgentParameter, script)
+	viewer.click("#join")
+	viewer.waitForText("#source", "Playing from a server in america")
+	viewer.waitForPicture("#stage", expected)
+	viewer.waitForSound()
+}
+
 func TestDirectViewersLoseQualityBeforeOneIsRefused(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
 	expected := startClipSpeaker(t, cluster)
@@ -141,16 +161,11 @@ func TestDirectViewersLoseQualityBeforeOneIsRefused(t *testing.T) {
 			sessionCount++
 			token, err := cluster.IssueToken(auth.Claims{Subject: fmt.Sprint(sessionCount), Role: auth.Attendee})
 			testutil.CheckNoError(t, err)
-			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, cluster.Deployment.Regions[0].Servers[0].URL+"/whep", strings.NewReader(offer))
-			testutil.CheckNoError(t, err)
-			request.Header = http.Header{"Authorization": {"Bearer " + token}, "Content-Type": {"application/sdp"}}
-			response, err := http.DefaultClient.Do(request)
-			testutil.CheckNoError(t, err)
-			testutil.CheckNoError(t, response.Body.Close())
-			if response.StatusCode == http.StatusServiceUnavailable && response.Header.Get("Retry-After") != "" {
+			status, header, body := postOffer(t, cluster.Deployment.Regions[0].Servers[0].URL+"/whep", token, offer)
+			if status == http.StatusServiceUnavailable && header.Get("Retry-After") != "" {
 				break
-			} else if response.StatusCode != http.StatusCreated || sessionCount > 10_000 {
-				t.Fatalf("session %d got %s %v, expected 201, or 503 with Retry-After", sessionCount, response.Status, response.Header)
+			} else if status != http.StatusCreated || sessionCount > 10_000 {
+				t.Fatalf("session %d got %d %v %s, expected 201, or 503 with Retry-After", sessionCount, status, header, body)
 			}
 		}
 		if notice := getValue[string](viewer, "document.querySelector('#notice').textContent"); notice == "" {

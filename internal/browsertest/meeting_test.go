@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
@@ -17,7 +19,6 @@ import (
 	"example.com/meshrelay/internal/demo/audit"
 	"example.com/meshrelay/internal/demo/localcluster"
 	"example.com/meshrelay/internal/media"
-	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/testutil"
 )
 
@@ -47,7 +48,7 @@ func startWholeMeeting(t *testing.T) *wholeMeeting {
 		RegionNames: []string{"india", "america"}, ServersPerRegion: 3, BackboneDelay: 169 * time.Millisecond, BackboneLoss: lossShare,
 		// A fan-out of 2 makes a few attendees as deep as a mesh of thousands.
 		EditCluster: func(cluster *config.Cluster) {
-			cluster.Deployment.Settings.Mesh.Scheduler, cluster.Deployment.Settings.Mesh.MaxFanOut = settings.PullAheadScheduler, 2
+			cluster.Deployment.Settings.Mesh.MaxFanOut = 2
 		},
 	})}
 	var viewerLink string
@@ -98,6 +99,9 @@ func (meeting *wholeMeeting) giveTurn(talker *panelist) {
 			meeting.viewer.waitForPicture("#thumbnails", picture{name: speaker.name, width: deviceThumbnailWidth, color: speaker.color})
 		}
 	}
+	if count := getValue[int](talker.page, fmt.Sprintf("probe.toneBlockCounts[%d]", talker.frequency)); count > 0 {
+		meeting.t.Errorf("%s heard %d blocks of their own voice, expected 0", talker.name, count)
+	}
 }
 
 func TestWholeMeeting(t *testing.T) {
@@ -119,15 +123,18 @@ func TestWholeMeeting(t *testing.T) {
 	// The server that feeds the attendees dies, and the meeting and its recording go on.
 	meeting.cluster.Processes[meeting.uplinks.findBusiestServer(meeting.cluster)].Kill()
 	meeting.giveTurn(product)
+
+	// A reload restarts the encoder. The viewer goes on, and the recording holds both parts.
+	chair.page.run(chromedp.Reload())
+	chair.page.countTone(chair.frequency)
+	chair.page.click("#join")
+	meeting.giveTurn(chair)
 	for _, speaker := range meeting.panelists {
-		if count := getValue[int](speaker.page, fmt.Sprintf("probe.toneBlockCounts[%d]", speaker.frequency)); count > 0 {
-			t.Errorf("%s heard %d blocks of their own voice, expected 0", speaker.name, count)
-		}
 		speaker.page.click("#join")
 		speaker.page.waitForText("#phase", "Not joined")
 		testutil.WaitUntil(t, "all chunks of "+speaker.name+" are saved", func() bool { return speaker.agent.GetStatus().Recording.UnsavedBytes == 0 })
 	}
-	meeting.checkExport(chair.color, finance.color, screenColor, product.color)
+	meeting.checkExport(chair.color, finance.color, screenColor, product.color, chair.color)
 }
 
 func (meeting *wholeMeeting) measureDelays(talker *panelist) {
@@ -145,6 +152,11 @@ func (meeting *wholeMeeting) measureDelays(talker *panelist) {
 	sampler.Wait()
 	after := meeting.viewerAgent.GetStatus()
 	reportDelays(meeting.t, captured, played)
+	for _, listener := range meeting.panelists {
+		if listener != talker {
+			meeting.t.Logf("capture to sound at a speaker in region %d: %v", listener.region, matchOnsets(captured.Sound, getValue[[]float64](listener.page, "probe.soundOnsets"), 0))
+		}
+	}
 	meeting.t.Logf("seconds by the viewer's number of peer hops: %v; %d bytes from peers and %d from servers; %d audio frames played and %d skipped",
 		hopCounts, after.BytesFromPeers-before.BytesFromPeers, after.BytesFromServers-before.BytesFromServers,
 		after.PlayedFrameCounts[media.Audio]-before.PlayedFrameCounts[media.Audio], after.SkippedChunkCounts[media.Audio]-before.SkippedChunkCounts[media.Audio])

@@ -102,9 +102,10 @@ func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
 	viewer.waitForPicture("#stage", picture{name: "Speaker One", width: deviceMainWidth, color: screenColor})
 }
 
-func TestSpeakerPageSelectsDevices(t *testing.T) {
+func TestSpeakerPageSelectsDevicesAndTheScreen(t *testing.T) {
 	relay := startDirectRelay(t)
-	publisher := startBrowser(t, chromedp.Flag("use-fake-device-for-media-stream", "device-count=2")).openPage(relay.getSpeakerLink())
+	browser := startBrowser(t, chromedp.Flag("use-fake-device-for-media-stream", "device-count=2"))
+	publisher := browser.openPage(relay.getSpeakerLink())
 	publisher.waitForTrue("document.querySelector('#camera').options.length === 2 && document.querySelector('#preview').videoWidth === 1280")
 	publisher.saveScreenshot("speaker-preview")
 	publisher.run(chromedp.EmulateViewport(375, 720, chromedp.EmulateMobile))
@@ -112,4 +113,10 @@ func TestSpeakerPageSelectsDevices(t *testing.T) {
 	publisher.saveScreenshot("speaker-phone")
 	publisher.execute(`const select = document.querySelector("#camera"); select.selectedIndex = 1; window.selectedID = select.value; select.dispatchEvent(new Event("change"))`)
 	publisher.waitForTrue("document.querySelector('#preview').srcObject.getVideoTracks()[0].getSettings().deviceId === selectedID")
+
+	publisher.run(chromedp.EmulateReset())
+	publisher.click("#join")
+	publisher.click("#share")
+	publisher.waitForText("#preview-stage", "Your screen")
+	browser.openPage(relay.getAttendeeLink()).waitForPicture("#stage", picture{name: "Speaker One", width: 1920, color: fakeCameraColor})
 }

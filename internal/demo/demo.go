@@ -29,6 +29,8 @@ const (
 	// backboneDelay is about that of a transatlantic link.
 	backboneDelay = 40 * time.Millisecond
 	checkInterval = 500 * time.Millisecond
+	// playTimeout allows for a busy machine. Attendees normally play within 2 s.
+	playTimeout = time.Minute
 	// The user speaks in one region and watches in the other.
 	watchRegion, speakRegion = 0, 1
 )
@@ -73,7 +75,7 @@ type Meeting struct {
 	closeOnce sync.Once
 }
 
-// Start returns once the servers are ready and the agents have started.
+// Start returns once every attendee plays.
 func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	meeting := &Meeting{config: demoConfig, startTime: time.Now(), audit: audit.New(), attendees: make([][]*daemon.AttendeeAgent, len(regionNames))}
 	var err error
@@ -91,6 +93,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 		func() error { return meeting.startSpeakers(clipCtx) },
 		func() error { return meeting.startAttendees(ctx) },
 		meeting.issueServerLinks,
+		func() error { return meeting.waitUntilPlaying(ctx) },
 	} {
 		if err := step(); err != nil {
 			meeting.Close()
@@ -151,6 +154,20 @@ func (meeting *Meeting) issueServerLinks() error {
 	}
 	meeting.Links.Produce = strings.Replace(meeting.Links.Produce, "/#", "/console#", 1)
 	return nil
+}
+
+func (meeting *Meeting) waitUntilPlaying(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, playTimeout)
+	defer cancel()
+	for ; ; time.Sleep(checkInterval / 5) {
+		report := meeting.audit.GetReport()
+		if report.StarvedAttendeeCount == 0 && report.SavedChunkCount > 0 {
+			return nil
+		}
+		if err := ctx.Err(); err != nil {
+			return fmt.Errorf("%d attendees have played no audio or no picture and %d chunks are saved, expected 0 and more than 0: %w", report.StarvedAttendeeCount, report.SavedChunkCount, err)
+		}
+	}
 }
 
 // Run holds the meeting until ctx ends, stops it, and returns what the audit found. It fails early if a

@@ -17,14 +17,11 @@ import (
 	"example.com/meshrelay/internal/gateway"
 	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/testutil"
 	"example.com/meshrelay/internal/transport"
 )
 
-const (
-	validToken = "valid"
-	// waitTimeout only bounds a failing test.
-	waitTimeout = 30 * time.Second
-)
+const validToken = "valid"
 
 // fixture is a gateway with a WHIP and a WHEP endpoint.
 type fixture struct {
@@ -115,7 +112,7 @@ func (test *fixture) connectClient(client *webrtc.PeerConnection, path string) s
 	if err := client.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: string(getResult(io.ReadAll(response.Body)))}); err != nil {
 		test.t.Fatal(err)
 	}
-	waitUntil(test.t, "the client is connected", func() bool { return client.ConnectionState() == webrtc.PeerConnectionStateConnected })
+	testutil.WaitUntil(test.t, "the client is connected", func() bool { return client.ConnectionState() == webrtc.PeerConnectionStateConnected })
 	return response.Header().Get("Location")
 }
 
@@ -165,23 +162,15 @@ func (test *fixture) playKeyFrame(kind media.Kind, payload []byte) {
 	test.fanout.PlayFrame(frame.CaptureTime, &frame)
 }
 
-func waitUntil(t *testing.T, description string, isSatisfied func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !isSatisfied(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timed out after %v, expected that %s", waitTimeout, description)
-		}
-	}
-}
-
 // repeatUntilReceived calls action until values has a value, and returns that value.
 func repeatUntilReceived[T any](t *testing.T, description string, values <-chan T, action func()) T {
 	t.Helper()
-	waitUntil(t, description, func() bool {
+	testutil.WaitUntil(t, description, func() bool {
 		if len(values) > 0 {
 			return true
 		}
 		action()
+		time.Sleep(5 * time.Millisecond)
 		return false
 	})
 	return <-values

@@ -16,6 +16,7 @@ import (
 	"example.com/meshrelay/internal/demo/clip"
 	"example.com/meshrelay/internal/gateway"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/testutil"
 )
 
 func getFirstClipPayload(kind media.Kind) []byte {
@@ -67,7 +68,7 @@ func TestAudioAlonePublishesAndANewSessionReplacesIt(t *testing.T) {
 	}
 
 	test.ingest.RequestKeyFrame(media.MainVideo)
-	if err := second.sender.SetReadDeadline(time.Now().Add(waitTimeout)); err != nil {
+	if err := second.sender.SetReadDeadline(time.Now().Add(testutil.Timeout)); err != nil {
 		t.Fatal(err)
 	}
 	for hasPLI, hasREMB := false, false; !hasPLI || !hasREMB; {
@@ -88,7 +89,7 @@ func TestPublisherWithBFramesIsDisconnectedWithTheSetting(t *testing.T) {
 	test := newFixture(t, gateway.Config{IsLocalOnly: true})
 	publisher := test.newPublisher(webrtc.MimeTypeH264)
 	test.connectClient(publisher.PeerConnection, "/whip")
-	waitUntil(t, "the refusal names B-frames and the publisher is disconnected", func() bool {
+	testutil.WaitUntil(t, "the refusal names B-frames and the publisher is disconnected", func() bool {
 		publisher.sendFrame([]byte{0, 0, 0, 1, 0x01, 0x9e, 0x42, 0x78, 0x87})
 		return strings.Contains(test.ingest.GetStatus().Refusal, "set B-frames to 0") && publisher.ConnectionState() != webrtc.PeerConnectionStateConnected
 	})

@@ -69,7 +69,9 @@ type Receiver struct {
 	senderClock      minimumFilter
 	lastCaptureTimes [media.KindCount]clock.Instant
 	nextEstimateTime clock.Instant
-	statistics       Statistics
+	// lastPacketTime is the arrival of the publisher's last RTP packet or sender report.
+	lastPacketTime clock.Instant
+	statistics     Statistics
 }
 
 // NewReceiver returns a Receiver without tracks.
@@ -105,6 +107,7 @@ func (receiver *Receiver) AddVideoTrack(ssrc uint32) error {
 
 // HandlePacket processes an RTP packet and retains it.
 func (receiver *Receiver) HandlePacket(now clock.Instant, packet *rtp.Packet) error {
+	receiver.lastPacketTime = now
 	if audio := receiver.audio; audio != nil && audio.ssrc == packet.SSRC {
 		audio.buffer.insertPacket(now, packet)
 		return receiver.drainAudio(now)
@@ -114,15 +117,14 @@ func (receiver *Receiver) HandlePacket(now clock.Instant, packet *rtp.Packet) er
 		receiver.statistics.MalformedPacketCount++
 		return nil
 	}
-	if missing := layer.buffer.insertPacket(now, packet); len(missing) > 0 {
-		receiver.config.SendFeedback(&rtcp.TransportLayerNack{MediaSSRC: layer.ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(missing)})
-	}
+	receiver.requestPackets(layer, layer.buffer.insertPacket(now, packet))
 	return receiver.drainVideo(now, layer)
 }
 
 // HandleSenderReport relates a track's RTP timestamps to the publisher's clock, which synchronizes
 // the tracks with each other.
 func (receiver *Receiver) HandleSenderReport(now clock.Instant, report *rtcp.SenderReport) {
+	receiver.lastPacketTime = now
 	senderTime := convertNTPTime(report.NTPTime)
 	captureTime := senderTime.Add(receiver.senderClock.addSample(now, now.Sub(senderTime), senderClockWindow))
 	if audio := receiver.audio; audio != nil && audio.ssrc == report.SSRC {
@@ -154,6 +156,7 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 		if err := receiver.drainVideo(now, layer); err != nil {
 			return err
 		}
+		receiver.repairStall(now, layer)
 	}
 	receiver.sendKeyFrameRequests(now)
 	if receiver.isVideoStill(now) {

@@ -59,6 +59,19 @@ func (buffer *reorderBuffer) insertPacket(now clock.Instant, packet *rtp.Packet)
 	return missing
 }
 
+// listMissing returns the sequence numbers among the next count that have not arrived.
+func (buffer *reorderBuffer) listMissing(count uint16) (missing []uint16) {
+	stored := buffer.packets
+	for offset := range count {
+		if sequence := buffer.nextSequence + offset; len(stored) > 0 && stored[0].SequenceNumber == sequence {
+			stored = stored[1:]
+		} else {
+			missing = append(missing, sequence)
+		}
+	}
+	return missing
+}
+
 // popPacket returns the next due packet and the number of packets lost just before it. A restarted
 // sequence counts as one loss.
 func (buffer *reorderBuffer) popPacket(now clock.Instant) (packet arrivedPacket, lostCount int, isDue bool) {

@@ -14,6 +14,12 @@ const (
 	videoTicksPerSecond = 90_000
 	// videoReorderTimeout covers a retransmission on a local network.
 	videoReorderTimeout = 100 * time.Millisecond
+	// A frame that stays incomplete for stallTimeout may have lost its last packets, which no later
+	// packet of a still screen reveals. The next stallPacketCount are requested, and after
+	// incompleteTimeout a key frame.
+	stallTimeout      = 40 * time.Millisecond
+	stallPacketCount  = 64
+	incompleteTimeout = 500 * time.Millisecond
 	// keyFrameRequestInterval is the least time between two PLI messages for one layer.
 	keyFrameRequestInterval = 500 * time.Millisecond
 	// layerTimeout is how long a layer may lag the others before it counts as suspended. A still
@@ -21,6 +27,8 @@ const (
 	layerTimeout = 2500 * time.Millisecond
 	// stillTimeout is the silence on all layers after which the picture counts as still.
 	stillTimeout = 1200 * time.Millisecond
+	// publisherTimeout exceeds the usual interval between sender reports.
+	publisherTimeout = 6 * time.Second
 	// maxThumbnailPixelCount is the largest picture that serves as a thumbnail at its full frame rate.
 	maxThumbnailPixelCount = 640 * 360
 )
@@ -36,6 +44,9 @@ type videoLayer struct {
 	isDecodable     bool
 	lastFrameTime   clock.Instant
 	nextRequestTime clock.Instant
+	// progressTime is when a packet last left the reorder buffer. isStallHandled is reset then.
+	progressTime   clock.Instant
+	isStallHandled bool
 }
 
 func newVideoLayer(ssrc uint32) *videoLayer {
@@ -48,6 +59,7 @@ func (receiver *Receiver) drainVideo(now clock.Instant, layer *videoLayer) error
 		if !isDue {
 			return nil
 		}
+		layer.progressTime, layer.isStallHandled = now, false
 		if lostCount > 0 {
 			receiver.statistics.LostPacketCount += uint64(lostCount)
 			layer.isDecodable, layer.unit.isDamaged = false, true
@@ -67,6 +79,24 @@ func (receiver *Receiver) drainVideo(now clock.Instant, layer *videoLayer) error
 				return err
 			}
 		}
+	}
+}
+
+func (receiver *Receiver) requestPackets(layer *videoLayer, sequences []uint16) {
+	if len(sequences) > 0 {
+		receiver.config.SendFeedback(&rtcp.TransportLayerNack{MediaSSRC: layer.ssrc, Nacks: rtcp.NackPairsFromSequenceNumbers(sequences)})
+	}
+}
+
+func (receiver *Receiver) repairStall(now clock.Instant, layer *videoLayer) {
+	if !layer.unit.isOpen {
+		return
+	}
+	if stall := now.Sub(layer.progressTime); stall >= incompleteTimeout {
+		layer.isDecodable = false
+	} else if stall >= stallTimeout && !layer.isStallHandled {
+		layer.isStallHandled = true
+		receiver.requestPackets(layer, layer.buffer.listMissing(stallPacketCount))
 	}
 }
 
@@ -114,13 +144,15 @@ func (receiver *Receiver) assignLayer(now clock.Instant, layer *videoLayer) {
 	}
 }
 
+// isVideoStill reports whether the video has stopped while the publisher goes on sending other packets.
+// The picture of a publisher that has died must not be repeated.
 func (receiver *Receiver) isVideoStill(now clock.Instant) bool {
 	for _, layer := range receiver.layers {
-		if now.Sub(layer.lastFrameTime) < stillTimeout {
+		if now.Sub(layer.lastFrameTime) < stillTimeout || receiver.lastPacketTime.Sub(layer.lastFrameTime) < stillTimeout/2 {
 			return false
 		}
 	}
-	return true
+	return now.Sub(receiver.lastPacketTime) < publisherTimeout
 }
 
 func (receiver *Receiver) sendKeyFrameRequests(now clock.Instant) {

@@ -41,13 +41,36 @@ func TestRetransmissionRepairsALostVideoPacket(t *testing.T) {
 	video := test.addSender(media.MainVideo, 65_533, 0)
 	packets := video.packetizeNext()
 	test.deliverPackets(slices.Concat(packets[:3], packets[4:])...)
-	test.advanceTime(videoInterval)
-	test.sendFrames(1, video)
 	if expected := []uint16{packets[3].SequenceNumber}; !slices.Equal(test.nacks, expected) {
 		t.Errorf("NACK messages name %v, expected %v", test.nacks, expected)
 	}
+	test.advanceTime(videoInterval)
+	test.sendFrames(1, video)
 	test.deliverPackets(packets[3], packets[3])
 	test.checkPayloads(media.MainVideo, 0, mainPayloads[:2])
+}
+
+func TestLostEndOfTheLastFrameIsRequested(t *testing.T) {
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	large := padFrame(mainPayloads[0], 50_000)
+	packets := video.packetize(large)
+	test.deliverPackets(packets[:90]...)
+	for range 10 {
+		test.advanceTime(50 * time.Millisecond)
+		for _, sequence := range test.nacks {
+			if int(sequence) < len(packets) {
+				test.deliverPackets(packets[sequence])
+			}
+		}
+	}
+	test.checkPayloads(media.MainVideo, 0, [][]byte{large})
+
+	test.requestTimes = nil
+	test.deliverPackets(video.packetize(large)[:90]...)
+	if test.advanceTime(time.Second); len(test.requestTimes) == 0 {
+		t.Error("no key frame was requested for a frame that was never completed")
+	}
 }
 
 // Losing any one packet of a key frame must withhold all frames up to the next key frame.
@@ -170,12 +193,12 @@ func TestExcessRateIsLimitedAndReportedWhileAudioGoesOn(t *testing.T) {
 
 func TestStillScreenIsRepeatedOnRequestAndThenSendsALargeFrame(t *testing.T) {
 	test := newFixture(t)
-	video := test.addSender(media.MainVideo, 0, 0)
+	video, audio := test.addSender(media.MainVideo, 0, 0), test.addSender(media.Audio, 0, 0)
 	test.sendFrames(3, video)
 	for repetition := range 5 {
-		test.advanceTime(1700 * time.Millisecond)
+		test.sendFrames(85, audio)
 		test.receiver.RequestKeyFrame(test.now, media.MainVideo)
-		test.advanceTime(300 * time.Millisecond)
+		test.sendFrames(15, audio)
 		test.checkPayloads(media.MainVideo, 3*(repetition+1), mainPayloads[:3])
 	}
 	video.header.Timestamp += 10 * 90_000
@@ -185,6 +208,14 @@ func TestStillScreenIsRepeatedOnRequestAndThenSendsALargeFrame(t *testing.T) {
 	test.advanceTime(videoInterval)
 	test.sendFrames(5, video)
 	test.checkPayloads(media.MainVideo, 18, append([][]byte{large}, mainPayloads[4:9]...))
+}
+
+func TestPictureOfADeadPublisherIsNotRepeated(t *testing.T) {
+	test := newFixture(t)
+	test.sendFrames(3, test.addSender(media.MainVideo, 0, 0))
+	test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+	test.advanceTime(30 * time.Second)
+	test.checkPayloads(media.MainVideo, 0, mainPayloads[:3])
 }
 
 func FuzzHandlePacket(f *testing.F) {

@@ -1,6 +1,6 @@
 // The client side of WHIP and WHEP.
 
-import { sendRequest } from "./api.js";
+import { RequestError, sendRequest } from "./api.js";
 
 const connectTimeoutMs = 10_000;
 
@@ -19,6 +19,7 @@ export function selectCodec(transceiver) {
     ({ mimeType, sdpFmtpLine = "" }) =>
       mimeType === "audio/opus" || (mimeType === "video/H264" && sdpFmtpLine.includes("packetization-mode=1") && sdpFmtpLine.includes("profile-level-id=42e0")),
   );
+  if (codecs.length === 0) throw new RequestError(422, "this browser does not support H.264 and Opus in WebRTC. Use another browser", 0);
   transceiver.setCodecPreferences?.(codecs);
 }
 

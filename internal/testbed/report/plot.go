@@ -17,7 +17,7 @@ import (
 // The geometry of one plot in SVG units. The data area lies between the four edges.
 const (
 	plotWidth, plotHeight                           = 640, 250
-	leftEdge, rightEdge, topEdge, bottomEdge        = 58, 628, 30, 190
+	leftEdge, rightEdge, topEdge, bottomEdge        = 58, 620, 30, 190
 	legendTop, legendColumnWidth, legendColumnCount = 224, 143, 4
 	legendRowHeight                                 = 16
 )

@@ -42,7 +42,8 @@ type audienceSpec struct {
 
 // audienceTotals is what a group of attendees has played.
 type audienceTotals struct {
-	PayloadBytes, AudioFrames, SkippedAudioChunks int64
+	// JoinedCount counts the attendees that have played audio.
+	JoinedCount, PayloadBytes, AudioFrames, SkippedAudioChunks int64
 }
 
 // audience is a group of real attendee machines in other processes, each on its own loopback address.
@@ -50,12 +51,17 @@ type audience struct {
 	b        *testing.B
 	requests []*json.Encoder
 	replies  []*json.Decoder
-	// joinDuration runs from the first start until all have joined.
-	joinDuration time.Duration
 }
 
 // startAudience returns once all attendees have joined.
 func (load *load) startAudience(spec audienceSpec) *audience {
+	group := load.prepareAudience(spec)
+	testutil.WaitUntil(load.b, "every attendee has joined", func() bool { return group.getTotals().JoinedCount == int64(spec.Count) })
+	return group
+}
+
+// prepareAudience opens the sockets. The attendees start with the first call of getTotals.
+func (load *load) prepareAudience(spec audienceSpec) *audience {
 	group := &audience{b: load.b}
 	spec.DeploymentPath = filepath.Join(load.meeting.directory, config.DeploymentFileName)
 	for remainingCount := spec.Count; remainingCount > 0; remainingCount -= maxProcessAttendeeCount {
@@ -75,9 +81,6 @@ func (load *load) startAudience(spec audienceSpec) *audience {
 		testutil.CheckNoError(load.b, group.requests[len(group.requests)-1].Encode(spec))
 	}
 	group.readReplies()
-	startTime := time.Now()
-	group.getTotals()
-	group.joinDuration = time.Since(startTime)
 	return group
 }
 
@@ -92,13 +95,13 @@ func (group *audience) readReplies() (sum audienceTotals) {
 	for _, reply := range group.replies {
 		var totals audienceTotals
 		testutil.CheckNoError(group.b, reply.Decode(&totals))
-		sum = audienceTotals{sum.PayloadBytes + totals.PayloadBytes, sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks}
+		sum = audienceTotals{sum.JoinedCount + totals.JoinedCount, sum.PayloadBytes + totals.PayloadBytes, sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks}
 	}
 	return sum
 }
 
 // TestAudienceProcess reads a spec and opens its sockets. It answers that and each later request with its
-// totals. The first request starts the attendees, and is answered once all have joined.
+// totals. The first request starts the attendees.
 func TestAudienceProcess(t *testing.T) {
 	if os.Getenv(audienceVariable) == "" {
 		t.Skip("only the benchmarks run this process")
@@ -128,27 +131,22 @@ func TestAudienceProcess(t *testing.T) {
 	}
 	var totals playoutTotals
 	startAttendees := sync.OnceFunc(func() {
-		joinMeeting(t, hosts, &spec, attendee.Config{Deployment: &loaded.Deployment, Settings: loaded.Settings, Player: &totals, UploadLimit: spec.UploadLimit})
+		go joinMeeting(hosts, &spec, loaded, &totals)
 	})
-	for replies.Encode(audienceTotals{totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load()}) == nil && requests.Decode(&struct{}{}) == nil {
+	for replies.Encode(audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load()}) == nil && requests.Decode(&struct{}{}) == nil {
 		startAttendees()
 	}
 }
 
-func joinMeeting(t *testing.T, hosts []*transport.Host, spec *audienceSpec, attendeeConfig attendee.Config) {
-	machines, startTime := make([]*attendee.Attendee, len(hosts)), time.Now()
+func joinMeeting(hosts []*transport.Host, spec *audienceSpec, loaded *config.Deployment, totals *playoutTotals) {
+	startTime := time.Now()
 	for index, host := range hosts {
 		time.Sleep(time.Until(startTime.Add(time.Duration(index) * spec.JoinDuration / time.Duration(len(hosts)))))
 		environment := host.GetEnvironment()
-		environment.Suite, attendeeConfig.Token = trustingSuite{}, spec.Tokens[index]
-		machines[index] = attendee.New(transport.ReadClock(), environment, attendeeConfig)
-		host.Start(machines[index])
-	}
-	for index, host := range hosts {
-		testutil.WaitUntil(t, "every attendee has joined", func() (hasJoined bool) {
-			host.Call(func(now clock.Instant) { hasJoined = machines[index].GetStatus(now).State == attendee.Joined })
-			return hasJoined
-		})
+		environment.Suite = trustingSuite{}
+		host.Start(attendee.New(transport.ReadClock(), environment, attendee.Config{
+			Deployment: &loaded.Deployment, Token: spec.Tokens[index], Settings: loaded.Settings, Player: &totalingPlayer{playoutTotals: totals}, UploadLimit: spec.UploadLimit,
+		}))
 	}
 }
 
@@ -157,28 +155,38 @@ type trustingSuite struct{ suite.Standard }
 
 func (trustingSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { return true }
 
-// playoutTotals is the media.Player of a group of attendees.
+// playoutTotals is shared by the attendees of a process.
 type playoutTotals struct {
-	payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
+	joinedCount, payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
 }
 
-func (totals *playoutTotals) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
+// totalingPlayer is the media.Player of one attendee.
+type totalingPlayer struct {
+	*playoutTotals
+	hasPlayedAudio bool
+}
+
+func (player *totalingPlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 	if frame.Stream.Kind == media.Audio {
-		totals.audioFrames.Add(1)
+		player.audioFrames.Add(1)
+		if !player.hasPlayedAudio {
+			player.hasPlayedAudio = true
+			player.joinedCount.Add(1)
+		}
 	}
 	byteCount := 0
 	for _, payload := range frame.Payloads {
 		byteCount += len(payload)
 	}
-	totals.payloadBytes.Add(int64(byteCount))
+	player.payloadBytes.Add(int64(byteCount))
 }
 
-func (totals *playoutTotals) SkipChunks(_ clock.Instant, skip media.Skip) {
+func (player *totalingPlayer) SkipChunks(_ clock.Instant, skip media.Skip) {
 	if skip.Stream.Kind == media.Audio {
-		totals.skippedAudioChunks.Add(int64(skip.EndCounter - skip.FirstCounter))
+		player.skippedAudioChunks.Add(int64(skip.EndCounter - skip.FirstCounter))
 	}
 }
 
-func (*playoutTotals) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
+func (*totalingPlayer) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
 
-func (*playoutTotals) SetReducedQuality(clock.Instant, bool) {}
+func (*totalingPlayer) SetReducedQuality(clock.Instant, bool) {}

@@ -20,7 +20,7 @@ import (
 //	go test ./internal/systemtest -run '^$' -bench . -benchtime 10x
 
 // settleDuration lets an audience reach full quality.
-const settleDuration = 6 * time.Second
+const settleDuration = 4 * time.Second
 
 func (running *process) readCPUSeconds(b *testing.B) float64 {
 	const schedulerClock = 2 // The encoding of clock_getcpuclockid(3).
@@ -56,10 +56,10 @@ func (running *process) measureRates(b *testing.B, counters ...func() int64) (co
 // BenchmarkServerFeed lifts the cap, and lets the server feed every attendee. It counts the payload
 // that they play, against all of the server's work, ingest and recording included.
 func BenchmarkServerFeed(b *testing.B) {
-	const attendeeCount = 300
+	const attendeeCount, minFullQualityRate = 300, 1_700_000
 	for _, path := range []string{"UDP", "TCP", "WHEP"} {
 		b.Run(path, func(b *testing.B) {
-			load := startLoad(b, "egress.cap=100")
+			load := startLoad(b, 1, "egress.cap=100")
 			load.startSpeakers(true)
 			var viewerBytes atomic.Int64
 			getPayloadBytes := viewerBytes.Load
@@ -71,6 +71,11 @@ func BenchmarkServerFeed(b *testing.B) {
 				group := load.startAudience(audienceSpec{Count: attendeeCount, JoinDuration: 2 * time.Second, UploadLimit: -1, IsUDPBlocked: path == "TCP"})
 				getPayloadBytes = func() int64 { return group.getTotals().PayloadBytes }
 			}
+			testutil.WaitUntil(b, "the attendees receive main video", func() bool {
+				startBytes := getPayloadBytes()
+				time.Sleep(time.Second)
+				return getPayloadBytes()-startBytes >= attendeeCount*minFullQualityRate/8
+			})
 			coreCount, rates := load.server.measureRates(b, getPayloadBytes)
 			b.ReportMetric(rates[0]/coreCount, "Mbit/s/core")
 			b.ReportMetric(rates[0]/attendeeCount, "Mbit/s/attendee")
@@ -78,23 +83,31 @@ func BenchmarkServerFeed(b *testing.B) {
 	}
 }
 
-// BenchmarkServerJoins lets 4,000 attendees join in two seconds, while others listen to a speaker without video.
+// BenchmarkServerJoins lets attendees join for two seconds, while others listen to a speaker without
+// video. It reports the share of the newcomers that play audio one second after the last has started.
 func BenchmarkServerJoins(b *testing.B) {
-	const joinCount = 4000
-	for _, presentCount := range []int{1000, 10_000} {
-		b.Run(fmt.Sprint("present=", presentCount), func(b *testing.B) {
-			load := startLoad(b)
+	const joinSeconds = 2
+	for _, size := range []struct{ cellCount, presentCount, joinRate int }{
+		{1, 1000, 500}, {1, 1000, 1000}, {1, 1000, 2000}, {4, 1000, 2000}, {4, 4000, 2000}, {8, 10_000, 2000},
+	} {
+		b.Run(fmt.Sprintf("cells=%d,present=%d,rate=%d", size.cellCount, size.presentCount, size.joinRate), func(b *testing.B) {
+			load := startLoad(b, size.cellCount)
 			load.startSpeakers(false)
 			emptyKibibytes := load.server.readResidentKibibytes(b)
-			present := load.startAudience(audienceSpec{Count: presentCount, JoinDuration: time.Duration(presentCount) * time.Millisecond})
+			present := load.startAudience(audienceSpec{Count: size.presentCount, JoinDuration: time.Duration(size.presentCount/size.cellCount) * 4 * time.Millisecond})
 			coreCount, _ := load.server.measureRates(b)
-			b.ReportMetric(100*coreCount, "%core-before")
-			b.ReportMetric((load.server.readResidentKibibytes(b)-emptyKibibytes)/float64(presentCount), "KiB/attendee")
+			b.ReportMetric(coreCount, "cores-before")
+			b.ReportMetric((load.server.readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
 
-			before := present.getTotals()
-			joined := load.startAudience(audienceSpec{Count: joinCount, JoinDuration: 2 * time.Second})
-			time.Sleep(time.Second) // Audio that was captured during the joins is due.
-			b.ReportMetric(joinCount/joined.joinDuration.Seconds(), "joins/s")
+			newcomers := load.prepareAudience(audienceSpec{Count: joinSeconds * size.joinRate, JoinDuration: joinSeconds * time.Second})
+			before, startSeconds := present.getTotals(), load.server.readCPUSeconds(b)
+			newcomers.getTotals()
+			time.Sleep((joinSeconds + 1) * time.Second)
+			b.ReportMetric((load.server.readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
+			b.ReportMetric(100*float64(newcomers.getTotals().JoinedCount)/float64(joinSeconds*size.joinRate), "%joined")
+			b.ReportMetric(load.readMetric("meshrelay_fallback_connections"), "fallbacks")
+			b.ReportMetric(load.readMetric("meshrelay_egress_dropped_packets_total"), "over-budget")
+			time.Sleep(2 * time.Second) // A gap is reported when audio resumes.
 			after := present.getTotals()
 			b.ReportMetric(float64(after.AudioFrames-before.AudioFrames), "audio-played")
 			b.ReportMetric(float64(after.SkippedAudioChunks-before.SkippedAudioChunks), "audio-skipped")
@@ -113,7 +126,7 @@ func BenchmarkAgent(b *testing.B) {
 		{"relay", "unlimited", audienceSpec{Count: 25, JoinDuration: time.Second, UploadLimit: -1}},
 	} {
 		b.Run(role.name, func(b *testing.B) {
-			load := startLoad(b, "mesh.max_fan_out=25")
+			load := startLoad(b, 1, "mesh.max_fan_out=25")
 			load.startSpeakers(true)
 			token := load.issueAttendeeToken()
 			agent := startProcess(b, nil, "attendee", "--listen-http=127.0.0.1:0", "--upload-limit", role.uploadLimit, "--server", load.cluster.Agent.Servers[0], token)

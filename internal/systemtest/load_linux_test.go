@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"slices"
 	"strings"
@@ -36,9 +37,14 @@ type load struct {
 	attendeeCount int
 }
 
-func startLoad(b *testing.B, assignments ...string) *load {
+func startLoad(b *testing.B, cellCount int, assignments ...string) *load {
 	started := &load{b: b}
 	started.meeting, started.cluster = writeLoopbackMeeting(b, 1, func(cluster *config.Cluster) {
+		server := &cluster.Deployment.Regions[0].Servers[0]
+		for address := server.CellAddresses[0]; len(server.CellAddresses) < cellCount; {
+			address = netip.AddrPortFrom(address.Addr().Next(), address.Port())
+			server.CellAddresses = append(server.CellAddresses, address)
+		}
 		testutil.CheckNoError(b, cluster.Deployment.Settings.ApplyAssignments(append(assignments, strings.Fields(os.Getenv(settingsVariable))...)))
 	})
 	started.server = startServers(b, started.meeting, started.cluster)[0]
@@ -47,6 +53,16 @@ func startLoad(b *testing.B, assignments ...string) *load {
 
 // settingsVariable holds further KEY=VALUE settings for the benchmarks, separated by spaces.
 const settingsVariable = "MESHRELAY_BENCHMARK_SETTINGS"
+
+// readMetric is sumMetric for the server.
+func (load *load) readMetric(pattern string) float64 {
+	response, err := http.Get("http://" + load.cluster.Servers[0].Listen.Metrics + "/metrics")
+	testutil.CheckNoError(load.b, err)
+	defer response.Body.Close()
+	exposition, err := io.ReadAll(response.Body)
+	testutil.CheckNoError(load.b, err)
+	return sumMetric(load.b, string(exposition), pattern)
+}
 
 func (load *load) issueToken(claims auth.Claims) string {
 	claims.Meeting, claims.Expiry = load.cluster.Deployment.Meeting, time.Now().Add(time.Hour)

@@ -20,7 +20,7 @@ func TestAttendeesConnectThroughRealNATs(t *testing.T) {
 		{symmetricAccess, [2]access{openAccess, symmetricAccess}, true},
 		{openAccess, [2]access{symmetricAccess, sharedAccess}, true},
 		{openAccess, [2]access{coneAccess, symmetricAccess}, false},
-		{coneAccess, [2]access{openAccess, blockedAccess}, false},
+		{blockedAccess, [2]access{openAccess, blockedAccess}, false},
 	} {
 		t.Run(fmt.Sprintf("%s and %s", testCase.attendees[0], testCase.attendees[1]), func(t *testing.T) {
 			t.Parallel()
@@ -30,11 +30,7 @@ func TestAttendeesConnectThroughRealNATs(t *testing.T) {
 				meeting.startServer(t, network.core.getPrefix(), index).waitForLog(t, "server started")
 			}
 			meeting.startSpeaker(t, network.addHost(t, testCase.speaker).getPrefix())
-			var attendees []*process
-			for _, kind := range testCase.attendees {
-				attendees = append(attendees, meeting.startAttendee(t, network.addHost(t, kind).getPrefix()))
-				attendees[len(attendees)-1].waitForPlayout(t)
-			}
+			attendees := startAttendeesInOneCell(t, network, meeting, testCase.attendees)
 			getPeerBytes := func() int64 { return attendees[0].readStatus(t).PeerBytes + attendees[1].readStatus(t).PeerBytes }
 			if testCase.shouldPeer {
 				testutil.WaitUntil(t, "one attendee supplies the other", func() bool { return getPeerBytes() >= minPeerBytes })
@@ -53,6 +49,31 @@ func TestAttendeesConnectThroughRealNATs(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startAttendeesInOneCell returns two playing attendees that one server tracks, since only those can be
+// neighbors. An attendee's address selects its server, so the second one may need several hosts.
+func startAttendeesInOneCell(t *testing.T, network *network, meeting *meeting, kinds [2]access) [2]*process {
+	const maxAttemptCount = 20
+	first := meeting.startAttendee(t, network.addHost(t, kinds[0]).getPrefix())
+	first.waitForPlayout(t)
+	for range maxAttemptCount {
+		second := meeting.startAttendee(t, network.addHost(t, kinds[1]).getPrefix())
+		second.waitForPlayout(t)
+		if countFirstServersAttendees(t, network) != 1 {
+			return [2]*process{first, second}
+		}
+		second.sendTermination(t)
+		second.expectExit(t, 0, "")
+	}
+	t.Fatalf("none of %d attendees joined the first one's server", maxAttemptCount)
+	return [2]*process{}
+}
+
+func countFirstServersAttendees(t *testing.T, network *network) (count int) {
+	const fetchMetrics = `exec 3<>/dev/tcp/127.0.0.1/9740; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; cat <&3`
+	metrics := runCommand(t, "", append(network.core.getPrefix(), "bash", "-c", fetchMetrics)...)
+	return int(sumMetric(t, metrics, "meshrelay_attendees"))
 }
 
 // The count of fragments above means something only if the network drops and counts them.

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -147,4 +148,19 @@ func (running *process) waitForPlayout(tb testing.TB) {
 		status := running.readStatus(tb)
 		return status.AudioFrames >= before.AudioFrames+100 && status.MainFrames >= before.MainFrames+60
 	})
+}
+
+// sumMetric adds the samples in a Prometheus exposition whose name and labels start with a match of pattern.
+func sumMetric(tb testing.TB, exposition, pattern string) (sum float64) {
+	tb.Helper()
+	matches := regexp.MustCompile(`(?m)^`+pattern+`\S* (\S+)$`).FindAllStringSubmatch(exposition, -1)
+	if len(matches) == 0 {
+		tb.Fatalf("no metric matches %q", pattern)
+	}
+	for _, match := range matches {
+		value, err := strconv.ParseFloat(match[1], 64)
+		testutil.CheckNoError(tb, err)
+		sum += value
+	}
+	return sum
 }

@@ -29,6 +29,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/transport"
 )
 
 const (
@@ -124,11 +125,10 @@ func (gateway *Gateway) listen(logger logging.LeveledLogger) error {
 		FirstStunBindTimeout: connectTimeout, AliveDurationForConnFromStun: connectTimeout,
 	})
 	gateway.listeners = append(gateway.listeners, tcpMux)
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	socket, err := transport.ListenPacketConn(address)
 	if err != nil {
 		return err
 	}
-	_ = socket.SetWriteBuffer(socketBufferBytes) // The system's default is merely smaller.
 	udpMux := ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket, Logger: logger})
 	gateway.listeners = append(gateway.listeners, udpMux)
 	settings.SetIPFilter(isSelected)

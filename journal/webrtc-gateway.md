@@ -42,6 +42,19 @@ publishes the frames since the last key frame again. An IDR followed by the same
 decoder in the same state, so the publisher's next frame still decodes. The cost: a viewer may glimpse
 the last 2 s of motion at each repetition, and nothing is repeated if those frames exceed 450 kB.
 
+The first version repeated whenever video was silent. An encoder that is killed keeps its session for
+30 s, so viewers would have seen its last 2 s in a loop. Repetition now needs other packets from the
+publisher after its last frame.
+
+## Large frames on loopback
+
+We assumed that loopback loses nothing. A 300 kB frame sent as one burst never reached the viewer in one
+of two runs: pion's sockets keep Linux's default buffer of about 90 packets. Loss at the end of the last
+frame of a still screen also shows no gap, so nothing asked for a retransmission. Publishers' sockets now
+ask for 4 MiB, and a frame that stays incomplete for 40 ms triggers a NACK for the next 64 packets, since
+a stock kernel grants only about 180 packets. The test passed in 4 of 4 runs afterwards. The two changes
+were not measured apart.
+
 ## Names in the CSRC
 
 The page must know who is on each track. A data channel costs 143 KiB and an SCTP association per
@@ -63,3 +76,18 @@ and waits 2 s for its message. Those without an agent see that popup fail, which
 
 Chromium reaches the agent's ICE candidates without `--allow-loopback-in-peer-connection`, because the
 agent also offers its LAN addresses. It accepts checks only from this machine's own addresses.
+
+## A viewer behind peers in a tiny mesh
+
+The demo must show media that crossed an attendee. With six attendees the viewer was itself chosen as a
+seed for some stripes, and got only 61% of its bytes from peers. Its agent now starts with sharing off,
+which makes it a leaf: 100%. For depth in the meeting test we tried a fan-out of 1, to get a chain; the
+tracker recruits no relay that could supply only one neighbor, so the server fed everyone. A fan-out of 2
+with ten attendees gives three to four hops.
+
+## Cost per viewer
+
+`BenchmarkViewers` gives 183 to 235 Mbit/s of payload per core (three runs on a shared machine). The
+send system call is about 8.5 µs a packet and under half of the writers' time; the rest is spread over
+pion's layers, SRTP and allocation. Sharing one packetization among viewers, and GSO for the packets of
+one frame, are the next steps; neither is built.

@@ -25,24 +25,27 @@ const validToken = "valid"
 
 // fixture is a gateway with a WHIP and a WHEP endpoint.
 type fixture struct {
-	t      *testing.T
-	mux    *http.ServeMux
-	ingest *gateway.Ingest
-	frames chan media.Frame
-	fanout gateway.Fanout
+	t       testing.TB
+	gateway *gateway.Gateway
+	mux     *http.ServeMux
+	ingest  *gateway.Ingest
+	frames  chan media.Frame
+	fanout  gateway.Fanout
 	// cancellations and congestions receive the subscriptions' callbacks.
 	cancellations chan struct{}
 	congestions   chan bool
 }
 
-func newFixture(t *testing.T, config gateway.Config) *fixture {
+func newFixture(t testing.TB, config gateway.Config) *fixture {
 	config.ReadClock, config.Logger = transport.ReadClock, slog.New(slog.DiscardHandler)
 	opened, err := gateway.Open(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(opened.Close)
-	test := &fixture{t: t, mux: http.NewServeMux(), frames: make(chan media.Frame, 10_000), cancellations: make(chan struct{}, 100), congestions: make(chan bool, 100)}
+	test := &fixture{
+		t: t, gateway: opened, mux: http.NewServeMux(), frames: make(chan media.Frame, 10_000), cancellations: make(chan struct{}, 100), congestions: make(chan bool, 100),
+	}
 	authorize := func(request *http.Request) error {
 		if httpapi.GetBearerToken(request) != validToken {
 			return httpapi.NewProblem(http.StatusUnauthorized, "wrong token")
@@ -82,13 +85,16 @@ func getResult[T any](value T, err error) T {
 }
 
 // newClient returns a peer connection on loopback that sends no feedback by itself.
-func (test *fixture) newClient(networkType webrtc.NetworkType) *webrtc.PeerConnection {
+func (test *fixture) newClient(networkType webrtc.NetworkType, edits ...func(*webrtc.SettingEngine)) *webrtc.PeerConnection {
 	var settings webrtc.SettingEngine
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetIPFilter(net.IP.IsLoopback)
 	settings.SetRemoteIPFilter(net.IP.IsLoopback)
 	settings.SetNetworkTypes([]webrtc.NetworkType{networkType})
 	settings.DisableSRTPReplayProtection(true)
+	for _, edit := range edits {
+		edit(&settings)
+	}
 	client := getResult(webrtc.NewAPI(webrtc.WithSettingEngine(settings), webrtc.WithInterceptorRegistry(&interceptor.Registry{})).NewPeerConnection(webrtc.Configuration{}))
 	test.t.Cleanup(func() { _ = client.Close() })
 	return client

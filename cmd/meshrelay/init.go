@@ -31,6 +31,9 @@ func (command *initCommand) Run(ctx context.Context) error {
 	if err := cluster.Deployment.Settings.ApplyAssignments(command.Set); err != nil {
 		return err
 	}
+	if err := cluster.EnableRehearsals(); err != nil {
+		return err
+	}
 	if err := cluster.Write(command.Directory); err != nil {
 		return err
 	}

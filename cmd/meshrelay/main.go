@@ -22,6 +22,7 @@ type commandLine struct {
 	Server    serverCommand    `cmd:"" help:"Run a regional server."`
 	Speaker   speakerCommand   `cmd:"" help:"Publish one speaker to a meeting."`
 	Attendee  attendeeCommand  `cmd:"" help:"Run the agent that plays a meeting from the mesh and relays it."`
+	Rehearse  rehearseCommand  `cmd:"" help:"Send synthetic media to the idle agents, silently, and report how it arrived."`
 	Recording recordingCommand `cmd:"" help:"Export or delete the recording of a meeting."`
 	Doctor    doctorCommand    `cmd:"" help:"Check UDP, NAT type, clock, certificates and disk, and say what to change."`
 	Bench     benchCommand     `cmd:"" help:"Run a scenario in the testbed and check the promises."`

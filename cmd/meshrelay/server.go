@@ -27,10 +27,5 @@ func (command *serverCommand) Run(ctx context.Context, logger *slog.Logger) erro
 	if err := loaded.Deployment.Settings.ApplyAssignments(command.Set); err != nil {
 		return err
 	}
-	process, err := daemon.OpenServer(ctx, loaded, logger)
-	if err != nil {
-		return err
-	}
-	defer process.Close()
-	return process.Serve(ctx, command.DrainTimeout)
+	return daemon.RunServer(ctx, loaded, command.DrainTimeout, logger)
 }

@@ -37,6 +37,7 @@ type client struct {
 	membership
 
 	subject    string
+	name       string
 	index      int
 	lastStatus clock.Instant
 	isExpelled bool
@@ -73,7 +74,7 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 	if err != nil {
 		return nil, err
 	}
-	return &client{subject: claims.Subject}, nil
+	return &client{subject: claims.Subject, name: claims.Name}, nil
 }
 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {

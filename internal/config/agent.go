@@ -21,6 +21,7 @@ type Agent struct {
 	ListenHTTP     netip.AddrPort `yaml:"listen_http" comment:"Loopback address of the agent's pages. Meeting links lead to the default."`
 	ListenUDP      netip.AddrPort `yaml:"listen_udp" comment:"IP:PORT for servers and peers. Empty selects a free port on all local addresses."`
 	UploadLimit    UploadLimit    `yaml:"upload_limit" comment:"Ceiling on the upload to other attendees: a rate such as 2Mbps, 'unlimited', or 'off' to share nothing. The agent yields to other traffic in any case."`
+	RehearsalToken string         `yaml:"rehearsal_token" comment:"Lets an idle agent join silent rehearsals, for which it asks a server about once a minute. It admits to no meeting. Empty keeps the agent out of rehearsals."`
 }
 
 // GetAgentDefaults returns the values of the keys that agent.yaml omits.

@@ -46,6 +46,7 @@ type Listen struct {
 type TLS struct {
 	CertificateFile string `yaml:"certificate_file"`
 	KeyFile         string `yaml:"key_file"`
+	CAFile          string `yaml:"ca_file" comment:"PEM certificates to trust for the other servers' URLs, besides the system's. Empty trusts the chain in certificate_file."`
 }
 
 // LoadedServer is a server's configuration, with paths and listen addresses resolved, and the files that it names.
@@ -74,7 +75,7 @@ func GetServerDefaults() Server {
 func LoadServer(path string) (*LoadedServer, error) {
 	loaded := &LoadedServer{Server: GetServerDefaults()}
 	err := loadFile(path, &loaded.Server, func() (err error) {
-		resolvePaths(path, &loaded.DeploymentFile, &loaded.KeyFile, &loaded.DataDirectory, &loaded.TLS.CertificateFile, &loaded.TLS.KeyFile)
+		resolvePaths(path, &loaded.DeploymentFile, &loaded.KeyFile, &loaded.DataDirectory, &loaded.TLS.CertificateFile, &loaded.TLS.KeyFile, &loaded.TLS.CAFile)
 		resolvePaths(path, &loaded.SubnetMapFile, &loaded.SignIn.ClientSecretFile, &loaded.SignIn.CAFile, &loaded.SignIn.AuthorityKeyFile, &loaded.SignIn.SpeakersFile)
 		if loaded.Deployment, err = LoadDeployment(loaded.DeploymentFile); err != nil {
 			return newKeyError("deployment_file", "is unusable: %v", err)

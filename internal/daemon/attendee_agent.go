@@ -33,6 +33,8 @@ type AttendeeOptions struct {
 	Assignments []string
 	// Player receives the playout besides the browser.
 	Player media.Player
+	// RehearsalPollInterval replaces the mean time between an idle agent's checks for a rehearsal, unless it is 0.
+	RehearsalPollInterval time.Duration
 	// WrapNetwork is Participant.WrapNetwork.
 	WrapNetwork func(env node.Environment) node.Network
 }
@@ -52,6 +54,9 @@ type AttendeeAgent struct {
 	// joinMutex serializes the replacement of current. It is taken before mutex.
 	joinMutex sync.Mutex
 	isStopped bool
+	// rehearsal is the machine of a running rehearsal, or nil. It needs joinMutex.
+	rehearsal   *Attendee
+	stopPolling func()
 
 	mutex sync.Mutex
 	// current is nil while the agent is idle.
@@ -79,6 +84,7 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 		agent.players = append(agent.players, options.Player)
 	}
 	agent.releaseTimer = time.AfterFunc(releaseDelay, agent.leaveUnlessHeld)
+	agent.stopPolling = agent.startRehearsalPolling(ctx)
 	if token != "" {
 		agent.HoldMeeting()
 		if err := agent.Join(ctx, token, ""); err != nil {
@@ -93,6 +99,7 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 // Stop closes the pages and leaves the meeting. It is idempotent.
 func (agent *AttendeeAgent) Stop() {
 	agent.site.closeSite()
+	agent.stopPolling()
 	agent.joinMutex.Lock()
 	defer agent.joinMutex.Unlock()
 	agent.isStopped = true
@@ -180,6 +187,7 @@ func (agent *AttendeeAgent) Join(ctx context.Context, token, regionName string) 
 	if agent.isStopped {
 		return errors.New("the agent is stopping")
 	}
+	agent.leaveRehearsal()
 	agent.leaveMeeting()
 	agent.mutex.Lock()
 	defer agent.mutex.Unlock()

@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/cell"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/console"
 	"example.com/meshrelay/internal/ingest"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/server"
@@ -34,6 +35,10 @@ type Server struct {
 	// Mux serves the server's URL. See mountRoutes.
 	Mux *http.ServeMux
 
+	mode    serverMode
+	console *console.Console
+	// switches receives the rehearsal to run next, or nil for the meeting.
+	switches   chan *console.Rehearsal
 	services   []*httpService
 	cleanups   []func()
 	isDraining atomic.Bool
@@ -42,7 +47,11 @@ type Server struct {
 // OpenServer binds all of a server's addresses, opens its data directory and constructs its machines.
 // The caller calls Serve, and then Close.
 func OpenServer(ctx context.Context, loaded *config.LoadedServer, logger *slog.Logger) (*Server, error) {
-	process := &Server{Config: loaded, Logger: logger.With("server", loaded.Name), Mux: http.NewServeMux()}
+	return openServer(ctx, serverMode{meeting: loaded}, logger)
+}
+
+func openServer(ctx context.Context, mode serverMode, logger *slog.Logger) (*Server, error) {
+	process := &Server{Config: mode.getConfig(), Logger: logger.With("server", mode.meeting.Name), Mux: http.NewServeMux(), mode: mode, switches: make(chan *console.Rehearsal, 1)}
 	for _, step := range []func(ctx context.Context) error{process.openMachines, process.mountRoutes, process.openListeners} {
 		if err := step(ctx); err != nil {
 			process.Close()
@@ -95,7 +104,7 @@ func (process *Server) openListeners(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.Mux, tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
+	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.getHandler(), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
 		return err
 	}
 	return process.openListener(ctx, process.Config.Listen.Metrics, process.newMetricsMux(), nil)
@@ -119,6 +128,7 @@ func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) er
 		host.Start(process.Machines.Cells[shard])
 	}
 	process.IngestHost.Start(process.Machines.Ingest)
+	process.startConsole(ctx)
 	for _, service := range process.services {
 		service.startServing(fail)
 	}

@@ -27,12 +27,15 @@ func (process *Server) mountRoutes(_ context.Context) error {
 	if err := process.mountPages(); err != nil {
 		return err
 	}
+	if err := process.mountConsole(); err != nil {
+		return err
+	}
 	return process.mountDeploymentRoute()
 }
 
 // mountDeploymentRoute publishes the advertised addresses and the settings in effect.
 func (process *Server) mountDeploymentRoute() error {
-	encoded, err := process.Config.Deployment.Encode()
+	encoded, err := process.mode.meeting.Deployment.Encode()
 	if err != nil {
 		return err
 	}

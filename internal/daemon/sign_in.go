@@ -9,7 +9,7 @@ import (
 
 // mountSignInRoutes serves OpenID Connect sign-in, if the configuration names an issuer.
 func (process *Server) mountSignInRoutes() error {
-	loaded := process.Config
+	loaded := process.mode.meeting
 	if loaded.SignIn.Issuer == "" {
 		process.Mux.HandleFunc("GET "+signin.StartPath, func(writer http.ResponseWriter, _ *http.Request) {
 			http.Error(writer, "This server has no sign-in. Open the personal link from your invitation.", http.StatusNotFound)

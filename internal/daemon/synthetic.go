@@ -14,7 +14,12 @@ import (
 
 // RunSyntheticSpeaker publishes pseudo-random frames at the default bit rates until ctx ends.
 func RunSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, logger *slog.Logger) error {
-	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: participant.Claims.Speaker}, 0)
+	return runSyntheticSpeaker(ctx, participant, dataDirectory, nil, logger)
+}
+
+// runSyntheticSpeaker takes isTalking for synthetic.EncoderConfig.
+func runSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, isTalking func(time.Duration) bool, logger *slog.Logger) error {
+	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: participant.Claims.Speaker, IsTalking: isTalking}, 0)
 	agent, err := StartSpeaker(participant, SpeakerOptions{
 		DataDirectory:   dataDirectory,
 		RequestKeyFrame: func(_ clock.Instant, kind media.Kind) { encoder.RequestKeyFrame(kind) },

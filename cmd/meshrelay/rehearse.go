@@ -1,0 +1,32 @@
+package main
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/console"
+	"example.com/meshrelay/internal/daemon"
+)
+
+type rehearseCommand struct {
+	Link     string        `arg:"" env:"MESHRELAY_LINK" help:"An operator's or a producer's link. Other users of this machine can read an argument, but not the variable."`
+	Duration time.Duration `default:"10m" help:"Length of the rehearsal, up to 1h. Idle agents join within the first 75 s."`
+	Out      string        `type:"path" placeholder:"DIR" help:"Directory that receives the report as sites.csv and attendees.csv."`
+	CAFile   string        `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM certificates to trust besides the system's."`
+}
+
+// Run holds the rehearsal and prints its report. A signal ends the rehearsal early.
+func (command *rehearseCommand) Run(ctx context.Context) error {
+	link, err := config.ParseLink(command.Link)
+	if err != nil {
+		return err
+	}
+	httpClient, err := daemon.NewHTTPClient(command.CAFile)
+	if err != nil {
+		return err
+	}
+	client := console.Client{HTTPClient: httpClient, ServerURL: link.ServerURL, Token: link.Token}
+	return client.HoldRehearsal(ctx, console.RehearsalOptions{Duration: command.Duration, OutputDirectory: command.Out, Progress: os.Stderr, Summary: os.Stdout})
+}

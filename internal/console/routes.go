@@ -1,0 +1,126 @@
+package console
+
+import (
+	"net/http"
+	"time"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/console/statistics"
+	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/httpapi"
+	"example.com/meshrelay/internal/web"
+)
+
+const (
+	// PagePath and ReportPagePath are the URL paths of the console and of the reports.
+	PagePath       = "/console"
+	ReportPagePath = "/report"
+	// APIPathPrefix starts every endpoint that takes a producer's or an operator's token.
+	APIPathPrefix = "/api/console/"
+	// controlInterval is how often an open console looks for a change of the meeting's state.
+	controlInterval = 200 * time.Millisecond
+)
+
+var errStarting = &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
+
+// endpoint handles a request whose token has been authorized.
+type endpoint func(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error
+
+// Mount adds the pages and the API. A page of any server may call any other server, which lets it fail over.
+func (console *Console) Mount(mux *http.ServeMux) {
+	serverURLs := web.GetServerURLs(&console.Deployment.Deployment)
+	mux.Handle("GET "+PagePath, web.ServePage("console.html", serverURLs))
+	mux.Handle("GET "+ReportPagePath, web.ServePage("report.html", serverURLs))
+	mux.Handle("OPTIONS "+APIPathPrefix, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })))
+	readers, moderators := []auth.Role{auth.Producer, auth.Operator}, []auth.Role{auth.Producer}
+	for _, route := range []struct {
+		method, path string
+		roles        []auth.Role
+		handle       endpoint
+	}{
+		{http.MethodGet, "session", readers, console.serveSession},
+		{http.MethodGet, "control/events", readers, console.streamState(controlInterval, console.getControlState)},
+		{http.MethodGet, "statistics/events", readers, console.streamState(liveInterval, func() (any, error) { return console.getLiveState() })},
+		{http.MethodGet, "statistics", readers, console.serveStatistics},
+		{http.MethodGet, "timeline", readers, console.serveTimeline},
+		{http.MethodGet, "participants", moderators, console.serveParticipants},
+		{http.MethodPost, "actions", moderators, console.applyAction},
+		{http.MethodGet, "reports", readers, console.serveReportList},
+		{http.MethodGet, "report", readers, console.serveReport},
+		{http.MethodGet, "report/{file}", readers, console.serveReportFile},
+		{http.MethodPost, "rehearsal", readers, console.startRehearsal},
+		{http.MethodDelete, "rehearsal", readers, console.stopRehearsal},
+	} {
+		mux.Handle(route.method+" "+APIPathPrefix+route.path, httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+			claims, err := httpapi.Authenticate(request, console.Deployment.AuthorityKey, route.roles...)
+			if err == nil {
+				err = console.checkStanding(claims)
+			}
+			if err != nil {
+				return err
+			}
+			return route.handle(writer, request, claims)
+		})))
+	}
+	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitLaptop))
+	statusProcedure.mount(console, mux)
+	headersProcedure.mount(console, mux)
+	partProcedure.mount(console, mux)
+	searchProcedure.mount(console, mux)
+	readinessProcedure.mount(console, mux)
+	switchProcedure.mount(console, mux)
+}
+
+// getMeetingControl returns the state of the meeting, never that of a rehearsal. It is nil while the server starts.
+func (console *Console) getMeetingControl() *control.Snapshot {
+	if console.Rehearsal != nil {
+		return console.MeetingControl
+	}
+	return console.Server.GetIngestStatus().Control
+}
+
+// checkStanding refuses an expired token, and a producer who is of another meeting or has been removed.
+func (console *Console) checkStanding(claims auth.Claims) error {
+	switch snapshot := console.getMeetingControl(); {
+	case !time.Now().Before(claims.Expiry):
+		return httpapi.NewProblem(http.StatusUnauthorized, "%v", auth.ErrExpired)
+	case claims.Role == auth.Operator:
+		return nil
+	case claims.Meeting != console.period.Meeting:
+		return httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the current meeting %q", claims.Meeting, console.period.Meeting)
+	case snapshot == nil:
+		return errStarting
+	case snapshot.IsRevoked(claims.Subject):
+		return httpapi.NewProblem(http.StatusForbidden, "a producer has removed you from the meeting")
+	}
+	return nil
+}
+
+// streamState returns an event stream that ends when the token expires or its subject is removed.
+func (console *Console) streamState(interval time.Duration, getState func() (any, error)) endpoint {
+	return func(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
+		return httpapi.StreamState(writer, request, interval, func() (any, error) {
+			if err := console.checkStanding(claims); err != nil {
+				return nil, err
+			}
+			return getState()
+		})
+	}
+}
+
+func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request, claims auth.Claims) error {
+	httpapi.WriteJSON(writer, map[string]any{
+		"meeting": console.period.Meeting, "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
+		"server_urls": web.GetServerURLs(&console.Deployment.Deployment), "region_names": console.Deployment.GetRegionNames(),
+		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes,
+	})
+	return nil
+}
+
+func (console *Console) serveStatistics(writer http.ResponseWriter, _ *http.Request, _ auth.Claims) error {
+	state, err := console.getLiveState()
+	if err == nil {
+		httpapi.WriteJSON(writer, state)
+	}
+	return err
+}

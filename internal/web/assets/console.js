@@ -1,0 +1,41 @@
+// The producer's console.
+
+import { followStreams, startPage } from "./console_api.js";
+import { ControlPanel } from "./console_control.js";
+import { StatisticsPanel } from "./console_statistics.js";
+import { getElement, setPill, setText, setVisible } from "./dom.js";
+
+await startPage(async (session) => {
+  document.title = `${session.meeting} – console`;
+  setText("title", `${session.meeting} · Console`);
+  const content = getElement("content", HTMLElement);
+  const control = new ControlPanel(session);
+  const statistics = new StatisticsPanel(control);
+  const showConnected = () => {
+    content.hidden = false;
+    content.classList.remove("is-stale");
+    setVisible("commands", true);
+    setPill("connection", `Connected to ${control.state?.server ?? "a server"}`, "good");
+    const isAnyRehearsing = statistics.state?.regions.some((region) => region.servers.some((server) => server.state === "rehearsing"));
+    setVisible("stop-rehearsal", Boolean(control.state?.rehearsal || isAnyRehearsing));
+  };
+  const handlers = {
+    "control/events": (/** @type {import("./console_control.js").ControlState} */ state) => {
+      control.render(state);
+      showConnected();
+      statistics.renderSites();
+    },
+    "statistics/events": (/** @type {import("./console_statistics.js").LiveState} */ state) => {
+      showConnected();
+      statistics.addState(state);
+    },
+  };
+  try {
+    await followStreams(session, handlers, () => {
+      content.classList.add("is-stale");
+      setPill("connection", "Reconnecting", "warning");
+    });
+  } finally {
+    for (const id of ["connection", "phase", "notice"]) setVisible(id, false);
+  }
+});

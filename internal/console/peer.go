@@ -6,8 +6,10 @@ import (
 	"crypto/ed25519"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strconv"
 	"strings"
@@ -74,6 +76,9 @@ func (remote procedure[Request, Response]) call(ctx context.Context, console *Co
 	defer cancel()
 	client := Client{HTTPClient: console.HTTPClient, Token: strings.Join([]string{console.self.Name, timeText, base64.RawURLEncoding.EncodeToString(signature)}, "~")}
 	err = client.exchangeJSON(ctx, http.MethodPost, target.URL+peerPathPrefix+remote.name, bytes.NewReader(body), &response)
+	if failure, isTransport := errors.AsType[*url.Error](err); isTransport {
+		err = failure.Err // Every report of the error names the server, so its URL adds nothing.
+	}
 	return response, err
 }
 

@@ -22,7 +22,7 @@ var helloTemplate = template.Must(template.ParseFS(embeddedFiles, "pages/hello.h
 // tells a server's page that the agent runs.
 func newAgentMux(pageName string, getDeployment func(ctx context.Context) (*config.Deployment, error)) *http.ServeMux {
 	mux := http.NewServeMux()
-	mountAssets(mux)
+	MountAssets(mux)
 	mux.Handle("GET /{$}", ServePage(pageName, nil))
 	mux.Handle("GET /hello", httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		current, err := getDeployment(request.Context())

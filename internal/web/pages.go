@@ -74,8 +74,8 @@ func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
 	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(body))
 }
 
-// mountAssets serves the styles, scripts and images under /assets/.
-func mountAssets(mux *http.ServeMux) {
+// MountAssets serves the styles, scripts and images under /assets/.
+func MountAssets(mux *http.ServeMux) {
 	mux.HandleFunc("GET /assets/{name}", func(writer http.ResponseWriter, request *http.Request) {
 		serveFile(writer, request, "assets/"+request.PathValue("name"))
 	})

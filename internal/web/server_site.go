@@ -39,7 +39,7 @@ type serverSite struct {
 // any server may call any other server.
 func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	site := &serverSite{ServerSiteConfig: siteConfig}
-	mountAssets(mux)
+	MountAssets(mux)
 	mux.Handle("GET /{$}", ServePage("attendee.html", GetServerURLs(&site.Deployment.Deployment)))
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
 	mux.HandleFunc("GET /api/options", func(writer http.ResponseWriter, _ *http.Request) {

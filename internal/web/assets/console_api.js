@@ -4,6 +4,9 @@ import { formatError, getJSON, isPermanentError, retry, sendRequest, sleep, stre
 import { setText, setVisible } from "./dom.js";
 
 const failoverDelayMs = 500;
+// A report waits for the transfer of every server's figures, and a rehearsal for servers that do not answer.
+const readTimeoutMs = 60_000;
+const commandTimeoutMs = 12_000;
 const errorDurationMs = 8000;
 
 /**
@@ -32,8 +35,8 @@ const getURL = (path) => `${serverURL}/api/console/${path}`;
  * @param {object} [body]
  */
 export function callServer(method, path, body) {
-  // A report waits for servers that do not answer.
-  return sendRequest(getURL(path), { method, body: JSON.stringify(body), headers: { "Content-Type": "application/json" }, signal: AbortSignal.timeout(60_000) });
+  const timeoutMs = method === "GET" ? readTimeoutMs : commandTimeoutMs;
+  return sendRequest(getURL(path), { method, body: JSON.stringify(body), headers: { "Content-Type": "application/json" }, signal: AbortSignal.timeout(timeoutMs) });
 }
 
 /**

@@ -94,7 +94,8 @@ export function describeCapUse(figures) {
 export function describeCap(figures, capShare) {
   if (figures.cap_rate === 0) return `The cap is ${formatShare(capShare)} of delivered`;
   const hasFloor = figures.cap_rate > 1.01 * capShare * figures.delivered_rate;
-  return `${describeCapUse(figures).text} of the cap (${hasFloor ? `${formatRate(figures.cap_rate)} with its floor` : `${formatShare(capShare)} of delivered`})`;
+  if (hasFloor) return `${describeCapUse(figures).text} of the cap, which its floor raises to ${formatRate(figures.cap_rate)}`;
+  return `${formatShare(figures.egress_share)} of delivered; the cap is ${formatShare(capShare)}`;
 }
 
 /**

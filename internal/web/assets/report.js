@@ -26,7 +26,7 @@ function renderTotals({ total, cap_share, reasons }) {
   const hasFault = total.recording_faults.length > 0;
   renderTiles([
     { title: "People", value: { text: formatCount(total.person_count) }, detail: `Peak audience ${formatCount(total.peak_count)}` },
-    { title: "Egress of delivered", value: { text: formatShare(total.egress_share), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, cap_share) },
+    { title: "Server egress", value: { text: formatWithPrefix(total.egress_bytes, "B"), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, cap_share) },
     { title: "Audio on time", value: figures.describeAudio(total), detail: `${formatWithPrefix(total.delivered_bytes, "B")} of media delivered` },
     { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} at reduced quality` },
     { title: "Refusals", value: { text: formatCount(total.refusal_count) }, detail: "Rescues and viewers over budget" },

@@ -37,9 +37,9 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 		}
 		defer func() { _ = os.RemoveAll(directory) }() // The system cleans up what is left.
 	}
-	// Twenty agents' lifecycle records would hide the links.
+	// Twenty agents' records would hide the links, and the pages show their warnings.
 	if !logger.Enabled(ctx, slog.LevelDebug) {
-		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelWarn}))
+		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	}
 	fmt.Println("Starting 6 servers in 2 regions, 5 speakers and 12 attendees on this machine...")
 	meeting, err := demo.Start(ctx, demo.Config{Executable: executable, Directory: directory, Settings: relaySettings, Logger: logger})

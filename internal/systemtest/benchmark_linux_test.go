@@ -88,10 +88,11 @@ func BenchmarkServerFeed(b *testing.B) {
 func BenchmarkServerJoins(b *testing.B) {
 	const joinSeconds = 2
 	for _, size := range []struct{ cellCount, presentCount, joinRate int }{
-		{1, 1000, 500}, {1, 1000, 1000}, {1, 1000, 2000}, {4, 1000, 2000}, {4, 4000, 2000}, {8, 10_000, 2000},
+		{1, 1000, 500}, {1, 1000, 1000}, {4, 1000, 2000}, {4, 4000, 2000},
 	} {
 		b.Run(fmt.Sprintf("cells=%d,present=%d,rate=%d", size.cellCount, size.presentCount, size.joinRate), func(b *testing.B) {
-			load := startLoad(b, size.cellCount)
+			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
+			load := startLoad(b, size.cellCount, "egress.cap=14")
 			load.startSpeakers(false)
 			emptyKibibytes := load.server.readResidentKibibytes(b)
 			present := load.startAudience(audienceSpec{Count: size.presentCount, JoinDuration: time.Duration(size.presentCount/size.cellCount) * 4 * time.Millisecond})

@@ -13,6 +13,9 @@ import (
 // of the next stage, and whether the receiver adds its arrival delay. link.AppendPacket writes the rest.
 const envelopeBytes = 4 + 8 + 1
 
+// A packet that goes over TCP waits for others up to maxBundleDelay, but leaves transitMargin before it is due.
+const maxBundleDelay, transitMargin = 10 * time.Millisecond, 2 * time.Millisecond
+
 // arrival is a packet from another host, and the time of its next stage.
 type arrival struct {
 	at          time.Duration
@@ -48,11 +51,22 @@ func (loop *loop) sendArrival(hop link.Hop, sent arrival) {
 		encoded[envelopeBytes-1] = 1
 	}
 	encoded = link.AppendPacket(encoded, sent.packet)
-	sent.packet.Release()
-	if hop.IsStream {
-		worker.peers.sendMessage(worker.placement.Workers[hop.Owner], packetMessage, encoded)
+	// A machine with a server would spend most of its time on the small datagrams of thousands of attendees.
+	serverCount := len(worker.Plan.Servers)
+	if hop.IsStream || worker.ServerWorkerCount > 0 && (hop.Owner < serverCount) != (hop.Peer < serverCount) {
+		deadline := min(sent.at+worker.network.GetArrivalDelay(sent.packet)-transitMargin, loop.now+maxBundleDelay)
+		loop.sendMessage(worker.placement.Workers[hop.Owner], packetMessage, encoded, deadline)
 	} else {
 		loop.output.addDatagram(worker.hosts[hop.Peer].socket, worker.getSocketAddress(hop.Owner), encoded)
+	}
+	sent.packet.Release()
+}
+
+// sendMessage sends body over TCP, together with the other messages for that worker up to deadline.
+func (loop *loop) sendMessage(worker int, messageType byte, body []byte, deadline time.Duration) {
+	deadline = max(deadline, loop.now)
+	if loop.worker.peers.queueMessage(worker, messageType, body, deadline) {
+		loop.queue.pushEvent(event{at: deadline, peer: worker})
 	}
 }
 

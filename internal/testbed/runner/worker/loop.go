@@ -21,7 +21,7 @@ const (
 	// in the server processes. A packet reaches its socket milliseconds before it is due, unless it is
 	// from a server process; a worker with nothing but one server can afford the shorter interval.
 	loopInterval          = time.Millisecond
-	dedicatedLoopInterval = 250 * time.Microsecond
+	dedicatedLoopInterval = 500 * time.Microsecond
 	maxSleep              = time.Second
 	maxReadyCount         = 1024
 	// maxBatchesPerSocket keeps one busy socket from delaying the rest of an iteration.
@@ -41,7 +41,8 @@ type loop struct {
 	poller, wakeup int
 	// readers maps each socket to the handler of its datagrams.
 	readers         map[int32]func(data []byte)
-	input, output   *batch
+	input           *batch
+	output          *sender
 	servers         []*serverProxy
 	statistics      part.Statistics
 	maxLag          time.Duration
@@ -52,8 +53,12 @@ type loop struct {
 	packets    []arrival
 }
 
-func newLoop(worker *worker, interval time.Duration) (created *loop, err error) {
-	created = &loop{worker: worker, interval: interval, readers: map[int32]func([]byte){}, input: newBatch(), output: newBatch()}
+// newLoop returns a loop without hosts. isDedicated tells that the worker has one server and nothing else.
+func newLoop(worker *worker, isDedicated bool) (created *loop, err error) {
+	created = &loop{worker: worker, readers: map[int32]func([]byte){}, input: newBatch(), output: newSender(isDedicated), interval: loopInterval}
+	if isDedicated {
+		created.interval = dedicatedLoopInterval
+	}
 	created.shard = worker.meeting.NewShard(func() time.Duration { return created.now }, false)
 	created.emulator = worker.network.NewEmulator(created, worker.meters.NewObserver(created.shard))
 	if created.poller, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
@@ -80,7 +85,7 @@ func (loop *loop) addSocket(descriptor int, handle func(data []byte)) error {
 }
 
 func (loop *loop) closeSocket(descriptor int) {
-	loop.output.flushDatagrams() // The next socket may get the same descriptor.
+	loop.output.drainDatagrams() // The next socket may get the same descriptor.
 	delete(loop.readers, int32(descriptor))
 	loop.worker.noteProblem(unix.Close(descriptor))
 }
@@ -147,10 +152,13 @@ func (loop *loop) runIteration(ready []unix.EpollEvent) {
 	loop.runInbox()
 	for end := loop.readClock(); loop.queue.getNextTime() <= end; {
 		due := loop.queue.popEvent()
-		if loop.readClock(); due.packet != nil {
+		switch loop.readClock(); {
+		case due.packet != nil:
 			loop.advancePacket(due.at, due.packet)
-		} else {
+		case due.client != nil:
 			due.client.handleWakeup(due.at)
+		default:
+			loop.worker.peers.flushMessages(due.peer, loop.now)
 		}
 	}
 	for _, server := range loop.servers {

@@ -40,6 +40,8 @@ type peer struct {
 	address netip.AddrPort
 	mutex   sync.Mutex
 	queue   []byte
+	// deadline is when the most urgent message of queue must be written.
+	deadline time.Duration
 	// wakeup is nil until the first message.
 	wakeup chan struct{}
 }
@@ -79,8 +81,9 @@ func (set *peerSet) readMessages(connection net.Conn) {
 	}
 }
 
-// sendMessage copies body and never blocks.
-func (set *peerSet) sendMessage(worker int, messageType byte, body []byte) {
+// queueMessage copies body and never blocks. If it returns true, the caller must call flushMessages at
+// deadline; otherwise an earlier message's flush sends this one too.
+func (set *peerSet) queueMessage(worker int, messageType byte, body []byte, deadline time.Duration) (needsFlush bool) {
 	peer := &set.peers[worker]
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
@@ -88,11 +91,22 @@ func (set *peerSet) sendMessage(worker int, messageType byte, body []byte) {
 		peer.wakeup = make(chan struct{}, 1)
 		go peer.writeMessages(set.ctx)
 	}
-	if len(peer.queue) == 0 {
-		peer.wakeup <- struct{}{} // The writer takes the signal before it empties the queue.
+	if needsFlush = len(peer.queue) == 0 || deadline < peer.deadline; needsFlush {
+		peer.deadline = deadline
 	}
 	if len(peer.queue) < maxPeerQueueBytes {
 		peer.queue = append(binary.BigEndian.AppendUint16(append(peer.queue, messageType), uint16(len(body))), body...)
+	}
+	return needsFlush
+}
+
+// flushMessages starts to write the worker's messages if the earliest deadline is reached at now.
+func (set *peerSet) flushMessages(worker int, now time.Duration) {
+	peer := &set.peers[worker]
+	peer.mutex.Lock()
+	defer peer.mutex.Unlock()
+	if len(peer.queue) > 0 && peer.deadline <= now && len(peer.wakeup) == 0 {
+		peer.wakeup <- struct{}{}
 	}
 }
 

@@ -9,12 +9,14 @@ import (
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
-// event is the next stage of packet or, if packet is nil, the timer of client.
+// event is the next stage of packet or else the timer of client, or else the flush of the messages
+// for the worker at index peer.
 type event struct {
 	at       time.Duration
 	sequence uint64
 	packet   *link.Packet
 	client   *client
+	peer     int
 }
 
 func (event *event) isBefore(other *event) bool {

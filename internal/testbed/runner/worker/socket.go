@@ -94,14 +94,6 @@ func (batch *batch) receiveDatagrams(descriptor int, handle func(data []byte)) (
 	return count
 }
 
-// getBuffer returns the empty buffer in which the caller builds the argument of addDatagram.
-func (batch *batch) getBuffer() []byte {
-	if batch.count == batchLength {
-		batch.flushDatagrams()
-	}
-	return batch.buffers[batch.count][:0]
-}
-
 // addDatagram queues datagram. destination is the zero value for a connected socket.
 func (batch *batch) addDatagram(descriptor int, destination netip.AddrPort, datagram []byte) {
 	index := batch.count
@@ -120,9 +112,9 @@ func convertToNetworkOrder(port uint16) uint16 {
 	return binary.NativeEndian.Uint16([]byte{byte(port >> 8), byte(port)})
 }
 
-// flushDatagrams sends the queued datagrams, with one system call for each run of one socket. A datagram
+// sendDatagrams sends the queued datagrams, with one system call for each run of one socket. A datagram
 // that the kernel refuses is dropped.
-func (batch *batch) flushDatagrams() {
+func (batch *batch) sendDatagrams() {
 	for first := 0; first < batch.count; {
 		end := first + 1
 		for end < batch.count && batch.descriptors[end] == batch.descriptors[first] {

@@ -70,7 +70,7 @@ func (server *serverProxy) publishTraffic() {
 	sample := encodeTrafficSample(worker.runID, server.hostIndex, uint32(now/trafficSampleInterval), server.host.GetUploadedBytes())
 	for host, id := range worker.Plan.Servers {
 		if id.Region == server.process.id.Region {
-			worker.peers.sendMessage(worker.placement.Workers[host], serverTrafficMessage, sample)
+			server.loop.sendMessage(worker.placement.Workers[host], serverTrafficMessage, sample, now)
 		}
 	}
 }

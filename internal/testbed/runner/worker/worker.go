@@ -180,17 +180,13 @@ func (worker *worker) openHosts() error {
 	clientLoopCount := min((len(hosts)-serverCount+clientsPerLoop-1)/clientsPerLoop, runtime.GOMAXPROCS(0))
 	// The servers of a region share a loop, since they share the backbone's queues.
 	loopsByKey := map[int]*loop{}
-	interval := loopInterval
-	if len(hosts) == 1 && serverCount == 1 {
-		interval = dedicatedLoopInterval
-	}
 	for slot, host := range hosts {
 		key := slot % max(clientLoopCount, 1)
 		if slot < serverCount {
 			key = -1 - int(worker.Plan.Servers[host].Region)
 		}
 		if loopsByKey[key] == nil {
-			created, err := newLoop(worker, interval)
+			created, err := newLoop(worker, len(hosts) == 1 && serverCount == 1)
 			if err != nil {
 				return err
 			}

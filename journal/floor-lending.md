@@ -39,3 +39,20 @@ the sum constant by construction.
 The guess that lending would repair the regions of 20 attendees at scale 0.01 was wrong. All three cells there are
 limited, because each seeds its own copy of every stripe for seven attendees, so nobody has anything to lend.
 Those regions need fewer cells.
+
+## One primary server for a small region
+
+A `server-faults` plot showed main video rising after server failures, when two cells had merged. Sending
+all attendees to the first server from the start, with lending on, gave (simulated, 30 s, one seed):
+
+| Run | Egress, three cells | One cell | Main on time, three cells | One cell |
+| --- | --- | --- | --- | --- |
+| `all-hands`, scale 0.01 | 12.9% | 7.8% | 82.9% | 100.0% |
+| `home-day`, scale 0.01 | 14.5% | 7.4% | 85.7% | 99.6% |
+| `all-hands`, Oceania at scale 0.05 (100 attendees) | 10.7% | 7.3% | 98.9% | 100.0% |
+| `home-day`, the same | 9.5% | 4.6% | 99.3% | 100.0% |
+
+The operator states the expected audience, and a region uses one server for each 700. Counting attendees at run
+time was rejected: the early ones would have to move when the count passes a threshold, or every office would
+be split between two cells. The figure 700 was not tuned. The cost is that one server's failure moves the whole
+small region.

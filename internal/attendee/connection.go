@@ -75,7 +75,7 @@ func (link *serverLink) isEstablished() bool { return link != nil && link.suppli
 
 func (attendee *Attendee) dialCell() {
 	connection := &attendee.connection
-	connection.backupIndex = int(connection.discovery.cellHash % uint64(len(attendee.getServers())))
+	connection.backupIndex = int(connection.discovery.cellHash % uint64(attendee.config.Deployment.Regions[attendee.config.Region].GetPrimaryServerCount()))
 	connection.primary, connection.suspectSince, connection.lastContact = attendee.dialServer(connection.backupIndex), 0, attendee.now
 	attendee.dialBackup()
 }

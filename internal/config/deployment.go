@@ -36,8 +36,9 @@ type deploymentFile struct {
 }
 
 type regionEntry struct {
-	Name    string        `yaml:"name"`
-	Servers []serverEntry `yaml:"servers" comment:"A chunk is saved once two servers of the speaker's region hold it. Three keep saving while one is down."`
+	Name              string        `yaml:"name"`
+	ExpectedAttendees int           `yaml:"expected_attendees" comment:"About how many attend in this region, or 0 if unknown. Up to 700 share one server's mesh, which needs less egress than one mesh per server."`
+	Servers           []serverEntry `yaml:"servers" comment:"A chunk is saved once two servers of the speaker's region hold it. Three keep saving while one is down."`
 }
 
 type serverEntry struct {
@@ -89,7 +90,7 @@ func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
 				servers[index].CellAddresses = append(servers[index].CellAddresses, cell.AddrPort)
 			}
 		}
-		decoded.Regions = append(decoded.Regions, deployment.Region{Name: region.Name, Servers: servers})
+		decoded.Regions = append(decoded.Regions, deployment.Region{Name: region.Name, Servers: servers, ExpectedAttendeeCount: region.ExpectedAttendees})
 	}
 	return decoded, nil
 }
@@ -117,7 +118,7 @@ func (source *Deployment) convertToFile() *deploymentFile {
 				entries[index].CellAddresses = append(entries[index].CellAddresses, address{cell})
 			}
 		}
-		file.Regions = append(file.Regions, regionEntry{Name: region.Name, Servers: entries})
+		file.Regions = append(file.Regions, regionEntry{Name: region.Name, ExpectedAttendees: region.ExpectedAttendeeCount, Servers: entries})
 	}
 	return file
 }
@@ -163,6 +164,9 @@ func (file *deploymentFile) validate() error {
 			checkCount(keyPath+"servers", len(region.Servers), deployment.MaxServersPerRegion),
 		); err != nil {
 			return err
+		}
+		if region.ExpectedAttendees < 0 {
+			return newKeyError(keyPath+"expected_attendees", "is %d, expected 0 or more", region.ExpectedAttendees)
 		}
 		for index := range region.Servers {
 			if err := region.Servers[index].validate(fmt.Sprintf("%sservers.%d.", keyPath, index), firstUses); err != nil {

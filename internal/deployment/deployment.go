@@ -34,6 +34,21 @@ type Server struct {
 type Region struct {
 	Name    string
 	Servers []Server
+	// ExpectedAttendeeCount is the operator's estimate, or 0.
+	ExpectedAttendeeCount int
+}
+
+// attendeesPerPrimary is the audience from which another server is worth the copy of every stripe that
+// its cell has to seed. See journal/floor-lending.md.
+const attendeesPerPrimary = 700
+
+// GetPrimaryServerCount returns how many of the first servers track attendees while all are up. The
+// others are backups.
+func (region *Region) GetPrimaryServerCount() int {
+	if region.ExpectedAttendeeCount <= 0 {
+		return len(region.Servers)
+	}
+	return min((region.ExpectedAttendeeCount-1)/attendeesPerPrimary+1, len(region.Servers))
 }
 
 // Deployment lists every region. All nodes of a meeting list regions and servers in the same order.

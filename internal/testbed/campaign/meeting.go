@@ -34,13 +34,15 @@ type Meeting struct {
 	Warmup, Duration          time.Duration
 	Regions                   []Region
 	BackboneDelay, TurnLength time.Duration
+	// UsesOnePrimary tells the deployment that its regions are small. Otherwise every server has a cell in use.
+	UsesOnePrimary bool
 	// MainBitrate is in kbit/s.
 	MainBitrate, FrameRate, DriftPPM int
 }
 
 func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 	meeting := Meeting{
-		Seed: seed, Warmup: faultTime + recoveryTime, Duration: livenessTime, DriftPPM: 200,
+		Seed: seed, Warmup: faultTime + recoveryTime, Duration: livenessTime, DriftPPM: 200, UsesOnePrimary: seed%5 < 2,
 		BackboneDelay: drawElement[time.Duration](random, 30, 70, 120, 169) * time.Millisecond, TurnLength: drawElement[time.Duration](random, 4, 8, 16) * time.Second,
 		MainBitrate: drawElement(random, 300, 300, 600), FrameRate: drawElement(random, 15, 30),
 	}

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/simulator"
@@ -89,7 +90,7 @@ func (trial *Trial) SelectFaults(indexes []int) (*Trial, error) {
 func (trial *Trial) String() string {
 	var text strings.Builder
 	meeting := &trial.Meeting
-	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s\n  turns:", meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate)
+	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s, one primary %t\n  turns:", meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate, meeting.UsesOnePrimary)
 	for _, turn := range trial.Plan.Turns {
 		fmt.Fprintf(&text, " %.1f s speaker-%d,", turn.Start.Seconds(), turn.Speaker)
 	}
@@ -103,6 +104,11 @@ func (trial *Trial) String() string {
 // Run simulates the trial on one core. options supplies the settings, the logger and further faults.
 func (trial *Trial) Run(ctx context.Context, options simulator.Options) *Verdict {
 	options.Plan, options.WorkerCount, options.Faults = trial.Plan, 1, slices.Clone(options.Faults)
+	options.EditDeployment = func(servers *deployment.Deployment) {
+		for index := range servers.Regions {
+			servers.Regions[index].ExpectedAttendeeCount = selectIf(trial.Meeting.UsesOnePrimary, trial.Meeting.Regions[index].AttendeeCount)
+		}
+	}
 	for index, fault := range trial.Faults {
 		fault.addToOptions(&options, index)
 	}

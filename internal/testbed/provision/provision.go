@@ -49,7 +49,7 @@ func New(run *plan.Plan, network *link.Network, primitives suite.Suite, startTim
 	}
 	servers := &deployment.Deployment{}
 	for regionIndex, region := range run.Scenario.Regions {
-		servers.Regions = append(servers.Regions, deployment.Region{Name: region.Name})
+		servers.Regions = append(servers.Regions, deployment.Region{Name: region.Name, ExpectedAttendeeCount: attendeeCounts[regionIndex]})
 		cellCount := min(attendeeCounts[regionIndex]/(region.ServerCount*attendeesPerCell)+1, maxCellCount)
 		for index := range region.ServerCount {
 			address := network.GetHost(run.GetServerHost(regionIndex, index)).GetPublicAddress()

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/deployment"
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
@@ -40,6 +41,9 @@ type Options struct {
 	Settings settings.Settings
 	// WorkerCount is the number of goroutines. 0 means GOMAXPROCS.
 	WorkerCount int
+
+	// EditDeployment, unless it is nil, changes the deployment before any node starts.
+	EditDeployment func(servers *deployment.Deployment)
 
 	Faults []Fault
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
@@ -142,6 +146,9 @@ func newSimulation(options Options) (*Simulation, error) {
 		options: options, network: network, engine: engine.New(network, len(run.Scenario.Regions), epoch), meeting: meeting,
 		credentials: provision.New(run, network, standin.Suite{}, startWallTime),
 		meters:      meter.NewTable(run, options.SpareSpeakers...), nodes: make([]Node, len(linkConfig.Hosts)),
+	}
+	if options.EditDeployment != nil {
+		options.EditDeployment(simulation.credentials.Deployment)
 	}
 	for region := range run.Scenario.Regions {
 		for _, group := range splitRegion(run, linkConfig.Hosts, region) {

@@ -129,7 +129,7 @@ func TestProducerRunsAMeetingFromTheConsole(t *testing.T) {
 	waitForAttendee(t, agents[1], "is refused", func(status daemon.AttendeeStatus) bool { return status.State == attendee.Refused })
 
 	// The removed attendee's server may be the one that dies, so another must hold its figures first.
-	testutil.WaitUntil(t, "europe-2 has copied each server's figures", func() bool {
+	testutil.WaitUntil(t, "europe-2 holds the removed attendee's figures", func() bool {
 		paths, _ := filepath.Glob(filepath.Join(cluster.GetDataDirectories()[cluster.Servers[1].ID], "reports", "*.jsonl"))
 		return slices.ContainsFunc(paths, func(path string) bool {
 			contents, _ := os.ReadFile(path)
@@ -151,11 +151,8 @@ func TestProducerRunsAMeetingFromTheConsole(t *testing.T) {
 	for _, entry := range []string{"brought Speaker A on stage", "went live", "pinned Speaker A", "unmuted Speaker A", "removed " + markupName, "ended the meeting"} {
 		page.waitForText("#log", producerClaims.Subject+" "+entry)
 	}
-	page.closePage()
-
-	token, err := cluster.IssueToken(producerClaims)
-	testutil.CheckNoError(t, err)
-	checkReportPage(t, chromium.openPage(cluster.Deployment.Regions[0].Servers[2].URL+console.ReportPagePath+"#token="+token))
+	page.pressButton("#reports")
+	checkReportPage(t, page)
 }
 
 func checkReportPage(t *testing.T, page *page) {
@@ -196,7 +193,7 @@ func TestConsoleStartsAndStopsARehearsal(t *testing.T) {
 	page.pressButton("#stop-rehearsal")
 	page.waitForText("#phase", "Not live yet")
 	page.waitForText("#tiles", "3 of 3 disks healthy")
-	page.pressButton("a[href='/report']")
+	page.pressButton("#reports")
 	page.waitForText("#title", "Rehearsal report")
 	page.waitForText("#attendee-count", "Showing 1 of 1")
 }
@@ -228,10 +225,18 @@ func TestConsoleStaysLiveWith40000Attendees(t *testing.T) {
 	page.waitForTrue(`document.querySelector(".chart svg").ariaLabel.includes("Attendees 60")`)
 
 	reportTime := time.Now()
-	page.pressButton("a[href='/report']")
+	page.pressButton("#reports")
 	page.waitForText("#attendee-count", "Showing 200 of 40,000")
 	t.Logf("the report showed after %v", time.Since(reportTime))
 	page.checkLayouts("report-40000")
 	page.submitText("attendee-filter", "person-39990@")
 	page.waitForText("#attendees", "No agent")
+
+	page.pressButton("a[href='/console']")
+	page.waitForText("#connection", "north-america-1")
+	freezeTime := time.Now()
+	deployment.Nodes[0].Freeze()
+	page.waitForTrue(`/^Connected to (?!north-america-1)/.test(document.querySelector("#connection").innerText)`)
+	t.Logf("the page left its paused server after %v", time.Since(freezeTime))
+	page.waitForText("#tiles", "37,778")
 }

@@ -27,13 +27,13 @@ var (
 	smallSpec = consoletest.Spec{RegionNames: []string{"europe", "asia"}, ServersPerRegion: 2, SitesPerRegion: 2, AttendeeCount: 400}
 )
 
-// sendRequest returns the response, whose body is closed when the test ends.
+// sendRequest returns the status and the body, which is closed when the test ends.
 func sendRequest(t *testing.T, client console.Client, method, path, body string) (status int, responseBody io.Reader) {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, client.ServerURL+"/api/"+path, strings.NewReader(body))
 	testutil.CheckNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+client.Token)
-	response, err := client.HTTPClient.Do(request) //nolint:bodyclose // The cleanup closes it.
+	response, err := client.HTTPClient.Do(request)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(func() { _ = response.Body.Close() })
 	return response.StatusCode, response.Body

@@ -27,9 +27,9 @@ func waitForLiveState(t *testing.T, client console.Client, description string, i
 	return state
 }
 
-func waitForAudience(t *testing.T, client console.Client, expected float64) console.LiveState {
+func waitForAudience(t *testing.T, client console.Client) {
 	t.Helper()
-	return waitForLiveState(t, client, "the audience has the expected size", func(state console.LiveState) bool { return state.Total.AttendeeCount == expected })
+	waitForLiveState(t, client, "the whole audience is present", func(state console.LiveState) bool { return int(state.Total.AttendeeCount) == smallSpec.AttendeeCount })
 }
 
 func fetchReport(t *testing.T, client console.Client) *statistics.Report {
@@ -82,13 +82,13 @@ func TestReportSurvivesRestartsAndALostDisk(t *testing.T) {
 	t.Parallel()
 	deployment := consoletest.Start(t, smallSpec)
 	client, nodes := deployment.GetClient(0, producer), deployment.Nodes
-	waitForAudience(t, client, 400)
+	waitForAudience(t, client)
 	expectedBytes := dismissAudience(t, client, 0, nodes...)
 	for _, node := range nodes {
 		node.Stop()
 		node.Start()
 	}
-	waitForAudience(t, client, 400)
+	waitForAudience(t, client)
 	expectedBytes = dismissAudience(t, client, expectedBytes, nodes...)
 	checkReport := func(situation string, expectedWarningCount int) {
 		t.Helper()
@@ -134,7 +134,7 @@ func TestSearchFindsParticipantsOfAllServers(t *testing.T) {
 	t.Parallel()
 	deployment := consoletest.Start(t, smallSpec)
 	client := deployment.GetClient(0, producer)
-	waitForAudience(t, client, 400)
+	waitForAudience(t, client)
 	for query, expectedCount := range map[string]int{"PERSON-00399": 1, "person+39": 11, "": 20, "nobody": 0} {
 		var matches []struct{ Subject, Region string }
 		testutil.CheckNoError(t, client.Call(t.Context(), http.MethodGet, "console/participants?query="+query, nil, &matches))

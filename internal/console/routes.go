@@ -12,9 +12,8 @@ import (
 )
 
 const (
-	// PagePath and ReportPagePath are the URL paths of the console and of the reports.
-	PagePath       = "/console"
-	ReportPagePath = "/report"
+	// PagePath is the URL path of the console.
+	PagePath = "/console"
 	// APIPathPrefix starts every endpoint that takes a producer's or an operator's token.
 	APIPathPrefix = "/api/console/"
 	// controlInterval is how often an open console looks for a change of the meeting's state.
@@ -30,7 +29,7 @@ type endpoint func(writer http.ResponseWriter, request *http.Request, claims aut
 func (console *Console) Mount(mux *http.ServeMux) {
 	serverURLs := web.GetServerURLs(&console.Deployment.Deployment)
 	mux.Handle("GET "+PagePath, web.ServePage("console.html", serverURLs))
-	mux.Handle("GET "+ReportPagePath, web.ServePage("report.html", serverURLs))
+	mux.Handle("GET /report", web.ServePage("report.html", serverURLs))
 	mux.Handle("OPTIONS "+APIPathPrefix, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })))
 	readers, moderators := []auth.Role{auth.Producer, auth.Operator}, []auth.Role{auth.Producer}
 	for _, route := range []struct {

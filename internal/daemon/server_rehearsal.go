@@ -169,5 +169,5 @@ func (process *Server) runRehearsalSpeaker(ctx context.Context, index int) (err 
 	isTalking := func(time.Duration) bool {
 		return time.Now().UnixNano()/int64(turnDuration)%int64(len(rehearsal.SpeakerHosts)) == int64(index)
 	}
-	return runSyntheticSpeaker(ctx, participant, filepath.Join(loaded.DataDirectory, "spools"), isTalking, process.Logger.With("speaker", index+1))
+	return runSyntheticSpeaker(ctx, participant, filepath.Join(loaded.DataDirectory, "spools"), isTalking, process.Logger)
 }

@@ -126,9 +126,11 @@ func (node *Node) Stop() {
 	node.stopRun()
 }
 
-// Freeze ends the run, and leaves every later request unanswered, as a paused host does.
+// Freeze ends the run, stalls the open streams and leaves every later request unanswered, as a paused host does.
 func (node *Node) Freeze() {
 	node.Stop()
+	node.Server.mutex.Lock()
+	node.deployment.tb.Cleanup(node.Server.mutex.Unlock)
 	node.handler.Store(new(http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) {
 		_, _ = io.Copy(io.Discard, request.Body) // The context ends only after the body is read.
 		<-request.Context().Done()

@@ -1,6 +1,6 @@
 // The producer's console.
 
-import { followStreams, startPage } from "./console_api.js";
+import { followStreams, getPageURL, startPage } from "./console_api.js";
 import { ControlPanel } from "./console_control.js";
 import { StatisticsPanel } from "./console_statistics.js";
 import { getElement, setPill, setText, setVisible } from "./dom.js";
@@ -15,6 +15,7 @@ await startPage(async (session) => {
     content.hidden = false;
     content.classList.remove("is-stale");
     setVisible("commands", true);
+    getElement("reports", HTMLAnchorElement).href = getPageURL("/report");
     setPill("connection", `Connected to ${control.state?.server ?? "a server"}`, "good");
     const isAnyRehearsing = statistics.state?.regions.some((region) => region.servers.some((server) => server.state === "rehearsing"));
     setVisible("stop-rehearsal", Boolean(control.state?.rehearsal || isAnyRehearsing));

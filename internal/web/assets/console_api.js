@@ -29,6 +29,14 @@ let errorTimer = 0;
 const getURL = (path) => `${serverURL}/api/console/${path}`;
 
 /**
+ * Returns a link to a page of the current server. Only another origin needs the token again.
+ * @param {string} path
+ */
+export function getPageURL(path) {
+  return serverURL === location.origin ? path : `${serverURL}${path}#${new URLSearchParams({ token })}`;
+}
+
+/**
  * Sends a request to the current server.
  * @param {string} method
  * @param {string} path

@@ -127,7 +127,7 @@ export class StatisticsPanel {
       { title: "Server egress", value: { text: formatRate(total.egress_rate), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, this.control.session.cap_share) },
       { title: "Audio on time", value: figures.describeAudio(total), detail: "In the last 5 s" },
       { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share ?? 0)} at reduced quality` },
-      { title: "Refusals", value: { text: `${formatCount(total.refusal_rate)}/s`, tone: total.refusal_rate > 0 ? "warning" : "" }, detail: "Rescues and viewers over budget" },
+      { title: "Refusals", value: { text: `${formatCount(total.refusal_rate)}/s`, tone: total.refusal_rate > 0 ? "warning" : "" }, detail: "Rescues and viewers not served" },
       { title: "Recording", value: recording, detail: `${servers.filter((server) => server.recording.health === "healthy").length} of ${servers.length} disks healthy` },
     ]);
   }

@@ -29,7 +29,7 @@ function renderTotals({ total, cap_share, reasons }) {
     { title: "Server egress", value: { text: formatWithPrefix(total.egress_bytes, "B"), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, cap_share) },
     { title: "Audio on time", value: figures.describeAudio(total), detail: `${formatWithPrefix(total.delivered_bytes, "B")} of media delivered` },
     { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} at reduced quality` },
-    { title: "Refusals", value: { text: formatCount(total.refusal_count) }, detail: "Rescues and viewers over budget" },
+    { title: "Refusals", value: { text: formatCount(total.refusal_count) }, detail: "Rescues and viewers not served" },
     { title: "Recording disks", value: { text: hasFault ? "Faults" : "No faults", tone: hasFault ? "warning" : "good" }, detail: "Slow or full, while live" },
   ]);
   const rows = reasons.map((reason, index) => ({ ...reason, count: total.reason_counts[index] })).filter((row) => row.count > 0);

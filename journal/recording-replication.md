@@ -30,6 +30,16 @@ Wrong guess: a fixed 200 ms request timeout would do on a LAN. With 10% loss, 3 
 random fault test were still stale 12 s after the last fault, because each lost request idled the transfer.
 A timeout of three round trips (at least 10 ms) fixed all of them.
 
+## Segments that fail recovery
+
+200 seeds of the random fault test passed; 6 of 2,000 failed, all in regions of two servers. An fsync failed
+while a server recovered its last segment. The server logged that, forgot the segment, reconciled, and called
+itself complete; then the other disk was lost. The chunks were still on the first disk, but were never copied
+again, and an export would have claimed completeness without them.
+
+Such a segment is now retried, and rewritten because a second fsync proves nothing. Until then the server is
+stale and marks its lists as partial. After the fix 2,400 seeds passed.
+
 ## Resend rate
 
 The test is a 6 MB backlog on a 500 kB/s uplink, of which live media takes 300 kB/s; the limit is 80 ms of queue.
@@ -50,6 +60,8 @@ commit whose live sender also dropped most video on these links:
 | Delay 20 ms, jitter 8 ms, 1% loss, 5 Mbit/s | 75.6% | 88.5% |
 | Delay 100 ms, 5% loss | 72.2% | 88.2% |
 | Jitter 20 ms | 73.7% | 76.6% |
+
+Once the live sender no longer dropped video on these links, all three reached 100%.
 
 A baseline that adapts can learn the queue that live media keeps, and then take the link from it. So the live
 sender tells the spool when it is waiting, and resends yield.

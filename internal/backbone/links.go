@@ -55,8 +55,10 @@ type Links struct {
 	// availableServers is the value that the last heartbeats reported.
 	availableServers uint8
 	isDraining       bool
-	buffer, payload  []byte
-	candidates       []*Peer
+	// wakeTime is the end of this process's last pause.
+	wakeTime        clock.Instant
+	buffer, payload []byte
+	candidates      []*Peer
 }
 
 // NewLinks returns links that dial on the first HandleTick.
@@ -187,7 +189,7 @@ func (links *Links) sendHeartbeat(now clock.Instant, peer *Peer) {
 func (links *Links) handleHeartbeat(now clock.Instant, peer *Peer, body []byte) error {
 	message, err := parseHeartbeat(body)
 	wasSilent := peer.echoTime == 0 || now.Sub(peer.heartbeatTime) >= peer.timeout
-	if err != nil || !peer.addHeartbeat(now, message) {
+	if err != nil || !peer.addHeartbeat(now, message, links.wakeTime) {
 		return err
 	}
 	if wasSilent {

@@ -41,7 +41,7 @@ func (peer *Peer) isAvailable(now clock.Instant) bool {
 }
 
 // addHeartbeat returns false for a heartbeat that a later one has overtaken.
-func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat) bool {
+func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat, wakeTime clock.Instant) bool {
 	if message.sendTime < peer.echoTime {
 		return false
 	}
@@ -49,7 +49,11 @@ func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat) bool {
 	if message.echoTime == 0 || message.echoDelay >= peer.timeout {
 		return true
 	}
-	peer.Clock.AddSample(message.echoTime, message.sendTime.Add(-message.echoDelay), message.sendTime, now)
+	// A heartbeat that waited out a pause in the socket looks like a longer path. As a first sample it
+	// would make every capture time from the peer too late by half the pause.
+	if message.echoTime >= wakeTime {
+		peer.Clock.AddSample(message.echoTime, message.sendTime.Add(-message.echoDelay), message.sendTime, now)
+	}
 	peer.reachableUntil, peer.nextDialTime = now.Add(peer.timeout), now.Add(redialDelay)
 	return true
 }

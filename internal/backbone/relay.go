@@ -71,8 +71,11 @@ func NewRelay(now clock.Instant, links *Links, relaySettings settings.Settings, 
 // GetCounters returns a copy of the counters.
 func (relay *Relay) GetCounters() Counters { return relay.counters }
 
-// DiscardBacklog stops the forwarding of the chunks captured before now.
-func (relay *Relay) DiscardBacklog(now clock.Instant) { relay.backlogEnd = now }
+// DiscardBacklog stops the forwarding of the chunks captured before now, and the use of round trips
+// that began before now as clock samples.
+func (relay *Relay) DiscardBacklog(now clock.Instant) {
+	relay.backlogEnd, relay.links.wakeTime = now, now
+}
 
 func (relay *Relay) findSource(speaker media.SpeakerID) (index int, isFound bool) {
 	return slices.BinarySearchFunc(relay.sources, speaker, func(source *Source, speaker media.SpeakerID) int { return cmp.Compare(source.Speaker, speaker) })

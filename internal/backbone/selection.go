@@ -60,8 +60,12 @@ func (links *Links) getClockMargin(now clock.Instant, peer *Peer) time.Duration 
 	var symmetricDelay time.Duration
 	if !peer.IsSibling {
 		symmetricDelay = peer.Clock.GetMinRoundTrip() / 2
+		if peer.outbound != nil {
+			// The handshake measures the path too, in case all samples so far were delayed.
+			symmetricDelay = min(symmetricDelay, peer.outbound.GetHandshakeRoundTrip()/2)
+		}
 		for _, other := range links.regions[peer.ID.Region] {
-			if other.IsReachable(now) {
+			if _, hasSample := other.Clock.GetOffset(now); hasSample && other.IsReachable(now) {
 				symmetricDelay = min(symmetricDelay, other.Clock.GetMinRoundTrip()/2)
 			}
 		}

@@ -94,3 +94,20 @@ func TestBadArgumentsAreRefused(t *testing.T) {
 		t.Errorf("Run returned %v, expected an error that lists the kinds", err)
 	}
 }
+
+// A server pauses just after its restart, so its first round trips to the other region include the pause.
+func TestPauseDuringFirstClockSamplesPlaysNoLateAudio(t *testing.T) {
+	for _, pause := range []time.Duration{280 * time.Millisecond, 3 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			trial := newTrial(t, 4*time.Second, func(meeting *campaign.Meeting) {
+				meeting.Warmup, meeting.BackboneDelay = 14*time.Second, 120*time.Millisecond
+				meeting.Regions = []campaign.Region{{AttendeeCount: 3, ServerCount: 1}, {AttendeeCount: 1, SpeakerCount: 2, ServerCount: 2}}
+			})
+			const restart = 4 * time.Second
+			for delay := 300 * time.Millisecond; delay < 800*time.Millisecond; delay += 60 * time.Millisecond {
+				trial.Faults = []campaign.Fault{{Kind: campaign.PowerLoss, Start: 3 * time.Second, End: restart}, {Kind: campaign.Pause, Start: restart + delay, End: restart + delay + pause}}
+				runTrial(t, trial, getDefaultOptions())
+			}
+		})
+	}
+}

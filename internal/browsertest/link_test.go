@@ -124,7 +124,7 @@ func TestLinkWithoutAnAgentPlaysFromAServerAndSurvivesItsDeath(t *testing.T) {
 	viewer.waitForPicture("#stage", expected)
 }
 
-func TestLinkSelectsTheNearestRegionAndPlaysWithoutUDP(t *testing.T) {
+func TestPhoneSelectsTheNearestRegionAndPlaysWithoutUDP(t *testing.T) {
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe", "america", "india"}, ServersPerRegion: 1})
 	expected := startClipSpeaker(t, cluster)
 	// Only america answers probes promptly, and answers lose their UDP candidates.
@@ -138,7 +138,9 @@ func TestLinkSelectsTheNearestRegionAndPlaysWithoutUDP(t *testing.T) {
 			return setRemoteDescription.call(this, {type, sdp: sdp.replace(/^a=candidate.* udp .*\r\n/gm, "")});
 		};`, cluster.Deployment.Regions[1].Servers[0].URL)
 	viewer := startBrowser(t).openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee})+noAgentParameter, script)
-	viewer.click("#join")
+	// A phone has no agent to look for, so it plays without a click.
+	viewer.waitForText("#join", "Join the meeting")
+	viewer.run(chromedp.EmulateViewport(375, 720, chromedp.EmulateMobile, chromedp.EmulateTouch), chromedp.Reload())
 	viewer.waitForText("#source", "Playing from a server in america")
 	viewer.waitForPicture("#stage", expected)
 	viewer.waitForSound()

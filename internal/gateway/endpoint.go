@@ -7,6 +7,7 @@ import (
 	"mime"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/pion/sdp/v3"
 
@@ -128,6 +129,7 @@ func readBody(writer http.ResponseWriter, request *http.Request, expectedType st
 	if mediaType, _, _ := mime.ParseMediaType(contentType); mediaType != expectedType {
 		return nil, httpapi.NewProblem(http.StatusUnsupportedMediaType, "Content-Type is %q, expected %q", contentType, expectedType)
 	}
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(connectTimeout)) // Test recorders have no deadlines.
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSDPBytes))
 	if err != nil {
 		return nil, httpapi.NewProblem(http.StatusRequestEntityTooLarge, "the body is incomplete or larger than %d bytes: %v", maxSDPBytes, err)

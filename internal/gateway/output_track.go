@@ -82,7 +82,7 @@ func (track *outputTrack) readFeedback(session *session, setCongested func(bool)
 			return
 		}
 		for _, packet := range packets {
-			if nack, isNACK := packet.(*rtcp.TransportLayerNack); isNACK && nack.MediaSSRC == ssrc {
+			if nack, isNACK := packet.(*rtcp.TransportLayerNack); isNACK && nack.MediaSSRC == ssrc && track.history != nil {
 				for _, pair := range nack.Nacks {
 					pair.Range(track.resendPacket)
 				}

@@ -98,6 +98,9 @@ func (viewer *Viewer) run(session *session, subscription Subscription, audioTrac
 		}
 		go track.readFeedback(session, setCongested)
 	}
+	for _, track := range audioTracks {
+		go track.readFeedback(session, nil) // Unread reports would fill a buffer.
+	}
 	audioWriter := rtpoutput.NewAudioWriter(len(audioTracks), func(index int, packet *rtp.Packet) { audioTracks[index].sendPacket(packet) })
 	go viewer.drainQueue(session, viewer.audioQueue, audioQueueTimeout, func(frame *queuedFrame) { audioWriter.WriteFrame(frame.queueTime, &frame.Frame) })
 	packetCount := 0

@@ -85,7 +85,7 @@ window.probe = {
 setInterval(() => {
   for (const element of document.querySelectorAll("audio")) {
     const [track] = element.srcObject?.getAudioTracks() ?? [];
-    if (!track || observedTracks.has(track)) continue;
+    if (track?.readyState !== "live" || observedTracks.has(track)) continue;
     observedTracks.add(track);
     const handleOnsets = probe.detectOnsets((offsetMs) => probe.soundOnsets.push(getTime() + offsetMs));
     readSamples(track, (samples, sampleRate) => {

@@ -113,7 +113,8 @@ export class AttendeeView {
     const [main] = pictures;
     if (main || !this.player.isConnected) this.#lastPictureTime = now;
     if (talkingIDs.length > 0) this.#lastTalker = { speakerID: talkingIDs[0], time: now };
-    const stageID = main?.speakerID ?? (now - this.#lastTalker.time < pictureTimeoutMs ? this.#lastTalker.speakerID : 0);
+    const hasRecentTalker = isLive && this.player.isConnected && now - this.#lastTalker.time < pictureTimeoutMs;
+    const stageID = main?.speakerID ?? (hasRecentTalker ? this.#lastTalker.speakerID : 0);
     this.#tiles.forEach((tile, index) => {
       const picture = pictures[index];
       // After a switch, the tile that a speaker has left keeps its last frame for a moment.

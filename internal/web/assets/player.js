@@ -38,6 +38,12 @@ class Output {
     this.element.srcObject = new MediaStream([transceiver.receiver.track]);
   }
 
+  /** An ended track shows black, so its last frame no longer counts. */
+  detach() {
+    this.receiver = undefined;
+    this.lastFrameTime = -Infinity;
+  }
+
   /** Notes the source of the newest frame, and reports whether that frame is new. */
   pollSource() {
     const [newest] = this.receiver?.getContributingSources().sort((left, right) => right.timestamp - left.timestamp) ?? [];
@@ -80,6 +86,7 @@ export class Player {
       await runSession(connection, endpointURL, signal, () => (this.isConnected = true));
     } finally {
       this.isConnected = false;
+      for (const output of [...this.#audios, ...this.#videos]) output.detach();
     }
   }
 

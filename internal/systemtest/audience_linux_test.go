@@ -24,8 +24,8 @@ import (
 const (
 	// audienceVariable is set in the processes that host the benchmarks' attendees.
 	audienceVariable = "MESHRELAY_BENCHMARK_AUDIENCE"
-	// maxProcessAttendeeCount keeps a process within the usual limits on open files.
-	maxProcessAttendeeCount = 1000
+	// maxProcessAttendeeCount leaves a process enough CPU even if all its attendees become relays.
+	maxProcessAttendeeCount = 100
 )
 
 // audienceSpec describes attendees that start evenly over JoinDuration.
@@ -70,7 +70,7 @@ func (load *load) prepareAudience(spec audienceSpec) *audience {
 			spec.Tokens = append(spec.Tokens, load.issueAttendeeToken())
 		}
 		command := exec.CommandContext(load.b.Context(), os.Args[0], "-test.run=^TestAudienceProcess$", "-test.timeout=0")
-		command.Env = append(os.Environ(), audienceVariable+"=1", "GOMAXPROCS=4")
+		command.Env = append(os.Environ(), audienceVariable+"=1", "GOMAXPROCS=1")
 		input, err := command.StdinPipe()
 		testutil.CheckNoError(load.b, err)
 		output, err := command.StdoutPipe()

@@ -37,6 +37,15 @@ func (running *process) readResidentKibibytes(b *testing.B) float64 {
 	return value
 }
 
+// readIdleSeconds returns the idle time of all cores. Figures are valid only while some stay idle.
+func readIdleSeconds(b *testing.B) (idleSeconds float64) {
+	uptime, err := os.ReadFile("/proc/uptime")
+	testutil.CheckNoError(b, err)
+	_, err = fmt.Sscan(string(uptime), new(float64), &idleSeconds)
+	testutil.CheckNoError(b, err)
+	return idleSeconds
+}
+
 // measureRates returns the cores that the process uses, and the rate of each byte counter in Mbit/s.
 func (running *process) measureRates(b *testing.B, counters ...func() int64) (coreCount float64, rates []float64) {
 	time.Sleep(settleDuration)
@@ -88,7 +97,7 @@ func BenchmarkServerFeed(b *testing.B) {
 func BenchmarkServerJoins(b *testing.B) {
 	const joinSeconds = 2
 	for _, size := range []struct{ cellCount, presentCount, joinRate int }{
-		{1, 1000, 500}, {1, 1000, 1000}, {4, 1000, 2000}, {4, 4000, 2000},
+		{1, 1000, 1000}, {1, 1000, 2000}, {4, 1000, 2000}, {4, 4000, 2000},
 	} {
 		b.Run(fmt.Sprintf("cells=%d,present=%d,rate=%d", size.cellCount, size.presentCount, size.joinRate), func(b *testing.B) {
 			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
@@ -103,7 +112,10 @@ func BenchmarkServerJoins(b *testing.B) {
 			newcomers := load.prepareAudience(audienceSpec{Count: joinSeconds * size.joinRate, JoinDuration: joinSeconds * time.Second})
 			before, startSeconds := present.getTotals(), load.server.readCPUSeconds(b)
 			newcomers.getTotals()
-			time.Sleep((joinSeconds + 1) * time.Second)
+			time.Sleep(joinSeconds * time.Second)
+			startIdleSeconds := readIdleSeconds(b)
+			time.Sleep(time.Second)
+			b.ReportMetric(readIdleSeconds(b)-startIdleSeconds, "cores-idle")
 			b.ReportMetric((load.server.readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
 			b.ReportMetric(100*float64(newcomers.getTotals().JoinedCount)/float64(joinSeconds*size.joinRate), "%joined")
 			b.ReportMetric(load.readMetric("meshrelay_fallback_connections"), "fallbacks")

@@ -64,7 +64,9 @@ commit whose live sender also dropped most video on these links:
 Once the live sender no longer dropped video on these links, all three reached 100%.
 
 A baseline that adapts can learn the queue that live media keeps, and then take the link from it. So the live
-sender tells the spool when it is waiting, and resends yield.
+sender tells the spool when it is waiting, and resends yield. That signal first stayed on after a speaker
+stopped publishing, because its loss estimate was no longer updated, and the backlog drained at 8 kB/s
+(campaign seed 70023). It now holds only while video is published.
 
 ## Planted bugs
 

@@ -107,7 +107,9 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
 	spoolConfig.IsLiveWaiting = func() bool {
-		return speaker.sender.window.isFull() || speaker.isCongested(speaker.nextTickTime, media.MainVideo)
+		// Only live chunks update the window's loss share, so it is out of date once video has stopped.
+		hasVideo := speaker.getActiveKinds(speaker.nextTickTime) != 0
+		return hasVideo && (speaker.sender.window.isFull() || speaker.isCongested(speaker.nextTickTime, media.MainVideo))
 	}
 	if observer := config.Observer; observer != nil {
 		spoolConfig.NoteChunksSaved = observer.NoteChunksSaved

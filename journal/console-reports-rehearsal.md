@@ -40,3 +40,6 @@ minute is 37 requests a second for each of 18 servers with 40,000 laptops, again
 - The console first labelled refusals as over budget. Two attendees that joined before the meeting was live
   caused 18 of them with no load at all: the cell also counts requests for data that it does not hold.
 - The link to the reports first stayed on the page's own server, which is dead after a failover.
+- Separate machines and keys did not quite isolate the rehearsal. Its last agents dialed the reopened meeting,
+  whose refusals cost 540 bytes of egress, and that began the report of a meeting with `start_live`. A second
+  with egress but no audience is now left out.

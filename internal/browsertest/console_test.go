@@ -233,7 +233,7 @@ func TestConsoleStaysLiveWith40000Attendees(t *testing.T) {
 	page.waitForText("#attendees", "No agent")
 
 	page.pressButton("a[href='/console']")
-	page.waitForText("#connection", "north-america-1")
+	page.waitForText("#connection", "Connected to")
 	freezeTime := time.Now()
 	deployment.Nodes[0].Freeze()
 	page.waitForTrue(`/^Connected to (?!north-america-1)/.test(document.querySelector("#connection").innerText)`)

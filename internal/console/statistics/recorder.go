@@ -134,7 +134,9 @@ func (recorder *Recorder) AddSample(sample Sample) {
 	recorder.recent = slices.Delete(recorder.recent, 0, max(len(recorder.recent)-WindowSeconds, 0))
 
 	hasFault := sample.Recording == recording.DiskSlow || sample.Recording == recording.DiskFailing
-	if !sample.IsLive || growth.Total.Counts == (Counts{}) && !hasFault {
+	// Egress alone answers probes and refused handshakes, which are no part of a meeting.
+	hasAudience := growth.Total.Counts != Counts{EgressBytes: growth.Total.Counts[EgressBytes]}
+	if !sample.IsLive || !hasAudience && !hasFault {
 		return
 	}
 	part := &recorder.part

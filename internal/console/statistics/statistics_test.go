@@ -110,6 +110,15 @@ func TestReportCountsOnlyLiveTimeAndEachPersonOnce(t *testing.T) {
 	}
 }
 
+func TestEgressWithoutAnAudienceStartsNoReport(t *testing.T) {
+	server := newRun("europe-1", startSecond)
+	server.counters.EgressBytes = 540
+	server.addSeconds(2)
+	if header := server.GetHeader(); header.Sequence != 0 {
+		t.Errorf("header is %+v, expected an empty part", header)
+	}
+}
+
 func TestReportGivesTheLongestReasonForNotSharing(t *testing.T) {
 	server := newRun("europe-1", startSecond)
 	var attendees []cell.Attendee

@@ -21,6 +21,11 @@ had lent everything. The part of an unreachable cell stays unused, since it may 
 The first version withheld only the largest recent total. A property test broke it in 30 slots: one borrower
 missed the offer that halved its loan while a second one took the other half. Loans are now booked per borrower.
 
+Later the campaign found a cell with 21 attendees, two of them without any picture, whose siblings kept their
+floor for the main video of three. A cell that cannot pay for audio and the last picture now asks urgently, and a
+lender then keeps 1.35 instead of 2.2 times its load. The urgency depends on the number of server-fed attendees,
+not on who lacks a picture, because a loan would end that and be withdrawn.
+
 Changing each cell's floor itself was considered first. The split of the cap above the floor is computed from
 the floors, so every unheard sibling would have needed a worst case. A loan on top of the unchanged split keeps
 the sum constant by construction.

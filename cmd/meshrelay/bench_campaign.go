@@ -41,11 +41,14 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 		}
 		return command.replayTrial(ctx, options)
 	}
-	var trialCount, failureCount int
+	var trialCount, failureCount, extendedCount int
 	start, nextProgress := time.Now(), campaignProgressInterval
 	err := campaign.Run(ctx, campaign.Config{
 		FirstSeed: command.FirstSeed, SeedCount: int(command.Seeds), WorkerCount: runtime.GOMAXPROCS(0), MaxFailureCount: int(command.MaxFailures), Kinds: command.Problems, Options: options,
-		ReportTrial: func(failure *campaign.Failure) {
+		ReportTrial: func(verdict *campaign.Verdict, failure *campaign.Failure) {
+			if verdict.WasExtended {
+				extendedCount++
+			}
 			if trialCount++; failure != nil {
 				failureCount++
 				fmt.Print(failure)
@@ -60,7 +63,8 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 			}
 		},
 	})
-	fmt.Printf("%d trials passed and %d failed in %v on %d cores\n", trialCount-failureCount, failureCount, time.Since(start).Round(time.Second), runtime.GOMAXPROCS(0))
+	fmt.Printf("%d trials passed and %d failed in %v on %d cores; %d needed more than 10 s to return to full quality\n",
+		trialCount-failureCount, failureCount, time.Since(start).Round(time.Second), runtime.GOMAXPROCS(0), extendedCount)
 	if err == nil && failureCount > 0 {
 		return fmt.Errorf("%d trials failed, expected 0", failureCount)
 	}

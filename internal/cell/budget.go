@@ -2,6 +2,7 @@ package cell
 
 import (
 	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/stripe"
 )
 
@@ -83,6 +84,9 @@ func (cell *Cell) getForecastAllowance() float64 {
 }
 
 func (cell *Cell) buildSummary() []byte {
-	isLimited := cell.tracker.HasLimitedMembers() || cell.viewers.levelCounts[stripe.FullLevel] < len(cell.viewers.list)
-	return cell.budget.BuildSummary(cell.now, cell.tracker.GetServerLoad()+cell.getViewerLoad(stripe.FullLevel), isLimited)
+	return cell.budget.BuildSummary(cell.now, rescue.Demand{
+		PlannedLoad: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel),
+		PictureLoad: cell.tracker.GetPictureLoad() + float64(len(cell.viewers.list))*cell.getViewerCost(stripe.PictureLevel),
+		IsLimited:   cell.tracker.HasLimitedMembers() || cell.viewers.levelCounts[stripe.FullLevel] < len(cell.viewers.list),
+	})
 }

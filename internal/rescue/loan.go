@@ -22,15 +22,36 @@ const (
 	// own allowance. No load satisfies both.
 	loadHeadroom   = 2.2
 	borrowingShare = 0.5
+	// A cell's need is urgent if audio and the last picture alone take urgentShare of its own allowance. For
+	// such a borrower, a lender keeps only urgentHeadroom times its load, which it can just sustain.
+	urgentShare    = 0.7
+	urgentHeadroom = 1.35
 	// maxBorrowerCount lets the set of borrowers fit one word. A region with more cells is far above its floor.
 	maxBorrowerCount = 64
 )
+
+// need tells what a loan would pay for.
+type need uint8
+
+const (
+	noNeed need = iota
+	videoNeed
+	pictureNeed
+)
+
+// Demand is a cell's planned egress in bytes per second.
+type Demand struct {
+	// PictureLoad is what audio and the active speaker's thumbnail for all would take, planned or not.
+	PlannedLoad, PictureLoad float64
+	// IsLimited tells that some attendee lacks video that more egress could give it.
+	IsLimited bool
+}
 
 // sibling is what another cell of the region last published. Rates are in bytes per second.
 type sibling struct {
 	// surplus is by how much the sibling's cap exceeds its floor, and loan what it lends to this cell.
 	surplus, loan float64
-	needsLoan     bool
+	need          need
 	expiry        clock.Instant
 }
 
@@ -72,26 +93,37 @@ func (budget *Budget) getLoanBalance(now clock.Instant) (balance float64) {
 }
 
 // BuildSummary returns the message for the other cells, and lends them the part of the floor that this
-// cell does not need. plannedLoad is in bytes per second, and isLimited tells that some attendee lacks
-// video that more egress could give it.
-func (budget *Budget) BuildSummary(now clock.Instant, plannedLoad float64, isLimited bool) []byte {
+// cell needs less than they do.
+func (budget *Budget) BuildSummary(now clock.Instant, demand Demand) []byte {
 	budget.offers = slices.DeleteFunc(budget.offers, func(offered offer) bool { return now >= offered.expiry })
-	var offered offer
-	if !isLimited {
-		offered = budget.lendRate(now, min(budget.ownRate-loadHeadroom*plannedLoad, maxLentShare*budget.getFloor(0)))
+	ownNeed, offered := noNeed, offer{}
+	switch {
+	case demand.PictureLoad > urgentShare*budget.ownRate:
+		ownNeed = pictureNeed
+	case demand.IsLimited || demand.PlannedLoad > borrowingShare*budget.ownRate:
+		ownNeed = videoNeed
 	}
-	summary := binenc.AppendBool(binary.AppendVarint(nil, int64(budget.surplus)), isLimited || plannedLoad > borrowingShare*budget.ownRate)
+	if askers := budget.findAskers(now, pictureNeed); askers != nil && ownNeed < pictureNeed {
+		offered = budget.lendRate(now, askers, urgentHeadroom*demand.PlannedLoad)
+	} else if ownNeed == noNeed {
+		offered = budget.lendRate(now, budget.findAskers(now, videoNeed), loadHeadroom*demand.PlannedLoad)
+	}
+	summary := append(binary.AppendVarint(nil, int64(budget.surplus)), byte(ownNeed))
 	return binary.AppendUvarint(binary.AppendUvarint(summary, uint64(offered.rate)), offered.borrowers)
 }
 
-// lendRate splits spare among the siblings that ask. One whose part is still lent to another has to wait.
-func (budget *Budget) lendRate(now clock.Instant, spare float64) offer {
-	var askers []int
+func (budget *Budget) findAskers(now clock.Instant, asked need) (indexes []int) {
 	for index, other := range budget.siblings[:min(len(budget.siblings), maxBorrowerCount)] {
-		if other.needsLoan && now < other.expiry {
-			askers = append(askers, index)
+		if other.need == asked && now < other.expiry {
+			indexes = append(indexes, index)
 		}
 	}
+	return indexes
+}
+
+// lendRate splits what exceeds keptRate among askers. One whose part is still lent to another has to wait.
+func (budget *Budget) lendRate(now clock.Instant, askers []int, keptRate float64) offer {
+	spare := min(budget.ownRate-keptRate, maxLentShare*budget.getFloor(0))
 	if askers == nil || spare <= 0 {
 		return offer{}
 	}
@@ -110,7 +142,7 @@ func (budget *Budget) lendRate(now clock.Instant, spare float64) offer {
 // HandleSummary takes the result of BuildSummary of the cell at index. It ignores a malformed one.
 func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte) {
 	reader := binenc.NewReader(summary)
-	received := sibling{surplus: float64(reader.ReadVarint()), needsLoan: reader.ReadBool(), loan: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
+	received := sibling{surplus: float64(reader.ReadVarint()), need: need(reader.ReadUint8()), loan: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
 	if borrowers := reader.ReadUvarint(); borrowers>>budget.cellIndex&1 == 0 {
 		received.loan = 0
 	}

@@ -15,12 +15,18 @@ const (
 	usableFloor = 0.9 * 16_000_000 / 8
 )
 
+var (
+	idle    = rescue.Demand{}
+	limited = rescue.Demand{PlannedLoad: usableFloor / 10, IsLimited: true}
+	urgent  = rescue.Demand{PlannedLoad: usableFloor / 4, PictureLoad: usableFloor / 2, IsLimited: true}
+)
+
 // lendingRegion is cells that exchange summaries every 400 ms.
 type lendingRegion struct {
-	now       clock.Instant
-	budgets   [loanCellCount]*rescue.Budget
-	isLimited [loanCellCount]bool
-	inFlight  map[clock.Instant][]func()
+	now      clock.Instant
+	budgets  [loanCellCount]*rescue.Budget
+	demands  [loanCellCount]rescue.Demand
+	inFlight map[clock.Instant][]func()
 }
 
 func newLendingRegion() *lendingRegion {
@@ -43,7 +49,7 @@ func (region *lendingRegion) runSlot(drawDelay func() time.Duration) (totalRate 
 	}
 	for index, budget := range region.budgets {
 		if budget.SetDelivery(region.now, 0, 0); int(region.now/clock.Instant(rescue.SlotDuration))%4 == index {
-			summary := budget.BuildSummary(region.now, 0, region.isLimited[index])
+			summary := budget.BuildSummary(region.now, region.demands[index])
 			for receiver := range region.budgets {
 				arrival := region.now.Add(drawDelay())
 				region.inFlight[arrival] = append(region.inFlight[arrival], func() { region.budgets[receiver].HandleSummary(region.now, index, summary) })
@@ -57,20 +63,21 @@ func (region *lendingRegion) runSlot(drawDelay func() time.Duration) (totalRate 
 func TestIdleCellsLendTheirFloorAndReclaimIt(t *testing.T) {
 	region := newLendingRegion()
 	for _, phase := range []struct {
-		isLimited      [loanCellCount]bool
+		demands        [loanCellCount]rescue.Demand
 		expectedShares [loanCellCount]float64
 	}{
-		{[...]bool{true, false, false}, [...]float64{0.8, 0.1, 0.1}},
-		{[...]bool{true, true, false}, [...]float64{0.45, 0.45, 0.1}},
-		{[...]bool{false, false, false}, [...]float64{1.0 / 3, 1.0 / 3, 1.0 / 3}},
+		{[...]rescue.Demand{limited, idle, idle}, [...]float64{0.8, 0.1, 0.1}},
+		{[...]rescue.Demand{limited, limited, idle}, [...]float64{0.45, 0.45, 0.1}},
+		{[...]rescue.Demand{urgent, limited, idle}, [...]float64{0.765, 0.135, 0.1}},
+		{[...]rescue.Demand{idle, idle, idle}, [...]float64{1.0 / 3, 1.0 / 3, 1.0 / 3}},
 	} {
-		region.isLimited = phase.isLimited
+		region.demands = phase.demands
 		for range 50 {
 			region.runSlot(func() time.Duration { return rescue.SlotDuration })
 		}
 		for index, budget := range region.budgets {
 			if share := budget.GetRate() / usableFloor; share < phase.expectedShares[index]-0.001 || share > phase.expectedShares[index]+0.001 {
-				t.Errorf("with limited cells %v, cell %d has %.3f of the floor, expected %.3f", phase.isLimited, index, share, phase.expectedShares[index])
+				t.Errorf("with the demands %v, cell %d has %.3f of the floor, expected %.3f", phase.demands, index, share, phase.expectedShares[index])
 			}
 		}
 	}
@@ -83,7 +90,7 @@ func TestLoansNeverExceedTheFloor(t *testing.T) {
 		case 0:
 			region.restartCell(index)
 		case 1, 2, 3:
-			region.isLimited[index] = !region.isLimited[index]
+			region.demands[index] = [...]rescue.Demand{idle, limited, urgent}[random.IntN(3)]
 		}
 		if totalRate := region.runSlot(func() time.Duration { return time.Duration(random.IntN(4)) * rescue.SlotDuration }); totalRate > usableFloor+1 {
 			t.Fatalf("the cells fill at %.0f bytes/s in slot %d, expected at most %.0f", totalRate, slot, usableFloor)

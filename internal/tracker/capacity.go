@@ -61,6 +61,12 @@ func (tracker *Tracker) HasLimitedMembers() bool {
 	return tracker.limitedCounts != [len(tracker.limitedCounts)][stripe.LevelCount]int{}
 }
 
+// GetPictureLoad returns the egress in bytes per second if every member that takes its audio from the
+// server also took the active speaker's thumbnail from it.
+func (tracker *Tracker) GetPictureLoad() float64 {
+	return float64(len(tracker.trees[stripe.Base].root.children) * tracker.GetCost(tracker.layout.GetLevelStripes(stripe.PictureLevel)))
+}
+
 // GetCost returns the planned wire rate of one copy of stripes in bytes per second.
 func (tracker *Tracker) GetCost(stripes stripe.Mask) int {
 	total := 0

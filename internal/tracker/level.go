@@ -97,13 +97,16 @@ func (tracker *Tracker) abandonNode(own *node) {
 	if tracker.now >= member.promotionTime {
 		member.promotionTime, member.promotionHold = tracker.now.Add(member.promotionHold), min(3*member.promotionHold, maxPromotionHold)
 	}
+	member.demotionTime = tracker.now
 	tracker.setLevel(member, own.tree.class-1)
 }
 
 // promoteMember raises the member's level if every added stripe finds a supplier.
 func (tracker *Tracker) promoteMember(member *Member) {
 	level := min(member.maxLevel, tracker.getLevelCeiling(member))
-	if level <= member.level || tracker.now < member.promotionTime {
+	// The growing hold prevents changes of quality. It must not keep a member without any picture.
+	needsPicture := member.level == stripe.AudioLevel && tracker.now.Sub(member.demotionTime) >= minPromotionHold
+	if level <= member.level || tracker.now < member.promotionTime && !needsPicture {
 		return
 	}
 	if member.level == stripe.AudioLevel {

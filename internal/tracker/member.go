@@ -60,6 +60,7 @@ type Member struct {
 	serverStripes stripe.Mask
 	promotionTime clock.Instant
 	promotionHold time.Duration
+	demotionTime  clock.Instant
 	reputation    reputation
 	// neighbors are the members that it pulls from under the per-chunk scheduler.
 	neighbors []*Member

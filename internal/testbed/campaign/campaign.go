@@ -24,7 +24,7 @@ type Config struct {
 	// Options supplies the relay's settings.
 	Options simulator.Options
 	// ReportTrial is called after each trial, by one goroutine at a time. failure is nil if it passed.
-	ReportTrial func(failure *Failure)
+	ReportTrial func(verdict *Verdict, failure *Failure)
 }
 
 // Failure is a failed trial, reduced to faults that are each needed for its first problem.
@@ -48,23 +48,24 @@ func (failure *Failure) String() string {
 	return fmt.Sprintf("seed %d failed:\n%v%v  replay: %s", failure.Trial.Meeting.Seed, failure.Verdict, failure.Trial, failure.GetReplayCommand())
 }
 
-// runSeed runs the trial of seed and returns nil if it passes.
-func (config *Config) runSeed(ctx context.Context, seed uint64) (*Failure, error) {
+// runSeed runs the trial of seed. The failure is nil if it passes.
+func (config *Config) runSeed(ctx context.Context, seed uint64) (*Verdict, *Failure, error) {
 	trial, err := DrawTrial(seed)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	failure := &Failure{Trial: trial, Verdict: trial.Run(ctx, config.Options)}
+	verdict := trial.Run(ctx, config.Options)
+	failure := &Failure{Trial: trial, Verdict: verdict}
 	first := slices.IndexFunc(failure.Verdict.Problems, func(problem Problem) bool {
 		return len(config.Kinds) == 0 || slices.Contains(config.Kinds, problem.Kind)
 	})
 	if first < 0 || ctx.Err() != nil {
-		return nil, ctx.Err()
+		return verdict, nil, ctx.Err()
 	}
 	for index := range trial.Faults {
 		failure.FaultIndexes = append(failure.FaultIndexes, index)
 	}
-	return failure, failure.reduceFaults(ctx, config.Options, failure.Verdict.Problems[first].Kind)
+	return verdict, failure, failure.reduceFaults(ctx, config.Options, failure.Verdict.Problems[first].Kind)
 }
 
 // reduceFaults removes groups of faults, of halving size, for as long as a problem of kind remains.
@@ -107,13 +108,13 @@ func Run(ctx context.Context, config Config) error {
 				if offset >= int64(config.SeedCount) {
 					return
 				}
-				var failure *Failure
-				if failure, errs[worker] = config.runSeed(ctx, config.FirstSeed+uint64(offset)); errs[worker] != nil {
+				verdict, failure, err := config.runSeed(ctx, config.FirstSeed+uint64(offset))
+				if errs[worker] = err; err != nil {
 					return
 				}
 				failureCount.Add(selectIf[int64](failure != nil, 1))
 				reportLock.Lock()
-				config.ReportTrial(failure)
+				config.ReportTrial(verdict, failure)
 				reportLock.Unlock()
 			}
 		})

@@ -23,7 +23,7 @@ func getDefaultOptions() simulator.Options {
 func runCampaign(t *testing.T, config campaign.Config) (failures []*campaign.Failure) {
 	t.Helper()
 	trialCount := 0
-	config.WorkerCount, config.ReportTrial = runtime.GOMAXPROCS(0), func(failure *campaign.Failure) {
+	config.WorkerCount, config.ReportTrial = runtime.GOMAXPROCS(0), func(_ *campaign.Verdict, failure *campaign.Failure) {
 		if trialCount++; failure != nil {
 			failures = append(failures, failure)
 		}
@@ -108,6 +108,31 @@ func TestPauseDuringFirstClockSamplesPlaysNoLateAudio(t *testing.T) {
 				trial.Faults = []campaign.Fault{{Kind: campaign.PowerLoss, Start: 3 * time.Second, End: restart}, {Kind: campaign.Pause, Start: restart + delay, End: restart + delay + pause}}
 				runTrial(t, trial, getDefaultOptions())
 			}
+		})
+	}
+}
+
+func TestTrialsThatFoundBugs(t *testing.T) {
+	testCases := []struct {
+		bug          string
+		seed         uint64
+		faultIndexes []int
+	}{
+		{"a superseded program drained its spool at the lowest rate", 1667, []int{0, 3, 4}},
+		{"an uplink queue made a speaker's capture times too late", 369, []int{2, 16}},
+		{"idle cells kept their floor while attendees had no picture", 1164, []int{9, 13, 15, 17, 29}},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.bug, func(t *testing.T) {
+			t.Parallel()
+			trial, err := campaign.DrawTrial(testCase.seed)
+			if err == nil {
+				trial, err = trial.SelectFaults(testCase.faultIndexes)
+			}
+			if err != nil {
+				t.Fatal(err)
+			}
+			runTrial(t, trial, getDefaultOptions())
 		})
 	}
 }

@@ -61,10 +61,13 @@ func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 	return meeting
 }
 
-// BuildPlan returns the plan of the meeting, in which all attendees start within 3 s.
+// BuildPlan returns the plan of the meeting, in which all attendees start within 3 s. Meetings that differ
+// only in a Warmup of at most faultTime + qualityRecoveryTime have the same turns.
 func (meeting *Meeting) BuildPlan() (*plan.Plan, error) {
 	var text bytes.Buffer
-	if err := meetingTemplate.Execute(&text, meeting); err != nil {
+	longest := *meeting
+	longest.Warmup = max(meeting.Warmup, faultTime+qualityRecoveryTime)
+	if err := meetingTemplate.Execute(&text, longest); err != nil {
 		return nil, fmt.Errorf("render campaign scenario: %w", err)
 	}
 	source, err := scenario.Parse("campaign.yaml", text.Bytes())
@@ -76,6 +79,7 @@ func (meeting *Meeting) BuildPlan() (*plan.Plan, error) {
 		attendee := &run.Attendees[index]
 		attendee.Start = time.Duration(float64(attendee.Start) / float64(source.Warmup/2) * float64(arrivalTime))
 	}
+	source.Warmup, run.End = meeting.Warmup, meeting.Warmup+meeting.Duration
 	return run, nil
 }
 

@@ -21,6 +21,10 @@ import (
 
 const faultTime, recoveryTime, livenessTime = 16 * time.Second, 10 * time.Second, 6 * time.Second
 
+// qualityRecoveryTime is the recovery time for full quality. An attendee whose video has failed stays at
+// a lower quality on purpose, for 30 s or, the second time, 60 s, and may have two levels to climb.
+const qualityRecoveryTime = 100 * time.Second
+
 // The least shares on time after the recovery. The links still lose packets, and one lost video frame
 // can cost the 2 s until the next key frame, so these show that nothing is stuck; they are not targets.
 const (
@@ -56,6 +60,8 @@ type Verdict struct {
 	// Result is nil if the simulation did not finish.
 	Result   *checker.Result
 	Problems []Problem
+	// WasExtended tells that full quality had not returned after recoveryTime.
+	WasExtended bool
 }
 
 func (verdict *Verdict) addProblem(kind, format string, arguments ...any) {
@@ -92,7 +98,9 @@ func (trial *Trial) String() string {
 	meeting := &trial.Meeting
 	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s, one primary %t\n  turns:", meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate, meeting.UsesOnePrimary)
 	for _, turn := range trial.Plan.Turns {
-		fmt.Fprintf(&text, " %.1f s speaker-%d,", turn.Start.Seconds(), turn.Speaker)
+		if turn.Start < trial.Plan.End {
+			fmt.Fprintf(&text, " %.1f s speaker-%d,", turn.Start.Seconds(), turn.Speaker)
+		}
 	}
 	fmt.Fprintf(&text, " measured from %v\n", meeting.Warmup)
 	for _, fault := range trial.Faults {
@@ -101,8 +109,29 @@ func (trial *Trial) String() string {
 	return text.String()
 }
 
-// Run simulates the trial on one core. options supplies the settings, the logger and further faults.
+// Run simulates the trial on one core. options supplies the settings, the logger and further faults. If
+// only main video or thumbnails have not recovered, it repeats the run with qualityRecoveryTime.
 func (trial *Trial) Run(ctx context.Context, options simulator.Options) *Verdict {
+	verdict := trial.simulateMeeting(ctx, options)
+	isNotAboutQuality := func(problem Problem) bool {
+		return problem.Kind != "liveness_main" && problem.Kind != "liveness_thumbnails"
+	}
+	if len(verdict.Problems) == 0 || slices.ContainsFunc(verdict.Problems, isNotAboutQuality) || trial.Meeting.Warmup != faultTime+recoveryTime {
+		return verdict
+	}
+	extended := *trial
+	extended.Meeting.Warmup = faultTime + qualityRecoveryTime
+	var err error
+	if extended.Plan, err = extended.Meeting.BuildPlan(); err != nil {
+		verdict.addProblem("error", "%v", err)
+		return verdict
+	}
+	verdict = extended.simulateMeeting(ctx, options)
+	verdict.WasExtended = true
+	return verdict
+}
+
+func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Options) *Verdict {
 	options.Plan, options.WorkerCount, options.Faults = trial.Plan, 1, slices.Clone(options.Faults)
 	options.EditDeployment = func(servers *deployment.Deployment) {
 		for index := range servers.Regions {

@@ -28,3 +28,21 @@ Audio arrives, and main video does not: nearly everyone falls back to the thumbn
 
 `bench run` of `all-hands` on one 32-vCPU machine that was busy with other work was invalid, with a lag
 of 87 ms at p99. It had no violation, 89% of its audio and 2.9% of its main video on time.
+
+## Against pull-ahead
+
+`all-hands` at `--scale 0.01` with a 30 s warmup and 80 s measured, on three new seeds. For each seed,
+the baseline and build 0608bb0 ran one after the other on the same four machines; the order was reversed
+for seed 101.
+
+| Seed | Build | Lag p99 | Egress | Audio | Main | Thumbnails | Audio arrival p99 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 100 | baseline | 4 ms | 32.8% | 99.993% | 8.2% | 50.8% | 380 ms |
+| 100 | pull-ahead | 2 ms | 11.6% | 100% | 96.9% | 99.8% | 291 ms |
+| 101 | baseline | 3 ms | 29.4% | 99.992% | 7.3% | 60.6% | 374 ms |
+| 101 | pull-ahead | 2 ms | 10.6% | 100% | 95.5% | 98.4% | 295 ms |
+| 102 | baseline | 16 ms, invalid | 30.2% | 98.72% | 11.1% | 51.9% | 507 ms |
+| 102 | pull-ahead | 174 ms, invalid | 30.3% | 95.75% | 10.7% | 44.8% | 575 ms |
+
+No run had a violation. Both runs of seed 102 were late and say nothing about the designs; the servers'
+machine of that group was among the busiest, at 83% CPU.

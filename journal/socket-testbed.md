@@ -67,3 +67,28 @@ disks, so these reports are marked invalid and their egress figures are incomple
 | The same, in a build whose `DiskSync` skips `fsync` | 16,059 | until the end |
 
 The last row is the control: the check can fail.
+
+## The climb to 40,000
+
+All machines had 8 vCPUs. The plan was 230 machines with 4; at 2.5 to 3 cores for 170 to 200 attendees,
+plus more than one for the network's tunnel, those would not have been valid, and we did not try them.
+
+| Attempt | Result |
+| --- | --- |
+| 2,000 on 15 machines; 10,000 on 78 | Valid, no violation. In the second, three machines stalled together for 2 s, which caused its 4.5 s audio gap. |
+| 40,000 on 256, started 114 s late by mistake | Everyone joined at once. North America's proxy loops were late for over 90% of stages. Stopped. |
+| 40,000 on 256, 18 servers | The proxy loops fell behind at about 35,000 packets/s, or 1,500 attendees per server. Half of a loop's time was `sendmmsg`. Stopped. |
+| North America alone on 96, with bundling | On time up to 80,000 packets/s, all 13,000 attendees present. At 41 s the loops fell up to 4 s behind, attendees dialed every cell, the workers reached their limit of 20,000 descriptors, and the speakers could not reconnect. |
+| 40,000 on 256, with bundling and 27 servers | Valid by a small margin (lag 9 ms), no violation, egress 7.10%, audio 99.988%, main 99.75%. |
+
+Bundling means that a dedicated server's worker exchanges all client packets over one TCP connection per
+worker, each packet waiting up to 10 ms but leaving 2 ms before it is due. A second goroutine makes the
+loop's `sendmmsg` calls, and the tunnel's MTU went from 1,500 to 60,000. The three changes were measured
+only together.
+
+We do not know what tipped the fourth attempt over at 41 s. Egress had doubled in the 4 s before, to
+345 MB/s. Nor do we know whether a real server would recover from such a flood: the testbed failed first.
+
+Two observations about the relay came from these runs. During the first 15 s of the warmup at full size,
+only half to three quarters of the owed audio was on time. And at `--scale 0.01`, `unreliable-peers`
+exceeded the egress cap in 11 windows of a valid run (build 0608bb0), while greedy attendees were active.

@@ -75,7 +75,7 @@ plus more than one for the network's tunnel, those would not have been valid, an
 
 | Attempt | Result |
 | --- | --- |
-| 2,000 on 15 machines; 10,000 on 78 | Valid, no violation. In the second, three machines stalled together for 2 s, which caused its 4.5 s audio gap. |
+| 2,000 on 15 machines; 10,000 on 78 | Valid, no violation. In the second, three machines stalled together for 2 s, during the worst seconds of the run; the longest gap was 4.5 s. |
 | 40,000 on 256, started 114 s late by mistake | Everyone joined at once. North America's proxy loops were late for over 90% of stages. Stopped. |
 | 40,000 on 256, 18 servers | The proxy loops fell behind at about 35,000 packets/s, or 1,500 attendees per server. Half of a loop's time was `sendmmsg`. Stopped. |
 | North America alone on 96, with bundling | On time up to 80,000 packets/s, all 13,000 attendees present. At 41 s the loops fell up to 4 s behind, attendees dialed every cell, the workers reached their limit of 20,000 descriptors, and the speakers could not reconnect. |

@@ -107,6 +107,24 @@ func TestCommentedDefaultsEqualBuiltInDefaults(t *testing.T) {
 	checkEqual(t, "minimal server configuration", fmt.Sprint(minimal.Server), fmt.Sprint(written.Server))
 }
 
+func TestManualListsEverySettingWithItsDefault(t *testing.T) {
+	encoded, err := newCluster(t).Deployment.Encode()
+	testutil.CheckNoError(t, err)
+	_, defaults, _ := strings.Cut(string(encoded), "\n#settings:\n")
+	manual, section := readText(t, "../../docs/configuration.md"), ""
+	for line := range strings.SplitSeq(strings.TrimSpace(defaults), "\n") {
+		name, value, _ := strings.Cut(strings.TrimLeft(line, "# "), ":")
+		if value == "" {
+			section = name
+		} else if row := fmt.Sprintf("| `%s.%s` |%s |", section, name, value); !strings.Contains(manual, row) {
+			t.Errorf("docs/configuration.md has no row that starts with %q", row)
+		}
+	}
+	if section == "" {
+		t.Errorf("commented settings are %q, expected sections", defaults)
+	}
+}
+
 func TestListenAddressesFollowTheAdvertisedOnes(t *testing.T) {
 	directory := writeCluster(t, newCluster(t))
 	for name, expected := range map[string]string{

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -40,6 +41,7 @@ type Host struct {
 	disk         *Disk
 	environment  node.Environment
 	localAddress localAddressCache
+	streamMutex  sync.Mutex
 }
 
 // OpenHost binds the socket and opens the data directory.
@@ -53,7 +55,7 @@ func OpenHost(config HostConfig) (*Host, error) {
 		host.Socket.Flush()
 		host.Streams.Flush()
 	})
-	host.Streams = NewStreams(StreamConfig{HandlePackets: host.HandlePackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, Logger: config.Logger})
+	host.Streams = NewStreams(StreamConfig{HandlePackets: host.handleStreamPackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, Logger: config.Logger})
 	host.environment = NewEnvironment(host, host.Loop, config.Logger)
 	if config.DataDirectory != "" {
 		if host.disk, err = OpenDisk(config.DataDirectory, host.Loop); err != nil {
@@ -63,6 +65,14 @@ func OpenHost(config HostConfig) (*Host, error) {
 		host.environment.Disk = host.disk
 	}
 	return host, nil
+}
+
+// handleStreamPackets lets one connection at a time wait for the machine. Otherwise the UDP socket, the
+// timer and the mailbox would each queue behind thousands of connections.
+func (host *Host) handleStreamPackets(packets []Packet) {
+	host.streamMutex.Lock()
+	defer host.streamMutex.Unlock()
+	host.HandlePackets(packets)
 }
 
 // NewEnvironment returns an environment without a disk that uses the standard cryptography, the

@@ -1,0 +1,52 @@
+# The fault campaign
+
+## Design
+
+The campaign needs thousands of runs, so a trial is small: about 20 attendees for 35 simulated seconds, which
+costs about one second of one core. Independent random faults rarely meet, so half of them start within 500 ms of
+another one's start or end, in the same region. A failure is reduced by removing groups of faults of halving size.
+Most reduce to fewer than five, which made the causes below quick to find.
+
+Two planted bugs shaped the trial. Ignoring the budget is invisible while the floor covers everyone, so one
+meeting in ten puts 24 attendees, most behind proxies, in one region. Acknowledging before fsync is invisible
+unless the holders lose power together, so every trial ends with all servers losing power.
+
+Planted bugs are compiler overlays, not switches in the product. The first failing seeds were 1 to 4 for five of
+them, 16 for the budget and 19 for verification.
+
+## What it found in the relay
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Thousands of audio chunks played at 570 to 585 ms | A speaker's first clock samples crossed a standing uplink queue, so its capture times were too late by half of it. | An uncertain offset errs early. |
+| Audio played at 620 ms | A server paused just after its restart. Its first heartbeats from other regions waited in the socket, and looked like a longer path. | Round trips that span a pause are no samples, and the handshake also bounds the path. |
+| A superseded program never saved its last chunks | Resends yield to live media while the loss estimate is high, and without live media it never fell. | It counts only while video flows. |
+| A third of main video for six attendees, with no fault | Nominal stripe rates and a fixed split of the floor. | See [floor-lending.md](floor-lending.md). |
+| Attendees with no picture | Sibling cells kept their floor for main video. | Urgent loans. |
+| A timer left in the past | The tick moved the region clock after the manifest timer had been served. | Reordered. |
+
+For the attendees with no picture, the first guess was the tracker's growing promotion hold. Shortening it for
+members without a picture changed nothing in that trial: the cell simply had no budget. The change stayed, since
+the hold can reach 2 minutes.
+
+Before attendees existed, 3,300 seeds with only speakers and servers found no violation. Every late chunk needed
+an attendee to become visible.
+
+## What it found in the checker
+
+All were false reports of `rescue_priority`. The rule speaks of audio that a server "holds and could deliver",
+and the checker sees only packets.
+
+- A TCP attendee that hears nothing fills its window, so the server's answers never reach the link.
+- A refused video lease has no chunk key, like refused audio.
+- A duplicated request counted as a first one when the original's answer was the first evidence of holding.
+- A server that restarted within 30 ms, or changed its timeline, no longer held what it had sent. Guessing
+  restarts from gaps in the manifest series missed these; the simulator now reports them.
+
+## A rule that was wrong
+
+Main video and thumbnails were first required 10 s after the last fault. That contradicts the attendee's deliberate
+30 s hold after failed video, which exists to limit quality changes. Lowering the 60% limit would have hidden stuck
+attendees, and waiting 100 s in every trial would triple the cost. A trial that fails only those two checks runs on
+to 100 s and must then pass all of them. About 3 trials in 1,000 do so. Audio, the picture and saving are still due
+after 10 s.

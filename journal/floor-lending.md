@@ -24,7 +24,9 @@ missed the offer that halved its loan while a second one took the other half. Lo
 Later the campaign found a cell with 21 attendees, two of them without any picture, whose siblings kept their
 floor for the main video of three. A cell that cannot pay for audio and the last picture now asks urgently, and a
 lender then keeps 1.35 instead of 2.2 times its load. The urgency depends on the number of server-fed attendees,
-not on who lacks a picture, because a loan would end that and be withdrawn.
+not on who lacks a picture, because a loan would end that and be withdrawn. At first a lender kept only 1.35 times
+what it already sent, which left its own attendees without a picture in 4 of 1,600 trials. It now also keeps
+what their pictures need.
 
 Changing each cell's floor itself was considered first. The split of the cap above the floor is computed from
 the floors, so every unheard sibling would have needed a worst case. A loan on top of the unchanged split keeps

@@ -84,8 +84,9 @@ func (cell *Cell) getForecastAllowance() float64 {
 }
 
 func (cell *Cell) buildSummary() []byte {
+	missingPictureLoad := cell.tracker.GetLevelCount(stripe.AudioLevel) * cell.tracker.GetCost(stripe.GetMask(stripe.Fallback))
 	return cell.budget.BuildSummary(cell.now, rescue.Demand{
-		PlannedLoad: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel),
+		PlannedLoad: cell.tracker.GetServerLoad() + float64(missingPictureLoad) + cell.getViewerLoad(stripe.FullLevel),
 		PictureLoad: cell.tracker.GetPictureLoad() + float64(len(cell.viewers.list))*cell.getViewerCost(stripe.PictureLevel),
 		IsLimited:   cell.tracker.HasLimitedMembers() || cell.viewers.levelCounts[stripe.FullLevel] < len(cell.viewers.list),
 	})

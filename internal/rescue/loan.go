@@ -41,6 +41,7 @@ const (
 
 // Demand is a cell's planned egress in bytes per second.
 type Demand struct {
+	// PlannedLoad includes the pictures that attendees still wait for.
 	// PictureLoad is what audio and the active speaker's thumbnail for all would take, planned or not.
 	PlannedLoad, PictureLoad float64
 	// IsLimited tells that some attendee lacks video that more egress could give it.
@@ -104,7 +105,7 @@ func (budget *Budget) BuildSummary(now clock.Instant, demand Demand) []byte {
 		ownNeed = videoNeed
 	}
 	if askers := budget.findAskers(now, pictureNeed); askers != nil && ownNeed < pictureNeed {
-		offered = budget.lendRate(now, askers, urgentHeadroom*demand.PlannedLoad)
+		offered = budget.lendRate(now, askers, urgentHeadroom*max(demand.PlannedLoad, demand.PictureLoad))
 	} else if ownNeed == noNeed {
 		offered = budget.lendRate(now, budget.findAskers(now, videoNeed), loadHeadroom*demand.PlannedLoad)
 	}

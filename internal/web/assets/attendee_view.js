@@ -55,7 +55,7 @@ export class AttendeeView {
   close() {
     clearInterval(this.#timer);
     for (const tile of this.#tiles) tile.show("", false, false);
-    for (const id of ["controls", "start-sound", "notice", "phase"]) setVisible(id, false);
+    for (const id of ["footer", "start-sound", "notice", "phase"]) setVisible(id, false);
   }
 
   #bindControls() {
@@ -78,6 +78,7 @@ export class AttendeeView {
     const phase = this.meeting?.phase;
     const hasSpeaker = this.#renderTiles(phase === "live");
     setText("banner", this.meeting?.banner ?? "");
+    setVisible("footer", phase !== "ended");
     if (phase === "ended") {
       setPill("phase", "Ended", "neutral");
       showSlate("The meeting has ended", "Thank you for attending. You can close this page.");

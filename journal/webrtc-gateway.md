@@ -89,5 +89,6 @@ with ten attendees gives three to four hops.
 
 `BenchmarkViewers` gives 183 to 235 Mbit/s of payload per core (three runs on a shared machine). The
 send system call is about 8.5 µs a packet and under half of the writers' time; the rest is spread over
-pion's layers, SRTP and allocation. Sharing one packetization among viewers, and GSO for the packets of
-one frame, are the next steps; neither is built.
+pion's layers, SRTP and allocation. Those runs had every viewer write to the socket itself. Batches with
+GSO brought the whole server to about 330 Mbit/s per core ([sockets driver](sockets-driver.md)). Sharing one
+packetization among viewers is not built.

@@ -110,14 +110,14 @@ func TestCommandsExitWithTheCauseOfARefusal(t *testing.T) {
 	meeting, cluster := writeLoopbackMeeting(t, 2)
 	startServers(t, meeting, cluster)
 	badPath := filepath.Join(t.TempDir(), "bad.yaml")
-	testutil.CheckNoError(t, os.WriteFile(badPath, []byte("version: 1\nnmae: lab-1\n"), 0o600))
+	testutil.CheckNoError(t, os.WriteFile(badPath, []byte("version: 1\nhost: lab-1\n"), 0o600))
 	link := issueLink(t, meeting.directory, "attendee", "a")
 	expiredToken, err := auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, auth.Claims{Meeting: "q1", Subject: "b", Role: auth.Attendee, Expiry: time.Now().Add(-time.Hour)})
 	testutil.CheckNoError(t, err)
 	expiredLink := config.FormatLink(cluster.Agent.Servers[0], expiredToken)
 	serverPath := config.GetServerConfigPath(meeting.directory, "lab-1")
 	for arguments, expected := range map[string]string{
-		"server --config " + badPath:                           `bad.yaml:2: unknown key "nmae"`,
+		"server --config " + badPath:                           `bad.yaml:2: unknown key "host"`,
 		"server --config " + serverPath:                        "address already in use",
 		"server --set playout.delay=9s --config " + serverPath: "playout.delay is 9s",
 		"attendee": "no server is known",

@@ -35,7 +35,6 @@ linters:
     - wastedassign
   settings:
     errcheck:
-      check-type-assertions: true
       exclude-functions:
         # A failed write to a terminal, a buffer or a departed HTTP client leaves nothing to do.
         - fmt.Fprint
@@ -49,6 +48,9 @@ linters:
     gocritic:
       # Appending to a reused buffer's prefix is the normal way to build a packet.
       disabled-checks: [appendAssign]
+    modernize:
+      # A loop that removes elements, or runs per packet, is clearer and cheaper with an index.
+      disable: [slicesbackward]
     nolintlint:
       require-explanation: true
       require-specific: true

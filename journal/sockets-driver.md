@@ -49,7 +49,7 @@ The driver alone (`internal/transport`). Servers in Mbit/s per core, agents in p
 | Raw calls and batches | Leaf | 2.97 (2.92–3.14) | 1.47 (1.42–1.73) |
 | timerfd instead of a runtime timer | Leaf | 1.47 | 0.76 (0.73–0.88) |
 | The same | 25 neighbors | 2.88 (2.56–3.04) | 1.73 (1.65–2.34) |
-| Writing from the machine instead of a goroutine per connection | TLS | 1,056 (1,047–1,082) | 1,923 (1,906–2,054) |
+| Writing from the machine instead of a goroutine per connection | TLS | 948 (885–956) | 1,923 (1,906–2,054) |
 | Frame header in place, without the library's buffer | TLS | 2,073 (1,639–2,275) | 2,553 (2,501–2,554) |
 | The same | TCP | 2,276 (2,137–2,448) | 2,702 (2,572–2,937) |
 

@@ -92,3 +92,10 @@ We do not know what tipped the fourth attempt over at 41 s. Egress had doubled i
 Two observations about the relay came from these runs. During the first 15 s of the warmup at full size,
 only half to three quarters of the owed audio was on time. And at `--scale 0.01`, `unreliable-peers`
 exceeded the egress cap in 11 windows of a valid run (build 0608bb0), while greedy attendees were active.
+One later run of it, on one machine with build 99425e8, had no violation. Five runs that were
+invalid through overload also exceeded the cap, the last of them with that later build.
+
+## Agreement with the simulator
+
+`testdata/small.yaml` at `--scale 4` (build 99425e8, one run each) gave egress of 21.1% and main video of
+60.1% with 3 workers, 20.7% and 59.5% with 1,000 workers, and 22.3% and 60.6% in the simulator.

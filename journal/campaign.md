@@ -23,6 +23,7 @@ them, 16 for the budget and 19 for verification.
 | A superseded program never saved its last chunks | Resends yield to live media while the loss estimate is high, and without live media it never fell. | It counts only while video flows. |
 | A third of main video for six attendees, with no fault | Nominal stripe rates and a fixed split of the floor. | See [floor-lending.md](floor-lending.md). |
 | Attendees with no picture | Sibling cells kept their floor for main video. | Urgent loans. |
+| 600 ms of audio lost, long after the faults | Loss comes in bursts of packets, so on an uplink with three packets a second one burst took every renewal of a server-fed attendee, and then its requests to the backup. | Planned stripes last as long as the membership. |
 | A timer left in the past | The tick moved the region clock after the manifest timer had been served. | Reordered. |
 
 For the attendees with no picture, the first guess was the tracker's growing promotion hold. Shortening it for
@@ -39,7 +40,8 @@ and the checker sees only packets.
 
 - A TCP attendee that hears nothing fills its window, so the server's answers never reach the link.
 - A refused video lease has no chunk key, like refused audio.
-- A duplicated request counted as a first one when the original's answer was the first evidence of holding.
+- A duplicated request counted as a first one when the original's answer was the first evidence of holding,
+  or when its range covered a manifest that was published in between.
 - A server that restarted within 30 ms, or changed its timeline, no longer held what it had sent. Guessing
   restarts from gaps in the manifest series missed these; the simulator now reports them.
 

@@ -44,7 +44,9 @@ func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 	record := cell.storeBatch(batch)
 	cell.subscribers = slices.DeleteFunc(cell.subscribers, func(attendee *client) bool {
 		if now >= attendee.demandExpiry {
-			attendee.granted = 0
+			// One burst of loss on a quiet uplink can take several renewals, so planned stripes last as long
+			// as the membership.
+			attendee.granted &= attendee.getPlannedStripes()
 		}
 		attendee.isSubscriber = attendee.granted != 0
 		if attendee.isSubscriber {

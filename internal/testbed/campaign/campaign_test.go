@@ -121,6 +121,8 @@ func TestTrialsThatFoundBugs(t *testing.T) {
 		{"a superseded program drained its spool at the lowest rate", 1667, []int{0, 3, 4}},
 		{"an uplink queue made a speaker's capture times too late", 369, []int{2, 16}},
 		{"a cell lent what its own attendees needed for a picture", 4753, []int{4, 7, 23}},
+		{"a burst of loss took two renewals, and the server stopped a planned feed", 1769, []int{0, 3, 7}},
+		{"the checker took a duplicated packet for a new request", 590, []int{0, 6, 7, 8, 11, 12}},
 		{"idle cells kept their floor while attendees had no picture", 1164, []int{9, 13, 15, 17, 29}},
 	}
 	for _, testCase := range testCases {

@@ -2,6 +2,7 @@ package checker_test
 
 import (
 	"crypto/ed25519"
+	"encoding/binary"
 	"slices"
 	"testing"
 	"time"
@@ -43,6 +44,8 @@ func encodeMessages(messages ...wire.Message) []byte {
 // sendMessages delivers one packet of 1,000 wire bytes at once.
 func (h *history) sendMessages(from, to checker.Host, messages ...wire.Message) {
 	packet := sealPlaintext(encodeMessages(messages...))
+	h.packetCount++
+	binary.BigEndian.PutUint32(packet[4:], h.packetCount)
 	h.shard.NotePacketSent(from, to, 1000, packet)
 	h.shard.NotePacketArrived(from, to, packet)
 }

@@ -105,14 +105,15 @@ type history struct {
 	plan    *plan.Plan
 	meeting *checker.Meeting
 	// shard has the speakers and the servers.
-	shard    *checker.Shard
-	shards   []*checker.Shard
-	now      time.Duration
-	tasks    map[time.Duration][]func()
-	speakers []*checker.Speaker
-	encoders []*synthetic.Encoder
-	counters map[media.StreamID]uint32
-	viewers  []*viewer
+	shard       *checker.Shard
+	shards      []*checker.Shard
+	now         time.Duration
+	tasks       map[time.Duration][]func()
+	speakers    []*checker.Speaker
+	encoders    []*synthetic.Encoder
+	counters    map[media.StreamID]uint32
+	viewers     []*viewer
+	packetCount uint32
 	// layoutSwitch is when the relay shows speaker 2 instead of speaker 1.
 	layoutSwitch time.Duration
 	// saveFrame is called at each frame's capture.

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	// sessionEvidenceAge is how long after its last message to an attendee a server is known to have a
 	// session with it. Without a session it cannot read a request.
 	sessionEvidenceAge = 3 * time.Second
+	// recentPacketCount covers the requests between a packet and its duplicate.
+	recentPacketCount = 64
 )
 
 // heldAudio is a manifest with audio that a server has sent to some attendee, and so holds.
@@ -47,6 +50,9 @@ type serverState struct {
 	// pending is sorted by Time.
 	pending       []audioRequest
 	lastSendTimes map[int32]time.Duration
+	// recentPackets holds the session headers of the latest packets with requests.
+	recentPackets [recentPacketCount]uint64
+	recentIndex   int
 	// parsed is the decoding of encoded, the manifest sent last.
 	encoded []byte
 	parsed  manifest.Manifest
@@ -138,6 +144,15 @@ func (server *serverState) noteRefusalSent(to Host, refusal wire.Refusal) {
 }
 
 func (server *serverState) noteArrivedPacket(now time.Duration, from Host, packet []byte) {
+	if countRequests(packet) == 0 {
+		return
+	}
+	// The session layer drops a duplicate, which names the same session and packet counter.
+	header := binary.BigEndian.Uint64(packet)
+	if slices.Contains(server.recentPackets[:], header) {
+		return
+	}
+	server.recentPackets[server.recentIndex], server.recentIndex = header, (server.recentIndex+1)%recentPacketCount
 	reader := readPacket(packet)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		if messageType != wire.ManifestRequestType {

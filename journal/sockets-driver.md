@@ -72,10 +72,11 @@ second packet. They now have equal lengths. That change was not measured alone.
 
 The driver reaches 88% of the UDP limit and 35% of the TCP limit. A profile of the TCP path had 63% in the
 kernel at about three times the bare call's cost: caches are cold after 20 ms, and the call wakes a real
-receiver. The whole server, with encryption, reports, ingest and recording, gave 1,335 (1,299–1,400) over
-UDP and 1,157 (1,145–1,161) over TCP at `f3be0ff`. At `957647f`, on a machine whose host was busier, it gave
-1,038 (871–1,174) and 918 (910–1,105). Whether the code or the host caused the drop was not established.
-That is 3.6 to 5.2 times the SFU's published figure, and under half of the roofline. The leaf agent is at its
+receiver. The whole server, with encryption, reports, ingest and recording, gives 1,214 (1,190–1,408) over
+UDP and 1,157 (1,106–1,199) over TCP at `2f0d3b0`; alternating with it, `f3be0ff` gave 1,356 (1,325–1,430)
+and 1,157 (1,132–1,177). A machine whose host was busy gave 1,038 (871–1,174) and 918 (910–1,105). On the
+quiet one that is 4.5 to 4.7 times the SFU's earlier figure, and under half of the roofline.
+The leaf agent is at its
 3% target, not under it. A third of its time is pion's output and an eighth is the runtime's monitor
 thread, which pion's ordinary system calls wake.
 

@@ -5,6 +5,7 @@ package runner_test
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os/exec"
 	"path/filepath"
 	"runtime"
@@ -16,6 +17,12 @@ import (
 // TestBenchRunKeepsThePromises runs the program on real sockets. A violation always fails it. The
 // quality figures count only if the machine kept up, which the report's validity tells.
 func TestBenchRunKeepsThePromises(t *testing.T) {
+	// The test cache does not see what `go build` reads, but it does see the directories that a test lists.
+	for _, sourceDirectory := range []string{"../../../cmd", "../../../internal"} {
+		if err := filepath.WalkDir(sourceDirectory, func(_ string, _ fs.DirEntry, err error) error { return err }); err != nil {
+			t.Fatal(err)
+		}
+	}
 	directory := t.TempDir()
 	executable := filepath.Join(directory, "meshrelay")
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-o", executable, "example.com/meshrelay/cmd/meshrelay").CombinedOutput(); err != nil {

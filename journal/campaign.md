@@ -11,8 +11,7 @@ Two planted bugs shaped the trial. Ignoring the budget is invisible while the fl
 meeting in ten puts 24 attendees, most behind proxies, in one region. Acknowledging before fsync is invisible
 unless the holders lose power together, so every trial ends with all servers losing power.
 
-Planted bugs are compiler overlays, not switches in the product. The first failing seeds were 1 to 4 for five of
-them, 16 for the budget and 19 for verification.
+Planted bugs are compiler overlays, not switches in the product. Each is found within the first 20 seeds.
 
 ## What it found in the relay
 

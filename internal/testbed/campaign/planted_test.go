@@ -32,7 +32,7 @@ var plantedBugs = []plantedBug{
 		replacement: "if unsaved.isAcknowledged(now, server) { unsaved.acknowledgmentTimes[(server+1)%len(spool.servers)] = reply.SendTime }\nunsaved.acknowledgmentTimes[server] = max(",
 	},
 	{
-		name: "reusing an epoch", file: "speaker/links.go", expectedProblem: "wrong_chunk",
+		name: "reusing an epoch", file: "speaker/publish.go", expectedProblem: "wrong_chunk",
 		original:    "media.NewEpoch(speaker.minGeneration, speaker.env.Random.Uint32())",
 		replacement: "media.NewEpoch(1, 1)",
 	},

@@ -5,7 +5,8 @@ NFPM_VERSION := v2.48.0
 TOOLS := $(CURDIR)/bin/tools
 export PATH := $(TOOLS)/bin:$(PATH)
 
-# These packages run meetings in real time, so each gets the whole machine.
+# These packages run meetings in real time, so each gets the whole machine. They build the program
+# themselves, which the test cache cannot see.
 REAL_TIME_PATTERN := /(browsertest|systemtest|testbed/runner|demo)$$
 
 .PHONY: build test test-tools lint lint-go lint-web cross-build dist clean
@@ -15,7 +16,7 @@ build:
 
 test: test-tools
 	go test -timeout 30m $$(go list ./... | grep -Ev '$(REAL_TIME_PATTERN)')
-	go test -timeout 30m -p 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)')
+	go test -timeout 30m -p 1 -count 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)')
 
 test-tools:
 	scripts/install-test-tools.sh $(TOOLS)

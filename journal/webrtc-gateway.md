@@ -16,6 +16,11 @@ With Chromium, the packet that holds a tone's onset is stamped 2 to 11 ms before
 a perfect estimate is 0 to 20 ms before. On a virtual clock with 200 ppm of drift and 0 to 14 ms of
 jitter, the error stays under 2 ms.
 
+In a 10-minute meeting on a loaded machine, some tones were heard 426 ms after their onset although the
+playout delay is 480 ms, and the median tone-to-flash time in the recording moved from 12 ms to -8 ms. On
+short runs the least delay was 504 ms. Either the page stamped onsets late under load, or capture times
+were too early, which sender reports can cause by up to 60 ms. The two were not told apart.
+
 A stall and a stopped media clock both make frames arrive late. The first design reset the mapping at
 the first late frame, which would have stamped a whole backlog as current. A backlog drains within
 milliseconds and a stopped clock stays late, so the mapping now resets only after 500 ms of late frames.

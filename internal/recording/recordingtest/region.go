@@ -41,7 +41,7 @@ func (events eventHeap) Less(left, right int) bool {
 func (events eventHeap) Swap(left, right int) {
 	events[left], events[right] = events[right], events[left]
 }
-func (events *eventHeap) Push(added any) { *events = append(*events, added.(event)) } //nolint:errcheck // Only ScheduleAfter pushes.
+func (events *eventHeap) Push(added any) { *events = append(*events, added.(event)) }
 func (events *eventHeap) Pop() any {
 	last := (*events)[len(*events)-1]
 	*events = (*events)[:len(*events)-1]

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/tracker"
 	"example.com/meshrelay/internal/wire"
 )
 
@@ -149,6 +150,8 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 		}
 		cell.sendItem(attendee, item, body, cause)
 		return
+	case cause == wire.SeedCause && attendee.member.GetWeight(stripes.GetFirst()) < tracker.FundingWeight:
+		priority = rescue.SmallSeedPriority
 	case cause == wire.SeedCause && key.GetKind() == media.MainVideo:
 		priority = rescue.MainSeedPriority
 	case cause == wire.SeedCause:

@@ -20,9 +20,9 @@ const (
 	burstDuration = 400 * time.Millisecond
 	// capUsage leaves room under the cap for the bucket's depth and for false reports, and floorUsage
 	// for the depth alone.
-	capUsage   = 0.88
+	capUsage   = 0.84
 	floorUsage = 0.9
-	// videoBlockDuration is how long no video but seeds is sent after audio or control could not be paid for.
+	// videoBlockDuration is how long no video below AudioPriority is sent after audio or control could not be paid for.
 	videoBlockDuration = 150 * time.Millisecond
 )
 
@@ -34,12 +34,16 @@ const (
 	// ControlPriority covers control messages and the audio that the mesh passes on. Without either, every
 	// attendee would turn to the server, so a flood of audio rescues must not displace them.
 	ControlPriority Priority = iota
-	// AudioPriority is the audio of one attendee.
-	AudioPriority
-	// SeedPriority is thumbnail video that the mesh passes on, and MainSeedPriority is main video. A budget
-	// too small for both then delivers one of them whole, which raises it.
+	// SeedPriority is thumbnail video, and MainSeedPriority main video, for a seed whose subtree earns
+	// the budget more than the seed costs. Audio alone earns less than the audio of 7% of the attendees
+	// costs, so without these seeds the server could not keep anybody's audio. A budget too small for
+	// both classes delivers the first one whole, which raises it.
 	SeedPriority
 	MainSeedPriority
+	// AudioPriority is the audio of one attendee.
+	AudioPriority
+	// SmallSeedPriority is video for any other seed.
+	SmallSeedPriority
 	// PicturePriority is the active speaker's thumbnail, the last picture of an attendee.
 	PicturePriority
 	// RelayRescuePriority is a video rescue or lease that feeds descendants.
@@ -55,7 +59,7 @@ const (
 
 // reserves is the fraction of the bucket that each priority leaves to the higher ones. The gap above the
 // seeds holds a key frame for all of them.
-var reserves = [priorityCount]float64{0, 0.05, 0.08, 0.24, 0.34, 0.48, 0.52, 0.56, 0.78}
+var reserves = [priorityCount]float64{0, 0.03, 0.09, 0.22, 0.26, 0.38, 0.5, 0.54, 0.58, 0.8}
 
 // Budget is one cell's token bucket, in wire bytes.
 type Budget struct {
@@ -138,9 +142,9 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 	budget.refill(now)
 	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.getDepth()
 	if priority > AudioPriority {
-		return hasTokens && (priority <= MainSeedPriority || now >= budget.videoBlockedUntil)
+		return hasTokens && now >= budget.videoBlockedUntil
 	}
-	if !hasTokens {
+	if !hasTokens && (priority == ControlPriority || priority == AudioPriority) {
 		budget.videoBlockedUntil = now.Add(videoBlockDuration)
 	}
 	return hasTokens

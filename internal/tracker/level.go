@@ -160,29 +160,64 @@ func (own *node) getServerValue() int {
 	return value
 }
 
+// FundingWeight is the subtree size from which a seed earns the budget more than it costs.
+const FundingWeight = 6
+
+// fundingShare of the allowance is open to such seeds whatever else is booked.
+const fundingShare = 0.4
+
+// isFunding reports whether the node, as a seed, raises the budget.
+func (own *node) isFunding() bool {
+	return own.tree.class > stripe.AudioLevel && (own.quota >= FundingWeight || own.weight >= FundingWeight)
+}
+
+// hasFundingRoom reports whether the seeds, with addedCost, are within fundingShare.
+func (tracker *Tracker) hasFundingRoom(addedCost int) bool {
+	for index := range tracker.trees {
+		addedCost += tracker.trees[index].cost * len(tracker.trees[index].sets[seedSet])
+	}
+	return float64(addedCost) <= fundingShare*tracker.allowance
+}
+
 // placeOnServer attaches own to the server if the allowance has room, or if room can be made at the
-// expense of nodes of lower value. The base stripe is never refused.
-func (tracker *Tracker) placeOnServer(own *node, canPreempt bool) bool {
-	for victimCount := 0; tracker.GetServerLoad()+float64(own.tree.cost) > tracker.serverShare*tracker.allowance; victimCount++ {
-		victim := tracker.findCheapestServerNode()
-		if canPreempt && tracker.canPreempt && victimCount < maxVictimCount && victim != nil && victim.getServerValue() < own.getServerValue() && victim.member != own.member {
-			tracker.orphanNode(victim)
-		} else if own.tree.index == stripe.Base && canPreempt {
-			break
-		} else {
-			return false
-		}
+// expense of nodes of lower value. With isRequired, the base stripe is never refused.
+func (tracker *Tracker) placeOnServer(own *node, isRequired bool) bool {
+	isAdmitted := isRequired && (tracker.makeServerRoom(own) || own.tree.index == stripe.Base || own.isFunding() && tracker.hasFundingRoom(own.tree.cost))
+	if !isAdmitted && !tracker.hasServerRoom(own) {
+		return false
 	}
 	tracker.attachNode(own, &own.tree.root)
+	return true
+}
+
+func (tracker *Tracker) hasServerRoom(own *node) bool {
+	return tracker.GetServerLoad()+float64(own.tree.cost) <= tracker.serverShare*tracker.allowance
+}
+
+// makeServerRoom reschedules nodes of lower value than own until the server has room for it.
+func (tracker *Tracker) makeServerRoom(own *node) bool {
+	for victimCount := 0; !tracker.hasServerRoom(own); victimCount++ {
+		if !tracker.canPreempt || tracker.isRetrying || victimCount == maxVictimCount {
+			return false
+		}
+		victim := tracker.findCheapestServerNode()
+		if victim == nil || victim.getServerValue() >= own.getServerValue() || victim.member == own.member {
+			return false
+		}
+		tracker.orphanNode(victim)
+	}
 	return true
 }
 
 // findCheapestServerNode returns a node on the server that has a low value and a small subtree, or nil.
 func (tracker *Tracker) findCheapestServerNode() *node {
 	var cheapest *node
-	cheapestValue := 0
+	cheapestValue, keepsFunding := 0, tracker.hasFundingRoom(0)
 	for index := len(tracker.trees) - 1; index > stripe.Base; index-- {
 		for candidate := range tracker.sampleNodes(tracker.trees[index].root.children) {
+			if keepsFunding && candidate.isFunding() {
+				continue
+			}
 			value := candidate.getServerValue()
 			if cheapest == nil || value < cheapestValue || value == cheapestValue && candidate.weight < cheapest.weight {
 				if cheapest, cheapestValue = candidate, value; value == 0 {

@@ -65,52 +65,61 @@ func (tracker *Tracker) placeOnPeer(own *node, limit time.Duration) bool {
 	return relay == own || relay != nil && tracker.placeUnderRelay(own, limit)
 }
 
+// parentSearch is the best position found so far for own.
+type parentSearch struct {
+	own          *node
+	limit, reach time.Duration
+	// victim is the child of best that own would replace, or nil if best has a vacancy.
+	best, victim *node
+	bestCost     time.Duration
+}
+
 // placeUnderRelay attaches own to the relay with the least lag that has a vacancy or a child of lower rank.
 func (tracker *Tracker) placeUnderRelay(own *node, limit time.Duration) bool {
-	var best, victim *node
-	bestCost, reach, rank := detachedLag, own.getReach(), own.getRank()
-	examine := func(setIndex int) {
-		for candidate := range tracker.sampleNodes(own.tree.sets[setIndex]) {
-			cost := candidate.getOutputLag()
-			if cost+reach > limit && (reach > 0 || !candidate.isOnServer()) {
-				continue
-			}
-			isFull := candidate.remoteCount >= candidate.quota
-			if isFull {
-				cost += evictionPenalty
-			}
-			if cost-knownSupplierBonus >= bestCost || !tracker.canSupply(candidate, own) {
-				continue
-			}
-			if own.member.hasSupplier(candidate.member) {
-				cost -= knownSupplierBonus
-			}
-			var weakest *node
-			if isFull {
-				weakest = candidate.findWeakestChild()
-			}
-			if cost < bestCost && (!isFull || weakest.getRank() < min(rank, relayRank)) {
-				best, victim, bestCost = candidate, weakest, cost
-			}
-		}
-	}
-	examine(vacantSet)
+	search := parentSearch{own: own, limit: limit, reach: own.getReach(), bestCost: detachedLag}
+	tracker.searchSet(&search, vacantSet)
 	if own.quota > 0 || own.weight > 1 {
-		examine(seedSet)
+		tracker.searchSet(&search, seedSet)
 	}
-	if best == nil && own.member.profile.Reachability == wire.Symmetric {
-		examine(openRelaySet)
-	} else if best == nil && own.quota > 0 {
-		examine(relaySet)
+	if search.best == nil && own.member.profile.Reachability == wire.Symmetric {
+		tracker.searchSet(&search, openRelaySet)
+	} else if search.best == nil && own.quota > 0 {
+		tracker.searchSet(&search, relaySet)
 	}
-	if best == nil {
+	if search.best == nil {
 		return false
 	}
-	if victim != nil {
-		tracker.orphanNode(victim)
+	if search.victim != nil {
+		tracker.orphanNode(search.victim)
 	}
-	tracker.attachNode(own, best)
+	tracker.attachNode(own, search.best)
 	return true
+}
+
+func (tracker *Tracker) searchSet(search *parentSearch, setIndex int) {
+	own := search.own
+	for candidate := range tracker.sampleNodes(own.tree.sets[setIndex]) {
+		cost, isFull := candidate.getOutputLag(), candidate.remoteCount >= candidate.quota
+		if cost+search.reach > search.limit && (search.reach > 0 || !candidate.isOnServer()) || isFull && tracker.isRetrying {
+			continue
+		}
+		if isFull {
+			cost += evictionPenalty
+		}
+		if cost-knownSupplierBonus >= search.bestCost || !tracker.canSupply(candidate, own) {
+			continue
+		}
+		if own.member.hasSupplier(candidate.member) {
+			cost -= knownSupplierBonus
+		}
+		var weakest *node
+		if isFull {
+			weakest = candidate.findWeakestChild()
+		}
+		if cost < search.bestCost && (!isFull || weakest.getRank() < min(own.getRank(), relayRank)) {
+			search.best, search.victim, search.bestCost = candidate, weakest, cost
+		}
+	}
 }
 
 // canSupply reports whether candidate may become the remote parent of own.
@@ -132,8 +141,7 @@ func (member *Member) hasSupplier(supplier *Member) bool {
 	return false
 }
 
-// getRank orders nodes by their claim to a position. A node evicts only a lower rank, and never a relay,
-// so a chain of evictions ends.
+// getRank orders nodes by their claim to a position. A node evicts only a lower rank, and never a relay.
 func (own *node) getRank() int {
 	switch {
 	case own.quota > 0:
@@ -224,7 +232,7 @@ func (tracker *Tracker) promoteStrongerRelay(own *node) bool {
 
 // reclaimUpload frees the upload of a relay in a lower class than own.
 func (tracker *Tracker) reclaimUpload(own *node) bool {
-	if !tracker.canPreempt {
+	if !tracker.canPreempt || tracker.isRetrying {
 		return false
 	}
 	for index := len(tracker.trees) - 1; tracker.trees[index].class > own.tree.class; index-- {

@@ -59,6 +59,9 @@ type Tracker struct {
 	// canPreempt and serverShare govern the placement in progress.
 	canPreempt  bool
 	serverShare float64
+	// isRetrying is true while a node is placed for the second time in one call of settle.
+	isRetrying  bool
+	settleCount uint32
 
 	// deferred holds the nodes of new members that found no supplier, until the next tick.
 	pending, deferred []*node
@@ -117,9 +120,11 @@ func (tracker *Tracker) Tick(now clock.Instant, allowance float64) {
 
 // settle finds a supplier for every pending node, then tells the members what has changed.
 func (tracker *Tracker) settle() {
-	for index := 0; index < len(tracker.pending); index++ {
+	tracker.settleCount++
+	for index := 0; index < len(tracker.pending); index++ { //nolint:intrange // The loop appends to the slice.
 		pending := tracker.pending[index]
-		pending.isPending = false
+		// A node displaces others only once per call, so every chain of displacements ends.
+		pending.isPending, tracker.isRetrying, pending.lastSettle = false, pending.lastSettle == tracker.settleCount, tracker.settleCount
 		switch {
 		case pending.parent != nil || !pending.isNeeded() || tracker.placeNode(pending):
 		case tracker.isNew(pending.member) && len(pending.children) == 0:
@@ -129,6 +134,7 @@ func (tracker *Tracker) settle() {
 			tracker.abandonNode(pending)
 		}
 	}
+	tracker.isRetrying = false
 	clear(tracker.pending)
 	tracker.pending = tracker.pending[:0]
 	for _, member := range tracker.changed {

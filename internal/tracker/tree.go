@@ -43,6 +43,8 @@ type node struct {
 	// weight is the size of the subtree.
 	weight     int32
 	childIndex int32
+	// lastSettle is Tracker.settleCount at the node's last placement.
+	lastSettle uint32
 	setIndices [setCount]int32
 	// quota is the number of children outside the site that the member's upload is booked for, and
 	// remoteCount is the number that it has.

@@ -1,6 +1,6 @@
 # The baseline: one request per chunk
 
-The tag `baseline` (7d8a397) is the first whole system. Its mesh has the brief's form: an attendee
+The tag `baseline` (7d8a397) is the first whole system. Its mesh is a plain pull mesh: an attendee
 requests every chunk separately from a neighbor whose map lists it.
 
 Both runs are at `--scale 0.01` (400 attendees) with the scenario's seed, on real sockets, once each.

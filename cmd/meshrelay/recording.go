@@ -145,5 +145,6 @@ func (command *recordingDeleteCommand) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Deleted the recording of meeting %q from all servers.\n", command.Meeting)
+	fmt.Fprintln(os.Stderr, "Its reports and control log, which hold participants' names, remain in each server's data directory.")
 	return nil
 }

@@ -10,8 +10,10 @@ import (
 )
 
 const (
-	// A second is bad if less than goodVideoShare of the level's lowest class was played on time.
+	// A second is bad if less than goodVideoShare of the level's lowest class was played. A late chunk
+	// counts as lateCredit, so that a late key frame is tolerated and constant lateness is not.
 	goodVideoShare = 0.75
+	lateCredit     = 0.7
 	// The level falls after badSecondLimit bad seconds among the last 16, which is more than one lost
 	// chunk costs, if chunks were late in lateSecondLimit of them. Video that was already lost or late at
 	// the server gives no late chunks, and lowers no level.
@@ -40,12 +42,12 @@ func newQualityGovernor() qualityGovernor { return qualityGovernor{maxLevel: str
 
 // addSecond takes one second of playout at level. lateChunks is the mesh's total.
 func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level, counts playout.Counts, lateChunks int64) {
-	dueCount, onTimeCount := counts.VideoDueCount, counts.VideoOnTimeCount
+	dueCount, onTimeCount, lateCount := counts.VideoDueCount, counts.VideoOnTimeCount, counts.VideoLateCount
 	if level == stripe.FullLevel {
-		dueCount, onTimeCount = counts.MainDueCount, counts.MainOnTimeCount
+		dueCount, onTimeCount, lateCount = counts.MainDueCount, counts.MainOnTimeCount, counts.MainLateCount
 	}
 	governor.badSeconds, governor.lateSeconds = governor.badSeconds<<1, governor.lateSeconds<<1
-	isBad := float64(onTimeCount) < goodVideoShare*float64(dueCount)
+	isBad := float64(onTimeCount)+lateCredit*float64(lateCount) < goodVideoShare*float64(dueCount)
 	if isBad {
 		governor.badSeconds |= 1
 	}

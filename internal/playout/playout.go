@@ -42,6 +42,8 @@ type Counts struct {
 	VideoDueCount, VideoOnTimeCount int
 	// MainDueCount and MainOnTimeCount are the part of the video counts that is main video.
 	MainDueCount, MainOnTimeCount int
+	// VideoLateCount and MainLateCount are the due chunks that were played, but not on time.
+	VideoLateCount, MainLateCount int
 }
 
 func (counts *Counts) addVideo(kind media.Kind, dueCount, onTimeCount int) {

@@ -65,6 +65,8 @@ func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, en
 		if channels&playout.channels.getShown() != 0 {
 			playout.counts.DeliveredBytes += payloadBytes
 		}
+	} else if playout.counts.VideoLateCount += chunkCount; frame.Stream.Kind == media.MainVideo {
+		playout.counts.MainLateCount += chunkCount
 	}
 }
 

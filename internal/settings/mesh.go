@@ -54,7 +54,7 @@ type Egress struct {
 func getDefaultMesh() Mesh {
 	return Mesh{
 		Scheduler: PullAheadScheduler, MainStripeCount: 4, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
-		LagTarget: 110 * time.Millisecond, RescueMargin: 50 * time.Millisecond, MaxFanOut: 24,
+		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24,
 	}
 }
 

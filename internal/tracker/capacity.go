@@ -13,7 +13,7 @@ const (
 	minUtilization = 0.4
 	maxUtilization = 0.82
 	// supplyHeadroom is the booked supply over demand that the utilization aims for.
-	supplyHeadroom = 1.2
+	supplyHeadroom = 1.1
 	// maxUploadRate bounds what any attendee is asked to upload, in bytes per second.
 	maxUploadRate = 16_000_000 / 8
 	// overbookingTolerance keeps small changes of rates from moving children.

@@ -49,5 +49,11 @@ and the checker sees only packets.
 Main video and thumbnails were first required 10 s after the last fault. That contradicts the attendee's deliberate
 30 s hold after failed video, which exists to limit quality changes. Lowering the 60% limit would have hidden stuck
 attendees, and waiting 100 s in every trial would triple the cost. A trial that fails only those two checks runs on
-to 100 s and must then pass all of them. About 3 trials in 1,000 do so. Audio, the picture and saving are still due
+to 100 s and must then pass all of them. About 2 trials in 1,000 do so. Audio, the picture and saving are still due
 after 10 s.
+
+## Result
+
+At commit 5529434, seeds 1 to 5,000 all passed in 13 min 20 s on 8 cores (1.3 s of CPU each); 9 of them needed the
+longer recovery. These are the seeds on which the faults above were found and fixed. Each earlier pass over new
+seeds found a few failures per thousand, so other seeds will probably find more.

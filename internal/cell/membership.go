@@ -137,11 +137,16 @@ func (cell *Cell) isMapped(address netip.Addr) bool {
 	return isFound
 }
 
-// findSubnet prefers the entry of the public address, which the attendee cannot forge.
+// findSubnet prefers the site of the public address, which the attendee cannot forge. The stricter
+// peering policy of the two addresses applies.
 func (cell *Cell) findSubnet(local, public netip.Addr) subnet.Entry {
+	localEntry, _ := cell.config.Subnets.Lookup(local)
 	entry, isFound := cell.config.Subnets.Lookup(public)
 	if !isFound {
-		entry, _ = cell.config.Subnets.Lookup(local)
+		return localEntry
+	}
+	if entry.Peering == subnet.PeeringOn || localEntry.Peering == subnet.PeeringOff {
+		entry.Peering = localEntry.Peering
 	}
 	return entry
 }

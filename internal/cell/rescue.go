@@ -135,9 +135,10 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 // refuseRequest adds a jittered retry hint, so that refused clients do not return together. A client
 // that ignores the hint gets no answer until it has passed.
 func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
-	cell.counters.Refusals++
-	if attendee.site != nil {
-		attendee.site.Refusals++
+	if refusal.Reason != wire.Unavailable {
+		if cell.counters.Refusals++; attendee.site != nil {
+			attendee.site.Refusals++
+		}
 	}
 	if cell.now < attendee.refusalExpiry {
 		return

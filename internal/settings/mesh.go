@@ -34,6 +34,8 @@ type Mesh struct {
 	MainStripeCount      int `yaml:"main_stripes"`
 	ThumbnailStripeCount int `yaml:"thumbnail_stripes"`
 	// SecondAudio selects who receives audio from two independent suppliers.
+	// SecondAudioAlways gains under 0.01% of audio for 10% more upload, so it suits only lossy links with
+	// upload to spare (journal/pull-ahead.md).
 	SecondAudio string `yaml:"second_audio"`
 	// LagTarget is the longest predicted time from the server until a supplier has passed a chunk on.
 	// A lower value makes the mesh shallower and costs more seeds.

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
 )
 
 const (
@@ -166,9 +167,14 @@ const FundingWeight = 6
 // fundingShare of the allowance is open to such seeds whatever else is booked.
 const fundingShare = 0.4
 
-// isFunding reports whether the node, as a seed, raises the budget.
-func (own *node) isFunding() bool {
-	return own.tree.class > stripe.AudioLevel && (own.quota >= FundingWeight || own.weight >= FundingWeight)
+// isFunding reports whether own, as a seed, raises the budget. Its quota counts only if the cell has the
+// members to fill it.
+func (tracker *Tracker) isFunding(own *node) bool {
+	peerCount := len(tracker.members)
+	for _, count := range tracker.levelCounts[wire.Blocked] {
+		peerCount -= count
+	}
+	return own.tree.class > stripe.AudioLevel && (min(int(own.quota), peerCount) >= FundingWeight || own.weight >= FundingWeight)
 }
 
 // hasFundingRoom reports whether the seeds, with addedCost, are within fundingShare.
@@ -182,7 +188,7 @@ func (tracker *Tracker) hasFundingRoom(addedCost int) bool {
 // placeOnServer attaches own to the server if the allowance has room, or if room can be made at the
 // expense of nodes of lower value. With isRequired, the base stripe is never refused.
 func (tracker *Tracker) placeOnServer(own *node, isRequired bool) bool {
-	isAdmitted := isRequired && (tracker.makeServerRoom(own) || own.tree.index == stripe.Base || own.isFunding() && tracker.hasFundingRoom(own.tree.cost))
+	isAdmitted := isRequired && (tracker.makeServerRoom(own) || own.tree.index == stripe.Base || tracker.isFunding(own) && tracker.hasFundingRoom(own.tree.cost))
 	if !isAdmitted && !tracker.hasServerRoom(own) {
 		return false
 	}
@@ -215,7 +221,7 @@ func (tracker *Tracker) findCheapestServerNode() *node {
 	cheapestValue, keepsFunding := 0, tracker.hasFundingRoom(0)
 	for index := len(tracker.trees) - 1; index > stripe.Base; index-- {
 		for candidate := range tracker.sampleNodes(tracker.trees[index].root.children) {
-			if keepsFunding && candidate.isFunding() {
+			if keepsFunding && tracker.isFunding(candidate) {
 				continue
 			}
 			value := candidate.getServerValue()

@@ -1,0 +1,71 @@
+package promisetest_test
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"syscall"
+
+	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/recording/export"
+	"example.com/meshrelay/internal/testutil"
+)
+
+// A server is named by its index in the cluster: 0 to 2 are in region 0, and 3 to 5 in region 1.
+
+func (run *meetingRun) startServers(indexes ...int) {
+	for _, index := range indexes {
+		command := exec.Command(run.executable, "server", "--config", config.GetServerConfigPath(run.directory, run.cluster.Servers[index].Name))
+		command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+		testutil.CheckNoError(run.t, command.Start())
+		run.servers[index] = command
+	}
+}
+
+func (run *meetingRun) signalServers(signal syscall.Signal, indexes ...int) {
+	for _, index := range indexes {
+		testutil.CheckNoError(run.t, run.servers[index].Process.Signal(signal))
+	}
+}
+
+// killServers fails the test if a server has exited by itself.
+func (run *meetingRun) killServers(indexes ...int) {
+	for _, index := range indexes {
+		if command := run.servers[index]; command.ProcessState == nil {
+			run.signalServers(syscall.SIGKILL, index)
+			if err := command.Wait(); command.ProcessState.Exited() {
+				run.t.Errorf("server %d exited before SIGKILL: %v", index, err)
+			}
+		}
+	}
+}
+
+func (run *meetingRun) getDataDirectory(index int) string {
+	return run.cluster.GetDataDirectories()[run.cluster.Servers[index].ID]
+}
+
+// replaceDisk replaces the data directory of a stopped server with a copy of sourceDirectory.
+func (run *meetingRun) replaceDisk(index int, sourceDirectory string) {
+	testutil.CheckNoError(run.t, os.RemoveAll(run.getDataDirectory(index)))
+	testutil.CheckNoError(run.t, os.CopyFS(run.getDataDirectory(index), os.DirFS(sourceDirectory)))
+}
+
+// exportRecording runs `meshrelay recording export` against the running servers, and records its chunks.
+func (run *meetingRun) exportRecording() {
+	outputDirectory := run.t.TempDir()
+	link := config.FormatLink(run.deployment.Regions[0].Servers[0].URL, run.issueToken(auth.Claims{Subject: "operator", Role: auth.Operator}, 0))
+	if output, err := exec.Command(run.executable, "recording", "export", "--no-mp4", "--out", outputDirectory, link).CombinedOutput(); err != nil {
+		run.t.Errorf("export %d: %v\n%s", len(run.record.exports), err, output)
+	}
+	paths, err := filepath.Glob(filepath.Join(outputDirectory, export.ChunksDirectory, "*"))
+	testutil.CheckNoError(run.t, err)
+	digests := map[chunkID]uint64{}
+	for _, path := range paths {
+		for chunk, err := range export.ReadChunkFile(path) {
+			testutil.CheckNoError(run.t, err)
+			digests[chunkID{chunk.Stream, chunk.Counter}] = hashPayloads(chunk.Body)
+		}
+	}
+	run.record.exports = append(run.record.exports, digests)
+}

@@ -87,6 +87,10 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 // otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
 // A member that brings its suppliers needs few directives.
 func (cell *Cell) admitJoin(join *wire.Join) bool {
+	if join.Suppliers[stripe.Base] == wire.NoSupplier && cell.tracker.IsSaturated() {
+		cell.counters.DeferredJoins++
+		return false
+	}
 	if join.Suppliers[stripe.Base] != wire.NoSupplier || cell.budget.CanSpend(cell.now, rescue.ExcessPriority, joinCostBytes) {
 		return true
 	}

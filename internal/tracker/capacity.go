@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"container/heap"
+	"time"
 
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
@@ -22,6 +23,11 @@ const (
 	// a still screen or a pause ends without notice.
 	costDecay = 0.98
 	minCost   = 4_000
+	// The lag target of audio and the last picture grows by up to maxDeepening times itself as their seeds
+	// go from deepeningShare to saturationShare of the allowance.
+	deepeningShare  = 0.15
+	saturationShare = 0.45
+	maxDeepening    = 1.1
 	// calibrationSeconds of media fill the meter's window. Its rates then replace the nominal costs.
 	calibrationSeconds = 5
 )
@@ -187,4 +193,29 @@ func (pool *relayPool) Pop() any {
 	members := *pool
 	members[len(members)-1], *pool = nil, members[:len(members)-1]
 	return nil
+}
+
+// getSeedShare returns the share of the allowance that the seeds of the classes up to class cost.
+func (tracker *Tracker) getSeedShare(class stripe.Level) float64 {
+	load := 0
+	for index := 0; index < len(tracker.trees) && tracker.trees[index].class <= class; index++ {
+		load += tracker.trees[index].cost * len(tracker.trees[index].sets[seedSet])
+	}
+	return float64(load) / max(tracker.allowance, 1)
+}
+
+// getLagLimit returns the lag target of a tree. Where uplinks are so weak that the seeds of audio and
+// the last picture take much of the allowance, those trees grow deeper instead of adding seeds.
+func (tracker *Tracker) getLagLimit(owner *tree) time.Duration {
+	if owner.class > stripe.PictureLevel {
+		return tracker.settings.LagTarget
+	}
+	pressure := (tracker.getSeedShare(stripe.PictureLevel) - deepeningShare) / (saturationShare - deepeningShare)
+	return time.Duration(float64(tracker.settings.LagTarget) * (1 + maxDeepening*min(max(pressure, 0), 1)))
+}
+
+// IsSaturated reports whether audio seeds take so much of the allowance that further members would cost
+// the present ones their audio.
+func (tracker *Tracker) IsSaturated() bool {
+	return tracker.getSeedShare(stripe.AudioLevel) > saturationShare
 }

@@ -177,12 +177,10 @@ func (tracker *Tracker) isFunding(own *node) bool {
 	return own.tree.class > stripe.AudioLevel && (min(int(own.quota), peerCount) >= FundingWeight || own.weight >= FundingWeight)
 }
 
-// hasFundingRoom reports whether the seeds, with addedCost, are within fundingShare.
+// hasFundingRoom reports whether the video seeds, with addedCost, are within fundingShare.
 func (tracker *Tracker) hasFundingRoom(addedCost int) bool {
-	for index := range tracker.trees {
-		addedCost += tracker.trees[index].cost * len(tracker.trees[index].sets[seedSet])
-	}
-	return float64(addedCost) <= fundingShare*tracker.allowance
+	videoShare := tracker.getSeedShare(stripe.FullLevel) - tracker.getSeedShare(stripe.AudioLevel)
+	return videoShare+float64(addedCost)/max(tracker.allowance, 1) <= fundingShare
 }
 
 // placeOnServer attaches own to the server if the allowance has room, or if room can be made at the

@@ -59,15 +59,17 @@ func (tracker *Tracker) improveNode(own *node) {
 	if tracker.improveLocalNode(own) || own.isLocal {
 		return
 	}
-	limit := tracker.settings.LagTarget
+	limit := tracker.getLagLimit(own.tree)
 	switch {
 	case own.isOnServer() && own.quota > 0:
 		// A margin keeps a seed from moving to a position that the next change of lag would end.
 		tracker.placeUnderRelay(own, limit-lagTolerance/2)
 	case own.isOnServer():
 		tracker.placeOnPeer(own, limit)
-	case tracker.isServerBusy():
-	case own.quota > 0 && own.getOutputLag() > limit+lagTolerance:
+	case own.quota == 0 || own.getOutputLag() <= limit+lagTolerance:
+	case own.tree.class <= stripe.PictureLevel && own.tree.index != stripe.SecondBase:
+		_ = tracker.placeOnPeer(own, limit) || tracker.placeOnServer(own, true)
+	case !tracker.isServerBusy():
 		_ = tracker.placeOnPeer(own, limit) || tracker.placeOnServer(own, false)
 	}
 }

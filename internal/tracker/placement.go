@@ -26,7 +26,8 @@ const (
 
 // placeNode finds own a supplier, in the order of what it costs the server and the other members.
 func (tracker *Tracker) placeNode(own *node) bool {
-	member, limit := own.member, tracker.settings.LagTarget
+	member, limit := own.member, tracker.getLagLimit(own.tree)
+	relaxedLimit := max(limit, time.Duration(float64(tracker.settings.LagTarget)*lagRelaxation))
 	switch {
 	case own.isAdopting:
 		return true
@@ -43,14 +44,14 @@ func (tracker *Tracker) placeNode(own *node) bool {
 		return own.parent != nil
 	}
 	if own.quota == 0 && tracker.isServerBusy() {
-		if tracker.placeOnPeer(own, time.Duration(float64(limit)*lagRelaxation)) || tracker.reclaimUpload(own) && tracker.placeOnPeer(own, limit) {
+		if tracker.placeOnPeer(own, relaxedLimit) || tracker.reclaimUpload(own) && tracker.placeOnPeer(own, limit) {
 			return true
 		}
 		if tracker.isNew(member) && own.weight == 1 {
 			return false
 		}
 	}
-	return tracker.placeOnServer(own, true) || tracker.placeUnderRelay(own, time.Duration(float64(limit)*lagRelaxation))
+	return tracker.placeOnServer(own, true) || tracker.placeUnderRelay(own, relaxedLimit)
 }
 
 // placeOnPeer attaches own to an existing relay, or recruits or promotes one for it.

@@ -27,7 +27,7 @@ const (
 	flowSilence = 150 * time.Millisecond
 	// failoverDelay is how long the primary is suspect before the backup replaces it, and
 	// firstJoinDelay how long its handshake may take longer than the backup's.
-	failoverDelay  = 700 * time.Millisecond
+	failoverDelay  = 500 * time.Millisecond
 	firstJoinDelay = 350 * time.Millisecond
 	// backupTimeout is how long an unanswered backup is kept.
 	backupTimeout = 1500 * time.Millisecond
@@ -288,5 +288,6 @@ func (attendee *Attendee) promoteBackup() {
 	}
 	attendee.selectServer(connection.primary)
 	attendee.dropServer(previous)
+	attendee.membership.nextReport = 0 // The new primary has no budget for this attendee before a report.
 	attendee.startJoin()
 }

@@ -53,7 +53,8 @@ func (state *rescueState) markServed(serial uint32) (isFirst bool) {
 // request are outside the fair share; with isExtra, it is charged.
 func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wire.Cause, isExtra bool) bool {
 	wireBytes, priority := peerlink.GetWireBytes(record.GetItem(), record.Encoded), rescue.AudioPriority
-	if cause == wire.SeedCause && !isExtra {
+	// A standby client with a subtree is a seed of a failed server. Its subtree waits for its backfill too.
+	if cause == wire.SeedCause && !isExtra || cause == wire.LeaseCause && attendee.member == nil && attendee.height > 1 {
 		priority = rescue.ControlPriority
 	}
 	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {

@@ -47,7 +47,7 @@ and the checker sees only packets.
 ## A rule that was wrong
 
 Main video and thumbnails were first required 10 s after the last fault. That contradicts the attendee's deliberate
-30 s hold after failed video, which exists to limit quality changes. Lowering the 60% limit would have hidden stuck
+20 s hold after failed video, which exists to limit quality changes. Lowering the 60% limit would have hidden stuck
 attendees, and waiting 100 s in every trial would triple the cost. A trial that fails only those two checks runs on
 to 100 s and must then pass all of them. About 2 trials in 1,000 do so. Audio, the picture and saving are still due
 after 10 s.

@@ -44,11 +44,11 @@ type clusterConfig struct {
 	startLive                bool
 }
 
-// getDefaultConfig returns two regions at the longest distance without loss, with speaker 1 alone in region 0.
+// getDefaultConfig returns two regions at the longest distance, with speaker 1 alone in region 0.
 func getDefaultConfig() clusterConfig {
 	return clusterConfig{
 		seed: 1, speakerRegions: []int{0, 1, 1}, regionCount: 2, serverCount: 3, settings: settings.GetDefaults(), startLive: true, speakerNAT: link.ConeNAT,
-		backbone: link.Backbone{Delay: longDelay, Jitter: time.Millisecond, Bandwidth: 1e9},
+		backbone: link.Backbone{Delay: longDelay, Jitter: time.Millisecond, Loss: 0.001, Bandwidth: 1e9},
 	}
 }
 

@@ -49,7 +49,7 @@ func TestParityAndResendsRepairALossyLongLink(t *testing.T) {
 	cluster.runFor(21 * time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start})
 	// Of the 600 frames, about 7 need a resend, and about 54 would without parity.
-	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxMissedCount: 30})
+	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxMissedCount: 18})
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxDelay: time.Second})
 }
 

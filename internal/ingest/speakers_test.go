@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 	"time"
@@ -163,6 +164,7 @@ func TestImpairedUplink(t *testing.T) {
 		audioDelay, videoDelay     time.Duration
 		video                      media.ChannelSet
 		lateVideoCount             int
+		maxVideoDelay              time.Duration
 		expectedCongested, isSaved bool
 	}{
 		"5% loss in bursts": {
@@ -179,7 +181,7 @@ func TestImpairedUplink(t *testing.T) {
 			change: func(access *link.Access) {
 				access.Uplink, access.Delay, access.Jitter, access.Loss, access.Queue = 5e6, 20*time.Millisecond, 8*time.Millisecond, 0.01, 300*time.Millisecond
 			},
-			audioDelay: 200 * time.Millisecond, videoDelay: 300 * time.Millisecond, lateVideoCount: 9, video: media.MainChannel, isSaved: true,
+			audioDelay: 200 * time.Millisecond, videoDelay: 300 * time.Millisecond, lateVideoCount: 9, maxVideoDelay: 400 * time.Millisecond, video: media.MainChannel, isSaved: true,
 		},
 		"longer route": {
 			change:     func(access *link.Access) { access.Delay = 100 * time.Millisecond },
@@ -210,7 +212,7 @@ func TestImpairedUplink(t *testing.T) {
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: startupTime + time.Second, maxDelay: 400 * time.Millisecond})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start, maxDelay: testCase.audioDelay})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: testCase.videoDelay, maxMissedCount: testCase.lateVideoCount})
-			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: 500 * time.Millisecond})
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: cmp.Or(testCase.maxVideoDelay, 500*time.Millisecond)})
 			if isCongested := publisher.getStatus().IsCongested; isCongested != testCase.expectedCongested {
 				t.Errorf("IsCongested is %t, expected %t", isCongested, testCase.expectedCongested)
 			}
@@ -308,7 +310,7 @@ func TestSpeakersHearAndSeeEachOtherWithoutPlayoutDelay(t *testing.T) {
 	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.Audio, startupTime, 70*time.Millisecond); playedCount < sentCount*96/100 {
 		t.Errorf("speaker 2 played %d of %d audio frames within 70ms, expected 96%%", playedCount, sentCount)
 	}
-	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.MainVideo, startupTime, 200*time.Millisecond); playedCount < sentCount-2 {
-		t.Errorf("speaker 2 played %d of %d video frames within 200ms, expected all but 2", playedCount, sentCount)
+	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.MainVideo, startupTime, 200*time.Millisecond); playedCount != sentCount {
+		t.Errorf("speaker 2 played %d of %d video frames within 200ms, expected all", playedCount, sentCount)
 	}
 }

@@ -29,7 +29,9 @@ const (
 	tickInterval = rescue.SlotDuration
 	// ticksPerSummary keeps the other cells' view of this one's surplus under half a second old.
 	ticksPerSummary = 4
-	ticksPerSecond  = int(time.Second / tickInterval)
+	// refusalNoticeInterval is short enough for the other cells' block to last 100 ms after every refusal.
+	refusalNoticeInterval = 30 * time.Millisecond
+	ticksPerSecond        = int(time.Second / tickInterval)
 )
 
 // Config identifies a cell.
@@ -43,6 +45,8 @@ type Config struct {
 	Subnets *subnet.Map
 	// PublishSummary sends summary to HandleSummary of every other cell of the region.
 	PublishSummary func(now clock.Instant, summary []byte)
+	// PublishAudioRefusal calls HandleAudioRefusal of the server's cells. It may be nil.
+	PublishAudioRefusal func()
 }
 
 // Cell is one attendee shard of a server.
@@ -66,6 +70,8 @@ type Cell struct {
 	controlBytes uint64
 	// lastSeedDrop is when the budget last failed to pay for a seed's video.
 	lastSeedDrop clock.Instant
+	// publishedRefusal is the last refusal of audio that the other cells were told of.
+	publishedRefusal clock.Instant
 
 	region     clock.Region
 	control    *control.Snapshot
@@ -129,7 +135,15 @@ func (cell *Cell) beginEvent(now clock.Instant) {
 func (cell *Cell) finishEvent() {
 	cell.sendNewDirectives()
 	cell.sender.Flush()
+	if refusal := cell.budget.GetLastAudioRefusal(); refusal.Sub(cell.publishedRefusal) >= refusalNoticeInterval && cell.config.PublishAudioRefusal != nil {
+		cell.publishedRefusal = refusal
+		cell.config.PublishAudioRefusal()
+	}
 }
+
+// HandleAudioRefusal stops video rescues because a cell of this server cannot pay for audio. The budgets
+// are separate, but audio comes before video in the whole server.
+func (cell *Cell) HandleAudioRefusal(now clock.Instant) { cell.budget.BlockVideo(now) }
 
 // HandlePacket implements node.Machine.
 func (cell *Cell) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {

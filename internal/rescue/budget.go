@@ -77,6 +77,7 @@ type Budget struct {
 	tokens            float64
 	lastRefill        clock.Instant
 	videoBlockedUntil clock.Instant
+	lastAudioRefusal  clock.Instant
 }
 
 // NewBudget returns the budget of the cell at cellIndex among the cellCount cells of a region whose
@@ -145,10 +146,19 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 		return hasTokens && now >= budget.videoBlockedUntil
 	}
 	if !hasTokens && (priority == ControlPriority || priority == AudioPriority) {
-		budget.videoBlockedUntil = now.Add(videoBlockDuration)
+		budget.lastAudioRefusal = now
+		budget.BlockVideo(now)
 	}
 	return hasTokens
 }
+
+// BlockVideo stops the video below AudioPriority for videoBlockDuration.
+func (budget *Budget) BlockVideo(now clock.Instant) {
+	budget.videoBlockedUntil = now.Add(videoBlockDuration)
+}
+
+// GetLastAudioRefusal returns when audio or control last could not be paid for, or 0.
+func (budget *Budget) GetLastAudioRefusal() clock.Instant { return budget.lastAudioRefusal }
 
 // Spend takes byteCount tokens, or takes none and returns false if the bucket holds fewer.
 func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {

@@ -42,6 +42,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 		server.cellMailboxes = append(server.cellMailboxes, env.Mailbox)
 		server.Cells = append(server.Cells, cell.New(now, env, cell.Config{
 			Deployment: config.Deployment, Server: config.ID, Shard: shard, Secrets: config.Secrets, Settings: config.Settings, Subnets: config.Subnets,
+			PublishAudioRefusal: func() { server.postToCells((*cell.Cell).HandleAudioRefusal) },
 			PublishSummary: func(_ clock.Instant, summary []byte) {
 				server.ingestMailbox.Post(func(clock.Instant) { server.Ingest.BroadcastSummary(shard, summary) })
 				(*cellPublisher)(server).PublishSummary(config.ID, shard, summary)

@@ -51,8 +51,8 @@ Every run then corrupts its record in ten ways, such as a duplicate frame, audio
 the export. Each must add a violation of the expected kind.
 
 The first version had 48 + 16 attendees and no overload. It passed, but its worst egress window was 18% of the
-limit, so it said nothing about the cap. With sharing off everywhere it reached 67%, all under the floor. Only the
-present workload has windows that the ratio governs.
+limit, so it said nothing about the cap. With sharing off everywhere it reached 67%, all under the floor. The
+present workload tests the ratio only marginally: six windows exceeded the floor on 38d60c7, and none on 8f8bba8.
 
 ## Results
 
@@ -64,6 +64,7 @@ Pairs are region 0 / region 1. A gap is a run of owed audio frames that one atte
 | 38d60c7, first version | 53,894 | 99.62% / 100% | 486 ms | 514 ms | 160 ms | 18% / 17% | 1.11 |
 | 38d60c7, sharing off | 62,938 | 99.71% / 100% | 483 ms | 509 ms | 160 ms | 67% / 64% | 1.12 |
 | 38d60c7 | 65,279 | 99.66% / 100% | 484 ms | 514 ms | 200 ms | 86% / 63% | 1.12 |
+| **8f8bba8**, after the last fixes | 65,212 | 99.62% / 100% | 485 ms | 517 ms | 200 ms | 88% / 67% | 1.12 |
 
 The longest gap is always at the pause of all servers of region 0.
 

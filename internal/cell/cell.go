@@ -70,6 +70,8 @@ type Cell struct {
 	controlBytes uint64
 	// lastSeedDrop is when the budget last failed to pay for a seed's video.
 	lastSeedDrop clock.Instant
+	// lastFundingDrop is the same for the thumbnails of the seeds that fund the budget.
+	lastFundingDrop clock.Instant
 	// publishedRefusal is the last refusal of audio that the other cells were told of.
 	publishedRefusal clock.Instant
 

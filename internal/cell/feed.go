@@ -163,7 +163,9 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 	if cell.budget.CanSpend(cell.now, priority, len(body)) {
 		cell.sendItem(attendee, item, body, cause)
 	} else if cause == wire.SeedCause {
-		cell.lastSeedDrop = cell.now
+		if cell.lastSeedDrop = cell.now; priority <= rescue.SeedPriority {
+			cell.lastFundingDrop = cell.now
+		}
 	}
 }
 

@@ -85,9 +85,9 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 
 // admitJoin paces new members by the budget. A crowd that arrives before anything is delivered would
 // otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
-// A member that brings its suppliers needs few directives.
+// A member that brings its suppliers needs few directives, and one without a NAT relieves a saturated cell.
 func (cell *Cell) admitJoin(join *wire.Join) bool {
-	if join.Suppliers[stripe.Base] == wire.NoSupplier && cell.tracker.IsSaturated() {
+	if join.Suppliers[stripe.Base] == wire.NoSupplier && join.Reachability != wire.Open && (cell.tracker.IsSaturated() || cell.now.Sub(cell.lastFundingDrop) < seedDropMemory) {
 		cell.counters.DeferredJoins++
 		return false
 	}

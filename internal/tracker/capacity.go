@@ -25,9 +25,11 @@ const (
 	minCost   = 4_000
 	// The lag target of audio and the last picture grows by up to maxDeepening times itself as their seeds
 	// go from deepeningShare to saturationShare of the allowance.
-	deepeningShare  = 0.15
-	saturationShare = 0.45
-	maxDeepening    = 1.1
+	deepeningShare  = 0.08
+	saturationShare = 0.22
+	maxDeepening    = 0.6
+	// minSaturatedCount members fit any cell's part of the floor.
+	minSaturatedCount = 30
 	// calibrationSeconds of media fill the meter's window. Its rates then replace the nominal costs.
 	calibrationSeconds = 5
 )
@@ -214,8 +216,8 @@ func (tracker *Tracker) getLagLimit(owner *tree) time.Duration {
 	return time.Duration(float64(tracker.settings.LagTarget) * (1 + maxDeepening*min(max(pressure, 0), 1)))
 }
 
-// IsSaturated reports whether audio seeds take so much of the allowance that further members would cost
-// the present ones their audio.
+// IsSaturated reports whether the seeds of audio and the last picture take so much of the allowance that
+// further members would leave none for the video that raises it.
 func (tracker *Tracker) IsSaturated() bool {
-	return tracker.getSeedShare(stripe.AudioLevel) > saturationShare
+	return len(tracker.members) >= minSaturatedCount && tracker.getSeedShare(stripe.PictureLevel) > saturationShare
 }

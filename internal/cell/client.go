@@ -100,18 +100,21 @@ func (handler sessionHandler) HandleClosed(_ clock.Instant, closed *session.Sess
 func (handler sessionHandler) HandleMessage(now clock.Instant, source *session.Session, counter uint32, plaintext []byte) {
 	attendee := source.Owner.(*client)
 	_, isNewest := attendee.link.NoteReceive(now, counter)
-	packet := wire.NewPacketReader(plaintext)
 	var join *wire.Join
-	for messageType, body, isPresent := packet.ReadMessage(); isPresent; messageType, body, isPresent = packet.ReadMessage() {
-		if attendee.isExpelled && messageType != wire.PingType {
-			continue
+	// Requests for audio come first, so that the video of the same packet cannot spend their budget.
+	for _, isAudioPass := range [...]bool{true, false} {
+		packet := wire.NewPacketReader(plaintext)
+		for messageType, body, isPresent := packet.ReadMessage(); isPresent; messageType, body, isPresent = packet.ReadMessage() {
+			if isAudioPass != (messageType == wire.ManifestRequestType) || attendee.isExpelled && messageType != wire.PingType {
+				continue
+			}
+			if handler.handleMessage(attendee, messageType, body, isNewest, &join) != nil {
+				handler.counters.MalformedMessages++
+			}
 		}
-		if handler.handleMessage(attendee, messageType, body, isNewest, &join) != nil {
+		if !isAudioPass && packet.GetError() != nil {
 			handler.counters.MalformedMessages++
 		}
-	}
-	if packet.GetError() != nil {
-		handler.counters.MalformedMessages++
 	}
 }
 

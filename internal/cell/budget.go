@@ -71,7 +71,7 @@ func (cell *Cell) updateForecast() {
 		return
 	}
 	cell.tracker.UpdateCosts(&cell.meter)
-	if expected := cell.getExpectedDelivery(cell.meter.GetRate); expected > 0 {
+	if expected := cell.getExpectedDelivery(cell.meter.GetRate); expected > 0 && !cell.isTakingOver() {
 		cell.efficiency += efficiencyGain * (min(cell.deliveredRate/expected, 1.1) - cell.efficiency)
 	}
 }

@@ -88,6 +88,7 @@ type Cell struct {
 	unacknowledged, unsent []*client
 	// unmeasured holds the members that wait for their turn to measure their uplink.
 	unmeasured []*client
+	takeover   takeover
 	// joinTime is the virtual time of the guaranteed rate of joins.
 	joinTime   clock.Instant
 	sweepIndex int
@@ -186,7 +187,7 @@ func (cell *Cell) runTick() {
 	}
 	cell.sweepClients()
 	if !cell.isDraining {
-		cell.tracker.Tick(cell.now, cell.planViewers(cell.getForecastAllowance()))
+		cell.tracker.Tick(cell.now, cell.getTakeoverAllowance(cell.planViewers(cell.getForecastAllowance())))
 		cell.startMeasurements()
 		cell.resendDirectives()
 	}

@@ -131,6 +131,9 @@ func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Repo
 	}
 	attendee.member = cell.tracker.AddMember(cell.now, attendee, profile, join, report)
 	cell.counters.Joins++
+	if join.Suppliers[stripe.Base] != wire.NoSupplier {
+		cell.noteAdoption()
+	}
 	if report.UplinkRate == 0 && attendee.sharing == CanShare {
 		cell.unmeasured = append(cell.unmeasured, attendee)
 	}

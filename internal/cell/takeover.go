@@ -1,0 +1,43 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+)
+
+const (
+	// A takeover begins when members that bring their suppliers make up 1/takeoverDivisor of the cell
+	// within takeoverDuration, and lasts that long: until their reports and the lent floor have arrived.
+	takeoverDivisor  = 5
+	takeoverDuration = 3 * time.Second
+	// takeoverHeadroom leaves the plan room to replace the suppliers that the failure has cost.
+	takeoverHeadroom = 1.4
+)
+
+// takeover tracks the arrival of a failed cell's members.
+type takeover struct {
+	adoptedCount int
+	start, end   clock.Instant
+}
+
+func (cell *Cell) noteAdoption() {
+	state := &cell.takeover
+	if cell.now.Sub(state.start) > takeoverDuration {
+		state.start, state.adoptedCount = cell.now, 0
+	}
+	if state.adoptedCount++; state.adoptedCount*takeoverDivisor >= cell.tracker.GetMemberCount() {
+		state.end = cell.now.Add(takeoverDuration)
+	}
+}
+
+func (cell *Cell) isTakingOver() bool { return cell.now < cell.takeover.end }
+
+// getTakeoverAllowance keeps the adopted plan while the budget catches up, because a demotion lasts much
+// longer than the shortage. The bucket still holds the cap.
+func (cell *Cell) getTakeoverAllowance(allowance float64) float64 {
+	if !cell.isTakingOver() {
+		return allowance
+	}
+	return max(allowance, takeoverHeadroom*cell.tracker.GetServerLoad())
+}

@@ -24,6 +24,9 @@ servers and three for attendees and speakers.
 Egress above 25% is no violation here: the meeting has fewer than 1,000 attendees, and each region stays
 within the cap's floor.
 
+`bench simulate` of the same commit and scale has no violation and saves every chunk. `all-hands` has 27.3%
+egress, 99.989% audio, 10.3% main and 99.1% picture; `home-day` has 69.4%, 99.962%, 2.8% and 60.7%.
+
 Audio arrives, and main video does not: nearly everyone falls back to the thumbnail.
 
 `bench run` of `all-hands` on one 32-vCPU machine that was busy with other work was invalid, with a lag

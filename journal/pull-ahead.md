@@ -52,9 +52,31 @@ Each of these was stable: the meeting never recovered by itself.
 | The same | The plan assumed delivery that had not started. The bucket dropped part of every stripe, so no video was decodable and the budget never grew. | Thumbnail seeds above main seeds; the plan subtracts control; faults from a starved subtree are ignored. | 100% audio, 98.9% main, 15 s after the start |
 | 78% audio, no picture (`few-agents`) | The audio of 30% server-fed attendees costs more than audio alone earns, and it outranked the video seeds. | Seeds that feed 6 or more are admitted up to 40% of the allowance, and sent before single attendees' audio. | 100% audio, 100% picture, 16.8% egress |
 | The tracker never returned, and grew to 119 GB (`starved-region`) | A node evicted one of lower rank, which was meant to end every chain. But ranks and server values depend on weights and quotas, which the chain itself changes. | A node displaces others once per call. `TestEveryMemberHasPathUnderChurnAndScarcity` hangs without the fix. | 99.996% audio, 95.8% picture |
+| 1.6% audio (`starved-region`, India at full size) | Every audio relay became a seed, since the server never refuses audio. With weak uplinks their cost passed the budget. | The audio and picture trees deepen as their seeds crowd the budget. | 99.999% audio at scale 0.3, but **1.0% at full size**: the small run's arrivals had ended in time |
+| The same | Members kept joining while delivery was too low to fund their trees. | Joins behind a NAT are deferred while those seeds take over 22% of the allowance, or funding seeds are being dropped. | 100% audio, 99.4% picture, 72.8% thumbnails, 17.8% egress |
 
 The wrong guess behind the first four: that strict audio priority is always the safe order. The budget is
 a feedback loop, and the bytes that raise it must come first.
+
+## Failover
+
+`server-faults`, North America at scale 0.05, two seeds: a kill cost 17% and 15% of that second's audio.
+With a failed server's audio seeds first at the backup, an immediate report and failover after 500 ms
+instead of 700, it costs 2.1% and 0.9%. The three were not measured apart. Main video still takes 4 to 5 s.
+
+A backup that had lent its floor demoted the members that it took over. In the socket test's scenario,
+simulated on six seeds, attendees without UDP had 39% to 56% of their picture; with 3 s without demotions
+after a takeover, 62% to 76%.
+
+## Rescue priority
+
+Only full-size runs have several cells per server. There one cell granted video while another refused
+audio: up to 24,250 violations per region. The cells now tell each other. The campaign then found a
+packet whose video lease spent the budget before its audio request; audio requests are now answered first.
+
+Four of 5,000 trials still report `rescue_priority`. In each, the video is a leased chunk to an attendee on
+TCP. In the two whose server logs were read, no video was granted in the 100 ms: the checker times a chunk
+when it leaves the TCP queue, not when it is granted. The checker is unchanged, so they still fail.
 
 ## Trade-offs
 

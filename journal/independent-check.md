@@ -87,3 +87,14 @@ and the backbone. Four of five changes were unnecessary on today's code, and are
 | Video between speakers within 200 ms | All frames | All but 2 | All frames |
 | Video on a mobile uplink | All within 400 ms | All but 9 within 300 ms, all within 500 ms | All but 9 within 300 ms, all within 400 ms |
 | Audio on an uplink without room for main video | 150 ms | 180 ms | **Still 180 ms.** One of 500 frames takes 156 ms. |
+
+## On an overloaded machine
+
+A repeat on a866d4f, at a load average of 43 on 32 cores, **failed**: 51 audio chunks were played late, up to
+674 ms after capture. The driver reads the clock once per batch, so a thread that was preempted afterwards
+judged audio by an old reading. The testbed's own overloaded runs had never shown it.
+Playout now reads the clock again before each audio chunk. With that, at a load average of 64, the check
+passes and the largest delay is 509 ms. A preemption between that reading and the player remains possible.
+
+`bench campaign` now fails if over 1% of its trials need the 100 s. That bounds the weaker rule, which the
+planted hold would exceed at 30%; it does not restore the 10 s for a single trial.

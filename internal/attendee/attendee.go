@@ -119,6 +119,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Attendee {
 	attendee.table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: handler, HandleProbeReply: attendee.handleProbeReply})
 	attendee.sender = peerlink.NewSender(attendee.table)
 	attendee.playout = playout.New(&attendee.store, config.Player, config.Settings.Playout.Delay)
+	attendee.playout.ReadClock = env.ReadClock
 	attendee.mesh = mesh.New(env, mesh.Config{
 		Settings: config.Settings.Mesh, Servers: attendee.getServers(), Table: attendee.table, Sender: attendee.sender, Store: &attendee.store, Listener: handler,
 	})

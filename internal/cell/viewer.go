@@ -113,6 +113,7 @@ func (cell *Cell) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, er
 	cell.spendBudget(viewerAdmissionBytes)
 	viewer := &Viewer{cell: cell, config: config, site: site, maxLevel: stripe.FullLevel, account: cell.ledger.OpenAccount()}
 	viewer.playout = playout.New(&cell.store, viewerPlayer{viewer}, cell.config.Settings.Playout.Delay)
+	viewer.playout.ReadClock = cell.env.ReadClock
 	viewer.playout.SetClock(cell.region, 0)
 	cell.viewers.list, cell.viewers.nextAdvance = append(cell.viewers.list, viewer), now
 	cell.viewers.levelCounts[viewer.level]++

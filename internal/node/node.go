@@ -77,6 +77,9 @@ type Environment struct {
 	Random *rand.Rand
 	// GetWallTime returns calendar time, which may step. Only token expiry, epochs and labels use it.
 	GetWallTime func() time.Time
+	// ReadClock returns a fresh reading of the clock of now, which is stale if the thread was preempted
+	// during a call. It is nil if time does not advance during a call.
+	ReadClock func() clock.Instant
 	// RetainBytes returns an immutable copy of data. The simulator shares equal copies among nodes.
 	RetainBytes func(data []byte) []byte
 	Logger      *slog.Logger

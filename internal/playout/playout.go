@@ -69,6 +69,10 @@ type cursor struct {
 
 // Playout releases a store's media to a player.
 type Playout struct {
+	// ReadClock, if not nil, is read just before each audio chunk is handed over, so that a thread that
+	// was preempted after now was read skips the chunk instead of playing it late.
+	ReadClock func() clock.Instant
+
 	store  *store.Store
 	player media.Player
 
@@ -189,11 +193,18 @@ func (playout *Playout) advanceAudio(now clock.Instant, track *store.Track, posi
 		}
 		playout.counts.AudioDueCount += int(min(counter-position.next, store.RecordCount)) + 1
 		position.next = counter + 1
-		if playout.getAge(now, entry) <= playout.audioCutoff && playout.assembleFrame(track, counter) {
+		if playout.assembleFrame(track, counter) && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff {
 			playout.counts.AudioOnTimeCount++
 			playout.counts.DeliveredBytes += playout.playFrame(now, position, 0)
 		}
 	}
+}
+
+func (playout *Playout) refreshTime(now clock.Instant) clock.Instant {
+	if playout.ReadClock == nil {
+		return now
+	}
+	return max(now, playout.ReadClock())
 }
 
 // assembleFrame fills playout.frame with the frame that starts at first, and reports whether it is complete.

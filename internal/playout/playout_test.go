@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/playout"
 	"example.com/meshrelay/internal/store"
@@ -33,6 +34,20 @@ func TestLateAndLostAudioIsSkipped(t *testing.T) {
 	if actual, expected := f.TakeCounts(), (playout.Counts{DeliveredBytes: 7, AudioDueCount: 10, AudioOnTimeCount: 7}); actual != expected {
 		t.Errorf("counts are %+v, expected %+v", actual, expected)
 	}
+}
+
+func TestAudioIsSkippedAfterPreemption(t *testing.T) {
+	f := newFixture(t, stripe.AudioLevel)
+	readCount := 0
+	f.ReadClock = func() clock.Instant {
+		if readCount++; readCount == 4 {
+			return getLocalTime(f.now + 100)
+		}
+		return getLocalTime(f.now)
+	}
+	f.scheduleSource(source{stream: audioStream, frameCount: 10})
+	f.runUntil(1500)
+	f.checkPlayed(audioStream, 0, 3, 4, 10)
 }
 
 func TestAudioIsOnTimeAtTheClockErrorBound(t *testing.T) {

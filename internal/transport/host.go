@@ -81,7 +81,12 @@ func NewEnvironment(network node.Network, mailbox node.Mailbox, logger *slog.Log
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
+	var readClock func() clock.Instant
+	if loop, isLoop := mailbox.(*Loop); isLoop {
+		readClock = loop.readClock
+	}
 	return node.Environment{
+		ReadClock:   readClock,
 		Network:     network,
 		Mailbox:     mailbox,
 		Suite:       suite.Standard{},

@@ -168,7 +168,16 @@ func parseClaims(payload []byte) (Claims, error) {
 // lower case, so that a list, an identity provider and a revocation name a person alike.
 func NormalizeSubject(subject string) string {
 	if subject = strings.TrimSpace(subject); strings.Contains(subject, "@") {
-		return strings.ToLower(subject)
+		return strings.Map(convertToLower, subject)
 	}
 	return subject
+}
+
+// convertToLower keeps a character whose lower case belongs to another letter, such as U+0130 and the
+// Kelvin sign. Converting those would give one person's address to the owner of a similar one.
+func convertToLower(character rune) rune {
+	if lower := unicode.ToLower(character); unicode.ToUpper(lower) == character {
+		return lower
+	}
+	return character
 }

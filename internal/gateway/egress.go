@@ -52,7 +52,9 @@ func (gateway *Gateway) MountEgress(mux *http.ServeMux, path string, config Egre
 		if err != nil {
 			return nil, nil, err
 		}
-		offer, err := readOffer(writer, request, offerRules{maxAudioCount: maxAudioTrackCount, maxVideoCount: 1 + media.MaxThumbnailCount, direction: sdp.AttrKeyRecvOnly})
+		offer, err := readOffer(writer, request, offerRules{
+			maxAudioCount: maxAudioTrackCount, maxVideoCount: 1 + media.MaxThumbnailCount, direction: sdp.AttrKeyRecvOnly, packetizationModes: []string{"1"},
+		})
 		if err != nil {
 			return nil, nil, err
 		}

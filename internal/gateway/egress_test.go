@@ -57,6 +57,16 @@ func TestServerBehindANATNamesItsPublicAddress(t *testing.T) {
 	}
 }
 
+// Large frames need FU-A packets, which packetization mode 0 forbids (RFC 6184, section 6.2).
+func TestViewerWithAnotherProfileIsAnsweredInPacketizationModeOne(t *testing.T) {
+	test := newFixture(t, serverConfig)
+	offer := strings.ReplaceAll(createOffer(test.newViewer(webrtc.NetworkTypeUDP4).PeerConnection), "profile-level-id=42e01f", "profile-level-id=4d001f")
+	answer := test.sendRequest(http.MethodPost, "/whep", validToken, "application/sdp", offer).Body.String()
+	if !strings.Contains(answer, "packetization-mode=1") || strings.Contains(answer, "packetization-mode=0") {
+		t.Errorf("answer is %q, expected only formats with packetization-mode=1", answer)
+	}
+}
+
 func TestRetransmissionsStayWithinTheirAllowance(t *testing.T) {
 	const frameBytes = 40 * rtpoutput.MaxPayloadBytes
 	test := newFixture(t, serverConfig)

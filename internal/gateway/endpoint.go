@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"io"
 	"mime"
@@ -131,8 +132,11 @@ func readBody(writer http.ResponseWriter, request *http.Request, expectedType st
 	}
 	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(connectTimeout)) // Test recorders have no deadlines.
 	body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxSDPBytes))
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, httpapi.NewProblem(http.StatusRequestEntityTooLarge, "the body is larger than %d bytes", maxSDPBytes)
+	}
 	if err != nil {
-		return nil, httpapi.NewProblem(http.StatusRequestEntityTooLarge, "the body is incomplete or larger than %d bytes: %v", maxSDPBytes, err)
+		return nil, httpapi.NewProblem(http.StatusBadRequest, "the body is incomplete: %v", err)
 	}
 	return body, nil
 }

@@ -94,7 +94,7 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	if err := ingest.config.Authorize(request); err != nil {
 		return nil, nil, err
 	}
-	offer, err := readOffer(writer, request, offerRules{maxAudioCount: 1, maxVideoCount: 1, direction: sdp.AttrKeySendOnly})
+	offer, err := readOffer(writer, request, offerRules{maxAudioCount: 1, maxVideoCount: 1, direction: sdp.AttrKeySendOnly, packetizationModes: []string{"0", "1"}})
 	if err != nil {
 		ingest.noteRefusal(err)
 		return nil, nil, err

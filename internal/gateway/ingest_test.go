@@ -125,6 +125,8 @@ func TestEndpointAnswersAsTheSpecificationsRequire(t *testing.T) {
 		{"oversized SDP", "POST", "/whip", validToken, sdpType, offer + strings.Repeat("a=x\r\n", 30_000), 413, "larger than"},
 		{"unsupported video codec", "POST", "/whip", validToken, sdpType, strings.ReplaceAll(offer, "H264", "VP8"), 422, "set the video codec to H.264"},
 		{"unsupported audio codec", "POST", "/whip", validToken, sdpType, strings.ReplaceAll(audioOffer, "opus", "MP4A-LATM"), 422, "set the audio codec to Opus"},
+		{"interleaved packetization", "POST", "/whip", validToken, sdpType, regexp.MustCompile(`packetization-mode=\d`).ReplaceAllString(offer, "packetization-mode=2"), 422, "packetization-mode"},
+		{"viewer without fragmentation", "POST", "/whep", validToken, sdpType, strings.NewReplacer("packetization-mode=1", "packetization-mode=0", "sendonly", "recvonly").Replace(offer), 422, "packetization-mode"},
 		{"two video tracks", "POST", "/whip", validToken, sdpType, offer + "m=video" + videoSection, 422, "2 video sections"},
 		{"sending to WHEP", "POST", "/whep", validToken, sdpType, offer, 422, "expected recvonly"},
 		{"preflight", "OPTIONS", "/whip", "", "", "", 200, ""},
@@ -148,7 +150,7 @@ func TestEndpointAnswersAsTheSpecificationsRequire(t *testing.T) {
 func FuzzOffer(f *testing.F) {
 	const session = "v=0\r\no=- 1 2 IN IP4 0.0.0.0\r\ns=-\r\nt=0 0\r\na=group:BUNDLE 0\r\na=fingerprint:sha-256 00\r\na=ice-ufrag:abcd\r\na=ice-pwd:abcdabcdabcdabcdabcdabcd\r\n"
 	f.Add(session+"m=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=mid:0\r\na=sendonly\r\na=rtpmap:111 opus/48000/2\r\na=fmtp:111 minptime=10\r\n", true)
-	f.Add(session+"m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=recvonly\r\na=rtpmap:96 H264/90000\r\n", false)
+	f.Add(session+"m=video 9 UDP/TLS/RTP/SAVPF 96\r\na=mid:0\r\na=recvonly\r\na=rtpmap:96 H264/90000\r\na=fmtp:96 packetization-mode=1\r\n", false)
 	f.Fuzz(func(t *testing.T, offer string, isPublisher bool) {
 		endpoint := map[bool]string{true: "/whip", false: "/whep"}[isPublisher]
 		response := newFixture(t, gateway.Config{IsLocalOnly: true}).sendRequest(http.MethodPost, endpoint, validToken, "application/sdp", offer)

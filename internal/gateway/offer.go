@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -15,6 +16,8 @@ type offerRules struct {
 	maxAudioCount, maxVideoCount int
 	// direction is the attribute that the client uses, unless it uses sendrecv.
 	direction string
+	// packetizationModes are the usable modes of H.264 (RFC 6184, section 6).
+	packetizationModes []string
 }
 
 // offer is a validated SDP offer.
@@ -43,6 +46,9 @@ func parseOffer(body []byte, rules offerRules) (*offer, error) {
 		case "video":
 			parsed.videoCount++
 			err = checkSection(section, rules, "H264", "set the video codec to H.264 (ffmpeg: -c:v libx264 -profile:v baseline)")
+			if err == nil {
+				err = selectVideoFormats(section, rules.packetizationModes)
+			}
 		default:
 			err = httpapi.NewProblem(http.StatusUnprocessableEntity, "the SDP offer has a section of type %q, expected only audio and video", section.MediaName.Media)
 		}
@@ -79,6 +85,31 @@ func checkSection(section *sdp.MediaDescription, rules offerRules, codec, remedy
 	}
 	slices.Sort(offeredCodecs)
 	return httpapi.NewProblem(http.StatusUnprocessableEntity, "the %s codecs offered are %v, expected %s: %s", section.MediaName.Media, slices.Compact(offeredCodecs), codec, remedy)
+}
+
+// selectVideoFormats removes all formats but H.264 in one of modes. If no format matches its own
+// exactly, pion accepts every H.264 format.
+func selectVideoFormats(section *sdp.MediaDescription, modes []string) error {
+	isH264, formatModes := map[string]bool{}, map[string]string{}
+	for _, attribute := range section.Attributes {
+		switch format, value, _ := strings.Cut(strings.ToLower(attribute.Value), " "); attribute.Key {
+		case "rtpmap":
+			isH264[format] = strings.HasPrefix(value, "h264/")
+		case "fmtp":
+			for parameter := range strings.SplitSeq(value, ";") {
+				if mode, isMode := strings.CutPrefix(strings.TrimSpace(parameter), "packetization-mode="); isMode {
+					formatModes[format] = mode
+				}
+			}
+		}
+	}
+	section.MediaName.Formats = slices.DeleteFunc(section.MediaName.Formats, func(format string) bool {
+		return !isH264[format] || !slices.Contains(modes, cmp.Or(formatModes[format], "0"))
+	})
+	if len(section.MediaName.Formats) == 0 {
+		return httpapi.NewProblem(http.StatusUnprocessableEntity, "the video section has no usable H.264 format, expected one whose packetization-mode is in %v", modes)
+	}
+	return nil
 }
 
 // appendFormatParameters adds parameters to every fmtp line of the sections of mediaType. pion copies

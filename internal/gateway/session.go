@@ -53,7 +53,8 @@ type session struct {
 // openSession registers a session that closes by itself when its connection is lost or is not
 // established in time.
 func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*session, error) {
-	api, err := gateway.buildAPI(isPublisher)
+	opened := &session{gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), connected: make(chan struct{}), closed: make(chan struct{})}
+	api, err := opened.buildAPI(isPublisher)
 	if err != nil {
 		return nil, fmt.Errorf("configure WebRTC: %w", err)
 	}
@@ -61,10 +62,7 @@ func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*s
 	if err != nil {
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
-	opened := &session{
-		gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), connection: connection,
-		connected: make(chan struct{}), closed: make(chan struct{}),
-	}
+	opened.connection = connection
 	connectTimer := time.AfterFunc(connectTimeout, opened.close)
 	connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		isLost := state == webrtc.PeerConnectionStateDisconnected && !isPublisher
@@ -87,8 +85,9 @@ func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*s
 	return opened, nil
 }
 
-func (gateway *Gateway) buildAPI(isPublisher bool) (*webrtc.API, error) {
+func (session *session) buildAPI(isPublisher bool) (*webrtc.API, error) {
 	const opusPayloadType, h264PayloadType = 111, 102
+	settings := session.gateway.settings
 	engine, interceptors := &webrtc.MediaEngine{}, &interceptor.Registry{}
 	if err := engine.RegisterCodec(webrtc.RTPCodecParameters{RTPCodecCapability: opusCodec, PayloadType: opusPayloadType}, webrtc.RTPCodecTypeAudio); err != nil {
 		return nil, err
@@ -100,12 +99,12 @@ func (gateway *Gateway) buildAPI(isPublisher bool) (*webrtc.API, error) {
 	var extensions map[string]webrtc.RTPCodecType
 	var err error
 	if isPublisher {
-		reports, err = report.NewReceiverInterceptor(report.WithReceiverLoggerFactory(gateway.settings.LoggerFactory))
+		reports, err = report.NewReceiverInterceptor(report.WithReceiverLoggerFactory(settings.LoggerFactory))
 		extensions = map[string]webrtc.RTPCodecType{
 			sdp.AudioLevelURI: webrtc.RTPCodecTypeAudio, sdp.SDESMidURI: webrtc.RTPCodecTypeVideo, sdp.SDESRTPStreamIDURI: webrtc.RTPCodecTypeVideo,
 		}
 	} else {
-		reports, err = report.NewSenderInterceptor(report.SenderInterval(senderReportInterval), report.WithSenderLoggerFactory(gateway.settings.LoggerFactory))
+		reports, err = report.NewSenderInterceptor(report.SenderInterval(senderReportInterval), report.WithSenderLoggerFactory(settings.LoggerFactory))
 		extensions = map[string]webrtc.RTPCodecType{playoutDelayURI: webrtc.RTPCodecTypeVideo}
 	}
 	if err != nil {
@@ -117,13 +116,14 @@ func (gateway *Gateway) buildAPI(isPublisher bool) (*webrtc.API, error) {
 			return nil, err
 		}
 	}
-	settings := gateway.settings
 	if isPublisher {
 		network, err := stdnet.NewNet() // It lists the interfaces, so each session needs a new one.
 		if err != nil {
 			return nil, err
 		}
 		settings.SetNet(bufferedNetwork{network})
+	} else {
+		session.limitInboundState(&settings)
 	}
 	return webrtc.NewAPI(webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings)), nil
 }

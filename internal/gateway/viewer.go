@@ -90,6 +90,7 @@ func (viewer *Viewer) run(session *session, subscription Subscription, audioTrac
 		return
 	}
 	viewer.isConnected.Store(true)
+	go session.limitInboundRate()
 	for index, track := range videoTracks {
 		track.enableVideoFeatures()
 		var setCongested func(bool)

@@ -107,7 +107,7 @@ func (table *Table) HandleTimeout(now clock.Instant) { table.timers.runExpiredTi
 
 // HandlePacket implements node.Machine. It decrypts packet in place.
 func (table *Table) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
-	if len(packet) >= OverheadBytes && packet[0]&transportFlag != 0 {
+	if len(packet) >= OverheadBytes && len(packet) <= node.MaxPacketBytes && packet[0]&transportFlag != 0 {
 		table.handleTransport(now, source, packet)
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -101,6 +102,19 @@ func TestResealAuthenticatesAlteredPlaintext(t *testing.T) {
 	standin.Reseal(packet.data)
 	network.deliverPacket(packet)
 	assertEqual(t, "message", server.messages[0], "Chunk")
+}
+
+// A driver delivers longer datagrams than a table can send, and a handler may pass on what it receives.
+func TestAuthenticOversizedPacketIsRejected(t *testing.T) {
+	network, client, server := newPair()
+	initiator, _ := connectHosts(t, client, server)
+	client.table.Send(initiator, make([]byte, session.MaxPlaintextBytes))
+	packet := network.getLastPacket()
+	packet.data = slices.Insert(slices.Clone(packet.data), len(packet.data)/2, 0)
+	standin.Reseal(packet.data)
+	network.deliverPacket(packet)
+	assertEqual(t, "message count", len(server.messages), 0)
+	assertEqual(t, "malformed packet count", server.table.GetCounters().Malformed, 1)
 }
 
 // directLink keeps only the last packet, so that it allocates nothing.

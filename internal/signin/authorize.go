@@ -36,7 +36,7 @@ func (handler *Handler) hasRequiredClaims(person identity, role auth.Role) bool 
 		case config.GrantSubject:
 			return subject == auth.NormalizeSubject(grant.Value)
 		case config.GrantDomain:
-			return strings.HasSuffix(strings.ToLower(person.getVerifiedEmail()), "@"+strings.ToLower(strings.TrimPrefix(grant.Value, "@")))
+			return strings.HasSuffix(auth.NormalizeSubject(person.getVerifiedEmail()), auth.NormalizeSubject("@"+strings.TrimPrefix(grant.Value, "@")))
 		default:
 			return grant.Kind == config.GrantEveryone
 		}

@@ -53,7 +53,14 @@ type Handler struct {
 	clientSecret string
 	authorityKey ed25519.PrivateKey
 	// provider is discovered on first use, so that a provider outage does not stop a server's start.
-	provider atomic.Pointer[oidc.Provider]
+	provider atomic.Pointer[discoveredProvider]
+}
+
+// discoveredProvider keeps client, because that remembers the provider's method of client authentication.
+// A new one would send a rejected authorization code again with the other method.
+type discoveredProvider struct {
+	*oidc.Provider
+	client *oauth2.Config
 }
 
 // New reads the secrets that handlerConfig names. It does not contact the provider.
@@ -105,20 +112,20 @@ func (handler *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 	http.Error(writer, "Sign-in failed: "+problem.Detail+".", problem.Status)
 }
 
-func (handler *Handler) discoverProvider(ctx context.Context) (*oidc.Provider, *oauth2.Config, error) {
-	settings := &handler.config.SignIn
-	provider := handler.provider.Load()
-	if provider == nil {
-		var err error
-		if provider, err = oidc.NewProvider(ctx, settings.Issuer); err != nil {
-			return nil, nil, fmt.Errorf("discover sign_in.issuer %s: %w", settings.Issuer, err)
-		}
-		handler.provider.Store(provider)
+func (handler *Handler) discoverProvider(ctx context.Context) (*discoveredProvider, error) {
+	if discovered := handler.provider.Load(); discovered != nil {
+		return discovered, nil
 	}
-	return provider, &oauth2.Config{
+	settings := &handler.config.SignIn
+	provider, err := oidc.NewProvider(ctx, settings.Issuer)
+	if err != nil {
+		return nil, fmt.Errorf("discover sign_in.issuer %s: %w", settings.Issuer, err)
+	}
+	handler.provider.CompareAndSwap(nil, &discoveredProvider{Provider: provider, client: &oauth2.Config{
 		ClientID: settings.ClientID, ClientSecret: handler.clientSecret, Endpoint: provider.Endpoint(),
 		RedirectURL: handler.config.ServerURL + CallbackPath, Scopes: append([]string{oidc.ScopeOpenID}, settings.Scopes...),
-	}, nil
+	}})
+	return handler.provider.Load(), nil
 }
 
 // startSignIn returns the provider's authorization URL.
@@ -135,12 +142,12 @@ func (handler *Handler) startSignIn(ctx context.Context, writer http.ResponseWri
 	if !strings.EqualFold(request.Host, handler.serverURL.Host) && !query.Has("redirected") {
 		return handler.config.ServerURL + StartPath + "?redirected&role=" + pending.role.String(), nil
 	}
-	_, client, err := handler.discoverProvider(ctx)
+	provider, err := handler.discoverProvider(ctx)
 	if err != nil {
 		return "", err
 	}
 	http.SetCookie(writer, handler.buildCookie(pending.state, pending.encode(), attemptLifetimeSeconds))
-	return client.AuthCodeURL(pending.state, oidc.Nonce(pending.nonce), oauth2.S256ChallengeOption(pending.verifier)), nil
+	return provider.client.AuthCodeURL(pending.state, oidc.Nonce(pending.nonce), oauth2.S256ChallengeOption(pending.verifier)), nil
 }
 
 // finishSignIn returns the meeting link of the person who signed in.

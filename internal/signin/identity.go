@@ -17,10 +17,11 @@ type identity map[string]any
 
 // fetchIdentity redeems code and verifies the ID token as OpenID Connect Core 3.1.3.7 requires.
 func (handler *Handler) fetchIdentity(ctx context.Context, pending attempt, code string) (identity, error) {
-	provider, client, err := handler.discoverProvider(ctx)
+	provider, err := handler.discoverProvider(ctx)
 	if err != nil {
 		return nil, err
 	}
+	client := provider.client
 	tokens, err := client.Exchange(ctx, code, oauth2.VerifierOption(pending.verifier))
 	if err != nil {
 		return nil, fmt.Errorf("redeem authorization code: %w", err)
@@ -37,8 +38,8 @@ func (handler *Handler) fetchIdentity(ctx context.Context, pending attempt, code
 	if idToken.Nonce != pending.nonce {
 		return nil, errors.New("verify ID token: its nonce is not the one of this sign-in")
 	}
-	if party := person.getText("azp"); party != "" && party != client.ClientID {
-		return nil, fmt.Errorf("verify ID token: azp is %q, expected %q", party, client.ClientID)
+	if party := person.getText("azp"); (party != "" || len(idToken.Audience) > 1) && party != client.ClientID {
+		return nil, fmt.Errorf("verify ID token: azp is %q for the audiences %q, expected %q", party, idToken.Audience, client.ClientID)
 	}
 	// In the code flow a provider may return the claims of scopes only from the UserInfo endpoint.
 	if provider.UserInfoEndpoint() == "" || handler.hasRequiredClaims(person, pending.role) {

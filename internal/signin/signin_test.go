@@ -33,10 +33,10 @@ sign_in:
   client_secret_file: secret.txt
   groups_claim: realm_access.roles
   roles:
-    attendee: [domain:example.com]
+    attendee: [domain:example.com, domain:Inc.example]
     speaker: [group:panel]
     producer: [group:events]
-    operator: [subject:Ops@example.com]
+    operator: [subject:Ops@example.com, subject:kim@example.com]
 `
 
 type claimMap = map[string]any
@@ -171,6 +171,9 @@ func TestSignInRefusesInvalidIdentity(t *testing.T) {
 		"other group":       {auth.Producer, providerUser{idToken: buildGroupClaims("zoe@example.com", []string{"panel", "events-2"})}, "403 Forbidden Sign-in failed: zoe@example.com does not have the role producer"},
 		"other subject":     {auth.Operator, withClaim("name", "ops@example.com"), "403"},
 		"other domain":      {auth.Attendee, withClaim("email", "ann@notexample.com"), "403"},
+		"similar domain":    {auth.Attendee, withClaim("email", "ann@\u0130nc.example"), "403"},
+		"similar subject":   {auth.Operator, withClaim("email", "\u212aim@example.com"), "403"},
+		"further audience":  {auth.Attendee, withClaim("aud", []string{setup.provider.ClientID, "other"}), "502"},
 		"unlisted speaker":  {auth.Speaker, providerUser{idToken: buildGroupClaims("ann@example.com", "panel")}, "403 Forbidden Sign-in failed: ann@example.com has no speaker ID"},
 		"unverified email":  {auth.Attendee, withClaim("email_verified", "false"), `403 Forbidden Sign-in failed: the identity provider sent no verified "email"`},
 		"other nonce":       {auth.Attendee, withClaim("nonce", "other"), "502"},
@@ -184,6 +187,18 @@ func TestSignInRefusesInvalidIdentity(t *testing.T) {
 		if result := fetchPage(t, browser, setup.authorizeUser(t, browser, testCase.role, testCase.user)); !strings.HasPrefix(result, testCase.expected) {
 			t.Errorf("%s: result is %q, expected the prefix %q", name, result, testCase.expected)
 		}
+	}
+}
+
+// RFC 6749, section 4.1.2. Only the first sign-in may repeat its code, to detect the authentication method.
+func TestRejectedCodeIsSentOnce(t *testing.T) {
+	setup := newFixture(t)
+	user, browser := providerUser{idToken: claimMap{"email": "ann@example.com"}}, setup.newBrowser()
+	fetchPage(t, browser, setup.authorizeUser(t, browser, auth.Attendee, user))
+	callback := setup.authorizeUser(t, browser, auth.Attendee, user)
+	setup.provider.QueueError(&mockoidc.ServerError{Code: http.StatusBadRequest, Error: mockoidc.InvalidGrant})
+	if result := fetchPage(t, browser, callback); !strings.HasPrefix(result, "502") {
+		t.Errorf("result is %q, expected 502 without a second token request", result)
 	}
 }
 

@@ -3,7 +3,6 @@ package recording_test
 import (
 	"io/fs"
 	"maps"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -145,13 +144,6 @@ func TestCorruptSegmentIsRepairedOnceRead(t *testing.T) {
 	run.requireAllOnEveryServer()
 }
 
-func getHeapBytes() int64 {
-	runtime.GC()
-	var statistics runtime.MemStats
-	runtime.ReadMemStats(&statistics)
-	return int64(statistics.HeapAlloc)
-}
-
 func TestSpoolResendsBacklogAfterPowerLossBelowLiveMedia(t *testing.T) {
 	run := startMeeting(t, 6, 3, 1, 1000)
 	speaker := run.Speakers[0]
@@ -176,27 +168,6 @@ func TestSpoolResendsBacklogAfterPowerLossBelowLiveMedia(t *testing.T) {
 	t.Logf("the uplink's queue reached %v", speaker.MaxQueueDelay)
 	if files := speaker.Disk.TakeSnapshot(); len(files) > 0 {
 		t.Errorf("the spool still has %v, expected no files", slices.Collect(maps.Keys(files)))
-	}
-}
-
-func TestSpoolMemoryIsBoundedWithoutServers(t *testing.T) {
-	for _, isDiskFull := range []bool{false, true} {
-		region := recordingtest.NewRegion(7, 2, 1)
-		speaker := region.Speakers[0]
-		speaker.IsIsolated, speaker.Disk.IsFull = true, isDiskFull
-		for range 100_000 {
-			speaker.PublishChunk(media.MainVideo, make([]byte, 1000))
-			region.RunFor(time.Millisecond)
-		}
-		status := speaker.Spool.GetStatus(region.Now)
-		speaker.ReplaceDisk(nil)
-		if heapBytes, limit := getHeapBytes(), map[bool]int64{false: 16 << 20, true: 100 << 20}[isDiskFull]; heapBytes > limit {
-			t.Errorf("full disk %t: the heap has %d bytes after 100 MB of chunks, expected at most %d", isDiskFull, heapBytes, limit)
-		}
-		if (status.DiscardedChunkCount > 0) != isDiskFull || strings.Contains(status.DiskError, "no space") != isDiskFull {
-			t.Errorf("full disk %t: status is %+v, expected discards and an error only with a full disk", isDiskFull, status)
-		}
-		runtime.KeepAlive(region)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package testutil holds what the tests on real sockets share.
+// Package testutil holds the helpers that the tests of several packages share.
 package testutil
 
 import (

@@ -4,7 +4,6 @@ import (
 	"flag"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"testing"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/testutil"
 )
 
 // The store's behaviour under faults is tested in package recording, together with the spool.
@@ -49,10 +49,7 @@ func TestMemoryStaysFlat(t *testing.T) {
 				disk.completions[0](now, node.DiskResult{})
 			}
 		}
-		runtime.GC()
-		var statistics runtime.MemStats
-		runtime.ReadMemStats(&statistics)
-		return int64(statistics.HeapAlloc)
+		return testutil.GetHeapBytes()
 	}
 	before, after := measureHeap(time.Minute), measureHeap(*meetingDuration)
 	status := server.GetStatus(now)

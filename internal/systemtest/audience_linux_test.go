@@ -111,11 +111,12 @@ func TestAudienceProcess(t *testing.T) {
 	testutil.CheckNoError(t, requests.Decode(&spec))
 	loaded, err := config.LoadDeployment(spec.DeploymentPath)
 	testutil.CheckNoError(t, err)
-	if spec.IsUDPBlocked { // The cell's UDP address becomes that of a socket that nobody reads.
+	for index := 0; spec.IsUDPBlocked && index < len(loaded.Regions[0].Servers); index++ {
+		// The cell's UDP address becomes that of a socket that nobody reads.
 		unread, err := transport.ListenSocket(netip.MustParseAddrPort("127.0.0.1:0"))
 		testutil.CheckNoError(t, err)
-		defer unread.Close()
-		loaded.Regions[0].Servers[0].CellAddresses[0] = unread.GetAddress()
+		t.Cleanup(func() { _ = unread.Close() })
+		loaded.Regions[0].Servers[index].CellAddresses[0] = unread.GetAddress()
 	}
 	hosts := make([]*transport.Host, len(spec.Tokens))
 	for index := range hosts {

@@ -19,8 +19,14 @@ import (
 //
 //	go test ./internal/systemtest -run '^$' -bench . -benchtime 10x
 
-// settleDuration lets an audience reach full quality.
-const settleDuration = 4 * time.Second
+const (
+	// settleDuration lets an audience reach full quality.
+	settleDuration = 4 * time.Second
+	// minFullQualityRate is 92% of an attendee's payload in bit/s.
+	minFullQualityRate = 1_700_000
+	// shownSpeakerCount is the active speaker and four thumbnails.
+	shownSpeakerCount = 5
+)
 
 func (running *process) readCPUSeconds(b *testing.B) float64 {
 	const schedulerClock = 2 // The encoding of clock_getcpuclockid(3).
@@ -46,48 +52,93 @@ func readIdleSeconds(b *testing.B) (idleSeconds float64) {
 	return idleSeconds
 }
 
-// measureRates returns the cores that the process uses, and the rate of each byte counter in Mbit/s.
-func (running *process) measureRates(b *testing.B, counters ...func() int64) (coreCount float64, rates []float64) {
+// measureRates returns the cores that each process uses, and the rate of each byte counter in Mbit/s.
+func measureRates(b *testing.B, processes []*process, counters ...func() int64) (coreCounts, rates []float64) {
 	time.Sleep(settleDuration)
-	startSeconds, startValues := running.readCPUSeconds(b), make([]int64, len(counters))
+	startSeconds, startValues := make([]float64, len(processes)), make([]int64, len(counters))
+	for index, running := range processes {
+		startSeconds[index] = running.readCPUSeconds(b)
+	}
 	for index, counter := range counters {
 		startValues[index] = counter()
 	}
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
+	for index, running := range processes {
+		coreCounts = append(coreCounts, (running.readCPUSeconds(b)-startSeconds[index])/b.Elapsed().Seconds())
+	}
 	for index, counter := range counters {
 		rates = append(rates, float64(counter()-startValues[index])*8/1e6/b.Elapsed().Seconds())
 	}
-	return (running.readCPUSeconds(b) - startSeconds) / b.Elapsed().Seconds(), rates
+	return coreCounts, rates
+}
+
+// waitForMainVideo waits until attendeeCount attendees play at least minFullQualityRate on average.
+func waitForMainVideo(b *testing.B, attendeeCount int, getPayloadBytes func() int64) {
+	testutil.WaitUntil(b, "the attendees receive main video", func() bool {
+		startBytes := getPayloadBytes()
+		time.Sleep(time.Second)
+		return getPayloadBytes()-startBytes >= int64(attendeeCount)*minFullQualityRate/8
+	})
 }
 
 // BenchmarkServerFeed lifts the cap, and lets the server feed every attendee. It counts the payload
 // that they play, against all of the server's work, ingest and recording included.
 func BenchmarkServerFeed(b *testing.B) {
-	const attendeeCount, minFullQualityRate = 300, 1_700_000
-	for _, path := range []string{"UDP", "TCP", "WHEP"} {
-		b.Run(path, func(b *testing.B) {
-			load := startLoad(b, 1, "egress.cap=100")
-			load.startSpeakers(true)
+	for _, size := range []struct {
+		path          string
+		attendeeCount int
+	}{{"UDP", 100}, {"TCP", 100}, {"WHEP", 100}, {"UDP", 300}, {"TCP", 300}, {"WHEP", 300}, {"UDP", 600}, {"TCP", 600}} {
+		b.Run(fmt.Sprintf("%s,attendees=%d", size.path, size.attendeeCount), func(b *testing.B) {
+			load := startLoad(b, loadSpec{assignments: []string{"egress.cap=100"}})
+			load.startSpeakers(shownSpeakerCount, true)
 			var viewerBytes atomic.Int64
 			getPayloadBytes := viewerBytes.Load
-			if path == "WHEP" {
-				for range attendeeCount {
+			if size.path == "WHEP" {
+				for range size.attendeeCount {
 					watchByWHEP(b, load.cluster.Agent.Servers[0], load.issueAttendeeToken(), &viewerBytes)
 				}
 			} else {
-				group := load.startAudience(audienceSpec{Count: attendeeCount, JoinDuration: 2 * time.Second, UploadLimit: -1, IsUDPBlocked: path == "TCP"})
+				group := load.startAudience(audienceSpec{Count: size.attendeeCount, JoinDuration: 2 * time.Second, UploadLimit: -1, IsUDPBlocked: size.path == "TCP"})
 				getPayloadBytes = func() int64 { return group.getTotals().PayloadBytes }
 			}
-			testutil.WaitUntil(b, "the attendees receive main video", func() bool {
-				startBytes := getPayloadBytes()
-				time.Sleep(time.Second)
-				return getPayloadBytes()-startBytes >= attendeeCount*minFullQualityRate/8
-			})
-			coreCount, rates := load.server.measureRates(b, getPayloadBytes)
-			b.ReportMetric(rates[0]/coreCount, "Mbit/s/core")
-			b.ReportMetric(rates[0]/attendeeCount, "Mbit/s/attendee")
+			waitForMainVideo(b, size.attendeeCount, getPayloadBytes)
+			coreCounts, rates := measureRates(b, load.servers, getPayloadBytes)
+			b.ReportMetric(rates[0]/coreCounts[0], "Mbit/s/core")
+			b.ReportMetric(rates[0]/float64(size.attendeeCount), "Mbit/s/attendee")
+		})
+	}
+}
+
+// BenchmarkServerAllHands runs the 18 servers and 12 speakers of the reference meeting. One server tracks
+// attendees, of whom 5% have no UDP, and its sibling is their backup. 2,222 is the mean of a server in that
+// meeting. Their cost is that server's CPU time, and what its siblings use more than other regions' servers.
+func BenchmarkServerAllHands(b *testing.B) {
+	const regionCount, serverCount, speakerCount, fallbackDivisor = 6, 3, 12, 20
+	for _, attendeeCount := range []int{200, 2222} {
+		b.Run(fmt.Sprint("attendees=", attendeeCount), func(b *testing.B) {
+			load := startLoad(b, loadSpec{regionCount: regionCount, serverCount: serverCount})
+			load.startSpeakers(speakerCount, true)
+			fallbackCount := attendeeCount / fallbackDivisor
+			peers := load.startAudience(audienceSpec{Count: attendeeCount - fallbackCount, JoinDuration: time.Duration(attendeeCount) * 5 * time.Millisecond})
+			blocked := load.startAudience(audienceSpec{Count: fallbackCount, JoinDuration: time.Second, IsUDPBlocked: true})
+			getPeerBytes, getBlockedBytes := func() int64 { return peers.getTotals().PayloadBytes }, func() int64 { return blocked.getTotals().PayloadBytes }
+			waitForMainVideo(b, attendeeCount-fallbackCount, getPeerBytes)
+			waitForMainVideo(b, fallbackCount, getBlockedBytes)
+			coreCounts, rates := measureRates(b, load.servers, getPeerBytes, getBlockedBytes, func() int64 { return int64(load.readMetric("meshrelay_egress_bytes_total")) })
+			var regionCores, emptyCores float64
+			for index, coreCount := range coreCounts {
+				if index < serverCount {
+					regionCores += coreCount
+				} else {
+					emptyCores += coreCount / float64(len(coreCounts)-serverCount)
+				}
+			}
+			b.ReportMetric(float64(attendeeCount)/(regionCores-(serverCount-1)*emptyCores), "attendees/core")
+			b.ReportMetric(emptyCores, "cores-empty")
+			b.ReportMetric((rates[0]+rates[1])/float64(attendeeCount), "Mbit/s/attendee")
+			b.ReportMetric(100*rates[2]/(rates[0]+rates[1]), "%egress")
 		})
 	}
 }
@@ -97,26 +148,26 @@ func BenchmarkServerFeed(b *testing.B) {
 func BenchmarkServerJoins(b *testing.B) {
 	const joinSeconds = 2
 	for _, size := range []struct{ cellCount, presentCount, joinRate int }{
-		{1, 1000, 1000}, {1, 1000, 2000}, {4, 1000, 2000}, {4, 4000, 2000},
+		{1, 1000, 1000}, {1, 1000, 2000}, {4, 1000, 2000}, {4, 4000, 2000}, {4, 10000, 2000},
 	} {
 		b.Run(fmt.Sprintf("cells=%d,present=%d,rate=%d", size.cellCount, size.presentCount, size.joinRate), func(b *testing.B) {
 			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
-			load := startLoad(b, size.cellCount, "egress.cap=14")
-			load.startSpeakers(false)
-			emptyKibibytes := load.server.readResidentKibibytes(b)
+			load := startLoad(b, loadSpec{cellCount: size.cellCount, assignments: []string{"egress.cap=14"}})
+			load.startSpeakers(shownSpeakerCount, false)
+			emptyKibibytes := load.servers[0].readResidentKibibytes(b)
 			present := load.startAudience(audienceSpec{Count: size.presentCount, JoinDuration: time.Duration(size.presentCount/size.cellCount) * 4 * time.Millisecond})
-			coreCount, _ := load.server.measureRates(b)
-			b.ReportMetric(coreCount, "cores-before")
-			b.ReportMetric((load.server.readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
+			coreCounts, _ := measureRates(b, load.servers)
+			b.ReportMetric(coreCounts[0], "cores-before")
+			b.ReportMetric((load.servers[0].readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
 
 			newcomers := load.prepareAudience(audienceSpec{Count: joinSeconds * size.joinRate, JoinDuration: joinSeconds * time.Second})
-			before, startSeconds := present.getTotals(), load.server.readCPUSeconds(b)
+			before, startSeconds := present.getTotals(), load.servers[0].readCPUSeconds(b)
 			newcomers.getTotals()
 			time.Sleep(joinSeconds * time.Second)
 			startIdleSeconds := readIdleSeconds(b)
 			time.Sleep(time.Second)
 			b.ReportMetric(readIdleSeconds(b)-startIdleSeconds, "cores-idle")
-			b.ReportMetric((load.server.readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
+			b.ReportMetric((load.servers[0].readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
 			b.ReportMetric(100*float64(newcomers.getTotals().JoinedCount)/float64(joinSeconds*size.joinRate), "%joined")
 			b.ReportMetric(load.readMetric("meshrelay_fallback_connections"), "fallbacks")
 			b.ReportMetric(load.readMetric("meshrelay_egress_dropped_packets_total"), "over-budget")
@@ -139,16 +190,16 @@ func BenchmarkAgent(b *testing.B) {
 		{"relay", "unlimited", audienceSpec{Count: 25, JoinDuration: time.Second, UploadLimit: -1}},
 	} {
 		b.Run(role.name, func(b *testing.B) {
-			load := startLoad(b, 1, "mesh.max_fan_out=25")
-			load.startSpeakers(true)
+			load := startLoad(b, loadSpec{assignments: []string{"mesh.max_fan_out=25"}})
+			load.startSpeakers(shownSpeakerCount, true)
 			token := load.issueAttendeeToken()
 			agent := startProcess(b, nil, "attendee", "--listen-http=127.0.0.1:0", "--upload-limit", role.uploadLimit, "--server", load.cluster.Agent.Servers[0], token)
 			agent.waitForLog(b, `"state":"joined"`)
 			load.startAudience(role.others)
 			var playedBytes atomic.Int64
 			watchByWHEP(b, regexp.MustCompile(`http://[\d.:]+`).FindString(agent.readLog(b)), token, &playedBytes)
-			coreCount, rates := agent.measureRates(b, playedBytes.Load, func() int64 { return agent.readStatus(b).UploadedBytes })
-			b.ReportMetric(100*coreCount, "%core")
+			coreCounts, rates := measureRates(b, []*process{agent}, playedBytes.Load, func() int64 { return agent.readStatus(b).UploadedBytes })
+			b.ReportMetric(100*coreCounts[0], "%core")
 			b.ReportMetric(agent.readResidentKibibytes(b)/1024, "MiB")
 			b.ReportMetric(rates[0], "Mbit/s-played")
 			b.ReportMetric(rates[1], "Mbit/s-uploaded")

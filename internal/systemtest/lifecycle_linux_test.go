@@ -21,7 +21,12 @@ import (
 // writeLoopbackMeeting writes a live meeting with serverCount servers on free loopback ports.
 func writeLoopbackMeeting(tb testing.TB, serverCount int, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {
 	tb.Helper()
-	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: []string{"lab"}, ServersPerRegion: serverCount})
+	return writeLoopbackRegions(tb, []string{"lab"}, serverCount, edits...)
+}
+
+func writeLoopbackRegions(tb testing.TB, regionNames []string, serverCount int, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {
+	tb.Helper()
+	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: regionNames, ServersPerRegion: serverCount})
 	testutil.CheckNoError(tb, err)
 	cluster, err := config.NewCluster(spec)
 	testutil.CheckNoError(tb, err)

@@ -27,34 +27,50 @@ import (
 	"example.com/meshrelay/internal/testutil"
 )
 
-// load is one server process, with speakers and WHEP clients in the benchmark's own process.
+// loadSpec describes a deployment. The first server of the first region tracks all attendees.
+type loadSpec struct {
+	// regionCount, serverCount per region, and the first server's cellCount are at least 1.
+	regionCount, serverCount, cellCount int
+	assignments                         []string
+}
+
+// load is server processes, with speakers and WHEP clients in the benchmark's own process.
 type load struct {
 	b       *testing.B
 	meeting *meeting
 	cluster *config.Cluster
-	server  *process
+	// servers has the order of cluster.Servers.
+	servers []*process
 	// attendeeCount numbers the tokens and the loopback addresses.
 	attendeeCount int
 }
 
-func startLoad(b *testing.B, cellCount int, assignments ...string) *load {
+func startLoad(b *testing.B, spec loadSpec) *load {
 	started := &load{b: b}
-	started.meeting, started.cluster = writeLoopbackMeeting(b, 1, func(cluster *config.Cluster) {
+	var regionNames []string
+	for index := range max(spec.regionCount, 1) {
+		regionNames = append(regionNames, fmt.Sprint("region", index))
+	}
+	started.meeting, started.cluster = writeLoopbackRegions(b, regionNames, max(spec.serverCount, 1), func(cluster *config.Cluster) {
+		cluster.Deployment.Regions[0].ExpectedAttendeeCount = 1
 		server := &cluster.Deployment.Regions[0].Servers[0]
-		for address := server.CellAddresses[0]; len(server.CellAddresses) < cellCount; {
+		for address := server.CellAddresses[0]; len(server.CellAddresses) < spec.cellCount; {
 			address = netip.AddrPortFrom(address.Addr().Next(), address.Port())
 			server.CellAddresses = append(server.CellAddresses, address)
 		}
-		testutil.CheckNoError(b, cluster.Deployment.Settings.ApplyAssignments(append(assignments, strings.Fields(os.Getenv(settingsVariable))...)))
+		testutil.CheckNoError(b, cluster.Deployment.Settings.ApplyAssignments(slices.Concat(spec.assignments, strings.Fields(os.Getenv(settingsVariable)))))
 	})
-	started.server = startServers(b, started.meeting, started.cluster)[0]
+	for _, server := range started.cluster.Servers {
+		started.servers = append(started.servers, startProcess(b, nil, "server", "--log-level=info", "--config", config.GetServerConfigPath(started.meeting.directory, server.Name)))
+	}
+	waitForReadiness(b, started.cluster, 0, http.StatusOK)
 	return started
 }
 
 // settingsVariable holds further KEY=VALUE settings for the benchmarks, separated by spaces.
 const settingsVariable = "MESHRELAY_BENCHMARK_SETTINGS"
 
-// readMetric is sumMetric for the server.
+// readMetric is sumMetric for the first server.
 func (load *load) readMetric(pattern string) float64 {
 	response, err := http.Get("http://" + load.cluster.Servers[0].Listen.Metrics + "/metrics")
 	testutil.CheckNoError(load.b, err)
@@ -76,11 +92,12 @@ func (load *load) issueAttendeeToken() string {
 	return load.issueToken(auth.Claims{Subject: fmt.Sprint("load-", load.attendeeCount), Role: auth.Attendee})
 }
 
-// startSpeakers starts five speakers, of whom the first talks. Their synthetic frames are labelled as
-// Opus and H.264, so that WHEP carries them.
-func (load *load) startSpeakers(hasVideo bool) {
-	for id := media.SpeakerID(1); id <= 5; id++ {
-		token := load.issueToken(auth.Claims{Subject: fmt.Sprint("speaker-", id), Role: auth.Speaker, Speaker: id})
+// startSpeakers starts speakerCount speakers in the regions in turn, of whom the first talks. Their
+// synthetic frames are labelled as Opus and H.264, so that WHEP carries them.
+func (load *load) startSpeakers(speakerCount media.SpeakerID, hasVideo bool) {
+	regions := load.cluster.Deployment.Regions
+	for id := media.SpeakerID(1); id <= speakerCount; id++ {
+		token := load.issueToken(auth.Claims{Subject: fmt.Sprint("speaker-", id), Role: auth.Speaker, Speaker: id, Region: regions[int(id)%len(regions)].Name})
 		participant, err := daemon.ResolveParticipant(load.b.Context(), load.cluster.Agent, token)
 		testutil.CheckNoError(load.b, err)
 		encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: id, IsTalking: func(time.Duration) bool { return id == 1 }}, 0)

@@ -62,7 +62,9 @@ func (handler eventHandler) NoteAudio(stream media.StreamID, counter uint32, ent
 
 func (handler eventHandler) NoteOverdueVideo() { handler.hasOverdueVideo = true }
 
-func (handler eventHandler) ReportFault(fault wire.Fault) { handler.sendToPrimary(fault) }
+func (handler eventHandler) ReportFault(fault wire.Fault) {
+	handler.sendToPrimary(fault)
+}
 
 func (handler eventHandler) IsChangingPicture() bool { return handler.playout.IsChangingPicture() }
 

@@ -86,7 +86,10 @@ func (cell *Cell) storeBatch(batch *manifest.Batch) *store.Record {
 }
 
 func (cell *Cell) countPublished(entry *store.Entry) {
-	_, payload, _ := media.ParseBody(entry.Body) // A malformed body has no payload and is never played.
+	header, payload, _ := media.ParseBody(entry.Body) // A malformed body has no payload and is never played.
+	if header.Index == 0 && entry.Channels&media.MainChannel != 0 {
+		cell.tracker.NoteMainFrame(int(header.Count) * len(payload))
+	}
 	for level := range stripe.Level(stripe.LevelCount) {
 		if entry.Channels == 0 || entry.Channels&level.GetChannels() != 0 {
 			cell.ledger.AddPublished(level, len(payload))

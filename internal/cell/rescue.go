@@ -30,6 +30,8 @@ type rescueState struct {
 	// Each class has its own share, so that rescues of main video cannot cost a client its last picture
 	// or its audio.
 	manifestShare, pictureShare, videoShare rescue.Share
+	// videoDemand counts all video requested, granted or not.
+	videoDemand rescue.Share
 	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been rescued.
 	servedManifests uint64
 	newestServed    uint32
@@ -119,11 +121,12 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 		weight = attendee.member.GetWeight(index)
 	}
 	priority, share := rescue.LeafRescuePriority, &attendee.videoShare
+	isHeavyUser := attendee.videoDemand.AddRequest(cell.now, byteCount)
 	switch {
+	case isHeavyUser && (index != stripe.Fallback || attendee.member == nil || attendee.member.GetLevel() == stripe.FullLevel):
+		priority = rescue.ExcessPriority
 	case index == stripe.Fallback:
 		priority, share = rescue.PicturePriority, &attendee.pictureShare
-	case share.GetSpentFraction(cell.now) > 0.5:
-		priority = rescue.ExcessPriority
 	case weight > 1:
 		priority = rescue.RelayRescuePriority
 	}

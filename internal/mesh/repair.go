@@ -27,6 +27,8 @@ const (
 	mapInterest = 3 * time.Second
 	// requestSlack is added to a round trip to give the timeout of a request.
 	requestSlack = 30 * time.Millisecond
+	// maxTrustedLag bounds the lag for which a rescue waits. A higher one is a congested supplier's.
+	maxTrustedLag = 140 * time.Millisecond
 	// signerMargin covers the difference between the times at which two servers publish one chunk.
 	signerMargin = 2 * time.Millisecond
 	// defaultTransitTime is the assumed age of audio at the server until some has been seen.
@@ -85,7 +87,7 @@ func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
 	deadline := mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - timeLeft)
 	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
 	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
-	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(state.lag+requestSlack))
+	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(min(state.lag, maxTrustedLag)+requestSlack))
 }
 
 func (mesh *Mesh) noteLateChunk(entry *store.Entry) {

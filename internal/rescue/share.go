@@ -29,10 +29,12 @@ func (share *Share) Spend(now clock.Instant, byteCount, weight int) bool {
 	return true
 }
 
-// GetSpentFraction returns how much of the share is spent, from 0 to 1.
-func (share *Share) GetSpentFraction(now clock.Instant) float64 {
+// AddRequest charges byteCount even if the request is refused, and reports whether over half of the share
+// is spent. So an attendee that keeps asking stays above that mark.
+func (share *Share) AddRequest(now clock.Instant, byteCount int) (isOverHalf bool) {
 	share.refill(now)
-	return share.spentBytes / shareDepthBytes
+	share.spentBytes = min(share.spentBytes+float64(byteCount), shareDepthBytes)
+	return share.spentBytes > shareDepthBytes/2
 }
 
 func (share *Share) refill(now clock.Instant) {

@@ -20,9 +20,20 @@ func TestShareScalesWithWeightAndRefillsToItsDepth(t *testing.T) {
 			if allowedBytes := multiplier * step.expectedBytes; share.Spend(now, allowedBytes+1, weight) || !share.Spend(now, allowedBytes, weight) {
 				t.Errorf("weight %d: the limit after %v differs from the expected %d bytes", weight, step.elapsed, allowedBytes)
 			}
-			if fraction := share.GetSpentFraction(now); fraction != 1 {
-				t.Errorf("weight %d: spent fraction is %v, expected 1", weight, fraction)
-			}
+		}
+	}
+}
+
+func TestShareMarksAttendeeUntilItStopsAsking(t *testing.T) {
+	var share rescue.Share
+	now := clock.Instant(time.Hour)
+	for index, step := range []struct {
+		elapsed          time.Duration
+		byteCount        int
+		expectedOverHalf bool
+	}{{0, 250_000, false}, {0, 1, true}, {0, 10_000_000, true}, {9 * time.Second, 0, true}, {time.Second, 0, false}} {
+		if now = now.Add(step.elapsed); share.AddRequest(now, step.byteCount) != step.expectedOverHalf {
+			t.Errorf("step %d: AddRequest(%d) is %t, expected %t", index, step.byteCount, !step.expectedOverHalf, step.expectedOverHalf)
 		}
 	}
 }

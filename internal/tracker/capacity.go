@@ -9,12 +9,6 @@ import (
 )
 
 const (
-	// An uplink is booked to between minUtilization and maxUtilization of its rate. The rest drains key
-	// frames and carries repairs.
-	minUtilization = 0.4
-	maxUtilization = 0.82
-	// supplyHeadroom is the booked supply over demand that the utilization aims for.
-	supplyHeadroom = 1.1
 	// maxUploadRate bounds what any attendee is asked to upload, in bytes per second.
 	maxUploadRate = 16_000_000 / 8
 	// overbookingTolerance keeps small changes of rates from moving children.
@@ -50,6 +44,7 @@ func getNominalCost(index int, layout stripe.Layout) int {
 // UpdateCosts follows the wire rates in meter. The owner calls it once a second while media flows.
 func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
 	tracker.measuredSeconds++
+	tracker.utilization.frameBytes *= frameDecay
 	for index := range tracker.trees {
 		owner := &tracker.trees[index]
 		measured := meter.GetRate(stripe.GetMask(index))
@@ -84,12 +79,6 @@ func (tracker *Tracker) GetCost(stripes stripe.Mask) int {
 	return total
 }
 
-func (tracker *Tracker) updateUtilization() {
-	demand := float64(len(tracker.members) * tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel)))
-	target := min(max(supplyHeadroom*demand/float64(tracker.totalUplink+1), minUtilization), maxUtilization)
-	tracker.utilization += (target - tracker.utilization) * 0.05
-}
-
 // getCountedUplink returns the member's part of the cell's supply.
 func (member *Member) getCountedUplink() int {
 	if !member.CanSupply() {
@@ -102,7 +91,7 @@ func (member *Member) getCountedUplink() int {
 func (tracker *Tracker) updateCapacity(member *Member) {
 	member.capacity = 0
 	if member.CanSupply() && member.profile.Reachability <= wire.Cone {
-		member.capacity = min(int(float64(member.uplinkRate)*tracker.utilization), member.uploadLimit, maxUploadRate)
+		member.capacity = min(int(float64(member.uplinkRate)*tracker.utilization.current), member.uploadLimit, maxUploadRate)
 		if member.site != nil {
 			member.capacity /= len(member.site.members) // The members share the link that they measured.
 		}

@@ -56,6 +56,9 @@ func (tracker *Tracker) improveNode(own *node) {
 			return
 		}
 	}
+	if tracker.utilization.isShort && own.remoteCount > 0 {
+		tracker.setQuota(own, int(own.remoteCount)) // Another tree may need what this one has left vacant.
+	}
 	if tracker.improveLocalNode(own) || own.isLocal {
 		return
 	}

@@ -65,7 +65,7 @@ func (tracker *Tracker) findLocalParent(own *node) *node {
 		if candidate.lag >= bestCost || len(candidate.children)-int(candidate.remoteCount) >= maxLocalFanOut || candidate == own.parent {
 			continue
 		}
-		load := float64(tracker.getLocalRate(member)+own.tree.cost) / float64(member.getLocalCapacity()+1)
+		load := float64(tracker.getLocalRate(member)+own.tree.cost) / float64(tracker.getLocalCapacity(member)+1)
 		cost := candidate.lag + time.Duration(load*float64(localHopLag))
 		if load <= 1 && cost < bestCost && member.isAvailable(tracker.now) && !own.member.reputation.isAvoiding(tracker.now, member.id) && !candidate.isInSubtree(own) {
 			best, bestCost = candidate, cost
@@ -84,9 +84,11 @@ func (tracker *Tracker) getLocalRate(member *Member) int {
 	return rate
 }
 
-func (member *Member) getLocalCapacity() int {
+// getLocalCapacity is lower for large frames, as long as a site can still supply itself.
+func (tracker *Tracker) getLocalCapacity(member *Member) int {
 	if member.uplinkRate == 0 {
 		return min(unmeasuredLocalRate, member.uploadLimit)
 	}
-	return min(int(localUtilization*float64(member.uplinkRate)), maxUploadRate, member.uploadLimit)
+	burstCapacity := max(int(tracker.getBurstUtilization()*float64(member.uplinkRate)), 2*tracker.getFullCost())
+	return min(int(localUtilization*float64(member.uplinkRate)), burstCapacity, maxUploadRate, member.uploadLimit)
 }

@@ -28,7 +28,7 @@ type Topology struct {
 
 // GetTopology takes time in proportion to the number of members.
 func (tracker *Tracker) GetTopology() Topology {
-	topology := Topology{UtilizationPercent: int(100 * tracker.utilization), Stripes: make([]StripeTopology, len(tracker.trees))}
+	topology := Topology{UtilizationPercent: int(100 * tracker.utilization.current), Stripes: make([]StripeTopology, len(tracker.trees))}
 	for level := range topology.LevelCounts {
 		topology.LevelCounts[level] = tracker.GetLevelCount(stripe.Level(level))
 	}

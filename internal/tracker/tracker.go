@@ -49,8 +49,7 @@ type Tracker struct {
 	// not their own link, holds at that level.
 	levelCounts, limitedCounts [wire.Blocked + 1][stripe.LevelCount]int
 
-	// utilization is the share of an uplink that is booked. It follows demand over supply.
-	utilization float64
+	utilization utilization
 	totalUplink int64
 	// measuredSeconds counts the calls of UpdateCosts.
 	measuredSeconds int
@@ -74,7 +73,7 @@ type Tracker struct {
 // New returns a tracker without members.
 func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
 	tracker := &Tracker{
-		settings: config, random: random, outbox: outbox, utilization: minUtilization, canPreempt: true, serverShare: admissionShare,
+		settings: config, random: random, outbox: outbox, utilization: utilization{current: ampleUtilization}, canPreempt: true, serverShare: admissionShare,
 		layout:     stripe.Layout{ThumbnailCount: uint8(config.ThumbnailStripeCount), MainCount: uint8(config.MainStripeCount)},
 		memberByID: map[wire.PeerID]*Member{}, sites: map[string]*site{}, adoptions: adoptions{bySupplier: map[wire.PeerID][]*node{}},
 	}

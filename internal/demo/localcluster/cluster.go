@@ -4,10 +4,7 @@ package localcluster
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/netip"
 	"path/filepath"
 	"time"
@@ -19,13 +16,7 @@ import (
 	"example.com/meshrelay/internal/suite"
 )
 
-const (
-	// Ports are below the ephemeral range, so no other socket takes one before its server binds it, and
-	// above the ports that browsers refuse.
-	firstPort, portCount = 11_000, 19_000
-	maxPortAttemptCount  = 1000
-	tokenLifetime        = 24 * time.Hour
-)
+const tokenLifetime = 24 * time.Hour
 
 var loopback = netip.MustParseAddr("127.0.0.1")
 
@@ -99,35 +90,6 @@ func (cluster *Cluster) startServers(ctx context.Context, clusterConfig Config) 
 		}
 	}
 	return nil
-}
-
-// BuildSpec lists the servers of clusterConfig on free loopback ports.
-func BuildSpec(clusterConfig Config) (config.ClusterSpec, error) {
-	spec := config.ClusterSpec{Meeting: clusterConfig.Meeting}
-	port := uint16(firstPort + rand.IntN(portCount))
-	for _, name := range clusterConfig.RegionNames {
-		region := config.RegionSpec{Name: name}
-		for attempt := 0; len(region.Servers) < clusterConfig.ServersPerRegion; attempt, port = attempt+1, port+2 {
-			if attempt == maxPortAttemptCount {
-				return spec, errors.New("no free ports were found on 127.0.0.1")
-			}
-			if ingest, cell := netip.AddrPortFrom(loopback, port), netip.AddrPortFrom(loopback, port+1); isAddressFree(ingest) && isAddressFree(cell) {
-				region.Servers = append(region.Servers, config.ServerSpec{URL: "http://" + ingest.String(), IngestAddress: ingest, CellAddresses: []netip.AddrPort{cell}})
-			}
-		}
-		spec.Regions = append(spec.Regions, region)
-	}
-	return spec, nil
-}
-
-func isAddressFree(address netip.AddrPort) bool {
-	listener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
-	if err != nil {
-		return false
-	}
-	defer listener.Close()
-	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-	return err == nil && socket.Close() == nil
 }
 
 // IssueToken signs claims for the cluster's meeting.

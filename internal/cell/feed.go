@@ -20,6 +20,10 @@ const (
 	// above maxUnsentBytes.
 	maxUnsentVideoBytes = 80_000
 	maxUnsentBytes      = 160_000
+	// A chunk waits in a client's backlog until maxBacklogAge after capture, when it can just be on time.
+	// maxBacklogCount chunks hold a frame of 500 kB.
+	maxBacklogAge   = 500 * time.Millisecond
+	maxBacklogCount = 512
 	// maxBackfill is how far back a new subscription may start.
 	maxBackfill = 600 * time.Millisecond
 )
@@ -30,6 +34,8 @@ type subscription struct {
 	height       uint8
 	isSubscriber bool
 	demandExpiry clock.Instant
+	// backlog holds the chunks that the budget or the connection had no room for, from the oldest.
+	backlog []media.ChunkKey
 }
 
 // batchItem is a video chunk of the batch being sent.
@@ -102,13 +108,38 @@ func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bo
 	if stripes := attendee.granted & stripe.Manifests; stripes != 0 && unsentBytes < maxUnsentBytes {
 		cell.sendManifest(attendee, record, attendee.getCause(stripes), false)
 	}
-	for index := 0; index < len(cell.items) && unsentBytes < maxUnsentVideoBytes; index++ {
-		if item := &cell.items[index]; item.stripes&attendee.granted != 0 {
-			cell.sendStandingChunk(attendee, item.key, item.stripes, item.body)
+	if len(attendee.backlog) > 0 {
+		cell.sendBacklog(attendee, unsentBytes)
+	}
+	for index := range cell.items {
+		item := &cell.items[index]
+		if item.stripes&attendee.granted != 0 && (unsentBytes >= maxUnsentVideoBytes || !cell.sendStandingChunk(attendee, item.key, item.stripes, item.body)) && len(attendee.backlog) < maxBacklogCount {
+			attendee.backlog = append(attendee.backlog, item.key)
 		}
 	}
 	if isActive && cell.now.Sub(attendee.link.LastSend) >= peerlink.KeepaliveInterval && cell.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
 		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
+	}
+}
+
+// sendBacklog sends what the budget and the connection now have room for, and forgets what is too old.
+func (cell *Cell) sendBacklog(attendee *client, unsentBytes int) {
+	oldest := cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge)
+	attendee.backlog = slices.DeleteFunc(attendee.backlog, func(key media.ChunkKey) bool {
+		entry := cell.store.FindEntry(key)
+		if entry == nil || entry.CaptureTime < oldest {
+			return true
+		}
+		if unsentBytes >= maxUnsentVideoBytes || !cell.sendStandingChunk(attendee, key, entry.Stripes, entry.Body) {
+			return false
+		}
+		if attendee.link.Session.GetEndpoint().IsStream {
+			unsentBytes += len(entry.Body)
+		}
+		return true
+	})
+	if len(attendee.backlog) == 0 {
+		attendee.backlog = nil
 	}
 }
 
@@ -138,21 +169,17 @@ func (attendee *client) getCause(stripes stripe.Mask) wire.Cause {
 	}
 }
 
-func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripes stripe.Mask, body []byte) {
+// sendStandingChunk reports whether the chunk is done with. A planned chunk that the budget cannot pay for
+// yet is not.
+func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripes stripe.Mask, body []byte) (isDone bool) {
 	item, cause, priority := store.GetChunkItem(key), attendee.getCause(stripes&attendee.granted), rescue.SeedPriority
 	if stripes &= attendee.granted; stripes == 0 {
-		return
+		return true
 	}
 	switch {
 	case cause == wire.LeaseCause:
-		if reason, isAdmitted := cell.admitRescue(attendee, stripes.GetFirst(), peerlink.GetWireBytes(item, body)); !isAdmitted {
-			leased := attendee.granted &^ attendee.getPlannedStripes() &^ (stripe.GetMask(stripes.GetFirst()) - 1)
-			attendee.granted &^= leased
-			cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Stripes: leased})
-			return
-		}
-		cell.sendItem(attendee, item, body, cause)
-		return
+		cell.sendLeasedChunk(attendee, item, stripes.GetFirst(), body)
+		return true
 	case cause == wire.SeedCause && attendee.member.GetWeight(stripes.GetFirst()) < tracker.FundingWeight:
 		priority = rescue.SmallSeedPriority
 	case cause == wire.SeedCause && key.GetKind() == media.MainVideo:
@@ -163,13 +190,28 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 	default:
 		priority = rescue.ServerFedPriority
 	}
-	if cell.budget.CanSpend(cell.now, priority, len(body)) {
-		cell.sendItem(attendee, item, body, cause)
-	} else if cause == wire.SeedCause {
-		if cell.lastSeedDrop = cell.now; priority <= rescue.SeedPriority {
-			cell.lastFundingDrop = cell.now
+	if !cell.budget.CanSpend(cell.now, priority, len(body)) {
+		if cause == wire.SeedCause {
+			if cell.lastSeedDrop = cell.now; priority <= rescue.SeedPriority {
+				cell.lastFundingDrop = cell.now
+			}
 		}
+		return false
 	}
+	cell.sendItem(attendee, item, body, cause)
+	return true
+}
+
+// sendLeasedChunk ends the leases from the stripe at index on if the chunk is not admitted.
+func (cell *Cell) sendLeasedChunk(attendee *client, item store.Item, index int, body []byte) {
+	reason, isAdmitted := cell.admitRescue(attendee, index, peerlink.GetWireBytes(item, body))
+	if isAdmitted {
+		cell.sendItem(attendee, item, body, wire.LeaseCause)
+		return
+	}
+	leased := attendee.granted &^ attendee.getPlannedStripes() &^ (stripe.GetMask(index) - 1)
+	attendee.granted &^= leased
+	cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Stripes: leased})
 }
 
 func (cell *Cell) sendItem(attendee *client, item store.Item, data []byte, cause wire.Cause) {

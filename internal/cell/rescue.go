@@ -21,6 +21,10 @@ const (
 	maxRetryHint      = 800 * time.Millisecond
 	maxAudioRetryHint = 200 * time.Millisecond
 	shareRetryHint    = 250 * time.Millisecond
+	// A client that has requested heavyDemand of a share is rescued after all others. One that passes
+	// greedyDemand without joining is in no failover, which takes under a second, so its audio comes last too.
+	heavyDemand  = 0.5
+	greedyDemand = 0.9
 	// maxAudioAge is the age of a manifest above which none of its audio can be played.
 	maxAudioAge = 600 * time.Millisecond
 )
@@ -58,6 +62,9 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	// A standby client with a subtree is a seed of a failed server. Its subtree waits for its backfill too.
 	if cause == wire.SeedCause && !isExtra || cause == wire.LeaseCause && attendee.member == nil && attendee.height > 1 {
 		priority = rescue.ControlPriority
+	}
+	if attendee.member == nil && attendee.videoDemand.AddRequest(cell.now, 0) > greedyDemand {
+		priority = rescue.ExcessPriority
 	}
 	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {
 		return false
@@ -121,7 +128,7 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 		weight = attendee.member.GetWeight(index)
 	}
 	priority, share := rescue.LeafRescuePriority, &attendee.videoShare
-	isHeavyUser := attendee.videoDemand.AddRequest(cell.now, byteCount)
+	isHeavyUser := attendee.videoDemand.AddRequest(cell.now, byteCount) > heavyDemand
 	switch {
 	case isHeavyUser && (index != stripe.Fallback || attendee.member == nil || attendee.member.GetLevel() == stripe.FullLevel):
 		priority = rescue.ExcessPriority

@@ -29,12 +29,12 @@ func (share *Share) Spend(now clock.Instant, byteCount, weight int) bool {
 	return true
 }
 
-// AddRequest charges byteCount even if the request is refused, and reports whether over half of the share
-// is spent. So an attendee that keeps asking stays above that mark.
-func (share *Share) AddRequest(now clock.Instant, byteCount int) (isOverHalf bool) {
+// AddRequest charges byteCount even if the request is refused, and returns how much of the share is
+// spent, from 0 to 1. So an attendee that keeps asking stays near 1.
+func (share *Share) AddRequest(now clock.Instant, byteCount int) (spentFraction float64) {
 	share.refill(now)
 	share.spentBytes = min(share.spentBytes+float64(byteCount), shareDepthBytes)
-	return share.spentBytes > shareDepthBytes/2
+	return share.spentBytes / shareDepthBytes
 }
 
 func (share *Share) refill(now clock.Instant) {

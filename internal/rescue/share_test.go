@@ -30,10 +30,11 @@ func TestShareMarksAttendeeUntilItStopsAsking(t *testing.T) {
 	for index, step := range []struct {
 		elapsed          time.Duration
 		byteCount        int
-		expectedOverHalf bool
-	}{{0, 250_000, false}, {0, 1, true}, {0, 10_000_000, true}, {9 * time.Second, 0, true}, {time.Second, 0, false}} {
-		if now = now.Add(step.elapsed); share.AddRequest(now, step.byteCount) != step.expectedOverHalf {
-			t.Errorf("step %d: AddRequest(%d) is %t, expected %t", index, step.byteCount, !step.expectedOverHalf, step.expectedOverHalf)
+		expectedFraction float64
+	}{{0, 250_000, 0.5}, {0, 10_000_000, 1}, {10 * time.Second, 0, 0.5}, {time.Hour, 0, 0}} {
+		now = now.Add(step.elapsed)
+		if fraction := share.AddRequest(now, step.byteCount); fraction != step.expectedFraction {
+			t.Errorf("step %d: AddRequest(%d) is %v, expected %v", index, step.byteCount, fraction, step.expectedFraction)
 		}
 	}
 }

@@ -19,8 +19,8 @@ const (
 	// the server gives no late chunks, and lowers no level.
 	badSecondLimit  = 4
 	lateSecondLimit = 3
-	// For probationTime after a higher level is allowed again, one bad second ends it.
-	probationTime = 12 * time.Second
+	// For trialDuration after a higher level is allowed again, one bad second ends it.
+	trialDuration = 12 * time.Second
 	// The next level is tried after minQualityHold, and after three times as long each time it fails
 	// again within qualityMemory.
 	minQualityHold = 20 * time.Second
@@ -56,9 +56,9 @@ func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level
 	}
 	isFailing := bits.OnesCount16(governor.badSeconds) >= badSecondLimit && bits.OnesCount16(governor.lateSeconds) >= lateSecondLimit
 	sinceRetry := now.Sub(governor.retryTime)
-	isOnProbation := governor.retryTime != 0 && sinceRetry > 0 && sinceRetry < probationTime
+	isInTrial := governor.retryTime != 0 && sinceRetry > 0 && sinceRetry < trialDuration
 	switch {
-	case isBad && level > stripe.PictureLevel && level <= governor.maxLevel && (isFailing || isOnProbation && governor.lateSeconds&1 != 0):
+	case isBad && level > stripe.PictureLevel && level <= governor.maxLevel && (isFailing || isInTrial && governor.lateSeconds&1 != 0):
 		if governor.hold = min(3*governor.hold, maxQualityHold); governor.retryTime == 0 || sinceRetry > qualityMemory {
 			governor.hold = minQualityHold
 		}

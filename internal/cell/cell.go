@@ -1,11 +1,3 @@
-// Package cell is the part of a server that faces attendees: one shard with its own UDP port, tracker
-// and egress budget.
-//
-// A client is an attendee with a session. It is a standby client, which may be rescued, until it joins;
-// then it is a member, which the tracker gives suppliers. Every byte to a client is paid from the budget.
-//
-// The owner drives the Cell as a node.Machine, and passes in the region clock, the control state, each
-// manifest batch and the other cells' summaries. The cell admits nobody before it has the first two.
 package cell
 
 import (

@@ -232,7 +232,7 @@ func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bo
 	var refusal wire.Refusal
 	attendee.height = demand.Height
 	for index := range (added &^ attendee.getPlannedStripes() &^ stripe.Manifests).IterateIndices() {
-		if reason, isAdmitted := cell.admitRescue(attendee, index, leaseFeeBytes); !isAdmitted {
+		if reason, isAdmitted := cell.admitRescue(attendee, index, leaseChargeBytes); !isAdmitted {
 			refusal.Reason, refusal.Stripes = reason, refusal.Stripes|stripe.GetMask(index)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// leaseFeeBytes is charged for each new lease, which needs room for at least one chunk.
-	leaseFeeBytes = 1200
+	// leaseChargeBytes is charged for each new lease, which needs room for at least one chunk.
+	leaseChargeBytes = 1200
 	// A client's retry hint doubles from minRetryHint to maxRetryHint while refusals continue, so that
 	// refusals cannot spend the budget themselves. shareRetryHint is the least after a spent share.
 	minRetryHint      = 25 * time.Millisecond

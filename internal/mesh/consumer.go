@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
@@ -235,7 +236,9 @@ func (mesh *Mesh) handleChunkRequest(consumer *Consumer, request wire.ChunkReque
 			return
 		}
 	}
-	peerlink.Send(mesh.sender, &consumer.link, refusal)
+	if !mesh.isDisabled(settings.StaleMapDefence) {
+		peerlink.Send(mesh.sender, &consumer.link, refusal)
+	}
 }
 
 // queueRepair sends item ahead of standing video. A consumer with standing requests pays with credit, so

@@ -1,19 +1,3 @@
-// Package mesh is an attendee's exchange of media with its neighbors and its server.
-//
-// Links are directed. A Supplier is a neighbor or server that this attendee pulls from; it dials its
-// neighbor suppliers. A Consumer is a neighbor that pulls from this attendee, with a ticket from the
-// tracker. A chunk is obtained, in the order of preference, by:
-//
-//  1. a standing request for its stripe, and a Nack if the packet is lost;
-//  2. a request to a neighbor whose availability map lists it, once it is overdue;
-//  3. a lease of the stripe from the server, if the supplier stalls;
-//  4. a rescue from the server, when its time left nears the server round trip.
-//
-// Nothing is stored or forwarded before it matches a signed manifest.
-//
-// The owner brackets every event with BeginEvent and FinishEvent, passes in the sessions' events and the
-// tracker's directives, calls SetClock before media can be accepted, calls Tick about every 20 ms, and
-// calls FinishEvent again at GetNextDeadline.
 package mesh
 
 import (
@@ -105,6 +89,10 @@ func New(env node.Environment, config Config) *Mesh {
 	return &Mesh{env: env, config: config, store: config.Store, sender: config.Sender}
 }
 
+func (mesh *Mesh) isDisabled(defence string) bool {
+	return mesh.config.Settings.DisabledDefence == defence
+}
+
 // BeginEvent sets the time of the following calls.
 func (mesh *Mesh) BeginEvent(now clock.Instant) {
 	mesh.now, mesh.regionNow = now, mesh.region.ToRegionTime(now)
@@ -163,7 +151,7 @@ func (mesh *Mesh) Tick() {
 	if mesh.now >= mesh.nextSecond {
 		mesh.nextSecond = mesh.now.Add(time.Second)
 		mesh.meter.CloseSecond()
-		mesh.judgeSuppliers()
+		mesh.reportSlowSuppliers()
 		mesh.shedConsumers()
 		mesh.expireEarlyChunks()
 	}

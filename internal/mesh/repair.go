@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/playout"
+	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
@@ -81,9 +82,17 @@ func (mesh *Mesh) getPullTime(entry *store.Entry) clock.Instant {
 	return mesh.region.ToLocalTime(entry.AnnounceTime).Add(state.lag + pullDelay)
 }
 
+// getSubtreeAllowance returns how much earlier than a leaf this attendee needs the chunks of stripes.
+func (mesh *Mesh) getSubtreeAllowance(stripes stripe.Mask) time.Duration {
+	if mesh.isDisabled(settings.StormDefence) {
+		return 0
+	}
+	return levelAllowance * time.Duration(mesh.getHeight(stripes))
+}
+
 // getRescueTime returns the local time from which the server is asked for entry.
 func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
-	timeLeft := mesh.repair.roundTrip + mesh.config.Settings.RescueMargin + levelAllowance*time.Duration(mesh.getHeight(entry.Stripes))
+	timeLeft := mesh.repair.roundTrip + mesh.config.Settings.RescueMargin + mesh.getSubtreeAllowance(entry.Stripes)
 	deadline := mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - timeLeft)
 	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
 	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
@@ -131,7 +140,9 @@ func (mesh *Mesh) requestChunk(key media.ChunkKey, entry *store.Entry) (nextAtte
 	}
 	server, index := mesh.server, (entry.Stripes & mesh.trackedStripes).GetFirst()
 	isBackfilling := server != nil && server.demanded.Contains(index) && !server.granted.Contains(index)
-	if server == nil || isBackfilling || mesh.now < mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)] || mesh.stripes[index].planned == wire.NoSupplier && !mesh.stripes[index].isLeased && mesh.stripes[index].previous == nil {
+	state := &mesh.stripes[index]
+	isReleased := state.planned == wire.NoSupplier && !state.isLeased && state.previous == nil
+	if server == nil || isBackfilling || isReleased || mesh.now < mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)] {
 		return mesh.now
 	}
 	mesh.repair.mapsNeededUntil = mesh.now.Add(mapInterest)
@@ -145,7 +156,8 @@ func (mesh *Mesh) findHolder(key media.ChunkKey) *Supplier {
 	var holder *Supplier
 	holderCount := 0
 	for _, supplier := range mesh.suppliers {
-		if mesh.now.Sub(supplier.mapTime) < mapLifetime && mesh.now >= supplier.busyUntil && supplier.availability.HasChunk(key) {
+		isCurrent := mesh.now.Sub(supplier.mapTime) < mapLifetime || supplier.availability != nil && mesh.isDisabled(settings.StaleMapDefence)
+		if isCurrent && mesh.now >= supplier.busyUntil && supplier.availability.HasChunk(key) {
 			if holderCount++; holderCount == 1 || mesh.env.Random.IntN(holderCount) == 0 {
 				holder = supplier
 			}
@@ -164,23 +176,6 @@ func (mesh *Mesh) handleAvailability(from *Supplier, availability *wire.Availabi
 	}
 	mesh.pullManifests(from)
 	mesh.repairChunks()
-}
-
-// pullManifests requests, under the per-chunk scheduler, the manifests that the map of from adds.
-func (mesh *Mesh) pullManifests(from *Supplier) {
-	repair, coverage, offeredEnd := &mesh.repair, &mesh.store.Coverage, min(from.availability.ManifestEnd, mesh.regionNow)
-	if start := max(coverage.NewestEnd, repair.pulledEnd); offeredEnd > start {
-		repair.pulledEnd = offeredEnd
-		peerlink.Send(mesh.sender, &from.Link, wire.ManifestRequest{Start: start, End: offeredEnd})
-	}
-	for _, gap := range coverage.Gaps {
-		if gap.End <= offeredEnd && mesh.now >= repair.pullRetryTime {
-			peerlink.Send(mesh.sender, &from.Link, wire.ManifestRequest{Start: gap.Start, End: gap.End})
-		}
-	}
-	if mesh.now >= repair.pullRetryTime && len(coverage.Gaps) > 0 {
-		repair.pullRetryTime = mesh.now.Add(from.Link.Session.GetHandshakeRoundTrip())
-	}
 }
 
 func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {
@@ -213,41 +208,4 @@ func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {
 		from.granted &^= leases
 		mesh.sendDemands()
 	}
-}
-
-// repairManifests asks the server for the overdue intervals that no manifest covers.
-func (mesh *Mesh) repairManifests() {
-	repair, coverage, base := &mesh.repair, &mesh.store.Coverage, &mesh.stripes[stripe.Base]
-	if mesh.server == nil || mesh.now < repair.retryTimes[stripe.AudioLevel] || !mesh.trackedStripes.Contains(stripe.Base) {
-		return
-	}
-	earliness := levelAllowance * time.Duration(mesh.getHeight(^stripe.Mask(0)))
-	wait := mesh.playoutDelay - repair.transitTime - repair.roundTrip - mesh.config.Settings.RescueMargin - earliness
-	if base.planned != wire.SwarmSupplier {
-		wait = max(min(wait, base.lag+manifestRescueDelay-earliness/2), base.lag+requestSlack)
-	}
-	if mesh.now >= repair.manifestRetryTime {
-		repair.rescuedEnd = 0
-	}
-	for _, gap := range coverage.Gaps {
-		if gap.End > repair.rescuedEnd && mesh.regionNow.Sub(gap.Start) > wait+repair.manifestInterval/2 {
-			mesh.rescueManifests(max(gap.Start, repair.rescuedEnd), gap.End)
-		}
-	}
-	isBackfilling := mesh.server.demanded&^mesh.server.granted&stripe.Manifests != 0
-	if coverage.NewestEnd >= repair.rescuedEnd && !isBackfilling && mesh.regionNow.Sub(coverage.NewestEnd) > wait+repair.manifestInterval {
-		mesh.rescueManifests(coverage.NewestEnd, mesh.regionNow.Add(repair.roundTrip))
-	}
-}
-
-func (mesh *Mesh) rescueManifests(start, end clock.Instant) {
-	if mesh.repair.rescuedEnd == 0 {
-		mesh.repair.manifestRetryTime = mesh.now.Add(mesh.repair.roundTrip + requestSlack)
-	}
-	mesh.repair.rescuedEnd = end
-	if mesh.repair.signer != mesh.server.serverIndex {
-		start, end = start.Add(-signerMargin), end.Add(signerMargin)
-	}
-	mesh.server.NoteRequest(mesh.now)
-	peerlink.Send(mesh.sender, &mesh.server.Link, wire.ManifestRequest{Start: start, End: end})
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/congestion"
 	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
 )
@@ -43,7 +44,7 @@ func (mesh *Mesh) NoteServerQueue(queueDelay time.Duration) {
 // checkCongestion lowers the rate if most paths out of this attendee have a standing queue. A queue on
 // one path alone belongs to that neighbor's link.
 func (mesh *Mesh) checkCongestion(reportedDelay time.Duration) {
-	if reportedDelay <= congestion.QueueThreshold {
+	if reportedDelay <= congestion.QueueThreshold || mesh.isDisabled(settings.CascadeDefence) {
 		return
 	}
 	upload := &mesh.upload

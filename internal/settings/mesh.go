@@ -24,6 +24,18 @@ const (
 	SecondAudioStandby = "standby"
 )
 
+// The values of Mesh.DisabledDefence.
+const (
+	// NoDefence leaves every defence on.
+	NoDefence = "none"
+	// StormDefence is the lease that feeds a subtree, the earlier rescue of relays, and their notice to wait.
+	StormDefence = "storm"
+	// CascadeDefence is the uplink's congestion control, and the replacement of suppliers that deliver late.
+	CascadeDefence = "cascade"
+	// StaleMapDefence is the expiry of maps, the refusal of absent chunks, and the replacement of silent suppliers.
+	StaleMapDefence = "stale-maps"
+)
+
 // Mesh configures how attendees exchange chunks.
 type Mesh struct {
 	// Scheduler selects how attendees request chunks. PerChunkScheduler needs no uplink estimate and no
@@ -45,18 +57,22 @@ type Mesh struct {
 	RescueMargin time.Duration `yaml:"rescue_margin"`
 	// MaxFanOut bounds the neighbors that one attendee supplies with one stripe.
 	MaxFanOut int `yaml:"max_fan_out"`
+	// DisabledDefence switches one defence off. That gains nothing; it is for the testbed, to show the
+	// failure that the defence contains (journal/defences.md).
+	DisabledDefence string `yaml:"disabled_defence"`
 }
 
 // Egress configures what servers send to attendees.
 type Egress struct {
-	// Cap is the largest share of the delivered bytes that servers send.
+	// Cap is the largest share of the delivered bytes that servers send. A value above 1 lifts the cap, for
+	// benchmarks in which servers feed everybody.
 	Cap float64 `yaml:"cap"`
 }
 
 func getDefaultMesh() Mesh {
 	return Mesh{
 		Scheduler: PullAheadScheduler, MainStripeCount: 4, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
-		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24,
+		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24, DisabledDefence: NoDefence,
 	}
 }
 
@@ -72,6 +88,7 @@ func (settings *Settings) checkMesh() []error {
 		checkRange("mesh.lag_target", mesh.LagTarget, 10*time.Millisecond, 400*time.Millisecond),
 		checkRange("mesh.rescue_margin", mesh.RescueMargin, 0, 400*time.Millisecond),
 		checkRange("mesh.max_fan_out", mesh.MaxFanOut, 0, 64),
+		checkChoice("mesh.disabled_defence", mesh.DisabledDefence, NoDefence, StormDefence, CascadeDefence, StaleMapDefence),
 		checkRange("egress.cap", settings.Egress.Cap, 0.01, 100),
 	}
 }

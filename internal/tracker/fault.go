@@ -11,8 +11,8 @@ import (
 const (
 	// avoidDuration is how long a member is not given a supplier that has failed it.
 	avoidDuration = 15 * time.Second
-	// blameWindow is the time within which faults from different children add up.
-	blameWindow = 3 * time.Second
+	// faultWindow is the time within which faults from different children add up.
+	faultWindow = 3 * time.Second
 	// A blamed supplier is suspended for minSuspension, and twice as long each time after that.
 	minSuspension     = 8 * time.Second
 	maxSuspension     = 4 * time.Minute
@@ -36,8 +36,8 @@ type reputation struct {
 	avoided    [4]avoidedPeer
 	avoidCount int
 
-	blamers        []wire.PeerID
-	firstBlame     clock.Instant
+	faultReporters []wire.PeerID
+	firstFaultTime clock.Instant
 	suspendedUntil clock.Instant
 	suspension     time.Duration
 
@@ -73,7 +73,7 @@ func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wir
 	record.avoided[record.avoidCount%len(record.avoided)] = avoidedPeer{id: fault.Supplier, expiry: now.Add(avoidDuration)}
 	record.avoidCount++
 	if supplier := tracker.memberByID[fault.Supplier]; supplier != nil {
-		tracker.blameSupplier(supplier, member, fault)
+		tracker.recordSupplierFault(supplier, member, fault)
 		if fault.Reason == wire.UnreachableFault {
 			tracker.noteUnreachable(member, supplier)
 		}
@@ -82,9 +82,9 @@ func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wir
 	return true
 }
 
-// blameSupplier moves all children of a supplier once several have given up on it, so that one member's
+// recordSupplierFault moves all children of a supplier once several have given up on it, so that one member's
 // bad link or false claim affects nobody else.
-func (tracker *Tracker) blameSupplier(supplier, blamer *Member, fault wire.Fault) {
+func (tracker *Tracker) recordSupplierFault(supplier, reporter *Member, fault wire.Fault) {
 	childCount := 0
 	for index := range supplier.nodes {
 		own := &supplier.nodes[index]
@@ -98,13 +98,13 @@ func (tracker *Tracker) blameSupplier(supplier, blamer *Member, fault wire.Fault
 	if fault.Reason == wire.ShedFault || fault.Reason == wire.StarvedFault {
 		return
 	}
-	if tracker.now.Sub(record.firstBlame) > blameWindow {
-		record.firstBlame, record.blamers = tracker.now, record.blamers[:0]
+	if tracker.now.Sub(record.firstFaultTime) > faultWindow {
+		record.firstFaultTime, record.faultReporters = tracker.now, record.faultReporters[:0]
 	}
-	if !slices.Contains(record.blamers, blamer.id) {
-		record.blamers = append(record.blamers, blamer.id)
+	if !slices.Contains(record.faultReporters, reporter.id) {
+		record.faultReporters = append(record.faultReporters, reporter.id)
 	}
-	if len(record.blamers) < max(2, (childCount+len(record.blamers))/6) || tracker.now < record.suspendedUntil {
+	if len(record.faultReporters) < max(2, (childCount+len(record.faultReporters))/6) || tracker.now < record.suspendedUntil {
 		return
 	}
 	record.suspension = min(max(2*record.suspension, minSuspension), maxSuspension)

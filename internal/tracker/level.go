@@ -52,13 +52,13 @@ func (tracker *Tracker) getLevelCeiling(member *Member) stripe.Level {
 // setLevel schedules the stripes that level adds and releases those that it drops.
 func (tracker *Tracker) setLevel(member *Member, level stripe.Level) {
 	tracker.countLevel(member, -1)
-	member.level, member.wanted = level, tracker.layout.GetLevelStripes(level)
+	member.level, member.neededStripes = level, tracker.layout.GetLevelStripes(level)
 	tracker.countLevel(member, 1)
 	if tracker.needsSecondBase(member) {
-		member.wanted |= stripe.GetMask(stripe.SecondBase)
+		member.neededStripes |= stripe.GetMask(stripe.SecondBase)
 	}
 	if member.isSwarmSeed {
-		member.wanted |= stripe.GetMask(stripe.Fallback)
+		member.neededStripes |= stripe.GetMask(stripe.Fallback)
 	}
 	for index := range member.nodes {
 		own := &member.nodes[index]
@@ -84,7 +84,7 @@ func (tracker *Tracker) needsSecondBase(member *Member) bool {
 			descendantCount += int(member.nodes[index].weight) - 1
 		}
 	}
-	return descendantCount >= secondBaseWeight || descendantCount >= secondBaseWeight/2 && member.wanted.Contains(stripe.SecondBase)
+	return descendantCount >= secondBaseWeight || descendantCount >= secondBaseWeight/2 && member.neededStripes.Contains(stripe.SecondBase)
 }
 
 // abandonNode takes a stripe that nobody can supply away from the node and its subtree.
@@ -124,7 +124,7 @@ func (tracker *Tracker) promoteMember(member *Member) {
 func (tracker *Tracker) placeLevel(member *Member, level stripe.Level) bool {
 	tracker.canPreempt = level < stripe.FullLevel
 	stripes := tracker.layout.GetLevelStripes(level)
-	member.wanted |= stripes
+	member.neededStripes |= stripes
 	for index := range stripes.IterateIndices() {
 		if own := &member.nodes[index]; own.parent == nil && !tracker.placeNode(own) {
 			return false
@@ -177,8 +177,8 @@ func (tracker *Tracker) isFunding(own *node) bool {
 	return own.tree.class > stripe.AudioLevel && (min(int(own.quota), peerCount) >= FundingWeight || own.weight >= FundingWeight)
 }
 
-// hasFundingRoom reports whether the video seeds, with addedCost, are within fundingShare.
-func (tracker *Tracker) hasFundingRoom(addedCost int) bool {
+// hasFundingCapacity reports whether the video seeds, with addedCost, are within fundingShare.
+func (tracker *Tracker) hasFundingCapacity(addedCost int) bool {
 	videoShare := tracker.getSeedShare(stripe.FullLevel) - tracker.getSeedShare(stripe.AudioLevel)
 	return videoShare+float64(addedCost)/max(tracker.allowance, 1) <= fundingShare
 }
@@ -186,21 +186,21 @@ func (tracker *Tracker) hasFundingRoom(addedCost int) bool {
 // placeOnServer attaches own to the server if the allowance has room, or if room can be made at the
 // expense of nodes of lower value. With isRequired, the base stripe is never refused.
 func (tracker *Tracker) placeOnServer(own *node, isRequired bool) bool {
-	isAdmitted := isRequired && (tracker.makeServerRoom(own) || own.tree.index == stripe.Base || tracker.isFunding(own) && tracker.hasFundingRoom(own.tree.cost))
-	if !isAdmitted && !tracker.hasServerRoom(own) {
+	isAdmitted := isRequired && (tracker.freeServerCapacity(own) || own.tree.index == stripe.Base || tracker.isFunding(own) && tracker.hasFundingCapacity(own.tree.cost))
+	if !isAdmitted && !tracker.hasServerCapacity(own) {
 		return false
 	}
 	tracker.attachNode(own, &own.tree.root)
 	return true
 }
 
-func (tracker *Tracker) hasServerRoom(own *node) bool {
+func (tracker *Tracker) hasServerCapacity(own *node) bool {
 	return tracker.GetServerLoad()+float64(own.tree.cost) <= tracker.serverShare*tracker.allowance
 }
 
-// makeServerRoom reschedules nodes of lower value than own until the server has room for it.
-func (tracker *Tracker) makeServerRoom(own *node) bool {
-	for victimCount := 0; !tracker.hasServerRoom(own); victimCount++ {
+// freeServerCapacity reschedules nodes of lower value than own until the server has room for it.
+func (tracker *Tracker) freeServerCapacity(own *node) bool {
+	for victimCount := 0; !tracker.hasServerCapacity(own); victimCount++ {
 		if !tracker.canPreempt || tracker.isRetrying || victimCount == maxVictimCount {
 			return false
 		}
@@ -216,7 +216,7 @@ func (tracker *Tracker) makeServerRoom(own *node) bool {
 // findCheapestServerNode returns a node on the server that has a low value and a small subtree, or nil.
 func (tracker *Tracker) findCheapestServerNode() *node {
 	var cheapest *node
-	cheapestValue, keepsFunding := 0, tracker.hasFundingRoom(0)
+	cheapestValue, keepsFunding := 0, tracker.hasFundingCapacity(0)
 	for index := len(tracker.trees) - 1; index > stripe.Base; index-- {
 		for candidate := range tracker.sampleNodes(tracker.trees[index].root.children) {
 			if keepsFunding && tracker.isFunding(candidate) {

@@ -55,8 +55,8 @@ type Member struct {
 	siteIndex       int
 
 	level, maxLevel, announcedLevel stripe.Level
-	// wanted holds the stripes that the member needs for itself.
-	wanted        stripe.Mask
+	// neededStripes holds the stripes that the member needs for itself.
+	neededStripes stripe.Mask
 	serverStripes stripe.Mask
 	promotionTime clock.Instant
 	promotionHold time.Duration
@@ -152,7 +152,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 // RemoveMember stops tracking member and finds its children other suppliers. With isExpelled, its
 // neighbors are also told to disconnect it.
 func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpelled bool) {
-	tracker.now, member.isRemoved, member.wanted = now, true, 0
+	tracker.now, member.isRemoved, member.neededStripes = now, true, 0
 	if isExpelled {
 		tracker.disconnectNeighbors(member)
 	}

@@ -18,10 +18,10 @@ const (
 	knownSupplierBonus = 8 * time.Millisecond
 	// lagRelaxation multiplies the lag target when the server cannot take another stripe.
 	lagRelaxation = 1.6
-	// recruitAttemptCount bounds the members that one placement tries to make a relay.
-	recruitAttemptCount = 3
-	relayRank           = 1 << 30
-	symmetricRank       = 1 << 20
+	// relayAttemptCount bounds the members that one placement tries to make a relay.
+	relayAttemptCount = 3
+	relayRank         = 1 << 30
+	symmetricRank     = 1 << 20
 )
 
 // placeNode finds own a supplier, in the order of what it costs the server and the other members.
@@ -62,7 +62,7 @@ func (tracker *Tracker) placeOnPeer(own *node, limit time.Duration) bool {
 	if own.quota > 0 {
 		return tracker.promoteStrongerRelay(own) && tracker.placeUnderRelay(own, limit)
 	}
-	relay := tracker.recruitRelay(own, limit)
+	relay := tracker.createRelay(own, limit)
 	return relay == own || relay != nil && tracker.placeUnderRelay(own, limit)
 }
 
@@ -167,10 +167,10 @@ func (own *node) findWeakestChild() *node {
 	return weakest
 }
 
-// recruitRelay gives the member with the most spare upload a quota in the tree of own, and a position
+// createRelay gives the member with the most spare upload a quota in the tree of own, and a position
 // from which it can supply within limit. The result may be own.
-func (tracker *Tracker) recruitRelay(own *node, limit time.Duration) *node {
-	for range recruitAttemptCount {
+func (tracker *Tracker) createRelay(own *node, limit time.Duration) *node {
+	for range relayAttemptCount {
 		member := tracker.pickSpareMember(own)
 		if member == nil {
 			return nil

@@ -73,7 +73,7 @@ type Tracker struct {
 // New returns a tracker without members.
 func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
 	tracker := &Tracker{
-		settings: config, random: random, outbox: outbox, utilization: utilization{current: ampleUtilization}, canPreempt: true, serverShare: admissionShare,
+		settings: config, random: random, outbox: outbox, utilization: utilization{current: defaultUtilization}, canPreempt: true, serverShare: admissionShare,
 		layout:     stripe.Layout{ThumbnailCount: uint8(config.ThumbnailStripeCount), MainCount: uint8(config.MainStripeCount)},
 		memberByID: map[wire.PeerID]*Member{}, sites: map[string]*site{}, adoptions: adoptions{bySupplier: map[wire.PeerID][]*node{}},
 	}

@@ -9,11 +9,11 @@ import (
 
 const (
 	// An uplink is booked so that it passes the largest frame on within frameDrainTime, but to between
-	// minUtilization and ampleUtilization of its rate. Only a lack of supply raises that, up to maxUtilization.
-	frameDrainTime   = 90 * time.Millisecond
-	minUtilization   = 0.05
-	ampleUtilization = 0.4
-	maxUtilization   = 0.82
+	// minUtilization and defaultUtilization of its rate. Only a lack of supply raises that, up to maxUtilization.
+	frameDrainTime     = 90 * time.Millisecond
+	minUtilization     = 0.05
+	defaultUtilization = 0.4
+	maxUtilization     = 0.82
 	// supplyHeadroom is the booked supply over demand that the utilization aims for.
 	supplyHeadroom = 1.1
 	// utilizationGain is the weight of one tick's target.
@@ -45,7 +45,7 @@ func (tracker *Tracker) NoteMainFrame(byteCount int) {
 // getBurstUtilization returns the utilization at which the largest frame drains in frameDrainTime.
 func (tracker *Tracker) getBurstUtilization() float64 {
 	mainRate := tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel) &^ tracker.layout.GetLevelStripes(stripe.ThumbnailLevel))
-	return min(max(frameDrainTime.Seconds()*float64(mainRate)/(tracker.utilization.frameBytes+1), minUtilization), ampleUtilization)
+	return min(max(frameDrainTime.Seconds()*float64(mainRate)/(tracker.utilization.frameBytes+1), minUtilization), defaultUtilization)
 }
 
 func (tracker *Tracker) getFullCost() int {

@@ -1,8 +1,11 @@
 package cell
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/rescue"
+	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/stripe"
 )
 
@@ -18,6 +21,10 @@ const (
 	nominalAudioRate = 5_500
 	// efficiencyGain is the weight of one second in the efficiency.
 	efficiencyGain = 0.25
+	// Handshakes and probes may always use sessionlessShare of the budget's rate, in bursts of
+	// sessionlessBurst, and more while the bucket is nearly full.
+	sessionlessShare = 0.25
+	sessionlessBurst = 400 * time.Millisecond
 )
 
 // meteredNetwork pays for every packet of the cell, handshakes included, and drops what it cannot pay for.
@@ -34,12 +41,30 @@ func (network meteredNetwork) SendPacket(destination node.Endpoint, packet []byt
 	if !destination.Address.Addr().Is4() {
 		wireBytes += extraIPv6Bytes
 	}
+	if _, isTransport := session.PeekPlaintext(packet); !isTransport && !network.cell.admitSessionlessPacket(wireBytes) {
+		network.cell.counters.DroppedPackets++
+		return
+	}
 	if network.cell.spendBudget(wireBytes) {
 		if !network.cell.sender.IsSendingMedia() {
 			network.cell.counters.ControlBytes += uint64(wireBytes)
 		}
 		network.Network.SendPacket(destination, packet)
 	}
+}
+
+// admitSessionlessPacket bounds the replies that any host can request without a token, which would
+// otherwise take the budget from the attendees' media.
+func (cell *Cell) admitSessionlessPacket(wireBytes int) bool {
+	if cell.budget.CanSpend(cell.now, rescue.ExcessPriority, wireBytes) {
+		return true
+	}
+	cell.sessionlessTime = max(cell.sessionlessTime, cell.now.Add(-sessionlessBurst))
+	if cell.sessionlessTime > cell.now {
+		return false
+	}
+	cell.sessionlessTime = cell.sessionlessTime.Add(time.Duration(float64(wireBytes) / (sessionlessShare * cell.budget.GetRate()) * float64(time.Second)))
+	return true
 }
 
 func (cell *Cell) spendBudget(wireBytes int) bool {

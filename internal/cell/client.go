@@ -25,6 +25,9 @@ const (
 	maxSubjectSessionCount = 4
 	// minStatusInterval bounds the egress that a client's pings cause.
 	minStatusInterval = 20 * time.Millisecond
+	// replyInterval and replyBurst bound the egress that a client's demands and packet trains cause.
+	replyInterval = 10 * time.Millisecond
+	replyBurst    = 50
 )
 
 var errRemoved = errors.New("a producer has removed this participant from the meeting")
@@ -40,7 +43,20 @@ type client struct {
 	name       string
 	index      int
 	lastStatus clock.Instant
+	// replyTime is the virtual time of the rate limit on replies.
+	replyTime  clock.Instant
 	isExpelled bool
+}
+
+// admitReply reports whether the client may be sent another Offer or TrainResult. It asks again for one
+// that it does not receive.
+func (attendee *client) admitReply(now clock.Instant) bool {
+	attendee.replyTime = max(attendee.replyTime, now.Add(-replyBurst*replyInterval))
+	if attendee.replyTime >= now {
+		return false
+	}
+	attendee.replyTime = attendee.replyTime.Add(replyInterval)
+	return true
 }
 
 // checkAdmission returns why the holder of claims may not watch.

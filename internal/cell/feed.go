@@ -244,7 +244,7 @@ func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bo
 	if refusal.Stripes != 0 {
 		cell.refuseRequest(attendee, refusal)
 	}
-	if added != 0 || demand.NeedsOffer && refusal.Stripes == 0 {
+	if (added != 0 || demand.NeedsOffer && refusal.Stripes == 0) && attendee.admitReply(cell.now) {
 		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
 	}
 	cell.backfillStripes(attendee, added, max(demand.Since, cell.region.ToRegionTime(cell.now).Add(-maxBackfill)))

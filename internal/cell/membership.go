@@ -205,7 +205,7 @@ func (cell *Cell) handleTrainPacket(attendee *client, packet wire.TrainPacket) {
 	if packet.Index < packet.Count {
 		current.receivedCount, current.last = current.receivedCount+1, cell.now
 	}
-	if packet.Index+1 >= packet.Count {
+	if packet.Index+1 >= packet.Count && attendee.admitReply(cell.now) {
 		peerlink.Send(cell.sender, &attendee.link, wire.TrainResult{TrainID: current.id, ReceivedCount: current.receivedCount, Span: current.last.Sub(current.first)})
 	}
 }

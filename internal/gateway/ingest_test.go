@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"path"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -156,6 +157,18 @@ func FuzzOffer(f *testing.F) {
 		response := newFixture(t, gateway.Config{IsLocalOnly: true}).sendRequest(http.MethodPost, endpoint, validToken, "application/sdp", offer)
 		if response.Code != http.StatusCreated && response.Code/100 != 4 {
 			t.Fatalf("response is %d %s, expected 201 or a client error", response.Code, response.Body)
+		}
+	})
+}
+
+func FuzzTrickleFragment(f *testing.F) {
+	f.Add("a=ice-ufrag:abcd\r\nm=audio 9 UDP/TLS/RTP/SAVPF 111\r\na=candidate:1 1 udp 1 127.0.0.1 9 typ host\r\n")
+	test := newFixture(f, gateway.Config{IsLocalOnly: true})
+	sessionURL := test.connectClient(test.newPublisher(webrtc.MimeTypeOpus).PeerConnection, "/whip")
+	f.Fuzz(func(t *testing.T, fragment string) {
+		response := test.sendRequest(http.MethodPatch, sessionURL, validToken, "application/trickle-ice-sdpfrag", fragment)
+		if !slices.Contains([]int{http.StatusNoContent, http.StatusBadRequest, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity}, response.Code) {
+			t.Fatalf("response is %d %s, expected 204 or a refusal of the body", response.Code, response.Body)
 		}
 	})
 }

@@ -65,14 +65,14 @@ type fixture struct {
 	deployment *config.Deployment
 }
 
-func requireNoError(t *testing.T, err error) {
+func requireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t testing.TB) *fixture {
 	t.Helper()
 	provider, err := mockoidc.Run()
 	requireNoError(t, err)

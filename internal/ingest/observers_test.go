@@ -281,6 +281,7 @@ func (observer *backboneObserver) NotePacketSent(_ time.Duration, transfer *link
 	}
 }
 func (*backboneObserver) NotePacketReceived(time.Duration, *link.Transfer)      {}
+func (*backboneObserver) NoteMessageWritten(time.Duration, *link.Transfer)      {}
 func (*backboneObserver) NotePacketUndeliverable(time.Duration, *link.Transfer) {}
 func (*backboneObserver) NoteSiteIngress(time.Duration, int, int)               {}
 

@@ -76,7 +76,7 @@ func (shard *Shard) getCurrentSecond(attendee Host) *counters {
 	return &shard.getGroup(attendee).Seconds[shard.meeting.getSecond(shard.getTime())]
 }
 
-func (decoder *packetDecoder) decodeSentPacket(now time.Duration, from, to Host, wireBytes int, packet []byte) {
+func (decoder *packetDecoder) decodeSentPacket(from, to Host, wireBytes int, packet []byte) {
 	switch {
 	case from.Role == RoleAttendee && to.Role == RoleAttendee:
 		decoder.decodePeerPacket(from, to, packet)
@@ -86,7 +86,7 @@ func (decoder *packetDecoder) decodeSentPacket(now time.Duration, from, to Host,
 			decoder.countStarving(from)
 		}
 	case from.Role == RoleServer && to.Role == RoleAttendee:
-		decoder.decodeEgressPacket(now, from, to, wireBytes, packet)
+		decoder.decodeEgressPacket(to, wireBytes, packet)
 	case from.Role == RoleServer && to.Role == RoleServer && from.Region != to.Region:
 		decoder.shard.decodeBackbonePacket(direction{from.Region, to.Region}, packet)
 	}
@@ -124,27 +124,18 @@ func (decoder *packetDecoder) decodePeerPacket(from, to Host, packet []byte) {
 }
 
 // decodeEgressPacket charges each message's share of the wire bytes to its cause.
-func (decoder *packetDecoder) decodeEgressPacket(now time.Duration, from, to Host, wireBytes int, packet []byte) {
-	second, server := decoder.shard.getCurrentSecond(to), decoder.getServer(from)
+func (decoder *packetDecoder) decodeEgressPacket(to Host, wireBytes int, packet []byte) {
+	second := decoder.shard.getCurrentSecond(to)
 	var mediaBytes [wire.CauseCount]int
 	var messageBytes int
-	server.judgeRequests(now)
 	reader := readPacket(packet)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		messageBytes += len(body)
 		if cause, isMedia := getCause(messageType, body); isMedia {
 			mediaBytes[cause] += len(body)
-			server.noteMediaSent(now, to, messageType, cause, body)
 		} else if messageType == wire.RefusalType {
 			second[rescueRefusals]++
-			server.noteRefusalSent(to, decoder.shard.checkRefusal(from, body))
-		} else if messageType == wire.StatusType {
-			status, _ := wire.ParseStatus(body)
-			server.noteClockID(status.ClockID)
 		}
-	}
-	if messageBytes > 0 {
-		server.lastSendTimes[to.Index] = now
 	}
 	remainingBytes := wireBytes
 	for cause, byteCount := range mediaBytes {

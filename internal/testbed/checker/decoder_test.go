@@ -46,6 +46,9 @@ func (h *history) sendMessages(from, to checker.Host, messages ...wire.Message) 
 	packet := sealPlaintext(encodeMessages(messages...))
 	h.packetCount++
 	binary.BigEndian.PutUint32(packet[4:], h.packetCount)
+	if from.Role == checker.RoleServer && to.Role == checker.RoleAttendee {
+		h.shard.NoteMessageWritten(from, to, packet)
+	}
 	h.shard.NotePacketSent(from, to, 1000, packet)
 	h.shard.NotePacketArrived(from, to, packet)
 }
@@ -63,18 +66,37 @@ func buildManifest(frame *sentFrame) *manifest.Batch {
 	return builder.SealBatches(captureTime.Add(20 * time.Millisecond))[0]
 }
 
+type priorityCase struct {
+	name                    string
+	requestAge, rescueDelay time.Duration
+	answer                  wire.Message
+	isServed, isMisbehaving bool
+	isRepeated, isBlocked   bool
+	// isBlockedLater blocks the requester's connection after the request.
+	isBlockedLater bool
+	// isVideoQueued keeps the video in the TCP queue, and wasVideoQueued releases earlier video from it.
+	isVideoQueued, wasVideoQueued bool
+	isViolation                   bool
+}
+
+func (testCase *priorityCase) rescueVideo(h *history, seed, requester checker.Host) {
+	if testCase.isBlockedLater {
+		h.shard.NoteStreamBlocked(eastServer, requester)
+	}
+	video := sealPlaintext(encodeMessages(wire.Chunk{Cause: wire.RequestCause}))
+	if !testCase.wasVideoQueued {
+		h.shard.NoteMessageWritten(eastServer, seed, video)
+	}
+	if !testCase.isVideoQueued {
+		h.shard.NotePacketSent(eastServer, seed, 1000, video)
+	}
+}
+
 func TestRescuePriority(t *testing.T) {
 	refusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: 20 * time.Millisecond, Stripes: stripe.GetMask(stripe.Base)}
 	leaseRefusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: time.Second, Stripes: stripe.GetMask(stripe.Fallback)}
 	const requestAge, rescueDelay = 300 * time.Millisecond, 100 * time.Millisecond
-	testCases := []struct {
-		name                    string
-		requestAge, rescueDelay time.Duration
-		answer                  wire.Message
-		isServed, isMisbehaving bool
-		isRepeated, isBlocked   bool
-		isViolation             bool
-	}{
+	testCases := []priorityCase{
 		{name: "served", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true},
 		{name: "refused", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isViolation: true},
 		{name: "refused, then served", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isServed: true, isViolation: true},
@@ -84,6 +106,9 @@ func TestRescuePriority(t *testing.T) {
 		{name: "refused past the deadline", requestAge: 545 * time.Millisecond, rescueDelay: rescueDelay, answer: refusal},
 		{name: "refused to a misbehaving attendee", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isMisbehaving: true},
 		{name: "TCP window full", requestAge: requestAge, rescueDelay: rescueDelay, isBlocked: true},
+		{name: "TCP window full after the request", requestAge: requestAge, rescueDelay: rescueDelay, isBlockedLater: true, isViolation: true},
+		{name: "granted video waits for a TCP window", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isVideoQueued: true, isViolation: true},
+		{name: "video granted earlier leaves a TCP queue", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, wasVideoQueued: true},
 		{name: "second request ignored", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, isRepeated: true},
 		{name: "hint of 19 ms", requestAge: requestAge, rescueDelay: time.Second, answer: wire.Refusal{RetryAfter: 19 * time.Millisecond}, isViolation: true},
 	}
@@ -114,7 +139,9 @@ func TestRescuePriority(t *testing.T) {
 						h.sendMessages(requester.host, eastServer, request)
 					}
 				})
-				h.scheduleTask(h.now+testCase.requestAge+testCase.rescueDelay, func() { h.sendMessages(eastServer, seed.host, wire.Chunk{Cause: wire.RequestCause}) })
+				h.scheduleTask(h.now+testCase.requestAge+testCase.rescueDelay, func() {
+					testCase.rescueVideo(h, seed.host, requester.host)
+				})
 			})
 			checkViolations(t, h.evaluateRun(), expectIf(testCase.isViolation, checker.RescuePriority)...)
 		})

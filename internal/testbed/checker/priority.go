@@ -68,6 +68,27 @@ func (decoder *packetDecoder) getServer(host Host) *serverState {
 	return server
 }
 
+// NoteMessageWritten reports, on the server's shard, a packet that server has decided to send to attendee.
+// The priority of rescues is judged by these decisions, because TCP can hold a packet for seconds.
+func (shard *Shard) NoteMessageWritten(server, attendee Host, packet []byte) {
+	if shard.decoder == nil {
+		return
+	}
+	now, state, reader := shard.getTime(), shard.decoder.getServer(server), readPacket(packet)
+	state.judgeRequests(now)
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		state.lastSendTimes[attendee.Index] = now
+		if cause, isMedia := getCause(messageType, body); isMedia {
+			state.noteMediaSent(now, attendee, messageType, cause, body)
+		} else if messageType == wire.RefusalType {
+			state.noteRefusalSent(attendee, shard.checkRefusal(server, body))
+		} else if messageType == wire.StatusType {
+			status, _ := wire.ParseStatus(body)
+			state.noteClockID(status.ClockID)
+		}
+	}
+}
+
 func (server *serverState) noteMediaSent(now time.Duration, to Host, messageType wire.Type, cause wire.Cause, body []byte) {
 	if messageType == wire.ChunkType {
 		if cause == wire.RequestCause || cause == wire.LeaseCause {
@@ -178,13 +199,14 @@ func (server *serverState) addRequest(now time.Duration, from Host, request wire
 	}
 }
 
-// NoteStreamBlocked reports that server's TCP connection to attendee has no window left. The server
-// cannot be shown to deliver audio in time then, and its answers do not reach the link.
+// NoteStreamBlocked reports that the packet which has just arrived from attendee found server's earlier
+// messages waiting for the TCP window. The server cannot be shown to deliver that packet's audio in time.
 func (shard *Shard) NoteStreamBlocked(server, attendee Host) {
 	if shard.decoder != nil {
 		state := shard.decoder.getServer(server)
-		state.judgeRequests(shard.getTime())
-		state.pending = slices.DeleteFunc(state.pending, func(request audioRequest) bool { return request.Attendee == attendee })
+		state.pending = slices.DeleteFunc(state.pending, func(request audioRequest) bool {
+			return request.Attendee == attendee && request.Time == shard.getTime()
+		})
 	}
 }
 

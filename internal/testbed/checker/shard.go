@@ -93,7 +93,7 @@ func (shard *Shard) NotePacketSent(from, to Host, wireBytes int, packet []byte) 
 		shard.summary.Violations.addViolation(CrossRegionPeer, now, from, "sent %d bytes to %v", wireBytes, to)
 	}
 	if shard.decoder != nil {
-		shard.decoder.decodeSentPacket(now, from, to, wireBytes, packet)
+		shard.decoder.decodeSentPacket(from, to, wireBytes, packet)
 	}
 }
 

@@ -25,8 +25,8 @@ type Transfer struct {
 	WireBytes int
 	// QueueDelay is the time that the packet waits in the sender's uplink. It is set when sending.
 	QueueDelay time.Duration
-	// IsStreamBlocked is true if a server's end of the packet's TCP connection cannot send another
-	// segment at once.
+	// IsStreamBlocked is true if a server receives the packet on a TCP connection whose earlier
+	// answers still wait for the window.
 	IsStreamBlocked bool
 	// Data is the program's message. It is nil for TCP's handshake, acknowledgments and retransmissions.
 	Data []byte
@@ -34,6 +34,9 @@ type Transfer struct {
 
 // Observer counts at the links of one Emulator.
 type Observer interface {
+	// NoteMessageWritten reports a message that a server's program passes to its host. On TCP it can
+	// wait for the window long before NotePacketSent.
+	NoteMessageWritten(now time.Duration, transfer *Transfer)
 	// NotePacketSent reports a packet that a host offers to its uplink, before any loss.
 	NotePacketSent(now time.Duration, transfer *Transfer)
 	// NotePacketReceived reports a packet just before the program receives it, and TCP's own packets.
@@ -107,11 +110,17 @@ func (emulator *Emulator) describePacket(host *Host, packet *Packet, hasData boo
 	} else if packet.to != noHost {
 		transfer.To = routes[packet.to].info
 	}
-	transfer.IsStreamBlocked = packet.kind == segmentKind && host.info.Role == Server && host.isStreamBlocked(packet)
+	transfer.IsStreamBlocked = packet.kind == segmentKind && host.info.Role == Server && packet.to == host.info.Index && host.isStreamBlocked(packet)
 	if hasData {
 		transfer.Data = packet.getData()
 	}
 	return transfer
+}
+
+func (emulator *Emulator) noteMessageWritten(now time.Duration, host *Host, packet *Packet) {
+	if host.info.Role == Server {
+		emulator.observer.NoteMessageWritten(now, emulator.describePacket(host, packet, true))
+	}
 }
 
 func (emulator *Emulator) enterUplink(now time.Duration, host *Host, packet *Packet) {

@@ -95,6 +95,7 @@ func (harness *harness) NotePacketSent(_ time.Duration, transfer *link.Transfer)
 	harness.sent = append(harness.sent, *transfer)
 }
 func (*harness) NotePacketReceived(time.Duration, *link.Transfer)      {}
+func (*harness) NoteMessageWritten(time.Duration, *link.Transfer)      {}
 func (*harness) NotePacketUndeliverable(time.Duration, *link.Transfer) {}
 func (harness *harness) NoteSiteIngress(_ time.Duration, site, wireBytes int) {
 	harness.ingressBytes[site] += wireBytes

@@ -169,5 +169,6 @@ func (host *Host) SendPacket(now time.Duration, port uint16, destination node.En
 	if nat := host.info.NAT; (nat == ConeNAT || nat == SymmetricNAT) && remote.ip&^indexMask != privateSiteBase {
 		packet.source = host.mapOutgoing(now, remote)
 	}
+	host.emulator.noteMessageWritten(now, host, packet)
 	host.emulator.enterUplink(now, host, packet)
 }

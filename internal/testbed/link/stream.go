@@ -101,14 +101,10 @@ func (host *Host) findStream(local, remote address) *stream {
 	return nil
 }
 
-// isStreamBlocked reports whether the host's end of the connection of packet has no window left.
+// isStreamBlocked reports whether messages wait for the window of the connection on which the host receives packet.
 func (host *Host) isStreamBlocked(packet *Packet) bool {
-	local, remote := packet.destination, packet.source
-	if packet.from == host.info.Index {
-		local, remote = remote, local
-	}
-	stream := host.findStream(local, remote)
-	return stream != nil && !stream.hasWindow()
+	stream := host.findStream(packet.destination, packet.source)
+	return stream != nil && stream.unsentBytes > 0
 }
 
 func (stream *stream) hasWindow() bool {
@@ -139,7 +135,10 @@ func (host *Host) writeStream(now time.Duration, key streamKey, data []byte) {
 	if len(data)+headerBytes > int(host.mtu) {
 		headerBytes += tcpHeaderBytes
 	}
-	stream.unsent, stream.unsentBytes = append(stream.unsent, newPacket(segmentKind, data, headerBytes)), stream.unsentBytes+len(data)
+	packet := newPacket(segmentKind, data, headerBytes)
+	packet.from, packet.to = host.info.Index, stream.peerIndex
+	host.emulator.noteMessageWritten(now, host, packet)
+	stream.unsent, stream.unsentBytes = append(stream.unsent, packet), stream.unsentBytes+len(data)
 	stream.sendUnsent(now)
 }
 

@@ -58,14 +58,18 @@ func (table *Table) NewObserver(shard *checker.Shard) *Observer {
 	return &Observer{table: table, shard: shard}
 }
 
+// NoteMessageWritten implements link.Observer.
+func (observer *Observer) NoteMessageWritten(_ time.Duration, transfer *link.Transfer) {
+	if transfer.To.Role == link.Attendee {
+		observer.shard.NoteMessageWritten(observer.table.convertHost(&transfer.From), observer.table.convertHost(&transfer.To), transfer.Data)
+	}
+}
+
 // NotePacketSent implements link.Observer.
 func (observer *Observer) NotePacketSent(_ time.Duration, transfer *link.Transfer) {
 	from := observer.table.convertHost(&transfer.From)
 	observer.PacketCount++
 	observer.shard.NotePacketSent(from, observer.table.convertHost(&transfer.To), transfer.WireBytes, transfer.Data)
-	if transfer.IsStreamBlocked {
-		observer.shard.NoteStreamBlocked(from, observer.table.convertHost(&transfer.To))
-	}
 	if from.Role == checker.RoleAttendee {
 		observer.table.attendees[from.Index].NoteUplinkQueueDelay(transfer.QueueDelay)
 	}

@@ -28,6 +28,7 @@ type nullObserver struct{}
 
 func (nullObserver) NotePacketSent(time.Duration, *link.Transfer)          {}
 func (nullObserver) NotePacketReceived(time.Duration, *link.Transfer)      {}
+func (nullObserver) NoteMessageWritten(time.Duration, *link.Transfer)      {}
 func (nullObserver) NotePacketUndeliverable(time.Duration, *link.Transfer) {}
 func (nullObserver) NoteSiteIngress(time.Duration, int, int)               {}
 

@@ -116,7 +116,8 @@ func (links *Links) HandleEstablished(now clock.Instant, link *session.Session) 
 	owner, isInbound := link.Owner.(inboundOwner)
 	if !isInbound {
 		links.closeSession(peer.outbound)
-		peer.outbound, peer.dialing, peer.nextDialTime = link, nil, now.Add(redialDelay+link.GetHandshakeRoundTrip())
+		// A handshake that took longer than the dial timeout spans a pause of this server.
+		peer.outbound, peer.dialing, peer.nextDialTime = link, nil, now.Add(redialDelay+min(link.GetHandshakeRoundTrip(), redialDelay))
 		links.sendHeartbeat(now, peer)
 		return
 	}

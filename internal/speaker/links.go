@@ -238,8 +238,10 @@ func (handler *sessionHandler) HandleEstablished(now clock.Instant, established 
 	if link.triesStream && !isStream {
 		speaker.env.Network.CloseStream(speaker.getStreamEndpoint(link))
 	}
+	// A handshake that spans a pause of this program measures the pause, and the server has dropped its session.
+	roundTrip := min(established.GetHandshakeRoundTrip(), dialTimeout)
 	// The server may have restarted with another clock.
-	*link = serverLink{id: link.id, session: established, triesStream: isStream, nextDialTime: now.Add(responseTimeout + 2*established.GetHandshakeRoundTrip())}
+	*link = serverLink{id: link.id, session: established, triesStream: isStream, nextDialTime: now.Add(responseTimeout + 2*roundTrip)}
 	speaker.selectServers(now)
 	speaker.sendPing(now, link)
 }

@@ -108,11 +108,17 @@ func (cell *Cell) getForecastAllowance() float64 {
 	return max(allowance-cell.controlRate, allowance/2)
 }
 
-func (cell *Cell) buildSummary() []byte {
-	missingPictureLoad := cell.tracker.GetLevelCount(stripe.AudioLevel) * cell.tracker.GetCost(stripe.GetMask(stripe.Fallback))
-	return cell.budget.BuildSummary(cell.now, rescue.Demand{
-		PlannedLoad: cell.tracker.GetServerLoad() + float64(missingPictureLoad) + cell.getViewerLoad(stripe.FullLevel),
-		PictureLoad: cell.tracker.GetPictureLoad() + float64(len(cell.viewers.list))*cell.getViewerCost(stripe.PictureLevel),
-		IsLimited:   cell.tracker.HasLimitedMembers() || cell.viewers.levelCounts[stripe.FullLevel] < len(cell.viewers.list),
-	})
+// publishSummary tells the region's other cells what this one needs and lends.
+func (cell *Cell) publishSummary() {
+	if cell.config.PublishSummary == nil {
+		return
+	}
+	getLoad := func(memberCount int, level stripe.Level) float64 {
+		return float64(memberCount*cell.tracker.GetCost(cell.store.Layout.GetLevelStripes(level))) + float64(len(cell.viewers.list))*cell.getViewerCost(level)
+	}
+	fedCount := cell.tracker.GetServerAudioCount()
+	cell.config.PublishSummary(cell.now, cell.budget.BuildSummary(cell.now, rescue.Demand{
+		PictureLoad: getLoad(fedCount, stripe.PictureLevel), ThumbnailLoad: getLoad(fedCount, stripe.ThumbnailLevel), FullLoad: getLoad(fedCount, stripe.FullLevel),
+		PlannedLoad: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), MeshlessLoad: getLoad(cell.tracker.GetMemberCount(), stripe.FullLevel),
+	}))
 }

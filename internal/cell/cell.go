@@ -132,6 +132,9 @@ func (cell *Cell) beginEvent(now clock.Instant) {
 func (cell *Cell) finishEvent() {
 	cell.sendNewDirectives()
 	cell.sender.Flush()
+	if cell.budget.IsSummaryDue() {
+		cell.publishSummary()
+	}
 	if refusal := cell.budget.GetLastAudioRefusal(); refusal.Sub(cell.publishedRefusal) >= refusalNoticeInterval && cell.config.PublishAudioRefusal != nil {
 		cell.publishedRefusal = refusal
 		cell.config.PublishAudioRefusal()
@@ -176,8 +179,8 @@ func (cell *Cell) runTick() {
 		cell.updateForecast()
 		cell.logState()
 	}
-	if cell.tickCount%ticksPerSummary == 0 && cell.config.PublishSummary != nil {
-		cell.config.PublishSummary(cell.now, cell.buildSummary())
+	if cell.tickCount%ticksPerSummary == 0 {
+		cell.publishSummary()
 	}
 	cell.sweepClients()
 	if !cell.isDraining {
@@ -209,7 +212,9 @@ func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
 // HandleSummary takes what another cell of the region has published.
 func (cell *Cell) HandleSummary(now clock.Instant, server deployment.ServerID, shard int, summary []byte) {
 	if index, _ := cell.getCellIndex(server, shard); index >= 0 {
+		cell.beginEvent(now)
 		cell.budget.HandleSummary(now, index, summary)
+		cell.finishEvent()
 	}
 }
 

@@ -1,8 +1,9 @@
 // Package rescue holds a cell's egress under the cap.
 //
 // A Ledger turns attendees' delivery reports into a credible delivery rate. A Budget is a token bucket
-// that fills from that rate, pays for every byte to attendees, and serves priorities in order. Idle
-// cells lend their part of the floor to busy ones. A Share bounds what one attendee may draw.
+// that fills from that rate, pays for every byte to attendees, and serves priorities in order. It also
+// keeps every 5 s window under the cap. Cells lend their rate to those that need it more.
+// A Share bounds what one attendee may draw.
 // docs/promises.md states the cap and its floor.
 package rescue
 
@@ -18,12 +19,21 @@ const (
 	floorBytesPerAttendee = 2_000 / 8
 	// burstDuration is the bucket's depth. A full bucket adds 8% to a 5 s window.
 	burstDuration = 400 * time.Millisecond
+	// After the rate has risen, the depth follows by depthGrowth of each refill. A bucket that deepened at
+	// once would seem empty, refuse rescues and borrow.
+	depthGrowth = 0.5
 	// capUsage leaves room under the cap for the bucket's depth and for false reports, and floorUsage
 	// for the depth alone.
 	capUsage   = 0.84
 	floorUsage = 0.9
 	// videoBlockDuration is how long no video below AudioPriority is sent after audio or control could not be paid for.
 	videoBlockDuration = 150 * time.Millisecond
+	// A bucket under shortageShare of its depth, just above where rescues are refused, has a shortage for
+	// shortageDuration. The cell then borrows all that its siblings can spare.
+	shortageShare    = 0.62
+	shortageDuration = 3 * time.Second
+	// spendingGain is the weight of one slot in the spending rate.
+	spendingGain = 0.1
 )
 
 // Priority orders the uses of the budget, from the highest.
@@ -72,9 +82,23 @@ type Budget struct {
 	// offers lists the recent loans to siblings, oldest first.
 	offers []offer
 	// rate is the fill rate: ownRate with the loans.
-	rate, ownRate     float64
-	surplus           float64
-	tokens            float64
+	rate, ownRate float64
+	// deliveredRate and attendeeCount are the arguments of the last SetDelivery.
+	deliveredRate float64
+	attendeeCount int
+	// history counts the region's egress as this cell's over regionShare, its part of the region's fill rate.
+	history     windowHistory
+	regionShare float64
+	// demand is that of the last summary, and creditRate what the siblings could lend in addition.
+	demand     Demand
+	creditRate float64
+	// spendingRate is the recent mean of slotBytes, which were spent since the last SetDelivery.
+	spendingRate, slotBytes float64
+	shortageEnd             clock.Instant
+	isSummaryDue            bool
+	// spendableBytes bounds tokens until the next SetDelivery.
+	spendableBytes    float64
+	tokens, depth     float64
 	lastRefill        clock.Instant
 	videoBlockedUntil clock.Instant
 	lastAudioRefusal  clock.Instant
@@ -84,19 +108,37 @@ type Budget struct {
 // egress is at most capShare of delivery.
 func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *Budget {
 	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]sibling, cellCount), cellIndex: cellIndex, lastRefill: now}
-	if cellCount > 1 {
+	if cellCount > 1 && cellIndex < maxBorrowerCount {
 		// A loan of the cell's previous process may still be in use. It is booked on the unused index.
-		budget.offers = []offer{{rate: maxLentShare * budget.getFloor(0), borrowers: 1 << cellIndex, expiry: now.Add(loanHold)}}
+		budget.offers = []offer{{share: maxLentShare, borrower: cellIndex, expiry: now.Add(loanHold)}}
 	}
 	budget.SetDelivery(now, 0, 0)
-	budget.tokens = budget.getDepth() / 2
+	budget.tokens, budget.depth = budget.getMaxDepth()/2, budget.getMaxDepth()
 	return budget
 }
 
-// SetDelivery sets the fill rate from the bytes per second delivered to attendeeCount attendees.
+// SetDelivery sets the fill rate from the bytes per second delivered to attendeeCount attendees. The owner
+// calls it once in every SlotDuration.
 func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, attendeeCount int) {
-	budget.ownRate, budget.surplus = budget.getOwnAllowance(now, deliveredRate, attendeeCount), budget.getSurplus(deliveredRate, attendeeCount)
+	budget.refill(now)
+	budget.deliveredRate, budget.attendeeCount, budget.ownRate = deliveredRate, attendeeCount, budget.getOwnAllowance(now, deliveredRate, attendeeCount)
+	budget.spendingRate, budget.slotBytes = budget.spendingRate+spendingGain*(budget.slotBytes/SlotDuration.Seconds()-budget.spendingRate), 0
 	budget.applyLoans(now)
+	budget.creditRate = budget.getCreditRate(now)
+}
+
+// applyWindowLimit gives the cell its part of what the region may still spend in the open windows.
+func (budget *Budget) applyWindowLimit(now clock.Instant) {
+	deliveredRate, attendeeCount := budget.deliveredRate, budget.attendeeCount
+	for _, other := range budget.siblings {
+		if now < other.expiry {
+			deliveredRate, attendeeCount = deliveredRate+other.deliveredRate, attendeeCount+other.attendeeCount
+		}
+	}
+	floorRate := GetCapRate(0, 0, float64(attendeeCount))
+	budget.regionShare = min(budget.rate/max(floorUsage*floorRate, capUsage*budget.capShare*deliveredRate), 1)
+	budget.history.advanceSlot(now, deliveredRate)
+	budget.spendableBytes = budget.regionShare * budget.history.getSpendableBytes(budget.capShare, floorRate)
 }
 
 func (budget *Budget) getFloor(attendeeCount int) float64 {
@@ -107,9 +149,9 @@ func (budget *Budget) getSurplus(deliveredRate float64, attendeeCount int) float
 	return capUsage*budget.capShare*deliveredRate - budget.getFloor(attendeeCount)
 }
 
-// GetAllowance returns the fill rate that deliveredRate would give.
+// GetAllowance returns the fill rate that deliveredRate would give, with the loans that a shortage would get.
 func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
-	return budget.getOwnAllowance(now, deliveredRate, attendeeCount) + budget.getLoanBalance(now)
+	return budget.addLoans(now, budget.getOwnAllowance(now, deliveredRate, attendeeCount)) + budget.creditRate
 }
 
 // getOwnAllowance returns the fill rate without loans. A cell may always use its part of
@@ -122,14 +164,14 @@ func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, 
 	}
 	totalSurplus, totalDeficit := ownSurplus, 0.0
 	for index, sibling := range budget.siblings {
-		switch {
+		switch surplus := budget.getSurplus(sibling.deliveredRate, sibling.attendeeCount); {
 		case index == budget.cellIndex:
 		case now >= sibling.expiry:
 			totalDeficit += budget.getFloor(0)
-		case sibling.surplus < 0:
-			totalDeficit -= sibling.surplus
+		case surplus < 0:
+			totalDeficit -= surplus
 		default:
-			totalSurplus += sibling.surplus
+			totalSurplus += surplus
 		}
 	}
 	return budget.getFloor(attendeeCount) + ownSurplus*max(0, 1-totalDeficit/totalSurplus)
@@ -141,7 +183,7 @@ func (budget *Budget) GetRate() float64 { return budget.rate }
 // CanSpend reports whether byteCount can be sent at priority. It takes no tokens.
 func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount int) bool {
 	budget.refill(now)
-	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.getDepth()
+	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.depth
 	if priority > AudioPriority {
 		return hasTokens && now >= budget.videoBlockedUntil
 	}
@@ -165,16 +207,20 @@ func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
 	if !budget.CanSpend(now, ControlPriority, byteCount) {
 		return false
 	}
-	budget.tokens -= float64(byteCount)
+	budget.tokens, budget.spendableBytes = budget.tokens-float64(byteCount), budget.spendableBytes-float64(byteCount)
+	budget.history.getSlot(0).spentBytes += float64(byteCount) / budget.regionShare
+	if budget.slotBytes += float64(byteCount); budget.tokens < shortageShare*budget.depth {
+		budget.isSummaryDue, budget.shortageEnd = budget.isSummaryDue || now >= budget.shortageEnd, now.Add(shortageDuration)
+	}
 	return true
 }
 
 // GetWait returns how long the bucket needs to refill to the reserve of priority.
 func (budget *Budget) GetWait(priority Priority) time.Duration {
-	return time.Duration(max(0, reserves[priority]*budget.getDepth()-budget.tokens) / budget.rate * float64(time.Second))
+	return time.Duration(max(0, reserves[priority]*budget.depth-budget.tokens) / budget.rate * float64(time.Second))
 }
 
-func (budget *Budget) getDepth() float64 { return budget.rate * burstDuration.Seconds() }
+func (budget *Budget) getMaxDepth() float64 { return budget.rate * burstDuration.Seconds() }
 
 func (budget *Budget) refill(now clock.Instant) {
 	if now == budget.lastRefill {
@@ -182,11 +228,17 @@ func (budget *Budget) refill(now clock.Instant) {
 	}
 	// A longer gap means that the process was frozen, and the rate is out of date.
 	if elapsed := now.Sub(budget.lastRefill); elapsed < time.Second {
-		budget.tokens = min(budget.tokens+budget.rate*elapsed.Seconds(), budget.getDepth())
+		addedBytes := budget.rate * elapsed.Seconds()
+		budget.tokens, budget.depth = budget.tokens+addedBytes, budget.depth+depthGrowth*addedBytes
 	} else {
 		budget.ownRate = budget.getFloor(0)
-		budget.rate = budget.ownRate + budget.getLoanBalance(now)
-		budget.tokens = min(budget.tokens, budget.getDepth())
+		budget.rate = budget.addLoans(now, budget.ownRate)
 	}
 	budget.lastRefill = now
+	budget.trimTokens()
+}
+
+func (budget *Budget) trimTokens() {
+	budget.depth = min(budget.depth, budget.getMaxDepth())
+	budget.tokens = min(budget.tokens, budget.depth, budget.spendableBytes)
 }

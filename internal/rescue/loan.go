@@ -16,145 +16,151 @@ const (
 	// loanHold is how long a lender does without what a summary has offered: the summary's lifetime, and
 	// its way to the borrower.
 	loanHold = summaryLifetime + 300*time.Millisecond
-	// maxLentShare of a cell's floor may be lent. The rest carries the audio of a failover at once.
+	// maxLentShare of a cell's own rate may be lent. The rest carries the audio of a failover at once.
 	maxLentShare = 0.7
-	// A cell keeps loadHeadroom times its planned load, and asks for a loan above borrowingShare of its
-	// own allowance. No load satisfies both.
-	loadHeadroom   = 2.2
-	borrowingShare = 0.5
-	// A cell's need is urgent if audio and the last picture alone take urgentShare of its own allowance. For
-	// such a borrower, a lender keeps only urgentHeadroom times its load, which it can just sustain.
-	urgentShare    = 0.7
-	urgentHeadroom = 1.35
-	// maxBorrowerCount lets the set of borrowers fit one word. A region with more cells is far above its floor.
+	// shareUnit is the resolution of a loan in a summary.
+	shareUnit = 1.0 / (1 << 20)
+	// maxBorrowerCount bounds the size of a summary. Further cells of a region neither lend nor borrow.
 	maxBorrowerCount = 64
 )
 
-// need tells what a loan would pay for.
-type need uint8
-
-const (
-	noNeed need = iota
-	videoNeed
-	pictureNeed
-)
-
-// Demand is a cell's planned egress in bytes per second.
-type Demand struct {
-	// PlannedLoad includes the pictures that attendees still wait for.
-	// PictureLoad is what audio and the active speaker's thumbnail for all would take, planned or not.
-	PlannedLoad, PictureLoad float64
-	// IsLimited tells that some attendee lacks video that more egress could give it.
-	IsLimited bool
-}
-
 // sibling is what another cell of the region last published. Rates are in bytes per second.
 type sibling struct {
-	// surplus is by how much the sibling's cap exceeds its floor, and loan what it lends to this cell.
-	surplus, loan float64
-	need          need
-	expiry        clock.Instant
+	claim
+	deliveredRate float64
+	attendeeCount int
+	// loan is what the sibling lends to this cell.
+	loan   float64
+	expiry clock.Instant
 }
 
-// offer is the rate that one summary has lent to each of a set of cells.
+// offer is the share of the own rate that one summary has lent to the cell at borrower. A share, unlike a
+// rate, shrinks when the lender's delivery does.
 type offer struct {
-	rate      float64
-	borrowers uint64
-	expiry    clock.Instant
+	share    float64
+	borrower int
+	expiry   clock.Instant
+	// grantedBytes are the tokens that go with an increase of the loan.
+	grantedBytes float64
 }
 
-// getLentRate returns the most that the cell at index may be using. It may have missed the later offers.
-func (budget *Budget) getLentRate(now clock.Instant, index int) (rate float64) {
+// getLentShares returns the most that each cell may be using. It may have missed the later offers.
+func (budget *Budget) getLentShares(now clock.Instant) (shares [maxBorrowerCount]float64, totalShare float64) {
 	for _, offered := range budget.offers {
-		if now < offered.expiry && offered.borrowers>>index&1 != 0 {
-			rate = max(rate, offered.rate)
+		if increase := offered.share - shares[offered.borrower]; now < offered.expiry && increase > 0 {
+			shares[offered.borrower], totalShare = offered.share, totalShare+increase
+		}
+	}
+	return shares, totalShare
+}
+
+// addLoans returns ownRate with the rate borrowed and without the rate lent. A lender gives up a rate before
+// any borrower learns of it and until after the last has stopped using it, so a lost or late summary only
+// lowers the region's total.
+func (budget *Budget) addLoans(now clock.Instant, ownRate float64) float64 {
+	_, lentShare := budget.getLentShares(now)
+	rate := ownRate * (1 - lentShare)
+	for _, other := range budget.siblings {
+		if now < other.expiry {
+			rate += other.loan
 		}
 	}
 	return rate
 }
 
-func (budget *Budget) getTotalLentRate(now clock.Instant) (total float64) {
-	for index := range budget.siblings {
-		total += budget.getLentRate(now, index)
+// listClaims returns the claims of the cells that take part in loans, or nil if this cell does not.
+func (budget *Budget) listClaims(now clock.Instant, own claim) []claim {
+	if budget.cellIndex >= maxBorrowerCount {
+		return nil
 	}
-	return total
-}
-
-// getLoanBalance returns the rate borrowed minus the rate lent. A lender gives up a rate before any
-// borrower learns of it and until after the last has stopped using it, so a lost or late summary only
-// lowers the region's total.
-func (budget *Budget) getLoanBalance(now clock.Instant) (balance float64) {
-	balance = -budget.getTotalLentRate(now)
-	for _, other := range budget.siblings {
-		if now < other.expiry {
-			balance += other.loan
+	claims := make([]claim, min(len(budget.siblings), maxBorrowerCount))
+	for index := range claims {
+		if other := &budget.siblings[index]; now < other.expiry {
+			claims[index] = other.claim
 		}
 	}
-	return balance
+	claims[budget.cellIndex] = own
+	return claims
 }
 
-// BuildSummary returns the message for the other cells, and lends them the part of the floor that this
-// cell needs less than they do.
+// getCreditRate returns by how much loans would raise the fill rate if the bucket ran low now. A bucket
+// that is low has received its loans.
+func (budget *Budget) getCreditRate(now clock.Instant) float64 {
+	claims := budget.listClaims(now, budget.buildClaim(true))
+	if claims == nil || now < budget.shortageEnd {
+		return 0
+	}
+	return max(allocateRates(claims)[budget.cellIndex]-budget.rate, 0)
+}
+
+// IsSummaryDue reports whether the next summary cannot wait for its interval, because the bucket of this cell
+// or of a sibling has just run low.
+func (budget *Budget) IsSummaryDue() bool { return budget.isSummaryDue }
+
+// BuildSummary returns the message for the other cells, and lends them the rate that they need more than
+// this cell.
 func (budget *Budget) BuildSummary(now clock.Instant, demand Demand) []byte {
 	budget.offers = slices.DeleteFunc(budget.offers, func(offered offer) bool { return now >= offered.expiry })
-	ownNeed, offered := noNeed, offer{}
-	switch {
-	case demand.PictureLoad > urgentShare*budget.ownRate:
-		ownNeed = pictureNeed
-	case demand.IsLimited || demand.PlannedLoad > borrowingShare*budget.ownRate:
-		ownNeed = videoNeed
+	budget.demand, budget.isSummaryDue = demand, false
+	own := budget.buildClaim(now < budget.shortageEnd)
+	summary := binary.AppendUvarint(nil, uint64(budget.attendeeCount))
+	for _, rate := range append([]float64{budget.deliveredRate, own.ownRate}, own.tierRates[:]...) {
+		summary = binary.AppendUvarint(summary, uint64(rate))
 	}
-	if askers := budget.findAskers(now, pictureNeed); askers != nil && ownNeed < pictureNeed {
-		offered = budget.lendRate(now, askers, urgentHeadroom*max(demand.PlannedLoad, demand.PictureLoad))
-	} else if ownNeed == noNeed {
-		offered = budget.lendRate(now, budget.findAskers(now, videoNeed), loadHeadroom*demand.PlannedLoad)
+	for _, offered := range budget.lendRate(now, own) {
+		summary = binary.AppendUvarint(append(summary, byte(offered.borrower)), uint64(offered.share/shareUnit))
+		summary = binary.AppendUvarint(summary, uint64(offered.grantedBytes))
 	}
-	summary := append(binary.AppendVarint(nil, int64(budget.surplus)), byte(ownNeed))
-	return binary.AppendUvarint(binary.AppendUvarint(summary, uint64(offered.rate)), offered.borrowers)
+	return summary
 }
 
-func (budget *Budget) findAskers(now clock.Instant, asked need) (indexes []int) {
-	for index, other := range budget.siblings[:min(len(budget.siblings), maxBorrowerCount)] {
-		if other.need == asked && now < other.expiry {
-			indexes = append(indexes, index)
-		}
+// lendRate books and returns this cell's part of the loans that even out the region's claims. A share that
+// is still lent to one cell reaches another only after loanHold.
+func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
+	claims := budget.listClaims(now, own)
+	if claims == nil {
+		return nil
 	}
-	return indexes
-}
-
-// lendRate splits what exceeds keptRate among askers. One whose part is still lent to another has to wait.
-func (budget *Budget) lendRate(now clock.Instant, askers []int, keptRate float64) offer {
-	spare := min(budget.ownRate-keptRate, maxLentShare*budget.getFloor(0))
-	if askers == nil || spare <= 0 {
-		return offer{}
-	}
-	offered := offer{rate: math.Floor(spare / float64(len(askers))), expiry: now.Add(loanHold)}
-	unlent := maxLentShare*budget.getFloor(0) - budget.getTotalLentRate(now)
-	for _, index := range askers {
-		if increase := max(offered.rate-budget.getLentRate(now, index), 0); increase <= unlent {
-			offered.borrowers, unlent = offered.borrowers|1<<index, unlent-increase
-		}
-	}
-	budget.offers = append(budget.offers, offered)
 	budget.applyLoans(now)
-	return offered
+	lentShares, totalShare := budget.getLentShares(now)
+	firstIndex, bytesPerShare := len(budget.offers), budget.tokens*budget.ownRate/budget.rate
+	for borrower, rate := range planLoans(claims, budget.cellIndex) {
+		if share := min(rate/own.ownRate, lentShares[borrower]+maxLentShare-totalShare); share >= shareUnit {
+			increase := max(share-lentShares[borrower], 0)
+			totalShare, budget.tokens = totalShare+increase, budget.tokens-increase*bytesPerShare
+			budget.offers = append(budget.offers, offer{share: share, borrower: borrower, expiry: now.Add(loanHold), grantedBytes: increase * bytesPerShare})
+		}
+	}
+	budget.applyLoans(now)
+	return budget.offers[firstIndex:]
 }
 
-// HandleSummary takes the result of BuildSummary of the cell at index. It ignores a malformed one.
+// HandleSummary takes the result of BuildSummary of the cell at index, at most once. It ignores a malformed one.
 func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte) {
 	reader := binenc.NewReader(summary)
-	received := sibling{surplus: float64(reader.ReadVarint()), need: need(reader.ReadUint8()), loan: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
-	if borrowers := reader.ReadUvarint(); borrowers>>budget.cellIndex&1 == 0 {
-		received.loan = 0
+	received := sibling{attendeeCount: int(min(reader.ReadUvarint(), math.MaxInt32)), deliveredRate: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
+	received.ownRate = float64(reader.ReadUvarint())
+	for tier := range received.tierRates {
+		received.tierRates[tier] = float64(reader.ReadUvarint())
 	}
-	if reader.GetError() == nil && index != budget.cellIndex {
-		received.loan = min(received.loan, maxLentShare*budget.getFloor(0))
-		budget.siblings[index] = received
+	grantedBytes := 0.0
+	for reader.GetError() == nil && reader.GetRemainingBytes() > 0 {
+		if borrower, units, byteCount := reader.ReadUint8(), reader.ReadUvarint(), reader.ReadUvarint(); int(borrower) == budget.cellIndex {
+			received.loan, grantedBytes = min(float64(units)*shareUnit, maxLentShare)*received.ownRate, float64(byteCount)
+		}
 	}
+	if reader.GetError() != nil || index == budget.cellIndex {
+		return
+	}
+	budget.refill(now)
+	budget.isSummaryDue = budget.isSummaryDue || received.hasShortage() && !budget.siblings[index].hasShortage()
+	budget.siblings[index], budget.tokens, budget.depth = received, budget.tokens+grantedBytes, budget.depth+grantedBytes
+	budget.applyLoans(now)
 }
 
 func (budget *Budget) applyLoans(now clock.Instant) {
 	budget.refill(now)
-	budget.rate = budget.ownRate + budget.getLoanBalance(now)
-	budget.tokens = min(budget.tokens, budget.getDepth())
+	budget.rate = budget.addLoans(now, budget.ownRate)
+	budget.applyWindowLimit(now)
+	budget.trimTokens()
 }

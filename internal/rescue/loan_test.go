@@ -1,6 +1,7 @@
 package rescue_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -16,17 +17,24 @@ const (
 )
 
 var (
-	idle    = rescue.Demand{}
-	limited = rescue.Demand{PlannedLoad: usableFloor / 10, IsLimited: true}
-	urgent  = rescue.Demand{PlannedLoad: usableFloor / 4, PictureLoad: usableFloor / 2, IsLimited: true}
+	idle = rescue.Demand{}
+	// small fits a third of the floor. The others exceed the whole floor, from the tier that they name.
+	small        = newDemand(usableFloor/150, usableFloor/75, usableFloor/15)
+	lacksMain    = newDemand(usableFloor/15, usableFloor/10, usableFloor)
+	lacksPicture = newDemand(usableFloor, 2*usableFloor, 4*usableFloor)
 )
+
+func newDemand(pictureLoad, thumbnailLoad, fullLoad float64) rescue.Demand {
+	return rescue.Demand{PictureLoad: pictureLoad, ThumbnailLoad: thumbnailLoad, FullLoad: fullLoad, MeshlessLoad: fullLoad}
+}
 
 // lendingRegion is cells that exchange summaries every 400 ms.
 type lendingRegion struct {
-	now      clock.Instant
-	budgets  [loanCellCount]*rescue.Budget
-	demands  [loanCellCount]rescue.Demand
-	inFlight map[clock.Instant][]func()
+	now            clock.Instant
+	budgets        [loanCellCount]*rescue.Budget
+	demands        [loanCellCount]rescue.Demand
+	deliveredRates [loanCellCount]float64
+	inFlight       map[clock.Instant][]func()
 }
 
 func newLendingRegion() *lendingRegion {
@@ -48,7 +56,7 @@ func (region *lendingRegion) runSlot(drawDelay func() time.Duration) (totalRate 
 		deliver()
 	}
 	for index, budget := range region.budgets {
-		if budget.SetDelivery(region.now, 0, 0); int(region.now/clock.Instant(rescue.SlotDuration))%4 == index {
+		if budget.SetDelivery(region.now, region.deliveredRates[index], 0); int(region.now/clock.Instant(rescue.SlotDuration))%4 == index {
 			summary := budget.BuildSummary(region.now, region.demands[index])
 			for receiver := range region.budgets {
 				arrival := region.now.Add(drawDelay())
@@ -60,15 +68,17 @@ func (region *lendingRegion) runSlot(drawDelay func() time.Duration) (totalRate 
 	return totalRate
 }
 
-func TestIdleCellsLendTheirFloorAndReclaimIt(t *testing.T) {
+func TestCellsLendTheirFloorByTierAndReclaimIt(t *testing.T) {
 	region := newLendingRegion()
 	for _, phase := range []struct {
 		demands        [loanCellCount]rescue.Demand
 		expectedShares [loanCellCount]float64
 	}{
-		{[...]rescue.Demand{limited, idle, idle}, [...]float64{0.8, 0.1, 0.1}},
-		{[...]rescue.Demand{limited, limited, idle}, [...]float64{0.45, 0.45, 0.1}},
-		{[...]rescue.Demand{urgent, limited, idle}, [...]float64{0.765, 0.135, 0.1}},
+		{[...]rescue.Demand{lacksMain, idle, idle}, [...]float64{0.8, 0.1, 0.1}},
+		{[...]rescue.Demand{lacksMain, lacksMain, idle}, [...]float64{0.45, 0.45, 0.1}},
+		{[...]rescue.Demand{lacksMain, small, small}, [...]float64{0.8, 0.1, 0.1}},
+		{[...]rescue.Demand{lacksPicture, lacksMain, idle}, [...]float64{0.8, 0.1, 0.1}},
+		{[...]rescue.Demand{small, small, idle}, [...]float64{1.0 / 3, 1.0 / 3, 1.0 / 3}},
 		{[...]rescue.Demand{idle, idle, idle}, [...]float64{1.0 / 3, 1.0 / 3, 1.0 / 3}},
 	} {
 		region.demands = phase.demands
@@ -90,7 +100,7 @@ func TestLoansNeverExceedTheFloor(t *testing.T) {
 		case 0:
 			region.restartCell(index)
 		case 1, 2, 3:
-			region.demands[index] = [...]rescue.Demand{idle, limited, urgent}[random.IntN(3)]
+			region.demands[index] = [...]rescue.Demand{idle, small, lacksMain, lacksPicture}[random.IntN(4)]
 		}
 		if totalRate := region.runSlot(func() time.Duration { return time.Duration(random.IntN(4)) * rescue.SlotDuration }); totalRate > usableFloor+1 {
 			t.Fatalf("the cells fill at %.0f bytes/s in slot %d, expected at most %.0f", totalRate, slot, usableFloor)
@@ -98,13 +108,51 @@ func TestLoansNeverExceedTheFloor(t *testing.T) {
 	}
 }
 
-func FuzzSummaryLendsAtMostASiblingsFloor(f *testing.F) {
-	f.Add([]byte{0, 0, 0xff, 0xff, 0xff, 0x7f, 1})
+func TestShortageBorrowsRateAndTokensAtOnce(t *testing.T) {
+	const deliveredRate, ownRate = 100_000_000, 21_000_000
+	region, demand := newLendingRegion(), rescue.Demand{FullLoad: ownRate / 10, PlannedLoad: ownRate / 10, MeshlessLoad: deliveredRate}
+	region.deliveredRates, region.demands = [...]float64{deliveredRate, deliveredRate, deliveredRate}, [...]rescue.Demand{demand, demand, demand}
+	for range 100 {
+		region.runSlot(func() time.Duration { return rescue.SlotDuration })
+	}
+	borrower, now := region.budgets[0], region.now
+	checkRate := func(name string, actual, expected float64) {
+		t.Helper()
+		if math.Abs(actual/expected-1) > 0.01 {
+			t.Errorf("%s is %.0f, expected %.0f", name, actual, expected)
+		}
+	}
+	checkRate("the rate before the shortage", borrower.GetRate(), ownRate)
+	checkRate("the allowance before the shortage", borrower.GetAllowance(now, deliveredRate, 0), 2.4*ownRate)
+	spentBytes := 0.0
+	for !borrower.IsSummaryDue() && borrower.Spend(now, 1000) {
+		spentBytes += 1000
+	}
+	request := borrower.BuildSummary(now, demand)
+	for index := 1; index < loanCellCount; index++ {
+		lender := region.budgets[index]
+		if lender.HandleSummary(now, 0, request); !lender.IsSummaryDue() {
+			t.Fatalf("cell %d has no summary due, expected an immediate answer", index)
+		}
+		borrower.HandleSummary(now, index, lender.BuildSummary(now, demand))
+	}
+	checkRate("the rate with the loans", borrower.GetRate(), 2.4*ownRate)
+	for _, budget := range region.budgets {
+		for budget.Spend(now, 1000) {
+			spentBytes += 1000
+		}
+	}
+	checkRate("the sum of all tokens", spentBytes, loanCellCount*0.4*ownRate)
+}
+
+func FuzzSummaryNeverLowersTheFloor(f *testing.F) {
+	f.Add([]byte{0, 0, 0xff, 0x7f, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, 0xff, 0x7f, 1})
 	f.Fuzz(func(t *testing.T, summary []byte) {
 		budget, now := rescue.NewBudget(1, 0.25, 0, 2), clock.Instant(time.Minute)
 		budget.HandleSummary(now, 1, summary)
-		if budget.SetDelivery(now, 0, 0); budget.GetRate() < usableFloor/2 || budget.GetRate() > usableFloor {
-			t.Fatalf("the rate after summary %x is %.0f bytes/s, expected %.0f to %.0f", summary, budget.GetRate(), usableFloor/2, usableFloor)
+		if budget.SetDelivery(now, 0, 0); budget.GetRate() < usableFloor/2 {
+			t.Fatalf("the rate after summary %x is %.0f bytes/s, expected at least %.0f", summary, budget.GetRate(), usableFloor/2)
 		}
+		budget.BuildSummary(now, lacksMain)
 	})
 }

@@ -59,15 +59,9 @@ func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
 	}
 }
 
-// HasLimitedMembers reports whether the tracker holds some member below the level that its link sustains.
-func (tracker *Tracker) HasLimitedMembers() bool {
-	return tracker.limitedCounts != [len(tracker.limitedCounts)][stripe.LevelCount]int{}
-}
-
-// GetPictureLoad returns the egress in bytes per second if every member that takes its audio from the
-// server also took the active speaker's thumbnail from it.
-func (tracker *Tracker) GetPictureLoad() float64 {
-	return float64(len(tracker.trees[stripe.Base].root.children) * tracker.GetCost(tracker.layout.GetLevelStripes(stripe.PictureLevel)))
+// GetServerAudioCount returns the number of members that take their audio from the server.
+func (tracker *Tracker) GetServerAudioCount() int {
+	return len(tracker.trees[stripe.Base].root.children)
 }
 
 // GetCost returns the planned wire rate of one copy of stripes in bytes per second.

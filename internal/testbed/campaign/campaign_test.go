@@ -123,6 +123,10 @@ func TestTrialsThatFoundBugs(t *testing.T) {
 		{"a cell lent what its own attendees needed for a picture", 4753, []int{4, 7, 23}},
 		{"a burst of loss took two renewals, and the server stopped a planned feed", 1769, []int{0, 3, 7}},
 		{"the checker took a duplicated packet for a new request", 590, []int{0, 6, 7, 8, 11, 12}},
+		{"a handshake that spanned a pause delayed a speaker's next dial by 15 s", 30802, []int{0, 1}},
+		{"the checker took video that left a TCP queue for a new rescue", 32446, []int{12, 16, 25}},
+		{"cells with one attendee each lent nothing to a cell without main video", 14923, nil},
+		{"a loan for pictures ended as soon as it had worked", 31481, []int{4, 5, 10, 11, 21, 22, 24, 26, 27, 28, 29}},
 		{"idle cells kept their floor while attendees had no picture", 1164, []int{9, 13, 15, 17, 29}},
 	}
 	for _, testCase := range testCases {

@@ -47,9 +47,9 @@ var plantedBugs = []plantedBug{
 		replacement: "false",
 	},
 	{
-		name: "ignoring the budget", file: "rescue/loan.go", expectedProblem: "egress_cap",
-		original:    "balance = -budget.getTotalLentRate(now)",
-		replacement: "balance = 1e9",
+		name: "ignoring the budget", file: "rescue/budget.go", expectedProblem: "egress_cap",
+		original:    "hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.depth",
+		replacement: "hasTokens := true",
 	},
 	{
 		name: "forwarding from two servers", file: "backbone/forward.go", expectedProblem: "backbone_duplicate",

@@ -24,6 +24,13 @@ import (
 // over the longest link, and the chunks already sent to this server are played or passed on.
 const ingestHandoverDuration = time.Second
 
+// A chunk waits for the poll of up to three ingest machines. A cell's poll delays only attendees' requests,
+// since a batch of media wakes it at once.
+const (
+	ingestPollInterval = 2 * time.Millisecond
+	cellPollInterval   = 4 * time.Millisecond
+)
+
 // Server is a server process: its machines, their hosts and its HTTP listeners.
 type Server struct {
 	Config *config.LoadedServer
@@ -77,7 +84,7 @@ func (process *Server) Close() {
 func (process *Server) openMachines(context.Context) (err error) {
 	loaded := process.Config
 	process.IngestHost, err = transport.OpenHost(transport.HostConfig{
-		ListenAddress: loaded.Listen.Ingest, DataDirectory: loaded.DataDirectory, Logger: process.Logger,
+		ListenAddress: loaded.Listen.Ingest, DataDirectory: loaded.DataDirectory, PollInterval: ingestPollInterval, Logger: process.Logger,
 	})
 	if err != nil {
 		return err
@@ -85,7 +92,7 @@ func (process *Server) openMachines(context.Context) (err error) {
 	process.AddCleanup(process.IngestHost.Close)
 	var cellEnvironments []node.Environment
 	for shard, address := range loaded.Listen.Cells {
-		host, err := transport.OpenHost(transport.HostConfig{ListenAddress: address, Logger: process.Logger.With("shard", shard)})
+		host, err := transport.OpenHost(transport.HostConfig{ListenAddress: address, PollInterval: cellPollInterval, Logger: process.Logger.With("shard", shard)})
 		if err != nil {
 			return err
 		}

@@ -24,6 +24,10 @@ type HostConfig struct {
 	RouteTarget netip.AddrPort
 	// DataDirectory holds the machine's files. If it is empty, the machine has no disk.
 	DataDirectory string
+	// PollInterval, unless it is 0, makes the host wake at this interval instead of for each packet and
+	// timer. That costs less from about one of them per interval on, and delays them by up to one
+	// interval. It applies on Linux, if the kernel grants a large receive buffer.
+	PollInterval time.Duration
 	// ReadClock replaces the package's ReadClock.
 	ReadClock func() clock.Instant
 	// GetStreamURL and HTTPClient are StreamConfig.GetURL and StreamConfig.HTTPClient.
@@ -42,6 +46,7 @@ type Host struct {
 	environment  node.Environment
 	localAddress localAddressCache
 	streamMutex  sync.Mutex
+	pollInterval time.Duration
 }
 
 // OpenHost binds the socket and opens the data directory.
@@ -50,7 +55,7 @@ func OpenHost(config HostConfig) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	host := &Host{Socket: socket, localAddress: localAddressCache{boundAddress: socket.GetAddress(), routeTarget: config.RouteTarget}}
+	host := &Host{Socket: socket, pollInterval: config.PollInterval, localAddress: localAddressCache{boundAddress: socket.GetAddress(), routeTarget: config.RouteTarget}}
 	host.Loop = NewLoop(config.ReadClock, func() {
 		host.Socket.Flush()
 		host.Streams.Flush()
@@ -103,6 +108,12 @@ func (host *Host) GetEnvironment() node.Environment { return host.environment }
 
 // Start begins to drive machine and to receive its packets.
 func (host *Host) Start(machine node.Machine) {
+	if host.pollInterval > 0 {
+		if receiver := host.Socket.enablePolling(); receiver != nil {
+			host.startPolling(machine, receiver, host.pollInterval)
+			return
+		}
+	}
 	host.Loop.Start(machine)
 	go host.Socket.Serve(host.HandlePackets)
 }

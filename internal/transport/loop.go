@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -19,6 +20,8 @@ const (
 type Packet struct {
 	Source node.Endpoint
 	Data   []byte
+	// age is the time since the packet reached a polled socket.
+	age time.Duration
 }
 
 // Loop serializes all calls into one machine and runs its timer. It implements node.Mailbox. Its
@@ -30,6 +33,8 @@ type Loop struct {
 	wakeup    chan struct{}
 	stopped   chan struct{}
 	stopOnce  sync.Once
+	// polling is nil for a loop that every event wakes.
+	polling atomic.Pointer[polling]
 
 	// machineMutex is held during every call into the machine, and guards the next fields.
 	machineMutex  sync.Mutex
@@ -61,17 +66,31 @@ func NewLoop(readClock func() clock.Instant, flush func()) *Loop {
 
 // Start begins to drive machine. Tasks that were posted earlier run first.
 func (loop *Loop) Start(machine node.Machine) {
+	loop.attachMachine(machine)
+	go loop.serveTimer()
+	go loop.serveTasks()
+}
+
+func (loop *Loop) attachMachine(machine node.Machine) {
 	loop.machineMutex.Lock()
 	loop.machine = machine
 	loop.machineMutex.Unlock()
 	loop.runTasks(nil)
-	go loop.serveTimer()
-	go loop.serveTasks()
+}
+
+func (loop *Loop) isStopped() bool {
+	select {
+	case <-loop.stopped:
+		return true
+	default:
+		return false
+	}
 }
 
 // Stop waits for the current call into the machine and prevents all further ones.
 func (loop *Loop) Stop() {
 	loop.stopOnce.Do(func() { close(loop.stopped) })
+	loop.wakeLoop()
 	loop.machineMutex.Lock()
 	defer loop.machineMutex.Unlock()
 	loop.machine = nil
@@ -80,15 +99,21 @@ func (loop *Loop) Stop() {
 
 // Post implements node.Mailbox. After Stop it discards task.
 func (loop *Loop) Post(task func(now clock.Instant)) {
-	select {
-	case <-loop.stopped:
+	if loop.isStopped() {
 		return
-	default:
 	}
 	loop.taskMutex.Lock()
 	loop.tasks = append(loop.tasks, task)
 	loop.taskMutex.Unlock()
-	signalWakeup(loop.wakeup)
+	loop.wakeLoop()
+}
+
+func (loop *Loop) wakeLoop() {
+	if state := loop.polling.Load(); state != nil {
+		state.receiver.interruptSleep()
+	} else {
+		signalWakeup(loop.wakeup)
+	}
 }
 
 // Call runs task in the machine's context, on the calling goroutine, possibly before tasks that were
@@ -160,7 +185,12 @@ func (loop *Loop) beginBatch() bool {
 		loop.machineMutex.Unlock()
 		return false
 	}
-	loop.now = max(loop.now, loop.readClock())
+	if state := loop.polling.Load(); state != nil {
+		reading := loop.pollSocket(state)
+		loop.now = max(loop.now, reading)
+	} else {
+		loop.now = max(loop.now, loop.readClock())
+	}
 	return true
 }
 
@@ -172,6 +202,13 @@ func (loop *Loop) endBatch() {
 		deadline = loop.machine.GetNextDeadline()
 	}
 	loop.flush()
+	if loop.polling.Load() == nil {
+		loop.setDeadline(deadline)
+	}
+	loop.machineMutex.Unlock()
+}
+
+func (loop *Loop) setDeadline(deadline clock.Instant) {
 	if deadline > loop.now && deadline != clock.Never {
 		deadline += timerResolution - 1 - (deadline-1)%timerResolution
 	}
@@ -179,7 +216,6 @@ func (loop *Loop) endBatch() {
 		loop.timerDeadline = deadline
 		loop.timer.setTimer(min(deadline.Sub(loop.readClock()), maxTimerDuration))
 	}
-	loop.machineMutex.Unlock()
 }
 
 // signalWakeup fills wakeup, a channel of capacity 1, unless it is full.

@@ -28,6 +28,9 @@ type packetIO interface {
 	SendPacket(destination netip.AddrPort, packet []byte)
 	// Flush sends the packets that SendPacket has queued.
 	Flush()
+	// enablePolling replaces Serve by the result, which is invalid after Close. It returns nil if the
+	// socket cannot be polled.
+	enablePolling() polledReceiver
 	// Close closes the socket, which ends Serve.
 	Close() error
 }
@@ -89,5 +92,7 @@ func (socket portableIO) SendPacket(destination netip.AddrPort, packet []byte) {
 }
 
 func (portableIO) Flush() {}
+
+func (portableIO) enablePolling() polledReceiver { return nil }
 
 func (socket portableIO) Close() error { return socket.connection.Close() }

@@ -58,7 +58,10 @@ func newBatchIO(connection *net.UDPConn, counters *Counters) (*batchIO, error) {
 }
 
 // Close closes the poller first, which waits until the receiver no longer uses the socket's descriptor.
-func (batch *batchIO) Close() error { return errors.Join(batch.poller.Close(), batch.socket.Close()) }
+func (batch *batchIO) Close() error {
+	_ = batch.poller.Close() // enablePolling may have closed it.
+	return batch.socket.Close()
+}
 
 func duplicateDescriptor(connection *net.UDPConn) (duplicate int, err error) {
 	raw, err := connection.SyscallConn()
@@ -99,7 +102,7 @@ type messageHeader struct {
 	length uint32
 }
 
-// segmentControl is a control message with a segment size: a uint16 for UDP_SEGMENT, an int for UDP_GRO.
+// segmentControl is the control message UDP_SEGMENT, whose data is a uint16.
 type segmentControl struct {
 	unix.Cmsghdr
 	data [8]byte

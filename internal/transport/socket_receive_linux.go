@@ -3,6 +3,7 @@ package transport
 import (
 	"encoding/binary"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -19,47 +20,57 @@ const (
 
 var receiveBatches freeList[receiveBatch]
 
+// receiveControl has room for the control messages SCM_TIMESTAMPNS and UDP_GRO, and their alignment.
+type receiveControl [8]uint64
+
 // receiveBatch is the memory of one recvmmsg call.
 type receiveBatch struct {
-	packets   []Packet
-	headers   [receiveMessageCount]messageHeader
-	vectors   [receiveMessageCount]unix.Iovec
-	addresses [receiveMessageCount]socketAddress
-	controls  [receiveMessageCount]segmentControl
-	buffers   [receiveMessageCount][receiveMessageBytes]byte
+	packets      []Packet
+	messageCount int
+	headers      [receiveMessageCount]messageHeader
+	vectors      [receiveMessageCount]unix.Iovec
+	addresses    [receiveMessageCount]socketAddress
+	controls     [receiveMessageCount]receiveControl
+	buffers      [receiveMessageCount][receiveMessageBytes]byte
 }
 
 type batchReceiver struct {
 	poller syscall.RawConn
-	// descriptor is the socket's. It is valid during poller.Read.
+	// descriptor is the socket's. It is valid during poller.Read, or while a polled machine runs.
 	descriptor uintptr
 	counters   *Counters
 }
 
 func (receiver *batchReceiver) Serve(handlePackets func(packets []Packet)) {
 	var batch *receiveBatch
-	var messageCount int
 	receiveMessages := func(uintptr) (isDone bool) {
-		batch = receiveBatches.takeValue()
-		batch.prepareHeaders()
-		var errno unix.Errno
-		if messageCount, errno = transferMessages(unix.SYS_RECVMMSG, receiver.descriptor, batch.headers[:]); errno == unix.EAGAIN {
-			receiveBatches.putValue(batch)
-			return false
-		}
-		return true
+		batch = receiver.readBatch()
+		return batch != nil
 	}
 	for receiver.poller.Read(receiveMessages) == nil {
-		batch.packets = batch.packets[:0]
-		for index := range messageCount {
-			if !batch.splitMessage(index) {
-				receiver.counters.MalformedPackets.Add(1)
-			}
-		}
-		receiver.counters.countReceived(batch.packets)
 		handlePackets(batch.packets)
 		receiveBatches.putValue(batch)
 	}
+}
+
+// readBatch returns nil if the socket is empty. The caller puts the result into receiveBatches.
+func (receiver *batchReceiver) readBatch() *receiveBatch {
+	batch := receiveBatches.takeValue()
+	batch.prepareHeaders()
+	var errno unix.Errno
+	if batch.messageCount, errno = transferMessages(unix.SYS_RECVMMSG, receiver.descriptor, batch.headers[:]); errno == unix.EAGAIN {
+		receiveBatches.putValue(batch)
+		return nil
+	}
+	batch.packets = batch.packets[:0]
+	wallTime := time.Now()
+	for index := range batch.messageCount {
+		if !batch.splitMessage(index, wallTime) {
+			receiver.counters.MalformedPackets.Add(1)
+		}
+	}
+	receiver.counters.countReceived(batch.packets)
+	return batch
 }
 
 func (batch *receiveBatch) prepareHeaders() {
@@ -72,17 +83,25 @@ func (batch *receiveBatch) prepareHeaders() {
 			header.SetIovlen(1)
 		}
 		header.Namelen = unix.SizeofSockaddrInet6
-		header.SetControllen(int(unsafe.Sizeof(segmentControl{})))
+		header.SetControllen(int(unsafe.Sizeof(receiveControl{})))
 	}
 }
 
 // splitMessage appends the packets of the message at index. It returns false if they are oversized.
-func (batch *receiveBatch) splitMessage(index int) bool {
-	header, control := &batch.headers[index], &batch.controls[index]
+func (batch *receiveBatch) splitMessage(index int, wallTime time.Time) bool {
+	header := &batch.headers[index]
 	data := batch.buffers[index][:header.length]
-	segmentBytes := len(data)
-	if header.Controllen > 0 && control.Level == unix.SOL_UDP && control.Type == unix.UDP_GRO {
-		segmentBytes = max(1, int(binary.NativeEndian.Uint32(control.data[:])))
+	segmentBytes, age := len(data), time.Duration(0)
+	for controls := unsafe.Slice(header.Control, header.Controllen); len(controls) >= unix.SizeofCmsghdr; {
+		control, body, remainder, err := unix.ParseOneSocketControlMessage(controls)
+		switch {
+		case err != nil:
+		case control.Level == unix.SOL_UDP && control.Type == unix.UDP_GRO:
+			segmentBytes = max(1, int(binary.NativeEndian.Uint32(body)))
+		case control.Level == unix.SOL_SOCKET && control.Type == unix.SCM_TIMESTAMPNS:
+			age = max(0, wallTime.Sub(time.Unix((*unix.Timespec)(unsafe.Pointer(&body[0])).Unix())))
+		}
+		controls = remainder
 	}
 	if segmentBytes > maxDatagramBytes {
 		return false
@@ -90,7 +109,7 @@ func (batch *receiveBatch) splitMessage(index int) bool {
 	source := node.Endpoint{Address: batch.addresses[index].getAddress()}
 	for {
 		length := min(segmentBytes, len(data))
-		batch.packets = append(batch.packets, Packet{Source: source, Data: data[:length:length]})
+		batch.packets = append(batch.packets, Packet{Source: source, Data: data[:length:length], age: age})
 		if data = data[length:]; len(data) == 0 {
 			return true
 		}

@@ -155,6 +155,8 @@ func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []
 		return wire.Dispatch(body, wire.ParseNack, func(nack wire.Nack) { cell.handleNack(attendee, nack) })
 	case wire.ChunkRequestType:
 		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { cell.rescueChunk(attendee, request.Key, wire.RequestCause) })
+	case wire.ParityRequestType:
+		return wire.Dispatch(body, wire.ParseParityRequest, func(request wire.ParityRequest) { cell.rescueGroup(attendee, request) })
 	case wire.ManifestRequestType:
 		return wire.Dispatch(body, wire.ParseManifestRequest, func(request wire.ManifestRequest) { cell.rescueManifests(attendee, request) })
 	case wire.GoodbyeType:

@@ -110,6 +110,25 @@ func (cell *Cell) rescueChunk(attendee *client, key media.ChunkKey, cause wire.C
 	cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Key: key})
 }
 
+// rescueGroup sends the parity of a group of chunks, on the terms of one rescue. The client has other
+// sources for them, so a refusal is left to its next request for a chunk.
+func (cell *Cell) rescueGroup(attendee *client, group wire.ParityRequest) {
+	var data [media.MaxBodyBytes]byte
+	parity, index := wire.Parity{Group: group, Data: data[:0]}, 0
+	for _, key := range group.GetKeys() {
+		entry := cell.store.FindEntry(key)
+		if entry == nil || entry.Stripes == 0 || entry.Body == nil {
+			return
+		}
+		index = entry.Stripes.GetFirst()
+		parity.AddBody(entry.Body)
+	}
+	if _, isAdmitted := cell.admitRescue(attendee, index, len(parity.Data)+peerlink.PacketOverheadBytes); isAdmitted {
+		cell.counters.VideoRescues++
+		peerlink.Send(cell.sender, &attendee.link, parity)
+	}
+}
+
 func (cell *Cell) handleNack(attendee *client, nack wire.Nack) {
 	for item := range attendee.link.IterateLostItems(nack) {
 		if !item.IsManifest() {

@@ -139,6 +139,9 @@ func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Ent
 		mesh.forwardItem(item, entry.Stripes)
 		mesh.noteArrival(from, chunk.Cause, entry)
 	}
+	if chunk.Cause == wire.StandingCause && chunk.Key.GetKind() == media.MainVideo {
+		mesh.stripes[entry.Stripes.GetFirst()].burst.noteArrival(mesh.now, chunk.Key, entry)
+	}
 	if chunk.Cause != wire.RequestCause {
 		for index := range (entry.Stripes & from.demanded).IterateIndices() {
 			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit)

@@ -48,6 +48,9 @@ type missingChunk struct {
 // repairState is what the attendee lacks, and what it has requested.
 type repairState struct {
 	missing []missingChunk
+	// group is the parity request being built, and parities holds the answers that cannot be used yet.
+	group    wire.ParityRequest
+	parities []heldParity
 	// roundTrip is the round trip to the server.
 	roundTrip time.Duration
 	// retryTimes holds the server's retry hint for each class of stripes.
@@ -126,6 +129,7 @@ func (mesh *Mesh) repairChunks() {
 		remaining = append(remaining, missing)
 	}
 	mesh.repair.missing = remaining
+	mesh.requestParity()
 }
 
 // requestChunk asks a neighbor or the server for a missing chunk, and returns when to look at it again.
@@ -144,6 +148,9 @@ func (mesh *Mesh) requestChunk(key media.ChunkKey, entry *store.Entry) (nextAtte
 	isReleased := state.planned == wire.NoSupplier && !state.isLeased && state.previous == nil
 	if server == nil || isBackfilling || isReleased || mesh.now < mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)] {
 		return mesh.now
+	}
+	if nextAttempt = mesh.coverChunk(key, entry); nextAttempt != 0 {
+		return nextAttempt
 	}
 	mesh.repair.mapsNeededUntil = mesh.now.Add(mapInterest)
 	server.NoteRequest(mesh.now)

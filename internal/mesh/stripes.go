@@ -61,7 +61,8 @@ type stripeState struct {
 	// newestAnnounce is the announce time of the newest chunk received.
 	newestAnnounce clock.Instant
 	// lag is the mean time from announcement to delivery by planned.
-	lag time.Duration
+	lag   time.Duration
+	burst burstTracker
 	// announcedCount and rescuedCount cover the current second.
 	announcedCount, rescuedCount int32
 	hasDelivered, isLeased       bool

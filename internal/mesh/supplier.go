@@ -253,6 +253,9 @@ func (mesh *Mesh) HandleSupplierPacket(supplier *Supplier, counter uint32, plain
 	if packet.GetError() != nil {
 		mesh.counters.MalformedMessages++
 	}
+	if len(mesh.repair.parities) > 0 {
+		mesh.recoverChunks()
+	}
 }
 
 func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Type, body []byte, isNewest bool) error {
@@ -265,6 +268,8 @@ func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Typ
 		return err
 	case wire.ManifestType:
 		return wire.Dispatch(body, wire.ParseManifest, func(message wire.Manifest) { mesh.receiveManifest(supplier, message) })
+	case wire.ParityType:
+		return wire.Dispatch(body, wire.ParseParity, func(parity wire.Parity) { mesh.receiveParity(supplier, parity) })
 	case wire.OfferType:
 		return wire.Dispatch(body, wire.ParseOffer, func(offer wire.Offer) {
 			if isNewest {

@@ -41,6 +41,8 @@ const (
 	TrainPacketType
 	TrainResultType
 	ViewType
+	ParityRequestType
+	ParityType
 )
 
 const (

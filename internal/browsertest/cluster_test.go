@@ -50,7 +50,7 @@ func getProgram(t *testing.T) string {
 
 func startCluster(t *testing.T, clusterConfig localcluster.Config) *localcluster.Cluster {
 	t.Helper()
-	clusterConfig.Executable, clusterConfig.Directory, clusterConfig.Meeting = getProgram(t), t.TempDir(), "all-hands"
+	clusterConfig.Executable, clusterConfig.Directory, clusterConfig.Meeting = getProgram(t), t.ArtifactDir(), "all-hands"
 	cluster, err := localcluster.Start(t.Context(), clusterConfig)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(cluster.Stop)

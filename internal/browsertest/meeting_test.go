@@ -2,7 +2,9 @@ package browsertest
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -19,10 +21,14 @@ import (
 	"example.com/meshrelay/internal/demo/audit"
 	"example.com/meshrelay/internal/demo/localcluster"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/recording/export"
 	"example.com/meshrelay/internal/testutil"
 )
 
-const farRegion, viewerRegion = 0, 1
+const (
+	farRegion, viewerRegion = 0, 1
+	maxExportDuration       = 2 * time.Minute
+)
 
 // panelist is a speaker with their agent and page.
 type panelist struct {
@@ -41,6 +47,8 @@ type wholeMeeting struct {
 	uplinks     uplinkEmulator
 	viewerAgent *daemon.AttendeeAgent
 	viewer      *page
+	// captured is what the talking speaker's devices produced during the measurement.
+	captured onsets
 }
 
 func startWholeMeeting(t *testing.T) *wholeMeeting {
@@ -151,7 +159,8 @@ func (meeting *wholeMeeting) measureDelays(talker *panelist) {
 	cancel()
 	sampler.Wait()
 	after := meeting.viewerAgent.GetStatus()
-	reportDelays(meeting.t, captured, played)
+	meeting.captured = captured
+	checkDelays(meeting.t, captured, played)
 	for _, listener := range meeting.panelists {
 		if listener != talker {
 			meeting.t.Logf("capture to sound at a speaker in region %d: %v", listener.region, matchOnsets(captured.Sound, getValue[[]float64](listener.page, "probe.soundOnsets"), 0))
@@ -160,18 +169,46 @@ func (meeting *wholeMeeting) measureDelays(talker *panelist) {
 	meeting.t.Logf("seconds by the viewer's number of peer hops: %v; %d bytes from peers and %d from servers; %d audio frames played and %d skipped",
 		hopCounts, after.BytesFromPeers-before.BytesFromPeers, after.BytesFromServers-before.BytesFromServers,
 		after.PlayedFrameCounts[media.Audio]-before.PlayedFrameCounts[media.Audio], after.SkippedChunkCounts[media.Audio]-before.SkippedChunkCounts[media.Audio])
+	if seconds := hopCounts[0] + hopCounts[1] + hopCounts[2]; seconds > int(measureDuration.Seconds()/10) {
+		meeting.t.Errorf("the viewer was fewer than 3 peer hops from a server for %d s, expected at most a tenth of %v", seconds, *measureDuration)
+	}
+}
+
+// exportRecording runs the export command with flags, and returns its output directory and duration.
+func (meeting *wholeMeeting) exportRecording(flags ...string) (directory string, duration time.Duration) {
+	t, startTime := meeting.t, time.Now()
+	directory, err := os.MkdirTemp(t.ArtifactDir(), "export-")
+	testutil.CheckNoError(t, err)
+	link := issueLink(t, meeting.cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
+	output, err := exec.CommandContext(t.Context(), getProgram(t), append([]string{"recording", "export", link, "--out", directory}, flags...)...).CombinedOutput()
+	if err != nil {
+		t.Fatalf("export: %v: %s", err, output)
+	}
+	t.Logf("the export with flags %q took %v", flags, time.Since(startTime))
+	return directory, time.Since(startTime)
+}
+
+func (meeting *wholeMeeting) checkExportedSync() {
+	t := meeting.t
+	directory, _ := meeting.exportRecording()
+	encoded, err := os.ReadFile(filepath.Join(directory, export.SummaryFileName))
+	testutil.CheckNoError(t, err)
+	var summary export.Summary
+	testutil.CheckNoError(t, json.Unmarshal(encoded, &summary))
+	for _, name := range []string{"speakers/speaker-1.mkv", "programme.mkv", export.MixedFileName} {
+		checkSync(t, name, meeting.captured, decodeOnsets(t, filepath.Join(directory, name), summary.StartTime), nearestOnsetDelay)
+	}
 }
 
 // checkExport checks that the programme shows expectedColors in order, and that no promise was broken.
 func (meeting *wholeMeeting) checkExport(expectedColors ...color) {
-	t, directory := meeting.t, meeting.t.TempDir()
-	link := issueLink(t, meeting.cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
-	output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", link, "--out", directory, "--no-mp4").CombinedOutput()
-	if err != nil {
-		t.Fatalf("export: %v: %s", err, output)
+	t := meeting.t
+	directory, duration := meeting.exportRecording("--no-mp4")
+	if duration > maxExportDuration {
+		t.Errorf("expected the export to take at most %v", maxExportDuration)
 	}
 	if *measureDuration > 0 {
-		reportRecordedSync(t, filepath.Join(directory, "speakers", "speaker-1.mkv"))
+		meeting.checkExportedSync()
 	}
 	pixels := decodeWithFFmpeg(t, filepath.Join(directory, "programme.mkv"), "-vf scale=1:1:flags=area -fps_mode passthrough -pix_fmt rgb24 -f rawvideo")
 	for pixel := range slices.Chunk(pixels, len(color{})) {

@@ -38,6 +38,12 @@ func (document *Document) DecodeKey(keyPath string, target any) error {
 	return decoder.decodeValue(value, reflect.ValueOf(target).Elem(), keyPath)
 }
 
+// VisitEntries visits the entries of a mapping node of the document, for a format that Decode cannot
+// describe. It expands merge keys and refuses repeated keys as Decode does. A later visit of a key overrides.
+func (document *Document) VisitEntries(node *yaml.Node, keyPath string, visit func(key, value *yaml.Node) error) error {
+	return document.visitor.visitEntries(node, keyPath, 0, visit)
+}
+
 // valueDecoder walks containers itself and leaves scalars to the YAML library, whose own errors name
 // neither the key nor, for custom types, the line.
 type valueDecoder struct {
@@ -63,9 +69,9 @@ func (decoder *valueDecoder) decodeValue(node *yaml.Node, target reflect.Value, 
 	if err := decoder.countValue(node, keyPath); err != nil {
 		return err
 	}
-	node = resolveAlias(node)
+	node = ResolveAlias(node)
 	switch kind := target.Kind(); {
-	case isNull(node):
+	case IsNull(node):
 		return nil
 	case kind == reflect.Pointer:
 		if target.IsNil() {
@@ -88,7 +94,7 @@ func (decoder *valueDecoder) decodeValue(node *yaml.Node, target reflect.Value, 
 func (decoder *valueDecoder) decodeStruct(node *yaml.Node, target reflect.Value, keyPath string) error {
 	fields := listFields(target)
 	return decoder.visitEntries(node, keyPath, 0, func(key, value *yaml.Node) error {
-		index := slices.IndexFunc(fields, func(field structField) bool { return field.key == key.Value })
+		index := slices.IndexFunc(fields, func(field structField) bool { return strings.EqualFold(field.key, key.Value) })
 		if index >= 0 {
 			return decoder.decodeValue(value, fields[index].value, joinKeyPath(keyPath, key.Value))
 		}
@@ -129,7 +135,7 @@ func (decoder *valueDecoder) visitEntries(node *yaml.Node, keyPath string, depth
 		return err
 	}
 	if node.Kind != yaml.MappingNode || depth > maxMergeDepth {
-		return decoder.wrapError(node, keyPath, fmt.Errorf("merge key refers to %s, expected a mapping nested at most %d deep", describeNode(node), maxMergeDepth))
+		return decoder.wrapError(node, keyPath, fmt.Errorf("merge key refers to %s, expected a mapping nested at most %d deep", DescribeNode(node), maxMergeDepth))
 	}
 	if merged, _ := findChild(node, "<<", 0); merged != nil {
 		sources := []*yaml.Node{merged}
@@ -137,7 +143,7 @@ func (decoder *valueDecoder) visitEntries(node *yaml.Node, keyPath string, depth
 			sources = merged.Content
 		}
 		for _, source := range slices.Backward(sources) {
-			if err := decoder.visitEntries(resolveAlias(source), keyPath, depth+1, visit); err != nil {
+			if err := decoder.visitEntries(ResolveAlias(source), keyPath, depth+1, visit); err != nil {
 				return err
 			}
 		}
@@ -145,10 +151,10 @@ func (decoder *valueDecoder) visitEntries(node *yaml.Node, keyPath string, depth
 	keyLines := make(map[string]int)
 	for entry := range slices.Chunk(node.Content, 2) {
 		key := entry[0]
-		if firstLine, isRepeated := keyLines[key.Value]; isRepeated {
+		if firstLine, isRepeated := keyLines[strings.ToLower(key.Value)]; isRepeated {
 			return decoder.wrapError(key, keyPath, fmt.Errorf("key %q repeats line %d", key.Value, firstLine))
 		}
-		keyLines[key.Value] = key.Line
+		keyLines[strings.ToLower(key.Value)] = key.Line
 		if key.Value == "<<" {
 			continue
 		}
@@ -164,7 +170,7 @@ func (decoder *valueDecoder) decodeScalar(node *yaml.Node, target reflect.Value,
 	_, isText := pointer.(encoding.TextUnmarshaler)
 	if isNumber := target.CanInt() || target.CanUint() || target.CanFloat(); node.ShortTag() == "!!str" && (isNumber || target.Kind() == reflect.Bool) && !hasCustomFormat(target.Type()) {
 		// Templates and JSON exports quote numbers. Without its tag and style, the text is resolved again.
-		if unquoted := (&yaml.Node{Kind: yaml.ScalarNode, Value: node.Value, Line: node.Line}); !isNull(unquoted) {
+		if unquoted := (&yaml.Node{Kind: yaml.ScalarNode, Value: node.Value, Line: node.Line}); !IsNull(unquoted) {
 			node = unquoted
 		}
 	}
@@ -180,15 +186,16 @@ func (decoder *valueDecoder) decodeScalar(node *yaml.Node, target reflect.Value,
 			return decoder.wrapError(node, keyPath, err)
 		}
 	}
-	return decoder.wrapError(node, keyPath, fmt.Errorf("value is %s, expected %s", describeNode(node), describeType(target)))
+	return decoder.wrapError(node, keyPath, fmt.Errorf("value is %s, expected %s", DescribeNode(node), describeType(target)))
 }
 
-func describeNode(node *yaml.Node) string {
+// DescribeNode names the value of node in an error message.
+func DescribeNode(node *yaml.Node) string {
 	switch node.Kind {
 	case yaml.MappingNode:
 		return "a mapping"
 	case yaml.SequenceNode:
-		return "a list"
+		return fmt.Sprintf("a list of %d", len(node.Content))
 	default:
 		return fmt.Sprintf("%.80q", node.Value)
 	}

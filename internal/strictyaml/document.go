@@ -1,6 +1,6 @@
-// Package strictyaml reads and writes the product's YAML files. Reading refuses unknown and repeated
-// keys, and every error has the form "file:line: key path: cause". A key path joins mapping keys and
-// sequence indexes with dots, as in "regions.0.name".
+// Package strictyaml reads and writes the product's YAML files. Keys match in any letter case. Reading
+// refuses unknown and repeated keys, and every error has the form "file:line: key path: cause". A key path
+// joins mapping keys and sequence indexes with dots, as in "regions.0.name".
 package strictyaml
 
 import (
@@ -35,6 +35,8 @@ var syntaxHints = []struct {
 type Document struct {
 	name string
 	root *yaml.Node
+	// visitor counts the values of all calls of VisitEntries.
+	visitor valueDecoder
 }
 
 // Load parses the file at path.
@@ -61,7 +63,7 @@ func Parse(name string, data []byte) (*Document, error) {
 	if len(data) > MaxDocumentBytes {
 		return nil, fmt.Errorf("%s: size exceeds the limit of %d bytes", name, MaxDocumentBytes)
 	}
-	document := &Document{name: name}
+	document := &Document{name: name, visitor: valueDecoder{name: name}}
 	for decoder := yaml.NewDecoder(bytes.NewReader(data)); ; {
 		var parsed yaml.Node
 		switch err := decoder.Decode(&parsed); {
@@ -71,7 +73,7 @@ func Parse(name string, data []byte) (*Document, error) {
 			return document, nil
 		case err != nil:
 			return nil, convertSyntaxError(name, data, err)
-		case isNull(parsed.Content[0]):
+		case IsNull(parsed.Content[0]):
 			// A separator without content, such as a final "---", is not a document.
 		case document.root != nil:
 			return nil, fmt.Errorf("%s:%d: a second YAML document starts here, expected one", name, parsed.Line)
@@ -95,6 +97,12 @@ func convertSyntaxError(name string, data []byte, err error) error {
 	return fmt.Errorf("%s: invalid YAML: %s", location, cause)
 }
 
+// GetName returns the name that errors start with.
+func (document *Document) GetName() string { return document.name }
+
+// GetRoot returns the top-level value.
+func (document *Document) GetRoot() *yaml.Node { return document.root }
+
 // HasKey reports whether the document has a value at keyPath.
 func (document *Document) HasKey(keyPath string) bool {
 	value, _ := document.findValue(keyPath)
@@ -112,7 +120,7 @@ func (document *Document) Errorf(keyPath, format string, arguments ...any) error
 func (document *Document) findValue(keyPath string) (value *yaml.Node, line int) {
 	value, line = document.root, document.root.Line
 	for segment := range strings.SplitSeq(keyPath, ".") {
-		if value, line = findChild(resolveAlias(value), segment, line); value == nil {
+		if value, line = findChild(ResolveAlias(value), segment, line); value == nil {
 			break
 		}
 	}
@@ -125,18 +133,20 @@ func findChild(parent *yaml.Node, segment string, parentLine int) (*yaml.Node, i
 		return parent.Content[index], parent.Content[index].Line
 	}
 	for index := 0; parent.Kind == yaml.MappingNode && index < len(parent.Content); index += 2 {
-		if key := parent.Content[index]; key.Value == segment {
+		if key := parent.Content[index]; strings.EqualFold(key.Value, segment) {
 			return parent.Content[index+1], key.Line
 		}
 	}
 	return nil, parentLine
 }
 
-func resolveAlias(node *yaml.Node) *yaml.Node {
+// ResolveAlias returns the node that an alias refers to, and any other node itself.
+func ResolveAlias(node *yaml.Node) *yaml.Node {
 	if node.Kind == yaml.AliasNode {
 		return node.Alias
 	}
 	return node
 }
 
-func isNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }
+// IsNull reports whether node is an empty value.
+func IsNull(node *yaml.Node) bool { return node.ShortTag() == "!!null" }

@@ -47,7 +47,7 @@ func TestDecodeKeepsDefaultsAndExpandsAnchors(t *testing.T) {
 func TestErrorsNameTheLineTheKeyAndTheValue(t *testing.T) {
 	for text, expected := range map[string]string{
 		"":                                  "test.yaml: file is empty",
-		"- a":                               "test.yaml:1: value is a list, expected a mapping",
+		"- a":                               "test.yaml:1: value is a list of 1, expected a mapping",
 		"name: a\n\tport: 1":                "test.yaml:2: invalid YAML",
 		"live: true\n\n\tport: 1":           "line 3 is indented with a tab",
 		"name: a\nport:\u00a01\nlive: true": "line 2 has a non-breaking space",

@@ -1,25 +1,21 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
 
 	"go.yaml.in/yaml/v3"
-)
 
-const (
-	nullTag  = "!!null"
-	mergeTag = "!!merge"
-	// maxMergeCount bounds the mappings that one mapping merges with "<<", which may form a cycle.
-	maxMergeCount = 16
+	"example.com/meshrelay/internal/strictyaml"
 )
 
 // field is one position in a scenario file. Its read methods record the first error of the file and
 // return zero values afterwards. Reading a field that is not set is an error.
 type field struct {
 	firstError *error
-	file       string
+	document   *strictyaml.Document
 	line       int
 	// key is the last element of path.
 	path, key string
@@ -37,28 +33,21 @@ func (field field) isSet() bool { return field.node != nil }
 
 func (field field) reportError(format string, arguments ...any) {
 	if *field.firstError == nil {
-		*field.firstError = fmt.Errorf("%s:%d: %w", field.file, field.line, fmt.Errorf(format, arguments...))
+		*field.firstError = fmt.Errorf("%s:%d: %w", field.document.GetName(), field.line, fmt.Errorf(format, arguments...))
 	}
 }
 
 // rejectValue reports the field's value and what was expected instead.
 func (field field) rejectValue(format string, arguments ...any) {
-	actual, name := "missing", field.path
+	actual := "missing"
 	switch {
 	case field.node == nil:
-	case field.node.Tag == nullTag:
+	case strictyaml.IsNull(field.node):
 		actual = "empty"
-	case field.node.Kind == yaml.ScalarNode:
-		actual = fmt.Sprintf("%.60q", field.node.Value)
-	case field.node.Kind == yaml.SequenceNode:
-		actual = fmt.Sprintf("a list of %d", len(field.node.Content))
 	default:
-		actual = "a mapping"
+		actual = strictyaml.DescribeNode(field.node)
 	}
-	if name == "" {
-		name = "the scenario"
-	}
-	field.reportError("%s is %s, expected %s", name, actual, fmt.Sprintf(format, arguments...))
+	field.reportError("%s is %s, expected %s", cmp.Or(field.path, "the scenario"), actual, fmt.Sprintf(format, arguments...))
 }
 
 func (field field) hasKind(kind yaml.Kind) bool {
@@ -66,8 +55,8 @@ func (field field) hasKind(kind yaml.Kind) bool {
 }
 
 func (field field) newChild(key string, line int, node *yaml.Node) field {
-	if node != nil && node.Kind == yaml.AliasNode {
-		node = node.Alias
+	if node != nil {
+		node = strictyaml.ResolveAlias(node)
 	}
 	field.path, field.key, field.line, field.node = strings.TrimPrefix(field.path+"."+key, "."), key, line, node
 	return field
@@ -76,44 +65,25 @@ func (field field) newChild(key string, line int, node *yaml.Node) field {
 // readMapping reads a mapping whose keys are all in allowedKeys. Keys match in any letter case.
 func (field field) readMapping(allowedKeys ...string) mapping {
 	result := mapping{field: field}
-	pending := []*yaml.Node{field.node}
-	for index := 0; index < len(pending); index++ {
-		source := field
-		source.node = field.newChild("", 0, pending[index]).node
-		if !source.hasKind(yaml.MappingNode) || index > maxMergeCount {
-			source.rejectValue("a mapping with keys from: %s", strings.Join(allowedKeys, ", "))
-			break
-		}
-		pending = append(pending, result.addFields(source.node, allowedKeys)...)
+	if !field.hasKind(yaml.MappingNode) {
+		field.rejectValue("a mapping with keys from: %s", strings.Join(allowedKeys, ", "))
+		return result
 	}
+	*field.firstError = field.document.VisitEntries(field.node, field.path, func(key, value *yaml.Node) error {
+		child := field.newChild(key.Value, key.Line, value)
+		if index := findName(allowedKeys, key.Value); index < 0 {
+			child.reportError("key %.80q is unknown, expected one of: %s", child.path, strings.Join(allowedKeys, ", "))
+		} else {
+			child.key = allowedKeys[index]
+			result.setField(child)
+		}
+		return *field.firstError
+	})
 	return result
 }
 
-// addFields adds the keys of node that the mapping lacks, and returns the nodes that node merges.
-func (mapping *mapping) addFields(node *yaml.Node, allowedKeys []string) (merged []*yaml.Node) {
-	var seenKeys []string
-	for pair := range slices.Chunk(node.Content, 2) {
-		key, value := pair[0], pair[1]
-		child := mapping.newChild(key.Value, key.Line, value)
-		keyIndex := findName(allowedKeys, key.Value)
-		switch {
-		case key.Tag == mergeTag && value.Kind == yaml.SequenceNode:
-			merged = append(merged, value.Content...)
-		case key.Tag == mergeTag:
-			merged = append(merged, value)
-		case keyIndex < 0:
-			child.reportError("key %.80q is unknown, expected one of: %s", child.path, strings.Join(allowedKeys, ", "))
-		case slices.Contains(seenKeys, allowedKeys[keyIndex]):
-			child.reportError("key %q is repeated, expected it once", child.path)
-		default:
-			child.key = allowedKeys[keyIndex]
-			seenKeys = append(seenKeys, child.key)
-			if !mapping.getField(child.key).isSet() {
-				mapping.fields = append(mapping.fields, child)
-			}
-		}
-	}
-	return merged
+func (mapping *mapping) setField(child field) {
+	mapping.fields = append(slices.DeleteFunc(mapping.fields, func(earlier field) bool { return earlier.key == child.key }), child)
 }
 
 func (mapping mapping) getField(key string) field {
@@ -127,7 +97,7 @@ func (mapping mapping) getField(key string) field {
 
 // readList reads minLength to maxLength items. An absent or empty value is an empty list.
 func (field field) readList(minLength, maxLength int) (items []field) {
-	if minLength == 0 && (field.node == nil || field.node.Tag == nullTag) {
+	if minLength == 0 && (field.node == nil || strictyaml.IsNull(field.node)) {
 		return nil
 	}
 	if !field.hasKind(yaml.SequenceNode) || len(field.node.Content) < minLength || len(field.node.Content) > maxLength {
@@ -143,7 +113,7 @@ func (field field) readList(minLength, maxLength int) (items []field) {
 
 // getScalar returns the text of a scalar, and "" for anything else.
 func (field field) getScalar() string {
-	if !field.hasKind(yaml.ScalarNode) || field.node.Tag == nullTag {
+	if !field.hasKind(yaml.ScalarNode) || strictyaml.IsNull(field.node) {
 		return ""
 	}
 	return strings.TrimSpace(field.node.Value)

@@ -4,7 +4,6 @@ import "time"
 
 // The limits are well above any real meeting. They bound the time and memory that a file can demand.
 const (
-	maxFileBytes     = 1 << 20
 	maxExtendsDepth  = 16
 	maxListLength    = 1000
 	maxRegionCount   = 32

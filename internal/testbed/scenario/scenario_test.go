@@ -82,19 +82,19 @@ func TestParseErrorsNameTheLineAndValue(t *testing.T) {
 	const event = "events:\n- {at: 1s, action: switch_speaker}\n- {at: 1s, action: "
 	for text, expected := range map[string]string{
 		"seed: 1\nwarmpu: 1s": `test.yaml:3: key "warmpu" is unknown`,
-		"seed: 1\nseed: 2":    `test.yaml:3: key "seed" is repeated`,
+		"seed: 1\nseed: 2":    `test.yaml:3: key "seed" repeats line 2`,
 		"warmup: 60":          `test.yaml:2: warmup is "60", expected a duration`,
 		"churn:\n  per_minute: 3%\n  silent: 130%":                                 `test.yaml:4: churn.silent is "130%", expected 0% to 100%`,
 		"churn: {per_minute: 0.03}":                                                `churn.per_minute is "0.03", expected 0% to`,
 		"churn: {per_minute: NaN%}":                                                `churn.per_minute is "NaN%"`,
 		"speaker_access: {uplink: 1MBps, downlink: 1Mbps}":                         `speaker_access.uplink is "1MBps", expected a rate`,
 		"speaker_access: {uplink: 1Mbps}":                                          `test.yaml:2: speaker_access.downlink is missing`,
-		"clock: &a {<<: *a}":                                                       `test.yaml:2: clock is a mapping, expected`,
+		"clock: &a {<<: *a}":                                                       `test.yaml:2: clock: merge key refers to a mapping, expected a mapping nested at most`,
 		"regions: [{name: a, attendees: 1, servers: 2, diameter: 0}]":              `regions have 0 speakers`,
 		"regions: [{name: ../a, attendees: 1, servers: 2, diameter: 0}]":           `regions[0].name is "../a"`,
 		"regions: [{name: a, attendees: 1, speakers: 1, servers: 2, diameter: 0}]": `all-hands.yaml:17: backbone.links[0].between[0] is "north-america", expected one of: a`,
 		"access_classes: [{name: a, share: 90%, uplink: 1Mbps, downlink: 1Mbps}]":  `add up to 90%, expected 100%`,
-		"seed: 1\n---\nseed: 2":                                                    `line 3: a second YAML document`,
+		"seed: 1\n---\nseed: 2":                                                    `test.yaml:3: a second YAML document`,
 		"events: [{at: 3m, action: switch_speaker}]":                               `events[0].at is "3m", expected a duration from 0s to 2m0s`,
 		event + "explode}":                                                         `test.yaml:4: events[1].action is "explode"`,
 		event + "pause, select: {share: 1%}, disk: old}":                           `test.yaml:4: key "events[1].disk" is unknown`,
@@ -104,7 +104,7 @@ func TestParseErrorsNameTheLineAndValue(t *testing.T) {
 		event + "kill_server, server: {region: india, index: 3}}":                  `server.index is "3", expected an integer from 0 to 2`,
 		event + "degrade_backbone, between: [india, india], loss: 1%}":             `expected two different regions`,
 		event + "join, count: 2000000}":                                            `expected at most 2000000`,
-		"#" + strings.Repeat("x", 1<<20):                                           `file is larger than`,
+		"#" + strings.Repeat("x", 2<<20):                                           `size exceeds the limit`,
 	} {
 		if _, err := parseDerived(text); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%.200q gave error %v, expected one that contains %q", text, err, expected)

@@ -9,20 +9,21 @@ import (
 )
 
 type initCommand struct {
-	Directory string   `arg:"" type:"path" help:"Directory that receives the files."`
-	Region    []string `required:"" sep:"none" placeholder:"NAME=HOST,HOST,HOST" help:"A region and its servers; repeat the flag for each region. A HOST is a DNS name, an IP address or NAME@IP."`
-	Meeting   string   `default:"all-hands" help:"Name of the first meeting."`
-	Cells     int      `default:"1" help:"Attendee shards per server. Each uses one UDP port and up to one core."`
-	UDPPort   uint16   `name:"udp-port" default:"7400" help:"First UDP port on each host."`
-	HTTPPort  uint16   `name:"http-port" placeholder:"443" help:"TCP port of the pages and the fallback. Without TLS the default is 7480."`
-	NoTLS     bool     `name:"no-tls" help:"Use http URLs. Tokens then cross the network unencrypted, and browsers refuse the camera."`
-	Set       []string `sep:"none" placeholder:"KEY=VALUE" help:"Change a relay setting."`
+	Directory         string         `arg:"" type:"path" help:"Directory that receives the files."`
+	Region            []string       `required:"" sep:"none" placeholder:"NAME=HOST,HOST,HOST" help:"A region and its servers; repeat the flag for each region. A HOST is a DNS name, an IP address or NAME@IP."`
+	ExpectedAttendees map[string]int `mapsep:"," placeholder:"NAME=COUNT" help:"About how many attend in a region; repeat the flag for each. A small region then uses fewer of its servers, and less egress."`
+	Meeting           string         `default:"all-hands" help:"Name of the first meeting."`
+	Cells             int            `default:"1" help:"Attendee shards per server. Each uses one UDP port and up to one core."`
+	UDPPort           uint16         `name:"udp-port" default:"7400" help:"First UDP port on each host."`
+	HTTPPort          uint16         `name:"http-port" placeholder:"443" help:"TCP port of the pages and the fallback. Without TLS the default is 7480."`
+	NoTLS             bool           `name:"no-tls" help:"Use http URLs. Tokens then cross the network unencrypted, and browsers refuse the camera."`
+	Set               []string       `sep:"none" placeholder:"KEY=VALUE" help:"Change a relay setting."`
 }
 
 // Run writes the files and prints the next steps.
 func (command *initCommand) Run(ctx context.Context) error {
 	cluster, err := config.NewClusterForHosts(ctx, config.HostList{
-		Meeting: command.Meeting, Regions: command.Region, CellCount: command.Cells,
+		Meeting: command.Meeting, Regions: command.Region, ExpectedAttendeeCounts: command.ExpectedAttendees, CellCount: command.Cells,
 		UDPPort: command.UDPPort, HTTPPort: command.HTTPPort, IsTLSDisabled: command.NoTLS,
 	})
 	if err != nil {

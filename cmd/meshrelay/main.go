@@ -20,6 +20,7 @@ type commandLine struct {
 	Init      initCommand      `cmd:"" help:"Write the configuration and keys of a new deployment."`
 	Token     tokenCommand     `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
 	Server    serverCommand    `cmd:"" help:"Run a regional server."`
+	Drain     drainCommand     `cmd:"" help:"Move a server's participants to the other servers, and stop it."`
 	Speaker   speakerCommand   `cmd:"" help:"Publish one speaker to a meeting."`
 	Attendee  attendeeCommand  `cmd:"" help:"Run the agent that plays a meeting from the mesh and relays it."`
 	Rehearse  rehearseCommand  `cmd:"" help:"Send synthetic media to the idle agents, silently, and report how it arrived."`

@@ -13,8 +13,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/auth"
-	"example.com/meshrelay/internal/config"
-	"example.com/meshrelay/internal/daemon"
 	"example.com/meshrelay/internal/recording/archive"
 	"example.com/meshrelay/internal/recording/export"
 	"example.com/meshrelay/internal/recording/segment"
@@ -22,39 +20,21 @@ import (
 
 type recordingCommand struct {
 	Export recordingExportCommand `cmd:"" help:"Write a meeting's chunks, each speaker's tracks and the programme."`
-	Delete recordingDeleteCommand `cmd:"" help:"Delete a meeting's recording from all servers."`
+	Delete recordingDeleteCommand `cmd:"" help:"Delete a meeting's recording and attendance report from all servers."`
 }
 
-// recordingAccessFlags say how to reach the running servers.
-type recordingAccessFlags struct {
-	Link       string `arg:"" optional:"" env:"MESHRELAY_LINK" help:"A producer's or an operator's link. Other users of this machine can read an argument, but not the variable."`
-	Deployment string `placeholder:"FILE|URL" help:"A deployment.yaml, or a server that publishes it. The default is the link's server."`
-	CAFile     string `name:"ca-file" type:"path" placeholder:"FILE" help:"PEM certificates to trust besides the system's."`
-}
-
-// resolveServers returns the deployment's servers, and the meeting of the link.
-func (flags *recordingAccessFlags) resolveServers(ctx context.Context) (servers []archive.ServerSource, meeting string, err error) {
-	link, err := config.ParseLink(flags.Link)
+// resolveSources returns the deployment's servers, and the meeting of the link.
+func (flags *serverAccessFlags) resolveSources(ctx context.Context) (servers []archive.ServerSource, meeting string, err error) {
+	access, err := flags.resolveAccess(ctx)
 	if err != nil {
 		return nil, "", err
 	}
-	claims, err := auth.ReadClaims(link.Token)
-	if err != nil {
-		return nil, "", err
-	}
-	client, err := daemon.NewHTTPClient(flags.CAFile)
-	if err != nil {
-		return nil, "", err
-	}
-	deployment, err := config.FetchDeployment(ctx, client, cmp.Or(flags.Deployment, link.ServerURL))
-	if err != nil {
-		return nil, "", fmt.Errorf("%w (if the link's server is down, name deployment.yaml or another server with --deployment)", err)
-	}
-	return archive.GetServerSources(&deployment.Deployment, link.Token, client), claims.Meeting, nil
+	claims, err := auth.ReadClaims(access.token)
+	return archive.GetServerSources(&access.deployment.Deployment, access.token, access.client), claims.Meeting, err
 }
 
 type recordingExportCommand struct {
-	recordingAccessFlags
+	serverAccessFlags
 	Out           string   `required:"" type:"path" placeholder:"DIR" help:"New or empty output directory."`
 	DataDirectory []string `type:"existingdir" sep:"none" placeholder:"DIR" help:"A server's data directory, or a copy of it, to read instead of or besides the running servers. Repeatable."`
 	Meeting       string   `help:"Name of the meeting. The default is the link's."`
@@ -112,7 +92,7 @@ func (command *recordingExportCommand) openArchive(ctx context.Context) (*archiv
 		}
 		return archive.Open(ctx, command.Meeting, sources)
 	}
-	servers, meeting, err := command.resolveServers(ctx)
+	servers, meeting, err := command.resolveSources(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -131,20 +111,19 @@ func printExportProgress(stage export.Stage, percent int) {
 }
 
 type recordingDeleteCommand struct {
-	recordingAccessFlags
+	serverAccessFlags
 	Meeting string `required:"" help:"Name of the meeting. Its recording cannot be restored, and nothing is recorded under this name again."`
 }
 
 // Run deletes the recording, and fails unless every server has confirmed that.
 func (command *recordingDeleteCommand) Run(ctx context.Context) error {
-	servers, _, err := command.resolveServers(ctx)
+	servers, _, err := command.resolveSources(ctx)
 	if err != nil {
 		return err
 	}
 	if err := archive.DeleteMeeting(ctx, command.Meeting, servers); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Deleted the recording of meeting %q from all servers.\n", command.Meeting)
-	fmt.Fprintln(os.Stderr, "Its reports and control log, which hold participants' names, remain in each server's data directory.")
+	fmt.Fprintf(os.Stderr, "Deleted the recording and the attendance report of meeting %q from all servers.\n", command.Meeting)
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"net/netip"
 
 	"example.com/meshrelay/internal/config"
@@ -15,14 +16,22 @@ import (
 
 type speakerCommand struct {
 	agentFlags
-	DataDirectory string `type:"path" placeholder:"DIR" help:"Holds the chunks that are not saved yet. The default is in the user's profile."`
-	Synthetic     bool   `help:"Publish pseudo-random frames at the meeting's bit rates, which no browser plays, instead of accepting WHIP."`
+	DataDirectory   string         `type:"path" placeholder:"DIR" help:"Holds the chunks that are not saved yet. The default is in the user's profile."`
+	ListenWHIP      netip.AddrPort `name:"listen-whip" placeholder:"IP:PORT" help:"Also accept WHIP from an encoder on another machine, at this address of this one. Media uses the next port. It needs --whip-certificate or --whip-no-tls."`
+	WHIPCertificate string         `name:"whip-certificate" type:"path" and:"tls" xor:"tls" placeholder:"FILE" help:"PEM certificate chain for --listen-whip."`
+	WHIPKey         string         `name:"whip-key" type:"path" and:"tls" placeholder:"FILE" help:"PEM key of --whip-certificate."`
+	WHIPNoTLS       bool           `name:"whip-no-tls" xor:"tls" help:"Serve --listen-whip by HTTP. The speaker's token then crosses the network unencrypted."`
+	Synthetic       bool           `help:"Publish pseudo-random frames at the meeting's bit rates, which no browser plays, instead of accepting WHIP."`
 }
 
 // Run publishes until a signal arrives or the servers refuse the speaker.
 func (command *speakerCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	if command.Link == "" {
 		return errors.New("link is missing, expected the speaker's link as an argument or in MESHRELAY_LINK")
+	}
+	options, err := command.getOptions()
+	if err != nil {
+		return err
 	}
 	agent, err := command.loadAgent()
 	if err != nil {
@@ -37,11 +46,27 @@ func (command *speakerCommand) Run(ctx context.Context, logger *slog.Logger) err
 	}
 	// The managed listen_http belongs to the attendee agent, which may run on the same machine.
 	participant.Agent.ListenHTTP = cmp.Or(command.ListenHTTP, netip.AddrPortFrom(agent.ListenHTTP.Addr(), web.SpeakerAgentPort))
-	speaker, err := daemon.StartSpeakerAgent(ctx, participant, daemon.SpeakerOptions{DataDirectory: command.DataDirectory}, logger)
+	speaker, err := daemon.StartSpeakerAgent(ctx, participant, options, logger)
 	if err != nil {
 		return err
 	}
 	defer speaker.Stop()
-	fmt.Printf("Speaker page:  %s\nWHIP endpoint: %s/whip (the bearer token is the link's token)\n", config.FormatLink(speaker.URL, participant.Token), speaker.URL)
+	fmt.Printf("Speaker page:  %s\nWHIP endpoint: %s (the bearer token is the link's token)\n", config.FormatLink(speaker.URL, participant.Token), speaker.URL+web.WHIPPath)
+	if command.ListenWHIP.IsValid() {
+		scheme := map[bool]string{true: "http", false: "https"}[command.WHIPNoTLS]
+		fmt.Printf("Other machines can publish to %s://%v%s, with media on UDP port %d.\n", scheme, command.ListenWHIP, web.WHIPPath, options.GetMediaAddress().Port())
+	}
 	return speaker.WaitForEnd(ctx)
+}
+
+func (command *speakerCommand) getOptions() (options daemon.SpeakerOptions, err error) {
+	address := command.ListenWHIP
+	if hasTransport := command.WHIPCertificate != "" || command.WHIPNoTLS; hasTransport != address.IsValid() {
+		return options, errors.New("expected --listen-whip together with --whip-certificate and --whip-key, or on a trusted network with --whip-no-tls")
+	}
+	if address.IsValid() && (address.Addr().IsUnspecified() || address.Port() == 0 || address.Port() == math.MaxUint16) {
+		return options, fmt.Errorf("--listen-whip is %v, expected the IP address at which the encoder reaches this machine, and a port from 1 to %d", address, math.MaxUint16-1)
+	}
+	certificate := config.TLS{CertificateFile: command.WHIPCertificate, KeyFile: command.WHIPKey}
+	return daemon.SpeakerOptions{DataDirectory: command.DataDirectory, ListenWHIP: address, WHIPCertificate: certificate}, nil
 }

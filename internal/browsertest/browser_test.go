@@ -7,7 +7,6 @@ import (
 	"flag"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -18,6 +17,8 @@ import (
 	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+
+	"example.com/meshrelay/internal/testutil"
 )
 
 const (
@@ -34,16 +35,6 @@ var (
 	//go:embed testdata/devices.js
 	devicesScript string
 )
-
-func findProgram(t *testing.T, name string) string {
-	t.Helper()
-	variable := "MESHRELAY_" + strings.ToUpper(name)
-	path, err := exec.LookPath(cmp.Or(os.Getenv(variable), name))
-	if err != nil {
-		t.Fatalf("%v; run `make test`, which installs it, or set %s", err, variable)
-	}
-	return path
-}
 
 // waitUntil polls check until it returns nil, and fails with its last error after waitTimeout.
 func waitUntil(t *testing.T, check func() error) {
@@ -68,7 +59,7 @@ type browser struct {
 func startBrowser(t *testing.T, extraOptions ...chromedp.ExecAllocatorOption) *browser {
 	t.Helper()
 	options := []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(findProgram(t, "chromium")), chromedp.Headless, chromedp.DisableGPU, chromedp.NoFirstRun, chromedp.NoDefaultBrowserCheck,
+		chromedp.ExecPath(testutil.FindProgram(t, "chromium")), chromedp.Headless, chromedp.DisableGPU, chromedp.NoFirstRun, chromedp.NoDefaultBrowserCheck,
 		chromedp.WSURLReadTimeout(waitTimeout), chromedp.Flag("autoplay-policy", "no-user-gesture-required"),
 	}
 	for _, name := range []string{

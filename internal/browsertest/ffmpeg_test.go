@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/testutil"
 )
 
 // ffmpegVideoOptions are the settings that docs/speaking.md recommends.
@@ -25,7 +26,7 @@ func startFFmpeg(t *testing.T, relay *directRelay, background color, frequency i
 		"-loglevel warning -re -f lavfi -i %s -re -f lavfi -i sine=frequency=%d:sample_rate=48000 %s -c:a libopus -ac 2 -b:a 48k -f whip -handshake_timeout 60000 -authorization %s %s/whip",
 		source, frequency, videoOptions, relay.speakerToken, relay.speakerURL))
 	ctx, cancel := context.WithCancel(t.Context())
-	command := exec.CommandContext(ctx, findProgram(t, "ffmpeg"), arguments...)
+	command := exec.CommandContext(ctx, testutil.FindProgram(t, "ffmpeg"), arguments...)
 	var output bytes.Buffer
 	command.Stderr = &output
 	if err := command.Start(); err != nil {
@@ -69,7 +70,7 @@ func TestFFmpegPublishesAndRestarts(t *testing.T) {
 func decodeWithFFmpeg(t *testing.T, path, outputOptions string) []byte {
 	t.Helper()
 	arguments := append([]string{"-loglevel", "error", "-i", path}, strings.Fields(outputOptions+" -")...)
-	output, err := exec.CommandContext(t.Context(), findProgram(t, "ffmpeg"), arguments...).Output()
+	output, err := exec.CommandContext(t.Context(), testutil.FindProgram(t, "ffmpeg"), arguments...).Output()
 	if err != nil {
 		t.Fatalf("ffmpeg %v: %v", arguments, err)
 	}

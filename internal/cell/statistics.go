@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/session"
@@ -114,6 +115,16 @@ func (attendee *client) getSharing() Sharing {
 	}
 }
 
+// maxRejoinDuration allows for a few lost or deferred reports.
+const maxRejoinDuration = 5 * time.Second
+
+// isRejoining reports whether a change of its site's peering has just ended the membership of attendee,
+// who is still in the audience.
+func (cell *Cell) isRejoining(attendee *client) bool {
+	return attendee.member == nil && attendee.site != nil && !attendee.isExpelled && cell.now.Sub(attendee.lastReport) < maxRejoinDuration &&
+		attendee.isSiteDisabled != cell.control.IsPeeringDisabled(attendee.site.Name)
+}
+
 // GetStatistics takes time in proportion to the number of clients.
 func (cell *Cell) GetStatistics(clock.Instant) Statistics {
 	statistics := Statistics{
@@ -128,6 +139,9 @@ func (cell *Cell) GetStatistics(clock.Instant) Statistics {
 		if attendee.member != nil {
 			attendee.site.AttendeeCounts[attendee.getSharing()]++
 			attendee.site.LevelCounts[attendee.member.GetLevel()]++
+		} else if cell.isRejoining(attendee) {
+			attendee.site.AttendeeCounts[attendee.sharing]++
+			attendee.site.LevelCounts[stripe.FullLevel]++ // Its level is unknown, and must not count as reduced.
 		}
 	}
 	for _, viewer := range cell.viewers.list {

@@ -34,6 +34,8 @@ type ClusterSpec struct {
 type RegionSpec struct {
 	Name    string
 	Servers []ServerSpec
+	// ExpectedAttendeeCount is 0 if it is unknown.
+	ExpectedAttendeeCount int
 }
 
 // ServerSpec holds a server's advertised addresses, as in deployment.Server.
@@ -65,7 +67,7 @@ type ClusterServer struct {
 func NewCluster(spec ClusterSpec) (*Cluster, error) {
 	cluster := &Cluster{Deployment: &Deployment{Meeting: spec.Meeting, Settings: settings.GetDefaults()}, Agent: GetAgentDefaults()}
 	for regionIndex, regionSpec := range spec.Regions {
-		region := deployment.Region{Name: regionSpec.Name}
+		region := deployment.Region{Name: regionSpec.Name, ExpectedAttendeeCount: regionSpec.ExpectedAttendeeCount}
 		for index, serverSpec := range regionSpec.Servers {
 			server := ClusterServer{Server: GetServerDefaults(), ID: deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}}
 			server.Name = cmp.Or(serverSpec.Name, fmt.Sprintf("%s-%d", region.Name, index+1))

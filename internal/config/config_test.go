@@ -212,6 +212,20 @@ func TestHostListErrorsNameTheEntry(t *testing.T) {
 	}
 }
 
+func TestExpectedAttendeesReachTheDeploymentFile(t *testing.T) {
+	hosts := testHosts
+	hosts.ExpectedAttendeeCounts = map[string]int{"lab": 120}
+	cluster, err := config.NewClusterForHosts(t.Context(), hosts)
+	testutil.CheckNoError(t, err)
+	loaded, err := config.LoadDeployment(filepath.Join(writeCluster(t, cluster), config.DeploymentFileName))
+	testutil.CheckNoError(t, err)
+	checkEqual(t, "expected attendees", []int{loaded.Regions[0].ExpectedAttendeeCount, loaded.Regions[1].ExpectedAttendeeCount}, []int{0, 120})
+
+	hosts.ExpectedAttendeeCounts = map[string]int{"asia": 120}
+	_, err = config.NewClusterForHosts(t.Context(), hosts)
+	testutil.CheckError(t, err, `the region "asia"`)
+}
+
 func TestUploadLimitForms(t *testing.T) {
 	for text, expected := range map[string]config.UploadLimit{"Unlimited": 0, "OFF": -1, "0Mbps": -1, "2 mbps": 2_000_000} {
 		actual := config.UploadLimit(7)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -22,6 +23,8 @@ type HostList struct {
 	// Regions has entries of the form REGION=HOST,HOST,... A HOST is an IP address, a DNS name, which is
 	// resolved once, or NAME@IP, where URLs use the name and UDP uses the address.
 	Regions []string
+	// ExpectedAttendeeCounts maps names of Regions to the size of their audience.
+	ExpectedAttendeeCounts map[string]int
 	// CellCount is the number of attendee shards per server.
 	CellCount int
 	// UDPPort is the first UDP port on each host.
@@ -47,6 +50,7 @@ func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
 			return nil, fmt.Errorf("region is %q, expected REGION=HOST,HOST,HOST", entry)
 		}
 		region := RegionSpec{Name: strings.TrimSpace(regionName)}
+		region.ExpectedAttendeeCount = hosts.ExpectedAttendeeCounts[region.Name]
 		for host := range strings.FieldsFuncSeq(hostList, func(character rune) bool { return strings.ContainsRune(",; ", character) }) {
 			name, ip, err := resolveHost(ctx, host)
 			if err != nil {
@@ -60,6 +64,11 @@ func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
 			serverCounts[ip]++
 		}
 		spec.Regions = append(spec.Regions, region)
+	}
+	for name := range hosts.ExpectedAttendeeCounts {
+		if !slices.ContainsFunc(spec.Regions, func(region RegionSpec) bool { return region.Name == name }) {
+			return nil, fmt.Errorf("the expected attendees name the region %q, expected one of the listed regions", name)
+		}
 	}
 	cluster, err := NewCluster(spec)
 	if err != nil {

@@ -70,6 +70,7 @@ func TestEveryEndpointEnforcesRoles(t *testing.T) {
 		{"GET", "report?meeting=earlier", "", forbidden, ok}, {"GET", "timeline?meeting=earlier", "", forbidden, ok}, {"GET", "report/sites.csv?meeting=earlier", "", forbidden, ok},
 		{"GET", "participants?query=p", "", ok, forbidden}, {"POST", "actions", `{"kind": "set_banner", "text": "Hello"}`, ok, forbidden},
 		{"POST", "rehearsal", `{"duration_seconds": 60}`, conflict, conflict}, {"DELETE", "rehearsal", "", ok, ok},
+		{"POST", "drain", `{"force": true}`, forbidden, ok},
 	} {
 		expectedStatuses := map[string]int{deployment.IssueToken(producer): endpoint.producerStatus, deployment.IssueToken(operator): endpoint.operatorStatus}
 		maps.Copy(expectedStatuses, refusedTokens)
@@ -80,6 +81,9 @@ func TestEveryEndpointEnforcesRoles(t *testing.T) {
 				t.Errorf("%s %s with %+v has the status %d, expected %d", endpoint.method, endpoint.path, claims, actual, expected)
 			}
 		}
+	}
+	if count := deployment.Nodes[0].StopRequestCount.Load(); count != 1 {
+		t.Errorf("the server was asked to stop %d times, expected once, by the operator", count)
 	}
 	if log := deployment.Nodes[0].Server.GetAuditLog(); len(log) != 2 || log[1].Actor != producer.Subject {
 		t.Errorf("log is %+v, expected only the producer's two actions", log)

@@ -70,6 +70,12 @@ func (client Client) StopRehearsal(ctx context.Context) error {
 	return client.Call(ctx, http.MethodDelete, "console/rehearsal", nil, &RehearsalResult{})
 }
 
+// StartDrain makes the server drain and exit. Unless isForced, the error has the status 503 while another
+// server of its region is not in order.
+func (client Client) StartDrain(ctx context.Context, isForced bool) error {
+	return client.Call(ctx, http.MethodPost, "console/drain", drainRequest{IsForced: isForced}, &struct{}{})
+}
+
 // JoinRehearsal exchanges the agents' rehearsal token for admission to the running rehearsal.
 func (client Client) JoinRehearsal(ctx context.Context, laptop Laptop) (admission Admission, err error) {
 	err = client.Call(ctx, http.MethodPost, "rehearsal/join", laptop, &admission)

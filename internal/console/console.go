@@ -58,7 +58,11 @@ type Config struct {
 	// SwitchRehearsal asks the owner to replace the server by one that runs rehearsal, or the meeting if
 	// that is nil. It must not block.
 	SwitchRehearsal func(rehearsal *Rehearsal)
-	Logger          *slog.Logger
+	// StopServer asks the owner to drain the server and exit. It must not block.
+	StopServer func()
+	// IsMeetingDeleted reports whether this server has the tombstone of a meeting's recording.
+	IsMeetingDeleted func(meeting string) bool
+	Logger           *slog.Logger
 }
 
 // Console is one server's console.
@@ -143,7 +147,11 @@ func (console *Console) takeSample(second int64) {
 	}})
 }
 
+// saveOwnPart also applies the deletions that this server has learned from another.
 func (console *Console) saveOwnPart() error {
+	if err := console.RemoveDeletedReports(); err != nil {
+		return err
+	}
 	if !console.store.IsNewer(console.recorder.GetHeader()) {
 		return nil
 	}

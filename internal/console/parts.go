@@ -29,7 +29,7 @@ var (
 func (console *Console) getHeaders(struct{}) ([]statistics.Header, error) {
 	current := console.recorder.GetHeader()
 	headers := slices.DeleteFunc(console.store.GetHeaders(), func(header statistics.Header) bool { return header.PartID == current.PartID })
-	if current.Sequence > 0 {
+	if current.Sequence > 0 && !console.isDeleted(current.Period) {
 		headers = append(headers, current)
 	}
 	return headers, nil
@@ -71,6 +71,28 @@ func (console *Console) runReplication(ctx context.Context, sibling *peer) {
 			console.Logger.Debug("report was not copied", "peer", sibling.Name, "error", err)
 		}
 	}
+}
+
+// isDeleted reports whether the report of period went with its meeting's recording. A rehearsal's report
+// lists no attendees, and stays.
+func (console *Console) isDeleted(period statistics.Period) bool {
+	return period.Rehearsal == "" && console.IsMeetingDeleted(period.Meeting)
+}
+
+// RemoveDeletedReports removes this server's Parts of each meeting whose recording is deleted.
+func (console *Console) RemoveDeletedReports() error {
+	periods := map[statistics.Period]bool{console.period: true}
+	for _, header := range console.store.GetHeaders() {
+		periods[header.Period] = true
+	}
+	for period := range periods {
+		if console.isDeleted(period) {
+			if err := console.store.RemovePeriod(period); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // partCopy is one server's version of a Part.

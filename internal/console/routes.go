@@ -49,6 +49,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 		{http.MethodGet, "report/{file}", readers, console.serveReportFile},
 		{http.MethodPost, "rehearsal", readers, console.startRehearsal},
 		{http.MethodDelete, "rehearsal", readers, console.stopRehearsal},
+		{http.MethodPost, "drain", []auth.Role{auth.Operator}, console.startDrain},
 	} {
 		mux.Handle(route.method+" "+APIPathPrefix+route.path, httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			claims, err := httpapi.Authenticate(request, console.Deployment.AuthorityKey, route.roles...)

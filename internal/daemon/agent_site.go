@@ -17,13 +17,14 @@ type agentSite struct {
 	logger  *slog.Logger
 }
 
-// openAgentSite binds address. The caller calls startServing, and later closeSite.
-func openAgentSite(ctx context.Context, address netip.AddrPort, logger *slog.Logger) (*agentSite, error) {
+// openAgentSite binds address. A valid mediaAddress takes media connections, also from other machines.
+// The caller calls startServing, and later closeSite.
+func openAgentSite(ctx context.Context, address, mediaAddress netip.AddrPort, logger *slog.Logger) (*agentSite, error) {
 	service, err := listenHTTP(ctx, address.String(), nil, nil, logger)
 	if err != nil {
 		return nil, err
 	}
-	webRTC, err := gateway.Open(gateway.Config{IsLocalOnly: true, ReadClock: transport.ReadClock, Logger: logger})
+	webRTC, err := gateway.Open(gateway.Config{ListenAddress: mediaAddress, IsLocalOnly: !mediaAddress.IsValid(), ReadClock: transport.ReadClock, Logger: logger})
 	if err != nil {
 		service.closeService()
 		return nil, err

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net/netip"
 	"sync"
 	"time"
 
@@ -74,7 +75,7 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 	if err != nil {
 		return nil, err
 	}
-	site, err := openAgentSite(ctx, agentConfig.ListenHTTP, logger)
+	site, err := openAgentSite(ctx, agentConfig.ListenHTTP, netip.AddrPort{}, logger)
 	if err != nil {
 		return nil, err
 	}

@@ -80,12 +80,13 @@ func (cluster *testCluster) openServer(t *testing.T, index int) (*daemon.Server,
 }
 
 // startServers starts the servers of the first region and waits until they are ready.
-func (cluster *testCluster) startServers(t *testing.T) {
+func (cluster *testCluster) startServers(t *testing.T) (servers []*daemon.Server) {
 	t.Helper()
 	for index := range cluster.Deployment.Regions[0].Servers {
 		server, err := cluster.openServer(t, index)
 		testutil.CheckNoError(t, err)
 		ctx, cancel := context.WithCancel(context.WithoutCancel(t.Context())) // Servers outlive the speaker.
+		servers = append(servers, server)
 		result := make(chan error)
 		go func() { result <- server.Serve(ctx, 0) }()
 		t.Cleanup(func() {
@@ -97,6 +98,7 @@ func (cluster *testCluster) startServers(t *testing.T) {
 	for index := range cluster.Deployment.Regions[0].Servers {
 		testutil.WaitUntil(t, "the server is ready", func() bool { return cluster.fetchText(t, cluster.getURL(index)+daemon.ReadinessPath) == "ready\n" })
 	}
+	return servers
 }
 
 func (cluster *testCluster) getURL(index int) string {

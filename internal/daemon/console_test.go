@@ -16,6 +16,7 @@ import (
 
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/cell"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/console"
@@ -206,4 +207,47 @@ func TestRehearsalEndsByItself(t *testing.T) {
 	err := client.HoldRehearsal(t.Context(), console.RehearsalOptions{Duration: 10 * time.Second, Progress: io.Discard, Summary: io.Discard})
 	testutil.CheckError(t, err, "0 agent(s) joined", "rehearsal_token")
 	waitUntilAllServersRun(t, client)
+}
+
+func TestTogglingPeeringKeepsTheAudience(t *testing.T) {
+	t.Parallel()
+	const site, attendeeCount = "Zürich", 4
+	subnetMap := filepath.Join(t.TempDir(), "subnets.csv")
+	testutil.CheckNoError(t, os.WriteFile(subnetMap, []byte("subnet,site,peering\n127.0.0.0/8,"+site+",on\n"), 0o600))
+	cluster := writeCluster(t, func(cluster *testCluster) {
+		for index := range cluster.Servers {
+			cluster.Servers[index].SubnetMapFile = subnetMap
+		}
+	}, "europe")
+	servers := cluster.startServers(t)
+	cluster.startSpeaker(t)
+	var attendees []*daemon.Attendee
+	for index := range attendeeCount {
+		started, err := daemon.StartAttendee(cluster.resolveParticipant(t, auth.Claims{Subject: fmt.Sprint(index), Role: auth.Attendee}), discardLogger)
+		testutil.CheckNoError(t, err)
+		t.Cleanup(started.Stop)
+		attendees = append(attendees, started)
+		testutil.WaitUntil(t, "the attendee plays", func() bool { return started.GetStatus().PlayedFrameCounts[media.Audio] > 50 })
+	}
+	for _, kind := range []control.ActionKind{control.DisablePeering, control.EnablePeering} {
+		action := control.Action{Kind: kind, Text: site}
+		testutil.CheckNoError(t, cluster.getConsoleClient(t, 0, auth.Producer).Call(t.Context(), http.MethodPost, "console/actions", action, &action))
+		testutil.WaitUntil(t, "all attendees follow "+kind.String(), func() bool {
+			var audience statistics.Window
+			for _, server := range servers {
+				for _, site := range server.GetCellStatistics(0).Sites {
+					audience.Add(statistics.Window{AttendeeCounts: site.AttendeeCounts})
+				}
+			}
+			if count := audience.GetAttendeeCount(); count < attendeeCount {
+				t.Fatalf("the audience is %d after %v, expected %d", count, kind, attendeeCount)
+			}
+			return audience.AttendeeCounts[cell.PeeringOff] == map[control.ActionKind]int{control.DisablePeering: attendeeCount}[kind]
+		})
+		for _, joined := range attendees {
+			before := joined.GetStatus().PlayedFrameCounts[media.Audio]
+			testutil.WaitUntil(t, "the attendee plays on", func() bool { return joined.GetStatus().PlayedFrameCounts[media.Audio] > before+25 })
+			t.Logf("after %v, the attendee has skipped %v chunks", kind, joined.GetStatus().SkippedChunkCounts)
+		}
+	}
 }

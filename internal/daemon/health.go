@@ -12,6 +12,7 @@ const (
 	HealthPath = "/healthz"
 	// ReadinessPath answers 200 while the server admits participants, and otherwise 503 with the cause.
 	ReadinessPath = "/readyz"
+	drainingText  = "draining"
 )
 
 func (process *Server) mountHealthRoutes(mux *http.ServeMux) {
@@ -29,7 +30,7 @@ func (process *Server) mountHealthRoutes(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) {
 		switch {
 		case process.isDraining.Load():
-			http.Error(writer, "draining", http.StatusServiceUnavailable)
+			http.Error(writer, drainingText, http.StatusServiceUnavailable)
 		case !process.GetIngestStatus().IsReady:
 			http.Error(writer, "starting: waiting for the region clock and the control state", http.StatusServiceUnavailable)
 		default:

@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -31,6 +32,9 @@ const (
 	cellPollInterval   = 4 * time.Millisecond
 )
 
+// ErrStopRequested is the result of Serve after a drain that an operator asked for.
+var ErrStopRequested = errors.New("an operator stopped the server")
+
 // Server is a server process: its machines, their hosts and its HTTP listeners.
 type Server struct {
 	Config *config.LoadedServer
@@ -45,10 +49,12 @@ type Server struct {
 	mode    serverMode
 	console *console.Console
 	// switches receives the rehearsal to run next, or nil for the meeting.
-	switches   chan *console.Rehearsal
-	services   []*httpService
-	cleanups   []func()
-	isDraining atomic.Bool
+	switches chan *console.Rehearsal
+	// stopRequests receives an operator's request for a drain.
+	stopRequests chan struct{}
+	services     []*httpService
+	cleanups     []func()
+	isDraining   atomic.Bool
 }
 
 // OpenServer binds all of a server's addresses, opens its data directory and constructs its machines.
@@ -58,7 +64,10 @@ func OpenServer(ctx context.Context, loaded *config.LoadedServer, logger *slog.L
 }
 
 func openServer(ctx context.Context, mode serverMode, logger *slog.Logger) (*Server, error) {
-	process := &Server{Config: mode.getConfig(), Logger: logger.With("server", mode.meeting.Name), Mux: http.NewServeMux(), mode: mode, switches: make(chan *console.Rehearsal, 1)}
+	process := &Server{
+		Config: mode.getConfig(), Logger: logger.With("server", mode.meeting.Name), Mux: http.NewServeMux(), mode: mode,
+		switches: make(chan *console.Rehearsal, 1), stopRequests: make(chan struct{}, 1),
+	}
 	for _, step := range []func(ctx context.Context) error{process.openMachines, process.mountRoutes, process.openListeners} {
 		if err := step(ctx); err != nil {
 			process.Close()
@@ -127,7 +136,8 @@ func (process *Server) openListener(ctx context.Context, address string, handler
 	return nil
 }
 
-// Serve runs the server until ctx ends, and then drains it for at most drainTimeout.
+// Serve runs the server until ctx ends or an operator asks for a drain, and then drains it for at most
+// drainTimeout.
 func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) error {
 	serveCtx, fail := context.WithCancelCause(ctx)
 	defer fail(nil)
@@ -141,10 +151,21 @@ func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) er
 	}
 	process.Logger.Info("server started", "version", version.GetVersion(), "meeting", process.Config.Deployment.Meeting,
 		"url", process.Config.Deployment.GetServer(process.Config.ID).URL, "data_directory", process.Config.DataDirectory)
-	<-serveCtx.Done()
-	err := getFailure(ctx, serveCtx)
+	err := ErrStopRequested
+	select {
+	case <-process.stopRequests:
+	case <-serveCtx.Done():
+		err = getFailure(ctx, serveCtx)
+	}
 	process.drainServer(drainTimeout)
 	return err
+}
+
+func (process *Server) requestStop() {
+	select {
+	case process.stopRequests <- struct{}{}:
+	default:
+	}
 }
 
 func (process *Server) drainServer(timeout time.Duration) {

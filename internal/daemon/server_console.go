@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"sync"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/console"
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/ingest"
+	"example.com/meshrelay/internal/recording/archive"
 )
 
 // reportDirectoryName is the subdirectory of the data directory that holds the reports.
@@ -29,6 +31,7 @@ func (process *Server) mountConsole() error {
 		Deployment: loaded.Deployment, ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey, Server: consoleServer{process}, StartLive: loaded.StartLive,
 		Directory: filepath.Join(loaded.DataDirectory, reportDirectoryName), HTTPClient: client, Logger: process.Logger,
 		Rehearsal: process.mode.rehearsal, MeetingControl: process.mode.meetingControl, SwitchRehearsal: process.requestSwitch,
+		StopServer: process.requestStop, IsMeetingDeleted: func(meeting string) bool { return archive.IsMeetingDeleted(os.DirFS(loaded.DataDirectory), meeting) },
 	})
 	process.console.Mount(process.Mux)
 	return nil

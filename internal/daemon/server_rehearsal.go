@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -60,9 +61,12 @@ func (mode serverMode) getConfig() *config.LoadedServer {
 func RunServer(ctx context.Context, loaded *config.LoadedServer, drainTimeout time.Duration, logger *slog.Logger) error {
 	for mode := (serverMode{meeting: loaded}); ctx.Err() == nil; {
 		next, err := runServerMode(ctx, mode, drainTimeout, logger)
-		if err != nil && mode.rehearsal == nil {
+		switch {
+		case errors.Is(err, ErrStopRequested):
+			return nil
+		case err != nil && mode.rehearsal == nil:
 			return err
-		} else if err != nil {
+		case err != nil:
 			logger.Error("rehearsal failed", "rehearsal", mode.rehearsal.ID, "error", err)
 		}
 		mode = next

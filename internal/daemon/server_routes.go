@@ -20,6 +20,7 @@ func (process *Server) mountRoutes(_ context.Context) error {
 	process.Mux.Handle(archive.PathPrefix, archive.NewHandler(archive.HandlerConfig{
 		Deployment: &process.Config.Deployment.Deployment, ID: process.Config.ID, GetControl: process.newControlCache(), Files: os.DirFS(process.Config.DataDirectory),
 		Store: process.Machines.Ingest.GetRecordingStore(), Mailbox: process.IngestHost, Logger: process.Logger,
+		DeleteReports: func() error { return process.console.RemoveDeletedReports() },
 	}))
 	if err := process.mountSignInRoutes(); err != nil {
 		return err

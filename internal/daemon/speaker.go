@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/speaker"
 	"example.com/meshrelay/internal/transport"
@@ -30,6 +32,10 @@ type SpeakerOptions struct {
 	RequestKeyFrame func(now clock.Instant, kind media.Kind)
 	Observer        speaker.Observer
 	Player          media.Player
+	// ListenWHIP, if valid, is where StartSpeakerAgent also serves WHIP to other machines, with WHIPCertificate
+	// if that names files. Media uses the next port, as the one ICE candidate: ffmpeg tries only the first.
+	ListenWHIP      netip.AddrPort
+	WHIPCertificate config.TLS
 }
 
 // Speaker is a running speaker machine. Its methods are safe for concurrent use outside the machine's context.

@@ -3,6 +3,8 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"net/http"
+	"net/netip"
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/gateway"
@@ -18,14 +20,15 @@ type SpeakerAgent struct {
 	// URL is the origin of the page and of the WHIP endpoint.
 	URL string
 	// Ingest is the WHIP endpoint.
-	Ingest *gateway.Ingest
-	site   *agentSite
+	Ingest     *gateway.Ingest
+	site       *agentSite
+	remoteWHIP *httpService
 }
 
 // StartSpeakerAgent starts a speaker and serves its page on participant.Agent.ListenHTTP. It sets
 // options.RequestKeyFrame and options.Player. The caller calls Stop.
 func StartSpeakerAgent(ctx context.Context, participant *Participant, options SpeakerOptions, logger *slog.Logger) (*SpeakerAgent, error) {
-	site, err := openAgentSite(ctx, participant.Agent.ListenHTTP, logger)
+	site, err := openAgentSite(ctx, participant.Agent.ListenHTTP, options.GetMediaAddress(), logger)
 	if err != nil {
 		return nil, err
 	}
@@ -44,11 +47,38 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 		return nil, err
 	}
 	site.startServing(pages)
+	if err := agent.serveRemoteWHIP(ctx, options, pages.RemoteHandler, logger); err != nil {
+		agent.Stop()
+		return nil, err
+	}
 	return agent, nil
+}
+
+// GetMediaAddress returns the address of the media of ListenWHIP. It is invalid if that is.
+func (options SpeakerOptions) GetMediaAddress() netip.AddrPort {
+	return netip.AddrPortFrom(options.ListenWHIP.Addr(), options.ListenWHIP.Port()+1)
+}
+
+func (agent *SpeakerAgent) serveRemoteWHIP(ctx context.Context, options SpeakerOptions, handler http.Handler, logger *slog.Logger) error {
+	if !options.ListenWHIP.IsValid() {
+		return nil
+	}
+	tlsConfig, err := newServerTLSConfig(options.WHIPCertificate, logger)
+	if err != nil {
+		return err
+	}
+	if agent.remoteWHIP, err = listenHTTP(ctx, options.ListenWHIP.String(), handler, tlsConfig, logger); err != nil {
+		return err
+	}
+	agent.remoteWHIP.startServing(func(err error) { logger.Error("WHIP is unavailable to other machines", "error", err) })
+	return nil
 }
 
 // Stop ends the publisher's session, and then stops the speaker.
 func (agent *SpeakerAgent) Stop() {
+	if agent.remoteWHIP != nil {
+		agent.remoteWHIP.closeService()
+	}
 	agent.site.closeSite()
 	agent.Speaker.Stop()
 }

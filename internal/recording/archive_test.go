@@ -57,7 +57,8 @@ func (run *meeting) serveRecordings(role auth.Role, tokenMeeting string) []archi
 		adapter, handler := httpServer{lock: &lock, region: run.Region, server: server}, http.NotFoundHandler()
 		if server.IsRunning() {
 			handler = archive.NewHandler(archive.HandlerConfig{
-				Deployment: run.Deployment, ID: deployment.ServerID{Index: uint8(index)},
+				DeleteReports: func() error { return nil },
+				Deployment:    run.Deployment, ID: deployment.ServerID{Index: uint8(index)},
 				GetControl: func() *control.Snapshot { return snapshot },
 				Files:      adapter, Store: server.Store, Mailbox: adapter, Logger: slog.New(slog.DiscardHandler),
 			})

@@ -2,6 +2,7 @@ package systemtest_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 
 	"example.com/meshrelay/internal/testutil"
@@ -71,8 +72,7 @@ func startAttendeesInOneCell(t *testing.T, network *network, meeting *meeting, k
 }
 
 func countFirstServersAttendees(t *testing.T, network *network) (count int) {
-	const fetchMetrics = `exec 3<>/dev/tcp/127.0.0.1/9740; printf 'GET /metrics HTTP/1.0\r\n\r\n' >&3; cat <&3`
-	metrics := runCommand(t, "", append(network.core.getPrefix(), "bash", "-c", fetchMetrics)...)
+	metrics := network.core.sendRequest(t, netip.MustParseAddrPort("127.0.0.1:9740"), "GET /metrics")
 	return int(sumMetric(t, metrics, "meshrelay_attendees"))
 }
 

@@ -2,6 +2,7 @@ package systemtest_test
 
 import (
 	"fmt"
+	"net/netip"
 	"os"
 	"regexp"
 	"strings"
@@ -60,6 +61,13 @@ func (name namespace) getPrefix() []string { return []string{"ip", "netns", "exe
 func (name namespace) configure(t *testing.T, format string, arguments ...any) {
 	t.Helper()
 	runCommand(t, strings.ReplaceAll(fmt.Sprintf(format, arguments...), ";", "\n")+"\n", "ip", "-netns", string(name), "-batch", "-")
+}
+
+// sendRequest sends an HTTP request without a body, given as "METHOD PATH", and returns the whole response.
+func (name namespace) sendRequest(t *testing.T, address netip.AddrPort, request string) string {
+	t.Helper()
+	script := fmt.Sprintf(`exec 3<>/dev/tcp/%v/%d; printf '%s HTTP/1.0\r\nContent-Length: 0\r\n\r\n' >&3; cat <&3`, address.Addr(), address.Port(), request)
+	return runCommand(t, "", append(name.getPrefix(), "bash", "-c", script)...)
 }
 
 func (name namespace) loadRules(t *testing.T, rules string) {

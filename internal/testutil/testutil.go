@@ -2,6 +2,9 @@
 package testutil
 
 import (
+	"cmp"
+	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -50,4 +53,15 @@ func CheckError(tb testing.TB, err error, fragments ...string) {
 			tb.Errorf("error is %v, expected one that contains %q", err, fragment)
 		}
 	}
+}
+
+// FindProgram returns the path in the variable MESHRELAY_NAME, or else that of the program on PATH.
+func FindProgram(tb testing.TB, name string) string {
+	tb.Helper()
+	variable := "MESHRELAY_" + strings.ToUpper(name)
+	path, err := exec.LookPath(cmp.Or(os.Getenv(variable), name))
+	if err != nil {
+		tb.Fatalf("%v; run `make test`, which installs it, or set %s", err, variable)
+	}
+	return path
 }

@@ -18,6 +18,9 @@ import (
 	"example.com/meshrelay/internal/speaker"
 )
 
+// WHIPPath is the URL path of the WHIP endpoint.
+const WHIPPath = "/whip"
+
 // SpeakerSiteConfig is the input of NewSpeakerSite. Its functions are safe for concurrent use.
 type SpeakerSiteConfig struct {
 	Deployment *config.Deployment
@@ -36,7 +39,9 @@ type SpeakerSite struct {
 	http.Handler
 	// Ingest is the WHIP endpoint.
 	Ingest *gateway.Ingest
-	config SpeakerSiteConfig
+	// RemoteHandler serves WHIP and nothing else, to an encoder on any machine.
+	RemoteHandler http.Handler
+	config        SpeakerSiteConfig
 }
 
 type speakerEvent struct {
@@ -62,14 +67,16 @@ func NewSpeakerSite(siteConfig SpeakerSiteConfig) *SpeakerSite {
 	mux.Handle("GET /api/state", httpapi.HandlerFunc(site.serveState))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
 	site.Ingest = siteConfig.Gateway.NewIngest(gateway.IngestConfig{Authorize: site.authorize, PublishFrame: siteConfig.PublishFrame})
-	site.Ingest.Mount(mux, "/whip")
+	remoteMux := http.NewServeMux()
+	site.Ingest.Mount(mux, WHIPPath)
+	site.Ingest.Mount(remoteMux, WHIPPath)
 	siteConfig.Gateway.MountEgress(mux, "/whep", gateway.EgressConfig{Authorize: func(request *http.Request) (gateway.SubscribeFunc, error) {
 		subscribe := func(viewer *gateway.Viewer) (gateway.Subscription, error) {
 			return siteConfig.Monitor.AddViewer(viewer), nil
 		}
 		return subscribe, site.authorize(request)
 	}})
-	site.Handler = restrictToLocalPages(mux)
+	site.Handler, site.RemoteHandler = restrictToLocalPages(mux), remoteMux
 	return site
 }
 

@@ -53,6 +53,8 @@ type Node struct {
 	Directory string
 	// Server is the simulated server of the current run.
 	Server *Server
+	// StopRequestCount counts the drains that the console has asked for.
+	StopRequestCount atomic.Int64
 
 	deployment *Deployment
 	index      int
@@ -105,6 +107,7 @@ func (node *Node) Start() {
 	running := console.New(console.Config{
 		Deployment: deployment.Deployment, ID: server.ID, SigningKey: server.Secrets.SigningKey, Server: node.Server, Directory: node.Directory,
 		HTTPClient: client, SwitchRehearsal: func(*console.Rehearsal) { deployment.tb.Error("a server with attendees was asked to switch") }, Logger: slog.New(slog.DiscardHandler),
+		StopServer: func() { node.StopRequestCount.Add(1) }, IsMeetingDeleted: func(string) bool { return false },
 	})
 	mux := http.NewServeMux()
 	running.Mount(mux)

@@ -29,12 +29,14 @@ type Store struct {
 	writeMutex sync.Mutex
 	mutex      sync.Mutex
 	headers    map[PartID]Header
+	// removedPeriods are never saved again. writeMutex guards it.
+	removedPeriods map[Period]bool
 }
 
 // OpenStore indexes the files in directory, which may not exist yet. It logs and skips an unreadable
 // file, since the region's other servers hold copies.
 func OpenStore(directory string, logger *slog.Logger) *Store {
-	store := &Store{directory: directory, headers: map[PartID]Header{}}
+	store := &Store{directory: directory, headers: map[PartID]Header{}, removedPeriods: map[Period]bool{}}
 	entries, err := os.ReadDir(directory)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		logger.Error("report directory is unreadable", "error", err)
@@ -52,7 +54,6 @@ func OpenStore(directory string, logger *slog.Logger) *Store {
 	return store
 }
 
-// getFileName starts with the meeting, so that an operator can remove one meeting's files.
 func getFileName(id PartID) string {
 	hash := sha256.Sum256(fmt.Appendf(nil, "%q", id))
 	return fmt.Sprintf("%s+%x%s", filepath.Base(id.Meeting), hash[:12], fileExtension)
@@ -120,7 +121,7 @@ func (store *Store) LoadPart(id PartID, projection Projection) (*Part, error) {
 func (store *Store) SavePart(part *Part) error {
 	store.writeMutex.Lock()
 	defer store.writeMutex.Unlock()
-	if !store.IsNewer(part.Header) {
+	if store.removedPeriods[part.Period] || !store.IsNewer(part.Header) {
 		return nil
 	}
 	var encoded bytes.Buffer
@@ -134,5 +135,24 @@ func (store *Store) SavePart(part *Part) error {
 	store.mutex.Lock()
 	defer store.mutex.Unlock()
 	store.headers[part.PartID] = part.Header
+	return nil
+}
+
+// RemovePeriod deletes the Parts of period, and ignores later ones.
+func (store *Store) RemovePeriod(period Period) error {
+	store.writeMutex.Lock()
+	defer store.writeMutex.Unlock()
+	store.removedPeriods[period] = true
+	for _, header := range store.GetHeaders() {
+		if header.Period != period {
+			continue
+		}
+		if err := os.Remove(filepath.Join(store.directory, getFileName(header.PartID))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("delete report: %w", err)
+		}
+		store.mutex.Lock()
+		delete(store.headers, header.PartID)
+		store.mutex.Unlock()
+	}
 	return nil
 }

@@ -33,7 +33,9 @@ type HandlerConfig struct {
 	// Store is used only in tasks posted to Mailbox.
 	Store   *store.Store
 	Mailbox node.Mailbox
-	Logger  *slog.Logger
+	// DeleteReports is called once a meeting has its tombstone.
+	DeleteReports func() error
+	Logger        *slog.Logger
 }
 
 type handler struct{ HandlerConfig }
@@ -129,6 +131,9 @@ func (api handler) deleteMeeting(writer http.ResponseWriter, request *http.Reque
 	case errors.Is(err, store.ErrMeetingActive):
 		return httpapi.NewProblem(http.StatusConflict, "%v", err)
 	case err != nil:
+		return err
+	}
+	if err := api.DeleteReports(); err != nil {
 		return err
 	}
 	api.Logger.Info("recording deleted", "meeting", meeting, "subject", claims.Subject)

@@ -114,3 +114,9 @@ func readSegmentData(reader io.Reader, name string, sizeBytes int64) ([]byte, er
 	}
 	return data, nil
 }
+
+// IsMeetingDeleted reports whether files, a server's data directory, has the tombstone of meeting.
+func IsMeetingDeleted(files fs.FS, meeting string) bool {
+	_, err := fs.Stat(files, segment.FileName{Meeting: segment.GetMeetingID(meeting), Type: segment.TombstoneFile}.String())
+	return err == nil
+}

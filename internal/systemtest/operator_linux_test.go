@@ -1,0 +1,78 @@
+package systemtest_test
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/testutil"
+)
+
+func TestDrainCommandWaitsForTheOtherServers(t *testing.T) {
+	meeting, cluster := writeLoopbackMeeting(t, 3)
+	servers, link := startServers(t, meeting, cluster), issueLink(t, meeting.directory, "operator", "operator")
+	startProcess(t, nil, "drain", "lab-9", link).expectExit(t, 1, "expected one of: lab-1, lab-2, lab-3")
+	startProcess(t, nil, "drain", "lab-2", issueLink(t, meeting.directory, "producer", "producer")).expectExit(t, 1, "role is producer")
+
+	startProcess(t, nil, "drain", "lab-2", link).expectExit(t, 0, "has drained and stopped")
+	servers[1].expectExit(t, 0, `"actor":"operator"`)
+	startProcess(t, nil, "drain", "lab-3", link, "--timeout=5s").expectExit(t, 1, "lab-2 does not answer")
+	drain := startProcess(t, nil, "drain", "lab-3", link)
+	drain.waitForLog(t, "Waiting, since")
+	if strings.Contains(servers[2].readLog(t), "server is draining") {
+		t.Error("lab-3 drained while lab-2 was down, expected it to wait")
+	}
+	meeting.startServer(t, nil, 1)
+	drain.expectExit(t, 0, "has drained and stopped")
+	servers[2].expectExit(t, 0, "server stopped")
+
+	startProcess(t, nil, "drain", "lab-1", link, "--force").expectExit(t, 0, "has drained and stopped")
+	servers[0].expectExit(t, 0, "server stopped")
+}
+
+// hasFileWithText reports whether a file in the directory of the server with name contains text.
+func (meeting *meeting) hasFileWithText(name, text string) (isFound bool) {
+	_ = filepath.WalkDir(filepath.Dir(config.GetServerConfigPath(meeting.directory, name)), func(path string, _ fs.DirEntry, _ error) error {
+		contents, _ := os.ReadFile(path) // A running server replaces its files.
+		isFound = isFound || strings.Contains(string(contents), text)
+		return nil
+	})
+	return isFound
+}
+
+func TestDeletingARecordingRemovesTheAttendeesNames(t *testing.T) {
+	const subject = "attendee-1"
+	meeting, cluster := writeLoopbackMeeting(t, 3)
+	servers, speaker, attendee := startServers(t, meeting, cluster), meeting.startSpeaker(t, nil), meeting.startAttendee(t, nil)
+	attendee.waitForPlayout(t)
+	speaker.sendTermination(t)
+	speaker.expectExit(t, 0, "")
+	for _, server := range cluster.Servers {
+		testutil.WaitUntil(t, server.Name+" holds the attendee's report", func() bool { return meeting.hasFileWithText(server.Name, subject) })
+	}
+	servers[2].sendTermination(t)
+	servers[2].expectExit(t, 0, "")
+	link := issueLink(t, meeting.directory, "operator", "operator")
+	testutil.WaitUntil(t, "only the stopped server does not confirm", func() bool {
+		time.Sleep(time.Second)
+		deletion := startProcess(t, nil, "recording", "delete", "--meeting", cluster.Deployment.Meeting, link)
+		<-deletion.exited
+		output := deletion.readLog(t)
+		return strings.Contains(output, "lab-3:") && !strings.Contains(output, "still being recorded")
+	})
+	meeting.startServer(t, nil, 2)
+	testutil.WaitUntil(t, "the restarted server has deleted its copy", func() bool { return !meeting.hasFileWithText("lab-3", subject) })
+
+	// The attendee is still connected, and a server saves its figures when it stops.
+	for index, server := range servers[:2] {
+		server.sendTermination(t)
+		server.expectExit(t, 0, "")
+		if name := cluster.Servers[index].Name; meeting.hasFileWithText(name, subject) {
+			t.Errorf("a file of %s contains %q, expected none", name, subject)
+		}
+	}
+}

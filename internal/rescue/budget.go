@@ -17,8 +17,12 @@ const (
 	// The floor of a region is floorBytesPerSecond plus floorBytesPerAttendee for each attendee.
 	floorBytesPerSecond   = 16_000_000 / 8
 	floorBytesPerAttendee = 2_000 / 8
-	// burstDuration is the bucket's depth. A full bucket adds 8% to a 5 s window.
-	burstDuration = 400 * time.Millisecond
+	// depthDuration is the part of the bucket that the priorities divide. Above it the bucket holds up to
+	// burstDuration of the mean rate, for a large key frame, as far as the open windows allow.
+	depthDuration = 400 * time.Millisecond
+	burstDuration = 1200 * time.Millisecond
+	// meanRateGain is the weight of one slot in the mean rate, which spans a long key frame interval.
+	meanRateGain = 0.025
 	// After the rate has risen, the depth follows by depthGrowth of each refill. A bucket that deepened at
 	// once would seem empty, refuse rescues and borrow.
 	depthGrowth = 0.5
@@ -98,6 +102,7 @@ type Budget struct {
 	isSummaryDue            bool
 	// spendableBytes bounds tokens until the next SetDelivery.
 	spendableBytes    float64
+	meanRate          float64
 	tokens, depth     float64
 	lastRefill        clock.Instant
 	videoBlockedUntil clock.Instant
@@ -124,7 +129,7 @@ func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, atte
 	budget.deliveredRate, budget.attendeeCount, budget.ownRate = deliveredRate, attendeeCount, budget.getOwnAllowance(now, deliveredRate, attendeeCount)
 	budget.spendingRate, budget.slotBytes = budget.spendingRate+spendingGain*(budget.slotBytes/SlotDuration.Seconds()-budget.spendingRate), 0
 	budget.applyLoans(now)
-	budget.creditRate = budget.getCreditRate(now)
+	budget.creditRate, budget.meanRate = budget.getCreditRate(now), budget.meanRate+meanRateGain*(budget.rate-budget.meanRate)
 }
 
 // applyWindowLimit gives the cell its part of what the region may still spend in the open windows.
@@ -220,7 +225,7 @@ func (budget *Budget) GetWait(priority Priority) time.Duration {
 	return time.Duration(max(0, reserves[priority]*budget.depth-budget.tokens) / budget.rate * float64(time.Second))
 }
 
-func (budget *Budget) getMaxDepth() float64 { return budget.rate * burstDuration.Seconds() }
+func (budget *Budget) getMaxDepth() float64 { return budget.rate * depthDuration.Seconds() }
 
 func (budget *Budget) refill(now clock.Instant) {
 	if now == budget.lastRefill {
@@ -231,7 +236,7 @@ func (budget *Budget) refill(now clock.Instant) {
 		addedBytes := budget.rate * elapsed.Seconds()
 		budget.tokens, budget.depth = budget.tokens+addedBytes, budget.depth+depthGrowth*addedBytes
 	} else {
-		budget.ownRate = budget.getFloor(0)
+		budget.ownRate, budget.meanRate = budget.getFloor(0), 0
 		budget.rate = budget.addLoans(now, budget.ownRate)
 	}
 	budget.lastRefill = now
@@ -240,5 +245,5 @@ func (budget *Budget) refill(now clock.Instant) {
 
 func (budget *Budget) trimTokens() {
 	budget.depth = min(budget.depth, budget.getMaxDepth())
-	budget.tokens = min(budget.tokens, budget.depth, budget.spendableBytes)
+	budget.tokens = min(budget.tokens, max(budget.rate, budget.meanRate)*burstDuration.Seconds(), budget.spendableBytes)
 }

@@ -83,14 +83,18 @@ func (budget *Budget) listClaims(now clock.Instant, own claim) []claim {
 	return claims
 }
 
-// getCreditRate returns by how much loans would raise the fill rate if the bucket ran low now. A bucket
-// that is low has received its loans.
+// getCreditRate returns by how much loans would raise the fill rate if the bucket ran low now. A bucket that
+// is low has received its loans, but its own come back only after loanHold, which its tokens bridge.
 func (budget *Budget) getCreditRate(now clock.Instant) float64 {
 	claims := budget.listClaims(now, budget.buildClaim(true))
-	if claims == nil || now < budget.shortageEnd {
+	if claims == nil {
 		return 0
 	}
-	return max(allocateRates(claims)[budget.cellIndex]-budget.rate, 0)
+	rate := allocateRates(claims)[budget.cellIndex]
+	if now < budget.shortageEnd {
+		rate = min(rate, budget.ownRate)
+	}
+	return max(rate-budget.rate, 0)
 }
 
 // IsSummaryDue reports whether the next summary cannot wait for its interval, because the bucket of this cell
@@ -123,7 +127,8 @@ func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 	}
 	budget.applyLoans(now)
 	lentShares, totalShare := budget.getLentShares(now)
-	firstIndex, bytesPerShare := len(budget.offers), budget.tokens*budget.ownRate/budget.rate
+	// The tokens above the depth stay, because a key frame or a storm may be about to reach this cell too.
+	firstIndex, bytesPerShare := len(budget.offers), min(budget.tokens, budget.depth)*budget.ownRate/budget.rate
 	for borrower, rate := range planLoans(claims, budget.cellIndex) {
 		if share := min(rate/own.ownRate, lentShares[borrower]+maxLentShare-totalShare); share >= shareUnit {
 			increase := max(share-lentShares[borrower], 0)

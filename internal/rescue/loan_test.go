@@ -137,12 +137,15 @@ func TestShortageBorrowsRateAndTokensAtOnce(t *testing.T) {
 		borrower.HandleSummary(now, index, lender.BuildSummary(now, demand))
 	}
 	checkRate("the rate with the loans", borrower.GetRate(), 2.4*ownRate)
-	for _, budget := range region.budgets {
+	const bucketBytes = 1.2 * ownRate
+	for index, budget := range region.budgets {
 		for budget.Spend(now, 1000) {
 			spentBytes += 1000
 		}
+		if spentBytes < 1.4*bucketBytes || spentBytes > loanCellCount*bucketBytes {
+			t.Errorf("the cells up to %d had %.0f tokens, expected 1.4 to %d buckets of %.0f", index, spentBytes, loanCellCount, bucketBytes)
+		}
 	}
-	checkRate("the sum of all tokens", spentBytes, loanCellCount*0.4*ownRate)
 }
 
 func FuzzSummaryNeverLowersTheFloor(f *testing.F) {

@@ -42,7 +42,6 @@ type Consumer struct {
 	needsMaps, isClosed    bool
 	repairCredit           int32
 	lastMap                clock.Instant
-	parity                 wire.Parity
 	// queueDelay and receiveRate are its feedback at lastDemand.
 	queueDelay  time.Duration
 	receiveRate int

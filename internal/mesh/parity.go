@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/playout"
-	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/wire"
 )
@@ -18,28 +17,25 @@ const (
 	// arrivalGuard is how long before its deadline a chunk must be predicted to arrive, and how long
 	// after the prediction it is given up on.
 	arrivalGuard = 20 * time.Millisecond
+	// groupWindow is how long before its rescue time a chunk joins a parity request that is sent anyway.
+	groupWindow = 35 * time.Millisecond
 	// maxHeldParityCount bounds the parities that wait for all but one of their chunks.
 	maxHeldParityCount = 16
 )
 
 // burstTracker follows the pace at which a supplier works through the chunks of a large frame.
 type burstTracker struct {
-	lastKey               media.ChunkKey
-	lastArrival, announce clock.Instant
+	lastKey                  media.ChunkKey
+	lastArrival, lastCapture clock.Instant
 	// spacing is the mean time between two chunks of one frame.
 	spacing time.Duration
 }
 
-type heldParity struct {
-	parity wire.Parity
-	from   *Supplier
-}
-
 func (burst *burstTracker) noteArrival(now clock.Instant, key media.ChunkKey, entry *store.Entry) {
-	if entry.CaptureTime == burst.announce {
+	if entry.CaptureTime == burst.lastCapture {
 		burst.spacing += (now.Sub(burst.lastArrival) - burst.spacing) / 8
 	}
-	burst.lastKey, burst.lastArrival, burst.announce = key, now, entry.CaptureTime
+	burst.lastKey, burst.lastArrival, burst.lastCapture = key, now, entry.CaptureTime
 }
 
 // predictArrival returns when a main chunk that waits in its supplier's queue will arrive, or 0 if it
@@ -54,23 +50,29 @@ func (mesh *Mesh) predictArrival(key media.ChunkKey, entry *store.Entry) clock.I
 }
 
 // coverChunk adds a chunk that its supplier will deliver in time to the next parity request, which
-// rescues any one of its chunks for the egress of one. It returns when to look at the chunk again, or 0
-// if the chunk itself has to be rescued.
-func (mesh *Mesh) coverChunk(key media.ChunkKey, entry *store.Entry) (nextAttempt clock.Instant) {
-	if mesh.config.Settings.Parity != settings.RescueParity && mesh.config.Settings.Parity != "predict" {
-		return 0
-	}
-	arrival := mesh.predictArrival(key, entry)
+// rescues any one of its chunks for the egress of one. It returns false if the chunk itself has to be rescued.
+func (mesh *Mesh) coverChunk(missing *missingChunk, entry *store.Entry) bool {
+	arrival := mesh.predictArrival(missing.key, entry)
 	if arrival == 0 || arrival.Add(arrivalGuard+mesh.getSubtreeAllowance(entry.Stripes)) > mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit) {
-		return 0
+		return false
 	}
-	if mesh.config.Settings.Parity == "predict" {
-		return arrival.Add(arrivalGuard)
+	if !missing.isCovered {
+		if mesh.repair.group.AddKey(missing.key); mesh.repair.group.KeyCount == wire.MaxParityKeyCount {
+			mesh.requestParity()
+		}
 	}
-	if mesh.repair.group.AddKey(key); mesh.repair.group.KeyCount == wire.MaxParityKeyCount {
-		mesh.requestParity()
+	missing.isCovered, missing.nextAttempt = true, max(arrival.Add(arrivalGuard), mesh.now.Add(mesh.repair.roundTrip))
+	return true
+}
+
+// fillGroup adds to an open parity request the chunks that would soon need one of their own.
+func (mesh *Mesh) fillGroup() {
+	for index := 0; index < len(mesh.repair.missing) && mesh.repair.group.KeyCount > 0; index++ {
+		missing := &mesh.repair.missing[index]
+		if entry := mesh.findMissingEntry(missing.key); !missing.isCovered && entry != nil && mesh.getRescueTime(entry).Sub(mesh.now) < groupWindow {
+			mesh.coverChunk(missing, entry)
+		}
 	}
-	return max(arrival.Add(arrivalGuard), mesh.now.Add(mesh.repair.roundTrip))
 }
 
 func (mesh *Mesh) requestParity() {
@@ -80,21 +82,21 @@ func (mesh *Mesh) requestParity() {
 	}
 }
 
-func (mesh *Mesh) receiveParity(from *Supplier, parity wire.Parity) {
+func (mesh *Mesh) receiveParity(parity wire.Parity) {
 	held := &mesh.repair.parities
 	if len(*held) == maxHeldParityCount {
 		*held = slices.Delete(*held, 0, 1)
 	}
 	parity.Data = bytes.Clone(parity.Data)
-	*held = append(*held, heldParity{parity: parity, from: from})
+	*held = append(*held, parity)
 }
 
 // recoverChunks uses each held parity that lacks one chunk, and drops those that lack none or have expired.
-func (mesh *Mesh) recoverChunks() {
-	mesh.repair.parities = slices.DeleteFunc(mesh.repair.parities, func(held heldParity) bool {
+func (mesh *Mesh) recoverChunks(server *Supplier) {
+	mesh.repair.parities = slices.DeleteFunc(mesh.repair.parities, func(parity wire.Parity) bool {
 		var missingKey media.ChunkKey
 		var missing *store.Entry
-		for _, key := range held.parity.Group.GetKeys() {
+		for _, key := range parity.Group.GetKeys() {
 			switch entry := mesh.store.FindEntry(key); {
 			case entry == nil:
 				return true
@@ -107,28 +109,11 @@ func (mesh *Mesh) recoverChunks() {
 		if missing == nil {
 			return true
 		}
-		for _, key := range held.parity.Group.GetKeys() {
-			held.parity.AddBody(mesh.store.FindEntry(key).Body)
+		for _, key := range parity.Group.GetKeys() {
+			parity.AddBody(mesh.store.FindEntry(key).Body)
 		}
-		body := held.parity.Data[:min(int(held.parity.Length), len(held.parity.Data))]
-		mesh.verifyChunk(held.from, wire.Chunk{Cause: wire.ResendCause, Key: missingKey, Body: body}, missing, false)
+		body := parity.Data[:min(int(parity.Length), len(parity.Data))]
+		mesh.verifyChunk(server, wire.Chunk{Cause: wire.ResendCause, Key: missingKey, Body: body}, missing, false)
 		return true
 	})
-}
-
-// addLinkParity follows each group of a key frame's chunks on a link with their parity.
-func (mesh *Mesh) addLinkParity(consumer *Consumer, key media.ChunkKey, body []byte) {
-	header, _, err := media.ParseBody(body)
-	if err != nil || !header.IsKey || key.GetKind() != media.MainVideo {
-		return
-	}
-	parity := &consumer.parity
-	parity.Group.AddKey(key)
-	parity.AddBody(body)
-	if parity.Group.KeyCount == wire.MaxParityKeyCount || int(header.Index)+int(mesh.store.Layout.MainCount) >= int(header.Count) {
-		if parity.Group.KeyCount > 1 {
-			peerlink.Send(mesh.sender, &consumer.link, *parity)
-		}
-		*parity = wire.Parity{Data: parity.Data[:0]}
-	}
 }

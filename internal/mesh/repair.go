@@ -43,6 +43,8 @@ type missingChunk struct {
 	key media.ChunkKey
 	// nextAttempt is the local time before which nothing is done about it.
 	nextAttempt clock.Instant
+	// isCovered is true once a parity of the chunk has been requested.
+	isCovered bool
 }
 
 // repairState is what the attendee lacks, and what it has requested.
@@ -50,7 +52,7 @@ type repairState struct {
 	missing []missingChunk
 	// group is the parity request being built, and parities holds the answers that cannot be used yet.
 	group    wire.ParityRequest
-	parities []heldParity
+	parities []wire.Parity
 	// roundTrip is the round trip to the server.
 	roundTrip time.Duration
 	// retryTimes holds the server's retry hint for each class of stripes.
@@ -111,30 +113,39 @@ func (mesh *Mesh) noteLateChunk(entry *store.Entry) {
 	}
 }
 
+// findMissingEntry returns nil for a chunk that has arrived, has expired or is no longer needed.
+func (mesh *Mesh) findMissingEntry(key media.ChunkKey) *store.Entry {
+	if entry := mesh.store.FindEntry(key); entry != nil && entry.Body == nil && entry.Stripes&mesh.trackedStripes != 0 {
+		return entry
+	}
+	return nil
+}
+
 // repairChunks requests the missing chunks that are due, and forgets those that have arrived or expired.
 func (mesh *Mesh) repairChunks() {
 	remaining := mesh.repair.missing[:0]
 	for _, missing := range mesh.repair.missing {
 		if mesh.now >= missing.nextAttempt {
-			entry := mesh.store.FindEntry(missing.key)
-			if entry == nil || entry.Body != nil || entry.Stripes&mesh.trackedStripes == 0 {
+			entry := mesh.findMissingEntry(missing.key)
+			if entry == nil {
 				continue
 			}
 			if mesh.regionNow.Sub(entry.CaptureTime) > playout.VideoLimit-mesh.repair.roundTrip {
 				mesh.noteLateChunk(entry)
 				continue
 			}
-			missing.nextAttempt = mesh.requestChunk(missing.key, entry)
+			missing.nextAttempt = mesh.requestChunk(&missing, entry)
 		}
 		remaining = append(remaining, missing)
 	}
 	mesh.repair.missing = remaining
+	mesh.fillGroup()
 	mesh.requestParity()
 }
 
 // requestChunk asks a neighbor or the server for a missing chunk, and returns when to look at it again.
-func (mesh *Mesh) requestChunk(key media.ChunkKey, entry *store.Entry) (nextAttempt clock.Instant) {
-	rescueTime := mesh.getRescueTime(entry)
+func (mesh *Mesh) requestChunk(missing *missingChunk, entry *store.Entry) (nextAttempt clock.Instant) {
+	key, rescueTime := missing.key, mesh.getRescueTime(entry)
 	if mesh.now < rescueTime {
 		if holder := mesh.findHolder(key); holder != nil {
 			peerlink.Send(mesh.sender, &holder.Link, wire.ChunkRequest{Key: key})
@@ -149,8 +160,8 @@ func (mesh *Mesh) requestChunk(key media.ChunkKey, entry *store.Entry) (nextAtte
 	if server == nil || isBackfilling || isReleased || mesh.now < mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)] {
 		return mesh.now
 	}
-	if nextAttempt = mesh.coverChunk(key, entry); nextAttempt != 0 {
-		return nextAttempt
+	if mesh.coverChunk(missing, entry) {
+		return missing.nextAttempt
 	}
 	mesh.repair.mapsNeededUntil = mesh.now.Add(mapInterest)
 	server.NoteRequest(mesh.now)

@@ -253,8 +253,8 @@ func (mesh *Mesh) HandleSupplierPacket(supplier *Supplier, counter uint32, plain
 	if packet.GetError() != nil {
 		mesh.counters.MalformedMessages++
 	}
-	if len(mesh.repair.parities) > 0 {
-		mesh.recoverChunks()
+	if len(mesh.repair.parities) > 0 && mesh.server != nil {
+		mesh.recoverChunks(mesh.server)
 	}
 }
 
@@ -268,8 +268,6 @@ func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Typ
 		return err
 	case wire.ManifestType:
 		return wire.Dispatch(body, wire.ParseManifest, func(message wire.Manifest) { mesh.receiveManifest(supplier, message) })
-	case wire.ParityType:
-		return wire.Dispatch(body, wire.ParseParity, func(parity wire.Parity) { mesh.receiveParity(supplier, parity) })
 	case wire.OfferType:
 		return wire.Dispatch(body, wire.ParseOffer, func(offer wire.Offer) {
 			if isNewest {
@@ -286,6 +284,9 @@ func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Typ
 	default:
 		if !supplier.isServer {
 			return wire.ErrUnexpectedType
+		}
+		if messageType == wire.ParityType {
+			return wire.Dispatch(body, wire.ParseParity, mesh.receiveParity)
 		}
 		return mesh.config.Listener.HandleControl(supplier, messageType, body)
 	}

@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/playout"
-	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
@@ -166,9 +165,6 @@ func (mesh *Mesh) sendQueuedItem(queued queuedItem) {
 		consumer.repairCredit = min(consumer.repairCredit+1, maxRepairCredit)
 	}
 	mesh.sender.SendItem(&consumer.link, queued.item, data, queued.cause)
-	if queued.cause == wire.StandingCause && mesh.config.Settings.Parity == settings.LinkParity && !queued.item.IsManifest() {
-		mesh.addLinkParity(consumer, queued.item.GetKey(), data)
-	}
 	mesh.counters.UploadedBytes += int64(len(data))
 	if consumer.needsMaps && mesh.now.Sub(consumer.lastMap) >= mapInterval && mesh.sender.GetFreeBytes(&consumer.link) >= maxMapBytes {
 		mesh.sendMap(consumer)

@@ -24,12 +24,6 @@ const (
 	SecondAudioStandby = "standby"
 )
 
-const (
-	NoParity     = "none"
-	LinkParity   = "links"
-	RescueParity = "rescues"
-)
-
 // The values of Mesh.DisabledDefence.
 const (
 	// NoDefence leaves every defence on.
@@ -62,8 +56,7 @@ type Mesh struct {
 	// requested from the server.
 	RescueMargin time.Duration `yaml:"rescue_margin"`
 	// MaxFanOut bounds the neighbors that one attendee supplies with one stripe.
-	MaxFanOut int    `yaml:"max_fan_out"`
-	Parity    string `yaml:"parity"`
+	MaxFanOut int `yaml:"max_fan_out"`
 	// DisabledDefence switches one defence off. That gains nothing; it is for the testbed, to show the
 	// failure that the defence contains (journal/defences.md).
 	DisabledDefence string `yaml:"disabled_defence"`

@@ -143,7 +143,7 @@ func (tracker *Tracker) GetServerLoad() float64 {
 }
 
 func (tracker *Tracker) isServerBusy() bool {
-	return tracker.GetServerLoad() > busyShare*tracker.allowance
+	return tracker.GetServerLoad() > busyShare*tracker.allowance || tracker.utilization.isExhausted
 }
 
 // getServerValue orders nodes by their claim to the server: audio, the last picture, seeds, then the

@@ -31,8 +31,9 @@ const (
 type utilization struct {
 	current float64
 	// boost is the headroom that shortages have added to supplyHeadroom.
-	boost   float64
-	isShort bool
+	boost float64
+	// isExhausted is true during a shortage that more utilization cannot end.
+	isShort, isExhausted bool
 	// frameBytes is the size of the largest recent main frame.
 	frameBytes float64
 }
@@ -55,9 +56,10 @@ func (tracker *Tracker) getFullCost() int {
 func (tracker *Tracker) updateUtilization() {
 	state, demand := &tracker.utilization, float64(len(tracker.members)*tracker.getFullCost())
 	state.isShort = tracker.getAvoidableServerLoad() > max(shortageShare*demand, float64(tracker.getFullCost()))
+	state.isExhausted = state.isShort && state.current >= maxUtilization-utilizationGain
 	if !state.isShort {
 		state.boost = max(state.boost-boostDecay, 0)
-	} else if state.current < maxUtilization-utilizationGain {
+	} else if !state.isExhausted {
 		state.boost = min(state.boost+boostStep, 1)
 	}
 	target := min(max((supplyHeadroom+state.boost)*demand/float64(tracker.totalUplink+1), (1+state.boost)*tracker.getBurstUtilization()), maxUtilization)

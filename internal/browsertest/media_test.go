@@ -10,9 +10,9 @@ import (
 const (
 	// colorTolerance allows for compression, color conversion and the moving parts of a picture.
 	colorTolerance = 45
-	// provingFrameCount distinct frames prove motion, and provingBlockCount blocks of 10 ms prove sound.
-	provingFrameCount = 5
-	provingBlockCount = 30
+	// minDistinctFrameCount distinct frames prove motion, and minSoundBlockCount blocks of 10 ms prove sound.
+	minDistinctFrameCount = 5
+	minSoundBlockCount    = 30
 )
 
 // color is the mean red, green and blue of a picture.
@@ -59,7 +59,7 @@ func (page *page) waitForPicture(selector string, expected picture) {
 		}); index >= 0 {
 			hashes[tiles[index].Hash] = true
 		}
-		if len(hashes) >= provingFrameCount || expected.isStill && len(hashes) > 0 {
+		if len(hashes) >= minDistinctFrameCount || expected.isStill && len(hashes) > 0 {
 			return nil
 		}
 		return cmp.Or(err, fmt.Errorf("%s showed %d distinct frames of %q, %d wide, in %v; it now shows %+v", selector, len(hashes), expected.name, expected.width, expected.color, tiles))
@@ -76,12 +76,12 @@ func (page *page) countTone(frequency int) {
 func (page *page) waitForTone(frequency int) {
 	page.t.Helper()
 	page.countTone(frequency)
-	page.waitForTrue(fmt.Sprintf("probe.toneBlockCounts[%d] >= %d", frequency, provingBlockCount))
+	page.waitForTrue(fmt.Sprintf("probe.toneBlockCounts[%d] >= %d", frequency, minSoundBlockCount))
 }
 
 // waitForSound waits until the page plays any sound from now on.
 func (page *page) waitForSound() {
 	page.t.Helper()
 	page.execute("probe.soundBlockCount = 0")
-	page.waitForTrue(fmt.Sprintf("probe.soundBlockCount >= %d", provingBlockCount))
+	page.waitForTrue(fmt.Sprintf("probe.soundBlockCount >= %d", minSoundBlockCount))
 }

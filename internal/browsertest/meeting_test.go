@@ -93,8 +93,8 @@ func startWholeMeeting(t *testing.T) *wholeMeeting {
 	return meeting
 }
 
-// giveTurn makes only talker talk, and waits until the viewer and the other speakers follow.
-func (meeting *wholeMeeting) giveTurn(talker *panelist) {
+// selectTalker makes only talker talk, and waits until the viewer and the other speakers follow.
+func (meeting *wholeMeeting) selectTalker(talker *panelist) {
 	meeting.t.Helper()
 	for _, speaker := range meeting.panelists {
 		speaker.page.execute(fmt.Sprintf("devices.isTalking = %t", speaker == talker))
@@ -115,14 +115,14 @@ func (meeting *wholeMeeting) giveTurn(talker *panelist) {
 func TestWholeMeeting(t *testing.T) {
 	meeting := startWholeMeeting(t)
 	chair, finance, product, viewer := meeting.panelists[0], meeting.panelists[1], meeting.panelists[2], meeting.viewer
-	viewer.waitUntilFedByPeers(func() { meeting.giveTurn(chair) })
+	viewer.waitUntilFedByPeers(func() { meeting.selectTalker(chair) })
 	finance.page.waitForPicture("#monitor-stage", chair.picture)
 	finance.page.saveScreenshot("meeting-speaker")
 	if *measureDuration > 0 {
 		meeting.measureDelays(chair)
 	}
 
-	meeting.giveTurn(finance)
+	meeting.selectTalker(finance)
 	finance.page.click("#share")
 	viewer.waitForPicture("#stage", picture{name: finance.name, width: screenWidth, color: screenColor, isStill: true})
 	viewer.saveScreenshot("meeting-screen-share")
@@ -130,13 +130,13 @@ func TestWholeMeeting(t *testing.T) {
 
 	// The server that feeds the attendees dies, and the meeting and its recording go on.
 	meeting.cluster.Processes[meeting.uplinks.findBusiestServer(meeting.cluster)].Kill()
-	meeting.giveTurn(product)
+	meeting.selectTalker(product)
 
 	// A reload restarts the encoder. The viewer goes on, and the recording holds both parts.
 	chair.page.run(chromedp.Reload())
 	chair.page.countTone(chair.frequency)
 	chair.page.click("#join")
-	meeting.giveTurn(chair)
+	meeting.selectTalker(chair)
 	for _, speaker := range meeting.panelists {
 		speaker.page.click("#join")
 		speaker.page.waitForText("#phase", "Not joined")

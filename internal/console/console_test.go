@@ -68,11 +68,11 @@ func TestLiveStateSumsTheServersThatAnswer(t *testing.T) {
 	})
 }
 
-// dismissAudience returns the bytes that the current runs of nodes have delivered, once the report has them.
-func dismissAudience(t *testing.T, client console.Client, earlierBytes uint64, nodes ...*consoletest.Node) uint64 {
+// removeAttendees returns the bytes that the current runs of nodes have delivered, once the report has them.
+func removeAttendees(t *testing.T, client console.Client, earlierBytes uint64, nodes ...*consoletest.Node) uint64 {
 	t.Helper()
 	for _, node := range nodes {
-		earlierBytes += node.Server.DismissAudience()
+		earlierBytes += node.Server.RemoveAttendees()
 	}
 	testutil.WaitUntil(t, "the report has exactly the delivered bytes", func() bool { return fetchReport(t, client).Total.DeliveredBytes == earlierBytes })
 	return earlierBytes
@@ -83,13 +83,13 @@ func TestReportSurvivesRestartsAndALostDisk(t *testing.T) {
 	deployment := consoletest.Start(t, smallSpec)
 	client, nodes := deployment.GetClient(0, producer), deployment.Nodes
 	waitForAudience(t, client)
-	expectedBytes := dismissAudience(t, client, 0, nodes...)
+	expectedBytes := removeAttendees(t, client, 0, nodes...)
 	for _, node := range nodes {
 		node.Stop()
 		node.Start()
 	}
 	waitForAudience(t, client)
-	expectedBytes = dismissAudience(t, client, expectedBytes, nodes...)
+	expectedBytes = removeAttendees(t, client, expectedBytes, nodes...)
 	checkReport := func(situation string, expectedWarningCount int) {
 		t.Helper()
 		report := fetchReport(t, client)
@@ -115,7 +115,7 @@ func TestReportSurvivesRestartsAndALostDisk(t *testing.T) {
 
 	nodes[3].Directory = t.TempDir()
 	nodes[3].Start()
-	expectedBytes = dismissAudience(t, client, expectedBytes, nodes[3])
+	expectedBytes = removeAttendees(t, client, expectedBytes, nodes[3])
 	checkReport("after a restart with an empty disk", 0)
 
 	names, err := filepath.Glob(filepath.Join(nodes[0].Directory, "*.jsonl"))

@@ -75,7 +75,7 @@ type RehearsalResult struct {
 }
 
 var (
-	readinessProcedure = procedure[struct{}, string]{"rehearsal-obstacle", queryTimeout, func(console *Console, _ struct{}) (string, error) { return console.findObstacle(), nil }}
+	readinessProcedure = procedure[struct{}, string]{"rehearsal-obstacle", queryTimeout, func(console *Console, _ struct{}) (string, error) { return console.findRehearsalConflict(), nil }}
 	switchProcedure    = procedure[*Rehearsal, struct{}]{"rehearsal", queryTimeout, (*Console).switchRehearsal}
 )
 
@@ -84,8 +84,8 @@ func (console *Console) isOnAir(snapshot *control.Snapshot) bool {
 	return snapshot.Phase == control.Live && !console.StartLive
 }
 
-// findObstacle returns why a rehearsal on this server would disturb someone, or "".
-func (console *Console) findObstacle() string {
+// findRehearsalConflict returns why a rehearsal on this server would disturb someone, or "".
+func (console *Console) findRehearsalConflict() string {
 	snapshot := console.getMeetingControl()
 	_, attendees := console.Server.GetAudience()
 	speakers := console.Server.GetSpeakerClaims()
@@ -105,7 +105,7 @@ func (console *Console) findObstacle() string {
 // switchRehearsal starts rehearsal, or returns to the meeting if that is nil.
 func (console *Console) switchRehearsal(rehearsal *Rehearsal) (struct{}, error) {
 	if rehearsal != nil {
-		if obstacle := console.findObstacle(); obstacle != "" {
+		if obstacle := console.findRehearsalConflict(); obstacle != "" {
 			return struct{}{}, httpapi.NewProblem(http.StatusConflict, "%s", obstacle)
 		}
 	}

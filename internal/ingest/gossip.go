@@ -31,29 +31,29 @@ type peerGossip struct {
 	// hasMatched is true once the peer's control digest has been equal to this server's.
 	hasMatched, isReady bool
 	nextSyncTime        clock.Instant
-	seniority           int64
+	layoutStartMs       int64
 }
 
 type gossipState struct {
 	peers        map[*backbone.Peer]*peerGossip
 	nextSyncTime clock.Instant
-	// seniority is the calendar time in milliseconds from which the layout has run without interruption.
-	// joinTime is the same instant. The sibling with the lowest seniority leads the layout.
-	seniority int64
-	joinTime  clock.Instant
+	// layoutStartMs is the calendar time in milliseconds from which the layout has run without interruption.
+	// joinTime is the same instant. The sibling with the earliest layoutStartMs leads the layout.
+	layoutStartMs int64
+	joinTime      clock.Instant
 }
 
-func (machine *Machine) resetSeniority(now clock.Instant) {
-	machine.gossip.seniority, machine.gossip.joinTime = machine.env.GetWallTime().UnixMilli(), now
+func (machine *Machine) resetLayoutStart(now clock.Instant) {
+	machine.gossip.layoutStartMs, machine.gossip.joinTime = machine.env.GetWallTime().UnixMilli(), now
 }
 
 // findLayoutLeader returns the most senior reachable sibling, or nil if this server is more senior.
 func (machine *Machine) findLayoutLeader(now clock.Instant) (leader *backbone.Peer) {
-	bestSeniority, bestIndex := machine.gossip.seniority, machine.config.ID.Index
+	earliestStartMs, bestIndex := machine.gossip.layoutStartMs, machine.config.ID.Index
 	for _, sibling := range machine.links.GetSiblings() {
-		seniority := machine.gossip.peers[sibling].seniority
-		if sibling.IsReachable(now) && (seniority < bestSeniority || (seniority == bestSeniority && sibling.ID.Index < bestIndex)) {
-			leader, bestSeniority, bestIndex = sibling, seniority, sibling.ID.Index
+		layoutStartMs := machine.gossip.peers[sibling].layoutStartMs
+		if sibling.IsReachable(now) && (layoutStartMs < earliestStartMs || (layoutStartMs == earliestStartMs && sibling.ID.Index < bestIndex)) {
+			leader, earliestStartMs, bestIndex = sibling, layoutStartMs, sibling.ID.Index
 		}
 	}
 	return leader
@@ -63,7 +63,7 @@ func (machine *Machine) findLayoutLeader(now clock.Instant) (leader *backbone.Pe
 // has been running. It then has no attendees that a switch without a key frame would disturb.
 func (machine *Machine) isJoining(now clock.Instant, leader *backbone.Peer) bool {
 	gossip := &machine.gossip
-	return now.Sub(gossip.joinTime) < joinDuration && leader != nil && gossip.peers[leader].seniority < gossip.seniority-joinDuration.Milliseconds()
+	return now.Sub(gossip.joinTime) < joinDuration && leader != nil && gossip.peers[leader].layoutStartMs < gossip.layoutStartMs-joinDuration.Milliseconds()
 }
 
 // hasMergedControl reports whether the control log is as current as the reachable servers can make it.
@@ -87,7 +87,7 @@ func (machine *Machine) appendGossip(_ clock.Instant, peer *backbone.Peer, buffe
 	if !peer.IsSibling {
 		return buffer
 	}
-	buffer = binary.AppendVarint(regionclock.AppendAnnouncement(buffer, machine.keeper.GetAnnouncement()), machine.gossip.seniority)
+	buffer = binary.AppendVarint(regionclock.AppendAnnouncement(buffer, machine.keeper.GetAnnouncement()), machine.gossip.layoutStartMs)
 	return machine.relay.AppendBudgetReport(machine.layout.AppendState(buffer))
 }
 
@@ -107,14 +107,14 @@ func (machine *Machine) handleGossip(now clock.Instant, peer *backbone.Peer, pay
 	if !peer.IsSibling {
 		return nil
 	}
-	announcement, seniority, state := regionclock.ReadAnnouncement(&reader), reader.ReadVarint(), layout.ReadState(&reader)
+	announcement, layoutStartMs, state := regionclock.ReadAnnouncement(&reader), reader.ReadVarint(), layout.ReadState(&reader)
 	if err := machine.relay.ReadBudgetReport(now, peer, &reader); err != nil {
 		return fmt.Errorf("parse gossip: %w", err)
 	}
 	if offset, isKnown := peer.Clock.GetOffset(now); isKnown {
 		machine.keeper.HandleAnnouncement(now, regionclock.Sibling{Index: peer.ID.Index, Offset: offset, ErrorBound: peer.Clock.GetErrorBound(now)}, announcement)
 	}
-	if machine.gossip.peers[peer].seniority = seniority; machine.findLayoutLeader(now) == peer {
+	if machine.gossip.peers[peer].layoutStartMs = layoutStartMs; machine.findLayoutLeader(now) == peer {
 		machine.layout.AdoptState(now, state, machine.isJoining(now, peer))
 	}
 	return nil

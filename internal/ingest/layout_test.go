@@ -133,16 +133,16 @@ func TestTurnReturnsWhenTheInterrupterFallsSilent(t *testing.T) {
 
 func TestOldPictureRunsWhileKeyFrameRequestsAreIgnored(t *testing.T) {
 	cluster := newCluster(t, getDefaultConfig())
-	stubborn := cluster.speakers[2]
-	stubborn.ignoresKeyRequests, stubborn.profile.Main.KeyFrameInterval = true, time.Hour
+	unresponsive := cluster.speakers[2]
+	unresponsive.ignoresKeyRequests, unresponsive.profile.Main.KeyFrameInterval = true, time.Hour
 	cluster.startSpeakers()
-	requestCount, start := stubborn.keyRequestCounts[media.MainVideo], cluster.switchTurn(1, 2, 0)
+	requestCount, start := unresponsive.keyRequestCounts[media.MainVideo], cluster.switchTurn(1, 2, 0)
 	cluster.runFor(4 * time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start})
-	if count := stubborn.keyRequestCounts[media.MainVideo] - requestCount; count < 4 || count > 9 {
+	if count := unresponsive.keyRequestCounts[media.MainVideo] - requestCount; count < 4 || count > 9 {
 		t.Errorf("encoder got %d requests in 4s, expected 4 to 9", count)
 	}
-	stubborn.ignoresKeyRequests, start = false, cluster.now
+	unresponsive.ignoresKeyRequests, start = false, cluster.now
 	cluster.runFor(2 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 2, start+600*time.Millisecond)
 }

@@ -97,7 +97,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	for _, peer := range machine.links.GetPeers() {
 		machine.gossip.peers[peer] = &peerGossip{}
 	}
-	machine.resetSeniority(now)
+	machine.resetLayoutStart(now)
 	machine.applyControl(now)
 	return machine
 }
@@ -146,7 +146,7 @@ func (machine *Machine) detectPause(now clock.Instant) {
 	if pause := now.Sub(machine.eventTime); pause > pauseThreshold {
 		machine.env.Logger.Warn("server was paused", "duration", pause)
 		machine.relay.DiscardBacklog(now)
-		machine.resetSeniority(now)
+		machine.resetLayoutStart(now)
 	}
 	machine.eventTime = now
 }
@@ -157,7 +157,7 @@ func (machine *Machine) handleTick(now clock.Instant) {
 	machine.applyControl(now)
 	machine.applyRegionClock(now)
 	if machine.layout.HandleTick(now); machine.layout.GetActiveSpeaker() == 0 {
-		machine.resetSeniority(now)
+		machine.resetLayoutStart(now)
 	}
 	machine.links.HandleTick(now)
 	machine.relay.HandleTick(now)

@@ -18,12 +18,12 @@ var seedCount = flag.Uint64("recording.seeds", 12, "number of seeds of TestSaved
 var regressionSeeds = []uint64{370, 418, 1002, 1146, 1842, 1946}
 
 const (
-	// Faults other than disk losses overlap freely for faultPeriod. Then comes a calmPeriod without new
+	// Faults other than disk losses overlap freely for faultPeriod. Then comes a recoveryPeriod without new
 	// faults, which stands for the 60 s that the promise puts between two disk losses.
-	faultPeriod  = 12 * time.Second
-	calmPeriod   = 12 * time.Second
-	maxFaultTime = 4 * time.Second
-	roundCount   = 3
+	faultPeriod    = 12 * time.Second
+	recoveryPeriod = 12 * time.Second
+	maxFaultTime   = 4 * time.Second
+	roundCount     = 3
 )
 
 func TestSavedChunksSurviveRandomFaults(t *testing.T) {
@@ -39,7 +39,7 @@ func TestSavedChunksSurviveRandomFaults(t *testing.T) {
 			for range roundCount {
 				run.runFaultRound()
 			}
-			run.finishPublishing(calmPeriod)
+			run.finishPublishing(recoveryPeriod)
 			for index, directory := range run.GetDirectories() {
 				run.requireSubset(fmt.Sprintf("disk of server %d", index), run.Saved, run.readChunks(directory))
 			}
@@ -70,10 +70,10 @@ func (run *meeting) runFaultRound() {
 		}
 		run.checkDurability(step >= lossStep)
 	}
-	run.RunFor(calmPeriod)
+	run.RunFor(recoveryPeriod)
 	for index, server := range run.Servers {
 		if server.Store.GetStatus(run.Now).IsStale {
-			run.t.Fatalf("server %d is stale %v after the last fault, expected it to be reconciled", index, calmPeriod)
+			run.t.Fatalf("server %d is stale %v after the last fault, expected it to be reconciled", index, recoveryPeriod)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (run *meeting) injectFault() {
 	if run.Random.IntN(4) == 0 {
 		host, startProcess = &speaker.Host, speaker.StartProcess
 	}
-	setForAWhile := func(flag *bool) {
+	setTemporarily := func(flag *bool) {
 		*flag = true
 		run.ScheduleAfter(run.drawFaultTime(), func() { *flag = false })
 	}
@@ -106,11 +106,11 @@ func (run *meeting) injectFault() {
 	case 3:
 		host.PauseProcess(run.drawFaultTime())
 	case 4:
-		setForAWhile(&host.IsIsolated)
+		setTemporarily(&host.IsIsolated)
 	case 5:
-		setForAWhile(&host.Disk.IsFull)
+		setTemporarily(&host.Disk.IsFull)
 	case 6:
-		setForAWhile(&host.HasSyncErrors)
+		setTemporarily(&host.HasSyncErrors)
 	case 7:
 		host.Disk.ExtraLatency = 300 * time.Millisecond
 		run.ScheduleAfter(run.drawFaultTime(), func() { host.Disk.ExtraLatency = 0 })

@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// A server founds a timeline after foundingDelay, and foundingStagger later for each lower index,
+	// A server founds a timeline after creationDelay, and creationStagger later for each lower index,
 	// so that servers that start together found only one.
-	foundingDelay, foundingStagger = 300 * time.Millisecond, 60 * time.Millisecond
-	// maxAdoptionError is the largest error bound of an offset that is adopted before foundingDelay.
+	creationDelay, creationStagger = 300 * time.Millisecond, 60 * time.Millisecond
+	// maxAdoptionError is the largest error bound of an offset that is adopted before creationDelay.
 	maxAdoptionError = 2 * time.Millisecond
 	// slewStep per slewInterval corrects 5 ms per second, far above any drift.
 	slewStep, slewInterval = 250 * time.Microsecond, 50 * time.Millisecond
@@ -70,17 +70,17 @@ type Keeper struct {
 	index     uint8
 	current   Announcement
 	startTime clock.Instant
-	// foundingTime is when to found a timeline if none is adopted by then.
-	foundingTime                clock.Instant
+	// creationTime is when to found a timeline if none is adopted by then.
+	creationTime                clock.Instant
 	referenceIndex              uint8
 	referenceTime, nextSlewTime clock.Instant
 }
 
 // NewKeeper returns the keeper of the server at index among serverCount servers.
 func NewKeeper(now clock.Instant, env node.Environment, index uint8, serverCount int) *Keeper {
-	keeper := &Keeper{env: env, index: index, startTime: now, foundingTime: now}
+	keeper := &Keeper{env: env, index: index, startTime: now, creationTime: now}
 	if serverCount > 1 {
-		keeper.foundingTime = now.Add(foundingDelay + time.Duration(index)*foundingStagger)
+		keeper.creationTime = now.Add(creationDelay + time.Duration(index)*creationStagger)
 	}
 	return keeper
 }
@@ -93,7 +93,7 @@ func (keeper *Keeper) GetAnnouncement() Announcement { return keeper.current }
 
 // HandleTick founds a timeline when it is due.
 func (keeper *Keeper) HandleTick(now clock.Instant) {
-	if keeper.current.Region.ID == 0 && now >= keeper.foundingTime {
+	if keeper.current.Region.ID == 0 && now >= keeper.creationTime {
 		keeper.foundTimeline(0, keeper.env.GetWallTime().UnixMilli())
 	}
 }
@@ -111,7 +111,7 @@ func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, ann
 	announcement.Region.Offset += sibling.Offset
 	switch ownID := keeper.current.Region.ID; {
 	case announcement.Region.ID == 0:
-	case ownID == 0 && sibling.ErrorBound > maxAdoptionError && now.Sub(keeper.startTime) < foundingDelay/2:
+	case ownID == 0 && sibling.ErrorBound > maxAdoptionError && now.Sub(keeper.startTime) < creationDelay/2:
 	case ownID == announcement.Region.ID:
 		keeper.current.rank = min(keeper.current.rank, announcement.rank)
 		keeper.followSibling(now, sibling, announcement.Region.Offset)

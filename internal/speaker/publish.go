@@ -38,9 +38,9 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 	if err != nil {
 		return err
 	}
-	hasRoom := speaker.heldBytes < maxHeldBytes
-	switch isAdmitted := speaker.streams[frame.Kind].admitFrame(now, &frame, hasRoom); {
-	case !hasRoom:
+	hasCapacity := speaker.heldBytes < maxHeldBytes
+	switch isAdmitted := speaker.streams[frame.Kind].admitFrame(now, &frame, hasCapacity); {
+	case !hasCapacity:
 		return ErrNotConnected
 	case !isAdmitted:
 		speaker.limitTime = now

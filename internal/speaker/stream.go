@@ -39,13 +39,13 @@ type stream struct {
 }
 
 // admitFrame drops a frame without room or above the rate limit, and the frames that depend on it.
-func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame, hasRoom bool) bool {
+func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame, hasCapacity bool) bool {
 	isKey := frame.IsKey || frame.Kind == media.Audio
 	if stream.frameTime == 0 {
 		stream.needsKeyFrame = true
 	}
 	stream.frameTime = now
-	stream.isLimited = !hasRoom || (stream.isLimited && !isKey) || !stream.limit.ConsumeBytes(now, len(frame.Payload))
+	stream.isLimited = !hasCapacity || (stream.isLimited && !isKey) || !stream.limit.ConsumeBytes(now, len(frame.Payload))
 	if isKey && !stream.isLimited {
 		stream.keyFrameTime, stream.needsKeyFrame = now, false
 	}

@@ -57,8 +57,8 @@ func newServer(deployment *Deployment, spec audienceSpec) *Server {
 	return server
 }
 
-// DismissAudience makes every attendee leave, and returns the bytes delivered in this run.
-func (server *Server) DismissAudience() (deliveredBytes uint64) {
+// RemoveAttendees makes every attendee leave, and returns the bytes delivered in this run.
+func (server *Server) RemoveAttendees() (deliveredBytes uint64) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	server.attendees = nil

@@ -120,8 +120,8 @@ func TestProgrammeAndMP4PlayAndSeek(t *testing.T) {
 	}
 }
 
-// writeChorus records two voices at once, at 400 and 1,000 Hz, and one picture.
-func writeChorus(t *testing.T, startTimes ...time.Duration) *directoryWriter {
+// writeOverlappingVoices records two voices at once, at 400 and 1,000 Hz, and one picture.
+func writeOverlappingVoices(t *testing.T, startTimes ...time.Duration) *directoryWriter {
 	writer := newDirectoryWriter(t, observer{end: 100 * time.Hour})
 	pictures := encodeVideo(t, media.H264, "testsrc=size=320x240:rate=10", "-qp", "5")
 	voices := [][][]byte{
@@ -146,7 +146,7 @@ func writeChorus(t *testing.T, startTimes ...time.Duration) *directoryWriter {
 
 func TestMP4MixesOverlappingVoices(t *testing.T) {
 	t.Parallel()
-	directory, _ := writeChorus(t, 0).exportFiles(export.Options{FFmpegPath: findFFmpeg(t)})
+	directory, _ := writeOverlappingVoices(t, 0).exportFiles(export.Options{FFmpegPath: findFFmpeg(t)})
 	for frequency, isExpected := range map[int]bool{400: true, 1000: true, 3000: false} {
 		filter := fmt.Sprintf("bandpass=f=%d:width_type=h:w=20", frequency)
 		samples := runProgram(t, directory, "ffmpeg", "-i", export.MixedFileName, "-af", filter, "-ac", "1", "-f", "s8", "-")
@@ -162,7 +162,7 @@ func TestLongPauseIsShortenedAndRawChunksAreSorted(t *testing.T) {
 	for index := range 10 {
 		startTimes = append(startTimes, time.Duration(index/5)*24*time.Hour+time.Duration(index%5)*time.Second)
 	}
-	writer := writeChorus(t, startTimes...)
+	writer := writeOverlappingVoices(t, startTimes...)
 	directory, summary := writer.exportFiles(export.Options{})
 	if summary.DurationSeconds < 11.5 || summary.DurationSeconds > 12.5 || summary.Files[0].VideoFrameCount != 100 {
 		t.Errorf("summary is %+v, expected 100 frames in two parts of 5 s with a pause of 2 s", summary)
@@ -186,7 +186,7 @@ func TestLongPauseIsShortenedAndRawChunksAreSorted(t *testing.T) {
 
 func TestExportRefusesToOverwrite(t *testing.T) {
 	t.Parallel()
-	writer := writeChorus(t, 0)
+	writer := writeOverlappingVoices(t, 0)
 	directory, _ := writer.exportFiles(export.Options{})
 	recording, err := archive.Open(t.Context(), meetingName, []archive.Source{archive.DirectorySource{Files: os.DirFS(writer.directory)}})
 	testutil.CheckNoError(t, err)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/link"
-	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -38,12 +37,11 @@ var roleKinds = map[link.Role][]Kind{
 // faultDrawer draws the faults of one trial.
 type faultDrawer struct {
 	random *rand.Rand
-	run    *plan.Plan
 	hosts  []link.HostConfig
 	faults []Fault
-	// diskLosers holds the one server of each region that may lose its disk. Losing two is outside the
+	// diskLossServers holds the one server of each region that may lose its disk. Losing two is outside the
 	// promise, so only one trial in ten does, in which the map is nil.
-	diskLosers map[int]int
+	diskLossServers map[int]int
 }
 
 // DrawTrial returns the trial of seed.
@@ -56,7 +54,7 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	if err != nil {
 		return nil, err
 	}
-	drawer := &faultDrawer{random: random, run: run, hosts: run.GetLinkConfig().Hosts, diskLosers: selectIf(random.IntN(10) > 0, map[int]int{})}
+	drawer := &faultDrawer{random: random, hosts: run.GetLinkConfig().Hosts, diskLossServers: selectIf(random.IntN(10) > 0, map[int]int{})}
 	for range minFaultCount + random.IntN(maxFaultCount-minFaultCount+1) {
 		drawer.addFault()
 	}
@@ -99,22 +97,22 @@ func (drawer *faultDrawer) addFault() {
 		}
 		return host != fault.Host && (config.Role == link.Server && (config.Region == region || role == link.Server) || config.Role == link.Speaker && role == link.Server && config.Region == region)
 	})
-	if role == link.Server && (fault.Kind == OldDisk || fault.Kind == EmptyDisk) && drawer.diskLosers != nil {
-		if loser, isChosen := drawer.diskLosers[region]; isChosen {
-			fault.Host = loser
+	if role == link.Server && (fault.Kind == OldDisk || fault.Kind == EmptyDisk) && drawer.diskLossServers != nil {
+		if server, isChosen := drawer.diskLossServers[region]; isChosen {
+			fault.Host = server
 		}
-		drawer.diskLosers[region] = fault.Host
+		drawer.diskLossServers[region] = fault.Host
 	}
 	duration := float64(minFaultDuration) * math.Pow(float64(maxFaultDuration/minFaultDuration), math.Sqrt(random.Float64()))
 	fault.Start = min(fault.Start, faultTime-minFaultDuration).Truncate(time.Millisecond) + time.Millisecond
 	fault.End = min(fault.Start+time.Duration(duration), faultTime).Truncate(time.Millisecond)
 	drawer.faults = append(drawer.faults, fault)
-	drawer.addCompanions(fault)
+	drawer.addConcurrentFaults(fault)
 }
 
-// addCompanions repeats a fault on other hosts of the role and region: on a third of the attendees, since
+// addConcurrentFaults repeats a fault on other hosts of the role and region: on a third of the attendees, since
 // one alone rarely supplies others, and now and then on all servers, as when a rack loses power.
-func (drawer *faultDrawer) addCompanions(fault Fault) {
+func (drawer *faultDrawer) addConcurrentFaults(fault Fault) {
 	original := drawer.hosts[fault.Host]
 	isRackFault := original.Role == link.Server && (fault.Kind == PowerLoss || fault.Kind == Pause || fault.Kind == FullDisk) && drawer.random.IntN(6) == 0
 	for host, config := range drawer.hosts {

@@ -171,7 +171,7 @@ func (decoder *packetDecoder) decodeUndeliverablePacket(from, to Host, packet []
 
 func (decoder *packetDecoder) finishDecoding() {
 	for _, server := range decoder.servers {
-		server.judgeRequests(decoder.shard.meeting.GetEndTime())
+		server.evaluateRequests(decoder.shard.meeting.GetEndTime())
 	}
 	for _, lease := range decoder.leases {
 		lease.closeAllStripes()

@@ -75,7 +75,7 @@ func (shard *Shard) NoteMessageWritten(server, attendee Host, packet []byte) {
 		return
 	}
 	now, state, reader := shard.getTime(), shard.decoder.getServer(server), readPacket(packet)
-	state.judgeRequests(now)
+	state.evaluateRequests(now)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		state.lastSendTimes[attendee.Index] = now
 		if cause, isMedia := getCause(messageType, body); isMedia {
@@ -210,8 +210,8 @@ func (shard *Shard) NoteStreamBlocked(server, attendee Host) {
 	}
 }
 
-// judgeRequests removes the requests whose priorityInterval has passed.
-func (server *serverState) judgeRequests(now time.Duration) {
+// evaluateRequests removes the requests whose priorityInterval has passed.
+func (server *serverState) evaluateRequests(now time.Duration) {
 	for ; len(server.pending) > 0 && now-server.pending[0].Time > priorityInterval; server.pending = server.pending[1:] {
 		if request := server.pending[0]; request.hasVideoRescue {
 			server.shard.summary.UnservedAudio = append(server.shard.summary.UnservedAudio, request)

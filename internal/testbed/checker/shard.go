@@ -123,7 +123,7 @@ func (shard *Shard) NoteSiteIngress(site, wireBytes int) {
 func (shard *Shard) NoteServerOutage(outage ServerOutage) {
 	if shard.decoder != nil {
 		state := shard.decoder.getServer(Host{Role: RoleServer, Region: outage.Server.Region, Index: int32(outage.Server.Index)})
-		state.judgeRequests(outage.Start)
+		state.evaluateRequests(outage.Start)
 		state.held, state.pending = nil, nil
 		clear(state.lastSendTimes)
 	}

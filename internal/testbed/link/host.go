@@ -67,9 +67,6 @@ func (host *Host) GetPublicAddress() netip.Addr { return toAddr(host.publicIP) }
 // GetUploadedBytes returns the wire bytes that the host has offered to its uplink.
 func (host *Host) GetUploadedBytes() int64 { return host.uploadedBytes }
 
-// GetAccess returns the host's current link.
-func (host *Host) GetAccess() Access { return host.access }
-
 // SetAccess replaces the host's link.
 func (host *Host) SetAccess(now time.Duration, access Access) {
 	previous := host.access

@@ -145,11 +145,6 @@ func (network *Network) SetPartitioned(from, to int, isPartitioned bool) {
 	network.backbone[from][to].isPartitioned = isPartitioned
 }
 
-// GetBackboneDelay returns the constant delay from one region to another.
-func (network *Network) GetBackboneDelay(from, to int) time.Duration {
-	return network.backbone[from][to].delay
-}
-
 // getCoreDelay returns the constant delay between the access links of two hosts. The backbone's delay
 // is from server to server, so it includes the servers' own links.
 func (network *Network) getCoreDelay(from, to *route) time.Duration {

@@ -48,14 +48,14 @@ type serverProcess struct {
 	finished  chan struct{}
 
 	// running is nil while the server is down. isKilled is true if an action is the reason.
-	running          *processLife
+	running          *processInstance
 	isKilled         bool
 	cpuTime          time.Duration
 	maxResidentBytes int64
 }
 
-// processLife is one start of the program.
-type processLife struct {
+// processInstance is one start of the program.
+type processInstance struct {
 	command        *exec.Cmd
 	isExitExpected atomic.Bool
 	exited         chan struct{}
@@ -198,11 +198,11 @@ func (process *serverProcess) startProgram() error {
 	if err := command.Start(); err != nil {
 		return err
 	}
-	life := &processLife{command: command, exited: make(chan struct{})}
-	process.running = life
+	instance := &processInstance{command: command, exited: make(chan struct{})}
+	process.running = instance
 	go func() {
-		defer close(life.exited)
-		if _ = command.Wait(); !life.isExitExpected.Load() {
+		defer close(instance.exited)
+		if _ = command.Wait(); !instance.isExitExpected.Load() {
 			worker.noteProblem(fmt.Errorf("%s ended by itself (%v); see %s", process.name, command.ProcessState, logPath))
 		}
 	}()
@@ -211,16 +211,16 @@ func (process *serverProcess) startProgram() error {
 
 // killProgram sends SIGKILL. The kernel still writes what the program has written and not synced.
 func (process *serverProcess) killProgram() {
-	life := process.running
-	if life == nil {
+	instance := process.running
+	if instance == nil {
 		return
 	}
 	process.running = nil
-	life.isExitExpected.Store(true)
-	process.maxResidentBytes = max(process.maxResidentBytes, readPeakResidentBytes(life.command.Process.Pid))
-	_ = life.command.Process.Kill() // It fails only if the program has ended, which is noted already.
-	<-life.exited
-	process.cpuTime += life.command.ProcessState.UserTime() + life.command.ProcessState.SystemTime()
+	instance.isExitExpected.Store(true)
+	process.maxResidentBytes = max(process.maxResidentBytes, readPeakResidentBytes(instance.command.Process.Pid))
+	_ = instance.command.Process.Kill() // It fails only if the program has ended, which is noted already.
+	<-instance.exited
+	process.cpuTime += instance.command.ProcessState.UserTime() + instance.command.ProcessState.SystemTime()
 }
 
 // readPeakResidentBytes returns 0 if the process has ended. The peak of getrusage would include the

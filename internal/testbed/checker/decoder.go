@@ -53,13 +53,15 @@ func getCause(messageType wire.Type, body []byte) (cause wire.Cause, isMedia boo
 	case wire.ManifestType:
 		message, err := wire.ParseManifest(body)
 		return message.Cause, err == nil && message.Cause < wire.CauseCount
+	case wire.ParityType:
+		return wire.RequestCause, true
 	default:
 		return 0, false
 	}
 }
 
 func isRequest(messageType wire.Type) bool {
-	return messageType == wire.ChunkRequestType || messageType == wire.ManifestRequestType
+	return messageType == wire.ChunkRequestType || messageType == wire.ParityRequestType || messageType == wire.ManifestRequestType
 }
 
 func countRequests(packet []byte) (requestCount int64) {

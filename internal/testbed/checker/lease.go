@@ -59,7 +59,7 @@ func (attendee *Attendee) findStripes(messageType wire.Type, body []byte) stripe
 	}
 	message, _ := wire.ParseChunk(body)
 	kind := message.Key.GetKind()
-	if kind >= media.KindCount || !attendee.layout.IsValid() {
+	if messageType != wire.ChunkType || kind >= media.KindCount || !attendee.layout.IsValid() {
 		return 0
 	}
 	for speaker := range attendee.positions {

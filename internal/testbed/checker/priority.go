@@ -90,7 +90,7 @@ func (shard *Shard) NoteMessageWritten(server, attendee Host, packet []byte) {
 }
 
 func (server *serverState) noteMediaSent(now time.Duration, to Host, messageType wire.Type, cause wire.Cause, body []byte) {
-	if messageType == wire.ChunkType {
+	if messageType != wire.ManifestType {
 		if cause == wire.RequestCause || cause == wire.LeaseCause {
 			for index := range server.pending {
 				server.pending[index].hasVideoRescue = true

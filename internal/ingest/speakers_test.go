@@ -193,7 +193,7 @@ func TestImpairedUplink(t *testing.T) {
 		},
 		"no room for main video": {
 			change:     func(access *link.Access) { access.Uplink, access.Queue = 1e6, 800*time.Millisecond },
-			audioDelay: 180 * time.Millisecond, videoDelay: 300 * time.Millisecond, video: media.FallbackChannel, expectedCongested: true,
+			audioDelay: 150 * time.Millisecond, videoDelay: 300 * time.Millisecond, video: media.FallbackChannel, expectedCongested: true,
 		},
 		"no room and a short queue": {
 			change:     func(access *link.Access) { access.Uplink, access.Queue = 1e6, 30*time.Millisecond },

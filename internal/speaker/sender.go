@@ -14,6 +14,9 @@ import (
 const (
 	// maxQueueAge is the age at which a queued video chunk shows that the uplink is too slow.
 	maxQueueAge = 600 * time.Millisecond
+	// maxCongestedBacklog bounds how far main video that has just failed to fit may raise the window's target
+	// delay. It will probably be dropped again, and audio waits behind it.
+	maxCongestedBacklog = 45 * time.Millisecond
 	// maxCopyAge is the age after which a retransmission serves better than a second copy.
 	maxCopyAge = 150 * time.Millisecond
 	// Second copies of video are paced, so that those of a key frame do not delay audio.
@@ -87,7 +90,11 @@ func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
 			*queue = (*queue)[1:]
 		}
 		if len(*queue) > 0 {
-			sender.window.backlog = max(sender.window.backlog, now.Sub((*queue)[0].CaptureTime), time.Nanosecond)
+			backlog := now.Sub((*queue)[0].CaptureTime)
+			if kind == media.MainVideo && speaker.isCongested(now, kind) {
+				backlog = min(backlog, maxCongestedBacklog)
+			}
+			sender.window.backlog = max(sender.window.backlog, backlog, time.Nanosecond)
 		}
 	}
 	sender.copies = slices.DeleteFunc(sender.copies, func(chunk *outgoingChunk) bool {

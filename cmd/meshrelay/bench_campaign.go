@@ -48,6 +48,7 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 		ReportTrial: func(verdict *campaign.Verdict, failure *campaign.Failure) {
 			if verdict.WasExtended {
 				extendedCount++
+				fmt.Printf("seed %d needed more than 10 s to return to full quality\n", verdict.Seed)
 			}
 			if trialCount++; failure != nil {
 				failureCount++

@@ -57,6 +57,7 @@ func listProblemKinds() []string {
 
 // Verdict is the outcome of a trial. It passed if Problems is empty.
 type Verdict struct {
+	Seed uint64
 	// Result is nil if the simulation did not finish.
 	Result   *checker.Result
 	Problems []Problem
@@ -142,7 +143,7 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 		fault.addToOptions(&options, index)
 	}
 	options.Faults = append(options.Faults, simulator.Fault{At: trial.Plan.End + checker.DrainTime - time.Microsecond, Apply: trial.cutAllPower})
-	verdict := &Verdict{}
+	verdict := &Verdict{Seed: trial.Meeting.Seed}
 	outcome, err := simulator.Run(ctx, options)
 	if err != nil {
 		verdict.addProblem("error", "%v", err)

@@ -1,6 +1,7 @@
 package checker_test
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
@@ -72,6 +73,10 @@ type priorityCase struct {
 	answer                  wire.Message
 	isServed, isMisbehaving bool
 	isRepeated, isBlocked   bool
+	// video replaces a requested chunk.
+	video wire.Message
+	// hasNoEvidence leaves out the server's packet to the requester before the request.
+	hasNoEvidence bool
 	// isBlockedLater blocks the requester's connection after the request.
 	isBlockedLater bool
 	// isVideoQueued keeps the video in the TCP queue, and wasVideoQueued releases earlier video from it.
@@ -83,7 +88,7 @@ func (testCase *priorityCase) rescueVideo(h *history, seed, requester checker.Ho
 	if testCase.isBlockedLater {
 		h.shard.NoteStreamBlocked(eastServer, requester)
 	}
-	video := sealPlaintext(encodeMessages(wire.Chunk{Cause: wire.RequestCause}))
+	video := sealPlaintext(encodeMessages(cmp.Or[wire.Message](testCase.video, wire.Chunk{Cause: wire.RequestCause})))
 	if !testCase.wasVideoQueued {
 		h.shard.NoteMessageWritten(eastServer, seed, video)
 	}
@@ -109,6 +114,9 @@ func TestRescuePriority(t *testing.T) {
 		{name: "TCP window full after the request", requestAge: requestAge, rescueDelay: rescueDelay, isBlockedLater: true, isViolation: true},
 		{name: "granted video waits for a TCP window", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, isVideoQueued: true, isViolation: true},
 		{name: "video granted earlier leaves a TCP queue", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, wasVideoQueued: true},
+		{name: "refused before a resend", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, video: wire.Chunk{Cause: wire.ResendCause}, isViolation: true},
+		{name: "ignored without a known session", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true},
+		{name: "refused without a known session", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true, answer: refusal, isViolation: true},
 		{name: "second request ignored", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, isRepeated: true},
 		{name: "hint of 19 ms", requestAge: requestAge, rescueDelay: time.Second, answer: wire.Refusal{RetryAfter: 19 * time.Millisecond}, isViolation: true},
 	}
@@ -124,7 +132,9 @@ func TestRescuePriority(t *testing.T) {
 				batch := buildManifest(frame)
 				request := wire.ManifestRequest{Start: batch.Manifest.Start, End: batch.Manifest.End}
 				h.sendMessages(eastServer, seed.host, wire.Manifest{Cause: wire.SeedCause, Encoded: batch.Encoded})
-				h.sendMessages(eastServer, requester.host, wire.Status{ClockID: 1, Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
+				if !testCase.hasNoEvidence {
+					h.sendMessages(eastServer, requester.host, wire.Status{ClockID: 1, Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
+				}
 				h.scheduleTask(h.now+testCase.requestAge, func() {
 					if h.sendMessages(requester.host, eastServer, request); testCase.answer != nil {
 						h.sendMessages(eastServer, requester.host, testCase.answer)

@@ -18,9 +18,9 @@ import (
 const (
 	// priorityInterval follows an audio request that is not served; no video may be rescued in it.
 	priorityInterval = 100 * time.Millisecond
-	// sessionEvidenceAge is how long after its last message to an attendee a server is known to have a
-	// session with it. Without a session it cannot read a request.
-	sessionEvidenceAge = 3 * time.Second
+	// sessionEvidenceAge is how long after its last packet to an attendee a server is known to have a session
+	// with it: the lifetime of a handshake. Without a session it cannot read a request.
+	sessionEvidenceAge = 5 * time.Second
 	// recentPacketCount covers the requests between a packet and its duplicate.
 	recentPacketCount = 64
 )
@@ -40,6 +40,8 @@ type audioRequest struct {
 	end              clock.Instant
 	isRefused        bool
 	hasVideoRescue   bool
+	// hasSession tells that the server is known to have been able to read the request.
+	hasSession bool
 }
 
 // serverState follows what one server does with requests for audio.
@@ -76,8 +78,8 @@ func (shard *Shard) NoteMessageWritten(server, attendee Host, packet []byte) {
 	}
 	now, state, reader := shard.getTime(), shard.decoder.getServer(server), readPacket(packet)
 	state.evaluateRequests(now)
+	state.lastSendTimes[attendee.Index] = now
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
-		state.lastSendTimes[attendee.Index] = now
 		if cause, isMedia := getCause(messageType, body); isMedia {
 			state.noteMediaSent(now, attendee, messageType, cause, body)
 		} else if messageType == wire.RefusalType {
@@ -91,7 +93,7 @@ func (shard *Shard) NoteMessageWritten(server, attendee Host, packet []byte) {
 
 func (server *serverState) noteMediaSent(now time.Duration, to Host, messageType wire.Type, cause wire.Cause, body []byte) {
 	if messageType != wire.ManifestType {
-		if cause == wire.RequestCause || cause == wire.LeaseCause {
+		if cause == wire.RequestCause || cause == wire.ResendCause || cause == wire.LeaseCause {
 			for index := range server.pending {
 				server.pending[index].hasVideoRescue = true
 			}
@@ -159,7 +161,7 @@ func (server *serverState) noteRefusalSent(to Host, refusal wire.Refusal) {
 	}
 	for index := range server.pending {
 		if request := &server.pending[index]; request.Attendee == to {
-			request.isRefused = true
+			request.isRefused, request.hasSession = true, true
 		}
 	}
 }
@@ -179,8 +181,7 @@ func (server *serverState) noteArrivedPacket(now time.Duration, from Host, packe
 		if messageType != wire.ManifestRequestType {
 			continue
 		}
-		request, err := wire.ParseManifestRequest(body)
-		if lastSendTime, isKnown := server.lastSendTimes[from.Index]; err == nil && isKnown && now-lastSendTime < sessionEvidenceAge {
+		if request, err := wire.ParseManifestRequest(body); err == nil {
 			server.addRequest(now, from, request)
 		}
 	}
@@ -189,17 +190,19 @@ func (server *serverState) noteArrivedPacket(now time.Duration, from Host, packe
 func (server *serverState) addRequest(now time.Duration, from Host, request wire.ManifestRequest) {
 	meeting := server.shard.meeting
 	arrival := now + meeting.scenario.AccessClasses[from.Class].Delay + meeting.config.Plan.Attendees[from.Index].Position.GetDelay(plan.Position{})
+	lastSendTime, hasSession := server.lastSendTimes[from.Index]
+	hasSession = hasSession && now-lastSendTime < sessionEvidenceAge
 	for index := range server.held {
 		audio := &server.held[index]
 		if audio.end <= request.Start || audio.start >= request.End || audio.deadline < arrival || audio.requesters[from.Index] {
 			continue
 		}
 		audio.addRequester(from)
-		server.pending = append(server.pending, audioRequest{Server: server.host, Attendee: from, Time: now, end: audio.end})
+		server.pending = append(server.pending, audioRequest{Server: server.host, Attendee: from, Time: now, end: audio.end, hasSession: hasSession})
 	}
 }
 
-// NoteStreamBlocked reports that the packet which has just arrived from attendee found server's earlier
+// NoteStreamBlocked reports that the packet which has just arrived from attendee found many of server's
 // messages waiting for the TCP window. The server cannot be shown to deliver that packet's audio in time.
 func (shard *Shard) NoteStreamBlocked(server, attendee Host) {
 	if shard.decoder != nil {
@@ -213,7 +216,7 @@ func (shard *Shard) NoteStreamBlocked(server, attendee Host) {
 // evaluateRequests removes the requests whose priorityInterval has passed.
 func (server *serverState) evaluateRequests(now time.Duration) {
 	for ; len(server.pending) > 0 && now-server.pending[0].Time > priorityInterval; server.pending = server.pending[1:] {
-		if request := server.pending[0]; request.hasVideoRescue {
+		if request := server.pending[0]; request.hasVideoRescue && request.hasSession {
 			server.shard.summary.UnservedAudio = append(server.shard.summary.UnservedAudio, request)
 		}
 	}

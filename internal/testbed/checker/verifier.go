@@ -99,6 +99,7 @@ func (shard *Shard) verifyFrame(frame *media.PlayedFrame) *verifiedFrame {
 		}
 	}
 	entry.flushFrame(shard.summary)
+	clear(entry.payloads) // Elements past the new length would keep an old key frame alive.
 	*entry = verifiedFrame{
 		playedFrame: playedFrame{numberedFrame{descriptor.Index, frame.FirstCounter, uint16(chunkCount), descriptor.IsKey}, 1},
 		stream:      frame.Stream, captureTime: shard.meeting.getCaptureTime(descriptor.Speaker, descriptor.Kind, descriptor.Index),

@@ -25,8 +25,8 @@ type Transfer struct {
 	WireBytes int
 	// QueueDelay is the time that the packet waits in the sender's uplink. It is set when sending.
 	QueueDelay time.Duration
-	// IsStreamBlocked is true if a server receives the packet on a TCP connection whose earlier
-	// answers still wait for the window.
+	// IsStreamBlocked is true if a server receives the packet on a TCP connection on which over
+	// blockedBytes wait for the window.
 	IsStreamBlocked bool
 	// Data is the program's message. It is nil for TCP's handshake, acknowledgments and retransmissions.
 	Data []byte

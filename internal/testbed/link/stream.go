@@ -19,6 +19,8 @@ const (
 	minWindow, maxWindow = 4, 256
 	// maxUnsentBytes bounds the queue of a connection; further messages are dropped.
 	maxUnsentBytes = 1 << 20
+	// blockedBytes is a queue of about 500 ms of a full stream.
+	blockedBytes = 128_000
 
 	// A segment that is dropped maxFastRetransmissions times, or cannot reach the peer, stops the
 	// connection. One probe then repeats with exponential backoff until it passes or the connection ends.
@@ -101,10 +103,10 @@ func (host *Host) findStream(local, remote address) *stream {
 	return nil
 }
 
-// isStreamBlocked reports whether messages wait for the window of the connection on which the host receives packet.
+// isStreamBlocked reports whether over blockedBytes wait for the window of the connection on which the host receives packet.
 func (host *Host) isStreamBlocked(packet *Packet) bool {
 	stream := host.findStream(packet.destination, packet.source)
-	return stream != nil && stream.unsentBytes > 0
+	return stream != nil && stream.unsentBytes > blockedBytes
 }
 
 func (stream *stream) hasWindow() bool {

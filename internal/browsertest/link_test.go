@@ -2,14 +2,9 @@ package browsertest
 
 import (
 	"crypto/sha256"
-	"crypto/x509"
 	"encoding/base64"
-	"encoding/pem"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -29,13 +24,8 @@ const noAgentParameter = "&agent=9"
 // startPublicCluster starts HTTPS servers, and a browser that trusts them and treats them as public.
 func startPublicCluster(t *testing.T, regionNames ...string) (*localcluster.Cluster, *browser) {
 	t.Helper()
-	source := httptest.NewTLSServer(nil)
-	source.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(source.TLS.Certificates[0].PrivateKey)
-	testutil.CheckNoError(t, err)
-	files := config.TLS{CertificateFile: filepath.Join(t.TempDir(), "tls.crt"), KeyFile: filepath.Join(t.TempDir(), "tls.key")}
-	testutil.CheckNoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: source.Certificate().Raw}), 0o600))
-	testutil.CheckNoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
+	certificateFile, keyFile, certificate := testutil.WriteCertificate(t)
+	files := config.TLS{CertificateFile: certificateFile, KeyFile: keyFile}
 	var overrides []string
 	cluster := startCluster(t, localcluster.Config{RegionNames: regionNames, ServersPerRegion: 2, EditCluster: func(cluster *config.Cluster) {
 		cluster.Agent.CAFile = files.CertificateFile
@@ -46,7 +36,7 @@ func startPublicCluster(t *testing.T, regionNames ...string) (*localcluster.Clus
 			overrides = append(overrides, server.IngestAddress.String()+"=public")
 		}
 	}})
-	keyHash := sha256.Sum256(source.Certificate().RawSubjectPublicKeyInfo)
+	keyHash := sha256.Sum256(certificate.RawSubjectPublicKeyInfo)
 	return cluster, startBrowser(t,
 		chromedp.Flag("ip-address-space-overrides", strings.Join(overrides, ",")),
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))

@@ -3,15 +3,10 @@ package daemon_test
 import (
 	"cmp"
 	"context"
-	"crypto/x509"
-	"encoding/pem"
 	"io"
 	"log/slog"
 	"net/http"
-	"net/http/httptest"
 	"net/netip"
-	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -41,7 +36,8 @@ func writeCluster(t *testing.T, editCluster func(*testCluster), regionNames ...s
 	files, err := config.NewCluster(spec)
 	testutil.CheckNoError(t, err)
 	cluster := &testCluster{Cluster: &localcluster.Cluster{Cluster: files}, directory: t.TempDir()}
-	certificate := writeCertificate(t, cluster.directory)
+	var certificate config.TLS
+	certificate.CertificateFile, certificate.KeyFile, _ = testutil.WriteCertificate(t)
 	cluster.Agent.CAFile, cluster.Agent.Servers = certificate.CertificateFile, nil
 	for index := range cluster.Servers {
 		server := &cluster.Servers[index]
@@ -57,19 +53,6 @@ func writeCluster(t *testing.T, editCluster func(*testCluster), regionNames ...s
 	cluster.client, err = daemon.NewHTTPClient(certificate.CertificateFile)
 	testutil.CheckNoError(t, err)
 	return cluster
-}
-
-// writeCertificate stores the certificate of package httptest, which is valid for 127.0.0.1.
-func writeCertificate(t *testing.T, directory string) config.TLS {
-	t.Helper()
-	server := httptest.NewTLSServer(nil)
-	defer server.Close()
-	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
-	testutil.CheckNoError(t, err)
-	files := config.TLS{CertificateFile: filepath.Join(directory, "tls.crt"), KeyFile: filepath.Join(directory, "tls.key")}
-	testutil.CheckNoError(t, os.WriteFile(files.CertificateFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600))
-	testutil.CheckNoError(t, os.WriteFile(files.KeyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}), 0o600))
-	return files
 }
 
 func (cluster *testCluster) openServer(t *testing.T, index int) (*daemon.Server, error) {

@@ -25,6 +25,7 @@ import (
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
 	"example.com/meshrelay/internal/transport"
 )
 
@@ -60,13 +61,6 @@ func (responder *probeResponder) SendPacket(_ node.Endpoint, packet []byte) {
 	responder.Network.SendPacket(responder.source, packet)
 }
 
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 // startServer returns a one-server cluster on loopback, and a configuration that checks it.
 func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 	t.Helper()
@@ -74,7 +68,7 @@ func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 	var addresses []netip.AddrPort
 	for index, streamPath := range []string{transport.IngestStreamPath, transport.GetCellStreamPath(0)} {
 		host, err := transport.OpenHost(transport.HostConfig{ListenAddress: netip.MustParseAddrPort("127.0.0.1:0")})
-		requireNoError(t, err)
+		testutil.CheckNoError(t, err)
 		t.Cleanup(host.Close)
 		env, responder := host.GetEnvironment(), &probeResponder{Network: host, maxUDPBytes: path.maxUDPBytes, mappedPort: path.mappedPorts[index]}
 		env.Network = responder
@@ -88,9 +82,9 @@ func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 	cluster, err := config.NewCluster(config.ClusterSpec{Meeting: "all-hands", Regions: []config.RegionSpec{{Name: "europe", Servers: []config.ServerSpec{{
 		URL: "https://" + server.Listener.Addr().String(), IngestAddress: addresses[0], CellAddresses: addresses[1:],
 	}}}}})
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	published, err := cluster.Deployment.Encode()
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	mux.HandleFunc(config.DeploymentPath, func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(published) })
 	mux.HandleFunc(daemon.ReadinessPath, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Date", time.Now().Add(path.clockOffset).UTC().Format(http.TimeFormat))
@@ -104,7 +98,7 @@ func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 func assertReport(t *testing.T, checkConfig doctor.Config, patterns ...string) {
 	t.Helper()
 	findings, err := doctor.RunChecks(t.Context(), checkConfig)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	var report strings.Builder
 	if err := doctor.WriteReport(&report, findings); (err != nil) != strings.Contains(report.String(), "FAIL") {
 		t.Errorf("error is %v, expected one exactly if a check failed:\n%s", err, &report)
@@ -142,7 +136,7 @@ func TestRunChecksNamesConfigurationFault(t *testing.T) {
 	cluster, checkConfig := startServer(t, faults{})
 	var err error
 	checkConfig.Token, err = auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, auth.Claims{Meeting: "all-hands", Role: auth.Attendee, Expiry: time.Now().Add(-time.Hour)})
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	cluster.Deployment.Meeting = "next"
 	assertReport(t, checkConfig, `FAIL +deployment .*"all-hands"`, `FAIL +token +token has expired`)
 
@@ -158,16 +152,16 @@ func TestRunChecksExaminesServerHost(t *testing.T) {
 	cluster, checkConfig := startServer(t, faults{})
 	directory := t.TempDir()
 	cluster.Servers[0].TLS = config.TLS{CertificateFile: "tls.pem", KeyFile: "tls.pem"}
-	requireNoError(t, cluster.Write(directory))
+	testutil.CheckNoError(t, cluster.Write(directory))
 	loaded, err := config.LoadServer(config.GetServerConfigPath(directory, "europe-1"))
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	checkConfig.Server = loaded
 	assertReport(t, checkConfig, `disk .*GiB free`, `disk .*synchronized writes`, `FAIL +certificate .*tls.pem`, `WARN +deployment +region europe has 1 server`)
 
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	encodedKey, err := x509.MarshalECPrivateKey(key)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	loopback := []net.IP{net.IPv4(127, 0, 0, 1)}
 	clientTransport, _ := checkConfig.HTTPClient.Transport.(*http.Transport)
 	for expected, template := range map[string]*x509.Certificate{
@@ -176,9 +170,9 @@ func TestRunChecksExaminesServerHost(t *testing.T) {
 		`certificate for the host`:     {DNSNames: []string{"other.example"}, NotAfter: time.Now().AddDate(1, 0, 0)},
 	} {
 		encoded, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-		requireNoError(t, err)
+		testutil.CheckNoError(t, err)
 		text := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: encoded}), pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: encodedKey})...)
-		requireNoError(t, os.WriteFile(loaded.TLS.CertificateFile, text, 0o600))
+		testutil.CheckNoError(t, os.WriteFile(loaded.TLS.CertificateFile, text, 0o600))
 		clientTransport.TLSClientConfig.RootCAs.AppendCertsFromPEM(text)
 		assertReport(t, checkConfig, expected)
 	}

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"net/netip"
 	"regexp"
-	"runtime"
 	"strconv"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"example.com/meshrelay/internal/gateway"
 	"example.com/meshrelay/internal/gateway/rtpoutput"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/testutil"
 )
 
 var (
@@ -143,13 +143,6 @@ func startBlockableProxy(t *testing.T, port string) (proxyPort string, readGate 
 	return strconv.Itoa(int(netip.MustParseAddrPort(listener.Addr().String()).Port())), readGate
 }
 
-func getHeapBytes() int {
-	var statistics runtime.MemStats
-	runtime.GC()
-	runtime.ReadMemStats(&statistics)
-	return int(statistics.HeapAlloc)
-}
-
 func TestBlockedViewerDelaysNobodyAndHoldsBoundedMemory(t *testing.T) {
 	test := newFixture(t, serverConfig)
 	healthy, blocked := test.connectViewer(webrtc.NetworkTypeUDP4), test.newViewer(webrtc.NetworkTypeTCP4)
@@ -162,7 +155,7 @@ func TestBlockedViewerDelaysNobodyAndHoldsBoundedMemory(t *testing.T) {
 	repeatUntilReceived(t, "audio arrives before the viewer blocks", blocked.audio, func() { test.playKeyFrame(media.Audio, opusPacket) })
 
 	readGate.Lock()
-	heapBefore := getHeapBytes()
+	heapBefore := testutil.GetHeapBytes()
 	// 100 MB of video, far more than the socket buffers and queues hold.
 	for round := range byte(100) {
 		for range 100 {
@@ -173,7 +166,7 @@ func TestBlockedViewerDelaysNobodyAndHoldsBoundedMemory(t *testing.T) {
 			packet = repeatUntilReceived(t, "the healthy viewer's audio goes on", healthy.audio, func() { test.playKeyFrame(media.Audio, expected) }).Payload
 		}
 	}
-	if growth := getHeapBytes() - heapBefore; growth > 16<<20 {
+	if growth := testutil.GetHeapBytes() - heapBefore; growth > 16<<20 {
 		t.Errorf("the heap grew by %d bytes, expected at most 16 MiB", growth)
 	}
 	readGate.Unlock()

@@ -35,7 +35,7 @@ func (cluster *cluster) checkDelivery(servers []*testServer, expected expectatio
 		expected.maxDelay = maxDelay
 	}
 	for _, server := range servers {
-		actual := server.cells.measureDelivery(expected.speaker, expected.channels, expected.start, cluster.now-drainTime, expected.maxDelay)
+		actual := server.cells.measureDelivery(expected.speaker, expected.channels, expected.start, cluster.Now-drainTime, expected.maxDelay)
 		if actual.sentCount == 0 || actual.missedCount > expected.maxMissedCount {
 			cluster.t.Errorf("seed %d: server %v missed %d of %d frames (%d playable, largest delay %v), expected %+v",
 				cluster.config.seed, server.id, actual.missedCount, actual.sentCount, len(actual.delays), actual.getPercentile(100), expected)
@@ -77,8 +77,8 @@ func (cluster *cluster) checkAgreement(expectedActive media.SpeakerID) {
 func (cluster *cluster) checkSaved() {
 	cluster.t.Helper()
 	for _, frame := range cluster.frames {
-		if frame.captureTime < cluster.now-2*time.Second && frame.savedCount < len(frame.bodies) {
-			cluster.t.Fatalf("%v, captured at %v, has %d saved chunks at %v, expected %d", frame.chunkID, frame.captureTime, frame.savedCount, cluster.now, len(frame.bodies))
+		if frame.captureTime < cluster.Now-2*time.Second && frame.savedCount < len(frame.bodies) {
+			cluster.t.Fatalf("%v, captured at %v, has %d saved chunks at %v, expected %d", frame.chunkID, frame.captureTime, frame.savedCount, cluster.Now, len(frame.bodies))
 		}
 	}
 }
@@ -98,6 +98,6 @@ func (cluster *cluster) countAnnouncedFrames(id media.SpeakerID, kind media.Kind
 // switchTurn lets next start talking, and previous stop after overlap. It returns the start of the turn.
 func (cluster *cluster) switchTurn(previous, next media.SpeakerID, overlap time.Duration) time.Duration {
 	cluster.speakers[next].isTalking = true
-	cluster.scheduleAt(cluster.now+overlap, func() { cluster.speakers[previous].isTalking = false })
-	return cluster.now
+	cluster.ScheduleAt(cluster.Now+overlap, func() { cluster.speakers[previous].isTalking = false })
+	return cluster.Now
 }

@@ -149,7 +149,7 @@ func (cluster *cluster) startSpeakers() {
 		publisher.startProgram()
 	}
 	cluster.speakers[1].isTalking = true
-	cluster.runFor(startupTime)
+	cluster.RunFor(startupTime)
 }
 
 func (cluster *cluster) issueToken(claims auth.Claims) string {
@@ -204,7 +204,7 @@ func (cluster *cluster) findForwarder(region int) (forwarder *testServer) {
 	for _, server := range cluster.servers {
 		before = append(before, server.getStatus().Counters.FirstCopyBytes)
 	}
-	cluster.runFor(200 * time.Millisecond)
+	cluster.RunFor(200 * time.Millisecond)
 	var mostBytes uint64
 	for index, server := range cluster.servers {
 		if sentBytes := server.getStatus().Counters.FirstCopyBytes - before[index]; int(server.id.Region) == region && sentBytes > mostBytes {
@@ -229,7 +229,7 @@ func (publisher *testSpeaker) startProgram() {
 	cluster := publisher.cluster
 	publisher.encoder = synthetic.NewEncoder(synthetic.EncoderConfig{
 		Profile: publisher.profile, Seed: cluster.config.seed, Speaker: publisher.id, IsTalking: func(time.Duration) bool { return publisher.isTalking },
-	}, cluster.now)
+	}, cluster.Now)
 	publisher.startProcess(func(now clock.Instant, env node.Environment) node.Machine {
 		publisher.machine = speaker.New(now, env, speaker.Config{
 			Deployment: cluster.deployment, Region: publisher.region, Token: publisher.token, Settings: cluster.config.settings, Observer: publisher, Player: publisher,
@@ -245,10 +245,10 @@ func (publisher *testSpeaker) startProgram() {
 }
 
 func (publisher *testSpeaker) scheduleCapture(running *process) {
-	publisher.scheduler.scheduleAt(publisher.encoder.GetNextCaptureTime(), func() {
+	publisher.scheduler.ScheduleAt(publisher.encoder.GetNextCaptureTime(), func() {
 		running.runTask(func(now clock.Instant) {
 			// The errors name frames that the speaker drops on purpose. The tests count what is played.
-			_ = publisher.encoder.PublishDueFrames(publisher.scheduler.now, now, func(now clock.Instant, frame media.Frame) error {
+			_ = publisher.encoder.PublishDueFrames(publisher.scheduler.Now, now, func(now clock.Instant, frame media.Frame) error {
 				if publisher.filterFrame != nil && !publisher.filterFrame(&frame) {
 					return nil
 				}

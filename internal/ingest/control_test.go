@@ -33,7 +33,7 @@ func TestProducerRunsTheShow(t *testing.T) {
 	console := cluster.getServer(1, 1)
 	cluster.speakers[3].isTalking = true
 	cluster.applyActions(console, control.Action{Kind: control.MoveOnStage, Speaker: 1}, control.Action{Kind: control.MoveOnStage, Speaker: 2})
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	if playedCount, sentCount := cluster.countPlayedFrames(1, 3, media.Audio, startupTime, maxDelay); playedCount < sentCount-2 || sentCount == 0 {
 		t.Errorf("speaker 1 heard %d of %d backstage frames, expected all", playedCount, sentCount)
 	}
@@ -41,33 +41,33 @@ func TestProducerRunsTheShow(t *testing.T) {
 		t.Errorf("speaker 1 knows the names %v, expected the backstage speaker's too", names)
 	}
 
-	liveTime := cluster.now
+	liveTime := cluster.Now
 	cluster.applyActions(console, goLive)
-	cluster.runFor(2500 * time.Millisecond)
+	cluster.RunFor(2500 * time.Millisecond)
 	cluster.checkNothingAnnounced(1, 0, liveTime-5*time.Millisecond, allKinds...)
 	cluster.checkCompleteDelivery(cluster.servers, 1, liveTime+time.Second)
 	if onStage, backstage := cluster.speakers[1].getStatus(), cluster.speakers[3].getStatus(); !onStage.IsLive || backstage.IsLive || !backstage.IsMuted {
 		t.Errorf("statuses are %+v and %+v, expected one live and one muted backstage", onStage, backstage)
 	}
 
-	pinTime := cluster.now
+	pinTime := cluster.Now
 	cluster.applyActions(console, control.Action{Kind: control.PinSpeaker, Speaker: 2}, control.Action{Kind: control.MuteSpeaker, Speaker: 1})
-	cluster.runFor(2500 * time.Millisecond)
+	cluster.RunFor(2500 * time.Millisecond)
 	cluster.checkAgreement(2)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 2, channels: media.MainChannel, start: pinTime + time.Second})
-	cluster.checkNothingAnnounced(1, pinTime+gossipDelay, cluster.now, media.Audio)
+	cluster.checkNothingAnnounced(1, pinTime+gossipDelay, cluster.Now, media.Audio)
 
-	stageTime := cluster.now
+	stageTime := cluster.Now
 	cluster.applyActions(console, control.Action{Kind: control.UnpinSpeaker}, control.Action{Kind: control.MoveOnStage, Speaker: 3}, control.Action{Kind: control.MoveBackstage, Speaker: 2})
-	cluster.runFor(2500 * time.Millisecond)
+	cluster.RunFor(2500 * time.Millisecond)
 	cluster.checkNothingAnnounced(3, 0, stageTime-5*time.Millisecond, allKinds...)
-	cluster.checkNothingAnnounced(2, stageTime+gossipDelay, cluster.now, allKinds...)
+	cluster.checkNothingAnnounced(2, stageTime+gossipDelay, cluster.Now, allKinds...)
 	cluster.checkCompleteDelivery(cluster.servers, 3, stageTime+time.Second)
 
-	endTime := cluster.now
+	endTime := cluster.Now
 	cluster.applyActions(console, control.Action{Kind: control.EndMeeting}, goLive)
-	cluster.runFor(time.Second)
-	cluster.checkNothingAnnounced(3, endTime+gossipDelay, cluster.now, allKinds...)
+	cluster.RunFor(time.Second)
+	cluster.checkNothingAnnounced(3, endTime+gossipDelay, cluster.Now, allKinds...)
 	remote := cluster.getServer(0, 2)
 	if log := remote.machine.GetAuditLog(); len(log) != 10 || log[2].Action != goLive || log[2].Actor != "producer" {
 		t.Errorf("audit log is %+v, expected 10 actions in order", log)
@@ -80,11 +80,11 @@ func TestProducerRunsTheShow(t *testing.T) {
 func TestRevokedSpeakerIsDisconnected(t *testing.T) {
 	cluster := startMeeting(t, getDefaultConfig())
 	cluster.applyActions(cluster.getServer(1, 0), control.Action{Kind: control.RevokeSubject, Text: "speaker-1"})
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	if status := cluster.speakers[1].getStatus(); status.State != speaker.Refused || !strings.Contains(status.RefusalReason, "removed") {
 		t.Errorf("state is %v with reason %q, expected a refusal", status.State, status.RefusalReason)
 	}
-	cluster.checkNothingAnnounced(1, startupTime+250*time.Millisecond, cluster.now, media.Audio, media.MainVideo)
+	cluster.checkNothingAnnounced(1, startupTime+250*time.Millisecond, cluster.Now, media.Audio, media.MainVideo)
 }
 
 func getControlConfig() clusterConfig {
@@ -106,12 +106,12 @@ func TestRestartedServerKnowsRevocationsBeforeItIsReady(t *testing.T) {
 	for name, testCase := range testCases {
 		t.Run(name, func(t *testing.T) {
 			cluster := newCluster(t, getControlConfig())
-			cluster.runFor(startupTime)
+			cluster.RunFor(startupTime)
 			const revokedCount = 500
 			for index := range revokedCount {
 				cluster.applyActions(cluster.getServer(1, 2), control.Action{Kind: control.RevokeSubject, Text: fmt.Sprint("attendee-", index)})
 			}
-			cluster.runFor(2 * time.Second)
+			cluster.RunFor(2 * time.Second)
 			restarted := cluster.servers[:testCase.restartedCount]
 			for _, server := range restarted {
 				if server.cutPower(); !testCase.keepsDisk {
@@ -119,7 +119,7 @@ func TestRestartedServerKnowsRevocationsBeforeItIsReady(t *testing.T) {
 				}
 				cluster.startServer(server)
 			}
-			cluster.runFor(2 * time.Second)
+			cluster.RunFor(2 * time.Second)
 			for _, server := range restarted {
 				if snapshots := server.cells.snapshots; len(snapshots) == 0 || len(snapshots[0].GetRevokedSubjects()) != revokedCount {
 					t.Errorf("server %v published %d snapshots, expected a first one with %d revocations", server.id, len(snapshots), revokedCount)
@@ -131,14 +131,14 @@ func TestRestartedServerKnowsRevocationsBeforeItIsReady(t *testing.T) {
 
 func TestConflictingActionsConvergeAfterAPartition(t *testing.T) {
 	cluster := newCluster(t, getControlConfig())
-	cluster.runFor(startupTime)
+	cluster.RunFor(startupTime)
 	cluster.setPartitioned(true)
 	cluster.applyActions(cluster.getServer(1, 0), control.Action{Kind: control.SetBanner, Text: "earlier"}, control.Action{Kind: control.DisablePeering, Text: "Pune"})
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	cluster.applyActions(cluster.getServer(0, 0), control.Action{Kind: control.SetBanner, Text: "later"})
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	cluster.setPartitioned(false)
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	for _, server := range cluster.servers {
 		if snapshot := server.cells.snapshots[len(server.cells.snapshots)-1]; snapshot.Banner != "later" || !snapshot.IsPeeringDisabled("Pune") || snapshot.Version != 3 {
 			t.Errorf("server %v has %+v, expected the later banner and the disabled site", server.id, snapshot)
@@ -148,10 +148,10 @@ func TestConflictingActionsConvergeAfterAPartition(t *testing.T) {
 
 func TestSummariesReachOnlyTheRegionsOtherServers(t *testing.T) {
 	cluster := newCluster(t, getControlConfig())
-	cluster.runFor(startupTime)
+	cluster.RunFor(startupTime)
 	sender := cluster.getServer(0, 1)
 	sender.process.runTask(func(clock.Instant) { sender.machine.BroadcastSummary(0, []byte("summary")) })
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	for _, server := range cluster.servers {
 		if isExpected := server.id.Region == 0 && server != sender; slices.Equal(server.cells.summaries, []string{"summary"}) != isExpected {
 			t.Errorf("server %v got %q, expected the summary: %t", server.id, server.cells.summaries, isExpected)

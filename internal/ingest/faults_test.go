@@ -23,7 +23,7 @@ func TestEveryServerAnnouncesEveryChunk(t *testing.T) {
 			config := getSingleSpeakerConfig()
 			config.regionCount, config.serverCount = shape[0], shape[1]
 			cluster := startMeeting(t, config)
-			cluster.runFor(3 * time.Second)
+			cluster.RunFor(3 * time.Second)
 			cluster.checkCompleteDelivery(cluster.servers, 1, startupTime)
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.FallbackChannel, start: startupTime})
 			cluster.checkAgreement(1)
@@ -41,12 +41,12 @@ func TestEveryServerAnnouncesEveryChunk(t *testing.T) {
 func TestParityAndResendsRepairALossyLongLink(t *testing.T) {
 	config := getSingleSpeakerConfig()
 	cluster := startMeeting(t, config)
-	cluster.runFor(5 * time.Second)
-	start := cluster.now
+	cluster.RunFor(5 * time.Second)
+	start := cluster.Now
 	config.backbone.Loss = 0.02
 	cluster.network.SetBackbone(0, 1, config.backbone)
 	cluster.network.SetBackbone(1, 0, config.backbone)
-	cluster.runFor(21 * time.Second)
+	cluster.RunFor(21 * time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start})
 	// Of the 600 frames, about 7 need a resend, and about 54 would without parity.
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxMissedCount: 18})
@@ -57,7 +57,7 @@ func TestShortLinkIsRepairedWithoutParity(t *testing.T) {
 	config := getSingleSpeakerConfig()
 	config.backbone.Delay, config.backbone.Loss = 20*time.Millisecond, 0.02
 	cluster := startMeeting(t, config)
-	cluster.runFor(10 * time.Second)
+	cluster.RunFor(10 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 1, startupTime)
 	if traffic := cluster.traffic.getDirection(0, 1); traffic.parityBytes != 0 || traffic.resentBytes == 0 {
 		t.Errorf("link carried %d bytes of parity and %d of resends, expected only resends", traffic.parityBytes, traffic.resentBytes)
@@ -69,7 +69,7 @@ func TestBudgetHoldsUnderHeavyLoss(t *testing.T) {
 	cluster := startMeeting(t, config)
 	config.backbone.Loss = 0.3
 	cluster.network.SetBackbone(0, 1, config.backbone)
-	cluster.runFor(15 * time.Second)
+	cluster.RunFor(15 * time.Second)
 	// The cluster checks the limits. Audio keeps its parity, without which 30% of 700 frames are lost.
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: startupTime, maxDelay: 500 * time.Millisecond, maxMissedCount: 140})
 }
@@ -92,19 +92,19 @@ func TestServerFailureCostsNoAudio(t *testing.T) {
 				t.Run(fmt.Sprintf("%s of a %s for %v", name, role, duration), func(t *testing.T) {
 					config := getSingleSpeakerConfig()
 					cluster := startMeeting(t, config)
-					cluster.runFor(2 * time.Second)
-					failed, start := cluster.getServer(1, 0), cluster.now
+					cluster.RunFor(2 * time.Second)
+					failed, start := cluster.getServer(1, 0), cluster.Now
 					if role == "forwarder" {
 						failed = cluster.findForwarder(0)
 					}
 					fault.begin(cluster, failed)
-					cluster.runFor(duration)
+					cluster.RunFor(duration)
 					fault.end(cluster, failed)
-					cluster.runFor(3500 * time.Millisecond)
+					cluster.RunFor(3500 * time.Millisecond)
 					others := cluster.getServersExcept(failed)
 					cluster.checkDelivery(others, expectation{speaker: 1, channels: audioChannel, start: start})
 					cluster.checkDelivery(others, expectation{speaker: 1, channels: media.MainChannel, start: start, maxMissedCount: 15})
-					cluster.checkDelivery([]*testServer{failed}, expectation{speaker: 1, channels: audioChannel, start: cluster.now - 2500*time.Millisecond})
+					cluster.checkDelivery([]*testServer{failed}, expectation{speaker: 1, channels: audioChannel, start: cluster.Now - 2500*time.Millisecond})
 					cluster.checkAgreement(1)
 					cluster.checkSaved()
 				})
@@ -120,11 +120,11 @@ func TestDrainedServerStopsWithoutLoss(t *testing.T) {
 	for _, server := range drained {
 		server.process.runTask(server.machine.Drain)
 	}
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	for _, server := range drained {
 		server.cutPower()
 	}
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	cluster.checkCompleteDelivery(cluster.getServersExcept(drained...), 1, startupTime)
 }
 
@@ -134,23 +134,23 @@ func TestSpeakerAvoidsAServerWithoutBackbone(t *testing.T) {
 	for index := range cluster.config.serverCount {
 		forwarder.link.BlockPeer(int(cluster.getServer(1, index).link.GetInfo().Index))
 	}
-	cluster.runFor(5 * time.Second)
-	cluster.checkCompleteDelivery(cluster.servers, 1, cluster.now-2*time.Second)
+	cluster.RunFor(5 * time.Second)
+	cluster.checkCompleteDelivery(cluster.servers, 1, cluster.Now-2*time.Second)
 }
 
 func TestPartitionedRegionGoesOnAndRejoinsLive(t *testing.T) {
 	cluster := startMeeting(t, getDefaultConfig())
-	start := cluster.now
+	start := cluster.Now
 	cluster.setPartitioned(true)
 	cluster.speakers[3].isTalking = true
-	cluster.runFor(10 * time.Second)
+	cluster.RunFor(10 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers[:3], 1, start)
 	cluster.checkCompleteDelivery(cluster.servers[3:], 3, start+2*time.Second)
 	cluster.speakers[3].isTalking = false
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	cluster.setPartitioned(false)
-	end := cluster.now
-	cluster.runFor(4 * time.Second)
+	end := cluster.Now
+	cluster.RunFor(4 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 1, end+2*time.Second)
 	cluster.checkAgreement(1)
 	if resentBytes := cluster.traffic.getDirection(0, 1).resentBytes; resentBytes > 50_000 {
@@ -165,7 +165,7 @@ func TestReorderedAndDuplicatedPacketsAreAnnouncedOnce(t *testing.T) {
 	}
 	cluster.startSpeakers()
 	start := cluster.switchTurn(1, 2, 0)
-	cluster.runFor(4 * time.Second)
+	cluster.RunFor(4 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 2, start+time.Second)
 	cluster.checkAgreement(2)
 }
@@ -179,7 +179,7 @@ func TestRegionClocksConvergeAfterSeparateStarts(t *testing.T) {
 		t.Fatal("a server that reaches nobody is not ready after its timeout")
 	}
 	separated.link.SetBlocked(false, false)
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	cluster.checkAgreement(1)
 }
 
@@ -190,13 +190,13 @@ func TestWallClockStepsChangeNoDelay(t *testing.T) {
 	}
 	cluster.speakers[2].wallStep = time.Hour
 	start := cluster.switchTurn(1, 2, 0)
-	cluster.runFor(3 * time.Second)
+	cluster.RunFor(3 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 2, start+time.Second)
 	// The new epoch must be higher, although the servers' Unix time is now lower.
 	cluster.speakers[1].cutPower()
 	cluster.speakers[1].startProgram()
 	start = cluster.switchTurn(2, 1, 0)
-	cluster.runFor(4 * time.Second)
+	cluster.RunFor(4 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 1, start+2*time.Second)
 }
 
@@ -208,15 +208,15 @@ func TestSpeakerResumesLiveAfterAnOutage(t *testing.T) {
 	for name, setDown := range outages {
 		t.Run(name, func(t *testing.T) {
 			cluster := startMeeting(t, getSingleSpeakerConfig())
-			publisher, start := cluster.speakers[1], cluster.now
+			publisher, start := cluster.speakers[1], cluster.Now
 			setDown(publisher, true)
-			cluster.runFor(12 * time.Second)
+			cluster.RunFor(12 * time.Second)
 			if state := publisher.getStatus().State; name == "link" && state != speaker.Reconnecting {
 				t.Errorf("state is %v, expected %v", state, speaker.Reconnecting)
 			}
 			setDown(publisher, false)
-			end := cluster.now
-			cluster.runFor(4 * time.Second)
+			end := cluster.Now
+			cluster.RunFor(4 * time.Second)
 			cluster.checkCompleteDelivery(cluster.servers, 1, end+1500*time.Millisecond)
 			if count := cluster.countAnnouncedFrames(1, media.MainVideo, start, end-time.Second); count != 0 {
 				t.Errorf("%d frames of the outage were announced, expected no backlog", count)

@@ -51,7 +51,7 @@ func FuzzCorruptMessages(f *testing.F) {
 			backbone.Inspect(changed)
 			return changed
 		}
-		cluster.runFor(time.Second)
+		cluster.RunFor(time.Second)
 		var malformedCount uint64
 		for _, server := range cluster.servers {
 			malformedCount += server.getStatus().Counters.MalformedMessageCount

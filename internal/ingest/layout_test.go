@@ -40,7 +40,7 @@ func TestTurnsCompleteTheLayoutInTime(t *testing.T) {
 			for _, next := range []media.SpeakerID{2, 4, 3, 1} {
 				before := observer.getStatus().ThumbnailSpeakers
 				start := cluster.switchTurn(active, next, overlap)
-				cluster.runFor(overlap + 2300*time.Millisecond)
+				cluster.RunFor(overlap + 2300*time.Millisecond)
 				cluster.checkLayout(next, start+overlap+time.Second)
 				cluster.checkDelivery(cluster.servers, expectation{speaker: next, channels: audioChannel, start: start})
 				if index := slices.Index(before, next); index >= 0 {
@@ -82,7 +82,7 @@ func TestSomeSpeakerIsShownBeforeAnybodyTalks(t *testing.T) {
 	for _, publisher := range cluster.speakers[1:] {
 		publisher.startProgram()
 	}
-	cluster.runFor(startupTime + drainTime)
+	cluster.RunFor(startupTime + drainTime)
 	for _, server := range cluster.servers {
 		active := cluster.getServer(int(server.id.Region), 0).getStatus().ActiveSpeaker
 		cluster.checkDelivery([]*testServer{server}, expectation{speaker: active, channels: media.MainChannel, start: 2 * time.Second})
@@ -94,9 +94,9 @@ func TestCoughIsHeardAndDoesNotSwitch(t *testing.T) {
 		t.Run(fmt.Sprint("holder talks ", isHolderTalking), func(t *testing.T) {
 			cluster := startMeeting(t, getDefaultConfig())
 			cluster.speakers[1].isTalking = isHolderTalking
-			cluster.runFor(time.Second)
+			cluster.RunFor(time.Second)
 			start := cluster.switchTurn(2, 2, 200*time.Millisecond)
-			cluster.runFor(2 * time.Second)
+			cluster.RunFor(2 * time.Second)
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 2, channels: audioChannel, start: start})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start})
 			cluster.checkAgreement(1)
@@ -110,7 +110,7 @@ func TestTurnReturnsWhenTheInterrupterFallsSilent(t *testing.T) {
 			cluster := startMeeting(t, getDefaultConfig())
 			interrupter := cluster.speakers[2]
 			interrupter.isTalking = true
-			cluster.runFor(2 * time.Second)
+			cluster.RunFor(2 * time.Second)
 			cluster.checkAgreement(2)
 			interrupter.isTalking, interrupter.filterFrame = sendsSilence, func(frame *media.Frame) bool {
 				if frame.Kind == media.Audio {
@@ -118,10 +118,10 @@ func TestTurnReturnsWhenTheInterrupterFallsSilent(t *testing.T) {
 				}
 				return true
 			}
-			cluster.runFor(800 * time.Millisecond)
+			cluster.RunFor(800 * time.Millisecond)
 			cluster.checkAgreement(1)
-			cluster.runFor(2 * time.Second)
-			if count := cluster.countAnnouncedFrames(2, media.Audio, cluster.now-1500*time.Millisecond, cluster.now); count != 0 {
+			cluster.RunFor(2 * time.Second)
+			if count := cluster.countAnnouncedFrames(2, media.Audio, cluster.Now-1500*time.Millisecond, cluster.Now); count != 0 {
 				t.Errorf("%d silent frames were announced, expected 0", count)
 			}
 			if lostCount := cluster.getServer(0, 0).getStatus().Counters.LostChunkCount; lostCount != 0 {
@@ -137,13 +137,13 @@ func TestOldPictureRunsWhileKeyFrameRequestsAreIgnored(t *testing.T) {
 	unresponsive.ignoresKeyRequests, unresponsive.profile.Main.KeyFrameInterval = true, time.Hour
 	cluster.startSpeakers()
 	requestCount, start := unresponsive.keyRequestCounts[media.MainVideo], cluster.switchTurn(1, 2, 0)
-	cluster.runFor(4 * time.Second)
+	cluster.RunFor(4 * time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start})
 	if count := unresponsive.keyRequestCounts[media.MainVideo] - requestCount; count < 4 || count > 9 {
 		t.Errorf("encoder got %d requests in 4s, expected 4 to 9", count)
 	}
-	unresponsive.ignoresKeyRequests, start = false, cluster.now
-	cluster.runFor(2 * time.Second)
+	unresponsive.ignoresKeyRequests, start = false, cluster.Now
+	cluster.RunFor(2 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 2, start+600*time.Millisecond)
 }
 
@@ -153,14 +153,14 @@ func TestPublishersWithoutBothLayers(t *testing.T) {
 	cluster.speakers[3].filterFrame = func(frame *media.Frame) bool { return frame.Kind == media.Audio }
 	cluster.startSpeakers()
 	start := cluster.switchTurn(1, 2, 0)
-	cluster.runFor(2500 * time.Millisecond)
+	cluster.RunFor(2500 * time.Millisecond)
 	cluster.checkCompleteDelivery(cluster.servers, 2, start+time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.ThumbnailChannels, start: start + time.Second})
 	if frames := cluster.getServer(0, 0).cells.getFrames(media.FallbackChannel); frames[len(frames)-1].captureTime > start+time.Second {
 		t.Errorf("fallback channel still carries %v, expected nothing", frames[len(frames)-1].stream)
 	}
 	start = cluster.switchTurn(2, 3, 0)
-	cluster.runFor(2500 * time.Millisecond)
+	cluster.RunFor(2500 * time.Millisecond)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 3, channels: audioChannel, start: start})
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 2, channels: media.MainChannel, start: start})
 }
@@ -168,7 +168,7 @@ func TestPublishersWithoutBothLayers(t *testing.T) {
 func TestDepartedThumbnailIsReplaced(t *testing.T) {
 	cluster := startMeeting(t, getPanelConfig())
 	cluster.speakers[cluster.getServer(0, 0).getStatus().ThumbnailSpeakers[0]].cutPower()
-	cluster.runFor(4 * time.Second)
+	cluster.RunFor(4 * time.Second)
 	cluster.checkLayout(1, startupTime+2*time.Second)
 }
 
@@ -177,11 +177,11 @@ func TestRestartedServerContinuesItsSiblingsChannels(t *testing.T) {
 	cluster.switchTurn(1, 3, 0)
 	restarted := cluster.getServer(1, 0)
 	restarted.cutPower()
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	expected := cluster.getServer(1, 1).getStatus().ThumbnailSpeakers
 	cluster.startServer(restarted)
-	start := cluster.now
-	cluster.runFor(4 * time.Second)
+	start := cluster.Now
+	cluster.RunFor(4 * time.Second)
 	cluster.checkLayout(3, start+2500*time.Millisecond)
 	if actual := restarted.getStatus().ThumbnailSpeakers; !slices.Equal(actual, expected) {
 		t.Errorf("thumbnails are %v after the restart, expected %v", actual, expected)

@@ -1,7 +1,6 @@
 package ingest_test
 
 import (
-	"container/heap"
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
@@ -12,54 +11,22 @@ import (
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
+	"example.com/meshrelay/internal/testutil"
 )
 
 var startWallTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 
-type event struct {
-	at       time.Duration
-	sequence int
-	run      func()
-}
-
-type eventHeap []event
-
-func (events *eventHeap) Len() int { return len(*events) }
-func (events *eventHeap) Less(left, right int) bool {
-	first, second := &(*events)[left], &(*events)[right]
-	return first.at < second.at || (first.at == second.at && first.sequence < second.sequence)
-}
-func (events *eventHeap) Swap(left, right int) {
-	(*events)[left], (*events)[right] = (*events)[right], (*events)[left]
-}
-func (events *eventHeap) Push(value any) {
-	added, _ := value.(event)
-	*events = append(*events, added)
-}
-func (events *eventHeap) Pop() any {
-	last := (*events)[len(*events)-1]
-	*events = (*events)[:len(*events)-1]
-	return last
-}
-
 // scheduler is a virtual clock and the link.Driver of one emulator.
 type scheduler struct {
-	now      time.Duration
-	events   eventHeap
-	sequence int
+	testutil.Scheduler[time.Duration]
 	network  *link.Network
 	emulator *link.Emulator
 	// corruptMessage, if not nil, changes every message before it is sealed.
 	corruptMessage func(message []byte) []byte
 }
 
-func (scheduler *scheduler) scheduleAt(at time.Duration, run func()) {
-	scheduler.sequence++
-	heap.Push(&scheduler.events, event{at: max(at, scheduler.now), sequence: scheduler.sequence, run: run})
-}
-
 func (scheduler *scheduler) SchedulePacket(at time.Duration, packet *link.Packet) {
-	scheduler.scheduleAt(at, func() { scheduler.emulator.AdvancePacket(at, packet) })
+	scheduler.ScheduleAt(at, func() { scheduler.emulator.AdvancePacket(at, packet) })
 }
 
 func (scheduler *scheduler) ForwardPacket(at time.Duration, packet *link.Packet) {
@@ -71,16 +38,6 @@ func (scheduler *scheduler) filterMessage(message []byte) []byte {
 		return message
 	}
 	return scheduler.corruptMessage(message)
-}
-
-func (scheduler *scheduler) runFor(duration time.Duration) {
-	end := scheduler.now + duration
-	for len(scheduler.events) > 0 && scheduler.events[0].at <= end {
-		next, _ := heap.Pop(&scheduler.events).(event)
-		scheduler.now = next.at
-		next.run()
-	}
-	scheduler.now = end
 }
 
 // host is one machine. Its disk outlives its processes.
@@ -119,7 +76,7 @@ func (host *host) startProcess(newMachine func(now clock.Instant, env node.Envir
 	}
 	started.machine = newMachine(started.readClock(), node.Environment{
 		Network: started, Disk: started, Suite: corruptingSuite{corruptMessage: host.scheduler.filterMessage}, Entropy: rand.NewChaCha8(entropySeed), Random: host.random, Logger: slog.New(slog.DiscardHandler),
-		GetWallTime: func() time.Time { return startWallTime.Add(host.scheduler.now + host.wallStep) },
+		GetWallTime: func() time.Time { return startWallTime.Add(host.scheduler.Now + host.wallStep) },
 	})
 	started.runTask(func(clock.Instant) {})
 }
@@ -133,7 +90,7 @@ func (host *host) cutPower() {
 func (host *host) setPaused(isPaused bool) {
 	running := host.process
 	running.isPaused = isPaused
-	host.link.SetPaused(host.scheduler.now, isPaused)
+	host.link.SetPaused(host.scheduler.Now, isPaused)
 	if !isPaused {
 		for _, task := range append(running.heldTasks, running.machine.HandleTimeout) {
 			running.runTask(task)
@@ -143,7 +100,7 @@ func (host *host) setPaused(isPaused bool) {
 }
 
 func (running *process) readClock() clock.Instant {
-	return running.clock.ReadClock(running.scheduler.now)
+	return running.clock.ReadClock(running.scheduler.Now)
 }
 
 // runTask calls task in the machine's context, and then sets the machine's timer.
@@ -156,10 +113,10 @@ func (running *process) runTask(task func(now clock.Instant)) {
 		return
 	}
 	task(running.readClock())
-	at := max(running.clock.GetElapsed(running.machine.GetNextDeadline()), running.scheduler.now+time.Microsecond)
+	at := max(running.clock.GetElapsed(running.machine.GetNextDeadline()), running.scheduler.Now+time.Microsecond)
 	if at < running.wakeTime {
 		running.wakeTime = at
-		running.scheduler.scheduleAt(at, func() {
+		running.scheduler.ScheduleAt(at, func() {
 			if running.wakeTime == at {
 				running.wakeTime = plan.Never
 				running.runTask(running.machine.HandleTimeout)
@@ -173,17 +130,17 @@ func (running *process) ReceivePacket(_ time.Duration, _ uint16, source node.End
 }
 
 func (running *process) Submit(request node.DiskRequest, done func(now clock.Instant, result node.DiskResult)) {
-	running.scheduler.scheduleAt(running.scheduler.now+time.Millisecond, func() {
+	running.scheduler.ScheduleAt(running.scheduler.Now+time.Millisecond, func() {
 		running.runTask(func(now clock.Instant) { done(now, running.disk.ExecuteRequest(&request)) })
 	})
 }
 
 func (running *process) SendPacket(destination node.Endpoint, packet []byte) {
-	running.link.SendPacket(running.scheduler.now, running.port, destination, packet)
+	running.link.SendPacket(running.scheduler.Now, running.port, destination, packet)
 }
 func (running *process) GetUnsentBytes(node.Endpoint) int { return 0 }
 func (running *process) CloseStream(destination node.Endpoint) {
-	running.link.CloseStream(running.scheduler.now, running.port, destination)
+	running.link.CloseStream(running.scheduler.Now, running.port, destination)
 }
 func (running *process) GetLocalAddress() (netip.AddrPort, int) {
 	return running.link.GetLocalAddress()

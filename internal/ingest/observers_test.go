@@ -63,7 +63,7 @@ func (publisher *testSpeaker) PlayFrame(_ clock.Instant, frame *media.PlayedFram
 	if frame.Stream.Speaker == publisher.id || !slices.EqualFunc(sent.bodies, frame.Payloads, bytes.HasSuffix) {
 		publisher.cluster.t.Errorf("speaker %d played %v counter %d, expected another speaker's unchanged frame", publisher.id, frame.Stream, frame.FirstCounter)
 	}
-	publisher.played = append(publisher.played, playedFrame{sent, publisher.scheduler.now})
+	publisher.played = append(publisher.played, playedFrame{sent, publisher.scheduler.Now})
 }
 func (*testSpeaker) SkipChunks(clock.Instant, media.Skip)                   {}
 func (*testSpeaker) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
@@ -145,7 +145,7 @@ func (cells *cellRecorder) addChunk(run *manifest.Run, id chunkID, body []byte) 
 		frame = &announcedFrame{sentFrame: sent, channels: run.Channels, manifestTime: cells.server.process.clock.GetElapsed(cells.region.ToLocalTime(run.CaptureTime))}
 		cells.frames[sent] = frame
 	}
-	frame.chunkCount, frame.channels, frame.delay = frame.chunkCount+1, frame.channels&run.Channels, cluster.now-sent.captureTime
+	frame.chunkCount, frame.channels, frame.delay = frame.chunkCount+1, frame.channels&run.Channels, cluster.Now-sent.captureTime
 }
 
 // getFrames returns the frames on channel, or the audio for 0, in the order of the manifests' times.
@@ -289,7 +289,7 @@ func (observer *backboneObserver) checkLimits() {
 	if len(observer.cluster.frames) == 0 || !observer.cluster.isChecked() {
 		return // The limits are about media. Tests without it fill the control log at once.
 	}
-	seconds := observer.cluster.now.Seconds()
+	seconds := observer.cluster.Now.Seconds()
 	for key, traffic := range observer.directions {
 		if actual, limit := traffic.resentBytes+traffic.parityBytes, 0.15*float64(traffic.firstCopyBytes)+100_000/8*seconds; float64(actual) > limit {
 			observer.cluster.t.Errorf("regions %v: parity and resends are %d bytes, expected at most %.0f", key, actual, limit)

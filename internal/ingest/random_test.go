@@ -60,16 +60,16 @@ func TestLayoutRecoversFromRandomFaults(t *testing.T) {
 			config.seed, config.serverCount, config.backbone.Delay = seed, 1+random.IntN(4), time.Duration(20+random.IntN(150))*time.Millisecond
 			cluster, isFaulty, active := startMeeting(t, config), map[*host]bool{}, media.SpeakerID(1)
 			for range 20 {
-				cluster.scheduleAt(cluster.now+time.Duration(random.Int64N(int64(maxFaultDuration))), cluster.startRandomFault(random, isFaulty))
+				cluster.ScheduleAt(cluster.Now+time.Duration(random.Int64N(int64(maxFaultDuration))), cluster.startRandomFault(random, isFaulty))
 				if next := media.SpeakerID(1 + random.IntN(12)); next != active && int(next) < len(cluster.speakers) {
 					cluster.switchTurn(active, next, 0)
 					active = next
 				}
-				cluster.runFor(time.Duration(1+random.IntN(600)) * time.Millisecond)
+				cluster.RunFor(time.Duration(1+random.IntN(600)) * time.Millisecond)
 			}
-			cluster.runFor(maxFaultDuration + recoveryTime)
-			start := cluster.now
-			cluster.runFor(2 * time.Second)
+			cluster.RunFor(maxFaultDuration + recoveryTime)
+			start := cluster.Now
+			cluster.RunFor(2 * time.Second)
 			cluster.checkLayout(active, start)
 		})
 	}

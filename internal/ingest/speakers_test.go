@@ -47,9 +47,9 @@ func TestSecondProgramSupersedesTheFirst(t *testing.T) {
 	first, second := cluster.speakers[1], cluster.speakers[2]
 	second.id, second.token, second.isTalking, first.isTalking = first.id, first.token, true, true
 	first.startProgram()
-	cluster.runFor(startupTime)
+	cluster.RunFor(startupTime)
 	second.startProgram()
-	cluster.runFor(3 * time.Second)
+	cluster.RunFor(3 * time.Second)
 	if older, newer := first.getStatus(), second.getStatus(); older.State != speaker.Superseded || newer.State != speaker.Connected || newer.Epoch <= older.Epoch {
 		t.Errorf("programs are %v with epoch %x and %v with epoch %x, expected the later one to supersede", older.State, older.Epoch, newer.State, newer.Epoch)
 	}
@@ -62,16 +62,16 @@ func TestProgramOutlivesAHigherEpochThatHasEnded(t *testing.T) {
 	first, second := cluster.speakers[1], cluster.speakers[2]
 	second.id, second.token, first.isTalking = first.id, first.token, true
 	first.startProgram()
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	first.link.SetBlocked(true, true)
 	second.startProgram()
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	endedEpoch := second.getStatus().Epoch
 	second.cutPower()
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	first.link.SetBlocked(false, false)
-	start := cluster.now
-	cluster.runFor(4 * time.Second)
+	start := cluster.Now
+	cluster.RunFor(4 * time.Second)
 	if status := first.getStatus(); !status.IsLive || status.Epoch <= endedEpoch {
 		t.Errorf("state is %v with epoch %x, expected a live one above %x", status.State, status.Epoch, endedEpoch)
 	}
@@ -81,7 +81,7 @@ func TestProgramOutlivesAHigherEpochThatHasEnded(t *testing.T) {
 func TestEpochRisesAboveOneThatOnlyAnotherRegionRemembers(t *testing.T) {
 	cluster := startMeeting(t, getSingleSpeakerConfig())
 	cluster.speakers[1].cutPower()
-	cluster.runFor(time.Second)
+	cluster.RunFor(time.Second)
 	for _, server := range cluster.servers[:3] {
 		server.cutPower()
 		server.disk.RestoreSnapshot(nil)
@@ -90,8 +90,8 @@ func TestEpochRisesAboveOneThatOnlyAnotherRegionRemembers(t *testing.T) {
 	}
 	cluster.speakers[1].disk.RestoreSnapshot(nil)
 	cluster.speakers[1].startProgram()
-	cluster.runFor(6 * time.Second)
-	cluster.checkCompleteDelivery(cluster.servers, 1, cluster.now-2*time.Second)
+	cluster.RunFor(6 * time.Second)
+	cluster.checkCompleteDelivery(cluster.servers, 1, cluster.Now-2*time.Second)
 }
 
 func TestSpeakerRestartsInTheSameSecondWithHigherEpochs(t *testing.T) {
@@ -101,13 +101,13 @@ func TestSpeakerRestartsInTheSameSecondWithHigherEpochs(t *testing.T) {
 		previous := publisher.getStatus().Epoch
 		publisher.cutPower()
 		publisher.startProgram()
-		cluster.runFor(300 * time.Millisecond)
+		cluster.RunFor(300 * time.Millisecond)
 		if status := publisher.getStatus(); status.Epoch <= previous || !status.IsLive {
 			t.Fatalf("epoch is %x in state %v, expected a live one above %x", status.Epoch, status.State, previous)
 		}
 	}
-	start := cluster.now
-	cluster.runFor(2 * time.Second)
+	start := cluster.Now
+	cluster.RunFor(2 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 1, start+500*time.Millisecond)
 }
 
@@ -117,7 +117,7 @@ func TestFramesBeforeTheFirstSessionAreRecorded(t *testing.T) {
 	publisher.link.SetBlocked(true, true)
 	cluster.startSpeakers()
 	publisher.link.SetBlocked(false, false)
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	if len(cluster.frames) == 0 || cluster.frames[0].captureTime > 40*time.Millisecond {
 		t.Fatalf("%d frames were numbered, expected all from the start of the program", len(cluster.frames))
 	}
@@ -125,7 +125,7 @@ func TestFramesBeforeTheFirstSessionAreRecorded(t *testing.T) {
 	if publisher.getStatus().IsCongested {
 		t.Error("IsCongested is true, expected the wait for a session not to count")
 	}
-	cluster.runFor(6 * time.Second)
+	cluster.RunFor(6 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 1, startupTime+1500*time.Millisecond)
 	cluster.checkSaved()
 }
@@ -134,7 +134,7 @@ func TestSpeakerWithoutUDPUsesTheFallback(t *testing.T) {
 	config := getSingleRegionConfig(1)
 	config.speakerNAT = link.UDPBlocked
 	cluster := startMeeting(t, config)
-	cluster.runFor(6 * time.Second)
+	cluster.RunFor(6 * time.Second)
 	cluster.checkCompleteDelivery(cluster.servers, 1, startupTime)
 	cluster.checkSaved()
 }
@@ -144,9 +144,9 @@ func TestQueueFromTheFirstSampleNeverMakesCaptureTimesLate(t *testing.T) {
 	access := speakerAccess
 	access.CrossTraffic, access.Queue = 22e6, 200*time.Millisecond
 	cluster.speakers[1].link.SetAccess(0, access)
-	cluster.runFor(startupTime)
+	cluster.RunFor(startupTime)
 	cluster.startSpeakers()
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	frames := cluster.servers[0].cells.getFrames(audioChannel)
 	for _, frame := range frames {
 		if lateness := frame.manifestTime - frame.captureTime; lateness > 25*time.Millisecond {
@@ -205,10 +205,10 @@ func TestImpairedUplink(t *testing.T) {
 			cluster := startMeeting(t, getSingleRegionConfig(1))
 			publisher, access := cluster.speakers[1], speakerAccess
 			testCase.change(&access)
-			publisher.link.SetAccess(cluster.now, access)
+			publisher.link.SetAccess(cluster.Now, access)
 			// The speaker learns of a lower rate from the first key frame, which delays audio once.
-			start := cluster.now + 2500*time.Millisecond
-			cluster.runFor(13500 * time.Millisecond)
+			start := cluster.Now + 2500*time.Millisecond
+			cluster.RunFor(13500 * time.Millisecond)
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: startupTime + time.Second, maxDelay: 400 * time.Millisecond})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start, maxDelay: testCase.audioDelay})
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: testCase.video, start: start, maxDelay: testCase.videoDelay, maxMissedCount: testCase.lateVideoCount})
@@ -228,7 +228,7 @@ func TestPublisherAboveTheRateLimitIsLimitedAndReported(t *testing.T) {
 	publisher := cluster.speakers[1]
 	publisher.profile.Main.Bitrate = 6_000_000
 	cluster.startSpeakers()
-	cluster.runFor(7 * time.Second)
+	cluster.RunFor(7 * time.Second)
 	announcedBytes := 0
 	frames := cluster.servers[0].cells.getFrames(media.MainChannel)
 	for _, frame := range frames {
@@ -236,7 +236,7 @@ func TestPublisherAboveTheRateLimitIsLimitedAndReported(t *testing.T) {
 	}
 	status := publisher.getStatus()
 	limit := float64(status.MaxBitrates[media.MainVideo])
-	if bitrate := float64(8*announcedBytes) / cluster.now.Seconds(); !status.IsRateLimited || bitrate > 1.15*limit || bitrate < limit/2 {
+	if bitrate := float64(8*announcedBytes) / cluster.Now.Seconds(); !status.IsRateLimited || bitrate > 1.15*limit || bitrate < limit/2 {
 		t.Errorf("main video has %.0f bit/s and IsRateLimited is %t, expected about %.0f and true", bitrate, status.IsRateLimited, limit)
 	}
 	if playableCount := len(cluster.servers[0].cells.getPlayableFrames(media.MainChannel)); playableCount < len(frames)-1 {
@@ -251,7 +251,7 @@ func TestServerLimitsAProgramThatIgnoresTheLimit(t *testing.T) {
 	cluster := newCluster(t, config)
 	cluster.config.settings.Speaker.MaxBitrate, cluster.speakers[1].profile.Main.Bitrate = 8_000_000, 6_000_000
 	cluster.startSpeakers()
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	var limitedCount uint64
 	for _, server := range cluster.servers {
 		limitedCount += server.getStatus().Counters.LimitedChunkCount
@@ -268,16 +268,16 @@ func TestStillScreenStaysActiveAndALargeFrameDoesNotDelayAudio(t *testing.T) {
 	cluster := startMeeting(t, config)
 	presenter := cluster.speakers[1]
 	presenter.isTalking, presenter.filterFrame = false, func(*media.Frame) bool { return false }
-	cluster.runFor(10 * time.Second)
+	cluster.RunFor(10 * time.Second)
 	cluster.checkAgreement(1)
-	start, isFirst := cluster.now, true
+	start, isFirst := cluster.Now, true
 	presenter.isTalking, presenter.filterFrame = true, func(frame *media.Frame) bool {
 		if frame.Kind == media.MainVideo && isFirst {
 			frame.Payload, frame.IsKey, isFirst = make([]byte, 300_000), true, false
 		}
 		return true
 	}
-	cluster.runFor(2 * time.Second)
+	cluster.RunFor(2 * time.Second)
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start})
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxDelay: 400 * time.Millisecond})
 }
@@ -286,7 +286,7 @@ func TestStillScreenStaysActiveAndALargeFrameDoesNotDelayAudio(t *testing.T) {
 // from start until drainTime ago, and those that id sent then.
 func (cluster *cluster) countPlayedFrames(listener, id media.SpeakerID, kind media.Kind, start, maxDelay time.Duration) (playedCount, sentCount int) {
 	isCounted := func(frame *sentFrame) bool {
-		return frame.stream.Speaker == id && frame.stream.Kind == kind && frame.captureTime >= start && frame.captureTime < cluster.now-drainTime
+		return frame.stream.Speaker == id && frame.stream.Kind == kind && frame.captureTime >= start && frame.captureTime < cluster.Now-drainTime
 	}
 	for _, frame := range cluster.speakers[listener].played {
 		if isCounted(frame.sentFrame) && frame.playTime-frame.captureTime <= maxDelay {
@@ -305,8 +305,8 @@ func TestSpeakersHearAndSeeEachOtherWithoutPlayoutDelay(t *testing.T) {
 	cluster := startMeeting(t, getSingleRegionConfig(2))
 	access := speakerAccess
 	access.Loss = 0.01
-	cluster.speakers[2].link.SetAccess(cluster.now, access)
-	cluster.runFor(6 * time.Second)
+	cluster.speakers[2].link.SetAccess(cluster.Now, access)
+	cluster.RunFor(6 * time.Second)
 	if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.Audio, startupTime, 70*time.Millisecond); playedCount < sentCount*96/100 {
 		t.Errorf("speaker 2 played %d of %d audio frames within 70ms, expected 96%%", playedCount, sentCount)
 	}

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/roster"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
 )
 
 // FuzzPeopleAndSpeakers expects valid tokens, and for each speaker the ID that the speakers file keeps.
@@ -17,7 +18,7 @@ func FuzzPeopleAndSpeakers(f *testing.F) {
 	f.Add("email,first name,last name,role,region\nAnn@example.com,Ann,Lee,speaker,europe\n'=zoe,Zoë,,speaker,\n", "subject;speaker_id\nann@example.com;7\n")
 	f.Fuzz(func(t *testing.T, people, speakers string) {
 		issuer := newIssuer(t)
-		requireNoError(t, os.WriteFile(issuer.SpeakersPath, []byte(speakers), 0o600))
+		testutil.CheckNoError(t, os.WriteFile(issuer.SpeakersPath, []byte(speakers), 0o600))
 		invitations, err := issueLinks(t, issuer, people)
 		if err != nil {
 			return
@@ -25,12 +26,12 @@ func FuzzPeopleAndSpeakers(f *testing.F) {
 		var storedIDs map[string]media.SpeakerID
 		for _, invitation := range invitations {
 			link, err := config.ParseLink(invitation.Link)
-			requireNoError(t, err)
+			testutil.CheckNoError(t, err)
 			claims, err := auth.VerifyToken(suite.Standard{}, issuer.Deployment.AuthorityKey, link.Token, time.Now())
-			requireNoError(t, err)
+			testutil.CheckNoError(t, err)
 			if claims.Role == auth.Speaker && storedIDs == nil {
 				storedIDs, err = roster.LoadSpeakerIDs(issuer.SpeakersPath)
-				requireNoError(t, err)
+				testutil.CheckNoError(t, err)
 			}
 			if claims.Role == auth.Speaker && storedIDs[claims.Subject] != claims.Speaker {
 				t.Fatalf("%q has the speaker ID %d, expected the one in %v", claims.Subject, claims.Speaker, storedIDs)

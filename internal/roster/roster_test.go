@@ -14,14 +14,8 @@ import (
 	"example.com/meshrelay/internal/csvtable"
 	"example.com/meshrelay/internal/roster"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
 )
-
-func requireNoError(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 
 func newIssuer(t *testing.T) *roster.Issuer {
 	t.Helper()
@@ -33,14 +27,14 @@ func newIssuer(t *testing.T) *roster.Issuer {
 		}}})
 	}
 	cluster, err := config.NewCluster(spec)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	return &roster.Issuer{Deployment: cluster.Deployment, AuthorityKey: cluster.AuthorityKey, Expiry: time.Now().Add(time.Hour), SpeakersPath: filepath.Join(t.TempDir(), roster.SpeakersFileName)}
 }
 
 func issueLinks(t *testing.T, issuer *roster.Issuer, text string) ([]roster.Invitation, error) {
 	t.Helper()
 	path := filepath.Join(t.TempDir(), "people.csv")
-	requireNoError(t, os.WriteFile(path, []byte(text), 0o600))
+	testutil.CheckNoError(t, os.WriteFile(path, []byte(text), 0o600))
 	people, _, err := issuer.LoadPeople(path, roster.Person{})
 	if err != nil {
 		return nil, err
@@ -52,13 +46,13 @@ func issueLinks(t *testing.T, issuer *roster.Issuer, text string) ([]roster.Invi
 func assertLinks(t *testing.T, issuer *roster.Issuer, text string, expected ...string) []roster.Invitation {
 	t.Helper()
 	invitations, err := issueLinks(t, issuer, text)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	var actual []string
 	for _, invitation := range invitations {
 		link, err := config.ParseLink(invitation.Link)
-		requireNoError(t, err)
+		testutil.CheckNoError(t, err)
 		claims, err := auth.VerifyToken(suite.Standard{}, issuer.Deployment.AuthorityKey, link.Token, time.Now())
-		requireNoError(t, err)
+		testutil.CheckNoError(t, err)
 		actual = append(actual, fmt.Sprintf("%s|%s|%s|%s|%v|%d", link.ServerURL, claims.Subject, claims.Name, claims.Region, claims.Role, claims.Speaker))
 	}
 	if fmt.Sprint(actual) != fmt.Sprint(expected) {
@@ -72,7 +66,7 @@ func TestLinksSurviveRoundTripThroughOutput(t *testing.T) {
 	expected := []string{"https://north-america.example|ann@x|Ann Lee|north-america|speaker|1", "https://europe.example|bo@x|=1+1||attendee|0"}
 	invitations := assertLinks(t, issuer, "First name;Last name;E-mail;Role;Region\nAnn;Lee;Ann@X;SPEAKER;North America\n=1+1;;bo@x\n=1+1;;BO@x\n", expected...)
 	var output strings.Builder
-	requireNoError(t, csvtable.Write(&output, roster.FormatRecords(invitations)))
+	testutil.CheckNoError(t, csvtable.Write(&output, roster.FormatRecords(invitations)))
 	if !strings.Contains(output.String(), "\nbo@x,'=1+1,attendee,,,https://") {
 		t.Fatalf("output is %q, expected the formula after an apostrophe", output.String())
 	}
@@ -98,7 +92,7 @@ func TestInvalidInputIssuesNoLink(t *testing.T) {
 		{"a@x,A,speaker", "b@x,4095", "needs ID 4096"},
 	} {
 		issuer := newIssuer(t)
-		requireNoError(t, os.WriteFile(issuer.SpeakersPath, []byte("subject,speaker_id\n"+testCase.speakers), 0o600))
+		testutil.CheckNoError(t, os.WriteFile(issuer.SpeakersPath, []byte("subject,speaker_id\n"+testCase.speakers), 0o600))
 		for range 2 { // A lock file that the first attempt left would change the second error.
 			if _, err := issueLinks(t, issuer, "email,name,role,region\n"+testCase.people); err == nil || !strings.Contains(err.Error(), testCase.expected) {
 				t.Errorf("%q: error is %v, expected it to contain %q", testCase.people, err, testCase.expected)

@@ -9,6 +9,7 @@ import (
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/testutil"
 )
 
 // FuzzClaimsAndCookie gives the callback any identity claims and any cookie. Whatever they are, only a
@@ -24,7 +25,7 @@ func FuzzClaimsAndCookie(f *testing.F) {
 		}
 		browser := setup.newBrowser()
 		callback, err := url.Parse(setup.authorizeUser(t, browser, auth.Attendee, user))
-		requireNoError(t, err)
+		testutil.CheckNoError(t, err)
 		cookie := browser.Jar.Cookies(callback)[0]
 		browser.Jar.SetCookies(callback, []*http.Cookie{{Name: cookie.Name, Path: "/", Value: strings.TrimSuffix(cookie.Value, "attendee") + url.PathEscape(cookieSuffix)}})
 		link, err := config.ParseLink(fetchPage(t, browser, callback.String()))
@@ -32,7 +33,7 @@ func FuzzClaimsAndCookie(f *testing.F) {
 			return
 		}
 		claims, err := auth.ReadClaims(link.Token)
-		requireNoError(t, err)
+		testutil.CheckNoError(t, err)
 		if claims.Role == auth.Operator && claims.Subject != "ops@example.com" && claims.Subject != "kim@example.com" {
 			t.Fatalf("claims are %+v, expected a listed operator", claims)
 		}

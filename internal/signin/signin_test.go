@@ -23,6 +23,7 @@ import (
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/signin"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/testutil"
 )
 
 const signInYAML = `version: 1
@@ -65,17 +66,10 @@ type fixture struct {
 	deployment *config.Deployment
 }
 
-func requireNoError(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func newFixture(t testing.TB) *fixture {
 	t.Helper()
 	provider, err := mockoidc.Run()
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	t.Cleanup(func() { _ = provider.Shutdown() })
 	mux := http.NewServeMux()
 	server := httptest.NewTLSServer(mux)
@@ -84,20 +78,20 @@ func newFixture(t testing.TB) *fixture {
 	cluster, err := config.NewCluster(config.ClusterSpec{Meeting: "all-hands", Regions: []config.RegionSpec{{Name: "europe", Servers: []config.ServerSpec{{
 		URL: server.URL, IngestAddress: netip.MustParseAddrPort("127.0.0.1:1"), CellAddresses: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:2")},
 	}}}}})
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	directory := t.TempDir()
-	requireNoError(t, cluster.Write(directory))
+	testutil.CheckNoError(t, cluster.Write(directory))
 	for name, text := range map[string]string{
 		"servers/europe-1/server.yaml": strings.NewReplacer("ISSUER", provider.Issuer(), "CLIENT", `"`+provider.ClientID+`"`).Replace(signInYAML),
 		"servers/europe-1/secret.txt":  provider.ClientSecret + "\r\n",
 		"speakers.csv":                 "subject,speaker_id\nzoe@example.com,7\n",
 	} {
-		requireNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
+		testutil.CheckNoError(t, os.WriteFile(filepath.Join(directory, name), []byte(text), 0o600))
 	}
 	loaded, err := config.LoadServer(config.GetServerConfigPath(directory, "europe-1"))
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	handler, err := signin.New(signin.Config{SignIn: loaded.SignIn, Deployment: loaded.Deployment, ServerURL: server.URL, HTTPClient: &http.Client{}, Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	mux.Handle(signin.StartPath, handler)
 	mux.Handle(signin.CallbackPath, handler)
 	return &fixture{provider: provider, server: server, deployment: loaded.Deployment}
@@ -112,13 +106,13 @@ func (setup *fixture) newBrowser() *http.Client {
 func fetchPage(t *testing.T, browser *http.Client, pageURL string) string {
 	t.Helper()
 	response, err := browser.Get(pageURL)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	defer response.Body.Close()
 	if location := response.Header.Get("Location"); location != "" {
 		return location
 	}
 	body, err := io.ReadAll(response.Body)
-	requireNoError(t, err)
+	testutil.CheckNoError(t, err)
 	return response.Status + " " + string(body)
 }
 

@@ -3,7 +3,6 @@
 package recordingtest
 
 import (
-	"container/heap"
 	"fmt"
 	"io/fs"
 	"log/slog"
@@ -19,38 +18,14 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/spool"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/testutil"
 )
 
 const siblingDelay = 500 * time.Microsecond
 
-type event struct {
-	time     clock.Instant
-	sequence int
-	run      func()
-}
-
-type eventHeap []event
-
-func (events eventHeap) Len() int { return len(events) }
-func (events eventHeap) Less(left, right int) bool {
-	if events[left].time != events[right].time {
-		return events[left].time < events[right].time
-	}
-	return events[left].sequence < events[right].sequence
-}
-func (events eventHeap) Swap(left, right int) {
-	events[left], events[right] = events[right], events[left]
-}
-func (events *eventHeap) Push(added any) { *events = append(*events, added.(event)) }
-func (events *eventHeap) Pop() any {
-	last := (*events)[len(*events)-1]
-	*events = (*events)[:len(*events)-1]
-	return last
-}
-
 // Region is a set of servers and speakers. Tests set its exported fields between calls of RunFor.
 type Region struct {
-	Now        clock.Instant
+	testutil.Scheduler[clock.Instant]
 	Random     *rand.Rand
 	Deployment *deployment.Deployment
 	// Meeting is the meeting of the hosts that start from now on.
@@ -63,9 +38,6 @@ type Region struct {
 	// Saved is every chunk that a speaker has reported as saved. OnSaved, if set, sees each report.
 	Saved   ranges.Set
 	OnSaved func(saved ranges.Range)
-
-	events       eventHeap
-	nextSequence int
 }
 
 // Server is a host that runs a store.
@@ -98,7 +70,7 @@ type Speaker struct {
 // NewRegion starts serverCount servers and speakerCount speakers with empty disks.
 func NewRegion(seed uint64, serverCount, speakerCount int) *Region {
 	region := &Region{
-		Now: clock.Instant(time.Hour), Random: rand.New(rand.NewPCG(seed, 1)), Meeting: "all-hands",
+		Scheduler: testutil.Scheduler[clock.Instant]{Now: clock.Instant(time.Hour)}, Random: rand.New(rand.NewPCG(seed, 1)), Meeting: "all-hands",
 		Deployment: &deployment.Deployment{Regions: []deployment.Region{{Name: "europe"}}},
 	}
 	for index := range serverCount {
@@ -113,24 +85,6 @@ func NewRegion(seed uint64, serverCount, speakerCount int) *Region {
 		region.Speakers[index].StartProcess()
 	}
 	return region
-}
-
-// ScheduleAfter runs action after delay.
-func (region *Region) ScheduleAfter(delay time.Duration, action func()) {
-	region.nextSequence++
-	heap.Push(&region.events, event{time: region.Now.Add(delay), sequence: region.nextSequence, run: action})
-}
-
-// RunFor advances the clock by duration.
-func (region *Region) RunFor(duration time.Duration) {
-	end := region.Now.Add(duration)
-	for len(region.events) > 0 && region.events[0].time <= end {
-		next := region.events[0]
-		heap.Pop(&region.events)
-		region.Now = next.time
-		next.run()
-	}
-	region.Now = end
 }
 
 // GetDirectories returns the files of every server.

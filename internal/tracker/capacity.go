@@ -200,7 +200,8 @@ func (tracker *Tracker) getLagLimit(owner *tree) time.Duration {
 }
 
 // IsSaturated reports whether the seeds of audio and the last picture take so much of the allowance that
-// further members would leave none for the video that raises it.
+// further members would leave none for the video that raises it, and most members lack that video.
 func (tracker *Tracker) IsSaturated() bool {
-	return len(tracker.members) >= minSaturatedCount && tracker.getSeedShare(stripe.PictureLevel) > saturationShare
+	fundingCount := tracker.GetLevelCount(stripe.ThumbnailLevel) + tracker.GetLevelCount(stripe.FullLevel)
+	return len(tracker.members) >= minSaturatedCount && 2*fundingCount < len(tracker.members) && tracker.getSeedShare(stripe.PictureLevel) > saturationShare
 }

@@ -105,9 +105,10 @@ func (tracker *Tracker) abandonNode(own *node) {
 // promoteMember raises the member's level if every added stripe finds a supplier.
 func (tracker *Tracker) promoteMember(member *Member) {
 	level := min(member.maxLevel, tracker.getLevelCeiling(member))
-	// The growing hold prevents changes of quality. It must not keep a member without any picture.
-	needsPicture := member.level == stripe.AudioLevel && tracker.now.Sub(member.demotionTime) >= minPromotionHold
-	if level <= member.level || tracker.now < member.promotionTime && !needsPicture {
+	if tracker.now < member.promotionTime {
+		level = min(level, stripe.ThumbnailLevel) // The growing hold only limits changes of the main picture.
+	}
+	if level <= member.level || tracker.now.Sub(member.demotionTime) < minPromotionHold {
 		return
 	}
 	if member.level == stripe.AudioLevel {

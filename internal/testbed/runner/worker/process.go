@@ -160,7 +160,8 @@ func (process *serverProcess) applyAction(action script.Action) error {
 		if err := os.RemoveAll(diskPath); err != nil || action.Disk == scenario.DiskEmpty {
 			return err
 		}
-		if err := os.Rename(copyPath, diskPath); !errors.Is(err, fs.ErrNotExist) {
+		// The copy stands for a disk, so a later power loss must not cut it.
+		if err := errors.Join(os.Rename(copyPath, diskPath), visitFiles(diskPath, (*os.File).Sync)); !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	default:
@@ -209,7 +210,7 @@ func (process *serverProcess) startProgram() error {
 	return nil
 }
 
-// killProgram sends SIGKILL. The kernel still writes what the program has written and not synced.
+// killProgram sends SIGKILL, and drops what the program has written and not synced.
 func (process *serverProcess) killProgram() {
 	instance := process.running
 	if instance == nil {
@@ -221,6 +222,9 @@ func (process *serverProcess) killProgram() {
 	_ = instance.command.Process.Kill() // It fails only if the program has ended, which is noted already.
 	<-instance.exited
 	process.cpuTime += instance.command.ProcessState.UserTime() + instance.command.ProcessState.SystemTime()
+	if err := dropUnsyncedWrites(process.getDiskPath()); err != nil {
+		process.worker.noteProblem(fmt.Errorf("emulate the power loss of %s: %w", process.name, err))
+	}
 }
 
 // readPeakResidentBytes returns 0 if the process has ended. The peak of getrusage would include the

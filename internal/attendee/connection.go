@@ -159,6 +159,11 @@ func (attendee *Attendee) resetLinks() {
 // reconnect starts again as a new attendee would, but keeps its media and leases what it was receiving.
 func (attendee *Attendee) reconnect() {
 	if attendee.leaveTime == 0 {
+		if estimator := &attendee.connection.clock; attendee.connection.sampleCount > 0 {
+			// The clock may have drifted during a suspend, so audio starts early instead of moving later on.
+			offset, _ := estimator.GetOffset(attendee.now)
+			attendee.playout.SetClock(clock.Region{ID: attendee.connection.clockID, Offset: offset}, estimator.GetErrorBound(attendee.now))
+		}
 		attendee.resetLinks()
 		attendee.startDiscovery()
 	}

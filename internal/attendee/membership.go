@@ -29,6 +29,8 @@ type membership struct {
 	// nextReport is when the next delivery report is due, and lastReport when the last Report was sent.
 	nextReport, lastReport        clock.Instant
 	reportedUplink, reportedLimit int
+	// isReportPending is true until the primary has answered the last Report.
+	isReportPending bool
 }
 
 // startJoin asks the primary to track this attendee with the suppliers that it has.
@@ -48,6 +50,9 @@ func (attendee *Attendee) superviseMembership() {
 	switch elapsed := attendee.now.Sub(member.lastReport); {
 	case attendee.state == Connecting && elapsed < min(max(attendee.getRoundTrip()+joinRetrySlack, attendee.now.Sub(member.joinTime)/2), reportInterval):
 	case attendee.state == Connecting || attendee.now >= member.nextReport:
+		attendee.sendReport()
+	case member.isReportPending && elapsed >= attendee.getRoundTrip()+answerSlack && attendee.connection.suspectSince == 0 && !attendee.connection.isStream:
+		// Media from the server hides the loss, and on a quiet uplink one burst can take three reports.
 		attendee.sendReport()
 	case (uplinkRate != member.reportedUplink || uploadLimit != member.reportedLimit) && elapsed >= uplinkReportInterval:
 		attendee.sendReport()
@@ -75,6 +80,7 @@ func (attendee *Attendee) sendReport() {
 	report.MaxLevel = attendee.quality.maxLevel
 	report.UplinkRate, report.UploadLimit = attendee.mesh.GetUplink()
 	member.lastReport, member.reportedUplink, member.reportedLimit = attendee.now, report.UplinkRate, report.UploadLimit
+	member.isReportPending = true
 	attendee.sender.Flush()
 	if attendee.state == Connecting {
 		peerlink.Send(attendee.sender, &primary.supplier.Link, member.join)
@@ -96,6 +102,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	if link != connection.primary || status.PingTime < attendee.membership.joinTime || attendee.leaveTime != 0 {
 		return
 	}
+	attendee.membership.isReportPending = attendee.membership.isReportPending && status.PingTime < attendee.membership.lastReport
 	if status.Standing == wire.MemberStanding {
 		attendee.state, attendee.refusal, connection.refusedServers = Joined, "", 0
 	} else if status.Standing == wire.StandbyStanding && attendee.state == Joined {

@@ -70,7 +70,8 @@ type cursor struct {
 // Playout releases a store's media to a player.
 type Playout struct {
 	// ReadClock, if not nil, is read just before each audio chunk is handed over, so that a thread that
-	// was preempted after now was read skips the chunk instead of playing it late.
+	// was preempted after now was read skips the chunk instead of playing it late. It is read after
+	// each video frame, so that a late one earns the server no budget.
 	ReadClock func() clock.Instant
 
 	store  *store.Store

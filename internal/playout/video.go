@@ -60,7 +60,7 @@ func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, en
 		return
 	}
 	payloadBytes := playout.playFrame(now, position, channels)
-	if playout.getAge(now, entry) <= OnTimeLimit {
+	if playout.getAge(playout.refreshTime(now), entry) <= OnTimeLimit {
 		playout.counts.addVideo(frame.Stream.Kind, 0, chunkCount)
 		if channels&playout.channels.getShown() != 0 {
 			playout.counts.DeliveredBytes += payloadBytes

@@ -201,7 +201,13 @@ func (tracker *Tracker) hasServerCapacity(own *node) bool {
 
 // freeServerCapacity reschedules nodes of lower value than own until the server has room for it.
 func (tracker *Tracker) freeServerCapacity(own *node) bool {
+	// The last picture may also replace as much video as it costs. A load between the shares for promotion
+	// and shedding would otherwise need more than maxVictimCount victims.
+	initialLoad := tracker.GetServerLoad()
 	for victimCount := 0; !tracker.hasServerCapacity(own); victimCount++ {
+		if own.tree.class == stripe.PictureLevel && tracker.GetServerLoad()+float64(own.tree.cost) <= initialLoad {
+			break
+		}
 		if !tracker.canPreempt || tracker.isRetrying || victimCount == maxVictimCount {
 			return false
 		}

@@ -101,9 +101,19 @@ func TestClockDriftKeepsThePlayoutDelay(t *testing.T) {
 
 // The checker counts an audio backlog as late_audio, and owes everything again 2 s after the outage.
 func TestAttendeeResumesLiveWithOneSkip(t *testing.T) {
-	for kind, length := range map[campaign.Kind]time.Duration{campaign.Pause: time.Minute, campaign.Isolate: 12 * time.Second} {
-		t.Run(string(kind), func(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		kind           campaign.Kind
+		length         time.Duration
+		seed           uint64
+		usesOnePrimary bool
+	}{
+		"pause": {campaign.Pause, time.Minute, 1, false}, "isolate": {campaign.Isolate, 12 * time.Second, 1, false},
+		"pause with one primary server": {campaign.Pause, time.Minute, 3, true},
+	} {
+		kind, length := testCase.kind, testCase.length
+		t.Run(name, func(t *testing.T) {
 			trial := newTrial(t, length+10*time.Second, func(meeting *campaign.Meeting) {
+				meeting.Seed, meeting.UsesOnePrimary = testCase.seed, testCase.usesOnePrimary
 				meeting.TurnLength, meeting.Regions = time.Hour, []campaign.Region{{AttendeeCount: 5, SpeakerCount: 2, ServerCount: 3}}
 			})
 			trial.Faults = []campaign.Fault{{Kind: kind, Host: findAttendee(t, trial.Plan, "mobile"), Start: faultStart, End: faultStart + length}}

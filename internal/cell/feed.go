@@ -124,7 +124,7 @@ func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bo
 
 // sendBacklog sends what the budget and the connection now have room for, and forgets what is too old.
 func (cell *Cell) sendBacklog(attendee *client, unsentBytes int) {
-	oldest := cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge)
+	oldest := cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge - cell.store.GetGrace())
 	attendee.backlog = slices.DeleteFunc(attendee.backlog, func(key media.ChunkKey) bool {
 		entry := cell.store.FindEntry(key)
 		if entry == nil || entry.CaptureTime < oldest {

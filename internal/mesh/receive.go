@@ -144,18 +144,18 @@ func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Ent
 	}
 	if chunk.Cause != wire.RequestCause {
 		for index := range (entry.Stripes & from.demanded).IterateIndices() {
-			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit)
+			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit+mesh.store.GetGrace())
 		}
 	}
 }
 
 func (mesh *Mesh) noteArrival(from *Supplier, cause wire.Cause, entry *store.Entry) {
-	if from.isServer && cause == wire.RequestCause && entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge {
+	if from.isServer && cause == wire.RequestCause && entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && mesh.store.GetGrace() == 0 {
 		mesh.stripes[entry.Stripes.GetFirst()].rescuedCount++
 	}
 	if age := mesh.regionNow.Sub(entry.CaptureTime); age > mesh.playoutDelay {
 		mesh.config.Listener.NoteOverdueVideo()
-		if age > playout.OnTimeLimit {
+		if age > playout.OnTimeLimit+mesh.store.GetGrace() {
 			mesh.noteLateChunk(entry)
 		}
 	}

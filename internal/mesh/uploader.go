@@ -152,7 +152,7 @@ func (mesh *Mesh) sendQueuedItem(queued queuedItem) {
 	var data []byte
 	consumer, stripes := queued.consumer, stripe.Manifests
 	if !queued.item.IsManifest() {
-		if entry := mesh.store.FindEntry(queued.item.GetKey()); entry != nil && mesh.regionNow.Sub(entry.CaptureTime) < maxSendAge {
+		if entry := mesh.store.FindEntry(queued.item.GetKey()); entry != nil && mesh.regionNow.Sub(entry.CaptureTime) < maxSendAge+mesh.store.GetGrace() {
 			data, stripes = entry.Body, entry.Stripes
 		}
 	} else if record := mesh.store.FindRecord(queued.item); record != nil && mesh.regionNow.Sub(record.End) < maxSendAge {

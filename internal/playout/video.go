@@ -33,7 +33,7 @@ func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, posi
 		resumeCounter, hasKeyFrame := playout.findDueKeyFrame(now, track, counter+1)
 		switch {
 		case hasKeyFrame:
-		case playout.getAge(now, entry) > VideoLimit:
+		case playout.getAge(now, entry) > VideoLimit+playout.store.GetGrace():
 			resumeCounter = counter + 1
 		default:
 			return
@@ -48,7 +48,7 @@ func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, en
 	frame := &playout.frame
 	chunkCount := len(frame.Payloads)
 	var channels media.ChannelSet
-	if canDecode && playout.getAge(now, entry) <= store.Retention {
+	if canDecode && playout.getAge(now, entry) <= store.Retention+playout.store.GetGrace() {
 		channels = playout.channels.admitFrame(now, frame, entry.Channels, playout.player)
 	}
 	position.isDecodable = channels != 0

@@ -57,6 +57,8 @@ type Store struct {
 	Coverage Coverage
 	Layout   stripe.Layout
 
+	grace      time.Duration
+	graceEnd   clock.Instant
 	nextSerial uint32
 	records    [RecordCount]Record
 }
@@ -103,6 +105,7 @@ func (store *Store) AddManifest(now clock.Instant, parsed *manifest.Manifest, en
 				entry.Body = run.Data
 			} else {
 				entry.Digest, entry.Stripes = run.GetDigest(index), store.Layout.GetChunkStripes(run.Channels, counter)
+				store.countFrameChunk(track, run.CaptureTime)
 			}
 			isUseful = true
 			announce(track, counter, entry)
@@ -171,10 +174,13 @@ func (store *Store) IterateChunks(stripes stripe.Mask, since clock.Instant) iter
 
 // Expire drops what is too old to be played or requested.
 func (store *Store) Expire(now clock.Instant) {
+	if now >= store.graceEnd {
+		store.grace = 0
+	}
 	store.Coverage.dropBefore(now.Add(-gapRetention))
 	for index := len(store.Tracks) - 1; index >= 0; index-- {
 		track := &store.Tracks[index]
-		if track.dropBefore(now.Add(-Retention)); track.First == track.End {
+		if track.dropBefore(now.Add(-Retention - store.grace)); track.First == track.End {
 			store.Tracks = slices.Delete(store.Tracks, index, index+1)
 		}
 	}

@@ -156,3 +156,17 @@ func TestIterateChunksFiltersByStripeTimeAndArrival(t *testing.T) {
 		t.Errorf("keys are %x, expected %x", keys, expected)
 	}
 }
+
+func TestOnlyALargeFrameIsHeldBeyondTheRetention(t *testing.T) {
+	for chunkCount, expectedGrace := range map[int]time.Duration{64: 0, 100: 500 * time.Millisecond, 1000: 1400 * time.Millisecond} {
+		held := newStore()
+		addVideo(held, 1, 0, chunkCount)
+		end := getTime(1).Add(store.Retention + expectedGrace)
+		if held.Expire(end - 1); held.GetGrace() != expectedGrace || findChunk(held, 0) == nil {
+			t.Errorf("%d chunks: grace is %v and the entry %v, expected %v and an entry", chunkCount, held.GetGrace(), findChunk(held, 0), expectedGrace)
+		}
+		if held.Expire(end + 1); held.GetGrace() != 0 || findChunk(held, 0) != nil {
+			t.Errorf("%d chunks: grace is %v and the entry %v after the end, expected neither", chunkCount, held.GetGrace(), findChunk(held, 0))
+		}
+	}
+}

@@ -33,6 +33,9 @@ type Track struct {
 	First, End uint32
 	ring       []Entry
 	Stream     media.StreamID
+	// frameChunkCount chunks have been announced with frameCaptureTime.
+	frameCaptureTime clock.Instant
+	frameChunkCount  int
 }
 
 // GetEntry returns the entry at counter, or nil if no manifest has announced it. The pointer is valid

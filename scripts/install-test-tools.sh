@@ -22,6 +22,8 @@ has_program ffprobe || packages="$packages ffmpeg"
 if [ "$(uname -s)" = Linux ] && [ "$(id -u)" = 0 ]; then
 	has_program nft || packages="$packages nftables"
 	has_program ip || packages="$packages iproute2"
+else
+	echo "The tests through real NATs will not run: they need root on Linux." >&2
 fi
 
 if [ -n "$packages" ]; then
@@ -37,4 +39,4 @@ if [ -n "$packages" ]; then
 	$sudo env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y --no-install-recommends $packages >/dev/null
 fi
 
-has_whip_muxer || echo "ffmpeg has no WHIP muxer. The test of WHIP encoders needs ffmpeg 8 or later; set MESHRELAY_FFMPEG to one." >&2
+has_whip_muxer || echo "The test of WHIP encoders will not run: it needs ffmpeg 8 or later. Install micromamba, or set MESHRELAY_FFMPEG." >&2

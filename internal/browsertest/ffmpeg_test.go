@@ -41,6 +41,11 @@ func startFFmpeg(t *testing.T, relay *directRelay, background color, frequency i
 }
 
 func TestFFmpegPublishesAndRestarts(t *testing.T) {
+	muxers, err := exec.CommandContext(t.Context(), testutil.FindProgram(t, "ffmpeg"), "-muxers").Output()
+	testutil.CheckNoError(t, err)
+	if !bytes.Contains(muxers, []byte(" whip ")) {
+		testutil.SkipOutsideCI(t, "ffmpeg 8 or later, which has the WHIP muxer; set MESHRELAY_FFMPEG to one")
+	}
 	relay := startDirectRelay(t)
 	var lastLevel atomic.Uint32
 	relay.update(func() { relay.observeAudio = func(frame media.Frame) { lastLevel.Store(uint32(frame.Level)) } })

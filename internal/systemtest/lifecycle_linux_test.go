@@ -19,9 +19,9 @@ import (
 )
 
 // writeLoopbackMeeting writes a live meeting with serverCount servers on free loopback ports.
-func writeLoopbackMeeting(tb testing.TB, serverCount int, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {
+func writeLoopbackMeeting(tb testing.TB, serverCount int) (*meeting, *config.Cluster) {
 	tb.Helper()
-	return writeLoopbackRegions(tb, []string{"lab"}, serverCount, edits...)
+	return writeLoopbackRegions(tb, []string{"lab"}, serverCount)
 }
 
 func writeLoopbackRegions(tb testing.TB, regionNames []string, serverCount int, edits ...func(*config.Cluster)) (*meeting, *config.Cluster) {

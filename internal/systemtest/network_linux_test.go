@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+
+	"example.com/meshrelay/internal/testutil"
 )
 
 // serverAddress is in the core namespace. All public addresses are from the benchmarking range (RFC 2544).
@@ -93,7 +95,7 @@ type network struct {
 func createNetwork(t *testing.T) *network {
 	t.Helper()
 	if os.Geteuid() != 0 {
-		t.Skip("creating network namespaces and nftables NATs needs root")
+		testutil.SkipOutsideCI(t, "root, to create network namespaces and nftables NATs")
 	}
 	core := createNamespace(t)
 	core.configure(t, "address add %s/32 dev lo", serverAddress)

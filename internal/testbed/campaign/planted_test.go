@@ -1,15 +1,18 @@
-//go:build planted
-
 package campaign_test
 
 import (
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"example.com/meshrelay/internal/testutil"
 )
+
+var runsPlantedBugs = flag.Bool("planted", false, "run the campaign on each planted bug, which takes minutes")
 
 // plantedSeedCount is the number of trials within which the campaign must find each bug.
 const plantedSeedCount = "300"
@@ -38,7 +41,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "playing late audio", file: "playout/playout.go", expectedProblem: "late_audio",
-		original:    "playout.getAge(now, entry) <= playout.audioCutoff && ",
+		original:    " && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff",
 		replacement: "",
 	},
 	{
@@ -58,32 +61,42 @@ var plantedBugs = []plantedBug{
 	},
 }
 
-// buildWithBug builds meshrelay with an overlay that holds the bug. The checkout does not change.
-func buildWithBug(t *testing.T, bug plantedBug) (program string) {
+// writeOverlay returns the path of a compiler overlay that holds the bug. The checkout does not change.
+func writeOverlay(t *testing.T, bug plantedBug) (overlayPath string) {
 	t.Helper()
 	path, err := filepath.Abs(filepath.Join("..", "..", bug.file))
-	if err != nil {
-		t.Fatal(err)
-	}
+	testutil.CheckNoError(t, err)
 	source, err := os.ReadFile(path)
 	if count := strings.Count(string(source), bug.original); err != nil || count != 1 {
 		t.Fatalf("%s has %d occurrences of %q and read error %v, expected 1", path, count, bug.original, err)
 	}
 	directory := t.TempDir()
-	program, patchedPath, overlayPath := filepath.Join(directory, "meshrelay"), filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json")
+	patchedPath, overlayPath := filepath.Join(directory, "patched.go"), filepath.Join(directory, "overlay.json")
 	overlay, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: patchedPath}})
-	for name, data := range map[string][]byte{overlayPath: overlay, patchedPath: []byte(strings.Replace(string(source), bug.original, bug.replacement, 1))} {
-		if err := os.WriteFile(name, data, 0o600); err != nil {
-			t.Fatal(err)
-		}
-	}
+	testutil.CheckNoError(t, os.WriteFile(overlayPath, overlay, 0o600))
+	testutil.CheckNoError(t, os.WriteFile(patchedPath, []byte(strings.Replace(string(source), bug.original, bug.replacement, 1)), 0o600))
+	return overlayPath
+}
+
+func buildWithBug(t *testing.T, bug plantedBug) (program string) {
+	t.Helper()
+	program, overlayPath := filepath.Join(t.TempDir(), "meshrelay"), writeOverlay(t, bug)
 	if output, err := exec.CommandContext(t.Context(), "go", "build", "-overlay", overlayPath, "-o", program, "example.com/meshrelay/cmd/meshrelay").CombinedOutput(); err != nil {
 		t.Fatalf("go build returned %v:\n%s", err, output)
 	}
 	return program
 }
 
+func TestPlantedBugsMatchTheSource(t *testing.T) {
+	for _, bug := range plantedBugs {
+		t.Run(bug.name, func(t *testing.T) { writeOverlay(t, bug) })
+	}
+}
+
 func TestCampaignCatchesPlantedBugs(t *testing.T) {
+	if !*runsPlantedBugs {
+		t.Skip("needs -planted")
+	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			command := exec.CommandContext(t.Context(), buildWithBug(t, bug), "bench", "campaign", "--seeds", plantedSeedCount, "--max-failures", "1", "--problems", bug.expectedProblem)

@@ -15,10 +15,14 @@ import (
 const (
 	playDeadline = 540 * time.Millisecond
 	joinDuration = 2 * time.Second
+	// maxAudioGap and minAudioShare bound what the faults may cost.
+	maxAudioGap, minAudioShare = time.Second, 0.99
 	// An egress window is 5 s, and is compared with the delivery windows that end within 2 s of it.
 	windowBucketCount, toleranceBucketCount = 50, 20
 	floorBitrate, attendeeFloorBitrate      = 16_000_000, 2000
-	backboneFactor, backboneBitrate         = 1.35, 200_000
+	// The ratio counts as tested if minTightWindowCount windows are above the floor and use tightShare of their limit.
+	minTightWindowCount, tightShare = 100, 0.7
+	backboneFactor, backboneBitrate = 1.35, 200_000
 )
 
 // checker judges one meetingRecord.
@@ -41,13 +45,17 @@ func checkRecord(record *meetingRecord) *checker {
 	check.checkRecording()
 	for index, attendee := range record.attendees {
 		check.checkOrder(index, attendee)
+		check.checkRequests(attendee)
+		check.checkModeration(attendee)
 	}
+	check.checkForwarding()
 	for region := range regionCount {
 		attendees := slices.DeleteFunc(slices.Clone(record.attendees), func(attendee *attendeeRecord) bool { return attendee.region != region })
 		check.checkAudio(region, attendees)
 		check.checkEgress(region, attendees)
 		check.checkBackbone(region)
-		check.checkSources(region, attendees)
+		check.checkRemotes(region, attendees)
+		check.checkRefusals(region, attendees)
 	}
 	return check
 }
@@ -123,6 +131,13 @@ func (check *checker) checkRecording() {
 	saved := map[chunkID]bool{}
 	for _, speaker := range check.record.speakers {
 		check.checkAcknowledgments(speaker, saved)
+		for _, frame := range speaker.sent {
+			for index := range uint32(len(frame.chunkDigests)) {
+				if id := (chunkID{frame.first.stream, frame.first.counter + index}); !saved[id] && !speaker.hasCrashed {
+					check.addViolation("unsaved_chunk", "%v was never saved, expected the speaker to resend it", id)
+				}
+			}
+		}
 	}
 	if len(saved) < len(check.chunkDigests)/2 || len(saved) == 0 {
 		check.addViolation("empty_record", "%d of %d chunks are saved, expected at least half", len(saved), len(check.chunkDigests))
@@ -142,17 +157,24 @@ func (check *checker) checkRecording() {
 	}
 }
 
-// checkAudio checks promise 3. A gap is a run of owed frames that were not played on time.
-func (check *checker) checkAudio(region int, attendees []*attendeeRecord) {
+// listOwedAudio returns the digests of the audio frames that are owed to region, in capture order.
+func (check *checker) listOwedAudio(region int) []uint64 {
 	var owed []uint64
 	for digest, frame := range check.captured {
-		if frame.kind == media.Audio && frame.isOwed {
+		isPartitioned := frame.region != region && frame.time > check.record.partitionStart-playDeadline && frame.time < check.record.partitionEnd+joinDuration
+		if frame.kind == media.Audio && frame.isOwed && !isPartitioned {
 			owed = append(owed, digest)
 		}
 	}
 	slices.SortFunc(owed, func(left, right uint64) int {
 		return cmp.Compare(check.captured[left].time, check.captured[right].time)
 	})
+	return owed
+}
+
+// checkAudio checks promise 3. A gap is a run of owed frames that were not played on time.
+func (check *checker) checkAudio(region int, attendees []*attendeeRecord) {
+	owed := check.listOwedAudio(region)
 	var delays []time.Duration
 	var owedCount, missedCount, longestGapCount int
 	var longestGapEnd time.Duration
@@ -170,10 +192,13 @@ func (check *checker) checkAudio(region int, attendees []*attendeeRecord) {
 		gapCount := 0
 		for _, digest := range owed {
 			captureTime := check.captured[digest].time
-			if captureTime < attendee.startTime+joinDuration || captureTime > attendee.endTime-playDeadline {
+			if attendee.corruptsMedia || captureTime < attendee.startTime+joinDuration || captureTime > attendee.endTime-playDeadline {
 				continue
 			}
 			owedCount++
+			if !isOnTime[digest] && gapCount == int(maxAudioGap/audioInterval) {
+				check.addViolation("audio_gap", "attendee %v (UDP blocked: %t) has missed all audio for %v at %v", attendee.address, attendee.isUDPBlocked, maxAudioGap, captureTime)
+			}
 			if isOnTime[digest] {
 				gapCount = 0
 			} else if missedCount, gapCount = missedCount+1, gapCount+1; gapCount > longestGapCount {
@@ -184,6 +209,9 @@ func (check *checker) checkAudio(region int, attendees []*attendeeRecord) {
 	if missedCount >= owedCount/2 {
 		check.addViolation("empty_record", "region %d missed %d of %d audio frames, expected under half", region, missedCount, owedCount)
 		return
+	}
+	if float64(missedCount) > (1-minAudioShare)*float64(owedCount) {
+		check.addViolation("missed_audio", "region %d missed %d of %d audio frames, expected %v on time", region, missedCount, owedCount, minAudioShare)
 	}
 	slices.Sort(delays)
 	check.addFigure("P3 region %d: %.2f%% of %d owed frames on time; delay p99 %v, maximum %v; longest gap %v, ending at %v",
@@ -223,7 +251,7 @@ func (check *checker) checkEgress(region int, attendees []*attendeeRecord) {
 	}
 	floorBytes := int64(5 * (floorBitrate + attendeeFloorBitrate*attendeeCounts[region]) / 8)
 	var worstShare float64
-	var aboveFloorCount int
+	var tightCount int
 	for end := range bucketCount {
 		limit := floorBytes
 		for deliveryEnd := end - toleranceBucketCount; deliveryEnd <= end+toleranceBucketCount; deliveryEnd++ {
@@ -231,16 +259,19 @@ func (check *checker) checkEgress(region int, attendees []*attendeeRecord) {
 		}
 		size := sumBuckets(egress, end-windowBucketCount, end)
 		worstShare = max(worstShare, float64(size)/float64(limit))
-		if size > floorBytes {
-			aboveFloorCount++
+		if size > floorBytes && float64(size) >= tightShare*float64(limit) {
+			tightCount++
 		}
 		if size > limit {
 			check.addViolation("egress_cap", "region %d: %d bytes in the window that ends at %v, expected at most %d", region, size, time.Duration(end)*bucketDuration, limit)
 		}
 	}
+	if check.record.hasProbers && region == 0 && tightCount < minTightWindowCount {
+		check.addViolation("empty_record", "%d windows are above the floor and near the cap, expected at least %d", tightCount, minTightWindowCount)
+	}
 	egressBytes, deliveredBytes := sumBuckets(egress, 0, bucketCount), sumBuckets(delivered, 0, bucketCount)
-	check.addFigure("P4 region %d: egress %d of %d delivered bytes (%.1f%%); worst window %.1f%% of its limit; %d windows above the floor",
-		region, egressBytes, deliveredBytes, 100*float64(egressBytes)/float64(deliveredBytes), 100*worstShare, aboveFloorCount)
+	check.addFigure("P4 region %d: egress %d of %d delivered bytes (%.1f%%); worst window %.1f%% of its limit; %d windows above the floor and near the cap",
+		region, egressBytes, deliveredBytes, 100*float64(egressBytes)/float64(deliveredBytes), 100*worstShare, tightCount)
 }
 
 // checkBackbone bounds the bytes of promise 5. The packets are encrypted, so it cannot identify chunks.
@@ -258,17 +289,4 @@ func (check *checker) checkBackbone(region int) {
 		check.addViolation("backbone_duplicate", "region %d sent %.0f bytes, expected at most %.0f", region, wireBytes, limit)
 	}
 	check.addFigure("P5 region %d: backbone wire bytes are %.2f times the published payload", region, wireBytes/payloadBytes)
-}
-
-// checkSources checks that attendees receive packets only from hosts of their region.
-func (check *checker) checkSources(region int, attendees []*attendeeRecord) {
-	for _, attendee := range attendees {
-		for source := range attendee.sources {
-			serverRegion, isServer := attendee.serverRegions[source]
-			isLocalPeer := slices.ContainsFunc(attendees, func(peer *attendeeRecord) bool { return peer.address == source })
-			if !isLocalPeer && (!isServer || serverRegion != region) {
-				check.addViolation("cross_region_peer", "attendee %v of region %d received a packet from %v", attendee.address, region, source)
-			}
-		}
-	}
 }

@@ -6,26 +6,33 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/demo/localcluster"
 	"example.com/meshrelay/internal/testutil"
+	"example.com/meshrelay/internal/transport"
 )
 
 const (
 	meetingName               = "promises"
 	regionCount, speakerCount = 2, 6
 	serversPerRegion          = 3
+	// One more speaker talks all the time, and is never on stage.
+	backstageSpeakerIndex = speakerCount
+	removedSubject        = "removed"
 )
 
 var (
-	isEnabled = flag.Bool("promises", false, "run a meeting with faults in real time, and check the promises")
+	isEnabled         = flag.Bool("promises", false, "run a meeting with faults in real time, and check the promises")
+	udpBlockedPercent = flag.Int("promises.udp-blocked", 10, "percentage of the first region's attendees without UDP, in steps of 5")
 	// The 25% ratio limits egress in the first region, and the floor in the second.
-	attendeeCounts = [regionCount]int{80, 16}
+	attendeeCounts = [regionCount]int{120, 16}
 )
 
 // meetingRun is a meeting on loopback.
@@ -36,19 +43,30 @@ type meetingRun struct {
 	deployment            *config.Deployment
 	serverRegions         map[netip.AddrPort]int
 	servers               [regionCount * serversPerRegion]*exec.Cmd
-	speakers              [speakerCount]*runningSpeaker
+	speakers              [speakerCount + 1]*runningSpeaker
 	attendees             []runningAttendee
+	probers               []*transport.Host
 	record                meetingRecord
 }
 
-func TestPromisesHoldUnderFaults(t *testing.T) {
+func TestPromisesHoldUnderFaults(t *testing.T) { runMeeting(t, false) }
+
+// Probes use up whatever budget the attendees leave, so that any error in the budget breaks the cap.
+func TestPromisesHoldUnderFaultsAtTheCap(t *testing.T) { runMeeting(t, true) }
+
+func runMeeting(t *testing.T, hasProbers bool) {
 	if !*isEnabled {
 		t.Skip("needs -promises")
 	}
+	if !enterNamespace(t) {
+		return
+	}
 	run := startCluster(t)
+	run.record.hasProbers = hasProbers
 	spoolDirectory := t.TempDir()
 	run.startClients(spoolDirectory)
-	run.injectFaults(spoolDirectory)
+	run.injectProcessFaults(spoolDirectory)
+	run.injectNetworkFaults()
 	run.finishMeeting()
 	check := checkRecord(&run.record)
 	for _, figure := range check.figures {
@@ -56,6 +74,9 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	}
 	for name, occurrences := range check.violations {
 		t.Errorf("%d violations of %s, first: %q", len(occurrences), name, occurrences[:min(3, len(occurrences))])
+	}
+	if t.Failed() {
+		t.Log("timeline of region 0: " + check.formatTimeline(0))
 	}
 	checkCorruptionsAreDetected(t, &run.record, check)
 }
@@ -86,13 +107,25 @@ func startCluster(t *testing.T) *meetingRun {
 
 func (run *meetingRun) startClients(spoolDirectory string) {
 	originTime = time.Now()
-	for index := range speakerCount {
+	for index := range run.speakers {
 		run.record.speakers = append(run.record.speakers, &speakerRecord{region: index % regionCount, captured: map[uint64]capturedFrame{}})
-		run.startSpeaker(index, spoolDirectory)
+		if index != backstageSpeakerIndex {
+			run.startSpeaker(index, spoolDirectory)
+		}
 	}
 	for region, count := range attendeeCounts {
-		for range count {
-			run.startAttendee(region)
+		for index := range count {
+			switch {
+			case region == 0 && index%20 >= 20-*udpBlockedPercent/5:
+				run.startAttendee(region, udpBlockedAttendee)
+			case region == 0 && index%20 == 1:
+				run.startAttendee(region, overstatingAttendee)
+			default:
+				run.startAttendee(region, ordinaryAttendee)
+			}
+		}
+		if run.record.hasProbers {
+			run.startProber(region)
 		}
 	}
 }
@@ -101,21 +134,29 @@ func sleepUntil(second float64) {
 	time.Sleep(time.Duration(second*float64(time.Second)) - readTime())
 }
 
-// injectFaults loses one disk of each region, which is the most that promise 2 covers.
-func (run *meetingRun) injectFaults(spoolDirectory string) {
+// injectProcessFaults loses one disk of each region, which is the most that promise 2 covers.
+func (run *meetingRun) injectProcessFaults(spoolDirectory string) {
 	oldDisk := run.t.TempDir()
 	sleepUntil(6)
 	run.killServers(0, 3)
 	testutil.CheckNoError(run.t, os.CopyFS(oldDisk, os.DirFS(run.getDataDirectory(0))))
 	sleepUntil(9)
 	run.startServers(0, 3)
+	// The old disk lacks these actions.
+	run.applyAction(1, control.Action{Kind: control.MoveBackstage, Speaker: backstageSpeakerIndex + 1})
+	run.applyAction(4, control.Action{Kind: control.RevokeSubject, Text: removedSubject})
+	sleepUntil(11)
+	run.startSpeaker(backstageSpeakerIndex, spoolDirectory)
+	for _, region := range []int{0, 0, 0, 1} {
+		run.changeBusiestAttendee(region, func(record *attendeeRecord) { record.corruptsMedia = true })
+	}
 	sleepUntil(13)
 	for _, region := range []int{0, 0, 0, 0, 0, 0, 1, 1} {
-		run.replaceBusiestAttendee(region)
+		run.changeBusiestAttendee(region, func(record *attendeeRecord) { record.isKilled, record.endTime = true, readTime() })
+		run.startAttendee(region, ordinaryAttendee)
 	}
 	sleepUntil(16) // Speaker 2 is talking.
-	run.speakers[2].killProgram()
-	run.startSpeaker(2, spoolDirectory)
+	run.restartSpeaker(2, spoolDirectory, 0)
 	for index := range serversPerRegion {
 		sleepUntil(17 + 2.5*float64(index))
 		run.signalServers(syscall.SIGSTOP, index, serversPerRegion+index)
@@ -123,8 +164,7 @@ func (run *meetingRun) injectFaults(spoolDirectory string) {
 		run.signalServers(syscall.SIGCONT, index, serversPerRegion+index)
 	}
 	sleepUntil(25) // Speaker 3 is talking, and loses its spool.
-	run.speakers[3].killProgram()
-	run.startSpeaker(3, run.t.TempDir())
+	run.restartSpeaker(3, run.t.TempDir(), 0)
 	// The chunks of the next 4 s have exactly two copies, and then lose one.
 	sleepUntil(28)
 	run.killServers(2, 5)
@@ -134,14 +174,33 @@ func (run *meetingRun) injectFaults(spoolDirectory string) {
 	run.replaceDisk(3, run.t.TempDir())
 	sleepUntil(34)
 	run.startServers(0, 2, 3, 5)
+	for index := range 12 {
+		time.Sleep(100 * time.Millisecond)
+		run.startAttendee(index%regionCount, removedAttendee)
+	}
 	// After this pause the servers of region 0 hold audio that is past its deadline.
 	sleepUntil(41)
 	run.signalServers(syscall.SIGSTOP, 0, 1, 2)
 	sleepUntil(41.6)
 	run.signalServers(syscall.SIGCONT, 0, 1, 2)
-	// Full video now needs more egress than the cap allows: a third of region 0 receives nothing from
-	// peers, and nobody in region 1 shares.
+}
+
+func (run *meetingRun) injectNetworkFaults() {
 	sleepUntil(44)
+	run.setDropRules(run.matchServers(1, 4)...)
+	sleepUntil(48)
+	run.setDropRules()
+	sleepUntil(51) // Speaker 1 is talking, and a second program starts with its token.
+	run.restartSpeaker(1, run.t.TempDir(), 2*time.Second)
+	// The turn passes from region 1 to region 0 during the partition.
+	sleepUntil(54)
+	run.record.partitionStart = readTime()
+	run.setDropRules(run.matchBackbone()...)
+	sleepUntil(59)
+	run.setDropRules()
+	run.record.partitionEnd = readTime()
+	// A third of region 0 now receives nothing from peers, and nobody in region 1 shares.
+	sleepUntil(66)
 	for index, client := range run.attendees {
 		client.host.Call(func(now clock.Instant) {
 			if client.record.region == 0 {
@@ -151,10 +210,11 @@ func (run *meetingRun) injectFaults(spoolDirectory string) {
 			}
 		})
 	}
-	sleepUntil(58)
+	sleepUntil(80)
 }
 
-// finishMeeting exports twice: from all servers, and without the two that held the only copies.
+// finishMeeting exports from all servers, then without the two that held the only copies, and then from
+// one server of each region, which cannot prove completeness.
 func (run *meetingRun) finishMeeting() {
 	run.record.duration = readTime()
 	for _, speaker := range run.speakers {
@@ -167,10 +227,17 @@ func (run *meetingRun) finishMeeting() {
 	for _, attendee := range run.attendees {
 		attendee.host.Close()
 	}
+	for _, prober := range run.probers {
+		prober.Close()
+	}
 	for region := range regionCount {
 		run.record.backboneBytes[region] = run.cluster.Backbone.GetWireBytes(region, 1-region)
 	}
-	run.exportRecording()
+	run.recordExport()
 	run.killServers(1, 4)
-	run.exportRecording()
+	run.recordExport()
+	run.killServers(2, 5)
+	if _, err := run.exportRecording(); err == nil || !strings.Contains(err.Error(), "exit status 1") || !strings.Contains(err.Error(), "europe") {
+		run.t.Errorf("error of the export from one server per region is %v, expected exit status 1 and the regions", err)
+	}
 }

@@ -1,9 +1,7 @@
 package promisetest_test
 
 import (
-	"bytes"
-	"crypto/sha256"
-	"encoding/binary"
+	"hash/maphash"
 	"net/netip"
 	"sync"
 	"time"
@@ -26,9 +24,15 @@ var originTime = time.Now()
 // readTime is the clock of the record. The times that the relay passes to callbacks are ignored.
 func readTime() time.Duration { return time.Since(originTime) }
 
+var hashSeed = maphash.MakeSeed()
+
 func hashPayloads(payloads ...[]byte) uint64 {
-	digest := sha256.Sum256(bytes.Join(payloads, nil))
-	return binary.BigEndian.Uint64(digest[:])
+	var hash maphash.Hash
+	hash.SetSeed(hashSeed)
+	for _, payload := range payloads {
+		_, _ = hash.Write(payload) // A hash never fails.
+	}
+	return hash.Sum64()
 }
 
 type chunkID struct {
@@ -42,7 +46,9 @@ type capturedFrame struct {
 	kind  media.Kind
 	isKey bool
 	size  int
-	// isOwed is false from a speaker's crash until 2 s after its restart.
+	// region is the speaker's.
+	region int
+	// isOwed is false for the first 2 s of a program, once another has superseded it, and backstage.
 	isOwed bool
 }
 
@@ -64,7 +70,9 @@ type saveEvent struct {
 // speakerRecord is the speaker.Observer of all starts of one speaker.
 type speakerRecord struct {
 	region int
-	// mutex guards captured, which is keyed by payload digest.
+	// hasCrashed is set if a program was stopped or superseded with unsaved chunks.
+	hasCrashed bool
+	// mutex guards the fields below. captured is keyed by payload digest.
 	mutex      sync.Mutex
 	captured   map[uint64]capturedFrame
 	sent       []sentFrame
@@ -79,14 +87,20 @@ func (record *speakerRecord) NoteFrameSent(_ clock.Instant, stream media.StreamI
 		payloads, frame.chunkDigests = append(payloads, payload), append(frame.chunkDigests, hashPayloads(body))
 	}
 	frame.digest = hashPayloads(payloads...)
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
 	record.sent = append(record.sent, frame)
 }
 
 func (record *speakerRecord) NoteAcknowledgment(_ clock.Instant, server deployment.ServerID, stream media.StreamID, firstCounter, endCounter uint32) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
 	record.saveEvents = append(record.saveEvents, saveEvent{first: chunkID{stream, firstCounter}, endCounter: endCounter, server: server})
 }
 
 func (record *speakerRecord) NoteChunksSaved(_ clock.Instant, stream media.StreamID, firstCounter, endCounter uint32) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
 	record.saveEvents = append(record.saveEvents, saveEvent{first: chunkID{stream, firstCounter}, endCounter: endCounter, isSaved: true})
 }
 
@@ -104,22 +118,25 @@ type playEvent struct {
 // attendeeRecord is a media.Player, and a node.Machine that counts the packets of the one it wraps.
 type attendeeRecord struct {
 	node.Machine
+	*messageRecord
 	region             int
 	address            netip.AddrPort
 	startTime, endTime time.Duration
 	serverRegions      map[netip.AddrPort]int
 	// isKilled discards all input and timers. The socket stays open, so egress to it is still counted.
 	isKilled bool
-	// isIsolated discards the packets from peers.
-	isIsolated  bool
+	// isIsolated discards the packets from peers, and isUDPBlocked all datagrams.
+	isIsolated, isUDPBlocked bool
+	// isRemoved is set if a producer removed the subject before the attendee started.
+	isRemoved   bool
 	isReduced   bool
 	events      []playEvent
 	egressBytes [bucketCount]int64
-	sources     map[netip.AddrPort]bool
 }
 
 func (record *attendeeRecord) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
-	record.sources[source.Address] = true
+	record.source = source
+	record.getRemoteIndex(source)
 	_, isServer := record.serverRegions[source.Address]
 	if isServer {
 		headerBytes := udpHeaderBytes
@@ -128,7 +145,7 @@ func (record *attendeeRecord) HandlePacket(now clock.Instant, source node.Endpoi
 		}
 		record.egressBytes[readTime()/bucketDuration] += int64(len(packet) + headerBytes)
 	}
-	if !record.isKilled && (isServer || !record.isIsolated) {
+	if !record.isKilled && (isServer || !record.isIsolated) && (source.IsStream || !record.isUDPBlocked) {
 		record.Machine.HandlePacket(now, source, packet)
 	}
 }
@@ -170,4 +187,8 @@ type meetingRecord struct {
 	// backboneBytes is indexed by source region, and covers duration.
 	backboneBytes [regionCount]int64
 	duration      time.Duration
+	// hasProbers is set if attendees includes a host in each region that only sends probes.
+	hasProbers bool
+	// The backbone carried nothing from partitionStart to partitionEnd.
+	partitionStart, partitionEnd time.Duration
 }

@@ -1,6 +1,7 @@
 package promisetest_test
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -51,12 +52,22 @@ func (run *meetingRun) replaceDisk(index int, sourceDirectory string) {
 	testutil.CheckNoError(run.t, os.CopyFS(run.getDataDirectory(index), os.DirFS(sourceDirectory)))
 }
 
-// exportRecording runs `meshrelay recording export` against the running servers, and records its chunks.
-func (run *meetingRun) exportRecording() {
-	outputDirectory := run.t.TempDir()
+// exportRecording runs `meshrelay recording export` against the running servers.
+func (run *meetingRun) exportRecording() (outputDirectory string, err error) {
+	outputDirectory = run.t.TempDir()
 	link := config.FormatLink(run.deployment.Regions[0].Servers[0].URL, run.issueToken(auth.Claims{Subject: "operator", Role: auth.Operator}, 0))
-	if output, err := exec.Command(run.executable, "recording", "export", "--no-mp4", "--out", outputDirectory, link).CombinedOutput(); err != nil {
-		run.t.Errorf("export %d: %v\n%s", len(run.record.exports), err, output)
+	output, err := exec.Command(run.executable, "recording", "export", "--no-mp4", "--out", outputDirectory, link).CombinedOutput()
+	if err != nil {
+		err = fmt.Errorf("%w\n%s", err, output)
+	}
+	return outputDirectory, err
+}
+
+// recordExport adds the chunks of an export, which must succeed, to the record.
+func (run *meetingRun) recordExport() {
+	outputDirectory, err := run.exportRecording()
+	if err != nil {
+		run.t.Errorf("export %d: %v", len(run.record.exports), err)
 	}
 	paths, err := filepath.Glob(filepath.Join(outputDirectory, export.ChunksDirectory, "*"))
 	testutil.CheckNoError(run.t, err)

@@ -63,3 +63,31 @@ The operator states the expected audience, and a region uses one server for each
 time was rejected: the early ones would have to move when the count passes a threshold, or every office would
 be split between two cells. The figure 700 was not tuned. The cost is that one server's failure moves the whole
 small region.
+
+## Lending by tiers, above the floor too
+
+The first design had three states (no need, video, urgent) and two faults that the campaign found on new seeds.
+Three cells with one attendee each kept 2.2 times their load, so a fourth stayed at thumbnails for good (seed 14923).
+And a loan for pictures lowered the need that had caused it: one cell's rate went 1,444, 814, 604 and 1,024 kB/s
+within 13 s (seed 31481). Large meetings had a third fault. The top uploaders of a region are mostly in one cell, which
+refused leases and demoted 60% of its members while its sibling used 1 of its 24 MB/s.
+
+Now every cell publishes the rates of seven tiers, and all compute the same water-filling over them. A loan is a share
+of the lender's own rate, so it shrinks with the lender's delivery. A bucket under 62% of its depth publishes at once,
+and the lenders answer at once, with tokens. The tracker's allowance includes what it could borrow.
+
+The test was `home-day` in Europe at scale 0.1 (simulated, 40 s), in which 1% and 2% of the top uploaders leave and
+1% pause. Each step includes the earlier ones, and storms are noisy: read differences under 3 points with care.
+
+| Step | Main on time, seed 4 | Seed 5 | What went wrong |
+| --- | --- | --- | --- |
+| Before | 90.5% | 88.4% | |
+| Tiers, immediate loans, credit | 96.2% | | A lender's bucket deepened when its loan ended, looked empty, and borrowed back for ever. |
+| The depth follows the rate gradually | 97.2% | | At the start, the cell with more seeds took its sibling's floor. That one had 9,081 refusals instead of 265. |
+| A cell keeps its floor, and with a shortage its whole rate | 94.3% | | A cell that needed 6 MB/s took back 24, and the other collapsed. |
+| It keeps only what it uses | 97.2% | 99.9% | `screen-share` fell from 99.97% to 58.7%: the first cell to meet a key frame took 70% of the others' tokens. |
+| The bucket holds 1.2 s of the mean rate, and only 0.4 s can be lent | 99.99% | 99.99% | |
+
+The last row also includes other changes to the tracker of the same hour. Refusals in `screen-share` (west, scale 0.1)
+went from 339 to 0. `few-agents` (Europe, scale 0.03), where all cells are short, stayed at 70.1% of main video.
+Acknowledgments that recall a loan within a round trip were designed and not built, since the deeper bucket bridges the 1.5 s.

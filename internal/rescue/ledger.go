@@ -43,6 +43,9 @@ type Ledger struct {
 	published [stripe.LevelCount]int64
 	slots     [creditSlotCount + 1]ledgerSlot
 	slotIndex int64
+	// backlogAge is the number of slots that the last Advance passed over. The reports of the current slot
+	// may have waited in the socket for that long.
+	backlogAge int
 	// ceiling is the highest credible fraction of a second's published payload.
 	ceiling float64
 }
@@ -73,7 +76,7 @@ func (ledger *Ledger) Credit(account *Account, level stripe.Level, deliveredByte
 	if creditedBytes = claimedBytes; ledger.ceiling < 1 {
 		creditedBytes = min(claimedBytes, int64(ledger.ceiling*fullRate))
 	}
-	slot.creditedBytes += creditedBytes
+	ledger.getSlot(ledger.backlogAge).creditedBytes += creditedBytes
 	if account.countedSlot == 0 || ledger.slotIndex-account.countedSlot >= reportSlotCount-1 {
 		account.countedSlot = ledger.slotIndex
 		slot.reportCounts[int(min(float64(claimedBytes)/max(fullRate, 1), 1)*fractionLevels)]++
@@ -85,6 +88,7 @@ func (ledger *Ledger) Credit(account *Account, level stripe.Level, deliveredByte
 // last second.
 func (ledger *Ledger) Advance(now clock.Instant) (deliveredRate float64, reportCount int) {
 	target := int64(now) / int64(SlotDuration)
+	ledger.backlogAge = int(min(max(target-ledger.slotIndex-1, 0), creditSlotCount))
 	for ledger.slotIndex = max(ledger.slotIndex, target-int64(len(ledger.slots))); ledger.slotIndex < target; {
 		ledger.slotIndex++
 		*ledger.getSlot(0) = ledgerSlot{published: ledger.published}

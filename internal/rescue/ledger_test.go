@@ -78,3 +78,20 @@ func TestLedgerForgetsOldPayloadAndReports(t *testing.T) {
 		t.Errorf("credit for payload of a minute ago is %d bytes, expected 0", creditedBytes)
 	}
 }
+
+func TestReportsThatWaitedDuringAPauseEarnNothing(t *testing.T) {
+	var ledger rescue.Ledger
+	now := clock.Instant(time.Hour)
+	ledger.Advance(now)
+	account := ledger.OpenAccount()
+	now = now.Add(3 * time.Second)
+	for _, expectedRate := range []float64{0, 1000} {
+		ledger.Advance(now)
+		ledger.AddPublished(stripe.FullLevel, ledgerPublishedRate)
+		ledger.Credit(&account, stripe.FullLevel, 1000)
+		now = now.Add(rescue.SlotDuration)
+		if deliveredRate, _ := ledger.Advance(now); deliveredRate != expectedRate {
+			t.Errorf("the delivered rate is %v, expected %v", deliveredRate, expectedRate)
+		}
+	}
+}

@@ -1,0 +1,38 @@
+package campaign_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/campaign"
+)
+
+// The region is large enough for the ratio to govern. While nobody uploads, the servers spend all that they
+// may, and delivery falls to what they send. Meanwhile 5% of the attendees report falsely.
+func TestCapHoldsWhenTheMeshCollapses(t *testing.T) {
+	const attendeeCount, serverCount = 100, 3
+	for name, serverPause := range map[string]time.Duration{"running servers": 0, "stalling servers": 700 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			trial := newTrial(t, 10*time.Second, func(meeting *campaign.Meeting) {
+				meeting.MainBitrate, meeting.UsesOnePrimary = 1200, true
+				meeting.Regions = []campaign.Region{{AttendeeCount: attendeeCount, SpeakerCount: 4, ServerCount: serverCount}}
+			})
+			const collapse = 12 * time.Second
+			for index := range attendeeCount {
+				fault := campaign.Fault{Kind: campaign.Withhold, Host: trial.Plan.GetAttendeeHost(index), Start: collapse, End: time.Minute}
+				if index%20 == 0 {
+					fault.Kind, fault.Start = campaign.Overreport, time.Second
+				}
+				trial.Faults = append(trial.Faults, fault)
+			}
+			for host := 0; host < serverCount && serverPause > 0; host++ {
+				for start := collapse - time.Second; start < trial.Plan.End; start += 2 * time.Second {
+					trial.Faults = append(trial.Faults, campaign.Fault{Kind: campaign.Pause, Host: host, Start: start, End: start + serverPause})
+				}
+			}
+			// The faults last to the end, so nothing has to recover.
+			result := runTrial(t, trial, getDefaultOptions(), "liveness_audio", "liveness_picture", "liveness_main", "liveness_thumbnails", "liveness_saving", "liveness_backlog")
+			checkRange(t, "max_window_egress_share", result.Total.MaxWindowEgressShare, 0.2, 1)
+		})
+	}
+}

@@ -164,7 +164,7 @@ func (stream *stream) readMessages(webSocket *websocket.Conn, socket net.Conn) {
 			return
 		}
 		var isValid bool
-		if packets, isValid = splitMessage(packets[:0], source, message.Bytes()); !isValid {
+		if packets, isValid = SplitMessage(packets[:0], source, message.Bytes()); !isValid {
 			stream.counters.MalformedPackets.Add(1)
 			return
 		}
@@ -173,8 +173,8 @@ func (stream *stream) readMessages(webSocket *websocket.Conn, socket net.Conn) {
 	}
 }
 
-// splitMessage appends the packets of message, which they alias, and reports whether the framing is valid.
-func splitMessage(packets []Packet, source node.Endpoint, message []byte) ([]Packet, bool) {
+// SplitMessage appends the packets of a WebSocket message, which they alias, and reports whether the framing is valid.
+func SplitMessage(packets []Packet, source node.Endpoint, message []byte) ([]Packet, bool) {
 	for len(message) >= packetLengthBytes {
 		end := packetLengthBytes + int(binary.BigEndian.Uint16(message))
 		if end > min(len(message), packetLengthBytes+maxDatagramBytes) {

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// streamProtocol is the WebSocket subprotocol, which versions the framing.
-	streamProtocol = "meshrelay.v1"
+	// StreamProtocol is the WebSocket subprotocol, which versions the framing.
+	StreamProtocol = "meshrelay.v1"
 	// maxStreamCount bounds the connections of one machine, and with it their memory.
 	maxStreamCount = 16384
 	// maxControlFrameBytes is all the write buffer that the library needs on a server.
@@ -141,12 +141,12 @@ func (streams *Streams) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		return
 	}
 	hijacker := &socketHijacker{ResponseWriter: writer}
-	webSocket, err := websocket.Accept(hijacker, request, &websocket.AcceptOptions{Subprotocols: []string{streamProtocol}})
+	webSocket, err := websocket.Accept(hijacker, request, &websocket.AcceptOptions{Subprotocols: []string{StreamProtocol}})
 	if err != nil {
 		return // Accept has written the response.
 	}
-	if webSocket.Subprotocol() != streamProtocol {
-		_ = webSocket.Close(websocket.StatusProtocolError, "expected subprotocol "+streamProtocol)
+	if webSocket.Subprotocol() != StreamProtocol {
+		_ = webSocket.Close(websocket.StatusProtocolError, "expected subprotocol "+StreamProtocol)
 		return
 	}
 	accepted := streams.addStream(unmapAddress(address))
@@ -226,7 +226,7 @@ func dialWebSocket(ctx context.Context, client *http.Client, url string) (*webso
 	ctx, cancel := context.WithTimeout(httptrace.WithClientTrace(ctx, trace), dialTimeout)
 	defer cancel()
 	//nolint:bodyclose // The WebSocket owns the response body.
-	webSocket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{streamProtocol}})
+	webSocket, _, err := websocket.Dial(ctx, url, &websocket.DialOptions{HTTPClient: &http.Client{Transport: transport}, Subprotocols: []string{StreamProtocol}})
 	return webSocket, socket, err
 }
 

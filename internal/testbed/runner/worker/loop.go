@@ -39,8 +39,8 @@ type loop struct {
 	queue eventQueue
 
 	poller, wakeup int
-	// readers maps each socket to the handler of its datagrams.
-	readers         map[int32]func(data []byte)
+	// readers maps each socket to the function that reads it when it is ready.
+	readers         map[int32]func()
 	input           *batch
 	output          *sender
 	servers         []*serverProxy
@@ -55,7 +55,7 @@ type loop struct {
 
 // newLoop returns a loop without hosts. isDedicated tells that the worker has one server and nothing else.
 func newLoop(worker *worker, isDedicated bool) (created *loop, err error) {
-	created = &loop{worker: worker, readers: map[int32]func([]byte){}, input: newBatch(), output: newSender(isDedicated), interval: loopInterval}
+	created = &loop{worker: worker, readers: map[int32]func(){}, input: newBatch(), output: newSender(isDedicated), interval: loopInterval}
 	if isDedicated {
 		created.interval = dedicatedLoopInterval
 	}
@@ -80,7 +80,18 @@ func (loop *loop) watchDescriptor(descriptor int, events uint32) error {
 
 // addSocket passes the socket's datagrams to handle until closeSocket.
 func (loop *loop) addSocket(descriptor int, handle func(data []byte)) error {
-	loop.readers[int32(descriptor)] = handle
+	return loop.addReader(descriptor, func() {
+		for range maxBatchesPerSocket {
+			if loop.input.receiveDatagrams(descriptor, handle) < batchLength {
+				return
+			}
+		}
+	})
+}
+
+// addReader calls read whenever the socket is ready, until closeSocket.
+func (loop *loop) addReader(descriptor int, read func()) error {
+	loop.readers[int32(descriptor)] = read
 	return loop.watchDescriptor(descriptor, unix.EPOLLIN)
 }
 
@@ -142,11 +153,8 @@ func (loop *loop) runIteration(ready []unix.EpollEvent) {
 	loop.worker.networkMutex.RLock()
 	defer loop.worker.networkMutex.RUnlock()
 	for _, socket := range ready {
-		handle := loop.readers[socket.Fd]
-		for count := 0; handle != nil && count < maxBatchesPerSocket; count++ {
-			if loop.input.receiveDatagrams(int(socket.Fd), handle) < batchLength {
-				break
-			}
+		if read := loop.readers[socket.Fd]; read != nil {
+			read()
 		}
 	}
 	loop.runInbox()

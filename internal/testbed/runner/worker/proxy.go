@@ -14,12 +14,17 @@ import (
 	"example.com/meshrelay/internal/testbed/provision"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/script"
+	"example.com/meshrelay/internal/transport"
 )
 
 const (
 	// flowTimeout closes an unused flow, which bounds the descriptors. The server may send only on an open
 	// flow, so this is longer than any silence that its sessions survive.
-	flowTimeout       = 30 * time.Second
+	flowTimeout = 30 * time.Second
+	// probeFlowTimeout applies to a flow of at most maxProbeCount packets, which is too few for a session.
+	// Every attendee probes all servers of its region, and uses two.
+	probeFlowTimeout  = 5 * time.Second
+	maxProbeCount     = 2
 	flowSweepInterval = time.Second
 )
 
@@ -36,6 +41,8 @@ type flow struct {
 	socket  int
 	bridge  *streamBridge
 	lastUse time.Duration
+	// packetCount counts the packets to the server.
+	packetCount int
 }
 
 // serverProxy connects a server process to its host in the link model. Only its loop uses it.
@@ -45,8 +52,11 @@ type serverProxy struct {
 	host      *link.Host
 	process   *serverProcess
 	flows     map[flowKey]*flow
-	// congestedBridges holds the bridges that do not read, since their emulated connection is full.
-	congestedBridges              []*streamBridge
+	// waitingBridges holds the bridges that have output or do not read.
+	waitingBridges []*streamBridge
+	// bridgeInput and bridgePackets are the bridges' scratch space.
+	bridgeInput                   []byte
+	bridgePackets                 []transport.Packet
 	nextSweepTime, nextSampleTime time.Duration
 }
 
@@ -129,7 +139,7 @@ func (server *serverProxy) ReceivePacket(now time.Duration, port uint16, source 
 			return
 		}
 	}
-	target.lastUse = max(target.lastUse, now)
+	target.lastUse, target.packetCount = max(target.lastUse, now), target.packetCount+1
 	if target.bridge != nil {
 		target.bridge.sendPacket(data)
 		return
@@ -145,7 +155,7 @@ func (server *serverProxy) maintainFlows() {
 	if now := server.loop.now; now >= server.nextSweepTime {
 		server.nextSweepTime = now + flowSweepInterval
 		for key, candidate := range server.flows {
-			if candidate.lastUse < now-flowTimeout {
+			if candidate.lastUse < now-flowTimeout || candidate.packetCount <= maxProbeCount && candidate.lastUse < now-probeFlowTimeout {
 				server.closeFlow(key)
 			}
 		}

@@ -36,15 +36,28 @@ func openSocket(local, remote netip.AddrPort) (descriptor int, err error) {
 		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	}
 	if err == nil {
-		err = unix.Bind(descriptor, &unix.SockaddrInet4{Addr: local.Addr().As4(), Port: int(local.Port())})
+		err = unix.Bind(descriptor, convertToSocketAddress(local))
 	}
 	if err == nil && remote.IsValid() {
-		err = unix.Connect(descriptor, &unix.SockaddrInet4{Addr: remote.Addr().As4(), Port: int(remote.Port())})
+		err = unix.Connect(descriptor, convertToSocketAddress(remote))
 	}
 	if err != nil {
 		return -1, errors.Join(fmt.Errorf("bind UDP socket to %v: %w", local, err), unix.Close(descriptor))
 	}
 	return descriptor, nil
+}
+
+func convertToSocketAddress(address netip.AddrPort) *unix.SockaddrInet4 {
+	return &unix.SockaddrInet4{Addr: address.Addr().As4(), Port: int(address.Port())}
+}
+
+// transferBytes calls sendto or recvfrom on a non-blocking stream socket. data is not empty.
+func transferBytes(call uintptr, descriptor int, data []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall6(call, uintptr(descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), 0
 }
 
 // messageHeader is the kernel's struct mmsghdr.

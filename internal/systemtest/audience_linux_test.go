@@ -43,7 +43,7 @@ type audienceSpec struct {
 // audienceTotals is what a group of attendees has played.
 type audienceTotals struct {
 	// JoinedCount counts the attendees that have played audio.
-	JoinedCount, PayloadBytes, AudioFrames, SkippedAudioChunks int64
+	JoinedCount, PayloadBytes int64
 }
 
 // audience is a group of real attendee machines in other processes, each on its own loopback address.
@@ -55,13 +55,6 @@ type audience struct {
 
 // startAudience returns once all attendees have joined.
 func (load *load) startAudience(spec audienceSpec) *audience {
-	group := load.prepareAudience(spec)
-	testutil.WaitUntil(load.b, "every attendee has joined", func() bool { return group.getTotals().JoinedCount == int64(spec.Count) })
-	return group
-}
-
-// prepareAudience opens the sockets. The attendees start with the first call of getTotals.
-func (load *load) prepareAudience(spec audienceSpec) *audience {
 	group := &audience{b: load.b}
 	spec.DeploymentPath = filepath.Join(load.meeting.directory, config.DeploymentFileName)
 	for remainingCount := spec.Count; remainingCount > 0; remainingCount -= maxProcessAttendeeCount {
@@ -81,6 +74,7 @@ func (load *load) prepareAudience(spec audienceSpec) *audience {
 		testutil.CheckNoError(load.b, group.requests[len(group.requests)-1].Encode(spec))
 	}
 	group.readReplies()
+	testutil.WaitUntil(load.b, "every attendee has joined", func() bool { return group.getTotals().JoinedCount == int64(spec.Count) })
 	return group
 }
 
@@ -95,7 +89,7 @@ func (group *audience) readReplies() (sum audienceTotals) {
 	for _, reply := range group.replies {
 		var totals audienceTotals
 		testutil.CheckNoError(group.b, reply.Decode(&totals))
-		sum = audienceTotals{sum.JoinedCount + totals.JoinedCount, sum.PayloadBytes + totals.PayloadBytes, sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks}
+		sum = audienceTotals{sum.JoinedCount + totals.JoinedCount, sum.PayloadBytes + totals.PayloadBytes}
 	}
 	return sum
 }
@@ -120,9 +114,8 @@ func TestAudienceProcess(t *testing.T) {
 	}
 	hosts := make([]*transport.Host, len(spec.Tokens))
 	for index := range hosts {
-		number := spec.FirstNumber + index
 		hosts[index], err = transport.OpenHost(transport.HostConfig{
-			ListenAddress: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + number>>8), byte(number), 1}), 0),
+			ListenAddress: getAttendeeAddress(spec.FirstNumber + index),
 			GetStreamURL: func(address netip.AddrPort) (string, bool) {
 				return transport.GetStreamURL(&loaded.Deployment, address)
 			},
@@ -134,9 +127,14 @@ func TestAudienceProcess(t *testing.T) {
 	startAttendees := sync.OnceFunc(func() {
 		go joinMeeting(hosts, &spec, loaded, &totals)
 	})
-	for replies.Encode(audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load()}) == nil && requests.Decode(&struct{}{}) == nil {
+	for replies.Encode(audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load()}) == nil && requests.Decode(&struct{}{}) == nil {
 		startAttendees()
 	}
+}
+
+// getAttendeeAddress returns a loopback address of its own for each number, with any free port.
+func getAttendeeAddress(number int) netip.AddrPort {
+	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + number>>8), byte(number), 1}), 0)
 }
 
 func joinMeeting(hosts []*transport.Host, spec *audienceSpec, loaded *config.Deployment, totals *playoutTotals) {

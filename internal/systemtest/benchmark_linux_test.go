@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
+	"runtime/debug"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -41,15 +43,6 @@ func (running *process) readResidentKibibytes(b *testing.B) float64 {
 	value, err := strconv.ParseFloat(string(regexp.MustCompile(`VmRSS:\s*(\d+)`).FindSubmatch(status)[1]), 64)
 	testutil.CheckNoError(b, err)
 	return value
-}
-
-// readIdleSeconds returns the idle time of all cores. Figures are valid only while some stay idle.
-func readIdleSeconds(b *testing.B) (idleSeconds float64) {
-	uptime, err := os.ReadFile("/proc/uptime")
-	testutil.CheckNoError(b, err)
-	_, err = fmt.Sscan(string(uptime), new(float64), &idleSeconds)
-	testutil.CheckNoError(b, err)
-	return idleSeconds
 }
 
 // measureRates returns the cores that each process uses, and the rate of each byte counter in Mbit/s.
@@ -146,35 +139,36 @@ func BenchmarkServerAllHands(b *testing.B) {
 // BenchmarkServerJoins lets attendees join for two seconds, while others listen to a speaker without
 // video. It reports the share of the newcomers that play audio one second after the last has started.
 func BenchmarkServerJoins(b *testing.B) {
-	const joinSeconds = 2
+	const joinSeconds, crowdGCPercent = 2, 1000
 	for _, size := range []struct{ cellCount, presentCount, joinRate int }{
-		{1, 1000, 1000}, {1, 1000, 2000}, {4, 1000, 2000}, {4, 4000, 2000}, {4, 10000, 2000},
+		{1, 1000, 1000}, {1, 4000, 2000}, {2, 10000, 2000}, {4, 10000, 2000},
 	} {
 		b.Run(fmt.Sprintf("cells=%d,present=%d,rate=%d", size.cellCount, size.presentCount, size.joinRate), func(b *testing.B) {
+			defer debug.SetGCPercent(debug.SetGCPercent(crowdGCPercent))
 			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
 			load := startLoad(b, loadSpec{cellCount: size.cellCount, assignments: []string{"egress.cap=14"}})
 			load.startSpeakers(shownSpeakerCount, false)
-			emptyKibibytes := load.servers[0].readResidentKibibytes(b)
-			present := load.startAudience(audienceSpec{Count: size.presentCount, JoinDuration: time.Duration(size.presentCount/size.cellCount) * 4 * time.Millisecond})
+			server, crowd := load.servers[0], load.startCrowd()
+			emptyKibibytes := server.readResidentKibibytes(b)
+			present := crowd.addAttendees(size.presentCount, time.Duration(size.presentCount)*time.Millisecond)
+			testutil.WaitUntil(b, "every attendee has joined", func() bool { return present.joinedCount.Load() == int64(size.presentCount) })
 			coreCounts, _ := measureRates(b, load.servers)
 			b.ReportMetric(coreCounts[0], "cores-before")
-			b.ReportMetric((load.servers[0].readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
+			b.ReportMetric((server.readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
 
-			newcomers := load.prepareAudience(audienceSpec{Count: joinSeconds * size.joinRate, JoinDuration: joinSeconds * time.Second})
-			before, startSeconds := present.getTotals(), load.servers[0].readCPUSeconds(b)
-			newcomers.getTotals()
-			time.Sleep(joinSeconds * time.Second)
-			startIdleSeconds := readIdleSeconds(b)
-			time.Sleep(time.Second)
-			b.ReportMetric(readIdleSeconds(b)-startIdleSeconds, "cores-idle")
-			b.ReportMetric((load.servers[0].readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
-			b.ReportMetric(100*float64(newcomers.getTotals().JoinedCount)/float64(joinSeconds*size.joinRate), "%joined")
+			runtime.GC() // A collection during the joins would delay the load.
+			newcomers := crowd.addAttendees(joinSeconds*size.joinRate, joinSeconds*time.Second)
+			playedBefore, skippedBefore, startSeconds := present.audioFrames.Load(), present.skippedAudioChunks.Load(), server.readCPUSeconds(b)
+			crowd.maxIteration.Store(0)
+			time.Sleep((joinSeconds + 1) * time.Second)
+			b.ReportMetric((server.readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
+			b.ReportMetric(100*float64(newcomers.joinedCount.Load())/float64(joinSeconds*size.joinRate), "%joined")
 			b.ReportMetric(load.readMetric("meshrelay_fallback_connections"), "fallbacks")
 			b.ReportMetric(load.readMetric("meshrelay_egress_dropped_packets_total"), "over-budget")
 			time.Sleep(2 * time.Second) // A gap is reported when audio resumes.
-			after := present.getTotals()
-			b.ReportMetric(float64(after.AudioFrames-before.AudioFrames), "audio-played")
-			b.ReportMetric(float64(after.SkippedAudioChunks-before.SkippedAudioChunks), "audio-skipped")
+			b.ReportMetric(float64(present.audioFrames.Load()-playedBefore), "audio-played")
+			b.ReportMetric(float64(present.skippedAudioChunks.Load()-skippedBefore), "audio-skipped")
+			b.ReportMetric(float64(crowd.maxIteration.Load())/1e6, "ms-load-lag")
 		})
 	}
 }

@@ -1,0 +1,219 @@
+package systemtest_test
+
+import (
+	"bytes"
+	"crypto/subtle"
+	"io"
+	"net"
+	"net/netip"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/flynn/noise"
+
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/testutil"
+	"example.com/meshrelay/internal/transport"
+)
+
+const (
+	// crowdInterval is how often a worker delivers its attendees' packets and runs their timers.
+	crowdInterval = 2 * time.Millisecond
+	// reservedCoreCount is left to the server and the speakers.
+	reservedCoreCount = 8
+)
+
+// crowd is attendee machines in the benchmark's process, at a fraction of an audience's cost. Each reaches
+// the server by its own UDP socket or the TCP fallback. Packets between two of them stay in memory.
+type crowd struct {
+	load    *load
+	workers []*crowdWorker
+	// members maps a netip.AddrPort to its *crowdMember.
+	members sync.Map
+	suite   *crowdSuite
+	// maxIteration is the longest time in nanoseconds for which a worker has kept its attendees waiting.
+	maxIteration atomic.Int64
+}
+
+// crowdWorker is one goroutine and the attendees that it drives.
+type crowdWorker struct {
+	members []*crowdMember
+	// mutex guards the next fields.
+	mutex sync.Mutex
+	inbox []crowdPacket
+	added []*crowdMember
+}
+
+type crowdPacket struct {
+	transport.Packet
+	receiver *crowdMember
+}
+
+// crowdMember is the node.Network of one attendee.
+type crowdMember struct {
+	crowd   *crowd
+	worker  *crowdWorker
+	socket  *net.UDPConn
+	address netip.AddrPort
+	streams *transport.Streams
+	config  attendee.Config
+	// machine is nil until deadline is first reached.
+	machine  *attendee.Attendee
+	deadline clock.Instant
+}
+
+func (load *load) startCrowd() *crowd {
+	started := &crowd{load: load, suite: newCrowdSuite()}
+	var group sync.WaitGroup
+	load.b.Cleanup(group.Wait)
+	for range max(runtime.GOMAXPROCS(0)-reservedCoreCount, 2) {
+		worker := &crowdWorker{}
+		started.workers = append(started.workers, worker)
+		group.Go(func() {
+			for load.b.Context().Err() == nil {
+				start := time.Now()
+				worker.runIteration()
+				elapsed := time.Since(start)
+				started.maxIteration.Store(max(started.maxIteration.Load(), int64(elapsed)))
+				time.Sleep(crowdInterval - elapsed)
+			}
+		})
+	}
+	return started
+}
+
+// addAttendees starts count attendees evenly over joinDuration from now, once their sockets are open.
+func (crowd *crowd) addAttendees(count int, joinDuration time.Duration) *playoutTotals {
+	load, totals, members := crowd.load, &playoutTotals{}, make([]*crowdMember, count)
+	servers := &load.cluster.Deployment.Deployment
+	for index := range members {
+		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(getAttendeeAddress(load.attendeeCount)))
+		testutil.CheckNoError(load.b, err)
+		member := &crowdMember{
+			crowd: crowd, worker: crowd.workers[index%len(crowd.workers)], socket: socket, address: netip.MustParseAddrPort(socket.LocalAddr().String()),
+			config: attendee.Config{Deployment: servers, Token: load.issueAttendeeToken(), Settings: load.cluster.Deployment.Settings, Player: &totalingPlayer{playoutTotals: totals}},
+		}
+		member.streams = transport.NewStreams(transport.StreamConfig{
+			HandlePackets: member.queuePackets, GetURL: func(address netip.AddrPort) (string, bool) { return transport.GetStreamURL(servers, address) },
+		})
+		load.b.Cleanup(func() {
+			_ = socket.Close()
+			member.streams.Close()
+		})
+		crowd.members.Store(member.address, member)
+		members[index] = member
+		go member.readSocket()
+	}
+	now := transport.ReadClock()
+	for index, member := range members {
+		member.deadline = now.Add(time.Duration(index) * joinDuration / time.Duration(count))
+		member.worker.mutex.Lock()
+		member.worker.added = append(member.worker.added, member)
+		member.worker.mutex.Unlock()
+	}
+	return totals
+}
+
+func (worker *crowdWorker) runIteration() {
+	worker.mutex.Lock()
+	inbox := worker.inbox
+	worker.members = append(worker.members, worker.added...)
+	worker.inbox, worker.added = make([]crowdPacket, 0, len(inbox)), nil
+	worker.mutex.Unlock()
+	now := transport.ReadClock()
+	for _, packet := range inbox {
+		packet.receiver.machine.HandlePacket(now, packet.Source, packet.Data)
+		packet.receiver.finishEvent()
+	}
+	for _, member := range worker.members {
+		if member.deadline > now {
+			continue
+		}
+		if member.machine == nil {
+			environment := transport.NewEnvironment(member, nil, nil)
+			environment.Suite = member.crowd.suite
+			member.machine = attendee.New(now, environment, member.config)
+		} else {
+			member.machine.HandleTimeout(now)
+		}
+		member.finishEvent()
+	}
+}
+
+func (member *crowdMember) finishEvent() {
+	member.streams.Flush()
+	member.deadline = member.machine.GetNextDeadline()
+}
+
+func (member *crowdMember) readSocket() {
+	buffer := make([]byte, node.MaxPacketBytes)
+	for length, source, err := member.socket.ReadFromUDPAddrPort(buffer); err == nil; length, source, err = member.socket.ReadFromUDPAddrPort(buffer) {
+		member.queuePackets([]transport.Packet{{Source: node.Endpoint{Address: source}, Data: buffer[:length]}})
+	}
+}
+
+func (member *crowdMember) queuePackets(packets []transport.Packet) {
+	for _, packet := range packets {
+		packet.Data = bytes.Clone(packet.Data)
+		member.worker.mutex.Lock()
+		member.worker.inbox = append(member.worker.inbox, crowdPacket{Packet: packet, receiver: member})
+		member.worker.mutex.Unlock()
+	}
+}
+
+func (member *crowdMember) SendPacket(destination node.Endpoint, packet []byte) {
+	if destination.IsStream {
+		member.streams.SendPacket(destination.Address, packet)
+	} else if receiver, isMember := member.crowd.members.Load(destination.Address); isMember {
+		receiver.(*crowdMember).queuePackets([]transport.Packet{{Source: node.Endpoint{Address: member.address}, Data: packet}})
+	} else {
+		_, _ = member.socket.WriteToUDPAddrPort(packet, destination.Address) // A failure is packet loss.
+	}
+}
+
+func (member *crowdMember) GetUnsentBytes(destination node.Endpoint) int {
+	return member.streams.GetUnsentBytes(destination.Address)
+}
+
+func (member *crowdMember) CloseStream(destination node.Endpoint) {
+	member.streams.CloseStream(destination.Address)
+}
+
+func (member *crowdMember) GetLocalAddress() (address netip.AddrPort, prefixBits int) {
+	return member.address, member.address.Addr().BitLen()
+}
+
+// crowdSuite also spares the key agreement between two keys of the crowd. That with the server is real.
+type crowdSuite struct {
+	trustingSuite
+	noise.DHFunc
+	// privateKeys maps each public key of the crowd to its private key.
+	privateKeys sync.Map
+}
+
+func newCrowdSuite() *crowdSuite { return &crowdSuite{DHFunc: trustingSuite{}.GetNoiseSuite()} }
+
+func (primitives *crowdSuite) GetNoiseSuite() noise.CipherSuite {
+	standard := trustingSuite{}.GetNoiseSuite()
+	return noise.NewCipherSuite(primitives, standard, standard)
+}
+
+func (primitives *crowdSuite) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
+	key, err := primitives.DHFunc.GenerateKeypair(entropy)
+	primitives.privateKeys.Store(string(key.Public), key.Private)
+	return key, err
+}
+
+func (primitives *crowdSuite) DH(private, public []byte) ([]byte, error) {
+	remotePrivate, isMember := primitives.privateKeys.Load(string(public))
+	if !isMember {
+		return primitives.DHFunc.DH(private, public)
+	}
+	secret := make([]byte, len(private))
+	subtle.XORBytes(secret, private, remotePrivate.([]byte))
+	return secret, nil
+}

@@ -115,10 +115,13 @@ func TestStillScreenAndALargeFrameCrossTheMesh(t *testing.T) {
 	sendSlide(1, 300_000)
 	viewer.waitForPicture("#stage", getSlide(1))
 
-	joinTime := time.Now()
+	joinTime, hasStalled := time.Now(), testutil.WatchForStall(t)
 	joinerAgent, joinerLink := startAttendee()
 	testutil.WaitUntil(t, "the joiner's agent has a picture", func() bool { return joinerAgent.GetStatus().PlayedFrameCounts[media.MainVideo] > 0 })
 	joinDelay := time.Since(joinTime)
+	if joinDelay > 3*time.Second && !hasStalled() {
+		t.Errorf("the joiner had a picture after %v, expected at most 3s", joinDelay)
+	}
 	browser.openPage(joinerLink).waitForPicture("#stage", getSlide(1))
 	viewer.waitUntilFedByPeers(func() {
 		time.Sleep(3 * time.Second)
@@ -126,7 +129,8 @@ func TestStillScreenAndALargeFrameCrossTheMesh(t *testing.T) {
 	})
 	skippedCount := viewerAgent.GetStatus().SkippedChunkCounts[media.Audio] - before.SkippedChunkCounts[media.Audio]
 	t.Logf("the joiner had a picture after %v, and the viewer skipped %d audio frames", joinDelay, skippedCount)
-	if *measureDuration > 0 && (joinDelay > 3*time.Second || skippedCount > 0) {
-		t.Error("expected a picture within 3s and no skipped audio")
+	// The campaign's test of large frames asserts this on a virtual clock.
+	if *measureDuration > 0 && skippedCount > 0 {
+		t.Error("expected no skipped audio")
 	}
 }

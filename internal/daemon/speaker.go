@@ -123,6 +123,9 @@ func (agent *Speaker) Stop() {
 	}) {
 		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it", "unsaved_bytes", unsavedBytes, "spool_directory", agent.spoolDirectory)
 	}
+	status := agent.GetStatus()
+	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
+		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo])
 	agent.Host.Close()
 }
 

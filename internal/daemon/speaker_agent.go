@@ -80,5 +80,7 @@ func (agent *SpeakerAgent) Stop() {
 		agent.remoteWHIP.closeService()
 	}
 	agent.site.closeSite()
+	received := agent.Ingest.GetStatus().Statistics
+	agent.logger.Info("publishing ended", "lost_packet_count", received.LostPacketCount, "malformed_packet_count", received.MalformedPacketCount, "excess_frame_count", received.ExcessFrameCount)
 	agent.Speaker.Stop()
 }

@@ -65,6 +65,8 @@ type Status struct {
 	IsCongested bool
 	// LimitedFrameCount counts the frames dropped by the rate limit.
 	LimitedFrameCount uint64
+	// KeyFrameRequestCounts counts the requests to the encoder of each kind.
+	KeyFrameRequestCounts [media.KindCount]uint64
 	// RetransmittedChunkCount counts the live chunks sent again after a loss on the uplink.
 	RetransmittedChunkCount uint64
 	// MalformedMessageCount counts authenticated messages that could not be parsed.

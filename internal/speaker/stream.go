@@ -86,6 +86,7 @@ func (speaker *Speaker) requestKeyFrames(now clock.Instant) {
 			(stream.isLimited && stream.limit.GetBalance(now) > 0) || now.Sub(stream.keyFrameTime) >= keyFrameInterval
 		if isNeeded && stream.isActive(now) && now >= stream.nextRequestTime {
 			stream.nextRequestTime = now.Add(keyFrameRequestInterval)
+			speaker.status.KeyFrameRequestCounts[kind]++
 			speaker.config.RequestKeyFrame(now, kind)
 		}
 	}

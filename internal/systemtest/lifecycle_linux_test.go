@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,24 +60,8 @@ func startServers(tb testing.TB, meeting *meeting, cluster *config.Cluster, argu
 	return servers
 }
 
-// watchForStall returns a function that reports whether this process has since been descheduled for
-// so long that the machine itself may have made audio late.
-func watchForStall(t *testing.T) (hasStalled func() bool) {
-	const maxInterval = 200 * time.Millisecond
-	var isStalled atomic.Bool
-	go func() {
-		for t.Context().Err() == nil {
-			start := time.Now()
-			if time.Sleep(5 * time.Millisecond); time.Since(start) > maxInterval {
-				isStalled.Store(true)
-			}
-		}
-	}()
-	return isStalled.Load
-}
-
 func TestRollingRestartCostsNoAudio(t *testing.T) {
-	hasStalled := watchForStall(t)
+	hasStalled := testutil.WatchForStall(t)
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	const drainFlag = "--drain-timeout=30s"
 	servers, speaker := startServers(t, meeting, cluster, drainFlag), meeting.startSpeaker(t, nil)

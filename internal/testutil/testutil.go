@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -64,4 +65,20 @@ func FindProgram(tb testing.TB, name string) string {
 		tb.Fatalf("%v; run `make test`, which installs it, or set %s", err, variable)
 	}
 	return path
+}
+
+// WatchForStall returns a function that reports whether this process has since been descheduled for
+// so long that the machine itself may have made audio late.
+func WatchForStall(tb testing.TB) (hasStalled func() bool) {
+	const maxInterval = 200 * time.Millisecond
+	var isStalled atomic.Bool
+	go func() {
+		for tb.Context().Err() == nil {
+			start := time.Now()
+			if time.Sleep(5 * time.Millisecond); time.Since(start) > maxInterval {
+				isStalled.Store(true)
+			}
+		}
+	}()
+	return isStalled.Load
 }

@@ -31,9 +31,8 @@ type run struct {
 
 // chunkFile is the raw file of one stream: one segment of any size, finally sorted by counter.
 type chunkFile struct {
-	stream media.StreamID
-	path   string
-	salt   segment.Salt
+	path string
+	salt segment.Salt
 	// buffer is the end of the file's sizeBytes that is not written yet.
 	buffer    []byte
 	sizeBytes int64
@@ -51,7 +50,7 @@ func (files *chunkFiles) addChunk(chunk media.Chunk) error {
 	file := files.byStream[chunk.Stream]
 	if file == nil {
 		name := fmt.Sprintf("speaker-%d-%v-%016x.seg", chunk.Stream.Speaker, chunk.Stream.Kind, uint64(chunk.Stream.Epoch))
-		file = &chunkFile{stream: chunk.Stream, path: filepath.Join(files.directory, name), salt: segment.Salt(rand.Uint32())}
+		file = &chunkFile{path: filepath.Join(files.directory, name), salt: segment.Salt(rand.Uint32())}
 		file.buffer, file.sizeBytes = segment.AppendHeader(nil, file.salt), int64(segment.HeaderBytes)
 		files.byStream[chunk.Stream] = file
 	}

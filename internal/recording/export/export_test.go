@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -16,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/recording/archive"
 	"example.com/meshrelay/internal/recording/export"
 	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testutil"
 )
 
@@ -94,12 +94,6 @@ func TestTracksStayInSyncForAnHour(t *testing.T) {
 	}
 }
 
-func findFFmpeg(t *testing.T) string {
-	path, err := exec.LookPath("ffmpeg")
-	testutil.CheckNoError(t, err)
-	return path
-}
-
 func TestProgrammeAndMP4PlayAndSeek(t *testing.T) {
 	for codec, name := range map[media.Codec]string{media.H264: "programme.mkv", media.VP8: "programme.webm"} {
 		t.Run(name, func(t *testing.T) {
@@ -107,7 +101,7 @@ func TestProgrammeAndMP4PlayAndSeek(t *testing.T) {
 			writer, marks := writePanel(t, codec, 100*time.Second)
 			finalPercents := make(map[export.Stage]int)
 			directory, _ := writer.exportFiles(export.Options{
-				FFmpegPath: findFFmpeg(t), ReportProgress: func(stage export.Stage, percent int) { finalPercents[stage] = percent },
+				FFmpegPath: testutil.FindProgram(t, "ffmpeg"), ReportProgress: func(stage export.Stage, percent int) { finalPercents[stage] = percent },
 			})
 			if actual := fmt.Sprint(finalPercents); strings.Count(actual, ":100") != 4 {
 				t.Errorf("progress ended at %s, expected four stages at 100", actual)
@@ -118,6 +112,16 @@ func TestProgrammeAndMP4PlayAndSeek(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestExportAfterATornWritePlays(t *testing.T) {
+	t.Parallel()
+	writer, marks := writePanel(t, media.H264, 100*time.Second)
+	torn := segment.AppendRecord(nil, 1, media.Chunk{Stream: media.StreamID{Speaker: 1, Epoch: 1}, Counter: 1 << 20, Body: make([]byte, 500)})
+	writer.data = append(writer.data, torn[:len(torn)/2]...)
+	directory, _ := writer.exportFiles(export.Options{}) // It expects every other chunk.
+	checkMarks(t, directory, "programme.mkv", marks, 0)
+	checkChromiumPlayback(t, directory, "programme.mkv")
 }
 
 // writeOverlappingVoices records two voices at once, at 400 and 1,000 Hz, and one picture.
@@ -146,7 +150,7 @@ func writeOverlappingVoices(t *testing.T, startTimes ...time.Duration) *director
 
 func TestMP4MixesOverlappingVoices(t *testing.T) {
 	t.Parallel()
-	directory, _ := writeOverlappingVoices(t, 0).exportFiles(export.Options{FFmpegPath: findFFmpeg(t)})
+	directory, _ := writeOverlappingVoices(t, 0).exportFiles(export.Options{FFmpegPath: testutil.FindProgram(t, "ffmpeg")})
 	for frequency, isExpected := range map[int]bool{400: true, 1000: true, 3000: false} {
 		filter := fmt.Sprintf("bandpass=f=%d:width_type=h:w=20", frequency)
 		samples := runProgram(t, directory, "ffmpeg", "-i", export.MixedFileName, "-af", filter, "-ac", "1", "-f", "s8", "-")

@@ -201,17 +201,16 @@ func (target *Node) replaceDisk(snapshot disk.Snapshot) {
 	}
 }
 
-// PostTask runs task in the context of the program's first machine, with that machine: an
-// *attendee.Attendee, a *speaker.Speaker or an *ingest.Machine.
+// PostTask runs task in the context of each of the program's machines, with that machine: an
+// *attendee.Attendee, a *speaker.Speaker, an *ingest.Machine or a *cell.Cell.
 func (target *Node) PostTask(task func(now clock.Instant, machine any)) {
-	if !target.IsRunning() {
-		return
+	for _, running := range target.machines {
+		var handler any = running.handler
+		if program, isSpeaker := handler.(*speakerProgram); isSpeaker {
+			handler = program.Speaker
+		}
+		running.Post(func(now clock.Instant) { task(now, handler) })
 	}
-	var handler any = target.machines[0].handler
-	if program, isSpeaker := handler.(*speakerProgram); isSpeaker {
-		handler = program.Speaker
-	}
-	target.machines[0].Post(func(now clock.Instant) { task(now, handler) })
 }
 
 func (target *Node) setOutage(cause outageCause, isOn bool) {

@@ -16,7 +16,9 @@ import (
 const (
 	// readHeaderTimeout also bounds the TLS handshake.
 	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = time.Minute
+	// readRequestTimeout includes the body, which has at most 128 KiB. It does not limit a response.
+	readRequestTimeout = 15 * time.Second
+	idleTimeout        = time.Minute
 	// maxHeaderBytes leaves room for a token and an identity provider's redirect.
 	maxHeaderBytes = 32 << 10
 )
@@ -37,6 +39,7 @@ func listenHTTP(ctx context.Context, address string, handler http.Handler, tlsCo
 		Handler:           handler,
 		TLSConfig:         tlsConfig,
 		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readRequestTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderBytes,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

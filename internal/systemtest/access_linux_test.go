@@ -134,4 +134,8 @@ func TestEveryPortAdmitsOnlyItsRoles(t *testing.T) {
 		method, path, _ := strings.Cut(target, " ")
 		checkAdmissions(target, expectedNames, func(token string) bool { return isRequestAdmitted(t, method, server.URL+path, token) })
 	}
+	delete(tokens, "operator") // It would stop the server.
+	checkAdmissions("the drain", "", func(token string) bool {
+		return isRequestAdmitted(t, http.MethodPost, server.URL+"/api/console/drain", token)
+	})
 }

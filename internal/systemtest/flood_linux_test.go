@@ -3,12 +3,15 @@ package systemtest_test
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -87,5 +90,27 @@ func TestServerPlaysAndAdmitsInBoundedMemoryDuringAFlood(t *testing.T) {
 	kibibytes, err := strconv.Atoi(string(regexp.MustCompile(`VmHWM:\s*(\d+)`).FindSubmatch(status)[1]))
 	if t.Logf("peak resident memory is %d KiB", kibibytes); err != nil || kibibytes<<10 > maxResidentBytes {
 		t.Errorf("peak resident memory is %d KiB with error %v, expected at most %d bytes", kibibytes, err, maxResidentBytes)
+	}
+}
+
+func TestUnfinishedRequestBodyIsDisconnectedAndAnEventStreamIsNot(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 1)
+	startServers(t, meeting, cluster)
+	sendRequest := func(text string) net.Conn {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(cluster.Deployment.Regions[0].Servers[0].URL, "http://"))
+		testutil.CheckNoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		testutil.CheckNoError(t, connection.SetDeadline(time.Now().Add(testutil.Timeout)))
+		_, err = io.WriteString(connection, text)
+		testutil.CheckNoError(t, err)
+		return connection
+	}
+	events := sendRequest("GET /api/events HTTP/1.0\r\nAuthorization: Bearer " + issueTokens(t, cluster)["attendee"] + "\r\n\r\n")
+	_, err := io.ReadAll(sendRequest("POST /api/peer/1/status HTTP/1.1\r\nHost: a\r\nContent-Length: 100\r\n\r\n{"))
+	testutil.CheckNoError(t, err)
+	testutil.CheckNoError(t, events.SetDeadline(time.Now().Add(time.Second)))
+	if text, err := io.ReadAll(events); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Errorf("the event stream ended with %q and error %v, expected it to stay open", text, err)
 	}
 }

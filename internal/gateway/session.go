@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"net/http"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 	"github.com/pion/interceptor"
 	"github.com/pion/interceptor/pkg/report"
 	"github.com/pion/sdp/v3"
-	"github.com/pion/transport/v5"
 	"github.com/pion/transport/v5/stdnet"
 	"github.com/pion/webrtc/v4"
 
@@ -116,28 +114,14 @@ func (session *session) buildAPI(isPublisher bool) (*webrtc.API, error) {
 			return nil, err
 		}
 	}
-	if isPublisher {
-		network, err := stdnet.NewNet() // It lists the interfaces, so each session needs a new one.
-		if err != nil {
-			return nil, err
-		}
-		settings.SetNet(bufferedNetwork{network})
-	} else {
+	network, err := stdnet.NewNet() // It lists the interfaces, so each session needs a new one.
+	if err != nil {
+		return nil, err
+	}
+	if settings.SetNet(sessionNetwork{network}); !isPublisher {
 		session.limitInboundState(&settings)
 	}
 	return webrtc.NewAPI(webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings)), nil
-}
-
-// bufferedNetwork enlarges the receive buffer of each socket. Linux's default holds about 90 packets,
-// and an encoder that does not pace sends a 300 kB frame as one burst of 250.
-type bufferedNetwork struct{ *stdnet.Net }
-
-func (network bufferedNetwork) ListenUDP(protocol string, address *net.UDPAddr) (transport.UDPConn, error) {
-	socket, err := network.Net.ListenUDP(protocol, address)
-	if err == nil {
-		_ = socket.SetReadBuffer(socketBufferBytes) // Retransmissions make up for a smaller one.
-	}
-	return socket, err
 }
 
 // createAnswer applies offer, calls addTracks unless it is nil, and returns the answer with all

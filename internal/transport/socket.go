@@ -19,15 +19,20 @@ type Socket struct {
 	packetIO
 }
 
-// packetIO is the part of a Socket that depends on the system.
-type packetIO interface {
-	// Serve passes received packets to handlePackets until the socket is closed.
-	Serve(handlePackets func(packets []Packet))
+// packetSender is the output of a socket. Calls of its methods must be serialized.
+type packetSender interface {
 	// SendPacket copies packet and sends it, at the latest in the next Flush. Packets to one
 	// destination keep their order. A packet that the kernel refuses is dropped and counted.
 	SendPacket(destination netip.AddrPort, packet []byte)
 	// Flush sends the packets that SendPacket has queued.
 	Flush()
+}
+
+// packetIO is the part of a Socket that depends on the system.
+type packetIO interface {
+	packetSender
+	// Serve passes received packets to handlePackets until the socket is closed.
+	Serve(handlePackets func(packets []Packet))
 	// enablePolling replaces Serve by the result, which is invalid after Close. It returns nil if the
 	// socket cannot be polled.
 	enablePolling() polledReceiver

@@ -49,10 +49,9 @@ func newBatchIO(connection *net.UDPConn, counters *Counters) (*batchIO, error) {
 	socket := os.NewFile(uintptr(descriptor), "udp")
 	socketRaw, _ := socket.SyscallConn()                              // It fails only for a nil file.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each message is one packet.
-	_, segmentationErr := unix.GetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_SEGMENT)
 	return &batchIO{
 		batchReceiver: &batchReceiver{poller: pollerRaw, descriptor: uintptr(descriptor), counters: counters},
-		batchSender:   newBatchSender(socketRaw, counters, segmentationErr == nil),
+		batchSender:   newBatchSender(socketRaw, counters),
 		socket:        socket, poller: poller,
 	}, nil
 }

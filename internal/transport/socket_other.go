@@ -7,3 +7,7 @@ import "net"
 func newPacketIO(connection *net.UDPConn, counters *Counters) packetIO {
 	return newPortableIO(connection, counters)
 }
+
+func newPacketSender(connection *net.UDPConn, counters *Counters) packetSender {
+	return newPortableIO(connection, counters)
+}

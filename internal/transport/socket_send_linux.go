@@ -2,6 +2,7 @@ package transport
 
 import (
 	"encoding/binary"
+	"net"
 	"net/netip"
 	"syscall"
 	"unsafe"
@@ -58,8 +59,18 @@ type batchSender struct {
 	boundSendBatch func(descriptor uintptr)
 }
 
-func newBatchSender(raw syscall.RawConn, counters *Counters, hasSegmentation bool) *batchSender {
-	sender := &batchSender{raw: raw, counters: counters, hasSegmentation: hasSegmentation}
+// newPacketSender leaves connection with its owner.
+func newPacketSender(connection *net.UDPConn, counters *Counters) packetSender {
+	raw, _ := connection.SyscallConn() // It fails only for a nil connection.
+	return newBatchSender(raw, counters)
+}
+
+func newBatchSender(raw syscall.RawConn, counters *Counters) *batchSender {
+	sender := &batchSender{raw: raw, counters: counters}
+	_ = raw.Control(func(descriptor uintptr) { // A closed socket needs no segmentation.
+		_, err := unix.GetsockoptInt(int(descriptor), unix.SOL_UDP, unix.UDP_SEGMENT)
+		sender.hasSegmentation = err == nil
+	})
 	sender.boundSendBatch = sender.sendBatch
 	return sender
 }

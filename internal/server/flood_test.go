@@ -1,85 +1,61 @@
 package server_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/server/servertest"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/wire"
 )
 
-// floodingClient is a session.Handler that keeps its established sessions.
+// floodingClient is a client of one server.
 type floodingClient struct {
-	*session.Table
-	sessions []*session.Session
+	*servertest.Client
+	server servertest.Server
+	token  string
 }
 
-func (*floodingClient) AcceptSession(clock.Instant, node.Endpoint, [32]byte, []byte) (any, error) {
-	return nil, session.ErrIgnore
+func (client floodingClient) dialCell(token string) {
+	client.DialHost(client.server.CellHost, client.server.StaticKey, token)
 }
 
-func (client *floodingClient) HandleEstablished(_ clock.Instant, established *session.Session) {
-	client.sessions = append(client.sessions, established)
-}
-
-func (*floodingClient) HandleMessage(clock.Instant, *session.Session, uint32, []byte) {}
-
-func (*floodingClient) HandleClosed(clock.Instant, *session.Session, error) {}
-
-// sendMessage sends message once in each session, repeated to fill a packet.
-func (client *floodingClient) sendMessage(now clock.Instant, message wire.Message) {
-	plaintext := wire.AppendPacketHeader(nil, now)
-	for encoded := message.AppendTo(nil); len(plaintext)+len(encoded) <= session.MaxPlaintextBytes; {
-		plaintext = append(plaintext, encoded...)
-	}
-	for _, established := range client.sessions {
-		client.Send(established, plaintext)
-	}
+// repeatMessage returns a function that sends message once in each session, repeated to fill a packet.
+func repeatMessage(message wire.Message) func(client floodingClient) {
+	messages := slices.Repeat([]wire.Message{message}, (session.MaxPlaintextBytes-wire.PacketHeaderBytes)/len(message.AppendTo(nil)))
+	return func(client floodingClient) { client.SendMessages(messages...) }
 }
 
 // Every reply of a cell is paid from the budget that also pays for media.
 func TestFloodOfOneClientLeavesTheBudgetToAttendees(t *testing.T) {
 	const floodInterval = 200 * time.Microsecond
-	type target struct {
-		cell  node.Endpoint
-		dial  func(token string)
-		token string
-	}
-	for name, sendPacket := range map[string]func(now clock.Instant, client *floodingClient, target target){
-		"padded probes":         func(_ clock.Instant, client *floodingClient, target target) { client.SendMTUProbe(target.cell) },
-		"joins without a token": func(_ clock.Instant, _ *floodingClient, target target) { target.dial("mr1_invalid") },
-		"joins with one token":  func(_ clock.Instant, _ *floodingClient, target target) { target.dial(target.token) },
-		"requests for an offer": func(now clock.Instant, client *floodingClient, _ target) {
-			client.sendMessage(now, wire.Demand{NeedsOffer: true})
+	for name, sendPacket := range map[string]func(client floodingClient){
+		"padded probes": func(client floodingClient) {
+			client.Table.SendMTUProbe(node.Endpoint{Address: client.server.CellHost.Address})
 		},
-		"requests for manifests": func(now clock.Instant, client *floodingClient, _ target) {
-			client.sendMessage(now, wire.ManifestRequest{End: clock.Never})
-		},
-		"pings":         func(now clock.Instant, client *floodingClient, _ target) { client.sendMessage(now, wire.Ping{}) },
-		"packet trains": func(now clock.Instant, client *floodingClient, _ target) { client.sendMessage(now, wire.TrainPacket{}) },
+		"joins without a token":  func(client floodingClient) { client.dialCell("mr1_invalid") },
+		"joins with one token":   func(client floodingClient) { client.dialCell(client.token) },
+		"requests for an offer":  repeatMessage(wire.Demand{NeedsOffer: true}),
+		"requests for manifests": repeatMessage(wire.ManifestRequest{End: clock.Never}),
+		"pings":                  repeatMessage(wire.Ping{}),
+		"packet trains":          repeatMessage(wire.TrainPacket{}),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			meeting := startMeeting(t, 1)
-			attendees := meeting.startAttendees(12)
-			meeting.advanceTime(warmupDuration)
-			for _, server := range meeting.deployment.Regions[0].Servers {
-				host, client := meeting.addHost(), &floodingClient{}
-				env := host.newEnvironment()
-				client.Table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: client})
-				host.startMachine(client)
-				flooded := target{cell: node.Endpoint{Address: server.CellAddresses[0]}, token: meeting.issueToken(auth.Claims{Subject: "flooder", Role: auth.Attendee})}
-				flooded.dial = func(token string) {
-					client.Dial(meeting.now, session.DialRequest{RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{flooded.cell}, Credential: []byte(token), Timeout: 200 * time.Millisecond})
-				}
-				flooded.dial(flooded.token)
-				host.repeatTask(floodInterval, func(now clock.Instant) { sendPacket(now, client, flooded) })
+			meeting := servertest.StartMeeting(t, 1)
+			attendees := meeting.StartAttendees(12)
+			meeting.RunFor(servertest.WarmupDuration)
+			token := meeting.IssueAttendeeToken()
+			for _, flooded := range meeting.Servers {
+				client := floodingClient{Client: meeting.StartClient(), server: flooded, token: token}
+				client.dialCell(token)
+				client.RepeatTask(floodInterval, func(clock.Instant) { sendPacket(client) })
 			}
-			shares := meeting.measurePlayedShares(attendees, 2*time.Second)
+			shares := meeting.MeasurePlayedShares(attendees, 2*time.Second)
 			if shares[media.Audio] < 0.999 || shares[media.MainVideo] < 0.99 {
 				t.Errorf("attendees played %.3f of the audio and %.3f of the main video, expected 0.999 and 0.99", shares[media.Audio], shares[media.MainVideo])
 			}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/server/servertest"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/wire"
 )
@@ -56,21 +57,21 @@ func FuzzAttendeeMessages(f *testing.F) {
 	f.Add(uint64(3), uint8(5), wire.Fault{Supplier: wire.ServerSupplier, Stripes: 0xffff}.AppendTo(wire.Demand{Stripes: 0xffff}.AppendTo(nil)))
 	f.Add(uint64(4), uint8(9), wire.Nack{Count: 255}.AppendTo(wire.ManifestRequest{End: 1 << 62}.AppendTo(nil)))
 	f.Fuzz(func(t *testing.T, seed uint64, rarity uint8, insertedMessages []byte) {
-		meeting := startMeeting(t, seed)
-		attendees := meeting.startAttendees(12)
+		meeting := servertest.StartMeeting(t, seed)
+		attendees := meeting.StartAttendees(12)
 		seen := [][]byte{insertedMessages}
 		for _, faulty := range attendees[:len(attendees)/2] {
-			faulty.scheduleTask(time.Duration(meeting.random.Int64N(int64(warmupDuration))), func(clock.Instant) {
-				faulty.rewriteMessage = func(plaintext []byte) []byte {
-					if meeting.random.IntN(8*int(rarity)+8) == 0 {
+			faulty.ScheduleTask(time.Duration(meeting.Random.Int64N(int64(servertest.WarmupDuration))), func(clock.Instant) {
+				faulty.RewriteMessage = func(plaintext []byte) []byte {
+					if meeting.Random.IntN(8*int(rarity)+8) == 0 {
 						plaintext = append(plaintext, insertedMessages...)
 					}
-					return corruptMessages(meeting.random, int(rarity)+1, &seen, plaintext)
+					return corruptMessages(meeting.Random, int(rarity)+1, &seen, plaintext)
 				}
 			})
 		}
-		meeting.advanceTime(warmupDuration)
-		if shares := meeting.measurePlayedShares(attendees[len(attendees)/2:], 2*time.Second); shares[media.Audio] < 0.9 {
+		meeting.RunFor(servertest.WarmupDuration)
+		if shares := meeting.MeasurePlayedShares(attendees[len(attendees)/2:], 2*time.Second); shares[media.Audio] < 0.9 {
 			t.Errorf("correct attendees played %.3f of the audio, expected at least 0.9", shares[media.Audio])
 		}
 	})

@@ -1,0 +1,180 @@
+package mesh_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/peerlink"
+	"example.com/meshrelay/internal/server/servertest"
+	"example.com/meshrelay/internal/wire"
+)
+
+// maxMergeDuration is the target for the time from a lease until a neighbor supplies the stripe again.
+const maxMergeDuration = 2 * time.Second
+
+// countMedia returns the number of manifests and chunks among messages by their cause.
+func countMedia(messages []servertest.Message, isSelected func(servertest.Message) bool) (counts [wire.CauseCount]int) {
+	for _, message := range messages {
+		if cause, isMedia := message.GetCause(); isMedia && isSelected(message) {
+			counts[cause]++
+		}
+	}
+	return counts
+}
+
+func isFromCell(message servertest.Message) bool { return message.From.IsCell() }
+
+func isFromPeer(message servertest.Message) bool { return !message.From.IsCell() }
+
+func TestCorruptMediaIsNeitherPlayedNorForwarded(t *testing.T) {
+	for name, corruptedType := range map[string]wire.Type{"chunks": wire.ChunkType, "manifests": wire.ManifestType} {
+		t.Run(name, func(t *testing.T) {
+			meeting, attendees := servertest.StartMesh(t, 1)
+			relay, others := meeting.FindRelay(attendees, corruptedType)
+			corruptBodies := map[string]bool{}
+			relay.RewriteMessage = func(plaintext []byte) []byte {
+				reader := wire.NewPacketReader(plaintext)
+				for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+					if messageType == corruptedType {
+						body[len(body)/2] ^= 0x55
+						corruptBodies[string(body[1:])] = true // The first byte is the cause.
+					}
+				}
+				return plaintext
+			}
+			var messages []servertest.Message
+			meeting.CheckPlayout(others, func() { messages = meeting.RecordMessages(3 * time.Second) })
+			hasFault := false
+			for _, message := range messages {
+				if message.From != relay.Host && message.Type == corruptedType && corruptBodies[string(message.Body[1:])] {
+					t.Fatalf("%v forwarded a corrupt message, expected none", message.From.Address)
+				}
+				hasFault = hasFault || message.Type == wire.FaultType && servertest.ParseMessage(message, wire.ParseFault).Reason == wire.CorruptFault
+			}
+			if !hasFault {
+				t.Errorf("none of %d corrupt messages was reported, expected a CorruptFault", len(corruptBodies))
+			}
+		})
+	}
+}
+
+func TestMediaIsSentOnlyWithinAStandingRequest(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 2)
+	meeting.StartAttendees(16)
+	type link struct{ supplier, consumer *servertest.Host }
+	expiries, checkedCount := map[link]clock.Instant{}, 0
+	for _, message := range meeting.RecordMessages(2 * servertest.WarmupDuration) {
+		if message.Type == wire.DemandType {
+			expiry := message.Time.Add(servertest.PacketDelay)
+			if servertest.ParseMessage(message, wire.ParseDemand).Stripes != 0 {
+				expiry = expiry.Add(peerlink.LeaseDuration)
+			}
+			expiries[link{message.To, message.From}] = expiry
+		} else if cause, isMedia := message.GetCause(); isMedia && cause == wire.StandingCause {
+			if checkedCount++; message.Time > expiries[link{message.From, message.To}] {
+				t.Fatalf("%v sent media to %v at %d, expected none without a current Demand", message.From.Address, message.To.Address, message.Time)
+			}
+		}
+	}
+	if checkedCount == 0 {
+		t.Error("no attendee supplied a neighbor, expected a mesh")
+	}
+}
+
+func TestStandingRequestExpiresWithoutRenewal(t *testing.T) {
+	meeting, attendees := servertest.StartMesh(t, 3)
+	relay, _ := meeting.FindRelay(attendees, wire.ChunkType)
+	var consumer *servertest.Host
+	for _, message := range meeting.RecordMessages(time.Second) {
+		if _, isMedia := message.GetCause(); isMedia && message.From == relay.Host {
+			consumer = message.To
+		}
+	}
+	consumer.IsPacketLost = func(other *servertest.Host) bool { return other == relay.Host }
+	// Without a Fault, the tracker has no reason to end the link itself.
+	consumer.RewriteMessage = func(plaintext []byte) []byte { return removeMessages(plaintext, wire.FaultType) }
+	isOnLink := func(message servertest.Message) bool { return message.From == relay.Host && message.To == consumer }
+	const tickAllowance = 50 * time.Millisecond
+	before, after := countMedia(meeting.RecordMessages(peerlink.LeaseDuration+tickAllowance), isOnLink), countMedia(meeting.RecordMessages(time.Second), isOnLink)
+	if before[wire.StandingCause] == 0 || after != [wire.CauseCount]int{} {
+		t.Errorf("media by cause is %v within %v of the last renewal and %v afterwards, expected some and none", before, peerlink.LeaseDuration, after)
+	}
+}
+
+// removeMessages returns plaintext without its messages of removedType.
+func removeMessages(plaintext []byte, removedType wire.Type) []byte {
+	const messageHeaderBytes = 2
+	kept, offset, reader := bytes.Clone(plaintext[:wire.PacketHeaderBytes]), wire.PacketHeaderBytes, wire.NewPacketReader(plaintext)
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		end := offset + messageHeaderBytes + len(body)
+		if messageType != removedType {
+			kept = append(kept, plaintext[offset:end]...)
+		}
+		offset = end
+	}
+	return kept
+}
+
+func TestLostPacketsAreResentByTheNeighbor(t *testing.T) {
+	meeting, attendees := servertest.StartMesh(t, 4)
+	relay, _ := meeting.FindRelay(attendees, wire.ChunkType)
+	packetCount := 0
+	relay.IsPacketLost = func(other *servertest.Host) bool {
+		packetCount++
+		return !other.IsCell() && packetCount%50 == 0
+	}
+	var messages []servertest.Message
+	meeting.CheckPlayout(attendees, func() { messages = meeting.RecordMessages(3 * time.Second) })
+	fromPeers, fromCells := countMedia(messages, isFromPeer), countMedia(messages, isFromCell)
+	if rescueCount := fromCells[wire.RequestCause]; 10*rescueCount >= fromPeers[wire.ResendCause] {
+		t.Errorf("neighbors resent %d items and cells rescued %d, expected under a tenth as many rescues", fromPeers[wire.ResendCause], rescueCount)
+	}
+}
+
+func TestRescuedStripesMergeBackWithoutAGap(t *testing.T) {
+	meeting, attendees := servertest.StartMesh(t, 5)
+	relay, others := meeting.FindRelay(attendees, wire.ChunkType)
+	relay.Isolate()
+	isRescue := func(message servertest.Message) bool { return isFromCell(message) && message.To != relay.Host }
+	var during, after [wire.CauseCount]int
+	meeting.CheckPlayout(others, func() {
+		during, after = countMedia(meeting.RecordMessages(maxMergeDuration), isRescue), countMedia(meeting.RecordMessages(time.Second), isRescue)
+	})
+	if during[wire.LeaseCause] == 0 || after[wire.LeaseCause]+after[wire.RequestCause] > 0 {
+		t.Errorf("the cells' media by cause is %v within %v of the failure and %v afterwards, expected leases and then no rescue", during, maxMergeDuration, after)
+	}
+}
+
+func TestAttendeeThatStopsSharingSendsNoMedia(t *testing.T) {
+	meeting, attendees := servertest.StartMesh(t, 6)
+	relay, _ := meeting.FindRelay(attendees, wire.ChunkType)
+	relay.Post(func(now clock.Instant) { relay.Machine.SetUploadLimit(now, -1) })
+	var messages []servertest.Message
+	meeting.CheckPlayout(attendees, func() { messages = meeting.RecordMessages(3 * time.Second) })
+	if counts := countMedia(messages, func(message servertest.Message) bool { return message.From == relay.Host }); counts != [wire.CauseCount]int{} {
+		t.Errorf("media by cause is %v, expected none", counts)
+	}
+}
+
+func TestAttendeeAcceptsNoNeighborWithoutATicket(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 7)
+	attendees := meeting.StartAttendees(16)
+	for _, message := range meeting.RecordMessages(servertest.WarmupDuration) {
+		if message.Type != wire.DirectiveType {
+			continue
+		}
+		if directive := servertest.ParseMessage(message, wire.ParseDirective); directive.Action == wire.PullAction && directive.Peer.IsAttendee() {
+			supplier := attendees[slices.IndexFunc(attendees, func(other *servertest.Attendee) bool { return other.Address == directive.Address })]
+			client := meeting.StartClient()
+			client.DialHost(supplier.Host, directive.Key, meeting.IssueAttendeeToken())
+			if meeting.RunFor(time.Second); len(client.Sessions) > 0 || len(client.CloseErrors) != 1 {
+				t.Errorf("the client has %d sessions and the errors %v, expected none and a timeout", len(client.Sessions), client.CloseErrors)
+			}
+			return
+		}
+	}
+	t.Error("no directive named a supplier, expected a mesh")
+}

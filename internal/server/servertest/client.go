@@ -1,0 +1,66 @@
+package servertest
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/wire"
+)
+
+// Client sends what a test tells it to, and answers nothing.
+type Client struct {
+	*Host
+	Table *session.Table
+	// Sessions holds the sessions that were established, and CloseErrors why sessions or dials ended.
+	Sessions    []*session.Session
+	CloseErrors []error
+}
+
+// StartClient returns a client without sessions.
+func (meeting *Meeting) StartClient() *Client {
+	client := &Client{Host: meeting.addHost(true)}
+	env := client.newEnvironment()
+	client.Table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: client})
+	client.startMachine(client.Table)
+	return client
+}
+
+// DialHost starts a handshake with remote, whose static key is remoteKey.
+func (client *Client) DialHost(remote *Host, remoteKey [32]byte, token string) {
+	client.Post(func(now clock.Instant) {
+		client.Table.Dial(now, session.DialRequest{
+			RemoteKey: remoteKey, Endpoints: []node.Endpoint{{Address: remote.Address}}, Credential: []byte(token), Timeout: 200 * time.Millisecond,
+		})
+	})
+}
+
+// SendMessages sends messages in one packet in each session.
+func (client *Client) SendMessages(messages ...wire.Message) {
+	plaintext := wire.AppendPacketHeader(nil, client.meeting.Now)
+	for _, message := range messages {
+		plaintext = message.AppendTo(plaintext)
+	}
+	for _, established := range client.Sessions {
+		client.Table.Send(established, plaintext)
+	}
+}
+
+// AcceptSession implements session.Handler.
+func (*Client) AcceptSession(clock.Instant, node.Endpoint, [32]byte, []byte) (any, error) {
+	return nil, session.ErrIgnore
+}
+
+// HandleEstablished implements session.Handler.
+func (client *Client) HandleEstablished(_ clock.Instant, established *session.Session) {
+	client.Sessions = append(client.Sessions, established)
+}
+
+// HandleMessage implements session.Handler.
+func (*Client) HandleMessage(clock.Instant, *session.Session, uint32, []byte) {}
+
+// HandleClosed implements session.Handler.
+func (client *Client) HandleClosed(_ clock.Instant, _ *session.Session, err error) {
+	client.CloseErrors = append(client.CloseErrors, err)
+}

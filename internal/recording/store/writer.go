@@ -16,7 +16,7 @@ const (
 	// targetSegmentBytes is the unit in which siblings and exports read the log.
 	targetSegmentBytes = 4 << 20
 	// groupInterval is the time for which chunks gather before one fsync.
-	groupInterval = 20 * time.Millisecond
+	groupInterval = 50 * time.Millisecond
 	// maxPendingBytes bounds the chunks that wait for a slow disk: 30 s of 6 speakers.
 	maxPendingBytes   = 32 << 20
 	slowDiskThreshold = time.Second

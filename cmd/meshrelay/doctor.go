@@ -51,6 +51,9 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 		if checkConfig.Server, err = config.LoadServer(command.ServerConfig); err != nil {
 			return err
 		}
+		if checkConfig.HTTPClient, err = daemon.NewHTTPClient(cmp.Or(agent.CAFile, checkConfig.Server.TLS.CAFile)); err != nil {
+			return err
+		}
 		checkConfig.Deployment = checkConfig.Server.Deployment
 		checkConfig.Server.DataDirectory = cmp.Or(command.DataDirectory, checkConfig.Server.DataDirectory)
 	case agent.DeploymentFile != "":

@@ -4,30 +4,58 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
+	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/console"
 	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/deployment"
 )
 
 type drainCommand struct {
-	Server string `arg:"" help:"Name of the server, such as europe-1."`
+	Target string `arg:"" help:"A server, such as europe-1; or a region, whose servers are drained one after another as they restart."`
 	serverAccessFlags
 	Force   bool          `help:"Drain at once, even if the region's other servers cannot take over."`
-	Timeout time.Duration `default:"2m" help:"Longest wait for the other servers, and for the drain."`
+	Timeout time.Duration `default:"2m" help:"Longest wait of each server for the others, and for its drain."`
 }
 
-// Run returns once the server has stopped.
+// Run returns once the last server has stopped.
 func (command *drainCommand) Run(ctx context.Context) error {
 	access, err := command.resolveAccess(ctx)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, command.Timeout)
-	defer cancel()
-	options := daemon.DrainOptions{ServerName: command.Server, Token: access.token, IsForced: command.Force, Progress: os.Stderr}
-	if err := daemon.DrainServer(ctx, access.client, access.deployment, options); err != nil {
-		return fmt.Errorf("drain %s: %w", command.Server, err)
+	servers, err := selectServers(access.deployment, command.Target)
+	if err != nil {
+		return err
 	}
-	fmt.Printf("Server %s has drained and stopped.\n", command.Server)
+	if command.Force && len(servers) > 1 {
+		return fmt.Errorf("--force would stop all servers of %s at once, expected the name of one server", command.Target)
+	}
+	for _, server := range servers {
+		drainCtx, cancel := context.WithTimeout(ctx, command.Timeout)
+		err := daemon.DrainServer(drainCtx, console.Client{HTTPClient: access.client, ServerURL: server.URL, Token: access.token}, command.Force, os.Stderr)
+		if cancel(); err != nil {
+			return fmt.Errorf("drain %s: %w", server.Name, err)
+		}
+		fmt.Printf("Server %s has drained and stopped.\n", server.Name)
+	}
 	return nil
+}
+
+// selectServers returns the server with name, or else the servers of the region with name.
+func selectServers(source *config.Deployment, name string) ([]deployment.Server, error) {
+	names := source.GetRegionNames()
+	for _, region := range source.Regions {
+		for _, server := range region.Servers {
+			if names = append(names, server.Name); strings.EqualFold(server.Name, name) {
+				return []deployment.Server{server}, nil
+			}
+		}
+	}
+	if index, err := source.FindRegion(name); err == nil {
+		return source.Regions[index].Servers, nil
+	}
+	return nil, fmt.Errorf("server or region is %q, expected one of: %s", name, strings.Join(names, ", "))
 }

@@ -13,6 +13,7 @@ type initCommand struct {
 	Region            []string       `required:"" sep:"none" placeholder:"NAME=HOST,HOST,HOST" help:"A region and its servers; repeat the flag for each region. A HOST is a DNS name, an IP address or NAME@IP."`
 	ExpectedAttendees map[string]int `mapsep:"," placeholder:"NAME=COUNT" help:"About how many attend in a region; repeat the flag for each. A small region then uses fewer of its servers, and less egress."`
 	Meeting           string         `default:"all-hands" help:"Name of the first meeting."`
+	Title             string         `help:"What the pages call the meeting. The default is its name."`
 	Cells             int            `default:"1" help:"Attendee shards per server. Each uses one UDP port and up to one core."`
 	UDPPort           uint16         `name:"udp-port" default:"7400" help:"First UDP port on each host."`
 	HTTPPort          uint16         `name:"http-port" placeholder:"443" help:"TCP port of the pages and the fallback. Without TLS the default is 7480."`
@@ -29,6 +30,7 @@ func (command *initCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cluster.Deployment.Title = command.Title
 	if err := cluster.Deployment.Settings.ApplyAssignments(command.Set); err != nil {
 		return err
 	}
@@ -47,11 +49,13 @@ func (command *initCommand) Run(ctx context.Context) error {
 	}
 	for _, server := range cluster.Servers {
 		advertised, path := cluster.Deployment.GetServer(server.ID), config.GetServerConfigPath(command.Directory, server.Name)
-		fmt.Printf("\n%s: %s, UDP ports %d to %d\n", server.Name, advertised.URL, advertised.IngestAddress.Port(), int(advertised.IngestAddress.Port())+command.Cells)
+		port := int(advertised.IngestAddress.Port())
+		fmt.Printf("\n%s: %s, UDP ports %d to %d, UDP and TCP port %d\n", server.Name, advertised.URL, port, port+command.Cells, port+config.WebRTCPortOffset)
 		if server.TLS.CertificateFile != "" {
 			fmt.Printf("  put %s and %s in %s\n", server.TLS.CertificateFile, server.TLS.KeyFile, filepath.Dir(path))
 		}
 		fmt.Printf("  meshrelay server --config %s\n", path)
 	}
+	fmt.Printf("\nThen issue a link to the console:\n  meshrelay token %s --subject YOUR_EMAIL --role producer\n", command.Directory)
 	return nil
 }

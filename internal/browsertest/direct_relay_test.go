@@ -162,6 +162,10 @@ func (relay *directRelay) Join(_ context.Context, token, _ string) error {
 	return nil
 }
 
+func (relay *directRelay) StartSpeaker(context.Context, string, string) (string, error) {
+	return relay.speakerURL, nil
+}
+
 func (relay *directRelay) HoldMeeting() func() { return func() {} }
 
 func (relay *directRelay) GetState() (state web.AttendeeState) {

@@ -19,7 +19,7 @@ import (
 )
 
 // noAgentParameter names a port that browsers refuse, so a test never finds a real agent of this machine.
-const noAgentParameter = "&agent=9"
+const noAgentParameter, noSpeakerParameter = "&agent=9", "&speaker=9"
 
 // startPublicCluster starts HTTPS servers, and a browser that trusts them and treats them as public.
 func startPublicCluster(t *testing.T, regionNames ...string) (*localcluster.Cluster, *browser) {
@@ -42,24 +42,29 @@ func startPublicCluster(t *testing.T, regionNames ...string) (*localcluster.Clus
 		chromedp.Flag("ignore-certificate-errors-spki-list", base64.StdEncoding.EncodeToString(keyHash[:])))
 }
 
-// joinThroughAgent clicks button until the page has moved to agentURL. On a busy machine the agent's
-// answer can miss the page's timeout, which leaves retryButton.
-func (page *page) joinThroughAgent(button, retryButton, agentURL string) {
+// clickUntil clicks button until the expression isDone is true. On a busy machine the agent's answer can
+// miss the page's timeout, which leaves retryButton.
+func (page *page) clickUntil(button, retryButton, isDone string) {
 	page.t.Helper()
 	page.click(button)
 	waitUntil(page.t, func() error {
 		time.Sleep(time.Second)
-		origin, _ := evaluate[string](page, "location.origin")
-		if origin == agentURL {
+		if isTrue, _ := evaluate[bool](page, "Boolean("+isDone+")"); isTrue {
 			return nil
 		}
 		_, _ = chromedp.Run(page.ctx, chromedp.Evaluate[any](fmt.Sprintf("((button) => button?.checkVisibility() && button.click())(document.querySelector(%q))", retryButton), withUserGesture))
-		return fmt.Errorf("the page's origin is %q, expected %s", origin, agentURL)
+		return fmt.Errorf("%s is false, expected true", isDone)
 	})
 }
 
-func getAgentParameter(agentURL string) string {
-	return "&agent=" + agentURL[strings.LastIndex(agentURL, ":")+1:]
+func (page *page) joinThroughAgent(button, retryButton, agentURL string) {
+	page.t.Helper()
+	page.clickUntil(button, retryButton, fmt.Sprintf("location.origin === %q", agentURL))
+}
+
+// getPortParameter returns the link parameter name with the port of agentURL.
+func getPortParameter(name, agentURL string) string {
+	return "&" + name + "=" + agentURL[strings.LastIndex(agentURL, ":")+1:]
 }
 
 func TestPublicLinkLeadsToTheAgents(t *testing.T) {
@@ -76,7 +81,7 @@ func TestPublicLinkLeadsToTheAgents(t *testing.T) {
 		t.Fatal("the server's page can fetch from loopback, expected the browser to treat it as public")
 	}
 
-	viewer := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}) + getAgentParameter(agent.URL))
+	viewer := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}) + getPortParameter("agent", agent.URL))
 	viewer.waitForText("#join", "Join the meeting")
 	viewer.saveScreenshot("link-lobby")
 	viewer.joinThroughAgent("#join", "#use-agent", agent.URL)
@@ -86,11 +91,50 @@ func TestPublicLinkLeadsToTheAgents(t *testing.T) {
 	speakerAgent, speakerLink, err := cluster.StartSpeaker(t.Context(), "Speaker B", 0, nil, quietLogger)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(speakerAgent.Stop)
-	publisher := browser.openPage(strings.Replace(speakerLink, speakerAgent.URL, cluster.Deployment.Regions[0].Servers[0].URL, 1) + getAgentParameter(speakerAgent.URL))
+	publisher := browser.openPage(strings.Replace(speakerLink, speakerAgent.URL, cluster.Deployment.Regions[0].Servers[0].URL, 1) + getPortParameter("speaker", speakerAgent.URL) + noAgentParameter)
 	publisher.waitForText("#slate", "You are a speaker")
 	publisher.saveScreenshot("link-speaker")
 	publisher.joinThroughAgent("#open-speaker", "#open-speaker", speakerAgent.URL)
 	publisher.waitForText("#phase", "Not joined")
+}
+
+func TestSpeakerLinkNeedsOnlyTheManagedAgent(t *testing.T) {
+	cluster, browser := startPublicCluster(t, "europe")
+	options := daemon.AttendeeOptions{SpeakerDataDirectory: t.TempDir(), SpeakerIdleTimeout: 10 * time.Second}
+	agent, err := daemon.StartAttendeeAgent(t.Context(), cluster.GetAgentConfig(), options, quietLogger)
+	testutil.CheckNoError(t, err)
+	t.Cleanup(agent.Stop)
+	link := issueLink(t, cluster, auth.Claims{Subject: "ann", Name: "Ann Lee", Role: auth.Speaker, Speaker: 1}) + noSpeakerParameter
+	unequipped := browser.openPage(link + noAgentParameter)
+	unequipped.click("#open-speaker")
+	unequipped.waitForText("#slate", "No meshrelay agent runs")
+	unequipped.waitForText("#copy-command", "Copy the command")
+	unequipped.closePage()
+
+	expected := picture{name: "Ann Lee", width: deviceMainWidth, color: color{200, 40, 160}}
+	publisher := browser.openPage(link+getPortParameter("agent", agent.URL), getDeviceScript(expected.color.String(), 1000))
+	publisher.waitForText("#slate", "You are joining as Ann Lee")
+	publisher.clickUntil("#open-speaker", "#open-speaker", `document.querySelector("#studio")`)
+	publisher.execute("devices.isTalking = true")
+	publisher.click("#join")
+	publisher.waitForText("#saved", "Saved up to")
+	viewer := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}) + noAgentParameter)
+	viewer.click("#join")
+	viewer.waitForPicture("#stage", expected)
+	viewer.waitForTone(1000)
+
+	origin := getValue[string](publisher, "location.origin")
+	publisher.click("#join")
+	publisher.waitForText("#phase", "Not joined")
+	publisher.closePage()
+	testutil.WaitUntil(t, "the unused speaker has stopped", func() bool {
+		response, err := http.Head(origin)
+		return err != nil || response.Body.Close() != nil
+	})
+
+	failure := browser.openPage(cluster.Deployment.Regions[0].Servers[0].URL + "/sign-in")
+	failure.waitForText(".slate", "this server has no sign-in")
+	failure.saveScreenshot("sign-in-failure")
 }
 
 func TestLinkWithoutAnAgentPlaysFromAServerAndSurvivesItsDeath(t *testing.T) {

@@ -23,13 +23,16 @@ const deploymentHeader = "The meshrelay deployment. It holds no secret: servers 
 // Deployment is the contents of deployment.yaml.
 type Deployment struct {
 	deployment.Deployment
-	Meeting  string
+	Meeting string
+	// Title may be empty; see GetTitle.
+	Title    string
 	Settings settings.Settings
 }
 
 type deploymentFile struct {
 	fileHeader   `yaml:",inline"`
 	Meeting      string          `yaml:"meeting" comment:"Name of the current meeting. A token is valid for one meeting, and each meeting has its own recording. For the next meeting, change the name and restart the servers."`
+	Title        string          `yaml:"title" comment:"What the pages call the meeting, such as 'Q3 all-hands'. Empty shows its name."`
 	AuthorityKey key             `yaml:"authority_key" comment:"Public key that verifies tokens."`
 	Regions      []regionEntry   `yaml:"regions"`
 	Settings     changedSettings `yaml:"settings,omitempty"`
@@ -63,6 +66,11 @@ func (value *address) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// GetTitle returns what the pages call the meeting.
+func (source *Deployment) GetTitle() string {
+	return cmp.Or(strings.TrimSpace(source.Title), source.Meeting)
+}
+
 // LoadDeployment reads the deployment file at path.
 func LoadDeployment(path string) (*Deployment, error) {
 	document, err := strictyaml.Load(path)
@@ -77,7 +85,7 @@ func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
 	if err := decodeDocument(document, &file, file.validate); err != nil {
 		return nil, err
 	}
-	decoded := &Deployment{Meeting: file.Meeting, Settings: settings.Settings(file.Settings)}
+	decoded := &Deployment{Meeting: file.Meeting, Title: file.Title, Settings: settings.Settings(file.Settings)}
 	decoded.AuthorityKey = file.AuthorityKey[:]
 	for _, region := range file.Regions {
 		servers := make([]deployment.Server, len(region.Servers))
@@ -106,7 +114,7 @@ func (source *Deployment) Encode() ([]byte, error) {
 }
 
 func (source *Deployment) convertToFile() *deploymentFile {
-	file := &deploymentFile{fileHeader: fileHeader{FormatVersion}, Meeting: source.Meeting, AuthorityKey: key(source.AuthorityKey), Settings: changedSettings(source.Settings)}
+	file := &deploymentFile{fileHeader: fileHeader{FormatVersion}, Meeting: source.Meeting, Title: source.Title, AuthorityKey: key(source.AuthorityKey), Settings: changedSettings(source.Settings)}
 	for _, region := range source.Regions {
 		entries := make([]serverEntry, len(region.Servers))
 		for index, server := range region.Servers {

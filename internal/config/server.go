@@ -15,8 +15,8 @@ import (
 
 const serverHeader = "Configuration of one meshrelay server. Paths are relative to this file. Start it with: meshrelay server --config server.yaml"
 
-// webRTCPortOffset keeps the default WebRTC port clear of the ingest and cell ports of a host's servers.
-const webRTCPortOffset = 1000
+// WebRTCPortOffset keeps the default WebRTC port clear of the ingest and cell ports of a host's servers.
+const WebRTCPortOffset = 1000
 
 // Server is the contents of server.yaml.
 type Server struct {
@@ -173,7 +173,7 @@ func (listen *Listen) applyDefaults(advertised *deployment.Server, hasPrivateBac
 	if ingest := advertised.IngestAddress; !listen.WebRTC.IsValid() && ingest.Addr().IsLoopback() {
 		listen.WebRTC = netip.AddrPortFrom(ingest.Addr(), 0)
 	} else if !listen.WebRTC.IsValid() {
-		listen.WebRTC = deriveAddress(netip.AddrPortFrom(ingest.Addr(), ingest.Port()+webRTCPortOffset))
+		listen.WebRTC = deriveAddress(netip.AddrPortFrom(ingest.Addr(), ingest.Port()+WebRTCPortOffset))
 	}
 	if len(listen.Cells) == 0 {
 		listen.Cells = make([]netip.AddrPort, len(advertised.CellAddresses))

@@ -110,7 +110,7 @@ func (console *Console) streamState(interval time.Duration, getState func() (any
 
 func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request, claims auth.Claims) error {
 	httpapi.WriteJSON(writer, map[string]any{
-		"meeting": console.period.Meeting, "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
+		"meeting": console.period.Meeting, "title": console.Deployment.GetTitle(), "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
 		"server_urls": web.GetServerURLs(&console.Deployment.Deployment), "region_names": console.Deployment.GetRegionNames(),
 		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes,
 	})

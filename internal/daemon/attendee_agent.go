@@ -25,6 +25,8 @@ const (
 	deploymentLifetime = 5 * time.Second
 )
 
+var errAgentStopping = errors.New("the agent is stopping")
+
 // AttendeeOptions is the optional input of StartAttendeeAgent.
 type AttendeeOptions struct {
 	// Link is a link or token to join at once, and to stay joined with whether or not a page is open.
@@ -36,6 +38,10 @@ type AttendeeOptions struct {
 	Player media.Player
 	// RehearsalPollInterval replaces the mean time between an idle agent's checks for a rehearsal, unless it is 0.
 	RehearsalPollInterval time.Duration
+	// SpeakerDataDirectory is SpeakerOptions.DataDirectory for a speaker's link.
+	SpeakerDataDirectory string
+	// SpeakerIdleTimeout replaces the time after which an unused speaker stops, unless it is 0.
+	SpeakerIdleTimeout time.Duration
 	// WrapNetwork is Participant.WrapNetwork.
 	WrapNetwork func(env node.Environment) node.Network
 }
@@ -50,6 +56,7 @@ type AttendeeAgent struct {
 	source  *deploymentSource
 	site    *agentSite
 	players []media.Player
+	speaker hostedSpeaker
 	logger  *slog.Logger
 
 	// joinMutex serializes the replacement of current. It is taken before mutex.
@@ -84,6 +91,7 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 	if options.Player != nil {
 		agent.players = append(agent.players, options.Player)
 	}
+	agent.speaker.idleTimeout, agent.speaker.logger = cmp.Or(options.SpeakerIdleTimeout, defaultSpeakerIdleTimeout), logger
 	agent.releaseTimer = time.AfterFunc(releaseDelay, agent.leaveUnlessHeld)
 	agent.stopPolling = agent.startRehearsalPolling(ctx)
 	if token != "" {
@@ -101,6 +109,7 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 func (agent *AttendeeAgent) Stop() {
 	agent.site.closeSite()
 	agent.stopPolling()
+	agent.speaker.closeAgent()
 	agent.joinMutex.Lock()
 	defer agent.joinMutex.Unlock()
 	agent.isStopped = true
@@ -170,23 +179,36 @@ func (agent *AttendeeAgent) GetDeployment(ctx context.Context) (*config.Deployme
 	return agent.deployment, nil
 }
 
-// Join implements web.AttendeeAgent.
-func (agent *AttendeeAgent) Join(ctx context.Context, token, regionName string) error {
-	defer agent.HoldMeeting()()
+func (agent *AttendeeAgent) resolveParticipant(ctx context.Context, token, regionName string) (*Participant, error) {
 	current, err := agent.GetDeployment(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	agentConfig := agent.agent
 	agentConfig.Region = cmp.Or(agentConfig.Region, regionName)
-	participant, err := newParticipant(ctx, Participant{Agent: agentConfig, Deployment: current, Token: token, HTTPClient: agent.source.client})
+	return newParticipant(ctx, Participant{Agent: agentConfig, Deployment: current, Token: token, HTTPClient: agent.source.client})
+}
+
+// StartSpeaker implements web.AttendeeAgent.
+func (agent *AttendeeAgent) StartSpeaker(ctx context.Context, token, regionName string) (string, error) {
+	participant, err := agent.resolveParticipant(ctx, token, regionName)
+	if err != nil {
+		return "", err
+	}
+	return agent.speaker.startAgent(ctx, participant, agent.options.SpeakerDataDirectory)
+}
+
+// Join implements web.AttendeeAgent.
+func (agent *AttendeeAgent) Join(ctx context.Context, token, regionName string) error {
+	defer agent.HoldMeeting()()
+	participant, err := agent.resolveParticipant(ctx, token, regionName)
 	if err != nil {
 		return err
 	}
 	agent.joinMutex.Lock()
 	defer agent.joinMutex.Unlock()
 	if agent.isStopped {
-		return errors.New("the agent is stopping")
+		return errAgentStopping
 	}
 	agent.leaveRehearsal()
 	agent.leaveMeeting()

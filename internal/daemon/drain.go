@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strings"
 	"time"
 
-	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/console"
 	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/timeutil"
@@ -17,34 +15,13 @@ import (
 
 const drainPollInterval = 250 * time.Millisecond
 
-// DrainOptions is the input of DrainServer.
-type DrainOptions struct {
-	ServerName string
-	// Token is an operator's.
-	Token string
-	// IsForced does not wait until the region's other servers can take over.
-	IsForced bool
-	Progress io.Writer
-}
-
-// DrainServer makes a server of the deployment drain, and returns once its process has stopped.
-func DrainServer(ctx context.Context, httpClient *http.Client, deployment *config.Deployment, options DrainOptions) error {
-	client := console.Client{HTTPClient: httpClient, Token: options.Token}
-	var names []string
-	for _, region := range deployment.Regions {
-		for _, server := range region.Servers {
-			if names = append(names, server.Name); strings.EqualFold(server.Name, options.ServerName) {
-				client.ServerURL = server.URL
-			}
-		}
-	}
-	if client.ServerURL == "" {
-		return fmt.Errorf("server is %q, expected one of: %s", options.ServerName, strings.Join(names, ", "))
-	}
-	if err := requestDrain(ctx, client, options); err != nil {
+// DrainServer makes the server of client drain, and returns once its process has stopped. Unless isForced,
+// it first waits until the region's other servers can take over.
+func DrainServer(ctx context.Context, client console.Client, isForced bool, progress io.Writer) error {
+	if err := requestDrain(ctx, client, isForced, progress); err != nil {
 		return err
 	}
-	_, _ = fmt.Fprintln(options.Progress, "Moving participants to the other servers.")
+	_, _ = fmt.Fprintln(progress, "Moving participants to the other servers.")
 	for timeutil.SleepUnlessDone(ctx, drainPollInterval) {
 		if !isDraining(ctx, client) && ctx.Err() == nil {
 			return nil
@@ -53,9 +30,9 @@ func DrainServer(ctx context.Context, httpClient *http.Client, deployment *confi
 	return fmt.Errorf("the server is still draining: %w", ctx.Err())
 }
 
-func requestDrain(ctx context.Context, client console.Client, options DrainOptions) error {
+func requestDrain(ctx context.Context, client console.Client, isForced bool, progress io.Writer) error {
 	for obstacle := ""; ; {
-		err := client.StartDrain(ctx, options.IsForced)
+		err := client.StartDrain(ctx, isForced)
 		problem, isProblem := errors.AsType[*httpapi.Problem](err)
 		switch {
 		case isProblem && problem.Status == http.StatusConflict:
@@ -64,10 +41,10 @@ func requestDrain(ctx context.Context, client console.Client, options DrainOptio
 			return err
 		case problem.Detail != obstacle:
 			obstacle = problem.Detail
-			_, _ = fmt.Fprintf(options.Progress, "Waiting, since %s. --force drains at once.\n", obstacle)
+			_, _ = fmt.Fprintf(progress, "Waiting, since %s.\n", obstacle)
 		}
 		if !timeutil.SleepUnlessDone(ctx, drainPollInterval) {
-			return fmt.Errorf("not drained, since %s: %w", obstacle, ctx.Err())
+			return fmt.Errorf("not drained, since %s (--force drains it anyway): %w", obstacle, ctx.Err())
 		}
 	}
 }

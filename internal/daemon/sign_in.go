@@ -5,14 +5,15 @@ import (
 	"net/http"
 
 	"example.com/meshrelay/internal/signin"
+	"example.com/meshrelay/internal/web"
 )
 
 // mountSignInRoutes serves OpenID Connect sign-in, if the configuration names an issuer.
 func (process *Server) mountSignInRoutes() error {
 	loaded := process.mode.meeting
 	if loaded.SignIn.Issuer == "" {
-		process.Mux.HandleFunc("GET "+signin.StartPath, func(writer http.ResponseWriter, _ *http.Request) {
-			http.Error(writer, "This server has no sign-in. Open the personal link from your invitation.", http.StatusNotFound)
+		process.Mux.HandleFunc("GET "+signin.StartPath, func(writer http.ResponseWriter, request *http.Request) {
+			web.WriteFailure(writer, request, http.StatusNotFound, "Sign-in failed", "this server has no sign-in; open the personal link from your invitation")
 		})
 		return nil
 	}

@@ -22,6 +22,7 @@ type SpeakerAgent struct {
 	// Ingest is the WHIP endpoint.
 	Ingest     *gateway.Ingest
 	site       *agentSite
+	pages      *web.SpeakerSite
 	remoteWHIP *httpService
 }
 
@@ -39,7 +40,7 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 		PublishFrame: func(frame media.Frame) { _ = agent.PublishFrame(frame) },
 		GetStatus:    func() speaker.Status { return agent.GetStatus() },
 	})
-	agent.Ingest = pages.Ingest
+	agent.Ingest, agent.pages = pages.Ingest, pages
 	options.Player = monitor
 	options.RequestKeyFrame = func(_ clock.Instant, kind media.Kind) { pages.Ingest.RequestKeyFrame(kind) }
 	if agent.Speaker, err = StartSpeaker(participant, options, logger); err != nil {
@@ -56,7 +57,7 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 
 // GetMediaAddress returns the address of the media of ListenWHIP. It is invalid if that is.
 func (options SpeakerOptions) GetMediaAddress() netip.AddrPort {
-	return netip.AddrPortFrom(options.ListenWHIP.Addr(), options.ListenWHIP.Port()+1)
+	return getNextPort(options.ListenWHIP)
 }
 
 func (agent *SpeakerAgent) serveRemoteWHIP(ctx context.Context, options SpeakerOptions, handler http.Handler, logger *slog.Logger) error {

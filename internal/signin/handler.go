@@ -24,6 +24,7 @@ import (
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/suite"
+	"example.com/meshrelay/internal/web"
 )
 
 const (
@@ -109,7 +110,7 @@ func (handler *Handler) ServeHTTP(writer http.ResponseWriter, request *http.Requ
 		handler.config.Logger.Error("sign-in failed", "error", err)
 		problem = httpapi.NewProblem(http.StatusBadGateway, "the server could not verify the sign-in with the identity provider; its log has the cause")
 	}
-	http.Error(writer, "Sign-in failed: "+problem.Detail+".", problem.Status)
+	web.WriteFailure(writer, request, problem.Status, "Sign-in failed", problem.Detail)
 }
 
 func (handler *Handler) discoverProvider(ctx context.Context) (*discoveredProvider, error) {

@@ -15,7 +15,7 @@ import (
 func TestDrainCommandWaitsForTheOtherServers(t *testing.T) {
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	servers, link := startServers(t, meeting, cluster), issueLink(t, meeting.directory, "operator", "operator")
-	startProcess(t, nil, "drain", "lab-9", link).expectExit(t, 1, "expected one of: lab-1, lab-2, lab-3")
+	startProcess(t, nil, "drain", "lab-9", link).expectExit(t, 1, "expected one of: lab, lab-1, lab-2, lab-3")
 	startProcess(t, nil, "drain", "lab-2", issueLink(t, meeting.directory, "producer", "producer")).expectExit(t, 1, "role is producer")
 
 	startProcess(t, nil, "drain", "lab-2", link).expectExit(t, 0, "has drained and stopped")
@@ -32,6 +32,23 @@ func TestDrainCommandWaitsForTheOtherServers(t *testing.T) {
 
 	startProcess(t, nil, "drain", "lab-1", link, "--force").expectExit(t, 0, "has drained and stopped")
 	servers[0].expectExit(t, 0, "server stopped")
+}
+
+func TestDrainingARegionRestartsItsServersInTurn(t *testing.T) {
+	meeting, cluster := writeLoopbackMeeting(t, 3)
+	servers, link := startServers(t, meeting, cluster), issueLink(t, meeting.directory, "operator", "operator")
+	startProcess(t, nil, "drain", "lab", link, "--force").expectExit(t, 1, "expected the name of one server")
+	drain := startProcess(t, nil, "drain", "lab", link)
+	for index, server := range servers {
+		server.expectExit(t, 0, "drain requested")
+		for _, later := range servers[index+1:] {
+			if drain.waitForLog(t, "since server "+cluster.Servers[index].Name+" does not answer"); strings.Contains(later.readLog(t), "server is draining") {
+				t.Fatalf("another server drained while server %d was down, expected one at a time", index)
+			}
+		}
+		meeting.startServer(t, nil, index)
+	}
+	drain.expectExit(t, 0, "lab-3 has drained")
 }
 
 // hasFileWithText reports whether a file in the directory of the server with name contains text.

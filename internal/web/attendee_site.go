@@ -37,6 +37,8 @@ type AttendeeAgent interface {
 	// Join replaces the current meeting. regionName applies if neither the token nor the agent's
 	// configuration names a region, and may be empty.
 	Join(ctx context.Context, token, regionName string) error
+	// StartSpeaker returns the origin of a speaker agent for token. regionName is as for Join.
+	StartSpeaker(ctx context.Context, token, regionName string) (origin string, err error)
 	// HoldMeeting keeps the agent in its meeting until release is called. Each open page holds it.
 	HoldMeeting() (release func())
 	GetState() AttendeeState
@@ -62,6 +64,8 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, fanout *gatew
 	mux := newAgentMux("attendee.html", site.getDeployment)
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
 	mux.Handle("POST /api/join", httpapi.HandlerFunc(site.serveJoin))
+	mux.Handle("GET /speak", ServePage("attendee.html", nil))
+	mux.Handle("POST /api/speak", httpapi.HandlerFunc(site.serveSpeak))
 	mux.Handle("POST /api/sharing", httpapi.HandlerFunc(site.serveSharing))
 	mux.Handle("GET /api/traffic", httpapi.HandlerFunc(site.serveTraffic))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
@@ -146,6 +150,28 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	httpapi.WriteJSON(writer, struct{}{})
+	return nil
+}
+
+func (site *attendeeSite) serveSpeak(writer http.ResponseWriter, request *http.Request) error {
+	current, err := site.getDeployment(request.Context())
+	if err != nil {
+		return err
+	}
+	if _, err := authenticateForMeeting(request, current, auth.Speaker); err != nil {
+		return err
+	}
+	var body struct {
+		Region string `json:"region"`
+	}
+	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
+		return err
+	}
+	origin, err := site.agent.StartSpeaker(request.Context(), httpapi.GetBearerToken(request), body.Region)
+	if err != nil {
+		return newUnavailableProblem(err)
+	}
+	httpapi.WriteJSON(writer, map[string]string{"origin": origin})
 	return nil
 }
 

@@ -23,6 +23,7 @@ type meetingResponse struct {
 	Role            auth.Role `json:"role"`
 	ThumbnailCount  int       `json:"thumbnail_count"`
 	AgentPort       uint16    `json:"agent_port"`
+	SpeakerPort     uint16    `json:"speaker_port"`
 	// Region is the region that the token or the subnet map names, or empty.
 	Region   string           `json:"region"`
 	Regions  []regionResponse `json:"regions,omitempty"`
@@ -43,11 +44,10 @@ type viewerEvent struct {
 
 func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingResponse {
 	response := meetingResponse{
-		Name: claims.Meeting, ParticipantName: cmp.Or(claims.Name, claims.Subject), Role: claims.Role,
-		ThumbnailCount: current.Settings.Layout.ThumbnailCount, AgentPort: config.GetAgentDefaults().ListenHTTP.Port(),
+		Name: current.GetTitle(), ParticipantName: cmp.Or(claims.Name, claims.Subject), Role: claims.Role,
+		ThumbnailCount: current.Settings.Layout.ThumbnailCount, AgentPort: config.GetAgentDefaults().ListenHTTP.Port(), SpeakerPort: SpeakerAgentPort,
 	}
 	if claims.Role == auth.Speaker {
-		response.AgentPort = SpeakerAgentPort
 		response.Bitrates = map[string]int{"audio": rtpinput.AudioBitsPerSecond, "main": rtpinput.MainBitsPerSecond, "thumbnail": rtpinput.ThumbnailBitsPerSecond}
 	}
 	return response

@@ -142,7 +142,7 @@ func TestEveryEndpointEnforcesRolesAndTokens(t *testing.T) {
 	test := newFixture(t)
 	for _, endpoint := range []struct{ site, route, admittedRoles string }{
 		{"server", "GET /api/meeting", viewers + " speaker operator"}, {"server", "GET /api/events", viewers}, {"server", "POST /whep", viewers},
-		{"attendee", "GET /api/meeting", viewers}, {"attendee", "POST /api/join", viewers}, {"attendee", "POST /api/sharing", viewers},
+		{"attendee", "GET /api/meeting", viewers}, {"attendee", "POST /api/join", viewers}, {"attendee", "POST /api/speak", speakers}, {"attendee", "POST /api/sharing", viewers},
 		{"attendee", "GET /api/events", viewers}, {"attendee", "GET /api/traffic", viewers}, {"attendee", "POST /whep", viewers},
 		{"speaker", "GET /api/meeting", speakers}, {"speaker", "GET /api/state", speakers}, {"speaker", "GET /api/events", speakers},
 		{"speaker", "POST /whip", speakers}, {"speaker", "POST /whep", speakers},
@@ -284,4 +284,8 @@ func TestEventStreamFollowsTheMeetingAndEndsForARemovedViewer(t *testing.T) {
 			t.Errorf("%s returned %d for a removed viewer, expected 403", route, code)
 		}
 	}
+}
+
+func (test *fixture) StartSpeaker(context.Context, string, string) (string, error) {
+	return "http://127.0.0.1:7391", nil
 }

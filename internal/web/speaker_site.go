@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/auth"
@@ -42,6 +43,8 @@ type SpeakerSite struct {
 	// RemoteHandler serves WHIP and nothing else, to an encoder on any machine.
 	RemoteHandler http.Handler
 	config        SpeakerSiteConfig
+	// pageCount is the number of open event streams.
+	pageCount atomic.Int64
 }
 
 type speakerEvent struct {
@@ -80,6 +83,11 @@ func NewSpeakerSite(siteConfig SpeakerSiteConfig) *SpeakerSite {
 	return site
 }
 
+// IsInUse reports whether a page is open or an encoder has a session.
+func (site *SpeakerSite) IsInUse() bool {
+	return site.pageCount.Load() > 0 || site.Ingest.GetStatus().SessionID != ""
+}
+
 func (site *SpeakerSite) authenticate(request *http.Request) (auth.Claims, error) {
 	claims, err := authenticateForMeeting(request, site.config.Deployment, auth.Speaker)
 	if err == nil && claims.Speaker != site.config.Speaker {
@@ -116,6 +124,8 @@ func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.R
 	if err := site.authorize(request); err != nil {
 		return err
 	}
+	site.pageCount.Add(1)
+	defer site.pageCount.Add(-1)
 	return httpapi.StreamState(writer, request, agentStateInterval, func() (any, error) { return site.buildEvent(), nil })
 }
 

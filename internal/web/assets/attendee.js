@@ -4,7 +4,7 @@
 import { formatError, getJSON, isPermanentError, linkParameters, postJSON, RequestError, retry, sleep, streamState, token } from "./api.js";
 import { AttendeeView, showSlate } from "./attendee_view.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
-import { detectAgent, getAgentOrigin, navigateToAgent } from "./handoff.js";
+import { findAgent, listAgentPages, navigateToAgent } from "./handoff.js";
 import { selectRegion, shuffleServers } from "./regions.js";
 
 // Direct viewers spread their handshakes over this time when the meeting goes live.
@@ -16,11 +16,13 @@ const quotedLink = `"${location.origin}/#token=${token}"`;
  * @typedef {object} Meeting The response of /api/meeting.
  * @property {boolean} is_agent
  * @property {string} name
+ * @property {string} participant_name
  * @property {string} role
  * @property {string} region The region that the token or the subnet map names, or empty.
  * @property {import("./regions.js").Region[]} regions
  * @property {number} thumbnail_count
  * @property {number} agent_port
+ * @property {number} speaker_port
  */
 
 /**
@@ -112,7 +114,7 @@ function watchThroughAgent(meeting) {
  * @param {() => Promise<boolean>} tryAgent
  */
 function waitInLobby(meeting, tryAgent) {
-  showSlate(meeting.name, "Ready when you are.");
+  showSlate(meeting.name, `You are joining as ${meeting.participant_name}. Nobody can see or hear you.`);
   setVisible("join", true);
   getElement("join", HTMLButtonElement).focus();
   return new Promise((resolve) => {
@@ -142,16 +144,37 @@ async function watchFromServer(meeting, region, tryAgent) {
   await watchMeeting(meeting, async () => urls[attemptCount++ % urls.length], "The connection to the server was lost. This page tries again by itself.");
 }
 
-/** @param {() => Promise<boolean>} tryAgent */
-function showSpeakerInstructions(tryAgent) {
-  showSlate("You are a speaker", "Speakers publish through the meshrelay speaker program. Copy the command, run it in a terminal, then open the speaker page.");
+/**
+ * @param {Meeting} meeting
+ * @param {() => Promise<boolean>} tryAgent
+ */
+function showSpeakerInstructions(meeting, tryAgent) {
+  showSlate("You are a speaker", `You are joining as ${meeting.participant_name}. On the speaker page you check your camera and microphone before anything is sent.`);
+  const button = getElement("open-speaker", HTMLButtonElement);
   bindCopyButton("copy-command", () => `meshrelay speaker ${quotedLink}`);
-  bindButton("open-speaker", async () => (await tryAgent()) || setText("slate-detail", "The speaker program is not running on this computer. Copy the command and run it first."));
+  bindButton("open-speaker", async () => {
+    setText("slate-detail", "Looking for the meshrelay agent on this computer.");
+    button.disabled = true;
+    if (await tryAgent()) return;
+    button.disabled = false;
+    button.focus();
+    setText("slate-detail", "No meshrelay agent runs on this computer. Install meshrelay, run the command in a terminal, and try again.");
+    setVisible("copy-command", true);
+  });
+  setVisible("copy-command", false);
   setVisible("command-actions", true);
+  button.focus();
+}
+
+/** Has the attendee agent start the speaker program, and moves to its page. */
+async function startSpeaking() {
+  const region = linkParameters.get("region") ?? "";
+  const { origin } = await retry(() => postJSON("/api/speak", { region }), (error) => showSlate("Starting the speaker program", formatError(error), true));
+  navigateToAgent(`${origin}/`, region);
 }
 
 function showOperatorInstructions() {
-  showSlate("You are an operator", "An operator's link does not play the meeting. It exports and deletes recordings from a terminal.");
+  showSlate("You are an operator", "An operator's link does not play the meeting. It opens the console, and from a terminal it exports recordings and drains servers.");
   bindCopyButton("copy-command", () => `meshrelay recording export ${quotedLink} --out recording`);
   setVisible("open-speaker", false);
   setVisible("command-actions", true);
@@ -167,6 +190,7 @@ async function offerSignIn() {
 async function startPage() {
   if (!token && (await offerSignIn())) return showSlate("Welcome", "Sign in, or open the personal link from your invitation.");
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
+  if (location.pathname === "/speak") return startSpeaking();
   /** @type {Meeting} */
   const meeting = await retry(() => getJSON("/api/meeting"), (error) => showSlate("Connecting", formatError(error), true));
   document.title = meeting.name;
@@ -176,13 +200,12 @@ async function startPage() {
   setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");
   if (meeting.role === "operator") return showOperatorInstructions();
   const region = selectRegion(meeting.regions, meeting.region);
-  const agentOrigin = getAgentOrigin(meeting.agent_port);
   const tryAgent = async () => {
-    const isFound = await detectAgent(agentOrigin);
-    if (isFound) navigateToAgent(agentOrigin, (await region).name);
-    return isFound;
+    const pageURL = await findAgent(listAgentPages(meeting));
+    if (pageURL) navigateToAgent(pageURL, (await region).name);
+    return pageURL !== undefined;
   };
-  return meeting.role === "speaker" ? showSpeakerInstructions(tryAgent) : watchFromServer(meeting, region, tryAgent);
+  return meeting.role === "speaker" ? showSpeakerInstructions(meeting, tryAgent) : watchFromServer(meeting, region, tryAgent);
 }
 
 startPage().catch(async (error) => {

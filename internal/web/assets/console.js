@@ -6,8 +6,8 @@ import { StatisticsPanel } from "./console_statistics.js";
 import { getElement, setPill, setText, setVisible } from "./dom.js";
 
 await startPage(async (session) => {
-  document.title = `${session.meeting} – console`;
-  setText("title", `${session.meeting} · Console`);
+  document.title = `${session.title} – console`;
+  setText("title", `${session.title} · Console`);
   const content = getElement("content", HTMLElement);
   const control = new ControlPanel(session);
   const statistics = new StatisticsPanel(control);

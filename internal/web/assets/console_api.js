@@ -13,6 +13,7 @@ const errorDurationMs = 8000;
  * @typedef {{key: string, label: string, explanation: string}} Reason
  * @typedef {object} Session
  * @property {string} meeting
+ * @property {string} title
  * @property {string} subject
  * @property {"producer" | "operator"} role
  * @property {number} cap_share

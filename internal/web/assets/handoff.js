@@ -9,36 +9,54 @@ import { linkParameters, token } from "./api.js";
 const helloTimeoutMs = 2000;
 
 /**
- * Returns the origin of the agent. A link's agent parameter overrides the port.
- * @param {number} defaultPort
+ * Returns the pages that can take over from a server's, the preferred first. A speaker uses the speaker
+ * program if that runs, and otherwise has the attendee agent start it. The link's parameters agent and
+ * speaker override the ports.
+ * @param {{role: string, agent_port: number, speaker_port: number}} meeting
  */
-export function getAgentOrigin(defaultPort) {
-  return `http://127.0.0.1:${Number(linkParameters.get("agent")) || defaultPort}`;
+export function listAgentPages(meeting) {
+  const getOrigin = (/** @type {string} */ parameter, /** @type {number} */ port) => `http://127.0.0.1:${Number(linkParameters.get(parameter)) || port}`;
+  const agentOrigin = getOrigin("agent", meeting.agent_port);
+  return meeting.role === "speaker" ? [`${getOrigin("speaker", meeting.speaker_port)}/`, `${agentOrigin}/speak`] : [`${agentOrigin}/`];
 }
 
 /**
- * Reports whether an agent of this deployment runs at origin. Call it in a gesture's handler.
+ * @param {Window} popup
  * @param {string} origin
  * @returns {Promise<boolean>}
  */
-export function detectAgent(origin) {
-  const popup = open(`${origin}/hello`, "_blank", "popup,width=320,height=120");
-  if (!popup) return Promise.resolve(false);
+function waitForHello(popup, origin) {
   return new Promise((resolve) => {
-    /** @param {boolean} isFound */
-    const finish = (isFound) => {
-      popup.close();
-      resolve(isFound);
-    };
-    setTimeout(() => finish(false), helloTimeoutMs);
-    addEventListener("message", (event) => event.origin === origin && event.source === popup && finish(true));
+    setTimeout(() => resolve(false), helloTimeoutMs);
+    addEventListener("message", (event) => event.origin === origin && event.source === popup && resolve(true));
   });
 }
 
 /**
- * @param {string} origin
+ * Returns the first of pageURLs at whose origin an agent of this deployment runs, or undefined. Call it
+ * in a gesture's handler, which may open only one window.
+ * @param {string[]} pageURLs
+ */
+export async function findAgent(pageURLs) {
+  /** @type {Window | null} */
+  let popup = null;
+  try {
+    for (const pageURL of pageURLs) {
+      const { origin } = new URL(pageURL);
+      if (popup) popup.location.href = `${origin}/hello`;
+      else popup = open(`${origin}/hello`, "_blank", "popup,width=320,height=120");
+      if (popup && (await waitForHello(popup, origin))) return pageURL;
+    }
+    return undefined;
+  } finally {
+    popup?.close();
+  }
+}
+
+/**
+ * @param {string} pageURL
  * @param {string} regionName
  */
-export function navigateToAgent(origin, regionName) {
-  location.replace(`${origin}/#${new URLSearchParams({ token, region: regionName })}`);
+export function navigateToAgent(pageURL, regionName) {
+  location.replace(`${pageURL}#${new URLSearchParams({ token, region: regionName })}`);
 }

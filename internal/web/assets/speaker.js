@@ -126,7 +126,7 @@ class SpeakerPage {
 }
 
 async function startPage() {
-  if (!token) throw new Error("open the address that the meshrelay speaker program printed");
+  if (!token) throw new Error("open the speaker link from your invitation");
   /** @type {Meeting} */
   const meeting = await retry(() => getJSON("/api/meeting"), () => {});
   document.title = `Speaking in ${meeting.name}`;

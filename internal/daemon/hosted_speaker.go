@@ -1,0 +1,94 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/meshrelay/internal/speaker"
+)
+
+// defaultSpeakerIdleTimeout lets a speaker reload the page or restart an encoder.
+const defaultSpeakerIdleTimeout = time.Minute
+
+var errSpeakerIdle = errors.New("the speaker is idle")
+
+// hostedSpeaker is the speaker agent that an attendee agent runs for a speaker's link, so that a speaker
+// with a managed laptop needs no command. It stops once it is unused and has nothing left to save.
+type hostedSpeaker struct {
+	idleTimeout time.Duration
+	logger      *slog.Logger
+
+	mutex    sync.Mutex
+	isClosed bool
+	token    string
+	agent    *SpeakerAgent
+	// isRunning turns false before agent begins to stop.
+	isRunning atomic.Bool
+	// stopAgent returns once agent has stopped. It is nil before the first start.
+	stopAgent func()
+}
+
+// getNextPort keeps port 0, which selects a free one.
+func getNextPort(address netip.AddrPort) netip.AddrPort {
+	if address.Port() == 0 {
+		return address
+	}
+	return netip.AddrPortFrom(address.Addr(), address.Port()+1)
+}
+
+func hasEnded(status speaker.Status) bool {
+	return status.State == speaker.Refused || status.State == speaker.Superseded
+}
+
+// startAgent returns the URL of participant's speaker agent, which replaces that of another token.
+func (hosted *hostedSpeaker) startAgent(ctx context.Context, participant *Participant, dataDirectory string) (string, error) {
+	hosted.mutex.Lock()
+	defer hosted.mutex.Unlock()
+	if hosted.isClosed {
+		return "", errAgentStopping
+	}
+	if hosted.stopAgent != nil {
+		if hosted.isRunning.Load() && hosted.token == participant.Token && !hasEnded(hosted.agent.GetStatus()) {
+			return hosted.agent.URL, nil
+		}
+		hosted.stopAgent()
+	}
+	participant.Agent.ListenHTTP, participant.Agent.ListenUDP = getNextPort(participant.Agent.ListenHTTP), getNextPort(participant.Agent.ListenUDP)
+	agent, err := StartSpeakerAgent(ctx, participant, SpeakerOptions{DataDirectory: dataDirectory}, hosted.logger)
+	if err != nil {
+		return "", err
+	}
+	hosted.token, hosted.agent = participant.Token, agent
+	hosted.isRunning.Store(true)
+	hosted.stopAgent = startTask(ctx, func(ctx context.Context) {
+		hosted.waitUntilIdle(ctx, agent)
+		hosted.isRunning.Store(false)
+		agent.Stop()
+	})
+	return agent.URL, nil
+}
+
+func (hosted *hostedSpeaker) waitUntilIdle(ctx context.Context, agent *SpeakerAgent) {
+	lastUseTime := time.Now()
+	_ = pollUntilError(ctx, func() error { // The only error is errSpeakerIdle.
+		if status := agent.GetStatus(); agent.pages.IsInUse() || status.Recording.UnsavedBytes > 0 && !hasEnded(status) {
+			lastUseTime = time.Now()
+		} else if time.Since(lastUseTime) >= hosted.idleTimeout {
+			return errSpeakerIdle
+		}
+		return nil
+	})
+}
+
+func (hosted *hostedSpeaker) closeAgent() {
+	hosted.mutex.Lock()
+	defer hosted.mutex.Unlock()
+	if hosted.isClosed = true; hosted.stopAgent != nil {
+		hosted.stopAgent()
+	}
+}

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"os"
 	"regexp"
-	"runtime"
-	"runtime/debug"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -139,16 +137,15 @@ func BenchmarkServerAllHands(b *testing.B) {
 // BenchmarkServerJoins lets attendees join for two seconds, while others listen to a speaker without
 // video. It reports the share of the newcomers that play audio one second after the last has started.
 func BenchmarkServerJoins(b *testing.B) {
-	const joinSeconds, crowdGCPercent = 2, 1000
+	const joinSeconds = 2
 	for _, size := range []struct{ cellCount, presentCount, joinRate int }{
 		{1, 1000, 1000}, {1, 4000, 2000}, {2, 10000, 2000}, {4, 10000, 2000},
 	} {
 		b.Run(fmt.Sprintf("cells=%d,present=%d,rate=%d", size.cellCount, size.presentCount, size.joinRate), func(b *testing.B) {
-			defer debug.SetGCPercent(debug.SetGCPercent(crowdGCPercent))
 			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
 			load := startLoad(b, loadSpec{cellCount: size.cellCount, assignments: []string{"egress.cap=14"}})
 			load.startSpeakers(shownSpeakerCount, false)
-			server, crowd := load.servers[0], load.startCrowd()
+			server, crowd := load.servers[0], load.startCrowd(size.presentCount+joinSeconds*size.joinRate)
 			emptyKibibytes := server.readResidentKibibytes(b)
 			present := crowd.addAttendees(size.presentCount, time.Duration(size.presentCount)*time.Millisecond)
 			testutil.WaitUntil(b, "every attendee has joined", func() bool { return present.joinedCount.Load() == int64(size.presentCount) })
@@ -156,7 +153,6 @@ func BenchmarkServerJoins(b *testing.B) {
 			b.ReportMetric(coreCounts[0], "cores-before")
 			b.ReportMetric((server.readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
 
-			runtime.GC() // A collection during the joins would delay the load.
 			newcomers := crowd.addAttendees(joinSeconds*size.joinRate, joinSeconds*time.Second)
 			playedBefore, skippedBefore, startSeconds := present.audioFrames.Load(), present.skippedAudioChunks.Load(), server.readCPUSeconds(b)
 			crowd.maxIteration.Store(0)
@@ -184,7 +180,7 @@ func BenchmarkAgent(b *testing.B) {
 		{"relay", "unlimited", audienceSpec{Count: 25, JoinDuration: time.Second, UploadLimit: -1}},
 	} {
 		b.Run(role.name, func(b *testing.B) {
-			load := startLoad(b, loadSpec{assignments: []string{"mesh.max_fan_out=25"}})
+			load := startLoad(b, loadSpec{assignments: []string{"mesh.max_fan_out=25", "egress.cap=100"}})
 			load.startSpeakers(shownSpeakerCount, true)
 			token := load.issueAttendeeToken()
 			agent := startProcess(b, nil, "attendee", "--listen-http=127.0.0.1:0", "--upload-limit", role.uploadLimit, "--server", load.cluster.Agent.Servers[0], token)
@@ -197,6 +193,7 @@ func BenchmarkAgent(b *testing.B) {
 			b.ReportMetric(agent.readResidentKibibytes(b)/1024, "MiB")
 			b.ReportMetric(rates[0], "Mbit/s-played")
 			b.ReportMetric(rates[1], "Mbit/s-uploaded")
+			b.ReportMetric(float64(agent.readStatus(b).ConsumerCount), "neighbors")
 		})
 	}
 }

@@ -6,7 +6,10 @@ import (
 	"io"
 	"net"
 	"net/netip"
+	"os"
 	"runtime"
+	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +28,8 @@ const (
 	crowdInterval = 2 * time.Millisecond
 	// reservedCoreCount is left to the server and the speakers.
 	reservedCoreCount = 8
+	// crowdMemberBytes is what an attendee allocates in a benchmark, garbage included.
+	crowdMemberBytes = 256 << 10
 )
 
 // crowd is attendee machines in the benchmark's process, at a fraction of an audience's cost. Each reaches
@@ -42,10 +47,20 @@ type crowd struct {
 // crowdWorker is one goroutine and the attendees that it drives.
 type crowdWorker struct {
 	members []*crowdMember
+	// taken is the inbox that the worker is delivering.
+	taken crowdInbox
+	// retained holds the latest results of retainBytes.
+	retained [16][]byte
 	// mutex guards the next fields.
 	mutex sync.Mutex
-	inbox []crowdPacket
+	inbox crowdInbox
 	added []*crowdMember
+}
+
+// crowdInbox is reused. The packets alias data.
+type crowdInbox struct {
+	packets []crowdPacket
+	data    []byte
 }
 
 type crowdPacket struct {
@@ -66,7 +81,16 @@ type crowdMember struct {
 	deadline clock.Instant
 }
 
-func (load *load) startCrowd() *crowd {
+// startCrowd makes the memory for maxCount attendees resident and suspends the garbage collector, since
+// either would stall attendees long enough to make their audio late.
+func (load *load) startCrowd(maxCount int) *crowd {
+	previousPercent := debug.SetGCPercent(-1)
+	load.b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
+	memory := make([]byte, maxCount*crowdMemberBytes)
+	for index := 0; index < len(memory); index += os.Getpagesize() {
+		memory[index] = 1
+	}
+	runtime.GC()
 	started := &crowd{load: load, suite: newCrowdSuite()}
 	var group sync.WaitGroup
 	load.b.Cleanup(group.Wait)
@@ -120,12 +144,11 @@ func (crowd *crowd) addAttendees(count int, joinDuration time.Duration) *playout
 
 func (worker *crowdWorker) runIteration() {
 	worker.mutex.Lock()
-	inbox := worker.inbox
-	worker.members = append(worker.members, worker.added...)
-	worker.inbox, worker.added = make([]crowdPacket, 0, len(inbox)), nil
+	worker.members, worker.added = append(worker.members, worker.added...), nil
+	worker.taken, worker.inbox = worker.inbox, crowdInbox{packets: worker.taken.packets[:0], data: worker.taken.data[:0]}
 	worker.mutex.Unlock()
 	now := transport.ReadClock()
-	for _, packet := range inbox {
+	for _, packet := range worker.taken.packets {
 		packet.receiver.machine.HandlePacket(now, packet.Source, packet.Data)
 		packet.receiver.finishEvent()
 	}
@@ -135,13 +158,23 @@ func (worker *crowdWorker) runIteration() {
 		}
 		if member.machine == nil {
 			environment := transport.NewEnvironment(member, nil, nil)
-			environment.Suite = member.crowd.suite
+			environment.Suite, environment.RetainBytes = member.crowd.suite, worker.retainBytes
 			member.machine = attendee.New(now, environment, member.config)
 		} else {
 			member.machine.HandleTimeout(now)
 		}
 		member.finishEvent()
 	}
+}
+
+// retainBytes shares each manifest among the worker's attendees.
+func (worker *crowdWorker) retainBytes(data []byte) []byte {
+	if index := slices.IndexFunc(worker.retained[:], func(other []byte) bool { return bytes.Equal(data, other) }); index >= 0 {
+		return worker.retained[index]
+	}
+	copy(worker.retained[1:], worker.retained[:])
+	worker.retained[0] = bytes.Clone(data)
+	return worker.retained[0]
 }
 
 func (member *crowdMember) finishEvent() {
@@ -157,11 +190,13 @@ func (member *crowdMember) readSocket() {
 }
 
 func (member *crowdMember) queuePackets(packets []transport.Packet) {
+	member.worker.mutex.Lock()
+	defer member.worker.mutex.Unlock()
+	inbox := &member.worker.inbox
 	for _, packet := range packets {
-		packet.Data = bytes.Clone(packet.Data)
-		member.worker.mutex.Lock()
-		member.worker.inbox = append(member.worker.inbox, crowdPacket{Packet: packet, receiver: member})
-		member.worker.mutex.Unlock()
+		inbox.data = append(inbox.data, packet.Data...)
+		packet.Data = slices.Clip(inbox.data[len(inbox.data)-len(packet.Data):])
+		inbox.packets = append(inbox.packets, crowdPacket{Packet: packet, receiver: member})
 	}
 }
 

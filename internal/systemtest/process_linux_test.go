@@ -118,6 +118,7 @@ func (running *process) expectExit(tb testing.TB, expectedCode int, fragment str
 type attendeeStatus struct {
 	State              string `json:"state"`
 	UsesFallback       bool   `json:"uses_fallback"`
+	ConsumerCount      int    `json:"consumer_count"`
 	PeerBytes          int64  `json:"peer_bytes"`
 	ServerBytes        int64  `json:"server_bytes"`
 	UploadedBytes      int64  `json:"uploaded_bytes"`

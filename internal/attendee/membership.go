@@ -73,7 +73,7 @@ func (attendee *Attendee) sendReport() {
 			member.nextReport = attendee.now.Add(reportInterval/2 + time.Duration(attendee.env.Random.Int64N(int64(reportInterval))))
 		}
 		counts := attendee.playout.TakeCounts()
-		attendee.quality.addSecond(attendee.now, member.level, counts, attendee.mesh.GetCounters().LateChunks)
+		attendee.quality.addSecond(attendee.now, member.level, counts, attendee.mesh.GetCounters())
 		report.DeliveredBytes, report.AudioDueCount, report.AudioOnTimeCount = counts.DeliveredBytes, counts.AudioDueCount, counts.AudioOnTimeCount
 		report.VideoDueCount, report.VideoOnTimeCount = counts.VideoDueCount, counts.VideoOnTimeCount
 	}

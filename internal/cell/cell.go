@@ -55,8 +55,8 @@ type Cell struct {
 	ledger  rescue.Ledger
 	meter   stripe.Meter
 	// efficiency is reported delivery over what the members' levels would deliver without loss.
-	efficiency    float64
-	deliveredRate float64
+	efficiency                       float64
+	deliveredRate, peakDeliveredRate float64
 	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
 	controlRate  float64
 	controlBytes uint64
@@ -184,6 +184,7 @@ func (cell *Cell) runTick() {
 	}
 	cell.sweepClients()
 	if !cell.isDraining {
+		cell.tracker.SetAdmissionLimit(cell.getAdmissionLimit())
 		cell.tracker.Tick(cell.now, cell.getTakeoverAllowance(cell.planViewers(cell.getForecastAllowance())))
 		cell.startMeasurements()
 		cell.resendDirectives()

@@ -58,6 +58,7 @@ type train struct {
 }
 
 func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.Report) {
+	attendee.hasSentJoin = attendee.hasSentJoin || join != nil
 	isRepeated := cell.now.Sub(attendee.lastReport) < minReportInterval
 	switch {
 	case cell.isDraining:

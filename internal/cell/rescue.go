@@ -22,7 +22,7 @@ const (
 	maxAudioRetryHint = 200 * time.Millisecond
 	shareRetryHint    = 250 * time.Millisecond
 	// A client that has requested heavyDemand of a share is rescued after all others. One that passes
-	// greedyDemand without joining is in no failover, which takes under a second, so its audio comes last too.
+	// greedyDemand without asking to join is in no failover, which takes under a second, so its audio comes last too.
 	heavyDemand  = 0.5
 	greedyDemand = 0.9
 	// maxAudioAge is the age of a manifest above which none of its audio can be played.
@@ -36,6 +36,7 @@ type rescueState struct {
 	manifestShare, pictureShare, videoShare rescue.Share
 	// videoDemand counts all video requested, granted or not.
 	videoDemand rescue.Share
+	hasSentJoin bool
 	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been rescued.
 	servedManifests uint64
 	newestServed    uint32
@@ -63,7 +64,7 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	if cause == wire.SeedCause && !isExtra || cause == wire.LeaseCause && attendee.member == nil && attendee.height > 1 {
 		priority = rescue.ControlPriority
 	}
-	if attendee.member == nil && attendee.videoDemand.AddRequest(cell.now, 0) > greedyDemand {
+	if attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.AddRequest(cell.now, 0) > greedyDemand {
 		priority = rescue.ExcessPriority
 	}
 	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {

@@ -48,7 +48,9 @@ type Config struct {
 type Counters struct {
 	BytesFromPeers, BytesFromServers, UploadedBytes int64
 	// LateChunks counts needed video chunks that were announced in time and not received in time.
-	LateChunks                       int64
+	LateChunks int64
+	// CongestedSeconds counts the seconds in which this attendee's own downlink lost or queued packets.
+	CongestedSeconds                 int64
 	CorruptChunks, MalformedMessages int64
 }
 
@@ -72,6 +74,7 @@ type Mesh struct {
 	server         *Supplier
 	suppliers      []*Supplier
 	repair         repairState
+	downlink       downlinkState
 	early          []earlyChunk
 	upload         uploader
 	meter          stripe.Meter
@@ -151,6 +154,7 @@ func (mesh *Mesh) Tick() {
 	if mesh.now >= mesh.nextSecond {
 		mesh.nextSecond = mesh.now.Add(time.Second)
 		mesh.meter.CloseSecond()
+		mesh.checkDownlink()
 		mesh.reportSlowSuppliers()
 		mesh.shedConsumers()
 		mesh.expireEarlyChunks()

@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
-	"example.com/meshrelay/internal/playout"
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/wire"
 )
@@ -53,7 +52,7 @@ func (mesh *Mesh) predictArrival(key media.ChunkKey, entry *store.Entry) clock.I
 // rescues any one of its chunks for the egress of one. It returns false if the chunk itself has to be rescued.
 func (mesh *Mesh) coverChunk(missing *missingChunk, entry *store.Entry) bool {
 	arrival := mesh.predictArrival(missing.key, entry)
-	if arrival == 0 || arrival.Add(arrivalGuard+mesh.getSubtreeAllowance(entry.Stripes)) > mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit) {
+	if arrival == 0 || arrival.Add(arrivalGuard) > mesh.getDeadline(entry) {
 		return false
 	}
 	if !missing.isCovered {

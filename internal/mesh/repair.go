@@ -95,10 +95,14 @@ func (mesh *Mesh) getSubtreeAllowance(stripes stripe.Mask) time.Duration {
 	return levelAllowance * time.Duration(mesh.getHeight(stripes))
 }
 
+// getDeadline returns the local time by which entry must arrive to be on time for this attendee's subtree.
+func (mesh *Mesh) getDeadline(entry *store.Entry) clock.Instant {
+	return mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - mesh.getSubtreeAllowance(entry.Stripes))
+}
+
 // getRescueTime returns the local time from which the server is asked for entry.
 func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
-	timeLeft := mesh.repair.roundTrip + mesh.config.Settings.RescueMargin + mesh.getSubtreeAllowance(entry.Stripes)
-	deadline := mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - timeLeft)
+	deadline := mesh.getDeadline(entry).Add(-mesh.repair.roundTrip - mesh.config.Settings.RescueMargin)
 	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
 	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
 	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(min(state.lag, maxTrustedLag)+requestSlack))

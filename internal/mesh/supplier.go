@@ -239,6 +239,7 @@ func (mesh *Mesh) HandleSupplierPacket(supplier *Supplier, counter uint32, plain
 	}
 	mesh.lastReceive, supplier.AwaitingSince = mesh.now, 0
 	nack, isNewest := supplier.Link.NoteReceive(mesh.now, counter)
+	mesh.downlink.countPacket(int(nack.Count), supplier.delay.GetStandingDelay())
 	if nack.Count > 0 && supplier.demanded != 0 {
 		peerlink.Send(mesh.sender, &supplier.Link, nack)
 	}

@@ -9,8 +9,11 @@ import (
 )
 
 const (
-	// maxUploadRate bounds what any attendee is asked to upload, in bytes per second.
-	maxUploadRate = 16_000_000 / 8
+	// maxUploadRate bounds what any attendee is asked to upload, in bytes per second. It also
+	// bounds what a cell loses with one attendee.
+	maxUploadRate = 12_000_000 / 8
+	// maxCountedRate is the uplink that reaches maxUploadRate at a high utilization.
+	maxCountedRate = maxUploadRate * 4 / 3
 	// overbookingTolerance keeps small changes of rates from moving children.
 	overbookingTolerance = 1.15
 	// costDecay is how much of a stripe's cost remains after a second at a lower rate. It is slow because
@@ -78,7 +81,7 @@ func (member *Member) getCountedUplink() int {
 	if !member.CanSupply() {
 		return 0
 	}
-	return min(member.uplinkRate, member.uploadLimit, maxUploadRate)
+	return min(member.uplinkRate, member.uploadLimit, maxCountedRate)
 }
 
 // updateCapacity recomputes the member's spare upload and its position in a relay pool.

@@ -144,7 +144,7 @@ func (tracker *Tracker) GetServerLoad() float64 {
 }
 
 func (tracker *Tracker) isServerBusy() bool {
-	return tracker.GetServerLoad() > busyShare*tracker.allowance || tracker.utilization.isExhausted
+	return tracker.GetServerLoad() > busyShare*min(tracker.allowance, tracker.admissionLimit) || tracker.utilization.isExhausted
 }
 
 // getServerValue orders nodes by their claim to the server: audio, the last picture, seeds, then the
@@ -196,7 +196,7 @@ func (tracker *Tracker) placeOnServer(own *node, isRequired bool) bool {
 }
 
 func (tracker *Tracker) hasServerCapacity(own *node) bool {
-	return tracker.GetServerLoad()+float64(own.tree.cost) <= tracker.serverShare*tracker.allowance
+	return tracker.GetServerLoad()+float64(own.tree.cost) <= tracker.serverShare*min(tracker.allowance, tracker.admissionLimit)
 }
 
 // freeServerCapacity reschedules nodes of lower value than own until the server has room for it.

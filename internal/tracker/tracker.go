@@ -12,6 +12,7 @@
 package tracker
 
 import (
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -55,6 +56,8 @@ type Tracker struct {
 	measuredSeconds int
 	// allowance is the egress in bytes per second that the budget is expected to give.
 	allowance float64
+	// admissionLimit bounds the allowance for added load.
+	admissionLimit float64
 	// canPreempt and serverShare govern the placement in progress.
 	canPreempt  bool
 	serverShare float64
@@ -73,7 +76,7 @@ type Tracker struct {
 // New returns a tracker without members.
 func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
 	tracker := &Tracker{
-		settings: config, random: random, outbox: outbox, utilization: utilization{current: defaultUtilization}, canPreempt: true, serverShare: admissionShare,
+		settings: config, random: random, outbox: outbox, utilization: utilization{current: defaultUtilization}, canPreempt: true, admissionLimit: math.Inf(1), serverShare: admissionShare,
 		layout:     stripe.Layout{ThumbnailCount: uint8(config.ThumbnailStripeCount), MainCount: uint8(config.MainStripeCount)},
 		memberByID: map[wire.PeerID]*Member{}, sites: map[string]*site{}, adoptions: adoptions{bySupplier: map[wire.PeerID][]*node{}},
 	}
@@ -101,6 +104,10 @@ func (tracker *Tracker) GetLevelCount(level stripe.Level) int {
 
 // GetFaultCounts returns the number of replaced suppliers by wire.FaultReason.
 func (tracker *Tracker) GetFaultCounts() [wire.FaultReasonCount]uint64 { return tracker.faults }
+
+// SetAdmissionLimit bounds the egress, in bytes per second, up to which load is added to the server. Load
+// that is already planned is kept as long as the allowance covers it.
+func (tracker *Tracker) SetAdmissionLimit(rate float64) { tracker.admissionLimit = rate }
 
 // Tick enforces allowance, the expected egress budget in bytes per second, and improves part of the topology.
 func (tracker *Tracker) Tick(now clock.Instant, allowance float64) {

@@ -26,8 +26,6 @@ const (
 	streamTimeout = 30 * time.Second
 	// kernelSampleLifetime bounds the rate of system calls that read the kernel's queue length.
 	kernelSampleLifetime = 10 * time.Millisecond
-	// kernelSampleBytes is how much is written between two readings of a kernel's queue that was empty.
-	kernelSampleBytes = 20_000
 )
 
 // stream is one WebSocket connection and the packets that wait for its next flush.

@@ -42,8 +42,6 @@ type streamSocket struct {
 	// kernelBytes was unsent in the kernel at kernelSampleTime.
 	kernelBytes      int
 	kernelSampleTime time.Time
-	// unsampledBytes were written since the last sample.
-	unsampledBytes int
 }
 
 // findStreamSocket returns the streamSocket that is connection or lies beneath its TLS layers, or nil.
@@ -79,9 +77,7 @@ func (socket *streamSocket) Write(data []byte) (int, error) {
 	remainder := data
 	if !socket.hasWriter && len(data) > 0 {
 		remainder = data[socket.kernel.writeAvailable(data):]
-		if socket.unsampledBytes += len(data); socket.unsampledBytes >= kernelSampleBytes || socket.kernelBytes > 0 {
-			socket.sampleKernelQueue()
-		}
+		socket.sampleKernelQueue()
 	}
 	if socket.backlog = append(socket.backlog, remainder...); len(remainder) > 0 && !socket.hasWriter {
 		socket.hasWriter = true
@@ -103,7 +99,6 @@ func (socket *streamSocket) CloseWrite() error {
 
 // sampleKernelQueue needs the mutex. It is cheapest right after a write, while the socket is in the cache.
 func (socket *streamSocket) sampleKernelQueue() {
-	socket.unsampledBytes = 0
 	if socket.kernelBytes = socket.kernel.readUnsentBytes(); socket.kernelBytes > 0 {
 		socket.kernelSampleTime = time.Now()
 	}

@@ -69,7 +69,10 @@ func NewStreams(config StreamConfig) *Streams {
 // SendPacket queues packet for the next Flush, and opens the connection if GetURL knows destination.
 // It drops the packet if there is no connection or the connection's queue is full.
 func (streams *Streams) SendPacket(destination netip.AddrPort, packet []byte) {
-	target := streams.getOrOpenStream(destination)
+	target := streams.getStream(destination)
+	if target == nil {
+		target = streams.openStream(destination)
+	}
 	if target == nil || !target.enqueuePacket(packet) {
 		streams.Counters.DroppedPackets.Add(1)
 		return
@@ -79,19 +82,6 @@ func (streams *Streams) SendPacket(destination netip.AddrPort, packet []byte) {
 		target.isUnflushed = true
 		streams.unflushed = append(streams.unflushed, target)
 	}
-}
-
-func (streams *Streams) getOrOpenStream(address netip.AddrPort) *stream {
-	// Consecutive packets mostly have one destination.
-	if count := len(streams.unflushed); count > 0 {
-		if last := streams.unflushed[count-1]; last.address == address && last.ctx.Err() == nil {
-			return last
-		}
-	}
-	if found := streams.getStream(address); found != nil {
-		return found
-	}
-	return streams.openStream(address)
 }
 
 // Flush writes the queued packets, with one system call per connection.
@@ -105,7 +95,7 @@ func (streams *Streams) Flush() {
 }
 
 // GetUnsentBytes returns the bytes for destination that are queued in this process or, on Linux,
-// unsent in the kernel. Up to kernelSampleBytes of the latter may be missing.
+// unsent in the kernel.
 func (streams *Streams) GetUnsentBytes(destination netip.AddrPort) int {
 	if target := streams.getStream(destination); target != nil {
 		return target.getUnsentBytes()

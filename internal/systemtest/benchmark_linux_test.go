@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"regexp"
+	"runtime"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -145,10 +146,11 @@ func BenchmarkServerJoins(b *testing.B) {
 			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
 			load := startLoad(b, loadSpec{cellCount: size.cellCount, assignments: []string{"egress.cap=14"}})
 			load.startSpeakers(shownSpeakerCount, false)
-			server, crowd := load.servers[0], load.startCrowd(size.presentCount+joinSeconds*size.joinRate)
+			server, crowd := load.servers[0], load.startCrowd()
 			emptyKibibytes := server.readResidentKibibytes(b)
 			present := crowd.addAttendees(size.presentCount, time.Duration(size.presentCount)*time.Millisecond)
 			testutil.WaitUntil(b, "every attendee has joined", func() bool { return present.joinedCount.Load() == int64(size.presentCount) })
+			runtime.GC()
 			coreCounts, _ := measureRates(b, load.servers)
 			b.ReportMetric(coreCounts[0], "cores-before")
 			b.ReportMetric((server.readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")

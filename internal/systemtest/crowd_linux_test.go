@@ -28,8 +28,8 @@ const (
 	crowdInterval = 2 * time.Millisecond
 	// reservedCoreCount is left to the server and the speakers.
 	reservedCoreCount = 8
-	// crowdMemberBytes is what an attendee allocates in a benchmark, garbage included.
-	crowdMemberBytes = 256 << 10
+	// crowdHeapBytes holds 14,000 attendees and the garbage of 4,000 joins.
+	crowdHeapBytes int64 = 7 << 30
 )
 
 // crowd is attendee machines in the benchmark's process, at a fraction of an audience's cost. Each reaches
@@ -81,12 +81,15 @@ type crowdMember struct {
 	deadline clock.Instant
 }
 
-// startCrowd makes the memory for maxCount attendees resident and suspends the garbage collector, since
-// either would stall attendees long enough to make their audio late.
-func (load *load) startCrowd(maxCount int) *crowd {
-	previousPercent := debug.SetGCPercent(-1)
-	load.b.Cleanup(func() { debug.SetGCPercent(previousPercent) })
-	memory := make([]byte, maxCount*crowdMemberBytes)
+// startCrowd makes the heap resident, and collects garbage only when that is full. Page faults and
+// collections stall attendees long enough to make their audio late.
+func (load *load) startCrowd() *crowd {
+	previousPercent, previousLimit := debug.SetGCPercent(-1), debug.SetMemoryLimit(crowdHeapBytes+crowdHeapBytes/8)
+	load.b.Cleanup(func() {
+		debug.SetGCPercent(previousPercent)
+		debug.SetMemoryLimit(previousLimit)
+	})
+	memory := make([]byte, crowdHeapBytes)
 	for index := 0; index < len(memory); index += os.Getpagesize() {
 		memory[index] = 1
 	}

@@ -130,7 +130,7 @@ func (attendee *Attendee) beginEvent(now clock.Instant) {
 	attendee.mesh.BeginEvent(now)
 	if now.Sub(attendee.lastTick) > suspendThreshold && !attendee.isStopped() {
 		attendee.lastTick = now.Add(-maxTickInterval)
-		attendee.reconnect()
+		attendee.reconnectAfterOutage()
 	}
 }
 

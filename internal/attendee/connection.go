@@ -169,6 +169,14 @@ func (attendee *Attendee) reconnect() {
 	}
 }
 
+// reconnectAfterOutage leases nothing. Its media has stopped anyway, and after an outage of many
+// attendees their requests would spend the budget that the cells need to admit them.
+func (attendee *Attendee) reconnectAfterOutage() {
+	if attendee.reconnect(); attendee.leaveTime == 0 {
+		attendee.mesh.ReleaseStripes()
+	}
+}
+
 func (attendee *Attendee) getRoundTrip() time.Duration {
 	if estimator := &attendee.connection.clock; attendee.connection.sampleCount > 0 {
 		return min(estimator.GetSmoothedRoundTrip(), estimator.GetMinRoundTrip()+50*time.Millisecond)
@@ -212,7 +220,7 @@ func (attendee *Attendee) superviseConnection() {
 		}
 	}
 	if silence := attendee.now.Sub(connection.lastContact); silence > streamContactTimeout || silence > contactTimeout && !connection.isStream {
-		attendee.reconnect()
+		attendee.reconnectAfterOutage()
 	}
 	attendee.supervisePrimary()
 	attendee.superviseBackup()

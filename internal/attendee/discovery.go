@@ -18,6 +18,8 @@ const (
 	maxProbeInterval = 10 * time.Second
 	// fallbackDelay is how long UDP has to answer before the TCP fallback is dialed as well.
 	fallbackDelay = 170 * time.Millisecond
+	// knownUDPDelay applies instead on a network where UDP has worked, unless the previous discovery failed.
+	knownUDPDelay = 2 * time.Second
 	// siteHashBits is how much of the local address selects the cell, so that the subnets of one office
 	// share a cell.
 	siteHashBits = 16
@@ -25,9 +27,9 @@ const (
 
 // discovery is what probes have shown about this attendee's network.
 type discovery struct {
-	startTime, nextProbe clock.Instant
-	localAddress         netip.AddrPort
-	prefixBits           int
+	startTime, nextProbe, fallbackTime clock.Instant
+	localAddress                       netip.AddrPort
+	prefixBits                         int
 	// observed is this attendee's address as each server of the region saw it.
 	observed [deployment.MaxServersPerRegion]netip.AddrPort
 	hasReply bool
@@ -39,8 +41,12 @@ type discovery struct {
 func (attendee *Attendee) startDiscovery() {
 	attendee.state = Connecting
 	found := &attendee.connection.discovery
-	*found = discovery{startTime: attendee.now}
+	previous := *found
+	*found = discovery{startTime: attendee.now, fallbackTime: attendee.now.Add(fallbackDelay)}
 	found.localAddress, found.prefixBits = attendee.env.Network.GetLocalAddress()
+	if previous.hasReply && previous.localAddress == found.localAddress {
+		found.fallbackTime = attendee.now.Add(knownUDPDelay)
+	}
 	attendee.connection.isStream, attendee.connection.lastContact = false, attendee.now
 	attendee.superviseDiscovery()
 }
@@ -58,7 +64,7 @@ func (attendee *Attendee) superviseDiscovery() {
 			attendee.table.SendProbe(node.Endpoint{Address: server.CellAddresses[0]})
 		}
 	}
-	if elapsed >= fallbackDelay && !connection.isStream {
+	if attendee.now >= found.fallbackTime && !connection.isStream {
 		connection.isStream, found.cellHash = true, attendee.env.Random.Uint64()
 		attendee.dialCell()
 	}

@@ -2,13 +2,61 @@ package cell
 
 import (
 	"math"
+	"time"
 
+	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/stripe"
+	"example.com/meshrelay/internal/wire"
 )
 
-// peakDeliveryDecay is how much of the peak delivery rate remains after a tick. It bridges the seconds
-// between large key frames.
-const peakDeliveryDecay = 0.99
+const (
+	// A join costs about joinCostBytes of directives. Joins may always use guaranteedJoinShare of the
+	// budget's rate, and more while the bucket is nearly full.
+	joinCostBytes       = 3000
+	guaranteedJoinShare = 0.3
+	// peakDeliveryDecay is how much of the peak delivery rate remains after a tick. It bridges the seconds
+	// between large key frames.
+	peakDeliveryDecay = 0.99
+)
+
+// waitingCounts counts, by tick of the last second, the clients whose join was deferred. Each counts once.
+type waitingCounts [ticksPerSecond]int
+
+// admitJoin paces new members by the budget. A crowd that arrives before anything is delivered would
+// otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
+// A member that brings its suppliers needs few directives, and one without a NAT relieves a saturated cell.
+func (cell *Cell) admitJoin(join *wire.Join) bool {
+	if join.Suppliers[stripe.Base] == wire.NoSupplier && join.Reachability != wire.Open && (cell.tracker.IsSaturated() || cell.now.Sub(cell.lastFundingDrop) < seedDropMemory) {
+		return false
+	}
+	if join.Suppliers[stripe.Base] != wire.NoSupplier || cell.budget.CanSpend(cell.now, rescue.ExcessPriority, joinCostBytes) {
+		return true
+	}
+	cell.joinTime = max(cell.joinTime, cell.now.Add(-tickInterval))
+	if cell.joinTime > cell.now {
+		return false
+	}
+	cell.joinTime = cell.joinTime.Add(time.Duration(joinCostBytes / (guaranteedJoinShare * cell.budget.GetRate()) * float64(time.Second)))
+	return true
+}
+
+func (cell *Cell) deferJoin(attendee *client) {
+	cell.counters.DeferredJoins++
+	if cell.now.Sub(attendee.lastDeferral) >= time.Second {
+		attendee.lastDeferral = cell.now
+		cell.waiting[cell.tickCount%ticksPerSecond]++
+	}
+}
+
+// advanceWaitingCount starts a tick, and returns the number of attendees that wait to join. Their part
+// of the floor pays for the answers to them.
+func (cell *Cell) advanceWaitingCount() (total int) {
+	for _, count := range cell.waiting {
+		total += count
+	}
+	cell.waiting[cell.tickCount%ticksPerSecond] = 0
+	return total
+}
 
 // getAdmissionLimit returns the budget that delivery has really earned. While the audience grows, the
 // forecast runs seconds ahead of it, and seeds added on the forecast would starve all the others.

@@ -85,6 +85,7 @@ type Cell struct {
 	takeover   takeover
 	// joinTime is the virtual time of the guaranteed rate of joins.
 	joinTime   clock.Instant
+	waiting    waitingCounts
 	sweepIndex int
 	items      []batchItem
 	viewers    viewerSet
@@ -174,7 +175,7 @@ func (cell *Cell) runTick() {
 	cell.store.Expire(cell.region.ToRegionTime(cell.now))
 	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
 	cell.deliveredRate = deliveredRate
-	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount)
+	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.advanceWaitingCount())
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.updateForecast()
 		cell.logState()

@@ -17,10 +17,6 @@ import (
 const (
 	// measurementsPerTick bounds the ingress of packet trains at about 250 Mbit/s.
 	measurementsPerTick = 30
-	// A join costs about joinCostBytes of directives. Joins may always use guaranteedJoinShare of the
-	// budget's rate, and more while the bucket is nearly full.
-	joinCostBytes       = 3000
-	guaranteedJoinShare = 0.1
 	// minReportInterval bounds the tracker's work for one member.
 	minReportInterval = 50 * time.Millisecond
 	// minViewInterval bounds the egress that a member with an old view causes.
@@ -37,10 +33,11 @@ type membership struct {
 	// member is nil for a standby client.
 	member *tracker.Member
 	directiveQueue
-	site       *SiteStatistics
-	account    rescue.Account
-	lastReport clock.Instant
-	lastView   clock.Instant
+	site         *SiteStatistics
+	account      rescue.Account
+	lastReport   clock.Instant
+	lastView     clock.Instant
+	lastDeferral clock.Instant
 	// faultTime is the virtual time of the rate limit on faults.
 	faultTime clock.Instant
 	// publicAddress and isSiteDisabled are the values at the join. A change ends the membership, and the
@@ -65,6 +62,8 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 	case join != nil && !isRepeated && (attendee.member == nil || join.ID != attendee.joinID):
 		if cell.removeMember(attendee); cell.admitJoin(join) {
 			cell.addMember(attendee, join, report)
+		} else {
+			cell.deferJoin(attendee)
 		}
 	case attendee.member != nil && attendee.link.Session.GetEndpoint().Address != attendee.publicAddress:
 		cell.removeMember(attendee)
@@ -82,26 +81,6 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 			peerlink.Send(cell.sender, &attendee.link, wire.View{Version: version, Data: view})
 		}
 	}
-}
-
-// admitJoin paces new members by the budget. A crowd that arrives before anything is delivered would
-// otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
-// A member that brings its suppliers needs few directives, and one without a NAT relieves a saturated cell.
-func (cell *Cell) admitJoin(join *wire.Join) bool {
-	if join.Suppliers[stripe.Base] == wire.NoSupplier && join.Reachability != wire.Open && (cell.tracker.IsSaturated() || cell.now.Sub(cell.lastFundingDrop) < seedDropMemory) {
-		cell.counters.DeferredJoins++
-		return false
-	}
-	if join.Suppliers[stripe.Base] != wire.NoSupplier || cell.budget.CanSpend(cell.now, rescue.ExcessPriority, joinCostBytes) {
-		return true
-	}
-	cell.joinTime = max(cell.joinTime, cell.now.Add(-tickInterval))
-	if cell.joinTime > cell.now {
-		cell.counters.DeferredJoins++
-		return false
-	}
-	cell.joinTime = cell.joinTime.Add(time.Duration(joinCostBytes / (guaranteedJoinShare * cell.budget.GetRate()) * float64(time.Second)))
-	return true
 }
 
 func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Report) {

@@ -195,6 +195,11 @@ func (mesh *Mesh) Reset() {
 	mesh.sendDemands()
 }
 
+// ReleaseStripes stops receiving everything until the tracker assigns it again. It follows Reset.
+func (mesh *Mesh) ReleaseStripes() {
+	mesh.stripes, mesh.trackedStripes = [stripe.MaxCount]stripeState{}, 0
+}
+
 // GetCounters returns the totals.
 func (mesh *Mesh) GetCounters() Counters { return mesh.counters }
 

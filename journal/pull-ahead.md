@@ -111,5 +111,6 @@ server. The default is 1.1, between the two. A second audio supplier for relays 
 
 ## Not tried
 
-Parity in the mesh; booking main stripes at a higher cost than thumbnails; choosing suppliers by distance;
-and the gain of availability maps by themselves.
+Booking main stripes at a higher cost than thumbnails; choosing suppliers by distance;
+and the gain of availability maps by themselves. Parity is in [mesh-parity.md](mesh-parity.md), and the later work
+on recovery in [recovery.md](recovery.md).

@@ -1,0 +1,64 @@
+# Recovering from storms, large frames and outages
+
+All figures are simulated, one run each unless they say otherwise.
+
+## Problem
+
+The mesh met its averages but missed `recovery_s` by up to 15 s, and screen shares lost 15% of their main video.
+The guess was late key frames. Logging each late chunk and each demotion showed otherwise: after 1% of the top
+uploaders paused, the tracker demoted 29% of a cell while the region spent 9% egress.
+
+## Storms
+
+Europe at scale 0.1 on `home-day` links; 1%, then 2% of the top uploaders leave, then 1% pause.
+
+| Change | Egress | Main | Longest recovery |
+| --- | --- | --- | --- |
+| Before | 6.5% | 90.5% | 12 s |
+| The cap at 60%, to see whether the budget is the limit | 9.9% | 99.99% | 0 s |
+| The same, and utilization rises during a shortage while vacant quotas are freed | 5.3% | 99.98% | 0 s |
+| The cap at 25%, and cells lend their unused budget ([floor-lending.md](floor-lending.md)); two seeds | 5.0%, 9.0% | 99.93%, 99.89% | 0 s |
+
+The top uploaders are nearly all in the cell with the highest utilization, so one cell took the whole storm with
+a third of the region's budget. An attendee now carries at most 12 Mbit/s instead of 16, which more cells reach,
+so that their relays are alike. With every speaker 169 ms away that cost about 1 point of egress on three seeds.
+
+A cell that has lost all its strong members stays at 15% egress until others join. Moving members between
+cells would repair that, and was not built.
+
+## Cascades
+
+A rescue waited for the stripe's mean lag, so that a chunk that is late at the source still takes the mesh. A
+congested supplier raised that mean to 270 ms, and the rescues came too late. Bounding it at 140 ms cut late main
+video from 0.27% to 0.09%, and the longest recovery from 11 s to 4 s (Oceania at scale 0.35).
+
+## Greedy attendees
+
+With 20% greedy, attendees on TCP lost their main video. A greedy client hovered at half of its share, where it
+counts as normal. Refused requests now count too: main rose from 98.94% to 99.87%. One attendee that had failed
+over still lost half its audio to the greedy clients of its backup server; their audio now comes last there.
+
+## Large frames
+
+`screen-share`, one region at scale 0.17. Its key frames have 300 kB.
+
+| Change | Main on time |
+| --- | --- |
+| Before (all regions at scale 0.05) | 84.4% |
+| Uplinks are booked by the largest frame's drain time, not only by the mean rate | 98.6% |
+| The server queues what its budget or a TCP connection cannot take yet | 99.5% |
+
+With a still screen and one such frame every 10 s, a third of the frames was never played: weak uplinks need over
+800 ms, and the next key frame is as large. With the age limits extended for a large frame, a tenth is not.
+
+## Starting and restarting
+
+The budget grows only from delivery, so a crowd has to be admitted in steps.
+
+| Seen | Cause | Fix | After |
+| --- | --- | --- | --- |
+| Main collapses 6 s after the start (600 attendees, distant speakers) | Seeds were added on a forecast seconds ahead of the budget, and starved the others | Load is added only up to the earned budget | Main during the warmup 81% instead of 77%, mean of 5 seeds |
+| 1% to 4% of attendees at thumbnails for a minute | The attendee waited 20 s after any failure, and the wait for a key frame failed its next try | The long hold needs loss or a queue on its own link; 3 s after a rise do not count | 0.01% on 3 seeds |
+| Joins deferred for 45 s (`starved-region`, India at scale 0.12) | The hold for main video also withheld thumbnails, so the cell seemed saturated | The hold applies to main video only | Everyone has audio after 40 s instead of 52 s |
+| 18 s without audio after 5,000 attendees paused for 4 s | Their leases, TCP dials and refusals spent the floor, so they timed out and began again | No leases after an outage; waiting attendees count toward the floor | 13 s |
+| The same | Joins had 10% of the budget, although each pays for itself in seconds | 30% | 8 s |

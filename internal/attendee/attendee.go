@@ -209,7 +209,7 @@ func (attendee *Attendee) SetUploadLimit(now clock.Instant, bitsPerSecond int64)
 	attendee.finishEvent()
 }
 
-// Leave says goodbye to the cell, which moves this attendee's consumers to other suppliers.
+// Leave sends a Goodbye to the cell, which moves this attendee's consumers to other suppliers.
 func (attendee *Attendee) Leave(now clock.Instant) {
 	if attendee.isStopped() || attendee.leaveTime != 0 {
 		return

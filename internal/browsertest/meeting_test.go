@@ -128,7 +128,7 @@ func TestWholeMeeting(t *testing.T) {
 	viewer.saveScreenshot("meeting-screen-share")
 	finance.page.click("#share")
 
-	// The server that feeds the attendees dies, and the meeting and its recording go on.
+	// The server that feeds the attendees is killed, and the meeting and its recording go on.
 	meeting.cluster.Processes[meeting.uplinks.findBusiestServer(meeting.cluster)].Kill()
 	meeting.selectTalker(product)
 

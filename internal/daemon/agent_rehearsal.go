@@ -24,7 +24,7 @@ const (
 	rehearsalPollInterval = time.Minute
 	// admissionTimeout bounds the request to one server.
 	admissionTimeout = 5 * time.Second
-	// maxAskedServerCount servers are tried in one poll, so that a dead server excludes nobody.
+	// maxAskedServerCount servers are tried in one poll, so that a failed server excludes nobody.
 	maxAskedServerCount = 3
 )
 

@@ -74,7 +74,7 @@ func (agent *Attendee) SetUploadLimit(limit config.UploadLimit) {
 	agent.host.Call(func(now clock.Instant) { agent.machine.SetUploadLimit(now, int64(limit)) })
 }
 
-// Stop says goodbye, supplies the downstream neighbors until they have moved, and closes the socket.
+// Stop sends a Goodbye, supplies the downstream neighbors until they have moved, and closes the socket.
 func (agent *Attendee) Stop() {
 	if !agent.host.Call(agent.machine.Leave) {
 		return

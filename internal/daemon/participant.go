@@ -22,7 +22,7 @@ import (
 const (
 	// regionProbeTimeout bounds the search for the nearest region.
 	regionProbeTimeout = 5 * time.Second
-	// probedServerCount servers of each region are asked, so that one dead server sends nobody to another region.
+	// probedServerCount servers of each region are asked, so that one failed server sends nobody to another region.
 	probedServerCount = 2
 )
 

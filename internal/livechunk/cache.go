@@ -149,7 +149,7 @@ func (cache *Cache) removeSlots(count int) {
 
 // RepairGaps removes old chunks, and calls request for each range of gaps whose request is due.
 // attempt counts from 0, and roundTrip is the time until an answer. If request is nil, gaps only time
-// out. It returns the number of chunks given up since the previous call. Call it every 10 ms.
+// out. It returns the number of chunks abandoned since the previous call. Call it every 10 ms.
 func (cache *Cache) RepairGaps(now clock.Instant, roundTrip time.Duration, request func(gaps Range, attempt int)) (lostCount int) {
 	if now.Sub(cache.arrivalTime) >= tailDelay {
 		cache.extendSlots(now, cache.frameEnd)

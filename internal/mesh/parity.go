@@ -14,7 +14,7 @@ import (
 
 const (
 	// arrivalGuard is how long before its deadline a chunk must be predicted to arrive, and how long
-	// after the prediction it is given up on.
+	// after the prediction it is abandoned.
 	arrivalGuard = 20 * time.Millisecond
 	// groupWindow is how long before its rescue time a chunk joins a parity request that is sent anyway.
 	groupWindow = 35 * time.Millisecond

@@ -140,7 +140,7 @@ func (mesh *Mesh) confirmSupplier(index int) {
 	mesh.sendDemands()
 }
 
-// failStripes gives up on supplier for stripes.
+// failStripes stops using supplier for stripes.
 func (mesh *Mesh) failStripes(supplier *Supplier, stripes stripe.Mask, reason wire.FaultReason) {
 	for index := range stripes.IterateIndices() {
 		state := &mesh.stripes[index]

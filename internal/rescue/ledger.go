@@ -15,7 +15,7 @@ const (
 	// creditSlotCount spans the report interval and the playout delay: nothing older can be in a report.
 	creditSlotCount = 18
 	// trimmedShare of the reports, the highest, are lowered to the level of the rest. It is above the
-	// share of attendees that may lie.
+	// share of attendees that may report falsely.
 	trimmedShare   = 0.07
 	fractionLevels = 20
 )

@@ -234,7 +234,7 @@ func (speaker *Speaker) settlePacket(link *serverLink, packet sentPacket, isRece
 	}
 }
 
-// expirePackets gives up the packets that have been in flight for inFlightTimeout.
+// expirePackets abandons the packets that have been in flight for inFlightTimeout.
 func (speaker *Speaker) expirePackets(now clock.Instant, link *serverLink) {
 	for len(link.inFlight) > 0 && now.Sub(link.inFlight[0].sendTime) > inFlightTimeout {
 		speaker.settlePacket(link, link.inFlight[0], false)

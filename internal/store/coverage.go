@@ -52,7 +52,7 @@ func (coverage *Coverage) addInterval(start, end clock.Instant) (isNew bool) {
 	return isNew
 }
 
-// dropBefore gives up on the times before limit.
+// dropBefore discards the times before limit.
 func (coverage *Coverage) dropBefore(limit clock.Instant) {
 	coverage.NewestEnd = max(coverage.NewestEnd, limit)
 	for len(coverage.Gaps) > 0 && coverage.Gaps[0].End <= limit {

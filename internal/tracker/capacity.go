@@ -138,7 +138,7 @@ func (tracker *Tracker) setQuota(own *node, quota int) {
 	}
 }
 
-// trimQuotas gives up children, in the lowest class first, until the member's upload carries the rest.
+// trimQuotas releases children, in the lowest class first, until the member's upload carries the rest.
 func (tracker *Tracker) trimQuotas(member *Member) {
 	if !member.CanSupply() {
 		tracker.releaseMember(member)

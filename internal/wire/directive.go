@@ -105,7 +105,7 @@ func ParseDirectiveAck(body []byte) (DirectiveAck, error) {
 	return message, checkReader("directive acknowledgment", &reader)
 }
 
-// FaultReason tells why an attendee has given up on a supplier.
+// FaultReason tells why an attendee has stopped using a supplier.
 type FaultReason uint8
 
 // The reasons for a fault.

@@ -145,7 +145,7 @@ func (receiver *Receiver) assignLayer(now clock.Instant, layer *videoLayer) {
 }
 
 // isVideoStill reports whether the video has stopped while the publisher goes on sending other packets.
-// The picture of a publisher that has died must not be repeated.
+// The picture of a publisher that has crashed must not be repeated.
 func (receiver *Receiver) isVideoStill(now clock.Instant) bool {
 	for _, layer := range receiver.layers {
 		if now.Sub(layer.lastFrameTime) < stillTimeout || receiver.lastPacketTime.Sub(layer.lastFrameTime) < stillTimeout/2 {

@@ -24,7 +24,7 @@ const (
 	OldDisk Kind = "old_disk"
 	// EmptyDisk is a PowerLoss after which the disk is empty.
 	EmptyDisk Kind = "empty_disk"
-	// Leave makes an attendee say goodbye.
+	// Leave makes an attendee send a Goodbye.
 	Leave Kind = "leave"
 
 	Pause         Kind = "pause"

@@ -23,7 +23,7 @@ import (
 const (
 	// maxServerOrigin bounds the origin of a server's monotonic clock, which is new at every boot.
 	maxServerOrigin = 10 * time.Hour
-	// An attendee that says goodbye is polled until it has left, and killed after leaveTimeout.
+	// An attendee that sends a Goodbye is polled until it has left, and killed after leaveTimeout.
 	leavePollInterval, leaveTimeout = 20 * time.Millisecond, time.Second
 )
 
@@ -89,7 +89,7 @@ func (target *Node) startAttendee() {
 	})
 }
 
-// Leave makes an attendee say goodbye, and ends its program when it has. It kills a paused one.
+// Leave makes an attendee send a Goodbye, and ends its program when it has. It kills a paused one.
 func (target *Node) Leave() {
 	if target.attendee == nil || target.machines[0].isPaused {
 		target.Kill()

@@ -26,6 +26,8 @@ const (
 	audienceVariable = "MESHRELAY_BENCHMARK_AUDIENCE"
 	// maxProcessAttendeeCount leaves a process enough CPU even if all its attendees become relays.
 	maxProcessAttendeeCount = 100
+	// earlyArrivalMargin exceeds the delays of a valid load.
+	earlyArrivalMargin = 200 * time.Millisecond
 )
 
 // audienceSpec describes attendees that start evenly over JoinDuration.
@@ -157,12 +159,22 @@ func (trustingSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { r
 // playoutTotals is shared by the attendees of a process.
 type playoutTotals struct {
 	joinedCount, payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
+	// missingAudioChunks counts the skipped chunks that had not arrived earlyArrivalMargin before. The others
+	// were skipped because the load itself ran late.
+	missingAudioChunks atomic.Int64
 }
 
 // totalingPlayer is the media.Player of one attendee.
 type totalingPlayer struct {
 	*playoutTotals
 	hasPlayedAudio bool
+	// arrivals is indexed by the counter of the only audio stream.
+	arrivals [128]audioArrival
+}
+
+type audioArrival struct {
+	counter uint32
+	time    clock.Instant
 }
 
 func (player *totalingPlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
@@ -180,12 +192,17 @@ func (player *totalingPlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFram
 	player.payloadBytes.Add(int64(byteCount))
 }
 
-func (player *totalingPlayer) SkipChunks(_ clock.Instant, skip media.Skip) {
-	if skip.Stream.Kind == media.Audio {
-		player.skippedAudioChunks.Add(int64(skip.EndCounter - skip.FirstCounter))
+func (player *totalingPlayer) SkipChunks(now clock.Instant, skip media.Skip) {
+	for counter := skip.FirstCounter; skip.Stream.Kind == media.Audio && counter < skip.EndCounter; counter++ {
+		player.skippedAudioChunks.Add(1)
+		if arrival := player.arrivals[counter%uint32(len(player.arrivals))]; arrival.counter != counter || now.Sub(arrival.time) < earlyArrivalMargin {
+			player.missingAudioChunks.Add(1)
+		}
 	}
 }
 
-func (*totalingPlayer) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
+func (player *totalingPlayer) NoteAudioArrival(now clock.Instant, _ media.StreamID, counter uint32) {
+	player.arrivals[counter%uint32(len(player.arrivals))] = audioArrival{counter: counter, time: now}
+}
 
 func (*totalingPlayer) SetReducedQuality(clock.Instant, bool) {}

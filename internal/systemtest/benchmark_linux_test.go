@@ -157,6 +157,7 @@ func BenchmarkServerJoins(b *testing.B) {
 
 			newcomers := crowd.addAttendees(joinSeconds*size.joinRate, joinSeconds*time.Second)
 			playedBefore, skippedBefore, startSeconds := present.audioFrames.Load(), present.skippedAudioChunks.Load(), server.readCPUSeconds(b)
+			missingBefore := present.missingAudioChunks.Load()
 			crowd.maxIteration.Store(0)
 			time.Sleep((joinSeconds + 1) * time.Second)
 			b.ReportMetric((server.readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
@@ -166,6 +167,7 @@ func BenchmarkServerJoins(b *testing.B) {
 			time.Sleep(2 * time.Second) // A gap is reported when audio resumes.
 			b.ReportMetric(float64(present.audioFrames.Load()-playedBefore), "audio-played")
 			b.ReportMetric(float64(present.skippedAudioChunks.Load()-skippedBefore), "audio-skipped")
+			b.ReportMetric(float64(present.missingAudioChunks.Load()-missingBefore), "audio-missing")
 			b.ReportMetric(float64(crowd.maxIteration.Load())/1e6, "ms-load-lag")
 		})
 	}

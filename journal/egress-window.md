@@ -18,7 +18,9 @@ delivered, almost the figures of the socket run. A model with random steps of de
 | Lower the 21% and the 90% of the floor | The worst case is a 1 s pulse of delivery, at about 1.5 times the limit (calculated). Not built. |
 | Stop sending when a window is full | It would stop audio and control for up to 4 s. Not built. |
 | Spend only what leaves the whole floor to every open window | Regions of 40 to 150 attendees would lose up to 30% of their steady rate (calculated). Not built. |
-| The same with 40% of the floor | Chosen. The steady rate is unchanged for 0 to 5,000 attendees, and the model passes all 200 seeds. |
+| The same with 40% of the floor | After a collapse, 120 attendees lost audio for 2 s that the floor could have paid for. |
+| The same with 65% | A backup could spend only 470 kB of its tokens in a failover, and main video fell further. |
+| The same with 50% | Chosen. The steady rate is unchanged for 0 to 5,000 attendees, and the model passes all 200 seeds. |
 | One such limit per cell | A sum of maxima exceeds the maximum of the sums. Each cell instead scales its egress by its share of the region's rate. |
 
 The first version slowed the start of a meeting: 1,983 refusals in one cell instead of 82. It ignored the reports that had

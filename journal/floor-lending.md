@@ -91,3 +91,28 @@ The test was `home-day` in Europe at scale 0.1 (simulated, 40 s), in which 1% an
 The last row also includes other changes to the tracker of the same hour. Refusals in `screen-share` (west, scale 0.1)
 went from 339 to 0. `few-agents` (Europe, scale 0.03), where all cells are short, stayed at 70.1% of main video.
 Acknowledgments that recall a loan within a round trip were designed and not built, since the deeper bucket bridges the 1.5 s.
+
+## Failover in a region of 120
+
+The independent check found that one server's failure cost attendees on TCP up to 5 s of audio, in a region too large for the
+floor and small enough for one primary. The backup had lent 70% of its floor to the primary, and went on lending to it for 2.7 s
+after its death. The region's earnings died with the primary, video stopped, and nothing earned them back.
+
+The figure is the worst attendee's loss in five server faults (simulated, 120 attendees, 10% on TCP).
+
+| Step | Worst loss of audio |
+| --- | --- |
+| Before | 5,040 ms (one seed) |
+| The backup borrows in advance for its standby clients; no new loan to a cell that has missed a summary; a loan does not grow with the lender's rate; refused audio wins loans | 1,120 ms (4 seeds) |
+| Half of the rate is reserved for the audio of server-fed attendees, ahead of seeds | 320 ms (8 seeds) |
+| Standby leaves get video only from a nearly full bucket, and the window limit keeps 50% of the floor instead of 65% | 420 ms (8 seeds), with main video at 86% to 93% instead of 76% to 90% |
+| The standby loan is at most 13% of what the region earns, and the reserved audio yields to the seeds' thumbnails | 500 ms (8 seeds), main video 86% to 91% |
+
+The last step undid a cost elsewhere. The backup had held 3.5 MB/s of a starting meeting's 9, and the reserved audio had starved the
+first seeds, so 200 attendees had 98.7% of their main video after 12 s instead of 100%.
+Lending 85% instead of 70% changed nothing measurable. A woken server first borrowed 3 MB/s for members that had left it, so
+demands now shrink with the share of members that report. Attendees on TCP can still be without a picture for about 7 s after such a failover.
+
+When a third of the attendees stopped hearing their peers, audio fell to 48% for everybody. That was not the budget: their
+fault reports suspended one healthy relay after another, until 110 of 120 took audio from the server. A member that three suppliers
+have failed no longer counts against a fourth.

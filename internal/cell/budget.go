@@ -19,6 +19,8 @@ const (
 	// talking speaker. Errors in both cancel out, because the efficiency is measured on the same scale.
 	payloadShare     = 0.93
 	nominalAudioRate = 5_500
+	// reportCountSlack keeps the random phase of the reports from changing the demand of a small cell.
+	reportCountSlack = 4
 	// efficiencyGain is the weight of one second in the efficiency.
 	efficiencyGain = 0.25
 	// Handshakes and probes may always use sessionlessShare of the budget's rate, in bursts of
@@ -113,12 +115,26 @@ func (cell *Cell) publishSummary() {
 	if cell.config.PublishSummary == nil {
 		return
 	}
-	getLoad := func(memberCount int, level stripe.Level) float64 {
-		return float64(memberCount*cell.tracker.GetCost(cell.store.Layout.GetLevelStripes(level))) + float64(len(cell.viewers.list))*cell.getViewerCost(level)
+	cell.config.PublishSummary(cell.now, cell.budget.BuildSummary(cell.now, cell.getDemand()))
+}
+
+func (cell *Cell) getDemand() rescue.Demand {
+	memberCount := cell.tracker.GetMemberCount()
+	// The members of a cell that was paused or cannot receive have moved on, and no longer report.
+	presentShare := min(2*float64(cell.reportCount+reportCountSlack)/float64(max(memberCount, 1)), 1)
+	getLoad := func(count int, level stripe.Level) float64 {
+		return presentShare*float64(count)*cell.getLevelCost(level) + float64(len(cell.viewers.list))*cell.getViewerCost(level)
 	}
 	fedCount := cell.tracker.GetServerAudioCount()
-	cell.config.PublishSummary(cell.now, cell.budget.BuildSummary(cell.now, rescue.Demand{
+	demand := rescue.Demand{
 		PictureLoad: getLoad(fedCount, stripe.PictureLevel), ThumbnailLoad: getLoad(fedCount, stripe.ThumbnailLevel), FullLoad: getLoad(fedCount, stripe.FullLevel),
-		PlannedLoad: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), MeshlessLoad: getLoad(cell.tracker.GetMemberCount(), stripe.FullLevel),
-	}))
+		PlannedLoad: presentShare*cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), MeshlessLoad: getLoad(memberCount, stripe.FullLevel),
+		AudioLoad: float64(len(cell.clients)+len(cell.viewers.list)) * cell.getLevelCost(stripe.AudioLevel),
+	}
+	demand.StandbyAudioLoad, demand.StandbyVideoLoad = cell.getStandbyLoads()
+	return demand
+}
+
+func (cell *Cell) getLevelCost(level stripe.Level) float64 {
+	return float64(cell.tracker.GetCost(cell.store.Layout.GetLevelStripes(level)))
 }

@@ -57,6 +57,7 @@ type Cell struct {
 	// efficiency is reported delivery over what the members' levels would deliver without loss.
 	efficiency                       float64
 	deliveredRate, peakDeliveredRate float64
+	reportCount                      int
 	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
 	controlRate  float64
 	controlBytes uint64
@@ -174,7 +175,7 @@ func (cell *Cell) runTick() {
 	cell.tickCount++
 	cell.store.Expire(cell.region.ToRegionTime(cell.now))
 	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
-	cell.deliveredRate = deliveredRate
+	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
 	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.advanceWaitingCount())
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.updateForecast()

@@ -63,6 +63,8 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	// A standby client with a subtree is a seed of a failed server. Its subtree waits for its backfill too.
 	if cause == wire.SeedCause && !isExtra || cause == wire.LeaseCause && attendee.member == nil && attendee.height > 1 {
 		priority = rescue.ControlPriority
+	} else if (cause == wire.ServerFedCause && !isExtra || attendee.link.Session.GetEndpoint().IsStream && cause == wire.LeaseCause) && cell.budget.SpendAudioReserve(cell.now, wireBytes) {
+		priority = rescue.ReservedAudioPriority
 	}
 	if attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.AddRequest(cell.now, 0) > greedyDemand {
 		priority = rescue.ExcessPriority
@@ -150,6 +152,8 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 	priority, share := rescue.LeafRescuePriority, &attendee.videoShare
 	isHeavyUser := attendee.videoDemand.AddRequest(cell.now, byteCount) > heavyDemand
 	switch {
+	case attendee.member == nil && attendee.height <= 1 && index != stripe.Fallback:
+		priority = rescue.StandbyPriority
 	case isHeavyUser && (index != stripe.Fallback || attendee.member == nil || attendee.member.GetLevel() == stripe.FullLevel):
 		priority = rescue.ExcessPriority
 	case index == stripe.Fallback:

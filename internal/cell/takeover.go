@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/stripe"
 )
 
 const (
@@ -13,6 +14,9 @@ const (
 	takeoverDuration = 3 * time.Second
 	// takeoverHeadroom leaves the plan room to replace the suppliers that the failure has cost.
 	takeoverHeadroom = 1.4
+	// One in audioSeedDivisor of the standby clients that have UDP is expected to need audio from its backup,
+	// and one in videoSeedDivisor video.
+	audioSeedDivisor, videoSeedDivisor = 10, 50
 )
 
 // takeover tracks the arrival of a failed cell's members.
@@ -29,6 +33,22 @@ func (cell *Cell) noteAdoption() {
 	if state.adoptedCount++; state.adoptedCount*takeoverDivisor >= cell.tracker.GetMemberCount() {
 		state.end = cell.now.Add(takeoverDuration)
 	}
+}
+
+// getStandbyLoads returns the egress in bytes per second that would keep the standby clients' audio and mesh.
+func (cell *Cell) getStandbyLoads() (audioLoad, videoLoad float64) {
+	streamCount, datagramCount := 0, 0
+	for _, attendee := range cell.clients {
+		switch {
+		case attendee.member != nil:
+		case attendee.link.Session.GetEndpoint().IsStream:
+			streamCount++
+		default:
+			datagramCount++
+		}
+	}
+	audioCount, videoCount := streamCount+(datagramCount+audioSeedDivisor-1)/audioSeedDivisor, (datagramCount+videoSeedDivisor-1)/videoSeedDivisor
+	return float64(audioCount) * cell.getLevelCost(stripe.AudioLevel), float64(videoCount) * cell.getLevelCost(stripe.FullLevel)
 }
 
 func (cell *Cell) isTakingOver() bool { return cell.now < cell.takeover.end }

@@ -132,6 +132,7 @@ func (mesh *Mesh) SetClock(region clock.Region, layout stripe.Layout, playoutDel
 	for index := range mesh.stripes {
 		mesh.stripes[index].waitingSince, mesh.stripes[index].newestAnnounce = 0, 0
 	}
+	mesh.sendDemands() // Directives may have come before the first clock sample.
 }
 
 // Tick runs the timers of suppliers, repairs and consumers.

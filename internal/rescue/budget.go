@@ -8,6 +8,7 @@
 package rescue
 
 import (
+	"math"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -36,6 +37,8 @@ const (
 	// shortageDuration. The cell then borrows all that its siblings can spare.
 	shortageShare    = 0.62
 	shortageDuration = 3 * time.Second
+	// reservedAudioShare of the rate pays for the audio of attendees without peers before the seeds' main video.
+	reservedAudioShare = 0.5
 	// spendingGain is the weight of one slot in the spending rate.
 	spendingGain = 0.1
 )
@@ -53,6 +56,8 @@ const (
 	// costs, so without these seeds the server could not keep anybody's audio. A budget too small for
 	// both classes delivers the first one whole, which raises it.
 	SeedPriority
+	// ReservedAudioPriority is audio that SpendAudioReserve has admitted.
+	ReservedAudioPriority
 	MainSeedPriority
 	// AudioPriority is the audio of one attendee.
 	AudioPriority
@@ -68,12 +73,15 @@ const (
 	ServerFedPriority
 	// ExcessPriority is a rescue for an attendee that has spent over half of its Share.
 	ExcessPriority
+	// StandbyPriority is video for a client of another cell that has no deep subtree. When that cell fails, all
+	// its members ask at once, and would take the tokens that its seeds need until their reports arrive.
+	StandbyPriority
 	priorityCount
 )
 
-// reserves is the fraction of the bucket that each priority leaves to the higher ones. The gap above the
+// reserves is the multiple of the depth that each priority leaves to the higher ones. The gap above the
 // seeds holds a key frame for all of them.
-var reserves = [priorityCount]float64{0, 0.03, 0.09, 0.22, 0.26, 0.38, 0.5, 0.54, 0.58, 0.8}
+var reserves = [priorityCount]float64{0, 0.03, 0.07, 0.11, 0.22, 0.26, 0.38, 0.5, 0.54, 0.58, 0.8, 2.4}
 
 // Budget is one cell's token bucket, in wire bytes.
 type Budget struct {
@@ -93,20 +101,24 @@ type Budget struct {
 	// history counts the region's egress as this cell's over regionShare, its part of the region's fill rate.
 	history     windowHistory
 	regionShare float64
+	// regionCapRate is what the delivery of all cells earns.
+	regionCapRate float64
 	// demand is that of the last summary, and creditRate what the siblings could lend in addition.
 	demand     Demand
 	creditRate float64
 	// spendingRate is the recent mean of slotBytes, which were spent since the last SetDelivery.
-	spendingRate, slotBytes float64
-	shortageEnd             clock.Instant
-	isSummaryDue            bool
+	spendingRate, slotBytes       float64
+	shortageEnd, audioShortageEnd clock.Instant
+	isSummaryDue                  bool
 	// spendableBytes bounds tokens until the next SetDelivery.
-	spendableBytes    float64
-	meanRate          float64
-	tokens, depth     float64
-	lastRefill        clock.Instant
-	videoBlockedUntil clock.Instant
-	lastAudioRefusal  clock.Instant
+	spendableBytes float64
+	meanRate       float64
+	// reservedAudioBytes is what SpendAudioReserve may still admit.
+	reservedAudioBytes float64
+	tokens, depth      float64
+	lastRefill         clock.Instant
+	videoBlockedUntil  clock.Instant
+	lastAudioRefusal   clock.Instant
 }
 
 // NewBudget returns the budget of the cell at cellIndex among the cellCount cells of a region whose
@@ -115,7 +127,7 @@ func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *B
 	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]sibling, cellCount), cellIndex: cellIndex, lastRefill: now}
 	if cellCount > 1 && cellIndex < maxBorrowerCount {
 		// A loan of the cell's previous process may still be in use. It is booked on the unused index.
-		budget.offers = []offer{{share: maxLentShare, borrower: cellIndex, expiry: now.Add(loanHold)}}
+		budget.offers = []offer{{rate: maxLentShare * math.MaxInt64, ownRate: math.MaxInt64, borrower: cellIndex, expiry: now.Add(loanHold)}}
 	}
 	budget.SetDelivery(now, 0, 0)
 	budget.tokens, budget.depth = budget.getMaxDepth()/2, budget.getMaxDepth()
@@ -141,7 +153,8 @@ func (budget *Budget) applyWindowLimit(now clock.Instant) {
 		}
 	}
 	floorRate := GetCapRate(0, 0, float64(attendeeCount))
-	budget.regionShare = min(budget.rate/max(floorUsage*floorRate, capUsage*budget.capShare*deliveredRate), 1)
+	budget.regionCapRate = capUsage * budget.capShare * deliveredRate
+	budget.regionShare = min(budget.rate/max(floorUsage*floorRate, budget.regionCapRate), 1)
 	budget.history.advanceSlot(now, deliveredRate)
 	budget.spendableBytes = budget.regionShare * budget.history.getSpendableBytes(budget.capShare, floorRate)
 }
@@ -192,11 +205,23 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 	if priority > AudioPriority {
 		return hasTokens && now >= budget.videoBlockedUntil
 	}
-	if !hasTokens && (priority == ControlPriority || priority == AudioPriority) {
-		budget.lastAudioRefusal = now
+	if !hasTokens && (priority == ControlPriority || priority == ReservedAudioPriority || priority == AudioPriority) {
+		budget.isSummaryDue = budget.isSummaryDue || now >= budget.audioShortageEnd
+		budget.lastAudioRefusal, budget.audioShortageEnd = now, now.Add(shortageDuration)
 		budget.BlockVideo(now)
 	}
 	return hasTokens
+}
+
+// SpendAudioReserve reports whether byteCount of audio for an attendee without peers may have
+// ReservedAudioPriority. Seeds would otherwise starve it whenever they need the whole rate, as after a failover. The share is bounded,
+// so that many such attendees cannot starve the seeds.
+func (budget *Budget) SpendAudioReserve(now clock.Instant, byteCount int) bool {
+	if budget.refill(now); budget.reservedAudioBytes < float64(byteCount) {
+		return false
+	}
+	budget.reservedAudioBytes -= float64(byteCount)
+	return true
 }
 
 // BlockVideo stops the video below AudioPriority for videoBlockDuration.
@@ -235,6 +260,7 @@ func (budget *Budget) refill(now clock.Instant) {
 	if elapsed := now.Sub(budget.lastRefill); elapsed < time.Second {
 		addedBytes := budget.rate * elapsed.Seconds()
 		budget.tokens, budget.depth = budget.tokens+addedBytes, budget.depth+depthGrowth*addedBytes
+		budget.reservedAudioBytes = min(budget.reservedAudioBytes+reservedAudioShare*addedBytes, budget.depth)
 	} else {
 		budget.ownRate, budget.meanRate = budget.getFloor(0), 0
 		budget.rate = budget.addLoans(now, budget.ownRate)

@@ -1,11 +1,18 @@
 package rescue
 
+import "example.com/meshrelay/internal/clock"
+
 const (
 	// sustainedHeadroom is the fill rate over the load at which a plan is kept, and rescueHeadroom the same
 	// with room for key frames and rescues.
 	sustainedHeadroom = 1.5
 	rescueHeadroom    = 2.2
-	tierCount         = 7
+	// standbyShare of what a region earns may wait at a backup while video lacks it. The floor is not included,
+	// because a meeting that starts needs all of it.
+	standbyShare = 0.13
+	tierCount    = 10
+	// These tiers are 0 without a shortage.
+	audioTier, shortageTier = 0, 8
 )
 
 // Demand is what a cell could send, in bytes per second.
@@ -16,6 +23,11 @@ type Demand struct {
 	PlannedLoad                          float64
 	// MeshlessLoad sends everything to every attendee, as if no peer could upload.
 	MeshlessLoad float64
+	// AudioLoad sends audio to every client.
+	AudioLoad float64
+	// StandbyAudioLoad and StandbyVideoLoad would keep the audio and the mesh of the standby clients if their
+	// cell failed. A failed cell cannot lend, so its backup holds this much in advance.
+	StandbyAudioLoad, StandbyVideoLoad float64
 }
 
 // claim is a cell's fill rate without loans, and the rates that it asks for, from the most needed. The zero
@@ -25,23 +37,41 @@ type claim struct {
 	tierRates [tierCount]float64
 }
 
-// buildClaim puts what the cell keeps for itself before any other cell's video: its part of the floor, or as
-// much of its own rate as it uses. Only a shortage asks for the last tier.
-func (budget *Budget) buildClaim(hasShortage bool) claim {
+// buildClaim lists the tiers. A cell keeps its part of the floor, or as much of its own rate as it uses,
+// before any other cell's video. A backup gets video for its standby clients only from what nobody else needs.
+func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 	demand := &budget.demand
 	usedRate := rescueHeadroom * max(demand.PlannedLoad, budget.spendingRate)
 	keptRate := max(budget.getFloor(budget.attendeeCount), min(usedRate, budget.ownRate))
-	own := claim{ownRate: budget.ownRate, tierRates: [...]float64{
-		sustainedHeadroom * demand.PictureLoad, min(keptRate, sustainedHeadroom*demand.MeshlessLoad),
-		sustainedHeadroom * demand.ThumbnailLoad, sustainedHeadroom * demand.FullLoad, sustainedHeadroom * demand.PlannedLoad, usedRate, 0,
-	}}
-	if hasShortage {
-		own.tierRates[tierCount-1] = rescueHeadroom * demand.MeshlessLoad
+	var audioRate, shortageRate float64
+	if now < budget.audioShortageEnd {
+		neededRate := budget.spendingRate
+		if now.Sub(budget.lastAudioRefusal) < videoBlockDuration {
+			neededRate = sustainedHeadroom * budget.rate // Only fresh refusals raise the claim further.
+		}
+		audioRate = sustainedHeadroom * min(demand.AudioLoad, neededRate)
 	}
-	return own
+	if hasShortage {
+		shortageRate = rescueHeadroom * (demand.MeshlessLoad + demand.StandbyVideoLoad)
+	}
+	return claim{ownRate: budget.ownRate, tierRates: [...]float64{
+		audioRate,
+		sustainedHeadroom * demand.PictureLoad,
+		min(keptRate, sustainedHeadroom*demand.MeshlessLoad),
+		sustainedHeadroom * demand.ThumbnailLoad,
+		sustainedHeadroom*demand.ThumbnailLoad + min(sustainedHeadroom*demand.StandbyAudioLoad, standbyShare*budget.regionCapRate),
+		sustainedHeadroom * demand.FullLoad,
+		sustainedHeadroom * demand.PlannedLoad,
+		usedRate,
+		shortageRate,
+		demand.PlannedLoad + demand.StandbyAudioLoad + demand.StandbyVideoLoad,
+	}}
 }
 
-func (cell *claim) hasShortage() bool { return cell.tierRates[tierCount-1] > 0 }
+// isMoreUrgentThan reports whether the claim has a shortage of audio or of tokens that previous had not.
+func (cell *claim) isMoreUrgentThan(previous *claim) bool {
+	return cell.tierRates[audioTier] > 0 && previous.tierRates[audioTier] == 0 || cell.tierRates[shortageTier] > 0 && previous.tierRates[shortageTier] == 0
+}
 
 // getTargetRates returns the rate of each cell if all meet their first metTierCount tiers, and its sum.
 func getTargetRates(claims []claim, metTierCount int) (rates []float64, totalRate float64) {

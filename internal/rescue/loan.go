@@ -13,13 +13,14 @@ import (
 const (
 	// summaryLifetime is how long a cell relies on a sibling's summary. It spans three of them.
 	summaryLifetime = 1200 * time.Millisecond
+	// claimLifetime is how long a sibling takes part in new loans. One lost summary ends that, so that a
+	// failed cell's loans return soon.
+	claimLifetime = 550 * time.Millisecond
 	// loanHold is how long a lender does without what a summary has offered: the summary's lifetime, and
 	// its way to the borrower.
 	loanHold = summaryLifetime + 300*time.Millisecond
 	// maxLentShare of a cell's own rate may be lent. The rest carries the audio of a failover at once.
 	maxLentShare = 0.7
-	// shareUnit is the resolution of a loan in a summary.
-	shareUnit = 1.0 / (1 << 20)
 	// maxBorrowerCount bounds the size of a summary. Further cells of a region neither lend nor borrow.
 	maxBorrowerCount = 64
 )
@@ -34,32 +35,32 @@ type sibling struct {
 	expiry clock.Instant
 }
 
-// offer is the share of the own rate that one summary has lent to the cell at borrower. A share, unlike a
-// rate, shrinks when the lender's delivery does.
+// offer is what one summary has lent to the cell at borrower.
 type offer struct {
-	share    float64
-	borrower int
-	expiry   clock.Instant
+	// rate shrinks in proportion when the lender's own rate falls below ownRate, as it does in the next summary.
+	rate, ownRate float64
+	borrower      int
+	expiry        clock.Instant
 	// grantedBytes are the tokens that go with an increase of the loan.
 	grantedBytes float64
 }
 
-// getLentShares returns the most that each cell may be using. It may have missed the later offers.
-func (budget *Budget) getLentShares(now clock.Instant) (shares [maxBorrowerCount]float64, totalShare float64) {
+// getLentRates returns the most that each cell may be using of ownRate. It may have missed the later offers.
+func (budget *Budget) getLentRates(now clock.Instant, ownRate float64) (rates [maxBorrowerCount]float64, totalRate float64) {
 	for _, offered := range budget.offers {
-		if increase := offered.share - shares[offered.borrower]; now < offered.expiry && increase > 0 {
-			shares[offered.borrower], totalShare = offered.share, totalShare+increase
+		if rate := offered.rate * min(ownRate/offered.ownRate, 1); now < offered.expiry && rate > rates[offered.borrower] {
+			rates[offered.borrower], totalRate = rate, totalRate+rate-rates[offered.borrower]
 		}
 	}
-	return shares, totalShare
+	return rates, min(totalRate, maxLentShare*ownRate)
 }
 
 // addLoans returns ownRate with the rate borrowed and without the rate lent. A lender gives up a rate before
 // any borrower learns of it and until after the last has stopped using it, so a lost or late summary only
 // lowers the region's total.
 func (budget *Budget) addLoans(now clock.Instant, ownRate float64) float64 {
-	_, lentShare := budget.getLentShares(now)
-	rate := ownRate * (1 - lentShare)
+	_, lentRate := budget.getLentRates(now, ownRate)
+	rate := ownRate - lentRate
 	for _, other := range budget.siblings {
 		if now < other.expiry {
 			rate += other.loan
@@ -75,7 +76,7 @@ func (budget *Budget) listClaims(now clock.Instant, own claim) []claim {
 	}
 	claims := make([]claim, min(len(budget.siblings), maxBorrowerCount))
 	for index := range claims {
-		if other := &budget.siblings[index]; now < other.expiry {
+		if other := &budget.siblings[index]; now < other.expiry.Add(claimLifetime-summaryLifetime) {
 			claims[index] = other.claim
 		}
 	}
@@ -86,7 +87,7 @@ func (budget *Budget) listClaims(now clock.Instant, own claim) []claim {
 // getCreditRate returns by how much loans would raise the fill rate if the bucket ran low now. A bucket that
 // is low has received its loans, but its own come back only after loanHold, which its tokens bridge.
 func (budget *Budget) getCreditRate(now clock.Instant) float64 {
-	claims := budget.listClaims(now, budget.buildClaim(true))
+	claims := budget.listClaims(now, budget.buildClaim(now, true))
 	if claims == nil {
 		return 0
 	}
@@ -106,19 +107,19 @@ func (budget *Budget) IsSummaryDue() bool { return budget.isSummaryDue }
 func (budget *Budget) BuildSummary(now clock.Instant, demand Demand) []byte {
 	budget.offers = slices.DeleteFunc(budget.offers, func(offered offer) bool { return now >= offered.expiry })
 	budget.demand, budget.isSummaryDue = demand, false
-	own := budget.buildClaim(now < budget.shortageEnd)
+	own := budget.buildClaim(now, now < budget.shortageEnd)
 	summary := binary.AppendUvarint(nil, uint64(budget.attendeeCount))
 	for _, rate := range append([]float64{budget.deliveredRate, own.ownRate}, own.tierRates[:]...) {
 		summary = binary.AppendUvarint(summary, uint64(rate))
 	}
 	for _, offered := range budget.lendRate(now, own) {
-		summary = binary.AppendUvarint(append(summary, byte(offered.borrower)), uint64(offered.share/shareUnit))
+		summary = binary.AppendUvarint(append(summary, byte(offered.borrower)), uint64(offered.rate))
 		summary = binary.AppendUvarint(summary, uint64(offered.grantedBytes))
 	}
 	return summary
 }
 
-// lendRate books and returns this cell's part of the loans that even out the region's claims. A share that
+// lendRate books and returns this cell's part of the loans that even out the region's claims. A rate that
 // is still lent to one cell reaches another only after loanHold.
 func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 	claims := budget.listClaims(now, own)
@@ -126,14 +127,14 @@ func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 		return nil
 	}
 	budget.applyLoans(now)
-	lentShares, totalShare := budget.getLentShares(now)
+	lentRates, totalRate := budget.getLentRates(now, own.ownRate)
 	// The tokens above the depth stay, because a key frame or a storm may be about to reach this cell too.
-	firstIndex, bytesPerShare := len(budget.offers), min(budget.tokens, budget.depth)*budget.ownRate/budget.rate
+	firstIndex, tokenSeconds := len(budget.offers), min(budget.tokens, budget.depth)/budget.rate
 	for borrower, rate := range planLoans(claims, budget.cellIndex) {
-		if share := min(rate/own.ownRate, lentShares[borrower]+maxLentShare-totalShare); share >= shareUnit {
-			increase := max(share-lentShares[borrower], 0)
-			totalShare, budget.tokens = totalShare+increase, budget.tokens-increase*bytesPerShare
-			budget.offers = append(budget.offers, offer{share: share, borrower: borrower, expiry: now.Add(loanHold), grantedBytes: increase * bytesPerShare})
+		if rate = min(rate, lentRates[borrower]+maxLentShare*own.ownRate-totalRate); rate >= 1 {
+			increase := max(rate-lentRates[borrower], 0)
+			totalRate, budget.tokens = totalRate+increase, budget.tokens-increase*tokenSeconds
+			budget.offers = append(budget.offers, offer{rate: rate, ownRate: own.ownRate, borrower: borrower, expiry: now.Add(loanHold), grantedBytes: increase * tokenSeconds})
 		}
 	}
 	budget.applyLoans(now)
@@ -150,15 +151,15 @@ func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte
 	}
 	grantedBytes := 0.0
 	for reader.GetError() == nil && reader.GetRemainingBytes() > 0 {
-		if borrower, units, byteCount := reader.ReadUint8(), reader.ReadUvarint(), reader.ReadUvarint(); int(borrower) == budget.cellIndex {
-			received.loan, grantedBytes = min(float64(units)*shareUnit, maxLentShare)*received.ownRate, float64(byteCount)
+		if borrower, rate, byteCount := reader.ReadUint8(), reader.ReadUvarint(), reader.ReadUvarint(); int(borrower) == budget.cellIndex {
+			received.loan, grantedBytes = min(float64(rate), maxLentShare*received.ownRate), float64(byteCount)
 		}
 	}
 	if reader.GetError() != nil || index == budget.cellIndex {
 		return
 	}
 	budget.refill(now)
-	budget.isSummaryDue = budget.isSummaryDue || received.hasShortage() && !budget.siblings[index].hasShortage()
+	budget.isSummaryDue = budget.isSummaryDue || received.isMoreUrgentThan(&budget.siblings[index].claim)
 	budget.siblings[index], budget.tokens, budget.depth = received, budget.tokens+grantedBytes, budget.depth+grantedBytes
 	budget.applyLoans(now)
 }

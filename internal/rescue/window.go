@@ -20,7 +20,7 @@ const (
 	windowCapUsage   = 0.92
 	windowFloorUsage = 0.98
 	// guaranteedFloorShare of the floor stays available through every window, whatever delivery does.
-	guaranteedFloorShare = 0.4
+	guaranteedFloorShare = 0.5
 )
 
 type windowSlot struct{ spentBytes, deliveredBytes float64 }
@@ -50,13 +50,26 @@ func (history *windowHistory) getSlot(age int) *windowSlot {
 	return &history.slots[(history.slotIndex%length+2*length-int64(age))%length]
 }
 
+// getPendingBytes returns the delivery of each pending slot. A rate that is falling will fall further.
+func (history *windowHistory) getPendingBytes() float64 {
+	newestBytes, peakBytes := history.getSlot(0).deliveredBytes, 1.0
+	for age := range 2 * reportSlotCount {
+		peakBytes = max(peakBytes, history.getSlot(age).deliveredBytes)
+	}
+	return newestBytes * newestBytes / peakBytes
+}
+
 // getSpendableBytes returns what the current slot may still spend so that every window that contains it
 // stays under the cap, even if nothing more is delivered. floorRate is in bytes per second.
 func (history *windowHistory) getSpendableBytes(capShare, floorRate float64) float64 {
+	pendingBytes := history.getPendingBytes()
 	// deliveredSums[n] is the delivery of the n newest slots, the pending ones included.
 	var deliveredSums [pendingSlotCount + len(history.slots) + 1]float64
 	for index := range len(deliveredSums) - 1 {
-		deliveredSums[index+1] = deliveredSums[index] + history.getSlot(max(index-pendingSlotCount, 0)).deliveredBytes
+		deliveredSums[index+1] = deliveredSums[index] + pendingBytes
+		if index >= pendingSlotCount {
+			deliveredSums[index+1] = deliveredSums[index] + history.getSlot(index-pendingSlotCount).deliveredBytes
+		}
 	}
 	slotFloorBytes, spentBytes, spendableBytes := floorRate*SlotDuration.Seconds(), 0.0, math.Inf(1)
 	// Each iteration is the window that starts with the slot at age.

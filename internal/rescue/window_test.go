@@ -93,8 +93,8 @@ func TestWindowLimitLeavesTheSteadyRateAndSomeFloor(t *testing.T) {
 		if rate, expected := sumWindow(egress, len(delivered))/5, max(usableFloor, 0.21*deliveredRate); rate < 0.99*expected {
 			t.Errorf("%d attendees get %.0f bytes/s, expected %.0f", attendeeCount, rate, expected)
 		}
-		if rate := slices.Min(egress[len(delivered):]) * float64(slotsPerSecond); rate < 0.35*regionFloor {
-			t.Errorf("%d attendees get %.0f bytes/s in one slot after delivery has stopped, expected at least 35%% of the floor", attendeeCount, rate)
+		if rate := slices.Min(egress[len(delivered):]) * float64(slotsPerSecond); rate < 0.45*regionFloor {
+			t.Errorf("%d attendees get %.0f bytes/s in one slot after delivery has stopped, expected at least 45%% of the floor", attendeeCount, rate)
 		}
 	}
 }

@@ -17,6 +17,9 @@ const (
 	minSuspension     = 8 * time.Second
 	maxSuspension     = 4 * time.Minute
 	corruptSuspension = time.Minute
+	// A member that suspectReporterCount suppliers have failed within avoidDuration is probably at fault itself.
+	// Its reports would otherwise suspend one healthy supplier after another.
+	suspectReporterCount = 3
 	// unreachableLimit is the number of failed dials in a row after which a member's network is assumed
 	// to be more restrictive than it appeared.
 	unreachableLimit = 3
@@ -54,6 +57,16 @@ func (record *reputation) isAvoiding(now clock.Instant, id wire.PeerID) bool {
 	return false
 }
 
+// countAvoided returns how many suppliers have recently failed the member.
+func (record *reputation) countAvoided(now clock.Instant) (count int) {
+	for _, peer := range record.avoided {
+		if now < peer.expiry {
+			count++
+		}
+	}
+	return count
+}
+
 // HandleFault replaces a supplier that has failed member. It ignores a fault that names a replaced
 // supplier, and then returns false.
 func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
@@ -73,7 +86,9 @@ func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wir
 	record.avoided[record.avoidCount%len(record.avoided)] = avoidedPeer{id: fault.Supplier, expiry: now.Add(avoidDuration)}
 	record.avoidCount++
 	if supplier := tracker.memberByID[fault.Supplier]; supplier != nil {
-		tracker.recordSupplierFault(supplier, member, fault)
+		if record.countAvoided(now) < suspectReporterCount || fault.Reason == wire.CorruptFault || fault.Reason == wire.ShedFault {
+			tracker.recordSupplierFault(supplier, member, fault)
+		}
 		if fault.Reason == wire.UnreachableFault {
 			tracker.noteUnreachable(member, supplier)
 		}

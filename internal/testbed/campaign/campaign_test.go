@@ -129,6 +129,7 @@ func TestTrialsThatFoundBugs(t *testing.T) {
 		{"a loan for pictures ended as soon as it had worked", 31481, []int{4, 5, 10, 11, 21, 22, 24, 26, 27, 28, 29}},
 		{"six thumbnail stripes did not make room for one picture", 42379, []int{1, 2, 3, 4, 14}},
 		{"a burst of loss took three reports of an attendee that did not notice", 32539, []int{0, 2, 3, 7, 8, 9, 10, 11}},
+		{"directives that came before the first clock sample were never followed", 45252, []int{0, 5}},
 		{"idle cells kept their floor while attendees had no picture", 1164, []int{9, 13, 15, 17, 29}},
 	}
 	for _, testCase := range testCases {

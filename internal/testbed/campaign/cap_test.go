@@ -7,6 +7,8 @@ import (
 	"example.com/meshrelay/internal/testbed/campaign"
 )
 
+const midSizeCount, midSizeWarmup = 120, 14 * time.Second
+
 // The region is large enough for the ratio to govern. While nobody uploads, the servers spend all that they
 // may, and delivery falls to what they send. Meanwhile 5% of the attendees report falsely.
 func TestCapHoldsWhenTheMeshCollapses(t *testing.T) {
@@ -35,4 +37,37 @@ func TestCapHoldsWhenTheMeshCollapses(t *testing.T) {
 			checkRange(t, "max_window_egress_share", result.Total.MaxWindowEgressShare, 0.2, 1)
 		})
 	}
+}
+
+// newMidSizeTrial has one primary server, and too many attendees for the floor to carry their audio.
+func newMidSizeTrial(t *testing.T, duration time.Duration) *campaign.Trial {
+	t.Helper()
+	return newTrial(t, duration, func(meeting *campaign.Meeting) {
+		meeting.Warmup, meeting.MainBitrate, meeting.UsesOnePrimary = midSizeWarmup, 1200, true
+		meeting.Regions = []campaign.Region{{AttendeeCount: midSizeCount, SpeakerCount: 4, ServerCount: 3}}
+	})
+}
+
+func TestBackupHasTheBudgetForAFailover(t *testing.T) {
+	for _, kind := range []campaign.Kind{campaign.PowerLoss, campaign.Pause, campaign.Isolate} {
+		t.Run(string(kind), func(t *testing.T) {
+			trial := newMidSizeTrial(t, 10*time.Second)
+			trial.Faults = []campaign.Fault{{Kind: kind, Host: 0, Start: midSizeWarmup + time.Second, End: midSizeWarmup + 4*time.Second}}
+			checkRange(t, "the worst attendee's audio_on_time", runTrial(t, trial, getDefaultOptions(), "liveness_picture").Total.WorstAudio.OnTime, 0.95, 1)
+		})
+	}
+}
+
+// Their faults must not suspend the suppliers of the others, whose video pays for everybody's audio.
+func TestAudioSurvivesAThirdThatHearsNoPeer(t *testing.T) {
+	trial := newMidSizeTrial(t, 10*time.Second)
+	for receiver := 0; receiver < midSizeCount; receiver += 3 {
+		for sender := range midSizeCount {
+			trial.Faults = append(trial.Faults, campaign.Fault{
+				Kind: campaign.BlockPeer, Host: trial.Plan.GetAttendeeHost(sender), Peer: trial.Plan.GetAttendeeHost(receiver), Start: midSizeWarmup, End: time.Minute,
+			})
+		}
+	}
+	result := runTrial(t, trial, getDefaultOptions(), "liveness_picture", "liveness_main", "liveness_thumbnails")
+	checkRange(t, "audio_on_time", result.Total.AudioOnTime, 0.99, 1)
 }

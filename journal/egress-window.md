@@ -34,4 +34,7 @@ Two paths earned budget for delivery that was not there, and are closed although
 that waited in the socket of a paused server counted as new; they are now dated back by the pause. And an attendee whose
 thread had stalled judged video by an old clock reading.
 
+A third one did break the cap, in 31 windows, when 1,500 attendees were all suspended for 4 s: each woke and reported what it had
+played before. An attendee now drops such counts, and a cell ignores a report that follows a gap of over 1.6 s.
+
 The limit is not a proof. Cells know each other's delivery 0.2 s late on average, and 8% of the cap is left for that and for false reports.

@@ -12,6 +12,8 @@ import (
 
 const (
 	reportInterval = time.Second
+	// maxCountAge spans the longest interval between two delivery reports, and a failover.
+	maxCountAge = 2 * time.Second
 	// joinRetrySlack is added to the round trip to give the first timeout of a Join. A cell defers joins
 	// while its budget is short, so later timeouts grow to the report interval.
 	joinRetrySlack = 60 * time.Millisecond
@@ -29,6 +31,8 @@ type membership struct {
 	// nextReport is when the next delivery report is due, and lastReport when the last Report was sent.
 	nextReport, lastReport        clock.Instant
 	reportedUplink, reportedLimit int
+	// countTime is when delivery was last reported.
+	countTime clock.Instant
 	// isReportPending is true until the primary has answered the last Report.
 	isReportPending bool
 }
@@ -73,6 +77,10 @@ func (attendee *Attendee) sendReport() {
 			member.nextReport = attendee.now.Add(reportInterval/2 + time.Duration(attendee.env.Random.Int64N(int64(reportInterval))))
 		}
 		counts := attendee.playout.TakeCounts()
+		if attendee.now.Sub(member.countTime) > maxCountAge {
+			counts.DeliveredBytes = 0 // Old delivery must not pay for new egress.
+		}
+		member.countTime = attendee.now
 		attendee.quality.addSecond(attendee.now, member.level, counts, attendee.mesh.GetCounters())
 		report.DeliveredBytes, report.AudioDueCount, report.AudioOnTimeCount = counts.DeliveredBytes, counts.AudioDueCount, counts.AudioOnTimeCount
 		report.VideoDueCount, report.VideoOnTimeCount = counts.VideoDueCount, counts.VideoOnTimeCount

@@ -14,6 +14,9 @@ const (
 	reportSlotCount = 10
 	// creditSlotCount spans the report interval and the playout delay: nothing older can be in a report.
 	creditSlotCount = 18
+	// maxReportGapSlotCount is the longest interval between an attendee's reports. After a longer one, it may
+	// have been suspended, and may report what it played before that.
+	maxReportGapSlotCount = 16
 	// trimmedShare of the reports, the highest, are lowered to the level of the rest. It is above the
 	// share of attendees that may report falsely.
 	trimmedShare   = 0.07
@@ -28,6 +31,8 @@ type Account struct {
 	unclaimed int64
 	// countedSlot is the slot of the last report that counted as an attendee. Extra reports do not.
 	countedSlot int64
+	// reportSlot is the slot of the last report of any kind.
+	reportSlot int64
 }
 
 type ledgerSlot struct {
@@ -72,6 +77,10 @@ func (ledger *Ledger) Credit(account *Account, level stripe.Level, deliveredByte
 	account.published = ledger.published
 	claimedBytes := min(int64(deliveredBytes), account.unclaimed)
 	account.unclaimed -= claimedBytes
+	if account.reportSlot != 0 && ledger.slotIndex-account.reportSlot > maxReportGapSlotCount {
+		claimedBytes = 0
+	}
+	account.reportSlot = ledger.slotIndex
 	slot, fullRate := ledger.getSlot(0), ledger.GetPublishedRate(stripe.FullLevel)
 	if creditedBytes = claimedBytes; ledger.ceiling < 1 {
 		creditedBytes = min(claimedBytes, int64(ledger.ceiling*fullRate))

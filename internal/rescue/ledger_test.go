@@ -95,3 +95,20 @@ func TestReportsThatWaitedDuringAPauseEarnNothing(t *testing.T) {
 		}
 	}
 }
+
+func TestReportAfterASuspendEarnsNothing(t *testing.T) {
+	var ledger rescue.Ledger
+	now := clock.Instant(time.Hour)
+	ledger.Advance(now)
+	account := ledger.OpenAccount()
+	for _, step := range []struct{ slotCount, expectedBytes int64 }{{10, 1000}, {15, 1000}, {40, 0}, {10, 1000}} {
+		for range step.slotCount {
+			now = now.Add(rescue.SlotDuration)
+			ledger.AddPublished(stripe.FullLevel, ledgerPublishedRate/10)
+			ledger.Advance(now)
+		}
+		if creditedBytes := ledger.Credit(&account, stripe.FullLevel, 1000); creditedBytes != step.expectedBytes {
+			t.Errorf("a report after %d slots earns %d bytes, expected %d", step.slotCount, creditedBytes, step.expectedBytes)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/checker"
 )
 
 const midSizeCount, midSizeWarmup = 120, 14 * time.Second
@@ -34,7 +35,8 @@ func TestCapHoldsWhenTheMeshCollapses(t *testing.T) {
 			}
 			// The faults last to the end, so nothing has to recover.
 			result := runTrial(t, trial, getDefaultOptions(), "liveness_audio", "liveness_picture", "liveness_main", "liveness_thumbnails", "liveness_saving", "liveness_backlog")
-			checkRange(t, "max_window_egress_share", result.Total.MaxWindowEgressShare, 0.2, 1)
+			before, after := result.TotalTimeline[faultSecond], result.TotalTimeline[len(result.TotalTimeline)-1]
+			checkRange(t, "delivery after the collapse over delivery before it", checker.Figure(after.DeliveredBytes)/checker.Figure(before.DeliveredBytes), 0, 0.25)
 		})
 	}
 }

@@ -104,6 +104,9 @@ func (mesh *Mesh) superviseFlow(index int) {
 		isStalled = false
 	}
 	if !isStalled {
+		if state.waitingSince == 0 {
+			state.stallTime = 0 // On a still screen no delivery ends a short silence, so two would add up.
+		}
 		return
 	}
 	if state.stallTime == 0 {

@@ -235,6 +235,22 @@ func TestRecoveryTime(t *testing.T) {
 	}
 }
 
+func TestMediaInFlightAtTheNextEventDoesNotDelayRecovery(t *testing.T) {
+	for lead, expectedSeconds := range map[time.Duration]float64{500 * time.Millisecond: 0, 600 * time.Millisecond: 6} {
+		run := newPlan()
+		for _, at := range []time.Duration{time.Second, 7 * time.Second} {
+			run.Events = append(run.Events, plan.Event{Event: scenario.Event{Action: scenario.ActionLeave, At: at}, Start: warmup + at, End: plan.Never})
+		}
+		h := newHistory(t, run, false)
+		h.addViewer().dropFrames(func(frame *sentFrame) bool {
+			return frame.isCapturedIn(media.Audio, warmup+7*time.Second-lead, 100*time.Millisecond)
+		})
+		if events := h.evaluateRun().Events; events[0].RecoverySeconds != expectedSeconds || events[1].MaxAudioLoss == 0 {
+			t.Errorf("audio lost %v before the second event gives %v, expected a first recovery of %v s and a loss at the second", lead, events, expectedSeconds)
+		}
+	}
+}
+
 func TestSavedShare(t *testing.T) {
 	h := newHistory(t, newPlan(), false)
 	for index := range uint8(2) {

@@ -21,6 +21,9 @@ const (
 	audioOnTime
 	mainOwed
 	mainOnTime
+	// These count the misses that were captured before an event and due after its start.
+	audioMissedAtEvent
+	mainMissedAtEvent
 	thumbnailOwed
 	thumbnailOnTime
 	pictureOnTime

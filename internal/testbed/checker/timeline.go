@@ -1,8 +1,10 @@
 package checker
 
 import (
+	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
@@ -58,6 +60,14 @@ func listRecoveryHorizons(runPlan *plan.Plan) []Period {
 	return horizons
 }
 
+// isInFlightAtEvent reports whether an event starts between the slot at index and its deadline.
+func (meeting *Meeting) isInFlightAtEvent(kind media.Kind, index int) bool {
+	captureTime := time.Duration(index) * meeting.intervals[kind]
+	return slices.ContainsFunc(meeting.config.Plan.Events, func(event plan.Event) bool {
+		return captureTime < event.Start && event.Start <= captureTime+PlayDeadline
+	})
+}
+
 func (evaluation *evaluation) measureRecoveries(audiences []*audience) []EventResult {
 	events := evaluation.meeting.config.Plan.Events
 	results := make([]EventResult, len(events))
@@ -92,7 +102,12 @@ func (audience *audience) findLastBadSecond(eventStart time.Duration, horizon Pe
 		return getRatio(sums[onTime], sums[owed]) < share*mean
 	}
 	for second := meeting.getSecond(horizon.Start); second < meeting.endSecond && meeting.getSecondPeriod(second).Start < horizon.End; second++ {
-		if sums := &audience.sums.Seconds[second]; isBelowBaseline(sums, audioOnTime, audioOwed, badAudioShare) || isBelowBaseline(sums, mainOnTime, mainOwed, badMainShare) {
+		sums := audience.sums.Seconds[second]
+		if meeting.getSecondPeriod(second).Start >= eventStart {
+			// What was in flight when the next event started is that event's loss.
+			sums[audioOnTime], sums[mainOnTime] = sums[audioOnTime]+sums[audioMissedAtEvent], sums[mainOnTime]+sums[mainMissedAtEvent]
+		}
+		if isBelowBaseline(&sums, audioOnTime, audioOwed, badAudioShare) || isBelowBaseline(&sums, mainOnTime, mainOwed, badMainShare) {
 			end = min(meeting.getSecondPeriod(second).End, horizon.End)
 		}
 	}

@@ -218,15 +218,16 @@ func (check *checker) checkAudio(region int, attendees []*attendeeRecord) {
 		region, 100-100*float64(missedCount)/float64(owedCount), owedCount, delays[len(delays)*99/100], delays[len(delays)-1], time.Duration(longestGapCount)*audioInterval, longestGapEnd)
 }
 
-// addDeliveredBytes adds the payload that attendee played on time, could decode and displayed.
+// addDeliveredBytes adds the payload that attendee played on time, could decode and displayed. A late
+// frame is not delivered, but the frames after it can be decoded.
 func (check *checker) addDeliveredBytes(attendee *attendeeRecord, buckets []int64) {
 	nextCounters := map[media.StreamID]uint32{}
 	for _, event := range attendee.events {
 		frame, isCaptured := check.captured[event.digest]
 		isDecodable := frame.isKey || nextCounters[event.first.stream] == event.first.counter
-		if isCaptured && isDecodable && event.time-frame.time <= playDeadline {
+		if isCaptured && isDecodable {
 			nextCounters[event.first.stream] = event.endCounter
-			if event.isShown {
+			if event.isShown && event.time-frame.time <= playDeadline {
 				buckets[event.time/bucketDuration] += int64(frame.size)
 			}
 		}
@@ -251,14 +252,16 @@ func (check *checker) checkEgress(region int, attendees []*attendeeRecord) {
 	}
 	floorBytes := int64(5 * (floorBitrate + attendeeFloorBitrate*attendeeCounts[region]) / 8)
 	var worstShare float64
-	var tightCount int
+	var tightCount, worstEnd int
 	for end := range bucketCount {
 		limit := floorBytes
 		for deliveryEnd := end - toleranceBucketCount; deliveryEnd <= end+toleranceBucketCount; deliveryEnd++ {
 			limit = max(limit, sumBuckets(delivered, deliveryEnd-windowBucketCount, deliveryEnd)/4)
 		}
 		size := sumBuckets(egress, end-windowBucketCount, end)
-		worstShare = max(worstShare, float64(size)/float64(limit))
+		if share := float64(size) / float64(limit); share > worstShare {
+			worstShare, worstEnd = share, end
+		}
 		if size > floorBytes && float64(size) >= tightShare*float64(limit) {
 			tightCount++
 		}
@@ -270,8 +273,8 @@ func (check *checker) checkEgress(region int, attendees []*attendeeRecord) {
 		check.addViolation("empty_record", "%d windows are above the floor and near the cap, expected at least %d", tightCount, minTightWindowCount)
 	}
 	egressBytes, deliveredBytes := sumBuckets(egress, 0, bucketCount), sumBuckets(delivered, 0, bucketCount)
-	check.addFigure("P4 region %d: egress %d of %d delivered bytes (%.1f%%); worst window %.1f%% of its limit; %d windows above the floor and near the cap",
-		region, egressBytes, deliveredBytes, 100*float64(egressBytes)/float64(deliveredBytes), 100*worstShare, tightCount)
+	check.addFigure("P4 region %d: egress %d of %d delivered bytes (%.1f%%); worst window %.1f%% of its limit, ending at %v; %d windows above the floor and near the cap",
+		region, egressBytes, deliveredBytes, 100*float64(egressBytes)/float64(deliveredBytes), 100*worstShare, time.Duration(worstEnd)*bucketDuration, tightCount)
 }
 
 // checkBackbone bounds the bytes of promise 5. The packets are encrypted, so it cannot identify chunks.

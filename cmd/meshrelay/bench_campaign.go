@@ -70,7 +70,7 @@ func (command *benchCampaignCommand) Run(ctx context.Context, logger *slog.Logge
 		return fmt.Errorf("%d trials failed, expected 0", failureCount)
 	}
 	// Only a deliberate quality hold may delay full quality, and few faults start one.
-	if limit := 1 + trialCount/100; err == nil && extendedCount > limit {
+	if limit := 1 + trialCount/500; err == nil && extendedCount > limit {
 		return fmt.Errorf("%d trials needed more than 10 s to return to full quality, expected at most %d", extendedCount, limit)
 	}
 	return err

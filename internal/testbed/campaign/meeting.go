@@ -15,6 +15,9 @@ import (
 // arrivalTime is the period in which the attendees start.
 const arrivalTime = 3 * time.Second
 
+// plannedWarmup exceeds every trial's warmup. Changing it changes the meeting of every seed.
+const plannedWarmup = 116 * time.Second
+
 //go:embed meeting.yaml.tmpl
 var meetingText string
 
@@ -62,11 +65,11 @@ func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 }
 
 // BuildPlan returns the plan of the meeting, in which all attendees start within 3 s. Meetings that differ
-// only in a Warmup of at most faultTime + qualityRecoveryTime have the same turns.
+// only in a Warmup of at most plannedWarmup have the same turns.
 func (meeting *Meeting) BuildPlan() (*plan.Plan, error) {
 	var text bytes.Buffer
 	longest := *meeting
-	longest.Warmup = max(meeting.Warmup, faultTime+qualityRecoveryTime)
+	longest.Warmup = max(meeting.Warmup, plannedWarmup)
 	if err := meetingTemplate.Execute(&text, longest); err != nil {
 		return nil, fmt.Errorf("render campaign scenario: %w", err)
 	}

@@ -22,8 +22,8 @@ import (
 const faultTime, recoveryTime, livenessTime = 16 * time.Second, 10 * time.Second, 6 * time.Second
 
 // qualityRecoveryTime is the recovery time for full quality. An attendee whose video has failed stays at
-// a lower quality on purpose, for 20 s or, the second time, 60 s, and may have two levels to climb.
-const qualityRecoveryTime = 100 * time.Second
+// a lower quality on purpose, for 20 s a level, and may have two levels to climb.
+const qualityRecoveryTime = 45 * time.Second
 
 // The least shares on time after the recovery. The links still lose packets, and one lost video frame
 // can cost the 2 s until the next key frame, so these show that nothing is stuck; they are not targets.

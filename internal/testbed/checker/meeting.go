@@ -108,6 +108,8 @@ type Meeting struct {
 	measured               Period
 	// recoveryHorizons has, for each event, the period whose bad seconds are attributed to it.
 	recoveryHorizons []Period
+	// eventStarts is sorted.
+	eventStarts []time.Duration
 }
 
 // NewMeeting computes what is owed to whom and when.
@@ -122,6 +124,10 @@ func NewMeeting(config Config) (*Meeting, error) {
 	meeting.endSecond = meeting.firstSecond + int((source.Duration+time.Second-1)/time.Second)
 	meeting.origin = source.Warmup - time.Duration(meeting.firstSecond)*time.Second
 	meeting.recoveryHorizons = listRecoveryHorizons(runPlan)
+	for _, event := range runPlan.Events {
+		meeting.eventStarts = append(meeting.eventStarts, event.Start)
+	}
+	slices.Sort(meeting.eventStarts)
 	meeting.phases = make([][media.KindCount]time.Duration, len(runPlan.Speakers))
 	meeting.slots = make([][media.KindCount][]slot, len(source.Regions))
 	for kind := range media.Kind(media.KindCount) {

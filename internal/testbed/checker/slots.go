@@ -203,8 +203,9 @@ func (attendee *Attendee) settleAudio(index int, truth *slot, isSlotOwed bool) {
 	second := &attendee.sums.Seconds[truth.second]
 	second[audioOwed] += owedCount
 	second[audioOnTime] += onTimeCount
-	if onTimeCount < owedCount && attendee.shard.meeting.isInFlightAtEvent(media.Audio, index) {
-		second[audioMissedAtEvent] += owedCount - onTimeCount
+	if attendee.shard.meeting.isInFlightAtEvent(media.Audio, index) {
+		second[audioOwedAtEvent] += owedCount
+		second[audioOnTimeAtEvent] += onTimeCount
 	}
 	if attendee.shard.meeting.isMeasuredSlot(truth) {
 		attendee.record.AudioOwed += owedCount
@@ -255,8 +256,11 @@ func (attendee *Attendee) settleMain(index int, truth *slot, isSlotOwed bool) {
 		return
 	}
 	attendee.sums.Seconds[truth.second].addMainOutcome(outcome)
-	if outcome&(isOwed|isMainOnTime) == isOwed && attendee.shard.meeting.isInFlightAtEvent(media.MainVideo, index) {
-		attendee.sums.Seconds[truth.second][mainMissedAtEvent]++
+	if outcome&isOwed != 0 && attendee.shard.meeting.isInFlightAtEvent(media.MainVideo, index) {
+		second := &attendee.sums.Seconds[truth.second]
+		if second[mainOwedAtEvent]++; outcome&isMainOnTime != 0 {
+			second[mainOnTimeAtEvent]++
+		}
 	}
 	if outcome&isOwed != 0 && attendee.shard.meeting.isMeasuredSlot(truth) {
 		if attendee.record.MainOwed++; outcome&isPictureOnTime != 0 {

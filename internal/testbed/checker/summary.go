@@ -21,9 +21,11 @@ const (
 	audioOnTime
 	mainOwed
 	mainOnTime
-	// These count the misses that were captured before an event and due after its start.
-	audioMissedAtEvent
-	mainMissedAtEvent
+	// These repeat the four above for what was captured before an event and due after its start.
+	audioOwedAtEvent
+	audioOnTimeAtEvent
+	mainOwedAtEvent
+	mainOnTimeAtEvent
 	thumbnailOwed
 	thumbnailOnTime
 	pictureOnTime

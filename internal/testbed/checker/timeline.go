@@ -63,9 +63,8 @@ func listRecoveryHorizons(runPlan *plan.Plan) []Period {
 // isInFlightAtEvent reports whether an event starts between the slot at index and its deadline.
 func (meeting *Meeting) isInFlightAtEvent(kind media.Kind, index int) bool {
 	captureTime := time.Duration(index) * meeting.intervals[kind]
-	return slices.ContainsFunc(meeting.config.Plan.Events, func(event plan.Event) bool {
-		return captureTime < event.Start && event.Start <= captureTime+PlayDeadline
-	})
+	next, _ := slices.BinarySearch(meeting.eventStarts, captureTime+1)
+	return next < len(meeting.eventStarts) && meeting.eventStarts[next] <= captureTime+PlayDeadline
 }
 
 func (evaluation *evaluation) measureRecoveries(audiences []*audience) []EventResult {
@@ -104,8 +103,10 @@ func (audience *audience) findLastBadSecond(eventStart time.Duration, horizon Pe
 	for second := meeting.getSecond(horizon.Start); second < meeting.endSecond && meeting.getSecondPeriod(second).Start < horizon.End; second++ {
 		sums := audience.sums.Seconds[second]
 		if meeting.getSecondPeriod(second).Start >= eventStart {
-			// What was in flight when the next event started is that event's loss.
-			sums[audioOnTime], sums[mainOnTime] = sums[audioOnTime]+sums[audioMissedAtEvent], sums[mainOnTime]+sums[mainMissedAtEvent]
+			// What was in flight when the next event started says nothing about this one.
+			for counter := range mainOnTime - audioOwed + 1 {
+				sums[audioOwed+counter] -= sums[audioOwedAtEvent+counter]
+			}
 		}
 		if isBelowBaseline(&sums, audioOnTime, audioOwed, badAudioShare) || isBelowBaseline(&sums, mainOnTime, mainOwed, badMainShare) {
 			end = min(meeting.getSecondPeriod(second).End, horizon.End)

@@ -27,6 +27,8 @@ const (
 	// sessionlessBurst, and more while the bucket is nearly full.
 	sessionlessShare = 0.25
 	sessionlessBurst = 400 * time.Millisecond
+	// maxJoinReplyBytes holds any reply that a join needs. A longer one answers an MTU probe, and has no share.
+	maxJoinReplyBytes = 512
 )
 
 // meteredNetwork pays for every packet of the cell, handshakes included, and drops what it cannot pay for.
@@ -62,7 +64,7 @@ func (cell *Cell) admitSessionlessPacket(wireBytes int) bool {
 		return true
 	}
 	cell.sessionlessTime = max(cell.sessionlessTime, cell.now.Add(-sessionlessBurst))
-	if cell.sessionlessTime > cell.now {
+	if cell.sessionlessTime > cell.now || wireBytes > maxJoinReplyBytes {
 		return false
 	}
 	cell.sessionlessTime = cell.sessionlessTime.Add(time.Duration(float64(wireBytes) / (sessionlessShare * cell.budget.GetRate()) * float64(time.Second)))

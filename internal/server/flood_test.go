@@ -13,6 +13,8 @@ import (
 	"example.com/meshrelay/internal/wire"
 )
 
+const floodInterval = 200 * time.Microsecond
+
 // floodingClient is a client of one server.
 type floodingClient struct {
 	*servertest.Client
@@ -24,6 +26,10 @@ func (client floodingClient) dialCell(token string) {
 	client.DialHost(client.server.CellHost, client.server.StaticKey, token)
 }
 
+func (client floodingClient) sendPaddedProbe() {
+	client.Table.SendMTUProbe(node.Endpoint{Address: client.server.CellHost.Address})
+}
+
 // repeatMessage returns a function that sends message once in each session, repeated to fill a packet.
 func repeatMessage(message wire.Message) func(client floodingClient) {
 	messages := slices.Repeat([]wire.Message{message}, (session.MaxPlaintextBytes-wire.PacketHeaderBytes)/len(message.AppendTo(nil)))
@@ -32,11 +38,8 @@ func repeatMessage(message wire.Message) func(client floodingClient) {
 
 // Every reply of a cell is paid from the budget that also pays for media.
 func TestFloodOfOneClientLeavesTheBudgetToAttendees(t *testing.T) {
-	const floodInterval = 200 * time.Microsecond
 	for name, sendPacket := range map[string]func(client floodingClient){
-		"padded probes": func(client floodingClient) {
-			client.Table.SendMTUProbe(node.Endpoint{Address: client.server.CellHost.Address})
-		},
+		"padded probes":          floodingClient.sendPaddedProbe,
 		"joins without a token":  func(client floodingClient) { client.dialCell("mr1_invalid") },
 		"joins with one token":   func(client floodingClient) { client.dialCell(client.token) },
 		"requests for an offer":  repeatMessage(wire.Demand{NeedsOffer: true}),
@@ -60,5 +63,21 @@ func TestFloodOfOneClientLeavesTheBudgetToAttendees(t *testing.T) {
 				t.Errorf("attendees played %.3f of the audio and %.3f of the main video, expected 0.999 and 0.99", shares[media.Audio], shares[media.MainVideo])
 			}
 		})
+	}
+}
+
+func TestCrowdJoinsDuringAFloodOfPaddedProbes(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 1)
+	meeting.RunFor(servertest.WarmupDuration)
+	for _, flooded := range meeting.Servers {
+		client := floodingClient{Client: meeting.StartClient(), server: flooded}
+		client.RepeatTask(floodInterval, func(clock.Instant) { client.sendPaddedProbe() })
+	}
+	meeting.StartAttendees(60)
+	meeting.RunFor(200 * time.Millisecond)
+	lateAttendees := meeting.StartAttendees(20)
+	meeting.RunFor(time.Second)
+	if share := meeting.MeasurePlayedShares(lateAttendees, time.Second)[media.Audio]; share < 0.99 {
+		t.Errorf("attendees played %.3f of the audio from 1 s after their start, expected 0.99", share)
 	}
 }

@@ -80,8 +80,7 @@ The leaf agent is at its
 3% target, not under it. A third of its time is pion's output and an eighth is the runtime's monitor
 thread, which pion's ordinary system calls wake.
 
-Next: pack a tick's chunks into datagrams of one length, so that one call carries them all; and put the
-agent's WHEP output on `PacketConn`.
+[server-cost.md](server-cost.md) continues from here.
 
 ## Wrong guesses and failures
 

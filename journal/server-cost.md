@@ -1,0 +1,102 @@
+# What a server costs, and against what
+
+Problem: the target is 20 times an SFU's attendees per core, all server work included. That figure had never
+been computed, no SFU had run beside the relay, and joins were measured with 1,000 present instead of 10,000.
+[sockets-driver.md](sockets-driver.md) has the earlier work on the driver.
+
+Unless noted, figures are from an idle virtual machine with 32 AMD EPYC cores, as the median and range of
+three runs, old and new alternately.
+
+## Roofline
+
+The driver's roofline counted only system calls. A server also encrypts each attendee's 6.4 packets per 20 ms
+tick, at 0.8 µs each, and a tick has 4,625 bytes of payload.
+
+| Path | Arithmetic | Limit | Reached |
+| --- | --- | --- | --- |
+| Send, UDP | 2.8 calls × 4.5 µs + 5.1 µs | 2,090 Mbit/s per core | 1,500 |
+| Send, TCP | 5.3 µs + 5.1 µs | 3,560 | 1,300 |
+| Control | About 1.4 exchanges a second per attendee × 8.4 µs | 85,000 attendees per core | About 35,000 |
+| Join | Four X25519 operations, a key pair and a signature check: 0.35 ms | 2,900 a second per core | About 1,200 |
+| `all-hands` | Per 2,222 attendees: 111 on TCP 0.058 cores, control 0.026, about 3,000 ingest packets a second 0.025 | 20,000 attendees per core | 7,400 |
+
+Against the system calls alone (3,200 and 7,700 Mbit/s), the send paths reach 47% and 17%.
+
+The reports of the multi-machine runs fit 0.15 cores per server and 0.2 per 1,000 attendees. At 40,000, a third
+of all server time was thus independent of the audience.
+
+## Bottlenecks in turn
+
+1. **Wake-ups.** In a server without attendees, the scheduler took 28% and context switches 25% (partly the same
+   samples). Each packet woke the poller's thread, that woke a second one to look for work, and each disk call
+   restarted the monitor thread's 20 µs polling. A sleep costs about 30 µs here, and a packet 5.
+2. **The recording's 50 syncs a second,** 8% to 10% of that server.
+3. **The agent's WHEP output.** pion's ordinary system call per packet woke the monitor thread: 20% of the agent.
+4. **The TCP write, where it stands.** It takes 12 µs instead of the bare 5.3, since on loopback it also runs the
+   receiver's TCP and wakes its process. That is 37% of a server that feeds 300; encryption is 10%, and nothing
+   else in user space exceeds 5%.
+
+## Each change alone
+
+| Change | Figure | Without | With | Kept |
+| --- | --- | --- | --- | --- |
+| Polled sockets (`8ed1c06`) | Attendees per core | 5,550 (4,870–5,690) | 7,120 (6,760–7,400) | Yes |
+| The same | Cores of a server without attendees | 0.123 (0.114–0.123) | 0.098 (0.094–0.102) | |
+| The same, one run each | Mbit/s per core to 600, UDP and TCP | 1,305 and 1,252 | 1,559 and 1,393 | |
+| Syncs every 50 ms (`5879cee`) | Cores of a server without attendees | 0.082 (0.081–0.102) | 0.073 (0.072–0.080) | Yes |
+| Batched WHEP writes (`5184ee9`) | Leaf agent, % of a core | 2.71 (2.40–2.88) | 2.21 (2.07–2.22) | Yes |
+| No lookup per TCP packet, fewer queue readings (`d875f00`) | Mbit/s per core to 600 | 1,419 (1,179–1,439) | 1,406 (1,397–1,421) | No |
+| The testbed's loop reads its TCP bridges (`2eb5a67`); busy machine, two runs each | Cores of a server's worker, 130 TCP attendees | 0.54, 0.55 | 0.37, 0.38 | Yes |
+| Profile-guided build; busy machine | Simulator, µs per packet | 6.23 (5.80–6.26) | 6.46 (6.40–6.50) | No |
+
+The third to fifth changes ran as one pair of commits; each benchmark depends on one of them, except that the
+TCP figure includes the syncs.
+
+## Polling
+
+A server's loop sleeps in a raw `futex` call and keeps its processor, so one thread wakes per poll and the monitor
+thread stays at its slowest rate. A posted task interrupts the sleep, so a cell sends media at once.
+
+- An ordinary blocking call was rejected by reading the runtime: its monitor takes the processor away after
+  10 ms without a reschedule, and then polls at 20 µs again.
+- With 5 speakers and 100 TCP attendees on 2 busy cores, intervals of 1 and 2 ms gained nothing (586, 588 and 563
+  Mbit/s per core, once each). Such a server has about as many packets as polls. The gain needs the 3,000
+  packets a second of a real backbone.
+- Uplink measurements and the speaker's delay control read arrival times, so packets carry kernel timestamps.
+  They are limited to two intervals: with true times, a server that was paused would replay its backlog without
+  noticing the pause, and forward chunks a second time.
+
+## Measuring joins
+
+The load failed four times before the server was measured.
+
+| Load | Result with 10,000 present |
+| --- | --- |
+| 100 attendees per process, all on sockets | Saturated 32 cores; never all joined. |
+| One process, peers in memory, no key agreement between peers | 2% and 4% of audio lost, in the seconds in which the load collected garbage or touched new memory. |
+| The same without collections, with 256 KiB of resident heap per attendee | Half lost. A join allocates 0.4 MB, and the page faults stalled the load for 1 s. |
+| A resident heap of 7 GiB | 0.01%, 0.3% and 1.5% lost, in step with the load's longest stall (38, 46 and 71 ms). |
+| The same, counting audio that arrived in time apart | None missing, in three runs. |
+
+In one run of the second load, it stalled for 0.3 to 1.7 s several times in a row, and the meeting did not recover
+in the remaining 13 s. The budget was at its floor, and the server dropped 150,000 packets a second, presumably
+replies to reconnecting attendees (commit `d875f00`).
+
+## The testbed's proxy
+
+A goroutine per bridge was a third of a server's worker, and its scheduling another fifth. Reading the bridges in
+the loop lowers the total by 30%, but raises the loop's own work from 0.13 to 0.16 cores at 38,000 packets a
+second. By extrapolation, 4,333 attendees take 0.4 cores of the loop. Flows that carried only probes now close after
+5 s, since they filled the descriptor limit. Whether 18 servers now fit has not been tested on several machines.
+
+## Three hours
+
+The simulation's heap grew by 1.1 GiB an hour. Profiles every 10 minutes put nearly all of it in the checker. Chunk
+bodies that attendees had allocated grew too, from 100 to 500 MiB, and then stayed there: the checker's frame
+cache kept old key frames beyond the length of reused slices.
+
+## Not tried
+
+- Writing to TCP attendees every second tick would save an estimated 15% of an `all-hands` server, and delay
+  their media by 10 ms on average. The target is met without it, and quality counts for more.
+- Datagrams of one length, so that one call carries a tick: in `all-hands`, UDP is a tenth of the egress.

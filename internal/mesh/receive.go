@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/congestion"
 	"example.com/meshrelay/internal/manifest"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
@@ -17,6 +18,8 @@ import (
 const (
 	// maxEarlyChunkCount bounds the chunks that wait for their manifest: 400 ms of 12 Mbit/s.
 	maxEarlyChunkCount = 512
+	// maxBacklogAge leaves the time to replace a supplier before its chunks are skipped.
+	maxBacklogAge = playout.VideoLimit - 120*time.Millisecond
 	// earlyChunkTimeout is how long they wait.
 	earlyChunkTimeout = 500 * time.Millisecond
 )
@@ -144,9 +147,18 @@ func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Ent
 	}
 	if chunk.Cause != wire.RequestCause {
 		for index := range (entry.Stripes & from.demanded).IterateIndices() {
-			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit+mesh.store.GetGrace())
+			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < mesh.getUsefulAge(from))
 		}
 	}
+}
+
+// getUsefulAge returns the age up to which a chunk shows that its supplier works. Without a queue on the
+// path, late chunks are the backlog of key frames, which every other supplier has too.
+func (mesh *Mesh) getUsefulAge(from *Supplier) time.Duration {
+	if from.delay.GetStandingDelay() > congestion.QueueThreshold {
+		return playout.OnTimeLimit + mesh.store.GetGrace()
+	}
+	return maxBacklogAge + mesh.store.GetGrace()
 }
 
 func (mesh *Mesh) noteArrival(from *Supplier, cause wire.Cause, entry *store.Entry) {

@@ -111,15 +111,15 @@ func (mesh *Mesh) FinishDirectives() { mesh.sendDemands() }
 
 // noteDelivery records that from delivered something of the stripe at index. The stripe's next
 // announcement is due at nextExpected, which is 0 if unknown.
-// isOnTime tells whether it can still be played on time.
-func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpected clock.Instant, isOnTime bool) {
+// isUseful tells whether it is young enough to count whatever its lag.
+func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpected clock.Instant, isUseful bool) {
 	state := &mesh.stripes[index]
 	state.newestAnnounce = max(state.newestAnnounce, announceTime)
 	if from.isServer && state.isLeased && state.planned != wire.NoSupplier {
 		mesh.trackedStripes |= stripe.GetMask(index)
 	}
 	lag := mesh.regionNow.Sub(announceTime)
-	if state.supplier != from && (!from.isServer || state.planned != wire.ServerSupplier) || lag > freshLag && !isOnTime {
+	if state.supplier != from && (!from.isServer || state.planned != wire.ServerSupplier) || lag > freshLag && !isUseful {
 		return
 	}
 	state.waitingSince, state.stallTime = nextExpected, 0

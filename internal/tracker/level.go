@@ -14,6 +14,11 @@ const (
 	promotionShare = 0.76
 	admissionShare = 0.82
 	sheddingShare  = 0.92
+	bridgingShare  = 1.2
+	// The plan may be overloadFactor times too large for overloadDuration, because a late key frame lowers the
+	// allowance for a much shorter time than a demotion lasts.
+	overloadFactor   = 1.8
+	overloadDuration = 2500 * time.Millisecond
 	// busyShare is the booking above which a deeper mesh is preferred to more server load.
 	busyShare = 0.5
 	// A member waits minPromotionHold after its first demotion, and three times as long after each later one.
@@ -195,6 +200,21 @@ func (tracker *Tracker) placeOnServer(own *node, isRequired bool) bool {
 	return true
 }
 
+// bridgeOnServer overbooks the server for a node that has lost its neighbor. New relays usually take it over
+// before the overload must end.
+func (tracker *Tracker) bridgeOnServer(own *node) bool {
+	hadNeighbor := own.announced == noAnnouncement || own.announced.IsAttendee()
+	if !hadNeighbor || !tracker.canOverbook() || tracker.GetServerLoad()+float64(own.tree.cost) > bridgingShare*tracker.allowance {
+		return false
+	}
+	tracker.attachNode(own, &own.tree.root)
+	return true
+}
+
+func (tracker *Tracker) canOverbook() bool {
+	return tracker.now.Sub(tracker.lastAffordableTime) < overloadDuration
+}
+
 func (tracker *Tracker) hasServerCapacity(own *node) bool {
 	return tracker.GetServerLoad()+float64(own.tree.cost) <= tracker.serverShare*min(tracker.allowance, tracker.admissionLimit)
 }
@@ -242,7 +262,13 @@ func (tracker *Tracker) findCheapestServerNode() *node {
 
 // shedServerLoad takes members off the server when the allowance has shrunk below the plan.
 func (tracker *Tracker) shedServerLoad() {
-	for tracker.GetServerLoad() > sheddingShare*tracker.allowance {
+	limit := sheddingShare * tracker.allowance
+	if tracker.GetServerLoad() <= limit {
+		tracker.lastAffordableTime = tracker.now
+	} else if tracker.canOverbook() {
+		limit *= overloadFactor
+	}
+	for tracker.GetServerLoad() > limit {
 		victim := tracker.findCheapestServerNode()
 		if victim == nil {
 			return

@@ -51,7 +51,7 @@ func (tracker *Tracker) placeNode(own *node) bool {
 			return false
 		}
 	}
-	return tracker.placeOnServer(own, true) || tracker.placeUnderRelay(own, relaxedLimit)
+	return tracker.placeOnServer(own, true) || tracker.placeUnderRelay(own, relaxedLimit) || tracker.bridgeOnServer(own)
 }
 
 // placeOnPeer attaches own to an existing relay, or recruits or promotes one for it.

@@ -56,6 +56,8 @@ type Tracker struct {
 	measuredSeconds int
 	// allowance is the egress in bytes per second that the budget is expected to give.
 	allowance float64
+	// lastAffordableTime is when the allowance last covered the plan.
+	lastAffordableTime clock.Instant
 	// admissionLimit bounds the allowance for added load.
 	admissionLimit float64
 	// canPreempt and serverShare govern the placement in progress.

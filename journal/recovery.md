@@ -32,6 +32,24 @@ A rescue waited for the stripe's mean lag, so that a chunk that is late at the s
 congested supplier raised that mean to 270 ms, and the rescues came too late. Bounding it at 140 ms cut late main
 video from 0.27% to 0.09%, and the longest recovery from 11 s to 4 s (Oceania at scale 0.35).
 
+## A storm that the mesh made itself
+
+On a busy mesh, two key frames in a row emptied the bucket. Chunks then arrived late but steadily, which counted as a
+stall: 157 suppliers were reported within 250 ms, 150 of 750 attendees were demoted, and main fell to 65% for seconds.
+
+750 attendees, speakers 130 ms away, and twice 1.5% of the top uploaders choke. Main on time, by seed:
+
+| Version | 1 | 2 | 3 | 4 | 5 | 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 99.64 | 99.44 | 96.79 | 99.71 | 99.61 | |
+| Utilization stops at 68% while budget is spare | 97.52 | 98.93 | 99.35 | 99.80 | 99.13 | |
+| Instead: a late chunk on a path without a queue is no stall, and the plan may exceed the allowance for 2.5 s | 98.69 | 98.95 | 98.84 | 99.74 | 99.68 | 99.38 |
+| And a member that loses its neighbor may overbook the server in that time (kept) | 99.59 | 97.24 | | 99.69 | | 99.72 |
+
+The lower utilization made fewer chunks late, but filled the server's plan, so the storm demoted more members. The
+first row also lacks the standby loans of that day's budget. Runs of one design differ as much as these rows do: the
+kept changes remove a mechanism that the logs showed, and their gain on the mean is not established.
+
 ## Greedy attendees
 
 With 20% greedy, attendees on TCP lost their main video. A greedy client hovered at half of its share, where it

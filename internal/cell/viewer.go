@@ -119,6 +119,8 @@ func (cell *Cell) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, er
 	cell.viewers.levelCounts[viewer.level]++
 	cell.promoteViewer(viewer)
 	viewer.playout.SetLevel(now, viewer.level)
+	viewer.playout.Advance(now)
+	viewer.playout.TakeCounts() // The stored chunks from before the admission were never due.
 	return viewer, nil
 }
 

@@ -23,15 +23,19 @@ const (
 	congestionDuration     = 30 * time.Second
 )
 
-// playoutDelay is the header extension that holds a browser's video buffer between 30 and 80 ms, two
-// 12-bit values in units of 10 ms. That matches its audio delay, and a late frame cannot raise it.
-var playoutDelay = []byte{0x00, 0x30, 0x08}
+// A playout-delay extension bounds a browser's video buffer with two 12-bit values in units of 10 ms. The
+// range matches the browser's audio delay, which only a network's jitter raises above 40 ms.
+var (
+	localPlayoutDelay  = []byte{0x00, 0x30, 0x04} // 30 to 40 ms.
+	remotePlayoutDelay = []byte{0x00, 0x30, 0x08} // 30 to 80 ms.
+)
 
 // outputTrack sends one track's packets and answers its NACK messages.
 type outputTrack struct {
 	local          *webrtc.TrackLocalStaticRTP
 	sender         *webrtc.RTPSender
 	playoutDelayID uint8
+	playoutDelay   []byte
 
 	mutex sync.Mutex
 	// history is nil for audio, which is never retransmitted.
@@ -39,14 +43,17 @@ type outputTrack struct {
 	repairBytes int
 }
 
-func (track *outputTrack) enableVideoFeatures() {
+func (track *outputTrack) enableVideoFeatures(isViewerLocal bool) {
+	if track.playoutDelay = remotePlayoutDelay; isViewerLocal {
+		track.playoutDelay = localPlayoutDelay
+	}
 	track.history = make([]*rtp.Packet, historyLength)
 	track.playoutDelayID = findExtensionID(track.sender.GetParameters().RTPParameters, playoutDelayURI)
 }
 
 func (track *outputTrack) sendPacket(packet *rtp.Packet) {
 	if track.playoutDelayID != 0 && packet.Marker {
-		_ = packet.SetExtension(track.playoutDelayID, playoutDelay) // Without it the browser selects the delay.
+		_ = packet.SetExtension(track.playoutDelayID, track.playoutDelay) // Without it the browser selects the delay.
 	}
 	if track.history != nil {
 		track.mutex.Lock()

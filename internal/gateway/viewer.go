@@ -92,7 +92,7 @@ func (viewer *Viewer) run(session *session, subscription Subscription, audioTrac
 	viewer.isConnected.Store(true)
 	go session.limitInboundRate()
 	for index, track := range videoTracks {
-		track.enableVideoFeatures()
+		track.enableVideoFeatures(session.gateway.config.IsLocalOnly)
 		var setCongested func(bool)
 		if index == 0 {
 			setCongested = subscription.SetCongested

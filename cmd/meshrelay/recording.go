@@ -40,6 +40,7 @@ type recordingExportCommand struct {
 	Meeting       string   `help:"Name of the meeting. The default is the link's."`
 	Region        string   `help:"Region whose picture the programme shows where regions differed. The default is the first."`
 	MP4           bool     `name:"mp4" default:"true" negatable:"" help:"Also write programme.mp4 with all voices mixed, if ffmpeg is on PATH."`
+	NoTranscode   bool     `help:"Copy the picture into programme.mp4 even if its size changes. That is much faster, but not every player follows the change."`
 }
 
 // Run exports what it can read, and then fails if that is not proven complete.
@@ -48,7 +49,7 @@ func (command *recordingExportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := export.Options{OutputDirectory: command.Out, ReportProgress: printExportProgress}
+	options := export.Options{OutputDirectory: command.Out, KeepsPicture: command.NoTranscode, ReportProgress: printExportProgress}
 	options.Region = slices.IndexFunc(recording.GetRegions(), func(region segment.RegionNames) bool {
 		return command.Region == "" || strings.EqualFold(region.Name, command.Region)
 	})

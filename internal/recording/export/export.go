@@ -52,6 +52,8 @@ type Options struct {
 	Region int
 	// FFmpegPath is the absolute path of ffmpeg, or empty to write no MP4.
 	FFmpegPath string
+	// KeepsPicture copies H.264 into the MP4 even if its size changes, which not every player follows.
+	KeepsPicture bool
 	// ReportProgress gets each new whole percentage of a stage, one call at a time. It may be nil.
 	ReportProgress func(stage Stage, percent int)
 }

@@ -114,6 +114,18 @@ func TestProgrammeAndMP4PlayAndSeek(t *testing.T) {
 	}
 }
 
+func TestMP4CanKeepAPictureThatChangesSize(t *testing.T) {
+	t.Parallel()
+	writer, marks := writePanel(t, media.H264, 100*time.Second)
+	directory, _ := writer.exportFiles(export.Options{FFmpegPath: testutil.FindProgram(t, "ffmpeg"), KeepsPicture: true})
+	checkMarks(t, directory, export.MixedFileName, marks, 0)
+	checkChromiumPlayback(t, directory, export.MixedFileName)
+	widths := runProgram(t, directory, "ffprobe", "-select_streams", "v", "-show_entries", "frame=width", "-of", "default=nw=1:nk=1", export.MixedFileName)
+	if actual := slices.Compact(slices.Sorted(strings.FieldsSeq(string(widths)))); !slices.Equal(actual, []string{"64", "96"}) {
+		t.Errorf("the frames have the widths %q, expected the speakers' own 64 and 96", actual)
+	}
+}
+
 func TestExportAfterATornWritePlays(t *testing.T) {
 	t.Parallel()
 	writer, marks := writePanel(t, media.H264, 100*time.Second)

@@ -16,8 +16,9 @@ import (
 const MixedFileName = "programme.mp4"
 
 // getMixArguments returns ffmpeg's arguments, with paths relative to the output directory. The picture is
-// copied if it is H.264 with one set of parameters; MP4 players expect that, so any other is transcoded.
-func getMixArguments(programme *MediaFile, voices []*MediaFile) []string {
+// copied if it is H.264 with one set of parameters; many MP4 players expect that, so any other is transcoded
+// unless keepsPicture.
+func getMixArguments(programme *MediaFile, voices []*MediaFile, keepsPicture bool) []string {
 	arguments := []string{"-nostdin", "-loglevel", "error", "-progress", "pipe:1", "-i", programme.Path}
 	var inputLabels strings.Builder
 	for index, voice := range voices {
@@ -32,6 +33,8 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile) []string {
 	case video.frameCount == 0:
 	case video.isUniform && video.first.Codec == media.H264:
 		arguments = append(arguments, "-map", "0:v", "-c:v", "copy")
+	case keepsPicture && video.first.Codec == media.H264:
+		arguments = append(arguments, "-map", "0:v", "-c:v", "copy", "-tag:v", "avc3") // Parameter sets are in the samples.
 	default:
 		size := fmt.Sprintf("%d:%d", (video.largest.Width+1)&^1, (video.largest.Height+1)&^1)
 		fit := fmt.Sprintf("scale=%s:force_original_aspect_ratio=decrease:force_divisible_by=2,pad=%s:-1:-1,setsar=1", size, size)
@@ -43,7 +46,7 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile) []string {
 
 // writeMixedFile runs ffmpeg.
 func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile) error {
-	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices)...)
+	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices, job.options.KeepsPicture)...)
 	command.Dir = job.options.OutputDirectory
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput

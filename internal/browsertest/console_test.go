@@ -198,45 +198,64 @@ func TestConsoleStartsAndStopsARehearsal(t *testing.T) {
 	page.waitForText("#attendee-count", "Showing 1 of 1")
 }
 
+var referenceRegionNames = []string{"north-america", "south-america", "europe", "india", "east-asia", "oceania"}
+
+func (page *page) logDuration(description string, run func()) {
+	page.t.Helper()
+	startTime := time.Now()
+	run()
+	page.t.Logf("%s took %v", description, time.Since(startTime))
+}
+
+// checkUpdates observes updateCount updates of the console's plots. With -measure, none may be late.
+func (page *page) checkUpdates(updateCount int) {
+	page.t.Helper()
+	const maxIntervalMs = 2000
+	page.execute(`window.updates = {times: [], tasks: [0]};
+		new PerformanceObserver((list) => updates.tasks.push(...list.getEntries().map((entry) => entry.duration))).observe({type: "longtask"});
+		new MutationObserver(() => updates.times.push(performance.now())).observe(document.querySelector(".chart"), {childList: true})`)
+	for count := range updateCount + 1 {
+		page.waitForTrue(fmt.Sprintf("updates.times.length > %d", count))
+	}
+	intervals := delays(getValue[[]float64](page, "updates.times.slice(1).map((time, index) => time - updates.times[index])"))
+	slices.Sort(intervals)
+	page.t.Logf("interval between updates: %v; the longest task over 50 ms took %.0f ms", intervals, getValue[float64](page, "Math.max(...updates.tasks)"))
+	if *measureDuration > 0 && slices.Max(intervals) > maxIntervalMs {
+		page.t.Errorf("expected at most %d ms between updates", maxIntervalMs)
+	}
+}
+
 // The servers are simulated, and the consoles, their exchange and the page are real.
 func TestConsoleStaysLiveWith40000Attendees(t *testing.T) {
 	deployment := consoletest.Start(t, consoletest.Spec{
-		RegionNames: []string{"north-america", "south-america", "europe", "india", "east-asia", "oceania"}, ServersPerRegion: 3, SitesPerRegion: 100, AttendeeCount: 40_000,
+		RegionNames: referenceRegionNames, ServersPerRegion: 3, SitesPerRegion: 100, AttendeeCount: 40_000,
 	})
 	page := startBrowser(t).openPage(convertToConsoleLink(config.FormatLink(deployment.Nodes[0].URL, deployment.IssueToken(producerClaims))))
 	page.waitForText("#tiles", "40,000")
 	page.waitForText("#site-count", "Showing 100 of 600 sites")
-	const updateCount = 10
-	measurement := getValue[struct{ IntervalMs, LongestTaskMs float64 }](page, fmt.Sprintf(`new Promise((resolve) => {
-		const times = [], tasks = [0];
-		new PerformanceObserver((list) => tasks.push(...list.getEntries().map((entry) => entry.duration))).observe({type: "longtask"});
-		new MutationObserver(() => {
-			if (times.push(performance.now()) > %d) resolve({IntervalMs: (times.at(-1) - times[0]) / %[1]d, LongestTaskMs: Math.max(...tasks)});
-		}).observe(document.querySelector(".chart"), {childList: true});
-	})`, updateCount))
-	t.Logf("the page updated every %.0f ms; its longest task over 50 ms took %.0f ms", measurement.IntervalMs, measurement.LongestTaskMs)
-	faultTime := time.Now()
-	deployment.Nodes[17].Server.SetHealth(recording.DiskSlow)
-	page.waitForText("#alerts", "Recording on oceania-3: disk slow")
-	t.Logf("a slow disk showed after %v", time.Since(faultTime))
+	page.checkUpdates(10)
+	page.logDuration("showing a slow disk", func() {
+		deployment.Nodes[17].Server.SetHealth(recording.DiskSlow)
+		page.waitForText("#alerts", "Recording on oceania-3: disk slow")
+	})
 	page.checkLayouts("console-40000")
 	page.submitText("site-filter", "india office 099")
 	page.pressLabeledButton("Plot india office 099")
 	page.waitForTrue(`document.querySelector(".chart svg").ariaLabel.includes("Attendees 60")`)
 
-	reportTime := time.Now()
-	page.pressButton("#reports")
-	page.waitForText("#attendee-count", "Showing 200 of 40,000")
-	t.Logf("the report showed after %v", time.Since(reportTime))
+	page.logDuration("opening the report", func() {
+		page.pressButton("#reports")
+		page.waitForText("#attendee-count", "Showing 200 of 40,000")
+	})
 	page.checkLayouts("report-40000")
 	page.submitText("attendee-filter", "person-39990@")
 	page.waitForText("#attendees", "No agent")
 
 	page.pressButton("a[href='/console']")
 	page.waitForText("#connection", "Connected to")
-	freezeTime := time.Now()
-	deployment.Nodes[0].Freeze()
-	page.waitForTrue(`/^Connected to (?!north-america-1)/.test(document.querySelector("#connection").innerText)`)
-	t.Logf("the page left its paused server after %v", time.Since(freezeTime))
+	page.logDuration("leaving a paused server", func() {
+		deployment.Nodes[0].Freeze()
+		page.waitForTrue(`/^Connected to (?!north-america-1)/.test(document.querySelector("#connection").innerText)`)
+	})
 	page.waitForText("#tiles", "37,778")
 }

@@ -27,8 +27,10 @@ const (
 	// sessionlessBurst, and more while the bucket is nearly full.
 	sessionlessShare = 0.25
 	sessionlessBurst = 400 * time.Millisecond
-	// maxJoinReplyBytes holds any reply that a join needs. A longer one answers an MTU probe, and has no share.
+	// maxJoinReplyBytes holds any reply that a join needs. A longer one answers an MTU probe, and has
+	// mtuProbeShare instead.
 	maxJoinReplyBytes = 512
+	mtuProbeShare     = 0.02
 )
 
 // meteredNetwork pays for every packet of the cell, handshakes included, and drops what it cannot pay for.
@@ -63,11 +65,14 @@ func (cell *Cell) admitSessionlessPacket(wireBytes int) bool {
 	if cell.budget.CanSpend(cell.now, rescue.ExcessPriority, wireBytes) {
 		return true
 	}
-	cell.sessionlessTime = max(cell.sessionlessTime, cell.now.Add(-sessionlessBurst))
-	if cell.sessionlessTime > cell.now || wireBytes > maxJoinReplyBytes {
+	virtualTime, share := &cell.sessionlessTime, sessionlessShare
+	if wireBytes > maxJoinReplyBytes {
+		virtualTime, share = &cell.mtuProbeTime, mtuProbeShare
+	}
+	if *virtualTime = max(*virtualTime, cell.now.Add(-sessionlessBurst)); *virtualTime > cell.now {
 		return false
 	}
-	cell.sessionlessTime = cell.sessionlessTime.Add(time.Duration(float64(wireBytes) / (sessionlessShare * cell.budget.GetRate()) * float64(time.Second)))
+	*virtualTime = virtualTime.Add(time.Duration(float64(wireBytes) / (share * cell.budget.GetRate()) * float64(time.Second)))
 	return true
 }
 

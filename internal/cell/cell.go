@@ -65,8 +65,8 @@ type Cell struct {
 	lastSeedDrop clock.Instant
 	// lastFundingDrop is the same for the thumbnails of the seeds that fund the budget.
 	lastFundingDrop clock.Instant
-	// sessionlessTime is the virtual time of the guaranteed rate of handshake and probe replies.
-	sessionlessTime clock.Instant
+	// sessionlessTime and mtuProbeTime are the virtual times of the guaranteed rates of handshake and probe replies.
+	sessionlessTime, mtuProbeTime clock.Instant
 	// publishedRefusal is the last refusal of audio that the other cells were told of.
 	publishedRefusal clock.Instant
 

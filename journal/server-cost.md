@@ -49,8 +49,8 @@ of all server time was thus independent of the audience.
 | The testbed's loop reads its TCP bridges (`2eb5a67`); busy machine, two runs each | Cores of a server's worker, 130 TCP attendees | 0.54, 0.55 | 0.37, 0.38 | Yes |
 | Profile-guided build; busy machine | Simulator, µs per packet | 6.23 (5.80–6.26) | 6.46 (6.40–6.50) | No |
 
-The third to fifth changes ran as one pair of commits; each benchmark depends on one of them, except that the
-TCP figure includes the syncs.
+`5879cee`, `5184ee9` and `d875f00` ran as one pair of commits. Each benchmark depends on one of them, except
+that the TCP figure includes the syncs.
 
 ## Polling
 
@@ -93,7 +93,14 @@ second. By extrapolation, 4,333 attendees take 0.4 cores of the loop. Flows that
 
 The simulation's heap grew by 1.1 GiB an hour. Profiles every 10 minutes put nearly all of it in the checker. Chunk
 bodies that attendees had allocated grew too, from 100 to 500 MiB, and then stayed there: the checker's frame
-cache kept old key frames beyond the length of reused slices.
+cache kept old key frames beyond the length of reused slices. With those cleared (`6013d49`), they stayed at 57 to
+65 MiB from minute 11 to minute 51.
+
+## The simulator
+
+A full-size `all-hands` took 15 min 33 s while other jobs held a quarter of the machine, and 8 min 50 s on an idle one
+(once each, at different commits). Its profile is flat: no function has more than 5.4%, and the largest are cache misses.
+So we changed nothing.
 
 ## Not tried
 

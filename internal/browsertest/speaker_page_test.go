@@ -115,8 +115,8 @@ func TestSpeakerPageSelectsDevicesAndTheScreen(t *testing.T) {
 	publisher.waitForTrue("document.querySelector('#preview').srcObject.getVideoTracks()[0].getSettings().deviceId === selectedID")
 
 	publisher.run(chromedp.EmulateReset())
-	publisher.click("#join")
-	publisher.click("#share")
+	publisher.pressButton("#join") // A click could miss while the layout follows the viewport.
+	publisher.pressButton("#share")
 	publisher.waitForText("#preview-stage", "Your screen")
 	browser.openPage(relay.getAttendeeLink()).waitForPicture("#stage", picture{name: "Speaker One", width: 1920, color: fakeCameraColor})
 }

@@ -1,72 +1,113 @@
 # An independent check of the promises
 
 The testbed's checker was written beside the relay, so both can share a misreading. `internal/promisetest` is a
-second recorder and checker, by an author who wrote neither.
+second recorder and checker, by two models that wrote neither the relay nor the testbed. The second of them then
+also wrote the limits on replies in `cell` ([specification-audit.md](specification-audit.md)).
 
 ```sh
-go test ./internal/promisetest -v -promises   # Linux, about 70 s
+go test ./internal/promisetest -v -promises   # Linux with ip and nft, four cores, 2 × 95 s
 ```
 
 ## The promises
 
-From the brief and [promises.md](../docs/promises.md).
+From the brief, the README and `docs/`.
 
 | # | Promise | Checked |
 | --- | --- | --- |
 | P1 | Sequence numbers increase strictly, and the epoch never falls. | Yes |
 | P1 | Every counter between two played frames is in exactly one skip. No skip precedes an epoch's first frame or follows its last. | Yes, except a skip after the last frame of the final epoch |
-| P1 | A played frame is the one sent under its number. A restart, also without the spool, reuses no number. | Yes |
-| P1 | Chunks from dishonest peers are rejected. A second program on one token gets a new epoch. | No |
+| P1 | A played frame is the one sent under its number. No number is reused after a restart, a lost spool or by a second program. | Yes |
+| P1 | A corrupt chunk from a peer is neither played nor forwarded. | Yes |
 | P2 | A saved chunk has acknowledgments from two distinct servers of its region. | Yes, as the speaker's observer reports them |
 | P2 | Saved chunks are exported unchanged with one server per region gone, or back with an old or empty disk. | Yes |
+| P2 | With one server up, live media goes on, and the speaker resends later. | Yes: every chunk of a speaker that did not crash must be saved. |
+| P2 | An export that cannot prove completeness exits with 1. | Yes |
 | P2 | Acknowledgments follow fsync, so saved chunks survive power loss. | No: SIGKILL keeps the page cache |
 | P3 | No audio reaches the player more than 540 ms after capture. | Yes |
-| P3 | Audio sounds within 600 ms at p99, also with clock drift. Video degrades first. | No: no browser, one clock, no link limits |
-| P4 | Each region's 5 s windows stay under the greater of the floor and 25% of delivery. | Yes, in steps of 100 ms |
-| P4 | A meeting of 1,000 or more stays under 25%, also with false reports. | No |
-| P4 | Refusals have a retry hint of 20 ms, and audio is rescued before video. | No: packets are encrypted |
+| P3 | Video drops first. A failover is brief. A partitioned region goes on with its own speakers and rejoins live. | As **continuity**: 99% of a region's owed audio, and no gap above 1 s |
+| P3 | Audio sounds within 600 ms at p99, also with clock drift. | No: no browser, one clock, no link limits |
+| P4 | Each region's 5 s windows stay under the greater of the floor and 25% of delivery, also with 5% false reports. | Yes, in steps of 100 ms, with TCP and without direct browser viewers |
+| P4 | A meeting of 1,000 or more stays under 25%. | No: the region has 120. Its total is printed. |
+| P4 | Refusals have a retry hint of 20 ms. A server rescues no video for 100 ms after refusing audio. | Yes |
 | P5 | Each chunk crosses a link once. Parity and resends stay under 15%. | Only as wire bytes: 1.35 times the published payload plus 200 kbit/s |
-| P5 | Attendees exchange packets only within their region. | Yes, for received packets |
-| Pulling | Nothing is sent unasked. | No |
+| P5 | Attendees exchange packets only within their region. | Yes |
+| Pulling | Nothing is sent unasked. | Per host and requested chunk, not per stripe |
+| Producing | Attendees receive nothing of a backstage speaker, and a removed subject nothing at all, also from a server with an old or empty disk. | Yes |
+| Producing, operations | A drain costs no audio. Peers drop a removed attendee. Reports survive a crash. Deleted recordings stay deleted. | No: only the relay's own tests cover these. |
 
 ## Method
 
-Two regions of three `meshrelay server` processes run on loopback, 40 ms apart with 0.5% loss. The test process
-hosts six speakers, who take turns of 7 s, and 80 + 16 attendees, each on its own socket. Payloads are random bytes
-at the reference bit rates. Times come from the test's clock, and egress is counted at the attendees' sockets.
-The test reuses the product's chunk parser, the export's file reader, and the demo's backbone proxy with its byte count.
+Two regions of three `meshrelay server` processes run in a network namespace of their own, 40 ms apart with 0.5% loss.
+The test process hosts six speakers, who take turns of 7 s, and 120 + 16 attendees. Each runs the shipped state machine and
+driver on its own socket; they are not separate processes. In region 0, 10% have no UDP and 5% overstate delivery a
+thousandfold. Payloads are random bytes at the reference bit rates. Times come from the test's clock, egress is counted at
+the attendees' sockets, and messages are read as each attendee decrypts them. The test reuses the product's message
+parsers, the export's file reader, and the demo's backbone proxy with its byte count.
 
 | Second | Fault, in both regions unless one is named |
 | --- | --- |
-| 6 to 9 | SIGKILL of server 0, which keeps its disk. |
-| 13 | The eight attendees with the most consumers die silently, and eight join. |
+| 6 to 9 | SIGKILL of server 0, which keeps its disk. A producer then moves a seventh speaker backstage and removes a subject. |
+| 11 | That speaker starts to talk. The four attendees with the most consumers start to corrupt what they send. |
+| 13 | The next eight die silently, and eight join. |
 | 16, 25 | A talking speaker is stopped without a goodbye and restarts: first with its spool, then another without. |
 | 17 to 24 | SIGSTOP of each server in turn, for 2 s. |
-| 28 to 34 | Server 2 is killed, so new chunks have two copies. At 32 server 0 is killed too, and returns with its disk of second 6 (region 0) or an empty one (region 1). |
+| 28 to 34 | Server 2 is killed, so new chunks have two copies. At 32 server 0 is killed too, and returns with its disk of second 6 (region 0) or an empty one (region 1). The removed subject tries to join 12 times. |
 | 41 | SIGSTOP of all servers of region 0, for 600 ms. |
-| 44 to 58 | A third of region 0 receives nothing from peers. Nobody in region 1 shares. |
-| End | One export from all servers, and one after SIGKILL of server 1, which held the only copies. |
+| 44 to 48 | Server 1 runs on, while a packet filter drops its traffic. |
+| 51 to 53 | A second program publishes with the talking speaker's token. |
+| 54 to 59 | The regions are partitioned. |
+| 66 to 80 | A third of region 0 receives nothing from peers. Nobody in region 1 shares. |
+| End | Exports from all servers, without server 1, which held the only copies, and from server 0 alone. |
 
-Every run then corrupts its record in ten ways, such as a duplicate frame, audio 1 ns late and a chunk missing from
-the export. Each must add a violation of the expected kind.
+`TestPromisesHoldUnderFaultsAtTheCap` repeats this while one host per region sends padded probes. Their replies are egress
+and take all spare budget, so the budget alone limits the egress. At least 100 windows must be above the floor and at 70% of
+their limit. Earlier workloads had at most six above the floor. With `egress.cap` set to 30%, the test reports
+`egress_cap`, at 102.6% of the limit.
 
-The first version had 48 + 16 attendees and no overload. It passed, but its worst egress window was 18% of the
-limit, so it said nothing about the cap. With sharing off everywhere it reached 67%, all under the floor. The
-present workload tests the ratio only marginally: six windows exceeded the floor on 38d60c7, and none on 8f8bba8.
+Every run then corrupts its record in 19 ways, such as a duplicate frame, audio 1 ns late and a third more egress.
+Each must add a violation of the expected kind.
 
 ## Results
 
-No run had a violation, and all ten corruptions were detected in each. The runs used six cores of a busy machine.
-Pairs are region 0 / region 1. A gap is a run of owed audio frames that one attendee missed.
+On 4d75e50, after the round's last fixes, with seven cores of a busy machine. Pairs are region 0 / region 1.
+**None of the five promises was violated, and all 19 corruptions were detected. The test at the cap fails continuity.**
 
-| Commit | Saved chunks, all in both exports | Audio on time | Delay p99 | Largest delay | Longest gap | Worst egress window, of its limit | Backbone bytes over payload |
+| Test | Saved chunks, all in both exports | Audio on time | Largest delay | Longest gap | Worst egress window, of its limit | Windows near the cap | Backbone bytes over payload |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 38d60c7, first version | 53,894 | 99.62% / 100% | 486 ms | 514 ms | 160 ms | 18% / 17% | 1.11 |
-| 38d60c7, sharing off | 62,938 | 99.71% / 100% | 483 ms | 509 ms | 160 ms | 67% / 64% | 1.12 |
-| 38d60c7 | 65,279 | 99.66% / 100% | 484 ms | 514 ms | 200 ms | 86% / 63% | 1.12 |
-| **8f8bba8**, after the last fixes | 65,212 | 99.62% / 100% | 485 ms | 517 ms | 200 ms | 88% / 67% | 1.12 |
+| Faults | 105,708 | 99.67% / 99.98% | 511 ms | 260 ms | 74% / 72% | 33 | 1.12 |
+| At the cap | 105,642 | **98.54%** / 100% | 511 ms | 820 ms | 83% / 93% | 342 | 1.12 |
 
-The longest gap is always at the pause of all servers of region 0.
+Region 0's egress was 12.1% and 17.9% of delivery. The runs are not deterministic. An earlier run of each after 177bb50 gave
+99.14% with a gap of 820 ms, and 97.93% with one of 1.4 s.
+
+### What the check found
+
+**A failover in a region of this size cost seconds of audio.** With e250e6b the region had 92.7% of its audio, with gaps of 6.7 s,
+while it sent as little as 300 kB/s of a floor of 2,025. The cells that took over had lent 70% of their rate to the failed one.
+And a cell that refused 300 audio requests a second got no loan, while its sibling borrowed for video. 177bb50 fixed both.
+The first version of this test had hidden it: all attendees had one address and so one server, and all had UDP.
+
+**Many attendees without UDP still lose audio.** `-promises.udp-blocked=35` gives 92.3% with gaps of 3.1 s on 31697dd,
+and fails continuity. It loses some audio without any fault, because seeds' video is paid first.
+
+### Under a flood
+
+Continuity fails in the test at the cap, and its limits are unchanged. The probes take the tokens that would carry a failover:
+in one second of it the region sent 266 kB/s. Answering probes only from a nearly full bucket gave 99.7% and 99.4%, with gaps
+of 420 ms at most. It was not kept: replayed handshakes could drain the bucket just as well, and only 49 windows were then near
+the cap. The same rule for handshakes would slow mass joins, and was not measured.
+
+### An error of the checker
+
+One run reported a window at 104.7% of the cap. The checker had treated the frames after a late key frame as undecodable,
+while the definition asks only that the key frame was handed over. It missed about 20 MB of delivery when the second program
+started, which is 5 MB of that window's limit of 22 MB. The record was not kept; by that estimate the window was at 85%.
+Another model reviewed the correction (80bc9d2). The next run had no such dip, and its worst window was 87.3%.
+
+### The first version
+
+It had 80 + 16 attendees and no cut-offs, and no violation in four runs. On 8f8bba8, audio was 99.62% on time, and the worst
+window at 88% of its limit was under the floor.
 
 ## Review of two test changes
 

@@ -97,3 +97,15 @@ send system call is about 8.5 µs a packet and under half of the writers' time; 
 pion's layers, SRTP and allocation. Those runs had every viewer write to the socket itself. Batches with
 GSO brought the whole server to about 330 Mbit/s per core ([sockets driver](sockets-driver.md)). Sharing one
 packetization among viewers is not built.
+
+## Lip sync in the page
+
+**Problem.** Each track has its own `MediaStream`, so the browser does not align them. In an hour-long run
+the picture trailed the sound by -2 to 75 ms at the median of each minute, rising and falling over several
+minutes, while the export of that run stayed within 13 ms. So the error arises after the recording: in playout or the browser.
+
+| Option | Outcome |
+| --- | --- |
+| `playout-delay` of 30 to 80 ms | 8 of 60 minutes above 50 ms. |
+| 30 to 40 ms for a local viewer | 1 of 25 minutes, at 59 ms. Kept. The mean hardly moved (about 29 to 26 ms), so the guess that the buffer's growth was the whole cause was wrong. It is one run each, on a busy machine and on different commits. |
+| 10 to 20 ms, to remove the constant part | Not measured. It is the next thing to try. |

@@ -80,3 +80,16 @@ The budget grows only from delivery, so a crowd has to be admitted in steps.
 | Joins deferred for 45 s (`starved-region`, India at scale 0.12) | The hold for main video also withheld thumbnails, so the cell seemed saturated | The hold applies to main video only | Everyone has audio after 40 s instead of 52 s |
 | 18 s without audio after 5,000 attendees paused for 4 s | Their leases, TCP dials and refusals spent the floor, so they timed out and began again | No leases after an outage; waiting attendees count toward the floor | 13 s |
 | The same | Joins had 10% of the budget, although each pays for itself in seconds | 30% | 8 s |
+
+## The floor at a low media rate
+
+1,040 attendees of `few-agents` with 100 kbit/s main video broke the cap of the whole meeting: 34.9%, with every
+region inside its floor. The floor now shrinks with the rate.
+
+| Floor | Egress | Audio | Audio at 300 kbit/s |
+| --- | --- | --- | --- |
+| Fixed | 34.9% | 97.1% | 100% |
+| Governs up to 35 attendees at any rate | 21.7% | 69.7% | 99.2% |
+| Up to 70 (kept) | 22.2% | 77.7% | 100% |
+
+At 100 kbit/s the audio of the 30% without UDP alone costs about the whole cap, so both cannot be kept.

@@ -61,6 +61,8 @@ type Cell struct {
 	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
 	controlRate  float64
 	controlBytes uint64
+	// lastFullFloorTime is when the meeting was last small, silent or at a normal media rate.
+	lastFullFloorTime clock.Instant
 	// lastSeedDrop is when the budget last failed to pay for a seed's video.
 	lastSeedDrop clock.Instant
 	// lastFundingDrop is the same for the thumbnails of the seeds that fund the budget.
@@ -174,6 +176,7 @@ func (cell *Cell) HandleTimeout(now clock.Instant) {
 func (cell *Cell) runTick() {
 	cell.tickCount++
 	cell.store.Expire(cell.region.ToRegionTime(cell.now))
+	cell.scaleFloor()
 	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
 	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
 	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.advanceWaitingCount())

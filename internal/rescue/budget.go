@@ -88,6 +88,8 @@ type Budget struct {
 	capShare float64
 	// cellFloor is this cell's fixed part of the region's floor.
 	cellFloor float64
+	// floorCut is the share of cellFloor that the cell does not use.
+	floorCut float64
 	// siblings is indexed by cell. The element at cellIndex is not used.
 	siblings  []sibling
 	cellIndex int
@@ -159,8 +161,11 @@ func (budget *Budget) applyWindowLimit(now clock.Instant) {
 	budget.spendableBytes = budget.regionShare * budget.history.getSpendableBytes(budget.capShare, floorRate)
 }
 
+// SetFloorShare makes the cell use only share of the fixed part of its floor.
+func (budget *Budget) SetFloorShare(share float64) { budget.floorCut = 1 - share }
+
 func (budget *Budget) getFloor(attendeeCount int) float64 {
-	return floorUsage * (budget.cellFloor + floorBytesPerAttendee*float64(attendeeCount))
+	return floorUsage * ((1-budget.floorCut)*budget.cellFloor + floorBytesPerAttendee*float64(attendeeCount))
 }
 
 func (budget *Budget) getSurplus(deliveredRate float64, attendeeCount int) float64 {

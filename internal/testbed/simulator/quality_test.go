@@ -38,3 +38,14 @@ func TestSmallAllHandsKeepsItsQuality(t *testing.T) {
 		}
 	}
 }
+
+// The floors of the six regions together exceed 25% of what this meeting delivers.
+func TestLargeMeetingAtALowRateKeepsTheCap(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "../../../scenarios/few-agents.yaml", 0.026, simulator.Overrides{Warmup: 14 * time.Second, Duration: 6 * time.Second})
+	source.Media.Main.Bitrate, source.Media.Thumbnail.Bitrate, source.Media.Thumbnail.FramesPerSecond = 100_000, 15_000, 5
+	result := runSimulation(t, newOptions(source)).Result
+	if total := result.Total; result.CountViolations() > 0 || total.AttendeeCount < 1000 || total.EgressShare < 0.1 || total.EgressShare > 0.25 {
+		t.Errorf("%d attendees have an egress share of %v and violations %v, expected at least 1000, 0.1 to 0.25 and none", total.AttendeeCount, total.EgressShare, result.Examples)
+	}
+}

@@ -24,6 +24,8 @@ const (
 	// A member waits minPromotionHold after its first demotion, and three times as long after each later one.
 	minPromotionHold = 4 * time.Second
 	maxPromotionHold = 2 * time.Minute
+	// pictureRetryDelay replaces that wait for a member that has lost its last picture.
+	pictureRetryDelay = time.Second
 	// maxVictimCount bounds the demotions that one placement causes.
 	maxVictimCount = 6
 	// secondBaseWeight is the number of descendants from which a relay gets a second supplier of manifests.
@@ -113,7 +115,11 @@ func (tracker *Tracker) promoteMember(member *Member) {
 	if tracker.now < member.promotionTime {
 		level = min(level, stripe.ThumbnailLevel) // The growing hold only limits changes of the main picture.
 	}
-	if level <= member.level || tracker.now.Sub(member.demotionTime) < minPromotionHold {
+	hold := minPromotionHold
+	if member.level == stripe.AudioLevel {
+		hold = pictureRetryDelay
+	}
+	if level <= member.level || tracker.now.Sub(member.demotionTime) < hold {
 		return
 	}
 	if member.level == stripe.AudioLevel {

@@ -130,6 +130,7 @@ func TestTrialsThatFoundBugs(t *testing.T) {
 		{"six thumbnail stripes did not make room for one picture", 42379, []int{1, 2, 3, 4, 14}},
 		{"a burst of loss took three reports of an attendee that did not notice", 32539, []int{0, 2, 3, 7, 8, 9, 10, 11}},
 		{"directives that came before the first clock sample were never followed", 45252, []int{0, 5}},
+		{"a member that had lost its last picture waited 4 s for another", 64928, []int{20, 26, 29, 30, 31, 32}},
 		{"idle cells kept their floor while attendees had no picture", 1164, []int{9, 13, 15, 17, 29}},
 	}
 	for _, testCase := range testCases {

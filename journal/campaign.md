@@ -57,3 +57,26 @@ after 10 s.
 At commit 5529434, seeds 1 to 5,000 all passed in 13 min 20 s on 8 cores (1.3 s of CPU each); 9 of them needed the
 longer recovery. These are the seeds on which the faults above were found and fixed. Each earlier pass over new
 seeds found a few failures per thousand, so other seeds will probably find more.
+
+## New seeds
+
+Seeds 30,001 to 35,000 and others gave 13 failures, and 10,500 further seeds two more.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `rescue_priority`, four seeds | The checker timed video when it left a TCP queue, long after the grant. | It judges writes. A review then closed three exemptions that were wider than needed. |
+| Nothing saved for 15 s | A speaker was paused during a handshake, and waited twice that round trip before it dialed again. | The wait is bounded. |
+| Thumbnails for good, or no picture | Lending between cells. | See [floor-lending.md](floor-lending.md). |
+| No picture although others had thumbnails | Six displaced thumbnail stripes did not bring the plan under the share for promotions. | A picture may replace as much video as it costs. |
+| 440 ms of audio lost, long after the faults | One burst on a quiet uplink took three reports. Media from the server hid that their pings went unanswered. | An unanswered report is resent. |
+| No media at all after a join | The directives came before the first clock sample, and no later event sent the demands. | The first sample sends them. |
+
+Most of these seeds passed after any unrelated change, so each was traced on the build that had failed.
+
+The longer recovery is now 45 s instead of 100 s, for at most one trial in 500 instead of one in 100. Four of about 10,000 trials used it.
+The speaker's audio limit on an uplink without room for main video is 150 ms again: main video that had just failed to fit raised
+the uplink's target delay at every key frame. Shrinking the window by the bytes sent outside it was tried first, and delayed thumbnails to 309 ms.
+
+On commit 63a3b64, the unused seeds 60,001 to 65,000 gave one failure: a member that shedding had left without a picture waited the
+4 s hold for another. With a wait of 1 s all 5,000 pass (11 min 44 s on 11 cores), and none needs the longer recovery. One failure in
+5,000 new seeds is therefore the rate to expect.

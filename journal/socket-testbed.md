@@ -55,8 +55,10 @@ of stages late; 400 used 4.6 to 5.1 cores, and 7 of 11 scenarios were invalid, w
 
 ## Power loss
 
-`SIGKILL` leaves the page cache, so `kill_server` on sockets cannot show a missing `fsync`. We cut the
-power of virtual machines instead, with each of the 18 servers on its own machine and 390 attendees in
+`SIGKILL` leaves the page cache. `kill_server` therefore cuts each file at the first extent whose allocation is still
+delayed, and a build without `fsync` then loses 5,543 saved chunks in `testdata/small.yaml`. Dirty pages from `cachestat`
+were considered first, but a dirty folio can also hold synced bytes. Before that existed, we cut the
+power of virtual machines, with each of the 18 servers on its own machine and 390 attendees in
 North America (build 1940df4, pull-ahead). The workers that lost power were started again to read their
 disks, so these reports are marked invalid and their egress figures are incomplete.
 

@@ -32,8 +32,10 @@ chunk, and is what ships. It is pulled like any rescue, and the recovered chunk 
 | Within 70 ms | 7.09% | 0.69% |
 | 35 ms, and a rescue margin of 45 ms instead of 30 | 8.40% | 0.39% |
 
+These runs also had the first version of the budget loans. With the frames never played, main on time was 99.80%,
+98.81% and 99.42%; with the 70 ms window it was 98.19% at a margin of 20 ms and 98.02% at 45 ms.
 Runs differ by about 1 point of egress with the shape of their trees, so only the margin's cost is certain.
 
 A wrong guess: rescuing a chunk 45 ms earlier once it is predicted late. On three seeds that cost 1.0 to 3.6 more
-points of egress and 8% more upload, and no run was less late. It also started the pulls from neighbors
+points of egress and 7% to 9% more upload; one run was as late as before and two were later. It also started the pulls from neighbors
 earlier, which load the same uplinks.

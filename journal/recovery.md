@@ -21,7 +21,8 @@ Europe at scale 0.1 on `home-day` links; 1%, then 2% of the top uploaders leave,
 
 The top uploaders are nearly all in the cell with the highest utilization, so one cell took the whole storm with
 a third of the region's budget. An attendee now carries at most 12 Mbit/s instead of 16, which more cells reach,
-so that their relays are alike. With every speaker 169 ms away that cost about 1 point of egress on three seeds.
+so that their relays are alike. With every speaker 169 ms away that cost 0.7 to 1.7 points of egress on three seeds,
+in a version that also counted less supply; the shipped one was not measured apart.
 
 A cell that has lost all its strong members stays at 15% egress until others join. Moving members between
 cells would repair that, and was not built.
@@ -30,7 +31,11 @@ cells would repair that, and was not built.
 
 A rescue waited for the stripe's mean lag, so that a chunk that is late at the source still takes the mesh. A
 congested supplier raised that mean to 270 ms, and the rescues came too late. Bounding it at 140 ms cut late main
-video from 0.27% to 0.09%, and the longest recovery from 11 s to 4 s (Oceania at scale 0.35).
+video from 0.27% to 0.09%, and the longest recovery from 11 s to 4 s (Oceania at scale 0.35, with the cap at
+60%). The change of utilization above was in the same run.
+
+The worst run was a shortened `congestion-cascade` at scale 0.25 on a0227f6: South America, with 750 attendees, had 90.6%
+of its main video. An earlier run at scale 0.05 fell to 5% there for a second. It led to the next section, and was not repeated after it.
 
 ## A storm that the mesh made itself
 
@@ -47,7 +52,7 @@ stall: 157 suppliers were reported within 250 ms, 150 of 750 attendees were demo
 | And a member that loses its neighbor may overbook the server in that time (kept) | 99.59 | 97.24 | | 99.69 | | 99.72 |
 
 The lower utilization made fewer chunks late, but filled the server's plan, so the storm demoted more members. The
-first row also lacks the standby loans of that day's budget. Runs of one design differ as much as these rows do: the
+first row also lacks the standby loans of the later budget. Runs of one design differ as much as these rows do: the
 kept changes remove a mechanism that the logs showed, and their gain on the mean is not established.
 
 ## Greedy attendees
@@ -67,7 +72,8 @@ over still lost half its audio to the greedy clients of its backup server; their
 | The server queues what its budget or a TCP connection cannot take yet | 99.5% |
 
 With a still screen and one such frame every 10 s, a third of the frames was never played: weak uplinks need over
-800 ms, and the next key frame is as large. With the age limits extended for a large frame, a tenth is not.
+800 ms, and the next key frame is as large. With the age limits extended for a large frame, a tenth is not,
+but 48% are on time instead of 55%.
 
 ## Starting and restarting
 
@@ -80,6 +86,9 @@ The budget grows only from delivery, so a crowd has to be admitted in steps.
 | Joins deferred for 45 s (`starved-region`, India at scale 0.12) | The hold for main video also withheld thumbnails, so the cell seemed saturated | The hold applies to main video only | Everyone has audio after 40 s instead of 52 s |
 | 18 s without audio after 5,000 attendees paused for 4 s | Their leases, TCP dials and refusals spent the floor, so they timed out and began again | No leases after an outage; waiting attendees count toward the floor | 13 s |
 | The same | Joins had 10% of the budget, although each pays for itself in seconds | 30% | 8 s |
+
+The first two runs of that pause also broke the cap, in 54 and 9 windows: attendees reported delivery from before their
+suspend. Such reports now earn nothing.
 
 ## The floor at a low media rate
 

@@ -114,7 +114,7 @@ func (cell *Cell) updateForecast() {
 // bucket itself fills only from reports, so a wrong forecast cannot break the cap.
 func (cell *Cell) getForecastAllowance() float64 {
 	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount())
-	return max(allowance-cell.controlRate, allowance/2)
+	return min(max(allowance-cell.controlRate, allowance/2), cell.getLimitedAllowance())
 }
 
 // publishSummary tells the region's other cells what this one needs and lends.

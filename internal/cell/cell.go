@@ -39,6 +39,8 @@ type Config struct {
 	PublishSummary func(now clock.Instant, summary []byte)
 	// PublishAudioRefusal calls HandleAudioRefusal of the server's cells. It may be nil.
 	PublishAudioRefusal func()
+	// PublishUsage calls HandleCellUsage of the server's ingest machine. It may be nil.
+	PublishUsage func(usage rescue.Usage, publishedRate float64)
 }
 
 // Cell is one attendee shard of a server.
@@ -61,8 +63,6 @@ type Cell struct {
 	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
 	controlRate  float64
 	controlBytes uint64
-	// lastFullFloorTime is when the meeting was last small, silent or at a normal media rate.
-	lastFullFloorTime clock.Instant
 	// lastSeedDrop is when the budget last failed to pay for a seed's video.
 	lastSeedDrop clock.Instant
 	// lastFundingDrop is the same for the thumbnails of the seeds that fund the budget.
@@ -176,10 +176,11 @@ func (cell *Cell) HandleTimeout(now clock.Instant) {
 func (cell *Cell) runTick() {
 	cell.tickCount++
 	cell.store.Expire(cell.region.ToRegionTime(cell.now))
-	cell.scaleFloor()
 	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
 	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
-	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.advanceWaitingCount())
+	waitingCount := cell.advanceWaitingCount()
+	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+waitingCount)
+	cell.publishUsage(waitingCount)
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.updateForecast()
 		cell.logState()

@@ -24,6 +24,9 @@ const (
 	// maxBacklogCount chunks hold a frame of 500 kB.
 	maxBacklogAge   = 500 * time.Millisecond
 	maxBacklogCount = 512
+	// TCP loses no keepalive, so one within the 150 ms after which an attendee suspects its server is enough. They are
+	// most of the cost of a client whose audio the budget refuses.
+	streamKeepaliveInterval = 115 * time.Millisecond
 	// maxBackfill is how far back a new subscription may start.
 	maxBackfill = 600 * time.Millisecond
 )
@@ -117,9 +120,16 @@ func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bo
 			attendee.backlog = append(attendee.backlog, item.key)
 		}
 	}
-	if isActive && cell.now.Sub(attendee.link.LastSend) >= peerlink.KeepaliveInterval && cell.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
+	if isActive && cell.now.Sub(attendee.link.LastSend) >= attendee.getKeepaliveInterval() && cell.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
 		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
 	}
+}
+
+func (attendee *client) getKeepaliveInterval() time.Duration {
+	if attendee.link.Session.GetEndpoint().IsStream {
+		return streamKeepaliveInterval
+	}
+	return peerlink.KeepaliveInterval
 }
 
 // sendBacklog sends what the budget and the connection now have room for, and forgets what is too old.

@@ -2,8 +2,8 @@
 //
 // A chunk arrives from a speaker (speakers.go) or another server, passes through backbone.Relay, which
 // forwards and repairs it, and layout.Layout, which gives it its channels, and enters a manifest
-// (live.go). Heartbeats between servers carry the claim, the control digest, the region clock and the
-// layout (gossip.go).
+// (live.go). Heartbeats between servers carry the claim, the control digest, the egress usage, the
+// region clock and the layout (gossip.go).
 //
 // A machine is starting until it has a region clock and has merged the control state. Until then it
 // relays chunks, but admits no speaker and gives its cells nothing. It is then ready, and draining

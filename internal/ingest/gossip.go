@@ -81,9 +81,10 @@ func (machine *Machine) hasMergedControl(now clock.Instant) bool {
 }
 
 // appendGossip appends the payload of a heartbeat.
-func (machine *Machine) appendGossip(_ clock.Instant, peer *backbone.Peer, buffer []byte) []byte {
+func (machine *Machine) appendGossip(now clock.Instant, peer *backbone.Peer, buffer []byte) []byte {
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, machine.replica.IsLoaded()), machine.isReady())
 	buffer = layout.AppendClaim(binary.BigEndian.AppendUint64(buffer, machine.replica.GetDigest()), machine.layout.GetClaim())
+	buffer = machine.meetingBudget.AppendReport(now, buffer)
 	if !peer.IsSibling {
 		return buffer
 	}
@@ -94,6 +95,7 @@ func (machine *Machine) appendGossip(_ clock.Instant, peer *backbone.Peer, buffe
 func (machine *Machine) handleGossip(now clock.Instant, peer *backbone.Peer, payload []byte) error {
 	reader := binenc.NewReader(payload)
 	isLoaded, isReady, digest, claim := reader.ReadBool(), reader.ReadBool(), reader.ReadUint64(), layout.ReadClaim(&reader)
+	machine.meetingBudget.ReadReport(now, peer.ID, &reader)
 	if err := reader.GetError(); err != nil {
 		return fmt.Errorf("parse gossip: %w", err)
 	}

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/regionclock"
+	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/settings"
 )
@@ -35,6 +36,8 @@ type Cells interface {
 	PublishBatch(batch *manifest.Batch)
 	// PublishSummary delivers the summary of a cell of another server of the region.
 	PublishSummary(server deployment.ServerID, shard int, summary []byte)
+	// PublishMeetingLimit is called once in every rescue.SlotDuration.
+	PublishMeetingLimit(ratePerAttendee float64)
 }
 
 // Config is the input of New.
@@ -61,6 +64,8 @@ type Machine struct {
 	replica   *control.Replica
 	keeper    *regionclock.Keeper
 	recording *store.Store
+	// meetingBudget holds the egress cap of the whole meeting.
+	meetingBudget *rescue.MeetingBudget
 	// builder is nil until the server is ready.
 	builder *manifest.Builder
 
@@ -74,7 +79,7 @@ type Machine struct {
 	keyFrames   map[media.StreamID]*keyFrameState
 
 	startTime, eventTime, nextTickTime clock.Instant
-	nextEpochNoticeTime                clock.Instant
+	nextEpochNoticeTime, nextLimitTime clock.Instant
 	isDraining                         bool
 	counters                           Counters
 	buffer                             []byte
@@ -93,6 +98,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.replica = control.NewReplica(env, config.Meeting, config.StartLive)
 	machine.keeper = regionclock.NewKeeper(now, env, config.ID.Index, len(config.Deployment.Regions[config.ID.Region].Servers))
 	machine.recording = store.New(now, env, store.Config{Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, SendToSibling: machine.sendRecordingMessage})
+	machine.meetingBudget = rescue.NewMeetingBudget(now, config.Settings.Egress.Cap, config.Deployment, config.ID)
 	machine.gossip.peers = map[*backbone.Peer]*peerGossip{}
 	for _, peer := range machine.links.GetPeers() {
 		machine.gossip.peers[peer] = &peerGossip{}
@@ -163,6 +169,7 @@ func (machine *Machine) handleTick(now clock.Instant) {
 	machine.relay.HandleTick(now)
 	machine.requestAwaitedKeyFrames(now)
 	machine.updateConnections(now)
+	machine.updateMeetingLimit(now)
 }
 
 // applyRegionClock makes the server ready when it can, and passes on changes of the region clock.

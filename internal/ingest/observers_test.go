@@ -299,3 +299,5 @@ func (observer *backboneObserver) checkLimits() {
 		}
 	}
 }
+
+func (cells *cellRecorder) PublishMeetingLimit(float64) {}

@@ -3,6 +3,7 @@
 // A Ledger turns attendees' delivery reports into a credible delivery rate. A Budget is a token bucket
 // that fills from that rate, pays for every byte to attendees, and serves priorities in order. It also
 // keeps every 5 s window under the cap. Cells lend their rate to those that need it more.
+// A MeetingBudget limits the cells further where the regions' floors would together exceed the cap of a large meeting.
 // A Share bounds what one attendee may draw.
 // docs/promises.md states the cap and its floor.
 package rescue
@@ -88,8 +89,7 @@ type Budget struct {
 	capShare float64
 	// cellFloor is this cell's fixed part of the region's floor.
 	cellFloor float64
-	// floorCut is the share of cellFloor that the cell does not use.
-	floorCut float64
+	limit     meetingLimit
 	// siblings is indexed by cell. The element at cellIndex is not used.
 	siblings  []sibling
 	cellIndex int
@@ -161,11 +161,8 @@ func (budget *Budget) applyWindowLimit(now clock.Instant) {
 	budget.spendableBytes = budget.regionShare * budget.history.getSpendableBytes(budget.capShare, floorRate)
 }
 
-// SetFloorShare makes the cell use only share of the fixed part of its floor.
-func (budget *Budget) SetFloorShare(share float64) { budget.floorCut = 1 - share }
-
 func (budget *Budget) getFloor(attendeeCount int) float64 {
-	return floorUsage * ((1-budget.floorCut)*budget.cellFloor + floorBytesPerAttendee*float64(attendeeCount))
+	return floorUsage * (budget.cellFloor + floorBytesPerAttendee*float64(attendeeCount))
 }
 
 func (budget *Budget) getSurplus(deliveredRate float64, attendeeCount int) float64 {
@@ -203,10 +200,14 @@ func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, 
 // GetRate returns the fill rate in bytes per second.
 func (budget *Budget) GetRate() float64 { return budget.rate }
 
+// GetSpendingRate returns the mean egress of about the last second, in bytes per second.
+func (budget *Budget) GetSpendingRate() float64 { return budget.spendingRate }
+
 // CanSpend reports whether byteCount can be sent at priority. It takes no tokens.
 func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount int) bool {
 	budget.refill(now)
 	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.depth
+	hasTokens = hasTokens && budget.limit.canSpend(priority, byteCount)
 	if priority > AudioPriority {
 		return hasTokens && now >= budget.videoBlockedUntil
 	}
@@ -243,6 +244,7 @@ func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
 		return false
 	}
 	budget.tokens, budget.spendableBytes = budget.tokens-float64(byteCount), budget.spendableBytes-float64(byteCount)
+	budget.limit.addTokens(-float64(byteCount))
 	budget.history.getSlot(0).spentBytes += float64(byteCount) / budget.regionShare
 	if budget.slotBytes += float64(byteCount); budget.tokens < shortageShare*budget.depth {
 		budget.isSummaryDue, budget.shortageEnd = budget.isSummaryDue || now >= budget.shortageEnd, now.Add(shortageDuration)
@@ -265,6 +267,7 @@ func (budget *Budget) refill(now clock.Instant) {
 	if elapsed := now.Sub(budget.lastRefill); elapsed < time.Second {
 		addedBytes := budget.rate * elapsed.Seconds()
 		budget.tokens, budget.depth = budget.tokens+addedBytes, budget.depth+depthGrowth*addedBytes
+		budget.limit.addTokens(budget.limit.rate * elapsed.Seconds())
 		budget.reservedAudioBytes = min(budget.reservedAudioBytes+reservedAudioShare*addedBytes, budget.depth)
 	} else {
 		budget.ownRate, budget.meanRate = budget.getFloor(0), 0

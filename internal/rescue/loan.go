@@ -144,7 +144,7 @@ func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 // HandleSummary takes the result of BuildSummary of the cell at index, at most once. It ignores a malformed one.
 func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte) {
 	reader := binenc.NewReader(summary)
-	received := sibling{attendeeCount: int(min(reader.ReadUvarint(), math.MaxInt32)), deliveredRate: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
+	received := sibling{attendeeCount: readAttendeeCount(&reader), deliveredRate: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
 	received.ownRate = float64(reader.ReadUvarint())
 	for tier := range received.tierRates {
 		received.tierRates[tier] = float64(reader.ReadUvarint())
@@ -162,6 +162,10 @@ func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte
 	budget.isSummaryDue = budget.isSummaryDue || received.isMoreUrgentThan(&budget.siblings[index].claim)
 	budget.siblings[index], budget.tokens, budget.depth = received, budget.tokens+grantedBytes, budget.depth+grantedBytes
 	budget.applyLoans(now)
+}
+
+func readAttendeeCount(reader *binenc.Reader) int {
+	return int(min(reader.ReadUvarint(), math.MaxInt32))
 }
 
 func (budget *Budget) applyLoans(now clock.Instant) {

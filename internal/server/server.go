@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/ingest"
 	"example.com/meshrelay/internal/manifest"
 	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/subnet"
 )
@@ -43,6 +44,9 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 		server.Cells = append(server.Cells, cell.New(now, env, cell.Config{
 			Deployment: config.Deployment, Server: config.ID, Shard: shard, Secrets: config.Secrets, Settings: config.Settings, Subnets: config.Subnets,
 			PublishAudioRefusal: func() { server.postToCells((*cell.Cell).HandleAudioRefusal) },
+			PublishUsage: func(usage rescue.Usage, publishedRate float64) {
+				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, shard, usage, publishedRate) })
+			},
 			PublishSummary: func(_ clock.Instant, summary []byte) {
 				server.ingestMailbox.Post(func(clock.Instant) { server.Ingest.BroadcastSummary(shard, summary) })
 				(*cellPublisher)(server).PublishSummary(config.ID, shard, summary)
@@ -82,6 +86,10 @@ func (publisher *cellPublisher) PublishControl(snapshot *control.Snapshot) {
 
 func (publisher *cellPublisher) PublishBatch(batch *manifest.Batch) {
 	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleBatch(now, batch) })
+}
+
+func (publisher *cellPublisher) PublishMeetingLimit(ratePerAttendee float64) {
+	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleMeetingLimit(now, ratePerAttendee) })
 }
 
 func (publisher *cellPublisher) PublishSummary(id deployment.ServerID, shard int, summary []byte) {

@@ -30,8 +30,9 @@ func inspectMachines[T any](trial *campaign.Trial, at time.Duration, inspect fun
 
 func TestThousandJoinsCauseAtMostOneKeyFrameRequest(t *testing.T) {
 	const joinerCount, earlyCount = 1000, 10
-	trial := newTrial(t, 6*time.Second, func(meeting *campaign.Meeting) {
-		meeting.TurnLength, meeting.MainBitrate, meeting.FrameRate = time.Hour, 200, 5
+	// The run ends 2 s after the last join, so little delivery offsets the joins' egress in the cap of the whole meeting.
+	trial := newTrial(t, 5*time.Second, func(meeting *campaign.Meeting) {
+		meeting.TurnLength, meeting.MainBitrate, meeting.FrameRate = time.Hour, 50, 5
 		meeting.Regions = []campaign.Region{{AttendeeCount: earlyCount + joinerCount, SpeakerCount: 1, ServerCount: 3}}
 	})
 	trial.Plan.Scenario.Media.Main.KeyFrameInterval = time.Minute // Only requests cause key frames.

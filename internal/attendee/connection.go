@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/tokenbucket"
 	"example.com/meshrelay/internal/wire"
 )
 
@@ -25,16 +26,25 @@ const (
 	// flowSilence without a packet while it supplies stripes. Rescues then go to the backup.
 	answerSlack = 110 * time.Millisecond
 	flowSilence = 150 * time.Millisecond
-	// failoverDelay is how long the primary is suspect before the backup replaces it, and
-	// firstJoinDelay how long its handshake may take longer than the backup's.
-	failoverDelay  = 500 * time.Millisecond
-	firstJoinDelay = 350 * time.Millisecond
+	// failoverDelay is how long the primary is suspect before the backup replaces it.
+	failoverDelay = 500 * time.Millisecond
+	// The backup is dialed backupDialDelay after the primary, unless that has deferred the join by then. It replaces
+	// a primary whose handshake has not ended firstJoinDelay after its own.
+	backupDialDelay, streamBackupDialDelay = 200 * time.Millisecond, 500 * time.Millisecond
+	firstJoinDelay                         = 200 * time.Millisecond
+	// busyJoinDelay applies instead if the primary has answered a probe. It is then only short of budget, and
+	// a site whose attendees join two servers receives two copies.
+	busyJoinDelay = time.Second
 	// backupTimeout is how long an unanswered backup is kept.
 	backupTimeout = 1500 * time.Millisecond
 	// contactTimeout is the silence of all servers after which discovery starts again.
 	contactTimeout       = 2500 * time.Millisecond
 	streamContactTimeout = 5 * time.Second
 	addressCheckInterval = 100 * time.Millisecond
+	// A server's part of a TCP and TLS handshake is an attendee's part of the floor for about streamDialCost.
+	// streamDialBurst allows for both servers and two failovers.
+	streamDialCost  = 10 * time.Second
+	streamDialBurst = 3 * streamDialCost
 	// defaultRoundTrip applies before the first clock sample.
 	defaultRoundTrip = 80 * time.Millisecond
 )
@@ -67,17 +77,24 @@ type connection struct {
 	// lastRoundTrip is the previous sample. A queue is standing only if two samples show it.
 	lastRoundTrip    time.Duration
 	nextAddressCheck clock.Instant
+	streamLimiter    tokenbucket.Limiter
 	// refusedServers is the set of servers that have rejected the token.
 	refusedServers uint8
 }
 
 func (link *serverLink) isEstablished() bool { return link != nil && link.supplier != nil }
 
+func (connection *connection) canDialStream(now clock.Instant) bool {
+	return connection.streamLimiter.HasTokens(now, streamDialBurst)
+}
+
 func (attendee *Attendee) dialCell() {
 	connection := &attendee.connection
 	connection.backupIndex = int(connection.discovery.cellHash % uint64(attendee.config.Deployment.Regions[attendee.config.Region].GetPrimaryServerCount()))
 	connection.primary, connection.suspectSince, connection.lastContact = attendee.dialServer(connection.backupIndex), 0, attendee.now
-	attendee.dialBackup()
+	if connection.nextDial = attendee.now.Add(backupDialDelay); connection.isStream {
+		connection.nextDial = attendee.now.Add(streamBackupDialDelay)
+	}
 }
 
 // dialBackup dials the server after the previous backup, so that a whole cell fails over to one server.
@@ -110,6 +127,9 @@ func (attendee *Attendee) dialServer(index int) *serverLink {
 func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 	link.supplier, link.establishTime = mesh.NewServerSupplier(attendee.now, link.session, link.index), attendee.now
 	attendee.connection.lastContact = attendee.now
+	if attendee.connection.isStream {
+		attendee.connection.streamLimiter.ConsumeTokens(attendee.now, streamDialCost, 2*streamDialBurst)
+	}
 	if link == attendee.connection.primary {
 		attendee.selectServer(link)
 		attendee.startJoin()
@@ -245,7 +265,11 @@ func (attendee *Attendee) supervisePrimary() {
 	hasBackup := backup.isEstablished() && !backup.isDraining
 	switch {
 	case !primary.isEstablished():
-		if hasBackup && (primary == nil || attendee.now.Sub(backup.establishTime) >= firstJoinDelay) {
+		delay := firstJoinDelay
+		if primary != nil && connection.discovery.observed[primary.index].IsValid() {
+			delay = busyJoinDelay
+		}
+		if hasBackup && (primary == nil || attendee.now.Sub(backup.establishTime) >= delay) {
 			attendee.promoteBackup()
 		}
 		return
@@ -274,7 +298,7 @@ func (attendee *Attendee) superviseBackup() {
 	connection := &attendee.connection
 	switch backup := connection.backup; {
 	case backup == nil:
-		if attendee.now >= connection.nextDial && (connection.discovery.hasReply || connection.isStream) {
+		if attendee.now >= connection.nextDial && (connection.discovery.hasReply || connection.isStream && connection.canDialStream(attendee.now)) && !attendee.isWaitingForAdmission() {
 			attendee.dialBackup()
 		}
 	case !backup.isEstablished():
@@ -295,6 +319,7 @@ func (attendee *Attendee) superviseBackup() {
 func (attendee *Attendee) promoteBackup() {
 	connection := &attendee.connection
 	previous := connection.primary
+	attendee.env.Logger.Debug("backup server promoted", "server_index", connection.backup.index, "state", attendee.state)
 	connection.primary, connection.backup, connection.suspectSince = connection.backup, previous, 0
 	if previous.isEstablished() {
 		peerlink.Send(attendee.sender, &previous.supplier.Link, wire.Goodbye{})

@@ -3,6 +3,7 @@ package attendee
 import (
 	"hash/fnv"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
@@ -33,6 +34,8 @@ type discovery struct {
 	// observed is this attendee's address as each server of the region saw it.
 	observed [deployment.MaxServersPerRegion]netip.AddrPort
 	hasReply bool
+	// probeHash selects the shard to probe, so that all cells pay for the replies to a crowd.
+	probeHash uint64
 	// cellHash selects the primary server and the shard.
 	cellHash uint64
 }
@@ -42,7 +45,7 @@ func (attendee *Attendee) startDiscovery() {
 	attendee.state = Connecting
 	found := &attendee.connection.discovery
 	previous := *found
-	*found = discovery{startTime: attendee.now, fallbackTime: attendee.now.Add(fallbackDelay)}
+	*found = discovery{startTime: attendee.now, fallbackTime: attendee.now.Add(fallbackDelay), probeHash: attendee.env.Random.Uint64()}
 	found.localAddress, found.prefixBits = attendee.env.Network.GetLocalAddress()
 	if previous.hasReply && previous.localAddress == found.localAddress {
 		found.fallbackTime = attendee.now.Add(knownUDPDelay)
@@ -61,10 +64,10 @@ func (attendee *Attendee) superviseDiscovery() {
 	if attendee.now >= found.nextProbe {
 		found.nextProbe = attendee.now.Add(min(max(probeInterval, elapsed/2), maxProbeInterval))
 		for _, server := range attendee.getServers() {
-			attendee.table.SendProbe(node.Endpoint{Address: server.CellAddresses[0]})
+			attendee.table.SendProbe(node.Endpoint{Address: server.CellAddresses[found.probeHash%uint64(len(server.CellAddresses))]})
 		}
 	}
-	if attendee.now >= found.fallbackTime && !connection.isStream {
+	if attendee.now >= found.fallbackTime && !connection.isStream && connection.canDialStream(attendee.now) {
 		connection.isStream, found.cellHash = true, attendee.env.Random.Uint64()
 		attendee.dialCell()
 	}
@@ -74,7 +77,7 @@ func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint
 	connection := &attendee.connection
 	found := &connection.discovery
 	for index, candidate := range attendee.getServers() {
-		if candidate.CellAddresses[0] == server.Address {
+		if slices.Contains(candidate.CellAddresses, server.Address) {
 			found.observed[index] = observed
 		}
 	}

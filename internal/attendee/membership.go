@@ -35,17 +35,27 @@ type membership struct {
 	countTime clock.Instant
 	// isReportPending is true until the primary has answered the last Report.
 	isReportPending bool
+	// isDeferred is true from the cell's deferral of the Join until its first directive.
+	isDeferred bool
 }
 
 // startJoin asks the primary to track this attendee with the suppliers that it has.
 func (attendee *Attendee) startJoin() {
 	member, found := &attendee.membership, &attendee.connection.discovery
 	attendee.state, member.nextSequence, member.viewVersion, member.joinTime = Connecting, 0, 0, attendee.now
+	member.isDeferred = false
 	member.join = wire.Join{
 		ID: member.join.ID + 1, Reachability: found.getReachability(), LocalAddress: found.localAddress, PrefixBits: uint8(found.prefixBits),
 		Level: member.level, Suppliers: attendee.mesh.GetSuppliers(),
 	}
 	attendee.sendReport()
+}
+
+// isWaitingForAdmission reports whether the primary has no budget for this attendee yet. The attendee
+// then asks for one answer a second and has no backup. Answers to a join burst would otherwise spend the whole
+// floor, and leave nothing for the seeds that raise the budget.
+func (attendee *Attendee) isWaitingForAdmission() bool {
+	return attendee.membership.isDeferred && attendee.connection.primary.isEstablished()
 }
 
 func (attendee *Attendee) superviseMembership() {
@@ -94,7 +104,9 @@ func (attendee *Attendee) sendReport() {
 		peerlink.Send(attendee.sender, &primary.supplier.Link, member.join)
 	}
 	peerlink.Send(attendee.sender, &primary.supplier.Link, report)
-	attendee.sendPing(primary)
+	if !attendee.isWaitingForAdmission() || attendee.connection.suspectSince != 0 || attendee.now.Sub(primary.lastPing) >= reportInterval {
+		attendee.sendPing(primary)
+	}
 }
 
 func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
@@ -111,6 +123,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 		return
 	}
 	attendee.membership.isReportPending = attendee.membership.isReportPending && status.PingTime < attendee.membership.lastReport
+	attendee.membership.isDeferred = status.Standing == wire.StandbyStanding && attendee.membership.nextSequence == 0
 	if status.Standing == wire.MemberStanding {
 		attendee.state, attendee.refusal, connection.refusedServers = Joined, "", 0
 	} else if status.Standing == wire.StandbyStanding && attendee.state == Joined {
@@ -143,7 +156,10 @@ func (attendee *Attendee) handleDirective(link *serverLink, directive *wire.Dire
 	if link != attendee.connection.primary || directive.JoinID != member.join.ID {
 		return
 	}
-	attendee.hasDirectives = true
+	if attendee.hasDirectives = true; member.isDeferred {
+		member.isDeferred = false
+		attendee.sendPing(link)
+	}
 	if directive.Sequence != member.nextSequence {
 		return
 	}

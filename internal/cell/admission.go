@@ -19,10 +19,12 @@ const (
 	peakDeliveryDecay = 0.99
 )
 
-// waitingCounts counts, by tick of the last second, the clients whose join was deferred. Each counts once.
-type waitingCounts [ticksPerSecond]int
+// getRefillTime returns the time in which share of the budget's rate pays for byteCount.
+func (cell *Cell) getRefillTime(byteCount int, share float64) time.Duration {
+	return time.Duration(float64(byteCount) / (share * cell.budget.GetRate()) * float64(time.Second))
+}
 
-// admitJoin paces new members by the budget. A crowd that arrives before anything is delivered would
+// admitJoin paces new members by the budget. A join burst that arrives before anything is delivered would
 // otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
 // A member that brings its suppliers needs few directives, and one without a NAT relieves a saturated cell.
 func (cell *Cell) admitJoin(join *wire.Join) bool {
@@ -32,30 +34,17 @@ func (cell *Cell) admitJoin(join *wire.Join) bool {
 	if join.Suppliers[stripe.Base] != wire.NoSupplier || cell.budget.CanSpend(cell.now, rescue.ExcessPriority, joinCostBytes) {
 		return true
 	}
-	cell.joinTime = max(cell.joinTime, cell.now.Add(-tickInterval))
-	if cell.joinTime > cell.now {
-		return false
-	}
-	cell.joinTime = cell.joinTime.Add(time.Duration(joinCostBytes / (guaranteedJoinShare * cell.budget.GetRate()) * float64(time.Second)))
-	return true
+	return cell.joinLimiter.ConsumeTokens(cell.now, cell.getRefillTime(joinCostBytes, guaranteedJoinShare), tickInterval)
 }
 
-func (cell *Cell) deferJoin(attendee *client) {
-	cell.counters.DeferredJoins++
-	if cell.now.Sub(attendee.lastDeferral) >= time.Second {
-		attendee.lastDeferral = cell.now
-		cell.waiting[cell.tickCount%ticksPerSecond]++
+// setWaiting counts the clients whose join is deferred. Their part of the floor pays for the answers to them.
+func (cell *Cell) setWaiting(attendee *client, isWaiting bool) {
+	if isWaiting && !attendee.isWaiting {
+		cell.waitingCount++
+	} else if !isWaiting && attendee.isWaiting {
+		cell.waitingCount--
 	}
-}
-
-// advanceWaitingCount starts a tick, and returns the number of attendees that wait to join. Their part
-// of the floor pays for the answers to them.
-func (cell *Cell) advanceWaitingCount() (total int) {
-	for _, count := range cell.waiting {
-		total += count
-	}
-	cell.waiting[cell.tickCount%ticksPerSecond] = 0
-	return total
+	attendee.isWaiting = isWaiting
 }
 
 // getAdmissionLimit returns the budget that delivery has really earned. While the audience grows, the
@@ -65,5 +54,5 @@ func (cell *Cell) getAdmissionLimit() float64 {
 	if cell.ledger.GetPublishedRate(stripe.FullLevel) == 0 || cell.isTakingOver() {
 		return math.Inf(1)
 	}
-	return cell.budget.GetAllowance(cell.now, cell.peakDeliveredRate, cell.tracker.GetMemberCount())
+	return cell.budget.GetAllowance(cell.now, cell.peakDeliveredRate, cell.tracker.GetMemberCount()+cell.waitingCount)
 }

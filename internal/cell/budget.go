@@ -1,8 +1,6 @@
 package cell
 
 import (
-	"time"
-
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/session"
@@ -23,14 +21,6 @@ const (
 	reportCountSlack = 4
 	// efficiencyGain is the weight of one second in the efficiency.
 	efficiencyGain = 0.25
-	// Handshakes and probes may always use sessionlessShare of the budget's rate, in bursts of
-	// sessionlessBurst, and more while the bucket is nearly full.
-	sessionlessShare = 0.25
-	sessionlessBurst = 400 * time.Millisecond
-	// maxJoinReplyBytes holds any reply that a join needs. A longer one answers an MTU probe, and has
-	// mtuProbeShare instead.
-	maxJoinReplyBytes = 512
-	mtuProbeShare     = 0.02
 )
 
 // meteredNetwork pays for every packet of the cell, handshakes included, and drops what it cannot pay for.
@@ -47,7 +37,7 @@ func (network meteredNetwork) SendPacket(destination node.Endpoint, packet []byt
 	if !destination.Address.Addr().Is4() {
 		wireBytes += extraIPv6Bytes
 	}
-	if _, isTransport := session.PeekPlaintext(packet); !isTransport && !network.cell.admitSessionlessPacket(wireBytes) {
+	if _, isTransport := session.PeekPlaintext(packet); !isTransport && !network.cell.admitSessionlessPacket(packet, wireBytes) {
 		network.cell.counters.DroppedPackets++
 		return
 	}
@@ -57,23 +47,6 @@ func (network meteredNetwork) SendPacket(destination node.Endpoint, packet []byt
 		}
 		network.Network.SendPacket(destination, packet)
 	}
-}
-
-// admitSessionlessPacket bounds the replies that any host can request without a token, which would
-// otherwise take the budget from the attendees' media.
-func (cell *Cell) admitSessionlessPacket(wireBytes int) bool {
-	if cell.budget.CanSpend(cell.now, rescue.ExcessPriority, wireBytes) {
-		return true
-	}
-	virtualTime, share := &cell.sessionlessTime, sessionlessShare
-	if wireBytes > maxJoinReplyBytes {
-		virtualTime, share = &cell.mtuProbeTime, mtuProbeShare
-	}
-	if *virtualTime = max(*virtualTime, cell.now.Add(-sessionlessBurst)); *virtualTime > cell.now {
-		return false
-	}
-	*virtualTime = virtualTime.Add(time.Duration(float64(wireBytes) / (share * cell.budget.GetRate()) * float64(time.Second)))
-	return true
 }
 
 func (cell *Cell) spendBudget(wireBytes int) bool {
@@ -113,7 +86,7 @@ func (cell *Cell) updateForecast() {
 // getForecastAllowance returns the rate that the budget will have for media if the plan is delivered. The
 // bucket itself fills only from reports, so a wrong forecast cannot break the cap.
 func (cell *Cell) getForecastAllowance() float64 {
-	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount())
+	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount()+cell.waitingCount)
 	return min(max(allowance-cell.controlRate, allowance/2), cell.getLimitedAllowance())
 }
 

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/store"
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/subnet"
+	"example.com/meshrelay/internal/tokenbucket"
 	"example.com/meshrelay/internal/tracker"
 )
 
@@ -35,6 +36,8 @@ type Config struct {
 	Settings   settings.Settings
 	// Subnets may be nil.
 	Subnets *subnet.Map
+	// CertificateBytes is the length of the certificate chain in the TLS handshake of the TCP fallback.
+	CertificateBytes int
 	// PublishSummary sends summary to HandleSummary of every other cell of the region.
 	PublishSummary func(now clock.Instant, summary []byte)
 	// PublishAudioRefusal calls HandleAudioRefusal of the server's cells. It may be nil.
@@ -67,8 +70,11 @@ type Cell struct {
 	lastSeedDrop clock.Instant
 	// lastFundingDrop is the same for the thumbnails of the seeds that fund the budget.
 	lastFundingDrop clock.Instant
-	// sessionlessTime and mtuProbeTime are the virtual times of the guaranteed rates of handshake and probe replies.
-	sessionlessTime, mtuProbeTime clock.Instant
+	sessionless     sessionlessLimiters
+	// streamHandshakeCounts counts the new TCP clients by tick.
+	streamHandshakeCounts [installmentCount]int
+	// joinLimiter holds the guaranteed rate of joins.
+	joinLimiter tokenbucket.Limiter
 	// publishedRefusal is the last refusal of audio that the other cells were told of.
 	publishedRefusal clock.Instant
 
@@ -84,14 +90,12 @@ type Cell struct {
 	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
 	unacknowledged, unsent []*client
 	// unmeasured holds the members that wait for their turn to measure their uplink.
-	unmeasured []*client
-	takeover   takeover
-	// joinTime is the virtual time of the guaranteed rate of joins.
-	joinTime   clock.Instant
-	waiting    waitingCounts
-	sweepIndex int
-	items      []batchItem
-	viewers    viewerSet
+	unmeasured   []*client
+	takeover     takeover
+	waitingCount int
+	sweepIndex   int
+	items        []batchItem
+	viewers      viewerSet
 
 	nextTick  clock.Instant
 	tickCount int
@@ -178,9 +182,9 @@ func (cell *Cell) runTick() {
 	cell.store.Expire(cell.region.ToRegionTime(cell.now))
 	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
 	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
-	waitingCount := cell.advanceWaitingCount()
-	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+waitingCount)
-	cell.publishUsage(waitingCount)
+	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.waitingCount)
+	cell.chargeInstallments()
+	cell.publishUsage(cell.waitingCount)
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.updateForecast()
 		cell.logState()

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/session"
+	"example.com/meshrelay/internal/tokenbucket"
 	"example.com/meshrelay/internal/wire"
 )
 
@@ -18,6 +19,8 @@ const (
 	// memberTimeout spans three reports, and clientTimeout three pings of a standby client.
 	memberTimeout = 3200 * time.Millisecond
 	clientTimeout = 10 * time.Second
+	// waitingTimeout spans the interval at which a client repeats a deferred join.
+	waitingTimeout = 1100 * time.Millisecond
 	// ticksPerSweep is the number of ticks in which every client is checked for a timeout.
 	ticksPerSweep = 4
 	// maxSubjectSessionCount bounds the devices of one person, each of which has a fair share and reports
@@ -39,24 +42,18 @@ type client struct {
 	rescueState
 	membership
 
-	subject    string
-	name       string
-	index      int
-	lastStatus clock.Instant
-	// replyTime is the virtual time of the rate limit on replies.
-	replyTime  clock.Instant
-	isExpelled bool
+	subject      string
+	name         string
+	index        int
+	lastStatus   clock.Instant
+	replyLimiter tokenbucket.Limiter
+	isRevoked    bool
 }
 
 // admitReply reports whether the client may be sent another Offer or TrainResult. It asks again for one
 // that it does not receive.
 func (attendee *client) admitReply(now clock.Instant) bool {
-	attendee.replyTime = max(attendee.replyTime, now.Add(-replyBurst*replyInterval))
-	if attendee.replyTime >= now {
-		return false
-	}
-	attendee.replyTime = attendee.replyTime.Add(replyInterval)
-	return true
+	return attendee.replyLimiter.ConsumeTokens(now, replyInterval, replyBurst*replyInterval)
 }
 
 // checkAdmission returns why the holder of claims may not watch.
@@ -95,7 +92,12 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
 	attendee := established.Owner.(*client)
-	if previous := handler.clientByKey[established.GetRemoteKey()]; previous != nil {
+	previous := handler.clientByKey[established.GetRemoteKey()]
+	// A client that only replaces its sessions cannot change the budget with them.
+	if len(handler.clientsBySubject[attendee.subject]) < maxSubjectSessionCount && (previous == nil || previous.link.Session.GetEndpoint() != established.GetEndpoint()) {
+		handler.accountHandshake(established.GetEndpoint())
+	}
+	if previous != nil {
 		attendee.rescueState = previous.rescueState // A new session does not renew the fair share.
 		handler.removeClient(previous, previous.link.Session.GetEndpoint() != established.GetEndpoint())
 	}
@@ -121,7 +123,7 @@ func (handler sessionHandler) HandleMessage(now clock.Instant, source *session.S
 	for _, isAudioPass := range [...]bool{true, false} {
 		packet := wire.NewPacketReader(plaintext)
 		for messageType, body, isPresent := packet.ReadMessage(); isPresent; messageType, body, isPresent = packet.ReadMessage() {
-			if isAudioPass != (messageType == wire.ManifestRequestType) || attendee.isExpelled && messageType != wire.PingType {
+			if isAudioPass != (messageType == wire.ManifestRequestType) || attendee.isRevoked && messageType != wire.PingType {
 				continue
 			}
 			if handler.handleMessage(attendee, messageType, body, isNewest, &join) != nil {
@@ -174,7 +176,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 	attendee.lastStatus = cell.now
 	status := wire.Status{PingTime: ping.SendTime, RegionTime: cell.region.ToRegionTime(cell.now), ClockID: cell.region.ID, Layout: cell.store.Layout}
 	switch {
-	case attendee.isExpelled:
+	case attendee.isRevoked:
 		status.Standing = wire.RemovedStanding
 	case cell.isDraining:
 		status.Standing = wire.DrainingStanding
@@ -192,6 +194,7 @@ func (cell *Cell) sweepClients() {
 			cell.removeClient(attendee, true)
 		} else if cell.now.Sub(attendee.lastReport) > memberTimeout {
 			cell.removeMember(attendee)
+			cell.setWaiting(attendee, attendee.isWaiting && cell.now.Sub(attendee.lastDeferral) < waitingTimeout)
 		}
 	}
 }
@@ -199,6 +202,7 @@ func (cell *Cell) sweepClients() {
 func (cell *Cell) removeClient(attendee *client, closesStream bool) {
 	cell.sender.Flush()
 	cell.removeMember(attendee)
+	cell.setWaiting(attendee, false)
 	attendee.granted = 0
 	last := cell.clients[len(cell.clients)-1]
 	cell.clients[attendee.index], last.index = last, attendee.index

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/subnet"
+	"example.com/meshrelay/internal/tokenbucket"
 	"example.com/meshrelay/internal/tracker"
 	"example.com/meshrelay/internal/wire"
 )
@@ -38,8 +39,8 @@ type membership struct {
 	lastReport   clock.Instant
 	lastView     clock.Instant
 	lastDeferral clock.Instant
-	// faultTime is the virtual time of the rate limit on faults.
-	faultTime clock.Instant
+	isWaiting    bool
+	faultLimiter tokenbucket.Limiter
 	// publicAddress and isSiteDisabled are the values at the join. A change ends the membership, and the
 	// attendee joins again.
 	publicAddress  netip.AddrPort
@@ -63,8 +64,10 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 		if cell.removeMember(attendee); cell.admitJoin(join) {
 			cell.addMember(attendee, join, report)
 		} else {
-			cell.deferJoin(attendee)
+			cell.counters.DeferredJoins++
+			attendee.lastDeferral = cell.now
 		}
+		cell.setWaiting(attendee, attendee.member == nil)
 	case attendee.member != nil && attendee.link.Session.GetEndpoint().Address != attendee.publicAddress:
 		cell.removeMember(attendee)
 	case attendee.member != nil && !isRepeated:
@@ -144,12 +147,12 @@ func (cell *Cell) removeMember(attendee *client) {
 	}
 	member := attendee.member
 	attendee.member, attendee.directives = nil, nil
-	cell.tracker.RemoveMember(cell.now, member, attendee.isExpelled)
+	cell.tracker.RemoveMember(cell.now, member, attendee.isRevoked)
 }
 
 func (cell *Cell) enforcePolicy(attendee *client) {
 	if cell.control.IsRevoked(attendee.subject) {
-		attendee.isExpelled, attendee.granted = true, 0
+		attendee.isRevoked, attendee.granted = true, 0
 		cell.removeMember(attendee)
 	} else if attendee.member != nil && attendee.isSiteDisabled != cell.control.IsPeeringDisabled(attendee.site.Name) {
 		cell.removeMember(attendee)
@@ -160,9 +163,9 @@ func (cell *Cell) handleFault(attendee *client, fault wire.Fault) {
 	if cell.now.Sub(cell.lastSeedDrop) < seedDropMemory && (fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault) {
 		return // Another supplier would starve too.
 	}
-	attendee.faultTime = max(attendee.faultTime, cell.now.Add(-faultBurst*faultInterval))
-	if attendee.member != nil && !cell.isDraining && attendee.faultTime < cell.now && cell.tracker.HandleFault(cell.now, attendee.member, fault) {
-		attendee.faultTime = attendee.faultTime.Add(faultInterval)
+	const burst = faultBurst * faultInterval
+	if attendee.member != nil && !cell.isDraining && attendee.faultLimiter.HasTokens(cell.now, burst) && cell.tracker.HandleFault(cell.now, attendee.member, fault) {
+		attendee.faultLimiter.ConsumeTokens(cell.now, faultInterval, burst)
 	}
 }
 

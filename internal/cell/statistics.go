@@ -121,7 +121,7 @@ const maxRejoinDuration = 5 * time.Second
 // isRejoining reports whether a change of its site's peering has just ended the membership of attendee,
 // who is still in the audience.
 func (cell *Cell) isRejoining(attendee *client) bool {
-	return attendee.member == nil && attendee.site != nil && !attendee.isExpelled && cell.now.Sub(attendee.lastReport) < maxRejoinDuration &&
+	return attendee.member == nil && attendee.site != nil && !attendee.isRevoked && cell.now.Sub(attendee.lastReport) < maxRejoinDuration &&
 		attendee.isSiteDisabled != cell.control.IsPeeringDisabled(attendee.site.Name)
 }
 

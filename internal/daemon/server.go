@@ -54,7 +54,9 @@ type Server struct {
 	stopRequests chan struct{}
 	services     []*httpService
 	cleanups     []func()
-	isDraining   atomic.Bool
+	// tlsConfig is nil for plain HTTP.
+	tlsConfig  *tls.Config
+	isDraining atomic.Bool
 }
 
 // OpenServer binds all of a server's addresses, opens its data directory and constructs its machines.
@@ -92,6 +94,10 @@ func (process *Server) Close() {
 
 func (process *Server) openMachines(context.Context) (err error) {
 	loaded := process.Config
+	var certificateBytes int
+	if process.tlsConfig, certificateBytes, err = newServerTLSConfig(loaded.TLS, process.Logger); err != nil {
+		return err
+	}
 	process.IngestHost, err = transport.OpenHost(transport.HostConfig{
 		ListenAddress: loaded.Listen.Ingest, DataDirectory: loaded.DataDirectory, PollInterval: ingestPollInterval, Logger: process.Logger,
 	})
@@ -109,18 +115,14 @@ func (process *Server) openMachines(context.Context) (err error) {
 		process.CellHosts, cellEnvironments = append(process.CellHosts, host), append(cellEnvironments, host.GetEnvironment())
 	}
 	process.Machines = server.New(transport.ReadClock(), server.Config{
-		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets,
+		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets, CertificateBytes: certificateBytes,
 		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive, Subnets: loaded.Subnets,
 	}, process.IngestHost.GetEnvironment(), cellEnvironments)
 	return nil
 }
 
 func (process *Server) openListeners(ctx context.Context) error {
-	tlsConfig, err := newServerTLSConfig(process.Config.TLS, process.Logger)
-	if err != nil {
-		return err
-	}
-	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.getHandler(), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
+	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.getHandler(), process.tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
 		return err
 	}
 	return process.openListener(ctx, process.Config.Listen.Metrics, process.newMetricsMux(), nil)

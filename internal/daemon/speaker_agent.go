@@ -64,7 +64,7 @@ func (agent *SpeakerAgent) serveRemoteWHIP(ctx context.Context, options SpeakerO
 	if !options.ListenWHIP.IsValid() {
 		return nil
 	}
-	tlsConfig, err := newServerTLSConfig(options.WHIPCertificate, logger)
+	tlsConfig, _, err := newServerTLSConfig(options.WHIPCertificate, logger)
 	if err != nil {
 		return err
 	}

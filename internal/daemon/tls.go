@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -26,16 +27,16 @@ type certificateCache struct {
 	loadTime    time.Time
 }
 
-// newServerTLSConfig returns nil if files names no certificate.
-func newServerTLSConfig(files config.TLS, logger *slog.Logger) (*tls.Config, error) {
+// newServerTLSConfig returns nil if files names no certificate. certificateBytes is the length of its chain.
+func newServerTLSConfig(files config.TLS, logger *slog.Logger) (tlsConfig *tls.Config, certificateBytes int, err error) {
 	if files.CertificateFile == "" {
-		return nil, nil
+		return nil, 0, nil
 	}
 	cache := &certificateCache{files: files, logger: logger}
 	if err := cache.loadCertificate(); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: cache.getCertificate}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetCertificate: cache.getCertificate}, len(slices.Concat(cache.certificate.Certificate...)), nil
 }
 
 func (cache *certificateCache) loadCertificate() error {

@@ -243,13 +243,19 @@ func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
 	if !budget.CanSpend(now, ControlPriority, byteCount) {
 		return false
 	}
+	budget.Charge(now, byteCount)
+	return true
+}
+
+// Charge takes byteCount tokens for bytes that have been sent already. The bucket may go into debt.
+func (budget *Budget) Charge(now clock.Instant, byteCount int) {
+	budget.refill(now)
 	budget.tokens, budget.spendableBytes = budget.tokens-float64(byteCount), budget.spendableBytes-float64(byteCount)
 	budget.limit.addTokens(-float64(byteCount))
 	budget.history.getSlot(0).spentBytes += float64(byteCount) / budget.regionShare
 	if budget.slotBytes += float64(byteCount); budget.tokens < shortageShare*budget.depth {
 		budget.isSummaryDue, budget.shortageEnd = budget.isSummaryDue || now >= budget.shortageEnd, now.Add(shortageDuration)
 	}
-	return true
 }
 
 // GetWait returns how long the bucket needs to refill to the reserve of priority.

@@ -129,7 +129,7 @@ func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 	budget.applyLoans(now)
 	lentRates, totalRate := budget.getLentRates(now, own.ownRate)
 	// The tokens above the depth stay, because a key frame or a storm may be about to reach this cell too.
-	firstIndex, tokenSeconds := len(budget.offers), min(budget.tokens, budget.depth)/budget.rate
+	firstIndex, tokenSeconds := len(budget.offers), min(max(budget.tokens, 0), budget.depth)/budget.rate
 	for borrower, rate := range planLoans(claims, budget.cellIndex) {
 		if rate = min(rate, lentRates[borrower]+maxLentShare*own.ownRate-totalRate); rate >= 1 {
 			increase := max(rate-lentRates[borrower], 0)

@@ -66,7 +66,7 @@ func TestFloodOfOneClientLeavesTheBudgetToAttendees(t *testing.T) {
 	}
 }
 
-func TestCrowdJoinsDuringAFloodOfPaddedProbes(t *testing.T) {
+func TestJoinBurstDuringAFloodOfPaddedProbes(t *testing.T) {
 	meeting := servertest.StartMeeting(t, 1)
 	meeting.RunFor(servertest.WarmupDuration)
 	for _, flooded := range meeting.Servers {

@@ -23,6 +23,8 @@ type Config struct {
 	Meeting    string
 	// Subnets may be nil.
 	Subnets *subnet.Map
+	// CertificateBytes is cell.Config.CertificateBytes.
+	CertificateBytes int
 	// StartLive begins the meeting live with every speaker on stage, so that it needs no producer.
 	StartLive bool
 }
@@ -43,6 +45,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 		server.cellMailboxes = append(server.cellMailboxes, env.Mailbox)
 		server.Cells = append(server.Cells, cell.New(now, env, cell.Config{
 			Deployment: config.Deployment, Server: config.ID, Shard: shard, Secrets: config.Secrets, Settings: config.Settings, Subnets: config.Subnets,
+			CertificateBytes:    config.CertificateBytes,
 			PublishAudioRefusal: func() { server.postToCells((*cell.Cell).HandleAudioRefusal) },
 			PublishUsage: func(usage rescue.Usage, publishedRate float64) {
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, shard, usage, publishedRate) })

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/node"
+	"example.com/meshrelay/internal/tokenbucket"
 )
 
 const (
@@ -24,25 +25,12 @@ const (
 	cookiePeriod = 30 * time.Second
 )
 
-// rateBucket is a token bucket, stored as the instant at which it is full again.
-type rateBucket clock.Instant
-
-// consumeToken takes one token of a bucket that gains one per interval and holds burst of them.
-func (bucket *rateBucket) consumeToken(now clock.Instant, interval, burst time.Duration) bool {
-	fullTime := max(clock.Instant(*bucket), now).Add(interval)
-	if fullTime.Sub(now) > burst {
-		return false
-	}
-	*bucket = rateBucket(fullTime)
-	return true
-}
-
 // handshakeLimiter bounds the processor time that initiations can consume.
 type handshakeLimiter struct {
 	intervalFactor       time.Duration
-	unverified, verified rateBucket
+	unverified, verified tokenbucket.Limiter
 	// hosts is allocated on first use and indexed by a keyed hash of the source's network prefix.
-	hosts *[hostBucketCount]rateBucket
+	hosts *[hostBucketCount]tokenbucket.Limiter
 }
 
 func newHandshakeLimiter(isServer bool) handshakeLimiter {
@@ -59,7 +47,7 @@ func (table *Table) admitInitiation(now clock.Instant, request *initiation) bool
 		return false
 	}
 	limiter := &table.limiter
-	if limiter.unverified.consumeToken(now, unverifiedInterval*limiter.intervalFactor, burstDuration) {
+	if limiter.unverified.ConsumeTokens(now, unverifiedInterval*limiter.intervalFactor, burstDuration) {
 		return true
 	}
 	period := uint64(now) / uint64(cookiePeriod)
@@ -70,17 +58,17 @@ func (table *Table) admitInitiation(now clock.Instant, request *initiation) bool
 		return false
 	}
 	interval := verifiedInterval * limiter.intervalFactor
-	if limiter.verified.consumeToken(now, interval, burstDuration/2) ||
-		table.getHostBucket(request.source.Address.Addr()).consumeToken(now, hostInterval, burstDuration) && limiter.verified.consumeToken(now, interval, burstDuration) {
+	if limiter.verified.ConsumeTokens(now, interval, burstDuration/2) ||
+		table.getHostBucket(request.source.Address.Addr()).ConsumeTokens(now, hostInterval, burstDuration) && limiter.verified.ConsumeTokens(now, interval, burstDuration) {
 		return true
 	}
 	table.counters.Overloaded++
 	return false
 }
 
-func (table *Table) getHostBucket(address netip.Addr) *rateBucket {
+func (table *Table) getHostBucket(address netip.Addr) *tokenbucket.Limiter {
 	if table.limiter.hosts == nil {
-		table.limiter.hosts = new([hostBucketCount]rateBucket)
+		table.limiter.hosts = new([hostBucketCount]tokenbucket.Limiter)
 	}
 	const ipv6HostPrefixBits = 64 // One IPv6 host can use every address of its subnet.
 	host := netip.PrefixFrom(address, min(address.BitLen(), ipv6HostPrefixBits)).Masked().Addr()

@@ -39,6 +39,9 @@ func (table *Table) sendPaddedProbe(server node.Endpoint, length int) {
 	table.network.SendPacket(server, packet[:length])
 }
 
+// IsProbeReply reports whether packet, which a Table has sent, answers a probe.
+func IsProbeReply(packet []byte) bool { return packet[0] == typeProbeReply }
+
 func (table *Table) handleProbe(source node.Endpoint, packet []byte) {
 	if len(packet) < probeBytes || !table.config.IsServer {
 		table.counters.Malformed++

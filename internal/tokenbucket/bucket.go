@@ -1,4 +1,4 @@
-// Package tokenbucket limits a byte rate on the state machines' clock.
+// Package tokenbucket limits rates on the state machines' clock.
 package tokenbucket
 
 import (

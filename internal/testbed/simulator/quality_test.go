@@ -39,6 +39,16 @@ func TestSmallAllHandsKeepsItsQuality(t *testing.T) {
 	}
 }
 
+// 4,000 attendees start within 1.5 s, 30% of them without UDP, before anything is delivered.
+func TestJoinBurstIntoAnEmptyRegionKeepsTheCap(t *testing.T) {
+	t.Parallel()
+	source := loadScenario(t, "../../../scenarios/few-agents.yaml", 0.4, simulator.Overrides{Region: "europe", Warmup: 3 * time.Second, Duration: 2 * time.Second})
+	result := runSimulation(t, newOptions(source)).Result
+	if total := result.Total; result.CountViolations() > 0 || total.AttendeeCount < 4000 || total.AudioOnTime < 0.03 {
+		t.Errorf("%d attendees have %v of their audio and violations %v, expected at least 4000, at least 0.03 and none", total.AttendeeCount, total.AudioOnTime, result.Examples)
+	}
+}
+
 // The floors of the six regions together exceed 25% of what this meeting delivers.
 func TestLargeMeetingAtALowRateKeepsTheCap(t *testing.T) {
 	t.Parallel()

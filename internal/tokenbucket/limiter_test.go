@@ -1,0 +1,36 @@
+package tokenbucket_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/tokenbucket"
+)
+
+func TestLimiterAdmitsItsBurstAndThenItsRate(t *testing.T) {
+	const cost, burst = 10 * time.Millisecond, 50 * time.Millisecond
+	var limiter tokenbucket.Limiter
+	now := clock.Instant(time.Hour)
+	for _, step := range []struct {
+		name            string
+		elapsed, refund time.Duration
+		expectedCount   int
+	}{
+		{name: "full", expectedCount: 5},
+		{name: "refilled for two", elapsed: 2 * cost, expectedCount: 2},
+		{name: "refunded for three", refund: 3 * cost, expectedCount: 3},
+		{name: "refunded above the burst", refund: time.Minute, expectedCount: 5},
+		{name: "idle", elapsed: time.Hour, expectedCount: 5},
+	} {
+		now = now.Add(step.elapsed)
+		limiter.RefundTokens(step.refund)
+		count := 0
+		for count < 100 && limiter.ConsumeTokens(now, cost, burst) {
+			count++
+		}
+		if count != step.expectedCount {
+			t.Errorf("%s: admitted %d items, expected %d", step.name, count, step.expectedCount)
+		}
+	}
+}

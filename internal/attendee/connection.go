@@ -35,6 +35,9 @@ const (
 	// busyJoinDelay applies instead if the primary has answered a probe. It is then only short of budget, and
 	// a site whose attendees join two servers receives two copies.
 	busyJoinDelay = time.Second
+	// streamStallTimeout is the silence of both servers after which TCP requests no media. It would only
+	// wait in queues and arrive late.
+	streamStallTimeout = 1500 * time.Millisecond
 	// backupTimeout is how long an unanswered backup is kept.
 	backupTimeout = 1500 * time.Millisecond
 	// contactTimeout is the silence of all servers after which discovery starts again.
@@ -42,8 +45,8 @@ const (
 	streamContactTimeout = 5 * time.Second
 	addressCheckInterval = 100 * time.Millisecond
 	// A server's part of a TCP and TLS handshake is an attendee's part of the floor for about streamDialCost.
-	// streamDialBurst allows for both servers and two failovers.
-	streamDialCost  = 10 * time.Second
+	// The limit starts anew with each delivery, which pays for many.
+	streamDialCost  = 8 * time.Second
 	streamDialBurst = 3 * streamDialCost
 	// defaultRoundTrip applies before the first clock sample.
 	defaultRoundTrip = 80 * time.Millisecond
@@ -280,7 +283,9 @@ func (attendee *Attendee) supervisePrimary() {
 		connection.suspectSince = attendee.now
 	}
 	isSuspect := connection.suspectSince != 0
-	if isSuspect && hasBackup {
+	if connection.isStream && attendee.now.Sub(connection.lastContact) > streamStallTimeout && isSuspect {
+		attendee.selectServer(nil)
+	} else if isSuspect && hasBackup {
 		attendee.selectServer(backup)
 	}
 	isBackupAlive := hasBackup && attendee.now.Sub(backup.supplier.Link.LastReceive) < failoverDelay/2

@@ -90,7 +90,9 @@ func (attendee *Attendee) sendReport() {
 		if attendee.now.Sub(member.countTime) > maxCountAge {
 			counts.DeliveredBytes = 0 // Old delivery must not pay for new egress.
 		}
-		member.countTime = attendee.now
+		if member.countTime = attendee.now; counts.DeliveredBytes > 0 {
+			attendee.connection.streamLimiter = 0
+		}
 		attendee.quality.addSecond(attendee.now, member.level, counts, attendee.mesh.GetCounters())
 		report.DeliveredBytes, report.AudioDueCount, report.AudioOnTimeCount = counts.DeliveredBytes, counts.AudioDueCount, counts.AudioOnTimeCount
 		report.VideoDueCount, report.VideoOnTimeCount = counts.VideoDueCount, counts.VideoOnTimeCount

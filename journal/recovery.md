@@ -103,9 +103,6 @@ region inside its floor. The floor now shrinks with the rate.
 
 At 100 kbit/s the audio of the 30% without UDP alone costs about the whole cap, so both cannot be kept.
 
-## Not solved: 65,000 from nothing
+## 65,000 from nothing
 
-At 2,170 joins a second the region sent about 600 B/s per waiting attendee against a floor of 250, and took 50 s to start.
-The unconfirmed reading: all probes go to each server's first cell, which may spend a quarter of its 27th of the floor on
-them. So most attendees dial TCP twice, at 1,690 unmetered bytes each, time out and dial again. To try: charge the budget
-when a connection is accepted and defer the accept, spread probes over the cells, and back off the dials.
+See [admission.md](admission.md).

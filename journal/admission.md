@@ -1,0 +1,46 @@
+# Admitting a join burst
+
+All figures are simulated, one run each.
+
+## Problem
+
+A region of 65,000 that filled from empty at 2,170 joins a second broke the cap in 388 windows, and had almost no audio for
+50 s. The budget grows only from delivery, so at first the floor pays for everything: 2 MB/s, and 250 B/s for each attendee.
+
+19,500 attendees in 6 s show the same in a minute of computing. The cells' counters had two causes:
+
+- All probes went to each server's first cell, which dropped most replies. Their senders dialed TCP to two servers, at
+  1,690 bytes each, which no budget paid for. After 5 s of silence they dialed again.
+- Answers to waiting attendees have the highest priority, and took the whole budget. The seeds got nothing, so the
+  budget never grew.
+
+## Options
+
+`all-hands` links. Times are from the first join.
+
+| Version | Burst | Windows over the cap | Peak egress before delivery | Audio |
+| --- | --- | --- | --- | --- |
+| Before | 19,500 in 6 s | 108 | 17.9 MB/s | 60% at 19 s |
+| Probes to any cell; a proved token refunds its replies; TCP handshakes become a debt; a waiting attendee asks for one answer a second and has no backup | the same | 0 | 4.6 MB/s | 94% at 13 s |
+| And an exact count of waiting attendees, and a longer wait for a primary that has answered a probe | 13,000 in 6 s | 0 | 4.3 MB/s | 100% at 11 s |
+| And attendees on TCP wait for those who can peer (dropped) | 6,500 in 3 s, two seeds | 0 | 2.8 MB/s | within 5 points of the previous row in every second |
+
+`few-agents` links, where 30% need TCP; 13,000 in 6 s:
+
+| Version | Peak egress before delivery | Audio |
+| --- | --- | --- |
+| The debt blocks every packet until it is repaid | 5.1 MB/s | 13% at 12 s, 100% at 22 s |
+| Replies to probes and handshakes may add to the debt (dropped) | 13.6 MB/s, without end | none |
+| 1,250 bytes of a handshake are charged over 5 s, and an attendee without delivery dials TCP once in 8 s | 4.4 MB/s | 18% at 12 s |
+| And the forecast counts the floor of the waiting attendees, whose control traffic it already subtracted (kept) | 4.4 MB/s | 24% at 12 s |
+
+The second row was meant to stop dropped probes from causing dials. Instead the debt dropped the answers on open
+connections, so their attendees timed out and dialed again. The first limit on dials did not start anew with delivery, and an
+attendee lost its audio after the third outage in 9 s.
+
+## Why the handshake is charged afterwards
+
+Deferring the TLS handshake would make the cap unconditional. But a server learns that a connection is an attendee's only
+after it. A limit on all connections would queue the speakers' fallback and the console behind the burst, and Go's HTTP client
+drops the ALPN list from an upgrade request, so it cannot mark the connection. Charging connections without a token would let
+any host spend the budget.

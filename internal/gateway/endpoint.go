@@ -96,7 +96,7 @@ func (endpoint *endpoint) serveSession(writer http.ResponseWriter, request *http
 	return nil
 }
 
-// acceptCandidates acknowledges trickled candidates, which an ICE lite agent does not need, and refuses
+// acceptCandidates acknowledges trickled candidates, which the gateway does not need, and refuses
 // an ICE restart (RFC 9725, section 4.3.1).
 func (session *session) acceptCandidates(writer http.ResponseWriter, request *http.Request) error {
 	fragment, err := readBody(writer, request, trickleMediaType)

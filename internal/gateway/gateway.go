@@ -1,11 +1,11 @@
 // Package gateway connects browsers and encoders to the relay with WebRTC: WHIP (RFC 9725) turns a
 // publisher into media frames, and WHEP sends a media.Player's frames to a viewer.
 //
-// The gateway is an ICE lite agent. It answers connectivity checks and sends none, so it never
-// contacts an address merely because an offer names it, and it needs no STUN server.
+// The gateway ignores the candidates of an offer and learns a client's addresses from its connectivity
+// checks, so it never contacts an address merely because an offer names it, and needs no STUN server.
 //
-// The caller's duties: Open a Gateway, mount the handlers of NewIngest and NewEgress with Mount, and
-// call Close, which ends every session.
+// The caller's duties: Open a Gateway, add its endpoints with MountEgress and Ingest.Mount, and call
+// Close, which ends every session.
 package gateway
 
 import (
@@ -83,7 +83,6 @@ func Open(config Config) (*Gateway, error) {
 	loggers := &logging.DefaultLoggerFactory{Writer: io.Discard, DefaultLogLevel: logging.LogLevelDisabled}
 	settings := &gateway.settings
 	settings.LoggerFactory = loggers
-	settings.SetLite(true)
 	settings.SetIncludeLoopbackCandidate(true)
 	settings.SetICEMulticastDNSMode(ice.MulticastDNSModeDisabled)
 	settings.SetICETimeouts(disconnectedTimeout, failedTimeout, 0)

@@ -22,7 +22,7 @@ type offerRules struct {
 
 // offer is a validated SDP offer.
 type offer struct {
-	// text has no candidates: an ICE lite agent learns them from the client's checks.
+	// text has no candidates: the gateway learns them from the client's checks.
 	text                   string
 	audioCount, videoCount int
 }

@@ -118,6 +118,9 @@ func (session *session) buildAPI(isPublisher bool) (*webrtc.API, error) {
 	if err != nil {
 		return nil, err
 	}
+	// The source address of a check can be forged, and an ICE lite agent would send media there. A full
+	// agent first needs the answer to a check of its own. A publisher receives no media.
+	settings.SetLite(isPublisher)
 	if settings.SetNet(sessionNetwork{network}); !isPublisher {
 		session.limitInboundState(&settings)
 	}

@@ -212,6 +212,13 @@ func TestHostListErrorsNameTheEntry(t *testing.T) {
 	}
 }
 
+func TestHostListLeavesRoomForTheWebRTCPort(t *testing.T) {
+	hosts := testHosts
+	hosts.UDPPort = 65000
+	_, err := config.NewClusterForHosts(t.Context(), hosts)
+	testutil.CheckError(t, err, "needs port 66000, expected at most 65535")
+}
+
 func TestExpectedAttendeesReachTheDeploymentFile(t *testing.T) {
 	hosts := testHosts
 	hosts.ExpectedAttendeeCounts = map[string]int{"lab": 120}

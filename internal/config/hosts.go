@@ -120,7 +120,7 @@ func (hosts *HostList) assignPorts(name string, ip netip.Addr, ordinal int) (Ser
 	}
 	httpPort += ordinal
 	ingestPort := int(hosts.UDPPort) + ordinal*(1+hosts.CellCount)
-	if highestPort := max(httpPort, ingestPort+hosts.CellCount); highestPort > 65535 {
+	if highestPort := max(httpPort, ingestPort+max(hosts.CellCount, WebRTCPortOffset)); highestPort > 65535 {
 		return ServerSpec{}, fmt.Errorf("host %s needs port %d, expected at most 65535", name, highestPort)
 	}
 	server := ServerSpec{URL: scheme + "://" + net.JoinHostPort(name, strconv.Itoa(httpPort)), IngestAddress: netip.AddrPortFrom(ip, uint16(ingestPort))}

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/config"
-	"example.com/meshrelay/internal/daemon"
 	"example.com/meshrelay/internal/doctor"
+	"example.com/meshrelay/internal/httpapi"
 )
 
 type doctorCommand struct {
@@ -35,7 +35,7 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	checkConfig := doctor.Config{Region: command.Region, Timeout: command.Timeout}
-	if checkConfig.HTTPClient, err = daemon.NewHTTPClient(agent.CAFile); err != nil {
+	if checkConfig.HTTPClient, err = httpapi.NewClient(agent.CAFile); err != nil {
 		return err
 	}
 	if link, err := config.ParseLink(command.Link); err == nil {
@@ -51,7 +51,7 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 		if checkConfig.Server, err = config.LoadServer(command.ServerConfig); err != nil {
 			return err
 		}
-		if checkConfig.HTTPClient, err = daemon.NewHTTPClient(cmp.Or(agent.CAFile, checkConfig.Server.TLS.CAFile)); err != nil {
+		if checkConfig.HTTPClient, err = httpapi.NewClient(cmp.Or(agent.CAFile, checkConfig.Server.TLS.CAFile)); err != nil {
 			return err
 		}
 		checkConfig.Deployment = checkConfig.Server.Deployment

@@ -49,7 +49,7 @@ func (command *recordingExportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	options := export.Options{OutputDirectory: command.Out, KeepsPicture: command.NoTranscode, ReportProgress: printExportProgress}
+	options := export.Options{OutputDirectory: command.Out, IsTranscodingDisabled: command.NoTranscode, ReportProgress: printExportProgress}
 	options.Region = slices.IndexFunc(recording.GetRegions(), func(region segment.RegionNames) bool {
 		return command.Region == "" || strings.EqualFold(region.Name, command.Region)
 	})

@@ -7,7 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/console"
-	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/httpapi"
 )
 
 type rehearseCommand struct {
@@ -23,10 +23,10 @@ func (command *rehearseCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	httpClient, err := daemon.NewHTTPClient(command.CAFile)
+	httpClient, err := httpapi.NewClient(command.CAFile)
 	if err != nil {
 		return err
 	}
 	client := console.Client{HTTPClient: httpClient, ServerURL: link.ServerURL, Token: link.Token}
-	return client.HoldRehearsal(ctx, console.RehearsalOptions{Duration: command.Duration, OutputDirectory: command.Out, Progress: os.Stderr, Summary: os.Stdout})
+	return client.RunRehearsal(ctx, console.RehearsalOptions{Duration: command.Duration, OutputDirectory: command.Out, Progress: os.Stderr, Summary: os.Stdout})
 }

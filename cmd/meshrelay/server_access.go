@@ -8,7 +8,7 @@ import (
 	"net/http"
 
 	"example.com/meshrelay/internal/config"
-	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/httpapi"
 )
 
 // serverAccessFlags say how an operator's command reaches the running servers.
@@ -33,7 +33,7 @@ func (flags *serverAccessFlags) resolveAccess(ctx context.Context) (access serve
 		return access, err
 	}
 	access.token = link.Token
-	if access.client, err = daemon.NewHTTPClient(flags.CAFile); err != nil {
+	if access.client, err = httpapi.NewClient(flags.CAFile); err != nil {
 		return access, err
 	}
 	if access.deployment, err = config.FetchDeployment(ctx, access.client, cmp.Or(flags.Deployment, link.ServerURL)); err != nil {

@@ -87,7 +87,7 @@ func (command *tokenCommand) writeLinks(invitations []roster.Invitation) (err er
 	}
 	records := roster.FormatRecords(invitations)
 	if command.Out != "" {
-		records[0][0] = "\ufeff" + records[0][0] // Without a byte order mark, Excel does not read UTF-8.
+		records[0][0] = csvtable.ByteOrderMark + records[0][0]
 	}
 	return csvtable.Write(output, records)
 }

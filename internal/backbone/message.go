@@ -104,7 +104,7 @@ func Inspect(plaintext []byte) Inspection {
 	case parityType:
 		if group, err := parseParity(reader.ReadRest()); err == nil {
 			first := group.ranges[0]
-			return Inspection{Kind: Parity, Stream: first.Stream, FirstCounter: first.FirstCounter, Count: group.getChunkCount(), PayloadBytes: len(group.data)}
+			return Inspection{Kind: Parity, Stream: first.Stream, FirstCounter: first.FirstCounter, Count: group.getChunkCount(), PayloadBytes: len(group.Data)}
 		}
 	}
 	return Inspection{}

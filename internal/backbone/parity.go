@@ -1,7 +1,6 @@
 package backbone
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -14,12 +13,10 @@ import (
 // maxParityRangeCount lets a parity message with the largest chunk fit one datagram.
 const maxParityRangeCount = 3
 
-// parityGroup is the XOR of the bodies, and of the lengths, of some chunks of one speaker. It restores
-// any one of them from the others.
+// parityGroup is the parity of some chunks of one speaker.
 type parityGroup struct {
-	ranges     []livechunk.Range
-	bodyLength uint16
-	data       []byte
+	ranges []livechunk.Range
+	media.Parity
 }
 
 func (group *parityGroup) getChunkCount() (count int) {
@@ -30,7 +27,7 @@ func (group *parityGroup) getChunkCount() (count int) {
 }
 
 func (group *parityGroup) reset() {
-	*group = parityGroup{ranges: group.ranges[:0], data: group.data[:0]}
+	*group = parityGroup{ranges: group.ranges[:0], Parity: media.Parity{Data: group.Data[:0]}}
 }
 
 // addChunk returns false, and changes nothing, if chunk needs a range beyond maxParityRangeCount.
@@ -46,14 +43,8 @@ func (group *parityGroup) addChunk(chunk *livechunk.Chunk) bool {
 	default:
 		return false
 	}
-	group.combineBody(chunk.Body)
+	group.AddBody(chunk.Body)
 	return true
-}
-
-func (group *parityGroup) combineBody(body []byte) {
-	group.data = append(group.data, make([]byte, max(len(body)-len(group.data), 0))...)
-	subtle.XORBytes(group.data, group.data, body)
-	group.bodyLength ^= uint16(len(body))
 }
 
 // findMissingChunks returns how many of the group's chunks source lacks, and one of them.
@@ -72,15 +63,15 @@ func (group *parityGroup) findMissingChunks(source *Source) (missing media.Chunk
 func (group *parityGroup) restoreChunk(source *Source, missing media.Chunk) (livechunk.Chunk, error) {
 	for _, chunks := range group.ranges {
 		for chunk := range source.Caches[chunks.Stream.Kind].GetChunks(chunks.FirstCounter, chunks.FirstCounter+uint32(chunks.Count)) {
-			group.combineBody(chunk.Body)
+			group.AddBody(chunk.Body)
 		}
 	}
-	if int(group.bodyLength) > len(group.data) {
-		return livechunk.Chunk{}, fmt.Errorf("restore chunk: length is %d bytes, expected at most %d", group.bodyLength, len(group.data))
+	var err error
+	if missing.Body, err = group.GetBody(); err != nil {
+		return livechunk.Chunk{}, err
 	}
-	missing.Body = group.data[:group.bodyLength]
 	chunk := livechunk.Chunk{Chunk: missing, Route: livechunk.Route{Region: source.Region}}
-	err := chunk.DecodeHeader()
+	err = chunk.DecodeHeader()
 	chunk.CaptureTime = source.estimateCaptureTime(chunk.Header.Timestamp)
 	return chunk, err
 }
@@ -90,7 +81,7 @@ func appendParity(buffer []byte, group *parityGroup) []byte {
 	for _, chunks := range group.ranges {
 		buffer = livechunk.AppendRange(buffer, chunks)
 	}
-	return append(binary.BigEndian.AppendUint16(buffer, group.bodyLength), group.data...)
+	return append(binary.BigEndian.AppendUint16(buffer, group.Length), group.Data...)
 }
 
 // parseParity decodes the body of a parityType message. The group's data aliases body.
@@ -111,7 +102,7 @@ func parseParity(body []byte) (parityGroup, error) {
 			return parityGroup{}, fmt.Errorf("parse parity: stream is %v, expected the speaker and epoch of %v", chunks.Stream, first)
 		}
 	}
-	group.bodyLength, group.data = reader.ReadUint16(), reader.ReadRest()
+	group.Length, group.Data = reader.ReadUint16(), reader.ReadRest()
 	if err := reader.GetError(); err != nil {
 		return parityGroup{}, fmt.Errorf("parse parity: %w", err)
 	}

@@ -112,7 +112,7 @@ func (relay *Relay) handleParity(now clock.Instant, peer *Peer, message []byte) 
 	for _, chunks := range group.ranges {
 		source.Caches[chunks.Stream.Kind].NoteExistence(now, chunks.FirstCounter+uint32(chunks.Count))
 	}
-	group.data = slices.Clone(group.data)
+	group.Data = slices.Clone(group.Data)
 	source.pendingGroups = append(source.pendingGroups, pendingGroup{parityGroup: group, arrivalTime: now})
 	relay.restoreChunks(now, source)
 	return nil

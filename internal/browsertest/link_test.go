@@ -105,11 +105,11 @@ func TestSpeakerLinkNeedsOnlyTheManagedAgent(t *testing.T) {
 	testutil.CheckNoError(t, err)
 	t.Cleanup(agent.Stop)
 	link := issueLink(t, cluster, auth.Claims{Subject: "ann", Name: "Ann Lee", Role: auth.Speaker, Speaker: 1}) + noSpeakerParameter
-	unequipped := browser.openPage(link + noAgentParameter)
-	unequipped.click("#open-speaker")
-	unequipped.waitForText("#slate", "No meshrelay agent runs")
-	unequipped.waitForText("#copy-command", "Copy the command")
-	unequipped.closePage()
+	pageWithoutAgent := browser.openPage(link + noAgentParameter)
+	pageWithoutAgent.click("#open-speaker")
+	pageWithoutAgent.waitForText("#slate", "No meshrelay agent runs")
+	pageWithoutAgent.waitForText("#copy-command", "Copy the command")
+	pageWithoutAgent.closePage()
 
 	expected := picture{name: "Ann Lee", width: deviceMainWidth, color: color{200, 40, 160}}
 	publisher := browser.openPage(link+getPortParameter("agent", agent.URL), getDeviceScript(expected.color.String(), 1000))

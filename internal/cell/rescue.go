@@ -117,7 +117,7 @@ func (cell *Cell) rescueChunk(attendee *client, key media.ChunkKey, cause wire.C
 // sources for them, so a refusal is left to its next request for a chunk.
 func (cell *Cell) rescueGroup(attendee *client, group wire.ParityRequest) {
 	var data [media.MaxBodyBytes]byte
-	parity, index := wire.Parity{Group: group, Data: data[:0]}, 0
+	parity, index := wire.Parity{Group: group, Parity: media.Parity{Data: data[:0]}}, 0
 	for _, key := range group.GetKeys() {
 		entry := cell.store.FindEntry(key)
 		if entry == nil || entry.Stripes == 0 || entry.Body == nil {

@@ -150,6 +150,16 @@ func (source *Deployment) GetRegionNames() []string {
 	return names
 }
 
+// GetServerURLs returns the URLs of all servers, which are also their origins.
+func (source *Deployment) GetServerURLs() (urls []string) {
+	for _, region := range source.Regions {
+		for _, server := range region.Servers {
+			urls = append(urls, server.URL)
+		}
+	}
+	return urls
+}
+
 // FindRegion returns the index of the region with name, in any letter case.
 func (source *Deployment) FindRegion(name string) (int, error) {
 	names := source.GetRegionNames()

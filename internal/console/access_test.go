@@ -94,12 +94,12 @@ func TestOnlyTheRehearsalTokenMayAskToJoin(t *testing.T) {
 	t.Parallel()
 	deployment := consoletest.Start(t, smallSpec)
 	for _, claims := range []auth.Claims{producer, operator, {Role: auth.Attendee}} {
-		_, err := deployment.GetClient(0, claims).JoinRehearsal(t.Context(), console.Laptop{})
+		_, err := deployment.GetClient(0, claims).JoinRehearsal(t.Context(), console.AgentIdentity{})
 		if problem, isProblem := errors.AsType[*httpapi.Problem](err); !isProblem || problem.Status != http.StatusForbidden {
 			t.Errorf("error for %+v is %v, expected the status 403", claims, err)
 		}
 	}
-	admission, err := deployment.GetClient(0, auth.Claims{Role: auth.Attendee, Meeting: config.RehearsalTokenMeeting}).JoinRehearsal(t.Context(), console.Laptop{})
+	admission, err := deployment.GetClient(0, auth.Claims{Role: auth.Attendee, Meeting: config.RehearsalTokenMeeting}).JoinRehearsal(t.Context(), console.AgentIdentity{})
 	if err != nil || admission.Token != "" {
 		t.Errorf("admission is %+v with error %v, expected no token outside a rehearsal", admission, err)
 	}
@@ -115,7 +115,7 @@ func TestPeerEndpointsNeedAServersSignature(t *testing.T) {
 		return fmt.Sprintf("europe-2~%d~%s", second, base64.RawURLEncoding.EncodeToString(signature))
 	}
 	key := deployment.Servers[1].Secrets.SigningKey
-	for _, name := range []string{"status", "headers", "part", "search", "rehearsal-obstacle", "rehearsal"} {
+	for _, name := range []string{"status", "headers", "part", "search", "rehearsal-conflict", "rehearsal"} {
 		for description, credential := range map[string]string{
 			"valid":             buildCredential(key, "europe-1", name, "null", 0),
 			"empty":             "",

@@ -2,7 +2,6 @@ package console
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -25,13 +24,7 @@ type Client struct {
 }
 
 func (client Client) exchangeJSON(ctx context.Context, method, target string, body io.Reader, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, target, body)
-	if err != nil {
-		return err
-	}
-	request.Header.Set("Authorization", "Bearer "+client.Token)
-	request.Header.Set("Content-Type", "application/json")
-	response, err := client.HTTPClient.Do(request)
+	response, err := httpapi.SendRequest(ctx, client.HTTPClient, method, target, client.Token, body)
 	if err != nil {
 		return err
 	}
@@ -39,11 +32,6 @@ func (client Client) exchangeJSON(ctx context.Context, method, target string, bo
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	if err != nil {
 		return err
-	}
-	if response.StatusCode != http.StatusOK {
-		var problem struct{ Detail string }
-		_ = json.Unmarshal(data, &problem) // A proxy's error page has no detail.
-		return httpapi.NewProblem(response.StatusCode, "%s", cmp.Or(problem.Detail, "the response status is "+response.Status))
 	}
 	return json.Unmarshal(data, result)
 }
@@ -77,8 +65,8 @@ func (client Client) StartDrain(ctx context.Context, isForced bool) error {
 }
 
 // JoinRehearsal exchanges the agents' rehearsal token for admission to the running rehearsal.
-func (client Client) JoinRehearsal(ctx context.Context, laptop Laptop) (admission Admission, err error) {
-	err = client.Call(ctx, http.MethodPost, "rehearsal/join", laptop, &admission)
+func (client Client) JoinRehearsal(ctx context.Context, identity AgentIdentity) (admission Admission, err error) {
+	err = client.Call(ctx, http.MethodPost, "rehearsal/join", identity, &admission)
 	return admission, err
 }
 

@@ -90,11 +90,11 @@ func TestReportSurvivesRestartsAndALostDisk(t *testing.T) {
 	}
 	waitForAudience(t, client)
 	expectedBytes = removeAttendees(t, client, expectedBytes, nodes...)
-	checkReport := func(situation string, expectedWarningCount int) {
+	checkReport := func(description string, expectedWarningCount int) {
 		t.Helper()
 		report := fetchReport(t, client)
 		if report.Total.DeliveredBytes != expectedBytes || report.Total.PersonCount != 400 || len(report.Attendees) != 400 || len(report.Warnings) != expectedWarningCount {
-			t.Errorf("%s, total is %+v with warnings %q, expected %d bytes, 400 people and %d warnings", situation, report.Total, report.Warnings, expectedBytes, expectedWarningCount)
+			t.Errorf("%s, total is %+v with warnings %q, expected %d bytes, 400 people and %d warnings", description, report.Total, report.Warnings, expectedBytes, expectedWarningCount)
 		}
 	}
 	checkReport("after a restart of all servers", 0)

@@ -1,12 +1,9 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"net/http"
-	"slices"
-	"strings"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/control"
@@ -15,11 +12,8 @@ import (
 	"example.com/meshrelay/internal/media"
 )
 
-const (
-	// maxLogEntryCount bounds the actions in each event. The report has all of them.
-	maxLogEntryCount = 50
-	maxMatchCount    = 20
-)
+// maxLogEntryCount bounds the actions in each event. The report has all of them.
+const maxLogEntryCount = 50
 
 // controlState is an event of the control stream.
 type controlState struct {
@@ -42,7 +36,7 @@ func (console *Console) getControlState() (any, error) {
 	status := console.Server.GetIngestStatus()
 	snapshot := status.Control
 	if snapshot == nil {
-		return nil, errStarting
+		return nil, httpapi.ErrUnavailable
 	}
 	log := console.Server.GetAuditLog()
 	state := controlState{
@@ -74,63 +68,10 @@ func (console *Console) applyAction(writer http.ResponseWriter, request *http.Re
 		go switchProcedure.callAll(context.WithoutCancel(request.Context()), console, console.getPeersExceptSelf(), nil)
 	}
 	if err := console.Server.ApplyAction(claims.Subject, action); errors.Is(err, ingest.ErrNotReady) {
-		return errStarting
+		return httpapi.ErrUnavailable
 	} else if err != nil {
 		return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
 	}
 	httpapi.WriteJSON(writer, action)
-	return nil
-}
-
-// participant is a connected attendee or speaker.
-type participant struct {
-	Subject   string `json:"subject"`
-	Name      string `json:"name"`
-	Region    string `json:"region"`
-	Site      string `json:"site"`
-	IsSpeaker bool   `json:"is_speaker"`
-}
-
-var searchProcedure = procedure[string, []participant]{"search", queryTimeout, (*Console).searchParticipants}
-
-// searchParticipants returns this server's first participants whose subject or name contains query in any letter case.
-func (console *Console) searchParticipants(query string) ([]participant, error) {
-	var matches []participant
-	query = strings.ToLower(strings.TrimSpace(query))
-	addIfMatching := func(candidate participant) {
-		if strings.Contains(strings.ToLower(candidate.Subject), query) || strings.Contains(strings.ToLower(candidate.Name), query) {
-			candidate.Region = console.self.region
-			matches = append(matches, candidate)
-		}
-	}
-	for _, claims := range console.Server.GetSpeakerClaims() {
-		addIfMatching(participant{Subject: claims.Subject, Name: claims.Name, IsSpeaker: true})
-	}
-	if latest := console.latest.Load(); latest != nil {
-		for _, attendee := range latest.attendees {
-			addIfMatching(participant{Subject: attendee.Subject, Name: attendee.Name, Site: attendee.Site})
-		}
-	}
-	return selectFirstMatches(matches), nil
-}
-
-// selectFirstMatches keeps one entry for each subject, a speaker's if there is one.
-func selectFirstMatches(matches []participant) []participant {
-	slices.SortFunc(matches, func(left, right participant) int {
-		if left.Subject == right.Subject && left.IsSpeaker != right.IsSpeaker {
-			return map[bool]int{true: -1, false: 1}[left.IsSpeaker]
-		}
-		return cmp.Compare(left.Subject, right.Subject)
-	})
-	matches = slices.CompactFunc(matches, func(left, right participant) bool { return left.Subject == right.Subject })
-	return matches[:min(len(matches), maxMatchCount)]
-}
-
-func (console *Console) serveParticipants(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
-	matches := []participant{}
-	for _, result := range searchProcedure.callAll(request.Context(), console, console.getResponsivePeers(), request.URL.Query().Get("query")) {
-		matches = append(matches, result.response...)
-	}
-	httpapi.WriteJSON(writer, selectFirstMatches(matches))
 	return nil
 }

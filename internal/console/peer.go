@@ -103,7 +103,7 @@ func (remote procedure[Request, Response]) callAll(ctx context.Context, console 
 	return results
 }
 
-func (remote procedure[Request, Response]) mount(console *Console, mux *http.ServeMux) {
+func (remote procedure[Request, Response]) mountHandler(console *Console, mux *http.ServeMux) {
 	mux.Handle("POST "+peerPathPrefix+remote.name, httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		body, err := io.ReadAll(http.MaxBytesReader(writer, request.Body, maxPeerRequestBytes))
 		if err != nil {

@@ -75,8 +75,8 @@ type RehearsalResult struct {
 }
 
 var (
-	readinessProcedure = procedure[struct{}, string]{"rehearsal-obstacle", queryTimeout, func(console *Console, _ struct{}) (string, error) { return console.findRehearsalConflict(), nil }}
-	switchProcedure    = procedure[*Rehearsal, struct{}]{"rehearsal", queryTimeout, (*Console).switchRehearsal}
+	conflictProcedure = procedure[struct{}, string]{"rehearsal-conflict", queryTimeout, func(console *Console, _ struct{}) (string, error) { return console.findRehearsalConflict(), nil }}
+	switchProcedure   = procedure[*Rehearsal, struct{}]{"rehearsal", queryTimeout, (*Console).switchRehearsal}
 )
 
 // isOnAir reports whether a producer has gone live and not ended the meeting.
@@ -105,8 +105,8 @@ func (console *Console) findRehearsalConflict() string {
 // switchRehearsal starts rehearsal, or returns to the meeting if that is nil.
 func (console *Console) switchRehearsal(rehearsal *Rehearsal) (struct{}, error) {
 	if rehearsal != nil {
-		if obstacle := console.findRehearsalConflict(); obstacle != "" {
-			return struct{}{}, httpapi.NewProblem(http.StatusConflict, "%s", obstacle)
+		if conflict := console.findRehearsalConflict(); conflict != "" {
+			return struct{}{}, httpapi.NewProblem(http.StatusConflict, "%s", conflict)
 		}
 	}
 	if rehearsal != nil || console.Rehearsal != nil {
@@ -125,7 +125,7 @@ func (console *Console) startRehearsal(writer http.ResponseWriter, request *http
 	}
 	var available []*peer
 	var warnings []string
-	for _, result := range readinessProcedure.callAll(request.Context(), console, console.peers, struct{}{}) {
+	for _, result := range conflictProcedure.callAll(request.Context(), console, console.peers, struct{}{}) {
 		switch {
 		case result.err != nil:
 			warnings = append(warnings, fmt.Sprintf("Server %s takes no part (%v).", result.server.Name, result.err))
@@ -166,40 +166,4 @@ func (console *Console) switchServers(request *http.Request, targets []*peer, re
 		}
 	}
 	return warnings
-}
-
-// Laptop identifies an agent in a rehearsal's report.
-type Laptop struct {
-	Subject string `json:"subject"`
-	Name    string `json:"name"`
-}
-
-// Admission lets one agent join a rehearsal. Its Token is empty if none is running.
-type Admission struct {
-	RehearsalIdentity
-	Token            string  `json:"token"`
-	RemainingSeconds float64 `json:"remaining_seconds"`
-}
-
-func (console *Console) admitLaptop(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := httpapi.Authenticate(request, console.Deployment.AuthorityKey, auth.Attendee)
-	if err != nil {
-		return err
-	}
-	if claims.Meeting != config.RehearsalTokenMeeting {
-		return httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the agents' rehearsal_token", claims.Meeting)
-	}
-	var laptop Laptop
-	if err := httpapi.ReadJSON(writer, request, &laptop); err != nil {
-		return err
-	}
-	var admission Admission
-	if rehearsal := console.Rehearsal; rehearsal != nil {
-		admission = Admission{RehearsalIdentity: rehearsal.GetIdentity(), RemainingSeconds: time.Until(rehearsal.EndTime).Seconds()}
-		if admission.Token, err = rehearsal.IssueToken(auth.Claims{Subject: laptop.Subject, Name: laptop.Name, Role: auth.Attendee}); err != nil {
-			return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
-		}
-	}
-	httpapi.WriteJSON(writer, admission)
-	return nil
 }

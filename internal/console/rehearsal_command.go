@@ -24,7 +24,7 @@ const (
 	returnPollInterval = 500 * time.Millisecond
 )
 
-// RehearsalOptions is the input of HoldRehearsal.
+// RehearsalOptions is the input of RunRehearsal.
 type RehearsalOptions struct {
 	Duration time.Duration
 	// OutputDirectory receives the CSV files, unless it is empty.
@@ -32,9 +32,9 @@ type RehearsalOptions struct {
 	Progress, Summary io.Writer
 }
 
-// HoldRehearsal starts a rehearsal, follows it until its end or that of ctx, and writes its report. It
+// RunRehearsal starts a rehearsal, follows it until its end or that of ctx, and writes its report. It
 // fails if no agent received audio.
-func (client Client) HoldRehearsal(ctx context.Context, options RehearsalOptions) error {
+func (client Client) RunRehearsal(ctx context.Context, options RehearsalOptions) error {
 	if options.OutputDirectory != "" {
 		if err := os.MkdirAll(options.OutputDirectory, 0o700); err != nil {
 			return err

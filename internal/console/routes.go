@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"net/http"
 	"time"
 
@@ -20,17 +21,15 @@ const (
 	controlInterval = 200 * time.Millisecond
 )
 
-var errStarting = &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
-
 // endpoint handles a request whose token has been authorized.
 type endpoint func(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error
 
 // Mount adds the pages and the API. A page of any server may call any other server, which lets it fail over.
 func (console *Console) Mount(mux *http.ServeMux) {
-	serverURLs := web.GetServerURLs(&console.Deployment.Deployment)
+	serverURLs := console.Deployment.GetServerURLs()
 	mux.Handle("GET "+PagePath, web.ServePage("console.html", serverURLs))
 	mux.Handle("GET /report", web.ServePage("report.html", serverURLs))
-	mux.Handle("OPTIONS "+APIPathPrefix, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) })))
+	mux.Handle("OPTIONS "+APIPathPrefix, httpapi.NoContentHandler)
 	readers, moderators := []auth.Role{auth.Producer, auth.Operator}, []auth.Role{auth.Producer}
 	for _, route := range []struct {
 		method, path string
@@ -54,7 +53,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 		mux.Handle(route.method+" "+APIPathPrefix+route.path, httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 			claims, err := httpapi.Authenticate(request, console.Deployment.AuthorityKey, route.roles...)
 			if err == nil {
-				err = console.checkStanding(claims)
+				err = console.checkAccess(claims)
 			}
 			if err != nil {
 				return err
@@ -62,13 +61,13 @@ func (console *Console) Mount(mux *http.ServeMux) {
 			return route.handle(writer, request, claims)
 		})))
 	}
-	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitLaptop))
-	statusProcedure.mount(console, mux)
-	headersProcedure.mount(console, mux)
-	partProcedure.mount(console, mux)
-	searchProcedure.mount(console, mux)
-	readinessProcedure.mount(console, mux)
-	switchProcedure.mount(console, mux)
+	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitAgent))
+	statusProcedure.mountHandler(console, mux)
+	headersProcedure.mountHandler(console, mux)
+	partProcedure.mountHandler(console, mux)
+	searchProcedure.mountHandler(console, mux)
+	conflictProcedure.mountHandler(console, mux)
+	switchProcedure.mountHandler(console, mux)
 }
 
 // getMeetingControl returns the state of the meeting, never that of a rehearsal. It is nil while the server starts.
@@ -79,28 +78,22 @@ func (console *Console) getMeetingControl() *control.Snapshot {
 	return console.Server.GetIngestStatus().Control
 }
 
-// checkStanding refuses an expired token, and a producer who is of another meeting or has been removed.
-func (console *Console) checkStanding(claims auth.Claims) error {
-	switch snapshot := console.getMeetingControl(); {
+// checkAccess refuses an expired token, and a producer who is of another meeting or has been removed.
+func (console *Console) checkAccess(claims auth.Claims) error {
+	switch {
 	case !time.Now().Before(claims.Expiry):
 		return httpapi.NewProblem(http.StatusUnauthorized, "%v", auth.ErrExpired)
 	case claims.Role == auth.Operator:
 		return nil
-	case claims.Meeting != console.period.Meeting:
-		return httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the current meeting %q", claims.Meeting, console.period.Meeting)
-	case snapshot == nil:
-		return errStarting
-	case snapshot.IsRevoked(claims.Subject):
-		return httpapi.NewProblem(http.StatusForbidden, "a producer has removed you from the meeting")
 	}
-	return nil
+	return cmp.Or(httpapi.CheckMeeting(claims, console.period.Meeting), httpapi.CheckRevocation(claims, console.getMeetingControl()))
 }
 
 // streamState returns an event stream that ends when the token expires or its subject is removed.
 func (console *Console) streamState(interval time.Duration, getState func() (any, error)) endpoint {
 	return func(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
 		return httpapi.StreamState(writer, request, interval, func() (any, error) {
-			if err := console.checkStanding(claims); err != nil {
+			if err := console.checkAccess(claims); err != nil {
 				return nil, err
 			}
 			return getState()
@@ -111,7 +104,7 @@ func (console *Console) streamState(interval time.Duration, getState func() (any
 func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request, claims auth.Claims) error {
 	httpapi.WriteJSON(writer, map[string]any{
 		"meeting": console.period.Meeting, "title": console.Deployment.GetTitle(), "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
-		"server_urls": web.GetServerURLs(&console.Deployment.Deployment), "region_names": console.Deployment.GetRegionNames(),
+		"server_urls": console.Deployment.GetServerURLs(), "region_names": console.Deployment.GetRegionNames(),
 		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes,
 	})
 	return nil

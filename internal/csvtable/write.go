@@ -7,6 +7,9 @@ import (
 	"unicode"
 )
 
+// ByteOrderMark goes before the first cell, and makes Excel read a file as UTF-8.
+const ByteOrderMark = "\ufeff"
+
 // isFormula reports whether a spreadsheet could evaluate text, after any leading apostrophes.
 func isFormula(text string) bool {
 	text = strings.TrimLeftFunc(text, func(character rune) bool { return character == '\'' || unicode.IsSpace(character) })

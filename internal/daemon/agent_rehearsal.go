@@ -16,7 +16,6 @@ import (
 	"example.com/meshrelay/internal/console"
 	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/timeutil"
-	"example.com/meshrelay/internal/web"
 )
 
 const (
@@ -36,22 +35,22 @@ func (agent *AttendeeAgent) startRehearsalPolling(ctx context.Context) (stop fun
 		return func() {}
 	}
 	hostName, _ := os.Hostname() // The name only labels the laptop in the report.
-	laptop := console.Laptop{Name: control.TruncateText(hostName, auth.MaxNameBytes)}
-	laptop.Subject = laptop.Name + "-" + strings.ToLower(rand.Text()[:6]) // Host names repeat.
+	identity := console.AgentIdentity{Name: control.TruncateText(hostName, auth.MaxNameBytes)}
+	identity.Subject = identity.Name + "-" + strings.ToLower(rand.Text()[:6]) // Host names repeat.
 	interval := cmp.Or(agent.options.RehearsalPollInterval, rehearsalPollInterval)
 	return startTask(ctx, func(ctx context.Context) {
 		for delay := time.Duration(0); timeutil.SleepUnlessDone(ctx, delay); delay = interval*3/4 + mathrand.N(interval/2) {
 			if agent.GetAttendee() != nil {
 				continue
 			}
-			if err := agent.attendRehearsal(ctx, laptop); err != nil {
+			if err := agent.attendRehearsal(ctx, identity); err != nil {
 				agent.logger.Debug("check for a rehearsal failed", "error", err)
 			}
 		}
 	})
 }
 
-func (agent *AttendeeAgent) requestAdmission(ctx context.Context, laptop console.Laptop) (admission console.Admission, err error) {
+func (agent *AttendeeAgent) requestAdmission(ctx context.Context, identity console.AgentIdentity) (admission console.Admission, err error) {
 	defer agent.source.client.CloseIdleConnections()
 	client := console.Client{HTTPClient: agent.source.client, Token: strings.TrimSpace(agent.agent.RehearsalToken)}
 	if link, err := config.ParseLink(client.Token); err == nil {
@@ -63,12 +62,12 @@ func (agent *AttendeeAgent) requestAdmission(ctx context.Context, laptop console
 		if err != nil {
 			return admission, err
 		}
-		serverURLs = shuffleCopy(web.GetServerURLs(&current.Deployment))
+		serverURLs = shuffleCopy(current.GetServerURLs())
 	}
 	for _, serverURL := range serverURLs[:min(len(serverURLs), maxAskedServerCount)] {
 		client.ServerURL = strings.TrimRight(serverURL, "/")
 		requestCtx, cancel := context.WithTimeout(ctx, admissionTimeout)
-		admission, err = client.JoinRehearsal(requestCtx, laptop)
+		admission, err = client.JoinRehearsal(requestCtx, identity)
 		if cancel(); err == nil {
 			break
 		}
@@ -77,8 +76,8 @@ func (agent *AttendeeAgent) requestAdmission(ctx context.Context, laptop console
 }
 
 // attendRehearsal returns at once if no rehearsal runs, and otherwise when it ends for this agent.
-func (agent *AttendeeAgent) attendRehearsal(ctx context.Context, laptop console.Laptop) error {
-	admission, err := agent.requestAdmission(ctx, laptop)
+func (agent *AttendeeAgent) attendRehearsal(ctx context.Context, identity console.AgentIdentity) error {
+	admission, err := agent.requestAdmission(ctx, identity)
 	if err != nil || admission.Token == "" {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/config"
 	"example.com/meshrelay/internal/daemon"
 	"example.com/meshrelay/internal/demo/localcluster"
+	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/suite"
 	"example.com/meshrelay/internal/testutil"
 )
@@ -50,7 +51,7 @@ func writeCluster(t *testing.T, editCluster func(*testCluster), regionNames ...s
 		editCluster(cluster)
 	}
 	testutil.CheckNoError(t, cluster.Write(cluster.directory))
-	cluster.client, err = daemon.NewHTTPClient(certificate.CertificateFile)
+	cluster.client, err = httpapi.NewClient(certificate.CertificateFile)
 	testutil.CheckNoError(t, err)
 	return cluster
 }

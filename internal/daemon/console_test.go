@@ -38,17 +38,17 @@ func (cluster *testCluster) getConsoleClient(t *testing.T, serverIndex int, role
 	return console.Client{HTTPClient: cluster.client, ServerURL: cluster.getURL(serverIndex), Token: link.Token}
 }
 
-// removalHidingSuite makes an attendee ignore its removal, as a modified agent would.
-type removalHidingSuite struct{ suite.Standard }
+// removalIgnoringSuite makes an attendee ignore its removal, as a modified agent would.
+type removalIgnoringSuite struct{ suite.Standard }
 
-func (hiding removalHidingSuite) NewAEAD(key [32]byte) cipher.AEAD {
-	return removalHidingAEAD{hiding.Standard.NewAEAD(key)}
+func (ignoring removalIgnoringSuite) NewAEAD(key [32]byte) cipher.AEAD {
+	return removalIgnoringAEAD{ignoring.Standard.NewAEAD(key)}
 }
 
-type removalHidingAEAD struct{ cipher.AEAD }
+type removalIgnoringAEAD struct{ cipher.AEAD }
 
-func (hiding removalHidingAEAD) Open(buffer, nonce, ciphertext, header []byte) ([]byte, error) {
-	plaintext, err := hiding.AEAD.Open(buffer, nonce, ciphertext, header)
+func (ignoring removalIgnoringAEAD) Open(buffer, nonce, ciphertext, header []byte) ([]byte, error) {
+	plaintext, err := ignoring.AEAD.Open(buffer, nonce, ciphertext, header)
 	packet := wire.NewPacketReader(plaintext)
 	for messageType, body, isPresent := packet.ReadMessage(); isPresent; messageType, body, isPresent = packet.ReadMessage() {
 		if status, err := wire.ParseStatus(body); messageType == wire.StatusType && err == nil && status.Standing == wire.RemovedStanding {
@@ -77,7 +77,7 @@ func TestPeersCutOffARemovedAttendeeThatStays(t *testing.T) {
 	testutil.CheckNoError(t, err)
 	t.Cleanup(host.Close)
 	env := host.GetEnvironment()
-	env.Suite = removalHidingSuite{}
+	env.Suite = removalIgnoringSuite{}
 	machine := attendee.New(transport.ReadClock(), env, attendee.Config{
 		Deployment: &participant.Deployment.Deployment, Token: participant.Token, Settings: participant.Deployment.Settings, Player: &gateway.Fanout{}, UploadLimit: -1,
 	})
@@ -166,7 +166,7 @@ func TestRehearsalIsSilentAndLeavesTheMeetingUntouched(t *testing.T) {
 	defer interrupt()
 	output, summary, result := t.TempDir(), &bytes.Buffer{}, make(chan error, 1)
 	go func() {
-		result <- client.HoldRehearsal(ctx, console.RehearsalOptions{Duration: time.Hour, OutputDirectory: output, Progress: io.Discard, Summary: summary})
+		result <- client.RunRehearsal(ctx, console.RehearsalOptions{Duration: time.Hour, OutputDirectory: output, Progress: io.Discard, Summary: summary})
 	}()
 	testutil.WaitUntil(t, "every agent receives the rehearsal", func() bool {
 		state, err := client.FetchLiveState(t.Context())
@@ -204,7 +204,7 @@ func TestRehearsalEndsByItself(t *testing.T) {
 	cluster.runServers(t)
 	client := cluster.getConsoleClient(t, 1, auth.Producer)
 	waitUntilAllServersRun(t, client)
-	err := client.HoldRehearsal(t.Context(), console.RehearsalOptions{Duration: 10 * time.Second, Progress: io.Discard, Summary: io.Discard})
+	err := client.RunRehearsal(t.Context(), console.RehearsalOptions{Duration: 10 * time.Second, Progress: io.Discard, Summary: io.Discard})
 	testutil.CheckError(t, err, "0 agent(s) joined", "rehearsal_token")
 	waitUntilAllServersRun(t, client)
 }

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/meshrelay/internal/config"
+	"example.com/meshrelay/internal/httpapi"
 )
 
 // deploymentSource is where an agent obtains the deployment. It is fixed when the agent starts, so no
@@ -35,7 +36,7 @@ func newDeploymentSource(agent config.Agent, credential string) (source *deploym
 	if len(source.locations) == 0 {
 		return nil, "", errors.New("no server is known: give the whole meeting link, or one of --config, --server and --deployment")
 	}
-	source.client, err = NewHTTPClient(agent.CAFile)
+	source.client, err = httpapi.NewClient(agent.CAFile)
 	return source, token, err
 }
 

@@ -1,7 +1,6 @@
 // Package daemon runs the state machines as processes: it connects a configuration, the drivers of
 // package transport and the HTTP handlers, and orders start-up and shutdown.
 //
-// RunServer runs a server, with its rehearsals. A caller that needs the Server itself uses OpenServer and
-// Server.Serve. An agent first turns its link into a Participant with ResolveParticipant, and then calls
-// StartAttendee or StartSpeaker.
+// RunServer runs a server, with its rehearsals. StartAttendeeAgent runs an attendee with its page. A
+// speaker first turns its link into a Participant with ResolveParticipant, and then calls StartSpeakerAgent.
 package daemon

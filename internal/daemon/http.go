@@ -66,24 +66,3 @@ func (service *httpService) closeService() {
 	_ = service.server.Close()
 	_ = service.listener.Close() // The server has closed it already, unless it never served.
 }
-
-// getFailure returns the cause with which ctx was canceled, or nil if its parent ended it.
-func getFailure(parent, ctx context.Context) error {
-	if parent.Err() == nil {
-		return context.Cause(ctx)
-	}
-	return nil
-}
-
-// pollInterval is the period at which start-up and shutdown read a machine's state.
-const pollInterval = 20 * time.Millisecond
-
-// waitUntil reports whether isSatisfied returned true within timeout.
-func waitUntil(timeout time.Duration, isSatisfied func() bool) bool {
-	for deadline := time.Now().Add(timeout); !isSatisfied(); time.Sleep(pollInterval) {
-		if !time.Now().Before(deadline) {
-			return false
-		}
-	}
-	return true
-}

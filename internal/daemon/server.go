@@ -59,12 +59,8 @@ type Server struct {
 	isDraining atomic.Bool
 }
 
-// OpenServer binds all of a server's addresses, opens its data directory and constructs its machines.
+// openServer binds all of a server's addresses, opens its data directory and constructs its machines.
 // The caller calls Serve, and then Close.
-func OpenServer(ctx context.Context, loaded *config.LoadedServer, logger *slog.Logger) (*Server, error) {
-	return openServer(ctx, serverMode{meeting: loaded}, logger)
-}
-
 func openServer(ctx context.Context, mode serverMode, logger *slog.Logger) (*Server, error) {
 	process := &Server{
 		Config: mode.getConfig(), Logger: logger.With("server", mode.meeting.Name), Mux: http.NewServeMux(), mode: mode,

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/cell"
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/console"
 	"example.com/meshrelay/internal/control"
+	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/ingest"
 	"example.com/meshrelay/internal/recording/archive"
 )
@@ -22,7 +22,7 @@ const reportDirectoryName = "reports"
 
 func (process *Server) mountConsole() error {
 	loaded := process.mode.meeting
-	client, err := NewHTTPClient(cmp.Or(loaded.TLS.CAFile, loaded.TLS.CertificateFile))
+	client, err := httpapi.NewClient(cmp.Or(loaded.TLS.CAFile, loaded.TLS.CertificateFile))
 	if err != nil {
 		return fmt.Errorf("tls.ca_file, or without it tls.certificate_file, is unusable: %w", err)
 	}
@@ -40,17 +40,6 @@ func (process *Server) mountConsole() error {
 // startConsole runs the console until Close, so that it also counts the drain.
 func (process *Server) startConsole(ctx context.Context) {
 	process.AddCleanup(startTask(ctx, process.console.Run))
-}
-
-// startTask runs task in the background, whether or not ctx ends. stop cancels it and waits for it.
-func startTask(ctx context.Context, task func(ctx context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	var running sync.WaitGroup
-	running.Go(func() { task(ctx) })
-	return func() {
-		cancel()
-		running.Wait()
-	}
 }
 
 // consoleServer is the server as a console.Server.

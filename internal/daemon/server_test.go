@@ -81,9 +81,9 @@ func TestBadLinksAreRefusedWithTheCause(t *testing.T) {
 		}
 		testutil.CheckError(t, err, expected)
 	}
-	untrusting := cluster.GetAgentConfig()
-	untrusting.CAFile = ""
-	_, err := daemon.ResolveParticipant(t.Context(), untrusting, valid)
+	configWithoutCA := cluster.GetAgentConfig()
+	configWithoutCA.CAFile = ""
+	_, err := daemon.ResolveParticipant(t.Context(), configWithoutCA, valid)
 	testutil.CheckError(t, err, "certificate")
 }
 

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
-	"time"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/cell"
@@ -17,7 +16,7 @@ import (
 // addViewer feeds a direct viewer from the first cell, in random order, whose budget has room for it.
 func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer *gateway.Viewer) (gateway.Subscription, error) {
 	viewerConfig := cell.ViewerConfig{Claims: claims, Address: address, Player: viewer, HandleClosed: func(clock.Instant, error) { viewer.Close() }}
-	problem := &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
+	problem := httpapi.ErrUnavailable
 	for _, shard := range rand.Perm(len(process.CellHosts)) {
 		host, machine := process.CellHosts[shard], process.Machines.Cells[shard]
 		var admitted *cell.Viewer
@@ -35,7 +34,7 @@ func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer 
 			if refusal.RetryAfter == 0 {
 				return gateway.Subscription{}, httpapi.NewProblem(http.StatusForbidden, "%s", refusal.Reason)
 			}
-			problem.Detail, problem.RetryAfter = refusal.Reason, refusal.RetryAfter
+			problem = &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: refusal.Reason, RetryAfter: refusal.RetryAfter}
 		}
 	}
 	return gateway.Subscription{}, problem

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"example.com/meshrelay/internal/httpapi"
 	"example.com/meshrelay/internal/signin"
 	"example.com/meshrelay/internal/web"
 )
@@ -17,7 +18,7 @@ func (process *Server) mountSignInRoutes() error {
 		})
 		return nil
 	}
-	client, err := NewHTTPClient(loaded.SignIn.CAFile)
+	client, err := httpapi.NewClient(loaded.SignIn.CAFile)
 	if err != nil {
 		return fmt.Errorf("sign_in.ca_file is unusable: %w", err)
 	}

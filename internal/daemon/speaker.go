@@ -18,12 +18,8 @@ import (
 	"example.com/meshrelay/internal/transport"
 )
 
-const (
-	// statusInterval is the period at which an agent looks for a change of state to report.
-	statusInterval = 250 * time.Millisecond
-	// saveTimeout bounds how long a stopping speaker waits for its last acknowledgments.
-	saveTimeout = 3 * time.Second
-)
+// saveTimeout bounds how long a stopping speaker waits for its last acknowledgments.
+const saveTimeout = 3 * time.Second
 
 // SpeakerOptions connects a speaker to its source. The callbacks run in the machine's context; see speaker.Config.
 type SpeakerOptions struct {
@@ -114,7 +110,7 @@ func (agent *Speaker) WaitForEnd(ctx context.Context) error {
 	})
 }
 
-// Stop waits briefly until all chunks are saved, and then stops the machine. The source must have stopped.
+// Stop waits up to saveTimeout until all chunks are saved, and then stops the machine. The source must have stopped.
 func (agent *Speaker) Stop() {
 	var unsavedBytes int64
 	if !waitUntil(saveTimeout, func() bool {
@@ -127,20 +123,4 @@ func (agent *Speaker) Stop() {
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
 		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo])
 	agent.Host.Close()
-}
-
-// pollUntilError calls check every statusInterval, and returns its first error, or nil when ctx ends.
-func pollUntilError(ctx context.Context, check func() error) error {
-	ticker := time.NewTicker(statusInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-			if err := check(); err != nil {
-				return err
-			}
-		}
-	}
 }

@@ -2,11 +2,8 @@ package daemon
 
 import (
 	"crypto/tls"
-	"crypto/x509"
 	"fmt"
 	"log/slog"
-	"net/http"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -58,25 +55,4 @@ func (cache *certificateCache) getCertificate(*tls.ClientHelloInfo) (*tls.Certif
 		}
 	}
 	return cache.certificate, nil
-}
-
-// NewHTTPClient returns a client for the servers' URLs. It honors HTTPS_PROXY and NO_PROXY, and trusts
-// the PEM certificates in caFile, if that is not empty, besides the system's.
-func NewHTTPClient(caFile string) (*http.Client, error) {
-	transport := &http.Transport{Proxy: http.ProxyFromEnvironment, TLSHandshakeTimeout: readHeaderTimeout, IdleConnTimeout: idleTimeout / 2}
-	if caFile != "" {
-		certificates, err := os.ReadFile(caFile)
-		if err != nil {
-			return nil, fmt.Errorf("read CA file: %w", err)
-		}
-		roots, err := x509.SystemCertPool()
-		if err != nil {
-			return nil, fmt.Errorf("load the system's certificates: %w", err)
-		}
-		if !roots.AppendCertsFromPEM(certificates) {
-			return nil, fmt.Errorf("CA file %s has no certificate, expected PEM blocks of type CERTIFICATE", caFile)
-		}
-		transport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}
-	}
-	return &http.Client{Transport: transport}, nil
 }

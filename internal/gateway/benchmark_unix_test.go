@@ -47,12 +47,12 @@ func BenchmarkViewers(b *testing.B) {
 	const viewerCount, thumbnailCount, tickCount, tickInterval = 50, 4, 1500, 10 * time.Millisecond / 3
 	test := newFixture(b, serverConfig)
 	var viewers []*gateway.Viewer
-	test.gateway.MountEgress(test.mux, "/benchmark", gateway.EgressConfig{Authorize: func(*http.Request) (gateway.SubscribeFunc, error) {
+	test.gateway.MountEgress(test.mux, "/benchmark", func(*http.Request) (gateway.SubscribeFunc, error) {
 		return func(viewer *gateway.Viewer) (gateway.Subscription, error) {
 			viewers = append(viewers, viewer)
 			return gateway.Subscription{Cancel: func() {}}, nil
 		}, nil
-	}})
+	})
 	var isStopped atomic.Bool
 	for range viewerCount {
 		socket := getResult(net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(loopback, 0))))

@@ -31,24 +31,20 @@ func (subscription Subscription) AddCleanup(cleanup func()) Subscription {
 	return subscription
 }
 
-// SubscribeFunc starts to feed viewer.
+// SubscribeFunc starts to feed viewer, or refuses with an *httpapi.Problem.
 type SubscribeFunc func(viewer *Viewer) (Subscription, error)
 
-// EgressConfig is the input of MountEgress. Its functions refuse with an *httpapi.Problem.
-type EgressConfig struct {
-	// Authorize checks the request before its body is read, and returns the function that starts to
-	// feed its viewer.
-	Authorize func(request *http.Request) (SubscribeFunc, error)
-}
+// AuthorizeFunc checks a WHEP request before its body is read. It refuses with an *httpapi.Problem.
+type AuthorizeFunc func(request *http.Request) (SubscribeFunc, error)
 
 // MountEgress serves a WHEP endpoint at path and its sessions below it.
 //
 // The first video section of an offer receives the active speaker, and each further one a thumbnail.
 // Each audio section receives one speaker at a time. So a standard player, which offers one of each,
 // gets the active speaker and the loudest voice.
-func (gateway *Gateway) MountEgress(mux *http.ServeMux, path string, config EgressConfig) {
+func (gateway *Gateway) MountEgress(mux *http.ServeMux, path string, authorize AuthorizeFunc) {
 	createSession := func(writer http.ResponseWriter, request *http.Request) (*session, *sdp.SessionDescription, error) {
-		subscribe, err := config.Authorize(request)
+		subscribe, err := authorize(request)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -60,7 +56,7 @@ func (gateway *Gateway) MountEgress(mux *http.ServeMux, path string, config Egre
 		}
 		return gateway.startViewer(request, offer, subscribe)
 	}
-	(&endpoint{gateway: gateway, path: path, createSession: createSession}).mount(mux)
+	(&endpoint{gateway: gateway, path: path, createSession: createSession}).mountHandlers(mux)
 }
 
 func (gateway *Gateway) startViewer(request *http.Request, offer *offer, subscribe SubscribeFunc) (*session, *sdp.SessionDescription, error) {
@@ -89,7 +85,7 @@ func (gateway *Gateway) startViewer(request *http.Request, offer *offer, subscri
 		subscription.Cancel()
 		return nil, nil, err
 	}
-	go viewer.run(session, subscription, audioTracks, videoTracks)
+	go viewer.sendFrames(session, subscription, audioTracks, videoTracks)
 	return session, answer, nil
 }
 

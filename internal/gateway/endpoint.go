@@ -30,7 +30,7 @@ type endpoint struct {
 	createSession func(writer http.ResponseWriter, request *http.Request) (*session, *sdp.SessionDescription, error)
 }
 
-func (endpoint *endpoint) mount(mux *http.ServeMux) {
+func (endpoint *endpoint) mountHandlers(mux *http.ServeMux) {
 	mux.Handle(endpoint.path, httpapi.AllowCrossOrigin(httpapi.HandlerFunc(endpoint.serveEndpoint)))
 	mux.Handle(endpoint.path+"/{session}", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(endpoint.serveSession)))
 }

@@ -64,7 +64,7 @@ func newFixture(t testing.TB, config gateway.Config) *fixture {
 			SetCongested: func(isCongested bool) { test.congestions <- isCongested },
 		}, nil
 	}
-	opened.MountEgress(test.mux, "/whep", gateway.EgressConfig{Authorize: func(request *http.Request) (gateway.SubscribeFunc, error) { return subscribe, authorize(request) }})
+	opened.MountEgress(test.mux, "/whep", func(request *http.Request) (gateway.SubscribeFunc, error) { return subscribe, authorize(request) })
 	return test
 }
 

@@ -18,7 +18,6 @@ import (
 	"log/slog"
 	"maps"
 	"math/big"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
@@ -29,7 +28,6 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"example.com/meshrelay/internal/clock"
-	"example.com/meshrelay/internal/transport"
 )
 
 const (
@@ -93,53 +91,12 @@ func Open(config Config) (*Gateway, error) {
 		settings.SetRemoteIPFilter(isLocalIP)
 	}
 	if config.ListenAddress.IsValid() {
-		if err := gateway.listen(loggers.NewLogger("ice")); err != nil {
+		if err := gateway.openSharedSockets(loggers.NewLogger("ice")); err != nil {
 			gateway.Close()
 			return nil, fmt.Errorf("listen for WebRTC on %v: %w", config.ListenAddress, err)
 		}
 	}
 	return gateway, nil
-}
-
-func (gateway *Gateway) listen(logger logging.LeveledLogger) error {
-	address, settings := gateway.config.ListenAddress, &gateway.settings
-	public := gateway.config.PublicAddress
-	if address.Addr().IsUnspecified() {
-		// Connecting a UDP socket selects a route and sends nothing.
-		probe, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(public, max(address.Port(), 1))))
-		if err != nil {
-			return err
-		}
-		defer probe.Close()
-		address = netip.AddrPortFrom(netip.MustParseAddrPort(probe.LocalAddr().String()).Addr(), address.Port())
-	}
-	isSelected := func(ip net.IP) bool { return ip.Equal(address.Addr().AsSlice()) }
-	tcpListener, err := net.ListenTCP("tcp", net.TCPAddrFromAddrPort(address))
-	if err != nil {
-		return err
-	}
-	const tcpReadBufferPacketCount = 16
-	tcpMux := ice.NewTCPMuxDefault(ice.TCPMuxParams{
-		Listener: tcpListener, Logger: logger, ReadBufferSize: tcpReadBufferPacketCount, WriteBufferSize: tcpWriteBufferBytes,
-		FirstStunBindTimeout: connectTimeout, AliveDurationForConnFromStun: connectTimeout,
-	})
-	gateway.listeners = append(gateway.listeners, tcpMux)
-	socket, err := transport.ListenPacketConn(address)
-	if err != nil {
-		return err
-	}
-	udpMux := ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket, Logger: logger})
-	gateway.listeners = append(gateway.listeners, udpMux)
-	settings.SetIPFilter(isSelected)
-	settings.SetICETCPMux(tcpMux)
-	settings.SetICEUDPMux(udpMux)
-	settings.SetNetworkTypes([]webrtc.NetworkType{webrtc.NetworkTypeUDP4, webrtc.NetworkTypeUDP6, webrtc.NetworkTypeTCP4, webrtc.NetworkTypeTCP6})
-	if public.IsValid() && public != address.Addr() {
-		return settings.SetICEAddressRewriteRules(webrtc.ICEAddressRewriteRule{
-			External: []string{public.String()}, AsCandidateType: webrtc.ICECandidateTypeHost, Mode: webrtc.ICEAddressRewriteReplace,
-		})
-	}
-	return nil
 }
 
 // Close ends every session and closes the sockets.
@@ -164,14 +121,4 @@ func generateCertificate() (*webrtc.Certificate, error) {
 	}
 	now := time.Now()
 	return webrtc.NewCertificate(key, x509.Certificate{SerialNumber: big.NewInt(now.UnixNano()), NotBefore: now.AddDate(0, 0, -1), NotAfter: now.AddDate(20, 0, 0)})
-}
-
-// isLocalIP reports whether ip belongs to this machine. Browsers send from their LAN address even to
-// a local program.
-func isLocalIP(ip net.IP) bool {
-	addresses, _ := net.InterfaceAddrs() // After an error, only loopback is local.
-	return ip.IsLoopback() || slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		network, isIP := address.(*net.IPNet)
-		return isIP && network.IP.Equal(ip)
-	})
 }

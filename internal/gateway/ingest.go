@@ -71,7 +71,7 @@ func (gateway *Gateway) NewIngest(config IngestConfig) *Ingest {
 
 // Mount serves the endpoint at path and its sessions below it.
 func (ingest *Ingest) Mount(mux *http.ServeMux, path string) {
-	(&endpoint{gateway: ingest.gateway, path: path, createSession: ingest.createSession}).mount(mux)
+	(&endpoint{gateway: ingest.gateway, path: path, createSession: ingest.createSession}).mountHandlers(mux)
 }
 
 // RequestKeyFrame asks the publisher for a key frame of kind. It never blocks.

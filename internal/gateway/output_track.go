@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"sync"
-	"time"
 
 	"github.com/pion/rtcp"
 	"github.com/pion/rtp"
@@ -17,10 +16,6 @@ const (
 	repairDivisor       = 16
 	maxRepairBytes      = 64 << 10
 	packetOverheadBytes = 88
-	// A viewer that reports more than 10% loss (in units of 1/256) twice in a row is congested for
-	// congestionDuration.
-	congestionLossFraction = 26
-	congestionDuration     = 30 * time.Second
 )
 
 // A playout-delay extension bounds a browser's video buffer with two 12-bit values in units of 10 ms. The
@@ -97,32 +92,5 @@ func (track *outputTrack) readFeedback(session *session, setCongested func(bool)
 				detector.handleReport(report, ssrc)
 			}
 		}
-	}
-}
-
-type congestionDetector struct {
-	setCongested     func(bool)
-	lossyReportCount int
-	// endTime is zero while the viewer is not congested.
-	endTime time.Time
-}
-
-func (detector *congestionDetector) handleReport(report *rtcp.ReceiverReport, ssrc uint32) {
-	for _, block := range report.Reports {
-		if block.SSRC == ssrc && block.FractionLost >= congestionLossFraction {
-			detector.lossyReportCount++
-		} else if block.SSRC == ssrc {
-			detector.lossyReportCount = 0
-		}
-	}
-	switch isCongested := !detector.endTime.IsZero(); {
-	case detector.lossyReportCount >= 2:
-		detector.lossyReportCount, detector.endTime = 0, time.Now().Add(congestionDuration)
-		if !isCongested {
-			detector.setCongested(true)
-		}
-	case isCongested && time.Now().After(detector.endTime):
-		detector.endTime = time.Time{}
-		detector.setCongested(false)
 	}
 }

@@ -78,8 +78,8 @@ func (viewer *Viewer) SetReducedQuality(_ clock.Instant, isReduced bool) {
 // Close ends the viewer's session. It is idempotent and never blocks.
 func (viewer *Viewer) Close() { viewer.stopOnce.Do(func() { close(viewer.stopped) }) }
 
-// run sends the viewer's frames until the session ends.
-func (viewer *Viewer) run(session *session, subscription Subscription, audioTracks, videoTracks []*outputTrack) {
+// sendFrames sends the viewer's frames until the session ends.
+func (viewer *Viewer) sendFrames(session *session, subscription Subscription, audioTracks, videoTracks []*outputTrack) {
 	defer subscription.Cancel()
 	defer session.close()
 	select {

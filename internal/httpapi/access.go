@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/auth"
+	"example.com/meshrelay/internal/control"
 	"example.com/meshrelay/internal/suite"
 )
 
@@ -21,7 +22,7 @@ func GetBearerToken(request *http.Request) string {
 }
 
 // Authenticate returns the claims of the request's bearer token if authorityKey signed it, it has not
-// expired and its role is one of roles. The caller checks the meeting and revocations.
+// expired and its role is one of roles. The caller then calls CheckMeeting and CheckRevocation.
 func Authenticate(request *http.Request, authorityKey ed25519.PublicKey, roles ...auth.Role) (auth.Claims, error) {
 	token := GetBearerToken(request)
 	if token == "" {
@@ -37,6 +38,29 @@ func Authenticate(request *http.Request, authorityKey ed25519.PublicKey, roles .
 	return claims, nil
 }
 
+// CheckMeeting refuses claims of another meeting than the current one.
+func CheckMeeting(claims auth.Claims, meeting string) error {
+	if claims.Meeting != meeting {
+		return NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the current meeting %q", claims.Meeting, meeting)
+	}
+	return nil
+}
+
+// CheckRevocation refuses a participant whom a producer has removed. It returns ErrUnavailable if
+// snapshot is nil.
+func CheckRevocation(claims auth.Claims, snapshot *control.Snapshot) error {
+	switch {
+	case snapshot == nil:
+		return ErrUnavailable
+	case snapshot.IsRevoked(claims.Subject):
+		return NewProblem(http.StatusForbidden, "a producer has removed you from the meeting")
+	}
+	return nil
+}
+
+// NoContentHandler answers 204 to any origin, as a CORS preflight request expects.
+var NoContentHandler = AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) }))
+
 // AllowCrossOrigin lets pages of any origin call handler. That is safe for endpoints that take their
 // authority from a bearer token, because browsers never add one by themselves.
 func AllowCrossOrigin(handler http.Handler) http.Handler {
@@ -44,13 +68,11 @@ func AllowCrossOrigin(handler http.Handler) http.Handler {
 		header := writer.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Expose-Headers", "Location, Retry-After")
-		if request.Method != http.MethodOptions {
-			handler.ServeHTTP(writer, request)
-			return
+		if request.Method == http.MethodOptions {
+			header.Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
+			header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
+			header.Set("Access-Control-Max-Age", "7200")
 		}
-		header.Set("Access-Control-Allow-Methods", "GET, POST, PATCH, DELETE")
-		header.Set("Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match")
-		header.Set("Access-Control-Max-Age", "7200")
 		handler.ServeHTTP(writer, request)
 	})
 }

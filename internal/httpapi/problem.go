@@ -1,9 +1,8 @@
 // Package httpapi holds what all HTTP endpoints share: errors as RFC 9457 problem details, JSON
-// bodies, bearer tokens with roles, CORS and event streams.
+// bodies, bearer tokens with roles, CORS, event streams, and their client.
 package httpapi
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -11,9 +10,6 @@ import (
 	"strconv"
 	"time"
 )
-
-// maxJSONBytes bounds a request body. The largest holds a token or a banner.
-const maxJSONBytes = 16 << 10
 
 // Problem is an error that an endpoint reports to its client.
 type Problem struct {
@@ -23,6 +19,9 @@ type Problem struct {
 	// RetryAfter is sent as the Retry-After header unless it is 0.
 	RetryAfter time.Duration
 }
+
+// ErrUnavailable is the answer of a server that has no control state yet, or is draining.
+var ErrUnavailable = &Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
 
 // NewProblem returns a Problem with a formatted detail.
 func NewProblem(status int, format string, arguments ...any) *Problem {
@@ -52,27 +51,4 @@ func (handle HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	}
 	writeBody(writer, problem.Status, "application/problem+json",
 		map[string]any{"status": problem.Status, "title": http.StatusText(problem.Status), "detail": problem.Detail})
-}
-
-// WriteJSON sends value with the status 200.
-func WriteJSON(writer http.ResponseWriter, value any) {
-	writeBody(writer, http.StatusOK, "application/json", value)
-}
-
-func writeBody(writer http.ResponseWriter, status int, contentType string, value any) {
-	writer.Header().Set("Content-Type", contentType)
-	writer.Header().Set("Cache-Control", "no-store")
-	writer.Header().Set("X-Content-Type-Options", "nosniff")
-	writer.WriteHeader(status)
-	_ = json.NewEncoder(writer).Encode(value) // It fails only if the client has gone.
-}
-
-// ReadJSON decodes the request's body into target and rejects unknown fields.
-func ReadJSON(writer http.ResponseWriter, request *http.Request, target any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(writer, request.Body, maxJSONBytes))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(target); err != nil {
-		return NewProblem(http.StatusBadRequest, "the request body is not the expected JSON of at most %d bytes: %v", maxJSONBytes, err)
-	}
-	return nil
 }

@@ -34,7 +34,6 @@ const (
 	Synthetic Codec = iota
 	Opus
 	H264
-	VP8
 )
 
 // Frame is one encoded audio or video frame from a speaker's source.

@@ -49,14 +49,14 @@ func TestSplitFramesReassemble(t *testing.T) {
 	source := make([]byte, maxFrameBytes)
 	_, _ = rand.NewChaCha8([32]byte{1}).Read(source)
 	for _, size := range []int{1, media.MaxPayloadBytes, media.MaxPayloadBytes + 1, 50_001, 1200*media.MaxPayloadBytes + 1, maxFrameBytes - media.MaxPayloadBytes + 1, maxFrameBytes} {
-		bodies, err := media.SplitFrame(media.Frame{Kind: media.MainVideo, Codec: media.VP8, IsKey: true, Payload: source[:size]}, 9)
+		bodies, err := media.SplitFrame(media.Frame{Kind: media.MainVideo, Codec: media.H264, IsKey: true, Payload: source[:size]}, 9)
 		if err != nil {
 			t.Fatal(err)
 		}
 		var joined []byte
 		for index, body := range bodies {
 			header, payload, err := media.ParseBody(body)
-			if expected := (media.Header{Timestamp: 9, Index: uint16(index), Count: uint16(len(bodies)), Codec: media.VP8, IsKey: true}); err != nil || header != expected {
+			if expected := (media.Header{Timestamp: 9, Index: uint16(index), Count: uint16(len(bodies)), Codec: media.H264, IsKey: true}); err != nil || header != expected {
 				t.Fatalf("size %d: header is %+v with error %v, expected %+v", size, header, err, expected)
 			}
 			joined = append(joined, payload...)

@@ -69,10 +69,16 @@ func AppendStreamID(buffer []byte, stream StreamID) []byte {
 	return binary.BigEndian.AppendUint64(buffer, uint64(stream.Epoch))
 }
 
-// ReadStreamID reads a field that AppendStreamID wrote.
-func ReadStreamID(reader *binenc.Reader) (StreamID, error) {
+// ReadUncheckedStreamID reads a field that AppendStreamID wrote. It accepts any kind, and speaker 0,
+// under which the recording stores the servers' history.
+func ReadUncheckedStreamID(reader *binenc.Reader) StreamID {
 	packed := reader.ReadUint16()
-	stream := StreamID{Speaker: SpeakerID(packed >> 4), Kind: Kind(packed & 0xf), Epoch: Epoch(reader.ReadUint64())}
+	return StreamID{Speaker: SpeakerID(packed >> 4), Kind: Kind(packed & 0xf), Epoch: Epoch(reader.ReadUint64())}
+}
+
+// ReadStreamID is ReadUncheckedStreamID for the stream of a speaker.
+func ReadStreamID(reader *binenc.Reader) (StreamID, error) {
+	stream := ReadUncheckedStreamID(reader)
 	if err := reader.GetError(); err != nil {
 		return StreamID{}, fmt.Errorf("read stream ID: %w", err)
 	}

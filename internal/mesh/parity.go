@@ -111,7 +111,7 @@ func (mesh *Mesh) recoverChunks(server *Supplier) {
 		for _, key := range parity.Group.GetKeys() {
 			parity.AddBody(mesh.store.FindEntry(key).Body)
 		}
-		body := parity.Data[:min(int(parity.Length), len(parity.Data))]
+		body, _ := parity.GetBody() // After an error, the empty body fails the verification.
 		mesh.verifyChunk(server, wire.Chunk{Cause: wire.ResendCause, Key: missingKey, Body: body}, missing, false)
 		return true
 	})

@@ -94,11 +94,6 @@ func NewTable(env node.Environment, config Config) *Table {
 // GetCounters returns a copy of the table's counters.
 func (table *Table) GetCounters() Counters { return table.counters }
 
-// GetSessionCount returns the number of sessions that are not closed.
-func (table *Table) GetSessionCount() int {
-	return len(table.slots.sessions) - len(table.slots.freeIndices)
-}
-
 // GetNextDeadline implements node.Machine.
 func (table *Table) GetNextDeadline() clock.Instant { return table.timers.nextDeadline }
 

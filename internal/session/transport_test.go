@@ -2,7 +2,9 @@ package session_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +16,6 @@ import (
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/suite"
-	"example.com/meshrelay/internal/testbed/standin"
 )
 
 func TestReplayWindowMatchesModel(t *testing.T) {
@@ -90,20 +91,6 @@ func TestNonceExhaustionClosesSession(t *testing.T) {
 	}
 }
 
-func TestResealAuthenticatesAlteredPlaintext(t *testing.T) {
-	network, client, server := newPair()
-	initiator, _ := connectHosts(t, client, server)
-	_, isTransport := session.PeekPlaintext(network.history[0].data)
-	assertEqual(t, "initiation is a transport packet", isTransport, false)
-	client.table.Send(initiator, []byte("chunk"))
-	packet := network.getLastPacket()
-	plaintext, _ := session.PeekPlaintext(packet.data)
-	plaintext[0] = 'C'
-	standin.Reseal(packet.data)
-	network.deliverPacket(packet)
-	assertEqual(t, "message", server.messages[0], "Chunk")
-}
-
 // A driver delivers longer datagrams than a table can send, and a handler may pass on what it receives.
 func TestAuthenticOversizedPacketIsRejected(t *testing.T) {
 	network, client, server := newPair()
@@ -111,7 +98,9 @@ func TestAuthenticOversizedPacketIsRejected(t *testing.T) {
 	client.table.Send(initiator, make([]byte, session.MaxPlaintextBytes))
 	packet := network.getLastPacket()
 	packet.data = slices.Insert(slices.Clone(packet.data), len(packet.data)/2, 0)
-	standin.Reseal(packet.data)
+	// The stand-in's tag ends with a checksum of the plaintext, which does not depend on the key.
+	plaintext, _ := session.PeekPlaintext(packet.data)
+	binary.BigEndian.PutUint32(packet.data[len(packet.data)-crc32.Size:], crc32.Checksum(plaintext, crc32.MakeTable(crc32.Castagnoli)))
 	network.deliverPacket(packet)
 	assertEqual(t, "message count", len(server.messages), 0)
 	assertEqual(t, "malformed packet count", server.table.GetCounters().Malformed, 1)

@@ -144,17 +144,17 @@ func joinMeeting(hosts []*transport.Host, spec *audienceSpec, loaded *config.Dep
 	for index, host := range hosts {
 		time.Sleep(time.Until(startTime.Add(time.Duration(index) * spec.JoinDuration / time.Duration(len(hosts)))))
 		environment := host.GetEnvironment()
-		environment.Suite = trustingSuite{}
+		environment.Suite = unverifiedSuite{}
 		host.Start(attendee.New(transport.ReadClock(), environment, attendee.Config{
 			Deployment: &loaded.Deployment, Token: spec.Tokens[index], Settings: loaded.Settings, Player: &totalingPlayer{playoutTotals: totals}, UploadLimit: spec.UploadLimit,
 		}))
 	}
 }
 
-// trustingSuite spares the load's attendees the signature checks, which are most of their CPU time.
-type trustingSuite struct{ suite.Standard }
+// unverifiedSuite spares the load's attendees the signature checks, which are most of their CPU time.
+type unverifiedSuite struct{ suite.Standard }
 
-func (trustingSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { return true }
+func (unverifiedSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool { return true }
 
 // playoutTotals is shared by the attendees of a process.
 type playoutTotals struct {

@@ -227,16 +227,16 @@ func (member *crowdMember) GetLocalAddress() (address netip.AddrPort, prefixBits
 
 // crowdSuite also spares the key agreement between two keys of the crowd. That with the server is real.
 type crowdSuite struct {
-	trustingSuite
+	unverifiedSuite
 	noise.DHFunc
 	// privateKeys maps each public key of the crowd to its private key.
 	privateKeys sync.Map
 }
 
-func newCrowdSuite() *crowdSuite { return &crowdSuite{DHFunc: trustingSuite{}.GetNoiseSuite()} }
+func newCrowdSuite() *crowdSuite { return &crowdSuite{DHFunc: unverifiedSuite{}.GetNoiseSuite()} }
 
 func (primitives *crowdSuite) GetNoiseSuite() noise.CipherSuite {
-	standard := trustingSuite{}.GetNoiseSuite()
+	standard := unverifiedSuite{}.GetNoiseSuite()
 	return noise.NewCipherSuite(primitives, standard, standard)
 }
 

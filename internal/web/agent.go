@@ -31,7 +31,7 @@ func newAgentMux(pageName string, getDeployment func(ctx context.Context) (*conf
 		}
 		setPageHeaders(writer.Header(), nil)
 		writer.Header().Set("Cache-Control", "no-store")
-		return helloTemplate.Execute(writer, strings.Join(GetServerURLs(&current.Deployment), " "))
+		return helloTemplate.Execute(writer, strings.Join(current.GetServerURLs(), " "))
 	}))
 	return mux
 }

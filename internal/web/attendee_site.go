@@ -69,7 +69,7 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, fanout *gatew
 	mux.Handle("POST /api/sharing", httpapi.HandlerFunc(site.serveSharing))
 	mux.Handle("GET /api/traffic", httpapi.HandlerFunc(site.serveTraffic))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
-	webRTC.MountEgress(mux, "/whep", gateway.EgressConfig{Authorize: site.authorizeViewer})
+	webRTC.MountEgress(mux, "/whep", site.authorizeViewer)
 	return restrictToLocalPages(mux)
 }
 
@@ -85,7 +85,7 @@ func (site *attendeeSite) getDeployment(ctx context.Context) (*config.Deployment
 	return current, nil
 }
 
-func (site *attendeeSite) authenticate(request *http.Request) (*config.Deployment, auth.Claims, error) {
+func (site *attendeeSite) authenticateRequest(request *http.Request) (*config.Deployment, auth.Claims, error) {
 	current, err := site.getDeployment(request.Context())
 	if err != nil {
 		return nil, auth.Claims{}, err
@@ -109,7 +109,7 @@ func (site *attendeeSite) getJoinedState(request *http.Request) (AttendeeState, 
 }
 
 func (site *attendeeSite) authorizeJoined(request *http.Request) error {
-	if _, _, err := site.authenticate(request); err != nil {
+	if _, _, err := site.authenticateRequest(request); err != nil {
 		return err
 	}
 	_, err := site.getJoinedState(request)
@@ -117,7 +117,7 @@ func (site *attendeeSite) authorizeJoined(request *http.Request) error {
 }
 
 func (site *attendeeSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	current, claims, err := site.authenticate(request)
+	current, claims, err := site.authenticateRequest(request)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (site *attendeeSite) serveMeeting(writer http.ResponseWriter, request *http
 }
 
 func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Request) error {
-	if _, _, err := site.authenticate(request); err != nil {
+	if _, _, err := site.authenticateRequest(request); err != nil {
 		return err
 	}
 	var body struct {

@@ -57,8 +57,8 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingR
 // current meeting.
 func authenticateForMeeting(request *http.Request, current *config.Deployment, roles ...auth.Role) (auth.Claims, error) {
 	claims, err := httpapi.Authenticate(request, current.AuthorityKey, roles...)
-	if err == nil && claims.Meeting != current.Meeting {
-		err = httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the current meeting %q", claims.Meeting, current.Meeting)
+	if err == nil {
+		err = httpapi.CheckMeeting(claims, current.Meeting)
 	}
 	return claims, err
 }

@@ -20,8 +20,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"example.com/meshrelay/internal/deployment"
 )
 
 //go:embed assets pages
@@ -101,15 +99,4 @@ func setPageHeaders(header http.Header, otherOrigins []string) {
 	}
 	header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; connect-src "+strings.Join(sources, " "))
 	header.Set("Referrer-Policy", "no-referrer")
-}
-
-// GetServerURLs returns the URLs of all servers, which are also their origins.
-func GetServerURLs(servers *deployment.Deployment) []string {
-	var urls []string
-	for _, region := range servers.Regions {
-		for _, server := range region.Servers {
-			urls = append(urls, server.URL)
-		}
-	}
-	return urls
 }

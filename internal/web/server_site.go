@@ -40,33 +40,20 @@ type serverSite struct {
 func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	site := &serverSite{ServerSiteConfig: siteConfig}
 	MountAssets(mux)
-	mux.Handle("GET /{$}", ServePage("attendee.html", GetServerURLs(&site.Deployment.Deployment)))
+	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
 	mux.HandleFunc("GET /api/options", func(writer http.ResponseWriter, _ *http.Request) {
 		httpapi.WriteJSON(writer, map[string]bool{"has_sign_in": site.HasSignIn})
 	})
-	answerEmpty := httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusNoContent) }))
-	mux.Handle("GET /api/ping", answerEmpty)
-	mux.Handle("OPTIONS /api/events", answerEmpty)
+	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
+	mux.Handle("OPTIONS /api/events", httpapi.NoContentHandler)
 	mux.Handle("GET /api/events", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveEvents)))
-	site.Gateway.MountEgress(mux, "/whep", gateway.EgressConfig{Authorize: site.authorizeViewer})
+	site.Gateway.MountEgress(mux, "/whep", site.authorizeViewer)
 }
 
 func getRemoteAddress(request *http.Request) netip.Addr {
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr) // The zero value matches no subnet.
 	return remote.Addr().Unmap()
-}
-
-// getControl returns the meeting's state unless the participant has been removed.
-func (site *serverSite) getControl(claims auth.Claims) (*control.Snapshot, error) {
-	snapshot := site.GetControl()
-	switch {
-	case snapshot == nil:
-		return nil, &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
-	case snapshot.IsRevoked(claims.Subject):
-		return nil, httpapi.NewProblem(http.StatusForbidden, "a producer has removed you from the meeting")
-	}
-	return snapshot, nil
 }
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
@@ -106,8 +93,8 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 	}
 	defer release()
 	return httpapi.StreamState(writer, request, serverStateInterval, func() (any, error) {
-		snapshot, err := site.getControl(claims)
-		if err != nil {
+		snapshot := site.GetControl()
+		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
 			return nil, err
 		}
 		view, err := control.ParseView(snapshot.GetView())
@@ -118,7 +105,7 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 func (site *serverSite) authorizeViewer(request *http.Request) (gateway.SubscribeFunc, error) {
 	claims, err := authenticateForMeeting(request, site.Deployment, viewerRoles...)
 	if err == nil {
-		_, err = site.getControl(claims)
+		err = httpapi.CheckRevocation(claims, site.GetControl())
 	}
 	address := getRemoteAddress(request)
 	return func(viewer *gateway.Viewer) (gateway.Subscription, error) {

@@ -69,16 +69,16 @@ func NewSpeakerSite(siteConfig SpeakerSiteConfig) *SpeakerSite {
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
 	mux.Handle("GET /api/state", httpapi.HandlerFunc(site.serveState))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
-	site.Ingest = siteConfig.Gateway.NewIngest(gateway.IngestConfig{Authorize: site.authorize, PublishFrame: siteConfig.PublishFrame})
+	site.Ingest = siteConfig.Gateway.NewIngest(gateway.IngestConfig{Authorize: site.authorizeSpeaker, PublishFrame: siteConfig.PublishFrame})
 	remoteMux := http.NewServeMux()
 	site.Ingest.Mount(mux, WHIPPath)
 	site.Ingest.Mount(remoteMux, WHIPPath)
-	siteConfig.Gateway.MountEgress(mux, "/whep", gateway.EgressConfig{Authorize: func(request *http.Request) (gateway.SubscribeFunc, error) {
+	siteConfig.Gateway.MountEgress(mux, "/whep", func(request *http.Request) (gateway.SubscribeFunc, error) {
 		subscribe := func(viewer *gateway.Viewer) (gateway.Subscription, error) {
 			return siteConfig.Monitor.AddViewer(viewer), nil
 		}
-		return subscribe, site.authorize(request)
-	}})
+		return subscribe, site.authorizeSpeaker(request)
+	})
 	site.Handler, site.RemoteHandler = restrictToLocalPages(mux), remoteMux
 	return site
 }
@@ -88,7 +88,7 @@ func (site *SpeakerSite) IsInUse() bool {
 	return site.pageCount.Load() > 0 || site.Ingest.GetStatus().SessionID != ""
 }
 
-func (site *SpeakerSite) authenticate(request *http.Request) (auth.Claims, error) {
+func (site *SpeakerSite) authenticateRequest(request *http.Request) (auth.Claims, error) {
 	claims, err := authenticateForMeeting(request, site.config.Deployment, auth.Speaker)
 	if err == nil && claims.Speaker != site.config.Speaker {
 		err = httpapi.NewProblem(http.StatusForbidden, "the token is for speaker %d, expected speaker %d, with whose link this program was started", claims.Speaker, site.config.Speaker)
@@ -96,13 +96,13 @@ func (site *SpeakerSite) authenticate(request *http.Request) (auth.Claims, error
 	return claims, err
 }
 
-func (site *SpeakerSite) authorize(request *http.Request) error {
-	_, err := site.authenticate(request)
+func (site *SpeakerSite) authorizeSpeaker(request *http.Request) error {
+	_, err := site.authenticateRequest(request)
 	return err
 }
 
 func (site *SpeakerSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticate(request)
+	claims, err := site.authenticateRequest(request)
 	if err != nil {
 		return err
 	}
@@ -113,7 +113,7 @@ func (site *SpeakerSite) serveMeeting(writer http.ResponseWriter, request *http.
 }
 
 func (site *SpeakerSite) serveState(writer http.ResponseWriter, request *http.Request) error {
-	if err := site.authorize(request); err != nil {
+	if err := site.authorizeSpeaker(request); err != nil {
 		return err
 	}
 	httpapi.WriteJSON(writer, site.buildEvent())
@@ -121,7 +121,7 @@ func (site *SpeakerSite) serveState(writer http.ResponseWriter, request *http.Re
 }
 
 func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.Request) error {
-	if err := site.authorize(request); err != nil {
+	if err := site.authorizeSpeaker(request); err != nil {
 		return err
 	}
 	site.pageCount.Add(1)

@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
 
@@ -61,21 +60,10 @@ func ParseParityRequest(body []byte) (message ParityRequest, err error) {
 	return message, checkReader("parity request", &reader)
 }
 
-// Parity is the exclusive or of several chunks' bodies, padded with zeros, and of their lengths. It
-// gives any one of them to a receiver that holds the others.
+// Parity is the parity of the chunks of Group.
 type Parity struct {
-	Group  ParityRequest
-	Length uint16
-	Data   []byte
-}
-
-// AddBody combines body into the parity, which adds it or, the second time, removes it.
-func (message *Parity) AddBody(body []byte) {
-	if missingCount := len(body) - len(message.Data); missingCount > 0 {
-		message.Data = append(message.Data, make([]byte, missingCount)...)
-	}
-	message.Length ^= uint16(len(body))
-	subtle.XORBytes(message.Data, message.Data, body)
+	Group ParityRequest
+	media.Parity
 }
 
 // AppendTo implements Message.

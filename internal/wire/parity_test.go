@@ -28,8 +28,8 @@ func TestParityGivesAnyOneBodyAndFitsAPacket(t *testing.T) {
 				parity.AddBody(body)
 			}
 		}
-		if actual := parity.Data[:parity.Length]; !bytes.Equal(actual, expected) {
-			t.Errorf("body %d is %x, expected %x", missingIndex, actual, expected)
+		if actual, err := parity.GetBody(); err != nil || !bytes.Equal(actual, expected) {
+			t.Errorf("body %d is %x with error %v, expected %x", missingIndex, actual, err, expected)
 		}
 	}
 }

@@ -35,7 +35,7 @@ var examples = [...]struct {
 	wire.OfferType:           {adaptParser(wire.ParseOffer), wire.Offer{Granted: 1, Shed: 2, Starving: 3, HopCount: 4}},
 	wire.NackType:            {adaptParser(wire.ParseNack), wire.Nack{FirstCounter: 1 << 31, Count: 2}},
 	wire.ParityRequestType:   {adaptParser(wire.ParseParityRequest), wire.ParityRequest{Keys: [wire.MaxParityKeyCount]media.ChunkKey{0xf1020304, 7}, KeyCount: 2}},
-	wire.ParityType:          {adaptParser(wire.ParseParity), wire.Parity{Group: wire.ParityRequest{Keys: [wire.MaxParityKeyCount]media.ChunkKey{9}, KeyCount: 1}, Length: 3, Data: []byte{1, 2, 3}}},
+	wire.ParityType:          {adaptParser(wire.ParseParity), wire.Parity{Group: wire.ParityRequest{Keys: [wire.MaxParityKeyCount]media.ChunkKey{9}, KeyCount: 1}, Parity: media.Parity{Length: 3, Data: []byte{1, 2, 3}}}},
 	wire.ChunkRequestType:    {adaptParser(wire.ParseChunkRequest), wire.ChunkRequest{Key: 0xf1020304}},
 	wire.ManifestRequestType: {adaptParser(wire.ParseManifestRequest), wire.ManifestRequest{Start: 1, End: 1 << 60}},
 	wire.RefusalType:         {adaptParser(wire.ParseRefusal), wire.Refusal{Reason: wire.OverShare, RetryAfter: time.Second, Key: 3, Stripes: 4}},

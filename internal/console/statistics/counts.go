@@ -37,8 +37,8 @@ func (counts *Counts) Add(other Counts) {
 	}
 }
 
-// subtract returns the growth since previous. A counter below its previous value has not grown.
-func (counts *Counts) subtract(previous Counts) (growth Counts) {
+// getGrowthSince returns the growth since previous. A counter below its previous value has not grown.
+func (counts *Counts) getGrowthSince(previous Counts) (growth Counts) {
 	for index, count := range counts {
 		growth[index] = count - min(count, previous[index])
 	}

@@ -8,9 +8,6 @@ import (
 	"example.com/meshrelay/internal/csvtable"
 )
 
-// byteOrderMark makes Excel read a file as UTF-8.
-const byteOrderMark = "\ufeff"
-
 func formatShare(share *float64) string {
 	if share == nil {
 		return ""
@@ -31,7 +28,7 @@ func GetCSVWriters() map[string]func(report *Report, output io.Writer) error {
 // carries the warnings, so that an incomplete file says so.
 func (report *Report) writeSitesCSV(output io.Writer) error {
 	header := []string{
-		byteOrderMark + "scope", "region", "site", "people", "peak_audience", "delivered_bytes", "egress_bytes", "egress_share",
+		csvtable.ByteOrderMark + "scope", "region", "site", "people", "peak_audience", "delivered_bytes", "egress_bytes", "egress_share",
 		"audio_on_time", "video_on_time", "reduced_share", "refusals", "recording_faults",
 	}
 	for _, reason := range report.Reasons {
@@ -60,7 +57,7 @@ func (report *Report) writeSitesCSV(output io.Writer) error {
 
 // writeAttendeesCSV writes each person of each site, and why they did not share.
 func (report *Report) writeAttendeesCSV(output io.Writer) error {
-	records := [][]string{{byteOrderMark + "region", "site", "subject", "name", "present_seconds", "sharing_seconds", "sharing", "explanation"}}
+	records := [][]string{{csvtable.ByteOrderMark + "region", "site", "subject", "name", "present_seconds", "sharing_seconds", "sharing", "explanation"}}
 	for _, row := range report.Attendees {
 		reason := report.Reasons[row.ReasonIndex]
 		records = append(records, []string{row.Region, row.Site, row.Subject, row.Name, formatCount(row.Seconds), formatCount(row.SupplyingSeconds), reason.Key, reason.Explanation})

@@ -71,8 +71,8 @@ type Projection struct {
 	Site           *string `json:"site"`
 }
 
-// project returns a deep copy of the selected fields.
-func (part *Part) project(projection Projection) *Part {
+// applyProjection returns a deep copy of the selected fields.
+func (part *Part) applyProjection(projection Projection) *Part {
 	copied := &Part{Header: part.Header, Body: Body{Total: part.Total.clone(), Sites: map[string]Timeline{}}}
 	for name, timeline := range part.Sites {
 		if !projection.IsTimelineOnly || projection.Site != nil && *projection.Site == name {

@@ -117,7 +117,7 @@ func sumCells(cells []cell.Statistics) (sum Windows) {
 
 func getGrowth(current, previous Window) Window {
 	previous.Counts[AttendeeSeconds], previous.Counts[ReducedSeconds] = 0, 0
-	current.Counts = current.Counts.subtract(previous.Counts)
+	current.Counts = current.Counts.getGrowthSince(previous.Counts)
 	return current
 }
 
@@ -206,5 +206,5 @@ func (recorder *Recorder) GetHeader() Header {
 func (recorder *Recorder) GetPart(projection Projection) *Part {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	return recorder.part.project(projection)
+	return recorder.part.applyProjection(projection)
 }

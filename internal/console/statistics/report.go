@@ -44,7 +44,7 @@ func (record *AttendeeRecord) getReasonIndex() int {
 	return slices.Index(record.Seconds[:], slices.Max(record.Seconds[:]))
 }
 
-func (record *AttendeeRecord) add(other *AttendeeRecord) {
+func (record *AttendeeRecord) addRecord(other *AttendeeRecord) {
 	record.Name = cmp.Or(record.Name, other.Name)
 	record.SupplyingSeconds += other.SupplyingSeconds
 	for index, seconds := range other.Seconds {
@@ -106,7 +106,7 @@ func (people audience) addRecord(record *AttendeeRecord) {
 	if people[record.Subject] == nil {
 		people[record.Subject] = &AttendeeRecord{Subject: record.Subject}
 	}
-	people[record.Subject].add(record)
+	people[record.Subject].addRecord(record)
 }
 
 // BuildReport sums parts, which must have distinct IDs.

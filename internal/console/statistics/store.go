@@ -114,7 +114,7 @@ func (store *Store) LoadPart(id PartID, projection Projection) (*Part, error) {
 		delete(store.headers, id)
 		return nil, err
 	}
-	return part.project(projection), nil
+	return part.applyProjection(projection), nil
 }
 
 // SavePart atomically replaces the file of part, unless that holds the same or a later version.

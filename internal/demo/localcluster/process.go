@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/daemon"
+	"example.com/meshrelay/internal/httpapi"
 )
 
 const (
@@ -46,7 +47,7 @@ func startProcess(executable, configPath string) (*Process, error) {
 }
 
 func (process *Process) waitUntilReady(ctx context.Context, serverURL, caFile string) error {
-	client, err := daemon.NewHTTPClient(caFile)
+	client, err := httpapi.NewClient(caFile)
 	if err != nil {
 		return err
 	}

@@ -83,11 +83,11 @@ func TestAudioLevelComesFromTheExtensionOrFromDecoding(t *testing.T) {
 }
 
 // checkLastDelay checks the time from the last audio frame's capture to its publication.
-func (test *fixture) checkLastDelay(situation string, expected, tolerance time.Duration) {
+func (test *fixture) checkLastDelay(description string, expected, tolerance time.Duration) {
 	test.t.Helper()
 	last := test.frames[media.Audio][len(test.frames[media.Audio])-1]
 	if actual := last.publishTime.Sub(last.CaptureTime); (actual - expected).Abs() > tolerance {
-		test.t.Errorf("%s: the frame was captured %v before its publication, expected %v", situation, actual, expected)
+		test.t.Errorf("%s: the frame was captured %v before its publication, expected %v", description, actual, expected)
 	}
 }
 

@@ -13,16 +13,16 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/deployment"
+	"example.com/meshrelay/internal/httpapi"
 )
 
 const (
-	// controlTimeout bounds a listing or a deletion, so that a paused server delays a command only briefly.
+	// controlTimeout bounds a listing or a deletion, and so the delay that a paused server adds to a command.
 	controlTimeout = 20 * time.Second
 	// segmentTimeout lets prefetchCount segments share a link of 2 Mbit/s.
 	segmentTimeout = 2 * time.Minute
 	// maxListingBytes is enough for 100,000 segments.
 	maxListingBytes = 64 << 20
-	maxErrorBytes   = 4096
 )
 
 // errUnreachable marks a failure of the connection, after which a source's other segments are not tried.
@@ -55,22 +55,15 @@ func (source ServerSource) String() string { return source.Name }
 func (source ServerSource) sendRequest(ctx context.Context, timeout time.Duration, method, path string, readBody func(*http.Response) error) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, method, strings.TrimSuffix(source.URL, "/")+PathPrefix+path, nil)
+	response, err := httpapi.SendRequest(ctx, source.Client, method, strings.TrimSuffix(source.URL, "/")+PathPrefix+path, source.Token, nil)
+	if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem {
+		return fmt.Errorf("%d %s: %w", problem.Status, http.StatusText(problem.Status), err)
+	}
+	if err == nil {
+		defer response.Body.Close()
+		err = readBody(response)
+	}
 	if err != nil {
-		return fmt.Errorf("build request: %w", err)
-	}
-	request.Header.Set("Authorization", "Bearer "+source.Token)
-	response, err := source.Client.Do(request)
-	if err != nil {
-		return fmt.Errorf("%w: %w", errUnreachable, err)
-	}
-	defer func() { _ = response.Body.Close() }()
-	if response.StatusCode >= http.StatusMultipleChoices {
-		var problem struct{ Detail string }
-		_ = json.NewDecoder(io.LimitReader(response.Body, maxErrorBytes)).Decode(&problem) // The status alone is enough if this fails.
-		return fmt.Errorf("%s: %s", response.Status, problem.Detail)
-	}
-	if err := readBody(response); err != nil {
 		return fmt.Errorf("%w: %w", errUnreachable, err)
 	}
 	return nil

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
-	"time"
 
 	"example.com/meshrelay/internal/auth"
 	"example.com/meshrelay/internal/clock"
@@ -65,16 +64,12 @@ func (api handler) requireAccess(next func(http.ResponseWriter, *http.Request, a
 }
 
 func (api handler) checkProducer(claims auth.Claims, meeting string) error {
-	switch snapshot := api.GetControl(); {
-	case snapshot == nil:
-		return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is starting or stopping", RetryAfter: time.Second}
-	case claims.Meeting != meeting || snapshot.Meeting != meeting:
+	snapshot := api.GetControl()
+	if snapshot != nil && (claims.Meeting != meeting || snapshot.Meeting != meeting) {
 		return httpapi.NewProblem(http.StatusForbidden, "the producer's token is for meeting %q and the server runs %q, expected both to be %q or an operator's token",
 			claims.Meeting, snapshot.Meeting, meeting)
-	case snapshot.IsRevoked(claims.Subject):
-		return httpapi.NewProblem(http.StatusForbidden, "%s was removed from the meeting", claims.Subject)
 	}
-	return nil
+	return httpapi.CheckRevocation(claims, snapshot)
 }
 
 // awaitTask posts task, and waits for the one result that it sends.

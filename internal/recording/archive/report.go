@@ -61,21 +61,21 @@ func (archive *Archive) buildReport() Report {
 	}
 	for regionIndex, region := range archive.GetRegions() {
 		counts := make(map[ServerState]int)
-		var doubtful []string
+		var unreconciled []string
 		for serverIndex, name := range region.Servers {
 			state := archive.getServerState(regionIndex, serverIndex)
 			report.Servers = append(report.Servers, ServerReport{Region: region.Name, Name: name, State: state})
 			if counts[state]++; state != Reconciled {
-				doubtful = append(doubtful, fmt.Sprintf("%s is %s", name, state))
+				unreconciled = append(unreconciled, fmt.Sprintf("%s is %s", name, state))
 			}
 		}
 		// A saved chunk was on two servers. If all but one are reconciled, one of the two is. If all were
 		// read, the union is what reconciliation would give each of them.
-		if counts[Missing]+counts[Damaged] > 0 && (len(doubtful) > 1 || counts[Reconciled] == 0) {
+		if counts[Missing]+counts[Damaged] > 0 && (len(unreconciled) > 1 || counts[Reconciled] == 0) {
 			report.IsComplete = false
 			report.Problems = append(report.Problems, fmt.Sprintf(
 				"region %s may lack saved chunks: %s; expected all its servers to be readable, or all but one to be running and reconciled",
-				region.Name, strings.Join(doubtful, ", ")))
+				region.Name, strings.Join(unreconciled, ", ")))
 		}
 	}
 	for index, part := range archive.visited {

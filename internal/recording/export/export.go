@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"sync"
@@ -52,8 +53,8 @@ type Options struct {
 	Region int
 	// FFmpegPath is the absolute path of ffmpeg, or empty to write no MP4.
 	FFmpegPath string
-	// KeepsPicture copies H.264 into the MP4 even if its size changes, which not every player follows.
-	KeepsPicture bool
+	// IsTranscodingDisabled copies the picture into the MP4 even if its size changes, which not every player follows.
+	IsTranscodingDisabled bool
 	// ReportProgress gets each new whole percentage of a stage, one call at a time. It may be nil.
 	ReportProgress func(stage Stage, percent int)
 }
@@ -210,33 +211,6 @@ func (job *exportJob) sortChunks() error {
 	})
 }
 
-// planMediaFiles returns the programme, then each speaker's main and thumbnail file.
-func (job *exportJob) planMediaFiles() []*mediaTask {
-	tasks := []*mediaTask{{name: "programme", video: job.readProgrammePicture(), audio: job.readProgrammeVoice()}}
-	for _, speaker := range job.speakers {
-		name, audio := fmt.Sprintf("%s/speaker-%d", speakersDirectory, speaker.id), job.readFrames(speaker.files[media.Audio]...)
-		tasks = append(tasks,
-			&mediaTask{name: name, video: job.readFrames(speaker.files[media.MainVideo]...), audio: audio},
-			&mediaTask{name: name + "-thumbnail", video: job.readFrames(speaker.files[media.ThumbnailVideo]...), audio: audio, needsVideo: true})
-	}
-	return tasks
-}
-
-func (job *exportJob) writeMediaFiles(tasks []*mediaTask) error {
-	var writtenTotal atomic.Int64
-	return job.runWorkers(len(tasks), func(index int) error {
-		var reported time.Duration
-		noteTime := func(written time.Duration) {
-			if written >= reported+10*time.Second || written == job.timeline.Duration {
-				job.reportProgress(WritingStage, writtenTotal.Add(int64(written-reported)), int64(job.timeline.Duration)*int64(len(tasks)))
-				reported = written
-			}
-		}
-		defer noteTime(job.timeline.Duration)
-		return job.writeMediaFile(tasks[index], noteTime)
-	})
-}
-
 func (job *exportJob) writeSummary(summary Summary) error {
 	data, err := json.MarshalIndent(summary, "", "  ")
 	if err == nil {
@@ -246,4 +220,8 @@ func (job *exportJob) writeSummary(summary Summary) error {
 		return fmt.Errorf("write %s: %w", SummaryFileName, err)
 	}
 	return nil
+}
+
+func (job *exportJob) getPath(relativePath string) string {
+	return filepath.Join(job.options.OutputDirectory, filepath.FromSlash(relativePath))
 }

@@ -84,7 +84,7 @@ func checkMarks(t *testing.T, directory, name string, marks []mark, speaker int)
 
 func TestTracksStayInSyncForAnHour(t *testing.T) {
 	t.Parallel()
-	writer, marks := writePanel(t, media.H264, time.Hour)
+	writer, marks := writePanel(t, time.Hour)
 	directory, _ := writer.exportFiles(export.Options{})
 	for speaker, name := range map[int]string{0: "programme.mkv", 1: "speakers/speaker-1.mkv"} {
 		t.Run(name, func(t *testing.T) {
@@ -95,29 +95,25 @@ func TestTracksStayInSyncForAnHour(t *testing.T) {
 }
 
 func TestProgrammeAndMP4PlayAndSeek(t *testing.T) {
-	for codec, name := range map[media.Codec]string{media.H264: "programme.mkv", media.VP8: "programme.webm"} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			writer, marks := writePanel(t, codec, 100*time.Second)
-			finalPercents := make(map[export.Stage]int)
-			directory, _ := writer.exportFiles(export.Options{
-				FFmpegPath: testutil.FindProgram(t, "ffmpeg"), ReportProgress: func(stage export.Stage, percent int) { finalPercents[stage] = percent },
-			})
-			if actual := fmt.Sprint(finalPercents); strings.Count(actual, ":100") != 4 {
-				t.Errorf("progress ended at %s, expected four stages at 100", actual)
-			}
-			for _, name := range []string{name, export.MixedFileName} {
-				checkMarks(t, directory, name, marks, 0)
-				checkChromiumPlayback(t, directory, name)
-			}
-		})
+	t.Parallel()
+	writer, marks := writePanel(t, 100*time.Second)
+	finalPercents := make(map[export.Stage]int)
+	directory, _ := writer.exportFiles(export.Options{
+		FFmpegPath: testutil.FindProgram(t, "ffmpeg"), ReportProgress: func(stage export.Stage, percent int) { finalPercents[stage] = percent },
+	})
+	if actual := fmt.Sprint(finalPercents); strings.Count(actual, ":100") != 4 {
+		t.Errorf("progress ended at %s, expected four stages at 100", actual)
+	}
+	for _, name := range []string{"programme.mkv", export.MixedFileName} {
+		checkMarks(t, directory, name, marks, 0)
+		checkChromiumPlayback(t, directory, name)
 	}
 }
 
 func TestMP4CanKeepAPictureThatChangesSize(t *testing.T) {
 	t.Parallel()
-	writer, marks := writePanel(t, media.H264, 100*time.Second)
-	directory, _ := writer.exportFiles(export.Options{FFmpegPath: testutil.FindProgram(t, "ffmpeg"), KeepsPicture: true})
+	writer, marks := writePanel(t, 100*time.Second)
+	directory, _ := writer.exportFiles(export.Options{FFmpegPath: testutil.FindProgram(t, "ffmpeg"), IsTranscodingDisabled: true})
 	checkMarks(t, directory, export.MixedFileName, marks, 0)
 	checkChromiumPlayback(t, directory, export.MixedFileName)
 	widths := runProgram(t, directory, "ffprobe", "-select_streams", "v", "-show_entries", "frame=width", "-of", "default=nw=1:nk=1", export.MixedFileName)
@@ -128,7 +124,7 @@ func TestMP4CanKeepAPictureThatChangesSize(t *testing.T) {
 
 func TestExportAfterATornWritePlays(t *testing.T) {
 	t.Parallel()
-	writer, marks := writePanel(t, media.H264, 100*time.Second)
+	writer, marks := writePanel(t, 100*time.Second)
 	torn := segment.AppendRecord(nil, 1, media.Chunk{Stream: media.StreamID{Speaker: 1, Epoch: 1}, Counter: 1 << 20, Body: make([]byte, 500)})
 	writer.data = append(writer.data, torn[:len(torn)/2]...)
 	directory, _ := writer.exportFiles(export.Options{}) // It expects every other chunk.
@@ -139,7 +135,7 @@ func TestExportAfterATornWritePlays(t *testing.T) {
 // writeOverlappingVoices records two voices at once, at 400 and 1,000 Hz, and one picture.
 func writeOverlappingVoices(t *testing.T, startTimes ...time.Duration) *directoryWriter {
 	writer := newDirectoryWriter(t, observer{end: 100 * time.Hour})
-	pictures := encodeVideo(t, media.H264, "testsrc=size=320x240:rate=10", "-qp", "5")
+	pictures := encodeVideo(t, "testsrc=size=320x240:rate=10", "-qp", "5")
 	voices := [][][]byte{
 		encodePackets(t, "sine=400:sample_rate=48000", "-c:a", "libopus")[:50], encodePackets(t, "sine=1000:sample_rate=48000", "-c:a", "libopus")[:50],
 	}
@@ -215,8 +211,8 @@ func BenchmarkExportHour(b *testing.B) {
 	writer := newDirectoryWriter(b, observer{end: 2 * time.Hour})
 	payloads := [media.KindCount][][]byte{
 		encodePackets(b, "anoisesrc", "-c:a", "libopus", "-b:a", "48k", "-vbr", "off")[:50],
-		encodeVideo(b, media.H264, "testsrc2=size=1280x720:rate=30", "-b:v", "1300k"),
-		encodeVideo(b, media.H264, "testsrc2=size=320x180:rate=15", "-b:v", "160k"),
+		encodeVideo(b, "testsrc2=size=1280x720:rate=30", "-b:v", "1300k"),
+		encodeVideo(b, "testsrc2=size=320x180:rate=15", "-b:v", "160k"),
 	}
 	codecs, payloadBytes := [media.KindCount]media.Codec{media.Opus, media.H264, media.H264}, 0
 	for second := time.Duration(0); second < time.Hour; second += time.Second {

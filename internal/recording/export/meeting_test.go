@@ -57,11 +57,8 @@ func encodePackets(tb testing.TB, source string, encoderArguments ...string) (pa
 }
 
 // encodeVideo returns one key frame and the delta frames of the rest of a second.
-func encodeVideo(tb testing.TB, codec media.Codec, source string, extraArguments ...string) [][]byte {
+func encodeVideo(tb testing.TB, source string, extraArguments ...string) [][]byte {
 	tb.Helper()
-	if codec == media.VP8 {
-		return encodePackets(tb, source, append(extraArguments, "-c:v", "libvpx", "-auto-alt-ref", "0")...)
-	}
 	return encodePackets(tb, source, append(extraArguments, "-c:v", "libx264", "-pix_fmt", "yuv420p", "-profile:v", "baseline", "-x264-params", "repeat-headers=1")...)
 }
 
@@ -185,7 +182,7 @@ type mark struct {
 
 // writePanel records two speakers who take turns. The first sends audio all the time. The second sends none outside its turn, and pauses
 // within it, as with DTX. The servers restart during the meeting, the last with a wrong wall clock.
-func writePanel(t *testing.T, codec media.Codec, duration time.Duration) (writer *directoryWriter, marks []mark) {
+func writePanel(t *testing.T, duration time.Duration) (writer *directoryWriter, marks []mark) {
 	writer = newDirectoryWriter(t,
 		observer{end: duration / 2, clockOffset: time.Hour},
 		observer{start: duration / 4, end: duration * 3 / 4, clockOffset: 7 * time.Second, wallError: 3 * time.Second},
@@ -195,8 +192,8 @@ func writePanel(t *testing.T, codec media.Codec, duration time.Duration) (writer
 	quiet := encodePackets(t, "anoisesrc=amplitude=0.001", "-c:a", "libopus", "-b:a", "8k")[:50]
 	for index, speaker := range []panelist{{driftPPM: 200, size: "96x64", restartTime: 2 * duration}, {driftPPM: -200, hasDTX: true, size: "64x48", restartTime: duration/2 + 1234*time.Millisecond}} {
 		luma := backgroundLuma + index*backgroundStep
-		speaker.background = encodeVideo(t, codec, fmt.Sprintf("color=0x%02x%02x%02x:size=%s:rate=5", luma, luma, luma, speaker.size))
-		speaker.white = encodeVideo(t, codec, "color=white:rate=5:size="+speaker.size)
+		speaker.background = encodeVideo(t, fmt.Sprintf("color=0x%02x%02x%02x:size=%s:rate=5", luma, luma, luma, speaker.size))
+		speaker.white = encodeVideo(t, "color=white:rate=5:size="+speaker.size)
 		source, origin := media.StreamID{Speaker: media.SpeakerID(index + 1), Epoch: 1}, time.Duration(index)*300*time.Millisecond
 		getTrueTime := func(own time.Duration) time.Duration {
 			return origin + time.Duration(float64(own)/(1+speaker.driftPPM/1e6))
@@ -224,7 +221,7 @@ func writePanel(t *testing.T, codec media.Codec, duration time.Duration) (writer
 				}
 			}
 			addFrames(media.Audio, voice, media.Frame{Codec: media.Opus, Level: level}, 0)
-			addFrames(media.MainVideo, pictures, media.Frame{Codec: codec}, map[bool]media.ChannelSet{true: media.MainChannel}[isActive])
+			addFrames(media.MainVideo, pictures, media.Frame{Codec: media.H264}, map[bool]media.ChannelSet{true: media.MainChannel}[isActive])
 			writer.flushNotes(start + time.Second)
 		}
 	}

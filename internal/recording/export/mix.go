@@ -8,17 +8,15 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"example.com/meshrelay/internal/media"
 )
 
 // MixedFileName is the MP4 with the programme's picture and all voices.
 const MixedFileName = "programme.mp4"
 
 // getMixArguments returns ffmpeg's arguments, with paths relative to the output directory. The picture is
-// copied if it is H.264 with one set of parameters; many MP4 players expect that, so any other is transcoded
-// unless keepsPicture.
-func getMixArguments(programme *MediaFile, voices []*MediaFile, keepsPicture bool) []string {
+// copied if it has one set of parameters; many MP4 players expect that, so any other is transcoded
+// unless isTranscodingDisabled.
+func getMixArguments(programme *MediaFile, voices []*MediaFile, isTranscodingDisabled bool) []string {
 	arguments := []string{"-nostdin", "-loglevel", "error", "-progress", "pipe:1", "-i", programme.Path}
 	var inputLabels strings.Builder
 	for index, voice := range voices {
@@ -31,9 +29,9 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, keepsPicture boo
 	}
 	switch video := programme.video; {
 	case video.frameCount == 0:
-	case video.isUniform && video.first.Codec == media.H264:
+	case video.isUniform:
 		arguments = append(arguments, "-map", "0:v", "-c:v", "copy")
-	case keepsPicture && video.first.Codec == media.H264:
+	case isTranscodingDisabled:
 		arguments = append(arguments, "-map", "0:v", "-c:v", "copy", "-tag:v", "avc3") // Parameter sets are in the samples.
 	default:
 		size := fmt.Sprintf("%d:%d", (video.largest.Width+1)&^1, (video.largest.Height+1)&^1)
@@ -46,7 +44,7 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, keepsPicture boo
 
 // writeMixedFile runs ffmpeg.
 func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile) error {
-	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices, job.options.KeepsPicture)...)
+	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices, job.options.IsTranscodingDisabled)...)
 	command.Dir = job.options.OutputDirectory
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput

@@ -1,9 +1,7 @@
 package export
 
 import (
-	"errors"
 	"iter"
-	"path/filepath"
 	"time"
 
 	"example.com/meshrelay/internal/recording/matroska"
@@ -71,7 +69,7 @@ func (track *videoTrack) selectDecodable(frames iter.Seq[frame]) iter.Seq[frame]
 		last := frame{time: -time.Millisecond}
 		for next := range frames {
 			isDecodable := next.stream == last.stream && next.firstCounter == last.endCounter
-			payload, err := matroska.ConvertFrame(next.header.Codec, next.payload)
+			payload, err := matroska.ConvertFrame(next.payload)
 			isUsable := err == nil && next.time > last.time-maxBackwardStep
 			if isUsable && next.header.IsKey {
 				isDecodable = track.noteFormat(next)
@@ -93,10 +91,10 @@ func (track *videoTrack) selectDecodable(frames iter.Seq[frame]) iter.Seq[frame]
 	}
 }
 
-// noteFormat reports whether keyFrame is valid and has the track's codec.
+// noteFormat reports whether keyFrame is valid.
 func (track *videoTrack) noteFormat(keyFrame frame) bool {
-	format, err := matroska.ParseVideoFormat(keyFrame.header.Codec, keyFrame.payload)
-	if err != nil || track.frameCount > 0 && format.Codec != track.first.Codec {
+	format, err := matroska.ParseVideoFormat(keyFrame.payload)
+	if err != nil {
 		return false
 	}
 	if track.frameCount == 0 {
@@ -107,62 +105,4 @@ func (track *videoTrack) noteFormat(keyFrame frame) bool {
 		track.largest = format
 	}
 	return true
-}
-
-// MediaFile describes one playable file of an export. All start at the programme's start.
-type MediaFile struct {
-	// Path is relative to the output directory, with forward slashes.
-	Path            string `json:"path"`
-	HasAudio        bool   `json:"has_audio"`
-	VideoFrameCount int    `json:"video_frame_count"`
-	// SkippedFrameCount counts complete video frames that are left out because a decoder cannot use them.
-	SkippedFrameCount int `json:"skipped_frame_count"`
-
-	video videoTrack
-}
-
-// mediaTask is one playable file to write.
-type mediaTask struct {
-	// name is the path without its extension.
-	name         string
-	video, audio iter.Seq[frame]
-	needsVideo   bool
-	// result is nil if the file would be empty.
-	result *MediaFile
-}
-
-func (job *exportJob) writeMediaFile(task *mediaTask, noteTime func(written time.Duration)) error {
-	var track videoTrack
-	video, audio := newCursor(track.selectDecodable(task.video)), newCursor(fillAudioGaps(task.audio, job.timeline.Duration))
-	defer video.stopPull()
-	defer audio.stopPull()
-	var format *matroska.VideoFormat
-	if video.hasHead {
-		format = &track.first
-	} else if task.needsVideo || !audio.hasHead {
-		return nil
-	}
-	result := &MediaFile{Path: task.name + matroska.GetExtension(format), HasAudio: audio.hasHead}
-	writer, err := matroska.CreateFile(job.getPath(result.Path), format, audio.hasHead)
-	if err != nil {
-		return err
-	}
-	for err == nil && (video.hasHead || audio.hasHead) {
-		var next frame
-		if !video.hasHead || audio.isHeadBefore(video.head.time) {
-			next = audio.takeHead()
-			err = writer.WriteAudio(next.time, next.payload)
-		} else {
-			next = video.takeHead()
-			err = writer.WriteVideo(next.time, next.payload, next.header.IsKey)
-		}
-		noteTime(next.time)
-	}
-	result.video, result.VideoFrameCount, result.SkippedFrameCount = track, track.frameCount, track.skippedCount
-	task.result = result
-	return errors.Join(err, writer.Close())
-}
-
-func (job *exportJob) getPath(relativePath string) string {
-	return filepath.Join(job.options.OutputDirectory, filepath.FromSlash(relativePath))
 }

@@ -76,7 +76,7 @@ func (author *observer) readAnchors(reader *binenc.Reader) error {
 	noteTime := time.Duration(reader.ReadUint64())
 	author.wallOffset = time.Duration(reader.ReadUint64()) - noteTime
 	for reader.GetRemainingBytes() > 0 {
-		read := anchor{source: GetSource(ranges.ReadStreamID(reader)), timestamp: reader.ReadUint32(), time: noteTime - time.Duration(reader.ReadVarint())}
+		read := anchor{source: GetSource(media.ReadUncheckedStreamID(reader)), timestamp: reader.ReadUint32(), time: noteTime - time.Duration(reader.ReadVarint())}
 		key := anchorKey{source: read.source, interval: read.timestamp / anchorSpacing}
 		// The latest one of an interval is kept, so the result does not depend on the order of the notes.
 		if kept, isPresent := author.anchors[key]; reader.GetError() == nil && (!isPresent || read.timestamp > kept.timestamp) {

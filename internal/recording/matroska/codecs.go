@@ -10,41 +10,24 @@ import (
 	"github.com/at-wat/ebml-go/webm"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
-
-	"example.com/meshrelay/internal/media"
 )
 
 const (
 	videoTrackType = 1
 	audioTrackType = 2
 	opusSampleRate = 48000
-	// vp8KeyHeaderBytes is the frame tag, the start code and the dimensions (RFC 6386, section 9.1).
-	vp8KeyHeaderBytes = 10
 )
 
 // VideoFormat is the decoder configuration of a key frame. Later key frames carry their own, so a track
 // may change its resolution.
 type VideoFormat struct {
-	Codec         media.Codec
 	Width, Height int
-	// configuration is the AVCDecoderConfigurationRecord of H.264.
+	// configuration is the AVCDecoderConfigurationRecord.
 	configuration string
 }
 
-// ParseVideoFormat reads the format from a key frame.
-func ParseVideoFormat(codec media.Codec, keyFrame []byte) (VideoFormat, error) {
-	switch {
-	case codec == media.H264:
-		return parseH264Format(keyFrame)
-	case codec == media.VP8 && len(keyFrame) >= vp8KeyHeaderBytes:
-		const dimensionMask = 1<<14 - 1
-		width, height := binary.LittleEndian.Uint16(keyFrame[6:]), binary.LittleEndian.Uint16(keyFrame[8:])
-		return VideoFormat{Codec: codec, Width: int(width & dimensionMask), Height: int(height & dimensionMask)}, nil
-	}
-	return VideoFormat{}, fmt.Errorf("key frame has codec %d and %d bytes, expected H.264, or VP8 with at least %d", codec, len(keyFrame), vp8KeyHeaderBytes)
-}
-
-func parseH264Format(keyFrame []byte) (VideoFormat, error) {
+// ParseVideoFormat reads the format from an H.264 key frame.
+func ParseVideoFormat(keyFrame []byte) (VideoFormat, error) {
 	var units h264.AnnexB
 	if err := units.Unmarshal(keyFrame); err != nil {
 		return VideoFormat{}, fmt.Errorf("parse H.264 key frame: %w", err)
@@ -65,14 +48,11 @@ func parseH264Format(keyFrame []byte) (VideoFormat, error) {
 	record := []byte{1, sequenceSet[1], sequenceSet[2], sequenceSet[3], 0xff, 0xe1}
 	record = append(binary.BigEndian.AppendUint16(record, uint16(len(sequenceSet))), sequenceSet...)
 	record = append(binary.BigEndian.AppendUint16(append(record, 1), uint16(len(pictureSet))), pictureSet...)
-	return VideoFormat{Codec: media.H264, Width: parsed.Width(), Height: parsed.Height(), configuration: string(record)}, nil
+	return VideoFormat{Width: parsed.Width(), Height: parsed.Height(), configuration: string(record)}, nil
 }
 
-// ConvertFrame returns a frame's payload as the container stores it. The result may alias payload.
-func ConvertFrame(codec media.Codec, payload []byte) ([]byte, error) {
-	if codec != media.H264 {
-		return payload, nil
-	}
+// ConvertFrame returns an H.264 frame as the container stores it.
+func ConvertFrame(payload []byte) ([]byte, error) {
 	var units h264.AnnexB
 	if err := units.Unmarshal(payload); err != nil {
 		return nil, fmt.Errorf("parse H.264 frame: %w", err)
@@ -86,28 +66,17 @@ func ConvertFrame(codec media.Codec, payload []byte) ([]byte, error) {
 
 // GetExtension returns the file name extension for a file with video, which may be nil.
 func GetExtension(video *VideoFormat) string {
-	if video != nil && video.Codec == media.H264 {
+	if video != nil {
 		return ".mkv"
 	}
 	return ".webm"
 }
 
-func (video *VideoFormat) getDocumentType() string {
-	if video.Codec == media.H264 {
-		return "matroska"
-	}
-	return "webm"
-}
-
 func (video *VideoFormat) getTrackEntry() webm.TrackEntry {
-	entry := webm.TrackEntry{
-		TrackNumber: videoTrackNumber, TrackUID: videoTrackNumber, TrackType: videoTrackType, CodecID: "V_VP8",
+	return webm.TrackEntry{
+		TrackNumber: videoTrackNumber, TrackUID: videoTrackNumber, TrackType: videoTrackType, CodecID: "V_MPEG4/ISO/AVC", CodecPrivate: []byte(video.configuration),
 		Video: &webm.Video{PixelWidth: uint64(video.Width), PixelHeight: uint64(video.Height)},
 	}
-	if video.Codec == media.H264 {
-		entry.CodecID, entry.CodecPrivate = "V_MPEG4/ISO/AVC", []byte(video.configuration)
-	}
-	return entry
 }
 
 // getOpusTrackEntry describes stereo, as which a decoder plays mono packets too.

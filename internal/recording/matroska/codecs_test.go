@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/recording/matroska"
 )
 
@@ -12,13 +11,10 @@ import (
 
 func FuzzParseFrames(f *testing.F) {
 	f.Add([]byte("\x00\x00\x01\x67\x42\xc0\x0a\xda\x11\xec\x04\x40\x00\x00\x03\x00\x40\x00\x00\x03\x02\x83\xc4\x89\xa8\x00\x00\x01\x68\xce\x0f\xc8\x00\x00\x01\x65\x88"))
-	f.Add([]byte("\x10\x02\x00\x9d\x01\x2a\x40\x00\x30\x00"))
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		for _, codec := range []media.Codec{media.H264, media.VP8} {
-			_, formatError := matroska.ParseVideoFormat(codec, payload)
-			if converted, err := matroska.ConvertFrame(codec, payload); formatError == nil && (err != nil || len(converted) == 0) {
-				t.Fatalf("a key frame of codec %d converts to %x with error %v, expected data", codec, converted, err)
-			}
+		_, formatError := matroska.ParseVideoFormat(payload)
+		if converted, err := matroska.ConvertFrame(payload); formatError == nil && (err != nil || len(converted) == 0) {
+			t.Fatalf("a key frame converts to %x with error %v, expected data", converted, err)
 		}
 		if duration := matroska.GetOpusDuration(payload); duration < 0 || duration > 120*time.Millisecond {
 			t.Fatalf("duration is %v, expected 0 to 120ms", duration)

@@ -1,4 +1,4 @@
-// Package matroska writes seekable Matroska and WebM files with at most one video and one audio track.
+// Package matroska writes seekable files with at most one H.264 and one Opus track. A file without video is WebM.
 package matroska
 
 import (
@@ -47,7 +47,7 @@ func CreateFile(path string, video *VideoFormat, hasAudio bool) (*Writer, error)
 	header := *webm.DefaultEBMLHeader
 	if video != nil {
 		writer.tracks = append(writer.tracks, video.getTrackEntry())
-		header.DocType = video.getDocumentType()
+		header.DocType = "matroska"
 	}
 	if hasAudio {
 		writer.tracks = append(writer.tracks, getOpusTrackEntry())

@@ -58,7 +58,7 @@ func ParseMessage(data []byte) (Message, error) {
 	case listRequestType:
 		message = ListRequest{
 			RequestID: reader.ReadUint32(),
-			Cursor:    Cursor{Meeting: reader.readMeeting(), Stream: ranges.ReadStreamID(&reader.Reader), Counter: reader.ReadUint32()},
+			Cursor:    Cursor{Meeting: reader.readMeeting(), Stream: media.ReadUncheckedStreamID(&reader.Reader), Counter: reader.ReadUint32()},
 		}
 	case listReplyType:
 		message = ListReply{

@@ -42,7 +42,7 @@ func ReadSet(reader *binenc.Reader) (Set, error) {
 		stream, first := previous.Stream, uint64(previous.End)+tagged>>1
 		isSorted := len(set) > 0 && tagged > 0
 		if tagged&1 != 0 {
-			stream, first = ReadStreamID(reader), tagged>>1
+			stream, first = media.ReadUncheckedStreamID(reader), tagged>>1
 			isSorted = len(set) == 0 || media.CompareStreamIDs(previous.Stream, stream) < 0
 		}
 		if !isSorted || length > math.MaxUint32 || first+length > math.MaxUint32 {
@@ -55,11 +55,4 @@ func ReadSet(reader *binenc.Reader) (Set, error) {
 		return nil, fmt.Errorf("read range set: %w", err)
 	}
 	return set, nil
-}
-
-// ReadStreamID reads a field that media.AppendStreamID wrote. Unlike media.ReadStreamID it accepts
-// speaker 0, under which servers store their history.
-func ReadStreamID(reader *binenc.Reader) media.StreamID {
-	packed := reader.ReadUint16()
-	return media.StreamID{Speaker: media.SpeakerID(packed >> 4), Kind: media.Kind(packed & 0xf), Epoch: media.Epoch(reader.ReadUint64())}
 }

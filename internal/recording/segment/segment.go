@@ -89,7 +89,7 @@ func AppendChunk(buffer []byte, chunk media.Chunk) []byte {
 
 // ReadChunk reads what AppendChunk wrote, to the end of the input. The body aliases the input.
 func ReadChunk(reader *binenc.Reader) media.Chunk {
-	return media.Chunk{Stream: ranges.ReadStreamID(reader), Counter: reader.ReadUint32(), Body: reader.ReadRest()}
+	return media.Chunk{Stream: media.ReadUncheckedStreamID(reader), Counter: reader.ReadUint32(), Body: reader.ReadRest()}
 }
 
 // AppendRecord appends the record of chunk, which must satisfy IsStorable.

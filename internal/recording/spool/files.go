@@ -64,7 +64,7 @@ type fileQueue struct {
 	diskError         string
 }
 
-func (queue *fileQueue) open(env node.Environment, config Config) {
+func (queue *fileQueue) startListing(env node.Environment, config Config) {
 	queue.env, queue.entries = env, make(map[chunkID]*entry)
 	queue.namePrefix = fmt.Sprintf("spool-%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
 	queue.startID = fmt.Sprintf("%08x%08x", uint32(env.GetWallTime().Unix()), env.Random.Uint32())

@@ -113,7 +113,7 @@ type Spool struct {
 // disk it keeps unsaved chunks in memory only.
 func New(now clock.Instant, env node.Environment, config Config) *Spool {
 	spool := &Spool{config: config, servers: make([]serverState, config.ServerCount), nextPollTime: now, resendTime: clock.Never}
-	spool.files.open(env, config)
+	spool.files.startListing(env, config)
 	return spool
 }
 

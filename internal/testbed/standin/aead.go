@@ -4,16 +4,13 @@ import (
 	"encoding/binary"
 	"errors"
 	"hash/crc32"
-
-	"example.com/meshrelay/internal/session"
 )
 
 const (
 	nonceBytes = 12
 	// A tag is a value of the key and the nonce (8 bytes), then the checksums of the additional data
-	// (4) and of the plaintext (4). The last does not depend on the key, which permits Reseal.
-	tagBytes      = 16
-	checksumBytes = 4
+	// (4) and of the plaintext (4).
+	tagBytes = 16
 	// oddMultiplier is 2^64 divided by the golden ratio. Multiplication by it is a bijection.
 	oddMultiplier = 0x9e3779b97f4a7c15
 )
@@ -55,12 +52,4 @@ func (aead *checksumAEAD) Open(destination, nonce, ciphertext, additionalData []
 		return nil, errTagMismatch
 	}
 	return append(destination, plaintext...), nil
-}
-
-// Reseal makes a transport packet authentic again after its plaintext, as session.PeekPlaintext
-// returns it, was altered. It does not change other packets.
-func Reseal(packet []byte) {
-	if plaintext, isTransport := session.PeekPlaintext(packet); isTransport {
-		binary.BigEndian.PutUint32(packet[len(packet)-checksumBytes:], crc32.Checksum(plaintext, castagnoli))
-	}
 }

@@ -31,7 +31,7 @@ func DrainServer(ctx context.Context, client console.Client, isForced bool, prog
 }
 
 func requestDrain(ctx context.Context, client console.Client, isForced bool, progress io.Writer) error {
-	for obstacle := ""; ; {
+	for reason := ""; ; {
 		err := client.StartDrain(ctx, isForced)
 		problem, isProblem := errors.AsType[*httpapi.Problem](err)
 		switch {
@@ -39,12 +39,12 @@ func requestDrain(ctx context.Context, client console.Client, isForced bool, pro
 			return fmt.Errorf("%w; --force drains it anyway", err)
 		case !isProblem || problem.Status != http.StatusServiceUnavailable:
 			return err
-		case problem.Detail != obstacle:
-			obstacle = problem.Detail
-			_, _ = fmt.Fprintf(progress, "Waiting, since %s.\n", obstacle)
+		case problem.Detail != reason:
+			reason = problem.Detail
+			_, _ = fmt.Fprintf(progress, "Waiting, since %s.\n", reason)
 		}
 		if !timeutil.SleepUnlessDone(ctx, drainPollInterval) {
-			return fmt.Errorf("not drained, since %s (--force drains it anyway): %w", obstacle, ctx.Err())
+			return fmt.Errorf("not drained, since %s (--force drains it anyway): %w", reason, ctx.Err())
 		}
 	}
 }

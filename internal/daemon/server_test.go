@@ -1,6 +1,7 @@
 package daemon_test
 
 import (
+	"net"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -118,6 +119,12 @@ func TestOpenServerNamesTheResourceAndReleasesTheOthers(t *testing.T) {
 	_, err := cluster.openServer(t, 0)
 	testutil.CheckError(t, err, "tls.key_file "+keyPath)
 	testutil.CheckNoError(t, os.Rename(keyPath+".moved", keyPath))
+	// The metrics listener is opened last.
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", cluster.Servers[0].Listen.Metrics)
+	testutil.CheckNoError(t, err)
+	_, err = cluster.openServer(t, 0)
+	testutil.CheckError(t, err, cluster.Servers[0].Listen.Metrics)
+	testutil.CheckNoError(t, listener.Close())
 	cluster.startServers(t)
 	_, err = cluster.openServer(t, 0)
 	testutil.CheckError(t, err, cluster.Deployment.GetServer(cluster.Servers[0].ID).IngestAddress.String())

@@ -2,13 +2,14 @@
 package settings
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
 
-	"go.yaml.in/yaml/v3"
-
 	"example.com/meshrelay/internal/media"
+	"example.com/meshrelay/internal/strictyaml"
 )
 
 // Settings are shared by all nodes of a meeting. A key is the YAML path of a field, joined by dots.
@@ -59,10 +60,12 @@ func (settings *Settings) ApplyAssignments(assignments []string) error {
 		if !hasValue || !hasField || value == "" {
 			return fmt.Errorf("setting %q: expected SECTION.KEY=VALUE", assignment)
 		}
-		decoder := yaml.NewDecoder(strings.NewReader(fmt.Sprintf("%q: {%q: %s}", section, field, value)))
-		decoder.KnownFields(true)
-		if err := decoder.Decode(settings); err != nil {
-			return fmt.Errorf("setting %q: %w", assignment, err)
+		document, err := strictyaml.Parse("value", fmt.Appendf(nil, "%q: {%q: %s}", section, field, value))
+		if err == nil {
+			err = document.Decode(settings)
+		}
+		if err != nil {
+			return fmt.Errorf("setting %q: %w", assignment, cmp.Or(errors.Unwrap(err), err)) // The wrapper names a line.
 		}
 	}
 	return settings.Validate()

@@ -18,10 +18,11 @@ const (
 	packetOverheadBytes = 88
 )
 
-// A playout-delay extension bounds a browser's video buffer with two 12-bit values in units of 10 ms. The
-// range matches the browser's audio delay, which only a network's jitter raises above 40 ms.
+// A playout-delay extension bounds a browser's video buffer with two 12-bit values in units of 10 ms. A
+// browser does not align separate streams, so the range matches the least delay of its audio buffer, and
+// over a network also what jitter adds to that (journal/webrtc-gateway.md).
 var (
-	localPlayoutDelay  = []byte{0x00, 0x30, 0x04} // 30 to 40 ms.
+	localPlayoutDelay  = []byte{0x00, 0x20, 0x02} // 20 ms.
 	remotePlayoutDelay = []byte{0x00, 0x30, 0x08} // 30 to 80 ms.
 )
 

@@ -38,7 +38,7 @@ for audio. Giving padded probes no share fixed that, but would have made `doctor
 [threat-model.md](../docs/threat-model.md#attacks) lists these.
 
 - Connections without a token are not limited per address. One host can hold a cell's 16,384 fallback connections.
-- ICE lite verifies no address after the DTLS handshake. This is read from pion's source and was not tried.
+- ICE lite verified no address after the DTLS handshake. It was later reproduced and fixed; see [design-audit.md](design-audit.md#faults).
 - A flood can still drain the tokens that carry a failover; see [independent-check.md](independent-check.md#under-a-flood).
 - A publisher's Main or High profile reaches viewers that negotiated Constrained Baseline.
 

@@ -121,6 +121,7 @@ func (agent *Speaker) Stop() {
 	}
 	status := agent.GetStatus()
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
-		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo])
+		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo],
+		"malformed_message_count", status.MalformedMessageCount+status.Recording.MalformedMessageCount)
 	agent.Host.Close()
 }

@@ -2,13 +2,11 @@ package speaker
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/clocksync"
 	"example.com/meshrelay/internal/deployment"
-	"example.com/meshrelay/internal/livechunk"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/node"
 	"example.com/meshrelay/internal/session"
@@ -95,14 +93,6 @@ func (speaker *Speaker) getStreamEndpoint(link *serverLink) node.Endpoint {
 	return node.Endpoint{Address: speaker.config.Deployment.GetServer(link.id).IngestAddress, IsStream: true}
 }
 
-func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
-	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], speakerwire.Ping{
-		Epoch: speaker.epoch, ViewDigest: speaker.viewDigest, Kinds: speaker.getActiveKinds(now),
-		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil,
-	})
-	speaker.sendPacket(now, link, speaker.buffer, nil)
-}
-
 // selectServers changes the forwarder or the backup only for a server that is better.
 func (speaker *Speaker) selectServers(now clock.Instant) {
 	var latestTime clock.Instant
@@ -148,72 +138,6 @@ func (speaker *Speaker) selectServers(now clock.Instant) {
 		// The other regions must request what the failed server did not forward, which can take too long.
 		speaker.streams[media.MainVideo].needsKeyFrame, speaker.streams[media.ThumbnailVideo].needsKeyFrame = true, true
 	}
-}
-
-func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body []byte) error {
-	feedback, err := speakerwire.ParseFeedback(body)
-	if err != nil || !speaker.applyReceipts(now, link, &feedback) {
-		return err
-	}
-	link.feedback, link.feedbackTime, link.nextDialTime = feedback, now, now.Add(responseTimeout)
-	speaker.refusalReason, speaker.minGeneration = "", max(speaker.minGeneration, feedback.MinGeneration)
-	if speaker.epochTime == 0 {
-		speaker.epochTime = now.Add(epochDelay)
-	}
-	if link == speaker.forwarder {
-		speaker.feedback = feedback
-	}
-	switch {
-	case speaker.epoch == 0 || feedback.HighestEpoch <= speaker.epoch || speaker.isSuperseded:
-	case !feedback.IsHighestEpochRunning:
-		// Players drop this program's epoch, although the other program has ended.
-		speaker.minGeneration = max(speaker.minGeneration, feedback.HighestEpoch.GetGeneration()+1)
-		speaker.startEpoch(now)
-	default:
-		speaker.isSuperseded = true
-		speaker.env.Logger.Error("a later program publishes with the same speaker ID", "speaker", speaker.id)
-	}
-	speaker.sendQueuedChunks(now)
-	return nil
-}
-
-func (speaker *Speaker) sendRecordingMessage(now clock.Instant, server int, message []byte) {
-	speaker.buffer = append(append(speaker.buffer[:0], speakerwire.RecordingType), message...)
-	speaker.sendPacket(now, speaker.links[server], speaker.buffer, nil)
-}
-
-func (speaker *Speaker) requestChunks(now clock.Instant, gaps livechunk.Range) {
-	if speaker.forwarder != nil {
-		speaker.buffer = livechunk.AppendRange(append(speaker.buffer[:0], speakerwire.RequestType), gaps)
-		speaker.sendPacket(now, speaker.forwarder, speaker.buffer, nil)
-	}
-}
-
-func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messageType byte, body []byte) error {
-	switch {
-	case messageType == speakerwire.FeedbackType:
-		return speaker.handleFeedback(now, link, body)
-	case messageType == speakerwire.RecordingType:
-		speaker.spool.HandleMessage(now, int(link.id.Index), body)
-	case messageType == speakerwire.KeyFrameRequestType && len(body) == 1 && body[0] < media.KindCount:
-		speaker.handleKeyFrameRequest(now, media.Kind(body[0]))
-	case messageType == speakerwire.ViewType:
-		digest, view, err := speakerwire.ParseView(body)
-		if err == nil {
-			speaker.viewDigest, speaker.status.View = digest, view
-		}
-		return err
-	case messageType == speakerwire.ChunkType:
-		chunk, err := livechunk.ParseChunk(body)
-		if offset, isKnown := link.clock.GetOffset(now); err == nil && isKnown {
-			chunk.CaptureTime = chunk.CaptureTime.Add(-offset)
-			speaker.monitor.addChunk(now, &chunk)
-		}
-		return err
-	default:
-		return fmt.Errorf("message has type %d and a body of %d bytes, expected feedback, a view, a chunk, a key frame request or a recording message", messageType, len(body))
-	}
-	return nil
 }
 
 // sessionHandler is the speaker as a session.Handler.

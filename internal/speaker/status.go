@@ -44,13 +44,10 @@ type Status struct {
 	State State
 	// RefusalReason is the cause of the Refused state.
 	RefusalReason string
-	Speaker       media.SpeakerID
 	// Epoch is 0 while the state is Connecting.
 	Epoch                media.Epoch
 	ConnectedServerCount int
-	// RoundTrip is the smoothed round-trip time to the forwarding server.
-	RoundTrip time.Duration
-	Phase     control.Phase
+	Phase                control.Phase
 	// View has the banner and the names of all speakers. The caller must not modify it.
 	View control.View
 	// IsLive is true if attendees can receive this speaker: Connected, on stage and in the Live phase.
@@ -99,10 +96,10 @@ func (speaker *Speaker) isCongested(now clock.Instant, kind media.Kind) bool {
 // GetStatus returns the current state.
 func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status, feedback := speaker.status, &speaker.feedback
-	status.State, status.RefusalReason, status.Speaker, status.Epoch = speaker.getState(), speaker.refusalReason, speaker.id, speaker.epoch
+	status.State, status.RefusalReason, status.Epoch = speaker.getState(), speaker.refusalReason, speaker.epoch
 	status.Phase, status.IsOnStage, status.IsMuted, status.ActiveSpeaker = feedback.Phase, feedback.IsOnStage, feedback.IsMuted, feedback.ActiveSpeaker
 	status.IsLive = status.State == Connected && status.IsOnStage && status.Phase == control.Live
-	status.RoundTrip, status.MaxBitrates = speaker.getRoundTrip(), speaker.config.Settings.Speaker.GetMaxBitrates()
+	status.MaxBitrates = speaker.config.Settings.Speaker.GetMaxBitrates()
 	status.IsRateLimited = speaker.limitTime != 0 && now.Sub(speaker.limitTime) < warningDuration
 	status.IsCongested = speaker.isCongested(now, media.MainVideo)
 	status.Recording = speaker.spool.GetStatus(now)

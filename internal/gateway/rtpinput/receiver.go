@@ -50,8 +50,6 @@ type Config struct {
 
 // Statistics counts events since the Receiver was created.
 type Statistics struct {
-	// FrameCounts is the number of published frames by media.Kind.
-	FrameCounts [media.KindCount]uint64
 	// LostPacketCount is the number of packets that did not arrive within the reorder timeout.
 	LostPacketCount uint64
 	// MalformedPacketCount is the number of packets with an unknown SSRC or an invalid payload.
@@ -203,6 +201,5 @@ func (receiver *Receiver) findLayer(ssrc uint32) *videoLayer {
 func (receiver *Receiver) publishFrame(frame media.Frame) {
 	frame.CaptureTime = max(frame.CaptureTime, receiver.lastCaptureTimes[frame.Kind].Add(media.TimestampUnit))
 	receiver.lastCaptureTimes[frame.Kind] = frame.CaptureTime
-	receiver.statistics.FrameCounts[frame.Kind]++
 	receiver.config.PublishFrame(frame)
 }

@@ -111,7 +111,8 @@ func (cell *Cell) getDemand() rescue.Demand {
 		PlannedLoad: presentShare*cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), MeshlessLoad: getLoad(memberCount, stripe.FullLevel),
 		AudioLoad: float64(len(cell.clients)+len(cell.viewers.list)) * cell.getLevelCost(stripe.AudioLevel),
 	}
-	demand.StandbyAudioLoad, demand.StandbyVideoLoad = cell.getStandbyLoads()
+	demand.ServerAudioLoad = getLoad(fedCount, stripe.AudioLevel)
+	demand.StandbyAudioLoad, demand.StandbyStreamLoad, demand.StandbyVideoLoad = cell.getStandbyLoads()
 	return demand
 }
 

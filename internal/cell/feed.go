@@ -196,9 +196,9 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 		priority = rescue.MainSeedPriority
 	case cause == wire.SeedCause:
 	case stripes.Contains(stripe.Fallback):
-		priority = rescue.PicturePriority
+		priority = cell.getLeafPriority(attendee, rescue.PicturePriority)
 	default:
-		priority = rescue.ServerFedPriority
+		priority = cell.getLeafPriority(attendee, rescue.ServerFedPriority)
 	}
 	if !cell.budget.CanSpend(cell.now, priority, len(body)) {
 		if cause == wire.SeedCause {

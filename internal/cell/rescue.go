@@ -156,6 +156,8 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 		priority = rescue.StandbyPriority
 	case isHeavyUser && (index != stripe.Fallback || attendee.member == nil || attendee.member.GetLevel() == stripe.FullLevel):
 		priority = rescue.ExcessPriority
+	case index == stripe.Fallback && attendee.height <= 1:
+		priority, share = cell.getLeafPriority(attendee, rescue.PicturePriority), &attendee.pictureShare
 	case index == stripe.Fallback:
 		priority, share = rescue.PicturePriority, &attendee.pictureShare
 	case weight > 1:

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/stripe"
 )
 
@@ -36,7 +37,7 @@ func (cell *Cell) noteAdoption() {
 }
 
 // getStandbyLoads returns the egress in bytes per second that would keep the standby clients' audio and mesh.
-func (cell *Cell) getStandbyLoads() (audioLoad, videoLoad float64) {
+func (cell *Cell) getStandbyLoads() (audioLoad, streamLoad, videoLoad float64) {
 	streamCount, datagramCount := 0, 0
 	for _, attendee := range cell.clients {
 		switch {
@@ -48,10 +49,20 @@ func (cell *Cell) getStandbyLoads() (audioLoad, videoLoad float64) {
 		}
 	}
 	audioCount, videoCount := streamCount+(datagramCount+audioSeedDivisor-1)/audioSeedDivisor, (datagramCount+videoSeedDivisor-1)/videoSeedDivisor
-	return float64(audioCount) * cell.getLevelCost(stripe.AudioLevel), float64(videoCount) * cell.getLevelCost(stripe.FullLevel)
+	audioCost := cell.getLevelCost(stripe.AudioLevel)
+	return float64(audioCount) * audioCost, float64(streamCount) * audioCost, float64(videoCount) * cell.getLevelCost(stripe.FullLevel)
 }
 
 func (cell *Cell) isTakingOver() bool { return cell.now < cell.takeover.end }
+
+// getLeafPriority returns the priority of video that feeds only attendee. In a failover it must not take the
+// tokens that pay for audio and for the seeds until the members' reports raise the rate.
+func (cell *Cell) getLeafPriority(attendee *client, usual rescue.Priority) rescue.Priority {
+	if (attendee.member == nil || cell.isTakingOver()) && cell.budget.IsAudioAboveReserve() {
+		return rescue.StandbyPriority
+	}
+	return usual
+}
 
 // getTakeoverAllowance keeps the adopted plan while the budget catches up, because a demotion lasts much
 // longer than the shortage. The bucket still holds the cap.

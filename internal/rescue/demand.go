@@ -7,10 +7,12 @@ const (
 	// with room for key frames and rescues.
 	sustainedHeadroom = 1.5
 	rescueHeadroom    = 2.2
-	// standbyShare of what a region earns may wait at a backup while video lacks it. The floor is not included,
-	// because a meeting that starts needs all of it.
-	standbyShare = 0.13
-	tierCount    = 10
+	// standbyStreamHeadroom also covers the seeds and the audio that a failover sends a second time.
+	standbyStreamHeadroom = 1.8
+	// standbyShare of regionCapRate may be lent to a backup ahead of main video, and standbyStreamShare, for its standby
+	// clients on TCP, ahead of thumbnails. The floor is not included, because a meeting that starts needs all of it.
+	standbyShare, standbyStreamShare = 0.13, 0.35
+	tierCount                        = 10
 	// These tiers are 0 without a shortage.
 	audioTier, shortageTier = 0, 8
 )
@@ -23,11 +25,13 @@ type Demand struct {
 	PlannedLoad                          float64
 	// MeshlessLoad sends everything to every attendee, as if no peer could upload.
 	MeshlessLoad float64
-	// AudioLoad sends audio to every client.
-	AudioLoad float64
+	// AudioLoad sends audio to every client, and ServerAudioLoad to the members that take it from the server.
+	AudioLoad, ServerAudioLoad float64
 	// StandbyAudioLoad and StandbyVideoLoad would keep the audio and the mesh of the standby clients if their
 	// cell failed. A failed cell cannot lend, so its backup holds this much in advance.
 	StandbyAudioLoad, StandbyVideoLoad float64
+	// StandbyStreamLoad is the part of StandbyAudioLoad for clients on TCP.
+	StandbyStreamLoad float64
 }
 
 // claim is a cell's fill rate without loans, and the rates that it asks for, from the most needed. The zero
@@ -43,6 +47,8 @@ func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 	demand := &budget.demand
 	usedRate := rescueHeadroom * max(demand.PlannedLoad, budget.spendingRate)
 	keptRate := max(budget.getFloor(budget.attendeeCount), min(usedRate, budget.ownRate))
+	standbyStreamRate := min(standbyStreamHeadroom*demand.StandbyStreamLoad, standbyStreamShare*budget.regionCapRate)
+	standbyRate := max(min(sustainedHeadroom*demand.StandbyAudioLoad, standbyShare*budget.regionCapRate), standbyStreamRate)
 	var audioRate, shortageRate float64
 	if now < budget.audioShortageEnd {
 		neededRate := budget.spendingRate
@@ -58,14 +64,20 @@ func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 		audioRate,
 		sustainedHeadroom * demand.PictureLoad,
 		min(keptRate, sustainedHeadroom*demand.MeshlessLoad),
-		sustainedHeadroom * demand.ThumbnailLoad,
-		sustainedHeadroom*demand.ThumbnailLoad + min(sustainedHeadroom*demand.StandbyAudioLoad, standbyShare*budget.regionCapRate),
+		sustainedHeadroom*demand.PictureLoad + standbyStreamRate,
+		sustainedHeadroom*demand.ThumbnailLoad + standbyRate,
 		sustainedHeadroom * demand.FullLoad,
 		sustainedHeadroom * demand.PlannedLoad,
 		usedRate,
 		shortageRate,
 		demand.PlannedLoad + demand.StandbyAudioLoad + demand.StandbyVideoLoad,
 	}}
+}
+
+// IsAudioAboveReserve reports whether the audio of the members and of the standby clients together needs more
+// than SpendAudioReserve admits.
+func (budget *Budget) IsAudioAboveReserve() bool {
+	return budget.demand.ServerAudioLoad+budget.demand.StandbyAudioLoad > reservedAudioShare*budget.rate
 }
 
 // isMoreUrgentThan reports whether the claim has a shortage of audio or of tokens that previous had not.

@@ -60,6 +60,29 @@ func TestBackupHasTheBudgetForAFailover(t *testing.T) {
 	}
 }
 
+// The audio of the attendees on TCP alone needs most of the backup's floor. 0.9 is a loss of 1 s.
+func TestFailoverKeepsTheAudioOfAThirdOnTCP(t *testing.T) {
+	for _, kind := range []campaign.Kind{campaign.PowerLoss, campaign.Pause, campaign.Isolate} {
+		t.Run(string(kind), func(t *testing.T) {
+			trial := newMidSizeTrial(t, 10*time.Second)
+			attendees := trial.Plan.Attendees
+			getClass := func(name string) int {
+				return attendees[findAttendee(t, trial.Plan, name)-trial.Plan.GetAttendeeHost(0)].Class
+			}
+			coneClass, proxyClass := getClass("cone"), getClass("proxy")
+			for index, movedCount := 0, 0; movedCount < midSizeCount/4; index++ {
+				if attendees[index].Class == coneClass {
+					attendees[index].Class, movedCount = proxyClass, movedCount+1
+				}
+			}
+			trial.Faults = []campaign.Fault{{Kind: kind, Host: 0, Start: midSizeWarmup + time.Second, End: midSizeWarmup + 4*time.Second}}
+			total := runTrial(t, trial, getDefaultOptions(), "liveness_audio", "liveness_picture").Total
+			checkRange(t, "the worst attendee's audio_on_time", total.WorstAudio.OnTime, 0.9, 1)
+			checkRange(t, "main_on_time, of which the attendees with UDP have 0.65", total.MainOnTime, 0.6, 1)
+		})
+	}
+}
+
 // Their faults must not suspend the suppliers of the others, whose video pays for everybody's audio.
 func TestAudioSurvivesAThirdThatHearsNoPeer(t *testing.T) {
 	trial := newMidSizeTrial(t, 10*time.Second)

@@ -47,7 +47,7 @@ func newBudget(now clock.Instant, regionCount int, ownIndex uint8) *budget {
 	return result
 }
 
-// consumeBytes pays for a message to region, unless that would leave less than reserveBytes.
+// consumeBytes debits a message to region, unless that would leave less than reserveBytes.
 func (budget *budget) consumeBytes(now clock.Instant, region uint8, messageBytes, reserveBytes int) bool {
 	cost := messageBytes + packetOverheadBytes
 	if budget.buckets[region].GetBalance(now)-cost < reserveBytes {

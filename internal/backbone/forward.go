@@ -40,7 +40,7 @@ func (relay *Relay) forwardChunk(now clock.Instant, source *Source, chunk *livec
 	}
 	ownIndex := relay.links.config.ID.Index
 	isForwarder, credit := chunk.Route.Forwarder == ownIndex, len(chunk.GetPayload())*budgetPercent/100
-	relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], firstCopyType), chunk, 0)
+	relay.encodeChunk(firstCopyType, chunk)
 	for _, region := range relay.remoteRegions {
 		receiver := relay.links.SelectPeer(now, region, getRotation(chunk))
 		if receiver == nil {

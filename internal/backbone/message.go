@@ -85,8 +85,8 @@ type Inspection struct {
 	PayloadBytes int
 }
 
-// Inspect decodes the plaintext of a session packet between servers of two regions.
-func Inspect(plaintext []byte) Inspection {
+// InspectPacket decodes the plaintext of a session packet between servers of two regions.
+func InspectPacket(plaintext []byte) Inspection {
 	reader := binenc.NewReader(plaintext)
 	switch messageType := reader.ReadUint8(); messageType {
 	case firstCopyType, resendType:

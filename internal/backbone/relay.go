@@ -167,7 +167,7 @@ func (relay *Relay) addChunk(now clock.Instant, chunk *livechunk.Chunk, mustShar
 		relay.forwardChunk(now, source, stored)
 	}
 	if mustShare {
-		relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], sharedType), chunk, 0)
+		relay.encodeChunk(sharedType, chunk)
 		relay.links.BroadcastMessage(relay.links.GetSiblings(), relay.buffer)
 	}
 	if isLocal {
@@ -182,6 +182,11 @@ func (relay *Relay) addChunk(now clock.Instant, chunk *livechunk.Chunk, mustShar
 	}
 	relay.sink.HandleChunk(now, source, stored)
 	relay.restoreChunks(now, source)
+}
+
+// encodeChunk puts a message with chunk into relay.buffer.
+func (relay *Relay) encodeChunk(messageType byte, chunk *livechunk.Chunk) {
+	relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], messageType), chunk, 0)
 }
 
 // HandleTick requests missing chunks and sends the parity that is due.

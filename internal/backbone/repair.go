@@ -63,7 +63,7 @@ func (relay *Relay) handleRequest(now clock.Instant, peer *Peer, body []byte) er
 		switch {
 		case chunk.IsExpired(arrivalTime):
 		case peer.IsSibling:
-			relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], sharedType), chunk, 0)
+			relay.encodeChunk(sharedType, chunk)
 			relay.links.SendMessage(peer, relay.buffer)
 		case chunk.Route.Region == relay.links.config.ID.Region:
 			relay.resendChunk(now, peer, chunk, getResendReserve(gaps, isRetry))
@@ -86,7 +86,7 @@ func getResendReserve(gaps livechunk.Range, isRetry bool) int {
 }
 
 func (relay *Relay) resendChunk(now clock.Instant, peer *Peer, chunk *livechunk.Chunk, reserveBytes int) {
-	relay.buffer = livechunk.AppendChunk(append(relay.buffer[:0], resendType), chunk, 0)
+	relay.encodeChunk(resendType, chunk)
 	if relay.budget.consumeBytes(now, peer.ID.Region, len(relay.buffer), reserveBytes) {
 		relay.links.SendMessage(peer, relay.buffer)
 		relay.counters.ResentBytes += uint64(len(relay.buffer))

@@ -50,7 +50,7 @@ func (network meteredNetwork) SendPacket(destination node.Endpoint, packet []byt
 }
 
 func (cell *Cell) spendBudget(wireBytes int) bool {
-	if !cell.budget.Spend(cell.now, wireBytes) {
+	if !cell.budget.SpendBytes(cell.now, wireBytes) {
 		cell.counters.DroppedPackets++
 		return false
 	}
@@ -108,7 +108,7 @@ func (cell *Cell) getDemand() rescue.Demand {
 	fedCount := cell.tracker.GetServerAudioCount()
 	demand := rescue.Demand{
 		PictureLoad: getLoad(fedCount, stripe.PictureLevel), ThumbnailLoad: getLoad(fedCount, stripe.ThumbnailLevel), FullLoad: getLoad(fedCount, stripe.FullLevel),
-		PlannedLoad: presentShare*cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), MeshlessLoad: getLoad(memberCount, stripe.FullLevel),
+		PlannedLoad: presentShare*cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), ServerOnlyLoad: getLoad(memberCount, stripe.FullLevel),
 		AudioLoad: float64(len(cell.clients)+len(cell.viewers.list)) * cell.getLevelCost(stripe.AudioLevel),
 	}
 	demand.ServerAudioLoad = getLoad(fedCount, stripe.AudioLevel)

@@ -180,7 +180,7 @@ func (cell *Cell) HandleTimeout(now clock.Instant) {
 func (cell *Cell) runTick() {
 	cell.tickCount++
 	cell.store.Expire(cell.region.ToRegionTime(cell.now))
-	deliveredRate, reportCount := cell.ledger.Advance(cell.now)
+	deliveredRate, reportCount := cell.ledger.AdvanceSlot(cell.now)
 	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
 	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.waitingCount)
 	cell.chargeInstallments()

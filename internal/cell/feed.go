@@ -271,7 +271,7 @@ func (cell *Cell) backfillStripes(attendee *client, added stripe.Mask, since clo
 	}
 	for key, entry := range cell.store.IterateChunks(added, since) {
 		// A subscription that is renewed again and again must not draw more than its fair share.
-		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.videoShare.Spend(cell.now, len(entry.Body), 2) {
+		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.videoShare.SpendBytes(cell.now, len(entry.Body), 2) {
 			cell.sendStandingChunk(attendee, key, entry.Stripes, entry.Body)
 		}
 	}

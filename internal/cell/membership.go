@@ -77,7 +77,7 @@ func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.R
 		return
 	}
 	attendee.lastReport = cell.now
-	attendee.site.addReport(report, cell.ledger.Credit(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
+	attendee.site.addReport(report, cell.ledger.CreditDelivery(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
 	if version := cell.control.Version + 1; report.ViewVersion != version && cell.now.Sub(attendee.lastView) >= minViewInterval {
 		if view := cell.control.GetView(); cell.budget.CanSpend(cell.now, rescue.SmallSeedPriority, len(view)) {
 			attendee.lastView = cell.now

@@ -75,7 +75,7 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	if cause == wire.RequestCause {
 		isExtra = !attendee.markServed(record.Serial)
 	}
-	if isExtra && !attendee.manifestShare.Spend(cell.now, wireBytes, 1) {
+	if isExtra && !attendee.manifestShare.SpendBytes(cell.now, wireBytes, 1) {
 		return false
 	}
 	cell.sendItem(attendee, record.GetItem(), record.Encoded, cause)
@@ -166,7 +166,7 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 	if !cell.budget.CanSpend(cell.now, priority, byteCount) {
 		return wire.OverBudget, false
 	}
-	return wire.OverShare, share.Spend(cell.now, byteCount, weight)
+	return wire.OverShare, share.SpendBytes(cell.now, byteCount, weight)
 }
 
 // refuseRequest adds a jittered retry hint, so that refused clients do not return together. A client

@@ -26,7 +26,7 @@ func (cell *Cell) HandleMeetingLimit(now clock.Instant, ratePerAttendee float64)
 }
 
 // getLimitedAllowance returns the egress that may be planned under the limit of the whole meeting. The tracker plans
-// all audio even if it cannot be paid for, and must keep the video seeds beside it, which the limit does not refuse.
+// all audio even if the limit refuses it, and must keep the video seeds beside it, which the limit does not refuse.
 func (cell *Cell) getLimitedAllowance() float64 {
 	audioLoad := float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel)
 	return max(cell.budget.GetMeetingLimit()-cell.controlRate, audioLoad+seedHeadroom*cell.getLevelCost(stripe.FullLevel))

@@ -179,7 +179,7 @@ func (cell *Cell) advanceViewers() {
 func (cell *Cell) creditViewer(viewer *Viewer) {
 	counts := viewer.playout.TakeCounts()
 	report := wire.Report{AudioDueCount: counts.AudioDueCount, AudioOnTimeCount: counts.AudioOnTimeCount, VideoDueCount: counts.VideoDueCount, VideoOnTimeCount: counts.VideoOnTimeCount}
-	viewer.site.addReport(&report, cell.ledger.Credit(&viewer.account, viewer.level, max(counts.DeliveredBytes-viewer.unpaidBytes, 0)))
+	viewer.site.addReport(&report, cell.ledger.CreditDelivery(&viewer.account, viewer.level, max(counts.DeliveredBytes-viewer.unpaidBytes, 0)))
 	viewer.unpaidBytes = 0
 	cell.spendBudget(viewerControlBytes)
 }

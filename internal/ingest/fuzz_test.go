@@ -33,13 +33,13 @@ func FuzzCorruptMessages(f *testing.F) {
 	for seed := range uint64(4) {
 		f.Add(seed, uint8(3+10*seed))
 	}
-	f.Fuzz(func(t *testing.T, seed uint64, rarity uint8) {
+	f.Fuzz(func(t *testing.T, seed uint64, corruptionPeriod uint8) {
 		config := getDefaultConfig()
 		config.seed, config.speakerRegions, config.serverCount = seed, []int{0, 1}, 2
 		cluster := startMeeting(t, config)
 		random := cluster.servers[0].random
 		cluster.corruptMessage = func(message []byte) []byte {
-			if len(message) == 0 || random.UintN(uint(rarity)+2) != 0 {
+			if len(message) == 0 || random.UintN(uint(corruptionPeriod)+2) != 0 {
 				return message
 			}
 			changed := append([]byte(nil), message...)
@@ -48,7 +48,7 @@ func FuzzCorruptMessages(f *testing.F) {
 			} else {
 				changed[index] = byte(random.Uint32())
 			}
-			backbone.Inspect(changed)
+			backbone.InspectPacket(changed)
 			return changed
 		}
 		cluster.RunFor(time.Second)
@@ -56,7 +56,7 @@ func FuzzCorruptMessages(f *testing.F) {
 		for _, server := range cluster.servers {
 			malformedCount += server.getStatus().Counters.MalformedMessageCount
 		}
-		if malformedCount == 0 && rarity < 40 {
+		if malformedCount == 0 && corruptionPeriod < 40 {
 			t.Error("no malformed message was counted")
 		}
 	})

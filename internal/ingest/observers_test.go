@@ -258,7 +258,7 @@ func (observer *backboneObserver) NotePacketSent(_ time.Duration, transfer *link
 		return
 	}
 	plaintext, _ := session.PeekPlaintext(transfer.Data)
-	traffic, message := observer.getDirection(transfer.From.Region, transfer.To.Region), backbone.Inspect(plaintext)
+	traffic, message := observer.getDirection(transfer.From.Region, transfer.To.Region), backbone.InspectPacket(plaintext)
 	traffic.wireBytes += transfer.WireBytes
 	id, isAllowed := chunkID{message.Stream, message.FirstCounter}, true
 	switch message.Kind {

@@ -1,7 +1,7 @@
 // Package rescue holds a cell's egress under the cap.
 //
 // A Ledger turns attendees' delivery reports into a credible delivery rate. A Budget is a token bucket
-// that fills from that rate, pays for every byte to attendees, and serves priorities in order. It also
+// that fills from that rate, is charged for every byte to attendees, and serves priorities in order. It also
 // keeps every 5 s window under the cap. Cells lend their rate to those that need it more.
 // A MeetingBudget limits the cells further where the regions' floors would together exceed the cap of a large meeting.
 // A Share bounds what one attendee may draw.
@@ -32,13 +32,13 @@ const (
 	// for the depth alone.
 	capUsage   = 0.84
 	floorUsage = 0.9
-	// videoBlockDuration is how long no video below AudioPriority is sent after audio or control could not be paid for.
+	// videoBlockDuration is how long no video below AudioPriority is sent after audio or control was refused.
 	videoBlockDuration = 150 * time.Millisecond
 	// A bucket under shortageShare of its depth, just above where rescues are refused, has a shortage for
 	// shortageDuration. The cell then borrows all that its siblings can spare.
 	shortageShare    = 0.62
 	shortageDuration = 3 * time.Second
-	// reservedAudioShare of the rate pays for the audio of attendees without peers before the seeds' main video.
+	// reservedAudioShare of the rate is spent on the audio of attendees without peers before the seeds' main video.
 	reservedAudioShare = 0.5
 	// spendingGain is the weight of one slot in the spending rate.
 	spendingGain = 0.1
@@ -52,9 +52,9 @@ const (
 	// ControlPriority covers control messages and the audio that the mesh passes on. Without either, every
 	// attendee would turn to the server, so a flood of audio rescues must not displace them.
 	ControlPriority Priority = iota
-	// SeedPriority is thumbnail video, and MainSeedPriority main video, for a seed whose subtree earns
-	// the budget more than the seed costs. Audio alone earns less than the audio of 7% of the attendees
-	// costs, so without these seeds the server could not keep anybody's audio. A budget too small for
+	// SeedPriority is thumbnail video, and MainSeedPriority main video, for a seed whose subtree raises
+	// the fill rate by more than the seed costs. Delivered audio alone permits less egress than the audio of 7% of the
+	// attendees costs, so without these seeds the server could not keep anybody's audio. A budget too small for
 	// both classes delivers the first one whole, which raises it.
 	SeedPriority
 	// ReservedAudioPriority is audio that SpendAudioReserve has admitted.
@@ -103,7 +103,7 @@ type Budget struct {
 	// history counts the region's egress as this cell's over regionShare, its part of the region's fill rate.
 	history     windowHistory
 	regionShare float64
-	// regionCapRate is what the delivery of all cells earns.
+	// regionCapRate is the fill rate that the delivery of all cells permits.
 	regionCapRate float64
 	// demand is that of the last summary, and creditRate what the siblings could lend in addition.
 	demand     Demand
@@ -128,7 +128,7 @@ type Budget struct {
 func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *Budget {
 	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]sibling, cellCount), cellIndex: cellIndex, lastRefill: now}
 	if cellCount > 1 && cellIndex < maxBorrowerCount {
-		// A loan of the cell's previous process may still be in use. It is booked on the unused index.
+		// A loan of the cell's previous process may still be in use. It is recorded at the unused index.
 		budget.offers = []offer{{rate: maxLentShare * math.MaxInt64, ownRate: math.MaxInt64, borrower: cellIndex, expiry: now.Add(loanHold)}}
 	}
 	budget.SetDelivery(now, 0, 0)
@@ -139,7 +139,7 @@ func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *B
 // SetDelivery sets the fill rate from the bytes per second delivered to attendeeCount attendees. The owner
 // calls it once in every SlotDuration.
 func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, attendeeCount int) {
-	budget.refill(now)
+	budget.refillTokens(now)
 	budget.deliveredRate, budget.attendeeCount, budget.ownRate = deliveredRate, attendeeCount, budget.getOwnAllowance(now, deliveredRate, attendeeCount)
 	budget.spendingRate, budget.slotBytes = budget.spendingRate+spendingGain*(budget.slotBytes/SlotDuration.Seconds()-budget.spendingRate), 0
 	budget.applyLoans(now)
@@ -154,10 +154,10 @@ func (budget *Budget) applyWindowLimit(now clock.Instant) {
 			deliveredRate, attendeeCount = deliveredRate+other.deliveredRate, attendeeCount+other.attendeeCount
 		}
 	}
-	floorRate := GetCapRate(0, 0, float64(attendeeCount))
+	floorRate := getFloorRate(float64(attendeeCount))
 	budget.regionCapRate = capUsage * budget.capShare * deliveredRate
 	budget.regionShare = min(budget.rate/max(floorUsage*floorRate, budget.regionCapRate), 1)
-	budget.history.advanceSlot(now, deliveredRate)
+	budget.history.setDelivery(now, deliveredRate)
 	budget.spendableBytes = budget.regionShare * budget.history.getSpendableBytes(budget.capShare, floorRate)
 }
 
@@ -175,7 +175,7 @@ func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, att
 }
 
 // getOwnAllowance returns the fill rate without loans. A cell may always use its part of
-// the floor. What it takes above its own cap is paid by the cells above their floor, in proportion, so
+// the floor. What it takes above its own cap is deducted from the cells above their floor, in proportion, so
 // the region stays under the greater of the floor and the cap.
 func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
 	ownSurplus := budget.getSurplus(deliveredRate, attendeeCount)
@@ -205,7 +205,7 @@ func (budget *Budget) GetSpendingRate() float64 { return budget.spendingRate }
 
 // CanSpend reports whether byteCount can be sent at priority. It takes no tokens.
 func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount int) bool {
-	budget.refill(now)
+	budget.refillTokens(now)
 	hasTokens := budget.tokens-float64(byteCount) >= reserves[priority]*budget.depth
 	hasTokens = hasTokens && budget.limit.canSpend(priority, byteCount)
 	if priority > AudioPriority {
@@ -223,7 +223,7 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 // ReservedAudioPriority. Seeds would otherwise starve it whenever they need the whole rate, as after a failover. The share is bounded,
 // so that many such attendees cannot starve the seeds.
 func (budget *Budget) SpendAudioReserve(now clock.Instant, byteCount int) bool {
-	if budget.refill(now); budget.reservedAudioBytes < float64(byteCount) {
+	if budget.refillTokens(now); budget.reservedAudioBytes < float64(byteCount) {
 		return false
 	}
 	budget.reservedAudioBytes -= float64(byteCount)
@@ -235,11 +235,11 @@ func (budget *Budget) BlockVideo(now clock.Instant) {
 	budget.videoBlockedUntil = now.Add(videoBlockDuration)
 }
 
-// GetLastAudioRefusal returns when audio or control last could not be paid for, or 0.
+// GetLastAudioRefusal returns when audio or control was last refused, or 0.
 func (budget *Budget) GetLastAudioRefusal() clock.Instant { return budget.lastAudioRefusal }
 
-// Spend takes byteCount tokens, or takes none and returns false if the bucket holds fewer.
-func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
+// SpendBytes takes byteCount tokens, or takes none and returns false if the bucket holds fewer.
+func (budget *Budget) SpendBytes(now clock.Instant, byteCount int) bool {
 	if !budget.CanSpend(now, ControlPriority, byteCount) {
 		return false
 	}
@@ -249,7 +249,7 @@ func (budget *Budget) Spend(now clock.Instant, byteCount int) bool {
 
 // Charge takes byteCount tokens for bytes that have been sent already. The bucket may go into debt.
 func (budget *Budget) Charge(now clock.Instant, byteCount int) {
-	budget.refill(now)
+	budget.refillTokens(now)
 	budget.tokens, budget.spendableBytes = budget.tokens-float64(byteCount), budget.spendableBytes-float64(byteCount)
 	budget.limit.addTokens(-float64(byteCount))
 	budget.history.getSlot(0).spentBytes += float64(byteCount) / budget.regionShare
@@ -265,7 +265,7 @@ func (budget *Budget) GetWait(priority Priority) time.Duration {
 
 func (budget *Budget) getMaxDepth() float64 { return budget.rate * depthDuration.Seconds() }
 
-func (budget *Budget) refill(now clock.Instant) {
+func (budget *Budget) refillTokens(now clock.Instant) {
 	if now == budget.lastRefill {
 		return
 	}

@@ -23,8 +23,8 @@ type Demand struct {
 	// They do not depend on the present levels, or a loan would change its own cause.
 	PictureLoad, ThumbnailLoad, FullLoad float64
 	PlannedLoad                          float64
-	// MeshlessLoad sends everything to every attendee, as if no peer could upload.
-	MeshlessLoad float64
+	// ServerOnlyLoad sends everything to every attendee, as if no peer could upload.
+	ServerOnlyLoad float64
 	// AudioLoad sends audio to every client, and ServerAudioLoad to the members that take it from the server.
 	AudioLoad, ServerAudioLoad float64
 	// StandbyAudioLoad and StandbyVideoLoad would keep the audio and the mesh of the standby clients if their
@@ -58,12 +58,12 @@ func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 		audioRate = sustainedHeadroom * min(demand.AudioLoad, neededRate)
 	}
 	if hasShortage {
-		shortageRate = rescueHeadroom * (demand.MeshlessLoad + demand.StandbyVideoLoad)
+		shortageRate = rescueHeadroom * (demand.ServerOnlyLoad + demand.StandbyVideoLoad)
 	}
 	return claim{ownRate: budget.ownRate, tierRates: [...]float64{
 		audioRate,
 		sustainedHeadroom * demand.PictureLoad,
-		min(keptRate, sustainedHeadroom*demand.MeshlessLoad),
+		min(keptRate, sustainedHeadroom*demand.ServerOnlyLoad),
 		sustainedHeadroom*demand.PictureLoad + standbyStreamRate,
 		sustainedHeadroom*demand.ThumbnailLoad + standbyRate,
 		sustainedHeadroom * demand.FullLoad,

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// SlotDuration is the resolution of the ledger, and the interval at which to call Advance.
+	// SlotDuration is the resolution of the ledger, and the interval at which to call AdvanceSlot.
 	SlotDuration = 100 * time.Millisecond
 	// reportSlotCount spans the report interval, so each attendee counts once.
 	reportSlotCount = 10
@@ -46,9 +46,8 @@ type ledgerSlot struct {
 type Ledger struct {
 	// published is the total payload that an attendee at each level could have played.
 	published [stripe.LevelCount]int64
-	slots     [creditSlotCount + 1]ledgerSlot
-	slotIndex int64
-	// backlogAge is the number of slots that the last Advance passed over. The reports of the current slot
+	slotRing[ledgerSlot]
+	// backlogAge is the number of slots that the last AdvanceSlot passed over. The reports of the current slot
 	// may have waited in the socket for that long.
 	backlogAge int
 	// ceiling is the highest credible fraction of a second's published payload.
@@ -70,8 +69,8 @@ func (ledger *Ledger) OpenAccount() Account {
 	return Account{published: ledger.getSlot(reportSlotCount).published}
 }
 
-// Credit counts and returns the credible part of a report of deliveredBytes by an attendee at level.
-func (ledger *Ledger) Credit(account *Account, level stripe.Level, deliveredBytes int) (creditedBytes int64) {
+// CreditDelivery counts and returns the credible part of a report of deliveredBytes by an attendee at level.
+func (ledger *Ledger) CreditDelivery(account *Account, level stripe.Level, deliveredBytes int) (creditedBytes int64) {
 	recentBytes := ledger.published[level] - ledger.getSlot(creditSlotCount).published[level]
 	account.unclaimed = min(account.unclaimed+ledger.published[level]-account.published[level], recentBytes)
 	account.published = ledger.published
@@ -93,15 +92,10 @@ func (ledger *Ledger) Credit(account *Account, level stripe.Level, deliveredByte
 	return creditedBytes
 }
 
-// Advance moves to the slot of now, and returns the bytes credited and the reports received in the
+// AdvanceSlot moves to the slot of now, and returns the bytes credited and the reports received in the
 // last second.
-func (ledger *Ledger) Advance(now clock.Instant) (deliveredRate float64, reportCount int) {
-	target := int64(now) / int64(SlotDuration)
-	ledger.backlogAge = int(min(max(target-ledger.slotIndex-1, 0), creditSlotCount))
-	for ledger.slotIndex = max(ledger.slotIndex, target-int64(len(ledger.slots))); ledger.slotIndex < target; {
-		ledger.slotIndex++
-		*ledger.getSlot(0) = ledgerSlot{published: ledger.published}
-	}
+func (ledger *Ledger) AdvanceSlot(now clock.Instant) (deliveredRate float64, reportCount int) {
+	ledger.backlogAge = int(min(max(ledger.advanceSlots(now, ledgerSlot{published: ledger.published})-1, 0), creditSlotCount))
 	var histogram [fractionLevels + 1]int
 	for age := 1; age <= reportSlotCount; age++ {
 		slot := ledger.getSlot(age)
@@ -117,9 +111,4 @@ func (ledger *Ledger) Advance(now clock.Instant) (deliveredRate float64, reportC
 	}
 	ledger.ceiling = float64(highest+1) / fractionLevels
 	return deliveredRate, reportCount
-}
-
-func (ledger *Ledger) getSlot(age int) *ledgerSlot {
-	length := int64(len(ledger.slots))
-	return &ledger.slots[(ledger.slotIndex+length-int64(age))%length]
 }

@@ -17,7 +17,7 @@ const ledgerPublishedRate = 200_000
 func runLedger(report func(ledger *rescue.Ledger, account *rescue.Account, attendeeIndex int)) (deliveredRate float64, reportCount int) {
 	var ledger rescue.Ledger
 	now := clock.Instant(time.Hour)
-	ledger.Advance(now)
+	ledger.AdvanceSlot(now)
 	accounts := make([]rescue.Account, 100)
 	for index := range accounts {
 		accounts[index] = ledger.OpenAccount()
@@ -29,7 +29,7 @@ func runLedger(report func(ledger *rescue.Ledger, account *rescue.Account, atten
 			report(&ledger, &accounts[index], index)
 		}
 		now = now.Add(rescue.SlotDuration)
-		deliveredRate, reportCount = ledger.Advance(now)
+		deliveredRate, reportCount = ledger.AdvanceSlot(now)
 	}
 	return deliveredRate, reportCount
 }
@@ -52,7 +52,7 @@ func TestLedgerCreditsOnlyCredibleReports(t *testing.T) {
 				deliveredBytes = math.MaxInt32
 			}
 			for range test.repeatCount {
-				ledger.Credit(account, test.level, deliveredBytes)
+				ledger.CreditDelivery(account, test.level, deliveredBytes)
 			}
 		})
 		// An inflated report may exceed the others by one histogram level, a tenth of half the rate.
@@ -65,50 +65,50 @@ func TestLedgerCreditsOnlyCredibleReports(t *testing.T) {
 func TestLedgerForgetsOldPayloadAndReports(t *testing.T) {
 	var ledger rescue.Ledger
 	now := clock.Instant(time.Hour)
-	ledger.Advance(now)
+	ledger.AdvanceSlot(now)
 	prompt, delayed := ledger.OpenAccount(), ledger.OpenAccount()
 	ledger.AddPublished(stripe.FullLevel, 1000)
-	if creditedBytes := ledger.Credit(&prompt, stripe.FullLevel, 1000); creditedBytes != 1000 {
+	if creditedBytes := ledger.CreditDelivery(&prompt, stripe.FullLevel, 1000); creditedBytes != 1000 {
 		t.Errorf("credit for new payload is %d bytes, expected 1000", creditedBytes)
 	}
-	if deliveredRate, reportCount := ledger.Advance(now.Add(time.Minute)); deliveredRate != 0 || reportCount != 0 {
+	if deliveredRate, reportCount := ledger.AdvanceSlot(now.Add(time.Minute)); deliveredRate != 0 || reportCount != 0 {
 		t.Errorf("rate is %.0f from %d reports after a minute, expected 0", deliveredRate, reportCount)
 	}
-	if creditedBytes := ledger.Credit(&delayed, stripe.FullLevel, 1000); creditedBytes != 0 {
+	if creditedBytes := ledger.CreditDelivery(&delayed, stripe.FullLevel, 1000); creditedBytes != 0 {
 		t.Errorf("credit for payload of a minute ago is %d bytes, expected 0", creditedBytes)
 	}
 }
 
-func TestReportsThatWaitedDuringAPauseEarnNothing(t *testing.T) {
+func TestReportsThatWaitedDuringAPauseAreNotCredited(t *testing.T) {
 	var ledger rescue.Ledger
 	now := clock.Instant(time.Hour)
-	ledger.Advance(now)
+	ledger.AdvanceSlot(now)
 	account := ledger.OpenAccount()
 	now = now.Add(3 * time.Second)
 	for _, expectedRate := range []float64{0, 1000} {
-		ledger.Advance(now)
+		ledger.AdvanceSlot(now)
 		ledger.AddPublished(stripe.FullLevel, ledgerPublishedRate)
-		ledger.Credit(&account, stripe.FullLevel, 1000)
+		ledger.CreditDelivery(&account, stripe.FullLevel, 1000)
 		now = now.Add(rescue.SlotDuration)
-		if deliveredRate, _ := ledger.Advance(now); deliveredRate != expectedRate {
+		if deliveredRate, _ := ledger.AdvanceSlot(now); deliveredRate != expectedRate {
 			t.Errorf("the delivered rate is %v, expected %v", deliveredRate, expectedRate)
 		}
 	}
 }
 
-func TestReportAfterASuspendEarnsNothing(t *testing.T) {
+func TestReportAfterASuspendIsNotCredited(t *testing.T) {
 	var ledger rescue.Ledger
 	now := clock.Instant(time.Hour)
-	ledger.Advance(now)
+	ledger.AdvanceSlot(now)
 	account := ledger.OpenAccount()
 	for _, step := range []struct{ slotCount, expectedBytes int64 }{{10, 1000}, {15, 1000}, {40, 0}, {10, 1000}} {
 		for range step.slotCount {
 			now = now.Add(rescue.SlotDuration)
 			ledger.AddPublished(stripe.FullLevel, ledgerPublishedRate/10)
-			ledger.Advance(now)
+			ledger.AdvanceSlot(now)
 		}
-		if creditedBytes := ledger.Credit(&account, stripe.FullLevel, 1000); creditedBytes != step.expectedBytes {
-			t.Errorf("a report after %d slots earns %d bytes, expected %d", step.slotCount, creditedBytes, step.expectedBytes)
+		if creditedBytes := ledger.CreditDelivery(&account, stripe.FullLevel, 1000); creditedBytes != step.expectedBytes {
+			t.Errorf("a report after %d slots is credited with %d bytes, expected %d", step.slotCount, creditedBytes, step.expectedBytes)
 		}
 	}
 }

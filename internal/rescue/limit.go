@@ -39,7 +39,7 @@ func (limit *meetingLimit) canSpend(priority Priority, byteCount int) bool {
 
 // SetMeetingLimit takes the result of MeetingBudget.UpdateLimit.
 func (budget *Budget) SetMeetingLimit(now clock.Instant, ratePerAttendee float64) {
-	budget.refill(now)
+	budget.refillTokens(now)
 	limit := &budget.limit
 	if ratePerAttendee == Unlimited {
 		*limit = meetingLimit{}

@@ -119,7 +119,7 @@ func (budget *Budget) BuildSummary(now clock.Instant, demand Demand) []byte {
 	return summary
 }
 
-// lendRate books and returns this cell's part of the loans that even out the region's claims. A rate that
+// lendRate records and returns this cell's part of the loans that even out the region's claims. A rate that
 // is still lent to one cell reaches another only after loanHold.
 func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 	claims := budget.listClaims(now, own)
@@ -158,7 +158,7 @@ func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte
 	if reader.GetError() != nil || index == budget.cellIndex {
 		return
 	}
-	budget.refill(now)
+	budget.refillTokens(now)
 	budget.isSummaryDue = budget.isSummaryDue || received.isMoreUrgentThan(&budget.siblings[index].claim)
 	budget.siblings[index], budget.tokens, budget.depth = received, budget.tokens+grantedBytes, budget.depth+grantedBytes
 	budget.applyLoans(now)
@@ -169,7 +169,7 @@ func readAttendeeCount(reader *binenc.Reader) int {
 }
 
 func (budget *Budget) applyLoans(now clock.Instant) {
-	budget.refill(now)
+	budget.refillTokens(now)
 	budget.rate = budget.addLoans(now, budget.ownRate)
 	budget.applyWindowLimit(now)
 	budget.trimTokens()

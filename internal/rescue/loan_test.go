@@ -25,7 +25,7 @@ var (
 )
 
 func newDemand(pictureLoad, thumbnailLoad, fullLoad float64) rescue.Demand {
-	return rescue.Demand{PictureLoad: pictureLoad, ThumbnailLoad: thumbnailLoad, FullLoad: fullLoad, MeshlessLoad: fullLoad}
+	return rescue.Demand{PictureLoad: pictureLoad, ThumbnailLoad: thumbnailLoad, FullLoad: fullLoad, ServerOnlyLoad: fullLoad}
 }
 
 // lendingRegion is cells that exchange summaries every 400 ms.
@@ -110,7 +110,7 @@ func TestLoansNeverExceedTheFloor(t *testing.T) {
 
 func TestShortageBorrowsRateAndTokensAtOnce(t *testing.T) {
 	const deliveredRate, ownRate = 100_000_000, 21_000_000
-	region, demand := newLendingRegion(), rescue.Demand{FullLoad: ownRate / 10, PlannedLoad: ownRate / 10, MeshlessLoad: deliveredRate}
+	region, demand := newLendingRegion(), rescue.Demand{FullLoad: ownRate / 10, PlannedLoad: ownRate / 10, ServerOnlyLoad: deliveredRate}
 	region.deliveredRates, region.demands = [...]float64{deliveredRate, deliveredRate, deliveredRate}, [...]rescue.Demand{demand, demand, demand}
 	for range 100 {
 		region.runSlot(func() time.Duration { return rescue.SlotDuration })
@@ -125,7 +125,7 @@ func TestShortageBorrowsRateAndTokensAtOnce(t *testing.T) {
 	checkRate("the rate before the shortage", borrower.GetRate(), ownRate)
 	checkRate("the allowance before the shortage", borrower.GetAllowance(now, deliveredRate, 0), 2.4*ownRate)
 	spentBytes := 0.0
-	for !borrower.IsSummaryDue() && borrower.Spend(now, 1000) {
+	for !borrower.IsSummaryDue() && borrower.SpendBytes(now, 1000) {
 		spentBytes += 1000
 	}
 	request := borrower.BuildSummary(now, demand)
@@ -139,7 +139,7 @@ func TestShortageBorrowsRateAndTokensAtOnce(t *testing.T) {
 	checkRate("the rate with the loans", borrower.GetRate(), 2.4*ownRate)
 	const bucketBytes = 1.2 * ownRate
 	for index, budget := range region.budgets {
-		for budget.Spend(now, 1000) {
+		for budget.SpendBytes(now, 1000) {
 			spentBytes += 1000
 		}
 		if spentBytes < 1.4*bucketBytes || spentBytes > loanCellCount*bucketBytes {

@@ -219,7 +219,7 @@ func (budget *MeetingBudget) findLimit(maxExcessRate float64) float64 {
 
 // getFillRate returns the sum of the fill rates of the region's Budgets.
 func (budget *MeetingBudget) getFillRate(region *regionUsage) float64 {
-	return max(floorUsage*GetCapRate(0, 0, float64(region.AttendeeCount)), capUsage*budget.capShare*region.DeliveredRate)
+	return max(floorUsage*getFloorRate(float64(region.AttendeeCount)), capUsage*budget.capShare*region.DeliveredRate)
 }
 
 // getExcessRate returns by how much the reachable regions would exceed the cap with the egress of getEgressRate. Each

@@ -17,10 +17,10 @@ type Share struct {
 	lastRefill clock.Instant
 }
 
-// Spend charges byteCount, divided by the number of attendees that the bytes feed. It charges nothing
+// SpendBytes charges byteCount, divided by the number of attendees that the bytes feed. It charges nothing
 // and returns false if the share is exhausted.
-func (share *Share) Spend(now clock.Instant, byteCount, weight int) bool {
-	share.refill(now)
+func (share *Share) SpendBytes(now clock.Instant, byteCount, weight int) bool {
+	share.refillTokens(now)
 	cost := float64(byteCount) / float64(min(max(weight, 1), maxShareWeight))
 	if share.spentBytes+cost > shareDepthBytes {
 		return false
@@ -32,12 +32,12 @@ func (share *Share) Spend(now clock.Instant, byteCount, weight int) bool {
 // AddRequest charges byteCount even if the request is refused, and returns how much of the share is
 // spent, from 0 to 1. So an attendee that keeps asking stays near 1.
 func (share *Share) AddRequest(now clock.Instant, byteCount int) (spentFraction float64) {
-	share.refill(now)
+	share.refillTokens(now)
 	share.spentBytes = min(share.spentBytes+float64(byteCount), shareDepthBytes)
 	return share.spentBytes / shareDepthBytes
 }
 
-func (share *Share) refill(now clock.Instant) {
+func (share *Share) refillTokens(now clock.Instant) {
 	share.spentBytes = max(0, share.spentBytes-shareBytesPerSecond*now.Sub(share.lastRefill).Seconds())
 	share.lastRefill = now
 }

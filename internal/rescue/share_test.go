@@ -17,7 +17,7 @@ func TestShareScalesWithWeightAndRefillsToItsDepth(t *testing.T) {
 			expectedBytes int
 		}{{0, 500_000}, {2 * time.Second, 50_000}, {time.Hour, 500_000}} {
 			now = now.Add(step.elapsed)
-			if allowedBytes := multiplier * step.expectedBytes; share.Spend(now, allowedBytes+1, weight) || !share.Spend(now, allowedBytes, weight) {
+			if allowedBytes := multiplier * step.expectedBytes; share.SpendBytes(now, allowedBytes+1, weight) || !share.SpendBytes(now, allowedBytes, weight) {
 				t.Errorf("weight %d: the limit after %v differs from the expected %d bytes", weight, step.elapsed, allowedBytes)
 			}
 		}

@@ -10,7 +10,7 @@ import (
 const (
 	// windowSlotCount spans the window of the cap.
 	windowSlotCount = int(5 * time.Second / SlotDuration)
-	// leadSlotCount is how long before a window the delivery rate pays for it. The cap allows 2 s, of which
+	// leadSlotCount is how long before a window the delivery rate counts for it. The cap allows 2 s, of which
 	// the age of the reports takes 1.1 s on average.
 	leadSlotCount = 7
 	// pendingSlotCount is how long the present rate stands for reports that have already arrived. The rate is
@@ -30,24 +30,12 @@ type windowSlot struct{ spentBytes, deliveredBytes float64 }
 // A bucket that fills with the greater of the floor and the capped share of delivery is not enough. A
 // window in which delivery starts or stops would get that share for one part and the floor for the other,
 // which is more than either alone.
-type windowHistory struct {
-	slots     [windowSlotCount + leadSlotCount + 1]windowSlot
-	slotIndex int64
-}
+type windowHistory struct{ slotRing[windowSlot] }
 
-// advanceSlot moves to the slot of now, which gets deliveredRate. Slots that a pause has passed get none.
-func (history *windowHistory) advanceSlot(now clock.Instant, deliveredRate float64) {
-	target := int64(now) / int64(SlotDuration)
-	for history.slotIndex = max(history.slotIndex, target-int64(len(history.slots))); history.slotIndex < target; {
-		history.slotIndex++
-		*history.getSlot(0) = windowSlot{}
-	}
+// setDelivery moves to the slot of now, which gets deliveredRate. Slots that a pause has passed get none.
+func (history *windowHistory) setDelivery(now clock.Instant, deliveredRate float64) {
+	history.advanceSlots(now, windowSlot{})
 	history.getSlot(0).deliveredBytes = deliveredRate * SlotDuration.Seconds()
-}
-
-func (history *windowHistory) getSlot(age int) *windowSlot {
-	length := int64(len(history.slots))
-	return &history.slots[(history.slotIndex%length+2*length-int64(age))%length]
 }
 
 // getPendingBytes returns the delivery of each pending slot. A rate that is falling will fall further.
@@ -64,7 +52,7 @@ func (history *windowHistory) getPendingBytes() float64 {
 func (history *windowHistory) getSpendableBytes(capShare, floorRate float64) float64 {
 	pendingBytes := history.getPendingBytes()
 	// deliveredSums[n] is the delivery of the n newest slots, the pending ones included.
-	var deliveredSums [pendingSlotCount + len(history.slots) + 1]float64
+	var deliveredSums [pendingSlotCount + windowSlotCount + leadSlotCount + 2]float64
 	for index := range len(deliveredSums) - 1 {
 		deliveredSums[index+1] = deliveredSums[index] + pendingBytes
 		if index >= pendingSlotCount {

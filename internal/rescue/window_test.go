@@ -31,7 +31,7 @@ func spendGreedily(delivered [][loanCellCount]float64, demands [loanCellCount]re
 		region.runSlot(func() time.Duration { return rescue.SlotDuration })
 		for index, budget := range region.budgets {
 			// A cell with a small demand only lends.
-			for demands[index].FullLoad > small.FullLoad && budget.Spend(region.now.Add(rescue.SlotDuration-1), packetBytes) {
+			for demands[index].FullLoad > small.FullLoad && budget.SpendBytes(region.now.Add(rescue.SlotDuration-1), packetBytes) {
 				egress[slot] += packetBytes
 			}
 		}

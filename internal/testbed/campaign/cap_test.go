@@ -83,7 +83,7 @@ func TestFailoverKeepsTheAudioOfAThirdOnTCP(t *testing.T) {
 	}
 }
 
-// Their faults must not suspend the suppliers of the others, whose video pays for everybody's audio.
+// Their faults must not suspend the suppliers of the others, whose delivered video permits the egress for everybody's audio.
 func TestAudioSurvivesAThirdThatHearsNoPeer(t *testing.T) {
 	trial := newMidSizeTrial(t, 10*time.Second)
 	for receiver := 0; receiver < midSizeCount; receiver += 3 {

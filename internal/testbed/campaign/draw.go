@@ -117,9 +117,9 @@ func (drawer *faultDrawer) addConcurrentFaults(fault Fault) {
 	isRackFault := original.Role == link.Server && (fault.Kind == PowerLoss || fault.Kind == Pause || fault.Kind == FullDisk) && drawer.random.IntN(6) == 0
 	for host, config := range drawer.hosts {
 		if host != fault.Host && config.Role == original.Role && config.Region == original.Region && (isRackFault || config.Role == link.Attendee && drawer.random.IntN(3) == 0) {
-			companion := fault
-			companion.Host = host
-			drawer.faults = append(drawer.faults, companion)
+			copiedFault := fault
+			copiedFault.Host = host
+			drawer.faults = append(drawer.faults, copiedFault)
 		}
 	}
 }

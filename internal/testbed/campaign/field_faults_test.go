@@ -69,7 +69,7 @@ func checkRange(t *testing.T, key string, actual, lowest, highest checker.Figure
 	}
 }
 
-func checkUndisturbed(t *testing.T, figures checker.Figures) {
+func checkFullQuality(t *testing.T, figures checker.Figures) {
 	t.Helper()
 	delay := checker.Figure(getDefaultOptions().Settings.Playout.Delay.Milliseconds())
 	checkRange(t, "audio_on_time", figures.AudioOnTime, 0.999, 1)
@@ -83,7 +83,7 @@ func TestWallClockStepKeepsThePlayoutDelay(t *testing.T) {
 		start := faultStart + time.Duration(host)*100*time.Millisecond
 		trial.Faults = append(trial.Faults, campaign.Fault{Kind: []campaign.Kind{campaign.ClockForward, campaign.ClockBackward}[host%2], Host: host, Start: start, End: start})
 	}
-	checkUndisturbed(t, runTrial(t, trial, getDefaultOptions()).Total)
+	checkFullQuality(t, runTrial(t, trial, getDefaultOptions()).Total)
 }
 
 func TestClockDriftKeepsThePlayoutDelay(t *testing.T) {
@@ -95,7 +95,7 @@ func TestClockDriftKeepsThePlayoutDelay(t *testing.T) {
 		trial.Plan.Speakers[index].Clock.DriftPPM, trial.Plan.Attendees[index].Clock.DriftPPM = drift, drift
 	}
 	for _, figures := range runTrial(t, trial, getDefaultOptions()).Regions {
-		checkUndisturbed(t, figures)
+		checkFullQuality(t, figures)
 	}
 }
 
@@ -136,7 +136,7 @@ func TestBlockedReaderDelaysNobodyAndQueuesLittle(t *testing.T) {
 	result := runTrial(t, trial, getDefaultOptions(), "liveness_audio", "liveness_picture")
 	for name, figures := range result.Classes {
 		if name != "proxy" {
-			checkUndisturbed(t, figures)
+			checkFullQuality(t, figures)
 		}
 	}
 	// The reader runs for 4 s of the measured time. Whatever was queued for it is sent in the last 2 s.
@@ -177,7 +177,7 @@ func TestFailingDisksAreReportedAndDelayOnlySaving(t *testing.T) {
 				}},
 			}
 			result := runTrial(t, trial, options, "liveness_saving")
-			checkUndisturbed(t, result.Total)
+			checkFullQuality(t, result.Total)
 			checkRange(t, "saved_share with one working disk", result.TotalTimeline[faultSecond+1].SavedShare, 0, 0)
 			checkRange(t, "saved_share of the last second", result.TotalTimeline[len(result.TotalTimeline)-1].SavedShare, 1, 1)
 			if !slices.Equal(reported, []recording.Health{expected, expected}) {
@@ -196,7 +196,7 @@ func TestPowerLossDuringWritesLosesNoSavedChunk(t *testing.T) {
 			trial.Faults = append(trial.Faults, campaign.Fault{Kind: campaign.PowerLoss, Host: host, Start: start, End: start + 100*time.Millisecond})
 		}
 	}
-	checkUndisturbed(t, runTrial(t, trial, getDefaultOptions()).Total)
+	checkFullQuality(t, runTrial(t, trial, getDefaultOptions()).Total)
 }
 
 func TestPathMTUOf1280(t *testing.T) {
@@ -204,5 +204,5 @@ func TestPathMTUOf1280(t *testing.T) {
 	for host := range trial.Plan.GetHostCount() {
 		trial.Faults = append(trial.Faults, campaign.Fault{Kind: campaign.SmallMTU, Host: host, End: time.Minute})
 	}
-	checkUndisturbed(t, runTrial(t, trial, getDefaultOptions()).Total)
+	checkFullQuality(t, runTrial(t, trial, getDefaultOptions()).Total)
 }

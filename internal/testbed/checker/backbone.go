@@ -67,7 +67,7 @@ func (log *backboneLog) mergeLog(other *backboneLog) {
 
 func (shard *Shard) decodeBackbonePacket(key direction, packet []byte) {
 	plaintext, _ := session.PeekPlaintext(packet)
-	message := backbone.Inspect(plaintext)
+	message := backbone.InspectPacket(plaintext)
 	if message.Kind == backbone.Other || !shard.meeting.isPossibleChunk(message.Stream, message.FirstCounter) {
 		return
 	}

@@ -251,6 +251,22 @@ func TestMediaInFlightAtTheNextEventDoesNotDelayRecovery(t *testing.T) {
 	}
 }
 
+func TestMediaInFlightAtAnEventIsItsLossAndNotItsBaseline(t *testing.T) {
+	const eventStart = warmup + 7*time.Second
+	// One audio frame is 2% of a second, and the frames in flight are 5% of the baseline.
+	for laterLoss, expectedSeconds := range map[time.Duration]float64{0: 1, 20 * time.Millisecond: 3} {
+		run := newPlan()
+		run.Events = []plan.Event{{Event: scenario.Event{Action: scenario.ActionLeave, At: eventStart - warmup}, Start: eventStart, End: plan.Never}}
+		h := newHistory(t, run, false)
+		h.addViewer().dropFrames(func(frame *sentFrame) bool {
+			return frame.isCapturedIn(media.Audio, eventStart-500*time.Millisecond, 500*time.Millisecond) || frame.isCapturedIn(media.Audio, eventStart+2500*time.Millisecond, laterLoss)
+		})
+		if event := h.evaluateRun().Events[0]; event.RecoverySeconds != expectedSeconds {
+			t.Errorf("%v of audio lost 2.5 s after the event gives %+v, expected a recovery of %v s", laterLoss, event, expectedSeconds)
+		}
+	}
+}
+
 func TestSavedShare(t *testing.T) {
 	h := newHistory(t, newPlan(), false)
 	for index := range uint8(2) {

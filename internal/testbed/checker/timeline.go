@@ -87,12 +87,30 @@ func (evaluation *evaluation) measureRecoveries(audiences []*audience) []EventRe
 	return results
 }
 
+// getInFlightAtEvent returns the audio and main video counters of what was captured before an event and due after its start.
+func (sums *counters) getInFlightAtEvent() (inFlight counters) {
+	copy(inFlight[audioOwed:], sums[audioOwedAtEvent:mainOnTimeAtEvent+1])
+	return inFlight
+}
+
+func (sums *counters) subtractCounters(other *counters) {
+	for index, count := range other {
+		sums[index] -= count
+	}
+}
+
 // findLastBadSecond returns the end of the last second in horizon that is bad compared with the time
 // before eventStart, or 0. Without a baseline it compares with everything on time.
 func (audience *audience) findLastBadSecond(eventStart time.Duration, horizon Period) (end time.Duration) {
 	meeting := audience.meeting
 	eventSecond := meeting.getSecond(eventStart)
 	baseline := audience.sums.sumSeconds(max(eventSecond-baselineSeconds, 0), eventSecond)
+	// What was in flight at this event is its loss, and must not lower the baseline.
+	var inFlight counters
+	if eventSecond > 0 {
+		inFlight = audience.sums.Seconds[eventSecond-1].getInFlightAtEvent()
+		baseline.subtractCounters(&inFlight)
+	}
 	isBelowBaseline := func(sums *counters, onTime, owed int, share Figure) bool {
 		mean := getRatio(baseline[onTime], baseline[owed])
 		if mean.IsMissing() {
@@ -100,15 +118,17 @@ func (audience *audience) findLastBadSecond(eventStart time.Duration, horizon Pe
 		}
 		return getRatio(sums[onTime], sums[owed]) < share*mean
 	}
+	isBad := func(sums *counters) bool {
+		return isBelowBaseline(sums, audioOnTime, audioOwed, badAudioShare) || isBelowBaseline(sums, mainOnTime, mainOwed, badMainShare)
+	}
 	for second := meeting.getSecond(horizon.Start); second < meeting.endSecond && meeting.getSecondPeriod(second).Start < horizon.End; second++ {
 		sums := audience.sums.Seconds[second]
 		if meeting.getSecondPeriod(second).Start >= eventStart {
 			// What was in flight when the next event started says nothing about this one.
-			for counter := range mainOnTime - audioOwed + 1 {
-				sums[audioOwed+counter] -= sums[audioOwedAtEvent+counter]
-			}
+			nextInFlight := sums.getInFlightAtEvent()
+			sums.subtractCounters(&nextInFlight)
 		}
-		if isBelowBaseline(&sums, audioOnTime, audioOwed, badAudioShare) || isBelowBaseline(&sums, mainOnTime, mainOwed, badMainShare) {
+		if isBad(&sums) || second == eventSecond && isBad(&inFlight) {
 			end = min(meeting.getSecondPeriod(second).End, horizon.End)
 		}
 	}

@@ -194,7 +194,7 @@ func (attendee *Attendee) runTick() {
 		attendee.superviseConnection()
 	}
 	if !attendee.isStopped() {
-		attendee.mesh.Tick()
+		attendee.mesh.HandleTick()
 	}
 }
 

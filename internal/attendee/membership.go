@@ -126,6 +126,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	}
 	attendee.membership.isReportPending = attendee.membership.isReportPending && status.PingTime < attendee.membership.lastReport
 	attendee.membership.isDeferred = status.Standing == wire.StandbyStanding && attendee.membership.nextSequence == 0
+	attendee.mesh.SetSpareBudget(status.HasSpareBudget)
 	if status.Standing == wire.MemberStanding {
 		attendee.state, attendee.refusal, connection.refusedServers = Joined, "", 0
 	} else if status.Standing == wire.StandbyStanding && attendee.state == Joined {

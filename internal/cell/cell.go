@@ -112,7 +112,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cellIndex, cellCount := cell.getCellIndex(config.Server, config.Shard)
 	cell.budget = rescue.NewBudget(now, config.Settings.Egress.Cap, cellIndex, cellCount)
 	cell.tracker = tracker.New(config.Settings.Mesh, env.Random, directiveOutbox{cell})
-	cell.tracker.Tick(now, cell.budget.GetRate())
+	cell.tracker.HandleTick(now, cell.budget.GetRate())
 	cell.store.Reset(cell.tracker.GetLayout(), 0)
 	env.Network = meteredNetwork{Network: env.Network, cell: cell}
 	cell.table = session.NewTable(env, session.Config{Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true})
@@ -195,7 +195,7 @@ func (cell *Cell) runTick() {
 	cell.sweepClients()
 	if !cell.isDraining {
 		cell.tracker.SetAdmissionLimit(cell.getAdmissionLimit())
-		cell.tracker.Tick(cell.now, cell.getTakeoverAllowance(cell.planViewers(cell.getForecastAllowance())))
+		cell.tracker.HandleTick(cell.now, cell.getTakeoverAllowance(cell.planViewers(cell.getForecastAllowance())))
 		cell.startMeasurements()
 		cell.resendDirectives()
 	}

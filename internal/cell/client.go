@@ -175,6 +175,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 	}
 	attendee.lastStatus = cell.now
 	status := wire.Status{PingTime: ping.SendTime, RegionTime: cell.region.ToRegionTime(cell.now), ClockID: cell.region.ID, Layout: cell.store.Layout}
+	status.HasSpareBudget = cell.tracker.HasSpareBudget()
 	switch {
 	case attendee.isRevoked:
 		status.Standing = wire.RemovedStanding

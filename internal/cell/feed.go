@@ -226,9 +226,13 @@ func (cell *Cell) sendLeasedChunk(attendee *client, item store.Item, index int, 
 
 func (cell *Cell) sendItem(attendee *client, item store.Item, data []byte, cause wire.Cause) {
 	cell.sender.SendItem(&attendee.link, item, data, cause)
-	cell.counters.MediaBytes[cause] += uint64(len(data))
+	cell.countMedia(attendee, cause, len(data))
+}
+
+func (cell *Cell) countMedia(attendee *client, cause wire.Cause, byteCount int) {
+	cell.counters.MediaBytes[cause] += uint64(byteCount)
 	if attendee.site != nil {
-		attendee.site.EgressBytes += uint64(len(data))
+		attendee.site.EgressBytes += uint64(byteCount)
 	}
 }
 

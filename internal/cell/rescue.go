@@ -66,7 +66,7 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	} else if (cause == wire.ServerFedCause && !isExtra || attendee.link.Session.GetEndpoint().IsStream && cause == wire.LeaseCause) && cell.budget.SpendAudioReserve(cell.now, wireBytes) {
 		priority = rescue.ReservedAudioPriority
 	}
-	if attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.AddRequest(cell.now, 0) > greedyDemand {
+	if attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.GetSpentFraction(cell.now) > greedyDemand {
 		priority = rescue.ExcessPriority
 	}
 	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {
@@ -128,7 +128,8 @@ func (cell *Cell) rescueGroup(attendee *client, group wire.ParityRequest) {
 	}
 	if _, isAdmitted := cell.admitRescue(attendee, index, len(parity.Data)+peerlink.PacketOverheadBytes); isAdmitted {
 		cell.counters.VideoRescues++
-		peerlink.Send(cell.sender, &attendee.link, parity)
+		cell.sender.SendParity(&attendee.link, parity)
+		cell.countMedia(attendee, wire.RequestCause, len(parity.Data))
 	}
 }
 

@@ -31,6 +31,7 @@ type ticket struct {
 	key     [32]byte
 	stripes stripe.Mask
 	expiry  clock.Instant
+	isLocal bool
 }
 
 // Consumer is a neighbor that pulls from this attendee.
@@ -40,8 +41,12 @@ type Consumer struct {
 	granted, allowed, shed stripe.Mask
 	height                 uint8
 	needsMaps, isClosed    bool
-	repairCredit           int32
-	lastMap                clock.Instant
+	// isLocal is true for a neighbor in the same site.
+	isLocal      bool
+	repairCredit int32
+	lastMap      clock.Instant
+	// delayed holds the chunks of DelayNotices until they are queued, and canceled those that it has received elsewhere.
+	delayed, canceled keySet
 	// queueDelay and receiveRate are its feedback at lastDemand.
 	queueDelay  time.Duration
 	receiveRate int
@@ -60,29 +65,30 @@ func (mesh *Mesh) findConsumer(key [32]byte) *Consumer {
 func (mesh *Mesh) addTicket(directive *wire.Directive) {
 	upload := &mesh.upload
 	upload.tickets = slices.DeleteFunc(upload.tickets, func(old ticket) bool { return mesh.now >= old.expiry })
-	upload.tickets = append(upload.tickets, ticket{key: directive.Key, stripes: directive.Stripes, expiry: mesh.now.Add(ticketLifetime)})
+	upload.tickets = append(upload.tickets, ticket{key: directive.Key, stripes: directive.Stripes, expiry: mesh.now.Add(ticketLifetime), isLocal: directive.IsLocal})
 	consumer := mesh.findConsumer(directive.Key)
 	if consumer != nil {
 		consumer.allowed, consumer.shed = consumer.allowed|directive.Stripes, consumer.shed&^directive.Stripes
+		consumer.isLocal = directive.IsLocal
 	}
 	if consumer == nil || consumer.link.Session.GetEndpoint().Address.Addr() != directive.Address.Addr() {
 		mesh.config.Table.Punch(mesh.now, directive.Key, []node.Endpoint{{Address: directive.Address}}, dialTimeout)
 	}
 }
 
-func (mesh *Mesh) getTicketStripes(key [32]byte) (stripes stripe.Mask, hasTicket bool) {
+func (mesh *Mesh) mergeTickets(key [32]byte) (merged ticket, hasTicket bool) {
 	for _, held := range mesh.upload.tickets {
 		if held.key == key && mesh.now < held.expiry {
-			stripes, hasTicket = stripes|held.stripes, true
+			merged.stripes, merged.isLocal, hasTicket = merged.stripes|held.stripes, held.isLocal, true
 		}
 	}
-	return stripes, hasTicket
+	return merged, hasTicket
 }
 
 // AcceptConsumer returns the owner of a session that the neighbor with key opens, or session.ErrIgnore
 // if its ticket has not arrived.
 func (mesh *Mesh) AcceptConsumer(key [32]byte) (*Consumer, error) {
-	if _, hasTicket := mesh.getTicketStripes(key); !hasTicket {
+	if _, hasTicket := mesh.mergeTickets(key); !hasTicket {
 		return nil, session.ErrIgnore
 	}
 	return &Consumer{repairCredit: maxRepairCredit}, nil
@@ -94,8 +100,9 @@ func (mesh *Mesh) HandleConsumerEstablished(consumer *Consumer, established *ses
 		consumer.allowed = previous.allowed
 		mesh.closeConsumer(previous)
 	}
-	stripes, _ := mesh.getTicketStripes(established.GetRemoteKey())
-	consumer.link, consumer.allowed, consumer.lastDemand = peerlink.Link{Session: established, LastReceive: mesh.now}, consumer.allowed|stripes, mesh.now
+	held, _ := mesh.mergeTickets(established.GetRemoteKey())
+	consumer.isLocal = held.isLocal
+	consumer.link, consumer.allowed, consumer.lastDemand = peerlink.Link{Session: established, LastReceive: mesh.now}, consumer.allowed|held.stripes, mesh.now
 	mesh.upload.consumers = append(mesh.upload.consumers, consumer)
 }
 
@@ -181,6 +188,8 @@ func (mesh *Mesh) handleConsumerMessage(consumer *Consumer, messageType wire.Typ
 		})
 	case wire.ChunkRequestType:
 		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { mesh.handleChunkRequest(consumer, request) })
+	case wire.CancelType:
+		return wire.Dispatch(body, wire.ParseCancel, func(cancel wire.Cancel) { consumer.canceled.addKey(cancel.Key) })
 	case wire.ManifestRequestType:
 		return wire.Dispatch(body, wire.ParseManifestRequest, func(request wire.ManifestRequest) {
 			for record := range mesh.store.IterateRecords(request.Start, request.End) {

@@ -30,10 +30,10 @@ func (mesh *Mesh) repairManifests() {
 	if mesh.server == nil || mesh.now < repair.retryTimes[stripe.AudioLevel] || !mesh.trackedStripes.Contains(stripe.Base) {
 		return
 	}
-	earliness := mesh.getSubtreeAllowance(^stripe.Mask(0))
-	wait := mesh.playoutDelay - repair.transitTime - repair.roundTrip - mesh.config.Settings.RescueMargin - earliness
+	leadTime := mesh.getSubtreeAllowance(^stripe.Mask(0))
+	wait := mesh.playoutDelay - repair.transitTime - repair.roundTrip - mesh.config.Settings.RescueMargin - leadTime
 	if base.planned != wire.SwarmSupplier {
-		wait = max(min(wait, base.lag+manifestRescueDelay-earliness/2), base.lag+requestSlack)
+		wait = max(min(wait, base.lag+manifestRescueDelay-leadTime/2), base.lag+requestSlack)
 	}
 	if mesh.now >= repair.manifestRetryTime {
 		repair.rescuedEnd = 0

@@ -108,7 +108,7 @@ func (mesh *Mesh) FinishEvent() {
 		mesh.drainQueues()
 	}
 	mesh.sender.Flush()
-	mesh.chargePacer()
+	mesh.chargePacer(mesh.getPacingRate())
 }
 
 // GetNextDeadline returns when the pacer lets queued media go.
@@ -135,8 +135,8 @@ func (mesh *Mesh) SetClock(region clock.Region, layout stripe.Layout, playoutDel
 	mesh.sendDemands() // Directives may have come before the first clock sample.
 }
 
-// Tick runs the timers of suppliers, repairs and consumers.
-func (mesh *Mesh) Tick() {
+// HandleTick runs the timers of suppliers, repairs and consumers.
+func (mesh *Mesh) HandleTick() {
 	if mesh.region.ID == 0 {
 		return
 	}
@@ -151,6 +151,7 @@ func (mesh *Mesh) Tick() {
 	}
 	mesh.repairManifests()
 	mesh.repairChunks()
+	mesh.promoteDelayedChunks()
 	mesh.superviseConsumers()
 	if mesh.now >= mesh.nextSecond {
 		mesh.nextSecond = mesh.now.Add(time.Second)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/clock"
+	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/server/servertest"
 	"example.com/meshrelay/internal/wire"
@@ -131,6 +132,38 @@ func TestLostPacketsAreResentByTheNeighbor(t *testing.T) {
 	fromPeers, fromCells := countMedia(messages, isFromPeer), countMedia(messages, isFromCell)
 	if rescueCount := fromCells[wire.RequestCause]; 10*rescueCount >= fromPeers[wire.ResendCause] {
 		t.Errorf("neighbors resent %d items and cells rescued %d, expected under a tenth as many rescues", fromPeers[wire.ResendCause], rescueCount)
+	}
+}
+
+func TestServerSendsTheChunksThatARelayWouldDeliverLate(t *testing.T) {
+	meeting, attendees := servertest.StartMesh(t, 8)
+	relay, _ := meeting.FindRelay(attendees, wire.ChunkType)
+	// With this ceiling the relay keeps its consumers, and passes a burst on at about twice its mean rate.
+	uploadedBytes := relay.GetStatus().UploadedBytes
+	meeting.RunFor(time.Second)
+	limit := 9 * (relay.GetStatus().UploadedBytes - uploadedBytes)
+	relay.Post(func(now clock.Instant) { relay.Machine.SetUploadLimit(now, limit) })
+	meeting.LargeFrameCount = 3
+	type delivery struct {
+		consumer *servertest.Host
+		key      media.ChunkKey
+	}
+	isDelayed, rescuedCount, relayedCount := map[delivery]bool{}, 0, 0
+	meeting.CheckPlayout(attendees, func() {
+		for _, message := range meeting.RecordMessages(2 * time.Second) {
+			switch {
+			case message.Type == wire.DelayNoticeType:
+				isDelayed[delivery{message.To, servertest.ParseMessage(message, wire.ParseDelayNotice).Key}] = true
+			case message.Type != wire.ChunkType || !isDelayed[delivery{message.To, servertest.ParseMessage(message, wire.ParseChunk).Key}]:
+			case isFromCell(message):
+				rescuedCount++
+			default:
+				relayedCount++
+			}
+		}
+	})
+	if len(isDelayed) == 0 || rescuedCount < len(isDelayed) || 10*relayedCount > len(isDelayed) {
+		t.Errorf("of %d delayed chunks, cells sent %d and relays %d, expected some, all and under a tenth", len(isDelayed), rescuedCount, relayedCount)
 	}
 }
 

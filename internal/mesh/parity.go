@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// arrivalGuard is how long before its deadline a chunk must be predicted to arrive, and how long
+	// coverMargin is how long before its deadline a chunk must be predicted to arrive, and arrivalGuard how long
 	// after the prediction it is abandoned.
+	coverMargin  = 30 * time.Millisecond
 	arrivalGuard = 20 * time.Millisecond
 	// groupWindow is how long before its rescue time a chunk joins a parity request that is sent anyway.
 	groupWindow = 35 * time.Millisecond
@@ -52,7 +53,7 @@ func (mesh *Mesh) predictArrival(key media.ChunkKey, entry *store.Entry) clock.I
 // rescues any one of its chunks for the egress of one. It returns false if the chunk itself has to be rescued.
 func (mesh *Mesh) coverChunk(missing *missingChunk, entry *store.Entry) bool {
 	arrival := mesh.predictArrival(missing.key, entry)
-	if arrival == 0 || arrival.Add(arrivalGuard) > mesh.getDeadline(entry) {
+	if missing.isDelayed || arrival == 0 || arrival.Add(coverMargin) > mesh.getDeadline(entry) {
 		return false
 	}
 	if !missing.isCovered {

@@ -71,6 +71,7 @@ func (mesh *Mesh) acceptManifest(from *Supplier, parsed *manifest.Manifest, enco
 	}
 	mesh.countReceived(from, stripe.Manifests, record.GetItem(), encoded)
 	mesh.forwardItem(record.GetItem(), stripe.Manifests)
+	mesh.forecastManifest(peerlink.GetWireBytes(record.GetItem(), encoded))
 	mesh.verifyEarlyChunks()
 	if mesh.stripes[stripe.Base].planned == wire.SwarmSupplier {
 		mesh.repairChunks()
@@ -89,6 +90,7 @@ func (mesh *Mesh) noteAnnouncement(track *store.Track, counter uint32, entry *st
 			state.waitingSince = entry.AnnounceTime
 		}
 	}
+	mesh.forecastChunk(media.NewChunkKey(track.Stream, counter), entry)
 	if entry.Stripes&mesh.trackedStripes != 0 {
 		mesh.addMissingChunk(media.NewChunkKey(track.Stream, counter), entry)
 	}
@@ -140,7 +142,13 @@ func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Ent
 		item := store.GetChunkItem(chunk.Key)
 		mesh.countReceived(from, entry.Stripes, item, entry.Body)
 		mesh.forwardItem(item, entry.Stripes)
+		for index := range entry.Stripes.IterateIndices() {
+			mesh.stripes[index].chunkBytes += (peerlink.GetWireBytes(item, entry.Body) - mesh.stripes[index].chunkBytes) / 8
+		}
 		mesh.noteArrival(from, chunk.Cause, entry)
+		if chunk.Cause == wire.RequestCause || chunk.Cause == wire.ResendCause {
+			mesh.cancelChunk(from, chunk.Key, entry)
+		}
 	}
 	if chunk.Cause == wire.StandingCause && chunk.Key.GetKind() == media.MainVideo {
 		mesh.stripes[entry.Stripes.GetFirst()].burst.noteArrival(mesh.now, chunk.Key, entry)

@@ -30,6 +30,8 @@ const (
 	requestSlack = 30 * time.Millisecond
 	// maxTrustedLag bounds the lag for which a rescue waits. A higher one is a congested supplier's.
 	maxTrustedLag = 140 * time.Millisecond
+	// localRescueAge is the age until which a chunk is left to a working supplier in the same site.
+	localRescueAge = playout.OnTimeLimit + 50*time.Millisecond
 	// signerMargin covers the difference between the times at which two servers publish one chunk.
 	signerMargin = 2 * time.Millisecond
 	// defaultTransitTime is the assumed age of audio at the server until some has been seen.
@@ -45,11 +47,15 @@ type missingChunk struct {
 	nextAttempt clock.Instant
 	// isCovered is true once a parity of the chunk has been requested.
 	isCovered bool
+	// isDelayed is true after a DelayNotice, and isRequested once the server has been asked for the chunk itself.
+	isDelayed, isRequested bool
 }
 
 // repairState is what the attendee lacks, and what it has requested.
 type repairState struct {
 	missing []missingChunk
+	// earlyNotices holds the chunks whose DelayNotice has arrived before their manifest.
+	earlyNotices keySet
 	// group is the parity request being built, and parities holds the answers that cannot be used yet.
 	group    wire.ParityRequest
 	parities []wire.Parity
@@ -75,7 +81,11 @@ func (repair *repairState) noteTransit(age time.Duration) {
 }
 
 func (mesh *Mesh) addMissingChunk(key media.ChunkKey, entry *store.Entry) {
-	mesh.repair.missing = append(mesh.repair.missing, missingChunk{key: key, nextAttempt: min(mesh.getPullTime(entry), mesh.getRescueTime(entry))})
+	missing := missingChunk{key: key, isDelayed: mesh.repair.earlyNotices.takeKey(key)}
+	if !missing.isDelayed {
+		missing.nextAttempt = min(mesh.getPullTime(entry), mesh.getRescueTime(entry))
+	}
+	mesh.repair.missing = append(mesh.repair.missing, missing)
 }
 
 // getPullTime returns the local time from which other neighbors are asked for entry.
@@ -105,6 +115,10 @@ func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
 	deadline := mesh.getDeadline(entry).Add(-mesh.repair.roundTrip - mesh.config.Settings.RescueMargin)
 	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
 	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
+	if supplier := state.supplier; supplier != nil && supplier.isLocal && state.hasDelivered && !state.isFaulty && mesh.GetSilence(supplier) < silenceTimeout {
+		// The supplier's own rescue brings the site one copy, and no later than another over the same link would come.
+		deadline = mesh.region.ToLocalTime(entry.CaptureTime).Add(localRescueAge)
+	}
 	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(min(state.lag, maxTrustedLag)+requestSlack))
 }
 
@@ -150,7 +164,7 @@ func (mesh *Mesh) repairChunks() {
 // requestChunk asks a neighbor or the server for a missing chunk, and returns when to look at it again.
 func (mesh *Mesh) requestChunk(missing *missingChunk, entry *store.Entry) (nextAttempt clock.Instant) {
 	key, rescueTime := missing.key, mesh.getRescueTime(entry)
-	if mesh.now < rescueTime {
+	if mesh.now < rescueTime && !missing.isDelayed {
 		if holder := mesh.findHolder(key); holder != nil {
 			peerlink.Send(mesh.sender, &holder.Link, wire.ChunkRequest{Key: key})
 			return min(mesh.now.Add(holder.Link.Session.GetHandshakeRoundTrip()+3*requestSlack), rescueTime)
@@ -167,7 +181,7 @@ func (mesh *Mesh) requestChunk(missing *missingChunk, entry *store.Entry) (nextA
 	if mesh.coverChunk(missing, entry) {
 		return missing.nextAttempt
 	}
-	mesh.repair.mapsNeededUntil = mesh.now.Add(mapInterest)
+	missing.isRequested, mesh.repair.mapsNeededUntil = true, mesh.now.Add(mapInterest)
 	server.NoteRequest(mesh.now)
 	peerlink.Send(mesh.sender, &server.Link, wire.ChunkRequest{Key: key})
 	return mesh.now.Add(mesh.repair.roundTrip + requestSlack)

@@ -63,6 +63,8 @@ type stripeState struct {
 	// lag is the mean time from announcement to delivery by planned.
 	lag   time.Duration
 	burst burstTracker
+	// chunkBytes is the mean wire length of a chunk.
+	chunkBytes int
 	// announcedCount and rescuedCount cover the current second.
 	announcedCount, rescuedCount int32
 	hasDelivered, isLeased       bool
@@ -94,7 +96,7 @@ func (mesh *Mesh) assignStripes(directive *wire.Directive) {
 			state.previous = state.supplier
 		}
 		*state = stripeState{
-			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag,
+			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag, chunkBytes: state.chunkBytes,
 			isLeased: state.isLeased || state.planned == wire.ServerSupplier, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
 		}
 		if state.previous == supplier {

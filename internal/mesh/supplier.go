@@ -41,6 +41,8 @@ type Supplier struct {
 	hopCount                    uint8
 	isServer, isSwarmNeighbor   bool
 	isEstablished, isClosed     bool
+	// isLocal is true for a neighbor in the same site.
+	isLocal bool
 	// serverIndex is a server's index in the region.
 	serverIndex uint8
 	id          wire.PeerID
@@ -100,6 +102,7 @@ func (mesh *Mesh) getOrDialSupplier(directive *wire.Directive) *Supplier {
 		})
 		mesh.suppliers = append(mesh.suppliers, supplier)
 	}
+	supplier.isLocal = directive.IsLocal
 	return supplier
 }
 
@@ -240,7 +243,8 @@ func (mesh *Mesh) HandleSupplierPacket(supplier *Supplier, counter uint32, plain
 	mesh.lastReceive, supplier.AwaitingSince = mesh.now, 0
 	nack, isNewest := supplier.Link.NoteReceive(mesh.now, counter)
 	mesh.downlink.countPacket(int(nack.Count), supplier.delay.GetStandingDelay())
-	if nack.Count > 0 && supplier.demanded != 0 {
+	hasRescues := supplier.isServer && mesh.now < mesh.repair.mapsNeededUntil
+	if nack.Count > 0 && (supplier.demanded != 0 || hasRescues && mesh.upload.hasSpareBudget) {
 		peerlink.Send(mesh.sender, &supplier.Link, nack)
 	}
 	packet := wire.NewPacketReader(plaintext)
@@ -279,6 +283,8 @@ func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Typ
 		return wire.Dispatch(body, wire.ParseAvailability, func(availability wire.Availability) { mesh.handleAvailability(supplier, &availability) })
 	case wire.RefusalType:
 		return wire.Dispatch(body, wire.ParseRefusal, func(refusal wire.Refusal) { mesh.handleRefusal(supplier, refusal) })
+	case wire.DelayNoticeType:
+		return wire.Dispatch(body, wire.ParseDelayNotice, mesh.handleDelayNotice)
 	case wire.GoodbyeType:
 		mesh.dropSupplier(supplier, wire.ShedFault)
 		return nil

@@ -98,7 +98,7 @@ func (mesh *Mesh) runProber() {
 		return
 	}
 	mesh.sender.Flush()
-	mesh.chargePacer()
+	mesh.chargePacer(mesh.getPacingRate())
 	upload.prober.SendPackets(mesh.now, func(packet wire.TrainPacket) { peerlink.Send(mesh.sender, &server.Link, packet) })
 	if upload.controller.GetMeasuredRate() == 0 {
 		mesh.sender.Flush()

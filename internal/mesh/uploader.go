@@ -19,7 +19,11 @@ const (
 	repairQueue
 	fallbackQueue
 	thumbnailQueue
+	// mainQueue holds main video for relays.
 	mainQueue
+	leafMainQueue
+	// delayedQueue holds the copies for which a DelayNotice was sent.
+	delayedQueue
 	queueCount
 )
 
@@ -35,6 +39,10 @@ const (
 	// A map costs about swarmMapBytes on the wire, and maps take at most 1/swarmMapDivisor of an uplink.
 	swarmMapBytes   = 140
 	swarmMapDivisor = 8
+	// A LAN is assumed to carry localRateFactor times the rate of its site's link, up to maxAssumedLocalRate
+	// bytes per second.
+	localRateFactor     = 4
+	maxAssumedLocalRate = 12_000_000 / 8
 	// meanPacketBytes converts a queue's length to time.
 	meanPacketBytes = 1000
 )
@@ -58,6 +66,10 @@ type uploader struct {
 	granted, starving stripe.Mask
 	heights           [stripe.MaxCount]uint8
 	pacer             congestion.Pacer
+	// bookedUntil is the region time at which the uplink will have sent everything announced so far.
+	bookedUntil clock.Instant
+	// hasSpareBudget is the cell's last word on whether DelayNotices may be sent.
+	hasSpareBudget bool
 	// chargedBytes is how much of the sender's total the pacer has counted.
 	chargedBytes int64
 	controller   congestion.Controller
@@ -89,7 +101,11 @@ func (mesh *Mesh) forwardItem(item store.Item, stripes stripe.Mask) {
 	for index := range (stripes & mesh.upload.granted).IterateIndices() {
 		queueIndex := mesh.getQueueIndex(stripe.GetMask(index))
 		for _, consumer := range mesh.upload.receivers[index] {
-			if served == 0 || consumer.granted&served == 0 {
+			switch {
+			case consumer.granted&served != 0:
+			case !item.IsManifest() && consumer.delayed.takeKey(item.GetKey()):
+				mesh.queueItem(delayedQueue, consumer, item, wire.StandingCause)
+			default:
 				mesh.queueItem(queueIndex, consumer, item, wire.StandingCause)
 			}
 		}
@@ -98,6 +114,9 @@ func (mesh *Mesh) forwardItem(item store.Item, stripes stripe.Mask) {
 }
 
 func (mesh *Mesh) queueItem(queueIndex int, consumer *Consumer, item store.Item, cause wire.Cause) {
+	if queueIndex == mainQueue && consumer.height == 0 {
+		queueIndex = leafMainQueue
+	}
 	if mesh.upload.queuedCount == maxQueuedCount {
 		return
 	}
@@ -109,6 +128,13 @@ func (mesh *Mesh) queueItem(queueIndex int, consumer *Consumer, item store.Item,
 	mesh.upload.queuedCount++
 }
 
+func (upload *uploader) popItem(queue *itemQueue) queuedItem {
+	next := queue.items[queue.head]
+	queue.items[queue.head].consumer = nil
+	queue.head, upload.queuedCount = queue.head+1, upload.queuedCount-1
+	return next
+}
+
 func (mesh *Mesh) getPacingRate() int {
 	if limit := mesh.upload.limit; limit > 0 {
 		return min(mesh.upload.controller.GetPacingRate(), 2*limit) // The mean is booked; key frames need the rest.
@@ -116,14 +142,24 @@ func (mesh *Mesh) getPacingRate() int {
 	return mesh.upload.controller.GetPacingRate()
 }
 
+// getSendRate returns the rate at which packets to consumer occupy the uplink. The measured rate is that of a
+// site's shared link, which packets within the site do not cross.
+func (mesh *Mesh) getSendRate(consumer *Consumer) int {
+	rate := mesh.getPacingRate()
+	if consumer.isLocal {
+		return max(rate, min(localRateFactor*rate, maxAssumedLocalRate))
+	}
+	return rate
+}
+
 func (mesh *Mesh) getBacklog() time.Duration {
 	return time.Duration(mesh.upload.queuedCount) * meanPacketBytes * time.Second / time.Duration(mesh.getPacingRate())
 }
 
 // chargePacer counts every packet sent since the last call, control packets included.
-func (mesh *Mesh) chargePacer() {
+func (mesh *Mesh) chargePacer(rate int) {
 	if upload := &mesh.upload; mesh.sender.SentBytes != upload.chargedBytes {
-		upload.pacer.AddBytes(mesh.now, int(mesh.sender.SentBytes-upload.chargedBytes), mesh.getPacingRate())
+		upload.pacer.AddBytes(mesh.now, int(mesh.sender.SentBytes-upload.chargedBytes), rate)
 		upload.chargedBytes = mesh.sender.SentBytes
 	}
 }
@@ -135,14 +171,12 @@ func (mesh *Mesh) drainQueues() {
 			if !upload.pacer.CanSend(mesh.now) {
 				return
 			}
-			next := queue.items[queue.head]
-			queue.items[queue.head].consumer = nil
-			queue.head, upload.queuedCount = queue.head+1, upload.queuedCount-1
+			next := upload.popItem(queue)
 			mesh.sendQueuedItem(next)
 			if queue.head == len(queue.items) || queue.items[queue.head].consumer != next.consumer {
 				mesh.sender.Flush()
 			}
-			mesh.chargePacer()
+			mesh.chargePacer(mesh.getSendRate(next.consumer))
 		}
 	}
 }
@@ -162,6 +196,9 @@ func (mesh *Mesh) sendQueuedItem(queued queuedItem) {
 		return
 	}
 	if queued.cause == wire.StandingCause {
+		if !queued.item.IsManifest() && consumer.canceled.takeKey(queued.item.GetKey()) {
+			return
+		}
 		consumer.repairCredit = min(consumer.repairCredit+1, maxRepairCredit)
 	}
 	mesh.sender.SendItem(&consumer.link, queued.item, data, queued.cause)

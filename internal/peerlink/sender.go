@@ -18,6 +18,8 @@ type Sender struct {
 	link   *Link
 	buffer []byte
 	items  []store.Item
+	// hasParity is true if the open packet carries a Parity.
+	hasParity bool
 	// SentBytes counts every packet with its headers.
 	SentBytes int64
 }
@@ -58,6 +60,12 @@ func (sender *Sender) SendItem(link *Link, item store.Item, data []byte, cause w
 	sender.items = append(sender.items, item)
 }
 
+// SendParity sends parity, which counts as media but is not resent after a Nack.
+func (sender *Sender) SendParity(link *Link, parity wire.Parity) {
+	Send(sender, link, parity)
+	sender.hasParity = true
+}
+
 // GetItemBytes returns the length of the message that carries data.
 func GetItemBytes(item store.Item, data []byte) int {
 	if item.IsManifest() {
@@ -79,8 +87,10 @@ func (sender *Sender) GetFreeBytes(link *Link) int {
 	return session.MaxPlaintextBytes - len(sender.buffer)
 }
 
-// IsSendingMedia tells a node.Network whether the packet that Flush is passing to it carries an item.
-func (sender *Sender) IsSendingMedia() bool { return sender.link == nil && len(sender.items) > 0 }
+// IsSendingMedia tells a node.Network whether the packet that Flush is passing to it carries an item or a parity.
+func (sender *Sender) IsSendingMedia() bool {
+	return sender.link == nil && (len(sender.items) > 0 || sender.hasParity)
+}
 
 func (sender *Sender) selectLink(link *Link) {
 	if sender.link != link {
@@ -101,5 +111,5 @@ func (sender *Sender) Flush() {
 	for _, item := range sender.items {
 		link.recordItem(counter, item)
 	}
-	sender.items = sender.items[:0]
+	sender.items, sender.hasParity = sender.items[:0], false
 }

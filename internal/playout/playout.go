@@ -30,6 +30,9 @@ const (
 	minAudioWindow = 12 * time.Millisecond
 	// videoLead releases video with the nearest audio chunk instead of on a timer of its own.
 	videoLead = 10 * time.Millisecond
+	// maxSwitchAge is the age up to which a key frame waits for the last frames of the stream that it replaces.
+	// The next call of Advance still plays it on time.
+	maxSwitchAge = OnTimeLimit - 22*time.Millisecond
 	// maxSleep bounds how long a cursor trusts a release time, which a clock sample can change.
 	maxSleep = 100 * time.Millisecond
 )
@@ -146,9 +149,13 @@ func (playout *Playout) Advance(now clock.Instant) {
 	}
 }
 
+func getCursorKey(stream media.StreamID) uint16 {
+	return uint16(stream.Speaker)<<2 | uint16(stream.Kind)
+}
+
 // getCursor returns nil for a superseded epoch, and while nothing of the track can be due.
 func (playout *Playout) getCursor(now clock.Instant, track *store.Track) *cursor {
-	key, index := uint16(track.Stream.Speaker)<<2|uint16(track.Stream.Kind), 0
+	key, index := getCursorKey(track.Stream), 0
 	for index < len(playout.cursorKeys) && playout.cursorKeys[index] != key {
 		index++
 	}

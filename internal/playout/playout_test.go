@@ -132,6 +132,19 @@ func TestChannelNeverReturnsToThePreviousSpeaker(t *testing.T) {
 	f.checkPlayed(nextStream, 0, 20)
 }
 
+func TestSwitchWaitsForTheLastFramesOfThePreviousSpeaker(t *testing.T) {
+	f, nextStream := newFixture(t, stripe.FullLevel), mainStream
+	nextStream.Speaker++
+	f.scheduleSource(source{stream: mainStream, channels: media.MainChannel, frameCount: 15, chunkDelays: map[int]int{28: 520}})
+	f.scheduleSource(source{stream: nextStream, channels: media.MainChannel, startTime: 300, frameCount: 20})
+	f.runUntil(2000)
+	f.checkPlayed(mainStream, 0, 15)
+	f.checkPlayed(nextStream, 0, 20)
+	if age := f.played[nextStream][0].age; age > playout.OnTimeLimit {
+		t.Errorf("the key frame played at age %v, expected at most %v", age, playout.OnTimeLimit)
+	}
+}
+
 // drawDelays returns count delays, of which 2% are losses and 5% are around or after the deadline.
 func drawDelays(random *rand.Rand, count int) map[int]int {
 	delays := map[int]int{}

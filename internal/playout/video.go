@@ -1,6 +1,8 @@
 package playout
 
 import (
+	"slices"
+
 	"example.com/meshrelay/internal/clock"
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/store"
@@ -23,6 +25,9 @@ func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, posi
 			continue
 		}
 		if playout.assembleFrame(track, counter) {
+			if playout.frame.Header.IsKey && playout.getAge(now, entry) < maxSwitchAge && playout.hasEarlierFrame(track, entry) {
+				return
+			}
 			canDecode := playout.frame.Header.IsKey || position.isDecodable && counter == position.next
 			if canDecode || !position.isDecodable {
 				playout.finishVideoFrame(now, position, entry, canDecode)
@@ -41,6 +46,22 @@ func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, posi
 		playout.counts.addVideo(track.Stream.Kind, int(resumeCounter-counter), 0)
 		position.next, position.isDecodable = resumeCounter, false
 	}
+}
+
+// hasEarlierFrame reports whether another stream has yet to play a frame before entry on one of its channels.
+// That frame could not be shown after the channel has changed its stream.
+func (playout *Playout) hasEarlierFrame(track *store.Track, entry *store.Entry) bool {
+	for index := range playout.store.Tracks {
+		other := &playout.store.Tracks[index]
+		cursorIndex := slices.Index(playout.cursorKeys, getCursorKey(other.Stream))
+		if other == track || cursorIndex < 0 || !playout.cursors[cursorIndex].isDecodable || playout.cursors[cursorIndex].epoch != other.Stream.Epoch {
+			continue
+		}
+		if _, next := other.FindAnnounced(playout.cursors[cursorIndex].next); next != nil && next.Channels&entry.Channels != 0 && next.CaptureTime < entry.CaptureTime {
+			return true
+		}
+	}
+	return false
 }
 
 // finishVideoFrame plays or skips the complete frame in playout.frame, whose first chunk is entry.

@@ -7,6 +7,8 @@ const (
 	// with room for key frames and rescues.
 	sustainedHeadroom = 1.5
 	rescueHeadroom    = 2.2
+	// maxKeptShare of its own rate is the most that a busy cell keeps. The rest can carry a small cell's video.
+	maxKeptShare = 0.9
 	// standbyStreamHeadroom also covers the seeds and the audio that a failover sends a second time.
 	standbyStreamHeadroom = 1.8
 	// standbyShare of regionCapRate may be lent to a backup ahead of main video, and standbyStreamShare, for its standby
@@ -46,7 +48,7 @@ type claim struct {
 func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 	demand := &budget.demand
 	usedRate := rescueHeadroom * max(demand.PlannedLoad, budget.spendingRate)
-	keptRate := max(budget.getFloor(budget.attendeeCount), min(usedRate, budget.ownRate))
+	keptRate := max(budget.getFloor(budget.attendeeCount), min(usedRate, maxKeptShare*budget.ownRate))
 	standbyStreamRate := min(standbyStreamHeadroom*demand.StandbyStreamLoad, standbyStreamShare*budget.regionCapRate)
 	standbyRate := max(min(sustainedHeadroom*demand.StandbyAudioLoad, standbyShare*budget.regionCapRate), standbyStreamRate)
 	var audioRate, shortageRate float64

@@ -37,6 +37,12 @@ func (share *Share) AddRequest(now clock.Instant, byteCount int) (spentFraction 
 	return share.spentBytes / shareDepthBytes
 }
 
+// GetSpentFraction returns how much of the share is spent, from 0 to 1.
+func (share *Share) GetSpentFraction(now clock.Instant) float64 {
+	share.refillTokens(now)
+	return share.spentBytes / shareDepthBytes
+}
+
 func (share *Share) refillTokens(now clock.Instant) {
 	share.spentBytes = max(0, share.spentBytes-shareBytesPerSecond*now.Sub(share.lastRefill).Seconds())
 	share.lastRefill = now

@@ -93,7 +93,7 @@ func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wir
 			tracker.noteUnreachable(member, supplier)
 		}
 	}
-	tracker.settle()
+	tracker.placePendingNodes()
 	return true
 }
 

@@ -21,6 +21,8 @@ const (
 	overloadDuration = 2500 * time.Millisecond
 	// busyShare is the booking above which a deeper mesh is preferred to more server load.
 	busyShare = 0.5
+	// spareShare is the booking below which relays leave the chunks that they would deliver late to the server.
+	spareShare = 0.3
 	// A member waits minPromotionHold after its first demotion, and three times as long after each later one.
 	minPromotionHold = 4 * time.Second
 	maxPromotionHold = 2 * time.Minute
@@ -152,6 +154,11 @@ func (tracker *Tracker) GetServerLoad() float64 {
 		load += tracker.trees[index].cost * len(tracker.trees[index].root.children)
 	}
 	return float64(load)
+}
+
+// HasSpareBudget reports whether the plan leaves the allowance room for the tails of key frames.
+func (tracker *Tracker) HasSpareBudget() bool {
+	return tracker.GetServerLoad() < spareShare*tracker.allowance
 }
 
 func (tracker *Tracker) isServerBusy() bool {

@@ -118,7 +118,7 @@ func (member *Member) canReach(supplier *Member) bool {
 func (member *Member) newDirective(action wire.Action, stripes stripe.Mask, recipient *Member) wire.Directive {
 	directive := wire.Directive{Action: action, Stripes: stripes, Peer: member.id, Key: member.profile.Key, Address: member.profile.PublicAddress}
 	if member.sharesSite(recipient) {
-		directive.Address = member.profile.LocalAddress
+		directive.Address, directive.IsLocal = member.profile.LocalAddress, true
 	}
 	return directive
 }
@@ -145,7 +145,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 		level = min(member.maxLevel, join.Level)
 	}
 	tracker.setLevel(member, level)
-	tracker.settle()
+	tracker.placePendingNodes()
 	return member
 }
 
@@ -172,7 +172,7 @@ func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpell
 	tracker.members[len(tracker.members)-1] = nil
 	tracker.members = tracker.members[:len(tracker.members)-1]
 	delete(tracker.memberByID, member.id)
-	tracker.settle()
+	tracker.placePendingNodes()
 }
 
 func (tracker *Tracker) disconnectNeighbors(member *Member) {
@@ -206,7 +206,7 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 	if member.level > member.maxLevel {
 		tracker.setLevel(member, member.maxLevel)
 	}
-	tracker.settle()
+	tracker.placePendingNodes()
 }
 
 func (tracker *Tracker) applyReport(member *Member, report *wire.Report) {

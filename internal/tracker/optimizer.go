@@ -24,7 +24,7 @@ func (tracker *Tracker) visitMembers() {
 	for range min(count, len(tracker.members)) {
 		tracker.visitIndex = (tracker.visitIndex + 1) % len(tracker.members)
 		tracker.visitMember(tracker.members[tracker.visitIndex])
-		tracker.settle()
+		tracker.placePendingNodes()
 	}
 }
 

@@ -59,13 +59,14 @@ func (tracker *Tracker) findLocalParent(own *node) *node {
 	if len(members) > localSampleCount {
 		start = tracker.random.IntN(len(members))
 	}
+	burstUtilization, fullCost := tracker.getBurstUtilization(), tracker.getFullCost()
 	for offset := range min(len(members), localSampleCount) {
 		member := members[(start+offset)%len(members)]
 		candidate := &member.nodes[own.tree.index]
 		if candidate.lag >= bestCost || len(candidate.children)-int(candidate.remoteCount) >= maxLocalFanOut || candidate == own.parent {
 			continue
 		}
-		load := float64(tracker.getLocalRate(member)+own.tree.cost) / float64(tracker.getLocalCapacity(member)+1)
+		load := float64(tracker.getLocalRate(member)+own.tree.cost) / float64(member.getLocalCapacity(burstUtilization, fullCost)+1)
 		cost := candidate.lag + time.Duration(load*float64(localHopLag))
 		if load <= 1 && cost < bestCost && member.isAvailable(tracker.now) && !own.member.reputation.isAvoiding(tracker.now, member.id) && !candidate.isInSubtree(own) {
 			best, bestCost = candidate, cost
@@ -85,10 +86,10 @@ func (tracker *Tracker) getLocalRate(member *Member) int {
 }
 
 // getLocalCapacity is lower for large frames, as long as a site can still supply itself.
-func (tracker *Tracker) getLocalCapacity(member *Member) int {
+func (member *Member) getLocalCapacity(burstUtilization float64, fullCost int) int {
 	if member.uplinkRate == 0 {
 		return min(unmeasuredLocalRate, member.uploadLimit)
 	}
-	burstCapacity := max(int(tracker.getBurstUtilization()*float64(member.uplinkRate)), 2*tracker.getFullCost())
+	burstCapacity := max(int(burstUtilization*float64(member.uplinkRate)), 2*fullCost)
 	return min(int(localUtilization*float64(member.uplinkRate)), burstCapacity, maxUploadRate, member.uploadLimit)
 }

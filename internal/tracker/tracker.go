@@ -7,7 +7,7 @@
 // class of stripes first.
 //
 // The trees are soft state: a tracker that takes over a cell adopts the suppliers that members report.
-// The owner passes every event in, and calls Tick every TickInterval. Directives leave through Outbox
+// The owner passes every event in, and calls HandleTick every TickInterval. Directives leave through Outbox
 // before each call returns.
 package tracker
 
@@ -22,7 +22,7 @@ import (
 	"example.com/meshrelay/internal/wire"
 )
 
-// TickInterval is the interval at which to call Tick.
+// TickInterval is the interval at which to call HandleTick.
 const TickInterval = 100 * time.Millisecond
 
 // Outbox delivers directives to members reliably and in order.
@@ -63,9 +63,9 @@ type Tracker struct {
 	// canPreempt and serverShare govern the placement in progress.
 	canPreempt  bool
 	serverShare float64
-	// isRetrying is true while a node is placed for the second time in one call of settle.
-	isRetrying  bool
-	settleCount uint32
+	// isRetrying is true while a node is placed for the second time in one call of placePendingNodes.
+	isRetrying     bool
+	placementRound uint32
 
 	// deferred holds the nodes of new members that found no supplier, until the next tick.
 	pending, deferred []*node
@@ -84,7 +84,7 @@ func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
 	}
 	tracker.trees = make([]tree, tracker.layout.GetCount())
 	for index := range tracker.trees {
-		tracker.trees[index].initialize(index, tracker.layout)
+		tracker.trees[index].initializeStripe(index, tracker.layout)
 	}
 	return tracker
 }
@@ -111,8 +111,8 @@ func (tracker *Tracker) GetFaultCounts() [wire.FaultReasonCount]uint64 { return 
 // that is already planned is kept as long as the allowance covers it.
 func (tracker *Tracker) SetAdmissionLimit(rate float64) { tracker.admissionLimit = rate }
 
-// Tick enforces allowance, the expected egress budget in bytes per second, and improves part of the topology.
-func (tracker *Tracker) Tick(now clock.Instant, allowance float64) {
+// HandleTick enforces allowance, the expected egress budget in bytes per second, and improves part of the topology.
+func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	tracker.now, tracker.allowance = now, allowance
 	tracker.updateUtilization()
 	tracker.expireAdoptions()
@@ -121,18 +121,18 @@ func (tracker *Tracker) Tick(now clock.Instant, allowance float64) {
 		tracker.enqueueNode(waiting)
 	}
 	tracker.deferred = nil
-	tracker.settle()
+	tracker.placePendingNodes()
 	tracker.visitMembers()
-	tracker.settle()
+	tracker.placePendingNodes()
 }
 
-// settle finds a supplier for every pending node, then tells the members what has changed.
-func (tracker *Tracker) settle() {
-	tracker.settleCount++
+// placePendingNodes finds a supplier for every pending node, then tells the members what has changed.
+func (tracker *Tracker) placePendingNodes() {
+	tracker.placementRound++
 	for index := 0; index < len(tracker.pending); index++ { //nolint:intrange // The loop appends to the slice.
 		pending := tracker.pending[index]
 		// A node displaces others only once per call, so every chain of displacements ends.
-		pending.isPending, tracker.isRetrying, pending.lastSettle = false, pending.lastSettle == tracker.settleCount, tracker.settleCount
+		pending.isPending, tracker.isRetrying, pending.lastRound = false, pending.lastRound == tracker.placementRound, tracker.placementRound
 		switch {
 		case pending.parent != nil || !pending.isNeeded() || tracker.placeNode(pending):
 		case tracker.isNew(pending.member) && len(pending.children) == 0:

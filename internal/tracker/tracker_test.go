@@ -45,7 +45,7 @@ func newCell(t *testing.T, seed uint64, allowance float64) *cell {
 	t.Helper()
 	created := &cell{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: clock.Instant(time.Hour), allowance: allowance, peerByID: map[wire.PeerID]*peer{}}
 	created.tracker = tracker.New(settings.GetDefaults().Mesh, created.random, created)
-	created.tracker.Tick(created.now, allowance)
+	created.tracker.HandleTick(created.now, allowance)
 	return created
 }
 
@@ -90,7 +90,7 @@ func (cell *cell) runTicks(count int) {
 				cell.tracker.HandleReport(cell.now, reporting.member, &reporting.report)
 			}
 		}
-		cell.tracker.Tick(cell.now, cell.allowance)
+		cell.tracker.HandleTick(cell.now, cell.allowance)
 	}
 }
 

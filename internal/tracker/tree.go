@@ -43,8 +43,8 @@ type node struct {
 	// weight is the size of the subtree.
 	weight     int32
 	childIndex int32
-	// lastSettle is Tracker.settleCount at the node's last placement.
-	lastSettle uint32
+	// lastRound is Tracker.placementRound at the node's last placement.
+	lastRound  uint32
 	setIndices [setCount]int32
 	// quota is the number of children outside the site that the member's upload is booked for, and
 	// remoteCount is the number that it has.
@@ -69,7 +69,7 @@ func newNode(member *Member, owner *tree) node {
 	return node{member: member, tree: owner, lag: detachedLag, weight: 1, setIndices: [setCount]int32{-1, -1, -1, -1}}
 }
 
-func (owner *tree) initialize(index int, layout stripe.Layout) {
+func (owner *tree) initializeStripe(index int, layout stripe.Layout) {
 	owner.index, owner.class, owner.cost = index, layout.GetClass(index), getNominalCost(index, layout)
 	owner.root, owner.swarm = newNode(nil, owner), newNode(nil, owner)
 	owner.root.lag, owner.swarm.lag = 0, 0

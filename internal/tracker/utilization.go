@@ -21,8 +21,8 @@ const (
 	// Upload is short while the server feeds over shortageShare of the demand to leaves that any relay
 	// could supply. The headroom then grows by boostStep a tick, and otherwise shrinks by boostDecay.
 	shortageShare = 0.015
-	boostStep     = 0.015
-	boostDecay    = 0.001
+	boostStep     = 0.005
+	boostDecay    = 0.002
 	// frameDecay is how much of the largest frame's size is remembered after a second.
 	frameDecay = 0.99
 )

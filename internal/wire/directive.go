@@ -58,6 +58,8 @@ type Directive struct {
 	Key  [32]byte
 	// Address is the peer's private address within a site, and otherwise its public address.
 	Address netip.AddrPort
+	// IsLocal is true if the peer is in the same site.
+	IsLocal bool
 }
 
 // AppendTo implements Message.
@@ -67,6 +69,7 @@ func (message Directive) AppendTo(buffer []byte) []byte {
 	buffer = append(binary.BigEndian.AppendUint16(append(buffer, byte(message.Action)), uint16(message.Stripes)), byte(message.Level))
 	if message.Peer.IsAttendee() {
 		buffer = appendAddress(append(append(buffer, byte(SwarmSupplier+1)), message.Key[:]...), message.Address)
+		buffer = binenc.AppendBool(buffer, message.IsLocal)
 	} else {
 		buffer = append(buffer, byte(message.Peer))
 	}
@@ -82,7 +85,7 @@ func ParseDirective(body []byte) (Directive, error) {
 	}
 	if message.Peer.IsAttendee() {
 		copy(message.Key[:], reader.ReadBytes(len(message.Key)))
-		message.Peer, message.Address = GetPeerID(message.Key), readAddress(&reader)
+		message.Peer, message.Address, message.IsLocal = GetPeerID(message.Key), readAddress(&reader), reader.ReadBool()
 	}
 	return message, checkReader("directive", &reader)
 }

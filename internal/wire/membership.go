@@ -53,13 +53,16 @@ type Status struct {
 	ClockID    uint16
 	Standing   Standing
 	Layout     stripe.Layout
+	// HasSpareBudget is true if the cell can send chunks in the place of a relay with a backlog.
+	HasSpareBudget bool
 }
 
 // AppendTo implements Message.
 func (message Status) AppendTo(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer)
 	buffer = binary.BigEndian.AppendUint16(appendInstant(appendInstant(buffer, message.PingTime), message.RegionTime), message.ClockID)
-	return finishMessage(append(buffer, byte(message.Standing), message.Layout.ThumbnailCount, message.Layout.MainCount), start, StatusType)
+	buffer = append(buffer, byte(message.Standing), message.Layout.ThumbnailCount, message.Layout.MainCount)
+	return finishMessage(binenc.AppendBool(buffer, message.HasSpareBudget), start, StatusType)
 }
 
 // ParseStatus decodes the body of a Status.
@@ -67,7 +70,7 @@ func ParseStatus(body []byte) (Status, error) {
 	reader := binenc.NewReader(body)
 	message := Status{
 		PingTime: readInstant(&reader), RegionTime: readInstant(&reader), ClockID: reader.ReadUint16(), Standing: Standing(reader.ReadUint8()),
-		Layout: stripe.Layout{ThumbnailCount: reader.ReadUint8(), MainCount: reader.ReadUint8()},
+		Layout: stripe.Layout{ThumbnailCount: reader.ReadUint8(), MainCount: reader.ReadUint8()}, HasSpareBudget: reader.ReadBool(),
 	}
 	if !message.Layout.IsValid() {
 		return Status{}, fmt.Errorf("parse status: stripe layout is %+v, expected both counts positive and at most %d stripes", message.Layout, stripe.MaxCount)

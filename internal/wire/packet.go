@@ -43,6 +43,8 @@ const (
 	ViewType
 	ParityRequestType
 	ParityType
+	DelayNoticeType
+	CancelType
 )
 
 const (

@@ -29,8 +29,9 @@ const (
 	// FrameInterval is the time between the speaker's frames of each kind.
 	FrameInterval = 20 * time.Millisecond
 
-	meetingName = "test"
-	serverCount = 2
+	meetingName     = "test"
+	serverCount     = 2
+	largeFrameBytes = 60_000
 )
 
 // frameBytes gives about the reference bit rates at FrameInterval.
@@ -43,6 +44,8 @@ type Meeting struct {
 	testutil.Scheduler[clock.Instant]
 	Random  *rand.Rand
 	Servers [serverCount]Server
+	// LargeFrameCount is how many of the next main frames have largeFrameBytes.
+	LargeFrameCount int
 
 	tb         testing.TB
 	hosts      map[netip.AddrPort]*Host
@@ -107,6 +110,9 @@ func (meeting *Meeting) startSpeaker() {
 	host.startMachine(program)
 	host.RepeatTask(FrameInterval, func(now clock.Instant) {
 		for kind, size := range frameBytes {
+			if media.Kind(kind) == media.MainVideo && meeting.LargeFrameCount > 0 {
+				size, meeting.LargeFrameCount = largeFrameBytes, meeting.LargeFrameCount-1
+			}
 			payload := fmt.Appendf(make([]byte, size-20), "%20d", now)
 			meeting.payloads[string(payload)] = true
 			_ = program.PublishFrame(now, media.Frame{Kind: media.Kind(kind), IsKey: true, Level: 25, CaptureTime: now, Payload: payload}) // It fails until a server is ready.

@@ -66,17 +66,12 @@ type Status struct {
 	// Refusal is the server's reason if State is Refused.
 	Refusal string
 	View    control.View
-	Level   stripe.Level
 	// IsStream is true if the attendee uses the TCP fallback.
 	IsStream bool
 	mesh.Counters
-	Sessions session.Counters
 	// HopCount is the largest number of attendees between the server and this one.
-	HopCount                     int
-	SupplierCount, ConsumerCount int
-	// UplinkRate is the estimate in bits per second, or 0.
-	UplinkRate int64
-	RoundTrip  time.Duration
+	HopCount      int
+	ConsumerCount int
 }
 
 // Attendee is the state machine of one attendee.
@@ -187,8 +182,8 @@ func (attendee *Attendee) HandleTimeout(now clock.Instant) {
 
 func (attendee *Attendee) runTick() {
 	if attendee.leaveTime != 0 {
-		if _, consumerCount := attendee.mesh.GetNeighborCounts(); consumerCount == 0 || attendee.now.Sub(attendee.leaveTime) >= handoverDuration {
-			attendee.stop(Left)
+		if attendee.mesh.GetConsumerCount() == 0 || attendee.now.Sub(attendee.leaveTime) >= handoverDuration {
+			attendee.stopInState(Left)
 		}
 	} else {
 		attendee.superviseConnection()
@@ -223,7 +218,7 @@ func (attendee *Attendee) Leave(now clock.Instant) {
 // HasLeft reports whether the attendee has stopped, after Leave or a refusal.
 func (attendee *Attendee) HasLeft() bool { return attendee.isStopped() }
 
-func (attendee *Attendee) stop(state State) {
+func (attendee *Attendee) stopInState(state State) {
 	attendee.sendToPrimary(wire.Goodbye{})
 	attendee.mesh.SetServer(nil, 0)
 	attendee.mesh.Reset()
@@ -231,19 +226,15 @@ func (attendee *Attendee) stop(state State) {
 	attendee.state = state
 }
 
-func (attendee *Attendee) refuse(reason string) {
+func (attendee *Attendee) stopWithRefusal(reason string) {
 	attendee.refusal = reason
-	attendee.stop(Refused)
+	attendee.stopInState(Refused)
 }
 
 // GetStatus returns the attendee's state and counters.
 func (attendee *Attendee) GetStatus(clock.Instant) Status {
-	uplinkRate, _ := attendee.mesh.GetUplink()
-	status := Status{
-		State: attendee.state, Refusal: attendee.refusal, View: attendee.view, Level: attendee.membership.level, IsStream: attendee.connection.isStream,
-		Counters: attendee.mesh.GetCounters(), Sessions: attendee.table.GetCounters(), HopCount: attendee.mesh.GetHopCount(^stripe.Mask(0)),
-		UplinkRate: 8 * int64(uplinkRate), RoundTrip: attendee.connection.clock.GetMinRoundTrip(),
+	return Status{
+		State: attendee.state, Refusal: attendee.refusal, View: attendee.view, IsStream: attendee.connection.isStream,
+		Counters: attendee.mesh.GetCounters(), HopCount: attendee.mesh.GetHopCount(^stripe.Mask(0)), ConsumerCount: attendee.mesh.GetConsumerCount(),
 	}
-	status.SupplierCount, status.ConsumerCount = attendee.mesh.GetNeighborCounts()
-	return status
 }

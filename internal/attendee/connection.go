@@ -146,7 +146,7 @@ func (attendee *Attendee) handleServerRefusal(link *serverLink, reason string) {
 	attendee.refusal = reason
 	attendee.dropServer(link)
 	if hasTwo := connection.refusedServers&(connection.refusedServers-1) != 0; (hasTwo || len(attendee.getServers()) == 1) && !connection.primary.isEstablished() {
-		attendee.refuse(reason)
+		attendee.stopWithRefusal(reason)
 	}
 }
 

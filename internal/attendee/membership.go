@@ -115,7 +115,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	connection := &attendee.connection
 	link.isDraining = status.Standing == wire.DrainingStanding
 	if status.Standing == wire.RemovedStanding {
-		attendee.refuse("a producer has removed this participant from the meeting")
+		attendee.stopWithRefusal("a producer has removed this participant from the meeting")
 		return
 	}
 	if link == connection.primary || status.ClockID == connection.clockID && status.Layout == attendee.store.Layout {

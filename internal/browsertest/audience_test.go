@@ -51,7 +51,7 @@ func (host *reportingHost) HandleEstablished(_ clock.Instant, established *sessi
 
 func (host *reportingHost) HandleMessage(now clock.Instant, source *session.Session, _ uint32, plaintext []byte) {
 	attendee, packet := source.Owner.(*reportingAttendee), wire.NewPacketReader(plaintext)
-	host.sender.Begin(now)
+	host.sender.BeginEvent(now)
 	for messageType, body, isPresent := packet.ReadMessage(); isPresent; messageType, body, isPresent = packet.ReadMessage() {
 		if directive, err := wire.ParseDirective(body); messageType == wire.DirectiveType && err == nil {
 			if directive.Sequence == attendee.nextSequence {
@@ -73,7 +73,7 @@ func (host *reportingHost) HandleTimeout(now clock.Instant) {
 	}
 	const uplinkBytesPerSecond, audioChunkCount = 2_500_000, 50
 	host.reportTime = now.Add(time.Second)
-	host.sender.Begin(now)
+	host.sender.BeginEvent(now)
 	for _, attendee := range host.attendees {
 		peerlink.Send(host.sender, &attendee.link, wire.Join{Reachability: wire.Open}) // A cell ignores a repeated Join.
 		peerlink.Send(host.sender, &attendee.link, wire.Report{

@@ -134,7 +134,7 @@ func (cell *Cell) getCellIndex(id deployment.ServerID, shard int) (index, cellCo
 
 func (cell *Cell) beginEvent(now clock.Instant) {
 	cell.now = now
-	cell.sender.Begin(now)
+	cell.sender.BeginEvent(now)
 }
 
 func (cell *Cell) finishEvent() {
@@ -179,7 +179,7 @@ func (cell *Cell) HandleTimeout(now clock.Instant) {
 
 func (cell *Cell) runTick() {
 	cell.tickCount++
-	cell.store.Expire(cell.region.ToRegionTime(cell.now))
+	cell.store.ExpireMedia(cell.region.ToRegionTime(cell.now))
 	deliveredRate, reportCount := cell.ledger.AdvanceSlot(cell.now)
 	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
 	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.waitingCount)

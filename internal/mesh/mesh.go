@@ -99,7 +99,7 @@ func (mesh *Mesh) isDisabled(defence string) bool {
 // BeginEvent sets the time of the following calls.
 func (mesh *Mesh) BeginEvent(now clock.Instant) {
 	mesh.now, mesh.regionNow = now, mesh.region.ToRegionTime(now)
-	mesh.sender.Begin(now)
+	mesh.sender.BeginEvent(now)
 }
 
 // FinishEvent sends what the pacer allows, and the open packet.
@@ -143,7 +143,7 @@ func (mesh *Mesh) HandleTick() {
 	// What tolerates more delay takes turns, because a tick's cost is the memory that it touches.
 	switch mesh.tickCount++; mesh.tickCount % 4 {
 	case 1:
-		mesh.store.Expire(mesh.regionNow)
+		mesh.store.ExpireMedia(mesh.regionNow)
 	case 3:
 		mesh.superviseSuppliers()
 	default:
@@ -205,10 +205,8 @@ func (mesh *Mesh) ReleaseStripes() {
 // GetCounters returns the totals.
 func (mesh *Mesh) GetCounters() Counters { return mesh.counters }
 
-// GetNeighborCounts returns the number of neighbors that this attendee pulls from and supplies.
-func (mesh *Mesh) GetNeighborCounts() (supplierCount, consumerCount int) {
-	return len(mesh.suppliers), len(mesh.upload.consumers)
-}
+// GetConsumerCount returns the number of neighbors that this attendee supplies.
+func (mesh *Mesh) GetConsumerCount() int { return len(mesh.upload.consumers) }
 
 // GetHopCount returns the largest number of attendees between the server and this one on stripes.
 func (mesh *Mesh) GetHopCount(stripes stripe.Mask) int {

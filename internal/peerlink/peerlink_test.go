@@ -64,7 +64,7 @@ func newLoopback() *loopback {
 	loop.table = session.NewTable(node.Environment{Network: loop, Suite: suite.Standard{}, Entropy: entropy, Random: rand.New(entropy)}, session.Config{Keypair: keypair, Handler: loop})
 	loop.link = &peerlink.Link{Session: loop.table.Dial(sendTime, session.DialRequest{RemoteKey: keypair.Public, Endpoints: []node.Endpoint{endpoint}})}
 	loop.sender = peerlink.NewSender(loop.table)
-	loop.sender.Begin(sendTime)
+	loop.sender.BeginEvent(sendTime)
 	loop.deliverPackets()
 	return loop
 }

@@ -11,7 +11,7 @@ import (
 const PacketOverheadBytes = 28 + session.OverheadBytes + wire.PacketHeaderBytes
 
 // Sender assembles the packets of one machine. Consecutive messages to one link share a packet. The
-// owner calls Begin when an event starts and Flush when it ends.
+// owner calls BeginEvent when an event starts and Flush when it ends.
 type Sender struct {
 	table  *session.Table
 	now    clock.Instant
@@ -29,8 +29,8 @@ func NewSender(table *session.Table) *Sender {
 	return &Sender{table: table, buffer: make([]byte, 0, session.MaxPlaintextBytes)}
 }
 
-// Begin sets the send time of the following packets.
-func (sender *Sender) Begin(now clock.Instant) { sender.now = now }
+// BeginEvent sets the send time of the following packets.
+func (sender *Sender) BeginEvent(now clock.Instant) { sender.now = now }
 
 // Send adds message to the packet for link.
 func Send[M wire.Message](sender *Sender, link *Link, message M) {

@@ -151,7 +151,7 @@ func (f *fixture) runUntil(end int) {
 		}
 		if now := getLocalTime(f.now); now >= f.GetNextAudioTime() || f.now%20 == 13 || len(f.events[f.now]) > 0 {
 			f.Advance(now)
-			f.store.Expire(getRegionTime(f.now))
+			f.store.ExpireMedia(getRegionTime(f.now))
 		}
 	}
 }

@@ -172,8 +172,8 @@ func (store *Store) IterateChunks(stripes stripe.Mask, since clock.Instant) iter
 	}
 }
 
-// Expire drops what is too old to be played or requested.
-func (store *Store) Expire(now clock.Instant) {
+// ExpireMedia drops what is too old to be played or requested.
+func (store *Store) ExpireMedia(now clock.Instant) {
 	if now >= store.graceEnd {
 		store.grace = 0
 	}

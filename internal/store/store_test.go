@@ -98,15 +98,15 @@ func TestExpireDropsOldChunksGapsAndTracks(t *testing.T) {
 	held := newStore()
 	addVideo(held, 10, 0, 2)
 	addVideo(held, 100, 5, 2)
-	held.Expire(getTime(10).Add(store.Retention))
+	held.ExpireMedia(getTime(10).Add(store.Retention))
 	if findChunk(held, 0) == nil {
 		t.Error("chunk 0 is missing at the age of Retention, expected it to be held")
 	}
-	held.Expire(getTime(11).Add(store.Retention))
+	held.ExpireMedia(getTime(11).Add(store.Retention))
 	if findChunk(held, 1) != nil || findChunk(held, 5) == nil || len(held.Coverage.Gaps) != 0 {
 		t.Errorf("track is %+v and gaps are %v, expected only chunks 5 and 6", held.Tracks, held.Coverage.Gaps)
 	}
-	if held.Expire(getTime(101).Add(store.Retention)); len(held.Tracks) != 0 {
+	if held.ExpireMedia(getTime(101).Add(store.Retention)); len(held.Tracks) != 0 {
 		t.Errorf("track count is %d, expected 0", len(held.Tracks))
 	}
 }
@@ -162,10 +162,10 @@ func TestOnlyALargeFrameIsHeldBeyondTheRetention(t *testing.T) {
 		held := newStore()
 		addVideo(held, 1, 0, chunkCount)
 		end := getTime(1).Add(store.Retention + expectedGrace)
-		if held.Expire(end - 1); held.GetGrace() != expectedGrace || findChunk(held, 0) == nil {
+		if held.ExpireMedia(end - 1); held.GetGrace() != expectedGrace || findChunk(held, 0) == nil {
 			t.Errorf("%d chunks: grace is %v and the entry %v, expected %v and an entry", chunkCount, held.GetGrace(), findChunk(held, 0), expectedGrace)
 		}
-		if held.Expire(end + 1); held.GetGrace() != 0 || findChunk(held, 0) != nil {
+		if held.ExpireMedia(end + 1); held.GetGrace() != 0 || findChunk(held, 0) != nil {
 			t.Errorf("%d chunks: grace is %v and the entry %v after the end, expected neither", chunkCount, held.GetGrace(), findChunk(held, 0))
 		}
 	}

@@ -39,7 +39,7 @@ type Track struct {
 }
 
 // GetEntry returns the entry at counter, or nil if no manifest has announced it. The pointer is valid
-// until the next call of Store.AddManifest or Store.Expire.
+// until the next call of Store.AddManifest or Store.ExpireMedia.
 func (track *Track) GetEntry(counter uint32) *Entry {
 	if counter-track.First >= track.End-track.First {
 		return nil

@@ -1,6 +1,7 @@
 # Recovering from storms, large frames and outages
 
-All figures are simulated, one run each unless they say otherwise.
+All figures are simulated, one run each unless they say otherwise. The later work on late key frames is in
+[key-frames.md](key-frames.md).
 
 ## Problem
 

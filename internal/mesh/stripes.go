@@ -31,6 +31,9 @@ const (
 	// how long before the supplier is reported.
 	startTimeout = 600 * time.Millisecond
 	grantTimeout = 1500 * time.Millisecond
+	// replacementDialTimeout is how long the first replacement of a supplier may take to answer during a lease.
+	// When many attendees vanish together, the tracker may name one that it has not yet missed.
+	replacementDialTimeout = 500 * time.Millisecond
 	// freshLag is the lag up to which even a late delivery shows that a supplier works.
 	freshLag   = 320 * time.Millisecond
 	initialLag = 90 * time.Millisecond
@@ -69,9 +72,11 @@ type stripeState struct {
 	announcedCount, rescuedCount int32
 	hasDelivered, isLeased       bool
 	isFaulty, wasSlow            bool
-	faultReason                  wire.FaultReason
-	assignTime, stallTime        clock.Instant
-	faultTime, leaseRetryTime    clock.Instant
+	// isReplacement is true if no supplier has been reported since the one that last delivered.
+	isReplacement             bool
+	faultReason               wire.FaultReason
+	assignTime, stallTime     clock.Instant
+	faultTime, leaseRetryTime clock.Instant
 }
 
 // GetSuppliers returns the planned supplier of each stripe that is working, for a Join.
@@ -98,6 +103,7 @@ func (mesh *Mesh) assignStripes(directive *wire.Directive) {
 		*state = stripeState{
 			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag, chunkBytes: state.chunkBytes,
 			isLeased: state.isLeased || state.planned == wire.ServerSupplier, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
+			isReplacement: state.hasDelivered || state.isReplacement && !state.isFaulty,
 		}
 		if state.previous == supplier {
 			state.previous = nil

@@ -79,6 +79,8 @@ func (mesh *Mesh) superviseStart(index int) {
 	case isGranted && elapsed > startTimeout && state.waitingSince == 0 && index > stripe.SecondBase:
 		mesh.confirmSupplier(index) // Nothing is published on the stripe.
 	case state.planned == wire.ServerSupplier:
+	case elapsed > replacementDialTimeout && state.isReplacement && state.isLeased && !state.isFaulty && source != nil && !source.isEstablished:
+		mesh.markFaulty(index, wire.SilentFault)
 	case elapsed > grantTimeout && !state.isFaulty && (!isGranted || index <= stripe.SecondBase || mesh.getDelay(state) > stallTimeout):
 		if isGranted && source.starving.Contains(index) {
 			mesh.markFaulty(index, wire.StarvedFault)

@@ -1,0 +1,96 @@
+# Key frames that the mesh cannot pass on in time
+
+All figures are simulated.
+
+## Problem
+
+The mesh met its averages, but `rescue-storm` and `congestion-cascade` missed `recovery_s` by up to 12 s. Most bad seconds had
+nothing to do with the event. A log of every late chunk, with its requests and refusals, showed one mechanism.
+
+At a switch, the new speaker's key frame can follow the old speaker's periodic one within 100 ms. A relay booked to 67% then
+has a backlog of over 300 ms, and a distant speaker has used 210 ms of the 540 already. Every leaf reached its rescue time and
+asked the server for chunks that its relay still sent too. So the backlog did not shrink, the bucket ran empty, and
+main video fell to between 60% and 95% for that second.
+
+## Method
+
+1,000 attendees in two cells on the links of `home-day`, four of six speakers 169 ms away, a switch every 5 s. That is about
+four times the rate of such key frames in the given scenarios. *Storm* has 1% of the top uploaders leave and 1% pause, and
+*cascade* is a shortened `congestion-cascade`. Each row is storm seed 1, storm seed 3 and cascade seed 3. A bad second has
+under 99% of main video. One run each; a change of one bad second or 0.1 points is noise.
+
+## Options
+
+With 42 s measured:
+
+| Design | Bad seconds | Main | Egress |
+| --- | --- | --- | --- |
+| Before | 3, 6, 11 | 99.75, 98.28, 97.82 | 6.7, 6.3, 7.7 |
+| A relay scans its queue, and sends a notice for what leaves after 420 ms. Consumers cancel what the server sent | 4, 2, 6 | 98.75, 99.01, 98.50 | 8.6, 7.1, 9.3 |
+| After 390 ms, and a rescue margin of 45 ms | 4, 9, 17 | 98.26, 98.31, 95.70 | 11.0, 9.2, 11.5 |
+| After 460 ms, and a leaf asks only for parity unless it has a notice | 8, 10, 15 | 98.78, 98.07, 97.55 | 7.2, 6.8, 8.0 |
+| The same, with a queue for relays ahead of leaves | 11, 4, 10 | 98.65, 99.03, 98.07 | 7.2, 6.4, 8.7 |
+| No notices; that queue, and utilization up to 72% instead of 82% | 4, 2, 11 | 99.71, 99.29, 97.85 | 7.8, 7.8, 10.8 |
+
+A scan of the queue sees a chunk only once the relay has it, and the relay's own supplier is behind too. The notices came after
+the rescue time. But the manifest arrives about 150 ms before a key frame's tail, so the relay can forecast its queue from it.
+
+With 36 s measured:
+
+| Design | Bad seconds | Main | Egress |
+| --- | --- | --- | --- |
+| Before | 2, 3, 8 | 99.75, 99.56, 99.25 | 6.2, 7.6, 9.1 |
+| Forecast from the manifests, limit 400 ms, and only parity without a notice | 6, 6, 9 | 99.16, 99.45, 98.84 | 7.6, 8.0, 9.1 |
+| The forecast with the usual rescue | 1, 1, 5 | 99.60, 99.71, 99.37 | 8.4, 8.5, 10.3 |
+| And a noticed copy is queued last | 0, 1, 5 | 99.83, 99.82, 99.50 | 7.7, 7.7, 9.2 |
+| Variant: a rescue margin of 45 ms | 1, 2, 5 | 99.84, 99.82, 99.53 | 8.6, 8.7, 11.4 |
+| And a `Nack` for lost rescues, and a cell lends 10% of its rate even when busy | 0, 1, 4 | 99.85, 99.83, 99.61 | 7.1, 7.7, 9.5 |
+| Variant: a copy without a `Cancel` is sent at 470 ms instead of 530 | 3, 1, 6 | 99.37, 99.81, 99.56 | 7.4, 8.1, 9.7 |
+| And the switch waits for the old speaker's last frames; limit 380 ms; no notices in a busy cell | 0, 0, 1 | 99.88, 99.88, 99.75 | 8.1, 8.3, 9.5 |
+| And utilization rises a third as fast in a shortage, and falls twice as fast (kept) | 0, 0, 2 | 99.88, 99.89, 99.73 | 8.3, 8.2, 10.0 |
+
+- While a noticed copy kept its position, it left just before its `Cancel` arrived, and took the time that the forecast had
+  given to later chunks.
+- The log then explained only half of the last bad second. The rest were frames of the previous speaker that arrived
+  on time, at 480 to 540 ms, after the channel had changed its stream.
+- The 10% loan is for a backup cell with 17 members. It was demoted for 20 s while its busy siblings kept all of their rate.
+  Neither it nor the `Nack` was measured alone.
+- The slower utilization lowered audio arrival at p99 in five of six pairs of runs, by up to 18 ms, and upload in five. It
+  changed no recovery by more than 2 s.
+
+## Where notices do harm
+
+The first version also sent notices for thumbnails, within sites and in cells without spare budget. It lowered the picture of
+`starved-region` from 95% to 89%, and main video of `field-offices` from 94% to 90%. Notices now cover only main video to
+other sites, while the plan takes under 30% of the allowance.
+
+A `Cancel` for thumbnails alone cost `field-offices` 2 points of main video and `starved-region` about 6 of thumbnails. The
+unconfirmed reading: a slow stripe whose chunks are all canceled seems stalled, and is leased.
+
+## One rescue for a site
+
+In `field-offices` rescues took 7% to 10% of egress. The member that feeds an office asked 45 ms before its consumers, which is less
+than a round trip, so all eight asked too, over one 5 Mbit/s link. Region `inland` at scale 0.25:
+
+| Design | Egress | Main |
+| --- | --- | --- |
+| Before, two seeds | 17.4, 17.1 | 94.6, 94.9 |
+| A member leaves the rescue to its supplier in the site, and packets within a site are paced four times as fast (kept) | 11.0, 12.6 | 98.9, 98.3 |
+
+In a version with the harmful `Cancel`, the faster pacing alone gave 17.6% egress and the single rescue alone 12.4%. Added to
+the single rescue, the pacing lowered late main video from 1.6% and 1.3% to 0.7% and 1.0%.
+
+## The longest merges
+
+Leases of over 1.5 s after a storm had one cause: the tracker named another attendee that had just vanished, and the dial took
+1.2 s to fail. The first replacement of a supplier now has 500 ms. On the seed that showed it, the longest lease fell from 1.8 s to 1.2 s.
+
+## Result
+
+The figures of whole scenarios are in [results.md](../docs/results.md).
+
+## Not built
+
+- Booking thumbnails at a lower cost than main video. By calculation it shortens a key frame's drain by only 10%.
+- Delaying a switch that follows a key frame. With no overlap, the layout has no time to spare ([layout.md](layout.md)).
+- Moving members between cells. A cell of 150 that loses its best uplinks still demotes a few members for about 6 s.

@@ -46,7 +46,7 @@ Every setting is documented and read by the code, so none was removed.
 
 ## What was left
 
-- Lip sync in the page is not shown to meet its limit; see [webrtc-gateway.md](webrtc-gateway.md#lip-sync-in-the-page).
+- Lip sync in the page met its limit in a reduced run, and not under overload. The full test needs four idle cores; see [webrtc-gateway.md](webrtc-gateway.md#lip-sync-in-the-page).
 - Three options of the attendee agent (`RehearsalPollInterval`, `SpeakerIdleTimeout`, `SpeakerDataDirectory`) are set only by tests.
   They replace constants of a minute and the user's profile directory, and select no other code.
 - The simulator and the socket worker each have the same seven lines that wake a machine. They share no other code or type.

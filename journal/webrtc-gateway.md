@@ -108,19 +108,21 @@ minutes, while the export of that run stayed within 13 ms. So the error arises a
 | --- | --- |
 | `playout-delay` of 30 to 80 ms | 8 of 60 minutes above 50 ms. |
 | 30 to 40 ms for a local viewer | 1 of 25 minutes, at 59 ms. The mean hardly moved (about 29 to 26 ms), so the guess that the buffer's growth was the whole cause was wrong. It is one run each, on a busy machine and on different commits. |
-| 20 ms, fixed, for a local viewer | Shows the picture earlier than 30 to 40 ms does, with as many frames: by 10 ms on average without the relay, and 15 ms behind the mesh. Chosen, since the test fails on that side. That run's worst minute would be 44 to 49 ms; this is arithmetic, and the test was not run again. |
+| 20 ms, fixed, for a local viewer | Shows the picture earlier than 30 to 40 ms does, with as many frames: by 10 ms on average without the relay, and 15 ms behind the mesh. Chosen, since the test fails on that side. That run's worst minute would be 44 to 49 ms; this is arithmetic. The full test was not run again, and a reduced one met the limit (the last run below). |
 | 10 to 20 ms, or no buffer | 5 and 8 ms earlier than 30 to 40 ms, on loaded cores. With no buffer, Chromium's low-latency renderer adds 8 ms and shows frames less evenly. |
 | The page sets the video's `jitterBufferTarget` to the measured audio delay | No effect: in libwebrtc the extension's maximum overrides the page's minimum. With a high maximum, the page could raise the video buffer but not limit it, and the failures are on that side. |
 
-To find the cause, two or three pages played one publisher at once, each with another `playout-delay`, and
-`getStats` and `requestVideoFrameCallback` split each delay. All runs were on two cores of a busy machine. The
-figures are the range of the medians of 30 s (60 s for the mesh), in ms.
+To find the cause, up to three pages played one publisher at once, each with another `playout-delay`, and
+`getStats` and `requestVideoFrameCallback` split each delay. All runs were on two cores of a busy machine. They used
+commit 7a7f914 with only that extension changed. The figures are the range of the median picture delay minus the median sound
+delay over 30 s (60 s for the mesh), in ms.
 
 | Run | Audio buffer | Picture behind sound, 30 to 40 ms | The same, 20 ms |
 | --- | --- | --- | --- |
 | Two pages, a 480 ms queue in place of the relay, 3 min | 30 to 56 | -19 to 5 | -31 to -5 |
 | Three pages, the same queue, 8 min | 31 to 59 | -38 to 0 | Not run |
 | Two pages behind 5 or 6 peers, 10 min. Overloaded: a fifth or more of the frames were not shown. | 66 to 112 | -62 to 56 | -85 to 36 |
+| One page behind 3 peers, one speaker, six attendees, 15 min | 28 to 60 | Not run | -39 to 19 |
 
 So the guess that the video buffer drifts was wrong: in the second run the picture's delay stayed within 505 to 524 ms,
 in steps of about one display frame, while the sound's moved with the audio buffer, which follows the processor's load. The

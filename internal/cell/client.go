@@ -26,6 +26,8 @@ const (
 	// maxSubjectSessionCount bounds the devices of one person, each of which has a fair share and reports
 	// delivery. A further session replaces the oldest.
 	maxSubjectSessionCount = 4
+	// minHandshakeInterval keeps one person's repeated handshakes from changing the budget and its limiters.
+	minHandshakeInterval = time.Second
 	// minStatusInterval bounds the egress that a client's pings cause.
 	minStatusInterval = 20 * time.Millisecond
 	// replyInterval and replyBurst bound the egress that a client's demands and packet trains cause.
@@ -42,12 +44,13 @@ type client struct {
 	rescueState
 	membership
 
-	subject      string
-	name         string
-	index        int
-	lastStatus   clock.Instant
-	replyLimiter tokenbucket.Limiter
-	isRevoked    bool
+	subject       string
+	name          string
+	index         int
+	establishTime clock.Instant
+	lastStatus    clock.Instant
+	replyLimiter  tokenbucket.Limiter
+	isRevoked     bool
 }
 
 // admitReply reports whether the client may be sent another Offer or TrainResult. It asks again for one
@@ -92,12 +95,11 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
 	attendee := established.Owner.(*client)
-	previous := handler.clientByKey[established.GetRemoteKey()]
-	// A client that only replaces its sessions cannot change the budget with them.
-	if len(handler.clientsBySubject[attendee.subject]) < maxSubjectSessionCount && (previous == nil || previous.link.Session.GetEndpoint() != established.GetEndpoint()) {
+	attendee.establishTime = now
+	if sessions := handler.clientsBySubject[attendee.subject]; len(sessions) == 0 || now.Sub(sessions[len(sessions)-1].establishTime) >= minHandshakeInterval {
 		handler.accountHandshake(established.GetEndpoint())
 	}
-	if previous != nil {
+	if previous := handler.clientByKey[established.GetRemoteKey()]; previous != nil {
 		attendee.rescueState = previous.rescueState // A new session does not renew the fair share.
 		handler.removeClient(previous, previous.link.Session.GetEndpoint() != established.GetEndpoint())
 	}

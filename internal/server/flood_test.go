@@ -66,6 +66,26 @@ func TestFloodOfOneClientLeavesTheBudgetToAttendees(t *testing.T) {
 	}
 }
 
+func TestRepeatedHandshakesDoNotLiftTheLimitOnProbes(t *testing.T) {
+	t.Parallel()
+	meeting := servertest.StartMeeting(t, 1)
+	attendees := meeting.StartAttendees(12)
+	meeting.RunFor(servertest.WarmupDuration)
+	token := meeting.IssueAttendeeToken()
+	for _, flooded := range meeting.Servers {
+		for range 2 {
+			client := floodingClient{Client: meeting.StartClientWithKey([32]byte{0, 2}), server: flooded}
+			client.RepeatTask(time.Millisecond, func(clock.Instant) { client.dialCell(token) })
+		}
+		prober := meeting.StartClient()
+		prober.RepeatTask(floodInterval/4, func(clock.Instant) { prober.Table.SendProbe(node.Endpoint{Address: flooded.CellHost.Address}) })
+	}
+	shares := meeting.MeasurePlayedShares(attendees, 3*time.Second)
+	if shares[media.Audio] < 0.999 || shares[media.MainVideo] < 0.99 {
+		t.Errorf("attendees played %.3f of the audio and %.3f of the main video, expected 0.999 and 0.99", shares[media.Audio], shares[media.MainVideo])
+	}
+}
+
 func TestJoinBurstDuringAFloodOfPaddedProbes(t *testing.T) {
 	meeting := servertest.StartMeeting(t, 1)
 	meeting.RunFor(servertest.WarmupDuration)

@@ -20,17 +20,17 @@ var extremeFields = [][]byte{
 	{0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff}, {0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff},
 }
 
-// corruptMessages returns a well-framed packet in which one in rarity of plaintext's messages is
+// corruptMessages returns a well-framed packet in which one in corruptionPeriod of plaintext's messages is
 // changed. seen collects the messages, so that old ones can be repeated to any receiver.
-func corruptMessages(random *rand.Rand, rarity int, seen *[][]byte, plaintext []byte) []byte {
+func corruptMessages(random *rand.Rand, corruptionPeriod int, seen *[][]byte, plaintext []byte) []byte {
 	const lengthBits = 11
 	output, reader := slices.Clone(plaintext[:wire.PacketHeaderBytes]), wire.NewPacketReader(plaintext)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
-		isChanged := random.IntN(rarity) == 0
+		isChanged := random.IntN(corruptionPeriod) == 0
 		if index := random.IntN(min(len(body), 48) + 1); isChanged {
 			switch field := extremeFields[random.IntN(len(extremeFields))]; random.IntN(6) {
 			case 0:
-				messageType = wire.Type(random.IntN(int(wire.ViewType) + 2))
+				messageType = wire.Type(random.IntN(int(wire.CancelType) + 2))
 			case 1:
 				body = slices.Concat(body[:index], field, body[min(index+1, len(body)):])
 			case 2:
@@ -56,17 +56,17 @@ func FuzzAttendeeMessages(f *testing.F) {
 	f.Add(uint64(2), uint8(20), wire.Report{}.AppendTo(wire.Join{ID: 9, Suppliers: [16]wire.PeerID{wire.ServerSupplier, wire.SwarmSupplier}}.AppendTo(nil)))
 	f.Add(uint64(3), uint8(5), wire.Fault{Supplier: wire.ServerSupplier, Stripes: 0xffff}.AppendTo(wire.Demand{Stripes: 0xffff}.AppendTo(nil)))
 	f.Add(uint64(4), uint8(9), wire.Nack{Count: 255}.AppendTo(wire.ManifestRequest{End: 1 << 62}.AppendTo(nil)))
-	f.Fuzz(func(t *testing.T, seed uint64, rarity uint8, insertedMessages []byte) {
+	f.Fuzz(func(t *testing.T, seed uint64, corruptionPeriod uint8, insertedMessages []byte) {
 		meeting := servertest.StartMeeting(t, seed)
 		attendees := meeting.StartAttendees(12)
 		seen := [][]byte{insertedMessages}
 		for _, faulty := range attendees[:len(attendees)/2] {
 			faulty.ScheduleTask(time.Duration(meeting.Random.Int64N(int64(servertest.WarmupDuration))), func(clock.Instant) {
 				faulty.RewriteMessage = func(plaintext []byte) []byte {
-					if meeting.Random.IntN(8*int(rarity)+8) == 0 {
+					if meeting.Random.IntN(8*int(corruptionPeriod)+8) == 0 {
 						plaintext = append(plaintext, insertedMessages...)
 					}
-					return corruptMessages(meeting.Random, int(rarity)+1, &seen, plaintext)
+					return corruptMessages(meeting.Random, int(corruptionPeriod)+1, &seen, plaintext)
 				}
 			})
 		}

@@ -20,9 +20,14 @@ type Client struct {
 
 // StartClient returns a client without sessions.
 func (meeting *Meeting) StartClient() *Client {
+	return meeting.StartClientWithKey([32]byte{0, 1, byte(len(meeting.hosts) >> 8), byte(len(meeting.hosts))})
+}
+
+// StartClientWithKey is StartClient with the private key that several clients may share.
+func (meeting *Meeting) StartClientWithKey(privateKey [32]byte) *Client {
 	client := &Client{Host: meeting.addHost(true)}
 	env := client.newEnvironment()
-	client.Table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: client})
+	client.Table = session.NewTable(env, session.Config{Keypair: session.DeriveKeypair(env.Suite, privateKey), Handler: client})
 	client.startMachine(client.Table)
 	return client
 }

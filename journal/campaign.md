@@ -80,3 +80,6 @@ the uplink's target delay at every key frame. Shrinking the window by the bytes 
 On commit 63a3b64, the unused seeds 60,001 to 65,000 gave one failure: a member that shedding had left without a picture waited the
 4 s hold for another. With a wait of 1 s all 5,000 pass (11 min 44 s on 11 cores), and none needs the longer recovery. One failure in
 5,000 new seeds is therefore the rate to expect.
+
+A review found the allowance stricter than the one it replaced, but counted only by the command: in `go test`, any number of trials
+could use it. The fixed trials now may not. The command keeps it, because the attendee's hold of 20 s still exists.

@@ -51,3 +51,9 @@ interval of each attendee (about 100 small entries) is carried to the merge.
 While the scripted speaker is behind a partition, a region shows one of its own speakers. By the letter that
 picture is not the active speaker's, so delivery would fall by two thirds and servers would break the cap without
 any way to know. One such picture counts as delivered. It is never counted as owed or on time.
+
+## Media in flight at an event
+
+Seconds are by capture time, so what an event destroys in flight belongs to the second before it. A review found that this loss lowered the
+mean of the 10 s before the event, by up to 5 points. After 500 ms of lost audio, a later second at 98% was not bad, and `recovery_s` was 0 instead
+of 3. Such frames now count for the event's first second.

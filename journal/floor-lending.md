@@ -113,6 +113,29 @@ first seeds, so 200 attendees had 98.7% of their main video after 12 s instead o
 Lending 85% instead of 70% changed nothing measurable. A woken server first borrowed 3 MB/s for members that had left it, so
 demands now shrink with the share of members that report. Attendees on TCP can still be without a picture for about 7 s after such a failover.
 
+### A third on TCP
+
+With 35% on TCP, their audio needs 610 kB/s, and the backup had 180: its standby loan came after the thumbnails of the primary's TCP
+attendees, which take everything. Given the loan, it spent 370 kB of its tokens on those attendees' pictures in the first 0.7 s. The windows'
+limit then stopped the seeds, and without video nothing raised the rate for 5 s. Simulated, three kinds of fault on each of two to four seeds:
+
+| Step | Loss of audio, worst attendee of each run | Main video on time (65% is all with UDP) |
+| --- | --- | --- |
+| Before | 3.8 to 5.9 s | 33% |
+| The standby loan comes before thumbnails | 3.4 to 5.8 s | 36% |
+| And may be 25% of the region's rate | 2.9 to 5.2 s | 37% |
+| And the windows keep 85% of the floor instead of 50% (not kept) | 2.7 to 4.1 s | 46% |
+| And 70% of the rate is reserved for audio (not kept) | 1.8 to 2.6 s | 33% |
+| 25%, and single attendees' video waits in a failover if audio needs over half of the rate | 0.8 to 5.0 s | 50% |
+| The same with 35% | 0 to 1.3 s | 65% |
+| The 35% only for clients on TCP (kept), on eight new seeds | 0 to 0.9 s | 63% |
+
+The 1.3 s is a seed in which two speakers talk during the failover, which doubles the audio; that case remains. With 35% for all standby
+clients, the TCP attendees of a starting `all-hands` region of 200 got main video 4 s later. The cost: in a `few-agents` region of 120, thumbnails
+fell from 86% to 78% (measured on the last step but one). The worst attendee on TCP is without a picture for 5.5 s of 12 instead of 11.
+
+### A third without peers
+
 When a third of the attendees stopped hearing their peers, audio fell to 48% for everybody. That was not the budget: their
 fault reports suspended one healthy relay after another, until 110 of 120 took audio from the server. A member that three suppliers
 have failed no longer counts against a fourth.

@@ -97,6 +97,21 @@ in one second of it the region sent 266 kB/s. Answering probes only from a nearl
 of 420 ms at most. It was not kept: replayed handshakes could drain the bucket just as well, and only 49 windows were then near
 the cap. The same rule for handshakes would slow mass joins, and was not measured.
 
+Since then, a flood leaves the tokens of a failover in the bucket, and a cell does not borrow for its replies. On four cores of a busy machine:
+
+| Reserve above the old one, in depths of the bucket | Audio on time in region 0 | Windows near the cap |
+| --- | --- | --- |
+| None | 98.53% | 342 |
+| 1.2 | 99.26%, 98.49%, 99.01% | 116, 113, 131 |
+| 1.2, no borrowing | 99.02%, 99.27% | 66, 135 |
+| 0.7, no borrowing | 99.16%, 98.88% | 208, 154 |
+
+0.9 is kept. The test's two limits pull against each other, and it does not pass reliably. What remains is lost in failovers in which
+the mesh's video stops: the windows' limit then leaves the backup about 500 kB/s for 3 s.
+
+The same mechanism fails `TestAudioSurvivesAThirdThatHearsNoPeer` on seeds 3 and 6 of the first six (82% and 90% of the worst attendee's audio),
+and on its own seed 1 after a small change of timing. Keeping 80% of the floor from rescues of the lowest priority changed nothing.
+
 ### An error of the checker
 
 One run reported a window at 104.7% of the cap. The checker had treated the frames after a late key frame as undecodable,

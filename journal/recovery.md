@@ -94,13 +94,13 @@ suspend. Such reports now earn nothing.
 ## The floor at a low media rate
 
 1,040 attendees of `few-agents` with 100 kbit/s main video broke the cap of the whole meeting: 34.9%, with every
-region inside its floor. The floor now shrinks with the rate.
+region inside its floor. The first fix shrank the floor with the rate; [meeting-cap.md](meeting-cap.md) has the one that replaced it.
 
 | Floor | Egress | Audio | Audio at 300 kbit/s |
 | --- | --- | --- | --- |
 | Fixed | 34.9% | 97.1% | 100% |
 | Governs up to 35 attendees at any rate | 21.7% | 69.7% | 99.2% |
-| Up to 70 (kept) | 22.2% | 77.7% | 100% |
+| Up to 70 | 22.2% | 77.7% | 100% |
 
 At 100 kbit/s the audio of the 30% without UDP alone costs about the whole cap, so both cannot be kept.
 

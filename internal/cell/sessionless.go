@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/node"
-	"example.com/meshrelay/internal/rescue"
 	"example.com/meshrelay/internal/session"
 	"example.com/meshrelay/internal/tokenbucket"
 )
@@ -30,7 +29,7 @@ const (
 type sessionlessLimiters struct{ handshakes, probes, mtuProbes tokenbucket.Limiter }
 
 func (cell *Cell) admitSessionlessPacket(packet []byte, wireBytes int) bool {
-	if cell.budget.CanSpend(cell.now, rescue.ExcessPriority, wireBytes) {
+	if cell.budget.AdmitSurplus(cell.now, wireBytes) {
 		return true
 	}
 	limiter, share := &cell.sessionless.handshakes, handshakeShare

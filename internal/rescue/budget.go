@@ -40,6 +40,12 @@ const (
 	shortageDuration = 3 * time.Second
 	// reservedAudioShare of the rate is spent on the audio of attendees without peers before the seeds' main video.
 	reservedAudioShare = 0.5
+	// The tokens of a failover must last failoverDuration, until the new members' reports raise the rate. They are at
+	// most maxFailoverReserve times the depth.
+	failoverDuration   = 1500 * time.Millisecond
+	maxFailoverReserve = 0.9
+	// Replies to hosts without a session are a flood above floodShare of the rate.
+	floodShare = 0.05
 	// spendingGain is the weight of one slot in the spending rate.
 	spendingGain = 0.1
 )
@@ -84,6 +90,13 @@ const (
 // seeds holds a key frame for all of them.
 var reserves = [priorityCount]float64{0, 0.03, 0.07, 0.11, 0.22, 0.26, 0.38, 0.5, 0.54, 0.58, 0.8, 2.4}
 
+// rateMeter has the recent mean, in bytes per second, of the slotBytes of each slot.
+type rateMeter struct{ rate, slotBytes float64 }
+
+func (meter *rateMeter) closeSlot() {
+	meter.rate, meter.slotBytes = meter.rate+spendingGain*(meter.slotBytes/SlotDuration.Seconds()-meter.rate), 0
+}
+
 // Budget is one cell's token bucket, in wire bytes.
 type Budget struct {
 	capShare float64
@@ -108,8 +121,8 @@ type Budget struct {
 	// demand is that of the last summary, and creditRate what the siblings could lend in addition.
 	demand     Demand
 	creditRate float64
-	// spendingRate is the recent mean of slotBytes, which were spent since the last SetDelivery.
-	spendingRate, slotBytes       float64
+	// surplus is the part of spending that AdmitSurplus has admitted. The cell does not borrow for a flood.
+	spending, surplus             rateMeter
 	shortageEnd, audioShortageEnd clock.Instant
 	isSummaryDue                  bool
 	// spendableBytes bounds tokens until the next SetDelivery.
@@ -141,7 +154,8 @@ func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *B
 func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, attendeeCount int) {
 	budget.refillTokens(now)
 	budget.deliveredRate, budget.attendeeCount, budget.ownRate = deliveredRate, attendeeCount, budget.getOwnAllowance(now, deliveredRate, attendeeCount)
-	budget.spendingRate, budget.slotBytes = budget.spendingRate+spendingGain*(budget.slotBytes/SlotDuration.Seconds()-budget.spendingRate), 0
+	budget.spending.closeSlot()
+	budget.surplus.closeSlot()
 	budget.applyLoans(now)
 	budget.creditRate, budget.meanRate = budget.getCreditRate(now), budget.meanRate+meanRateGain*(budget.rate-budget.meanRate)
 }
@@ -201,7 +215,7 @@ func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, 
 func (budget *Budget) GetRate() float64 { return budget.rate }
 
 // GetSpendingRate returns the mean egress of about the last second, in bytes per second.
-func (budget *Budget) GetSpendingRate() float64 { return budget.spendingRate }
+func (budget *Budget) GetSpendingRate() float64 { return budget.spending.rate }
 
 // CanSpend reports whether byteCount can be sent at priority. It takes no tokens.
 func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount int) bool {
@@ -217,6 +231,25 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 		budget.BlockVideo(now)
 	}
 	return hasTokens
+}
+
+// AdmitSurplus reports whether byteCount can be sent to a host that has no session. It has ExcessPriority,
+// and in a flood also leaves the tokens for a failover.
+func (budget *Budget) AdmitSurplus(now clock.Instant, byteCount int) bool {
+	failoverBytes := 0.0
+	if budget.getFloodRate() > 0 {
+		failoverBytes = min(standbyShare*budget.regionCapRate*failoverDuration.Seconds(), maxFailoverReserve*budget.depth)
+	}
+	if !budget.CanSpend(now, ExcessPriority, byteCount+int(failoverBytes)) {
+		return false
+	}
+	budget.surplus.slotBytes += float64(byteCount)
+	return true
+}
+
+// getFloodRate returns the rate that AdmitSurplus admits beyond what attendees' joins need.
+func (budget *Budget) getFloodRate() float64 {
+	return max(budget.surplus.rate-floodShare*budget.rate, 0)
 }
 
 // SpendAudioReserve reports whether byteCount of audio for an attendee without peers may have
@@ -253,7 +286,7 @@ func (budget *Budget) Charge(now clock.Instant, byteCount int) {
 	budget.tokens, budget.spendableBytes = budget.tokens-float64(byteCount), budget.spendableBytes-float64(byteCount)
 	budget.limit.addTokens(-float64(byteCount))
 	budget.history.getSlot(0).spentBytes += float64(byteCount) / budget.regionShare
-	if budget.slotBytes += float64(byteCount); budget.tokens < shortageShare*budget.depth {
+	if budget.spending.slotBytes += float64(byteCount); budget.tokens < shortageShare*budget.depth {
 		budget.isSummaryDue, budget.shortageEnd = budget.isSummaryDue || now >= budget.shortageEnd, now.Add(shortageDuration)
 	}
 }

@@ -47,13 +47,14 @@ type claim struct {
 // before any other cell's video. A backup gets video for its standby clients only from what nobody else needs.
 func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 	demand := &budget.demand
-	usedRate := rescueHeadroom * max(demand.PlannedLoad, budget.spendingRate)
+	spendingRate := max(budget.spending.rate-budget.getFloodRate(), 0)
+	usedRate := rescueHeadroom * max(demand.PlannedLoad, spendingRate)
 	keptRate := max(budget.getFloor(budget.attendeeCount), min(usedRate, maxKeptShare*budget.ownRate))
 	standbyStreamRate := min(standbyStreamHeadroom*demand.StandbyStreamLoad, standbyStreamShare*budget.regionCapRate)
 	standbyRate := max(min(sustainedHeadroom*demand.StandbyAudioLoad, standbyShare*budget.regionCapRate), standbyStreamRate)
 	var audioRate, shortageRate float64
 	if now < budget.audioShortageEnd {
-		neededRate := budget.spendingRate
+		neededRate := spendingRate
 		if now.Sub(budget.lastAudioRefusal) < videoBlockDuration {
 			neededRate = sustainedHeadroom * budget.rate // Only fresh refusals raise the claim further.
 		}

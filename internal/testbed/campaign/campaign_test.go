@@ -20,10 +20,19 @@ func getDefaultOptions() simulator.Options {
 	return simulator.Options{Settings: settings.GetDefaults()}
 }
 
+// checkNotExtended denies the fixed trials the longer recovery, which the command allows one trial in 500.
+func checkNotExtended(t *testing.T, verdict *campaign.Verdict) {
+	t.Helper()
+	if verdict.WasExtended {
+		t.Errorf("seed %d needed the longer recovery, expected full quality 10 s after the last fault", verdict.Seed)
+	}
+}
+
 func runCampaign(t *testing.T, config campaign.Config) (failures []*campaign.Failure) {
 	t.Helper()
 	trialCount := 0
-	config.WorkerCount, config.ReportTrial = runtime.GOMAXPROCS(0), func(_ *campaign.Verdict, failure *campaign.Failure) {
+	config.WorkerCount, config.ReportTrial = runtime.GOMAXPROCS(0), func(verdict *campaign.Verdict, failure *campaign.Failure) {
+		checkNotExtended(t, verdict)
 		if trialCount++; failure != nil {
 			failures = append(failures, failure)
 		}

@@ -56,6 +56,7 @@ func findAttendee(t *testing.T, run *plan.Plan, class string) (host int) {
 func runTrial(t *testing.T, trial *campaign.Trial, options simulator.Options, allowed ...string) *checker.Result {
 	t.Helper()
 	verdict := trial.Run(t.Context(), options)
+	checkNotExtended(t, verdict)
 	if slices.ContainsFunc(verdict.Problems, func(problem campaign.Problem) bool { return !slices.Contains(allowed, problem.Kind) }) {
 		t.Fatalf("the trial failed:\n%v%v", verdict, trial)
 	}

@@ -106,7 +106,7 @@ Since then, a flood leaves the tokens of a failover in the bucket, and a cell do
 | 1.2, no borrowing | 99.02%, 99.27% | 66, 135 |
 | 0.7, no borrowing | 99.16%, 98.88% | 208, 154 |
 
-0.9 is kept. The test's two limits pull against each other, and it does not pass reliably. What remains is lost in failovers in which
+0.9 is kept, and applies only above 5% of the rate; its one run gave 99.01% and 165 windows. The test's two limits pull against each other, and it does not pass reliably. What remains is lost in failovers in which
 the mesh's video stops: the windows' limit then leaves the backup about 500 kB/s for 3 s.
 
 The same mechanism fails `TestAudioSurvivesAThirdThatHearsNoPeer` on seeds 3 and 6 of the first six (82% and 90% of the worst attendee's audio),

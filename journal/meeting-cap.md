@@ -25,6 +25,17 @@ be cut is the egress that feeds one attendee. A second bucket does that and leav
 
 With 30% on TCP and audio only, control was then 24.5% of delivery by itself: each refused client got 17 keepalives a second.
 
+On 21d6698 and two unused seeds, with 30% on TCP and no violation:
+
+| Main video | Egress | Audio on time |
+| --- | --- | --- |
+| 300 kbit/s | 18.4%, 18.7% | 100%, 100% |
+| 100 kbit/s | 22.3%, 22.6% | 89.5%, 89.5% |
+| Slides, 60 kbit/s with large key frames | 22.7%, 20.8% | 92.4%, 87.7% |
+| Audio only | 18.5%, 18.7% | 70.2%, 70.0% |
+
+In the last row hardly any attendee on TCP gets audio. The bound of about 40% on TCP in the promises is calculated from that row.
+
 ## Details that failed first
 
 | First version | What went wrong | Now |

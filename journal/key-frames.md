@@ -67,6 +67,9 @@ other sites, while the plan takes under 30% of the allowance.
 A `Cancel` for thumbnails alone cost `field-offices` 2 points of main video and `starved-region` about 6 of thumbnails. The
 unconfirmed reading: a slow stripe whose chunks are all canceled seems stalled, and is leased.
 
+A relay could also send false notices, and its consumers spent their share of rescues without ever reporting it. A notice now
+counts only from the stripe's supplier, and toward a `SlowFault` as a rescue does.
+
 ## One rescue for a site
 
 In `field-offices` rescues took 7% to 10% of egress. The member that feeds an office asked 45 ms before its consumers, which is less
@@ -80,14 +83,41 @@ than a round trip, so all eight asked too, over one 5 Mbit/s link. Region `inlan
 In a version with the harmful `Cancel`, the faster pacing alone gave 17.6% egress and the single rescue alone 12.4%. Added to
 the single rescue, the pacing lowered late main video from 1.6% and 1.3% to 0.7% and 1.0%.
 
+The single rescue makes 0.03% of main video late on the links of `all-hands`: a chunk that is lost twice within a site now waits. A
+rescue at the usual time after any loss on the link removed that, but `field-offices` had 95.8% and 97.9%, so it was dropped.
+
 ## The longest merges
 
 Leases of over 1.5 s after a storm had one cause: the tracker named another attendee that had just vanished, and the dial took
 1.2 s to fail. The first replacement of a supplier now has 500 ms. On the seed that showed it, the longest lease fell from 1.8 s to 1.2 s.
+In a storm in Europe at scale 0.4, `merge_p99_ms` fell from 1,677 to 998.
 
 ## Result
 
-The figures of whole scenarios are in [results.md](../docs/results.md).
+Seeds 6 and 7 were not tuned on.
+
+| Run | Main before | Main after | Recovery before | Recovery after | Egress before | Egress after |
+| --- | --- | --- | --- | --- | --- | --- |
+| Storm, seed 6 | 99.72 | 99.91 | 12, 11 s | 0, 0 s | 8.1 | 8.9 |
+| Storm, seed 7 | 99.49 | 99.86 | 13, 15 s | 0, 0 s | 6.7 | 8.4 |
+| Cascade, seed 6 | 98.27 | 99.55 | 0, 6, 4 s | 0, 4, 4 s | 10.7 | 11.2 |
+| Cascade, seed 7 | 98.93 | 99.69 | 0, 4, 8 s | 1, 0, 7 s | 7.5 | 9.6 |
+
+The given scenarios, on f9b0c46 or just after it, with a warmup of 30 s:
+
+| Run | Recovery |
+| --- | --- |
+| `rescue-storm`, South America and Oceania at full size | All 0 s. South America had 7 s before |
+| `congestion-cascade`, South America at full size | 0, 0, 1 s |
+| `congestion-cascade` at scale 0.05, seeds 5, 33, 34 | At most 1 s |
+| The same, seed 32 | **4, 14, 8 s** |
+
+The cost is 0.5 points of egress on `home-day` (Europe at scale 0.1), 0.7 on `screen-share` and 1.1 on `rescue-storm` (South America).
+`all-hands` costs no more.
+
+Seed 32 fails in its regions of 100 and 150 attendees. Their seeds take a quarter of the budget, and the rest does not cover two
+key frames in a row. Notices up to a plan of 60% of the allowance instead of 30% did not help: on eight such runs main video
+was lower in seven, and `field-offices` fell to 93.1% and 97.5%.
 
 ## Not built
 

@@ -99,19 +99,34 @@ func (mesh *Mesh) promoteDelayedChunks() {
 	}
 }
 
-// handleDelayNotice makes the rescue of a chunk due. The notice can overtake the chunk's manifest.
-func (mesh *Mesh) handleDelayNotice(notice wire.DelayNotice) {
+// handleDelayNotice makes the rescue of a main chunk due if from supplies it. The notice can overtake the
+// chunk's manifest.
+func (mesh *Mesh) handleDelayNotice(from *Supplier, notice wire.DelayNotice) {
+	if notice.Key.GetKind() != media.MainVideo {
+		return
+	}
 	if mesh.store.FindEntry(notice.Key) == nil {
-		mesh.repair.earlyNotices.addKey(notice.Key)
+		from.earlyNotices.addKey(notice.Key)
+		return
+	}
+	entry := mesh.findMissingEntry(notice.Key)
+	if entry == nil || mesh.stripes[entry.Stripes.GetFirst()].supplier != from {
 		return
 	}
 	for index := range mesh.repair.missing {
 		if missing := &mesh.repair.missing[index]; missing.key == notice.Key && !missing.isDelayed {
-			missing.isDelayed = true
-			if entry := mesh.findMissingEntry(notice.Key); entry != nil && !missing.isRequested {
+			mesh.markDelayed(missing, entry)
+			if !missing.isRequested {
 				missing.nextAttempt = mesh.requestChunk(missing, entry)
 			}
 		}
+	}
+}
+
+// markDelayed accepts a DelayNotice, and counts it against the supplier, which may deliver the chunk all the same.
+func (mesh *Mesh) markDelayed(missing *missingChunk, entry *store.Entry) {
+	if missing.isDelayed = true; mesh.isSupplierAccountable(entry) {
+		mesh.stripes[entry.Stripes.GetFirst()].delayedCount++
 	}
 }
 

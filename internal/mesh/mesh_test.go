@@ -167,6 +167,33 @@ func TestServerSendsTheChunksThatARelayWouldDeliverLate(t *testing.T) {
 	}
 }
 
+func TestRelayThatSendsFalseDelayNoticesIsReported(t *testing.T) {
+	meeting, attendees := servertest.StartMesh(t, 1)
+	var relay *servertest.Attendee
+	for _, message := range meeting.RecordMessages(time.Second) {
+		if message.Type == wire.ChunkType && isFromPeer(message) && servertest.ParseMessage(message, wire.ParseChunk).Key.GetKind() == media.MainVideo {
+			relay = attendees[slices.IndexFunc(attendees, func(other *servertest.Attendee) bool { return other.Host == message.From })]
+		}
+	}
+	relay.RewriteMessage = func(plaintext []byte) []byte {
+		reader := wire.NewPacketReader(plaintext)
+		if messageType, body, _ := reader.ReadMessage(); messageType == wire.ChunkType {
+			chunk, _ := wire.ParseChunk(body)
+			for offset := range media.ChunkKey(12) {
+				plaintext = wire.DelayNotice{Key: chunk.Key + offset + 1}.AppendTo(slices.Clip(plaintext))
+			}
+		}
+		return plaintext
+	}
+	var messages []servertest.Message
+	meeting.CheckPlayout(attendees, func() { messages = meeting.RecordMessages(3 * time.Second) })
+	if !slices.ContainsFunc(messages, func(message servertest.Message) bool {
+		return message.Type == wire.FaultType && servertest.ParseMessage(message, wire.ParseFault).Reason == wire.SlowFault
+	}) {
+		t.Error("no consumer reported the relay, expected a SlowFault")
+	}
+}
+
 func TestRescuedStripesMergeBackWithoutAGap(t *testing.T) {
 	meeting, attendees := servertest.StartMesh(t, 5)
 	relay, others := meeting.FindRelay(attendees, wire.ChunkType)

@@ -169,8 +169,13 @@ func (mesh *Mesh) getUsefulAge(from *Supplier) time.Duration {
 	return maxBacklogAge + mesh.store.GetGrace()
 }
 
+// isSupplierAccountable is false for a chunk that was late at the source, and during a very large frame.
+func (mesh *Mesh) isSupplierAccountable(entry *store.Entry) bool {
+	return entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && mesh.store.GetGrace() == 0
+}
+
 func (mesh *Mesh) noteArrival(from *Supplier, cause wire.Cause, entry *store.Entry) {
-	if from.isServer && cause == wire.RequestCause && entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && mesh.store.GetGrace() == 0 {
+	if from.isServer && cause == wire.RequestCause && mesh.isSupplierAccountable(entry) {
 		mesh.stripes[entry.Stripes.GetFirst()].rescuedCount++
 	}
 	if age := mesh.regionNow.Sub(entry.CaptureTime); age > mesh.playoutDelay {

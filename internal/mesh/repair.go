@@ -54,8 +54,6 @@ type missingChunk struct {
 // repairState is what the attendee lacks, and what it has requested.
 type repairState struct {
 	missing []missingChunk
-	// earlyNotices holds the chunks whose DelayNotice has arrived before their manifest.
-	earlyNotices keySet
 	// group is the parity request being built, and parities holds the answers that cannot be used yet.
 	group    wire.ParityRequest
 	parities []wire.Parity
@@ -81,8 +79,10 @@ func (repair *repairState) noteTransit(age time.Duration) {
 }
 
 func (mesh *Mesh) addMissingChunk(key media.ChunkKey, entry *store.Entry) {
-	missing := missingChunk{key: key, isDelayed: mesh.repair.earlyNotices.takeKey(key)}
-	if !missing.isDelayed {
+	missing := missingChunk{key: key}
+	if supplier := mesh.stripes[entry.Stripes.GetFirst()].supplier; supplier != nil && supplier.earlyNotices.takeKey(key) {
+		mesh.markDelayed(&missing, entry)
+	} else {
 		missing.nextAttempt = min(mesh.getPullTime(entry), mesh.getRescueTime(entry))
 	}
 	mesh.repair.missing = append(mesh.repair.missing, missing)

@@ -68,10 +68,10 @@ type stripeState struct {
 	burst burstTracker
 	// chunkBytes is the mean wire length of a chunk.
 	chunkBytes int
-	// announcedCount and rescuedCount cover the current second.
-	announcedCount, rescuedCount int32
-	hasDelivered, isLeased       bool
-	isFaulty, wasSlow            bool
+	// announcedCount, rescuedCount and delayedCount cover the current second.
+	announcedCount, rescuedCount, delayedCount int32
+	hasDelivered, isLeased                     bool
+	isFaulty, wasSlow                          bool
 	// isReplacement is true if no supplier has been reported since the one that last delivered.
 	isReplacement             bool
 	faultReason               wire.FaultReason

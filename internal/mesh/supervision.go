@@ -124,12 +124,12 @@ func (mesh *Mesh) superviseFlow(index int) {
 func (mesh *Mesh) reportSlowSuppliers() {
 	for index := stripe.Fallback; index < mesh.store.Layout.GetCount(); index++ {
 		state := &mesh.stripes[index]
-		share := float64(state.rescuedCount) / float64(max(state.announcedCount, 10))
+		share := float64(max(state.rescuedCount, state.delayedCount)) / float64(max(state.announcedCount, 10))
 		isSlow := share >= slowShare && state.supplier != nil && state.hasDelivered && !state.isFaulty
 		isChecked := !mesh.isDisabled(settings.CascadeDefence) && !mesh.isDisabled(settings.StaleMapDefence)
 		if isSlow && isChecked && (state.wasSlow || share >= failedShare) {
 			state.isFaulty, state.faultReason, state.faultTime = true, wire.SlowFault, 0
 		}
-		state.wasSlow, state.announcedCount, state.rescuedCount = isSlow, 0, 0
+		state.wasSlow, state.announcedCount, state.rescuedCount, state.delayedCount = isSlow, 0, 0, 0
 	}
 }

@@ -53,6 +53,8 @@ type Supplier struct {
 	availability *wire.Availability
 	mapTime      clock.Instant
 	busyUntil    clock.Instant
+	// earlyNotices holds the chunks whose DelayNotice has arrived before their manifest.
+	earlyNotices keySet
 }
 
 // NewServerSupplier returns the link to the server at index in the region.
@@ -284,7 +286,7 @@ func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Typ
 	case wire.RefusalType:
 		return wire.Dispatch(body, wire.ParseRefusal, func(refusal wire.Refusal) { mesh.handleRefusal(supplier, refusal) })
 	case wire.DelayNoticeType:
-		return wire.Dispatch(body, wire.ParseDelayNotice, mesh.handleDelayNotice)
+		return wire.Dispatch(body, wire.ParseDelayNotice, func(notice wire.DelayNotice) { mesh.handleDelayNotice(supplier, notice) })
 	case wire.GoodbyeType:
 		mesh.dropSupplier(supplier, wire.ShedFault)
 		return nil

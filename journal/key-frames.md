@@ -78,13 +78,14 @@ than a round trip, so all eight asked too, over one 5 Mbit/s link. Region `inlan
 | Design | Egress | Main |
 | --- | --- | --- |
 | Before, two seeds | 17.4, 17.1 | 94.6, 94.9 |
-| A member leaves the rescue to its supplier in the site, and packets within a site are paced four times as fast (kept) | 11.0, 12.6 | 98.9, 98.3 |
+| A member leaves the rescue to its supplier in the site, and packets within a site are paced four times as fast | 11.0, 12.6 | 98.9, 98.3 |
+| The same, except after a loss on the link to that supplier (kept) | 14.1, 12.6 | 95.8, 97.9 |
 
 In a version with the harmful `Cancel`, the faster pacing alone gave 17.6% egress and the single rescue alone 12.4%. Added to
 the single rescue, the pacing lowered late main video from 1.6% and 1.3% to 0.7% and 1.0%.
 
-The single rescue makes 0.03% of main video late on the links of `all-hands`: a chunk that is lost twice within a site now waits. A
-rescue at the usual time after any loss on the link removed that, but `field-offices` had 95.8% and 97.9%, so it was dropped.
+The second row made 0.03% of main video late on the links of `all-hands`, with bad seconds in small regions: a chunk that was lost
+twice within a site waited, and so did the members below. After a loss on the link, a member now asks at the usual time.
 
 ## The longest merges
 

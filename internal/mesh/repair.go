@@ -115,11 +115,17 @@ func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
 	deadline := mesh.getDeadline(entry).Add(-mesh.repair.roundTrip - mesh.config.Settings.RescueMargin)
 	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
 	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
-	if supplier := state.supplier; supplier != nil && supplier.isLocal && state.hasDelivered && !state.isFaulty && mesh.GetSilence(supplier) < silenceTimeout {
-		// The supplier's own rescue brings the site one copy, and no later than another over the same link would come.
+	if mesh.isRescuedWithinSite(state, entry) {
 		deadline = mesh.region.ToLocalTime(entry.CaptureTime).Add(localRescueAge)
 	}
 	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(min(state.lag, maxTrustedLag)+requestSlack))
+}
+
+// isRescuedWithinSite reports whether entry can only be missing because a supplier in the same site lacks it too.
+// That supplier's rescue brings the site one copy, and no later than another over the same link would come.
+func (mesh *Mesh) isRescuedWithinSite(state *stripeState, entry *store.Entry) bool {
+	supplier := state.supplier
+	return supplier != nil && supplier.isLocal && state.hasDelivered && !state.isFaulty && supplier.lastLoss < entry.AnnounceTime && mesh.GetSilence(supplier) < silenceTimeout
 }
 
 func (mesh *Mesh) noteLateChunk(entry *store.Entry) {

@@ -35,6 +35,8 @@ type Supplier struct {
 	AwaitingSince clock.Instant
 	delay         congestion.DelayFilter
 	receivedBytes int
+	// lastLoss is the region time at which a packet from it was last found missing.
+	lastLoss clock.Instant
 
 	// demanded is the last Demand sent. granted and starving come from the last Offer.
 	demanded, granted, starving stripe.Mask
@@ -245,6 +247,9 @@ func (mesh *Mesh) HandleSupplierPacket(supplier *Supplier, counter uint32, plain
 	mesh.lastReceive, supplier.AwaitingSince = mesh.now, 0
 	nack, isNewest := supplier.Link.NoteReceive(mesh.now, counter)
 	mesh.downlink.countPacket(int(nack.Count), supplier.delay.GetStandingDelay())
+	if nack.Count > 0 {
+		supplier.lastLoss = mesh.regionNow
+	}
 	hasRescues := supplier.isServer && mesh.now < mesh.repair.mapsNeededUntil
 	if nack.Count > 0 && (supplier.demanded != 0 || hasRescues && mesh.upload.hasSpareBudget) {
 		peerlink.Send(mesh.sender, &supplier.Link, nack)

@@ -27,13 +27,17 @@ From the brief, the README and `docs/`.
 | P3 | Video drops first. A failover is brief. A partitioned region goes on with its own speakers and rejoins live. | As **continuity**: 99% of a region's owed audio, and no gap above 1 s |
 | P3 | Audio sounds within 600 ms at p99, also with clock drift. | No: no browser, one clock, no link limits |
 | P4 | Each region's 5 s windows stay under the greater of the floor and 25% of delivery, also with 5% false reports. | Yes, in steps of 100 ms, with TCP and without direct browser viewers |
-| P4 | A meeting of 1,000 or more stays under 25%. | No: the region has 120. Its total is printed. |
+| P4 | A meeting of 1,000 or more stays under 25%, also at low media rates and through a partition or a restart. | No: the meeting has 136, so the limit of the whole meeting is never active. Each region's total is printed. |
+| P4 | The cap holds through a join burst. TCP handshakes are charged, and an agent without delivery dials at most four times, then once in 8 s. | Only for 120 joins at once. The bytes of TCP handshakes and the dials are not checked. |
 | P4 | Refusals have a retry hint of 20 ms. A server rescues no video for 100 ms after refusing audio. | Yes |
 | P5 | Each chunk crosses a link once. Parity and resends stay under 15%. | Only as wire bytes: 1.35 times the published payload plus 200 kbit/s |
 | P5 | Attendees exchange packets only within their region. | Yes |
 | Pulling | Nothing is sent unasked. | Per host and requested chunk, not per stripe |
 | Producing | Attendees receive nothing of a backstage speaker, and a removed subject nothing at all, also from a server with an old or empty disk. | Yes |
 | Producing, operations | A drain costs no audio. Peers drop a removed attendee. Reports survive a crash. Deleted recordings stay deleted. | No: only the relay's own tests cover these. |
+| Threat model | A flood of probes costs no promise. | Yes, for padded probes, in the test at the cap |
+| Threat model | WebRTC media goes only to an address that answered a check. Handshakes and memory are bounded. | No: only the relay's own tests cover these. |
+| Upgrade | Tokens, keys, configuration files, spools and recordings of the previous version keep working. | Once, [outside the test](#files-of-the-previous-version) |
 
 ## Method
 
@@ -69,16 +73,32 @@ Each must add a violation of the expected kind.
 
 ## Results
 
-On 4d75e50, after the round's last fixes, with seven cores of a busy machine. Pairs are region 0 / region 1.
-**None of the five promises was violated, and all 19 corruptions were detected. The test at the cap fails continuity.**
+On 1a506c5, by a third model that wrote none of the code. Each test ran three times, alternately, on eight cores of a machine with a
+load average of 27 to 43 on 32 cores. These are all the runs on that commit. Pairs are region 0 / region 1.
+**None of the five promises was violated, and each run detected all 19 corruptions. One run at the cap fails continuity.**
 
-| Test | Saved chunks, all in both exports | Audio on time | Largest delay | Longest gap | Worst egress window, of its limit | Windows near the cap | Backbone bytes over payload |
-| --- | --- | --- | --- | --- | --- | --- | --- |
-| Faults | 105,708 | 99.67% / 99.98% | 511 ms | 260 ms | 74% / 72% | 33 | 1.12 |
-| At the cap | 105,642 | **98.54%** / 100% | 511 ms | 820 ms | 83% / 93% | 342 | 1.12 |
+| Test | Result | Saved chunks, all in both exports | Audio on time | Largest delay | Longest gap | Worst egress window, of its limit | Windows near the cap | Region 0's egress share |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Faults | Pass | 105,794 | 99.41% / 100% | 510 ms | 480 ms | 78% / 73% | 53 | 13.6% |
+| Faults | Pass | 105,630 | 99.73% / 100% | 511 ms | 260 ms | 76% / 73% | 48 | 13.4% |
+| Faults | Pass | 105,699 | 99.62% / 100% | 510 ms | 460 ms | 79% / 73% | 49 | 12.9% |
+| At the cap | Pass | 105,757 | 99.71% / 99.99% | 510 ms | 260 ms | 78% / 91% | 181 | 15.5% |
+| At the cap | Pass | 105,685 | 99.61% / 99.99% | 509 ms | 720 ms | 81% / 91% | 136 | 15.4% |
+| At the cap | **Fail** | 105,732 | **98.96%** / 100% | 510 ms | 540 ms | 80% / 91% | 156 | 15.6% |
 
-Region 0's egress was 12.1% and 17.9% of delivery. The runs are not deterministic. An earlier run of each after 177bb50 gave
-99.14% with a gap of 820 ms, and 97.93% with one of 1.4 s.
+Backbone bytes were 1.11 to 1.12 times the payload. The failed run lost most of its audio in seconds 44 to 46, while server 1 was cut off.
+
+Earlier commits, on six or seven cores:
+
+| Commit | Faults: audio in region 0 | At the cap: audio in region 0, longest gap |
+| --- | --- | --- |
+| After 177bb50 | 99.14% | **97.93%, 1.4 s** |
+| 4d75e50 | 99.67% | **98.54%**, 820 ms |
+| 7a7f914 | Not run | **98.49%, 1.04 s** |
+| a67402a | 99.50% | **98.97%, 1.06 s** |
+| 21d6698 | Not run | 99.78%, 180 ms |
+
+The gaps on 7a7f914 and a67402a were those of attendees on TCP, in the first 5 s of the meeting.
 
 ### What the check found
 
@@ -87,12 +107,12 @@ while it sent as little as 300 kB/s of a floor of 2,025. The cells that took ove
 And a cell that refused 300 audio requests a second got no loan, while its sibling borrowed for video. 177bb50 fixed both.
 The first version of this test had hidden it: all attendees had one address and so one server, and all had UDP.
 
-**Many attendees without UDP still lose audio.** `-promises.udp-blocked=35` gives 92.3% with gaps of 3.1 s on 31697dd,
-and fails continuity. It loses some audio without any fault, because seeds' video is paid first.
+**Many attendees without UDP lost audio.** `-promises.udp-blocked=35` gave 92.3% with gaps of 3.1 s on 31697dd,
+and failed continuity. It lost some audio without any fault, because seeds' video is paid first. The runs on 1a506c5 do not include this variant.
 
 ### Under a flood
 
-Continuity fails in the test at the cap, and its limits are unchanged. The probes take the tokens that would carry a failover:
+Continuity failed in the test at the cap, and its limits are unchanged. The probes took the tokens that would carry a failover:
 in one second of it the region sent 266 kB/s. Answering probes only from a nearly full bucket gave 99.7% and 99.4%, with gaps
 of 420 ms at most. It was not kept: replayed handshakes could drain the bucket just as well, and only 49 windows were then near
 the cap. The same rule for handshakes would slow mass joins, and was not measured.
@@ -123,6 +143,53 @@ Another model reviewed the correction (80bc9d2). The next run had no such dip, a
 
 It had 80 + 16 attendees and no cut-offs, and no violation in four runs. On 8f8bba8, audio was 99.62% on time, and the worst
 window at 88% of its limit was under the floor.
+
+## Review of the changes from 7a7f914 to 1a506c5
+
+The third model read the changes, and reproduced two faults in `servertest`. Neither broke one of the five promises.
+
+| Fault | Measured | Fix |
+| --- | --- | --- |
+| Each handshake from a new address refunded the limiters of probes and handshakes. One token on two addresses so let a flood of probes take the budget. | 12 attendees played 78% of the audio and 43% of the main video. On 7a7f914, and after the fix, 100%. | 2e79bf6 counts one handshake a second for each person. |
+| An attendee accepted a `DelayNotice` from any supplier for any chunk, and never reported the sender. | One relay's false notices raised the egress for 16 attendees from 360 to 703 kB/s, on four seeds. Playout stayed whole. | c982755 accepts it only from the stripe's supplier, and counts it as slowness. |
+
+No changed test is weaker. The tests of VP8 and of `standin.Reseal` went with that code, and the new rule for `recovery_s` (08490db) is stricter.
+The decoder of `--set` and the usage report in heartbeats had no fuzz target of their own, and now have one.
+
+### Fuzzing
+
+Each run took 10 minutes with one worker, and none found a failing input. The parsers did not change between 21d6698 and 1a506c5.
+
+| Package | Target | Executions on 21d6698 | On 1a506c5 |
+| --- | --- | --- | --- |
+| `wire` | `FuzzAcceptedMessagesRoundTrip` | 5.2 million | 7.7 million |
+| `settings` | `FuzzAcceptedAssignmentsAreIdempotent` | 951,000 | 7.0 million |
+| `rescue` | `FuzzReportKeepsTheLimitFinite` | 8.6 million | |
+| `rescue` | `FuzzSummaryNeverLowersTheFloor` | | 13.9 million |
+| `ingest` | `FuzzCorruptMessages`, a meeting per execution | 3,103 | |
+| `server` | `FuzzAttendeeMessages`, a meeting per execution | | 727 |
+| `session` | `FuzzHandlePacket` | | 2.9 million |
+| `gateway` | `FuzzOffer` | 224,000 | 339,000 |
+| `console` | `FuzzRequest` | | 283,000 |
+| `config` | `FuzzDeploymentRoundTrip` | | 295,000 |
+| `media` | `FuzzAcceptedStreamIDsRoundTrip` | 12.5 million | |
+| `recording/matroska` | `FuzzParseFrames` | 11.2 million | |
+| `recording/protocol` | `FuzzParseMessage` | 8.1 million | |
+| `recording/segment` | `FuzzParseFiles` | 5.1 million | |
+
+The second run of `settings` exited with `context deadline exceeded` at its 600 s, and wrote no input. The package uses no context, so the error is the fuzzer's own timeout.
+
+By default the fuzzer minimizes each new input for up to 60 s, in which a single worker tries nothing else. The runs on 1a506c5 used `-fuzzminimizetime 1s`.
+
+### Files of the previous version
+
+A build of 7a7f914 ran the demo for 15 s, and then a synthetic speaker whose servers were killed 5 s before it. A build of bcbed7b read the files.
+
+| Files | Result |
+| --- | --- |
+| Recording | Both builds export the same 4,312 chunks into identical playable files. The `.seg` files have equal sizes, and a random salt. |
+| Keys, configuration files, tokens, data directories | Six new servers start without a warning, and accept the old speaker's and operator's tokens. |
+| Spool | The new speaker resends it. The export is complete, with no gap. |
 
 ## Review of two test changes
 

@@ -44,3 +44,11 @@ Deferring the TLS handshake would make the cap unconditional. But a server learn
 after it. A limit on all connections would queue the speakers' fallback and the console behind the burst, and Go's HTTP client
 drops the ALPN list from an upgrade request, so it cannot mark the connection. Charging connections without a token would let
 any host spend the budget.
+
+## What the review found
+
+The refund was first skipped only for a session from the same address. One token on two addresses then refunded without
+bound; see [independent-check.md](independent-check.md). A person now counts once a second.
+
+The region of 65,000 on bc0ddee had no violation, and 99% of its audio 19 s after the first join. For 12 of those seconds only a tenth had
+audio: 27 cells each need their own seeds, and none can pay for main video. Filling one cell at a time was not tried.

@@ -125,3 +125,9 @@ was lower in seven, and `field-offices` fell to 93.1% and 97.5%.
 - Booking thumbnails at a lower cost than main video. By calculation it shortens a key frame's drain by only 10%.
 - Delaying a switch that follows a key frame. With no overlap, the layout has no time to spare ([layout.md](layout.md)).
 - Moving members between cells. A cell of 150 that loses its best uplinks still demotes a few members for about 6 s.
+
+## At full size
+
+On 1a506c5 with seed 811, every recovery of `rescue-storm` is 0 s, where e78aca8 had 7 and 15 s on another seed. `congestion-cascade` has 1, 15 and 15 s, all
+of it in East Asia: its egress reached 31% and 28% in a second, refusals followed, and main video fell to 84% and 67%. It then rose by about
+2 points a second. The runs of one region that guided the changes had used South America and Oceania, and did not show this.

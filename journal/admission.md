@@ -38,6 +38,13 @@ The second row was meant to stop dropped probes from causing dials. Instead the 
 connections, so their attendees timed out and dialed again. The first limit on dials did not start anew with delivery, and an
 attendee lost its audio after the third outage in 9 s.
 
+That second version, which also cut the probes' share to 10%, slowed `all-hands` too: 38% of 6,500 had audio after 6 s, against 63%.
+With the first, a burst of 4,000 that was measured only from 3 to 5 s broke the cap of the whole meeting, at 244% egress. The kept
+version holds it there, and that run is now a test.
+
+The later dial of the backup made `TestBlockedReaderDelaysNobodyAndQueuesLittle` fail, with 10.7 s of media against 10. The blocked reader was
+requesting everything from its backup too. An attendee on TCP now requests nothing while both servers are silent; the test is unchanged.
+
 ## Why the handshake is charged afterwards
 
 Deferring the TLS handshake would make the cap unconditional. But a server learns that a connection is an attendee's only

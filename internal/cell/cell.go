@@ -25,6 +25,10 @@ const (
 	// refusalNoticeInterval is short enough for the other cells' block to last 100 ms after every refusal.
 	refusalNoticeInterval = 30 * time.Millisecond
 	ticksPerSecond        = int(time.Second / tickInterval)
+	// Attendees replace a server that is frozen for minFreezeDuration. Packets that it reads within
+	// socketDrainTime afterwards may be that old.
+	minFreezeDuration = 750 * time.Millisecond
+	socketDrainTime   = 30 * time.Millisecond
 )
 
 // Config identifies a cell.
@@ -51,6 +55,9 @@ type Cell struct {
 	env    node.Environment
 	config Config
 	now    clock.Instant
+	// resumeTime is the end of the last freeze. A client that has sent nothing since may have moved to its
+	// backup, and is not fed.
+	resumeTime clock.Instant
 
 	table   *session.Table
 	sender  *peerlink.Sender
@@ -133,6 +140,9 @@ func (cell *Cell) getCellIndex(id deployment.ServerID, shard int) (index, cellCo
 }
 
 func (cell *Cell) beginEvent(now clock.Instant) {
+	if now.Sub(cell.now) > minFreezeDuration {
+		cell.resumeTime = now.Add(socketDrainTime)
+	}
 	cell.now = now
 	cell.sender.BeginEvent(now)
 }

@@ -59,7 +59,7 @@ func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 			attendee.granted &= attendee.getPlannedStripes()
 		}
 		attendee.isSubscriber = attendee.granted != 0
-		if attendee.isSubscriber {
+		if attendee.isSubscriber && attendee.link.LastReceive >= cell.resumeTime {
 			cell.feedClient(attendee, record, !batch.Manifest.IsIdle)
 		}
 		return !attendee.isSubscriber
@@ -265,7 +265,7 @@ func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bo
 }
 
 func (cell *Cell) backfillStripes(attendee *client, added stripe.Mask, since clock.Instant) {
-	if added == 0 || cell.getUnsentBytes(attendee) >= maxUnsentVideoBytes {
+	if added == 0 || cell.now < cell.resumeTime || cell.getUnsentBytes(attendee) >= maxUnsentVideoBytes {
 		return
 	}
 	if stripes := added & stripe.Manifests; stripes != 0 {

@@ -110,12 +110,11 @@ type Budget struct {
 	offers []offer
 	// rate is the fill rate: ownRate with the loans.
 	rate, ownRate float64
-	// deliveredRate and attendeeCount are the arguments of the last SetDelivery.
+	// lastDelivery, deliveredRate and attendeeCount are the arguments of the last SetDelivery.
+	lastDelivery  clock.Instant
 	deliveredRate float64
 	attendeeCount int
-	// history counts the region's egress as this cell's over regionShare, its part of the region's fill rate.
-	history     windowHistory
-	regionShare float64
+	history       windowHistory
 	// regionCapRate is the fill rate that the delivery of all cells permits.
 	regionCapRate float64
 	// demand is that of the last summary, and creditRate what the siblings could lend in addition.
@@ -124,6 +123,7 @@ type Budget struct {
 	// surplus is the part of spending that AdmitSurplus has admitted. The cell does not borrow for a flood.
 	spending, surplus             rateMeter
 	shortageEnd, audioShortageEnd clock.Instant
+	outageEnd                     clock.Instant
 	isSummaryDue                  bool
 	// spendableBytes bounds tokens until the next SetDelivery.
 	spendableBytes float64
@@ -139,7 +139,7 @@ type Budget struct {
 // NewBudget returns the budget of the cell at cellIndex among the cellCount cells of a region whose
 // egress is at most capShare of delivery.
 func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *Budget {
-	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]sibling, cellCount), cellIndex: cellIndex, lastRefill: now}
+	budget := &Budget{capShare: capShare, cellFloor: floorBytesPerSecond / float64(cellCount), siblings: make([]sibling, cellCount), cellIndex: cellIndex, lastRefill: now, lastDelivery: now}
 	if cellCount > 1 && cellIndex < maxBorrowerCount {
 		// A loan of the cell's previous process may still be in use. It is recorded at the unused index.
 		budget.offers = []offer{{rate: maxLentShare * math.MaxInt64, ownRate: math.MaxInt64, borrower: cellIndex, expiry: now.Add(loanHold)}}
@@ -152,8 +152,10 @@ func NewBudget(now clock.Instant, capShare float64, cellIndex, cellCount int) *B
 // SetDelivery sets the fill rate from the bytes per second delivered to attendeeCount attendees. The owner
 // calls it once in every SlotDuration.
 func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, attendeeCount int) {
+	budget.detectOutage(now)
 	budget.refillTokens(now)
-	budget.deliveredRate, budget.attendeeCount, budget.ownRate = deliveredRate, attendeeCount, budget.getOwnAllowance(now, deliveredRate, attendeeCount)
+	budget.lastDelivery, budget.deliveredRate, budget.attendeeCount = now, deliveredRate, attendeeCount
+	budget.ownRate = budget.getOwnAllowance(now, deliveredRate, attendeeCount)
 	budget.spending.closeSlot()
 	budget.surplus.closeSlot()
 	budget.applyLoans(now)
@@ -162,17 +164,18 @@ func (budget *Budget) SetDelivery(now clock.Instant, deliveredRate float64, atte
 
 // applyWindowLimit gives the cell its part of what the region may still spend in the open windows.
 func (budget *Budget) applyWindowLimit(now clock.Instant) {
-	deliveredRate, attendeeCount := budget.deliveredRate, budget.attendeeCount
+	deliveredRate, attendeeCount, silentFloor := budget.deliveredRate, budget.attendeeCount, 0.0
 	for _, other := range budget.siblings {
 		if now < other.expiry {
-			deliveredRate, attendeeCount = deliveredRate+other.deliveredRate, attendeeCount+other.attendeeCount
+			deliveredRate, attendeeCount = deliveredRate+other.getRemainingDelivery(now, budget.deliveredRate), attendeeCount+other.attendeeCount
+		} else if other.expiry != 0 {
+			silentFloor += budget.cellFloor
 		}
 	}
 	floorRate := getFloorRate(float64(attendeeCount))
 	budget.regionCapRate = capUsage * budget.capShare * deliveredRate
-	budget.regionShare = min(budget.rate/max(floorUsage*floorRate, budget.regionCapRate), 1)
-	budget.history.setDelivery(now, deliveredRate)
-	budget.spendableBytes = budget.regionShare * budget.history.getSpendableBytes(budget.capShare, floorRate)
+	budget.history.setRates(now, deliveredRate, budget.rate, max(floorUsage*floorRate, budget.regionCapRate), silentFloor)
+	budget.spendableBytes = budget.history.getSpendableBytes(budget.capShare, floorRate, budget.hasOutage(now))
 }
 
 func (budget *Budget) getFloor(attendeeCount int) float64 {
@@ -188,10 +191,14 @@ func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, att
 	return budget.addLoans(now, budget.getOwnAllowance(now, deliveredRate, attendeeCount)) + budget.creditRate
 }
 
-// getOwnAllowance returns the fill rate without loans. A cell may always use its part of
+// getOwnAllowance returns the fill rate without loans. A cell may use its part of
 // the floor. What it takes above its own cap is deducted from the cells above their floor, in proportion, so
-// the region stays under the greater of the floor and the cap.
+// the region stays under the greater of the floor and the cap. An isolated cell without attendees takes only
+// what the windows of the other cells keep for it.
 func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
+	if deliveredRate == 0 && attendeeCount == 0 && budget.isIsolated(now) {
+		return guaranteedFloorShare * budget.cellFloor
+	}
 	ownSurplus := budget.getSurplus(deliveredRate, attendeeCount)
 	if ownSurplus <= 0 {
 		return budget.getFloor(attendeeCount)
@@ -234,10 +241,13 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 }
 
 // AdmitSurplus reports whether byteCount can be sent to a host that has no session. It has ExcessPriority,
-// and in a flood also leaves the tokens for a failover.
+// and in a flood also leaves the tokens for a failover. In an outage it admits no flood.
 func (budget *Budget) AdmitSurplus(now clock.Instant, byteCount int) bool {
 	failoverBytes := 0.0
 	if budget.getFloodRate() > 0 {
+		if budget.hasOutage(now) {
+			return false
+		}
 		failoverBytes = min(standbyShare*budget.regionCapRate*failoverDuration.Seconds(), maxFailoverReserve*budget.depth)
 	}
 	if !budget.CanSpend(now, ExcessPriority, byteCount+int(failoverBytes)) {
@@ -285,7 +295,7 @@ func (budget *Budget) Charge(now clock.Instant, byteCount int) {
 	budget.refillTokens(now)
 	budget.tokens, budget.spendableBytes = budget.tokens-float64(byteCount), budget.spendableBytes-float64(byteCount)
 	budget.limit.addTokens(-float64(byteCount))
-	budget.history.getSlot(0).spentBytes += float64(byteCount) / budget.regionShare
+	budget.history.addEgress(float64(byteCount))
 	if budget.spending.slotBytes += float64(byteCount); budget.tokens < shortageShare*budget.depth {
 		budget.isSummaryDue, budget.shortageEnd = budget.isSummaryDue || now >= budget.shortageEnd, now.Add(shortageDuration)
 	}

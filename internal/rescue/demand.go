@@ -15,7 +15,7 @@ const (
 	// clients on TCP, ahead of thumbnails. The floor is not included, because a meeting that starts needs all of it.
 	standbyShare, standbyStreamShare = 0.13, 0.35
 	tierCount                        = 10
-	// These tiers are 0 without a shortage.
+	// These tiers are 0 without a shortage or an outage.
 	audioTier, shortageTier = 0, 8
 )
 
@@ -45,6 +45,7 @@ type claim struct {
 
 // buildClaim lists the tiers. A cell keeps its part of the floor, or as much of its own rate as it uses,
 // before any other cell's video. A backup gets video for its standby clients only from what nobody else needs.
+// In an outage it claims its part of the floor for them first, because a loan to a cell that fails is lost for loanHold.
 func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 	demand := &budget.demand
 	spendingRate := max(budget.spending.rate-budget.getFloodRate(), 0)
@@ -59,6 +60,9 @@ func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 			neededRate = sustainedHeadroom * budget.rate // Only fresh refusals raise the claim further.
 		}
 		audioRate = sustainedHeadroom * min(demand.AudioLoad, neededRate)
+	}
+	if budget.hasOutage(now) {
+		audioRate = max(audioRate, min(budget.getFloor(0), sustainedHeadroom*(demand.StandbyAudioLoad+demand.StandbyVideoLoad)))
 	}
 	if hasShortage {
 		shortageRate = rescueHeadroom * (demand.ServerOnlyLoad + demand.StandbyVideoLoad)

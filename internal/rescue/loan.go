@@ -30,9 +30,15 @@ type sibling struct {
 	claim
 	deliveredRate float64
 	attendeeCount int
+	// receiverDeliveredRate is this cell's delivery when the summary arrived.
+	receiverDeliveredRate float64
 	// loan is what the sibling lends to this cell.
 	loan   float64
 	expiry clock.Instant
+}
+
+func (other *sibling) hasClaim(now clock.Instant) bool {
+	return now < other.expiry.Add(claimLifetime-summaryLifetime)
 }
 
 // offer is what one summary has lent to the cell at borrower.
@@ -76,7 +82,7 @@ func (budget *Budget) listClaims(now clock.Instant, own claim) []claim {
 	}
 	claims := make([]claim, min(len(budget.siblings), maxBorrowerCount))
 	for index := range claims {
-		if other := &budget.siblings[index]; now < other.expiry.Add(claimLifetime-summaryLifetime) {
+		if other := &budget.siblings[index]; other.hasClaim(now) {
 			claims[index] = other.claim
 		}
 	}
@@ -145,7 +151,7 @@ func (budget *Budget) lendRate(now clock.Instant, own claim) []offer {
 func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte) {
 	reader := binenc.NewReader(summary)
 	received := sibling{attendeeCount: readAttendeeCount(&reader), deliveredRate: float64(reader.ReadUvarint()), expiry: now.Add(summaryLifetime)}
-	received.ownRate = float64(reader.ReadUvarint())
+	received.ownRate, received.receiverDeliveredRate = float64(reader.ReadUvarint()), budget.deliveredRate
 	for tier := range received.tierRates {
 		received.tierRates[tier] = float64(reader.ReadUvarint())
 	}

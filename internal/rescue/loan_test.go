@@ -35,6 +35,8 @@ type lendingRegion struct {
 	demands        [loanCellCount]rescue.Demand
 	deliveredRates [loanCellCount]float64
 	inFlight       map[clock.Instant][]func()
+	// A cell that is cut off exchanges no summaries. One that is frozen does not run either.
+	isCutOff, isFrozen [loanCellCount]bool
 }
 
 func newLendingRegion() *lendingRegion {
@@ -56,9 +58,15 @@ func (region *lendingRegion) runSlot(drawDelay func() time.Duration) (totalRate 
 		deliver()
 	}
 	for index, budget := range region.budgets {
+		if region.isFrozen[index] {
+			continue
+		}
 		if budget.SetDelivery(region.now, region.deliveredRates[index], 0); int(region.now/clock.Instant(rescue.SlotDuration))%4 == index {
 			summary := budget.BuildSummary(region.now, region.demands[index])
 			for receiver := range region.budgets {
+				if region.isCutOff[index] || region.isCutOff[receiver] {
+					continue
+				}
 				arrival := region.now.Add(drawDelay())
 				region.inFlight[arrival] = append(region.inFlight[arrival], func() { region.budgets[receiver].HandleSummary(region.now, index, summary) })
 			}

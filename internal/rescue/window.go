@@ -19,11 +19,36 @@ const (
 	// windowCapUsage leaves room for false reports, and windowFloorUsage for bytes that wait in TCP queues.
 	windowCapUsage   = 0.92
 	windowFloorUsage = 0.98
+	// outageUsage leaves further room in an outage, when the cells' views of each other's delivery differ most.
+	outageUsage = 0.98
 	// guaranteedFloorShare of the floor stays available through every window, whatever delivery does.
 	guaranteedFloorShare = 0.5
 )
 
-type windowSlot struct{ spentBytes, deliveredBytes float64 }
+type windowSlot struct {
+	deliveredBytes float64
+	// share is this cell's part of the region's fill rate.
+	share float64
+	// ownBytes is this cell's egress, and spentBytes the region's if all cells use their rates alike.
+	ownBytes, spentBytes float64
+	// siblingBytes is what the other cells' buckets filled with.
+	siblingBytes float64
+	// silentFloorBytes is the part of the floor that belongs to unreachable cells, which may be using it.
+	silentFloorBytes float64
+}
+
+// addSlot adds the fields of slot that concern egress, and keeps the highest share.
+func (sum *windowSlot) addSlot(slot *windowSlot) {
+	sum.share, sum.ownBytes, sum.spentBytes = max(sum.share, slot.share), sum.ownBytes+slot.ownBytes, sum.spentBytes+slot.spentBytes
+	sum.siblingBytes, sum.silentFloorBytes = sum.siblingBytes+slot.siblingBytes, sum.silentFloorBytes+slot.silentFloorBytes
+}
+
+// getOutageEgress returns the region's egress in the window that sum spans. In spentBytes,
+// a backup with a tenth of the rate counts its burst in a failover tenfold, although no other cell has one.
+// So the window's highest share applies instead, as long as the siblings still count with their whole rate.
+func (sum *windowSlot) getOutageEgress() float64 {
+	return min(sum.spentBytes, max(sum.ownBytes/sum.share, sum.ownBytes+sum.siblingBytes))
+}
 
 // windowHistory holds a region's recent egress and delivery.
 //
@@ -32,10 +57,18 @@ type windowSlot struct{ spentBytes, deliveredBytes float64 }
 // which is more than either alone.
 type windowHistory struct{ slotRing[windowSlot] }
 
-// setDelivery moves to the slot of now, which gets deliveredRate. Slots that a pause has passed get none.
-func (history *windowHistory) setDelivery(now clock.Instant, deliveredRate float64) {
+// setRates moves to the slot of now, which gets deliveredRate. Slots that a pause has passed get none.
+// cellRate is this cell's part of the fill rate regionRate, and silentFloor the floor of the unreachable cells.
+func (history *windowHistory) setRates(now clock.Instant, deliveredRate, cellRate, regionRate, silentFloor float64) {
 	history.advanceSlots(now, windowSlot{})
-	history.getSlot(0).deliveredBytes = deliveredRate * SlotDuration.Seconds()
+	slot := history.getSlot(0)
+	slot.deliveredBytes, slot.siblingBytes = deliveredRate*SlotDuration.Seconds(), max(regionRate-cellRate, 0)*SlotDuration.Seconds()
+	slot.silentFloorBytes, slot.share = silentFloor*SlotDuration.Seconds(), min(cellRate/regionRate, 1)
+}
+
+func (history *windowHistory) addEgress(byteCount float64) {
+	slot := history.getSlot(0)
+	slot.ownBytes, slot.spentBytes = slot.ownBytes+byteCount, slot.spentBytes+byteCount/slot.share
 }
 
 // getPendingBytes returns the delivery of each pending slot. A rate that is falling will fall further.
@@ -47,9 +80,9 @@ func (history *windowHistory) getPendingBytes() float64 {
 	return newestBytes * newestBytes / peakBytes
 }
 
-// getSpendableBytes returns what the current slot may still spend so that every window that contains it
+// getSpendableBytes returns what this cell may still spend in the current slot so that every window that contains it
 // stays under the cap, even if nothing more is delivered. floorRate is in bytes per second.
-func (history *windowHistory) getSpendableBytes(capShare, floorRate float64) float64 {
+func (history *windowHistory) getSpendableBytes(capShare, floorRate float64, hasOutage bool) float64 {
 	pendingBytes := history.getPendingBytes()
 	// deliveredSums[n] is the delivery of the n newest slots, the pending ones included.
 	var deliveredSums [pendingSlotCount + windowSlotCount + leadSlotCount + 2]float64
@@ -59,14 +92,25 @@ func (history *windowHistory) getSpendableBytes(capShare, floorRate float64) flo
 			deliveredSums[index+1] = deliveredSums[index] + history.getSlot(index-pendingSlotCount).deliveredBytes
 		}
 	}
-	slotFloorBytes, spentBytes, spendableBytes := floorRate*SlotDuration.Seconds(), 0.0, math.Inf(1)
+	slotFloorBytes, spendableBytes := floorRate*SlotDuration.Seconds(), math.Inf(1)
+	share, silentFloorBytes := history.getSlot(0).share, history.getSlot(0).silentFloorBytes
+	var sum windowSlot
 	// Each iteration is the window that starts with the slot at age.
 	for age := range windowSlotCount {
-		spentBytes += history.getSlot(age).spentBytes
+		sum.addSlot(history.getSlot(age))
 		end := pendingSlotCount + age + leadSlotCount + 1
 		deliveredBytes := max(deliveredSums[end]-deliveredSums[max(end-windowSlotCount, 0)], deliveredSums[min(end, windowSlotCount)])
 		limitBytes := max(windowFloorUsage*slotFloorBytes*float64(windowSlotCount), windowCapUsage*capShare*deliveredBytes)
-		spendableBytes = min(spendableBytes, limitBytes-spentBytes-guaranteedFloorShare*slotFloorBytes*float64(windowSlotCount-1-age))
+		spentBytes, laterSlotCount := sum.spentBytes, float64(windowSlotCount-1-age)
+		if hasOutage {
+			limitBytes, spentBytes = outageUsage*limitBytes, sum.getOutageEgress()
+		}
+		spendableBytes = min(spendableBytes, share*(limitBytes-spentBytes-guaranteedFloorShare*slotFloorBytes*laterSlotCount))
+		if sum.silentFloorBytes > 0 {
+			// Each side of a partition computes the shares from its own delivery, so their sum can exceed 1.
+			silentBytes := windowFloorUsage * (sum.silentFloorBytes + silentFloorBytes*laterSlotCount)
+			spendableBytes = min(spendableBytes, limitBytes-silentBytes-sum.ownBytes-guaranteedFloorShare*(slotFloorBytes-silentFloorBytes)*laterSlotCount)
+		}
 	}
 	return max(spendableBytes, 0)
 }

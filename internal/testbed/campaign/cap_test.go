@@ -1,6 +1,7 @@
 package campaign_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -41,13 +42,15 @@ func TestCapHoldsWhenTheMeshCollapses(t *testing.T) {
 	}
 }
 
-// newMidSizeTrial has one primary server, and too many attendees for the floor to carry their audio.
+// setMidSize gives meeting one primary server, and too many attendees for the floor to carry their audio.
+func setMidSize(meeting *campaign.Meeting) {
+	meeting.Warmup, meeting.MainBitrate, meeting.UsesOnePrimary = midSizeWarmup, 1200, true
+	meeting.Regions = []campaign.Region{{AttendeeCount: midSizeCount, SpeakerCount: 4, ServerCount: 3}}
+}
+
 func newMidSizeTrial(t *testing.T, duration time.Duration) *campaign.Trial {
 	t.Helper()
-	return newTrial(t, duration, func(meeting *campaign.Meeting) {
-		meeting.Warmup, meeting.MainBitrate, meeting.UsesOnePrimary = midSizeWarmup, 1200, true
-		meeting.Regions = []campaign.Region{{AttendeeCount: midSizeCount, SpeakerCount: 4, ServerCount: 3}}
-	})
+	return newTrial(t, duration, setMidSize)
 }
 
 func TestBackupHasTheBudgetForAFailover(t *testing.T) {
@@ -56,6 +59,25 @@ func TestBackupHasTheBudgetForAFailover(t *testing.T) {
 			trial := newMidSizeTrial(t, 10*time.Second)
 			trial.Faults = []campaign.Fault{{Kind: kind, Host: 0, Start: midSizeWarmup + time.Second, End: midSizeWarmup + 4*time.Second}}
 			checkRange(t, "the worst attendee's audio_on_time", runTrial(t, trial, getDefaultOptions(), "liveness_picture").Total.WorstAudio.OnTime, 0.95, 1)
+		})
+	}
+}
+
+// The attendees move three times, each time to a server that has just resumed or become their backup. 0.92 is a loss of 1 s.
+func TestRollingPauseKeepsTheAudio(t *testing.T) {
+	for seed := range uint64(3) {
+		t.Run(fmt.Sprint("seed ", seed+1), func(t *testing.T) {
+			trial := newTrial(t, 12*time.Second, func(meeting *campaign.Meeting) {
+				setMidSize(meeting)
+				meeting.Seed = seed + 1
+			})
+			for host := range 3 {
+				start := midSizeWarmup + time.Second + time.Duration(host)*2500*time.Millisecond
+				trial.Faults = append(trial.Faults, campaign.Fault{Kind: campaign.Pause, Host: host, Start: start, End: start + 2*time.Second})
+			}
+			total := runTrial(t, trial, getDefaultOptions(), "liveness_audio", "liveness_picture").Total
+			checkRange(t, "audio_on_time", total.AudioOnTime, 0.99, 1)
+			checkRange(t, "the worst attendee's audio_on_time", total.WorstAudio.OnTime, 0.92, 1)
 		})
 	}
 }

@@ -1,0 +1,44 @@
+package rescue
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/clock"
+)
+
+// outageDuration spans the failover and every window that contains it.
+const outageDuration = 6 * time.Second
+
+// detectOutage starts or extends an outage if this cell was frozen, or if the summary of a sibling with
+// attendees is overdue. Attendees then move between cells faster than loans and reports follow them, and
+// in a rolling restart they move again within seconds. journal/outages.md has the effect of each rule.
+func (budget *Budget) detectOutage(now clock.Instant) {
+	hasOutage := now.Sub(budget.lastDelivery) > claimLifetime
+	for index := range budget.siblings {
+		other := &budget.siblings[index]
+		hasOutage = hasOutage || other.deliveredRate > 0 && now < other.expiry && !other.hasClaim(now)
+	}
+	if hasOutage {
+		budget.outageEnd = now.Add(outageDuration)
+	}
+}
+
+func (budget *Budget) hasOutage(now clock.Instant) bool { return now < budget.outageEnd }
+
+// isIsolated reports whether the summaries of all siblings have expired. They cannot tell this cell from a failed one.
+func (budget *Budget) isIsolated(now clock.Instant) bool {
+	lastExpiry := clock.Instant(0)
+	for index := range budget.siblings {
+		lastExpiry = max(lastExpiry, budget.siblings[index].expiry)
+	}
+	return lastExpiry != 0 && now >= lastExpiry
+}
+
+// getRemainingDelivery returns the sibling's delivery without what has moved to this cell, which now has
+// deliveredRate. Counted twice, it would seem to collapse when an overdue summary expires.
+func (other *sibling) getRemainingDelivery(now clock.Instant, deliveredRate float64) float64 {
+	if other.hasClaim(now) {
+		return other.deliveredRate
+	}
+	return max(other.deliveredRate-max(deliveredRate-other.receiverDeliveredRate, 0), 0)
+}

@@ -1,0 +1,1 @@
+# Outages: the budget when attendees move between cells

@@ -2,6 +2,8 @@ package mesh_test
 
 import (
 	"bytes"
+	"maps"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/media"
 	"example.com/meshrelay/internal/peerlink"
 	"example.com/meshrelay/internal/server/servertest"
+	"example.com/meshrelay/internal/stripe"
 	"example.com/meshrelay/internal/wire"
 )
 
@@ -96,7 +99,9 @@ func TestStandingRequestExpiresWithoutRenewal(t *testing.T) {
 	}
 	consumer.IsPacketLost = func(other *servertest.Host) bool { return other == relay.Host }
 	// Without a Fault, the tracker has no reason to end the link itself.
-	consumer.RewriteMessage = func(plaintext []byte) []byte { return removeMessages(plaintext, wire.FaultType) }
+	consumer.RewriteMessage = func(plaintext []byte) []byte {
+		return removeMessages(plaintext, func(messageType wire.Type, _ []byte) bool { return messageType == wire.FaultType })
+	}
 	isOnLink := func(message servertest.Message) bool { return message.From == relay.Host && message.To == consumer }
 	const tickAllowance = 50 * time.Millisecond
 	before, after := countMedia(meeting.RecordMessages(peerlink.LeaseDuration+tickAllowance), isOnLink), countMedia(meeting.RecordMessages(time.Second), isOnLink)
@@ -105,13 +110,13 @@ func TestStandingRequestExpiresWithoutRenewal(t *testing.T) {
 	}
 }
 
-// removeMessages returns plaintext without its messages of removedType.
-func removeMessages(plaintext []byte, removedType wire.Type) []byte {
+// removeMessages returns plaintext without the messages for which isRemoved is true.
+func removeMessages(plaintext []byte, isRemoved func(messageType wire.Type, body []byte) bool) []byte {
 	const messageHeaderBytes = 2
 	kept, offset, reader := bytes.Clone(plaintext[:wire.PacketHeaderBytes]), wire.PacketHeaderBytes, wire.NewPacketReader(plaintext)
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		end := offset + messageHeaderBytes + len(body)
-		if messageType != removedType {
+		if !isRemoved(messageType, body) {
 			kept = append(kept, plaintext[offset:end]...)
 		}
 		offset = end
@@ -167,6 +172,39 @@ func TestServerSendsTheChunksThatARelayWouldDeliverLate(t *testing.T) {
 	}
 }
 
+func TestSiteFetchesOneRescueOfAMissingChunk(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 9)
+	// The round trip of the site's link exceeds the 45 ms by which a supplier requests a rescue before its consumers.
+	attendees := meeting.StartSiteAttendees(16)
+	meeting.WaitForMainVideo(attendees)
+	const droppedKeyInterval, droppedChunkCount = 31, 8
+	rescueCounts := map[media.ChunkKey]int{}
+	for _, server := range meeting.Servers {
+		// The packet itself arrives, so no Nack repairs the chunk.
+		server.CellHost.RewriteMessage = func(plaintext []byte) []byte {
+			return removeMessages(plaintext, func(messageType wire.Type, body []byte) bool {
+				chunk, _ := wire.ParseChunk(body)
+				isDropped := messageType == wire.ChunkType && chunk.Cause == wire.SeedCause && chunk.Key.GetKind() == media.MainVideo &&
+					chunk.Key%droppedKeyInterval == 0 && len(rescueCounts) < droppedChunkCount
+				if isDropped {
+					rescueCounts[chunk.Key] = 0
+				}
+				return isDropped
+			})
+		}
+	}
+	meeting.CheckPlayout(attendees, func() {
+		for _, message := range meeting.RecordMessages(3 * time.Second) {
+			if cause, _ := message.GetCause(); message.Type == wire.ChunkType && isFromCell(message) && cause == wire.RequestCause {
+				rescueCounts[servertest.ParseMessage(message, wire.ParseChunk).Key]++
+			}
+		}
+	})
+	if counts := slices.Sorted(maps.Values(rescueCounts)); !slices.Equal(counts, slices.Repeat([]int{1}, droppedChunkCount)) {
+		t.Errorf("the rescue counts by chunk are %v for a site of %d attendees, expected 1 for each of %d dropped chunks", counts, len(attendees), droppedChunkCount)
+	}
+}
+
 func TestRelayThatSendsFalseDelayNoticesIsReported(t *testing.T) {
 	meeting, attendees := servertest.StartMesh(t, 1)
 	var relay *servertest.Attendee
@@ -206,6 +244,53 @@ func TestRescuedStripesMergeBackWithoutAGap(t *testing.T) {
 	if during[wire.LeaseCause] == 0 || after[wire.LeaseCause]+after[wire.RequestCause] > 0 {
 		t.Errorf("the cells' media by cause is %v within %v of the failure and %v afterwards, expected leases and then no rescue", during, maxMergeDuration, after)
 	}
+}
+
+func TestUnreachableReplacementIsReportedAfterItsDialTimeout(t *testing.T) {
+	// Other dials fail after 1.2 s, and grantTimeout is 1.5 s.
+	const replacementDialTimeout, tickAllowance = 500 * time.Millisecond, 50 * time.Millisecond
+	meeting := servertest.StartMeeting(t, 10)
+	// Among the 16 attendees of StartMesh, a replacement is usually a neighbor already and needs no dial.
+	attendees := meeting.StartAttendees(48)
+	meeting.WaitForMainVideo(attendees)
+	relay, others := meeting.FindRelay(attendees, wire.ChunkType)
+	// Established links keep working, and every dial of another attendee fails.
+	isLinked := map[[2]netip.AddrPort]bool{}
+	for _, message := range meeting.RecordMessages(time.Second) {
+		isLinked[[2]netip.AddrPort{message.From.Address, message.To.Address}] = true
+	}
+	for _, attendee := range others {
+		attendee.IsPacketLost = func(other *servertest.Host) bool {
+			return !other.IsCell() && !isLinked[[2]netip.AddrPort{attendee.Address, other.Address}]
+		}
+	}
+	relay.Isolate()
+	var messages []servertest.Message
+	meeting.CheckPlayout(others, func() { messages = meeting.RecordMessages(3 * time.Second) })
+	var consumer *servertest.Host
+	var replacement wire.PeerID
+	var dialTime clock.Instant
+	faultyStripes := map[*servertest.Host]stripe.Mask{}
+	for _, message := range messages {
+		switch {
+		case message.Type == wire.FaultType:
+			fault := servertest.ParseMessage(message, wire.ParseFault)
+			faultyStripes[message.From] |= fault.Stripes
+			if message.From == consumer && fault.Supplier == replacement {
+				if elapsed := message.Time.Sub(dialTime); elapsed < replacementDialTimeout || elapsed > replacementDialTimeout+tickAllowance {
+					t.Errorf("the replacement was reported %v after its dial, expected %v to %v", elapsed, replacementDialTimeout, replacementDialTimeout+tickAllowance)
+				}
+				return
+			}
+		case message.Type == wire.DirectiveType && consumer == nil:
+			directive := servertest.ParseMessage(message, wire.ParseDirective)
+			needsDial := directive.Action == wire.PullAction && directive.Peer.IsAttendee() && !isLinked[[2]netip.AddrPort{message.To.Address, directive.Address}]
+			if needsDial && directive.Stripes&faultyStripes[message.To] != 0 {
+				consumer, replacement, dialTime = message.To, directive.Peer, message.Time.Add(servertest.PacketDelay)
+			}
+		}
+	}
+	t.Errorf("no Fault named a replacement (dialed: %t), expected one", consumer != nil)
 }
 
 func TestAttendeeThatStopsSharingSendsNoMedia(t *testing.T) {

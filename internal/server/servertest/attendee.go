@@ -3,6 +3,7 @@ package servertest
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"time"
 
 	"example.com/meshrelay/internal/attendee"
@@ -24,7 +25,11 @@ type Attendee struct {
 
 // StartAttendee starts an attendee with token.
 func (meeting *Meeting) StartAttendee(token string) *Attendee {
-	added := &Attendee{Host: meeting.addHost(true), nextCounters: map[media.StreamID]uint32{}}
+	return meeting.startAttendeeOnHost(meeting.addHost(true), token)
+}
+
+func (meeting *Meeting) startAttendeeOnHost(host *Host, token string) *Attendee {
+	added := &Attendee{Host: host, nextCounters: map[media.StreamID]uint32{}}
 	added.Machine = attendee.New(meeting.Now, added.newEnvironment(), attendee.Config{
 		Deployment: &meeting.deployment, Token: token, Settings: settings.GetDefaults(), Player: added,
 	})
@@ -36,6 +41,15 @@ func (meeting *Meeting) StartAttendee(token string) *Attendee {
 func (meeting *Meeting) StartAttendees(count int) (attendees []*Attendee) {
 	for range count {
 		attendees = append(attendees, meeting.StartAttendee(meeting.IssueAttendeeToken()))
+	}
+	return attendees
+}
+
+// StartSiteAttendees is StartAttendees in the only site of the servers' subnet map.
+func (meeting *Meeting) StartSiteAttendees(count int) (attendees []*Attendee) {
+	for range count {
+		host := meeting.addHostAt(netip.AddrPortFrom(siteAddress, uint16(7000+len(meeting.hosts))), true)
+		attendees = append(attendees, meeting.startAttendeeOnHost(host, meeting.IssueAttendeeToken()))
 	}
 	return attendees
 }

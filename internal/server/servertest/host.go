@@ -15,8 +15,15 @@ import (
 	"example.com/meshrelay/internal/testbed/standin"
 )
 
-// PacketDelay is the one-way delay between any two hosts.
-const PacketDelay = 5 * time.Millisecond
+const (
+	// PacketDelay is the one-way delay between two hosts, unless only one of them is in the site.
+	PacketDelay = 5 * time.Millisecond
+	// SiteLinkDelay is the one-way delay between a host in the site and one outside it.
+	SiteLinkDelay = 40 * time.Millisecond
+)
+
+// siteAddress is the IP address of every host in the site, so that all of them select the same cell.
+var siteAddress = netip.AddrFrom4([4]byte{198, 51, 100, 1})
 
 // Host is the driver of one machine.
 type Host struct {
@@ -38,7 +45,10 @@ type Host struct {
 }
 
 func (meeting *Meeting) addHost(usesWire bool) *Host {
-	address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(1 + len(meeting.hosts))}), 7000)
+	return meeting.addHostAt(netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(1 + len(meeting.hosts))}), 7000), usesWire)
+}
+
+func (meeting *Meeting) addHostAt(address netip.AddrPort, usesWire bool) *Host {
 	host := &Host{meeting: meeting, Address: address, disk: disk.New(meeting.Random), wakeTime: clock.Never, usesWire: usesWire}
 	meeting.hosts[address] = host
 	return host
@@ -112,7 +122,11 @@ func (host *Host) SendPacket(destination node.Endpoint, packet []byte) {
 		return
 	}
 	packet = bytes.Clone(packet)
-	receiver.ScheduleTask(PacketDelay, func(now clock.Instant) {
+	delay := PacketDelay
+	if (host.Address.Addr() == siteAddress) != (receiver.Address.Addr() == siteAddress) {
+		delay = SiteLinkDelay
+	}
+	receiver.ScheduleTask(delay, func(now clock.Instant) {
 		receiver.machine.HandlePacket(now, node.Endpoint{Address: host.Address}, packet)
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"example.com/meshrelay/internal/server"
 	"example.com/meshrelay/internal/settings"
 	"example.com/meshrelay/internal/speaker"
+	"example.com/meshrelay/internal/subnet"
 	"example.com/meshrelay/internal/testbed/standin"
 	"example.com/meshrelay/internal/testutil"
 )
@@ -79,12 +81,14 @@ func StartMeeting(tb testing.TB, seed uint64) *Meeting {
 	}
 	meeting.deployment.Regions = []deployment.Region{region}
 	meeting.keys = auth.GenerateDeploymentKeys(standin.Suite{}, meeting.Servers[0].IngestHost.newEnvironment().Entropy, &meeting.deployment)
+	subnets, err := subnet.Read("subnets.csv", strings.NewReader(fmt.Sprintf("subnet,site,peering\n%v/32,office,on\n", siteAddress)), nil)
+	testutil.CheckNoError(tb, err)
 	for index := range meeting.Servers {
 		added := &meeting.Servers[index]
 		added.StaticKey = meeting.deployment.Regions[0].Servers[index].StaticKey
 		added.Server = server.New(meeting.Now, server.Config{
 			Deployment: &meeting.deployment, ID: deployment.ServerID{Index: uint8(index)}, Secrets: meeting.keys.Servers[0][index],
-			Settings: settings.GetDefaults(), Meeting: meetingName, StartLive: true,
+			Settings: settings.GetDefaults(), Subnets: subnets, Meeting: meetingName, StartLive: true,
 		}, added.IngestHost.newEnvironment(), []node.Environment{added.CellHost.newEnvironment()})
 		added.IngestHost.startMachine(added.Ingest)
 		added.CellHost.startMachine(added.Cells[0])

@@ -12,16 +12,22 @@ import (
 // StartMesh returns a meeting in which all attendees play main video, and are so many that some supply others.
 func StartMesh(tb testing.TB, seed uint64) (meeting *Meeting, attendees []*Attendee) {
 	tb.Helper()
-	const maxWarmupDuration = 20 * time.Second
 	meeting = StartMeeting(tb, seed)
 	attendees = meeting.StartAttendees(16)
+	meeting.WaitForMainVideo(attendees)
+	return meeting, attendees
+}
+
+// WaitForMainVideo runs until all attendees play main video.
+func (meeting *Meeting) WaitForMainVideo(attendees []*Attendee) {
+	meeting.tb.Helper()
+	const maxWarmupDuration = 20 * time.Second
 	meeting.RunFor(WarmupDuration)
 	for start := meeting.Now; meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo] < 0.99; {
 		if meeting.Now.Sub(start) > maxWarmupDuration {
-			tb.Fatalf("some attendees lack main video after %v, expected none", maxWarmupDuration)
+			meeting.tb.Fatalf("some attendees lack main video after %v, expected none", maxWarmupDuration)
 		}
 	}
-	return meeting, attendees
 }
 
 // FindRelay runs for a second, and returns the one of attendees that sent the most messages of mediaType.

@@ -131,7 +131,7 @@ func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 	link.supplier, link.establishTime = mesh.NewServerSupplier(attendee.now, link.session, link.index), attendee.now
 	attendee.connection.lastContact = attendee.now
 	if attendee.connection.isStream {
-		attendee.connection.streamLimiter.ConsumeTokens(attendee.now, streamDialCost, 2*streamDialBurst)
+		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)
 	}
 	if link == attendee.connection.primary {
 		attendee.selectServer(link)

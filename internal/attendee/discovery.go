@@ -34,7 +34,7 @@ type discovery struct {
 	// observed is this attendee's address as each server of the region saw it.
 	observed [deployment.MaxServersPerRegion]netip.AddrPort
 	hasReply bool
-	// probeHash selects the shard to probe, so that all cells pay for the replies to a crowd.
+	// probeHash selects the shard to probe, so that all cells pay for the replies to a join burst.
 	probeHash uint64
 	// cellHash selects the primary server and the shard.
 	cellHash uint64

@@ -47,6 +47,9 @@ func (cell *Cell) setWaiting(attendee *client, isWaiting bool) {
 	attendee.isWaiting = isWaiting
 }
 
+// getAudienceCount returns the number of members and of clients that wait to become one.
+func (cell *Cell) getAudienceCount() int { return cell.tracker.GetMemberCount() + cell.waitingCount }
+
 // getAdmissionLimit returns the budget that delivery has really earned. While the audience grows, the
 // forecast runs seconds ahead of it, and seeds added on the forecast would starve all the others.
 func (cell *Cell) getAdmissionLimit() float64 {
@@ -54,5 +57,5 @@ func (cell *Cell) getAdmissionLimit() float64 {
 	if cell.ledger.GetPublishedRate(stripe.FullLevel) == 0 || cell.isTakingOver() {
 		return math.Inf(1)
 	}
-	return cell.budget.GetAllowance(cell.now, cell.peakDeliveredRate, cell.tracker.GetMemberCount()+cell.waitingCount)
+	return cell.budget.GetAllowance(cell.now, cell.peakDeliveredRate, cell.getAudienceCount())
 }

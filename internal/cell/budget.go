@@ -86,7 +86,7 @@ func (cell *Cell) updateForecast() {
 // getForecastAllowance returns the rate that the budget will have for media if the plan is delivered. The
 // bucket itself fills only from reports, so a wrong forecast cannot break the cap.
 func (cell *Cell) getForecastAllowance() float64 {
-	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.tracker.GetMemberCount()+cell.waitingCount)
+	allowance := cell.budget.GetAllowance(cell.now, cell.efficiency*cell.getExpectedDelivery(cell.tracker.GetCost), cell.getAudienceCount())
 	return min(max(allowance-cell.controlRate, allowance/2), cell.getLimitedAllowance())
 }
 

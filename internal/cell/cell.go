@@ -78,8 +78,8 @@ type Cell struct {
 	// lastFundingDrop is the same for the thumbnails of the seeds that fund the budget.
 	lastFundingDrop clock.Instant
 	sessionless     sessionlessLimiters
-	// streamHandshakeCounts counts the new TCP clients by tick.
-	streamHandshakeCounts [installmentCount]int
+	// unpaidHandshakeTicks has, from the oldest, the tick of each TCP handshake with installments left.
+	unpaidHandshakeTicks []int
 	// joinLimiter holds the guaranteed rate of joins.
 	joinLimiter tokenbucket.Limiter
 	// publishedRefusal is the last refusal of audio that the other cells were told of.
@@ -194,7 +194,7 @@ func (cell *Cell) runTick() {
 	cell.deliveredRate, cell.reportCount = deliveredRate, reportCount
 	cell.budget.SetDelivery(cell.now, deliveredRate, reportCount+cell.waitingCount)
 	cell.chargeInstallments()
-	cell.publishUsage(cell.waitingCount)
+	cell.publishUsage()
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.updateForecast()
 		cell.logState()

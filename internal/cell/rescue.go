@@ -157,10 +157,11 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 		priority = rescue.StandbyPriority
 	case isHeavyUser && (index != stripe.Fallback || attendee.member == nil || attendee.member.GetLevel() == stripe.FullLevel):
 		priority = rescue.ExcessPriority
-	case index == stripe.Fallback && attendee.height <= 1:
-		priority, share = cell.getLeafPriority(attendee, rescue.PicturePriority), &attendee.pictureShare
 	case index == stripe.Fallback:
 		priority, share = rescue.PicturePriority, &attendee.pictureShare
+		if attendee.height <= 1 {
+			priority = cell.getLeafPriority(attendee, priority)
+		}
 	case weight > 1:
 		priority = rescue.RelayRescuePriority
 	}

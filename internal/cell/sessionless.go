@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/node"
@@ -50,7 +51,7 @@ func (cell *Cell) accountHandshake(endpoint node.Endpoint) {
 	if endpoint.IsStream {
 		byteCount := streamHandshakeBytes + cell.config.CertificateBytes
 		cell.budget.Charge(cell.now, byteCount-deferredHandshakeBytes)
-		cell.streamHandshakeCounts[cell.tickCount%installmentCount]++
+		cell.unpaidHandshakeTicks = append(cell.unpaidHandshakeTicks, cell.tickCount)
 		cell.counters.EgressBytes += uint64(byteCount)
 		cell.counters.ControlBytes += uint64(byteCount)
 	}
@@ -58,12 +59,9 @@ func (cell *Cell) accountHandshake(endpoint node.Endpoint) {
 
 // chargeInstallments starts a tick.
 func (cell *Cell) chargeInstallments() {
-	handshakeCount := 0
-	for _, count := range cell.streamHandshakeCounts {
-		handshakeCount += count
-	}
-	cell.streamHandshakeCounts[cell.tickCount%installmentCount] = 0
-	if handshakeCount > 0 {
+	paidCount, _ := slices.BinarySearch(cell.unpaidHandshakeTicks, cell.tickCount-installmentCount)
+	cell.unpaidHandshakeTicks = cell.unpaidHandshakeTicks[paidCount:]
+	if handshakeCount := len(cell.unpaidHandshakeTicks); handshakeCount > 0 {
 		cell.budget.Charge(cell.now, handshakeCount*deferredHandshakeBytes/installmentCount)
 	}
 }

@@ -9,14 +9,14 @@ import (
 // seedHeadroom copies of all stripes may be planned beside the audio, whatever the limit of the whole meeting is.
 const seedHeadroom = 3
 
-// publishUsage reports to the server's rescue.MeetingBudget. waitingCount attendees wait to join.
-func (cell *Cell) publishUsage(waitingCount int) {
+// publishUsage reports to the server's rescue.MeetingBudget.
+func (cell *Cell) publishUsage() {
 	if cell.config.PublishUsage == nil {
 		return
 	}
 	// Members that have moved to another server no longer report. Those that have just joined report irregularly.
 	presentCount := min(2*cell.reportCount, cell.tracker.GetMemberCount()+len(cell.viewers.list))
-	usage := rescue.Usage{AttendeeCount: presentCount + waitingCount, DeliveredRate: cell.deliveredRate, EgressRate: cell.budget.GetSpendingRate()}
+	usage := rescue.Usage{AttendeeCount: presentCount + cell.waitingCount, DeliveredRate: cell.deliveredRate, EgressRate: cell.budget.GetSpendingRate()}
 	cell.config.PublishUsage(usage, cell.ledger.GetPublishedRate(stripe.FullLevel))
 }
 

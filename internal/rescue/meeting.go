@@ -63,7 +63,7 @@ func sumUsage(now clock.Instant, records []usageRecord) (sum Usage, hasRecord bo
 type regionUsage struct {
 	// Usage has smoothed rates. An unreachable region keeps its AttendeeCount.
 	Usage
-	// latestEgressRate is not smoothed, so that the limit acts at once on a crowd that joins.
+	// latestEgressRate is not smoothed, so that the limit acts at once on a join burst.
 	latestEgressRate float64
 	isReachable      bool
 	servers          []usageRecord

@@ -146,19 +146,19 @@ func BenchmarkServerJoins(b *testing.B) {
 			// With video, an attendee would deliver 57 times the bytes, and earn the server as many times the budget.
 			load := startLoad(b, loadSpec{cellCount: size.cellCount, assignments: []string{"egress.cap=14"}})
 			load.startSpeakers(shownSpeakerCount, false)
-			server, crowd := load.servers[0], load.startCrowd()
+			server, pool := load.servers[0], load.startAttendeePool()
 			emptyKibibytes := server.readResidentKibibytes(b)
-			present := crowd.addAttendees(size.presentCount, time.Duration(size.presentCount)*time.Millisecond)
+			present := pool.addAttendees(size.presentCount, time.Duration(size.presentCount)*time.Millisecond)
 			testutil.WaitUntil(b, "every attendee has joined", func() bool { return present.joinedCount.Load() == int64(size.presentCount) })
 			runtime.GC()
 			coreCounts, _ := measureRates(b, load.servers)
 			b.ReportMetric(coreCounts[0], "cores-before")
 			b.ReportMetric((server.readResidentKibibytes(b)-emptyKibibytes)/float64(size.presentCount), "KiB/attendee")
 
-			newcomers := crowd.addAttendees(joinSeconds*size.joinRate, joinSeconds*time.Second)
+			newcomers := pool.addAttendees(joinSeconds*size.joinRate, joinSeconds*time.Second)
 			playedBefore, skippedBefore, startSeconds := present.audioFrames.Load(), present.skippedAudioChunks.Load(), server.readCPUSeconds(b)
 			missingBefore := present.missingAudioChunks.Load()
-			crowd.maxIteration.Store(0)
+			pool.maxIteration.Store(0)
 			time.Sleep((joinSeconds + 1) * time.Second)
 			b.ReportMetric((server.readCPUSeconds(b)-startSeconds)/(joinSeconds+1), "cores-during")
 			b.ReportMetric(100*float64(newcomers.joinedCount.Load())/float64(joinSeconds*size.joinRate), "%joined")
@@ -168,7 +168,7 @@ func BenchmarkServerJoins(b *testing.B) {
 			b.ReportMetric(float64(present.audioFrames.Load()-playedBefore), "audio-played")
 			b.ReportMetric(float64(present.skippedAudioChunks.Load()-skippedBefore), "audio-skipped")
 			b.ReportMetric(float64(present.missingAudioChunks.Load()-missingBefore), "audio-missing")
-			b.ReportMetric(float64(crowd.maxIteration.Load())/1e6, "ms-load-lag")
+			b.ReportMetric(float64(pool.maxIteration.Load())/1e6, "ms-load-lag")
 		})
 	}
 }

@@ -20,8 +20,13 @@ func (limiter *Limiter) ConsumeTokens(now clock.Instant, cost, burst time.Durati
 	if !limiter.HasTokens(now, burst) {
 		return false
 	}
-	*limiter = Limiter(max(clock.Instant(*limiter), now).Add(cost))
+	limiter.DebitTokens(now, cost)
 	return true
+}
+
+// DebitTokens debits cost whether or not there are tokens.
+func (limiter *Limiter) DebitTokens(now clock.Instant, cost time.Duration) {
+	*limiter = Limiter(max(clock.Instant(*limiter), now).Add(cost))
 }
 
 // RefundTokens credits cost, up to a full bucket.

@@ -13,18 +13,20 @@ func TestLimiterAdmitsItsBurstAndThenItsRate(t *testing.T) {
 	var limiter tokenbucket.Limiter
 	now := clock.Instant(time.Hour)
 	for _, step := range []struct {
-		name            string
-		elapsed, refund time.Duration
-		expectedCount   int
+		name                   string
+		elapsed, refund, debit time.Duration
+		expectedCount          int
 	}{
 		{name: "full", expectedCount: 5},
 		{name: "refilled for two", elapsed: 2 * cost, expectedCount: 2},
 		{name: "refunded for three", refund: 3 * cost, expectedCount: 3},
 		{name: "refunded above the burst", refund: time.Minute, expectedCount: 5},
+		{name: "debited for three", elapsed: time.Hour, debit: 3 * cost, expectedCount: 2},
 		{name: "idle", elapsed: time.Hour, expectedCount: 5},
 	} {
 		now = now.Add(step.elapsed)
 		limiter.RefundTokens(step.refund)
+		limiter.DebitTokens(now, step.debit)
 		count := 0
 		for count < 100 && limiter.ConsumeTokens(now, cost, burst) {
 			count++

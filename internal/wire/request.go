@@ -18,15 +18,25 @@ type ChunkRequest struct {
 
 // AppendTo implements Message.
 func (message ChunkRequest) AppendTo(buffer []byte) []byte {
-	buffer, start := beginMessage(buffer)
-	return finishMessage(binary.BigEndian.AppendUint32(buffer, uint32(message.Key)), start, ChunkRequestType)
+	return appendKeyMessage(buffer, ChunkRequestType, message.Key)
 }
 
 // ParseChunkRequest decodes the body of a ChunkRequest.
 func ParseChunkRequest(body []byte) (ChunkRequest, error) {
+	key, err := parseKeyMessage("chunk request", body)
+	return ChunkRequest{Key: key}, err
+}
+
+// appendKeyMessage appends a message whose body is only key.
+func appendKeyMessage(buffer []byte, messageType Type, key media.ChunkKey) []byte {
+	buffer, start := beginMessage(buffer)
+	return finishMessage(binary.BigEndian.AppendUint32(buffer, uint32(key)), start, messageType)
+}
+
+func parseKeyMessage(name string, body []byte) (media.ChunkKey, error) {
 	reader := binenc.NewReader(body)
-	message := ChunkRequest{Key: media.ChunkKey(reader.ReadUint32())}
-	return message, checkReader("chunk request", &reader)
+	key := media.ChunkKey(reader.ReadUint32())
+	return key, checkReader(name, &reader)
 }
 
 // ManifestRequest asks for the manifests, and so the audio, whose intervals overlap the region times

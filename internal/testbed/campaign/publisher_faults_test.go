@@ -46,7 +46,7 @@ func TestThousandJoinsCauseAtMostOneKeyFrameRequest(t *testing.T) {
 			requestCounts = append(requestCounts, checker.Figure(machine.GetStatus(now).KeyFrameRequestCounts[media.MainVideo]))
 		}))
 	}
-	// The growth of the budget for such a crowd is the subject of the scenario "opening".
+	// The growth of the budget for such a join burst is the subject of the scenario "opening".
 	result := runTrial(t, trial, options, "liveness_audio", "liveness_picture", "liveness_main", "liveness_thumbnails")
 	checkRange(t, "attendee_count", checker.Figure(result.Total.AttendeeCount), earlyCount+joinerCount, earlyCount+joinerCount)
 	for second := range 3 {

@@ -24,54 +24,54 @@ import (
 )
 
 const (
-	// crowdInterval is how often a worker delivers its attendees' packets and runs their timers.
-	crowdInterval = 2 * time.Millisecond
+	// poolInterval is how often a worker delivers its attendees' packets and runs their timers.
+	poolInterval = 2 * time.Millisecond
 	// reservedCoreCount is left to the server and the speakers.
 	reservedCoreCount = 8
-	// crowdHeapBytes holds 14,000 attendees and the garbage of 4,000 joins.
-	crowdHeapBytes int64 = 7 << 30
+	// poolHeapBytes holds 14,000 attendees and the garbage of 4,000 joins.
+	poolHeapBytes int64 = 7 << 30
 )
 
-// crowd is attendee machines in the benchmark's process, at a fraction of an audience's cost. Each reaches
+// attendeePool is attendee machines in the benchmark's process, at a fraction of an audience's cost. Each reaches
 // the server by its own UDP socket or the TCP fallback. Packets between two of them stay in memory.
-type crowd struct {
+type attendeePool struct {
 	load    *load
-	workers []*crowdWorker
-	// members maps a netip.AddrPort to its *crowdMember.
+	workers []*poolWorker
+	// members maps a netip.AddrPort to its *poolMember.
 	members sync.Map
-	suite   *crowdSuite
+	suite   *poolSuite
 	// maxIteration is the longest time in nanoseconds for which a worker has kept its attendees waiting.
 	maxIteration atomic.Int64
 }
 
-// crowdWorker is one goroutine and the attendees that it drives.
-type crowdWorker struct {
-	members []*crowdMember
+// poolWorker is one goroutine and the attendees that it drives.
+type poolWorker struct {
+	members []*poolMember
 	// taken is the inbox that the worker is delivering.
-	taken crowdInbox
+	taken poolInbox
 	// retained holds the latest results of retainBytes.
 	retained [16][]byte
 	// mutex guards the next fields.
 	mutex sync.Mutex
-	inbox crowdInbox
-	added []*crowdMember
+	inbox poolInbox
+	added []*poolMember
 }
 
-// crowdInbox is reused. The packets alias data.
-type crowdInbox struct {
-	packets []crowdPacket
+// poolInbox is reused. The packets alias data.
+type poolInbox struct {
+	packets []poolPacket
 	data    []byte
 }
 
-type crowdPacket struct {
+type poolPacket struct {
 	transport.Packet
-	receiver *crowdMember
+	receiver *poolMember
 }
 
-// crowdMember is the node.Network of one attendee.
-type crowdMember struct {
-	crowd   *crowd
-	worker  *crowdWorker
+// poolMember is the node.Network of one attendee.
+type poolMember struct {
+	pool    *attendeePool
+	worker  *poolWorker
 	socket  *net.UDPConn
 	address netip.AddrPort
 	streams *transport.Streams
@@ -81,24 +81,24 @@ type crowdMember struct {
 	deadline clock.Instant
 }
 
-// startCrowd makes the heap resident, and collects garbage only when that is full. Page faults and
+// startAttendeePool makes the heap resident, and collects garbage only when that is full. Page faults and
 // collections stall attendees long enough to make their audio late.
-func (load *load) startCrowd() *crowd {
-	previousPercent, previousLimit := debug.SetGCPercent(-1), debug.SetMemoryLimit(crowdHeapBytes+crowdHeapBytes/8)
+func (load *load) startAttendeePool() *attendeePool {
+	previousPercent, previousLimit := debug.SetGCPercent(-1), debug.SetMemoryLimit(poolHeapBytes+poolHeapBytes/8)
 	load.b.Cleanup(func() {
 		debug.SetGCPercent(previousPercent)
 		debug.SetMemoryLimit(previousLimit)
 	})
-	memory := make([]byte, crowdHeapBytes)
+	memory := make([]byte, poolHeapBytes)
 	for index := 0; index < len(memory); index += os.Getpagesize() {
 		memory[index] = 1
 	}
 	runtime.GC()
-	started := &crowd{load: load, suite: newCrowdSuite()}
+	started := &attendeePool{load: load, suite: newPoolSuite()}
 	var group sync.WaitGroup
 	load.b.Cleanup(group.Wait)
 	for range max(runtime.GOMAXPROCS(0)-reservedCoreCount, 2) {
-		worker := &crowdWorker{}
+		worker := &poolWorker{}
 		started.workers = append(started.workers, worker)
 		group.Go(func() {
 			for load.b.Context().Err() == nil {
@@ -106,7 +106,7 @@ func (load *load) startCrowd() *crowd {
 				worker.runIteration()
 				elapsed := time.Since(start)
 				started.maxIteration.Store(max(started.maxIteration.Load(), int64(elapsed)))
-				time.Sleep(crowdInterval - elapsed)
+				time.Sleep(poolInterval - elapsed)
 			}
 		})
 	}
@@ -114,14 +114,14 @@ func (load *load) startCrowd() *crowd {
 }
 
 // addAttendees starts count attendees evenly over joinDuration from now, once their sockets are open.
-func (crowd *crowd) addAttendees(count int, joinDuration time.Duration) *playoutTotals {
-	load, totals, members := crowd.load, &playoutTotals{}, make([]*crowdMember, count)
+func (pool *attendeePool) addAttendees(count int, joinDuration time.Duration) *playoutTotals {
+	load, totals, members := pool.load, &playoutTotals{}, make([]*poolMember, count)
 	servers := &load.cluster.Deployment.Deployment
 	for index := range members {
 		socket, err := net.ListenUDP("udp4", net.UDPAddrFromAddrPort(getAttendeeAddress(load.attendeeCount)))
 		testutil.CheckNoError(load.b, err)
-		member := &crowdMember{
-			crowd: crowd, worker: crowd.workers[index%len(crowd.workers)], socket: socket, address: netip.MustParseAddrPort(socket.LocalAddr().String()),
+		member := &poolMember{
+			pool: pool, worker: pool.workers[index%len(pool.workers)], socket: socket, address: netip.MustParseAddrPort(socket.LocalAddr().String()),
 			config: attendee.Config{Deployment: servers, Token: load.issueAttendeeToken(), Settings: load.cluster.Deployment.Settings, Player: &totalingPlayer{playoutTotals: totals}},
 		}
 		member.streams = transport.NewStreams(transport.StreamConfig{
@@ -131,7 +131,7 @@ func (crowd *crowd) addAttendees(count int, joinDuration time.Duration) *playout
 			_ = socket.Close()
 			member.streams.Close()
 		})
-		crowd.members.Store(member.address, member)
+		pool.members.Store(member.address, member)
 		members[index] = member
 		go member.readSocket()
 	}
@@ -145,10 +145,10 @@ func (crowd *crowd) addAttendees(count int, joinDuration time.Duration) *playout
 	return totals
 }
 
-func (worker *crowdWorker) runIteration() {
+func (worker *poolWorker) runIteration() {
 	worker.mutex.Lock()
 	worker.members, worker.added = append(worker.members, worker.added...), nil
-	worker.taken, worker.inbox = worker.inbox, crowdInbox{packets: worker.taken.packets[:0], data: worker.taken.data[:0]}
+	worker.taken, worker.inbox = worker.inbox, poolInbox{packets: worker.taken.packets[:0], data: worker.taken.data[:0]}
 	worker.mutex.Unlock()
 	now := transport.ReadClock()
 	for _, packet := range worker.taken.packets {
@@ -161,7 +161,7 @@ func (worker *crowdWorker) runIteration() {
 		}
 		if member.machine == nil {
 			environment := transport.NewEnvironment(member, nil, nil)
-			environment.Suite, environment.RetainBytes = member.crowd.suite, worker.retainBytes
+			environment.Suite, environment.RetainBytes = member.pool.suite, worker.retainBytes
 			member.machine = attendee.New(now, environment, member.config)
 		} else {
 			member.machine.HandleTimeout(now)
@@ -171,7 +171,7 @@ func (worker *crowdWorker) runIteration() {
 }
 
 // retainBytes shares each manifest among the worker's attendees.
-func (worker *crowdWorker) retainBytes(data []byte) []byte {
+func (worker *poolWorker) retainBytes(data []byte) []byte {
 	if index := slices.IndexFunc(worker.retained[:], func(other []byte) bool { return bytes.Equal(data, other) }); index >= 0 {
 		return worker.retained[index]
 	}
@@ -180,73 +180,73 @@ func (worker *crowdWorker) retainBytes(data []byte) []byte {
 	return worker.retained[0]
 }
 
-func (member *crowdMember) finishEvent() {
+func (member *poolMember) finishEvent() {
 	member.streams.Flush()
 	member.deadline = member.machine.GetNextDeadline()
 }
 
-func (member *crowdMember) readSocket() {
+func (member *poolMember) readSocket() {
 	buffer := make([]byte, node.MaxPacketBytes)
 	for length, source, err := member.socket.ReadFromUDPAddrPort(buffer); err == nil; length, source, err = member.socket.ReadFromUDPAddrPort(buffer) {
 		member.queuePackets([]transport.Packet{{Source: node.Endpoint{Address: source}, Data: buffer[:length]}})
 	}
 }
 
-func (member *crowdMember) queuePackets(packets []transport.Packet) {
+func (member *poolMember) queuePackets(packets []transport.Packet) {
 	member.worker.mutex.Lock()
 	defer member.worker.mutex.Unlock()
 	inbox := &member.worker.inbox
 	for _, packet := range packets {
 		inbox.data = append(inbox.data, packet.Data...)
 		packet.Data = slices.Clip(inbox.data[len(inbox.data)-len(packet.Data):])
-		inbox.packets = append(inbox.packets, crowdPacket{Packet: packet, receiver: member})
+		inbox.packets = append(inbox.packets, poolPacket{Packet: packet, receiver: member})
 	}
 }
 
-func (member *crowdMember) SendPacket(destination node.Endpoint, packet []byte) {
+func (member *poolMember) SendPacket(destination node.Endpoint, packet []byte) {
 	if destination.IsStream {
 		member.streams.SendPacket(destination.Address, packet)
-	} else if receiver, isMember := member.crowd.members.Load(destination.Address); isMember {
-		receiver.(*crowdMember).queuePackets([]transport.Packet{{Source: node.Endpoint{Address: member.address}, Data: packet}})
+	} else if receiver, isMember := member.pool.members.Load(destination.Address); isMember {
+		receiver.(*poolMember).queuePackets([]transport.Packet{{Source: node.Endpoint{Address: member.address}, Data: packet}})
 	} else {
 		_, _ = member.socket.WriteToUDPAddrPort(packet, destination.Address) // A failure is packet loss.
 	}
 }
 
-func (member *crowdMember) GetUnsentBytes(destination node.Endpoint) int {
+func (member *poolMember) GetUnsentBytes(destination node.Endpoint) int {
 	return member.streams.GetUnsentBytes(destination.Address)
 }
 
-func (member *crowdMember) CloseStream(destination node.Endpoint) {
+func (member *poolMember) CloseStream(destination node.Endpoint) {
 	member.streams.CloseStream(destination.Address)
 }
 
-func (member *crowdMember) GetLocalAddress() (address netip.AddrPort, prefixBits int) {
+func (member *poolMember) GetLocalAddress() (address netip.AddrPort, prefixBits int) {
 	return member.address, member.address.Addr().BitLen()
 }
 
-// crowdSuite also spares the key agreement between two keys of the crowd. That with the server is real.
-type crowdSuite struct {
+// poolSuite also spares the key agreement between two keys of the pool. That with the server is real.
+type poolSuite struct {
 	unverifiedSuite
 	noise.DHFunc
-	// privateKeys maps each public key of the crowd to its private key.
+	// privateKeys maps each public key of the pool to its private key.
 	privateKeys sync.Map
 }
 
-func newCrowdSuite() *crowdSuite { return &crowdSuite{DHFunc: unverifiedSuite{}.GetNoiseSuite()} }
+func newPoolSuite() *poolSuite { return &poolSuite{DHFunc: unverifiedSuite{}.GetNoiseSuite()} }
 
-func (primitives *crowdSuite) GetNoiseSuite() noise.CipherSuite {
+func (primitives *poolSuite) GetNoiseSuite() noise.CipherSuite {
 	standard := unverifiedSuite{}.GetNoiseSuite()
 	return noise.NewCipherSuite(primitives, standard, standard)
 }
 
-func (primitives *crowdSuite) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
+func (primitives *poolSuite) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {
 	key, err := primitives.DHFunc.GenerateKeypair(entropy)
 	primitives.privateKeys.Store(string(key.Public), key.Private)
 	return key, err
 }
 
-func (primitives *crowdSuite) DH(private, public []byte) ([]byte, error) {
+func (primitives *poolSuite) DH(private, public []byte) ([]byte, error) {
 	remotePrivate, isMember := primitives.privateKeys.Load(string(public))
 	if !isMember {
 		return primitives.DHFunc.DH(private, public)

@@ -164,6 +164,8 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int) (reason wi
 		}
 	case weight > 1:
 		priority = rescue.RelayRescuePriority
+	case cell.budget.HasOutage(cell.now):
+		priority = cell.getLeafPriority(attendee, priority)
 	}
 	if !cell.budget.CanSpend(cell.now, priority, byteCount) {
 		return wire.OverBudget, false

@@ -58,7 +58,7 @@ func (cell *Cell) isTakingOver() bool { return cell.now < cell.takeover.end }
 // getLeafPriority returns the priority of video that feeds only attendee. In a failover it must not take the
 // tokens that pay for audio and for the seeds until the members' reports raise the rate.
 func (cell *Cell) getLeafPriority(attendee *client, usual rescue.Priority) rescue.Priority {
-	if (attendee.member == nil || cell.isTakingOver()) && cell.budget.IsAudioAboveReserve() {
+	if (attendee.member == nil || cell.isTakingOver()) && cell.budget.IsAudioAtRisk(cell.now) {
 		return rescue.StandbyPriority
 	}
 	return usual

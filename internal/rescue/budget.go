@@ -175,7 +175,7 @@ func (budget *Budget) applyWindowLimit(now clock.Instant) {
 	floorRate := getFloorRate(float64(attendeeCount))
 	budget.regionCapRate = capUsage * budget.capShare * deliveredRate
 	budget.history.setRates(now, deliveredRate, budget.rate, max(floorUsage*floorRate, budget.regionCapRate), silentFloor)
-	budget.spendableBytes = budget.history.getSpendableBytes(budget.capShare, floorRate, budget.hasOutage(now))
+	budget.spendableBytes = budget.history.getSpendableBytes(budget.capShare, floorRate, budget.HasOutage(now))
 }
 
 func (budget *Budget) getFloor(attendeeCount int) float64 {
@@ -245,7 +245,7 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 func (budget *Budget) AdmitSurplus(now clock.Instant, byteCount int) bool {
 	failoverBytes := 0.0
 	if budget.getFloodRate() > 0 {
-		if budget.hasOutage(now) {
+		if budget.HasOutage(now) {
 			return false
 		}
 		failoverBytes = min(standbyShare*budget.regionCapRate*failoverDuration.Seconds(), maxFailoverReserve*budget.depth)

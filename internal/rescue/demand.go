@@ -61,7 +61,7 @@ func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 		}
 		audioRate = sustainedHeadroom * min(demand.AudioLoad, neededRate)
 	}
-	if budget.hasOutage(now) {
+	if budget.HasOutage(now) {
 		audioRate = max(audioRate, min(budget.getFloor(0), sustainedHeadroom*(demand.StandbyAudioLoad+demand.StandbyVideoLoad)))
 	}
 	if hasShortage {
@@ -81,10 +81,14 @@ func (budget *Budget) buildClaim(now clock.Instant, hasShortage bool) claim {
 	}}
 }
 
-// IsAudioAboveReserve reports whether the audio of the members and of the standby clients together needs more
-// than SpendAudioReserve admits.
-func (budget *Budget) IsAudioAboveReserve() bool {
-	return budget.demand.ServerAudioLoad+budget.demand.StandbyAudioLoad > reservedAudioShare*budget.rate
+// IsAudioAtRisk reports whether the audio of the members and of the standby clients together needs more
+// than SpendAudioReserve admits, or more than outageAudioShare of the rate in an outage.
+func (budget *Budget) IsAudioAtRisk(now clock.Instant) bool {
+	share := reservedAudioShare
+	if budget.HasOutage(now) {
+		share = outageAudioShare
+	}
+	return budget.demand.ServerAudioLoad+budget.demand.StandbyAudioLoad > share*budget.rate
 }
 
 // isMoreUrgentThan reports whether the claim has a shortage of audio or of tokens that previous had not.

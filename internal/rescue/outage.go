@@ -6,8 +6,12 @@ import (
 	"example.com/meshrelay/internal/clock"
 )
 
-// outageDuration spans the failover and every window that contains it.
-const outageDuration = 6 * time.Second
+const (
+	// outageDuration spans the failover and every window that contains it.
+	outageDuration = 6 * time.Second
+	// outageAudioShare is a quarter of reservedAudioShare, because the rate can fall that far when a failover stops the video.
+	outageAudioShare = reservedAudioShare / 4
+)
 
 // detectOutage starts or extends an outage if this cell was frozen, or if the summary of a sibling with
 // attendees is overdue. Attendees then move between cells faster than loans and reports follow them, and
@@ -23,7 +27,8 @@ func (budget *Budget) detectOutage(now clock.Instant) {
 	}
 }
 
-func (budget *Budget) hasOutage(now clock.Instant) bool { return now < budget.outageEnd }
+// HasOutage reports whether this cell or a sibling with attendees was silent within outageDuration.
+func (budget *Budget) HasOutage(now clock.Instant) bool { return now < budget.outageEnd }
 
 // isIsolated reports whether the summaries of all siblings have expired. They cannot tell this cell from a failed one.
 func (budget *Budget) isIsolated(now clock.Instant) bool {

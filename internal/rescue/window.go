@@ -20,7 +20,7 @@ const (
 	windowCapUsage   = 0.92
 	windowFloorUsage = 0.98
 	// outageUsage leaves further room in an outage, when the cells' views of each other's delivery differ most.
-	outageUsage = 0.98
+	outageUsage = 0.97
 	// guaranteedFloorShare of the floor stays available through every window, whatever delivery does.
 	guaranteedFloorShare = 0.5
 )

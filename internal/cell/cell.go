@@ -55,8 +55,8 @@ type Cell struct {
 	env    node.Environment
 	config Config
 	now    clock.Instant
-	// resumeTime is the end of the last freeze. A client that has sent nothing since may have moved to its
-	// backup, and is not fed.
+	// resumeTime is socketDrainTime after the end of the last freeze. A client that has sent nothing since may have
+	// moved to its backup, and is not fed.
 	resumeTime clock.Instant
 
 	table   *session.Table

@@ -36,6 +36,8 @@ type subscription struct {
 	granted      stripe.Mask
 	height       uint8
 	isSubscriber bool
+	// isSuspended is true while the client is not fed because of Cell.resumeTime.
+	isSuspended bool
 	demandExpiry clock.Instant
 	// backlog holds the chunks that the budget or the connection had no room for, from the oldest.
 	backlog []media.ChunkKey
@@ -59,7 +61,7 @@ func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 			attendee.granted &= attendee.getPlannedStripes()
 		}
 		attendee.isSubscriber = attendee.granted != 0
-		if attendee.isSubscriber && attendee.link.LastReceive >= cell.resumeTime {
+		if attendee.isSubscriber {
 			cell.feedClient(attendee, record, !batch.Manifest.IsIdle)
 		}
 		return !attendee.isSubscriber
@@ -107,8 +109,14 @@ func (cell *Cell) countPublished(entry *store.Entry) {
 }
 
 func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bool) {
+	wasSuspended := attendee.isSuspended
+	if attendee.isSuspended = attendee.link.LastReceive < cell.resumeTime; attendee.isSuspended {
+		return
+	}
 	unsentBytes := cell.getUnsentBytes(attendee)
-	if stripes := attendee.granted & stripe.Manifests; stripes != 0 && unsentBytes < maxUnsentBytes {
+	if stripes := attendee.granted & stripe.Manifests; wasSuspended {
+		cell.backfillStripes(attendee, stripes, cell.region.ToRegionTime(cell.now).Add(-maxBackfill))
+	} else if stripes != 0 && unsentBytes < maxUnsentBytes {
 		cell.sendManifest(attendee, record, attendee.getCause(stripes), false)
 	}
 	if len(attendee.backlog) > 0 {

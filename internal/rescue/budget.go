@@ -194,7 +194,7 @@ func (budget *Budget) GetAllowance(now clock.Instant, deliveredRate float64, att
 // getOwnAllowance returns the fill rate without loans. A cell may use its part of
 // the floor. What it takes above its own cap is deducted from the cells above their floor, in proportion, so
 // the region stays under the greater of the floor and the cap. An isolated cell without attendees takes only
-// what the windows of the other cells keep for it.
+// guaranteedFloorShare of its part, which is what the other cells' windows kept for it before it fell silent.
 func (budget *Budget) getOwnAllowance(now clock.Instant, deliveredRate float64, attendeeCount int) float64 {
 	if deliveredRate == 0 && attendeeCount == 0 && budget.isIsolated(now) {
 		return guaranteedFloorShare * budget.cellFloor
@@ -241,7 +241,7 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 }
 
 // AdmitSurplus reports whether byteCount can be sent to a host that has no session. It has ExcessPriority,
-// and in a flood also leaves the tokens for a failover. In an outage it admits no flood.
+// and in a flood also leaves the tokens for a failover. In an outage it admits only floodShare of the rate.
 func (budget *Budget) AdmitSurplus(now clock.Instant, byteCount int) bool {
 	failoverBytes := 0.0
 	if budget.getFloodRate() > 0 {

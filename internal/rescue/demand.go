@@ -92,8 +92,10 @@ func (budget *Budget) IsAudioAtRisk(now clock.Instant) bool {
 }
 
 // isMoreUrgentThan reports whether the claim has a shortage of audio or of tokens that previous had not.
-func (cell *claim) isMoreUrgentThan(previous *claim) bool {
-	return cell.tierRates[audioTier] > 0 && previous.tierRates[audioTier] == 0 || cell.tierRates[shortageTier] > 0 && previous.tierRates[shortageTier] == 0
+// With hasOutage, the audio tier of previous may hold a backup's claim, which a shortage then exceeds.
+func (cell *claim) isMoreUrgentThan(previous *claim, hasOutage bool) bool {
+	audioRate, previousAudioRate := cell.tierRates[audioTier], previous.tierRates[audioTier]
+	return audioRate > sustainedHeadroom*previousAudioRate && (previousAudioRate == 0 || hasOutage) || cell.tierRates[shortageTier] > 0 && previous.tierRates[shortageTier] == 0
 }
 
 // getTargetRates returns the rate of each cell if all meet their first metTierCount tiers, and its sum.

@@ -165,7 +165,7 @@ func (budget *Budget) HandleSummary(now clock.Instant, index int, summary []byte
 		return
 	}
 	budget.refillTokens(now)
-	budget.isSummaryDue = budget.isSummaryDue || received.isMoreUrgentThan(&budget.siblings[index].claim)
+	budget.isSummaryDue = budget.isSummaryDue || received.isMoreUrgentThan(&budget.siblings[index].claim, budget.HasOutage(now))
 	budget.siblings[index], budget.tokens, budget.depth = received, budget.tokens+grantedBytes, budget.depth+grantedBytes
 	budget.applyLoans(now)
 }

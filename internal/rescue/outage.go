@@ -14,7 +14,7 @@ const (
 )
 
 // detectOutage starts or extends an outage if this cell was frozen, or if the summary of a sibling with
-// attendees is overdue. Attendees then move between cells faster than loans and reports follow them, and
+// delivery is overdue. Attendees then move between cells faster than loans and reports follow them, and
 // in a rolling restart they move again within seconds. journal/outages.md has the effect of each rule.
 func (budget *Budget) detectOutage(now clock.Instant) {
 	hasOutage := now.Sub(budget.lastDelivery) > claimLifetime
@@ -27,10 +27,11 @@ func (budget *Budget) detectOutage(now clock.Instant) {
 	}
 }
 
-// HasOutage reports whether this cell or a sibling with attendees was silent within outageDuration.
+// HasOutage reports whether this cell or a sibling with delivery was silent within outageDuration.
 func (budget *Budget) HasOutage(now clock.Instant) bool { return now < budget.outageEnd }
 
-// isIsolated reports whether the summaries of all siblings have expired. They cannot tell this cell from a failed one.
+// isIsolated reports whether the summaries of all siblings have expired. They cannot tell this cell from a
+// failed one. A cell that shares its server with others is never isolated.
 func (budget *Budget) isIsolated(now clock.Instant) bool {
 	lastExpiry := clock.Instant(0)
 	for index := range budget.siblings {

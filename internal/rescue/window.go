@@ -45,7 +45,7 @@ func (sum *windowSlot) addSlot(slot *windowSlot) {
 
 // getOutageEgress returns the region's egress in the window that sum spans. In spentBytes,
 // a backup with a tenth of the rate counts its burst in a failover tenfold, although no other cell has one.
-// So the window's highest share applies instead, as long as the siblings still count with their whole rate.
+// So the window's highest share applies instead, but not below the own egress plus the siblings' whole rate.
 func (sum *windowSlot) getOutageEgress() float64 {
 	return min(sum.spentBytes, max(sum.ownBytes/sum.share, sum.ownBytes+sum.siblingBytes))
 }

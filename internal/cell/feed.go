@@ -37,7 +37,7 @@ type subscription struct {
 	height       uint8
 	isSubscriber bool
 	// isSuspended is true while the client is not fed because of Cell.resumeTime.
-	isSuspended bool
+	isSuspended  bool
 	demandExpiry clock.Instant
 	// backlog holds the chunks that the budget or the connection had no room for, from the oldest.
 	backlog []media.ChunkKey

@@ -14,6 +14,10 @@ const (
 	// budget's rate, and more while the bucket is nearly full.
 	joinCostBytes       = 3000
 	guaranteedJoinShare = 0.3
+	// A cell's part of the floor pays for the seeds and the joins of maxSmallBurstCount attendees. A burst
+	// has ended after burstEndDelay without a new attendee.
+	maxSmallBurstCount = 64
+	burstEndDelay      = 500 * time.Millisecond
 	// peakDeliveryDecay is how much of the peak delivery rate remains after a tick. It bridges the seconds
 	// between large key frames.
 	peakDeliveryDecay = 0.99
@@ -28,13 +32,20 @@ func (cell *Cell) getRefillTime(byteCount int, share float64) time.Duration {
 // otherwise spend the whole floor on directives, and leave nothing for the seeds that raise the budget.
 // A member that brings its suppliers needs few directives, and one without a NAT relieves a saturated cell.
 func (cell *Cell) admitJoin(join *wire.Join) bool {
-	if join.Suppliers[stripe.Base] == wire.NoSupplier && join.Reachability != wire.Open && (cell.tracker.IsSaturated() || cell.now.Sub(cell.lastFundingDrop) < seedDropMemory) {
+	if join.Suppliers[stripe.Base] == wire.NoSupplier && join.Reachability != wire.Open && (cell.tracker.IsSaturated() || cell.isDeferringForSeeds()) {
 		return false
 	}
 	if join.Suppliers[stripe.Base] != wire.NoSupplier || cell.budget.CanSpend(cell.now, rescue.ExcessPriority, joinCostBytes) {
 		return true
 	}
 	return cell.joinLimiter.ConsumeTokens(cell.now, cell.getRefillTime(joinCostBytes, guaranteedJoinShare), tickInterval)
+}
+
+// isDeferringForSeeds reports whether joins wait because the seeds that fund the budget were starved. They do not
+// after a small burst: the cell is then short only until the floor returns that it lent before the burst.
+func (cell *Cell) isDeferringForSeeds() bool {
+	hasSmallBurstEnded := cell.getAudienceCount() <= maxSmallBurstCount && cell.now.Sub(cell.lastFirstJoin) >= burstEndDelay
+	return cell.now.Sub(cell.lastFundingDrop) < seedDropMemory && !hasSmallBurstEnded
 }
 
 // setWaiting counts the clients whose join is deferred. Their part of the floor pays for the answers to them.

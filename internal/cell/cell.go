@@ -80,6 +80,8 @@ type Cell struct {
 	sessionless     sessionlessLimiters
 	// unpaidHandshakeTicks has, from the oldest, the tick of each TCP handshake with installments left.
 	unpaidHandshakeTicks []int
+	// lastFirstJoin is when a client last sent its first Join.
+	lastFirstJoin clock.Instant
 	// joinLimiter holds the guaranteed rate of joins.
 	joinLimiter tokenbucket.Limiter
 	// publishedRefusal is the last refusal of audio that the other cells were told of.

@@ -114,10 +114,10 @@ func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bo
 		return
 	}
 	unsentBytes := cell.getUnsentBytes(attendee)
-	if stripes := attendee.granted & stripe.Manifests; wasSuspended {
-		cell.backfillStripes(attendee, stripes, cell.region.ToRegionTime(cell.now).Add(-maxBackfill))
-	} else if stripes != 0 && unsentBytes < maxUnsentBytes {
-		cell.sendManifest(attendee, record, attendee.getCause(stripes), false)
+	if stripes := attendee.granted & stripe.Manifests; stripes != 0 && unsentBytes < maxUnsentBytes {
+		if cell.sendManifest(attendee, record, attendee.getCause(stripes), false) && wasSuspended {
+			cell.backfillStripes(attendee, stripes, cell.region.ToRegionTime(cell.now).Add(-maxBackfill))
+		}
 	}
 	if len(attendee.backlog) > 0 {
 		cell.sendBacklog(attendee, unsentBytes)

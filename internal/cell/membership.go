@@ -56,7 +56,9 @@ type train struct {
 }
 
 func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.Report) {
-	attendee.hasSentJoin = attendee.hasSentJoin || join != nil
+	if join != nil && !attendee.hasSentJoin {
+		attendee.hasSentJoin, cell.lastFirstJoin = true, cell.now
+	}
 	isRepeated := cell.now.Sub(attendee.lastReport) < minReportInterval
 	switch {
 	case cell.isDraining:

@@ -59,3 +59,21 @@ bound; see [independent-check.md](independent-check.md). A person now counts onc
 
 The region of 65,000 on bc0ddee had no violation, and 99% of its audio 19 s after the first join. For 12 of those seconds only a tenth had
 audio: 27 cells each need their own seeds, and none can pay for main video. Filling one cell at a time was not tried.
+
+## A small burst
+
+The [independent check](independent-check.md) starts 120 attendees at once on three primaries. In one run of nine an attendee on TCP had no audio for 5.2 s.
+The first guess, a dropped handshake reply, was wrong. A cell had lent 70% of its floor just before its first attendees arrived, and starved its seeds until the loan
+returned. Joins were deferred for 1.5 s more, and by then were repeated only once a second. Attendees on TCP arrive 170 ms later than the others, so they met the deferral.
+
+The figures are of runs on real sockets, cut to the first 6 s, on a busy machine.
+
+| Rule | Runs | With a deferral | Longest wait for audio |
+| --- | --- | --- | --- |
+| Before, with and without a flood | 48 | 3 | 4.8 s |
+| A small cell that is lending does not defer | 40 | 0 | 1.8 s |
+| A small cell defers for 500 ms at most | Not run | | |
+| No deferral once a small cell has had no new attendee for 500 ms (kept) | 32 | 5 | 2.5 s |
+
+The first rule is better here. But it and the second also act in the first second of every full-size scenario, where deferral protects the seeds, and their effect there
+was not measured. The third never acted in the start of any of the ten. That a primary lends its floor in an empty region is the root cause, and remains.

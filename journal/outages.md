@@ -73,9 +73,29 @@ Without the flood, 12 or 16 seeds. Each row includes the kept rows above it.
 | An outage uses 97% of the limit | 9 | 196 | 12 | |
 | Single attendees' video waits if audio is over 12% of the rate | 7 | 194 | 12 | With longer turns, rolling went from 6 to 0 ms. |
 | Their rescues wait too | | | | With longer turns, main video went from 84% to 86%. |
+| After a freeze only video waits (not kept) | 6 | | 12 | The new test's seed 1 had 58.5% of its main video, under its 60%. |
+| A failed server's seeds before relays' rescues (not kept) | 6 | | | Better on seeds 101 to 116 (3 ms and 87% against 9 and 84%), but one attendee of seed 1 lost 1.1 s of audio. |
+| Rule 1 by slot for shares under 0.25 (not kept) | 1 | 196 | 11 | **Broke the cap on 15 of 5,000 seeds, by up to 12%.** |
+| After a freeze everything waits, and the audio is backfilled | 7 | | | |
 
-`TestRollingPauseKeepsTheAudio` was written in the middle of this. Its three seeds failed on four of these steps, twice by under 0.01,
-and its limits and seeds were kept. So it guards the result but is no independent evidence for it.
+`TestRollingPauseKeepsTheAudio` was written in the middle of this. Its three seeds failed on about half of these steps, several times by under 0.02,
+and its limits and seeds were kept. Seed 1, with a change of speaker in the third failover, is marginal, and it decided between variants whose means are equal.
+So the test guards the result but is no independent evidence for it.
 
-Every rule acts only while a server is silent, or for 6 s after. Always reserving the backup's floor and exchanging real egress in summaries would be simpler to reason about.
+## Costs
+
+Two other models reviewed the change. They found that a backup's claim hid its real audio shortage from lenders, and that the backfill could displace live
+audio. Both are fixed. These costs remain:
+
+| Case | Before | After |
+| --- | --- | --- |
+| Two of three servers stay dead, 60 to 80 attendees: main video, two seeds each | 93% to 96% | 91% to 92%, because the cell leaves the dead ones their floor |
+| All servers pause for 0.8 s: loss of audio, and main video, 12 seeds | 621 ms, 80% | 651 ms, 87% |
+| The primary dies, 60 attendees: main video 15 to 30 s later, two seeds, on 53ea662 | 96.7% | 94.1%, cause unknown |
+
+A summary that is 150 ms late starts an outage. The backfill, the lower priority of single attendees' rescues and the eighth have no test that fails without them.
+
+## Scope
+
+Every rule acts only while a server is silent, or for about 6 s after. Always reserving the backup's floor and exchanging real egress in summaries would be simpler to reason about.
 They were not built, because they change every meeting, and the first takes a third of a small region's floor from its pictures.

@@ -73,22 +73,26 @@ Each must add a violation of the expected kind.
 
 ## Results
 
-On 1a506c5, by a third model that wrote none of the code. Each test ran three times, alternately, on eight cores of a machine with a
-load average of 27 to 43 on 32 cores. These are all the runs on that commit. Pairs are region 0 / region 1.
-**None of the five promises was violated, and each run detected all 19 corruptions. One run at the cap fails continuity.**
+On bef9b32, by a model that wrote none of the code. Three lanes of eight cores each ran three tests, on a machine with a
+load average of 38 to 46 on 32 cores. These are all the runs on that commit. Pairs are region 0 / region 1.
+**All nine pass, and each detected all 19 corruptions.**
 
-| Test | Result | Saved chunks, all in both exports | Audio on time | Largest delay | Longest gap | Worst egress window, of its limit | Windows near the cap | Region 0's egress share |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| Faults | Pass | 105,794 | 99.41% / 100% | 510 ms | 480 ms | 78% / 73% | 53 | 13.6% |
-| Faults | Pass | 105,630 | 99.73% / 100% | 511 ms | 260 ms | 76% / 73% | 48 | 13.4% |
-| Faults | Pass | 105,699 | 99.62% / 100% | 510 ms | 460 ms | 79% / 73% | 49 | 12.9% |
-| At the cap | Pass | 105,757 | 99.71% / 99.99% | 510 ms | 260 ms | 78% / 91% | 181 | 15.5% |
-| At the cap | Pass | 105,685 | 99.61% / 99.99% | 509 ms | 720 ms | 81% / 91% | 136 | 15.4% |
-| At the cap | **Fail** | 105,732 | **98.96%** / 100% | 510 ms | 540 ms | 80% / 91% | 156 | 15.6% |
+| Test | Saved chunks, all in both exports | Audio on time | Longest gap | Worst egress window, of its limit | Windows near the cap | Region 0's egress share |
+| --- | --- | --- | --- | --- | --- | --- |
+| Faults | 105,789 | 99.29% / 99.98% | 940 ms | 78% / 70% | 49 | 12.6% |
+| Faults | 105,534 | 99.71% / 99.98% | 240 ms | 80% / 72% | 55 | 12.7% |
+| Faults | 105,592 | 99.67% / 100% | 320 ms | 80% / 70% | 56 | 12.8% |
+| At the cap | 105,770 | 99.68% / 99.99% | 300 ms | 79% / 91% | 151 | 15.0% |
+| At the cap | 105,621 | 99.42% / 100% | 680 ms | 80% / 91% | 149 | 14.9% |
+| At the cap | 105,793 | 99.71% / 99.99% | 240 ms | 82% / 91% | 148 | 15.3% |
+| At the cap | 105,632 | 99.69% / 100% | 260 ms | 82% / 91% | 118 | 15.3% |
+| At the cap | 105,691 | 99.62% / 99.95% | 260 ms | 83% / 91% | 162 | 15.5% |
+| At the cap | 105,604 | 99.73% / 99.99% | 200 ms | 79% / 91% | 112 | 15.0% |
 
-Backbone bytes were 1.11 to 1.12 times the payload. The failed run lost most of its audio in seconds 44 to 46, while server 1 was cut off.
+The largest delay was 511 ms, and backbone bytes were 1.11 to 1.12 times the payload. Two margins are thin: 940 ms against 1 s, when
+server 1 is cut off 2.4 s after all servers stalled, and 112 windows against the 100 that the test requires.
 
-Earlier commits, on six or seven cores:
+Earlier commits, on six to eight cores:
 
 | Commit | Faults: audio in region 0 | At the cap: audio in region 0, longest gap |
 | --- | --- | --- |
@@ -97,8 +101,11 @@ Earlier commits, on six or seven cores:
 | 7a7f914 | Not run | **98.49%, 1.04 s** |
 | a67402a | 99.50% | **98.97%, 1.06 s** |
 | 21d6698 | Not run | 99.78%, 180 ms |
+| 1a506c5 | 99.41%, 99.73%, 99.62% | Seven runs: 99.19% to 99.73%, but twice **98.96%** and **98.77%, 1.2 s** |
+| 3e4684a | 99.76% to 99.77% in three runs | Six runs: 99.59% to 99.77%, with gaps of 220 ms at most but one of **3.2 s** |
 
-The gaps on 7a7f914 and a67402a were those of attendees on TCP, in the first 5 s of the meeting.
+The gaps on 7a7f914 and a67402a were those of attendees on TCP, in the first 5 s of the meeting, and so was that on 3e4684a
+([admission.md](admission.md#a-small-burst)). The failures on 1a506c5 were failovers ([outages.md](outages.md)).
 
 ### What the check found
 
@@ -108,7 +115,7 @@ And a cell that refused 300 audio requests a second got no loan, while its sibli
 The first version of this test had hidden it: all attendees had one address and so one server, and all had UDP.
 
 **Many attendees without UDP lost audio.** `-promises.udp-blocked=35` gave 92.3% with gaps of 3.1 s on 31697dd,
-and failed continuity. It lost some audio without any fault, because seeds' video is paid first. The runs on 1a506c5 do not include this variant.
+and failed continuity. It lost some audio without any fault, because seeds' video is paid first. The later runs do not include this variant.
 
 ### Under a flood
 
@@ -126,10 +133,10 @@ Since then, a flood leaves the tokens of a failover in the bucket, and a cell do
 | 1.2, no borrowing | 99.02%, 99.27% | 66, 135 |
 | 0.7, no borrowing | 99.16%, 98.88% | 208, 154 |
 
-0.9 is kept, and applies only above 5% of the rate; its one run gave 99.01% and 165 windows. The test's two limits pull against each other, and it does not pass reliably. What remains is lost in failovers in which
-the mesh's video stops: the windows' limit then leaves the backup about 500 kB/s for 3 s.
+0.9 is kept, and applies only above 5% of the rate; its one run gave 99.01% and 165 windows. The test's two limits pull against each other. What remained was lost in failovers in which
+the mesh's video stopped; [outages.md](outages.md) has the fix.
 
-The same mechanism fails `TestAudioSurvivesAThirdThatHearsNoPeer` on seeds 3 and 6 of the first six (82% and 90% of the worst attendee's audio),
+A like collapse of the budget without an outage is not fixed. It fails `TestAudioSurvivesAThirdThatHearsNoPeer` on seeds 3 and 6 of the first six (82% and 90% of the worst attendee's audio),
 and on its own seed 1 after a small change of timing. Keeping 80% of the floor from rescues of the lowest priority changed nothing.
 
 ### An error of the checker

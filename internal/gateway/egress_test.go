@@ -52,8 +52,8 @@ func TestServerBehindANATNamesItsPublicAddress(t *testing.T) {
 	test := newFixture(t, gateway.Config{ListenAddress: netip.AddrPortFrom(netip.IPv4Unspecified(), 0), PublicAddress: public})
 	answer := test.sendRequest(http.MethodPost, "/whep", validToken, "application/sdp", createOffer(test.newViewer(webrtc.NetworkTypeUDP4).PeerConnection)).Body.String()
 	candidates := regexp.MustCompile(`a=candidate:\d+ 1 (\w+) \d+ (\S+)`).FindAllStringSubmatch(answer, -1)
-	if len(candidates) != 2 || candidates[0][1] == candidates[1][1] || candidates[0][2] != public.String() || candidates[1][2] != public.String() {
-		t.Errorf("candidates are %q, expected one UDP and one TCP candidate at %v", candidates, public)
+	if len(candidates) != 2 || candidates[0][1] != "udp" || candidates[1][1] != "tcp" || candidates[0][2] != public.String() || candidates[1][2] != public.String() {
+		t.Errorf("candidates are %q, expected one UDP and then one TCP candidate at %v", candidates, public)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"github.com/pion/interceptor"
@@ -107,7 +109,26 @@ func (session *session) createAnswer(ctx context.Context, offer *offer, addTrack
 	if err := description.UnmarshalString(connection.LocalDescription().SDP); err != nil {
 		return nil, fmt.Errorf("parse the SDP answer: %w", err)
 	}
+	for _, section := range description.MediaDescriptions {
+		moveUDPCandidatesFirst(section.Attributes)
+	}
 	return &description, nil
+}
+
+// moveUDPCandidatesFirst reorders the candidates, which are gathered in any order. FFmpeg
+// reads only the first one, and fails if that is for TCP.
+func moveUDPCandidatesFirst(attributes []sdp.Attribute) {
+	start := slices.IndexFunc(attributes, sdp.Attribute.IsICECandidate)
+	if start < 0 {
+		return
+	}
+	getRank := func(attribute sdp.Attribute) int {
+		if attribute.IsICECandidate() && strings.Contains(attribute.Value, " udp ") {
+			return 0
+		}
+		return 1
+	}
+	slices.SortStableFunc(attributes[start:], func(left, right sdp.Attribute) int { return getRank(left) - getRank(right) })
 }
 
 func findExtensionID(parameters webrtc.RTPParameters, uri string) uint8 {

@@ -89,9 +89,15 @@ audio. Both are fixed. These costs remain:
 
 | Case | Before | After |
 | --- | --- | --- |
-| Two of three servers stay dead, 60 to 80 attendees: main video, two seeds each | 93% to 96% | 91% to 92%, because the cell leaves the dead ones their floor |
+| Two of three servers stay dead, 60 to 80 attendees: main video, two seeds each, on 53ea662 | 93% to 96% | 91% to 92%, because the cell leaves the dead ones their floor |
 | All servers pause for 0.8 s: loss of audio, and main video, 12 seeds | 621 ms, 80% | 651 ms, 87% |
+| All servers pause for 3 s: the worst attendee's audio, three seeds, on 53ea662 | 69%, 69%, 59% | 67%, 56%, 56%, cause unknown |
+| The primary dies, 60 attendees: main video around the fault, three seeds, on 53ea662 | 92%, 93%, 92% | 91%, 83%, 87%. A later variant had 91.8% against 92.1% over 12 seeds. |
 | The primary dies, 60 attendees: main video 15 to 30 s later, two seeds, on 53ea662 | 96.7% | 94.1%, cause unknown |
+
+The tables' means hide the worst attendee. In the stall case it lost up to 2.6 s on one seed of 16, against 2.7 s before, and in the rolling case up to 0.9 s, against 5 s.
+
+`server-faults` on sockets had one recovery of 11 s and 99.997% audio on 1a506c5, and two of 15 s and 99.881% on bef9b32, with one slow machine. Each ran once.
 
 A summary that is 150 ms late starts an outage. The backfill, the lower priority of single attendees' rescues and the eighth have no test that fails without them.
 

@@ -6,12 +6,13 @@ Found by a tester (a model) of the fixes to saving and export.
 
 **Cause.** If the first feedback said on stage, content of any age counted as on air, so the gateway's repeated key frame was aired.
 
-**Fix.** After an offline epoch, video that repeats content from before the first feedback is marked as backstage.
+**Fix.** The first feedback tells for how long the speaker has been on stage (n-second4) and unmuted. Video that repeats older content is marked as
+backstage. The first fix did that only after an offline epoch, so a program that connected within 2.5 s still aired the slide. It now applies at every start.
+The same mistake aired backstage or muted frames that the gateway had delayed past the first feedback, 4 s of them in the test. Those now go only
+to the recording, where the control log judges them.
 
-**Test.** `TestBackstageSlideOfAnOfflineEpochStaysOffAir`.
+**Test.** `TestBackstageSlideOfAnOfflineEpochStaysOffAir`, `TestBackstageSlideAmongHeldFramesStaysOffAir` and
+`TestDelayedOffAirFramesFromBeforeFirstContactStayOffAir`. `TestOnStageSlideAmongHeldFramesIsRepeatedOnAir` checks the other side.
 
-**Cost.** After an offline start the live picture waits for the encoder's next key frame. n-second4 limits this to pictures from before the move on stage.
-
-**Open.** A program that connects within 2.5 s of its first frame has no offline epoch, and still airs a picture from before a move on stage in that
-time: `TestBackstageSlideAmongHeldFramesStaysOffAir`. Marking at every start was rejected, since it would withhold the picture of an encoder with rare
-key frames after each slow connection. The feedback's `OnStageMilliseconds` is not yet applied to such a start.
+**Cost.** Four optional bytes in the feedback. A restarted server counts from its restart, so a picture from before both that and the program's
+first connection waits for the encoder's next key frame.

@@ -24,8 +24,8 @@ type stage struct {
 	restrictionID           control.EntryID
 	isKnown                 bool
 	gate                    livechunk.Gate
-	// firstKnownTime is the time from which the first feedback vouches for state, if it arrived during an offline epoch.
-	firstKnownTime clock.Instant
+	// firstKnownTimes has, for each kind, the time from which the state in the first feedback had been in effect.
+	firstKnownTimes [media.KindCount]clock.Instant
 	// onAirPeriods has the times in which each kind was known to be on air. A running period ends at clock.Never.
 	onAirPeriods [media.KindCount][]period
 }
@@ -49,14 +49,18 @@ func (stage *stage) applyState(now clock.Instant) {
 	}
 }
 
-// getFrameMark returns the mark of frame. Video that repeats content from before firstKnownTime counts as backstage,
+// getFrameMark returns the mark of frame. Video that repeats content from before firstKnownTimes counts as backstage,
 // since the speaker can have been backstage until then.
 func (stage *stage) getFrameMark(frame *media.Frame) media.Mark {
-	sourceTime := frame.GetSourceTime()
-	if stage.firstKnownTime != 0 && sourceTime < stage.firstKnownTime && frame.Kind != media.Audio && frame.Repeat != media.Original {
+	if stage.precedesKnownState(frame) && frame.Kind != media.Audio && frame.Repeat != media.Original {
 		return media.Backstage
 	}
-	return stage.gate.GetMark(frame.Kind, sourceTime)
+	return stage.gate.GetMark(frame.Kind, frame.GetSourceTime())
+}
+
+// precedesKnownState reports whether frame has content from a time for which only the control log has the speaker's state.
+func (stage *stage) precedesKnownState(frame *media.Frame) bool {
+	return stage.isKnown && frame.GetSourceTime() < stage.firstKnownTimes[frame.Kind]
 }
 
 // wasDelayedFromAir reports whether frame was captured on air and then held back. It belongs in the recording whatever has been commanded since.
@@ -78,8 +82,12 @@ func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedb
 	if speaker.canLackCommand(now, latest) {
 		return
 	}
-	if !stage.isKnown && speaker.offlineEpoch != 0 {
-		stage.firstKnownTime = now.Add(-time.Duration(latest.OnStageMilliseconds) * time.Millisecond)
+	if !stage.isKnown {
+		onStageTime := now.Add(-time.Duration(latest.OnStageMilliseconds) * time.Millisecond)
+		stage.firstKnownTimes[media.Audio] = onStageTime.Add(time.Duration(latest.UnmuteDelayMilliseconds) * time.Millisecond)
+		for _, kind := range videoKinds {
+			stage.firstKnownTimes[kind] = onStageTime
+		}
 	}
 	if stage.isKnown && latest.BackstageCount > stage.backstageCount {
 		// The speaker can be on stage again already. A picture from that time must not be repeated on air.

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"math"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -24,6 +25,8 @@ type stageGates struct {
 	backstageCounts map[string]uint64
 	// onStageTimes has the arrival time of the last move on stage by subject. The key "" applies to everybody, and includes going live.
 	onStageTimes map[string]clock.Instant
+	// unmuteTimes has the arrival time of the last unmute by subject.
+	unmuteTimes map[string]clock.Instant
 }
 
 // sourceGate follows the person who publishes epoch, the latest one of a speaker ID.
@@ -49,9 +52,13 @@ func (machine *Machine) describeRestriction(speaker *connection, feedback *speak
 	}
 }
 
-// getOnStageMilliseconds returns speakerwire.Feedback.OnStageMilliseconds for subject, who is on stage. An overflow only lowers it.
-func (gates *stageGates) getOnStageMilliseconds(now clock.Instant, subject string) uint32 {
-	return uint32(max(now.Sub(max(gates.onStageTimes[subject], gates.onStageTimes[""])).Milliseconds(), 0))
+// describeTimeOnStage sets OnStageMilliseconds and UnmuteDelayMilliseconds of feedback for subject, who is on stage.
+func (gates *stageGates) describeTimeOnStage(now clock.Instant, subject string, feedback *speakerwire.Feedback) {
+	getMillisecondsSince := func(times map[string]clock.Instant) uint32 {
+		return uint32(min(max(now.Sub(max(times[subject], times[""])).Milliseconds(), 0), math.MaxUint32))
+	}
+	feedback.OnStageMilliseconds = getMillisecondsSince(gates.onStageTimes)
+	feedback.UnmuteDelayMilliseconds = feedback.OnStageMilliseconds - min(getMillisecondsSince(gates.unmuteTimes), feedback.OnStageMilliseconds)
 }
 
 // updateGates applies a new snapshot.
@@ -59,7 +66,7 @@ func (machine *Machine) updateGates(now clock.Instant) {
 	gates, snapshot := &machine.gates, machine.snapshot
 	if gates.bySpeaker == nil {
 		gates.bySpeaker, gates.unboundSubjects, gates.backstageCounts = map[media.SpeakerID]*sourceGate{}, map[string]bool{}, map[string]uint64{}
-		gates.onStageTimes = map[string]clock.Instant{}
+		gates.onStageTimes, gates.unmuteTimes = map[string]clock.Instant{}, map[string]clock.Instant{}
 	}
 	entries := machine.replica.GetEntriesFrom(gates.entryCount)
 	gates.entryCount += len(entries)
@@ -70,6 +77,9 @@ func (machine *Machine) updateGates(now clock.Instant) {
 		}
 		if entry.Kind == control.MoveOnStage {
 			gates.onStageTimes[entry.Subject] = now
+		}
+		if entry.Kind == control.UnmuteSpeaker {
+			gates.unmuteTimes[entry.Subject] = now
 		}
 		if entry.Kind == control.GoLive {
 			gates.onStageTimes[""] = now

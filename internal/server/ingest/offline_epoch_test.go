@@ -76,8 +76,38 @@ func TestBackstageSlideOfAnOfflineEpochStaysOffAir(t *testing.T) {
 }
 
 func TestBackstageSlideAmongHeldFramesStaysOffAir(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-saving1")
 	checkSlideFromBeforeFirstContact(t, time.Second)
+}
+
+// The gateway delays every frame by 4 s, so those from before the reversal reach the program after its first feedback.
+func TestDelayedOffAirFramesFromBeforeFirstContactStayOffAir(t *testing.T) {
+	const frameDelay = 4 * time.Second
+	mute, unmute := control.Action{Kind: control.MuteSpeaker, Speaker: 1}, control.Action{Kind: control.UnmuteSpeaker, Speaker: 1}
+	for _, commands := range [][2]control.Action{{moveBackstage, moveOnStage}, {mute, unmute}} {
+		t.Run(commands[0].Kind.String(), func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			cluster.command(0, commands[0], time.Second)
+			publisher := cluster.speakers[1]
+			publisher.restartOffline()
+			firstTime := publisher.process.readClock()
+			publisher.filterFrame = func(frame *media.Frame) bool {
+				frame.SourceTime = frame.CaptureTime.Add(-frameDelay)
+				return frame.SourceTime >= firstTime
+			}
+			cluster.RunFor(frameDelay)
+			reversalTime := cluster.command(0, commands[1], 200*time.Millisecond)
+			publisher.setOffline(false)
+			cluster.RunFor(2 * frameDelay)
+			kinds := []media.Kind{media.Audio}
+			if commands[0] == moveBackstage {
+				kinds = everyKind
+			}
+			cluster.checkNothingAnnounced(1, reversalTime, reversalTime+frameDelay, kinds...)
+			if cluster.countAnnouncedFrames(1, media.Audio, reversalTime+frameDelay, reversalTime+frameDelay+maxErrorBound) == 0 {
+				t.Errorf("no audio frame from the %v after the reversal was announced, expected some", maxErrorBound)
+			}
+		})
+	}
 }
 
 func TestProgramThatEndsBeforeAnyServerAnswersIsExported(t *testing.T) {
@@ -95,12 +125,20 @@ func TestProgramThatEndsBeforeAnyServerAnswersIsExported(t *testing.T) {
 }
 
 func TestOnStageSlideOfAnOfflineEpochIsRepeatedOnAir(t *testing.T) {
+	checkOnStageSlideIsRepeated(t, 6*time.Second)
+}
+
+func TestOnStageSlideAmongHeldFramesIsRepeatedOnAir(t *testing.T) {
+	checkOnStageSlideIsRepeated(t, time.Second)
+}
+
+func checkOnStageSlideIsRepeated(t *testing.T, offlineDuration time.Duration) {
 	cluster, _ := startShow(t, 1)
 	publisher := cluster.speakers[1]
 	publisher.restartOffline()
 	publisher.repeatCurrentSlide()
-	cluster.RunFor(3 * time.Second)
-	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "bob"}, 3*time.Second)
+	cluster.RunFor(offlineDuration / 2)
+	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "bob"}, offlineDuration/2)
 	publisher.setOffline(false)
 	cluster.RunFor(10 * time.Second)
 	if cluster.countAnnouncedFrames(1, media.MainVideo, cluster.Now-2*time.Second, cluster.Now) == 0 {

@@ -225,7 +225,7 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 		highestEpoch := max(feedback.HighestEpoch, machine.recording.GetHighestEpoch(id))
 		feedback.MinGeneration = 1 + max(uint32(machine.env.GetWallTime().Unix()), highestEpoch.GetGeneration())
 		if feedback.Stage.IsOnStage {
-			feedback.OnStageMilliseconds = machine.gates.getOnStageMilliseconds(now, speaker.claims.Subject)
+			machine.gates.describeTimeOnStage(now, speaker.claims.Subject, &feedback)
 		}
 	}
 	speaker.unreportedPacketCount = 0

@@ -179,6 +179,8 @@ type Feedback struct {
 	// OnStageMilliseconds is a lower bound of the time since the speaker's last move on stage and since the meeting went live.
 	// It is 0, and not encoded, for a program that is backstage or has the highest epoch.
 	OnStageMilliseconds uint32
+	// UnmuteDelayMilliseconds is the part of OnStageMilliseconds that precedes the speaker's last unmute. It is not encoded if it is 0.
+	UnmuteDelayMilliseconds uint32
 	// ReachableRegionCount is the number of regions, its own included, in which the server reaches another server.
 	ReachableRegionCount uint8
 	IsDraining           bool
@@ -201,6 +203,9 @@ func AppendFeedback(buffer []byte, feedback *Feedback) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, countAndFlag), uint64(feedback.RestrictionID))
 	if feedback.OnStageMilliseconds != 0 {
 		buffer = binary.BigEndian.AppendUint32(buffer, feedback.OnStageMilliseconds)
+		if feedback.UnmuteDelayMilliseconds != 0 {
+			buffer = binary.BigEndian.AppendUint32(buffer, feedback.UnmuteDelayMilliseconds)
+		}
 	}
 	return buffer
 }
@@ -221,6 +226,9 @@ func ParseFeedback(body []byte) (Feedback, error) {
 	feedback.RestrictionID = control.EntryID(reader.ReadUvarint())
 	if reader.GetRemainingBytes() > 0 {
 		feedback.OnStageMilliseconds = reader.ReadUint32()
+	}
+	if feedback.OnStageMilliseconds != 0 && reader.GetRemainingBytes() > 0 {
+		feedback.UnmuteDelayMilliseconds = reader.ReadUint32()
 	}
 	if err := reader.GetError(); err != nil {
 		return Feedback{}, fmt.Errorf("parse feedback: %w", err)

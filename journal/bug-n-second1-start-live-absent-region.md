@@ -15,5 +15,4 @@ It treats earlier ones as uncertain.
 **Tests.** `TestExportKeepsAMeetingThatAWaitingRegionMissed` and `TestExportKeepsWhatARegionAiredBeforeTheRegionsAgreedOnWaiting` fail
 without the fix. `TestExportOmitsWaitingSpeakersOfRegionsThatStartedApart` checks that waiting speakers stay out.
 
-**Cost.** A heartbeat flag and a record type. The return to waiting is not dated, so a speaker who is on air and cut off at that moment
-stays in the export until their program learns of it (n-startlive1).
+**Cost.** A heartbeat flag and a record type. The return to waiting was not dated. Since n-startlive1 it is, and a region that only missed the meeting causes none.

@@ -71,13 +71,15 @@ const (
 	SetRetention
 	// ErasePerson replaces the subject whose GetPseudonym is Text by that pseudonym, in all meetings. It cannot be undone.
 	ErasePerson
+	// ReturnToWaiting dates the end of start_live in a meeting that regions ran with different values. Servers issue it.
+	ReturnToWaiting
 	endActionKind
 )
 
 var actionKindNames = [endActionKind]string{
 	"", "go_live", "end_meeting", "pin_speaker", "unpin_speaker", "mute_speaker", "unmute_speaker", "move_on_stage",
 	"move_backstage", "set_banner", "disable_peering", "enable_peering", "revoke_subject", "name_speaker", "revoke_operator", "force_start",
-	"set_egress_cap", "schedule_meeting", "start_meeting", "record_end", "delete_meeting", "set_retention", "erase_person",
+	"set_egress_cap", "schedule_meeting", "start_meeting", "record_end", "delete_meeting", "set_retention", "erase_person", "return_to_waiting",
 }
 
 func (kind ActionKind) String() string {

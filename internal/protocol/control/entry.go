@@ -63,6 +63,7 @@ type Entry struct {
 	// parents are the latest entries that the issuer had. counter is a Lamport clock, and nonce breaks its ties.
 	parents        []EntryID
 	counter, nonce uint64
+	startMode      startMode
 }
 
 // compareEntries is a total order that extends the causal order.
@@ -119,10 +120,10 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	buffer = binary.AppendVarint(buffer, entry.Time.UnixMilli())
 	buffer = binary.BigEndian.AppendUint16(append(buffer, byte(entry.Kind)), uint16(entry.Speaker))
 	buffer = binenc.AppendPrefixedBytes(binenc.AppendPrefixedBytes(buffer, []byte(entry.Text)), []byte(entry.Actor))
-	buffer = binenc.AppendBool(buffer, entry.IsVersion1)
 	if entry.IsVersion1 {
-		return buffer
+		return append(buffer, version1Marker)
 	}
+	buffer = append(buffer, byte(entry.startMode))
 	buffer = binary.AppendUvarint(binenc.AppendPrefixedBytes(buffer, []byte(entry.Subject)), uint64(entry.Epoch))
 	buffer = binary.BigEndian.AppendUint64(append(buffer, entry.Stamp.Server.Region, entry.Stamp.Server.Index), entry.Stamp.Incarnation)
 	buffer = appendIDs(binary.AppendVarint(buffer, int64(entry.Stamp.Time)), entry.parents)
@@ -141,8 +142,12 @@ func readVersion1Fields(reader *binenc.Reader) *Entry {
 
 func readEntry(reader *binenc.Reader) (*Entry, error) {
 	entry := readVersion1Fields(reader)
-	entry.IsVersion1 = reader.ReadBool()
-	if !entry.IsVersion1 {
+	marker := reader.ReadUint8()
+	if startMode(marker) >= startModeCount {
+		return nil, fmt.Errorf("parse control entry: start mode is %d, expected below %d", marker, startModeCount)
+	}
+	if entry.IsVersion1 = marker == version1Marker; !entry.IsVersion1 {
+		entry.startMode = startMode(marker)
 		entry.Subject, entry.Epoch = string(reader.ReadPrefixedBytes()), media.Epoch(reader.ReadUvarint())
 		entry.Stamp.Server = deployment.ServerID{Region: reader.ReadUint8(), Index: reader.ReadUint8()}
 		entry.Stamp.Incarnation, entry.Stamp.Time = reader.ReadUint64(), clock.Instant(reader.ReadVarint())

@@ -11,6 +11,9 @@ type Log struct {
 	indexes map[EntryID]int
 	// ordered has the same entries, ordered by compareEntries.
 	ordered []*Entry
+	// startModeCounts has the number of entries by startMode, and hasReturnToWaiting is true if one is of that kind.
+	startModeCounts    [startModeCount]int
+	hasReturnToWaiting bool
 }
 
 // NewLog returns the set of entries, which may contain duplicates.
@@ -33,6 +36,8 @@ func (log *Log) addEntry(entry *Entry) {
 	}
 	log.indexes[entry.ID] = len(log.entries)
 	log.entries = append(log.entries, entry)
+	log.startModeCounts[entry.startMode]++
+	log.hasReturnToWaiting = log.hasReturnToWaiting || entry.Kind == ReturnToWaiting
 	position, _ := slices.BinarySearchFunc(log.ordered, entry, compareEntries)
 	log.ordered = slices.Insert(log.ordered, position, entry)
 }

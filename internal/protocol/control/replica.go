@@ -190,6 +190,8 @@ func (replica *Replica) SubmitAction(now clock.Instant, actor string, action Act
 		return Entry{}, err
 	case action.Kind == ForceStart:
 		return Entry{}, fmt.Errorf("action kind is %v, which only a starting server issues", action.Kind)
+	case action.Kind == ReturnToWaiting:
+		return Entry{}, fmt.Errorf("action kind is %v, which only a server issues", action.Kind)
 	case !replica.isCaughtUp:
 		return Entry{}, ErrNotCaughtUp
 	case action.Kind.IsOnAir() && !replica.hasQuorum(now):
@@ -225,6 +227,9 @@ func (replica *Replica) issueEntry(now clock.Instant, log *replicatedLog, actor 
 		Action: action, Actor: actor, Time: time.UnixMilli(replica.env.GetWallTime().UnixMilli()).UTC(),
 		parents: parents, nonce: replica.env.Random.Uint64(),
 		Stamp: IssueStamp{Server: replica.config.ID, Incarnation: replica.config.Incarnation, Time: now},
+	}
+	if log == replica.logs[meetingLog] {
+		entry.startMode = replica.getStartMode()
 	}
 	if len(log.ordered) > 0 {
 		entry.counter = log.ordered[len(log.ordered)-1].counter + 1
@@ -280,6 +285,7 @@ func (replica *Replica) isDiskFailing() bool {
 // handleChange draws the conclusions from new entries, a completed write or a peer's progress.
 func (replica *Replica) handleChange(now clock.Instant) {
 	replica.hasChanged = true
+	replica.reconcileStartLive(now)
 	replica.applyErasures()
 	for _, log := range replica.logs {
 		log.acknowledgeEntries(replica.config.ID.Region)

@@ -96,8 +96,9 @@ func (replica *Replica) HandleReport(now clock.Instant, sender deployment.Server
 	if !report.hasFlag(loadedFlag) || !replica.isLoaded() {
 		return
 	}
-	if replica.isCaughtUp && replica.startsLive && report.hasFlag(caughtUpFlag) && !report.hasFlag(startsLiveFlag) {
-		// The two started behind a partition with different values. Off air wins.
+	if replica.isCaughtUp && replica.startsLive && report.hasFlag(caughtUpFlag) && !report.hasFlag(startsLiveFlag) &&
+		!replica.logs[meetingLog].ResolveStartLive(false) {
+		// The two started behind a partition with different values, and no entry decides. Off air wins.
 		replica.setStartLive(false)
 		replica.handleChange(now)
 	}

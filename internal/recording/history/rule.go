@@ -84,6 +84,8 @@ func (collector *Collector) NewRule(log ControlLog) *Rule {
 		placements: map[control.EntryID]event{}, matches: map[deployment.ServerID][]event{}, measured: map[Source]bool{},
 		contactTimestamps: map[Source]uint32{}, onAirTimestamps: map[Source]uint32{},
 	}
+	rule.input.StartsLive = rule.log.ResolveStartLive(log.StartsLive)
+	rule.input.HasStartedLive = log.HasStartedLive || log.StartsLive || rule.log.HasStartedLive()
 	rule.entries, rule.final = rule.log.GetEntries(), rule.log.GetSnapshot("", log.StartsLive, nil)
 	latestMatches := map[ClockID]logMatch{}
 	for _, author := range observers {
@@ -212,9 +214,14 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 	}
 	var commands []placedCommand
 	person := rule.GetPerson(source)
+	startsLive = startsLive || old == nil && rule.log.HasJoinedLive(person.Subject)
+	firstReturn := interval{farFuture, farFuture}
 	for index := range rule.entries {
-		if entry := &rule.entries[index]; entry.ConcernsSpeaker(person) {
+		if entry := &rule.entries[index]; entry.ConcernsSpeaker(person) || entry.Kind == control.ReturnToWaiting && old == nil {
 			bounds := placeEntry(entry)
+			if entry.Kind == control.ReturnToWaiting {
+				firstReturn = interval{min(firstReturn.earliest, bounds.earliest), min(firstReturn.latest, bounds.latest)}
+			}
 			commands = append(commands, placedCommand{
 				id: entry.ID, isOnAir: entry.Kind.IsOnAir(), first: toTimestamp(bounds.earliest), last: toTimestamp(bounds.latest),
 			})
@@ -223,11 +230,12 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 	applied.offAir = rule.findOffAir(source, startsLive || old == nil && rule.input.HasStartedLive, commands, false)
 	applied.notOnAir = rule.findOffAir(source, startsLive, commands, true)
 	if onAirTimestamp, isKnown := rule.onAirTimestamps[source]; isKnown {
-		var later ranges.Set
-		for kind := range media.Kind(media.KindCount) {
-			later.AddRange(ranges.Range{Stream: source.getStream(kind), First: onAirTimestamp, End: math.MaxUint32})
-		}
+		later := source.getTimestampsFrom(onAirTimestamp)
 		applied.notOnAir = applied.notOnAir.GetDifference(later.GetDifference(rule.findOffAir(source, true, commands, true)))
+	}
+	if firstReturn.earliest != farFuture {
+		applied.offAir.AddSet(source.getTimestampsFrom(toTimestamp(firstReturn.latest)).GetIntersection(rule.findOffAir(source, false, commands, false)))
+		applied.notOnAir.AddSet(source.getTimestampsFrom(toTimestamp(firstReturn.earliest)).GetIntersection(rule.findOffAir(source, false, commands, true)))
 	}
 	for _, command := range commands {
 		if time.Duration(command.last-command.first)*media.TimestampUnit > 2*maxErrorBound {
@@ -246,6 +254,14 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 	}
 	applied.notOnAir.AddSet(applied.offAir)
 	return applied
+}
+
+// getTimestampsFrom returns the timestamps of every stream of source from first on.
+func (source Source) getTimestampsFrom(first uint32) (timestamps ranges.Set) {
+	for kind := range media.Kind(media.KindCount) {
+		timestamps.AddRange(ranges.Range{Stream: source.getStream(kind), First: first, End: math.MaxUint32})
+	}
+	return timestamps
 }
 
 // placeEntry returns the bounds of entry on the clock of source.

@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -167,6 +166,9 @@ func TestMeetingKeepsStartLiveThroughARestartOfAllServers(t *testing.T) {
 	}
 }
 
+// setBanner is a command that commits a region to its value of start_live, and concerns no speaker.
+var setBanner = control.Action{Kind: control.SetBanner, Text: "Welcome"}
+
 func TestExportKeepsWhatARegionAiredBeforeTheRegionsAgreedOnWaiting(t *testing.T) {
 	cluster := newCluster(t, getSingleSpeakerConfig())
 	cluster.setPartitioned(true)
@@ -174,15 +176,20 @@ func TestExportKeepsWhatARegionAiredBeforeTheRegionsAgreedOnWaiting(t *testing.T
 		cluster.restartServer(server, server.id.Region == 0)
 	}
 	cluster.startSpeakers()
-	start := cluster.Now
-	cluster.RunFor(5 * time.Second)
+	start := cluster.command(1, setBanner, 5*time.Second)
 	cluster.setPartitioned(false)
 	cluster.RunFor(10 * time.Second)
+	cluster.checkStartLive(false)
 	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
 	result.checkFrames(result.speakers, "the speaker's file", start+time.Second, start+3*time.Second, media.Audio)
 }
 
-func TestExportKeepsAMeetingThatAWaitingRegionMissed(t *testing.T) {
+func TestMeetingStaysLiveAfterAWaitingRegionMissedIt(t *testing.T) { checkMissedMeeting(t, false) }
+
+func TestExportKeepsAMeetingThatAWaitingRegionMissed(t *testing.T) { checkMissedMeeting(t, true) }
+
+// checkMissedMeeting restarts all servers without start_live, first those that missed the meeting. With hasCommand, those accept one.
+func checkMissedMeeting(t *testing.T, hasCommand bool) {
 	cluster := newCluster(t, getSingleSpeakerConfig())
 	for _, server := range cluster.servers[3:] {
 		server.setPaused(true)
@@ -201,15 +208,18 @@ func TestExportKeepsAMeetingThatAWaitingRegionMissed(t *testing.T) {
 				cluster.restartServer(server, false)
 			}
 			cluster.RunFor(2 * startupTime)
+			if hasCommand {
+				cluster.applyActions(region[0], setBanner)
+			}
 		}
 		cluster.RunFor(10 * time.Second)
-		cluster.checkStartLive(false)
+		cluster.checkStartLive(!hasCommand)
 		cluster.selectFrames(export.SelectionOptions{}, cluster.servers...).checkWhole(start+time.Second, start+3*time.Second)
 	}
 	for _, server := range cluster.servers {
 		file, err := control.ParseFile(server.disk.TakeSnapshot()[control.GetFileName(meetingName)])
-		if err != nil || !control.MergeFiles(file, control.File{}).HasStartedLive {
-			t.Errorf("the merged log of server %v has HasStartedLive false or the error %v, expected true and none", server.id, err)
+		if err != nil || control.MergeFiles(file, control.File{}).HasStartedLive != hasCommand {
+			t.Errorf("the merged log of server %v has HasStartedLive %t or the error %v, expected %t and none", server.id, !hasCommand, err, hasCommand)
 		}
 	}
 }
@@ -239,15 +249,15 @@ func TestExportOmitsWaitingSpeakersOfRegionsThatStartedApart(t *testing.T) {
 }
 
 func TestExportOmitsACutOffSpeakerAfterTheRegionsAgreedOnWaiting(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-startlive1")
 	cluster := newCluster(t, getSingleSpeakerConfig())
 	cluster.setPartitioned(true)
 	for _, server := range cluster.servers {
 		cluster.restartServer(server, server.id.Region == 0)
 	}
 	cluster.startSpeakers()
-	cluster.RunFor(5 * time.Second)
+	cluster.command(1, setBanner, 5*time.Second)
 	cluster.speakers[1].setOffline(true)
+	healTime := cluster.Now
 	cluster.setPartitioned(false)
 	cluster.RunFor(startupTime)
 	cluster.checkStartLive(false)
@@ -255,5 +265,23 @@ func TestExportOmitsACutOffSpeakerAfterTheRegionsAgreedOnWaiting(t *testing.T) {
 	cluster.RunFor(2 * time.Second)
 	cluster.speakers[1].setOffline(false)
 	cluster.RunFor(resendTime)
-	cluster.selectFrames(export.SelectionOptions{}, cluster.servers...).checkAbsent(waitingTime, cluster.Now, everyKind...)
+	cluster.command(1, goLive, time.Second)
+	stageTime := cluster.command(1, moveOnStage, 5*time.Second)
+	result := cluster.exportAll()
+	result.checkAbsent(waitingTime, stageTime, everyKind...)
+	result.checkFrames(result.speakers, "the speaker's file", 0, healTime, media.Audio)
+	result.checkWhole(stageTime+time.Second, cluster.Now-time.Second)
+}
+
+func TestExportOmitsAWaitingSpeakerOfRegionsThatNeverConnected(t *testing.T) {
+	cluster := newCluster(t, getSingleSpeakerConfig())
+	cluster.setPartitioned(true)
+	for _, server := range cluster.servers {
+		cluster.restartServer(server, server.id.Region == 1)
+	}
+	cluster.speakers[1].setOffline(true)
+	cluster.startSpeakers()
+	cluster.speakers[1].setOffline(false)
+	cluster.RunFor(resendTime)
+	cluster.selectFrames(export.SelectionOptions{}, cluster.servers...).checkAbsent(0, cluster.Now, everyKind...)
 }

@@ -17,6 +17,8 @@ type airedKey struct {
 	Region  uint8
 	Speaker media.SpeakerID
 	Kind    media.Kind
+	// IsFallback selects only the thumbnail frames that were the picture.
+	IsFallback bool
 }
 
 // slotSet has one bit for each slot.
@@ -32,17 +34,23 @@ func (set slotSet) addSet(other slotSet) slotSet {
 	return set
 }
 
-func (attendee *Attendee) noteAiredFrame(frame *verifiedFrame) {
+func (attendee *Attendee) noteAiredFrame(frame *verifiedFrame, channels media.ChannelSet) {
 	if !attendee.shard.meeting.config.HasCommands {
 		return
 	}
 	attendee.record.LastCapture = max(attendee.record.LastCapture, frame.captureTime)
-	aired, index := attendee.shard.summary.Aired, int(frame.Frame.Index)
-	key := airedKey{attendee.record.Host.Region, frame.stream.Speaker, frame.stream.Kind}
-	slots := aired[key]
+	key := airedKey{Region: attendee.record.Host.Region, Speaker: frame.stream.Speaker, Kind: frame.stream.Kind}
+	attendee.shard.summary.addAiredSlot(key, int(frame.Frame.Index))
+	if key.IsFallback = key.Kind == media.ThumbnailVideo && channels&media.FallbackChannel != 0; key.IsFallback {
+		attendee.shard.summary.addAiredSlot(key, int(frame.Frame.Index))
+	}
+}
+
+func (summary *Summary) addAiredSlot(key airedKey, index int) {
+	slots := summary.Aired[key]
 	if len(slots) <= index/64 {
 		slots = extendSlice(slots, index/64+1)
-		aired[key] = slots
+		summary.Aired[key] = slots
 	}
 	slots[index/64] |= 1 << (index % 64)
 }
@@ -63,6 +71,9 @@ func (evaluation *evaluation) isEnforced(command *Command, region int, captureTi
 func (evaluation *evaluation) checkAiredFrames() {
 	meeting, summary := evaluation.meeting, evaluation.summary
 	for key, slots := range summary.Aired {
+		if key.IsFallback {
+			continue
+		}
 		for _, restriction := range evaluation.listRestrictions(key.Speaker, key.Kind) {
 			for index := range 64 * len(slots) {
 				captureTime := meeting.getCaptureTime(key.Speaker, key.Kind, uint32(index))

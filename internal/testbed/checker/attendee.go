@@ -174,7 +174,7 @@ func (attendee *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 	if delay := now - verified.captureTime; frame.Stream.Kind == media.Audio && delay > PlayDeadline {
 		attendee.addViolation(LateAudio, now, "played %v counter %d %v after capture, expected at most %v", frame.Stream, frame.FirstCounter, delay, PlayDeadline)
 	}
-	attendee.noteAiredFrame(verified)
+	attendee.noteAiredFrame(verified, frame.Channels)
 	if !isInOrder || attendee.hasLeft {
 		return
 	}

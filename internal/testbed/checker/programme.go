@@ -57,14 +57,15 @@ func (evaluation *evaluation) canLoseTurnNotes(captureTime time.Duration) bool {
 }
 
 // hasCompetingPicture reports whether, within maxSwitchOverlap of the slot at index, the first region can have seen another stream than shown.
-// That includes a turn whose older key frame was still in transit, which attendees at reduced quality do not play.
+// That includes a turn whose older key frame was still in transit, if attendees at reduced quality then had its thumbnail as the picture.
 func (evaluation *evaluation) hasCompetingPicture(shown media.StreamID, index int) bool {
 	distance := int(maxSwitchOverlap / evaluation.meeting.intervals[media.MainVideo])
 	for stream, log := range evaluation.summary.Sent {
 		aired := evaluation.summary.Aired[airedKey{Speaker: stream.Speaker, Kind: media.MainVideo}]
 		if stream != shown && stream.Kind == media.MainVideo && slices.ContainsFunc(log.Frames, func(frame numberedFrame) bool {
 			other := int(frame.Index)
-			if frame.IsKey && other <= index && other >= index-distance/2 && evaluation.summary.Export.Programme.HasCounter(stream, frame.FirstCounter) {
+			if frame.IsKey && other <= index && other >= index-distance/2 && evaluation.summary.Export.Programme.HasCounter(stream, frame.FirstCounter) &&
+				evaluation.hasFallbackPicture(stream, evaluation.meeting.getCaptureTime(shown.Speaker, shown.Kind, uint32(index))) {
 				return true
 			}
 			return other >= index-distance && other <= index+distance && other < 64*len(aired) && aired.hasSlot(other)
@@ -73,4 +74,14 @@ func (evaluation *evaluation) hasCompetingPicture(shown media.StreamID, index in
 		}
 	}
 	return false
+}
+
+// hasFallbackPicture reports whether the first region's picture was a thumbnail frame of the epoch of stream, captured within half of maxSwitchOverlap after start.
+func (evaluation *evaluation) hasFallbackPicture(stream media.StreamID, start time.Duration) bool {
+	stream.Kind = media.ThumbnailVideo
+	log, aired := evaluation.summary.Sent[stream], evaluation.summary.Aired[airedKey{Speaker: stream.Speaker, Kind: stream.Kind, IsFallback: true}]
+	return log != nil && slices.ContainsFunc(log.Frames, func(frame numberedFrame) bool {
+		return (Period{start, start + maxSwitchOverlap/2}).containsTime(evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)) &&
+			int(frame.Index) < 64*len(aired) && aired.hasSlot(int(frame.Index))
+	})
 }

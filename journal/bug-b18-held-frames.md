@@ -14,8 +14,11 @@ rejected: a crash in between would leave two identities for one chunk.
 **Test.** `TestFramesFromBeforeAnyServerAnswersAreSpooled`, `TestSavedTimeIsACaptureTime`,
 `TestProgramThatStartsOfflineIsExportedAsTheLogAllows`.
 
-**Cost.** After such a start, live media begins up to one key frame interval later. A crash in the first 2.5 s loses them. If the program ends before
-any server answered, the next start resends the epoch, but no server can date it: only `--raw-chunks` has it.
+**Cost.** After such a start, live media begins up to one key frame interval later. A crash in the first 2.5 s loses them.
 
-**Open.** That last case is `TestProgramThatEndsBeforeAnyServerAnswersIsExported`. The epoch is also judged as the ID's first holder. Dating it by the
-speaker's calendar was rejected: a wrong clock would export backstage media.
+**A program that ends before any server answers.** Its media was withheld, and judged as the ID's first holder. Each start is now recorded beside the spool, and
+the next one tells the servers how the starts follow each other. Within one boot that distance is exact. Across a reboot only the order is known, which places
+the commands from before and after. A command in between still withholds the media: only the speaker's calendar could date it, and a wrong one would
+export backstage speech. The servers record the person too. If the record is lost and another person can have had the ID, the media is withheld.
+The tests are `TestProgramThatEndsBeforeAnyServerAnswersIsExported` and those in `epoch_links_test.go`. It costs one small file for each meeting,
+which is written twice for each command, and once a second until a server answers.

@@ -1,23 +1,24 @@
-# U1: media is withheld when a command cannot be dated (partly open)
+# U1: media was withheld when a command could not be dated
 
-**Found by** the campaign, with the seeds 521327, 530134 and 543653.
+**Found by** the campaign, with the seeds 521327, 530134, 543653, 1003882 and 1100813.
 
 **How it showed.** The export named 2 to 12 s of on-air media as withheld, and exited with 1.
 
-**Cause.** In 521327 the clock readings that dated the speaker's going on air were lost. In the other two, a region accepted a move
-backstage in a partition that had lasted since the first 0.4 s or paused for 0.4 s, and every process that could have bridged the two
-regions' clocks ended before the heal.
+**Cause.** Only completed round trips were noted, for one process, in notes that are less durable than the command. An earlier analysis called two of
+these seeds undatable. It had considered only what was stored: in both, packets had crossed the backbone.
 
-**Fix.** For the first: a program that has heard from a server leaves a frame unmarked only once it is on air, so its marks date the
-start. Also, the export now names the frames of every command whose bound exceeds 250 ms; up to 500 ms it had left them out silently.
-The other two stay open, since no stored reading gives the command an earliest time. Let the accepting region run its first processes a
-minute earlier, with calendars a minute ahead that are corrected while it is down: every disk holds the same readings and calendar
-times, and all that speech was backstage. Only trust in calendars separates the two runs, and 530134 steps all four by 25 s.
+**Fix.** A command that takes a speaker off air needs only an earliest time, and any message toward its issuer gives one.
+- A dial carries its sender's clock. A dial or heartbeat is noted while no round trip is.
+- The entry carries the latest times that its issuer had from the speaker and from six servers, so they are as durable as the command.
+- Notes name the computer's boot. Its processes share a clock, unless the calendar shows that the clock can have stopped.
+- A speaker's marks date its going on air (521327). The export names the frames of every command whose bound exceeds 250 ms.
 
-Seed 1003882, one of about 5,000 new ones, also withholds 5 s, after full disks, restarts of all servers and two lost disks. Whether that
-command could be dated, for example by the log's causal order, was not examined.
+**Not possible.** A region gets no packet from the speaker's side while its processes run, accepts a command, and all its computers reboot before the heal.
+Let those processes run a minute earlier, with calendars a minute ahead that are corrected while the computers are down. Every program then sees the same inputs,
+and all that speech was backstage. Only trust in calendars separates the two runs, so the export withholds and names the media.
 
-**Test.** `TestSpeakersMarksDateTheStartOfTheMeeting`, `TestMediaBeyondTheErrorBoundIsNamed` and
-`TestMediaThatAnUndatedCommandCanHaveTouchedIsNamed`. `TestMediaBeforeAnUndatedCommandIsExported` is expected to fail.
+**Test.** `TestCommandsAreDatedWithoutClockReadings`, `TestDialDatesACommandAcrossAReboot`, `TestEntryDatesItselfWithoutNotes` and `TestBootClockDatesACommandAcrossARestart`.
+On real processes, the last case went from 0 to 238 of 238 audio frames. `TestMediaThatAnUndatedCommandCanHaveTouchedIsNamed` checks the remainder,
+for which `TestMediaBeforeAnUndatedCommandIsExported` is expected to fail.
 
-**Cost.** An export exits with 1 if a speaker was taken off air through a server that is over 250 ms away from them.
+**Cost.** Up to 241 bytes in such an entry, 18 in a dial and 9 in a clock note.

@@ -2,10 +2,12 @@ package speaker_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/speaker"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -37,7 +39,10 @@ func TestFramesFromBeforeAnyServerAnswersAreSpooled(t *testing.T) {
 	publishFrames(offlineFrameCount)
 	fixture.RunFor(settleTime)
 	spooledCount := 0
-	for _, data := range fixture.disk.TakeSnapshot() {
+	for name, data := range fixture.disk.TakeSnapshot() {
+		if strings.HasPrefix(name, epochlog.FileNamePrefix) {
+			continue
+		}
 		contents, err := segment.ScanFile(data)
 		testutil.CheckNoError(t, err)
 		spooledCount += len(contents.Chunks)

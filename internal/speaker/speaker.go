@@ -13,6 +13,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
+	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/spool"
 )
 
@@ -64,8 +65,9 @@ type Speaker struct {
 	config Config
 	id     media.SpeakerID
 
-	table *session.Table
-	spool *spool.Spool
+	table      *session.Table
+	spool      *spool.Spool
+	epochLinks epochLinks
 	// links has one element for each server of the region.
 	links []*serverLink
 	// forwarder is nil while no server responds. backup equals it while only one does.
@@ -135,6 +137,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		}
 	}
 	speaker.spool = spool.New(now, env, spoolConfig)
+	speaker.epochLinks.log = epochlog.New(now, env, claims)
 	return speaker
 }
 
@@ -153,6 +156,7 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		speaker.updateNarrowUplink(now)
 		speaker.updateLinks(now)
 		speaker.limitHeldFrames(now)
+		speaker.updateEpochLinks(now)
 		for kind := range speaker.streams {
 			speaker.streams[kind].silence += tickInterval
 		}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/recording/epochlog"
 )
 
 // selectDefaultSpoolDirectory returns the directory with name in the user's profile or, if that is not writable, in a
@@ -76,7 +77,8 @@ func moveSpoolFiles(source, target string) error {
 		return err
 	}
 	defer targetLock.Release()
-	names := listSpoolFiles(source)
+	epochLogs, _ := fs.Glob(os.DirFS(source), epochlog.FileNamePrefix+"*") // Only a malformed pattern is an error.
+	names := append(listSpoolFiles(source), epochLogs...)
 	for _, name := range names {
 		data, err := os.ReadFile(filepath.Join(source, name))
 		if err != nil {

@@ -80,6 +80,8 @@ type Environment struct {
 	// ReadClock returns a fresh reading of the clock of now, which is stale if the thread was preempted
 	// during a call. It is nil if time does not advance during a call.
 	ReadClock func() clock.Instant
+	// BootID is equal in the processes of one computer whose clocks have the same origin. It is 0 if the driver cannot tell.
+	BootID uint64
 	// TakeStreamOverhead returns the wire bytes that TCP has sent to a stream endpoint on its own since the last call:
 	// acknowledgments and retransmissions, without the handshake. It is nil if the driver cannot tell.
 	TakeStreamOverhead func(destination Endpoint) int

@@ -15,3 +15,12 @@ func ReadClock() clock.Instant {
 	}
 	return clock.Instant(reading.Nano())
 }
+
+// readBootName returns a text that identifies the origin of ReadClock, or nil.
+func readBootName() []byte {
+	name, err := unix.Sysctl("kern.bootsessionuuid")
+	if err != nil {
+		return nil
+	}
+	return []byte(name)
+}

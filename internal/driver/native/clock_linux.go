@@ -1,6 +1,7 @@
 package native
 
 import (
+	"os"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -16,4 +17,14 @@ func ReadClock() clock.Instant {
 		panic(errno) // Every kernel that Go supports has this clock.
 	}
 	return clock.Instant(reading.Nano())
+}
+
+// readBootName returns a text that identifies the origin of ReadClock, or nil. A time namespace shifts that origin.
+func readBootName() []byte {
+	name, err := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	if err != nil || len(name) == 0 {
+		return nil
+	}
+	offsets, _ := os.ReadFile("/proc/self/timens_offsets") // A kernel without the file has no time namespaces.
+	return append(name, offsets...)
 }

@@ -71,6 +71,9 @@ func OpenHost(config HostConfig) (*Host, error) {
 	host.Streams = NewStreams(StreamConfig{HandlePackets: host.handleStreamPackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, Logger: config.Logger})
 	host.environment = NewEnvironment(host, host.Loop, config.Logger)
 	host.environment.TakeStreamOverhead = host.Streams.TakeOverhead
+	if config.ReadClock == nil {
+		host.environment.BootID = readBootID()
+	}
 	if config.DirectoryLock != nil {
 		host.disk = config.DirectoryLock.openDisk(host.Loop)
 		host.environment.Disk = host.disk

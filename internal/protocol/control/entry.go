@@ -57,6 +57,8 @@ type Entry struct {
 	// Time is the issuing server's calendar time, with a resolution of 1 ms. It orders only concurrent banners, pins and caps.
 	Time  time.Time  `json:"time"`
 	Stamp IssueStamp `json:"-"`
+	// ClockBounds give the entry an earliest time on other clocks, also if every reading of the issuer's clock is lost.
+	ClockBounds []ClockBound `json:"-"`
 	// IsVersion1 marks an entry of a version 1 file. It has no Stamp and no parents, and precedes all other entries.
 	IsVersion1 bool `json:"-"`
 
@@ -123,7 +125,11 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.IsVersion1 {
 		return append(buffer, version1Marker)
 	}
-	buffer = append(buffer, byte(entry.startMode))
+	if len(entry.ClockBounds) > 0 {
+		buffer = appendClockBounds(append(buffer, byte(entry.startMode)|clockBoundsFlag), entry.ClockBounds)
+	} else {
+		buffer = append(buffer, byte(entry.startMode))
+	}
 	buffer = binary.AppendUvarint(binenc.AppendPrefixedBytes(buffer, []byte(entry.Subject)), uint64(entry.Epoch))
 	buffer = binary.BigEndian.AppendUint64(append(buffer, entry.Stamp.Server.Region, entry.Stamp.Server.Index), entry.Stamp.Incarnation)
 	buffer = appendIDs(binary.AppendVarint(buffer, int64(entry.Stamp.Time)), entry.parents)
@@ -143,6 +149,9 @@ func readVersion1Fields(reader *binenc.Reader) *Entry {
 func readEntry(reader *binenc.Reader) (*Entry, error) {
 	entry := readVersion1Fields(reader)
 	marker := reader.ReadUint8()
+	if marker&clockBoundsFlag != 0 && marker != version1Marker|clockBoundsFlag {
+		marker, entry.ClockBounds = marker&^clockBoundsFlag, readClockBounds(reader)
+	}
 	if startMode(marker) >= startModeCount {
 		return nil, fmt.Errorf("parse control entry: start mode is %d, expected below %d", marker, startModeCount)
 	}

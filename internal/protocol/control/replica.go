@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // The indexes of a replica's logs.
@@ -64,6 +65,8 @@ type Config struct {
 	Selection Selection
 	// Handover is nil unless an earlier replica of this process had caught up.
 	Handover *Handover
+	// GetClockBounds returns Entry.ClockBounds for a command about speaker, or about any speaker if that is 0. It may be nil.
+	GetClockBounds func(now clock.Instant, speaker media.SpeakerID) []ClockBound
 }
 
 // Replica is one server's copy of the meeting's log and the installation's.
@@ -234,6 +237,7 @@ func (replica *Replica) issueEntry(now clock.Instant, log *replicatedLog, actor 
 	if len(log.ordered) > 0 {
 		entry.counter = log.ordered[len(log.ordered)-1].counter + 1
 	}
+	replica.addClockBounds(entry)
 	if err := entry.seal(); err != nil {
 		return Entry{}, err
 	}

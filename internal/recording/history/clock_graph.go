@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
 )
 
 const (
@@ -111,11 +112,25 @@ func (bounds upperBounds) findLatest(origin ClockID, instant clock.Instant) map[
 // and no calendar time. backward is forward with time reversed, so its upper bounds are negated lower bounds.
 type clockGraph struct{ forward, backward upperBounds }
 
-func newClockGraph(observers []*observer, byEpoch observerMap) clockGraph {
-	forward, backward := map[[2]ClockID][]ordering{}, map[[2]ClockID][]ordering{}
-	addOrdering := func(first ClockID, firstTime clock.Instant, second ClockID, secondTime clock.Instant) {
-		forward[[2]ClockID{first, second}] = append(forward[[2]ClockID{first, second}], ordering{firstTime, secondTime})
-		backward[[2]ClockID{second, first}] = append(backward[[2]ClockID{second, first}], ordering{-secondTime, -firstTime})
+// clockOrderings is the input of a clockGraph, by pair of clocks.
+type clockOrderings struct{ forward, backward map[[2]ClockID][]ordering }
+
+// addOrdering states that first showed firstTime no later than second showed secondTime.
+func (orderings clockOrderings) addOrdering(first ClockID, firstTime clock.Instant, second ClockID, secondTime clock.Instant) {
+	pair, reversed := [2]ClockID{first, second}, [2]ClockID{second, first}
+	orderings.forward[pair] = append(orderings.forward[pair], ordering{firstTime, secondTime})
+	orderings.backward[reversed] = append(orderings.backward[reversed], ordering{-secondTime, -firstTime})
+}
+
+func newClockGraph(observers []*observer, byEpoch observerMap, entries []control.Entry) clockGraph {
+	orderings := clockOrderings{forward: map[[2]ClockID][]ordering{}, backward: map[[2]ClockID][]ordering{}}
+	addOrdering := orderings.addOrdering
+	orderings.addEpochLinks(observers)
+	orderings.addServerBoots(observers)
+	for _, entry := range entries {
+		for _, bound := range entry.ClockBounds {
+			addOrdering(ClockID{Speaker: bound.Speaker, Epoch: bound.Epoch}, bound.Time, GetServerClock(entry.Stamp.Incarnation), entry.Stamp.Time)
+		}
 	}
 	for _, author := range observers {
 		for _, reading := range author.readings {
@@ -131,7 +146,7 @@ func newClockGraph(observers []*observer, byEpoch observerMap) clockGraph {
 			}
 		}
 	}
-	return clockGraph{forward: newUpperBounds(forward), backward: newUpperBounds(backward)}
+	return clockGraph{forward: newUpperBounds(orderings.forward), backward: newUpperBounds(orderings.backward)}
 }
 
 // event is one instant with its bounds on every clock.

@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
@@ -30,7 +31,10 @@ const (
 	// predecessorItem is the epoch of another history stream that was on the server's disk.
 	predecessorItem
 	logMatchItem
+	// entryItem is the arrival of an entry, or of another message.
 	entryItem
+	bootItem
+	epochLinkItem
 )
 
 // ClockID names a monotonic clock: a speaker's timestamps in one epoch or, with Speaker 0, a server's clock in one start.
@@ -70,7 +74,9 @@ type clockRecorder struct {
 	startTime clock.Instant
 	isActive  bool
 	dueTime   clock.Instant
-	// readings, matches and predecessors wait for the next note.
+	// messages, links, readings, matches and predecessors wait for the next note.
+	messages     map[ClockID]entryArrival
+	links        []epochLink
 	readings     map[ClockID]Reading
 	matches      map[ClockID]logMatch
 	predecessors []media.Epoch
@@ -81,12 +87,17 @@ type clockRecorder struct {
 	// matchedClocks has the servers with a match since the last change of the log.
 	matchedClocks map[ClockID]bool
 	knownStreams  map[media.Epoch]bool
+	bootID        uint64
+	// messageTimes has the latest argument of NoteMessage for each sender, and notedMessages the tightest one that was noted.
+	messageTimes, notedMessages map[ClockID]ordering
+	notedLinks                  map[media.SpeakerID][]epochlog.Link
 }
 
 func newClockRecorder() clockRecorder {
 	return clockRecorder{
 		dueTime: clock.Never, readings: map[ClockID]Reading{}, matches: map[ClockID]logMatch{}, arrivals: map[ClockID]entryArrival{},
 		notedBounds: map[ClockID]time.Duration{}, matchedClocks: map[ClockID]bool{}, knownStreams: map[media.Epoch]bool{},
+		messages: map[ClockID]entryArrival{}, messageTimes: map[ClockID]ordering{}, notedMessages: map[ClockID]ordering{}, notedLinks: map[media.SpeakerID][]epochlog.Link{},
 	}
 }
 
@@ -182,16 +193,25 @@ func (clocks *clockRecorder) encodeNotes(now clock.Instant, wallTime time.Time) 
 		item := binary.BigEndian.AppendUint64([]byte{logMatchItem, match.server.Region, match.server.Index}, uint64(id.Epoch))
 		addItem(binary.AppendVarint(item, int64(match.time)))
 	}
-	for _, id := range slices.SortedFunc(maps.Keys(clocks.arrivals), compareClocks) {
-		item := binary.AppendVarint(binary.BigEndian.AppendUint64([]byte{entryItem}, uint64(id.Epoch)), int64(clocks.arrivals[id].issueTime))
-		addItem(binary.AppendVarint(item, int64(now.Sub(clocks.arrivals[id].localTime))))
+	for _, arrivals := range [...]map[ClockID]entryArrival{clocks.arrivals, clocks.messages} {
+		for _, id := range slices.SortedFunc(maps.Keys(arrivals), compareClocks) {
+			item := binary.AppendVarint(binary.BigEndian.AppendUint64([]byte{entryItem}, uint64(id.Epoch)), int64(arrivals[id].issueTime))
+			addItem(binary.AppendVarint(item, int64(now.Sub(arrivals[id].localTime))))
+		}
+	}
+	for _, link := range clocks.links {
+		addItem(link.encodeItem())
+	}
+	if clocks.bootID != 0 {
+		addItem(binary.BigEndian.AppendUint64([]byte{bootItem}, clocks.bootID))
 	}
 	for _, epoch := range clocks.predecessors {
 		addItem(binary.BigEndian.AppendUint64([]byte{predecessorItem}, uint64(epoch)))
 	}
 	clear(clocks.readings)
 	clear(clocks.matches)
-	clocks.predecessors, clocks.dueTime = nil, clock.Never
+	clear(clocks.messages)
+	clocks.predecessors, clocks.links, clocks.dueTime = nil, nil, clock.Never
 	return bodies
 }
 
@@ -235,8 +255,14 @@ func (author *observer) readClockItem(reader *binenc.Reader, noteTime clock.Inst
 		if reader.GetError() == nil {
 			author.arrivals[arrival] = true
 		}
+	case bootItem:
+		author.bootID = reader.ReadUint64()
+	case epochLinkItem:
+		if link := (epochLink{media.SpeakerID(reader.ReadUint16()), epochlog.ReadLink(reader)}); reader.GetError() == nil {
+			author.links = append(author.links, link)
+		}
 	default:
-		return fmt.Errorf("item type is %d, expected at most %d", kind, entryItem)
+		return fmt.Errorf("item type is %d, expected at most %d", kind, epochLinkItem)
 	}
 	return reader.GetError()
 }

@@ -50,6 +50,8 @@ type observer struct {
 	predecessors []media.Epoch
 	matches      map[ClockID]logMatch
 	arrivals     map[entryArrival]bool
+	bootID       uint64
+	links        []epochLink
 }
 
 // observerMap is keyed by the epoch of the history stream.

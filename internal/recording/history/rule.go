@@ -70,7 +70,7 @@ type Rule struct {
 	placements map[control.EntryID]event
 	// matches has, for each server, the times up to which its commands are in the log.
 	matches map[deployment.ServerID][]event
-	// measured has the sources whose clock some server has noted.
+	// measured has the sources whose clock some server has noted, or that are linked to a later one.
 	measured map[Source]bool
 	// contactTimestamps has each source's first reading, and onAirTimestamps when its program first knew that it was on air.
 	contactTimestamps, onAirTimestamps map[Source]uint32
@@ -80,7 +80,7 @@ type Rule struct {
 func (collector *Collector) NewRule(log ControlLog) *Rule {
 	observers := collector.getObservers(0)
 	rule := &Rule{
-		collector: collector, input: log, log: control.NewLog(log.Entries...), graph: newClockGraph(observers, collector.observers),
+		collector: collector, input: log, log: control.NewLog(log.Entries...), graph: newClockGraph(observers, collector.observers, log.Entries),
 		placements: map[control.EntryID]event{}, matches: map[deployment.ServerID][]event{}, measured: map[Source]bool{},
 		contactTimestamps: map[Source]uint32{}, onAirTimestamps: map[Source]uint32{},
 	}
@@ -98,6 +98,9 @@ func (collector *Collector) NewRule(log ControlLog) *Rule {
 				latestMatches[id] = match
 			}
 		}
+	}
+	for _, link := range listEpochLinks(observers) {
+		rule.measured[link.getEarlierSource()] = true
 	}
 	for _, match := range latestMatches {
 		rule.matches[match.server] = append(rule.matches[match.server], rule.graph.placeEvent(match.clock, match.time))
@@ -249,11 +252,24 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 		stream := source.getStream(kind)
 		applied.notOnAir.AddRange(ranges.Range{Stream: stream, First: applied.LogEnd, End: math.MaxUint32})
 	}
+	if !applied.IsMeasured && rule.canHaveOtherHolder(source, person) && !slices.Contains(rule.collector.GetLiveSources(), source) {
+		applied.offAir, applied.notOnAir = nil, source.getTimestampsFrom(0)
+	}
 	for _, marked := range rule.collector.marked {
 		applied.addMarkedFrames(marked, commands)
 	}
 	applied.notOnAir.AddSet(applied.offAir)
 	return applied
+}
+
+// canHaveOtherHolder reports whether no entry names the epoch of source, and the log has another holder of its ID than person
+// or restricts somebody who had no ID yet.
+func (rule *Rule) canHaveOtherHolder(source Source, person control.SpeakerState) bool {
+	isNamed := slices.ContainsFunc(rule.entries, func(entry control.Entry) bool { return entry.Speaker == source.Speaker && entry.Epoch == source.Epoch })
+	return !isNamed && slices.ContainsFunc(rule.entries, func(entry control.Entry) bool {
+		isRestriction := entry.Kind == control.MoveBackstage || entry.Kind == control.MuteSpeaker
+		return entry.Subject != "" && entry.Subject != person.Subject && (entry.Speaker == person.ID || entry.Speaker == 0 && isRestriction)
+	})
 }
 
 // getTimestampsFrom returns the timestamps of every stream of source from first on.

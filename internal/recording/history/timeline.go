@@ -39,7 +39,8 @@ func (collector *Collector) BuildTimeline(preferredRegion int, onAir ranges.Set)
 	for _, author := range observers {
 		author.addReadingAnchors()
 	}
-	timeline := &Timeline{common: alignObservers(observers, newClockGraph(observers, collector.observers))}
+	timeline := &Timeline{common: alignObservers(observers, newClockGraph(observers, collector.observers, nil))}
+	timeline.common.addLinkedSources(listEpochLinks(observers))
 	for _, part := range onAir {
 		// An epoch's generation is about the Unix time of its start, and the only date of a source that nobody noted.
 		if source := GetSource(part.Stream); timeline.common[source] == nil {

@@ -2,11 +2,15 @@ package ingest
 
 import (
 	"cmp"
+	"encoding/binary"
+	"fmt"
 
+	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 )
 
 func (machine *Machine) newReplica(now clock.Instant) *control.Replica {
@@ -15,6 +19,9 @@ func (machine *Machine) newReplica(now clock.Instant) *control.Replica {
 		Deployment: config.Deployment, ID: config.ID, Incarnation: machine.links.GetIncarnation(), Meeting: config.Meeting,
 		StartLive: config.StartLive, StartPolicy: config.StartPolicy, Transport: (*controlTransport)(machine),
 		Selection: config.Selection, Handover: config.Handover,
+		GetClockBounds: func(now clock.Instant, speaker media.SpeakerID) []control.ClockBound {
+			return machine.recording.GetHistoryRecorder().GetClockBounds(now, speaker)
+		},
 	})
 }
 
@@ -60,7 +67,22 @@ func (machine *Machine) GetAuditLog() []control.Entry { return machine.replica.G
 // names another meeting than Config.Meeting.
 func (machine *Machine) GetSelection() control.Selection { return machine.replica.GetSelection() }
 
-func (machine *Machine) handleSelection(encoded []byte) error {
+// encodeNotice returns what a dial tells another server: this process, its clock and the selection of a meeting.
+func (machine *Machine) encodeNotice() []byte {
+	notice := binary.AppendVarint(binary.BigEndian.AppendUint64(nil, machine.links.GetIncarnation()), int64(machine.eventTime))
+	return append(notice, control.EncodeSelection(machine.GetSelection())...)
+}
+
+func (machine *Machine) handleNotice(notice []byte) error {
+	reader := binenc.NewReader(notice)
+	sender, dialTime, encoded := history.GetServerClock(reader.ReadUint64()), clock.Instant(reader.ReadVarint()), reader.ReadRest()
+	if err := reader.GetError(); err != nil {
+		return fmt.Errorf("parse dial notice: %w", err)
+	}
+	machine.recording.GetHistoryRecorder().NoteMessage(machine.eventTime, sender, dialTime)
+	if len(encoded) == 0 {
+		return nil
+	}
 	selection, err := control.ParseSelection(encoded)
 	if err == nil {
 		machine.replica.NoteSelection(selection)
@@ -80,6 +102,11 @@ func (machine *Machine) bindSpeaker(now clock.Instant, speaker *connection, epoc
 		return nil
 	}
 	speaker.boundEpoch = epoch
+	return machine.submitBinding(now, speaker, epoch)
+}
+
+// submitBinding is bindSpeaker for any epoch of speaker.
+func (machine *Machine) submitBinding(now clock.Instant, speaker *connection, epoch media.Epoch) error {
 	claims := speaker.claims
 	holder := machine.snapshot.GetSpeakerAt(claims.Speaker, epoch)
 	if machine.snapshot.HasSpeaker(claims.Speaker) && holder.Subject == claims.Subject && holder.Name == claims.Name {

@@ -30,14 +30,7 @@ func TestMediaIsExportedAcrossTheEndOfTheTimestamps(t *testing.T) {
 	}
 }
 
-// The servers lose the notes of the processes that accepted the commands.
-func TestSpeakersMarksDateTheStartOfTheMeeting(t *testing.T) {
-	config := getSingleRegionConfig(1)
-	config.startLive = false
-	cluster := startMeeting(t, config)
-	cluster.command(0, moveOnStage, time.Second)
-	liveTime := cluster.command(0, goLive, 200*time.Millisecond)
-	cluster.speakers[1].setOffline(true)
+func (cluster *cluster) cutPowerAndLoseNotes() {
 	for _, server := range cluster.servers {
 		server.cutPower()
 		files := server.disk.TakeSnapshot()
@@ -48,6 +41,17 @@ func TestSpeakersMarksDateTheStartOfTheMeeting(t *testing.T) {
 		}
 		server.disk.RestoreSnapshot(files)
 	}
+}
+
+// The servers lose the notes of the processes that accepted the commands.
+func TestSpeakersMarksDateTheStartOfTheMeeting(t *testing.T) {
+	config := getSingleRegionConfig(1)
+	config.startLive = false
+	cluster := startMeeting(t, config)
+	cluster.command(0, moveOnStage, time.Second)
+	liveTime := cluster.command(0, goLive, 200*time.Millisecond)
+	cluster.speakers[1].setOffline(true)
+	cluster.cutPowerAndLoseNotes()
 	cluster.RunFor(4 * time.Second)
 	for _, server := range cluster.servers {
 		cluster.startServer(server)
@@ -72,15 +76,14 @@ func TestMediaBeyondTheErrorBoundIsNamed(t *testing.T) {
 	}
 }
 
-// exportAfterUndatedCommand moves speaker 1 backstage in a region whose processes all end without having reached the speaker's region.
-func exportAfterUndatedCommand(t *testing.T) (result *exported, backstageTime time.Duration) {
-	cluster := newCluster(t, getSingleSpeakerConfig())
+// exportAfterUndatedCommand moves speaker 1 backstage in a partitioned region whose processes all end by endProcess before the heal.
+func (cluster *cluster) exportAfterUndatedCommand(endProcess func(server *testServer)) (result *exported, backstageTime time.Duration) {
 	cluster.setPartitioned(true)
 	cluster.startSpeakers()
 	cluster.RunFor(startupTime)
 	backstageTime = cluster.command(1, control.Action{Kind: control.MoveBackstage, Subject: "speaker-1"}, time.Second)
 	for _, server := range cluster.servers[cluster.config.serverCount:] {
-		server.cutPower()
+		endProcess(server)
 	}
 	cluster.RunFor(time.Second)
 	for _, server := range cluster.servers[cluster.config.serverCount:] {
@@ -92,15 +95,54 @@ func exportAfterUndatedCommand(t *testing.T) (result *exported, backstageTime ti
 }
 
 func TestMediaThatAnUndatedCommandCanHaveTouchedIsNamed(t *testing.T) {
-	result, backstageTime := exportAfterUndatedCommand(t)
-	result.checkAbsent(backstageTime, result.cluster.Now, everyKind...)
-	if result.IsComplete || len(result.Withheld) != 1 {
-		t.Errorf("the export withholds %+v with the problems %q, expected one part and an incomplete export", result.Withheld, result.Problems)
+	for name, endProcess := range map[string]func(server *testServer){
+		"reboot":        (*testServer).cutPower,
+		"stopped clock": func(server *testServer) { server.killProcess(); server.bootClock.Offset -= 800 * time.Millisecond },
+	} {
+		t.Run(name, func(t *testing.T) {
+			result, backstageTime := newCluster(t, getSingleSpeakerConfig()).exportAfterUndatedCommand(endProcess)
+			result.checkAbsent(backstageTime, result.cluster.Now, everyKind...)
+			result.checkWithheldCount(1)
+		})
 	}
+}
+
+func (result *exported) checkEndsAt(backstageTime time.Duration) {
+	result.cluster.t.Helper()
+	result.checkWhole(startupTime, backstageTime-maxErrorBound)
+	result.checkAbsent(backstageTime, result.cluster.Now, everyKind...)
 }
 
 func TestMediaBeforeAnUndatedCommandIsExported(t *testing.T) {
 	knownbug.ExpectFailure(t, "U1")
-	result, backstageTime := exportAfterUndatedCommand(t)
+	result, backstageTime := newCluster(t, getSingleSpeakerConfig()).exportAfterUndatedCommand((*testServer).cutPower)
 	result.checkWhole(startupTime, backstageTime-maxErrorBound)
+}
+
+func TestBootClockDatesACommandAcrossARestart(t *testing.T) {
+	result, backstageTime := newCluster(t, getSingleSpeakerConfig()).exportAfterUndatedCommand((*testServer).killProcess)
+	result.checkEndsAt(backstageTime)
+	result.cluster.exportAll()
+}
+
+// The partition begins before any heartbeat has crossed the backbone.
+func TestDialDatesACommandAcrossAReboot(t *testing.T) {
+	cluster := newCluster(t, getSingleSpeakerConfig())
+	cluster.RunFor(longDelay + 50*time.Millisecond)
+	result, backstageTime := cluster.exportAfterUndatedCommand((*testServer).cutPower)
+	result.checkEndsAt(backstageTime)
+	cluster.exportAll()
+}
+
+// The servers lose every note about the process that accepted the command.
+func TestEntryDatesItselfWithoutNotes(t *testing.T) {
+	cluster := startMeeting(t, getSingleRegionConfig(1))
+	cluster.RunFor(startupTime)
+	backstageTime := cluster.command(0, moveBackstage, 200*time.Millisecond)
+	cluster.cutPowerAndLoseNotes()
+	for _, server := range cluster.servers {
+		cluster.startServer(server)
+	}
+	cluster.RunFor(2 * startupTime)
+	cluster.selectFrames(export.SelectionOptions{}, cluster.servers...).checkEndsAt(backstageTime)
 }

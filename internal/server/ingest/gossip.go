@@ -75,6 +75,7 @@ func (machine *Machine) handleGossip(now clock.Instant, peer *backbone.Peer, pay
 	if err := reader.GetError(); err != nil {
 		return fmt.Errorf("parse gossip: %w", err)
 	}
+	machine.noteHeartbeatTime(now, peer)
 	if machine.layout.MergeClaim(now, claim) {
 		machine.links.BroadcastHeartbeat(now, machine.links.GetSiblings())
 		machine.requestAwaitedKeyFrames(now)

@@ -1,12 +1,17 @@
 package ingest
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
+	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/server/backbone"
 )
 
 // peerClockInterval is the time between two readings of the other servers' clocks for the history.
@@ -36,6 +41,7 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 		return
 	}
 	state, recorder := &machine.history, machine.recording.GetHistoryRecorder()
+	recorder.NoteMessage(now, history.ClockID(history.GetSource(chunk.Stream)), clock.Instant(time.Duration(chunk.Header.Timestamp)*media.TimestampUnit))
 	if state.layoutStartTime != machine.gossip.joinTime {
 		state.layoutStartTime = machine.gossip.joinTime
 		recorder.InterruptTurn()
@@ -96,4 +102,23 @@ func (machine *Machine) noteSpeakerClock(now clock.Instant, speaker *connection)
 			RemoteTime: clock.Instant(reading.EpochTime), LocalTime: reading.ServerTime, ErrorBound: reading.ErrorBound,
 		})
 	}
+}
+
+// noteHeartbeatTime gives the history the send time of the heartbeat that has just arrived from peer.
+func (machine *Machine) noteHeartbeatTime(now clock.Instant, peer *backbone.Peer) {
+	machine.recording.GetHistoryRecorder().NoteMessage(now, history.GetServerClock(peer.GetIncarnation()), peer.GetHeartbeatSendTime())
+}
+
+// handleEpochLinks gives the history the links in body, and records that their offline epochs belong to the token's person.
+func (machine *Machine) handleEpochLinks(now clock.Instant, speaker *connection, body []byte) (err error) {
+	for reader := binenc.NewReader(body); reader.GetRemainingBytes() > 0; {
+		link := epochlog.ReadLink(&reader)
+		if err := reader.GetError(); err != nil {
+			return fmt.Errorf("parse epoch links: %w", err)
+		}
+		if machine.recording.GetHistoryRecorder().NoteEpochLink(now, speaker.claims.Speaker, link) && link.Earlier.IsOffline() {
+			err = errors.Join(err, machine.submitBinding(now, speaker, link.Earlier))
+		}
+	}
+	return err
 }

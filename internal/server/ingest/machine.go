@@ -112,7 +112,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.links = backbone.NewLinks(env, backbone.LinksConfig{
 		Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, Table: machine.table,
 		AppendPayload: machine.appendGossip, HandlePayload: machine.handleGossip,
-		GetNotice: func() []byte { return control.EncodeSelection(machine.GetSelection()) }, HandleNotice: machine.handleSelection,
+		GetNotice: machine.encodeNotice, HandleNotice: machine.handleNotice,
 	})
 	machine.relay = backbone.NewRelay(now, machine.links, config.Settings, (*relaySink)(machine))
 	machine.layout = layout.New(layout.Config{ThumbnailCount: config.Settings.Layout.ThumbnailCount, GetCache: machine.relay.GetCache, PublishChunk: machine.publishChunk})
@@ -121,6 +121,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.keeper = regionclock.NewKeeper(now, env, config.ID.Index, config.Deployment.Regions[config.ID.Region].CountServers())
 	machine.recording = store.New(now, env, store.Config{Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, SendToSibling: machine.sendRecordingMessage})
 	machine.recording.GetHistoryRecorder().SetServer(now, config.ID, machine.links.GetIncarnation())
+	machine.recording.GetHistoryRecorder().SetBootID(env.BootID)
 	machine.meetingBudget = egress.NewMeetingBudget(now, config.Settings.Egress.Cap, config.Deployment, config.ID)
 	machine.assignments = machine.newAssignmentKeeper(now)
 	machine.gossip.peers = map[*backbone.Peer]*peerGossip{}

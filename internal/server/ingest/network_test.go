@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -55,6 +56,8 @@ type host struct {
 	inboundLoss float64
 	// process is nil while nothing runs.
 	process *process
+	// bootClock is the clock of the next process, or nil if the host boots before that.
+	bootClock *plan.ClockError
 }
 
 // process drives one node.Machine, and is its Network and Disk.
@@ -70,10 +73,13 @@ type process struct {
 	heldTasks []func(now clock.Instant)
 }
 
-// startProcess gives the new process a clock with another origin and drift.
+// startProcess gives the new process a clock with another origin and drift, unless it follows killProcess.
 func (host *host) startProcess(newMachine func(now clock.Instant, env node.Environment) node.Machine) {
 	started := &process{host: host, wakeTime: plan.Never}
 	started.clock = plan.ClockError{Offset: time.Duration(host.random.Int64N(int64(time.Hour))), DriftPPM: 400*host.random.Float64() - 200}
+	if host.bootClock != nil {
+		started.clock, host.bootClock = *host.bootClock, nil
+	}
 	host.process = started
 	host.scheduler.emulator.AttachHost(int(host.link.GetInfo().Index), started)
 	var entropySeed [32]byte
@@ -82,7 +88,7 @@ func (host *host) startProcess(newMachine func(now clock.Instant, env node.Envir
 	}
 	started.machine = newMachine(started.readClock(), node.Environment{
 		Network: started, Disk: started, Suite: corruptingSuite{corruptMessage: host.scheduler.filterMessage}, Entropy: rand.NewChaCha8(entropySeed), Random: host.random, Logger: slog.New(slog.DiscardHandler),
-		GetWallTime: func() time.Time { return startWallTime.Add(host.scheduler.Now + host.wallStep) },
+		GetWallTime: func() time.Time { return startWallTime.Add(host.scheduler.Now + host.wallStep) }, BootID: math.Float64bits(started.clock.DriftPPM),
 	})
 	started.runTask(func(clock.Instant) {})
 }
@@ -91,6 +97,12 @@ func (host *host) cutPower() {
 	host.process = nil
 	host.link.Detach()
 	host.disk.CutPower()
+}
+
+// killProcess is cutPower without a reboot.
+func (host *host) killProcess() {
+	host.bootClock = &host.process.clock
+	host.cutPower()
 }
 
 func (host *host) setPaused(isPaused bool) {

@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func (publisher *testSpeaker) restartOffline() {
@@ -111,7 +110,6 @@ func TestDelayedOffAirFramesFromBeforeFirstContactStayOffAir(t *testing.T) {
 }
 
 func TestProgramThatEndsBeforeAnyServerAnswersIsExported(t *testing.T) {
-	knownbug.ExpectFailure(t, "B18")
 	cluster, _ := startShow(t, 1)
 	publisher, startTime := cluster.speakers[1], cluster.Now
 	publisher.restartOffline()

@@ -128,6 +128,8 @@ func (machine *Machine) handleSpeakerMessage(now clock.Instant, speaker *connect
 		err = machine.handleSpeakerChunk(now, speaker, body)
 	case speakerwire.PingType:
 		err = machine.handlePing(now, speaker, body)
+	case speakerwire.EpochLinksType:
+		err = machine.handleEpochLinks(now, speaker, body)
 	case speakerwire.RequestType:
 		err = machine.handleSpeakerRequest(now, speaker, body)
 	case speakerwire.RecordingType:
@@ -135,7 +137,7 @@ func (machine *Machine) handleSpeakerMessage(now clock.Instant, speaker *connect
 			machine.table.Send(speaker.link, machine.buildMessage(speakerwire.RecordingType, reply))
 		}
 	default:
-		err = fmt.Errorf("message type from speaker %d is %d, expected a chunk, ping, request or recording message", speaker.claims.Speaker, message[0])
+		err = fmt.Errorf("message type from speaker %d is %d, expected a chunk, ping, request, epoch link or recording message", speaker.claims.Speaker, message[0])
 	}
 	if speaker.unreportedPacketCount >= feedbackPacketCount || message[0] == speakerwire.PingType {
 		machine.sendFeedback(now, speaker)

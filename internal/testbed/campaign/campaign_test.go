@@ -61,7 +61,13 @@ func TestCampaignWithStillScreensAndSimultaneousSpeakers(t *testing.T) {
 // In these trials a still picture ends between two of its frames, or a turn has one frame.
 func TestProgrammeFollowsTurnsThatEndAbruptly(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(t, 1001138, 1001276, 1002780)
+	checkSeedsPass(t, 1001138, 1001276, 1001802, 1002780)
+}
+
+// In these trials no round trip that relates a command to its speaker's clock is on any disk.
+func TestCommandsAreDatedWithoutClockReadings(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 530134, 543653, 1003882)
 }
 
 func TestEveryAttendeeRegainsThePicture(t *testing.T) {

@@ -43,6 +43,8 @@ type Node struct {
 	token    string
 	clock    plan.ClockError
 	wallStep time.Duration
+	// powerLossCount identifies the boot of a speaker's computer. A server's clock has a new origin at every start.
+	powerLossCount uint64
 	// random seeds each program, and decides the disk's behavior.
 	random     *rand.Rand
 	disk       *disk.Disk
@@ -143,6 +145,7 @@ func (target *Node) Kill() {
 // CutPower is Kill, and drops or tears the disk's unsynced writes.
 func (target *Node) CutPower() {
 	target.Kill()
+	target.powerLossCount++
 	if target.disk != nil {
 		target.disk.CutPower()
 	}

@@ -130,6 +130,7 @@ type speakerProgram struct {
 func (target *Node) startSpeaker() {
 	simulation := target.simulation
 	added, env := target.addMachine(link.ClientPort, target.clock)
+	env.BootID = uint64(target.host.GetInfo().Index)<<32 + target.powerLossCount + 1
 	target.attachReceiver(added)
 	program := &speakerProgram{machine: added}
 	program.restartEncoder()

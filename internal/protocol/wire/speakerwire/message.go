@@ -31,6 +31,8 @@ const (
 	RecordingType
 	// ViewType is a digest and the speakers' control.View, from the forwarder.
 	ViewType
+	// EpochLinksType is a sequence of epochlog.Link values to a server.
+	EpochLinksType
 )
 
 // KindSet has bit k set for media.Kind k.

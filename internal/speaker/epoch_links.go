@@ -1,0 +1,53 @@
+package speaker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
+	"example.com/meshrelay/internal/recording/epochlog"
+)
+
+const (
+	// epochLinkInterval is the time between two messages with links to each server.
+	epochLinkInterval = 500 * time.Millisecond
+	// maxMessageLinkCount lets a message fit one datagram.
+	maxMessageLinkCount = 16
+	// epochLinkRepeatCount is how often a server gets each link after the spool has resent the chunks of the earlier starts.
+	epochLinkRepeatCount = 10
+)
+
+// epochLinks tells the servers how the starts of this program follow each other.
+type epochLinks struct {
+	log          *epochlog.Log
+	nextSendTime clock.Instant
+	// messageCount counts the messages while any server answered. backlogCount is its value when the spool last had chunks of earlier starts.
+	messageCount, backlogCount int
+}
+
+// updateEpochLinks stores the current epoch, and sends the next group of links.
+func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
+	state := &speaker.epochLinks
+	state.log.SetState(now, epochlog.State{Epoch: cmp.Or(speaker.epoch, speaker.offlineEpoch), OriginTime: speaker.originTime, ControlVersion: speaker.stage.version})
+	if now < state.nextSendTime || speaker.forwarder == nil {
+		return
+	}
+	state.nextSendTime = now.Add(epochLinkInterval)
+	groups := slices.Collect(slices.Chunk(state.log.GetLinks(), maxMessageLinkCount))
+	if speaker.spool.HasEarlierChunks(now) {
+		state.backlogCount = state.messageCount
+	}
+	if state.messageCount >= state.backlogCount+epochLinkRepeatCount*len(groups) {
+		return
+	}
+	message := []byte{speakerwire.EpochLinksType}
+	for _, link := range groups[state.messageCount%len(groups)] {
+		message = epochlog.AppendLink(message, link)
+	}
+	state.messageCount++
+	for _, link := range speaker.links {
+		speaker.sendPacket(now, link, message, nil)
+	}
+}

@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -32,6 +33,8 @@ func (process *Server) mountPages() error {
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer,
 		IsIsolated: cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AddPage:    func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
+		// The choices outlast a rehearsal, whose directory is removed.
+		ServerOnlyDirectory: filepath.Join(process.mode.meeting.DataDirectory, "server-only"),
 	})
 	return nil
 }

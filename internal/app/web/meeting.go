@@ -33,6 +33,8 @@ type meetingResponse struct {
 	Bitrates map[string]int   `json:"bitrates,omitempty"`
 	// HostURL is SpeakerSiteConfig.HostURL.
 	HostURL string `json:"host_url,omitempty"`
+	// IsServerOnly is true if the subject has selected "Sharing: off, servers only" on any server's page.
+	IsServerOnly bool `json:"is_server_only,omitempty"`
 }
 
 type regionResponse struct {

@@ -27,6 +27,8 @@ type ServerSiteConfig struct {
 	Gateway    *gateway.Gateway
 	// HasSignIn makes the page offer sign-in to those without a valid link.
 	HasSignIn bool
+	// ServerOnlyDirectory stores who has selected "Sharing: off, servers only". It is created when needed.
+	ServerOnlyDirectory string
 	// GetControl returns the meeting's state, or nil while the server starts or drains. It must be cheap.
 	GetControl func() *control.Snapshot
 	// IsIsolated reports whether the server may lack commands and media that other servers have. It must be cheap.
@@ -42,12 +44,13 @@ type ServerSiteConfig struct {
 type serverSite struct {
 	ServerSiteConfig
 	eventStreams, viewers subjectLimit
+	serverOnly            serverOnlyStore
 }
 
 // MountServerSite adds the page that meeting links open, and the endpoints of direct viewers. A page of
 // any server may call any other server.
 func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
-	site := &serverSite{ServerSiteConfig: siteConfig}
+	site := &serverSite{ServerSiteConfig: siteConfig, serverOnly: serverOnlyStore{siteConfig.ServerOnlyDirectory}}
 	MountAssets(mux)
 	bundle.Mount(mux)
 	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
@@ -63,6 +66,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mux.Handle("OPTIONS /api/events", httpapi.NoContentHandler)
 	mux.Handle("GET /api/events", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveEvents)))
 	mux.Handle("GET "+httpapi.EventProbePath, httpapi.EventProbeHandler)
+	site.mountServerOnly(mux)
 	site.Gateway.MountEgress(mux, "/whep", site.authorizeViewer)
 }
 
@@ -87,6 +91,7 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	}
 	response := newMeetingResponse(site.Deployment, claims)
 	response.Name = cmp.Or(site.GetTitle(), response.Name)
+	response.IsServerOnly = site.serverOnly.hasSubject(claims.Subject)
 	regionName := claims.Region
 	if entry, isFound := site.GetSubnets().Lookup(getRemoteAddress(request)); isFound && regionName == "" {
 		regionName = entry.Region

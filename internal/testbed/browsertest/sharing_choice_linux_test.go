@@ -2,6 +2,8 @@ package browsertest
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,8 +13,8 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -23,19 +25,26 @@ func disableStartLive(files *config.Cluster) {
 }
 
 // checkChoiceAppliesOnOtherHost opens one server's page under two host names, which /api/meeting is made to list.
-func checkChoiceAppliesOnOtherHost(t *testing.T, firstHost, secondHost string) {
+func checkChoiceAppliesOnOtherHost(t *testing.T, firstHost, secondHost, meetingOverrides string) {
 	t.Helper()
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
 	listHosts := fmt.Sprintf(`
 		const {json} = Response.prototype, server_urls = [%q, %q].map((host) => "http://" + host + ":" + location.port);
 		Response.prototype.json = async function () {
-			return {...await json.call(this), regions: [{name: "europe", server_urls}]};
-		};`, firstHost, secondHost)
+			return {...await json.call(this), regions: [{name: "europe", server_urls}], %s};
+		};
+		const sendRequest = fetch;
+		// The page's content security policy does not list those hosts.
+		window.fetch = (url, options) => sendRequest(String(url).replace(/^http:..[^/]+/, ""), options).then((response) => {
+			if (String(url).endsWith("/api/server-only")) window.storedChoice = options.method === "POST" ? "server-only" : "unlimited";
+			return response;
+		});`, firstHost, secondHost, meetingOverrides)
 	browser, link := startBrowser(t), issueLink(t, cluster, viewerClaims)
 	first := browser.openPage(strings.Replace(link, "127.0.0.1", firstHost, 1), listHosts)
 	for _, choice := range []string{"server-only", "unlimited"} {
 		first.selectSharing(choice)
 		getValue[string](first, "document.cookie") // The read waits for earlier writes.
+		first.waitForTrue(fmt.Sprintf("window.storedChoice === %q", choice))
 		second := browser.openPage(strings.Replace(link, "127.0.0.1", secondHost, 1), listHosts)
 		second.waitForText("#join", "Join the meeting")
 		second.checkTrue(fmt.Sprintf(`document.querySelector("#upload-limit").value === %q`, choice))
@@ -46,12 +55,37 @@ func checkChoiceAppliesOnOtherHost(t *testing.T, firstHost, secondHost string) {
 
 func TestServersOnlyAppliesOnEveryServerOfTheDomain(t *testing.T) {
 	t.Parallel()
-	checkChoiceAppliesOnOtherHost(t, "eu-1.meet.localhost", "eu-2.meet.localhost")
+	checkChoiceAppliesOnOtherHost(t, "eu-1.meet.localhost", "eu-2.meet.localhost", "is_server_only: false") // The cookie suffices.
 }
 
 func TestServersOnlyAppliesOnServersWithoutACommonDomain(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-pages1")
-	checkChoiceAppliesOnOtherHost(t, "127.0.0.1", "localhost")
+	t.Parallel()
+	checkChoiceAppliesOnOtherHost(t, "127.0.0.1", "localhost", "")
+}
+
+// The servers' ports give each its own localStorage, and cookies are disabled.
+func TestServersOnlyAppliesAfterTheLinksServerHasFailed(t *testing.T) {
+	t.Parallel()
+	const withoutCookies = `Object.defineProperty(document, "cookie", {get: () => "", set() {}})`
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
+	browser, serverURLs := startBrowser(t, useDefaultPolicies...), cluster.Deployment.GetServerURLs()
+	openLink := func(serverIndex int, subject string) *page {
+		token, err := cluster.IssueToken(auth.Claims{Subject: subject, Role: auth.Attendee})
+		testutil.CheckNoError(t, err)
+		opened := browser.openPage(config.FormatLink(serverURLs[serverIndex], token), withoutCookies)
+		opened.waitForTrue(`document.querySelector("#join")?.hidden === false`)
+		return opened
+	}
+	openLink(0, "ann").selectSharing("server-only")
+	for _, directory := range cluster.GetDataDirectories() {
+		waitUntil(t, func() error {
+			_, err := os.Stat(filepath.Join(directory, "server-only", control.GetPseudonym("ann")))
+			return err
+		})
+	}
+	cluster.Processes[0].Kill()
+	openLink(1, "ann").checkTrue(`document.querySelector("#upload-limit").value === "server-only"`)
+	openLink(1, "bo").checkTrue(`document.querySelector("#upload-limit").value === "unlimited"`)
 }
 
 // The link's host differs from the agent's, so a click on the link's page does not count on the agent's.

@@ -27,6 +27,7 @@ const quotedLink = `"${location.origin}/#token=${token}"`;
  * @property {number} agent_port
  * @property {number} speaker_port
  * @property {number} protocol_version
+ * @property {boolean} [is_server_only]
  */
 
 /** @typedef {(sharing?: SharingControl) => Promise<string>} AgentOpener Moves to the agent's page and returns "", or returns why it cannot. */
@@ -74,7 +75,7 @@ function waitInLobby(meeting) {
 async function watchInPage(meeting, region, openAgent) {
   const tileCount = 1 + meeting.thumbnail_count;
   const missingFeature = findMissingFeature();
-  const sharing = missingFeature ? undefined : new SharingControl(meeting.regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean));
+  const sharing = missingFeature ? undefined : new SharingControl(meeting.regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean), Boolean(meeting.is_server_only));
   bindButton("use-agent", async () => setText("agent-note", await openAgent(sharing)));
   const allowsPeers = () => sharing?.allowsPeers() ?? true;
   const showChoice = () => {

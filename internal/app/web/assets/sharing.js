@@ -1,8 +1,10 @@
 // The control with which an attendee without the agent limits sharing.
 
+import { retry, sendRequest } from "./api.js";
 import { getElement } from "./dom.js";
 
 const storageKey = "sharing";
+const changeKey = "sharing-changed";
 const serverOnlyValue = "server-only";
 // Each server has its own localStorage, and a cookie reaches the others. Any host of the domain can set it, so it only restricts.
 const serverOnlyCookie = `meshrelay_sharing=${serverOnlyValue}`;
@@ -38,16 +40,24 @@ function loadChoice() {
 export class SharingControl {
   handleChange = () => {};
   #select = getElement("upload-limit", HTMLSelectElement);
+  #requests = new AbortController();
+  /** @type {Map<string, Promise<unknown>>} By server URL. */
+  #lastRequests = new Map();
 
   /**
    * Shows the control with the user's last choice. Phones and metered links do not upload, unless the user then selects it.
    * @param {string[]} serverURLs Those of all regions.
+   * @param {boolean} isServerOnly Whether this page's server has stored that choice.
    */
-  constructor(serverURLs) {
+  constructor(serverURLs, isServerOnly) {
     const { connection } = /** @type {any} */ (navigator);
     const isMetered = () => Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
     let wasMetered = false;
-    let choice = loadChoice();
+    // A change can reload the page before the servers have it, so the next load sends it again.
+    const isChanged = sessionStorage.getItem(changeKey) !== null;
+    sessionStorage.removeItem(changeKey);
+    let choice = isServerOnly && !isChanged ? serverOnlyValue : loadChoice();
+    if (isChanged || loadChoice() === serverOnlyValue) this.#sendChoice(choice, serverURLs);
     const applyNetwork = () => {
       wasMetered = isMetered();
       this.#select.value = wasMetered && choice !== serverOnlyValue ? "off" : choice;
@@ -62,10 +72,30 @@ export class SharingControl {
     });
     this.#select.hidden = false;
     this.#select.addEventListener("change", () => {
+      if ([choice, this.#select.value].includes(serverOnlyValue)) {
+        sessionStorage.setItem(changeKey, "true");
+        this.#sendChoice(this.#select.value, serverURLs);
+      }
       choice = this.#select.value;
       storeChoice(choice, serverURLs);
       this.handleChange();
     });
+  }
+
+  /**
+   * Tells each server whether choice is "servers only", until it answers. A cookie does not reach servers without a common domain.
+   * @param {string} choice
+   * @param {string[]} serverURLs
+   */
+  #sendChoice(choice, serverURLs) {
+    this.#requests.abort();
+    const { signal } = (this.#requests = new AbortController());
+    const options = { method: choice === serverOnlyValue ? "POST" : "DELETE", keepalive: true };
+    for (const url of new Set([location.origin, ...serverURLs])) {
+      // The requests to one server stay in order. A server of the previous release refuses them.
+      const previous = this.#lastRequests.get(url) ?? Promise.resolve();
+      this.#lastRequests.set(url, previous.then(() => retry(() => sendRequest(`${url}/api/server-only`, options), () => {}, signal)).catch(() => {}));
+    }
   }
 
   /** Returns the selected option's value. While allowsPeers is true, that is a value of the agent's upload_limit. */

@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/demo/localcluster"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -15,7 +14,6 @@ import (
 var slidesScript string
 
 func TestSharedTextStaysLegibleWhileItScrolls(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "E13")
 	runInParallel(t)
 	// The error is about 4 for the right text at 1080p, 29 at half that width and 50 for other text.
 	const isLegible = `probe.getTiles("#stage").length && slides.getError(document.querySelector("#stage video")) < 10`

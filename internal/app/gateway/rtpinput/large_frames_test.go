@@ -53,3 +53,56 @@ func TestPublisherRecoversFromALargeKeyFrameUndisturbed(t *testing.T) {
 		t.Errorf("warning is %q, expected none", warning)
 	}
 }
+
+func TestRateEstimateLetsAQuietScreenMakeUpForItsKeyFrames(t *testing.T) {
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	test.sendFrames(2*keyFrameDistance, video)
+	cameraEstimate := test.estimate
+	sendChanges := func(frameBytes int) {
+		for range 2 * keyFrameDistance {
+			test.deliverPackets(video.packetize(padFrame(mainPayloads[1], max(frameBytes, len(mainPayloads[1]))))...)
+			test.advanceTime(videoInterval)
+		}
+	}
+	test.deliverPackets(video.packetize(padFrame(mainPayloads[0], screenFrameBytes))...)
+	if sendChanges(0); test.estimate < 2*cameraEstimate {
+		t.Errorf("the estimate is %v with small changes, expected at least %v", test.estimate, 2*cameraEstimate)
+	}
+	if sendChanges(5000); test.estimate != cameraEstimate {
+		t.Errorf("the estimate is %v with 1 Mbit/s of changes, expected %v", test.estimate, cameraEstimate)
+	}
+}
+
+func TestMainLayerThatPausesAfterScrollingStaysTheMainVideo(t *testing.T) {
+	test := newFixture(t)
+	small, large := test.addSender(media.ThumbnailVideo, 0, 0), test.addSender(media.MainVideo, 0, 0)
+	test.sendFrames(keyFrameDistance, large, small)
+	test.deliverPackets(large.packetize(padFrame(mainPayloads[1], 250_000))...)
+	firstIndex := len(test.frames[media.MainVideo])
+	isReplaced := func() bool {
+		return slices.ContainsFunc(test.frames[media.MainVideo][firstIndex:], func(frame publishedFrame) bool { return frame.Repeat == media.Original })
+	}
+	if test.sendFrames(15*keyFrameDistance, small); isReplaced() {
+		t.Error("the small layer replaced the main video within 15 s, expected the large picture to stay")
+	}
+	if test.sendFrames(7*keyFrameDistance, small); !isReplaced() {
+		t.Error("the large picture stayed for 22 s, expected the small layer to replace it")
+	}
+}
+
+func TestLargeFirstKeyFrameIsRequestedAgainOnceAfterItsArrival(t *testing.T) {
+	test := newFixture(t)
+	packets := test.addSender(media.MainVideo, 0, 0).packetize(padFrame(mainPayloads[0], screenFrameBytes))
+	for batch := range slices.Chunk(packets, len(packets)/80) {
+		test.advanceTime(10 * time.Millisecond)
+		test.deliverPackets(batch...)
+	}
+	test.advanceTime(100 * time.Millisecond)
+	if test.checkCount(media.MainVideo, 1); len(test.requestTimes) > 0 {
+		t.Errorf("PLI messages were sent at %v, expected none", test.requestTimes)
+	}
+	if test.advanceTime(2 * time.Second); len(test.requestTimes) != 1 {
+		t.Errorf("PLI messages were sent at %v, expected one that ends the encoder's pause", test.requestTimes)
+	}
+}

@@ -72,6 +72,7 @@ type Receiver struct {
 	senderClock      minimumFilter
 	pacer            pacer
 	warnings         warningState
+	mainRate         rateSelector
 	nextEstimateTime clock.Instant
 	// nextKeyFrameTime is when the publisher has recovered from its last key frame, and may be asked again.
 	nextKeyFrameTime clock.Instant
@@ -192,7 +193,7 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 	receiver.warnings.noteKeyFrameWait(now, receiver.main.requestTime, receiver.nextKeyFrameTime)
 	if now >= receiver.nextEstimateTime && len(receiver.layers) > 0 {
 		receiver.nextEstimateTime = now.Add(estimateInterval)
-		receiver.sendRateEstimate()
+		receiver.sendRateEstimate(now)
 	}
 	return nil
 }
@@ -212,9 +213,9 @@ func (receiver *Receiver) HasHeldFrames() bool {
 }
 
 // sendRateEstimate sends REMB, which covers all tracks and their packet headers.
-func (receiver *Receiver) sendRateEstimate() {
+func (receiver *Receiver) sendRateEstimate(now clock.Instant) {
 	const headerAllowance = 1.15
-	estimate := &rtcp.ReceiverEstimatedMaximumBitrate{Bitrate: headerAllowance * (MainBitsPerSecond + ThumbnailBitsPerSecond + AudioBitsPerSecond)}
+	estimate := &rtcp.ReceiverEstimatedMaximumBitrate{Bitrate: headerAllowance * (receiver.mainRate.getBitsPerSecond(now) + ThumbnailBitsPerSecond + AudioBitsPerSecond)}
 	for _, layer := range receiver.layers {
 		estimate.SSRCs = append(estimate.SSRCs, layer.ssrc)
 	}

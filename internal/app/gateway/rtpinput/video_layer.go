@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/pion/rtcp"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -53,7 +54,10 @@ type videoLayer struct {
 	lastFrameTime   clock.Instant
 	nextRequestTime clock.Instant
 	// recoveryEnd is when the publisher has made up for its frames, and may be expected to send the next.
-	recoveryEnd clock.Instant
+	recoveryEnd    clock.Instant
+	largeFrameTime clock.Instant
+	// resumeRequestTime is when to request a key frame if no frame follows a large first one, or 0.
+	resumeRequestTime clock.Instant
 	// progressTime is when a packet last left the reorder buffer. isStallHandled is reset then.
 	progressTime   clock.Instant
 	isStallHandled bool
@@ -65,7 +69,7 @@ func newVideoLayer(ssrc uint32) *videoLayer {
 
 // isLive is false for a suspended layer, and for nil.
 func (layer *videoLayer) isLive(now clock.Instant) bool {
-	return layer != nil && now.Sub(layer.recoveryEnd) < layerTimeout
+	return layer != nil && (now.Sub(layer.recoveryEnd) < layerTimeout || layer.isPaused(now))
 }
 
 func (receiver *Receiver) drainVideo(now clock.Instant, layer *videoLayer) error {
@@ -120,7 +124,7 @@ func (receiver *Receiver) handleStall(now clock.Instant, layer *videoLayer) erro
 }
 
 func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer) error {
-	unit := layer.unit
+	unit, previousPixelCount := layer.unit, layer.parser.pixelCount
 	layer.unit = accessUnit{}
 	layer.marker.finishPicture()
 	payload, isKey, err := []byte(nil), false, errMalformedPicture
@@ -142,6 +146,7 @@ func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer)
 	frame.CaptureTime = layer.queue.adjustCaptureTime(now, frame.SourceTime, &unit)
 	recoveryEnd := now.Add(getRecoveryTime(len(payload)))
 	layer.lastFrameTime, layer.recoveryEnd = now, max(layer.recoveryEnd, recoveryEnd)
+	receiver.noteFrameSize(now, layer, len(payload), layer.parser.pixelCount != previousPixelCount)
 	if isKey {
 		// Chromium answers a request for one layer with a key frame on each.
 		receiver.nextKeyFrameTime = max(receiver.nextKeyFrameTime, recoveryEnd)
@@ -158,6 +163,7 @@ func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer)
 func (receiver *Receiver) distributeFrame(now clock.Instant, layer *videoLayer, frame media.Frame) {
 	if layer == receiver.main.source {
 		receiver.warnings.mainRate.addFrame(now, &frame, maxMainBitsPerSecond)
+		receiver.mainRate.addFrame(now, &frame)
 		receiver.main.handleFrame(now, frame)
 	} else if layer == receiver.thumbnail.source && !receiver.thumbnail.isKeyFramesOnly {
 		receiver.warnings.thumbnailRate.addFrame(now, &frame, maxThumbnailBitsPerSecond)
@@ -216,16 +222,26 @@ func (layer *videoLayer) isReceivingLargeFrame(now clock.Instant) bool {
 	return layer.unit.isOpen && now.Sub(layer.progressTime) < maxTransferDelay && now.Sub(layer.unit.arrivalTime) > maxTransferDelay
 }
 
+// isReceivingKeyFrame reports whether packets of a frame that began with a sequence parameter set still arrive.
+func (layer *videoLayer) isReceivingKeyFrame(now clock.Instant) bool {
+	annexB := layer.unit.annexB
+	return !layer.unit.isDamaged && now.Sub(layer.progressTime) < incompleteTimeout &&
+		len(annexB) > len(startCode) && h264.NALUType(annexB[len(startCode)]&nalTypeMask) == h264.NALUTypeSPS
+}
+
 func (receiver *Receiver) sendKeyFrameRequests(now clock.Instant) {
-	if slices.ContainsFunc(receiver.layers, func(layer *videoLayer) bool { return layer.isReceivingLargeFrame(now) }) {
+	if slices.ContainsFunc(receiver.layers, func(layer *videoLayer) bool {
+		return layer.isReceivingLargeFrame(now) || layer.isReceivingKeyFrame(now)
+	}) {
 		return // It may be the answer.
 	}
 	for _, layer := range receiver.layers {
 		isRequested := receiver.main.needsKeyFrame(now, layer) || receiver.thumbnail.needsKeyFrame(now, layer)
 		isIncomplete := layer.unit.isOpen && now.Sub(layer.progressTime) >= incompleteTimeout
-		isNeeded := !layer.isDecodable || isIncomplete || (isRequested && now >= receiver.nextKeyFrameTime)
-		if isNeeded && now >= layer.nextRequestTime {
-			layer.nextRequestTime = now.Add(keyFrameRequestInterval)
+		isNeeded := (!layer.isDecodable && layer.progressTime != 0) || isIncomplete || (isRequested && now >= receiver.nextKeyFrameTime)
+		isResumeDue := layer.resumeRequestTime != 0 && now >= layer.resumeRequestTime
+		if (isNeeded || isResumeDue) && now >= layer.nextRequestTime {
+			layer.nextRequestTime, layer.resumeRequestTime = now.Add(keyFrameRequestInterval), 0
 			receiver.config.SendFeedback(&rtcp.PictureLossIndication{MediaSSRC: layer.ssrc})
 		}
 	}

@@ -7,6 +7,8 @@ const thumbnailWidth = 320;
 const minSimulcastPixelCount = 480 * 270;
 // A track has no event for a change of its size.
 const sizePollIntervalMs = 500;
+// A screen's rate follows the agent's REMB up to this factor, so that it makes up for a large key frame quickly.
+const maxScreenRateFactor = 3;
 // A session over loopback TCP outlasts a loss of the network. Only Chromium, which has userAgentData, is known to connect to it.
 const canUseLoopback = "userAgentData" in navigator;
 let usesLoopback = canUseLoopback;
@@ -50,6 +52,7 @@ export async function publishCapture(capture, bitrates, signal, handleConnected)
     await Promise.all([audio.sender.replaceTrack(capture.tracks.microphone ?? null), video.sender.replaceTrack(track)]);
     const parameters = video.sender.getParameters();
     parameters.encodings[0].scaleResolutionDownBy = getThumbnailScale(track);
+    parameters.encodings[1].maxBitrate = (track === capture.tracks.screen ? maxScreenRateFactor : 1) * bitrates.main;
     // A lower resolution would make the browser merge the two layers into one.
     parameters.degradationPreference = "maintain-resolution";
     await video.sender.setParameters(parameters);

@@ -1,17 +1,20 @@
-# E13: a shared spreadsheet is seconds old (open)
+# E13: a shared spreadsheet is seconds old
 
 **Found by** a tester (a model) of the clients.
 
 **How it showed.** The picture was 4 to 11 s old or a thumbnail, with false warnings. With the longer wait between key frame
-requests of `encoders.md` it keeps its width and has no warning, but is 2.8 s old at the median, with 20 pictures in 40 s.
+requests of `encoders.md` it was 2.8 s old at the median, with 20 pictures in 40 s, and sometimes a thumbnail after scrolling.
 
-**Cause.** A key frame has 350 kB, and at 1.2 Mbit/s the encoder sends nothing for seconds after each.
+**Cause.** A key frame has 350 kB, and at 1.2 Mbit/s the encoder sends nothing for seconds after each. After scrolling it paused for 8.5 s in
+a trace. The gateway took that for a suspended layer, and made the thumbnail the main video. That is why a first attempt at a higher rate was reverted.
 
-**Tried.** While key frames exceeded 150 kB and changes took under half of the rate, REMB asked for three times the rate.
-The case then passed: 0.8 s and 151 pictures. But a screen that started to scroll fell to thumbnail quality in 5 of 25 runs
-of `TestSharedTextStaysLegibleWhileItScrolls`, and with twice the rate in 2 of 12, against 1 of 55 without. Where measured,
-the speaker had neither limited nor dropped a frame; the cause was not found. The change was reverted.
+**Fix.** While key frames exceed 150 kB and changes take under half of the rate, REMB asks for three times the rate. A layer may pause for 20 s after a
+frame of 75 kB, unless the picture's size changes. The pause after a screen's first frame lasted 4 s at any rate, so one request now ends it.
 
-Rarer key frames were not built: by arithmetic, joiners would wait about 15 s for a picture.
+**Test.** `TestMainLayerThatPausesAfterScrollingStaysTheMainVideo`, `TestRateEstimateLetsAQuietScreenMakeUpForItsKeyFrames`,
+`TestLargeFirstKeyFrameIsRequestedAgainOnceAfterItsArrival`, `TestSharedTextStaysLegibleWhileItScrolls`. The case: 0.8 s and 162 pictures.
 
-**Test.** `TestSmallChangesOfADetailedScreenArriveWithoutPauses`, marked as an expected failure. It measured a pause of 4.0 s.
+**Cost.** Sharing starts with two key frames, and the first seconds of scrolling take about 2 Mbit/s.
+
+**Open.** A key frame still pauses the picture for about 0.7 s. On an overloaded machine, `TestSmallChangesOfADetailedScreenArriveWithoutPauses`
+measured 1.6 s against its limit of 1.5 s in 1 of 20 runs, so it stays marked.

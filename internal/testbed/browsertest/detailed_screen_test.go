@@ -6,10 +6,12 @@ import (
 
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func TestSmallChangesOfADetailedScreenArriveWithoutPauses(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "E13")
 	const maxPauseMs = 1500
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
 	attendee, attendeeLink, err := cluster.StartAttendee(t.Context(), "viewer", 0, daemon.AttendeeOptions{}, quietLogger)

@@ -4,14 +4,16 @@ Found by a tester (a model) of the clients.
 
 **Symptom.** With the laptop's only interface down for 15 s, the recording lacked 7 s, while the page said that media was kept.
 
-**Cause.** Chromium sends UDP from the interface's address even to a local program. The session ended with that address, and ICE took seconds to
-notice.
+**Cause.** Browsers send UDP from the interface's address even to a local program. The session ended with that address, and ICE took seconds to notice.
 
-**Fix.** Chromium publishes over ICE-TCP to a loopback port, which needs no interface. If a session is interrupted anyway, the page names the period
-that the recording lacks.
+**Fix.** Chromium publishes over ICE-TCP to a loopback port. Firefox 153 does not connect to that, but goes on encoding without a path. Its page keeps
+15 s of encoded frames, and continues the session with them on a WebSocket. In an outage of 42 s, no audio was lost.
+Encoding with WebCodecs was built first and dropped: that Firefox's H.264 encoder holds back 41 frames in every mode.
 
-**Test.** `TestSpeakerPageKeepsItsSessionWithoutANetwork`.
+**Test.** `TestSpeakerPageKeepsItsSessionWithoutANetwork`, `TestSpeakerPageOverUDPKeepsItsSessionWithoutANetwork`, `TestFirefoxSpeakerKeepsItsSessionWithoutANetwork`,
+`TestWholeFramesContinueTheRTPPacketsWithoutAGapOrADuplicate`. The tested Firefox lacks the H.264 plugin, so its video's timestamps and key frames were checked with VP8.
 
-**Cost.** One more loopback port. Other browsers still use UDP, and get the warning.
+**Cost.** One more loopback port. In Firefox, a worker that copies each frame, and about 3 MB.
 
-**Open.** `TestSpeakerPageOverUDPKeepsItsSessionWithoutANetwork` shows that path in Chromium. ICE-TCP to loopback was not tried in other browsers.
+**Open.** Safari, which could not be tested, and browsers without `RTCRtpScriptTransform` still lose the session. Their page names the period
+that the recording lacks. `TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork` is expected to fail.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/subtle"
 	"errors"
 	"fmt"
 	"io"
@@ -81,14 +80,9 @@ func (endpoint *endpoint) serveSession(writer http.ResponseWriter, request *http
 		writer.Header().Set("Accept-Patch", trickleMediaType)
 		return nil
 	}
-	endpoint.gateway.mutex.Lock()
-	session := endpoint.gateway.sessions[request.PathValue("session")]
-	endpoint.gateway.mutex.Unlock()
-	if session == nil {
-		return httpapi.NewProblem(http.StatusNotFound, "the session does not exist or has ended")
-	}
-	if subtle.ConstantTimeCompare([]byte(httpapi.GetBearerToken(request)), []byte(session.token)) != 1 {
-		return httpapi.NewProblem(http.StatusUnauthorized, "the bearer token is not the one that created the session")
+	session, err := endpoint.gateway.findSession(request.PathValue("session"), httpapi.GetBearerToken(request))
+	if err != nil {
+		return err
 	}
 	switch request.Method {
 	case http.MethodDelete:

@@ -97,7 +97,7 @@ func (ingest *Ingest) GetStatus() IngestStatus {
 	status.OldestHeldTime = ingest.receiver.GetOldestHeldTime()
 	if session := ingest.session; session != nil && !isChannelClosed(session.closed) {
 		status.SessionID = session.id
-		status.IsConnected = session.connection.ConnectionState() == webrtc.PeerConnectionStateConnected
+		status.IsConnected = session.isConnected()
 		for _, warning := range ingest.receiver.ListWarnings(now) {
 			status.Warnings, status.WarningSet = append(status.Warnings, warning.Text), status.WarningSet|warning.Kind
 		}
@@ -138,7 +138,7 @@ func (ingest *Ingest) addSession(session *session, offer *offer) {
 	ingest.mutex.Lock()
 	abandoned := ingest.pending
 	ingest.pending = session
-	isOccupied := ingest.session != nil && ingest.session.connection.ConnectionState() == webrtc.PeerConnectionStateConnected
+	isOccupied := ingest.session != nil && ingest.session.isConnected()
 	ingest.mutex.Unlock()
 	if abandoned != nil {
 		abandoned.close()
@@ -215,7 +215,7 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 			}
 			return
 		case packet := <-feedback:
-			_ = session.connection.WriteRTCP([]rtcp.Packet{packet}) // A failed connection closes the session.
+			session.sendFeedback(packet)
 		case <-ticker.C:
 			ingest.callReceiver(session, func(now clock.Instant) error {
 				for kind := range ingest.keyFrameRequests {
@@ -273,7 +273,12 @@ func (ingest *Ingest) readTrack(session *session, track *webrtc.TrackRemote, rec
 	for {
 		packet, _, err := track.ReadRTP()
 		if err == nil {
-			ingest.callReceiver(session, func(now clock.Instant) error { return ingest.receiver.HandlePacket(now, packet) })
+			ingest.callReceiver(session, func(now clock.Instant) error {
+				if session.frameSocket.Load() != nil {
+					return nil
+				}
+				return ingest.receiver.HandlePacket(now, packet)
+			})
 		} else if isEndOfStream(session, err) {
 			return
 		}

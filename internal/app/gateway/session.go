@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"crypto/rand"
+	"crypto/subtle"
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"github.com/coder/websocket"
 	"github.com/pion/webrtc/v4"
 
 	"example.com/meshrelay/internal/app/httpapi"
@@ -24,6 +27,8 @@ type session struct {
 	isPublisher bool
 	connection  *webrtc.PeerConnection
 	claim       addressClaim
+	// frameSocket, once it is set, replaces connection.
+	frameSocket atomic.Pointer[websocket.Conn]
 	// connected is closed once media can flow, and closed when the session has ended.
 	connected, closed      chan struct{}
 	connectOnce, closeOnce sync.Once
@@ -47,6 +52,9 @@ func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*s
 	opened.connection = connection
 	connectTimer := time.AfterFunc(connectTimeout, opened.close)
 	connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
+		if opened.frameSocket.Load() != nil {
+			return
+		}
 		isLost := state == webrtc.PeerConnectionStateDisconnected && !isPublisher
 		if isLost || state == webrtc.PeerConnectionStateFailed || state == webrtc.PeerConnectionStateClosed {
 			connectTimer.Stop()
@@ -67,6 +75,27 @@ func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*s
 	return opened, nil
 }
 
+// findSession returns the session with id if token has created it, or an *httpapi.Problem.
+func (gateway *Gateway) findSession(id, token string) (*session, error) {
+	gateway.mutex.Lock()
+	session := gateway.sessions[id]
+	gateway.mutex.Unlock()
+	if session == nil {
+		return nil, httpapi.NewProblem(http.StatusNotFound, "the session does not exist or has ended")
+	}
+	if subtle.ConstantTimeCompare([]byte(token), []byte(session.token)) != 1 {
+		return nil, httpapi.NewProblem(http.StatusUnauthorized, "the bearer token is not the one that created the session")
+	}
+	return session, nil
+}
+
+func (session *session) isConnected() bool {
+	if session.frameSocket.Load() != nil {
+		return !isChannelClosed(session.closed)
+	}
+	return session.connection.ConnectionState() == webrtc.PeerConnectionStateConnected
+}
+
 // close ends the session. It is idempotent.
 func (session *session) close() {
 	isFirstCall := false
@@ -81,6 +110,9 @@ func (session *session) close() {
 	delete(session.gateway.sessions, session.id)
 	session.gateway.mutex.Unlock()
 	session.gateway.addresses.removeSession(session)
+	if socket := session.frameSocket.Load(); socket != nil {
+		_ = socket.CloseNow() // It fails only if it is closed already.
+	}
 	if err := session.connection.Close(); err != nil {
 		session.gateway.config.Logger.Debug("closing a peer connection failed", "error", err)
 	}

@@ -90,6 +90,7 @@ func NewSpeakerSite(siteConfig SpeakerSiteConfig) *SpeakerSite {
 	})
 	remoteMux := http.NewServeMux()
 	site.Ingest.Mount(mux, WHIPPath)
+	site.Ingest.MountFrameSocket(mux, WHIPPath)
 	site.Ingest.Mount(remoteMux, WHIPPath)
 	siteConfig.Gateway.MountEgress(mux, "/whep", func(request *http.Request) (gateway.SubscribeFunc, error) {
 		subscribe := func(viewer *gateway.Viewer) (gateway.Subscription, error) {

@@ -56,6 +56,11 @@ func (page *foreignPage) joinMeeting(sharing string) {
 	page.t.Helper()
 	page.waitForTrue(`document.querySelector("#join")?.hidden === false`)
 	page.selectSharing(sharing)
+	page.clickJoin()
+}
+
+func (page *foreignPage) clickJoin() {
+	page.t.Helper()
 	box, err := evaluateForeign[struct{ X, Y float64 }](page, `document.querySelector("#join").getBoundingClientRect()`)
 	testutil.CheckNoError(page.t, err)
 	testutil.CheckNoError(page.t, page.performActions(fmt.Appendf(nil, `[{"type": "pointer", "id": "mouse", "actions": [
@@ -104,6 +109,8 @@ func startSoundServer(t *testing.T) (homeDirectory string) {
 func startFirefox(t *testing.T) (openPage func(url, script string) *foreignPage) {
 	t.Helper()
 	homeDirectory := startSoundServer(t)
+	const fakeDevicePreferences = `user_pref("media.navigator.streams.fake", true); user_pref("media.navigator.permission.disabled", true);`
+	testutil.CheckNoError(t, os.WriteFile(filepath.Join(homeDirectory, "user.js"), []byte(fakeDevicePreferences), 0o600))
 	startProgram(t, homeDirectory, "firefox-esr", "--headless", "--profile", homeDirectory, "--remote-debugging-port", driverPort)
 	var socket *websocket.Conn
 	waitUntil(t, func() (err error) {

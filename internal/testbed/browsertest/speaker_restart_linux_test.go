@@ -76,14 +76,50 @@ func TestHostedSpeakerOutlastsARestartAndMakesWayForAnother(t *testing.T) {
 	second.waitForText("#phase", "Not joined")
 }
 
+func TestSpeakerPageJoinsAgainOnlyAfterAShortInterruption(t *testing.T) {
+	runInParallel(t)
+	// The page's clock advances only while requests fail, by interruptionMs.
+	const interruptionScript = `let clockTime = Date.now(), failureCount = 0, interruptionMs = 0, publishing;
+		Date.now = () => clockTime;
+		const sendRequest = fetch, {addTransceiver} = RTCPeerConnection.prototype;
+		RTCPeerConnection.prototype.addTransceiver = function (track, options) {
+			if (options?.direction === "sendonly") publishing = this;
+			return addTransceiver.call(this, track, options);
+		};
+		window.fetch = async (url, options) => {
+			if (url !== "/api/state" || failureCount-- <= 0) return sendRequest(url, options);
+			clockTime += interruptionMs;
+			throw new TypeError("Failed to fetch");
+		};
+		window.interruptSession = (durationMs) => {
+			[failureCount, interruptionMs] = [1, durationMs];
+			publishing.close();
+			publishing.dispatchEvent(new Event("connectionstatechange"));
+		};
+		window.isPublishing = () => publishing?.connectionState === "connected";`
+	publisher := startBrowser(t).openPage(startDirectRelay(t).getSpeakerLink(), getDeviceScript(screenColor.String(), 1000), interruptionScript)
+	publisher.waitForText("#phase", "Not joined")
+	publisher.click("#join")
+	publisher.waitForTrue("isPublishing()")
+	publisher.execute("interruptSession(29_000)")
+	publisher.waitForText("#warnings", "the recording lacks")
+	publisher.execute("interruptSession(31_000)")
+	publisher.waitForText("#warnings", "You left the meeting")
+	publisher.checkStaysTrue(`!isPublishing() && document.querySelector("#join").innerText === "Join the meeting"`)
+}
+
 func TestSpeakerPageKeepsItsSessionWithoutANetwork(t *testing.T) {
 	checkSessionWithoutNetwork(t, "")
 }
 
 // Without userAgentData the page publishes over UDP, as in every browser other than Chromium.
 func TestSpeakerPageOverUDPKeepsItsSessionWithoutANetwork(t *testing.T) {
-	knownbug.ExpectFailure(t, "B25")
 	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData;")
+}
+
+func TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork(t *testing.T) {
+	knownbug.ExpectFailure(t, "B25")
+	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;")
 }
 
 // checkSessionWithoutNetwork removes the only interface of a publishing page that has run setupScript.

@@ -1,5 +1,6 @@
 // Publishes a Capture by WHIP as audio, main video and a thumbnail.
 
+import { FrameSocket, hasEncodedTransform } from "./frame_socket.js";
 import { createConnection, MediaPathError, runSession, selectCodec } from "./webrtc.js";
 
 const thumbnailWidth = 320;
@@ -12,6 +13,8 @@ const maxScreenRateFactor = 3;
 // A session over loopback TCP outlasts a loss of the network. Only Chromium, which has userAgentData, is known to connect to it.
 const canUseLoopback = "userAgentData" in navigator;
 let usesLoopback = canUseLoopback;
+// Firefox goes on encoding without a path. WebKit is not known to.
+const canUseFrameSocket = !canUseLoopback && hasEncodedTransform && !navigator.vendor.startsWith("Apple");
 
 /**
  * @typedef {object} Bitrates The rates in bit/s that the agent asks for.
@@ -47,6 +50,7 @@ export async function publishCapture(capture, bitrates, signal, handleConnected)
   });
   selectCodec(audio);
   selectCodec(video);
+  const frameSocket = canUseFrameSocket ? new FrameSocket([audio.sender, video.sender]) : undefined;
   const applyTracks = async () => {
     const track = capture.getVideoTrack();
     await Promise.all([audio.sender.replaceTrack(capture.tracks.microphone ?? null), video.sender.replaceTrack(track)]);
@@ -68,11 +72,12 @@ export async function publishCapture(capture, bitrates, signal, handleConnected)
     await runSession(connection, usesLoopback ? "/whip?transport=loopback" : "/whip", signal, (sessionID) => {
       handleChange();
       handleConnected(sessionID);
-    });
+    }, frameSocket);
   } catch (error) {
     if (error instanceof MediaPathError) usesLoopback = canUseLoopback && !usesLoopback;
     throw error;
   } finally {
+    frameSocket?.close();
     clearInterval(sizeTimer);
     capture.removeEventListener("change", handleChange);
   }

@@ -46,9 +46,10 @@ function requestStereo(offer) {
  * @param {string} endpointURL
  * @param {AbortSignal} signal Ends the session.
  * @param {(sessionID: string) => void} handleConnected
+ * @param {import("./frame_socket.js").FrameSocket} [frameSocket] Continues the session after it has lost its path.
  * @returns {Promise<never>}
  */
-export async function runSession(connection, endpointURL, signal, handleConnected) {
+export async function runSession(connection, endpointURL, signal, handleConnected, frameSocket) {
   let sessionURL = "";
   const deleteSession = () => {
     if (sessionURL) sendRequest(sessionURL, { method: "DELETE", keepalive: true }).catch(() => {});
@@ -59,7 +60,12 @@ export async function runSession(connection, endpointURL, signal, handleConnecte
     const response = await sendRequest(endpointURL, { method: "POST", headers: { "Content-Type": "application/sdp" }, body: connection.localDescription?.sdp });
     sessionURL = new URL(response.headers.get("Location") ?? "", response.url).href;
     await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });
-    return await waitForEnd(connection, signal, () => handleConnected(sessionURL.split("/").pop() ?? ""));
+    return await waitForEnd(connection, signal, () => handleConnected(sessionURL.split("/").pop() ?? "")).catch(async (error) => {
+      if (frameSocket && !signal.aborted && !(error instanceof MediaPathError) && ["disconnected", "failed"].includes(connection.iceConnectionState)) {
+        await Promise.race([frameSocket.continueSession(sessionURL), new Promise((resolve) => signal.addEventListener("abort", resolve))]);
+      }
+      throw error;
+    });
   } finally {
     removeEventListener("pagehide", deleteSession);
     connection.close();

@@ -1,0 +1,61 @@
+// The worker that keeps a session's latest encoded frames. From its one message on, it sends those and all further ones to that frame socket.
+
+// This exceeds the time in which ICE reports a lost path.
+const retentionMs = 15_000;
+// A browser may stop an encoder without a path, and then only a new session starts it.
+const idleTimeoutMs = 10_000;
+// More than this shows that the program has stopped reading.
+const maxUnsentBytes = 2 << 20;
+const headerBytes = 8;
+
+/** @type {{time: number, message: Uint8Array<ArrayBuffer>}[]} */
+const frames = [];
+/** @type {WebSocket | undefined} */
+let socket;
+let requestKeyFrames = () => {};
+let hasNewVideo = false;
+
+function sendFrames() {
+  if (socket?.readyState === WebSocket.OPEN) for (const { message } of frames.splice(0)) socket.send(message);
+}
+
+/** @param {RTCEncodedAudioFrame | RTCEncodedVideoFrame} frame */
+function addFrame(frame) {
+  const message = new Uint8Array(headerBytes + frame.data.byteLength);
+  const header = new DataView(message.buffer);
+  const { synchronizationSource = 0, rtpTimestamp = frame.timestamp } = frame.getMetadata();
+  header.setUint32(0, synchronizationSource);
+  header.setUint32(4, rtpTimestamp);
+  message.set(new Uint8Array(frame.data), headerBytes);
+  const time = performance.now();
+  frames.push({ time, message });
+  while (!socket && time - frames[0].time > retentionMs) frames.shift();
+  sendFrames();
+}
+
+addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
+  /** @type {string[]} Empty for audio. */
+  const layerIDs = transformer.options;
+  // An encoder without simulcast knows no layer ID. The program repeats a request that has failed.
+  const requestKeyFrame = (/** @type {string} */ id) => transformer.generateKeyFrame?.(id).catch(() => transformer.generateKeyFrame()).catch(() => {});
+  if (layerIDs.length > 0) requestKeyFrames = () => layerIDs.forEach(requestKeyFrame);
+  const copier = new TransformStream({
+    transform(frame, controller) {
+      hasNewVideo ||= layerIDs.length > 0;
+      if (frame.data.byteLength > 0) addFrame(frame);
+      controller.enqueue(frame);
+    },
+  });
+  transformer.readable.pipeThrough(copier).pipeTo(transformer.writable).catch(() => {}); // It fails when the connection closes.
+});
+
+onmessage = (/** @type {MessageEvent<{url: string, token: string}>} */ { data: { url, token } }) => {
+  const reportEnd = () => postMessage(null);
+  socket = Object.assign(new WebSocket(url, token), { onopen: sendFrames, onmessage: () => requestKeyFrames(), onclose: reportEnd });
+  setInterval(() => {
+    if (!hasNewVideo || socket?.readyState !== WebSocket.OPEN || socket.bufferedAmount > maxUnsentBytes) reportEnd();
+    hasNewVideo = false;
+  }, idleTimeoutMs);
+};
+
+export {};

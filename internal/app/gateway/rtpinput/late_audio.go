@@ -77,15 +77,23 @@ func (track *audioTrack) getArrivalPause(packet *audioPacket) time.Duration {
 	return packet.getLatestCaptureTime().Sub(track.previous.getLatestCaptureTime()) - track.clock.convertTicks(elapsedTicks)
 }
 
+// isMuxerPause reports whether a pause of the audio that ends now can be that of a muxer which waits for its next video
+// frame, as ffmpeg's does. Such a publisher has exactly one video layer, and this process has run meanwhile.
+func (receiver *Receiver) isMuxerPause(now clock.Instant, pause time.Duration) bool {
+	hasProcessStalled := now.Sub(receiver.lastTimeoutTime) >= minBurstDuration || now.Sub(receiver.processResumeTime) < pause
+	return pause >= minMuxerBurstDuration && len(receiver.layers) == 1 && !hasProcessStalled
+}
+
 // addAudioPacket passes packet to the pacer as soon as its capture time is known.
 func (receiver *Receiver) addAudioPacket(now clock.Instant, packet audioPacket) error {
 	track := receiver.audio
 	pause, lateness := track.getArrivalPause(&packet), track.clock.getLateness(packet.timestamp, packet.getLatestCaptureTime())
 	track.previous, track.held = packet, append(track.held, packet)
-	receiver.pacer.noteArrivalPause(packet.arrivalTime, pause)
+	receiver.pacer.noteArrivalPause(packet.arrivalTime, pause, receiver.isMuxerPause(now, pause))
 	track.arrivals.addArrival(packet.arrivalTime, pause, lateness >= stepThreshold)
 	if track.arrivals.isSteady(packet.arrivalTime) {
 		receiver.pacer.isRealTime, track.clock.hasExplicitSteps = true, true
+		receiver.pacer.muxerBurstCount = 0
 	}
 	if receiver.pacer.isRealTime && lateness >= stepThreshold {
 		if !track.arrivals.hasClockStopped(packet.arrivalTime) {

@@ -7,7 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 // sendBurst delivers duration of both senders' media at once, interleaved by media time.
@@ -64,9 +64,8 @@ func TestBurstsArePublishedEvenlyInSyncAndWithAWarning(t *testing.T) {
 	}
 }
 
-// TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes expects no delay for the same audio arrivals.
+// TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes expects no delay for the same arrivals without video.
 func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-live5")
 	test := newFixture(t)
 	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
 	test.sendFrames(100, audio)
@@ -80,6 +79,24 @@ func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
 		if age := frame.publishTime.Sub(frame.CaptureTime); age > 50*time.Millisecond {
 			t.Fatalf("audio frame %d was published %v after its capture time, expected at most 50ms", 200+index, age)
 		}
+	}
+}
+
+func TestWarningLastsAsLongAsTheDelayOfLaterBursts(t *testing.T) {
+	test := newFixture(t)
+	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
+	testutil.CheckNoError(t, audio.header.SetExtension(levelExtensionID, []byte{20}))
+	test.sendFrames(100, audio)
+	for range 4 {
+		test.advanceTime(time.Second)
+		test.sendBurst(time.Second, audio, video)
+	}
+	if test.sendFrames(1500, audio); !strings.Contains(test.getWarnings(), "hear you 1.0 s late") {
+		t.Errorf("warning is %q after 30 s of sound, expected it to name the delay", test.getWarnings())
+	}
+	testutil.CheckNoError(t, audio.header.SetExtension(levelExtensionID, []byte{media.SilentLevel}))
+	if test.sendFrames(750, audio); test.getWarnings() != "" {
+		t.Errorf("warning is %q after 15 s of silence, expected none", test.getWarnings())
 	}
 }
 

@@ -80,7 +80,9 @@ type Receiver struct {
 	lastPacketTime clock.Instant
 	// resumeTime is the first such arrival after the last pause of minStallDuration.
 	resumeTime clock.Instant
-	statistics Statistics
+	// lastTimeoutTime is the last call of HandleTimeout, and processResumeTime the last one that came minBurstDuration late.
+	lastTimeoutTime, processResumeTime clock.Instant
+	statistics                         Statistics
 }
 
 // NewReceiver returns a Receiver without tracks.
@@ -167,6 +169,10 @@ func (receiver *Receiver) RequestKeyFrame(now clock.Instant, kind media.Kind) {
 
 // HandleTimeout releases packets that waited for a lost one, and sends due feedback.
 func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
+	if now.Sub(receiver.lastTimeoutTime) >= minBurstDuration {
+		receiver.processResumeTime = now
+	}
+	receiver.lastTimeoutTime = now
 	if err := receiver.drainAudio(now); err != nil {
 		return err
 	}

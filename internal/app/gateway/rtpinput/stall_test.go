@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 // sendBacklog delivers duration of the sender's media at once.
@@ -42,6 +43,36 @@ func TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes(t *testing.T) {
 		test.sendFrames(100, audio)
 		test.checkCount(media.Audio, 500+6*countBetweenStalls)
 		test.checkCaptureTimes(test.frames[media.Audio], startTime.Add(-audioInterval), audioInterval)
+	}
+}
+
+func TestStallsOfAPublisherWithVideoKeepTheCaptureTimes(t *testing.T) {
+	for name, input := range map[string]struct {
+		layerCount, countBetweenStalls int
+		isProcessStalled               bool
+	}{"this process": {1, 0, true}, "steady between stalls": {1, 25, false}, "simulcast": {2, 0, false}} {
+		t.Run(name, func(t *testing.T) {
+			test := newFixture(t)
+			audio := test.addSender(media.Audio, 0, 0)
+			for range input.layerCount {
+				test.deliverPackets(test.addSender(media.MainVideo, 0, 0).packetizeNext()...)
+			}
+			test.sendFrames(100, audio)
+			for index := range 8 {
+				if input.isProcessStalled {
+					// The timer runs before the backlog is read in the first stalls, and not in the others.
+					if test.now = test.now.Add(time.Second); index < 4 {
+						testutil.CheckNoError(t, test.receiver.HandleTimeout(test.now))
+					}
+				} else {
+					test.advanceTime(time.Second)
+				}
+				test.sendBacklog(time.Second, audio)
+				test.sendFrames(input.countBetweenStalls, audio)
+			}
+			test.sendFrames(100, audio)
+			test.checkCaptureTimes(test.frames[media.Audio], startTime.Add(-audioInterval), audioInterval)
+		})
 	}
 }
 

@@ -3,20 +3,19 @@
 **Found by** a tester (a model) who checked the record of clients against the promises.
 
 **How it showed.** With 420 ms between the regions, the first frames of a remote speaker played 895 ms after capture, against the promised 800 ms.
+Thumbnails of an encoder with one layer started with a frame that was up to 2.4 s old.
 
-**Cause.** They were dated after the last frame of the local speaker, however far that was ahead. The player also handed over a frame with a late
-manifest until 880 ms.
+**Cause.** The first frames were dated after the last frame of the local speaker, and players knew only that later date. The gateway gave a
+thumbnail's last key frame the current time when it repeated it on request, or released it after its rate limit.
 
 **Fix.** A switch dates a frame at most 270 ms later, and players skip the rest of the old stream. If that rest has a key frame, the switch awaits the
-next one of the new stream. The player's limit is 800 ms.
+next one of the new stream. The manifest tells the postponement, and players count their 800 ms from the true capture. While video flows, a thumbnail
+that is behind its source awaits the next key frame.
 
-**Test.** `TestSwitchAcrossALongBackbonePlaysNoVideoLate`, `TestSwitchSkipsTheFramesThatTheOldStreamIsAhead`,
-and a case of `TestVideoWaitsForLateChunksAndResumesAtKeyFrames`. On real processes main
-video plays within 748 ms. The script still counts one older frame: a key frame that the gateway repeats for the thumbnail of a single-layer encoder.
+**Test.** `TestSwitchAcrossALongBackbonePlaysNoVideoLate`, `TestPostponedFrameIsNotPlayedAfterTheVideoLimit`, `TestRunsKeepTheirPostponement`,
+`TestThumbnailOfOneLayerIsPublishedWithinTheVideoLimit`. On real processes the oldest of 655 frames played after 744 ms.
 
-**Cost.** Such a switch skips up to 150 ms of the old picture. A frame that is both dated later and delayed in the mesh can still pass 800 ms by up to
-270 ms.
+**Cost.** Such a switch skips up to 150 ms of the old picture, and a postponed run has up to 6 more bytes. The thumbnail of one layer starts
+up to one key frame interval after it is selected, instead of 1 s.
 
-**Open.** Two tests are marked as expected to fail. `TestPostponedFrameIsNotPlayedAfterTheVideoLimit` plays such a frame at 902 ms; a player knows
-only the later date, so a fix needs a field in the manifest. `TestThumbnailOfOneLayerIsPublishedWithinTheVideoLimit` shows key frames that the
-thumbnail's rate limit holds for up to 920 ms. Dropping them would leave an even older picture on screen.
+**Unchanged.** After 1.2 s without video, such a thumbnail still receives the frames since its key frame, since the picture that stays depends on them.

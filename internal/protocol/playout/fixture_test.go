@@ -105,6 +105,7 @@ type source struct {
 	stream                media.StreamID
 	channels              media.ChannelSet
 	startTime, frameCount int
+	postponement          time.Duration
 	// The delays after capture, by frame index and by counter. The default is 0.
 	manifestDelays, chunkDelays map[int]int
 }
@@ -117,7 +118,7 @@ func (f *fixture) scheduleSource(input source) {
 	for index := range input.frameCount {
 		captureTime := input.startTime + 20*index
 		announceTime := captureTime + input.manifestDelays[index]
-		run := manifest.Run{Stream: input.stream, FirstCounter: uint32(index), Channels: input.channels, CaptureTime: getRegionTime(captureTime)}
+		run := manifest.Run{Stream: input.stream, FirstCounter: uint32(index), Channels: input.channels, CaptureTime: getRegionTime(captureTime), Postponement: input.postponement}
 		f.scheduleEvent(announceTime, func() { f.addRun(run) })
 		if input.stream.Kind == media.Audio {
 			run.Data = media.AppendBody(nil, media.Header{Timestamp: uint32(index), Count: 1, IsKey: true}, []byte{byte(index)})

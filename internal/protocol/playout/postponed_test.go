@@ -11,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/playout"
 	"example.com/meshrelay/internal/server/layout"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // measurePostponement switches a layout from a local speaker to one whose frames arrive after backboneDelay.
@@ -38,10 +37,12 @@ func measurePostponement(backboneDelay time.Duration) (postponement time.Duratio
 }
 
 func TestPostponedFrameIsNotPlayedAfterTheVideoLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, "F22")
 	postponement := measurePostponement(250 * time.Millisecond)
 	f := newFixture(t, stripe.FullLevel)
-	f.scheduleSource(source{stream: mainStream, channels: media.MainChannel, startTime: int(postponement.Milliseconds()), frameCount: 1, chunkDelays: map[int]int{1: 650}})
+	f.scheduleSource(source{
+		stream: mainStream, channels: media.MainChannel, startTime: int(postponement.Milliseconds()), frameCount: 1, chunkDelays: map[int]int{1: 650},
+		postponement: postponement,
+	})
 	f.runUntil(2000)
 	for _, frame := range f.played[mainStream] {
 		if age := postponement + frame.age; age > playout.VideoLimit {

@@ -94,7 +94,7 @@ func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, en
 	frame := &playout.frame
 	chunkCount := len(frame.Payloads)
 	var channels media.ChannelSet
-	if canDecode && playout.getAge(now, entry) <= VideoLimit+playout.store.GetGrace() {
+	if canDecode && playout.getAge(now, entry)+entry.GetPostponement() <= VideoLimit+playout.store.GetGrace() {
 		channels = playout.channels.admitFrame(now, frame, entry.Channels, playout.player)
 	}
 	position.isDecodable = channels != 0

@@ -104,7 +104,7 @@ func (store *Store) AddManifest(now clock.Instant, parsed *manifest.Manifest, en
 			if entry == nil || entry.isAnnounced {
 				continue
 			}
-			*entry = Entry{CaptureTime: run.CaptureTime, AnnounceTime: parsed.End, Channels: run.Channels, isAnnounced: true}
+			*entry = Entry{CaptureTime: run.CaptureTime, AnnounceTime: parsed.End, Channels: run.Channels, isAnnounced: true, postponementMs: uint16(run.Postponement.Milliseconds())}
 			if run.Stream.Kind == media.Audio {
 				entry.Body = run.Data
 			} else {

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/media"
@@ -22,9 +24,15 @@ type Entry struct {
 	AnnounceTime clock.Instant
 	Digest       suite.Digest
 	// Stripes is empty for audio.
-	Stripes     stripe.Mask
-	Channels    media.ChannelSet
-	isAnnounced bool
+	Stripes        stripe.Mask
+	Channels       media.ChannelSet
+	isAnnounced    bool
+	postponementMs uint16
+}
+
+// GetPostponement returns by how much a speaker switch has made CaptureTime later than the true capture.
+func (entry *Entry) GetPostponement() time.Duration {
+	return time.Duration(entry.postponementMs) * time.Millisecond
 }
 
 // Track holds the entries of one stream with counters from First up to, and excluding, End.

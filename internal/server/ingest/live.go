@@ -72,7 +72,7 @@ func (sink *relaySink) HandleChunk(now clock.Instant, source *backbone.Source, c
 // publishChunk receives the layout's output.
 func (machine *Machine) publishChunk(now clock.Instant, chunk *livechunk.Chunk, channels media.ChannelSet, captureTime clock.Instant) {
 	if machine.isReady() && chunk.Mark == media.OnAir {
-		machine.builder.AddChunk(chunk.Chunk, channels, machine.region.ToRegionTime(captureTime))
+		machine.builder.AddPostponedChunk(chunk.Chunk, channels, machine.region.ToRegionTime(captureTime), captureTime.Sub(chunk.CaptureTime))
 		machine.counters.PublishedChunkCount++
 	}
 	if channels != 0 {

@@ -5,11 +5,9 @@ import (
 
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/playout"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestThumbnailOfOneLayerIsPublishedWithinTheVideoLimit(t *testing.T) {
-	knownbug.ExpectFailure(t, "F22")
 	const keyFrameBytes = 55_000
 	test := newFixture(t)
 	video := test.addSender(media.MainVideo, 0, 0)

@@ -107,12 +107,11 @@ func (output *videoOutput) handleFrame(now clock.Instant, frame media.Frame) (is
 		output.requestKeyFrame(now)
 		return true
 	}
-	if output.tokens.GetBalance(now) < 0 {
+	// A thumbnail that is behind its source awaits the next key frame, since the last one would play late.
+	if output.tokens.GetBalance(now) < 0 || group.publishedCount < group.frameCount {
 		return false
 	}
-	if group.publishedCount == 0 {
-		output.publishOriginal(now, group.copyFrame(0, 0, frame.CaptureTime))
-	} else if output.isRepeatDue(now, movingRepeatTimeout) && output.fitsTokens(now) {
+	if output.isRepeatDue(now, movingRepeatTimeout) && output.fitsTokens(now) {
 		// The publisher's next frame would abandon a paced repetition.
 		for output.requestTime != 0 {
 			output.repeatNextFrame(now, frame.CaptureTime)

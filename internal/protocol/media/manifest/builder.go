@@ -16,8 +16,9 @@ const (
 	// idleDelay is how long after the last chunk the series slows to IdleInterval.
 	idleDelay = 2 * time.Second
 	// maxHeaderBytes and maxRunHeaderBytes are upper bounds of the encodings, without run data.
+	// A run has its stream, counter, postponement, channels, time and data length.
 	maxHeaderBytes    = 23
-	maxRunHeaderBytes = media.StreamIDBytes + 5 + 1 + 10 + 2
+	maxRunHeaderBytes = media.StreamIDBytes + 5 + 2 + 1 + 8 + 2
 )
 
 // Batch is a signed manifest and the video chunks that it announces. It is immutable, so the
@@ -30,9 +31,10 @@ type Batch struct {
 }
 
 type pendingChunk struct {
-	chunk       media.Chunk
-	channels    media.ChannelSet
-	captureTime clock.Instant
+	chunk        media.Chunk
+	channels     media.ChannelSet
+	captureTime  clock.Instant
+	postponement time.Duration
 }
 
 // Builder collects a server's live chunks into manifests. All its times are region times; the owner
@@ -60,7 +62,12 @@ func NewBuilder(now clock.Instant, primitives suite.Suite, signingKey ed25519.Pr
 
 // AddChunk queues chunk, which the caller adds at most once, for the next manifest.
 func (builder *Builder) AddChunk(chunk media.Chunk, channels media.ChannelSet, captureTime clock.Instant) {
-	pending := pendingChunk{chunk: chunk, channels: channels, captureTime: truncateTime(captureTime)}
+	builder.AddPostponedChunk(chunk, channels, captureTime, 0)
+}
+
+// AddPostponedChunk is AddChunk for a captureTime that is postponement after the true capture.
+func (builder *Builder) AddPostponedChunk(chunk media.Chunk, channels media.ChannelSet, captureTime clock.Instant, postponement time.Duration) {
+	pending := pendingChunk{chunk: chunk, channels: channels, captureTime: truncateTime(captureTime), postponement: postponement.Round(time.Millisecond)}
 	if chunk.Stream.Kind == media.Audio {
 		builder.audio = append(builder.audio, pending)
 	} else {
@@ -132,7 +139,9 @@ func (builder *Builder) fillBatch(batch *Batch, queue []pendingChunk) []pendingC
 		if isContinuation {
 			runs[len(runs)-1].Data = append(runs[len(runs)-1].Data, data...)
 		} else {
-			batch.Manifest.Runs = append(runs, Run{Stream: chunk.Stream, FirstCounter: chunk.Counter, Channels: pending.channels, CaptureTime: pending.captureTime, Data: data})
+			batch.Manifest.Runs = append(runs, Run{
+				Stream: chunk.Stream, FirstCounter: chunk.Counter, Channels: pending.channels, CaptureTime: pending.captureTime, Postponement: pending.postponement, Data: data,
+			})
 		}
 		if chunk.Stream.Kind != media.Audio {
 			batch.Bodies = append(batch.Bodies, chunk.Body)
@@ -144,7 +153,7 @@ func (builder *Builder) fillBatch(batch *Batch, queue []pendingChunk) []pendingC
 // isNextInRun tolerates a small difference in capture time, because the clock offsets that translate
 // it may be updated between two chunks of a frame.
 func isNextInRun(run *Run, pending pendingChunk) bool {
-	return run.Stream == pending.chunk.Stream && run.Stream.Kind != media.Audio && run.Channels == pending.channels &&
+	return run.Stream == pending.chunk.Stream && run.Stream.Kind != media.Audio && run.Channels == pending.channels && run.Postponement == pending.postponement &&
 		run.FirstCounter+uint32(run.GetChunkCount()) == pending.chunk.Counter && run.CaptureTime.Sub(pending.captureTime).Abs() < time.Millisecond
 }
 

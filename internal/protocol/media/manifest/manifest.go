@@ -32,6 +32,8 @@ const (
 	TimeUnit = 100 * time.Microsecond
 
 	idleFlag, batchedFlag, excerptFlag = 0x80, 0x40, 0x20
+	// postponedFlag is set in the encoded FirstCounter of a run whose Postponement follows it.
+	postponedFlag = 1 << 32
 )
 
 // Run is a sequence of chunks of one frame with consecutive counters.
@@ -41,6 +43,8 @@ type Run struct {
 	Channels     media.ChannelSet
 	// CaptureTime is in region time.
 	CaptureTime clock.Instant
+	// Postponement is by how much a speaker switch has dated a video run after its true capture, in whole milliseconds.
+	Postponement time.Duration
 	// Data is the body of the one chunk of an audio run, or the digests of a video run.
 	Data []byte
 }
@@ -120,7 +124,12 @@ func appendHeader(buffer []byte, manifest *Manifest, flags uint8) []byte {
 }
 
 func appendRun(buffer []byte, run *Run, end clock.Instant) []byte {
-	buffer = binary.AppendUvarint(media.AppendStreamID(buffer, run.Stream), uint64(run.FirstCounter))
+	if buffer = media.AppendStreamID(buffer, run.Stream); run.Postponement == 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(run.FirstCounter))
+	} else {
+		buffer = binary.AppendUvarint(buffer, uint64(run.FirstCounter)|postponedFlag)
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(run.Postponement.Milliseconds()))
+	}
 	buffer = binary.AppendVarint(append(buffer, byte(run.Channels)), int64(end.Sub(run.CaptureTime)/TimeUnit))
 	return binenc.AppendPrefixedBytes(buffer, run.Data)
 }
@@ -153,7 +162,12 @@ func Parse(encoded []byte, manifest *Manifest) error {
 		if err != nil {
 			return fmt.Errorf("parse manifest: %w", err)
 		}
-		run := Run{Stream: stream, FirstCounter: uint32(reader.ReadUvarint()), Channels: media.ChannelSet(reader.ReadUint8())}
+		counter := reader.ReadUvarint()
+		run := Run{Stream: stream, FirstCounter: uint32(counter)}
+		if counter&postponedFlag != 0 {
+			run.Postponement = time.Duration(reader.ReadUint16()) * time.Millisecond
+		}
+		run.Channels = media.ChannelSet(reader.ReadUint8())
 		run.CaptureTime = manifest.End.Add(-time.Duration(reader.ReadVarint()) * TimeUnit)
 		run.Data = reader.ReadPrefixedBytes()
 		if stream.Kind != media.Audio && len(run.Data)%suite.DigestBytes != 0 {

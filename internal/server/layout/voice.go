@@ -13,9 +13,11 @@ import (
 const (
 	// maxVoiceLevel is the quietest audio level, in -dBov, that counts as voice.
 	maxVoiceLevel = 54
-	// A level quieter than maxSteadyVoiceLevel earns no turn unless it is minVoiceContrast louder than the quietest
-	// level of the last one or two levelPeriod. Speech varies by more between its syllables.
+	// A level has contrast if it is minVoiceContrast louder than the quietest level of the last one or two levelPeriod.
+	// Speech varies by more between its syllables. A level quieter than maxSteadyVoiceLevel is voice only with contrast.
 	maxSteadyVoiceLevel, minVoiceContrast, levelPeriod = 40, 8, time.Second
+	// A louder level earns the turn for contrastHangover after one with contrast. That is too short for a click to claim it.
+	contrastHangover = 200 * time.Millisecond
 	// displacementMargin is by how many dB a stream must be louder than a forwarded one to replace it.
 	displacementMargin = 6
 	// talkspurtGap is the silence that ends a talkspurt. Pauses between words are shorter.
@@ -57,6 +59,8 @@ func ReadClaim(reader *binenc.Reader) Claim {
 type voice struct {
 	// The capture times of the latest chunk and of the latest chunk with voice.
 	captureTime, voiceCaptureTime clock.Instant
+	// contrastTime is the capture time of the latest chunk whose level had contrast.
+	contrastTime clock.Instant
 	// voiceArrivalTime is when the latest chunk with voice arrived.
 	voiceArrivalTime clock.Instant
 	// hangoverEnd is voiceHangover after the arrival of the latest chunk at the level of voice, even if that was noise.
@@ -76,32 +80,43 @@ type voice struct {
 type levelRange struct{ loudest, quietest int }
 
 // addLevel reports whether level stands out from the background noise.
-func (voice *voice) addLevel(captureTime clock.Instant, level int) (isAboveNoise bool) {
+func (voice *voice) addLevel(captureTime clock.Instant, level int) (hasContrast bool) {
 	if captureTime >= voice.periodEnd {
 		voice.previousLevels, voice.levels = voice.levels, levelRange{loudest: level, quietest: level}
 		if captureTime.Sub(voice.periodEnd) >= levelPeriod {
-			voice.previousLevels = voice.levels
+			// A stream that starts or resumes at a loud level follows silence.
+			if voice.previousLevels = voice.levels; level <= maxSteadyVoiceLevel {
+				voice.previousLevels.quietest = media.SilentLevel
+			}
 		}
 		voice.periodEnd = captureTime.Add(levelPeriod)
 	}
 	voice.levels = levelRange{loudest: min(voice.levels.loudest, level), quietest: max(voice.levels.quietest, level)}
-	return level <= max(maxSteadyVoiceLevel, max(voice.levels.quietest, voice.previousLevels.quietest)-minVoiceContrast)
+	return level <= max(voice.levels.quietest, voice.previousLevels.quietest)-minVoiceContrast
 }
+
+// isSteady reports whether no level has had contrast for longer than a pause between words.
+func (voice *voice) isSteady() bool { return voice.captureTime.Sub(voice.contrastTime) > talkspurtGap }
 
 func (voice *voice) addChunk(now clock.Instant, chunk *livechunk.Chunk, isHolder bool) {
 	interval := chunk.CaptureTime.Sub(voice.captureTime)
 	voice.captureTime = max(voice.captureTime, chunk.CaptureTime)
-	isAboveNoise := voice.addLevel(chunk.CaptureTime, int(chunk.Header.Level))
+	hasContrast := voice.addLevel(chunk.CaptureTime, int(chunk.Header.Level))
 	if interval <= 0 || !IsVoice(chunk.Header.Level) {
 		return
 	}
 	voice.hangoverEnd = now.Add(voiceHangover)
-	if !isAboveNoise {
+	if hasContrast {
+		if voice.isSteady() {
+			voice.duration = 0
+		}
+		voice.contrastTime = chunk.CaptureTime
+	} else if chunk.Header.Level > maxSteadyVoiceLevel {
 		return
 	}
 	if chunk.CaptureTime.Sub(voice.voiceCaptureTime) > talkspurtGap {
 		voice.duration, voice.hasHeldTurn = 0, false
-	} else if interval <= maxAudioFrameDuration+media.TimestampUnit {
+	} else if interval <= maxAudioFrameDuration+media.TimestampUnit && chunk.CaptureTime.Sub(voice.contrastTime) <= contrastHangover {
 		voice.duration += interval
 	}
 	voice.voiceCaptureTime, voice.voiceArrivalTime, voice.hasHeldTurn = chunk.CaptureTime, now, voice.hasHeldTurn || isHolder
@@ -151,12 +166,12 @@ func (layout *Layout) GetClaim() Claim { return layout.claim }
 // ClaimTurn issues a claim for id if its audio has earned the turn, and reports whether it did.
 func (layout *Layout) ClaimTurn(now clock.Instant, id media.SpeakerID, wallTime time.Time) bool {
 	speaker := layout.getSpeaker(id)
-	if id == layout.claim.Speaker || speaker.IsMuted || speaker.voice.voiceArrivalTime != now || !speaker.canShow(now, media.MainVideo) {
+	if id == layout.claim.Speaker || speaker.IsMuted || speaker.voice.voiceArrivalTime != now || speaker.voice.isSteady() || !speaker.canShow(now, media.MainVideo) {
 		return false
 	}
 	holder := layout.findSpeaker(layout.claim.Speaker)
 	isReleased := holder == nil || holder.IsMuted || !holder.canShow(now, media.MainVideo) || !holder.voice.hasVoiceWithin(now, releaseDelay)
-	isInterruption := speaker.voice.duration >= interruptionDuration && !speaker.voice.hasHeldTurn
+	isInterruption := speaker.voice.duration >= interruptionDuration && (!speaker.voice.hasHeldTurn || (holder != nil && holder.voice.isSteady()))
 	if !isInterruption && (!isReleased || speaker.voice.duration < claimDuration) {
 		return false
 	}

@@ -35,6 +35,7 @@ type Viewer struct {
 	isReduced              atomic.Bool
 	stopped                chan struct{}
 	stopOnce               sync.Once
+	traffic                trafficCounter
 }
 
 func newViewer(readClock func() clock.Instant) *Viewer {
@@ -69,6 +70,15 @@ func (viewer *Viewer) SetReducedQuality(_ clock.Instant, isReduced bool) {
 	viewer.isReduced.Store(isReduced)
 }
 
+// TakeTraffic implements media.MeteredPlayer.
+func (viewer *Viewer) TakeTraffic() media.Traffic {
+	traffic := &viewer.traffic
+	return media.Traffic{
+		DatagramCount: int(traffic.datagramCount.Swap(0)), StreamPacketCount: int(traffic.streamPacketCount.Swap(0)),
+		PacketBytes: int(traffic.packetBytes.Swap(0)), PayloadBytes: int(traffic.payloadBytes.Swap(0)),
+	}
+}
+
 // Close ends the viewer's session. It is idempotent and never blocks.
 func (viewer *Viewer) Close() { viewer.stopOnce.Do(func() { close(viewer.stopped) }) }
 
@@ -89,7 +99,7 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 		return
 	}
 	go session.limitInboundRate()
-	path := &viewerPath{congestion: congestionDetector{setCongested: subscription.SetCongested}}
+	path := &viewerPath{traffic: &viewer.traffic, congestion: congestionDetector{setCongested: subscription.SetCongested}}
 	for _, track := range slices.Concat(audioTracks, videoTracks) {
 		track.path = path
 		session.gateway.tracks.tracks.Store(track.ssrc, track)
@@ -116,7 +126,10 @@ func (viewer *Viewer) sendAudio(session *session, tracks []*outputTrack) {
 	}
 	var deadline clock.Instant
 	var level uint8
-	writer := rtpoutput.NewAudioWriter(len(tracks), func(index int, packet *rtp.Packet) { tracks[index].sendAudio(packet, level, deadline) })
+	writer := rtpoutput.NewAudioWriter(len(tracks), func(index int, packet *rtp.Packet) {
+		viewer.traffic.payloadBytes.Add(int64(len(packet.Payload)))
+		tracks[index].sendAudio(packet, level, deadline)
+	})
 	drainQueue(session, viewer.audioQueue, func(frame *queuedFrame) {
 		if level, deadline = frame.Header.Level, frame.queueTime.Add(audioQueueTimeout); viewer.readClock() <= deadline {
 			writer.WriteFrame(frame.queueTime, &frame.Frame)
@@ -127,6 +140,7 @@ func (viewer *Viewer) sendAudio(session *session, tracks []*outputTrack) {
 func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *viewerPath) {
 	var queueTime clock.Instant
 	writer := rtpoutput.NewVideoWriter(len(tracks), func(index int, packet *rtp.Packet) {
+		viewer.traffic.payloadBytes.Add(int64(len(packet.Payload)))
 		tracks[index].sendVideo(packet, path.waitForVideo(session, queueTime, len(packet.Payload)))
 	})
 	for index, track := range tracks {

@@ -27,11 +27,23 @@ const (
 // queue before a narrow downlink.
 var pacingRates = [...]int{24_000_000, 6_000_000, 3_000_000}
 
+// trafficCounter holds the fields of a media.Traffic.
+type trafficCounter struct{ datagramCount, streamPacketCount, packetBytes, payloadBytes atomic.Int64 }
+
+func (traffic *trafficCounter) addPacket(sizeBytes int, isStream bool) {
+	if traffic.packetBytes.Add(int64(sizeBytes)); isStream {
+		traffic.streamPacketCount.Add(1)
+	} else {
+		traffic.datagramCount.Add(1)
+	}
+}
+
 // viewerPath is what the tracks of one viewer know about the way to it.
 type viewerPath struct {
 	// connection carried the last packet, or is nil if UDP did.
 	connection atomic.Pointer[sharedConn]
 	congestion congestionDetector
+	traffic    *trafficCounter
 
 	// pacer and blockedDuration belong to the goroutine that sends video. The latter is its wait for TCP
 	// since the queue was last empty.
@@ -113,6 +125,7 @@ func (registry *trackRegistry) notePacket(packet []byte, connection *sharedConn)
 		return clock.Never
 	}
 	track.path.connection.Store(connection)
+	track.path.traffic.addPacket(len(packet), connection != nil)
 	if deadline := track.deadline.Load(); deadline != 0 {
 		return clock.Instant(deadline)
 	}

@@ -25,6 +25,8 @@ const (
 	// A frame costs its payload, a sixteenth more for retransmissions, and viewerHeaderBytes per packet.
 	viewerPacketBytes = 1_100
 	viewerHeaderBytes = 80
+	// viewerStreamHeaderBytes is IPv4, TCP with timestamps, and the length of RFC 4571.
+	viewerStreamHeaderBytes = 54
 	// viewerAudioRate is the planned wire rate of a viewer's audio.
 	viewerAudioRate = 14_000
 	// viewerShare of the allowance is planned for viewers and the tracker together. Audio-only viewers
@@ -84,6 +86,8 @@ type Viewer struct {
 	brokenChannels media.ChannelSet
 	unpaidBytes    int
 	isStarted      bool
+	// sentPayloadBytes is what a media.MeteredPlayer has sent and the statistics have not counted as delivered.
+	sentPayloadBytes int
 }
 
 // viewerSet is the viewers of a cell.
@@ -174,6 +178,7 @@ func (cell *Cell) RemoveViewer(_ clock.Instant, viewer *Viewer) {
 	if index := slices.Index(cell.viewers.list, viewer); index >= 0 {
 		cell.viewers.list = slices.Delete(cell.viewers.list, index, index+1)
 		cell.viewers.levelCounts[viewer.level]--
+		cell.countViewerTraffic(viewer, 0)
 	}
 }
 
@@ -230,10 +235,29 @@ func (cell *Cell) advanceViewers() {
 // creditViewer reports for a viewer, once a second, what it was sent.
 func (cell *Cell) creditViewer(viewer *Viewer) {
 	counts := viewer.playout.TakeCounts()
-	viewer.site.DeliveredBytes += uint64(cell.ledger.CreditDelivery(&viewer.account, viewer.level, max(counts.DeliveredBytes-viewer.unpaidBytes, 0)))
+	cell.countViewerTraffic(viewer, int(cell.ledger.CreditDelivery(&viewer.account, viewer.level, max(counts.DeliveredBytes-viewer.unpaidBytes, 0))))
 	cell.countViewerReception(viewer)
 	viewer.unpaidBytes = 0
 	cell.spendBudget(viewerControlBytes)
+}
+
+// countViewerTraffic adds to the statistics what the viewer's player has sent, of which up to playedBytes were on time. The budget
+// has paid for more: for retransmissions that may never happen, and for frames for which the viewer has no track.
+func (cell *Cell) countViewerTraffic(viewer *Viewer, playedBytes int) {
+	if player, isMetered := viewer.config.Player.(media.MeteredPlayer); isMetered {
+		traffic := player.TakeTraffic()
+		wireBytes := traffic.PacketBytes + traffic.DatagramCount*datagramHeaderBytes + traffic.StreamPacketCount*viewerStreamHeaderBytes
+		if viewer.config.Address.Unmap().Is6() {
+			wireBytes += (traffic.DatagramCount + traffic.StreamPacketCount) * extraIPv6Bytes
+		}
+		cell.counters.EgressBytes += uint64(wireBytes)
+		viewer.site.EgressBytes += uint64(wireBytes)
+		// A frame can be played before one call and sent before the next.
+		sentBytes := viewer.sentPayloadBytes + traffic.PayloadBytes
+		playedBytes = min(playedBytes, sentBytes)
+		viewer.sentPayloadBytes = min(sentBytes-playedBytes, traffic.PayloadBytes)
+	}
+	viewer.site.DeliveredBytes += uint64(playedBytes)
 }
 
 // viewerPlayer pays for each frame before the viewer's player gets it.
@@ -261,8 +285,7 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 		return
 	}
 	player.brokenChannels &^= frame.Channels
-	player.cell.spendBudget(wireBytes)
-	player.site.EgressBytes += uint64(wireBytes)
+	player.cell.budget.SpendBytes(now, wireBytes)
 	player.config.Player.PlayFrame(now, frame)
 }
 

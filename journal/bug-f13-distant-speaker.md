@@ -6,11 +6,17 @@
 
 **Cause.** The speaker took its whole round trip for a possible uplink queue, and dated its media early by all but 20 ms of the uncertainty.
 
-**Fix.** Feedback carries the server's calendar time. The margin is now at most the disagreement between the calendars and the round trips' midpoint.
+**First fix, replaced.** The calendars of speaker and server confirmed the round trips' midpoint. A wrong calendar kept the bug, and one that
+was ahead by about half of a standing queue made audio late.
 
-**Test.** `TestDistantSpeakerHasTrueCaptureTimes`. `TestQueueFromTheFirstSampleNeverMakesCaptureTimesLate` passes unchanged.
+**Fix.** The traffic that keeps a queue standing varies its delay or overflows it. An uplink whose least delay stays within 2 ms for 1 s, with
+under 6% loss, counts as a long path. Calendars can now only make a time earlier, and only while the round trips allow their offset.
 
-**Cost.** 8 bytes in each feedback. A queue that stands from the first sample makes times late if the speaker's calendar is ahead by about half of it.
+**Test.** `TestDistantSpeakerWithAWrongCalendarHasTrueCaptureTimes`, `TestNoCalendarDatesAudioLateBehindAFullQueue`, and the others of `calendars_test.go`.
 
-**Still open.** A distant speaker with a wrong calendar is dated early as before. Trusting the midpoint would play audio late behind a standing queue,
-whose round trips are the same. `TestDistantSpeakerWithAWrongCalendarHasTrueCaptureTimes` is marked.
+**Cost.** A distant speaker is dated early for about 1 s after its program first connects, and for as long as its uplink has always lost 6% or more.
+
+**What cannot be observed.** Delays of d+x up and d-x down with a calendar error e give the same timestamps as d both ways with a calendar
+that is x further behind. No rule is right in both. Within the one-way delay the earlier time is taken, so a calendar that is behind by 45 ms
+to about a round trip dates its speaker early. A calendar that is ahead or provably wrong is ignored, so a constant, lossless excess delay of the uplink
+that is older than the connection then makes times late by half of it. The promise excludes such a path.

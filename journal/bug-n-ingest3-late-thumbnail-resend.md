@@ -1,12 +1,14 @@
-# n-ingest3: a resent thumbnail chunk is late (open)
+# n-ingest3: a resent thumbnail chunk was late
 
 **Found by** seed 27 of `TestLayoutRecoversFromRandomFaults`.
 
 **How it showed.** Across a backbone of 69 ms, one frame of the fallback picture was announced 314 ms after its capture. The test allows 280 ms.
 
-**Cause.** A chunk was lost. Below 77 ms video has no parity, on the assumption that a resend is in time. Its first resend left 229 ms after
-the capture: a round trip plus about one thumbnail frame, which is when a gap shows.
+**Cause.** A chunk was lost. Below 77 ms video had no parity, on the assumption that a resend is in time. That left out the detection of the gap:
+most thumbnail frames are one chunk, whose loss only the next frame shows, 67 ms later.
 
-**Not fixed.** Parity for thumbnails on shorter links would remove it, but takes from the budget of all other repairs, and that was not measured.
+**Fix.** A parity group with a thumbnail chunk is sent from a one-way delay of 54 ms.
 
-**Test.** `TestLostThumbnailChunkIsResentWithinTheMaxDelay`, marked as expected to fail.
+**Test.** `TestLostThumbnailChunkIsResentWithinTheMaxDelay`, `TestThumbnailsAreOnTimeOnALossyLinkWithoutMainVideoParity`.
+
+**Cost.** Links of 54 to 77 ms carry video parity, within the same budget. It leaves 144 KiB of that to audio and resends, as on longer links.

@@ -40,6 +40,7 @@ type serverLink struct {
 	stream      streamState
 	clock       clocksync.Estimator
 	calendar    calendarOffset
+	path        pathDelayEstimator
 	// feedback is the latest of session, which arrived at feedbackTime.
 	feedback     speakerwire.Feedback
 	feedbackTime clock.Instant

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/clocksync"
 )
 
 const (
@@ -30,10 +31,11 @@ func (offset *calendarOffset) addSample(sample time.Duration) {
 
 // getCaptureOffset returns what translates a capture time to the clock of a responsive server.
 //
-// Round trips cannot tell a long path, whose midpoint is right, from a queue that has stood since the first sample, whose
-// midpoint is late. So the time errs early by the whole uncertainty, except as far as the calendars confirm the midpoint.
+// The midpoint of the round trips is late behind an uplink queue that has stood since the first sample. So the time errs early
+// by all of the uncertainty that is not the path's own delay. The calendars can only make it earlier.
 func (link *serverLink) getCaptureOffset(now clock.Instant) time.Duration {
 	midpoint, _ := link.clock.GetOffset(now)
-	uncertainty := min(link.clock.GetErrorBound(now), (midpoint - link.calendar.value).Abs())
+	errorBound := link.clock.GetErrorBound(now)
+	uncertainty := max(link.path.getUncertainty(midpoint, errorBound), clocksync.GetCalendarMargin(midpoint-link.calendar.value, errorBound))
 	return midpoint - max(uncertainty-maxClockError, 0)
 }

@@ -28,6 +28,7 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 	}
 	link.acknowledgedTime = link.inFlight[index].sendTime
 	link.clock.AddSample(link.acknowledgedTime, feedback.ReceiveTime, feedback.SendTime, now)
+	link.path.addSample(now, offsetBounds{lower: feedback.SendTime.Sub(now), upper: feedback.ReceiveTime.Sub(link.acknowledgedTime)})
 	offset, hasOffset := link.clock.GetOffset(now)
 	sample := acknowledgment{inFlightBytes: link.inFlight[index].inFlightBytes, minRoundTrip: link.clock.GetMinRoundTrip()}
 	sample.queueDelay = feedback.ReceiveTime.Sub(link.acknowledgedTime) - offset - sample.minRoundTrip/2
@@ -45,7 +46,10 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 		}
 		if !isReceived && lead < lossDelay {
 			remaining = append(remaining, packet)
-		} else if packet.settledBytes > 0 {
+			continue
+		}
+		link.path.addOutcome(isReceived)
+		if packet.settledBytes > 0 {
 			speaker.sender.window.addOutcome(packet.settledBytes, isReceived)
 		}
 	}

@@ -64,6 +64,11 @@ type asymmetryTracker struct {
 	offsetTime clock.Instant
 	// symmetricRoundTrip is twice the least delay that either direction has had.
 	symmetricRoundTrip time.Duration
+	// displacement is by how much faster paths have lowered offset, as far as the round trips still allow the former value.
+	displacement time.Duration
+	// isConfirmed is true while the calendars agree with offset. hasWrongCalendar is true from a window that
+	// excludes the calendars' offset until then.
+	isConfirmed, hasWrongCalendar bool
 }
 
 func (tracker *asymmetryTracker) getRoundTrip() time.Duration {
@@ -100,10 +105,40 @@ func (tracker *asymmetryTracker) finishWindow(now clock.Instant) {
 	default:
 		tracker.offset += clampMagnitude(change, maxDrift)
 	}
+	isFasterRoute := roundTrip < tracker.symmetricRoundTrip-minRouteStep
 	tracker.symmetricRoundTrip = min(tracker.symmetricRoundTrip, roundTrip)
 	maxBias := (roundTrip - tracker.symmetricRoundTrip) / 2
+	formerOffset := tracker.offset + tracker.displacement
 	tracker.offset, tracker.offsetTime = midpoint+clampMagnitude(tracker.offset-midpoint, maxBias), tracker.windowStart
+	if isFasterRoute {
+		tracker.displacement = formerOffset - tracker.offset
+	}
+	if (tracker.offset + tracker.displacement - midpoint).Abs() > roundTrip/2 {
+		tracker.displacement = 0
+	}
 	tracker.known = pathAsymmetry{bias: clampMagnitude(bias, maxBias), roundTrip: roundTrip}
+}
+
+// getWindowMidpoint returns the offset if the path of the last window is symmetric.
+func (tracker *asymmetryTracker) getWindowMidpoint() time.Duration {
+	return tracker.offset - tracker.known.bias
+}
+
+// compareCalendars takes the path of the last window for symmetric if calendarOffset agrees with that and not with offset.
+func (tracker *asymmetryTracker) compareCalendars(calendarOffset time.Duration) {
+	if tracker.offsetTime == 0 {
+		return
+	}
+	midpoint := tracker.getWindowMidpoint()
+	disagreement := (calendarOffset - midpoint).Abs()
+	if !tracker.hasWrongCalendar && disagreement <= calendarTolerance && tracker.known.bias.Abs() > 2*calendarTolerance {
+		tracker.offset, tracker.known.bias = midpoint, 0
+	}
+	if tracker.isConfirmed = (calendarOffset - tracker.offset).Abs() <= calendarTolerance; tracker.isConfirmed {
+		tracker.hasWrongCalendar, tracker.displacement = false, 0
+	} else if disagreement > tracker.known.roundTrip/2+calendarTolerance {
+		tracker.hasWrongCalendar = true
+	}
 }
 
 // getCorrection returns the offset minus midpoint, an estimate that assumes a symmetric path.
@@ -111,7 +146,8 @@ func (tracker *asymmetryTracker) getCorrection(midpoint time.Duration) time.Dura
 	if tracker.offsetTime == 0 {
 		return tracker.known.getBiasAt(tracker.getRoundTrip())
 	}
-	return tracker.offset - midpoint
+	// If a former route returns, it may have been the symmetric one.
+	return max(tracker.offset, min(tracker.offset+tracker.displacement, tracker.getWindowMidpoint())) - midpoint
 }
 
 // inheritAsymmetry gives a new pair of processes the largest asymmetry that either end knows of the link between their regions.

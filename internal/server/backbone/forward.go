@@ -1,7 +1,6 @@
 package backbone
 
 import (
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -16,6 +15,8 @@ const (
 	// failoverDelay is how long a speaker takes to replace a failed forwarder. An audio resend starts
 	// that much later, and late audio is useless.
 	failoverDelay = 150 * time.Millisecond
+	// thumbnailGapDelay is a thumbnail's frame interval. Most of its frames are one chunk, whose loss only the next frame shows.
+	thumbnailGapDelay = 70 * time.Millisecond
 	// maxGroupChunkCount and maxGroupDuration bound a group of video chunks. A frame of a key frame's
 	// size has several groups.
 	maxGroupChunkCount, maxGroupDuration = 10, 45 * time.Millisecond
@@ -148,22 +149,34 @@ func (relay *Relay) sendParity(now clock.Instant, group *parityGroup) {
 	}
 }
 
-// sendParityToRegion sends message, which holds group, if a resend to region would be late.
+// sendParityToRegion sends message, which holds group, if a resend to region would be late. Audio parity also goes
+// to the standby of a region with one receiver.
 func (relay *Relay) sendParityToRegion(now clock.Instant, region uint8, group *parityGroup, message []byte) {
 	first := group.ranges[0]
 	rotation, overhead, reserveBytes := first.FirstCounter, resendOverhead, videoParityReserveBytes
 	if first.Stream.Kind == media.Audio {
 		// The rotation follows that of the group's second chunk.
 		rotation, overhead, reserveBytes = first.FirstCounter+2, resendOverhead+failoverDelay, 0
-	} else if !slices.ContainsFunc(group.ranges, func(chunks livechunk.Range) bool { return chunks.Stream.Kind == media.MainVideo }) {
+	} else if !group.hasKind(media.MainVideo) {
 		reserveBytes = thumbnailParityReserveBytes
 	}
 	receiver := relay.links.SelectPeer(now, region, rotation)
-	if receiver == nil || receiver.Clock.GetMinRoundTrip()*3/2+overhead <= relay.settings.Playout.Delay {
+	if receiver == nil {
 		return
 	}
-	if relay.admitRepair(now, region, first.Stream.Kind, len(message), reserveBytes) {
-		relay.links.SendMessage(receiver, message)
-		relay.counters.ParityBytes += uint64(len(message))
+	sendTo := func(peer *Peer, reserveBytes int) {
+		if peer != nil && relay.admitRepair(now, region, first.Stream.Kind, len(message), reserveBytes) {
+			relay.links.SendMessage(peer, message)
+			relay.counters.ParityBytes += uint64(len(message))
+		}
+	}
+	switch slack := relay.settings.Playout.Delay - receiver.Clock.GetMinRoundTrip()*3/2 - overhead; {
+	case slack < 0:
+		sendTo(receiver, reserveBytes)
+	case slack < thumbnailGapDelay && group.hasKind(media.ThumbnailVideo):
+		sendTo(receiver, thumbnailParityReserveBytes)
+	}
+	if first.Stream.Kind == media.Audio {
+		sendTo(relay.links.selectStandby(now, region), videoResendReserveBytes)
 	}
 }

@@ -69,6 +69,7 @@ type Links struct {
 	isDraining  bool
 	// wakeTime is the end of this process's last pause.
 	wakeTime        clock.Instant
+	calendar        calendarOrigin
 	buffer, payload []byte
 	candidates      []*Peer
 }
@@ -221,10 +222,11 @@ func (links *Links) BroadcastHeartbeat(now clock.Instant, peers []*Peer) {
 
 func (links *Links) sendHeartbeat(now clock.Instant, peer *Peer) {
 	peer.nextHeartbeatTime = now.Add(peer.heartbeatInterval)
+	links.calendar.addReading(now, links.env.GetWallTime())
 	links.payload = links.config.AppendPayload(now, peer, links.payload[:0])
 	message := heartbeat{
 		sendTime: now, echoTime: peer.echoTime, echoDelay: now.Sub(peer.heartbeatTime), availableServers: links.availableServers,
-		receivers: links.getReceivers(now, peer.ID.Region), echoCount: peer.path.echoCount, payload: links.payload,
+		receivers: links.getReceivers(now, peer.ID.Region), echoCount: peer.path.echoCount, calendarOriginMs: links.calendar.getMilliseconds(), payload: links.payload,
 	}
 	if peer.IsSibling {
 		message.reachableRegions, message.narrowRegions = links.reachableRegions, links.narrowRegions
@@ -245,6 +247,7 @@ func (links *Links) handleHeartbeat(now clock.Instant, peer *Peer, body []byte) 
 	if !peer.IsSibling {
 		links.measurePath(now, peer, message, wasSilent)
 		links.inheritAsymmetry(now, peer, message.asymmetry)
+		peer.asymmetry.compareCalendars(links.getCalendarOffset(peer))
 	}
 	if wasSilent {
 		links.sendHeartbeat(now, peer)

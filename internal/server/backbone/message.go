@@ -45,6 +45,8 @@ type heartbeat struct {
 	reachableRegions, narrowRegions regionSet
 	// asymmetry is the sender's estimate, between regions. A bias within maxClockError is sent as the zero value.
 	asymmetry pathAsymmetry
+	// calendarOriginMs is the sender's calendarOrigin.
+	calendarOriginMs uint32
 	// payload belongs to the owner of the Links.
 	payload []byte
 }
@@ -54,6 +56,7 @@ func appendHeartbeat(buffer []byte, message heartbeat) []byte {
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(message.echoTime)), uint64(message.echoDelay))
 	buffer = binary.BigEndian.AppendUint16(append(buffer, message.availableServers, message.receivers), message.echoCount)
 	buffer = binenc.AppendPrefixedBytes(binenc.AppendPrefixedBytes(buffer, message.reachableRegions), message.narrowRegions)
+	buffer = binary.BigEndian.AppendUint32(buffer, message.calendarOriginMs)
 	return append(appendAsymmetry(buffer, message.asymmetry), message.payload...)
 }
 
@@ -62,7 +65,8 @@ func parseHeartbeat(body []byte) (heartbeat, error) {
 	message := heartbeat{
 		sendTime: clock.Instant(reader.ReadUint64()), echoTime: clock.Instant(reader.ReadUint64()), echoDelay: time.Duration(reader.ReadUvarint()),
 		availableServers: reader.ReadUint8(), receivers: reader.ReadUint8(), echoCount: reader.ReadUint16(),
-		reachableRegions: reader.ReadPrefixedBytes(), narrowRegions: reader.ReadPrefixedBytes(), asymmetry: readAsymmetry(&reader), payload: reader.ReadRest(),
+		reachableRegions: reader.ReadPrefixedBytes(), narrowRegions: reader.ReadPrefixedBytes(), calendarOriginMs: reader.ReadUint32(),
+		asymmetry: readAsymmetry(&reader), payload: reader.ReadRest(),
 	}
 	if err := reader.GetError(); err != nil {
 		return heartbeat{}, fmt.Errorf("parse heartbeat: %w", err)

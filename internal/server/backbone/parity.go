@@ -26,6 +26,10 @@ func (group *parityGroup) getChunkCount() (count int) {
 	return count
 }
 
+func (group *parityGroup) hasKind(kind media.Kind) bool {
+	return slices.ContainsFunc(group.ranges, func(chunks livechunk.Range) bool { return chunks.Stream.Kind == kind })
+}
+
 func (group *parityGroup) reset() {
 	*group = parityGroup{ranges: group.ranges[:0], Parity: media.Parity{Data: group.Data[:0]}}
 }

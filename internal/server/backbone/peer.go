@@ -40,6 +40,8 @@ type Peer struct {
 	reachableRegions, narrowRegions regionSet
 	path                            pathMonitor
 	asymmetry                       asymmetryTracker
+	// calendarOriginMs is the calendarOrigin that the peer last reported.
+	calendarOriginMs uint32
 }
 
 // IsReachable reports whether messages have recently passed in both directions.
@@ -67,7 +69,7 @@ func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat, wakeTime cl
 	peer.echoTime, peer.heartbeatTime, peer.availableServers, peer.receivers = message.sendTime, now, message.availableServers, message.receivers
 	peer.reachableRegions, peer.path.echoCount = append(peer.reachableRegions[:0], message.reachableRegions...), peer.path.receivedCount
 	peer.narrowRegions = append(peer.narrowRegions[:0], message.narrowRegions...)
-	peer.echoedTime = message.echoTime
+	peer.echoedTime, peer.calendarOriginMs = message.echoTime, message.calendarOriginMs
 	if message.echoTime == 0 || message.echoDelay >= peer.timeout {
 		return true
 	}

@@ -35,6 +35,21 @@ func (links *Links) SelectPeer(now clock.Instant, region uint8, rotation uint32)
 	return candidates[rotation%uint32(len(candidates))]
 }
 
+// selectStandby returns a server of region that is avoided for its loss, if SelectPeer has only one other to return, and otherwise nil.
+func (links *Links) selectStandby(now clock.Instant, region uint8) *Peer {
+	candidates := links.findCandidates(now, region)
+	if len(candidates) != 1 {
+		return nil
+	}
+	var standby *Peer
+	for _, peer := range links.regions[region] {
+		if peer != candidates[0] && peer.isAvailable(now) && peer.path.isLossy(now) && (standby == nil || peer.path.lossShare < standby.path.lossShare) {
+			standby = peer
+		}
+	}
+	return standby
+}
+
 // getReceivers returns the bit of each reachable server of another region that SelectPeer can return.
 func (links *Links) getReceivers(now clock.Instant, region uint8) (receivers uint8) {
 	if region == links.config.ID.Region {
@@ -112,7 +127,7 @@ func isPresumedFailed(now clock.Instant, peer *Peer, reporters []*Peer) bool {
 }
 
 // getClockMargin returns by how much a queue or an asymmetric route may have made peer's times too late, beyond maxClockError.
-// The fastest path to the peer's region counts as symmetric.
+// The fastest path to the peer's region counts as symmetric. The margin is negative if the midpoint is left from a former route.
 func (links *Links) getClockMargin(now clock.Instant, peer *Peer) time.Duration {
 	var symmetricDelay time.Duration
 	if !peer.IsSibling {
@@ -129,10 +144,15 @@ func (links *Links) getClockMargin(now clock.Instant, peer *Peer) time.Duration 
 	}
 	errorBound := peer.Clock.GetErrorBound(now)
 	margin := errorBound - symmetricDelay
-	if midpoint, _ := peer.Clock.GetOffset(now); !peer.IsSibling {
-		margin = max(margin, min(peer.asymmetry.getCorrection(midpoint), errorBound))
+	midpoint, _ := peer.Clock.GetOffset(now)
+	if !peer.IsSibling {
+		margin = max(margin, min(peer.asymmetry.getCorrection(midpoint), errorBound), links.getCalendarMargin(now, peer)-calendarTolerance)
 	}
-	return max(margin-maxClockError, 0)
+	margin = max(margin-maxClockError, 0)
+	if tracker := &peer.asymmetry; tracker.isConfirmed {
+		margin = min(margin, max(tracker.offset, tracker.getWindowMidpoint())-midpoint+maxClockError)
+	}
+	return margin
 }
 
 // isSelected reports whether rotation selects this server among the available ones of its region. It

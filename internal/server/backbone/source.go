@@ -23,7 +23,7 @@ type Source struct {
 	Warnings    media.Warnings
 	WarningTime clock.Instant
 
-	// The newest chunk's timestamp and capture time, which date a chunk that parity restores.
+	// The timestamp and capture time of the last chunk to arrive, which date a chunk that parity restores.
 	referenceTimestamp   uint32
 	referenceCaptureTime clock.Instant
 	// openGroup collects the video chunks that this server has forwarded since its last parity.

@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/playout"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -93,7 +92,6 @@ func TestCaptureTimesStayTrueThroughRestartsAfterARouteChange(t *testing.T) {
 }
 
 func TestBackboneThatIsAsymmetricFromTheStartHasTrueCaptureTimes(t *testing.T) {
-	knownbug.ExpectFailure(t, "F6")
 	cluster := newCluster(t, getSingleSpeakerConfig())
 	cluster.setBackboneDelays(360*time.Millisecond, shortDelay)
 	cluster.startSpeakers()
@@ -118,7 +116,6 @@ func TestDistantSpeakerHasTrueCaptureTimes(t *testing.T) {
 }
 
 func TestDistantSpeakerWithAWrongCalendarHasTrueCaptureTimes(t *testing.T) {
-	knownbug.ExpectFailure(t, "F13")
 	checkDistantSpeaker(t, 5*time.Second)
 }
 
@@ -164,7 +161,6 @@ func TestFormerlyLossyReceiverReplacesAFailedSibling(t *testing.T) {
 }
 
 func TestFailoverToAFormerlyLossyReceiverLosesNoAudio(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-live4")
 	checkFailoverAfterLoss(t, 6*time.Second, 0)
 }
 
@@ -263,4 +259,14 @@ func TestSwitchAcrossALongBackbonePlaysNoVideoLate(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestThumbnailsAreOnTimeOnALossyLinkWithoutMainVideoParity(t *testing.T) {
+	config := getSingleSpeakerConfig()
+	config.backbone = link.Backbone{Delay: 75 * time.Millisecond, Bandwidth: 1e9, Loss: 0.01}
+	cluster := startMeeting(t, config)
+	cluster.RunFor(25 * time.Second)
+	cluster.checkDelivery(cluster.servers, expectation{
+		speaker: 1, channels: media.FallbackChannel, start: cluster.Now - 20*time.Second, maxDelay: 280 * time.Millisecond,
+	})
 }

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 var seedCount = flag.Uint64("seeds", 4, "number of seeds of TestLayoutRecoversFromRandomFaults")
@@ -78,8 +77,7 @@ func checkLayoutRecovery(t *testing.T, seed uint64) {
 	cluster.checkLayout(active, start)
 }
 
-// In this seed, a thumbnail's chunk is lost on a backbone of 69 ms, which has no video parity. Any change of the traffic can move that loss.
+// In this seed, a thumbnail's chunk is lost on a backbone of 69 ms. Any change of the traffic can move that loss.
 func TestLostThumbnailChunkIsResentWithinTheMaxDelay(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-ingest3")
 	checkLayoutRecovery(t, 27)
 }

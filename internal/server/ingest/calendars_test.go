@@ -1,0 +1,160 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/link"
+)
+
+// checkNoAudioIsDatedLate expects audio since start on every server, dated at most 25 ms after its capture.
+func (cluster *cluster) checkNoAudioIsDatedLate(start time.Duration) {
+	cluster.t.Helper()
+	for _, server := range cluster.servers {
+		frameCount := 0
+		for _, frame := range server.cells.getFrames(audioChannel) {
+			if frame.captureTime < start {
+				continue
+			}
+			if frameCount++; frame.manifestTime-frame.captureTime > 25*time.Millisecond {
+				cluster.t.Fatalf("server %v dated the audio of %v at %v, expected at most 25ms later", server.id, frame.captureTime, frame.manifestTime)
+			}
+		}
+		if frameCount == 0 {
+			cluster.t.Errorf("server %v announced no audio since %v", server.id, start)
+		}
+	}
+}
+
+// newAudioCluster returns two regions and one speaker without video, who has not started.
+func newAudioCluster(t *testing.T, forwardDelay, returnDelay time.Duration) *cluster {
+	cluster := newCluster(t, getSingleSpeakerConfig())
+	cluster.setBackboneDelays(forwardDelay, returnDelay)
+	cluster.speakers[1].filterFrame = func(frame *media.Frame) bool { return frame.Kind == media.Audio }
+	return cluster
+}
+
+func runWithCalendarErrors(t *testing.T, check func(t *testing.T, calendarError time.Duration)) {
+	for _, milliseconds := range []time.Duration{-5000, -120, -60, 60, 120, 5000} {
+		calendarError := milliseconds * time.Millisecond
+		t.Run(fmt.Sprintf("calendar error of %v", calendarError), func(t *testing.T) { check(t, calendarError) })
+	}
+}
+
+func TestNoCalendarDatesAudioLateBehindAFullQueue(t *testing.T) {
+	runWithCalendarErrors(t, func(t *testing.T, calendarError time.Duration) {
+		cluster, access := newCluster(t, getSingleRegionConfig(1)), speakerAccess
+		access.CrossTraffic, access.Queue, cluster.speakers[1].wallStep = 22e6, 200*time.Millisecond, calendarError
+		cluster.speakers[1].link.SetAccess(0, access)
+		cluster.RunFor(startupTime)
+		cluster.startSpeakers()
+		cluster.RunFor(30 * time.Second)
+		cluster.checkNoAudioIsDatedLate(0)
+	})
+}
+
+// The cross traffic alternates around the uplink's rate, so the queue neither drains nor overflows.
+func TestNoCalendarDatesAudioLateBehindAVaryingQueue(t *testing.T) {
+	runWithCalendarErrors(t, func(t *testing.T, calendarError time.Duration) {
+		cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+		access.Queue, cluster.speakers[1].wallStep = time.Second, calendarError
+		runCrossTraffic := func(access link.Access, duration time.Duration) {
+			cluster.speakers[1].link.SetAccess(cluster.Now, access)
+			cluster.RunFor(duration)
+		}
+		access.CrossTraffic = 22e6
+		runCrossTraffic(access, 2*time.Second)
+		cluster.startSpeakers()
+		for range 5 {
+			access.CrossTraffic = 20.1e6
+			runCrossTraffic(access, 3*time.Second)
+			access.CrossTraffic = 18.6e6
+			runCrossTraffic(access, time.Second)
+		}
+		cluster.checkNoAudioIsDatedLate(0)
+	})
+}
+
+func TestDistantSpeakerWithAnImpairedLinkHasTrueCaptureTimes(t *testing.T) {
+	cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+	access.Delay, access.Jitter, access.Loss, cluster.speakers[1].wallStep = 150*time.Millisecond, 8*time.Millisecond, 0.02, -time.Minute
+	cluster.speakers[1].link.SetAccess(0, access)
+	cluster.startSpeakers()
+	cluster.RunFor(40 * time.Second)
+	cluster.checkAudioTimes(6 * time.Second)
+}
+
+func TestDistantSpeakerHasTrueCaptureTimesAfterServersRestart(t *testing.T) {
+	cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+	access.Delay, cluster.speakers[1].wallStep = 150*time.Millisecond, time.Minute
+	cluster.speakers[1].link.SetAccess(0, access)
+	cluster.startSpeakers()
+	for index := range cluster.config.serverCount {
+		cluster.getServer(0, index).cutPower()
+		cluster.startServer(cluster.getServer(0, index))
+		cluster.RunFor(6 * time.Second)
+		cluster.checkAudioTimes(cluster.Now - 3*time.Second)
+	}
+}
+
+func TestSpeakerKeepsTrueCaptureTimesOnALongerRoute(t *testing.T) {
+	cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+	access.Delay, cluster.speakers[1].wallStep = 150*time.Millisecond, time.Minute
+	cluster.startSpeakers()
+	cluster.speakers[1].link.SetAccess(cluster.Now, access)
+	cluster.RunFor(150 * time.Second)
+	cluster.checkAudioTimes(10 * time.Second)
+}
+
+func TestNoCalendarDatesAudioLateOnASymmetricBackbone(t *testing.T) {
+	runWithCalendarErrors(t, func(t *testing.T, calendarError time.Duration) {
+		cluster := newAudioCluster(t, longDelay, longDelay)
+		for index := range cluster.config.serverCount {
+			cluster.getServer(1, index).wallStep = calendarError
+		}
+		cluster.startSpeakers()
+		cluster.RunFor(6 * time.Second)
+		cluster.checkNoAudioIsDatedLate(0)
+	})
+}
+
+func TestWrongCalendarOfOneServerChangesNoCaptureTime(t *testing.T) {
+	runWithCalendarErrors(t, func(t *testing.T, calendarError time.Duration) {
+		cluster := newAudioCluster(t, longDelay, longDelay)
+		cluster.startSpeakers()
+		for _, server := range cluster.servers {
+			server.wallStep = calendarError
+			cluster.RunFor(3 * time.Second)
+			server.wallStep = 0
+		}
+		cluster.checkAudioTimes(startupTime)
+	})
+}
+
+func TestCaptureTimesAfterAFasterRouteInOneDirection(t *testing.T) {
+	const slowDelay = 280 * time.Millisecond
+	for _, fasterRoute := range [][2]time.Duration{{shortDelay, slowDelay}, {slowDelay, shortDelay}} {
+		for _, calendarError := range []time.Duration{0, time.Minute} {
+			t.Run(fmt.Sprintf("delays %v and calendar error %v", fasterRoute, calendarError), func(t *testing.T) {
+				cluster := newAudioCluster(t, slowDelay, slowDelay)
+				for index := range cluster.config.serverCount {
+					cluster.getServer(1, index).wallStep = calendarError
+				}
+				cluster.startSpeakers()
+				cluster.RunFor(6 * time.Second)
+				cluster.setBackboneDelays(fasterRoute[0], fasterRoute[1])
+				cluster.RunFor(6 * time.Second)
+				cluster.setBackboneDelays(slowDelay, slowDelay)
+				cluster.RunFor(10 * time.Second)
+				if start := cluster.Now - 7*time.Second; calendarError != 0 {
+					cluster.checkNoAudioIsDatedLate(start)
+				} else {
+					cluster.checkNoAudioIsDatedLate(0)
+					cluster.checkAudioTimes(start)
+				}
+			})
+		}
+	}
+}

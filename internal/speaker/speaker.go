@@ -124,7 +124,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		speaker.streams[kind].limit = ratelimit.New(now, bitrate, bitrate/8, bitrate/8)
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
-	spoolConfig.IsUplinkNarrow = speaker.uplink.isNarrow
+	spoolConfig.IsUplinkNarrow, spoolConfig.GetAirState = speaker.uplink.isNarrow, speaker.getAirState
 	spoolConfig.IsLiveWaiting = func() bool {
 		// Only live chunks update the window's loss share, so it is out of date once video has stopped.
 		hasVideo := speaker.getActiveKinds(speaker.nextTickTime) != 0

@@ -44,6 +44,7 @@ type Archive struct {
 	sources []*sourceState
 	// visited is the chunks that ReadChunks has passed on. It never passes on deleted ones.
 	visited, deleted ranges.Set
+	extent           history.Extent
 }
 
 // Open lists the meeting's files on every source. It fails only if no source can be listed, none holds
@@ -149,6 +150,11 @@ func (archive *Archive) HasEpoch(speaker media.SpeakerID, epoch media.Epoch) boo
 		slices.ContainsFunc(archive.getExpectedChunks(), isOfEpoch)
 }
 
+// HasDeletedHistory reports whether an earlier meeting of this name was deleted. A region that missed the deletion still has its notes.
+func (archive *Archive) HasDeletedHistory() bool {
+	return len(archive.deleted) > 0 && history.IsHistoryStream(archive.deleted[0].Stream)
+}
+
 // GetExpectedChunkCount estimates the number of chunks that ReadChunks visits.
 func (archive *Archive) GetExpectedChunkCount() uint64 {
 	return archive.getExpectedChunks().GetCounterCount()
@@ -187,6 +193,9 @@ func (archive *Archive) readSource(ctx context.Context, state *sourceState, visi
 				continue
 			}
 			archive.visited.AddCounter(chunk.Stream, chunk.Counter)
+			if history.IsHistoryStream(chunk.Stream) {
+				archive.extent.AddNote(chunk)
+			}
 			if err := visit(chunk); err != nil {
 				return err
 			}

@@ -99,13 +99,19 @@ func (archive *Archive) buildReport() Report {
 			}
 		}
 	}
+	if count := archive.excludeUncopiedChunks(); count > 0 {
+		report.Problems = append(report.Problems, fmt.Sprintf(
+			"the directories lack %d off-air chunks that their ledgers list, as copies of running servers can; no playable file needs them", count))
+	}
 	report.Missing = archive.listMissingChunks()
 	for _, missing := range report.Missing {
 		report.IsComplete, report.Problems = false, append(report.Problems, missing.String())
 	}
 	exported := slices.DeleteFunc(slices.Clone(archive.visited), func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) })
 	report.ChunkCount = exported.GetCounterCount()
-	report.GapChunkCount = exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted).GetCounterCount()
+	gaps := exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted)
+	report.GapChunkCount = gaps.GetCounterCount()
+	hasGaps, speakerProblems := len(gaps.GetDifference(archive.extent.GetChunksAfterEnd())) > 0, archive.describeUnfinishedSpeakers()
 	for _, index := range archive.findRemovedRegions() {
 		report.IsComplete, report.Problems = false, append(report.Problems, fmt.Sprintf(
 			"region number %d took part in the meeting, and is no longer in the deployment; expected its servers' data directories", index+1))
@@ -117,7 +123,7 @@ func (archive *Archive) buildReport() Report {
 			if name == segment.VacantName {
 				continue
 			}
-			state := archive.getServerState(regionIndex, serverIndex, report.GapChunkCount > 0)
+			state := archive.getServerState(regionIndex, serverIndex, hasGaps, len(speakerProblems) > 0)
 			report.Servers = append(report.Servers, ServerReport{Region: region.Name, Name: name, State: state})
 			if counts[state]++; state != Reconciled && state != Final {
 				unreconciled = append(unreconciled, fmt.Sprintf("%s is %s", name, state))
@@ -132,16 +138,19 @@ func (archive *Archive) buildReport() Report {
 				region.Name, strings.Join(unreconciled, ", ")))
 			if counts[Outdated] > 0 {
 				report.Problems = append(report.Problems, fmt.Sprintf("a directory of region %s can be a copy from before the last chunk was "+
-					"saved, since it lacks the meeting's end or a stream has gaps; export from the running servers", region.Name))
+					"saved, since it lacks the end of the meeting or of a speaker's media, or a stream has gaps; export from the running servers", region.Name))
 			}
 		}
+	}
+	if !report.IsComplete && slices.ContainsFunc(report.Servers, func(server ServerReport) bool { return server.State == Outdated }) {
+		report.Problems = append(report.Problems, speakerProblems...)
 	}
 	return report
 }
 
 // getServerState returns the best state among the sources of one server. If a stream hasGaps, its speaker can have resent
-// chunks after the meeting's end.
-func (archive *Archive) getServerState(region, server int, hasGaps bool) ServerState {
+// chunks after the meeting's end. With hasUnfinishedSpeaker, a speaker can have sent later chunks after a directory was copied.
+func (archive *Archive) getServerState(region, server int, hasGaps, hasUnfinishedSpeaker bool) ServerState {
 	strength := 0
 	for _, source := range archive.sources {
 		listing, state := &source.listing, Unconfirmed
@@ -153,10 +162,10 @@ func (archive *Archive) getServerState(region, server int, hasGaps bool) ServerS
 			state = Damaged
 		case listing.IsReconciled:
 			state = Reconciled
+		case listing.isPossibleBackup && (!isSettled || hasUnfinishedSpeaker):
+			state = Outdated
 		case listing.IsFinal && isSettled:
 			state = Final
-		case listing.isPossibleBackup && !isSettled:
-			state = Outdated
 		}
 		strength = max(strength, slices.Index(statesByStrength, state))
 	}

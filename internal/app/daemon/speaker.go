@@ -117,8 +117,12 @@ func (agent *Speaker) WaitForEnd(ctx context.Context) error {
 	})
 }
 
+// airStateTimeout bounds the wait of Stop for a server to learn that the speaker has no further on-air media.
+const airStateTimeout = time.Second
+
 // Stop waits up to saveTimeout until all chunks are saved, and then stops the machine. The source must have stopped.
 func (agent *Speaker) Stop() {
+	agent.Host.Call(func(now clock.Instant) { agent.Machine.SetSourceConnected(now, false) })
 	var unsavedBytes int64
 	if !waitUntil(saveTimeout, func() bool {
 		unsavedBytes = agent.GetStatus().Recording.UnsavedBytes
@@ -126,6 +130,7 @@ func (agent *Speaker) Stop() {
 	}) {
 		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it", "unsaved_bytes", unsavedBytes, "spool_directory", agent.spoolDirectory)
 	}
+	waitUntil(airStateTimeout, func() bool { return !agent.GetStatus().Recording.IsAirStatePending })
 	status := agent.GetStatus()
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
 		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo],

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -58,6 +59,8 @@ type logMatch struct {
 	server deployment.ServerID
 	clock  ClockID
 	time   clock.Instant
+	// firstTime is the time of the earliest match that a Collector has read.
+	firstTime clock.Instant
 }
 
 // entryArrival says that an entry which was issued at issueTime on clock was in the observer's log at localTime.
@@ -246,7 +249,8 @@ func (author *observer) readClockItem(reader *binenc.Reader, noteTime clock.Inst
 	case logMatchItem:
 		match := logMatch{server: deployment.ServerID{Region: reader.ReadUint8(), Index: reader.ReadUint8()}}
 		match.clock, match.time = GetServerClock(reader.ReadUint64()), clock.Instant(reader.ReadVarint())
-		if reader.GetError() == nil && match.time > author.matches[match.clock].time {
+		if kept := author.matches[match.clock]; reader.GetError() == nil && match.time > 0 {
+			match.firstTime, match.time = min(match.time, cmp.Or(kept.firstTime, match.time)), max(match.time, kept.time)
 			author.matches[match.clock] = match
 		}
 	case entryItem:

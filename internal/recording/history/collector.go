@@ -82,6 +82,8 @@ func (collector *Collector) AddNote(note media.Chunk) error {
 	switch {
 	case version == 0 || version > noteVersion || kind >= noteTypeCount:
 		return fmt.Errorf("read history note: version is %d and type is %d, expected 1 to %d and below %d", version, kind, noteVersion, noteTypeCount)
+	case kind == reportNote || kind == endNote: // Extent reads these.
+		return nil
 	case kind == anchorNote:
 		return author.readAnchors(&reader)
 	case kind == clockNote:

@@ -16,7 +16,7 @@ import "example.com/meshrelay/internal/protocol/media"
 // noteVersion is the first byte of every note. Version 1 has no notes after anchorNote.
 const noteVersion = 2
 
-// noteType is the second byte of a note. Every type but anchorNote and clockNote holds a set of timestamps.
+// noteType is the second byte of a note. Up to turnNote, every type but anchorNote and clockNote holds a set of timestamps.
 type noteType uint8
 
 const (
@@ -32,6 +32,10 @@ const (
 	clockNote
 	// turnNote has the number of the server's attendees, and the turns of the active speaker's picture in either quality.
 	turnNote
+	// reportNote has the state and the chunks of speakers' recording.OnAirReport values.
+	reportNote
+	// endNote is empty. The later notes of its stream are from after the meeting's end.
+	endNote
 	noteTypeCount
 )
 

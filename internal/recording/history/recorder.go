@@ -51,6 +51,7 @@ type Recorder struct {
 	marked  []markedFrames
 	turns   turnRecorder
 	clocks  clockRecorder
+	extent  extentRecorder
 	// unconfirmed has the notes that are not known to be durable, oldest first.
 	unconfirmed []media.Chunk
 }
@@ -90,6 +91,7 @@ func (recorder *Recorder) FlushNotes(now clock.Instant, wallTime time.Time, dura
 	recorder.addAnchorNotes(now, wallTime)
 	recorder.addSetNotes(recorder.turns.encodeHeader(), &recorder.turns.shown)
 	recorder.addMarkedNotes()
+	recorder.addEndNote(now)
 	recorder.unconfirmed = recorder.unconfirmed[max(len(recorder.unconfirmed)-maxUnconfirmedCount, 0):]
 	recorder.flushTime = clock.Never
 	for _, note := range recorder.unconfirmed {

@@ -41,6 +41,14 @@ func (reader *fieldReader) readHealth() recording.Health {
 	return health
 }
 
+func (reader *fieldReader) readOnAirReport() recording.OnAirReport {
+	state := recording.AirState(reader.ReadUint8())
+	if state >= recording.AirStateCount {
+		reader.err = fmt.Errorf("air state is %d, expected below %d", state, recording.AirStateCount)
+	}
+	return recording.OnAirReport{State: state, Chunks: reader.readSet(), EarlierChunks: reader.readSet()}
+}
+
 func (reader *fieldReader) readMeeting() segment.MeetingID {
 	return segment.MeetingID(reader.ReadUint64())
 }
@@ -51,7 +59,8 @@ func ParseMessage(data []byte) (Message, error) {
 	var message Message
 	switch messageType := reader.ReadUint8(); messageType {
 	case pollType:
-		message = Poll{SendTime: clock.Instant(reader.ReadUint64()), Chunks: reader.readSet(), Saved: reader.readSet()}
+		message = Poll{SendTime: clock.Instant(reader.ReadUint64()), Chunks: reader.readSet(), OnAir: reader.readOnAirReport(),
+			Saved: reader.readSet()}
 	case acknowledgmentType:
 		message = Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), Durable: reader.readSet(),
 			Missing: reader.readSet()}

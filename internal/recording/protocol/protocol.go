@@ -52,6 +52,8 @@ type Poll struct {
 	Chunks   ranges.Set
 	// Saved has chunks that the speaker counts as saved, so that a server notices their loss. It may be empty.
 	Saved ranges.Set
+	// OnAir may be empty too.
+	OnAir recording.OnAirReport
 }
 
 // Acknowledgment answers the Poll of SendTime. A chunk that waits for the disk is in neither set.
@@ -148,8 +150,11 @@ func (message MissingNotice) AppendEncoding(buffer []byte) []byte {
 // AppendEncoding implements Message.
 func (message Poll) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, pollType), uint64(message.SendTime))
+	setsOffset := len(buffer)
 	buffer, _ = ranges.AppendSet(buffer, message.Chunks, maxSetBytes/2)
-	buffer, _ = ranges.AppendSet(buffer, message.Saved, maxSetBytes/2)
+	buffer, _ = ranges.AppendSet(append(buffer, byte(message.OnAir.State)), message.OnAir.Chunks, maxSetBytes/4)
+	buffer, _ = ranges.AppendSet(buffer, message.OnAir.EarlierChunks, maxSetBytes/5)
+	buffer, _ = ranges.AppendSet(buffer, message.Saved, maxSetBytes-(len(buffer)-setsOffset))
 	return buffer
 }
 

@@ -58,6 +58,8 @@ type fileQueue struct {
 	// current takes new chunks. It is nil or the last of files.
 	current *file
 	entries map[chunkID]*entry
+	// earlierChunks has the prefixes of the streams in the loaded files of earlier starts.
+	earlierChunks ranges.Set
 	// saved keeps a reloaded file from reporting chunks as saved a second time.
 	saved             ranges.Set
 	residentBytes     int64
@@ -278,6 +280,9 @@ func (queue *fileQueue) loadFile(target *file) {
 		}
 		for _, chunk := range contents.Chunks {
 			queue.addEntry(&entry{chunk: chunk, file: target, isWritten: true})
+			if target.firstAddTime == 0 {
+				queue.earlierChunks.AddRange(ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1})
+			}
 		}
 		queue.discardedCount += uint64(max(expectedCount-target.unsavedCount, 0))
 	})

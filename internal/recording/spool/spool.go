@@ -57,6 +57,8 @@ type Config struct {
 	// IsUplinkNarrow reports whether the uplink has little room beside audio. Polls and yielding resends then take
 	// 1/narrowDivisor of their rates. It may be nil.
 	IsUplinkNarrow func() bool
+	// GetAirState tells whether a frame that is captured now can be on air. If it is nil, polls have no recording.OnAirReport.
+	GetAirState func() recording.AirState
 	// NoteAcknowledgment reports that a server holds the chunks durably. It may be nil.
 	NoteAcknowledgment func(now clock.Instant, server int, stream media.StreamID, firstCounter, endCounter uint32)
 	// NoteChunksSaved reports chunks that two servers have acknowledged. It may be nil.
@@ -77,6 +79,8 @@ type Status struct {
 	// DamagedFileCount is the number of the spool's files that were damaged, torn or unreadable. How many
 	// chunks they lost is unknown.
 	DamagedFileCount int
+	// IsAirStatePending is true until a server has received the current result of Config.GetAirState.
+	IsAirStatePending bool
 	// Servers has the health of each server of the region.
 	Servers []recording.Health
 	// DiskError is the last failure of the speaker's own disk, or empty.
@@ -124,6 +128,7 @@ type Spool struct {
 	config  Config
 	files   fileQueue
 	pacer   resendPacer
+	air     airReporter
 	servers []serverState
 	// live and backlog are the entries that the latest polls covered, oldest first.
 	live, backlog                             []*entry
@@ -155,6 +160,7 @@ func (spool *Spool) AddChunk(now clock.Instant, chunk media.Chunk, captureTime c
 		return
 	}
 	spool.files.addChunk(now, chunk, captureTime)
+	spool.reportChunk(now, chunk)
 	spool.nextPollTime = min(spool.nextPollTime, now.Add(spool.getPollInterval()))
 }
 
@@ -186,6 +192,7 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 	}
 	spool.servers[server] = serverState{health: reply.Health, replyTime: now}
 	spool.pacer.addReply(now, reply.SendTime)
+	spool.air.isPending = spool.air.isPending && reply.SendTime < spool.air.changeTime
 	if reply.Health == recording.Deleted {
 		spool.discardIfDeleted(now)
 		return
@@ -293,7 +300,7 @@ func (spool *Spool) pollServers(now clock.Instant) {
 }
 
 func (spool *Spool) sendPoll(now clock.Instant, window []*entry) {
-	poll := protocol.Poll{SendTime: now}
+	poll := protocol.Poll{SendTime: now, OnAir: spool.takeOnAirReport(now)}
 	for _, unsaved := range window {
 		poll.Chunks.AddCounter(unsaved.chunk.Stream, unsaved.chunk.Counter)
 	}
@@ -315,6 +322,7 @@ func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status.UnsavedBytes = spool.files.getUnsavedBytes()
 	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
 	status.DamagedFileCount = spool.files.damagedCount
+	status.IsAirStatePending = spool.air.isPending || spool.getNextAirState(now) != spool.air.state
 	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
 	status.Lag = now.Sub(oldestTime)
 	if !isOfEarlierStart && status.DiscardedChunkCount == 0 && status.DamagedFileCount == 0 {

@@ -155,6 +155,9 @@ func (store *Store) NotePhase(phase control.Phase) {
 	if store.isRecovered && phase == control.Ended && store.phase != phase {
 		store.ledgerTime = 0 // The servers may switch to the next meeting at once.
 	}
+	if phase == control.Ended {
+		store.recorder.NoteMeetingEnd()
+	}
 	store.phase, store.isPhaseKnown = phase, true
 	store.reopenCurrentMeeting()
 }

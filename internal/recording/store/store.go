@@ -186,7 +186,7 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 	switch request := parsed.(type) {
 	case protocol.Poll:
 		isForeign := func(part ranges.Range) bool { return part.Stream.Speaker != speaker }
-		if !slices.ContainsFunc(request.Chunks, isForeign) && !slices.ContainsFunc(request.Saved, isForeign) {
+		if !slices.ContainsFunc(slices.Concat(request.Chunks, request.Saved, request.OnAir.Chunks, request.OnAir.EarlierChunks), isForeign) {
 			return store.answerPoll(now, request)
 		}
 	case protocol.Resend:
@@ -201,6 +201,7 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 
 func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
 	store.current.expectChunks(poll.Saved)
+	store.recorder.NoteOnAirReport(now, poll.OnAir)
 	store.buffer = protocol.Acknowledgment{
 		SendTime: poll.SendTime,
 		Health:   store.getHealth(now),

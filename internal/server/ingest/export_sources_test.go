@@ -8,9 +8,9 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -40,13 +40,7 @@ func TestExportReportsAnEpochThatOnlyAnotherRegionsHistoryNames(t *testing.T) {
 	if result := cluster.exportBackups(backups); !result.IsComplete {
 		t.Fatalf("the export of intact backups has the problems %q, expected none", result.Problems)
 	}
-	for _, files := range backups[:cluster.config.serverCount] {
-		for name := range files {
-			if _, isRecordingFile := segment.ParseFileName(name); isRecordingFile {
-				delete(files, name)
-			}
-		}
-	}
+	removeRecordingFiles(backups[:cluster.config.serverCount])
 	result := cluster.exportBackups(backups)
 	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.Contains(text, "speaker 1") }) {
 		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names speaker 1", result.IsComplete, result.Problems)
@@ -54,7 +48,6 @@ func TestExportReportsAnEpochThatOnlyAnotherRegionsHistoryNames(t *testing.T) {
 }
 
 func TestBackupFromBeforeAResendIsNotComplete(t *testing.T) {
-	knownbug.ExpectFailure(t, "B21")
 	cluster, _ := startShow(t, 1)
 	cluster.speakers[1].setOffline(true)
 	cluster.RunFor(3 * time.Second)
@@ -68,7 +61,6 @@ func TestBackupFromBeforeAResendIsNotComplete(t *testing.T) {
 }
 
 func TestBackupWhoseLedgerIsCopiedAfterItsSegmentsIsComplete(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-saving7")
 	cluster, _ := startShow(t, 1)
 	cluster.command(0, endMeeting, 3*time.Second)
 	backups := cluster.takeBackups()
@@ -79,5 +71,102 @@ func TestBackupWhoseLedgerIsCopiedAfterItsSegmentsIsComplete(t *testing.T) {
 	}
 	if result := cluster.exportBackups(backups); !result.IsComplete {
 		t.Errorf("the export has the problems %q, expected none for chunks from after the meeting's end", result.Problems)
+	}
+}
+
+func removeRecordingFiles(backups []disk.Snapshot) {
+	for _, files := range backups {
+		for name := range files {
+			if _, isRecordingFile := segment.ParseFileName(name); isRecordingFile {
+				delete(files, name)
+			}
+		}
+	}
+}
+
+func TestExportReportsALostRegionWhoseSpeakerNoOtherRegionReceived(t *testing.T) {
+	config := getDefaultConfig()
+	config.startLive, config.speakerRegions, config.regionCount = false, []int{0}, 2
+	cluster := newCluster(t, config)
+	cluster.RunFor(startupTime)
+	cluster.command(1, goLive, 2*time.Second)
+	cluster.setPartitioned(true)
+	cluster.startSpeakers()
+	cluster.RunFor(2 * time.Second)
+	cluster.command(0, moveOnStage, 2*time.Second)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.RunFor(2 * time.Second)
+	cluster.setPartitioned(false)
+	cluster.RunFor(3 * time.Second)
+	cluster.command(1, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	if result := cluster.exportBackups(backups); !result.IsComplete {
+		t.Fatalf("the export of intact backups has the problems %q, expected none", result.Problems)
+	}
+	removeRecordingFiles(backups[:config.serverCount])
+	if result := cluster.exportBackups(backups); result.IsComplete {
+		t.Errorf("the export is complete with %d chunks, expected a problem about the first region", result.ChunkCount)
+	}
+}
+
+func TestBackupIsCompleteOnceItsSpeakerCanResendNothing(t *testing.T) {
+	for name, leaveStage := range map[string]func(cluster *cluster, publisher *testSpeaker){
+		"killed backstage": func(cluster *cluster, publisher *testSpeaker) {
+			cluster.command(0, moveBackstage, time.Second)
+			publisher.cutPower()
+		},
+		"restarted on air": func(cluster *cluster, publisher *testSpeaker) {
+			for range 3 {
+				publisher.cutPower()
+				publisher.startProgram()
+				cluster.RunFor(2 * time.Second)
+			}
+		},
+		"removed while offline": func(cluster *cluster, publisher *testSpeaker) {
+			publisher.setOffline(true)
+			subject := cluster.getServer(0, 0).getStatus().Control.GetSpeaker(1).Subject
+			cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: subject}, time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			leaveStage(cluster, cluster.speakers[1])
+			cluster.command(0, endMeeting, 2*time.Second)
+			if result := cluster.exportBackups(cluster.takeBackups()); !result.IsComplete {
+				t.Errorf("the export has the problems %q, expected none", result.Problems)
+			}
+		})
+	}
+}
+
+func TestBackupNamesASpeakerWhoWentOfflineInASecondPeriodOnAir(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.command(0, moveOnStage, time.Second)
+	cluster.speakers[1].setOffline(true)
+	cluster.command(0, endMeeting, 2*time.Second)
+	result := cluster.exportBackups(cluster.takeBackups())
+	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.HasPrefix(text, "speaker 1 in epoch") }) {
+		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names speaker 1", result.IsComplete, result.Problems)
+	}
+}
+
+func TestBackupWhoseSegmentsAreFromBeforeTheEndIsNotComplete(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, moveBackstage, time.Second)
+	earlier := cluster.takeBackups()
+	cluster.command(0, moveOnStage, time.Second)
+	cluster.command(0, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	for index, files := range backups {
+		for name := range files {
+			if strings.HasSuffix(name, ".seg") {
+				files[name] = earlier[index][name]
+			}
+		}
+	}
+	if result := cluster.exportBackups(backups); result.IsComplete || len(result.Missing) == 0 {
+		t.Errorf("IsComplete is %t with the problems %q, expected missing chunks", result.IsComplete, result.Problems)
 	}
 }

@@ -1,0 +1,126 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/binenc"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+// endNoteDelay lets the last on-air frames of all regions arrive before the endNote.
+const endNoteDelay = 500 * time.Millisecond
+
+// reportedChunks has, by state, the union of the speakers' recording.OnAirReport values.
+type reportedChunks [recording.AirStateCount]ranges.Set
+
+// getOpenChunks returns the chunks of open that no report of another state covers.
+func (reported *reportedChunks) getOpenChunks(open ranges.Set) ranges.Set {
+	return open.GetDifference(reported[recording.AirPaused]).GetDifference(reported[recording.AirEnded])
+}
+
+// extentRecorder is the part of a Recorder that writes reportNote and endNote.
+type extentRecorder struct {
+	noted       reportedChunks
+	hasEnded    bool
+	endNoteTime clock.Instant
+}
+
+// NoteOnAirReport records report unless earlier notes imply it. Of the reports of one period on air, it keeps the first.
+func (recorder *Recorder) NoteOnAirReport(now clock.Instant, report recording.OnAirReport) {
+	if len(report.EarlierChunks) > 0 {
+		recorder.NoteOnAirReport(now, recording.OnAirReport{State: recording.AirPaused, Chunks: report.EarlierChunks})
+	}
+	noted := &recorder.extent.noted
+	added := report.Chunks.GetDifference(noted[report.State])
+	if report.State == recording.AirOpen {
+		open := noted.getOpenChunks(noted[recording.AirOpen]).GetPrefixes()
+		added = slices.DeleteFunc(noted.getOpenChunks(added), func(part ranges.Range) bool { return open.HasCounter(part.Stream, 0) })
+	}
+	if len(added) > 0 {
+		noted[report.State].AddSet(report.Chunks)
+		recorder.addSetNotes([]byte{noteVersion, byte(reportNote), byte(report.State)}, &report.Chunks)
+		recorder.flushTime = min(recorder.flushTime, now.Add(promptFlushDelay))
+	}
+}
+
+// NoteMeetingEnd has a later FlushNotes add the endNote.
+func (recorder *Recorder) NoteMeetingEnd() { recorder.extent.hasEnded = true }
+
+func (recorder *Recorder) addEndNote(now clock.Instant) {
+	extent := &recorder.extent
+	switch {
+	case !extent.hasEnded:
+	case extent.endNoteTime == 0:
+		extent.endNoteTime = now.Add(endNoteDelay)
+	case now >= extent.endNoteTime:
+		extent.endNoteTime = clock.Never
+		recorder.addNote([]byte{noteVersion, byte(endNote)})
+	}
+}
+
+// Extent tells from the notes of all servers which chunks can matter to the programme. The zero value is ready for use.
+// A recording of an earlier release has no such notes, and gives empty results.
+type Extent struct {
+	// reported also has, as recording.AirEnded, each history stream up to its endNote.
+	reported reportedChunks
+	// openReports has the chunks of each note of the state recording.AirOpen.
+	openReports []ranges.Set
+}
+
+// AddNote takes any chunk of a history stream. It ignores a malformed one.
+func (extent *Extent) AddNote(note media.Chunk) {
+	reader := binenc.NewReader(note.Body)
+	switch _, kind := reader.ReadUint8(), noteType(reader.ReadUint8()); kind {
+	case endNote:
+		extent.reported[recording.AirEnded].AddRange(ranges.Range{Stream: note.Stream, End: note.Counter + 1})
+	case reportNote:
+		state := recording.AirState(reader.ReadUint8())
+		if chunks, err := ranges.ReadSet(&reader); err == nil && state < recording.AirStateCount {
+			extent.reported[state].AddSet(chunks)
+			if state == recording.AirOpen {
+				extent.openReports = append(extent.openReports, chunks)
+			}
+		}
+	default:
+	}
+}
+
+func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
+	for _, reported := range extent.reported {
+		chunks.AddSet(reported)
+	}
+	return chunks
+}
+
+// FindUnfinishedSources returns the sources that were on air at their last report, or have reported a chunk that held lacks.
+func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) {
+	unfinished := extent.getReportedChunks().GetDifference(held)
+	closed := extent.reported[recording.AirPaused].GetUnion(extent.reported[recording.AirEnded])
+	for _, open := range extent.openReports {
+		// Any further chunk of a source shows that its report is the later one. That of a restarted program lacks the streams that its spool lacked.
+		further := closed.GetDifference(open)
+		unfinished.AddSet(slices.DeleteFunc(open.GetDifference(closed), func(part ranges.Range) bool {
+			return slices.ContainsFunc(further, func(other ranges.Range) bool { return GetSource(other.Stream) == GetSource(part.Stream) })
+		}))
+	}
+	for _, part := range unfinished {
+		if !IsHistoryStream(part.Stream) {
+			sources = append(sources, GetSource(part.Stream))
+		}
+	}
+	slices.SortFunc(sources, compareSources)
+	return slices.Compact(sources)
+}
+
+// GetChunksAfterEnd returns the counters that follow the programme in each stream whose author knew of the meeting's end.
+func (extent *Extent) GetChunksAfterEnd() (chunks ranges.Set) {
+	for _, part := range extent.reported[recording.AirEnded] {
+		chunks.AddRange(ranges.Range{Stream: part.Stream, First: part.End, End: math.MaxUint32})
+	}
+	return chunks.GetDifference(extent.getReportedChunks())
+}

@@ -1,0 +1,27 @@
+package recording
+
+import "example.com/meshrelay/internal/recording/ranges"
+
+// AirState tells whether a speaker's program can have on-air chunks beyond those of an OnAirReport.
+type AirState uint8
+
+// The values of AirState.
+const (
+	// AirPaused means that the program is off air or has no source.
+	AirPaused AirState = iota
+	// AirOpen means that it is on air, or has not read the whole spool of its earlier starts.
+	AirOpen
+	// AirEnded is AirPaused after the meeting's end, so no later chunk is on air.
+	AirEnded
+	AirStateCount
+)
+
+// OnAirReport is a speaker's statement of how far its on-air media extends. Servers record it, so that a copy of a data
+// directory shows whether that speaker had more to send.
+type OnAirReport struct {
+	State AirState
+	// Chunks has a prefix of each stream: at least its first chunk, and all chunks up to the last one that was on air.
+	Chunks ranges.Set
+	// EarlierChunks has the prefixes of the streams that earlier starts left in the spool, once the program has read all of it.
+	EarlierChunks ranges.Set
+}

@@ -1,0 +1,76 @@
+package spool
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+const (
+	// reportRepeatDuration is the time after a change of the recording.AirState for which every poll carries the report.
+	reportRepeatDuration = 500 * time.Millisecond
+	// delayedFrameTimeout bounds the time after a delayed on-air frame for which more of them are expected.
+	delayedFrameTimeout = time.Second
+)
+
+// airReporter is the state of this start's recording.OnAirReport.
+type airReporter struct {
+	state  recording.AirState
+	chunks ranges.Set
+	// The state stays recording.AirOpen until delayedFrameDeadline.
+	changeTime, delayedFrameDeadline clock.Instant
+	// isPending is true from changeTime until a server has answered a later poll.
+	isPending bool
+}
+
+func (air *airReporter) setState(now clock.Instant, state recording.AirState) {
+	if state != air.state {
+		air.state, air.changeTime, air.isPending = state, now, true
+	}
+}
+
+// reportChunk adds a chunk of this start to the report.
+func (spool *Spool) reportChunk(now clock.Instant, chunk media.Chunk) {
+	header, _, err := media.ParseBody(chunk.Body)
+	isOnAir := err == nil && header.Mark == media.OnAir
+	if isOnAir || chunk.Counter == 0 {
+		spool.air.chunks.AddRange(ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1})
+	}
+	if !isOnAir {
+		return
+	}
+	spool.air.setState(now, recording.AirOpen)
+	if header.Repeat == media.Original {
+		delay := min(time.Duration(header.SourceAge)*media.TimestampUnit, delayedFrameTimeout)
+		spool.air.delayedFrameDeadline = max(spool.air.delayedFrameDeadline, now.Add(delay))
+	}
+}
+
+// getNextAirState returns the state of the next poll. Only an on-air chunk changes it to recording.AirOpen.
+func (spool *Spool) getNextAirState(now clock.Instant) recording.AirState {
+	if spool.config.GetAirState != nil && now >= spool.air.delayedFrameDeadline {
+		if state := spool.config.GetAirState(); state != recording.AirOpen {
+			return state
+		}
+	}
+	return spool.air.state
+}
+
+// takeOnAirReport returns the report of a poll that is sent now, or the zero value if none is due.
+func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirReport) {
+	air := &spool.air
+	air.setState(now, spool.getNextAirState(now))
+	if spool.config.GetAirState == nil || now < spool.savedReportTime && !air.isPending && now.Sub(air.changeTime) >= reportRepeatDuration {
+		return report
+	}
+	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.files.earlierChunks}
+	isUnread := func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 }
+	if spool.files.isListing || slices.ContainsFunc(spool.files.files, isUnread) {
+		report.State, report.EarlierChunks = recording.AirOpen, nil
+	}
+	return report
+}

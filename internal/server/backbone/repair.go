@@ -73,13 +73,13 @@ func (relay *Relay) handleRequest(now clock.Instant, peer *Peer, body []byte) er
 }
 
 // getResendReserve returns the budget that the answer to a request must leave. A retry on a long link
-// is sent before the first answer can arrive, so a large one must not displace first requests.
+// is sent before the first answer can arrive, so a large one must not displace first requests or smaller retries.
 func getResendReserve(gaps livechunk.Range, isRetry bool) int {
 	switch {
 	case gaps.Stream.Kind == media.Audio:
 		return 0
 	case isRetry && gaps.Count > maxRandomGapCount:
-		return largeRetryReserveBytes
+		return min(videoResendReserveBytes+2*int(gaps.Count)*media.MaxBodyBytes, largeRetryReserveBytes)
 	default:
 		return videoResendReserveBytes
 	}

@@ -3,6 +3,7 @@ package recording_test
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/testbed/recordingtest"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -50,12 +51,10 @@ func TestVersion1DeletionAppliesAfterARestartOfTheRestoredServer(t *testing.T) {
 }
 
 func TestVersion1DeletionAppliesWhileASiblingIsDown(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-operator2")
 	checkNoStoredChunks(t, restoreVersion1Backup(t, "next"))
 }
 
 func TestVersion1DeletionAppliesAfterItsMeetingNameIsReused(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-operator2")
 	region := restoreVersion1Backup(t, "all-hands")
 	region.Servers[2].IsIsolated = false
 	region.SetPhase(control.Ended)
@@ -86,5 +85,43 @@ func TestDeletionFailsIfDeletedSegmentsWereCopiedBack(t *testing.T) {
 			testutil.CheckNoError(t, deleteMeeting())
 			checkNoStoredChunks(t, run.Region)
 		})
+	}
+}
+
+func TestVersion1DeletionAppliesToASecondRestoredDisk(t *testing.T) {
+	region, backup := restoreVersion1Backup(t, "next"), loadGoldenDisk(t, "server")
+	server := region.Servers[2]
+	server.IsIsolated = false
+	region.RunFor(10 * time.Second)
+	name := segment.FileName{Meeting: segment.GetMeetingID("all-hands"), Sequence: 1, Type: segment.SegmentFile}
+	backup[name.String()] = segment.EncodeFile(1, []media.Chunk{{Stream: media.StreamID{Speaker: 2, Epoch: 7}, Body: getGoldenBody(0)}})
+	server.IsIsolated = true
+	server.ReplaceDisk(backup)
+	for range 2 {
+		server.StartProcess()
+		region.RunFor(3 * time.Second)
+	}
+	server.IsIsolated = false
+	region.RunFor(10 * time.Second)
+	checkNoStoredChunks(t, region)
+}
+
+func TestDiskThatLostItsMetadataDeletesNothingOfALaterMeeting(t *testing.T) {
+	run := startMeeting(t, 50, 3, 1, 100)
+	run.SetPhase(control.Live)
+	server := run.Servers[0]
+	server.CallMachine(func() { server.Store.CommitDeletion("all-hands", store.Deletion{}, func(error) {}) })
+	run.RunFor(2 * time.Second)
+	server.CallMachine(func() {
+		server.Store.NoteLiveChunk(run.Now, store.LiveChunk{Stream: media.StreamID{Speaker: 1}, CaptureTime: run.Now})
+	})
+	run.finishPublishing(3 * time.Second)
+	expected, files := server.Store.GetDurableChunks("all-hands"), server.Disk.TakeSnapshot()
+	maps.DeleteFunc(files, func(name string, _ []byte) bool { return !strings.HasSuffix(name, ".seg") })
+	server.ReplaceDisk(files)
+	server.StartProcess()
+	run.RunFor(10 * time.Second)
+	if lost := expected.GetDifference(run.Servers[1].Store.GetDurableChunks("all-hands")); len(lost) > 0 || len(expected) < 2 {
+		t.Errorf("the region has lost %v of %v, expected media and history and no loss", lost, expected)
 	}
 }

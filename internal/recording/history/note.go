@@ -42,6 +42,9 @@ const (
 // IsHistoryStream reports whether stream holds notes and not media.
 func IsHistoryStream(stream media.StreamID) bool { return stream.Speaker == 0 }
 
+// IsVersion1Note reports whether a server of version 1 wrote note, a chunk of a history stream.
+func IsVersion1Note(note media.Chunk) bool { return len(note.Body) > 0 && note.Body[0] == 1 }
+
 // Source is one start of a speaker program: the streams whose timestamps share an origin.
 type Source struct {
 	Speaker media.SpeakerID

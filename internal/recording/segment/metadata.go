@@ -56,6 +56,8 @@ type Ledger struct {
 	// IsFinal is true if the server was not stale at some time after the meeting was over. So the disk is not an old one
 	// from before the meeting's end.
 	IsFinal bool
+	// Version1 has what version 1 recorded on this disk, until the server knows that no sibling has deleted the meeting. It is stored unless empty.
+	Version1 ranges.Set
 }
 
 // EncodeLedger returns the contents of a LedgerFile.
@@ -64,7 +66,11 @@ func EncodeLedger(ledger Ledger) []byte {
 	if ledger.IsFinal {
 		flags[0] = 1
 	}
-	return ledgerFormat.AppendEnvelope(nil, appendWholeSet(appendWholeSet(flags, ledger.Held), ledger.Missing))
+	content := appendWholeSet(appendWholeSet(flags, ledger.Held), ledger.Missing)
+	if len(ledger.Version1) > 0 {
+		content = appendWholeSet(content, ledger.Version1)
+	}
+	return ledgerFormat.AppendEnvelope(nil, content)
 }
 
 // ParseLedger decodes a LedgerFile.
@@ -74,10 +80,15 @@ func ParseLedger(data []byte) (Ledger, error) {
 	isFinal := reader.ReadUint8() == 1
 	held, heldError := ranges.ReadSet(&reader)
 	missing, missingError := ranges.ReadSet(&reader)
-	if err := cmp.Or(envelopeError, heldError, missingError); err != nil {
+	var version1 ranges.Set
+	var version1Error error
+	if reader.GetRemainingBytes() > 0 {
+		version1, version1Error = ranges.ReadSet(&reader)
+	}
+	if err := cmp.Or(envelopeError, heldError, missingError, version1Error); err != nil {
 		return Ledger{}, fmt.Errorf("parse recording ledger: %w", err)
 	}
-	return Ledger{Held: held, Missing: missing, IsFinal: isFinal}, nil
+	return Ledger{Held: held, Missing: missing, IsFinal: isFinal, Version1: version1}, nil
 }
 
 // Tombstone is what has been deleted of a meeting. Two tombstones merge into the union of their chunks and the

@@ -139,17 +139,6 @@ func (store *Store) applyTombstone(log *meetingLog, tombstone segment.Tombstone)
 	store.wakeScrub()
 }
 
-// deleteVersion1Chunks applies a deletion to a disk of version 1, whose tombstones list no chunks. It waits until the ledger
-// is final, so that no sibling knows of a later use of the meeting's name. A restored disk has metadata from its second start on,
-// and then only a tombstone of version 1 applies to it.
-func (store *Store) deleteVersion1Chunks(log *meetingLog) {
-	isVersion1Tombstone := log.tombstone.Generation == 1 && len(log.tombstone.Chunks) == 0
-	if log.isDeleted() && (!log.hasMetadata || isVersion1Tombstone) && log.ledger.isFinal && len(log.version1Chunks) > 0 {
-		store.mergeTombstone(log, segment.Tombstone{Chunks: log.version1Chunks.GetPrefixes()})
-		log.version1Chunks = nil
-	}
-}
-
 // NotePhase tells the store the phase of the current meeting.
 func (store *Store) NotePhase(phase control.Phase) {
 	if store.isRecovered && phase == control.Ended && store.phase != phase {

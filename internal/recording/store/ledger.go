@@ -25,6 +25,8 @@ type ledgerState struct {
 	aging, overdue ranges.Set
 	// recovered is what the ledger listed as held at the start. It is nil once the recovery has ended.
 	recovered ranges.Set
+	// version1 is segment.Ledger.Version1.
+	version1 ranges.Set
 	// isStored is true if the disk had a ledger at the start.
 	isStored, isDirty, isWriting bool
 	isFinal                      bool
@@ -101,7 +103,7 @@ func (log *meetingLog) getFileName(fileType segment.FileType) string {
 }
 
 func (store *Store) writeLedger(log *meetingLog) {
-	ledger := segment.Ledger{Held: log.durable, Missing: log.getMissingChunks(), IsFinal: log.ledger.isFinal}
+	ledger := segment.Ledger{Held: log.durable, Missing: log.getMissingChunks(), IsFinal: log.ledger.isFinal, Version1: log.ledger.version1}
 	request := node.DiskRequest{Operation: node.DiskRemove, Name: log.getFileName(segment.LedgerFile)}
 	if len(ledger.Held)+len(ledger.Missing) > 0 {
 		request.Operation, request.Data = node.DiskReplace, segment.EncodeLedger(ledger)

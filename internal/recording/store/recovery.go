@@ -34,6 +34,7 @@ func (store *Store) listFiles() {
 			// An index precedes its segment in the list. Without the segment, it tells which chunks are lost.
 			file := &segmentFile{log: store.getMeeting(name.Meeting), name: name}
 			file.name.Type, file.log.nextSequence = segment.SegmentFile, max(file.log.nextSequence, name.Sequence+1)
+			file.log.firstNewSequence = file.log.nextSequence
 			if len(stored) == 0 || stored[len(stored)-1].name != file.name {
 				stored = append(stored, file)
 			}
@@ -68,6 +69,7 @@ func (store *Store) recoverMetadata(now clock.Instant, names []segment.FileName,
 			var ledger segment.Ledger
 			ledger, err = segment.ParseLedger(result.Data)
 			log.expectChunks(ledger.Missing)
+			log.ledger.version1 = ledger.Version1
 			log.ledger.recovered, log.ledger.isStored, log.ledger.isFinal = ledger.Held, err == nil, ledger.IsFinal
 		}
 		if err != nil {
@@ -111,6 +113,7 @@ func (store *Store) finishRecovery(now clock.Instant) {
 		store.noteLostChunks(now, log, lost)
 		log.ledger.isDirty = len(lost) > 0 || log.ledger.isDirty && !slices.Equal(log.ledger.recovered, log.durable)
 		log.ledger.recovered = nil
+		store.identifyVersion1Chunks(log)
 		if !log.ledger.isFinal {
 			log.version1Chunks = slices.Clone(log.durable)
 		}

@@ -76,8 +76,10 @@ type meetingLog struct {
 	// open takes new chunks. It is nil or one of segments.
 	open         *segmentFile
 	nextSequence uint32
-	ledger       ledgerState
-	tombstone    segment.Tombstone
+	// firstNewSequence is that of the first segment of this start.
+	firstNewSequence uint32
+	ledger           ledgerState
+	tombstone        segment.Tombstone
 	// isTombstoneDirty is true until the tombstone is submitted to the disk.
 	isTombstoneDirty bool
 	// hasForeignSegments is true if the directory has segments that appeared after the start, and are not in segments.

@@ -171,3 +171,24 @@ func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestEndedMeetingOfTheReleasedProgramIsExportedWholeFromItsDirectories(t *testing.T) {
+	t.Parallel()
+	outputDirectory := t.TempDir()
+	arguments := []string{"recording", "export", "--meeting=all-hands", "--no-mp4", "--out", outputDirectory}
+	for index := range 3 {
+		arguments = append(arguments, "--data-directory", fmt.Sprint("testdata/version1-ended/europe-", index+1))
+	}
+	command := startProcess(t, nil, arguments...)
+	command.expectExit(t, 0, "Exported every saved chunk")
+	if log := command.readLog(t); strings.Contains(log, "Warning:") {
+		t.Errorf("the export printed %s, expected no warning", log)
+	}
+	for _, streamType := range []string{"v", "a"} {
+		expected := listPacketDigests(t, "testdata/version1-ended/programme.mkv", streamType)
+		actual := listPacketDigests(t, filepath.Join(outputDirectory, "programme.mkv"), streamType)
+		if len(expected) == 0 || len(actual) < len(expected) || !slices.Equal(actual[:len(expected)], expected) {
+			t.Errorf("stream %s has %d packets, expected the %d of the released program's export first", streamType, len(actual), len(expected))
+		}
+	}
+}

@@ -25,6 +25,8 @@ const (
 	// returnTimeout bounds the wait for the servers to run the meeting again.
 	returnTimeout      = 30 * time.Second
 	returnPollInterval = 500 * time.Millisecond
+	// silentServerTimeout exceeds the time for which a server that leaves a rehearsal has no listener.
+	silentServerTimeout = 5 * time.Second
 )
 
 // RehearsalOptions is the input of RunRehearsal.
@@ -100,6 +102,9 @@ func (client *failoverClient) fetchFromAnyServer(ctx context.Context) (LiveState
 	current := client.Client
 	others := slices.DeleteFunc(slices.Clone(client.serverURLs), func(serverURL string) bool { return serverURL == current.ServerURL })
 	first, err := httpapi.TryServers(ctx, append([]string{current.ServerURL}, others...), func(ctx context.Context, serverURL string) (answer, error) {
+		// If the others fail while they reopen, a paused server would hold the only open request.
+		ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+		defer cancel()
 		state, err := Client{HTTPClient: current.HTTPClient, ServerURL: serverURL, Token: current.Token}.FetchLiveState(ctx)
 		return answer{serverURL, state}, err
 	})
@@ -152,15 +157,25 @@ func (client *failoverClient) printProgress(ctx context.Context, options Rehears
 }
 
 // waitUntilMeetingRuns returns when every server has left the rehearsal and answers again. After
-// returnTimeout, the report names those that do not.
+// returnTimeout, or silentServerTimeout for one that does not answer, the report names those that have not.
 func (client *failoverClient) waitUntilMeetingRuns(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, returnTimeout)
 	defer cancel()
+	var returnTime time.Time
 	isPending := func(region RegionState) bool {
-		return slices.ContainsFunc(region.Servers, func(server ServerState) bool { return server.State != "running" })
+		return slices.ContainsFunc(region.Servers, func(server ServerState) bool {
+			if server.State == "connecting" || server.State == "unreachable" {
+				return time.Since(returnTime) < silentServerTimeout
+			}
+			return server.State != "running"
+		})
 	}
 	for timeutil.SleepUnlessDone(ctx, returnPollInterval) {
-		if state, err := client.fetchFromAnyServer(ctx); err == nil && state.Rehearsal == "" && !slices.ContainsFunc(state.Regions, isPending) {
+		state, err := client.fetchFromAnyServer(ctx)
+		if err != nil || state.Rehearsal != "" {
+			continue
+		}
+		if returnTime = cmp.Or(returnTime, time.Now()); !slices.ContainsFunc(state.Regions, isPending) {
 			return
 		}
 	}

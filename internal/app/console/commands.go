@@ -113,8 +113,15 @@ func (console *Console) runRequest(ctx context.Context, actor string, request co
 	action := request.Action
 	var id control.EntryID
 	var err error
+	submitRequest := func() {
+		if action.Kind == control.GoLive && console.isReservedForStart() {
+			err = errStartReserved
+			return
+		}
+		id, err = console.Server.SubmitRequest(actor, request, arrivalTime)
+	}
 	timeoutErr := httpapi.AwaitResume(ctx, func() bool {
-		if !console.runUnlessRehearsing(func() { id, err = console.Server.SubmitRequest(actor, request, arrivalTime) }) {
+		if !console.runUnlessRehearsing(submitRequest) {
 			err = errRehearsing
 		}
 		return errors.Is(err, ingest.ErrResuming)

@@ -101,6 +101,8 @@ type Console struct {
 	erasure erasureState
 	// stopRequestCount is the number of running requests that stop the rehearsal.
 	stopRequestCount atomic.Int32
+	// startReservations has the end of each startReservation by its key. The mutex of ProcessState guards it.
+	startReservations map[string]time.Time
 	// sampledControl is the state whose actions the recorder has. Only the sampler uses it.
 	sampledControl *control.Snapshot
 }

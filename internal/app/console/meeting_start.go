@@ -25,17 +25,22 @@ type occupancy struct {
 	ParticipantCount int    `json:"participant_count"`
 }
 
-var occupancyProcedure = procedure[struct{}, occupancy]{"occupancy", queryTimeout, func(console *Console, _ struct{}) (occupancy, error) {
+var occupancyProcedure = procedure[struct{}, occupancy]{"occupancy", queryTimeout, (*Console).getOccupancy}
+
+func (console *Console) getOccupancy(struct{}) (occupancy, error) {
 	snapshot := console.getMeetingControl()
 	if snapshot == nil {
 		return occupancy{}, nil
 	}
 	_, attendees := console.Server.GetAudience()
+	// A go_live counts before it is in effect.
+	hasGoLive := slices.ContainsFunc(console.Server.GetAuditLog(), func(entry control.Entry) bool { return entry.Kind == control.GoLive })
+	isLive := snapshot.Phase == control.Live || snapshot.Phase == control.Waiting && hasGoLive
 	return occupancy{
-		Meeting: snapshot.Meeting, IsLive: snapshot.Phase == control.Live, IsRehearsing: console.Rehearsal != nil,
+		Meeting: snapshot.Meeting, IsLive: isLive, IsRehearsing: console.Rehearsal != nil,
 		ParticipantCount: len(attendees) + len(console.pages.listPages()) + len(console.Server.GetSpeakerClaims()),
 	}, nil
-}}
+}
 
 func (console *Console) prepareRequestedStart(command meetingCommand) (control.Action, error) {
 	var body startRequest
@@ -50,13 +55,30 @@ func (console *Console) prepareRequestedStart(command meetingCommand) (control.A
 
 // prepareStart returns the action that starts meeting, unless a server would lose a meeting that is in use.
 func (console *Console) prepareStart(ctx context.Context, snapshot *control.Snapshot, meeting control.MeetingState, isForced bool) (control.Action, error) {
+	results := occupancyProcedure.callAll(ctx, console, console.peers, struct{}{})
+	err := console.checkStart(results, snapshot, meeting, isForced)
+	// Only a start that has passed the check reserves, so that the schedule's refused attempts never delay a go_live.
+	if err == nil && snapshot.Phase == control.Waiting {
+		release := console.reserveForStart(ctx, snapshot.Meeting, results)
+		if err = console.checkStart(results, snapshot, meeting, isForced); err != nil {
+			release()
+		}
+	}
+	if err != nil {
+		return control.Action{}, err
+	}
+	return control.Action{Kind: control.StartMeeting, Meeting: meeting.Name, Text: snapshot.Meeting}, console.recordEnd(snapshot)
+}
+
+// checkStart returns why the servers' answers in results forbid the start of meeting, or nil.
+func (console *Console) checkStart(results []peerResult[occupancy], snapshot *control.Snapshot, meeting control.MeetingState, isForced bool) error {
 	canForce := false
-	refuseStart := func(format string, arguments ...any) (control.Action, error) {
+	refuseStart := func(format string, arguments ...any) error {
 		detail := fmt.Sprintf("meeting %q cannot start, since %s", meeting.Name, fmt.Sprintf(format, arguments...))
-		return control.Action{}, &httpapi.Problem{Status: http.StatusConflict, Detail: detail, Extensions: map[string]any{"can_force": canForce}}
+		return &httpapi.Problem{Status: http.StatusConflict, Detail: detail, Extensions: map[string]any{"can_force": canForce}}
 	}
 	silentNames, participantCount := make([][]string, len(console.Deployment.Regions)), 0
-	for _, result := range occupancyProcedure.callAll(ctx, console, console.peers, struct{}{}) {
+	for _, result := range results {
 		switch state, server := result.response, result.server; {
 		case state.IsRehearsing:
 			return refuseStart("server %s runs a rehearsal", server.Name)
@@ -86,7 +108,7 @@ func (console *Console) prepareStart(ctx context.Context, snapshot *control.Snap
 	case participantCount > 0 && !isForced:
 		return refuseStart("%d participant(s) are waiting in meeting %q; a forced start would disconnect them", participantCount, snapshot.Meeting)
 	}
-	return control.Action{Kind: control.StartMeeting, Meeting: meeting.Name, Text: snapshot.Meeting}, console.recordEnd(snapshot)
+	return nil
 }
 
 // recordEnd copies the end of the current meeting to the installation's log, unless that has it or the meeting has not ended.

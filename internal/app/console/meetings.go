@@ -88,6 +88,7 @@ func (console *Console) mountMeetingRoutes(mux *http.ServeMux) {
 	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}/end", operators, console.serveMeetingCommand(requireListed(prepareEnd)))
 	console.mountEndpoint(mux, http.MethodPost, "retention", operators, console.serveMeetingCommand(prepareRetention))
 	occupancyProcedure.mountHandler(console, mux)
+	startReservationProcedure.mountHandler(console, mux)
 }
 
 // getTitle returns what the pages call meeting.

@@ -7,11 +7,9 @@ import (
 )
 
 // findEarlierRows returns a malformed row for each line above the header that is data and no title: it has a key under an
-// earlier header, or a value that the key column recognizes, in its first cell, below a known heading or a line with as
-// many cells, or in a row with the header's layout.
-func (found *header) findEarlierRows(text string, columns []Column) (rows []Row) {
+// earlier header, or a cell that the key column recognizes and that follows no label. titleLines has the other lines with such a value.
+func (found *header) findEarlierRows(text string, columns []Column) (rows []Row, titleLines []int) {
 	var earlier, partial header // partial lacks a required column.
-	cellCount := 0
 	for index, lineText := range strings.SplitN(text, "\n", found.line+1)[:max(found.line-1, 0)] {
 		candidate, _, err := findHeader(lineText, columns)
 		if err == nil {
@@ -22,9 +20,11 @@ func (found *header) findEarlierRows(text string, columns []Column) (rows []Row)
 		if earlier.matchCount > 0 {
 			separator, position = earlier.separator, earlier.positions[0]
 		}
-		isBelowHeading := earlier.matchCount == 0 && partial.matchCount > 0 && strings.ContainsRune(lineText, partial.separator)
-		if isBelowHeading {
+		if earlier.matchCount == 0 && partial.matchCount > 0 && strings.ContainsRune(lineText, partial.separator) {
 			separator = partial.separator
+		}
+		if offset := strings.IndexAny(lineText, ",;|\t"); offset >= 0 && !strings.ContainsRune(lineText, separator) {
+			separator = rune(lineText[offset])
 		}
 		if candidate.matchCount > 0 {
 			partial = candidate
@@ -32,11 +32,12 @@ func (found *header) findEarlierRows(text string, columns []Column) (rows []Row)
 		record, err := newReader(lineText, separator).Read()
 		row := Row{Line: index + 1, Cells: make([]string, len(columns)), Record: trimRecord(record)}
 		valueIndex := slices.IndexFunc(row.Record, columns[0].recognizesValue)
-		hasHeaderLayout := valueIndex == found.positions[0] && len(row.Record) == len(found.headings)
-		if valueIndex > 0 && (isBelowHeading || hasHeaderLayout || len(row.Record) == cellCount) && !isLabel(row.Record[0]) {
+		if valueIndex > 0 && !isLabel(row.Record[0]) {
 			position = valueIndex
 		}
-		cellCount = len(row.Record)
+		if slices.ContainsFunc(strings.FieldsFunc(lineText, isWordSeparator), columns[0].recognizesValue) {
+			titleLines = append(titleLines, row.Line)
+		}
 		if err != nil || position < 0 || position >= len(row.Record) || row.IsTotal() {
 			continue
 		}
@@ -46,10 +47,15 @@ func (found *header) findEarlierRows(text string, columns []Column) (rows []Row)
 		if columns[0].recognizesValue(key) || isNamedAddress || earlier.matchCount > 0 && (containsValue || key != "" && !strings.ContainsAny(key, " #")) {
 			row.Record, row.Err = nil, fmt.Errorf("row of %.40q is above the header in line %d; give joined lists one header, or start a title with #", key, found.line)
 			rows = append(rows, row)
+			if last := len(titleLines) - 1; last >= 0 && titleLines[last] == row.Line {
+				titleLines = titleLines[:last]
+			}
 		}
 	}
-	return rows
+	return rows, titleLines
 }
+
+func isWordSeparator(character rune) bool { return strings.ContainsRune(" \t\r,;|\"<>()", character) }
 
 // isLabel reports whether cell starts a comment, or names a property of the file, as "Owner:" and "Run by" do.
 func isLabel(cell string) bool {

@@ -47,7 +47,8 @@ func Parse(name, text string, columns []Column) (*Table, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
-	table := &Table{Name: name, Headings: found.headings, Positions: found.positions, Rows: found.findEarlierRows(text, columns)}
+	table := &Table{Name: name, Headings: found.headings, Positions: found.positions}
+	table.Rows, table.TitleLines = found.findEarlierRows(text, columns)
 	isHeader := newHeaderTest(columns)
 	reader := newReader(body, found.separator)
 	for {

@@ -53,6 +53,8 @@ type Table struct {
 	// Positions has the index in Headings of each Column, or -1.
 	Positions []int
 	Rows      []Row
+	// TitleLines has the numbers of the skipped lines above the header that contain a value of the key column.
+	TitleLines []int
 }
 
 // GetHeading returns the heading of the Column with the index column, or "" if the file has none.

@@ -124,6 +124,9 @@ func (reader *listReader) loadTable(path string) error {
 			return fmt.Errorf("--ignore-column is %q, expected one of the headings %q", heading, reader.table.Headings)
 		}
 	}
+	for _, line := range reader.table.TitleLines {
+		reader.addNote("Skipped line %d as a title, although it has an address or ID. If it is a person's row, move it below the header.", line)
+	}
 	var unused []string
 	for _, position := range reader.table.GetUnusedPositions() {
 		unused = append(unused, reader.table.Headings[position])

@@ -14,7 +14,6 @@ import (
 	"example.com/meshrelay/internal/base/csvtable"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -154,7 +153,17 @@ func TestTitleWithItsAuthorsAddressIsSkipped(t *testing.T) {
 }
 
 func TestSingleRowInAnotherLayoutAboveTheHeaderIsRefused(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-second5")
 	_, err := issueLinks(t, newIssuer(t), "Ann,a@x\nemail,name\nb@x,B\n")
 	testutil.CheckError(t, err, "above the header")
+}
+
+func TestNoAddressAboveTheHeaderIsSkippedSilently(t *testing.T) {
+	for _, line := range []string{"Ann;a@x", "Ann\ta@x\tSales", "Sales,Ann <a@x>", "Ann a@x", "Stand by me,a@x", "Ann:,a@x", "Total,a@x", `Ann "A,a@x`} {
+		path := filepath.Join(t.TempDir(), "people.csv")
+		testutil.CheckNoError(t, os.WriteFile(path, []byte(line+"\nemail,name\nb@x,B\n"), 0o600))
+		list, err := newIssuer(t).LoadPeople(path, roster.ListOptions{})
+		if output := fmt.Sprint(list.Notes, err); !strings.Contains(output, "Skipped line 1 ") && !strings.Contains(output, "people.csv:1:") {
+			t.Errorf("%q: the notes and the error are %s, expected one about line 1", line, output)
+		}
+	}
 }

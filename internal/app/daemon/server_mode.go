@@ -35,6 +35,8 @@ type serverMode struct {
 	// configured is what the files say, and meeting is the same with the selected meeting.
 	configured, meeting *config.LoadedServer
 	credentials         *serverCredentials
+	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
+	pendingReload *config.LoadedServer
 	// directoryLock and processState are the same in all modes of a process.
 	directoryLock *native.DirectoryLock
 	processState  *console.ProcessState
@@ -146,7 +148,7 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 			logger.Error("the reloaded configuration is unusable; the server returns to the previous one", "error", err)
 			previous := *usable.configured // The subnet map needs no reopening, so the latest one is in effect already.
 			previous.Subnets, previous.SubnetMapFile = mode.configured.Subnets, mode.configured.SubnetMapFile
-			usable.configured, mode.configured, mode.credentials = &previous, &previous, usable.credentials
+			usable.configured, mode.configured, mode.credentials, mode.pendingReload = &previous, &previous, usable.credentials, nil
 			continue
 		case errors.Is(err, ErrStopRequested), errors.Is(err, ErrRestartRequested), err != nil && mode.rehearsal == nil:
 			return err
@@ -166,7 +168,7 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, logger *slog.Logger) (next serverMode, err error) {
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
-		identity: mode.identity, selection: mode.selection, handover: mode.handover,
+		identity: mode.identity, selection: mode.selection, handover: mode.handover, pendingReload: mode.pendingReload,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {
@@ -214,6 +216,18 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 	var reopening <-chan struct{}
 	stopWaiting := func() {}
 	defer func() { stopWaiting() }()
+	keyStep, stopKeyStep := process.startAwaitingKeyStep(ctx)
+	defer stopKeyStep()
+	handleReload := func(reloaded *config.LoadedServer) {
+		switch {
+		case !process.applyReload(&next, reloaded):
+		case process.mode.rehearsal != nil: // Its end opens the new configuration, which may retire a stolen key.
+			process.console.EndRehearsal(ctx, "the configuration has changed")
+		default:
+			stopWaiting()
+			reopening, stopWaiting = process.startAwaitingReopening(ctx, next.configured)
+		}
+	}
 	for {
 		select {
 		case <-ctx.Done():
@@ -231,13 +245,10 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 				return next
 			}
 		case reloaded := <-reloads:
-			switch {
-			case !process.applyReload(&next, reloaded):
-			case process.mode.rehearsal != nil: // Its end opens the new configuration, which may retire a stolen key.
-				process.console.EndRehearsal(ctx, "the configuration has changed")
-			default:
-				stopWaiting()
-				reopening, stopWaiting = process.startAwaitingReopening(ctx, next.configured)
+			handleReload(reloaded)
+		case <-keyStep:
+			if keyStep = nil; next.pendingReload != nil {
+				handleReload(next.pendingReload)
 			}
 		case <-reopening:
 			next.isReopened = true

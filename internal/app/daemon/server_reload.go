@@ -35,8 +35,10 @@ func (process *Server) GetSubnets() *subnet.Map { return process.subnets.Load() 
 // Server runs. needsReopening is true if the configuration differs in more than the map.
 func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServer) (needsReopening bool) {
 	credentials := mode.credentials
-	next, deferredKeys, err := mode.configured.MergeReload(reloaded)
+	merged, deferredKeys, err := mode.configured.MergeReload(reloaded)
+	var next *config.LoadedServer
 	if err == nil {
+		next = process.mode.configured.LimitKeyChanges(merged)
 		compared := *mode.configured
 		compared.Subnets, compared.SubnetMapFile = next.Subnets, next.SubnetMapFile
 		if needsReopening = !reflect.DeepEqual(&compared, next); needsReopening {
@@ -47,7 +49,12 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 		process.Logger.Error("configuration was not reloaded; the server keeps the previous one", "error", err)
 		return false
 	}
-	mode.configured, mode.credentials = next, credentials
+	mode.configured, mode.credentials, mode.pendingReload = next, credentials, nil
+	if next != merged {
+		mode.pendingReload = merged
+		process.Logger.Warn("several servers have new keys, which take effect one server at a time",
+			"remaining_server_count", len(next.Deployment.ListRekeyedServers(merged.Deployment)))
+	}
 	process.subnets.Store(next.Subnets)
 	process.Machines.SetSubnets(process.mode.applyDisabledSites(next.Subnets))
 	process.Logger.Info("configuration reloaded", "subnet_map_file", next.SubnetMapFile, "needs_reopening", needsReopening)

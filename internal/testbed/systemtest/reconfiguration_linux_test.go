@@ -14,7 +14,6 @@ import (
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/httpapi"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -90,11 +89,6 @@ func TestRunningAgentsFollowAKeyRotation(t *testing.T) {
 
 func TestReplacingAllKeysInOneReloadCostsNoAudio(t *testing.T) {
 	t.Parallel()
-	t.Run("three servers", checkReplacementOfAllKeys)
-}
-
-func checkReplacementOfAllKeys(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-operator9")
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	servers := startServers(t, meeting, cluster)
 	meeting.startSpeaker(t, nil)
@@ -103,7 +97,17 @@ func checkReplacementOfAllKeys(t *testing.T) {
 	for _, server := range cluster.Servers {
 		runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, server.Name)
 	}
+	expected, err := config.FetchDeployment(t.Context(), http.DefaultClient, filepath.Join(meeting.directory, config.DeploymentFileName))
+	testutil.CheckNoError(t, err)
 	reopenRegions(t, servers)
+	for maxOldKeyCount := len(servers) - 1; maxOldKeyCount >= 0; maxOldKeyCount-- {
+		for _, serverURL := range expected.GetServerURLs() {
+			testutil.WaitUntil(t, serverURL+" has a further new key", func() bool {
+				published, err := config.FetchDeployment(t.Context(), http.DefaultClient, serverURL)
+				return err == nil && len(expected.ListRekeyedServers(published)) <= maxOldKeyCount
+			})
+		}
+	}
 	playedCount := attendee.readStatus(t).AudioFrames
 	testutil.WaitUntil(t, "the attendee plays on", func() bool { return attendee.readStatus(t).AudioFrames > playedCount+100 })
 	if skippedCount := attendee.readStatus(t).SkippedAudioChunks; skippedCount > 0 {

@@ -13,6 +13,12 @@ the meeting's end and no stream has a gap. A region that was added after a meeti
 `TestRegionThatWasAddedAfterAMeetingIsNotPartOfIt`.
 
 **Cost.** Directories of a meeting that was never ended now exit with 1. A log of version 1 names no regions; n-saving3 covers that by the history.
-A copy from after the end cannot know of a last part that an offline speaker sends later.
 
-**Open.** `TestBackupFromBeforeAResendIsNotComplete` shows that last case. A fix needs each speaker to record that it has nothing left to send.
+**Later.** A copy from after the end still passed although an offline speaker resent its last part afterwards. A speaker's polls now say whether it is
+on air and where its on-air chunks end, and servers record each change. A directory counts only if every speaker's last report is off air and
+its chunks are present. A restarted program reports for the starts whose spool it has read.
+The tests are `TestBackupFromBeforeAResendIsNotComplete` and `TestBackupIsCompleteOnceItsSpeakerCanResendNothing`.
+
+That costs about 40 bytes a second to each server, and directories now exit with 1 if a speaker vanished on air and never returned: their bytes are
+those of the bug's case. For the same reason nothing can detect a speaker who both began to publish while offline and reconnected only after the copy.
+Recordings from before this change have no reports, and are judged as before.

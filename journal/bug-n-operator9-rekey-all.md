@@ -1,4 +1,4 @@
-# n-operator9: new keys for all servers silence a region (open)
+# n-operator9: new keys for all servers silence a region
 
 **Found by** a tester (a model) of the operator's tools.
 
@@ -9,8 +9,12 @@ and an attendee after a delay that doubles. Either can lose all three servers fi
 
 **Tried.** A speaker that lacks a server now fetches the deployment every second. That stays, and 1 of 3 runs still had the gap.
 Asking a random server of the region first left it in 2 of 8 runs. That was undone: a deployment has no version, so a participant
-could return to the old keys. A fix needs that version, or servers that apply the keys one at a time.
+could return to the old keys.
 
-**Test.** `TestSpeakerThatLacksAServerFetchesTheDeploymentOften`, and the marked `TestReplacingAllKeysInOneReloadCostsNoAudio`.
+**Fix.** Servers split such a reload into steps that each replace one server's keys, in the deployment's order. The next step begins 12 s after every
+server that answers has published the last one, or after 72 s.
 
-**Cost.** One request a second from each speaker while a server of its region is down.
+**Test.** `TestSpeakerThatLacksAServerFetchesTheDeploymentOften`, and `TestReplacingAllKeysInOneReloadCostsNoAudio`, which now waits for the last key.
+
+**Cost.** Three servers take about 75 s instead of 45 s, and an old key is valid until its step. A restart applies all new keys at once, so a
+server that restarts meanwhile has no link to those with old keys. A speaker sends one request a second while a server of its region is down.

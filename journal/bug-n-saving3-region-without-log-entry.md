@@ -11,5 +11,4 @@ version 1 name them too.
 
 **Test.** `TestExportReportsAnEpochThatOnlyAnotherRegionsHistoryNames`.
 
-**Cost.** An epoch that was relayed and of which nothing was ever saved also makes the export exit with 1. A speaker whom no other region received
-leaves no such evidence.
+**Cost.** An epoch that was relayed and of which nothing was ever saved also makes the export exit with 1. n-stores1 covers a speaker whom no other region received.

@@ -7,12 +7,11 @@ Found by a tester (a model) of the later fixes to saving and commands.
 **Cause.** An address after the first cell counted only below a line with as many cells and the header's separator.
 That rule, from a51fb39, also matched a title of two lines.
 
-**Fix.** A line with an address is also data if it has the header's layout, follows a known heading, or starts with `Name <address>`.
-A first cell with the word "by" is a label, like one that ends with a colon.
+**Fix.** Comparing a line's layout with the header's still dropped "Ann,a@x.com" above "email,name". Now any line above the header with an address
+in a cell of its own is refused, with any separator, unless its first cell is a label: one that ends with a colon or has the word "by".
+Every other skipped line that contains an address is named in a note.
 
-**Test.** `TestJoinedOrAmbiguousListIsRefusedInsteadOfShortened` and `TestTitleWithItsAuthorsAddressIsSkipped`.
+**Test.** `TestJoinedOrAmbiguousListIsRefusedInsteadOfShortened`, `TestTitleWithItsAuthorsAddressIsSkipped`,
+`TestSingleRowInAnotherLayoutAboveTheHeaderIsRefused` and `TestNoAddressAboveTheHeaderIsSkippedSilently`.
 
-**Cost.** The distinction remains a heuristic. A title shaped like a row, as "Owner,hr@x.com" above "name,email", is refused until it starts with `#`.
-
-**Open.** A single row in another layout, with no heading and its address after the first cell, still counts as a title,
-as "Owner,hr@x.com" must: `TestSingleRowInAnotherLayoutAboveTheHeaderIsRefused`.
+**Cost.** A title shaped like a row, as "Owner,hr@x.com", is refused until it starts with `#`. The same holds for a subnet in a subnet map's title.

@@ -1,6 +1,6 @@
 # n-stores3: `rehearse` took over 30 s to exit with a paused server
 
-Found by a tester (a model) of the operator's commands.
+Noticed by a model that ran `rehearse`, and reproduced on real processes by the test below.
 
 **Symptom.** With one of three servers paused, a rehearsal of 10 s printed its report after 44 s.
 

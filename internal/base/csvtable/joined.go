@@ -7,10 +7,10 @@ import (
 )
 
 // findEarlierRows returns a malformed row for each line above the header that is data and no title: it has a key under an
-// earlier header, or a cell that the key column recognizes and that follows no label. titleLines has the other lines with such a value.
-func (found *header) findEarlierRows(text string, columns []Column) (rows []Row, titleLines []int) {
+// earlier header, or a cell that the key column recognizes and that follows no label.
+func (found *header) findEarlierRows(text string, columns []Column) (rows []Row) {
 	var earlier, partial header // partial lacks a required column.
-	for index, lineText := range strings.SplitN(text, "\n", found.line+1)[:max(found.line-1, 0)] {
+	for index, lineText := range found.splitEarlierLines(text) {
 		candidate, _, err := findHeader(lineText, columns)
 		if err == nil {
 			earlier = candidate
@@ -35,9 +35,6 @@ func (found *header) findEarlierRows(text string, columns []Column) (rows []Row,
 		if valueIndex > 0 && !isLabel(row.Record[0]) {
 			position = valueIndex
 		}
-		if slices.ContainsFunc(strings.FieldsFunc(lineText, isWordSeparator), columns[0].recognizesValue) {
-			titleLines = append(titleLines, row.Line)
-		}
 		if err != nil || position < 0 || position >= len(row.Record) || row.IsTotal() {
 			continue
 		}
@@ -47,12 +44,25 @@ func (found *header) findEarlierRows(text string, columns []Column) (rows []Row,
 		if columns[0].recognizesValue(key) || isNamedAddress || earlier.matchCount > 0 && (containsValue || key != "" && !strings.ContainsAny(key, " #")) {
 			row.Record, row.Err = nil, fmt.Errorf("row of %.40q is above the header in line %d; give joined lists one header, or start a title with #", key, found.line)
 			rows = append(rows, row)
-			if last := len(titleLines) - 1; last >= 0 && titleLines[last] == row.Line {
-				titleLines = titleLines[:last]
-			}
 		}
 	}
-	return rows, titleLines
+	return rows
+}
+
+// findTitleLines returns the numbers of the lines above the header that contain a value of key, and are not in rows, the result of findEarlierRows.
+func (found *header) findTitleLines(text string, key *Column, rows []Row) (lines []int) {
+	for index, lineText := range found.splitEarlierLines(text) {
+		if len(rows) > 0 && rows[0].Line == index+1 {
+			rows = rows[1:]
+		} else if slices.ContainsFunc(strings.FieldsFunc(lineText, isWordSeparator), key.recognizesValue) {
+			lines = append(lines, index+1)
+		}
+	}
+	return lines
+}
+
+func (found *header) splitEarlierLines(text string) []string {
+	return strings.SplitN(text, "\n", found.line+1)[:max(found.line-1, 0)]
 }
 
 func isWordSeparator(character rune) bool { return strings.ContainsRune(" \t\r,;|\"<>()", character) }

@@ -48,7 +48,8 @@ func Parse(name, text string, columns []Column) (*Table, error) {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
 	table := &Table{Name: name, Headings: found.headings, Positions: found.positions}
-	table.Rows, table.TitleLines = found.findEarlierRows(text, columns)
+	table.Rows = found.findEarlierRows(text, columns)
+	table.TitleLines = found.findTitleLines(text, &columns[0], table.Rows)
 	isHeader := newHeaderTest(columns)
 	reader := newReader(body, found.separator)
 	for {

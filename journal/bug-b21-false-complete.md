@@ -16,7 +16,7 @@ the meeting's end and no stream has a gap. A region that was added after a meeti
 
 **Later.** A copy from after the end still passed although an offline speaker resent its last part afterwards. A speaker's polls now say whether it is
 on air and where its on-air chunks end, and servers record each change. A directory counts only if every speaker's last report is off air and
-its chunks are present. A restarted program reports for the starts whose spool it has read.
+its chunks are present. A restarted program reports for the starts whose spool it has read. A stopping one waits up to 1 s until two disks have its report.
 The tests are `TestBackupFromBeforeAResendIsNotComplete` and `TestBackupIsCompleteOnceItsSpeakerCanResendNothing`.
 
 That costs about 40 bytes a second to each server, and directories now exit with 1 if a speaker vanished on air and never returned: their bytes are

@@ -25,9 +25,11 @@ func (reported *reportedChunks) getOpenChunks(open ranges.Set) ranges.Set {
 
 // extentRecorder is the part of a Recorder that writes reportNote and endNote.
 type extentRecorder struct {
-	noted       reportedChunks
-	hasEnded    bool
-	endNoteTime clock.Instant
+	noted reportedChunks
+	// pendingNotes has the identities of the reportNote chunks that are not known to be durable.
+	pendingNotes ranges.Set
+	hasEnded     bool
+	endNoteTime  clock.Instant
 }
 
 // NoteOnAirReport records report unless earlier notes imply it. Of the reports of one period on air, it keeps the first.
@@ -43,9 +45,17 @@ func (recorder *Recorder) NoteOnAirReport(now clock.Instant, report recording.On
 	}
 	if len(added) > 0 {
 		noted[report.State].AddSet(report.Chunks)
+		firstCounter := recorder.nextCounter
 		recorder.addSetNotes([]byte{noteVersion, byte(reportNote), byte(report.State)}, &report.Chunks)
+		recorder.extent.pendingNotes.AddRange(ranges.Range{Stream: recorder.stream, First: firstCounter, End: recorder.nextCounter})
 		recorder.flushTime = min(recorder.flushTime, now.Add(promptFlushDelay))
 	}
+}
+
+// HasDurableReports reports whether durable, the meeting's chunks on this server's disk, has all notes of NoteOnAirReport.
+func (recorder *Recorder) HasDurableReports(durable ranges.Set) bool {
+	recorder.extent.pendingNotes = recorder.extent.pendingNotes.GetDifference(durable)
+	return len(recorder.extent.pendingNotes) == 0
 }
 
 // NoteMeetingEnd has a later FlushNotes add the endNote.

@@ -101,7 +101,9 @@ func (recorder *Recorder) FlushNotes(now clock.Instant, wallTime time.Time, dura
 }
 
 // DiscardNotes ends the wait for the notes so far to become durable.
-func (recorder *Recorder) DiscardNotes() { recorder.unconfirmed, recorder.flushTime = nil, clock.Never }
+func (recorder *Recorder) DiscardNotes() {
+	recorder.unconfirmed, recorder.flushTime, recorder.extent = nil, clock.Never, extentRecorder{}
+}
 
 func (recorder *Recorder) addNote(body []byte) {
 	recorder.unconfirmed = append(recorder.unconfirmed, media.Chunk{Stream: recorder.stream, Counter: recorder.nextCounter, Body: body})

@@ -63,7 +63,7 @@ func ParseMessage(data []byte) (Message, error) {
 			Saved: reader.readSet()}
 	case acknowledgmentType:
 		message = Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), Durable: reader.readSet(),
-			Missing: reader.readSet()}
+			Missing: reader.readSet(), IsReportDurable: reader.ReadBool()}
 	case resendType:
 		message = Resend{Chunk: reader.readChunk()}
 	case listRequestType:

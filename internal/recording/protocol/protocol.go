@@ -61,6 +61,8 @@ type Acknowledgment struct {
 	SendTime         clock.Instant
 	Health           recording.Health
 	Durable, Missing ranges.Set
+	// IsReportDurable is true if the server's disk has every Poll.OnAir that it needs to keep.
+	IsReportDurable bool
 }
 
 // Resend carries a chunk for the recording only.
@@ -163,7 +165,7 @@ func (message Acknowledgment) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, acknowledgmentType, byte(message.Health)), uint64(message.SendTime))
 	buffer, _ = ranges.AppendSet(buffer, message.Durable, maxSetBytes/2)
 	buffer, _ = ranges.AppendSet(buffer, message.Missing, maxSetBytes/2)
-	return buffer
+	return binenc.AppendBool(buffer, message.IsReportDurable)
 }
 
 // AppendEncoding implements Message.

@@ -16,6 +16,8 @@ func getExampleMessages(set ranges.Set) []protocol.Message {
 	chunk := media.Chunk{Stream: set[0].Stream, Counter: 7, Body: make([]byte, media.MaxBodyBytes)}
 	return []protocol.Message{
 		protocol.Poll{SendTime: 1, Chunks: set, Saved: set[1:]},
+		protocol.Poll{SendTime: 1, OnAir: recording.OnAirReport{State: recording.AirEnded, Chunks: set[:1], EarlierChunks: set[1:]}},
+		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, IsReportDurable: true},
 		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:]},
 		protocol.Resend{Chunk: chunk},
 		protocol.ListRequest{RequestID: 3, Cursor: protocol.Cursor{Meeting: 4, Stream: chunk.Stream, Counter: 5}},

@@ -1,12 +1,14 @@
 package spool
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/recording/protocol"
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
@@ -23,13 +25,21 @@ type airReporter struct {
 	chunks ranges.Set
 	// The state stays recording.AirOpen until delayedFrameDeadline.
 	changeTime, delayedFrameDeadline clock.Instant
-	// isPending is true from changeTime until a server has answered a later poll.
-	isPending bool
+	// isPending is true from changeTime until requiredCopyCount servers have stored the state. durableServers has a bit for each.
+	isPending      bool
+	durableServers uint8
 }
 
 func (air *airReporter) setState(now clock.Instant, state recording.AirState) {
 	if state != air.state {
-		air.state, air.changeTime, air.isPending = state, now, true
+		air.state, air.changeTime, air.isPending, air.durableServers = state, now, true, 0
+	}
+}
+
+func (spool *Spool) markReportDurable(server int, reply protocol.Acknowledgment) {
+	if air := &spool.air; air.isPending && reply.IsReportDurable && reply.SendTime > air.changeTime {
+		air.durableServers |= 1 << server
+		air.isPending = bits.OnesCount8(air.durableServers) < min(requiredCopyCount, len(spool.servers))
 	}
 }
 
@@ -71,6 +81,9 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 	isUnread := func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 }
 	if spool.files.isListing || slices.ContainsFunc(spool.files.files, isUnread) {
 		report.State, report.EarlierChunks = recording.AirOpen, nil
+		if air.isPending { // An answer to this poll does not confirm air.state.
+			air.changeTime = now
+		}
 	}
 	return report
 }

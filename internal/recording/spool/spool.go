@@ -79,7 +79,7 @@ type Status struct {
 	// DamagedFileCount is the number of the spool's files that were damaged, torn or unreadable. How many
 	// chunks they lost is unknown.
 	DamagedFileCount int
-	// IsAirStatePending is true until a server has received the current result of Config.GetAirState.
+	// IsAirStatePending is true until two servers have stored the current result of Config.GetAirState.
 	IsAirStatePending bool
 	// Servers has the health of each server of the region.
 	Servers []recording.Health
@@ -192,7 +192,7 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 	}
 	spool.servers[server] = serverState{health: reply.Health, replyTime: now}
 	spool.pacer.addReply(now, reply.SendTime)
-	spool.air.isPending = spool.air.isPending && reply.SendTime < spool.air.changeTime
+	spool.markReportDurable(server, reply)
 	if reply.Health == recording.Deleted {
 		spool.discardIfDeleted(now)
 		return

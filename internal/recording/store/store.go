@@ -210,6 +210,8 @@ func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
 		// A deleted chunk is acknowledged, so that the speaker does not keep it.
 		Durable: poll.Chunks.GetDifference(store.current.getLackedChunks(poll.Chunks)),
 		Missing: poll.Chunks.GetDifference(store.current.accepted),
+
+		IsReportDurable: store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),
 	}.AppendEncoding(store.buffer[:0])
 	return store.buffer
 }

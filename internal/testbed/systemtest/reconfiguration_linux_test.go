@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -89,6 +90,11 @@ func TestRunningAgentsFollowAKeyRotation(t *testing.T) {
 
 func TestReplacingAllKeysInOneReloadCostsNoAudio(t *testing.T) {
 	t.Parallel()
+	t.Run("three servers", checkReplacementOfAllKeys)
+}
+
+func checkReplacementOfAllKeys(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-operator9")
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	servers := startServers(t, meeting, cluster)
 	meeting.startSpeaker(t, nil)

@@ -21,7 +21,7 @@ func (cell *Cell) getViewerWeight() float64 { return serverFedWeight * float64(l
 // getWeight returns egress.CellUsage.Weight.
 func (cell *Cell) getWeight() float64 {
 	total := cell.getViewerWeight()
-	hasMember := false
+	meshWeight, hasMeshMember := 0.0, false
 	for _, attendee := range cell.clients {
 		isServerFed := attendee.isServerFed
 		if attendee.member != nil {
@@ -30,20 +30,20 @@ func (cell *Cell) getWeight() float64 {
 		// The members of a cell that was frozen have moved on.
 		isPresent := attendee.link.LastReceive >= cell.resumeTime && cell.now.Sub(attendee.link.LastReceive) <= presenceTimeout
 		isStandby := !isPresent || attendee.member == nil && attendee.granted == 0
-		hasMember = hasMember || !isStandby
+		hasMeshMember = hasMeshMember || !isStandby && !isServerFed
 		switch {
 		case isServerFed && !isStandby:
 			total += serverFedWeight
 		case isServerFed || !isStandby:
-			total++
+			meshWeight++
 		default:
-			total += standbyWeight
+			meshWeight += standbyWeight
 		}
 	}
-	if table := cell.assignments.table; hasMember && table != nil && len(table.Groups) > 1 {
-		return max(total, serverFedWeight) // However small a group is, it needs one copy from the server.
+	if table := cell.assignments.table; hasMeshMember && table != nil && len(table.Groups) > 1 {
+		meshWeight = max(meshWeight, serverFedWeight) // However small a group's mesh is, it needs one copy from the server.
 	}
-	return total
+	return total + meshWeight
 }
 
 // publishUsage reports to the server's egress.Pool and egress.MeetingBudget.

@@ -443,7 +443,8 @@ func (tracker *Tracker) freeServerCapacity(own *node) bool {
 			return false
 		}
 		victim := tracker.findCheapestServerNode(own.tree.class > stripe.PictureLevel || own.quota == 0 && own.getExpectedWeight() == 1)
-		if victim == nil || tracker.getServerValue(victim) >= tracker.getServerValue(own) || victim.member == own.member {
+		// Only audio and the last picture may displace other video of their own member.
+		if victim == nil || tracker.getServerValue(victim) >= tracker.getServerValue(own) || victim.member == own.member && own.tree.class > stripe.PictureLevel {
 			return false
 		}
 		tracker.orphanNode(victim)

@@ -10,7 +10,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/campaign"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
@@ -71,8 +70,8 @@ func TestCommandsAreDatedWithoutClockReadings(t *testing.T) {
 }
 
 func TestEveryAttendeeRegainsThePicture(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-export4")
-	checkSeedsPass(t, 1000723, 1004524)
+	t.Parallel()
+	checkSeedsPass(t, 1000723, 1004524, 1200309)
 }
 
 func checkSeedsPass(t *testing.T, seeds ...uint64) {

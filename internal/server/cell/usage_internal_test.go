@@ -1,0 +1,21 @@
+package cell
+
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/server/assignment"
+)
+
+func TestSmallGroupClaimsACopyBesideItsServerFedMember(t *testing.T) {
+	var cell Cell
+	cell.assignments.table = &assignment.Table{Groups: make([]assignment.Placement, 2)}
+	for _, isServerFed := range []bool{true, false, false} {
+		attendee := &client{}
+		attendee.isServerFed, attendee.granted = isServerFed, stripe.Manifests
+		cell.clients = append(cell.clients, attendee)
+	}
+	if weight := cell.getWeight(); weight != 2*serverFedWeight {
+		t.Errorf("the weight is %g, expected %d for two copies", weight, 2*serverFedWeight)
+	}
+}

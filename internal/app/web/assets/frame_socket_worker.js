@@ -2,8 +2,8 @@
 
 // This exceeds the time in which ICE reports a lost path.
 const retentionMs = 15_000;
-// A browser may stop an encoder without a path, and then only a new session starts it.
-const idleTimeoutMs = 10_000;
+// Without a path a browser may stop its encoder or make no key frame on request. Only a new session ends that.
+const keyFrameTimeoutMs = 20_000;
 // More than this shows that the program has stopped reading.
 const maxUnsentBytes = 2 << 20;
 const headerBytes = 8;
@@ -13,7 +13,7 @@ const frames = [];
 /** @type {WebSocket | undefined} */
 let socket;
 let requestKeyFrames = () => {};
-let hasNewVideo = false;
+let hasNewKeyFrame = false;
 
 function sendFrames() {
   if (socket?.readyState === WebSocket.OPEN) for (const { message } of frames.splice(0)) socket.send(message);
@@ -41,7 +41,7 @@ addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
   if (layerIDs.length > 0) requestKeyFrames = () => layerIDs.forEach(requestKeyFrame);
   const copier = new TransformStream({
     transform(frame, controller) {
-      hasNewVideo ||= layerIDs.length > 0;
+      hasNewKeyFrame ||= frame.type === "key";
       if (frame.data.byteLength > 0) addFrame(frame);
       controller.enqueue(frame);
     },
@@ -53,9 +53,9 @@ onmessage = (/** @type {MessageEvent<{url: string, token: string}>} */ { data: {
   const reportEnd = () => postMessage(null);
   socket = Object.assign(new WebSocket(url, token), { onopen: sendFrames, onmessage: () => requestKeyFrames(), onclose: reportEnd });
   setInterval(() => {
-    if (!hasNewVideo || socket?.readyState !== WebSocket.OPEN || socket.bufferedAmount > maxUnsentBytes) reportEnd();
-    hasNewVideo = false;
-  }, idleTimeoutMs);
+    if (!hasNewKeyFrame || socket?.readyState !== WebSocket.OPEN || socket.bufferedAmount > maxUnsentBytes) reportEnd();
+    hasNewKeyFrame = false;
+  }, keyFrameTimeoutMs);
 };
 
 export {};

@@ -61,7 +61,7 @@ export async function runSession(connection, endpointURL, signal, handleConnecte
     sessionURL = new URL(response.headers.get("Location") ?? "", response.url).href;
     await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });
     return await waitForEnd(connection, signal, () => handleConnected(sessionURL.split("/").pop() ?? "")).catch(async (error) => {
-      if (frameSocket && !signal.aborted && !(error instanceof MediaPathError) && ["disconnected", "failed"].includes(connection.iceConnectionState)) {
+      if (frameSocket && !signal.aborted && !(error instanceof MediaPathError) && ["disconnected", "failed"].includes(connection.connectionState)) {
         await Promise.race([frameSocket.continueSession(sessionURL), new Promise((resolve) => signal.addEventListener("abort", resolve))]);
       }
       throw error;

@@ -1,11 +1,23 @@
 package speaker
 
-import "example.com/meshrelay/internal/base/clock"
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+// replacedVideoTimeout is how long a replaced source's video stays selectable, since the new source may have none.
+const replacedVideoTimeout = 2 * time.Second
 
 // SetSourceConnected tells whether a page or an encoder is there to publish. A new source takes the speaker ID over from any
 // other program. Without a source the video ends at once, where a silent source, such as a still screen, keeps it selectable.
 func (speaker *Speaker) SetSourceConnected(now clock.Instant, isConnected bool) {
 	speaker.isIdle, speaker.nextPingTime = !isConnected, now
+	for _, kind := range videoKinds {
+		if stream := &speaker.streams[kind]; stream.frameTime != 0 {
+			stream.frameTime = min(stream.frameTime, now.Add(replacedVideoTimeout-idleStreamTimeout))
+		}
+	}
 	switch {
 	case !isConnected:
 		for kind := range speaker.streams {

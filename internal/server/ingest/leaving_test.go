@@ -28,3 +28,24 @@ func TestAnotherSpeakerIsShownWithin2SecondsOfTheActiveOnesLeaving(t *testing.T)
 	cluster.RunFor(1500 * time.Millisecond)
 	checkActiveSpeaker(2)
 }
+
+func TestPictureEndsWhenAPublisherWithoutVideoReplacesOneWithIt(t *testing.T) {
+	cluster := newCluster(t, getDefaultConfig())
+	talker := cluster.speakers[1]
+	talker.isTalking = true
+	talker.startProgram()
+	cluster.speakers[2].startProgram()
+	cluster.RunFor(startupTime + time.Second)
+	checkAfterReplacement := func(expected media.SpeakerID) {
+		talker.process.runTask(func(now clock.Instant) { talker.machine.SetSourceConnected(now, true) })
+		cluster.RunFor(4 * time.Second)
+		for _, server := range cluster.servers {
+			if actual := server.getStatus().ActiveSpeaker; actual != expected {
+				t.Fatalf("server %v shows speaker %d, expected speaker %d", server.id, actual, expected)
+			}
+		}
+	}
+	checkAfterReplacement(talker.id)
+	talker.filterFrame = func(frame *media.Frame) bool { return frame.Kind == media.Audio }
+	checkAfterReplacement(2)
+}

@@ -7,6 +7,8 @@ const renderIntervalMs = 200;
 // A talking speaker's picture may lag by a key frame interval before it counts as missing.
 const pictureTimeoutMs = 4000;
 const talkerTimeoutMs = 2000;
+// The last frames of a speaker play within this time after their name has left the stage.
+const departureDelayMs = 1000;
 
 /**
  * @typedef {object} MeetingView
@@ -48,6 +50,8 @@ export class AttendeeView {
   #timer;
   #lastPictureTime = performance.now();
   #lastTalker = { speakerID: 0, time: -Infinity };
+  /** @type {Map<number, number>} When the meeting last named each speaker as on stage. */
+  #stageTimes = new Map();
   /** The last talker whom no tile showed. */
   #unseenTalker = { speakerID: 0, time: -Infinity };
 
@@ -141,11 +145,19 @@ export class AttendeeView {
    */
   #renderTiles(source, isLive) {
     const now = performance.now();
-    const { pictures, talkingIDs } = isLive ? source.player.getSources() : { pictures: [], talkingIDs: [] };
+    for (const id of Object.keys(source.meeting?.speaker_names ?? {})) this.#stageTimes.set(Number(id), now);
+    const { pictures: received, talkingIDs } = isLive ? source.player.getSources() : { pictures: [], talkingIDs: [] };
+    // Later media shows that the name is missing only because the meeting's state is full or out of date.
+    const hasDeparted = (/** @type {number} */ speakerID, /** @type {number} */ mediaTime) => {
+      const endTime = (this.#stageTimes.get(speakerID) ?? Infinity) + departureDelayMs;
+      return mediaTime <= endTime && endTime < now;
+    };
+    const pictures = received.map((picture) => (picture && hasDeparted(picture.speakerID, now - picture.ageMs) ? undefined : picture));
     const [main] = pictures;
     if (main || !source.player.isConnected) this.#lastPictureTime = now;
     if (talkingIDs.length > 0) this.#lastTalker = { speakerID: talkingIDs[0], time: now };
-    const hasRecentTalker = isLive && source.player.isConnected && now - this.#lastTalker.time < pictureTimeoutMs;
+    const hasRecentTalker = isLive && source.player.isConnected && now - this.#lastTalker.time < pictureTimeoutMs &&
+      !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time);
     const stageID = main?.speakerID ?? (hasRecentTalker ? this.#lastTalker.speakerID : 0);
     const unseenIDs = new Set(talkingIDs);
     source.tiles.forEach((tile, index) => {

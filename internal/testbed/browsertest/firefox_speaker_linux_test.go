@@ -8,11 +8,17 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// vp8AsH264Script lets a Firefox without its H.264 plugin negotiate VP8 under that name. The gateway discards those pictures.
+// vp8AsH264Script lets a Firefox without its H.264 plugin negotiate VP8 under that name. The layers stay inactive,
+// because the gateway could read a VP8 picture as a B-frame and refuse the session.
 const vp8AsH264Script = `
 	const {getCapabilities} = RTCRtpReceiver, sendRequest = fetch, {setRemoteDescription} = RTCPeerConnection.prototype;
 	const parameters = "packetization-mode=1;profile-level-id=42e01f";
 	RTCRtpReceiver.getCapabilities = (kind) => ({codecs: [{mimeType: "video/H264", sdpFmtpLine: parameters}]});
+	const {addTransceiver} = RTCPeerConnection.prototype;
+	RTCPeerConnection.prototype.addTransceiver = function (track, options) {
+		for (const encoding of options.sendEncodings ?? []) encoding.active = !encoding.rid;
+		return addTransceiver.call(this, track, options);
+	};
 	delete RTCRtpTransceiver.prototype.setCodecPreferences;
 	window.fetch = (url, options) => sendRequest(url, {...options, body: options.body?.replaceAll("VP8/", "H264/").replace(/max-fs=.*/g, parameters)});
 	RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {

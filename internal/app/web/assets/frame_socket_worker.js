@@ -14,6 +14,7 @@ const frames = [];
 let socket;
 let requestKeyFrames = () => {};
 let hasNewKeyFrame = false;
+let isGenerating = false;
 
 function sendFrames() {
   if (socket?.readyState === WebSocket.OPEN) for (const { message } of frames.splice(0)) socket.send(message);
@@ -33,12 +34,20 @@ function addFrame(frame) {
   sendFrames();
 }
 
+/**
+ * Requests one layer after the other, because in Firefox a request cancels the pending one. The program repeats one that has failed.
+ * @param {any} transformer Its options are the IDs of its video layers.
+ */
+async function generateKeyFrames(transformer) {
+  if (isGenerating) return;
+  isGenerating = true;
+  // An encoder without simulcast knows no layer ID.
+  for (const id of transformer.options) await transformer.generateKeyFrame?.(id).catch(() => transformer.generateKeyFrame()).catch(() => {});
+  isGenerating = false;
+}
+
 addEventListener("rtctransform", (/** @type {any} */ { transformer }) => {
-  /** @type {string[]} Empty for audio. */
-  const layerIDs = transformer.options;
-  // An encoder without simulcast knows no layer ID. The program repeats a request that has failed.
-  const requestKeyFrame = (/** @type {string} */ id) => transformer.generateKeyFrame?.(id).catch(() => transformer.generateKeyFrame()).catch(() => {});
-  if (layerIDs.length > 0) requestKeyFrames = () => layerIDs.forEach(requestKeyFrame);
+  if (transformer.options.length > 0) requestKeyFrames = () => generateKeyFrames(transformer);
   const copier = new TransformStream({
     transform(frame, controller) {
       hasNewKeyFrame ||= frame.type === "key";

@@ -89,6 +89,12 @@ func (deployment *Deployment) GetTokenKeys() []ed25519.PublicKey {
 	return deployment.TokenKeys
 }
 
+// HasRetiredTokenKey reports whether a key that once signed tokens is refused now. Every retirement includes the first key.
+func (deployment *Deployment) HasRetiredTokenKey() bool {
+	return len(deployment.TokenKeys) > 0 &&
+		!slices.ContainsFunc(deployment.TokenKeys, func(key ed25519.PublicKey) bool { return slices.Equal(key, deployment.AuthorityKey) })
+}
+
 // AcceptsSigner reports whether the deployment accepts the tokens that signer signs.
 func (deployment *Deployment) AcceptsSigner(signer ed25519.PrivateKey) bool {
 	return slices.ContainsFunc(deployment.GetTokenKeys(), func(key ed25519.PublicKey) bool { return key.Equal(signer.Public()) })

@@ -77,3 +77,24 @@ func TestPeersStopSupplyingARemovedAttendeeThatIsNoMemberAnyMore(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersStopSupplyingAnAttendeeWhoseKeyIsRetired(t *testing.T) {
+	meeting, _ := servertest.StartMesh(t, 1)
+	excluded := meeting.StartAttendees(1)
+	meeting.WaitForMainVideo(excluded)
+	isSuppliedByPeer := func() bool {
+		return slices.ContainsFunc(meeting.RecordMessages(time.Second), func(message servertest.Message) bool {
+			_, isMedia := message.GetCause()
+			return isMedia && message.To == excluded[0].Host && !message.From.IsCell()
+		})
+	}
+	// The membership ends, as it does when the server reopens without the key.
+	excluded[0].RewriteMessage = removeReports
+	if meeting.RunFor(12 * time.Second); !isSuppliedByPeer() {
+		t.Fatal("no peer supplies the attendee before the retirement, expected one")
+	}
+	meeting.ReplaceTokenKey()
+	if meeting.RunFor(10 * time.Second); isSuppliedByPeer() {
+		t.Error("a peer supplies the attendee in the 11th second after the retirement, expected none")
+	}
+}

@@ -108,6 +108,13 @@ func (meeting *Meeting) IssueToken(claims auth.Claims) string {
 	return token
 }
 
+// ReplaceTokenKey makes IssueToken sign with a new key, and the servers accept only that. Existing sessions go on.
+func (meeting *Meeting) ReplaceTokenKey() {
+	var other deployment.Deployment
+	meeting.keys.AuthorityKey = auth.GenerateDeploymentKeys(standin.Suite{}, meeting.Servers[0].IngestHost.newEnvironment().Entropy, &other).AuthorityKey
+	meeting.deployment.TokenKeys = other.GetTokenKeys()
+}
+
 func (meeting *Meeting) startSpeaker() {
 	host := meeting.addHost(false)
 	program := speaker.New(meeting.Now, host.newEnvironment(), speaker.Config{

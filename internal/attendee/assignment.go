@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -12,6 +13,9 @@ import (
 // A server that has failed this attendee is not preferred to another for minServerHold, and twice as long after each
 // further failure that follows within maxServerHold.
 const minServerHold, maxServerHold = 3 * time.Second, time.Minute
+
+// An attendee follows one change of its group in groupChangeInterval, after a burst of groupChangeBurst. Splits and merges do not count.
+const groupChangeInterval, groupChangeBurst = time.Minute, 2
 
 // serverHold is an expiring verdict on one server.
 type serverHold struct {
@@ -26,6 +30,9 @@ type cellSelector struct {
 	holds      [deployment.MaxServersPerRegion]serverHold
 	// lastServer is the index of the last server dialed.
 	lastServer uint8
+	// unansweredServers is the set of servers dialed on TCP since the attendee last had a session.
+	unansweredServers  uint8
+	groupChangeLimiter ratelimit.Limiter
 	// latest differs from assignment if it names a cell that region lacks.
 	latest  wire.Assignment
 	refresh refreshState
@@ -45,6 +52,15 @@ func (selector *cellSelector) setAssignment(assignment wire.Assignment) {
 	selector.latest = assignment
 	if selector.region.HasCell(primary.Server, primary.Shard) && selector.region.HasCell(backup.Server, backup.Shard) {
 		selector.assignment = assignment
+	}
+}
+
+// applyCorrection takes the assignment that the primary has sent. Servers whose subnet maps differ compute different groups, and
+// each may name the other as the primary.
+func (selector *cellSelector) applyCorrection(now clock.Instant, assignment wire.Assignment) {
+	isGroupChange := assignment.GroupCount == selector.latest.GroupCount && assignment.Group != selector.latest.Group
+	if !isGroupChange || selector.groupChangeLimiter.ConsumeTokens(now, groupChangeInterval, groupChangeBurst*groupChangeInterval) {
+		selector.setAssignment(assignment)
 	}
 }
 
@@ -87,10 +103,30 @@ func (selector *cellSelector) getAssignedSecondCell(now clock.Instant, primary *
 
 // getNextCell returns a cell of the server after the last one dialed, so that the attendees of a cell choose alike.
 func (selector *cellSelector) getNextCell(primary *serverLink) (cell wire.CellID, isFound bool) {
+	var excludedServers uint8
+	if primary != nil {
+		excludedServers = 1 << primary.cell.Server
+	}
+	return selector.findNextCell(excludedServers)
+}
+
+// skipUnansweredServers returns preferred, or another cell if the server of preferred has not answered and one has not been dialed yet.
+func (selector *cellSelector) skipUnansweredServers(preferred wire.CellID) wire.CellID {
+	if selector.unansweredServers&(1<<preferred.Server) == 0 {
+		return preferred
+	}
+	if cell, isFound := selector.findNextCell(selector.unansweredServers); isFound {
+		return cell
+	}
+	selector.unansweredServers = 0
+	return preferred
+}
+
+func (selector *cellSelector) findNextCell(excludedServers uint8) (cell wire.CellID, isFound bool) {
 	serverCount := len(selector.region.Servers)
 	for offset := 1; offset <= serverCount; offset++ {
 		server := uint8((int(selector.lastServer) + offset) % serverCount)
-		if !selector.region.Servers[server].IsVacant && (primary == nil || server != primary.cell.Server) {
+		if !selector.region.Servers[server].IsVacant && excludedServers&(1<<server) == 0 {
 			shard := int(selector.assignment.Primary.Shard) % len(selector.region.Servers[server].CellAddresses)
 			return wire.CellID{Server: server, Shard: uint8(shard)}, true
 		}

@@ -123,6 +123,9 @@ func (attendee *Attendee) dialBackup() {
 	if !isFound {
 		cell, isFound = connection.cells.getNextCell(connection.primary)
 	}
+	if isFound && connection.isStream {
+		cell = connection.cells.skipUnansweredServers(cell)
+	}
 	if isFound {
 		connection.backup = attendee.dialServer(cell)
 	}
@@ -135,6 +138,9 @@ func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 		timeout = streamDialTimeout
 	}
 	connection.cells.lastServer = cell.Server
+	if connection.isStream && !connection.primary.isEstablished() {
+		connection.cells.unansweredServers |= 1 << cell.Server
+	}
 	link.session.attendee = attendee
 	link.session.Session = attendee.table.Dial(attendee.now, session.DialRequest{
 		RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{{Address: server.CellAddresses[cell.Shard], IsStream: connection.isStream}},
@@ -145,7 +151,7 @@ func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 
 func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 	link.supplier, link.establishTime = mesh.NewServerSupplier(attendee.now, &link.session, int(link.cell.Server)), attendee.now
-	attendee.connection.lastContact = attendee.now
+	attendee.connection.lastContact, attendee.connection.cells.unansweredServers = attendee.now, 0
 	if attendee.connection.isStream {
 		attendee.connection.discovery.expectsUDP = false
 		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)

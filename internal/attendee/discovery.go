@@ -19,11 +19,11 @@ const (
 	maxProbeInterval = 10 * time.Second
 	// fallbackDelay is how long UDP has to answer before the TCP fallback is dialed as well.
 	fallbackDelay = 170 * time.Millisecond
-	// knownUDPDelay applies instead on a network where UDP has worked. If TCP then fails too, the servers are down.
-	// Their whole audience must not meet them with handshakes that no budget pays for, so further attempts are spread over
-	// outageFallbackSpread, and UDP is probed at least every outageProbeInterval.
+	// knownUDPDelay applies instead on a network where UDP has worked. If TCP then fails too, the servers may be down.
+	// Their whole audience must not meet them with handshakes that no budget pays for, so each further attempt follows after
+	// streamDialCost and a random part of outageFallbackSpread, and UDP is probed at least every outageProbeInterval.
 	knownUDPDelay                             = 2 * time.Second
-	outageFallbackSpread, outageProbeInterval = 2 * time.Minute, 500 * time.Millisecond
+	outageFallbackSpread, outageProbeInterval = 2 * streamDialCost, 500 * time.Millisecond
 	// One in outageRoundCount of those probes goes to the other servers than the assigned one too.
 	outageRoundCount = 3
 )
@@ -62,7 +62,10 @@ func (attendee *Attendee) startDiscovery(streamDelay time.Duration) {
 	if found.expectsUDP && previous.hasReply {
 		found.fallbackTime = attendee.now.Add(knownUDPDelay)
 	} else if found.expectsUDP {
-		found.fallbackTime = attendee.now.Add(time.Duration(attendee.env.Random.Int64N(int64(outageFallbackSpread))))
+		// Discovery starts again after each contactTimeout, which must not postpone a pending attempt.
+		if found.fallbackTime = previous.fallbackTime; found.fallbackTime <= attendee.now {
+			found.fallbackTime = found.fallbackTime.Add(streamDialCost + time.Duration(attendee.env.Random.Int64N(int64(outageFallbackSpread))))
+		}
 	}
 	if attendee.config.IsPage {
 		attendee.startPageDiscovery()

@@ -92,7 +92,7 @@ func (handler eventHandler) HandleControl(server *mesh.Supplier, messageType wir
 	case wire.AssignmentType:
 		return wire.Dispatch(body, wire.ParseAssignment, func(assignment wire.Assignment) {
 			if link == handler.connection.primary {
-				handler.connection.cells.setAssignment(assignment)
+				handler.connection.cells.applyCorrection(handler.now, assignment)
 			}
 		})
 	case wire.HealthType:

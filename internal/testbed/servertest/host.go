@@ -35,6 +35,8 @@ type Host struct {
 	IsPacketLost func(other *Host) bool
 	// SentBytes counts the packets with their IPv4 and UDP headers.
 	SentBytes int
+	// LastStreamSendTime is when the host last tried to send a packet on TCP.
+	LastStreamSendTime clock.Instant
 
 	meeting  *Meeting
 	machine  node.Machine
@@ -111,6 +113,9 @@ func (host *Host) SendPacket(destination node.Endpoint, packet []byte) {
 	const headerBytes = 28
 	if len(packet) > node.MaxPacketBytes {
 		host.meeting.tb.Fatalf("%v sent %d bytes, expected at most %d", host.Address, len(packet), node.MaxPacketBytes)
+	}
+	if destination.IsStream {
+		host.LastStreamSendTime = host.meeting.Now
 	}
 	receiver := host.meeting.hosts[destination.Address]
 	if receiver == nil || receiver.machine == nil || destination.IsStream {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"reflect"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/httpapi"
@@ -36,10 +37,24 @@ func loadCredentials(loaded *config.LoadedServer, logger *slog.Logger) (credenti
 	if loaded.SignIn.Issuer == "" {
 		return credentials, nil
 	}
-	if credentials.signInClient, err = httpapi.NewClient(loaded.SignIn.CAFile); err != nil {
+	providerTrust, err := httpapi.LoadTrust(loaded.SignIn.CAFile, false)
+	if err != nil {
 		return nil, fmt.Errorf("sign_in.ca_file is unusable: %w", err)
 	}
+	credentials.signInClient = providerTrust.NewClient()
 	credentials.signInClient.Timeout = readHeaderTimeout // The provider's keys are fetched without the request's deadline.
 	credentials.signInSecrets, err = signin.LoadSecrets(loaded.SignIn, loaded.Deployment)
 	return credentials, err
+}
+
+// hasOutdatedSecrets reports whether the secret files of loaded.SignIn have changed. The other files are read again while the server runs.
+func (credentials *serverCredentials) hasOutdatedSecrets(loaded *config.LoadedServer, logger *slog.Logger) bool {
+	if credentials.signInSecrets == nil {
+		return false
+	}
+	secrets, err := signin.LoadSecrets(loaded.SignIn, loaded.Deployment)
+	if err != nil {
+		logger.Error("sign-in keeps the previous secrets", "error", err)
+	}
+	return err == nil && !reflect.DeepEqual(secrets, credentials.signInSecrets)
 }

@@ -32,7 +32,7 @@ const (
 func (process *Server) GetSubnets() *subnet.Map { return process.subnets.Load() }
 
 // applyReload puts the subnet map of reloaded into effect, and updates the configuration and credentials of mode, which the next
-// Server runs. needsReopening is true if the configuration differs in more than the map.
+// Server runs. needsReopening is true if the configuration differs in more than the map, or a secret of sign-in has changed.
 func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServer) (needsReopening bool) {
 	credentials := mode.credentials
 	merged, deferredKeys, err := mode.configured.MergeReload(reloaded)
@@ -41,7 +41,7 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 		next = process.mode.configured.LimitKeyChanges(merged)
 		compared := *mode.configured
 		compared.Subnets, compared.SubnetMapFile = next.Subnets, next.SubnetMapFile
-		if needsReopening = !reflect.DeepEqual(&compared, next); needsReopening {
+		if needsReopening = !reflect.DeepEqual(&compared, next) || credentials.hasOutdatedSecrets(next, process.Logger); needsReopening {
 			credentials, err = loadCredentials(next, process.Logger)
 		}
 	}

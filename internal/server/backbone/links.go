@@ -67,6 +67,10 @@ type Links struct {
 	// controllers has the congestion controller of each region.
 	controllers []congestionController
 	isDraining  bool
+	downlink    downlinkMonitor
+	// uplinks and lossPercents have an element for each region.
+	uplinks      []uplinkLoss
+	lossPercents []uint8
 	// wakeTime is the end of this process's last pause.
 	wakeTime        clock.Instant
 	calendar        calendarOrigin
@@ -81,6 +85,7 @@ func NewLinks(env node.Environment, config LinksConfig) *Links {
 	links.credential = append(binary.BigEndian.AppendUint64(nil, links.incarnation), config.Meeting...)
 	links.reachableRegions, links.narrowRegions = newRegionSet(len(links.regions)), newRegionSet(len(links.regions))
 	links.controllers = make([]congestionController, len(links.regions))
+	links.uplinks, links.lossPercents = make([]uplinkLoss, len(links.regions)), bytes.Repeat([]byte{unusableLink}, len(links.regions))
 	ownServerCount := config.Deployment.Regions[config.ID.Region].CountServers()
 	for regionIndex, region := range config.Deployment.Regions {
 		interval := remoteHeartbeatInterval * time.Duration(max(ownServerCount*region.CountServers(), referencePairCount)) / referencePairCount
@@ -229,7 +234,7 @@ func (links *Links) sendHeartbeat(now clock.Instant, peer *Peer) {
 		receivers: links.getReceivers(now, peer.ID.Region), echoCount: peer.path.echoCount, calendarOriginMs: links.calendar.getMilliseconds(), payload: links.payload,
 	}
 	if peer.IsSibling {
-		message.reachableRegions, message.narrowRegions = links.reachableRegions, links.narrowRegions
+		message.reachableRegions, message.narrowRegions, message.lossPercents = links.reachableRegions, links.narrowRegions, links.lossPercents
 	} else {
 		message.asymmetry = peer.asymmetry.known
 	}
@@ -244,6 +249,7 @@ func (links *Links) handleHeartbeat(now clock.Instant, peer *Peer, body []byte) 
 	if err != nil || !peer.addHeartbeat(now, message, links.wakeTime) {
 		return err
 	}
+	links.measureDownlink(now, peer, message)
 	if !peer.IsSibling {
 		links.measurePath(now, peer, message, wasSilent)
 		links.inheritAsymmetry(now, peer, message.asymmetry)
@@ -260,8 +266,10 @@ func (links *Links) Drain() { links.isDraining = true }
 
 // HandleTick dials and sends the heartbeats that are due.
 func (links *Links) HandleTick(now clock.Instant) {
+	links.updateDownlink(now)
+	links.updateUplinkLoss(now)
 	var available uint8
-	if !links.isDraining {
+	if links.isAvailable(now) {
 		available = 1 << links.config.ID.Index
 	}
 	for _, sibling := range links.GetSiblings() {

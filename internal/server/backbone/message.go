@@ -35,7 +35,7 @@ type heartbeat struct {
 	echoTime  clock.Instant
 	echoDelay time.Duration
 	// availableServers has a bit for each server of the sender's region that it reaches, itself
-	// included, and that is not draining.
+	// included, and that is neither draining nor congested.
 	availableServers uint8
 	// receivers has a bit for each server of the receiver's region to which the sender gives first copies.
 	receivers uint8
@@ -43,6 +43,8 @@ type heartbeat struct {
 	echoCount uint16
 	// reachableRegions and narrowRegions are empty except between siblings. The sender sheds shown video to narrowRegions.
 	reachableRegions, narrowRegions regionSet
+	// lossPercents has the sender's loss toward each region, or unusableLink. It is encoded only with reachableRegions.
+	lossPercents []uint8
 	// asymmetry is the sender's estimate, between regions. A bias within maxClockError is sent as the zero value.
 	asymmetry pathAsymmetry
 	// calendarOriginMs is the sender's calendarOrigin.
@@ -56,6 +58,9 @@ func appendHeartbeat(buffer []byte, message heartbeat) []byte {
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(message.echoTime)), uint64(message.echoDelay))
 	buffer = binary.BigEndian.AppendUint16(append(buffer, message.availableServers, message.receivers), message.echoCount)
 	buffer = binenc.AppendPrefixedBytes(binenc.AppendPrefixedBytes(buffer, message.reachableRegions), message.narrowRegions)
+	if len(message.reachableRegions) > 0 {
+		buffer = binenc.AppendPrefixedBytes(buffer, message.lossPercents)
+	}
 	buffer = binary.BigEndian.AppendUint32(buffer, message.calendarOriginMs)
 	return append(appendAsymmetry(buffer, message.asymmetry), message.payload...)
 }
@@ -65,9 +70,12 @@ func parseHeartbeat(body []byte) (heartbeat, error) {
 	message := heartbeat{
 		sendTime: clock.Instant(reader.ReadUint64()), echoTime: clock.Instant(reader.ReadUint64()), echoDelay: time.Duration(reader.ReadUvarint()),
 		availableServers: reader.ReadUint8(), receivers: reader.ReadUint8(), echoCount: reader.ReadUint16(),
-		reachableRegions: reader.ReadPrefixedBytes(), narrowRegions: reader.ReadPrefixedBytes(), calendarOriginMs: reader.ReadUint32(),
-		asymmetry: readAsymmetry(&reader), payload: reader.ReadRest(),
+		reachableRegions: reader.ReadPrefixedBytes(), narrowRegions: reader.ReadPrefixedBytes(),
 	}
+	if len(message.reachableRegions) > 0 {
+		message.lossPercents = reader.ReadPrefixedBytes()
+	}
+	message.calendarOriginMs, message.asymmetry, message.payload = reader.ReadUint32(), readAsymmetry(&reader), reader.ReadRest()
 	if err := reader.GetError(); err != nil {
 		return heartbeat{}, fmt.Errorf("parse heartbeat: %w", err)
 	}

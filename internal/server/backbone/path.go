@@ -35,6 +35,8 @@ type pathMonitor struct {
 	// lossShare is averaged over time and not over messages, so that the burst of one key frame weighs little.
 	lossShare  float64
 	lossyUntil clock.Instant
+	// inbound measures the opposite direction.
+	inbound inboundQueue
 }
 
 func (monitor *pathMonitor) isLossy(now clock.Instant) bool { return now < monitor.lossyUntil }

@@ -36,7 +36,8 @@ type Peer struct {
 	availableServers uint8
 	// receivers has the bit of each server of this region to which the peer sends first copies.
 	receivers uint8
-	// reachableRegions and narrowRegions are what a sibling last reported.
+	// lossPercents, reachableRegions and narrowRegions are what a sibling last reported.
+	lossPercents                    []uint8
 	reachableRegions, narrowRegions regionSet
 	path                            pathMonitor
 	asymmetry                       asymmetryTracker
@@ -56,7 +57,7 @@ func (peer *Peer) GetHeartbeatSendTime() clock.Instant { return peer.echoTime }
 // GetEchoedTime returns an instant of this server's clock that precedes the sending of the peer's last heartbeat.
 func (peer *Peer) GetEchoedTime() clock.Instant { return peer.echoedTime }
 
-// isAvailable reports whether the peer is reachable and not draining.
+// isAvailable reports whether the peer is reachable, and neither draining nor congested.
 func (peer *Peer) isAvailable(now clock.Instant) bool {
 	return peer.IsReachable(now) && peer.availableServers&(1<<peer.ID.Index) != 0
 }
@@ -69,6 +70,7 @@ func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat, wakeTime cl
 	peer.echoTime, peer.heartbeatTime, peer.availableServers, peer.receivers = message.sendTime, now, message.availableServers, message.receivers
 	peer.reachableRegions, peer.path.echoCount = append(peer.reachableRegions[:0], message.reachableRegions...), peer.path.receivedCount
 	peer.narrowRegions = append(peer.narrowRegions[:0], message.narrowRegions...)
+	peer.lossPercents = append(peer.lossPercents[:0], message.lossPercents...)
 	peer.echoedTime, peer.calendarOriginMs = message.echoTime, message.calendarOriginMs
 	if message.echoTime == 0 || message.echoDelay >= peer.timeout {
 		return true

@@ -15,9 +15,10 @@ const maxClockError = 5 * time.Millisecond
 const handshakeLifetime = 30 * time.Second
 
 // GetReachableRegionCount returns the number of regions with another server that is reachable, this one included.
+// It omits a region toward which this server loses many more packets than its siblings.
 func (links *Links) GetReachableRegionCount(now clock.Instant) (count int) {
 	for region := range links.regions {
-		if links.isRegionReachable(now, uint8(region)) {
+		if links.isRegionReachable(now, uint8(region)) && !links.uplinks[region].isAvoided {
 			count++
 		}
 	}
@@ -166,7 +167,7 @@ func (links *Links) isSelected(now clock.Instant, rotation uint32) bool {
 			}
 		}
 	}
-	if links.isDraining {
+	if !links.isAvailable(now) {
 		return count == 0
 	}
 	return rotation%(count+1) == lowerCount

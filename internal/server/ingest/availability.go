@@ -78,6 +78,8 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 	switch isLasting := now.Sub(state.connectedTime) >= cutOffDelay; {
 	case !machine.isReady():
 		value = Unavailable
+	case machine.links.IsCongested():
+		value, reason = Unavailable, "congested: packets from all other servers queue on this server's inbound link"
 	case isLasting && isBypassed:
 		value, reason = Unavailable, "cut off: other regions send their media to servers of this region that this one does not reach"
 	case isLasting && isIsolated && state.expectsMedia && !isForwarding && machine.snapshot.Phase != control.Ended:

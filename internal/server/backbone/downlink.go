@@ -1,0 +1,91 @@
+package backbone
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+const (
+	// This server's downlink is congested once every heartbeat for standingQueueDuration has queued for over maxDownlinkQueue.
+	// They must come from minDelayedPeerCount servers, since the queue of one may be in its uplink.
+	maxDownlinkQueue, standingQueueDuration, minDelayedPeerCount = 80 * time.Millisecond, 500 * time.Millisecond, 2
+	// queueSampleLifetime spans the heartbeats that a full queue drops.
+	queueSampleLifetime = 500 * time.Millisecond
+	// withdrawalDelay is the time that the siblings have to report a congestion that all share.
+	withdrawalDelay = time.Second
+	// congestionHold is how long the downlink counts as congested after its queue has drained.
+	congestionHold = 5 * time.Second
+)
+
+// inboundQueue measures the queueing delay of one peer's heartbeats.
+type inboundQueue struct {
+	hasSample    bool
+	minRoundTrip time.Duration
+	// baseDelay is the one-way delay without a queue. It includes the clocks' offset.
+	baseDelay time.Duration
+	// delayedTime is the arrival of the last heartbeat that queued for over maxDownlinkQueue.
+	delayedTime clock.Instant
+}
+
+// addHeartbeat returns the queueing delay of message. The round trip bounds it, so baseDelay follows the clocks' drift but
+// never absorbs a standing queue.
+func (queue *inboundQueue) addHeartbeat(now clock.Instant, message heartbeat) time.Duration {
+	delay, roundTrip := now.Sub(message.sendTime), now.Sub(message.echoTime)-message.echoDelay
+	if !queue.hasSample {
+		queue.hasSample, queue.minRoundTrip, queue.baseDelay = true, roundTrip, delay
+	}
+	queue.minRoundTrip = min(queue.minRoundTrip, roundTrip)
+	queue.baseDelay = min(max(queue.baseDelay, delay-(roundTrip-queue.minRoundTrip)), delay)
+	return delay - queue.baseDelay
+}
+
+// downlinkMonitor detects a standing queue in front of this server.
+type downlinkMonitor struct {
+	// promptTime is the arrival of the last heartbeat without a queue.
+	promptTime clock.Instant
+	// queueDuration adds up ticks, so a pause of this server does not count.
+	queueDuration  time.Duration
+	congestedUntil clock.Instant
+	// siblingTime is the last tick at which a sibling was available.
+	siblingTime clock.Instant
+	isWithdrawn bool
+}
+
+func (links *Links) measureDownlink(now clock.Instant, peer *Peer, message heartbeat) {
+	switch {
+	case message.echoTime == 0 || message.echoTime < links.wakeTime:
+	case peer.path.inbound.addHeartbeat(now, message) > maxDownlinkQueue:
+		peer.path.inbound.delayedTime = now
+	default:
+		links.downlink.promptTime, links.downlink.queueDuration = now, 0
+	}
+}
+
+func (links *Links) updateDownlink(now clock.Instant) {
+	monitor, delayedPeerCount := &links.downlink, 0
+	for _, peer := range links.peers {
+		if delayedTime := peer.path.inbound.delayedTime; delayedTime > monitor.promptTime && now.Sub(delayedTime) < queueSampleLifetime {
+			delayedPeerCount++
+		}
+	}
+	if delayedPeerCount >= minDelayedPeerCount && len(links.GetSiblings()) > 0 {
+		if monitor.queueDuration += TickInterval; monitor.queueDuration >= standingQueueDuration {
+			monitor.congestedUntil = now.Add(congestionHold)
+		}
+	}
+	if slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool { return sibling.isAvailable(now) }) {
+		monitor.siblingTime = now
+	}
+	mayWithdraw := now < monitor.congestedUntil && now.Sub(monitor.siblingTime) < queueSampleLifetime
+	monitor.isWithdrawn = mayWithdraw && (monitor.isWithdrawn || monitor.siblingTime == now && monitor.queueDuration >= standingQueueDuration+withdrawalDelay)
+}
+
+// IsCongested reports whether this server's downlink is congested while a sibling is available.
+func (links *Links) IsCongested() bool { return links.downlink.isWithdrawn }
+
+// isAvailable reports whether the other servers should choose this one as a receiver or requester.
+func (links *Links) isAvailable(now clock.Instant) bool {
+	return !links.isDraining && now >= links.downlink.congestedUntil
+}

@@ -1,0 +1,67 @@
+package backbone
+
+import (
+	"math"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+const (
+	// This server's link to a region is lossy for lossyUplinkHold once its loss has been maxExcessLossPercent above twice the
+	// mean of its siblings' for minExcessLossDuration.
+	maxExcessLossPercent, minExcessLossDuration, lossyUplinkHold = 5, 1500 * time.Millisecond, time.Minute
+	// unusableLink is reported in place of the loss of a link that is lossy or down.
+	unusableLink = math.MaxUint8
+)
+
+// uplinkLoss is the verdict on this server's link to one region.
+type uplinkLoss struct {
+	excessDuration time.Duration
+	lossyUntil     clock.Instant
+	// isAvoided is true while the link is lossy and a sibling has a usable one.
+	isAvoided bool
+}
+
+// getLossPercent returns the mean loss toward the reachable servers of region, or unusableLink.
+func (links *Links) getLossPercent(now clock.Instant, region int) uint8 {
+	var lossSum, peerCount float64
+	for _, peer := range links.regions[region] {
+		if peer.IsReachable(now) {
+			lossSum, peerCount = lossSum+peer.path.lossShare, peerCount+1
+		}
+	}
+	if peerCount == 0 {
+		return unusableLink
+	}
+	return uint8(math.Round(100 * min(max(lossSum/peerCount, 0), 1)))
+}
+
+// updateUplinkLoss compares this server's loss toward each region with that of its siblings.
+func (links *Links) updateUplinkLoss(now clock.Instant) {
+	for region := range links.regions {
+		state, ownPercent := &links.uplinks[region], links.getLossPercent(now, region)
+		var percentSum, siblingCount int
+		for _, sibling := range links.GetSiblings() {
+			if sibling.isAvailable(now) && region < len(sibling.lossPercents) && sibling.lossPercents[region] != unusableLink {
+				percentSum, siblingCount = percentSum+int(sibling.lossPercents[region]), siblingCount+1
+			}
+		}
+		// A full queue drops the packets of whichever server forwards.
+		isComparable := siblingCount > 0 && ownPercent != unusableLink && !links.controllers[region].isLimiting(auxiliaryClass)
+		if state.excessDuration += TickInterval; !isComparable || int(ownPercent) <= 2*percentSum/siblingCount+maxExcessLossPercent {
+			state.excessDuration = 0
+		}
+		if state.excessDuration >= minExcessLossDuration {
+			if now >= state.lossyUntil {
+				links.env.Logger.Warn("link to a region loses packets; speakers move to a sibling",
+					"region", links.config.Deployment.Regions[region].Name, "loss_percent", ownPercent)
+			}
+			state.lossyUntil = now.Add(lossyUplinkHold)
+		}
+		if now < state.lossyUntil {
+			ownPercent = unusableLink
+		}
+		links.lossPercents[region], state.isAvoided = ownPercent, now < state.lossyUntil && siblingCount > 0
+	}
+}

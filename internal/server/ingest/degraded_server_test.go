@@ -1,0 +1,124 @@
+package ingest_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/server/ingest"
+	"example.com/meshrelay/internal/testbed/link"
+)
+
+func (cluster *cluster) limitDownlink(server *testServer, queue time.Duration) {
+	access := link.GetServerAccess()
+	access.Downlink, access.Queue = 1e6, queue
+	server.link.SetAccess(cluster.Now, access)
+}
+
+func (cluster *cluster) checkAllReady(duration time.Duration) {
+	cluster.t.Helper()
+	for end := cluster.Now + duration; cluster.Now < end; cluster.RunFor(10 * time.Millisecond) {
+		for _, server := range cluster.servers {
+			if status := server.getStatus(); !status.IsReady {
+				cluster.t.Fatalf("at %v, server %v is not ready: %s", cluster.Now, server.id, status.UnreadyReason)
+			}
+		}
+	}
+}
+
+func TestServerWithACongestedDownlinkLosesItsReadiness(t *testing.T) {
+	for _, testCase := range []struct {
+		regionCount, serverCount, region int
+		queue                            time.Duration
+	}{
+		{1, 3, 0, 700 * time.Millisecond}, {2, 3, 0, 300 * time.Millisecond}, {2, 3, 1, 700 * time.Millisecond}, {2, 2, 1, 150 * time.Millisecond},
+	} {
+		t.Run(fmt.Sprintf("%+v", testCase), func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.regionCount, config.serverCount = testCase.regionCount, testCase.serverCount
+			cluster := startMeeting(t, config)
+			congested := cluster.getServer(testCase.region, 1)
+			others := cluster.getOtherServers(congested)
+			cluster.limitDownlink(congested, testCase.queue)
+			cluster.checkAvailability(others, ingest.Available, 3*time.Second)
+			start := cluster.Now
+			cluster.checkAvailability([]*testServer{congested}, ingest.Unavailable, 40*time.Second)
+			cluster.checkDelivery(others, expectation{speaker: 1, channels: audioChannel, start: start})
+			congested.link.SetAccess(cluster.Now, link.GetServerAccess())
+			cluster.checkAvailability(others, ingest.Available, 7*time.Second)
+			cluster.checkAvailability(cluster.servers, ingest.Available, time.Second)
+		})
+	}
+}
+
+func TestServersStayReadyIfAllDownlinksAreCongested(t *testing.T) {
+	cluster := startMeeting(t, getSingleSpeakerConfig())
+	for index := range 3 {
+		cluster.limitDownlink(cluster.getServer(1, index), 300*time.Millisecond)
+		cluster.checkAllReady(200 * time.Millisecond)
+	}
+	cluster.checkAllReady(30 * time.Second)
+	for index := range 3 {
+		cluster.getServer(1, index).link.SetAccess(cluster.Now, link.GetServerAccess())
+		cluster.checkAllReady(time.Second)
+	}
+	cluster.checkAllReady(10 * time.Second)
+}
+
+func TestCongestedUplinkIsNotTakenForTheDownlinkOfASibling(t *testing.T) {
+	for _, serverCount := range []int{2, 3} {
+		t.Run(fmt.Sprintf("%d servers", serverCount), func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.regionCount, config.serverCount = 1, serverCount
+			cluster := startMeeting(t, config)
+			access, congested := link.GetServerAccess(), cluster.getServer(0, 1)
+			access.Uplink, access.Queue = 1e6, 700*time.Millisecond
+			congested.link.SetAccess(cluster.Now, access)
+			cluster.checkAllReady(10 * time.Second)
+		})
+	}
+}
+
+func TestSpeakerLeavesAForwarderThatLosesPacketsToAnotherRegion(t *testing.T) {
+	for _, loss := range []float64{0.15, 0.4} {
+		t.Run(fmt.Sprint("loss of ", loss), func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.backbone.Delay = 80 * time.Millisecond
+			cluster := startMeeting(t, config)
+			lossy := cluster.findForwarder()
+			lossy.filterPacket = func(destination node.Endpoint) bool {
+				for _, server := range cluster.deployment.Regions[1].Servers {
+					if server.IngestAddress == destination.Address {
+						return lossy.random.Float64() >= loss
+					}
+				}
+				return true
+			}
+			cluster.RunFor(6 * time.Second)
+			start := cluster.Now
+			cluster.RunFor(10 * time.Second)
+			if cluster.findForwarder() == lossy {
+				t.Errorf("the forwarder is still %v, expected a sibling", lossy.id)
+			}
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxDelay: config.settings.Playout.Delay})
+		})
+	}
+}
+
+func TestSpeakerKeepsItsForwarderIfTheWholeBackboneIsDegraded(t *testing.T) {
+	for _, degraded := range []link.Backbone{{Loss: 0.05, Bandwidth: 1e9}, {Loss: 0.15, Bandwidth: 1e9}, {Loss: 0.4, Bandwidth: 1e9}, {Bandwidth: 8e5}} {
+		t.Run(fmt.Sprintf("%+v", degraded), func(t *testing.T) {
+			cluster := startMeeting(t, getSingleSpeakerConfig())
+			expected := cluster.findForwarder()
+			degraded.Delay = longDelay
+			cluster.network.SetBackbone(0, 1, degraded)
+			for range 150 {
+				if forwarder := cluster.findForwarder(); forwarder != nil && forwarder != expected {
+					t.Fatalf("at %v, the forwarder is %v, expected %v", cluster.Now, forwarder.id, expected.id)
+				}
+			}
+		})
+	}
+}

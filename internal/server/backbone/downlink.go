@@ -9,8 +9,8 @@ import (
 
 const (
 	// This server's downlink is congested once every heartbeat for standingQueueDuration has queued for over maxDownlinkQueue.
-	// They must come from minDelayedPeerCount servers, since the queue of one may be in its uplink.
-	maxDownlinkQueue, standingQueueDuration, minDelayedPeerCount = 80 * time.Millisecond, 500 * time.Millisecond, 2
+	// They must come from minWitnessCount servers, since the queue of one may be in its uplink.
+	maxDownlinkQueue, standingQueueDuration, minWitnessCount = 80 * time.Millisecond, 500 * time.Millisecond, 2
 	// queueSampleLifetime spans the heartbeats that a full queue drops.
 	queueSampleLifetime = 500 * time.Millisecond
 	// withdrawalDelay is the time that the siblings have to report a congestion that all share.
@@ -70,7 +70,7 @@ func (links *Links) updateDownlink(now clock.Instant) {
 			delayedPeerCount++
 		}
 	}
-	if delayedPeerCount >= minDelayedPeerCount && len(links.GetSiblings()) > 0 {
+	if delayedPeerCount >= minWitnessCount && len(links.GetSiblings()) > 0 {
 		if monitor.queueDuration += TickInterval; monitor.queueDuration >= standingQueueDuration {
 			monitor.congestedUntil = now.Add(congestionHold)
 		}
@@ -82,7 +82,7 @@ func (links *Links) updateDownlink(now clock.Instant) {
 	monitor.isWithdrawn = mayWithdraw && (monitor.isWithdrawn || monitor.siblingTime == now && monitor.queueDuration >= standingQueueDuration+withdrawalDelay)
 }
 
-// IsCongested reports whether this server's downlink is congested while a sibling is available.
+// IsCongested reports whether this server's downlink is congested or its uplink is lossy, while a sibling is available.
 func (links *Links) IsCongested() bool { return links.downlink.isWithdrawn }
 
 // isAvailable reports whether the other servers should choose this one as a receiver or requester.

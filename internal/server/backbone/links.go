@@ -250,8 +250,8 @@ func (links *Links) handleHeartbeat(now clock.Instant, peer *Peer, body []byte) 
 		return err
 	}
 	links.measureDownlink(now, peer, message)
+	links.measurePath(now, peer, message, wasSilent)
 	if !peer.IsSibling {
-		links.measurePath(now, peer, message, wasSilent)
 		links.inheritAsymmetry(now, peer, message.asymmetry)
 		peer.asymmetry.compareCalendars(links.getCalendarOffset(peer))
 	}

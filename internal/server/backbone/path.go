@@ -12,7 +12,7 @@ const (
 	// 400 ppm drift by 8 ms within the whole.
 	baseDelayWindow = 10 * time.Second
 	// sentRecordCount covers the heartbeats of a round trip with full queues.
-	sentRecordCount = 16
+	sentRecordCount = 48
 	// A server is lossy for lossyHold once its loss, averaged over about lossWindow, is maxExcessLoss above twice that of
 	// another server of its region. Loss of the whole link affects all alike.
 	maxExcessLoss, lossWindow, lossyHold = 0.1, 3 * time.Second, 15 * time.Second
@@ -81,7 +81,7 @@ func (monitor *pathMonitor) addEcho(now clock.Instant, message heartbeat) (sampl
 	return sample, true
 }
 
-// measurePath passes the echo in message to the controller of peer's region.
+// measurePath takes the loss from the echo in message, and passes it to the controller if peer is in another region.
 func (links *Links) measurePath(now clock.Instant, peer *Peer, message heartbeat, wasSilent bool) {
 	sample, isNew := peer.path.addEcho(now, message)
 	if !isNew {
@@ -89,6 +89,10 @@ func (links *Links) measurePath(now clock.Instant, peer *Peer, message heartbeat
 	}
 	if wasSilent {
 		sample.sentCount, sample.lostCount = 0, 0 // An outage is no congestion.
+	}
+	if peer.IsSibling {
+		peer.addLossSample(sample)
+		return
 	}
 	peer.SentCount, peer.LostCount = peer.SentCount+int64(sample.sentCount), peer.LostCount+int64(sample.lostCount)
 	links.compareLoss(now, peer, sample)
@@ -103,13 +107,22 @@ func (links *Links) measurePath(now clock.Instant, peer *Peer, message heartbeat
 	}
 }
 
-// compareLoss marks peer as lossy if it loses much more than another server of its region.
-func (links *Links) compareLoss(now clock.Instant, peer *Peer, sample pathSample) {
+// addLossSample updates lossShare, and returns false if sample is empty or spans an outage.
+func (peer *Peer) addLossSample(sample pathSample) bool {
 	if sample.sentCount == 0 || sample.duration > peer.timeout {
-		return
+		return false
 	}
 	path, share := &peer.path, max(float64(sample.lostCount)/float64(sample.sentCount), -1)
 	path.lossShare += (share - path.lossShare) * float64(sample.duration) / float64(max(lossWindow, remoteTimeoutFactor*peer.timeout))
+	return true
+}
+
+// compareLoss marks peer as lossy if it loses much more than another server of its region.
+func (links *Links) compareLoss(now clock.Instant, peer *Peer, sample pathSample) {
+	if !peer.addLossSample(sample) {
+		return
+	}
+	path := &peer.path
 	hasBetterSibling := slices.ContainsFunc(links.regions[peer.ID.Region], func(other *Peer) bool {
 		return other.isAvailable(now) && path.lossShare > 2*max(other.path.lossShare, 0)+maxExcessLoss
 	})

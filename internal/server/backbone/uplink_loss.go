@@ -2,6 +2,7 @@ package backbone
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -11,6 +12,8 @@ const (
 	// This server's link to a region is lossy for lossyUplinkHold once its loss has been maxExcessLossPercent above twice the
 	// mean of its siblings' for minExcessLossDuration.
 	maxExcessLossPercent, minExcessLossDuration, lossyUplinkHold = 5, 1500 * time.Millisecond, time.Minute
+	// A server that loses maxSiblingLossPercent toward every sibling loses as much toward its attendees.
+	maxSiblingLossPercent = 15
 	// unusableLink is reported in place of the loss of a link that is lossy or down.
 	unusableLink = math.MaxUint8
 )
@@ -23,18 +26,24 @@ type uplinkLoss struct {
 	isAvoided bool
 }
 
-// getLossPercent returns the mean loss toward the reachable servers of region, or unusableLink.
+// getLossPercent returns the mean loss toward the reachable servers of region, or unusableLink. For this server's region it
+// returns the least loss toward minWitnessCount or more siblings, which is that of its own uplink.
 func (links *Links) getLossPercent(now clock.Instant, region int) uint8 {
-	var lossSum, peerCount float64
+	lossSum, minLoss, peerCount := 0.0, 1.0, 0
 	for _, peer := range links.regions[region] {
-		if peer.IsReachable(now) {
-			lossSum, peerCount = lossSum+peer.path.lossShare, peerCount+1
+		if peer.IsReachable(now) || peer.IsSibling && now.Sub(peer.reachableUntil) < queueSampleLifetime {
+			lossSum, minLoss, peerCount = lossSum+peer.path.lossShare, min(minLoss, peer.path.lossShare), peerCount+1
 		}
 	}
-	if peerCount == 0 {
+	isOwnRegion := region == int(links.config.ID.Region)
+	if peerCount == 0 || isOwnRegion && peerCount < minWitnessCount {
 		return unusableLink
 	}
-	return uint8(math.Round(100 * min(max(lossSum/peerCount, 0), 1)))
+	loss := lossSum / float64(peerCount)
+	if isOwnRegion {
+		loss = minLoss
+	}
+	return uint8(math.Round(100 * min(max(loss, 0), 1)))
 }
 
 // updateUplinkLoss compares this server's loss toward each region with that of its siblings.
@@ -58,6 +67,11 @@ func (links *Links) updateUplinkLoss(now clock.Instant) {
 					"region", links.config.Deployment.Regions[region].Name, "loss_percent", ownPercent)
 			}
 			state.lossyUntil = now.Add(lossyUplinkHold)
+			isLossyToAll := region == int(links.config.ID.Region) && ownPercent >= maxSiblingLossPercent && slices.Min(links.lossPercents) > maxExcessLossPercent
+			// Loss that the attendees' load causes follows them. siblingCount omits the servers that they have left within lossyUplinkHold.
+			if isLossyToAll && siblingCount >= minWitnessCount {
+				links.downlink.congestedUntil, links.downlink.isWithdrawn = now.Add(congestionHold), true
+			}
 		}
 		if now < state.lossyUntil {
 			ownPercent = unusableLink

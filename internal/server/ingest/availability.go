@@ -79,7 +79,7 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 	case !machine.isReady():
 		value = Unavailable
 	case machine.links.IsCongested():
-		value, reason = Unavailable, "congested: packets from all other servers queue on this server's inbound link"
+		value, reason = Unavailable, "congested: this server's link delays the packets from all other servers, or loses those to its siblings"
 	case isLasting && isBypassed:
 		value, reason = Unavailable, "cut off: other regions send their media to servers of this region that this one does not reach"
 	case isLasting && isIsolated && state.expectsMedia && !isForwarding && machine.snapshot.Phase != control.Ended:

@@ -122,3 +122,28 @@ func TestSpeakerKeepsItsForwarderIfTheWholeBackboneIsDegraded(t *testing.T) {
 		})
 	}
 }
+
+func TestServersStayReadyIfSeveralLosePackets(t *testing.T) {
+	for _, lossyCount := range []int{2, 3} {
+		t.Run(fmt.Sprintf("%d servers", lossyCount), func(t *testing.T) {
+			cluster := startMeeting(t, getSingleSpeakerConfig())
+			for index := range lossyCount {
+				cluster.getServer(1, index).inboundLoss = 0.3
+			}
+			cluster.checkAllReady(30 * time.Second)
+		})
+	}
+}
+
+func TestOnlyOneServerWithdrawsIfLossFollowsTheAttendees(t *testing.T) {
+	cluster := startMeeting(t, getSingleSpeakerConfig())
+	for index := range 3 {
+		lossy := cluster.getServer(1, index)
+		lossy.filterPacket = func(node.Endpoint) bool { return lossy.random.Float64() >= 0.3 }
+		cluster.RunFor(10 * time.Second)
+		if isReady := lossy.getStatus().IsReady; isReady != (index > 0) {
+			t.Errorf("IsReady of server %v is %t, expected %t", lossy.id, isReady, index > 0)
+		}
+		lossy.filterPacket = nil
+	}
+}

@@ -12,3 +12,4 @@ floor.
 **Test.** `TestAttendeesRetryTCPAtBoundedIntervalsDuringAnOutage`, which also bounds the share that dials at one time.
 
 **Cost.** In an outage of the servers of over 12 s, 6% of the agents dial TCP in each second instead of 0.8%.
+After a simulated outage of 25 s, audio returned about 0.4 s later for 1,050 attendees and 1.3 s later for 3,500 (one run each). The cap held.

@@ -90,11 +90,20 @@ func TestRunningAgentsFollowAKeyRotation(t *testing.T) {
 
 func TestReplacingAllKeysInOneReloadCostsNoAudio(t *testing.T) {
 	t.Parallel()
-	t.Run("three servers", checkReplacementOfAllKeys)
+	t.Run("three servers", func(t *testing.T) {
+		knownbug.ExpectIntermittentFailure(t, "n-operator9")
+		checkReplacementOfAllKeys(t, 0)
+	})
 }
 
-func checkReplacementOfAllKeys(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-operator9")
+// The loss of all servers costs 250 chunks or more. An overloaded machine has cost up to 42 without any reload.
+func TestReplacingAllKeysInOneReloadCausesNoOutage(t *testing.T) {
+	t.Parallel()
+	checkReplacementOfAllKeys(t, 150)
+}
+
+func checkReplacementOfAllKeys(t *testing.T, maxSkippedCount int) {
+	t.Helper()
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	servers := startServers(t, meeting, cluster)
 	meeting.startSpeaker(t, nil)
@@ -106,6 +115,7 @@ func checkReplacementOfAllKeys(t *testing.T) {
 	expected, err := config.FetchDeployment(t.Context(), http.DefaultClient, filepath.Join(meeting.directory, config.DeploymentFileName))
 	testutil.CheckNoError(t, err)
 	reopenRegions(t, servers)
+	servers[0].waitForLog(t, "take effect one server at a time")
 	for maxOldKeyCount := len(servers) - 1; maxOldKeyCount >= 0; maxOldKeyCount-- {
 		for _, serverURL := range expected.GetServerURLs() {
 			testutil.WaitUntil(t, serverURL+" has a further new key", func() bool {
@@ -116,7 +126,7 @@ func checkReplacementOfAllKeys(t *testing.T) {
 	}
 	playedCount := attendee.readStatus(t).AudioFrames
 	testutil.WaitUntil(t, "the attendee plays on", func() bool { return attendee.readStatus(t).AudioFrames > playedCount+100 })
-	if skippedCount := attendee.readStatus(t).SkippedAudioChunks; skippedCount > 0 {
-		t.Errorf("the attendee skipped %d audio chunks, expected none", skippedCount)
+	if skippedCount := attendee.readStatus(t).SkippedAudioChunks; int(skippedCount) > maxSkippedCount {
+		t.Errorf("the attendee skipped %d audio chunks, expected at most %d", skippedCount, maxSkippedCount)
 	}
 }

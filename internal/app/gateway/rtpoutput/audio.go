@@ -13,8 +13,14 @@ const (
 	audioTicksPerSecond = 48_000
 	// tickGranularity is 2.5 ms, the shortest Opus frame. Timestamps advance by its multiples.
 	tickGranularity = 120
-	// idleTimeout is the silence after which another speaker may take a track regardless of level.
-	idleTimeout = 60 * time.Millisecond
+	// idleTimeout is the time from the end of a track's last packet until another speaker may take it regardless of level.
+	idleTimeout = 40 * time.Millisecond
+	// pauseLevel, in -dBov, is the loudest audio whose packets a speaker's gateway makes overlap.
+	pauseLevel = 55
+	// overlapMarginTicks keeps jitter from dropping a packet.
+	overlapMarginTicks = 2 * tickGranularity
+	// maxOverlapTicks exceeds two of the longest packets. More comes only from clock drift, which a player absorbs.
+	maxOverlapTicks = audioTicksPerSecond / 4
 	// takeoverMarginDecibels is how much louder than a track's recent peak another speaker must be.
 	takeoverMarginDecibels = 6
 	// peakDecayDecibelsPerSecond lets a speaker keep a track through the pauses between words.
@@ -27,12 +33,18 @@ type audioTrack struct {
 	track
 	lastSendTime      clock.Instant
 	lastDurationTicks int64
+	// overlapTicks is how much further the timestamps have advanced than the capture times. It adds to a player's delay.
+	overlapTicks int64
 	// peakLevel is the loudest recent level at lastSendTime, in -dBov.
 	peakLevel float64
 }
 
 func (track *audioTrack) getPeakLevel(now clock.Instant) float64 {
 	return min(track.peakLevel+now.Sub(track.lastSendTime).Seconds()*peakDecayDecibelsPerSecond, media.SilentLevel)
+}
+
+func (track *audioTrack) isIdle(now clock.Instant) bool {
+	return now.Sub(track.lastSendTime) >= time.Duration(track.lastDurationTicks)*time.Second/audioTicksPerSecond+idleTimeout
 }
 
 // AudioWriter gives each talking speaker a track of their own, since Opus streams cannot share one.
@@ -52,6 +64,7 @@ func NewAudioWriter(trackCount int, send SendFunc) *AudioWriter {
 }
 
 // WriteFrame sends frame unless louder speakers occupy all tracks. Frames other than Opus are ignored.
+// Once packets have overlapped by the duration of one, one is dropped in a pause or at a change of the source.
 func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 	if frame.Header.Codec != media.Opus || len(frame.Payloads) != 1 {
 		return
@@ -67,7 +80,15 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 	if isTalkspurtStart {
 		elapsedTicks = (elapsedTicks + tickGranularity/2) / tickGranularity * tickGranularity
 	} else {
+		track.overlapTicks = min(max(track.overlapTicks+track.lastDurationTicks-max(elapsedTicks, 0), 0), maxOverlapTicks)
 		elapsedTicks = track.lastDurationTicks
+	}
+	durationTicks := opus.PacketDuration2(frame.Payloads[0])
+	canDrop := !isTalkspurtStart && (frame.Header.Level >= pauseLevel || frame.Stream != track.stream)
+	isDropped := canDrop && track.overlapTicks >= durationTicks+overlapMarginTicks
+	if isDropped {
+		// The dropped packet ends where the previous one did, so the next follows without a gap.
+		elapsedTicks, track.overlapTicks = elapsedTicks-durationTicks, track.overlapTicks-durationTicks
 	}
 	level := float64(frame.Header.Level)
 	if frame.Stream == track.stream {
@@ -78,8 +99,10 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 		}
 	}
 	track.startFrame(frame, elapsedTicks)
-	track.lastSendTime, track.lastDurationTicks, track.peakLevel = now, opus.PacketDuration2(frame.Payloads[0]), level
-	writer.send(index, track.buildPacket(frame.Payloads[0], isTalkspurtStart))
+	track.lastSendTime, track.lastDurationTicks, track.peakLevel = now, durationTicks, level
+	if !isDropped {
+		writer.send(index, track.buildPacket(frame.Payloads[0], isTalkspurtStart))
+	}
 }
 
 // selectTrack returns the speaker's own track, else the quietest idle one, else the quietest one if
@@ -94,7 +117,7 @@ func (writer *AudioWriter) selectTrack(now clock.Instant, frame *Frame) (trackIn
 		score := track.getPeakLevel(now) - float64(frame.Header.Level) - takeoverMarginDecibels
 		if track.lastSendTime == 0 {
 			score += 4 * media.SilentLevel
-		} else if now.Sub(track.lastSendTime) >= idleTimeout {
+		} else if track.isIdle(now) {
 			score += 2 * media.SilentLevel
 		}
 		if score > bestScore {

@@ -13,8 +13,8 @@ const (
 	reserveDuration  = 500 * time.Millisecond
 	costlyAudioShare = 0.12
 	// However few its members are, a cell needs one copy of the media. So its weight is at least minMeshWeightShare of that of
-	// the server's direct viewers, up to maxCopyWeight.
-	minMeshWeightShare, maxCopyWeight = 0.25, 200
+	// the region's direct viewers, if there are any, within minCopyWeight and maxCopyWeight.
+	minMeshWeightShare, minCopyWeight, maxCopyWeight = 0.25, 10, 200
 )
 
 // PoolConfig describes one server of a region.
@@ -63,6 +63,8 @@ type Pool struct {
 	mintedSlot int64
 	// siblingDebtBytes is what TCP has made the siblings send beyond their limits. This server leaves as much unused.
 	siblingDebtBytes float64
+	// siblingViewerWeight is the CellUsage.ViewerWeight of the siblings that share this server's income.
+	siblingViewerWeight float64
 	// audioRate is the highest CellUsage.AudioRate of any server, since this one may have to take that over.
 	audioRate float64
 	// lastAudioRefusal is a clock.Instant. It is read without the mutex, since it takes effect between two grants.
@@ -122,8 +124,8 @@ type rates struct {
 func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rates {
 	pool.lockAt(now)
 	defer pool.mutex.Unlock()
-	if usage.HasMembers {
-		usage.Weight = max(usage.Weight, min(minMeshWeightShare*pool.sumCells().ViewerWeight, maxCopyWeight))
+	if viewerWeight := pool.sumCells().ViewerWeight + pool.siblingViewerWeight; usage.HasMembers && viewerWeight > 0 {
+		usage.Weight = max(usage.Weight, minCopyWeight, min(minMeshWeightShare*viewerWeight, maxCopyWeight))
 	}
 	pool.cells[shard], pool.deliveredBytes = usage, pool.deliveredBytes+usage.DeliveredBytes
 	// The floor of a window counts its largest audience, so an arrival raises that of every open window in full.

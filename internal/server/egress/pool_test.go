@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/server/egress"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 var seedCount = flag.Uint64("seeds", 300, "number of random histories in which the cap is checked")
@@ -222,6 +223,31 @@ func TestCellOfOneAgentCanPlanOneCopy(t *testing.T) {
 		viewers := egress.CellUsage{Weight: viewerWeight, ViewerWeight: viewerWeight}
 		if allowance := getLastCellAllowance(72, viewers, egress.CellUsage{Weight: 1, HasMembers: true}); allowance < fullRate {
 			t.Errorf("the allowance beside a viewerWeight of %.0f is %.0f bytes/s, expected at least %d", viewerWeight, allowance, fullRate)
+		}
+	}
+}
+
+func TestCellOfOneAgentCanPlanOneCopyBesideViewersOfASibling(t *testing.T) {
+	for _, viewerWeight := range []float64{10, 30, 600} {
+		now := clock.Instant(time.Hour)
+		usages := []egress.CellUsage{{Weight: 1, HasMembers: true}, {Weight: viewerWeight, ViewerWeight: viewerWeight}, {}}
+		pools, budgets := make([]*egress.Pool, len(usages)), make([]*egress.Budget, len(usages))
+		for index := range pools {
+			pools[index] = egress.NewPool(now, egress.PoolConfig{CapShare: capShare, ServerIndex: index, ServerCount: len(pools), CellCount: 72, ProcessID: 1})
+			budgets[index] = egress.NewBudget(pools[index], 0)
+		}
+		for range 100 {
+			now = now.Add(egress.SlotDuration)
+			for index, pool := range pools {
+				budgets[index].ReportUsage(now, usages[index])
+				message := pool.DistributeIncome(now, nil)
+				testutil.CheckNoError(t, pools[(index+1)%len(pools)].HandleTransfer(now, index, message))
+				testutil.CheckNoError(t, pools[(index+2)%len(pools)].HandleTransfer(now, index, message))
+			}
+		}
+		if agentRate, viewerRate := budgets[0].GetAllowance(0), budgets[1].GetAllowance(0); agentRate < fullRate || viewerRate < min(viewerWeight/10, 5)*fullRate {
+			t.Errorf("at a viewerWeight of %.0f, the agent may plan %.0f bytes/s and the viewers %.0f, expected %d for the agent and for each of up to 5 viewers",
+				viewerWeight, agentRate, viewerRate, fullRate)
 		}
 	}
 }

@@ -87,12 +87,12 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	room := pool.history.computeHeadroom()
 	buffer = stamp{pool.config.ProcessID, now}.appendTo(buffer)
 	buffer = binary.AppendUvarint(buffer, pool.mintedCredit)
-	for _, value := range [...]float64{float64(own.AttendeeCount), own.Weight, own.AudioRate, own.SeedRate, room.debtBytes} {
+	for _, value := range [...]float64{float64(own.AttendeeCount), own.Weight, own.ViewerWeight, own.AudioRate, own.SeedRate, room.debtBytes} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
 
 	region := own
-	region.Weight, pool.siblingDebtBytes = region.Weight+idleWeight, 0
+	region.Weight, pool.siblingDebtBytes, pool.siblingViewerWeight = region.Weight+idleWeight, 0, 0
 	for index := range pool.siblings {
 		// A silent sibling may be serving its attendees behind a partition, or they are about to move here.
 		usage := pool.siblings[index].accepted.usage
@@ -100,6 +100,7 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		if pool.siblings[index].isCurrent(now) {
 			region.Weight, region.SeedRate = region.Weight+usage.Weight+idleWeight, region.SeedRate+usage.SeedRate
 			pool.siblingDebtBytes += pool.siblings[index].accepted.debtBytes
+			pool.siblingViewerWeight += usage.ViewerWeight
 		}
 	}
 	pool.history.getSlot(0).attendeeCount, pool.audioRate = region.AttendeeCount, region.AudioRate
@@ -196,7 +197,7 @@ func parseTransfer(message []byte, receiverIndex, serverCount int) (transfer, er
 	reader := binenc.NewReader(message)
 	parsed := transfer{stamp: readStamp(&reader), mintedCredit: reader.ReadUvarint()}
 	readRate := func() float64 { return float64(reader.ReadUvarint()) }
-	parsed.usage = CellUsage{AttendeeCount: readAttendeeCount(&reader), Weight: readRate(), AudioRate: readRate(), SeedRate: readRate()}
+	parsed.usage = CellUsage{AttendeeCount: readAttendeeCount(&reader), Weight: readRate(), ViewerWeight: readRate(), AudioRate: readRate(), SeedRate: readRate()}
 	parsed.debtBytes = readRate()
 	for index := range serverCount {
 		echo, sent := readStamp(&reader), totals{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}

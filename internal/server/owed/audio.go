@@ -67,11 +67,7 @@ func (audio *audioState) applyControl(previous, next *control.Snapshot) {
 
 // IsAudible reports whether snapshot, which may be nil, lets attendees hear the speaker with id.
 func IsAudible(snapshot *control.Snapshot, id media.SpeakerID) bool {
-	if snapshot == nil || snapshot.Phase != control.Live {
-		return false
-	}
-	state := snapshot.GetSpeaker(id)
-	return state.IsOnStage && !state.IsMuted
+	return isOnAir(snapshot, id) && !snapshot.GetSpeaker(id).IsMuted
 }
 
 func (meter *Meter) addAudio(run *manifest.Run) {

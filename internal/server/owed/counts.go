@@ -35,6 +35,10 @@ type Cursor struct {
 	lossCount               int
 	// lacksAudio is true after a second in which the region's servers were down, and lacksPicture from then until a picture is played.
 	lacksAudio, lacksPicture bool
+	// unowed is the latest run of counted seconds in which no picture was owed.
+	unowed secondRange
+	// reducedShare is the played share of the thumbnail in the last counted second.
+	reducedShare float64
 }
 
 // CountReception returns the counts of those seconds of reception that cursor has not passed, and advances it.
@@ -46,7 +50,7 @@ func (meter *Meter) CountReception(cursor *Cursor, reception *wire.Reception) (c
 	if cursor.clockID != meter.clockID || reception.FirstSecond > cursor.nextSecond {
 		*cursor = Cursor{clockID: meter.clockID, firstSecond: reception.FirstSecond, nextSecond: reception.FirstSecond}
 	}
-	counts.AudioOwedChunks = meter.countLateLosses(cursor)
+	counts.AudioOwedChunks, counts.PictureOwedMilliseconds = meter.countLateLosses(cursor), meter.countLatePictureLosses(cursor)
 	for ; cursor.nextSecond < min(reception.FirstSecond+int64(len(reception.Seconds)), lastSecond+1); cursor.nextSecond++ {
 		counts.Add(meter.countReportedSecond(cursor, reception.Seconds[cursor.nextSecond-reception.FirstSecond:]))
 	}
@@ -63,13 +67,13 @@ func (meter *Meter) isOutage(number int64, played wire.PlayedSecond) bool {
 // of what was published, so the streams' rates give what was owed.
 func (meter *Meter) countReportedSecond(cursor *Cursor, seconds []wire.PlayedSecond) Counts {
 	played := seconds[0]
-	counts, isOutage := meter.countSecond(cursor.nextSecond, played), meter.isOutage(cursor.nextSecond, played)
+	counts, isOutage := meter.countSecond(cursor, played), meter.isOutage(cursor.nextSecond, played)
 	precedesOutage := len(seconds) > 1 && meter.isOutage(cursor.nextSecond+1, seconds[1])
 	if (precedesOutage || cursor.lacksAudio) && played.AudioCount > 0 {
 		counts.AudioOwedChunks = max(counts.AudioOwedChunks, uint64(math.Round(meter.audio.getChunksPerSecond())))
 	}
 	if (precedesOutage || cursor.lacksPicture) && !played.IsStarting && meter.sources.HasActiveSpeaker {
-		counts.PictureOwedMilliseconds = 1000
+		counts.PictureOwedMilliseconds, cursor.unowed.end = 1000, min(cursor.unowed.end, cursor.nextSecond)
 		if interval := meter.picture.interval; interval > 0 && played.ReducedCount == 0 {
 			shown := min(counts.MainOnTimeMilliseconds, uint64(time.Duration(played.MainCount)*interval/time.Millisecond))
 			counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = shown, shown
@@ -94,13 +98,25 @@ func (meter *Meter) countLateLosses(cursor *Cursor) (chunkCount uint64) {
 	return chunkCount
 }
 
+// countLatePictureLosses returns the time of the seconds that were counted without a picture, and whose picture has proved lost since.
+func (meter *Meter) countLatePictureLosses(cursor *Cursor) (milliseconds uint64) {
+	unowed := &cursor.unowed
+	for _, lost := range meter.picture.losses {
+		if first, end := max(lost.first, unowed.first), min(lost.end, unowed.end); first < end {
+			milliseconds, unowed.first = milliseconds+1000*uint64(end-first), end
+		}
+	}
+	return milliseconds
+}
+
 // getShare returns the share of publishedCount frames that playedCount covers. An attendee may have played frames of
 // another server that this one lacks.
 func getShare(playedCount uint16, publishedCount int) float64 {
 	return min(float64(playedCount)/float64(max(publishedCount, 1)), 1)
 }
 
-func (meter *Meter) countSecond(number int64, played wire.PlayedSecond) (counts Counts) {
+func (meter *Meter) countSecond(cursor *Cursor, played wire.PlayedSecond) (counts Counts) {
+	number := cursor.nextSecond
 	entry := *meter.getSecond(clock.Instant(time.Duration(number) * time.Second))
 	if meter.isOutage(number, played) {
 		entry.cutOff, entry.voiced = ^slotSet(0), 0
@@ -114,12 +130,25 @@ func (meter *Meter) countSecond(number int64, played wire.PlayedSecond) (counts 
 	if entry.mainCount > 0 && meter.control != nil && meter.control.PinnedSpeaker == meter.picture.stream.Speaker {
 		missing = 0 // The pinned speaker is the right picture, whoever talks.
 	}
+	if int(played.MainCount) <= entry.mainCount { // Otherwise another server had the frames.
+		entry.stalled |= entry.lost
+	}
 	hasPicture := entry.mainCount > 0 || entry.stalled|missing != 0 || played.MainCount > 0 || played.ReducedCount > 0
-	if played.IsStarting || !hasPicture {
+	if played.IsStarting {
 		return counts
 	}
+	if !hasPicture {
+		if cursor.unowed.end != number {
+			cursor.unowed.first = number
+		}
+		cursor.unowed.end = number + 1
+		return counts
+	}
+	if !entry.keepsThumbnail || entry.reducedCount > 0 || played.ReducedCount > 0 || played.MainCount > 0 {
+		cursor.reducedShare = getShare(played.ReducedCount, entry.reducedCount)
+	}
 	mainShare := getShare(played.MainCount, entry.mainCount) * (1 - (entry.stalled | missing).getShare())
-	pictureShare := min(mainShare+getShare(played.ReducedCount, entry.reducedCount)*(1-missing.getShare()), 1-missing.getShare())
+	pictureShare := min(mainShare+cursor.reducedShare*(1-missing.getShare()), 1-missing.getShare())
 	counts.PictureOwedMilliseconds = 1000
 	counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = uint64(math.Round(1000*pictureShare)), uint64(math.Round(1000*mainShare))
 	return counts
@@ -128,8 +157,9 @@ func (meter *Meter) countSecond(number int64, played wire.PlayedSecond) (counts 
 func (meter *Meter) advanceTotal() {
 	cursor, end := &meter.totalCursor, meter.lastEnd.Add(-totalDelay).GetSecond()
 	meter.total.AudioOwedChunks += meter.countLateLosses(cursor)
+	meter.total.PictureOwedMilliseconds += meter.countLatePictureLosses(cursor)
 	for cursor.nextSecond = max(cursor.nextSecond, end-historySeconds); cursor.nextSecond < end; cursor.nextSecond++ {
-		meter.total.Add(meter.countSecond(cursor.nextSecond, wire.PlayedSecond{}))
+		meter.total.Add(meter.countSecond(cursor, wire.PlayedSecond{}))
 	}
 }
 

@@ -1,9 +1,10 @@
 // Package owed computes what attendees were owed in each second of capture time, and compares it with what they
 // report as played. The console, the reports and the metrics show the result.
 //
-// Owed are all published media, and three kinds that this server never published:
+// Owed are all published media, and four kinds that this server never published:
 //
 //   - Audio chunks that are missing between two chunks of a talking speaker who stayed on air.
+//   - Main video that is missing between two frames of an active speaker who stayed on air.
 //   - Main video while the active speaker's thumbnail or presence arrives without it, or all media arrives too late.
 //   - Audio and picture while no voice is heard and an audible speaker's region is unreachable, and in
 //     seconds in which this server was down.

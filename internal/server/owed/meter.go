@@ -42,6 +42,10 @@ type second struct {
 	audioCount, mainCount, reducedCount int
 	// voiced holds the slots with a published voice, stalled those without main video, and cutOff those with Sources.IsCutOff.
 	voiced, stalled, cutOff slotSet
+	// lost holds the slots whose main video never reached this server.
+	lost slotSet
+	// keepsThumbnail is true if the thumbnail needs no frame in this second: it has only key frames, or the picture is still.
+	keepsThumbnail bool
 	// isObserved is false if this server was not running from the start of the second.
 	isObserved bool
 }
@@ -114,6 +118,7 @@ func (meter *Meter) AddBatch(batch *manifest.Batch, snapshot *control.Snapshot) 
 	}
 	if snapshot != meter.control {
 		meter.audio.applyControl(meter.control, snapshot)
+		meter.picture.isOnAir = meter.picture.isOnAir && isOnAir(snapshot, meter.picture.stream.Speaker)
 		meter.control = snapshot
 	}
 	meter.lastEnd = signed.End

@@ -16,6 +16,8 @@ const (
 	minStallDuration   = 400 * time.Millisecond
 	// mainTimeout applies without a thumbnail. It exceeds the interval at which a still picture is repeated.
 	mainTimeout = 4 * time.Second
+	// minStillDuration is less than the pause of both streams after which a gateway brings a thumbnail up to a still picture.
+	minStillDuration = 600 * time.Millisecond
 )
 
 type pictureState struct {
@@ -32,6 +34,22 @@ type pictureState struct {
 	waitTime clock.Instant
 	// stalledTime is the time up to which slots are marked as stalled.
 	stalledTime clock.Instant
+	// isOnAir is true while the speaker of stream has stayed on air since captureTime.
+	isOnAir bool
+	// isStill is true while the main video may pause although the thumbnail runs, which is paced at a lower rate.
+	isStill bool
+	// The newest thumbnail frame.
+	lastThumbnailTime  clock.Instant
+	isLastThumbnailKey bool
+	// losses has the latest of the times in which main video was lost before this server.
+	losses []secondRange
+}
+
+// secondRange is the seconds from first up to end.
+type secondRange struct{ first, end int64 }
+
+func isOnAir(snapshot *control.Snapshot, id media.SpeakerID) bool {
+	return snapshot != nil && snapshot.Phase == control.Live && snapshot.GetSpeaker(id).IsOnStage
 }
 
 // addPicture counts the frame that starts with run, whose first chunk has header.
@@ -42,13 +60,19 @@ func (meter *Meter) addPicture(run *manifest.Run, header media.Header) {
 		if picture.hasKeyFrame[kind] {
 			entry.reducedCount++
 		}
-		meter.checkMainAgainstThumbnail(run.CaptureTime)
+		meter.addThumbnail(run.CaptureTime, header)
 		return
 	}
 	if picture.hasKeyFrame[kind] {
 		entry.mainCount++
 	}
+	if run.Stream == picture.stream && run.FirstCounter > picture.nextCounter && picture.isOnAir {
+		meter.markLost(run.CaptureTime, int(run.FirstCounter-picture.nextCounter))
+	}
 	entry.stalled &^= getSlot(run.CaptureTime)
+	entry.lost &^= getSlot(run.CaptureTime)
+	isThumbnailSparse := picture.isLastThumbnailKey || header.Repeat != media.Original
+	entry.keepsThumbnail = isThumbnailSparse && run.CaptureTime.Sub(picture.lastThumbnailTime) < mainTimeout
 	if run.CaptureTime < picture.captureTime {
 		return
 	}
@@ -57,6 +81,35 @@ func (meter *Meter) addPicture(run *manifest.Run, header media.Header) {
 	}
 	picture.stream, picture.nextCounter, picture.captureTime = run.Stream, run.FirstCounter+uint32(header.Count), run.CaptureTime
 	picture.thumbnailTime, picture.waitTime = 0, meter.lastEnd
+	picture.isOnAir, picture.isStill = isOnAir(meter.control, run.Stream.Speaker), header.Repeat != media.Original
+}
+
+// markLost marks the time of the missingCount chunks before the main frame at end. Each is at most one frame, so a camera
+// that was off for the rest of the gap adds nothing.
+func (meter *Meter) markLost(end clock.Instant, missingCount int) {
+	picture := &meter.picture
+	duration := min(end.Sub(picture.captureTime)-picture.interval, time.Duration(missingCount)*picture.interval)
+	if duration < minStallDuration {
+		return
+	}
+	start := end.Add(-duration)
+	meter.visitSlots(start, end, func(entry *second, slot slotSet) { entry.lost |= slot })
+	picture.losses = append(picture.losses[max(len(picture.losses)-historySeconds, 0):], secondRange{start.GetSecond(), end.GetSecond()})
+}
+
+func (meter *Meter) addThumbnail(captureTime clock.Instant, header media.Header) {
+	picture, isOriginal := &meter.picture, header.Repeat == media.Original
+	if isOriginal && header.IsKey {
+		picture.isStill = false
+	} else if captureTime.Sub(max(picture.captureTime, picture.lastThumbnailTime)) >= minStillDuration {
+		picture.isStill = true
+	}
+	if captureTime > picture.lastThumbnailTime {
+		picture.lastThumbnailTime, picture.isLastThumbnailKey = captureTime, header.IsKey
+	}
+	if isOriginal && !picture.isStill {
+		meter.checkMainAgainstThumbnail(captureTime)
+	}
 }
 
 func (meter *Meter) checkMainAgainstThumbnail(captureTime clock.Instant) {

@@ -33,6 +33,25 @@ type presence struct {
 	hasLeft bool
 	// isPage and hidesAddress are from the last Join.
 	isPage, hidesAddress bool
+	// hasUDPPeer and hasBlockedPeer are true once it was assigned a peer with UDP, and one without.
+	hasUDPPeer, hasBlockedPeer bool
+}
+
+// noteAssignedPeer records the reachability of the peer that directive assigns to attendee, if any.
+func (cell *Cell) noteAssignedPeer(attendee *client, directive *wire.Directive) {
+	if directive.Action != wire.PullAction && directive.Action != wire.ServeAction {
+		return
+	}
+	if peer := cell.tracker.FindMember(directive.Peer); peer != nil && peer.GetReachability() == wire.Blocked {
+		attendee.presence.hasBlockedPeer = true
+	} else if peer != nil {
+		attendee.presence.hasUDPPeer = true
+	}
+}
+
+// arePeersUnreachable is false if only peers without UDP have failed, since the fault may be theirs.
+func (state *presence) arePeersUnreachable() bool {
+	return state.peering == wire.Unreachable && (state.hasUDPPeer || !state.hasBlockedPeer)
 }
 
 // noteReport counts what a member or a waiting client has played. join is nil unless it came with report.

@@ -49,6 +49,7 @@ func (outbox directiveOutbox) SendDirective(member *tracker.Member, directive wi
 
 func (cell *Cell) queueDirective(attendee *client, directive wire.Directive) {
 	directive.JoinID, directive.Sequence = attendee.joinID, attendee.nextSequence
+	cell.noteAssignedPeer(attendee, &directive)
 	if directive.Action == wire.WaitAction {
 		attendee.directives, attendee.sentCount = nil, 0 // It replaces all earlier ones.
 	}

@@ -133,7 +133,7 @@ func (attendee *client) getSharing() Sharing {
 		return attendee.sharing
 	case member == nil:
 		return CanShare
-	case member.GetReachability() == wire.Blocked && !member.HasSiteNeighbor() || attendee.presence.peering == wire.Unreachable:
+	case member.GetReachability() == wire.Blocked && !member.HasSiteNeighbor() || attendee.presence.arePeersUnreachable():
 		return PeersUnreachable
 	case !member.CanSupply():
 		return UserDeclined

@@ -104,7 +104,7 @@ func RunChecks(ctx context.Context, checkConfig Config) ([]Finding, error) {
 	clockFindings, serverTime := checkClock(webResults, checkConfig.Server != nil)
 	findings = append(findings, clockFindings...)
 	if checkConfig.Token != "" {
-		findings = append(findings, checkToken(checkConfig.Deployment, checkConfig.Token, serverTime))
+		findings = append(findings, checkToken(checkConfig.Deployment, checkConfig.Token, serverTime, webResults))
 	}
 	return findings, nil
 }

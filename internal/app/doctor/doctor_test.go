@@ -57,6 +57,9 @@ type faults struct {
 	serverName string
 	// options replaces the body of /api/options, unless it is empty.
 	options string
+	// meetingStatus, unless it is 0, and meetingBody are the response of /api/meeting.
+	meetingStatus int
+	meetingBody   string
 }
 
 // probeResponder is a server machine behind faults.
@@ -118,6 +121,10 @@ func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 	})
 	mux.HandleFunc("/api/options", func(writer http.ResponseWriter, _ *http.Request) {
 		_, _ = fmt.Fprint(writer, cmp.Or(path.options, fmt.Sprintf(`{"protocol_version": %d}`, session.ProtocolVersion)))
+	})
+	mux.HandleFunc("/api/meeting", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(cmp.Or(path.meetingStatus, http.StatusNotFound))
+		_, _ = fmt.Fprint(writer, path.meetingBody)
 	})
 	if path.certificate != nil {
 		server.TLS = &tls.Config{Certificates: []tls.Certificate{*path.certificate}}

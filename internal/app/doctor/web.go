@@ -12,11 +12,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/monitor"
-	"example.com/meshrelay/internal/base/suite"
-	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
@@ -31,6 +28,7 @@ type webResult struct {
 	// clockOffset is the server's calendar time minus this machine's, if hasClockOffset.
 	clockOffset    time.Duration
 	hasClockOffset bool
+	token          tokenAnswer
 }
 
 func checkWeb(ctx context.Context, checkConfig *Config, server *deployment.Server) webResult {
@@ -55,6 +53,7 @@ func checkWeb(ctx context.Context, checkConfig *Config, server *deployment.Serve
 	result.isReachable = true
 	if response.StatusCode == http.StatusOK {
 		addFinding(newFinding(Passed, "server", "", "%s: %s is ready", server.Name, server.URL))
+		result.token = fetchTokenAnswer(ctx, checkConfig, &client, server.URL)
 	} else {
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 100)) // The status alone is the finding.
 		addFinding(newFinding(Failed, "server", "Read the server's log. If a proxy gave this answer, let it pass the server's URL.",
@@ -128,23 +127,4 @@ func checkClock(results []webResult, isServerHost bool) (findings []Finding, ser
 	}
 	return []Finding{newFinding(severity, "clock", "Turn on time synchronization (NTP) on this machine and on the servers. Token and certificate expiry depend on it; playout does not.",
 		"%s's time minus this machine's is %v", worst.serverName, worst.clockOffset.Round(time.Second))}, serverTime
-}
-
-func checkToken(current *config.Deployment, token string, serverTime time.Time) Finding {
-	const remedy = "Ask the operator for a new link, or sign in again."
-	claims, err := auth.VerifyToken(suite.Standard{}, current.GetTokenKeys(), token, serverTime)
-	if err == nil && claims.Region != "" && claims.Role != auth.Operator {
-		_, err = current.FindRegion(claims.Region)
-	}
-	switch {
-	case err != nil:
-		return newFinding(Failed, "token", remedy, "%v", err)
-	case claims.Meeting != current.Meeting && claims.Role != auth.Operator:
-		return newFinding(Failed, "token", remedy, "its meeting is %q, expected the current meeting %q", claims.Meeting, current.Meeting)
-	case serverTime.IsZero() && claims.HasExpiry():
-		return newFinding(Warning, "token", "Run this check again when a server answers.",
-			"%v %s, expires at %s by the servers' clocks, which are unknown", claims.Role, claims.Subject, claims.Expiry.Format(time.RFC3339))
-	default:
-		return newFinding(Passed, "token", "", "%v %s, %s", claims.Role, claims.Subject, claims.DescribeValidity())
-	}
 }

@@ -33,6 +33,9 @@ type meetingResponse struct {
 	Bitrates map[string]int   `json:"bitrates,omitempty"`
 	// HostURL is SpeakerSiteConfig.HostURL.
 	HostURL string `json:"host_url,omitempty"`
+	// Refusal tells why a server admits the token nowhere else, and HasEnded that its meeting has ended. The doctor reads both.
+	Refusal  string `json:"refusal,omitempty"`
+	HasEnded bool   `json:"has_ended,omitempty"`
 	// IsServerOnly is true if the subject has selected "Sharing: off, servers only" on any server's page.
 	IsServerOnly bool `json:"is_server_only,omitempty"`
 }

@@ -92,6 +92,12 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	response := newMeetingResponse(site.Deployment, claims)
 	response.Name = cmp.Or(site.GetTitle(), response.Name)
 	response.IsServerOnly = site.serverOnly.hasSubject(claims.Subject)
+	if snapshot := site.GetControl(); snapshot != nil {
+		response.HasEnded = snapshot.Phase == control.Ended
+		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
+			response.Refusal = err.Error()
+		}
+	}
 	regionName := claims.Region
 	if entry, isFound := site.GetSubnets().Lookup(getRemoteAddress(request)); isFound && regionName == "" {
 		regionName = entry.Region

@@ -295,3 +295,18 @@ func TestEventStreamFollowsTheMeetingAndEndsForARemovedViewer(t *testing.T) {
 func (test *fixture) StartSpeaker(context.Context, string, string) (string, error) {
 	return "http://127.0.0.1:7391", nil
 }
+
+func TestMeetingResponseNamesARevocationAndTheEnd(t *testing.T) {
+	test := newFixture(t)
+	token := issueToken(t, test.cluster, auth.Attendee, func(*auth.Claims) {})
+	for expected, action := range map[string]control.Action{
+		`"refusal":"a producer has removed`: {Kind: control.RevokeSubject, Text: "attendee"}, `"has_ended":true`: {Kind: control.EndMeeting},
+	} {
+		for index, snapshot := range []*control.Snapshot{control.NewSnapshot("q3", true), control.NewSnapshot("q3", true, action)} {
+			test.snapshot.Store(snapshot)
+			if body := test.sendRequest("server", "GET /api/meeting", token, "", nil).Body.String(); strings.Contains(body, expected) != (index == 1) {
+				t.Errorf("response %d is %s, expected %s only in response 1", index, body, expected)
+			}
+		}
+	}
+}

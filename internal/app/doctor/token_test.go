@@ -1,0 +1,39 @@
+package doctor_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/base/suite"
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestTheServerJudgesALinksMeetingAndRevocation(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name, meeting  string
+		status         int
+		body, expected string
+	}{
+		{"started by a command", "q3", http.StatusOK, `{}`, `ok +token`},
+		{"scheduled", "q3", http.StatusConflict, `{"detail": "not started"}`, `WARN +token .*but not started`},
+		{"replaced", "all-hands", http.StatusGone, `{"detail": "has ended"}`, `FAIL +token +europe-1: has ended`},
+		{"ended", "all-hands", http.StatusOK, `{"has_ended": true}`, `FAIL +token .*has ended`},
+		{"revoked", "all-hands", http.StatusOK, `{"refusal": "removed"}`, `FAIL +token .*removed`},
+		{"proxy error", "q3", http.StatusBadGateway, `{}`, `WARN +token .*no server has said`},
+		{"rehearsal", config.RehearsalTokenMeeting, http.StatusForbidden, `{}`, `ok +token .*for rehearsals only`},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
+			cluster, checkConfig := startServer(t, faults{meetingStatus: testCase.status, meetingBody: testCase.body})
+			claims := auth.Claims{Meeting: testCase.meeting, Role: auth.Attendee, Expiry: time.Now().Add(time.Hour)}
+			var err error
+			checkConfig.Token, err = auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, claims)
+			testutil.CheckNoError(t, err)
+			assertReport(t, checkConfig, testCase.expected)
+		})
+	}
+}

@@ -58,6 +58,8 @@ type Server struct {
 	mode    serverMode
 	console *console.Console
 	monitor *monitor.Monitor
+	// viewerOutages has the direct viewers that are cut off or have left.
+	viewerOutages viewerOutages
 	// stopRequests receives an operator's request for a drain, as the result of Serve.
 	stopRequests chan error
 	services     []*httpService

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/gateway"
@@ -12,8 +13,33 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/cell"
 )
+
+// viewerOutages maps a subject to the *viewerOutage of its silent session, until that answers or maxOutageDuration has passed.
+type viewerOutages struct{ bySubject sync.Map }
+
+// maxOutageDuration is also the time for which an agent repeats its reports.
+const maxOutageDuration = wire.MaxReceptionSeconds * time.Second
+
+type viewerOutage struct{ countAsMissed func() }
+
+// addOutage returns the function that removes the outage.
+func (outages *viewerOutages) addOutage(subject string, countAsMissed func()) (removeOutage func()) {
+	outage := &viewerOutage{countAsMissed}
+	outages.bySubject.Store(subject, outage)
+	removeOutage = func() { outages.bySubject.CompareAndDelete(subject, outage) }
+	time.AfterFunc(maxOutageDuration, removeOutage)
+	return removeOutage
+}
+
+func (outages *viewerOutages) countOutage(subject string) {
+	value, _ := outages.bySubject.LoadAndDelete(subject)
+	if outage, isFound := value.(*viewerOutage); isFound {
+		outage.countAsMissed()
+	}
+}
 
 // addViewer admits a direct viewer to the first cell, in random order, whose budget has room for it. That
 // cell debits the handshake now, and neither feeds nor counts the viewer before it has connected.
@@ -25,7 +51,7 @@ func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer 
 		var err error = httpapi.ErrUnavailable // A stopped host calls nothing.
 		host.Call(func(now clock.Instant) { err = machine.AdmitViewer(now, viewerConfig) })
 		if err == nil {
-			return newCellSubscription(host, machine, viewerConfig), nil
+			return newCellSubscription(host, machine, viewerConfig, &process.viewerOutages), nil
 		}
 		if refusal, isRefusal := errors.AsType[*cell.ViewerRefusal](err); isRefusal {
 			if refusal.RetryAfter == 0 {
@@ -37,12 +63,14 @@ func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer 
 	return gateway.Subscription{}, problem
 }
 
-func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cell.ViewerConfig) gateway.Subscription {
+func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cell.ViewerConfig, outages *viewerOutages) gateway.Subscription {
 	var attached *cell.Viewer
+	removeOutage := func() {}
 	return gateway.Subscription{
 		Start: func() bool {
 			// A refusal ends the session, and the client's next offer receives the reason.
 			host.Call(func(now clock.Instant) { attached, _ = machine.AddViewer(now, viewerConfig) })
+			outages.countOutage(viewerConfig.Claims.Subject)
 			return attached != nil
 		},
 		Cancel: func() {
@@ -53,6 +81,14 @@ func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cel
 		SetPathDelay: func(delay time.Duration) {
 			if viewerConfig.PathDelay = delay; attached != nil {
 				host.Post(func(clock.Instant) { attached.SetPathDelay(delay) })
+			}
+		},
+		SetSilent: func(isSilent bool) {
+			host.Post(func(now clock.Instant) { attached.SetSilent(now, isSilent) })
+			if removeOutage(); isSilent {
+				removeOutage = outages.addOutage(viewerConfig.Claims.Subject, func() {
+					host.Post(func(now clock.Instant) { machine.CountViewerOutage(now, attached) })
+				})
 			}
 		},
 		SetCongested: func(isCongested bool) {

@@ -26,6 +26,9 @@ type Subscription struct {
 	// SetPathDelay reports the one-way delay to the viewer. The goroutine that calls Start and Cancel calls it,
 	// first before Start. It may be nil.
 	SetPathDelay func(delay time.Duration)
+	// SetSilent reports that nothing arrives from the viewer, or that something does again. The same goroutine calls it,
+	// after Start. It may be nil.
+	SetSilent func(isSilent bool)
 }
 
 // AddCleanup returns a copy of subscription whose Cancel also calls cleanup.

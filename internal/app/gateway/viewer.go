@@ -107,8 +107,11 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 	}
 	go viewer.sendAudio(session, audioTracks)
 	go viewer.sendVideo(session, videoTracks, path)
+	silence, silenceTicks := silenceMonitor{setSilent: subscription.SetSilent}, time.Tick(silenceCheckInterval)
 	for ticks := time.Tick(pathDelayInterval); ; {
 		select {
+		case <-silenceTicks:
+			silence.sampleInbound(session)
 		case <-ticks:
 			monitor.sampleRoundTrip(session)
 		case <-session.closed:

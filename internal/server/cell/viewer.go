@@ -86,6 +86,8 @@ type Viewer struct {
 	brokenChannels media.ChannelSet
 	unpaidBytes    int
 	isStarted      bool
+	// silenceTime is when the viewer was found silent, or 0 while it answers.
+	silenceTime clock.Instant
 	// sentPayloadBytes is what a media.MeteredPlayer has sent and the statistics have not counted as delivered.
 	sentPayloadBytes int
 }
@@ -191,6 +193,14 @@ func (viewer *Viewer) getDeliveryDelay() time.Duration {
 // SetPathDelay replaces ViewerConfig.PathDelay. Like the cell's methods, it runs in the cell's context.
 func (viewer *Viewer) SetPathDelay(delay time.Duration) { viewer.config.PathDelay = delay }
 
+// SetSilent tells whether the viewer has stopped answering. It is still fed, and those frames count as missed once it answers again.
+// See also CountViewerOutage. SetSilent runs in the cell's context.
+func (viewer *Viewer) SetSilent(now clock.Instant, isSilent bool) {
+	if viewer.silenceTime = 0; isSilent {
+		viewer.silenceTime = now
+	}
+}
+
 // SetViewerCongested limits a viewer whose downlink loses packets to thumbnail quality, or ends the limit.
 func (cell *Cell) SetViewerCongested(now clock.Instant, viewer *Viewer, isCongested bool) {
 	if viewer.maxLevel = stripe.FullLevel; isCongested {
@@ -283,6 +293,9 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 		player.playout.DiscardFrame()
 		player.SkipChunks(now, media.Skip{Stream: frame.Stream, FirstCounter: frame.FirstCounter, EndCounter: frame.FirstCounter + uint32(len(frame.Payloads))})
 		return
+	}
+	if player.silenceTime != 0 {
+		player.playout.DiscardFrame()
 	}
 	player.brokenChannels &^= frame.Channels
 	player.cell.budget.SpendBytes(now, wireBytes)

@@ -29,3 +29,27 @@ func TestAudioFromBeforeAViewersAdmissionIsNotCountedAsMissed(t *testing.T) {
 		t.Errorf("%d of %d due audio chunks were on time, expected all and more than 0", played.AudioOnTimeChunks, played.AudioOwedChunks)
 	}
 }
+
+func TestSilenceOfAViewerCountsAsMissedOnceItAnswers(t *testing.T) {
+	meeting, _ := startClients(t, 0)
+	server := meeting.Servers[0]
+	var viewer *cell.Viewer
+	server.CellHost.Post(func(now clock.Instant) {
+		claims := auth.Claims{Meeting: server.Ingest.GetStatus(now).Control.Meeting, Subject: "viewer", Role: auth.Attendee}
+		var err error
+		viewer, err = server.Cells[0].AddViewer(now, cell.ViewerConfig{Claims: claims, Player: &gateway.Fanout{}})
+		testutil.CheckNoError(t, err)
+	})
+	for index, expectedSeconds := range []uint64{0, 0, 10, 20} {
+		meeting.RunFor(10 * time.Second)
+		if index == 3 { // The person returns in another session.
+			server.Cells[0].RemoveViewer(meeting.Now, viewer)
+			server.Cells[0].CountViewerOutage(meeting.Now, viewer)
+		}
+		viewer.SetSilent(meeting.Now, index%2 == 0)
+		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
+		if missedSeconds := (played.AudioOwedChunks - played.AudioOnTimeChunks + 25) / 50; missedSeconds < expectedSeconds || missedSeconds > expectedSeconds*11/10 {
+			t.Errorf("after step %d, counts are %+v, expected %d s of missed audio", index, played, expectedSeconds)
+		}
+	}
+}

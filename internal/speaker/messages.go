@@ -11,9 +11,13 @@ import (
 )
 
 func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
+	kinds := speaker.getActiveKinds(now)
+	if speaker.isIdle {
+		kinds = speakerwire.NoSource
+	}
 	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], speakerwire.Ping{
 		Epoch: speaker.selectPingEpoch(now, link), ViewDigest: speaker.viewDigest,
-		Kinds: speaker.getActiveKinds(now), Warnings: speaker.getWarnings(now),
+		Kinds: kinds, Warnings: speaker.getWarnings(now),
 		ControlVersion: speaker.stage.version, RestrictionID: speaker.stage.restrictionID, Clock: speaker.readClock(now, link),
 		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil, DeclinesVideo: speaker.downlink.isCongested(now),
 	})

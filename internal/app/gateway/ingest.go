@@ -63,6 +63,8 @@ type Ingest struct {
 	pending  *session
 	feedback chan rtcp.Packet
 	refusal  string
+	// refusalTime is when refusal was set.
+	refusalTime clock.Instant
 }
 
 // NewIngest returns an endpoint without a publisher.
@@ -101,6 +103,8 @@ func (ingest *Ingest) GetStatus() IngestStatus {
 		for _, warning := range ingest.receiver.ListWarnings(now) {
 			status.Warnings, status.WarningSet = append(status.Warnings, warning.Text), status.WarningSet|warning.Kind
 		}
+	} else if ingest.receiver.GetLastPacketTime() > ingest.refusalTime {
+		status.Refusal = "" // Another publisher went on, so the refusal does not explain its end.
 	} else if ingest.refusal != "" {
 		status.WarningSet = media.RefusalWarning
 	}
@@ -182,7 +186,7 @@ func (ingest *Ingest) noteRefusal(err error) {
 	ingest.gateway.config.Logger.Error("publisher refused", "reason", err)
 	ingest.mutex.Lock()
 	defer ingest.mutex.Unlock()
-	ingest.refusal = err.Error()
+	ingest.refusal, ingest.refusalTime = err.Error(), ingest.gateway.config.ReadClock()
 }
 
 // callReceiver runs operation if session is the current one, and ends the session if it fails.

@@ -82,7 +82,7 @@ func (check *mediaCheck) findSpeakerProblems(first, last *mediaSample) (problems
 		if index := slices.IndexFunc(first.Speakers, func(earlier ingest.SpeakerStatus) bool { return earlier.ID == speaker.ID }); index >= 0 {
 			lossShare = getLossShare(first.Speakers[index].Uplink, speaker.Uplink)
 		}
-		isLost := !speaker.IsPresent && wasOwed[speaker.ID]
+		isLost := !speaker.IsPresent && !speaker.HasLeft && wasOwed[speaker.ID]
 		check.isOwed[speaker.ID] = isLive && speaker.IsOnStage && (isLost || speaker.HasAudio || speaker.HasMainVideo)
 		switch {
 		case isLost:

@@ -77,3 +77,15 @@ func TestASpeakerWhoIsCutOffOnStageIsReportedUntilTheyReturnOrAreMoved(t *testin
 		t.Errorf("rounds %s give %s, expected %s", rounds, actual, expected)
 	}
 }
+
+func TestASpeakerWhoLeavesBetweenTwoRoundsIsNotReported(t *testing.T) {
+	onStage := control.SpeakerState{ID: 1, Name: "Ann", IsOnStage: true}
+	check := mediaCheck{Monitor: New(Config{Server: &config.LoadedServer{}})}
+	for _, speaker := range []ingest.SpeakerStatus{{SpeakerState: onStage, IsPresent: true, HasAudio: true}, {SpeakerState: onStage, HasLeft: true}} {
+		sample := &mediaSample{}
+		sample.Control, sample.Speakers = control.NewSnapshot("q1", true), []ingest.SpeakerStatus{speaker}
+		if problems := check.findSpeakerProblems(sample, sample); len(problems) != 0 {
+			t.Errorf("problems are %v, expected none", problems)
+		}
+	}
+}

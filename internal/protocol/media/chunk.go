@@ -22,6 +22,8 @@ const (
 	MaxFrameChunkCount = 2048
 	// SilentLevel is the audio level of digital silence.
 	SilentLevel = 127
+	// PauseLevel is the level of the loudest audio that is shortened to reduce a delay.
+	PauseLevel = 55
 	// TimestampUnit is the resolution of Header.Timestamp.
 	TimestampUnit = 100 * time.Microsecond
 )

@@ -72,7 +72,7 @@ func (machine *Machine) sendRecordingMessage(_ clock.Instant, index int, message
 
 // broadcastPresence sends one presence message to each other region and to the siblings.
 func (machine *Machine) broadcastPresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet) {
-	machine.layout.NotePresence(now, source.Speaker, source.Epoch, kinds.HasKind)
+	machine.notePresence(now, source, kinds)
 	machine.buffer = media.AppendStreamID(append(machine.buffer[:0], presenceType), source.Caches[media.Audio].GetStream())
 	machine.buffer = append(machine.buffer, source.Region, byte(kinds), byte(source.Warnings))
 	machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
@@ -80,6 +80,13 @@ func (machine *Machine) broadcastPresence(now clock.Instant, source *backbone.So
 		if region != int(machine.config.ID.Region) {
 			machine.sendToRegion(now, uint8(region), machine.buffer)
 		}
+	}
+}
+
+func (machine *Machine) notePresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet) {
+	machine.layout.NotePresence(now, source.Speaker, source.Epoch, kinds.HasKind)
+	if kinds == speakerwire.NoSource {
+		machine.layout.NoteNoSource(now, source.Speaker)
 	}
 }
 
@@ -102,7 +109,7 @@ func (machine *Machine) handlePresence(now clock.Instant, peer *backbone.Peer, m
 	}
 	if source := machine.relay.NoteEpoch(now, stream.Speaker, stream.Epoch, region); source != nil {
 		source.Warnings, source.WarningTime = warnings, now
-		machine.layout.NotePresence(now, stream.Speaker, stream.Epoch, kinds.HasKind)
+		machine.notePresence(now, source, kinds)
 	}
 	return nil
 }

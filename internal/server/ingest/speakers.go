@@ -53,6 +53,8 @@ type connection struct {
 	receivedPacketCount   int64
 	limits                [media.KindCount]ratelimit.Bucket
 	hasLoggedLimit        bool
+	// sourceEndTime is when a change to speakerwire.NoSource last advanced nextPresenceTime.
+	sourceEndTime clock.Instant
 	// boundEpoch is the last argument of bindSpeaker.
 	boundEpoch media.Epoch
 	// gate follows the state of the token's person.
@@ -169,6 +171,9 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	if err != nil {
 		return err
 	}
+	if ping.Kinds == speakerwire.NoSource && speaker.ping.Kinds != ping.Kinds && now.Sub(speaker.sourceEndTime) >= presenceInterval {
+		speaker.nextPresenceTime, speaker.sourceEndTime = now, now // The program may be about to exit.
+	}
 	speaker.ping, speaker.pingTime = ping, now
 	if digest := machine.replica.GetDigest(); ping.IsForwarder && ping.ViewDigest != digest {
 		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, machine.snapshot.GetSpeakerView())
@@ -185,7 +190,7 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 		}
 		return nil
 	}
-	isIdle := ping.Kinds == 0
+	isIdle := ping.Kinds == 0 || ping.Kinds == speakerwire.NoSource
 	for kind, cache := range source.Caches {
 		isIdle = isIdle || (ping.Kinds.HasKind(media.Kind(kind)) && now.Sub(cache.GetArrivalTime()) > presenceInterval)
 	}

@@ -29,6 +29,8 @@ type SpeakerStatus struct {
 	// Warnings describes the problems that the speaker's program reports.
 	Warnings     []string       `json:"warnings,omitempty"`
 	WarningFlags media.Warnings `json:"-"`
+	// HasLeft is true if the speaker's program had no source when it was last present.
+	HasLeft bool `json:"-"`
 	// IsLate is true while the speaker's chunks arrive too late to play.
 	IsLate bool `json:"-"`
 	// Uplink counts the packets of the speaker's open sessions with this server.
@@ -100,7 +102,7 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 	status.Counters.Counters = machine.relay.GetCounters()
 	status.Counters.RejectedPacketCount = sessions.GetRejectedPacketCount()
 	for _, state := range machine.speakers {
-		speaker := SpeakerStatus{SpeakerState: state}
+		speaker := SpeakerStatus{SpeakerState: state, HasLeft: machine.layout.HasLeft(state.ID)}
 		if source := machine.relay.GetSource(state.ID); source != nil {
 			activity := machine.layout.GetActivity(now, state.ID, source.Epoch)
 			speaker.Region, speaker.IsPresent, speaker.IsTalking = int(source.Region), activity.IsPresent, activity.IsTalking

@@ -32,6 +32,8 @@ type speakerState struct {
 	// presenceTime is the last sign of the program, and presenceTimes that of each stream.
 	presenceTime  clock.Instant
 	presenceTimes [media.KindCount]clock.Instant
+	// noSourceTime is the last call of NoteNoSource, or 0.
+	noSourceTime clock.Instant
 	// publishedEnds is the counter after the highest published chunk of each video stream.
 	publishedEnds [media.KindCount]uint32
 	// claimCounter is the counter of the speaker's latest claim.
@@ -119,6 +121,17 @@ func (layout *Layout) NotePresence(now clock.Instant, id media.SpeakerID, epoch 
 	if hasChanged {
 		layout.HandleTick(now)
 	}
+}
+
+// NoteNoSource records that the program of id has no page or encoder.
+func (layout *Layout) NoteNoSource(now clock.Instant, id media.SpeakerID) {
+	layout.getSpeaker(id).noSourceTime = now
+}
+
+// HasLeft reports whether the program of id had no source when it was last present. Its last chunks may follow that message.
+func (layout *Layout) HasLeft(id media.SpeakerID) bool {
+	speaker := layout.findSpeaker(id)
+	return speaker != nil && speaker.noSourceTime != 0 && speaker.presenceTime.Sub(speaker.noSourceTime) < PresenceTimeout
 }
 
 // AddChunk publishes chunk if it is audible or on a channel. It returns the chunk's channels.

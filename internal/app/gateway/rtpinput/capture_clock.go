@@ -57,6 +57,8 @@ type captureClock struct {
 	lastArrival clock.Instant
 	// hasExplicitSteps is true if the caller detects a stopped media clock, and then calls setOffset.
 	hasExplicitSteps bool
+	// lead is how much further the media time has advanced than the capture time.
+	lead time.Duration
 }
 
 func (capture *captureClock) convertTicks(tickCount int64) time.Duration {
@@ -84,7 +86,7 @@ func (capture *captureClock) getLateness(timestamp uint32, latest clock.Instant)
 // setOffset steps the clock, and discards the samples of the previous offset.
 func (capture *captureClock) setOffset(offset time.Duration) {
 	capture.isStarted, capture.hasReport, capture.lateSince = true, false, 0
-	capture.arrivals, capture.offset = minimumFilter{}, offset
+	capture.arrivals, capture.offset, capture.lead = minimumFilter{}, offset, 0
 }
 
 // getCaptureTime returns the capture time of the frame at timestamp, which is at most latest.
@@ -114,7 +116,8 @@ func (capture *captureClock) getCaptureTime(timestamp uint32, latest clock.Insta
 		}
 		// The frames of one burst say nothing about drift.
 		maxStep := max(min(capture.convertTicks(elapsedTicks), latest.Sub(capture.lastArrival)), 0) / slewDivisor
-		capture.offset = min(capture.offset+max(min(target-capture.offset, maxStep), -maxStep), bound)
+		offset := min(capture.offset+max(min(target-capture.offset, maxStep), -maxStep), bound)
+		capture.lead, capture.offset = max(capture.lead+min(capture.offset-offset, maxLeadStep), 0), offset
 	}
 	capture.lastArrival = latest
 	return clock.Instant(mediaTime + capture.offset)

@@ -20,6 +20,10 @@ const (
 	maxHoldDuration = time.Second
 )
 
+// maxPacketizationDelay is the packet duration of browsers. A muxer, such as ffmpeg's, sends a longer packet together with
+// the picture of its first sample.
+const maxPacketizationDelay = 20 * time.Millisecond
+
 // arrivalMonitor compares the pace of a track's arrivals with that of its timestamps.
 type arrivalMonitor struct {
 	// drift is the sum of the arrival pauses since steadySince.
@@ -63,9 +67,9 @@ type audioPacket struct {
 	arrivalTime clock.Instant
 }
 
-// getLatestCaptureTime uses that the first sample precedes the packet by at least the packet's duration.
+// getLatestCaptureTime uses that the first sample precedes the packet by the packet's duration, up to maxPacketizationDelay.
 func (packet *audioPacket) getLatestCaptureTime() clock.Instant {
-	return packet.arrivalTime.Add(-packet.duration)
+	return packet.arrivalTime.Add(-min(packet.duration, maxPacketizationDelay))
 }
 
 // getArrivalPause returns by how much the time since the previous packet exceeds their distance in media time.
@@ -116,6 +120,8 @@ func (receiver *Receiver) releaseAudio(now, lastArrivalTime clock.Instant) (err 
 	for ; err == nil && count < len(track.held) && track.held[count].arrivalTime <= lastArrivalTime; count++ {
 		packet := &track.held[count]
 		packet.frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
+		// SourceTime decides what is on air, so it allows for the whole packet.
+		packet.frame.SourceTime = packet.frame.CaptureTime.Add(min(maxPacketizationDelay-packet.duration, 0))
 		err = receiver.pacer.addAudio(now, packet.frame, packet.duration)
 	}
 	track.held = slices.Delete(track.held, 0, count)

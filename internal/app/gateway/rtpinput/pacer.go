@@ -1,7 +1,6 @@
 package rtpinput
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -18,8 +17,6 @@ const (
 	minMuxerBurstDuration = 250 * time.Millisecond
 	// minBurstWindow holds burstCount bursts of a source with one video frame a second.
 	minBurstWindow = 3500 * time.Millisecond
-	// pauseLevel, in -dBov, is the loudest audio that is shortened to reduce the delay.
-	pauseLevel = 55
 	// maxSlewDelay is the largest delay that also shrinks during sound, as fast as a capture clock slews.
 	maxSlewDelay = 40 * time.Millisecond
 	// warningDelay exceeds what ffmpeg sends ahead of the clock when it starts: 0.5 s and the time of its handshake.
@@ -95,7 +92,7 @@ func (pacer *pacer) noteArrivalPause(arrivalTime clock.Instant, pause time.Durat
 // addAudio adapts the delay to frame, which lasts duration, and adds it.
 func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time.Duration) error {
 	spacing := pacer.lastAudioDuration
-	if frame.Level >= pauseLevel {
+	if frame.Level >= media.PauseLevel {
 		spacing /= 2
 	} else if pacer.delay <= maxSlewDelay {
 		spacing -= spacing / slewDivisor
@@ -107,7 +104,7 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)
 	if pacer.delay > maxDelay {
 		pacer.resetPublisher(now)
-		return fmt.Errorf("the encoder is more than %v ahead of the clock: send the media in real time (ffmpeg: -re before each -i)", maxDelay)
+		return errAheadOfClock
 	}
 	pacer.hasMuxerDelay = (pacer.hasMuxerDelay || pacer.muxerBurstCount >= burstCount) && pacer.delay >= minBurstDuration
 	pacer.lastAudioDuration = duration

@@ -15,6 +15,7 @@ package rtpinput
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"time"
 
@@ -76,6 +77,8 @@ type Receiver struct {
 	nextEstimateTime clock.Instant
 	// nextKeyFrameTime is when the publisher has recovered from its last key frame, and may be asked again.
 	nextKeyFrameTime clock.Instant
+	// firstPacketTime is the arrival of the publisher's first RTP packet, or 0.
+	firstPacketTime clock.Instant
 	// lastPacketTime is the arrival of the publisher's last RTP packet or sender report.
 	lastPacketTime clock.Instant
 	// resumeTime is the first such arrival after the last pause of minStallDuration.
@@ -98,7 +101,7 @@ func NewReceiver(config Config) *Receiver {
 func (receiver *Receiver) StartSession(now clock.Instant, parameterSets [][]byte) {
 	receiver.PublishHeldFrames(now)
 	receiver.audio, receiver.layers, receiver.senderClock, receiver.warnings = nil, nil, minimumFilter{}, warningState{}
-	receiver.parameterSets, receiver.nextKeyFrameTime = parameterSets, 0
+	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = parameterSets, 0, 0
 	receiver.pacer.resetPublisher(now)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)
@@ -127,6 +130,7 @@ func (receiver *Receiver) AddVideoTrack(ssrc uint32) error {
 
 // HandlePacket processes an RTP packet and retains it.
 func (receiver *Receiver) HandlePacket(now clock.Instant, packet *rtp.Packet) error {
+	receiver.firstPacketTime = cmp.Or(receiver.firstPacketTime, now)
 	receiver.noteArrival(now)
 	if audio := receiver.audio; audio != nil && audio.ssrc == packet.SSRC {
 		audio.buffer.insertPacket(now, packet)
@@ -196,13 +200,16 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 	}
 	receiver.pacer.publishDueFrames(now)
 	receiver.warnings.notePacing(now, &receiver.pacer)
-	receiver.warnings.noteKeyFrameWait(now, receiver.main.requestTime, receiver.nextKeyFrameTime)
+	receiver.warnings.noteKeyFrameWait(receiver.lastPacketTime, receiver.main.requestTime, receiver.nextKeyFrameTime)
 	if now >= receiver.nextEstimateTime && len(receiver.layers) > 0 {
 		receiver.nextEstimateTime = now.Add(estimateInterval)
 		receiver.sendRateEstimate(now)
 	}
 	return nil
 }
+
+// GetLastPacketTime returns the arrival of the last RTP packet or sender report of any publisher, or 0.
+func (receiver *Receiver) GetLastPacketTime() clock.Instant { return receiver.lastPacketTime }
 
 // GetStatistics returns the counters.
 func (receiver *Receiver) GetStatistics() Statistics { return receiver.statistics }

@@ -144,6 +144,9 @@ func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer)
 	}
 	frame := media.Frame{Codec: media.H264, IsKey: isKey, SourceTime: layer.clock.getCaptureTime(unit.timestamp, unit.arrivalTime), Payload: payload}
 	frame.CaptureTime = layer.queue.adjustCaptureTime(now, frame.SourceTime, &unit)
+	if err := receiver.applyVideoLead(now, layer, &frame); err != nil {
+		return err
+	}
 	recoveryEnd := now.Add(getRecoveryTime(len(payload)))
 	layer.lastFrameTime, layer.recoveryEnd = now, max(layer.recoveryEnd, recoveryEnd)
 	receiver.noteFrameSize(now, layer, len(payload), layer.parser.pixelCount != previousPixelCount)

@@ -68,9 +68,10 @@ func (state *warningState) notePicture(now clock.Instant, isDecodable bool) {
 	}
 }
 
-func (state *warningState) noteKeyFrameWait(now, requestTime, nextKeyFrameTime clock.Instant) {
-	if requestTime != 0 && now.Sub(max(requestTime, nextKeyFrameTime)) > pictureTimeout {
-		state.keyFrameTime = now
+// noteKeyFrameWait counts the wait up to lastPacketTime, since no setting helps a publisher that has stopped.
+func (state *warningState) noteKeyFrameWait(lastPacketTime, requestTime, nextKeyFrameTime clock.Instant) {
+	if requestTime != 0 && lastPacketTime.Sub(max(requestTime, nextKeyFrameTime)) > pictureTimeout {
+		state.keyFrameTime = lastPacketTime
 	}
 }
 

@@ -15,8 +15,6 @@ const (
 	tickGranularity = 120
 	// idleTimeout is the time from the end of a track's last packet until another speaker may take it regardless of level.
 	idleTimeout = 40 * time.Millisecond
-	// pauseLevel, in -dBov, is the loudest audio whose packets a speaker's gateway makes overlap.
-	pauseLevel = 55
 	// overlapMarginTicks keeps jitter from dropping a packet.
 	overlapMarginTicks = 2 * tickGranularity
 	// maxOverlapTicks exceeds two of the longest packets. More comes only from clock drift, which a player absorbs.
@@ -84,7 +82,7 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 		elapsedTicks = track.lastDurationTicks
 	}
 	durationTicks := opus.PacketDuration2(frame.Payloads[0])
-	canDrop := !isTalkspurtStart && (frame.Header.Level >= pauseLevel || frame.Stream != track.stream)
+	canDrop := !isTalkspurtStart && (frame.Header.Level >= media.PauseLevel || frame.Stream != track.stream)
 	isDropped := canDrop && track.overlapTicks >= durationTicks+overlapMarginTicks
 	if isDropped {
 		// The dropped packet ends where the previous one did, so the next follows without a gap.

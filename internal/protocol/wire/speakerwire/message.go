@@ -38,6 +38,9 @@ const (
 // KindSet has bit k set for media.Kind k.
 type KindSet uint8
 
+// NoSource is the KindSet of a program that has no page or encoder, such as one that is stopping.
+const NoSource KindSet = 1 << 7
+
 // HasKind reports whether kind is in the set.
 func (set KindSet) HasKind(kind media.Kind) bool { return set&(1<<kind) != 0 }
 
@@ -60,7 +63,7 @@ type Ping struct {
 	// RestrictionID is that of the same feedback.
 	RestrictionID control.EntryID
 	Clock         ClockReading
-	// Kinds are the streams that the speaker has published recently.
+	// Kinds are the streams that the speaker has published recently, or NoSource.
 	Kinds KindSet
 	// Warnings are shown to producers.
 	Warnings media.Warnings

@@ -1,0 +1,90 @@
+package rtpinput_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+func TestVideoWithoutAudioIsRefusedAMinuteAhead(t *testing.T) {
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	var err error
+	var lead time.Duration
+	for ; err == nil && lead < 2*time.Minute; lead += videoInterval * 7 / 8 {
+		for _, packet := range video.packetizeNext() {
+			if err == nil {
+				err = test.receiver.HandlePacket(test.now, packet)
+			}
+		}
+		test.now = test.now.Add(videoInterval / 8)
+	}
+	if err == nil || !strings.Contains(err.Error(), "ahead of the clock") || (lead-time.Minute).Abs() > time.Second {
+		t.Errorf("the error at a lead of %v is %v, expected a refusal at 1m", lead, err)
+	}
+}
+
+func TestVideoTimestampJumpIsNoLead(t *testing.T) {
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	test.sendFrames(50, video)
+	video.header.Timestamp += 3600 * 90_000
+	test.sendFrames(50, video)
+	test.checkCount(media.MainVideo, 100)
+}
+
+func TestVideoOfTheFirstBurstKeepsItsSpacingInEitherTrackOrder(t *testing.T) {
+	for _, isVideoFirst := range []bool{true, false} {
+		test := newFixture(t)
+		audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
+		senders := []*sender{audio, video}
+		if isVideoFirst {
+			senders = []*sender{video, audio}
+		}
+		for _, sender := range senders {
+			for range 480 * time.Millisecond / sender.interval {
+				test.deliverPackets(sender.packetizeNext()...)
+			}
+		}
+		for range 50 {
+			test.advanceTime(audioInterval)
+			test.deliverPackets(video.packetizeNext()...)
+			test.sendFrames(1, audio)
+			test.deliverPackets(audio.packetizeNext()...)
+		}
+		for index, frame := range test.frames[media.MainVideo][:40] {
+			if offset := frame.CaptureTime.Sub(test.frames[media.Audio][2*index].CaptureTime); offset.Abs() > 50*time.Millisecond {
+				t.Fatalf("with isVideoFirst %t, video frame %d is %v from its audio, expected at most 50ms", isVideoFirst, index, offset)
+			}
+		}
+	}
+}
+
+func TestLongAudioPacketsOfAMuxerDoNotLeadThePicture(t *testing.T) {
+	test := newFixture(t)
+	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
+	audio.frameTicks = 5760
+	for range 20 {
+		test.deliverPackets(audio.packetize([]byte{0xfb, 6})...) // 6 frames of 20 ms.
+		test.sendFrames(3, video)
+	}
+	sound, picture := test.frames[media.Audio][15], test.frames[media.MainVideo][45]
+	if lead := picture.CaptureTime.Sub(sound.CaptureTime); lead.Abs() > 25*time.Millisecond {
+		t.Errorf("the sound leads the picture by %v, expected at most 25ms", lead)
+	}
+	if age := sound.publishTime.Sub(sound.SourceTime); age < 120*time.Millisecond {
+		t.Errorf("SourceTime is %v before the packet's arrival, expected at least its duration of 120ms", age)
+	}
+}
+
+func TestStoppedEncoderGetsNoKeyFrameWarning(t *testing.T) {
+	test := newFixture(t)
+	test.sendFrames(30, test.addSender(media.MainVideo, 0, 0))
+	test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+	test.advanceTime(8 * time.Second)
+	if warning := test.getWarnings(); warning != "" {
+		t.Errorf("warning is %q, expected none", warning)
+	}
+}

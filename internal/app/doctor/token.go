@@ -79,7 +79,7 @@ func checkToken(current *config.Deployment, token string, serverTime time.Time, 
 		return newFinding(Warning, "token", retryRemedy,
 			"%v %s, expires at %s by the servers' clocks, which are unknown", claims.Role, claims.Subject, claims.Expiry.Format(time.RFC3339))
 	case claims.Meeting == config.RehearsalTokenMeeting:
-		finding.Detail += ", for rehearsals only"
+		finding.Detail += ", only for " + claims.Meeting
 	case acceptedIndex >= 0:
 	case deferredIndex >= 0:
 		return newFinding(Warning, "token", "Check that the link is for the intended meeting, and run this check again when that is open.",

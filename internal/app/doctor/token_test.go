@@ -24,7 +24,7 @@ func TestTheServerJudgesALinksMeetingAndRevocation(t *testing.T) {
 		{"ended", "all-hands", http.StatusOK, `{"has_ended": true}`, `FAIL +token .*has ended`},
 		{"revoked", "all-hands", http.StatusOK, `{"refusal": "removed"}`, `FAIL +token .*removed`},
 		{"proxy error", "q3", http.StatusBadGateway, `{}`, `WARN +token .*no server has said`},
-		{"rehearsal", config.RehearsalTokenMeeting, http.StatusForbidden, `{}`, `ok +token .*for rehearsals only`},
+		{"rehearsal", config.RehearsalTokenMeeting, http.StatusForbidden, `{}`, `ok +token .*only for \(rehearsals\)`},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
 			t.Parallel()

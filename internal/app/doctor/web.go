@@ -106,7 +106,7 @@ func checkExpiry(name string, chains [][]*x509.Certificate) Finding {
 }
 
 // checkClock compares calendar times, and returns the time of the server that differs most, or the zero value.
-// Playout does not use calendar time; servers use it for token expiry, and every machine for certificates.
+// Servers use calendar time for token expiry and to detect asymmetric paths, and every machine for certificates.
 func checkClock(results []webResult, isServerHost bool) (findings []Finding, serverTime time.Time) {
 	var worst webResult
 	for _, result := range results {
@@ -125,6 +125,6 @@ func checkClock(results []webResult, isServerHost bool) (findings []Finding, ser
 	if isServerHost {
 		severity = Failed
 	}
-	return []Finding{newFinding(severity, "clock", "Turn on time synchronization (NTP) on this machine and on the servers. Token and certificate expiry depend on it; playout does not.",
+	return []Finding{newFinding(severity, "clock", "Turn on time synchronization (NTP) on this machine and on the servers. Token and certificate expiry depend on it.",
 		"%s's time minus this machine's is %v", worst.serverName, worst.clockOffset.Round(time.Second))}, serverTime
 }

@@ -102,15 +102,30 @@ func DeleteMeeting(ctx context.Context, meeting string, servers []ServerSource, 
 	if err != nil {
 		return deletion, err
 	}
+	return deletion, sendDeletion(ctx, meeting, servers, deletion)
+}
+
+// PurgeMeeting is DeleteMeeting for a meeting that also leaves the schedule, so that one which was set aside cannot run again.
+func PurgeMeeting(ctx context.Context, meeting string, servers []ServerSource) error {
+	deletion, err := PrepareDeletion(ctx, meeting, servers)
+	if err != nil {
+		return err
+	}
+	deletion.IsSetAside = false
+	return sendDeletion(ctx, meeting, servers, deletion)
+}
+
+// sendDeletion is the second phase of a deletion.
+func sendDeletion(ctx context.Context, meeting string, servers []ServerSource, deletion store.Deletion) error {
 	path := PathPrefix + url.PathEscape(meeting) + deletionPath
-	err = callServers(servers, func(_ int, server ServerSource) error {
+	err := callServers(servers, func(_ int, server ServerSource) error {
 		return server.sendRequest(ctx, controlTimeout, http.MethodPut, path, deletion, func(*http.Response) error { return nil })
 	})
 	if err != nil {
-		return deletion, fmt.Errorf("meeting %q is being deleted, but these servers did not confirm that; each deletes it once it reaches "+
+		return fmt.Errorf("meeting %q is being deleted, but these servers did not confirm that; each deletes it once it reaches "+
 			"a server of its region that did, or when the deletion is repeated:\n%w", meeting, err)
 	}
-	return deletion, nil
+	return nil
 }
 
 // deleteMeeting coordinates a deletion on all servers, with the caller's token.
@@ -140,6 +155,10 @@ func (api handler) prepareDeletion(writer http.ResponseWriter, request *http.Req
 		return httpapi.NewProblem(http.StatusConflict, "%v", refusal)
 	}
 	writer.Header().Set("Cache-Control", "no-store")
+	if snapshot := api.GetControl(); snapshot != nil && snapshot.Meeting != request.PathValue("meeting") {
+		meeting, _ := snapshot.Schedule.FindMeeting(request.PathValue("meeting"))
+		deletion.IsSetAside = meeting.CanResume()
+	}
 	answer := preparedDeletion{Deletion: deletion}
 	// A meeting without speakers can have a report and no segment.
 	answer.HasFiles = answer.HasFiles || !deletion.IsWaiting && readControlFile(api.Files, request.PathValue("meeting")).File != nil

@@ -258,7 +258,7 @@ func (console *Console) prepareDeletion(command meetingCommand) (control.Action,
 
 // deleteRecording also succeeds if every server says that the meeting has no recording.
 func (console *Console) deleteRecording(ctx context.Context, meeting, token string) error {
-	_, err := archive.DeleteMeeting(ctx, meeting, archive.GetServerSources(&console.Deployment.Deployment, token, console.HTTPClient))
+	err := archive.PurgeMeeting(ctx, meeting, archive.GetServerSources(&console.Deployment.Deployment, token, console.HTTPClient))
 	if errors.Is(err, archive.ErrNoRecording) {
 		return nil
 	}

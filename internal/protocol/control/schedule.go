@@ -90,6 +90,11 @@ func (meeting MeetingState) HasRun() bool { return !meeting.SwitchTime.IsZero() 
 // HasEnded reports whether the meeting's end is recorded.
 func (meeting MeetingState) HasEnded() bool { return !meeting.EndTime.IsZero() }
 
+// CanResume reports whether the meeting has run, and is neither ended nor deleted.
+func (meeting MeetingState) CanResume() bool {
+	return meeting.HasRun() && !meeting.HasEnded() && !meeting.IsDeleted
+}
+
 // Schedule is the installation's list of meetings.
 type Schedule struct {
 	// Meetings is in the order of their first entries. It lacks the meeting of the configuration until an entry names that.
@@ -109,6 +114,15 @@ func (schedule *Schedule) FindMeeting(name string) (meeting MeetingState, isKnow
 // IsExpired reports whether the retention has passed at now for something that ended at endTime, which may be zero.
 func (schedule *Schedule) IsExpired(now, endTime time.Time) bool {
 	return schedule.RetentionDays > 0 && !endTime.IsZero() && now.Sub(endTime) >= time.Duration(schedule.RetentionDays)*24*time.Hour
+}
+
+// applyRecordedEnd ends the meeting if Schedule has its end. The meeting's log lacks EndMeeting if this region was down
+// when it was issued, or if every server on which the meeting was live was down at the start of the next one.
+func (snapshot *Snapshot) applyRecordedEnd() {
+	if meeting, _ := snapshot.Schedule.FindMeeting(snapshot.Meeting); meeting.HasEnded() && snapshot.Phase != Ended {
+		snapshot.Phase = Ended
+		snapshot.view = encodeView(snapshot, false)
+	}
 }
 
 // GetRetentionDays returns the days that a SetRetention action sets, or 0 if its Text is no number in range.

@@ -33,6 +33,9 @@ type Deletion struct {
 	Generation uint32 `json:"generation"`
 	// IsWaiting is true if the meeting has yet to go live. Then only its media so far is deleted.
 	IsWaiting bool `json:"is_waiting"`
+	// IsSetAside is true if the servers left the meeting before it went live, and can start it again. It has the effect of
+	// IsWaiting: only a server that runs the meeting reopens a closed tombstone, and its holders can all be down then.
+	IsSetAside bool `json:"is_set_aside,omitempty"`
 	// HasFiles is true if a server has a recording or a tombstone of the meeting.
 	HasFiles bool       `json:"has_files"`
 	Chunks   ranges.Set `json:"chunks"`
@@ -40,17 +43,22 @@ type Deletion struct {
 
 // MergeDeletions returns the deletion that all of prepared add up to.
 func MergeDeletions(prepared []Deletion) (merged Deletion) {
+	merged.IsSetAside = len(prepared) > 0
 	for _, part := range prepared {
 		merged.Generation = max(merged.Generation, part.Generation)
 		merged.IsWaiting, merged.HasFiles = merged.IsWaiting || part.IsWaiting, merged.HasFiles || part.HasFiles
+		merged.IsSetAside = merged.IsSetAside && part.IsSetAside // Another server can know of the meeting's end.
 		merged.Chunks.AddSet(part.Chunks)
 	}
 	return merged
 }
 
+// IsMediaOnly reports whether the deletion keeps the meeting open, with its history and its report.
+func (deletion Deletion) IsMediaOnly() bool { return deletion.IsWaiting || deletion.IsSetAside }
+
 // GetTombstone returns the tombstone that the deletion leaves.
 func (deletion Deletion) GetTombstone() segment.Tombstone {
-	if !deletion.IsWaiting {
+	if !deletion.IsMediaOnly() {
 		return segment.Tombstone{Generation: deletion.Generation | 1, Chunks: deletion.Chunks}
 	}
 	// The history holds no media, and the export of the later meeting needs it.

@@ -13,13 +13,16 @@ import (
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 )
 
 const (
-	// ControlRefillPath serves a controlListing to siblings, and under it each listed file.
+	// ControlRefillPath serves a controlListing to other servers, and under it each listed file.
 	ControlRefillPath = RefillPath + "/control/"
 	// controlPassInterval bounds how long a log that was damaged or restored later differs between siblings.
 	controlPassInterval = 30 * time.Second
+	// otherRegionTimeout bounds the delay that an unreachable region adds to a pass.
+	otherRegionTimeout = 10 * time.Second
 	// The delay after a failed pass doubles from minControlRetryDelay to maxControlRetryDelay.
 	minControlRetryDelay, maxControlRetryDelay = 250 * time.Millisecond, 2 * time.Second
 )
@@ -56,10 +59,10 @@ func GetEarlierLogDigests(files fs.FS, meeting string) map[string]control.EntryI
 	return listing.Digests
 }
 
-// ServeControlLogs is the handler of ControlRefillPath, with the path value "name". It admits only the servers of this region.
+// ServeControlLogs is the handler of ControlRefillPath, with the path value "name". It admits only the servers of the deployment.
 func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *http.Request) error {
-	if err := refiller.authenticateSibling(request); err != nil {
-		return err
+	if !slices.ContainsFunc(refiller.Deployment.Regions, func(region deployment.Region) bool { return hasRefillToken(request, region.Servers) }) {
+		return httpapi.NewProblem(http.StatusUnauthorized, "the request has no valid token, expected one that a server of this deployment has signed")
 	}
 	name := request.PathValue("name")
 	if name == "" {
@@ -78,10 +81,10 @@ func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *
 }
 
 // RefillControlLogs unites this server's logs of earlier meetings with its siblings', which the export needs from all servers but one.
-// Only the current meeting's log is replicated otherwise. It returns when ctx ends.
+// It then adds the entries of other regions. Only the current meeting's log is replicated otherwise. It returns when ctx ends.
 func (refiller *Refiller) RefillControlLogs(ctx context.Context) {
 	for delay := minControlRetryDelay; ; delay = min(2*delay, maxControlRetryDelay) {
-		err := refiller.mergeControlLogs(ctx)
+		err := refiller.mergeAllRegions(ctx)
 		if err == nil {
 			delay = controlPassInterval
 		} else {
@@ -93,14 +96,35 @@ func (refiller *Refiller) RefillControlLogs(ctx context.Context) {
 	}
 }
 
-func (refiller *Refiller) mergeControlLogs(ctx context.Context) error {
+// mergeAllRegions asks other regions only after all siblings have answered. The export takes a log with the meeting's end as
+// a sign that its disk is no older than the region's recording.
+func (refiller *Refiller) mergeAllRegions(ctx context.Context) error {
+	ownRegion := int(refiller.ID.Region)
+	err := refiller.mergeControlLogs(ctx, ownRegion)
+	if err != nil {
+		return err
+	}
+	for region := range refiller.Deployment.Regions {
+		if region != ownRegion {
+			regionCtx, cancel := context.WithTimeout(ctx, otherRegionTimeout)
+			err = errors.Join(err, refiller.mergeControlLogs(regionCtx, region))
+			cancel()
+		}
+	}
+	return err
+}
+
+// mergeControlLogs adds the entries that the servers of region have. Another region only completes logs that are whole here,
+// of meetings in which this region took part.
+func (refiller *Refiller) mergeControlLogs(ctx context.Context, region int) error {
+	isOwnRegion := region == int(refiller.ID.Region)
 	token, err := refiller.issueToken()
 	if err != nil {
 		return err
 	}
 	var siblings []ServerSource
-	for index, server := range refiller.Deployment.Regions[refiller.ID.Region].IterateServers() {
-		if index != int(refiller.ID.Index) {
+	for index, server := range refiller.Deployment.Regions[region].IterateServers() {
+		if !isOwnRegion || index != int(refiller.ID.Index) {
 			siblings = append(siblings, ServerSource{Name: server.Name, URL: server.URL, Token: token, Client: refiller.Client})
 		}
 	}
@@ -112,13 +136,16 @@ func (refiller *Refiller) mergeControlLogs(ctx context.Context) error {
 		}
 		return err
 	})
-	haveAllAnswered := err == nil
+	haveAllAnswered := isOwnRegion && err == nil
 	for _, listing := range listings {
 		maps.Copy(names, listing.Digests)
 	}
 	files, own := refiller.readEarlierLogs()
 	for name := range names {
 		ownDigest, isWhole := own.Digests[name]
+		if !isOwnRegion && (len(files[name].Entries) == 0 || files[name].IsVersion1) {
+			continue
+		}
 		var differing []ServerSource
 		for index, listing := range listings {
 			if digest, isHeld := listing.Digests[name]; isHeld && (!isWhole || digest != ownDigest) {
@@ -127,18 +154,21 @@ func (refiller *Refiller) mergeControlLogs(ctx context.Context) error {
 		}
 		// The export takes a whole file for all that its server acknowledged, so a new one needs the entries of every sibling.
 		if control.IsFileName(name) && len(differing) > 0 && (isWhole || haveAllAnswered) {
-			err = errors.Join(err, refiller.mergeControlLog(ctx, name, files[name], differing))
+			err = errors.Join(err, refiller.mergeControlLog(ctx, name, files[name], differing, isOwnRegion))
 		}
 	}
 	return err
 }
 
-func (refiller *Refiller) mergeControlLog(ctx context.Context, name string, own control.File, holders []ServerSource) error {
+func (refiller *Refiller) mergeControlLog(ctx context.Context, name string, own control.File, holders []ServerSource, isOwnRegion bool) error {
 	copies := make([]control.File, len(holders))
 	err := callServers(holders, func(index int, holder ServerSource) (err error) {
 		var data []byte
 		if err = holder.sendRequest(ctx, controlTimeout, http.MethodGet, ControlRefillPath+name, nil, newJSONReader(&data)); err == nil {
 			copies[index], err = control.ParseFile(data)
+		}
+		if !isOwnRegion { // The export compares the regions' values.
+			copies[index].StartsLive, copies[index].HasStartedLive = false, false
 		}
 		return err
 	})
@@ -146,7 +176,7 @@ func (refiller *Refiller) mergeControlLog(ctx context.Context, name string, own 
 		err = refiller.StoreControlLog(name, control.MergeFiles(append([]control.File{own}, copies...)...))
 	}
 	if err == nil {
-		refiller.Logger.Info("control log of an earlier meeting was completed from the siblings", "file", name)
+		refiller.Logger.Info("control log of an earlier meeting was completed from other servers", "file", name)
 	}
 	return err
 }

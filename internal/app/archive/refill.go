@@ -215,12 +215,16 @@ func (writer *importWriter) finishImports(ctx context.Context) {
 	writer.waitForImports(ctx, 0)
 }
 
-func (refiller *Refiller) authenticateSibling(request *http.Request) error {
-	isSibling := slices.ContainsFunc(refiller.getRegionServers(), func(server deployment.Server) bool {
+// hasRefillToken reports whether one of servers has issued the token of request.
+func hasRefillToken(request *http.Request, servers []deployment.Server) bool {
+	return slices.ContainsFunc(servers, func(server deployment.Server) bool {
 		claims, err := httpapi.Authenticate(request, []ed25519.PublicKey{server.SigningKey}, auth.Operator)
 		return err == nil && claims.Meeting == refillAudience
 	})
-	if !isSibling {
+}
+
+func (refiller *Refiller) authenticateSibling(request *http.Request) error {
+	if !hasRefillToken(request, refiller.getRegionServers()) {
 		return httpapi.NewProblem(http.StatusUnauthorized,
 			"the request has no valid token, expected one that a server of this region has signed")
 	}

@@ -36,6 +36,7 @@ func (process *Server) mountConsole() {
 func (process *Server) startConsole(ctx context.Context) {
 	process.AddCleanup(startTask(ctx, process.console.Run))
 	process.AddCleanup(startTask(ctx, process.console.RunSchedule))
+	process.AddCleanup(startTask(ctx, process.endAbandonedMeetings))
 }
 
 // consoleServer is the server as a console.Server.

@@ -2,11 +2,14 @@ package daemon
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
@@ -45,6 +48,36 @@ func (process *Server) endSupersededMeeting(selection control.Selection) {
 			process.Logger.Error("the end was not recorded", "error", err)
 		}
 	}
+}
+
+// endAbandonedMeetings is endSupersededMeeting for a server that was down at the start of the next meeting. That left its
+// meeting without a catch-up, so it could issue no entry. It returns after one pass over the stored logs, or when ctx ends.
+func (process *Server) endAbandonedMeetings(ctx context.Context) {
+	status := process.GetIngestStatus()
+	for ; !status.IsReady; status = process.GetIngestStatus() {
+		if !timeutil.SleepUnlessDone(ctx, selectionPollInterval) {
+			return
+		}
+	}
+	selected := process.getSelection().Meeting
+	for _, meeting := range status.Control.Schedule.Meetings {
+		if meeting.Name == status.Control.Meeting || meeting.Name == selected || !meeting.CanResume() || !process.hasLeftWaiting(meeting.Name) {
+			continue
+		}
+		process.Logger.Warn("the live meeting ends, since another was started", "meeting", meeting.Name, "next_meeting", selected)
+		if _, err := (consoleServer{process}).SubmitAction("start of "+selected, control.Action{Kind: control.RecordEnd, Meeting: meeting.Name}); err != nil {
+			process.Logger.Error("the end was not recorded", "error", err)
+		}
+	}
+}
+
+// hasLeftWaiting reports whether the intact entries of the stored log of meeting include GoLive or EndMeeting.
+func (process *Server) hasLeftWaiting(meeting string) bool {
+	data, _ := os.ReadFile(filepath.Join(process.mode.meeting.DataDirectory, control.GetFileName(meeting))) // The siblings read their own copies.
+	file, _ := control.ParseFile(data)
+	return slices.ContainsFunc(file.Entries, func(entry control.Entry) bool {
+		return entry.Kind == control.GoLive || entry.Kind == control.EndMeeting
+	})
 }
 
 // getMeetingControl returns the meeting's state, also during a rehearsal, or nil while the server starts or drains.

@@ -63,10 +63,11 @@ func (stage *stage) precedesKnownState(frame *media.Frame) bool {
 	return stage.isKnown && frame.GetSourceTime() < stage.firstKnownTimes[frame.Kind]
 }
 
-// wasDelayedFromAir reports whether frame was captured on air and then held back. It belongs in the recording whatever has been commanded since.
+// wasDelayedFromAir reports whether frame was captured on air and then held back, by the pacer or by a stall of the process.
+// It belongs in the recording whatever has been commanded since.
 func (stage *stage) wasDelayedFromAir(frame *media.Frame) bool {
 	sourceTime := frame.GetSourceTime()
-	return frame.Repeat == media.Original && sourceTime < frame.CaptureTime &&
+	return frame.Repeat == media.Original &&
 		slices.ContainsFunc(stage.onAirPeriods[frame.Kind], func(onAir period) bool { return sourceTime >= onAir.start && sourceTime < onAir.end })
 }
 

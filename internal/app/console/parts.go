@@ -126,8 +126,16 @@ type partListing struct {
 	warnings []string
 }
 
+// listParts omits the periods that this server knows to be deleted. A server that was down or restored can still hold them.
 func (console *Console) listParts(ctx context.Context, targets []*peer) partListing {
 	listing := partListing{copies: map[statistics.PartID][]partCopy{}, lost: map[statistics.FileKey]*peer{}}
+	deletedPeriods := map[statistics.Period]bool{}
+	isDeleted := func(period statistics.Period) bool {
+		if _, isCached := deletedPeriods[period]; !isCached {
+			deletedPeriods[period] = console.isDeleted(period)
+		}
+		return deletedPeriods[period]
+	}
 	for _, result := range headersProcedure.callAll(ctx, console, targets, struct{}{}) {
 		if result.err != nil {
 			listing.warnings = append(listing.warnings, fmt.Sprintf(
@@ -135,7 +143,9 @@ func (console *Console) listParts(ctx context.Context, targets []*peer) partList
 				result.server.Name, result.server.region, result.err))
 		}
 		for _, header := range result.response.Headers {
-			listing.copies[header.PartID] = append(listing.copies[header.PartID], partCopy{Header: header, holder: result.server})
+			if !isDeleted(header.Period) {
+				listing.copies[header.PartID] = append(listing.copies[header.PartID], partCopy{Header: header, holder: result.server})
+			}
 		}
 		for _, key := range result.response.Damaged {
 			listing.lost[key] = result.server
@@ -182,6 +192,11 @@ func (console *Console) collectParts(ctx context.Context, period statistics.Peri
 		})
 	}
 	fetches.Wait()
+	if snapshot := console.getMeetingControl(); snapshot != nil {
+		for _, part := range parts {
+			part.ApplyErasures(snapshot.Erasures)
+		}
+	}
 	return parts, warnings
 }
 

@@ -56,6 +56,8 @@ type Node struct {
 	Console *console.Console
 	// StopRequestCount counts the drains that the console has asked for.
 	StopRequestCount atomic.Int64
+	// HasTombstone makes this server alone treat every meeting as deleted.
+	HasTombstone atomic.Bool
 
 	deployment *Deployment
 	index      int
@@ -109,7 +111,7 @@ func (node *Node) Start() {
 	running := console.New(console.Config{
 		Deployment: deployment.Deployment, ID: server.ID, SigningKey: server.Secrets.SigningKey, Server: node.Server, Directory: node.Directory,
 		HTTPClient: client, ProcessState: state, Logger: slog.New(slog.DiscardHandler),
-		StopServer: func(bool) { node.StopRequestCount.Add(1) }, IsMeetingDeleted: func(string) bool { return false },
+		StopServer: func(bool) { node.StopRequestCount.Add(1) }, IsMeetingDeleted: func(string) bool { return node.HasTombstone.Load() },
 		HasControlLog: func(string) bool { return false },
 	})
 	node.Console = running

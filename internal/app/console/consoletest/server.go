@@ -47,6 +47,7 @@ type Server struct {
 	statistics  cell.Statistics
 	health      recording.Health
 	problems    []monitor.Problem
+	erasures    control.Erasures
 	holdings    store.Holdings
 }
 
@@ -109,7 +110,16 @@ func (server *Server) GetIngestStatus() ingest.Status {
 	}
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
-	return ingest.Status{IsReady: true, Control: control.NewSnapshot(Meeting, false, actions...), Recording: store.Status{Health: server.health}}
+	snapshot := control.NewSnapshot(Meeting, false, actions...)
+	snapshot.Erasures = server.erasures
+	return ingest.Status{IsReady: true, Control: snapshot, Recording: store.Status{Health: server.health}}
+}
+
+// SetErasures sets the erasures of this server alone.
+func (server *Server) SetErasures(erasures control.Erasures) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	server.erasures = erasures
 }
 
 // GetHoldings implements console.Server.

@@ -20,6 +20,9 @@ func (part *Part) redact(erasures control.Erasures) (hasChanged bool) {
 	return erasures.RedactEntries(part.Log) || hasChanged
 }
 
+// ApplyErasures redacts a Part from a server that may lack some of erasures.
+func (part *Part) ApplyErasures(erasures control.Erasures) { part.redact(erasures) }
+
 // SetErasures makes GetPart redact erasures.
 func (recorder *Recorder) SetErasures(erasures control.Erasures) {
 	recorder.mutex.Lock()

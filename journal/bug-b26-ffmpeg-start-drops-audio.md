@@ -10,7 +10,7 @@ export dropped those that did not fit.
 **Fix.** The gateway delays audio that is ahead of the clock, and gives the delay back in pauses; see [encoders.md](encoders.md).
 
 **Test.** `TestAudioAheadOfTheClockKeepsItsDurationUntilAPause`. On real processes 0 of 1,401 packets were missing, and 1 in a run at a
-load average of 436.
+load average of 436. Four later runs lacked none.
 
 **Cost.** The speaker is heard later until they pause. A file cannot hold more audio than its duration, so it lacks as many packets as
 the delay shrinks by: in pauses at -55 dBov or quieter, and the last 40 ms also during sound.

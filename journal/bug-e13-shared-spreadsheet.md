@@ -10,9 +10,11 @@ a trace. The gateway took that for a suspended layer, and made the thumbnail the
 
 **Fix.** While key frames exceed 150 kB and changes take under half of the rate, REMB asks for three times the rate. A layer may pause for 20 s after a
 frame of 75 kB, unless the picture's size changes. The pause after a screen's first frame lasted 4 s at any rate, so one request now ends it.
+Those two key frames and a scroll exceeded the speaker's rate limit in 3 of 10 runs. Main video may now burst by 2 s of that limit instead of 1 s, and 60 of 60 passed.
 
 **Test.** `TestMainLayerThatPausesAfterScrollingStaysTheMainVideo`, `TestRateEstimateLetsAQuietScreenMakeUpForItsKeyFrames`,
-`TestLargeFirstKeyFrameIsRequestedAgainOnceAfterItsArrival`, `TestSharedTextStaysLegibleWhileItScrolls`. The case: 0.8 s and 162 pictures.
+`TestLargeFirstKeyFrameIsRequestedAgainOnceAfterItsArrival`, `TestRateLimitAdmitsTheFirstFramesOfAScrollingScreen`,
+`TestSharedTextStaysLegibleWhileItScrolls`. The case: 0.8 s and 162 pictures.
 
 **Cost.** Sharing starts with two key frames, and the first seconds of scrolling take about 2 Mbit/s.
 

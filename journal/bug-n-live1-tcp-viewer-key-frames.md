@@ -14,4 +14,6 @@ scripts: Chromium decoded 1,126 frames of main video (725 before), and pion got 
 
 **Cost.** A path that becomes narrow is noticed later. In the case of F7, audio was delayed by at most 243, 292 and 470 ms in three
 runs, against 220 ms before. At 75 ms each way, Chromium decodes every frame but counts a freeze of about 0.2 s per key frame of the
-slide: 4.1 s of 40, against 1.6 s before the fix of F7. The cause of that difference was not examined.
+slide: 4.1 s of 40, against 1.6 s before the fix of F7. A trace showed that the limit in flight never applies there. The key frame
+needs more than one round trip, and the limit of 2,400 unsent bytes adds to that: 4.6 and 5.0 s frozen, against 4.8 s with 12 kB, 3.7 s with 32 kB,
+2.9 s with 80 kB, and 0.8 and 3.2 s without it. It stays, because audio would wait behind those bytes.

@@ -18,3 +18,6 @@ least of three samples. In the tester's scripts both viewers get all audio, none
 
 **Open.** A round trip does not tell which direction is slow. Behind a downlink delay of over 200 ms, audio of a distant speaker can
 arrive late instead of being skipped, as in the release. `TestVeryDistantViewerGetsNoLateAudio` shows it, and is expected to fail.
+It gives the cell the same round trip as `TestViewerWithAQueueOnItsUplinkGetsAllAudio`, and without a common clock no measurement separates two constant delays.
+Taking only a steady round trip as symmetric was examined. Behind two uploads it varied from 825 to 1,518 ms and from 425 to 722 ms, so those would keep
+their audio. But the tester's constant uplink delay would lose all of it again, which is worse, so that was not built.

@@ -121,7 +121,11 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	})
 	speaker.addLinks()
 	for kind, bitrate := range config.Settings.Speaker.GetMaxBitrates() {
-		speaker.streams[kind].limit = ratelimit.New(now, bitrate, bitrate/8, bitrate/8)
+		burstBytes := bitrate / 8
+		if media.Kind(kind) == media.MainVideo {
+			burstBytes *= 2 // A shared screen's encoder yields several frames of 400 kB before it pauses.
+		}
+		speaker.streams[kind].limit = ratelimit.New(now, bitrate, burstBytes, burstBytes)
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
 	spoolConfig.IsUplinkNarrow, spoolConfig.GetAirState = speaker.uplink.isNarrow, speaker.getAirState

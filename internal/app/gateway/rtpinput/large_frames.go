@@ -79,6 +79,15 @@ type rateSelector struct {
 	motionEndTime clock.Instant
 }
 
+// updateMainRate takes a frame of the main video, and has a lower rate sent at once.
+func (receiver *Receiver) updateMainRate(now clock.Instant, frame *media.Frame) {
+	previous := receiver.mainRate.getBitsPerSecond(now)
+	if receiver.mainRate.addFrame(now, frame); receiver.mainRate.getBitsPerSecond(now) < previous {
+		receiver.nextEstimateTime = now
+		receiver.warnings.mainRate.windowBytes = 0 // The publisher was asked for those.
+	}
+}
+
 func (selector *rateSelector) addFrame(now clock.Instant, frame *media.Frame) {
 	duration := getDurationAtMainRate(len(frame.Payload))
 	if frame.IsKey {

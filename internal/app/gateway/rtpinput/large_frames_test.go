@@ -106,3 +106,25 @@ func TestLargeFirstKeyFrameIsRequestedAgainOnceAfterItsArrival(t *testing.T) {
 		t.Errorf("PLI messages were sent at %v, expected one that ends the encoder's pause", test.requestTimes)
 	}
 }
+
+func TestScrollingLowersTheRateEstimateAtOnceWithoutAWarning(t *testing.T) {
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	sendFrame := func(payload []byte) {
+		test.deliverPackets(video.packetize(payload)...)
+		test.advanceTime(videoInterval)
+	}
+	for range 5 {
+		sendFrame(padFrame(mainPayloads[0], screenFrameBytes))
+	}
+	raisedEstimate := test.estimate
+	for range 2 {
+		sendFrame(padFrame(mainPayloads[1], 100_000))
+	}
+	if test.estimate >= raisedEstimate {
+		t.Errorf("the estimate is %v after two large changes, expected less than %v", test.estimate, raisedEstimate)
+	}
+	if test.sendFrames(5*keyFrameDistance, video); test.getWarnings() != "" {
+		t.Errorf("warning is %q, expected none for a rate that the publisher was asked for", test.getWarnings())
+	}
+}

@@ -166,7 +166,7 @@ func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer)
 func (receiver *Receiver) distributeFrame(now clock.Instant, layer *videoLayer, frame media.Frame) {
 	if layer == receiver.main.source {
 		receiver.warnings.mainRate.addFrame(now, &frame, maxMainBitsPerSecond)
-		receiver.mainRate.addFrame(now, &frame)
+		receiver.updateMainRate(now, &frame)
 		receiver.main.handleFrame(now, frame)
 	} else if layer == receiver.thumbnail.source && !receiver.thumbnail.isKeyFramesOnly {
 		receiver.warnings.thumbnailRate.addFrame(now, &frame, maxThumbnailBitsPerSecond)

@@ -140,6 +140,7 @@ func (attendee *Attendee) isStopped() bool { return attendee.state >= Refused }
 func (attendee *Attendee) beginEvent(now clock.Instant) {
 	attendee.now = now
 	attendee.mesh.BeginEvent(now)
+	attendee.mesh.CheckProcessor(attendee.lastTick.Add(maxTickInterval))
 	if attendee.channels != nil {
 		attendee.channels.BeginEvent(now)
 	}

@@ -42,7 +42,7 @@ const (
 )
 
 // qualityGovernor is the only owner of the highest level that this attendee accepts. The level falls when the downlink
-// is overloaded, or when video keeps being lost or late. It rises as soon as the link is seen to have recovered, and
+// is overloaded, or when video keeps being lost or late. It rises as soon as the link or the processor is seen to have recovered, and
 // otherwise after a hold.
 type qualityGovernor struct {
 	mesh *mesh.Mesh
@@ -70,6 +70,11 @@ type qualityGovernor struct {
 	isEarlyRise  bool
 	evidenceTime clock.Instant
 	evidenceHold time.Duration
+	// isProcessorFault is true if the processor was overloaded at the last fall. The end of that overload raises the level,
+	// but not before processorRetryTime, which is processorHold after the fall. isProcessorRise is true after such a rise.
+	isProcessorFault, isProcessorRise bool
+	processorRetryTime                clock.Instant
+	processorHold                     time.Duration
 }
 
 func newQualityGovernor(owner *mesh.Mesh) qualityGovernor {
@@ -104,6 +109,9 @@ func (governor *qualityGovernor) handleTick(now clock.Instant) {
 			downlink.ForgetCapacity()
 			governor.mesh.LimitDownlink(stripe.FullLevel, 0)
 		}
+	case governor.isProcessorFault && !governor.mesh.IsProcessorOverloaded() && now >= governor.processorRetryTime:
+		governor.isProcessorRise = true
+		governor.raiseLevel(now, stripe.FullLevel)
 	case hasRecovered && now >= governor.evidenceTime:
 		governor.raiseLevel(now, stripe.FullLevel)
 	case now >= governor.retryTime && !governor.isTrialFutile(now):
@@ -160,9 +168,22 @@ func (governor *qualityGovernor) lowerLevel(now clock.Instant, level stripe.Leve
 	if isLinkFault {
 		leastHold = linkHold
 	}
-	governor.hold = min(max(governor.hold, leastHold), maxHold)
+	governor.updateProcessorHold(now)
+	governor.hold = min(max(governor.hold, leastHold, governor.processorHold), maxHold)
 	governor.maxLevel, governor.retryTime, governor.riseTime = level, now.Add(governor.hold), 0
 	governor.badSeconds, governor.lateSeconds, governor.isLossy, governor.isLinkFault = 0, 0, false, isLinkFault
+}
+
+// updateProcessorHold starts the processorHold of a fall. If the video itself overloads the processor, each fall ends
+// the overload, so the hold must grow.
+func (governor *qualityGovernor) updateProcessorHold(now clock.Instant) {
+	if governor.riseTime != 0 && now.Sub(governor.riseTime) >= qualityMemory {
+		governor.processorHold = 0
+	} else if governor.isProcessorRise {
+		governor.processorHold = min(max(2*governor.processorHold, supplierHold), maxHold)
+	}
+	governor.isProcessorFault, governor.isProcessorRise = governor.mesh.IsProcessorOverloaded(), false
+	governor.processorRetryTime = now.Add(governor.processorHold)
 }
 
 func (governor *qualityGovernor) raiseLevel(now clock.Instant, level stripe.Level) {

@@ -43,6 +43,8 @@ type Controller struct {
 	// nextMeasurement is 0 until the first measurement.
 	nextMeasurement clock.Instant
 	isRecovering    bool
+	// isStale is true from RevertDecreases to the next measurement, which then applies in one step.
+	isStale bool
 }
 
 // GetMeasuredRate returns the estimate, or 0 before the first measurement.
@@ -58,14 +60,14 @@ func (controller *Controller) GetPacingRate() int {
 
 // NeedsMeasurement reports whether to send a packet train. isBusy tells whether the relay uploads.
 func (controller *Controller) NeedsMeasurement(now clock.Instant, isBusy bool) bool {
-	return controller.nextMeasurement != 0 && now >= controller.nextMeasurement && (isBusy || controller.isRecovering)
+	return controller.nextMeasurement != 0 && now >= controller.nextMeasurement && (isBusy || controller.isRecovering || controller.isStale)
 }
 
 // SetCapacity applies a measurement. A train shows the link's capacity and not what other traffic
 // leaves of it, so a rate that congestion has lowered approaches the capacity in steps.
 func (controller *Controller) SetCapacity(now clock.Instant, capacity int) {
 	capacity = max(capacity, minRate)
-	controller.nextMeasurement = now.Add(refreshInterval)
+	controller.nextMeasurement, controller.isStale = now.Add(refreshInterval), false
 	switch {
 	case controller.isRecovering && now.Sub(controller.lastDecrease) < controller.hold:
 		controller.rate, controller.nextMeasurement = min(controller.rate, capacity), controller.lastDecrease.Add(controller.hold)
@@ -80,6 +82,18 @@ func (controller *Controller) SetCapacity(now clock.Instant, capacity int) {
 func (controller *Controller) ForgetCongestion() {
 	if controller.isRecovering {
 		*controller = Controller{}
+	}
+}
+
+// RevertDecreases discards the congestion since saved, an earlier copy of the controller. If saved was recovering, that
+// recovery continues. Otherwise a new measurement gives the rate, since the link may have changed.
+func (controller *Controller) RevertDecreases(now clock.Instant, saved Controller) {
+	switch isLowered := controller.rate > 0 && 2*controller.rate < saved.rate; {
+	case !isLowered && (!controller.isRecovering || controller.lastDecrease == saved.lastDecrease):
+	case saved.isRecovering && now.Sub(saved.lastDecrease) < saved.hold+recurrenceWindow:
+		*controller = saved
+	default:
+		*controller = Controller{rate: controller.rate, nextMeasurement: now, isStale: true}
 	}
 }
 

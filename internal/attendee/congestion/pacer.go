@@ -13,6 +13,9 @@ const (
 	minBurst = 3 * time.Millisecond
 )
 
+// maxBacklog exceeds maxBurst plus the time of one packet at minRate, so paced packets alone never reach it.
+const maxBacklog = 120 * time.Millisecond
+
 // Pacer models the link's queue. The zero value is an empty queue.
 type Pacer struct {
 	busyUntil clock.Instant
@@ -28,6 +31,12 @@ func (pacer *Pacer) GetBacklog(now clock.Instant) time.Duration {
 
 // GetWakeTime returns when a sender with backlog should try again.
 func (pacer *Pacer) GetWakeTime() clock.Instant { return pacer.busyUntil.Add(-minBurst) }
+
+// LimitBacklog discards the backlog above maxBacklog. Trains and control packets are counted but not paced, so at a rate far below
+// the link's they would otherwise stop all paced packets for seconds, also after the rate has risen.
+func (pacer *Pacer) LimitBacklog(now clock.Instant) {
+	pacer.busyUntil = min(pacer.busyUntil, now.Add(maxBacklog))
+}
 
 // AddBytes counts byteCount sent on a link of rate.
 func (pacer *Pacer) AddBytes(now clock.Instant, byteCount, rate int) {

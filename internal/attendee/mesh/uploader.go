@@ -86,6 +86,8 @@ type uploader struct {
 	serverQueueTime  clock.Instant
 	availability     wire.Availability
 	hasMap           bool
+
+	processor processorState
 }
 
 func (mesh *Mesh) getQueueIndex(stripes stripe.Mask) int {
@@ -176,6 +178,9 @@ func (mesh *Mesh) chargePacer(rate int) {
 	if upload := &mesh.upload; mesh.sender.SentBytes != upload.chargedBytes {
 		byteCount := int(mesh.sender.SentBytes - upload.chargedBytes)
 		upload.pacer.AddBytes(mesh.now, byteCount, rate)
+		if rate != upload.limit { // The user's ceiling is no estimate, and counts every byte.
+			upload.pacer.LimitBacklog(mesh.now)
+		}
 		if upload.limit > 0 {
 			upload.limitPacer.AddBytes(mesh.now, byteCount, upload.limit)
 		}

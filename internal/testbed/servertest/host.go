@@ -42,6 +42,8 @@ type Host struct {
 	machine  node.Machine
 	disk     *disk.Disk
 	wakeTime clock.Instant
+	// No task runs before resumeTime.
+	resumeTime clock.Instant
 	// usesWire is true if the machine's messages are those of package wire.
 	usesWire bool
 }
@@ -73,10 +75,17 @@ func (host *Host) Isolate() {
 	host.IsPacketLost = func(*Host) bool { return true }
 }
 
+// PauseFor postpones the host's packets, timers and tasks until duration has passed.
+func (host *Host) PauseFor(duration time.Duration) { host.resumeTime = host.meeting.Now.Add(duration) }
+
 // ScheduleTask runs task after delay, and then sets the machine's timer.
 func (host *Host) ScheduleTask(delay time.Duration, task func(now clock.Instant)) {
 	host.meeting.ScheduleAfter(delay, func() {
 		now := host.meeting.Now
+		if now < host.resumeTime {
+			host.ScheduleTask(host.resumeTime.Sub(now), task)
+			return
+		}
 		if task(now); host.machine == nil {
 			return
 		}

@@ -1,0 +1,38 @@
+package congestion
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+const (
+	// minStall is the least lateness of a timer that counts. It exceeds the timer resolution of Windows.
+	minStall = 20 * time.Millisecond
+	// The sum of stalls falls by 1/stallDecayDivisor of the elapsed time. An overload starts when it reaches overloadStallSum
+	// and ends at 0, so maxStallSum ends it within 2.5 s of the last stall.
+	stallDecayDivisor = 10
+	overloadStallSum  = 80 * time.Millisecond
+	maxStallSum       = 250 * time.Millisecond
+)
+
+// Processor detects an overload of the local processor from late timers. Packets then wait for the processor, which
+// their timestamps cannot tell from a queue on the link. The zero value is not overloaded.
+type Processor struct {
+	lastEvent    clock.Instant
+	stallSum     time.Duration
+	isOverloaded bool
+}
+
+// AddEvent records that the state machine runs at now, and that it had a timer for deadline.
+func (processor *Processor) AddEvent(now, deadline clock.Instant) {
+	processor.stallSum = max(processor.stallSum-now.Sub(processor.lastEvent)/stallDecayDivisor, 0)
+	if stall := now.Sub(max(deadline, processor.lastEvent)); stall >= minStall {
+		processor.stallSum = min(processor.stallSum+stall, maxStallSum)
+	}
+	processor.lastEvent = now
+	processor.isOverloaded = processor.stallSum >= overloadStallSum || processor.isOverloaded && processor.stallSum > 0
+}
+
+// IsOverloaded reports the state at the last event.
+func (processor *Processor) IsOverloaded() bool { return processor.isOverloaded }

@@ -1,0 +1,31 @@
+package mesh
+
+import (
+	"example.com/meshrelay/internal/attendee/congestion"
+	"example.com/meshrelay/internal/base/clock"
+)
+
+// processorState is the load of this attendee's processor.
+type processorState struct {
+	congestion.Processor
+	// savedUplink and savedSitePath are the controllers at the start of the last overload.
+	savedUplink, savedSitePath congestion.Controller
+}
+
+// CheckProcessor takes the deadline of the owner's next tick. When an overload of the processor ends, it
+// reverts the decreases of the upload rates since its start. Congestion of a link then lowers them again.
+func (mesh *Mesh) CheckProcessor(deadline clock.Instant) {
+	processor, upload := &mesh.upload.processor, &mesh.upload
+	wasOverloaded := processor.IsOverloaded()
+	switch processor.AddEvent(mesh.now, deadline); {
+	case processor.IsOverloaded() == wasOverloaded:
+	case wasOverloaded:
+		upload.controller.RevertDecreases(mesh.now, processor.savedUplink)
+		mesh.site.controller.RevertDecreases(mesh.now, processor.savedSitePath)
+	default:
+		processor.savedUplink, processor.savedSitePath = upload.controller, mesh.site.controller
+	}
+}
+
+// IsProcessorOverloaded reports the result of the last CheckProcessor.
+func (mesh *Mesh) IsProcessorOverloaded() bool { return mesh.upload.processor.IsOverloaded() }

@@ -1,0 +1,78 @@
+package attendee_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/servertest"
+)
+
+// overloadHosts runs for duration, in which hosts run for 1 ms between random pauses of up to maxPause.
+func overloadHosts(meeting *servertest.Meeting, hosts []*servertest.Host, duration, maxPause time.Duration) {
+	for _, host := range hosts {
+		for delay := time.Duration(0); delay < duration; {
+			pause := min(time.Duration(meeting.Random.Int64N(int64(maxPause))), duration-delay)
+			meeting.ScheduleAfter(delay, func() { host.PauseFor(pause) })
+			delay += pause + time.Millisecond
+		}
+	}
+	meeting.RunFor(duration)
+}
+
+func sumReceivedBytes(attendees []*servertest.Attendee) (peerBytes, serverBytes int64) {
+	for _, player := range attendees {
+		status := player.GetStatus()
+		peerBytes, serverBytes = peerBytes+status.BytesFromPeers, serverBytes+status.BytesFromServers
+	}
+	return peerBytes, serverBytes
+}
+
+func TestVideoAndSharingReturnAfterAProcessorOverload(t *testing.T) {
+	const overloadDuration, recoveryDuration = 70 * time.Second, 10 * time.Second
+	for name, includesServers := range map[string]bool{"attendees": false, "attendees and servers": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meeting, attendees := servertest.StartMesh(t, 2)
+			var hosts []*servertest.Host
+			for _, player := range attendees {
+				hosts = append(hosts, player.Host)
+			}
+			if includesServers {
+				hosts = append(hosts, meeting.Servers[0].CellHost, meeting.Servers[1].CellHost)
+			}
+			overloadHosts(meeting, hosts, overloadDuration, 300*time.Millisecond)
+			meeting.RunFor(recoveryDuration)
+			startPeerBytes, startServerBytes := sumReceivedBytes(attendees)
+			meeting.CheckPlayout(attendees, func() { meeting.RunFor(5 * time.Second) })
+			peerBytes, serverBytes := sumReceivedBytes(attendees)
+			if peerBytes, serverBytes = peerBytes-startPeerBytes, serverBytes-startServerBytes; peerBytes < 2*serverBytes {
+				t.Errorf("attendees received %d bytes from peers and %d from servers, expected at least two thirds from peers", peerBytes, serverBytes)
+			}
+		})
+	}
+}
+
+func TestVideoThatOverloadsTheProcessorIsRetriedWithBackoff(t *testing.T) {
+	t.Parallel()
+	const warmupDuration, measuredDuration, maxOverloadedSeconds = 2 * time.Minute, 4 * time.Minute, 60
+	meeting := servertest.StartMeeting(t, 1)
+	attendees := meeting.StartAttendees(3)
+	meeting.WaitForMainVideo(attendees)
+	player, overloadedSeconds, previousFrameCount := attendees[0], 0, 0
+	for start := meeting.Now; meeting.Now.Sub(start) < warmupDuration+measuredDuration; {
+		frameCount := player.FrameCounts[media.MainVideo]
+		if frameCount == previousFrameCount {
+			meeting.RunFor(time.Second)
+			continue
+		}
+		previousFrameCount = frameCount
+		overloadHosts(meeting, []*servertest.Host{player.Host}, time.Second, 600*time.Millisecond)
+		if meeting.Now.Sub(start) > warmupDuration {
+			overloadedSeconds++
+		}
+	}
+	if overloadedSeconds == 0 || overloadedSeconds > maxOverloadedSeconds {
+		t.Errorf("main video overloaded the processor for %d s of %v, expected 1 to %d s", overloadedSeconds, measuredDuration, maxOverloadedSeconds)
+	}
+}

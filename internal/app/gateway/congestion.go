@@ -8,10 +8,13 @@ import (
 )
 
 // A viewer that reports more than 10% loss (in units of 1/256) twice in a row, or whose TCP connection
-// is too slow for its video, is congested for congestionDuration.
+// is too slow for its video, is congested for firstCongestionDuration, since the cause may be a brief fault of the server
+// or the network. If it was congested within congestionMemory, congestionDuration applies.
 const (
-	congestionLossFraction = 26
-	congestionDuration     = 30 * time.Second
+	congestionLossFraction  = 26
+	firstCongestionDuration = 5 * time.Second
+	congestionDuration      = 30 * time.Second
+	congestionMemory        = time.Minute
 	// lossReportDelay covers the two receiver reports that can include one burst of loss.
 	lossReportDelay = 2 * time.Second
 )
@@ -25,6 +28,8 @@ type congestionDetector struct {
 	mutex sync.Mutex
 	// endTime is zero while the viewer is not congested.
 	endTime time.Time
+	// recoveryTime is when the last congestion ended.
+	recoveryTime time.Time
 	// ignoreEndTime is when reports of loss count again.
 	ignoreEndTime time.Time
 }
@@ -64,12 +69,16 @@ func (detector *congestionDetector) updateState(hasEvidence bool) {
 	switch isCongested := !detector.endTime.IsZero(); {
 	case detector.setCongested == nil:
 	case hasEvidence:
-		detector.endTime = time.Now().Add(congestionDuration)
+		duration := firstCongestionDuration
+		if time.Since(detector.recoveryTime) < congestionMemory {
+			duration = congestionDuration
+		}
+		detector.endTime = time.Now().Add(duration)
 		if !isCongested {
 			detector.setCongested(true)
 		}
 	case isCongested && time.Now().After(detector.endTime):
-		detector.endTime = time.Time{}
+		detector.endTime, detector.recoveryTime = time.Time{}, time.Now()
 		detector.setCongested(false)
 	}
 }

@@ -33,9 +33,10 @@ const (
 	// are admitted up to viewerAudioShare.
 	viewerShare      = 0.8
 	viewerAudioShare = 0.88
-	// viewerPromotionHold is the least time between a viewer's demotion and its next promotion.
-	viewerPromotionHold = 30 * time.Second
-	viewerRetryHint     = 5 * time.Second
+	// A demoted viewer is not promoted for minViewerHold. The hold triples with each demotion within maxViewerHold of a promotion.
+	minViewerHold   = 4 * time.Second
+	maxViewerHold   = 30 * time.Second
+	viewerRetryHint = 5 * time.Second
 	// One refused viewer per earlyRetryInterval is told to return after earlyRetryHint, because a shortage can be
 	// brief, as after a pause of the server. A crowd gets viewerRetryHint, which bounds its requests.
 	earlyRetryHint     = time.Second
@@ -81,7 +82,9 @@ type Viewer struct {
 	recent  recentCounts
 
 	level, maxLevel stripe.Level
-	promotionTime   clock.Instant
+	// promotionTime is promotionHold after the last demotion. lastPromotion is 0 unless a promotion has followed that.
+	promotionTime, lastPromotion clock.Instant
+	promotionHold                time.Duration
 	// brokenChannels have lost a frame to the budget, and wait for a key frame.
 	brokenChannels media.ChannelSet
 	unpaidBytes    int

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
@@ -26,11 +27,24 @@ func (cell *Cell) getViewerLoad(ceiling stripe.Level) float64 {
 
 func (cell *Cell) setViewerLevel(viewer *Viewer, level stripe.Level) {
 	if level < viewer.level {
-		viewer.promotionTime = cell.now.Add(viewerPromotionHold)
+		viewer.startPromotionHold(cell.now)
+	} else {
+		viewer.lastPromotion = cell.now
 	}
 	cell.viewers.levelCounts[viewer.level]--
 	cell.viewers.levelCounts[level]++
 	viewer.level = level
+}
+
+func (viewer *Viewer) startPromotionHold(now clock.Instant) {
+	switch {
+	case viewer.lastPromotion == 0: // One demotion in several steps.
+	case now.Sub(viewer.lastPromotion) < maxViewerHold:
+		viewer.promotionHold = min(max(3*viewer.promotionHold, minViewerHold), maxViewerHold)
+	default:
+		viewer.promotionHold = minViewerHold
+	}
+	viewer.promotionTime, viewer.lastPromotion = now.Add(viewer.promotionHold), 0
 }
 
 // promoteViewer raises a viewer as far as the plan has room.

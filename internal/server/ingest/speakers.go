@@ -71,6 +71,8 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, err
 	case claims.Role != auth.Speaker:
 		return nil, fmt.Errorf("token role is %v, expected %v", claims.Role, auth.Speaker)
+	case claims.Meeting != machine.config.Meeting && !machine.replica.IsSelectionConfirmed(machine.eventTime):
+		return nil, session.ErrIgnore // A refusal ends the speaker's program.
 	case claims.Meeting != machine.config.Meeting:
 		return nil, fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, machine.config.Meeting)
 	case !machine.isReady():

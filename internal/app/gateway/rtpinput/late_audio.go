@@ -84,8 +84,12 @@ func (track *audioTrack) getArrivalPause(packet *audioPacket) time.Duration {
 // isMuxerPause reports whether a pause of the audio that ends now can be that of a muxer which waits for its next video
 // frame, as ffmpeg's does. Such a publisher has exactly one video layer, and this process has run meanwhile.
 func (receiver *Receiver) isMuxerPause(now clock.Instant, pause time.Duration) bool {
-	hasProcessStalled := now.Sub(receiver.lastTimeoutTime) >= minBurstDuration || now.Sub(receiver.processResumeTime) < pause
-	return pause >= minMuxerBurstDuration && len(receiver.layers) == 1 && !hasProcessStalled
+	return pause >= minMuxerBurstDuration && len(receiver.layers) == 1 && !receiver.hasProcessStalled(now, pause)
+}
+
+// hasProcessStalled reports whether a stall of this process has ended within window before now.
+func (receiver *Receiver) hasProcessStalled(now clock.Instant, window time.Duration) bool {
+	return now.Sub(receiver.lastTimeoutTime) >= minBurstDuration || now.Sub(receiver.processResumeTime) < window
 }
 
 // addAudioPacket passes packet to the pacer as soon as its capture time is known.
@@ -93,7 +97,9 @@ func (receiver *Receiver) addAudioPacket(now clock.Instant, packet audioPacket) 
 	track := receiver.audio
 	pause, lateness := track.getArrivalPause(&packet), track.clock.getLateness(packet.timestamp, packet.getLatestCaptureTime())
 	track.previous, track.held = packet, append(track.held, packet)
-	receiver.pacer.noteArrivalPause(packet.arrivalTime, pause, receiver.isMuxerPause(now, pause))
+	if receiver.pacer.isRealTime || !receiver.hasProcessStalled(now, minBurstDuration) { // The backlog of a stall is no burst of the encoder.
+		receiver.pacer.noteArrivalPause(packet.arrivalTime, pause, receiver.isMuxerPause(now, pause))
+	}
 	track.arrivals.addArrival(packet.arrivalTime, pause, lateness >= stepThreshold)
 	if track.arrivals.isSteady(packet.arrivalTime) {
 		receiver.pacer.isRealTime, track.clock.hasExplicitSteps = true, true

@@ -9,10 +9,11 @@ the region deleted its report and stopped replicating the recording, and two dra
 
 **Fix.** If the schedule of every answering server says that the meeting was set aside, the tombstone stays open, as for a current meeting that waits.
 `meeting delete` still closes it, since that meeting cannot be started again.
+It also stays open for any meeting without an end if only one server of some region answers, since `deployment.yaml` can select its name again.
 
-**Test.** `TestDeletionOfASoundCheckThatWasSetAsideKeepsTheMeetingOpen`. On real processes, the report is whole and all three servers have 600 frames.
+**Test.** `TestDeletionOfASoundCheckThatWasSetAsideKeepsTheMeetingOpen` and `TestTombstoneOfASingleServerSparesTheMeetingThatItMissed`.
+On real processes, the report is whole and all three servers have 600 frames.
 
-**Cost.** `recording delete` keeps the report of a meeting that was set aside.
+**Cost.** In both cases `recording delete` keeps the report, and says so.
 
-**Not covered.** By the code, the same order of outages still affects a tombstone that was closed before this fix, and a deleted name
-that `deployment.yaml` selects again. Neither was reproduced.
+**Not covered.** Tombstones that were closed before this fix, and a reused name that runs while two or more servers of a region, all holders of its tombstone, are down.

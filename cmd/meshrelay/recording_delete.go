@@ -58,7 +58,10 @@ func (command *recordingDeleteCommand) Run(ctx context.Context) error {
 }
 
 func (command *recordingDeleteCommand) describeDeletion(deletion store.Deletion) string {
-	if deletion.IsMediaOnly() {
+	if deletion.IsSetAside {
+		return fmt.Sprintf("the recording, but not the attendance report, of meeting %q", command.Meeting)
+	}
+	if deletion.IsWaiting {
 		return fmt.Sprintf("what meeting %q has recorded before going live", command.Meeting)
 	}
 	return fmt.Sprintf("the recording and the attendance report of meeting %q", command.Meeting)

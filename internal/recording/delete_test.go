@@ -205,6 +205,37 @@ func TestNameOfADeletedMeetingIsRecordedWhenItRunsAgain(t *testing.T) {
 	}
 }
 
+func TestTombstoneOfASingleServerSparesTheMeetingThatItMissed(t *testing.T) {
+	run := startMeeting(t, 19, 3, 1, 100)
+	run.RunFor(time.Second)
+	run.finishPublishing(time.Second)
+	holder, siblings := run.Servers[0], run.Servers[1:]
+	for _, server := range siblings {
+		server.KillProcess()
+	}
+	run.Meeting = "other"
+	holder.StartProcess()
+	run.RunFor(time.Second)
+	_, err := archive.DeleteMeeting(t.Context(), "all-hands", run.serveRecordings(auth.Operator, "any")[:1], "europe-2", "europe-3")
+	testutil.CheckNoError(t, err)
+	holder.KillProcess()
+	run.Meeting = "all-hands"
+	for _, server := range siblings {
+		server.StartProcess()
+	}
+	run.RunFor(time.Second)
+	run.published, run.isPublishing = nil, true
+	run.RunFor(time.Second)
+	run.finishPublishing(time.Second)
+	run.SetPhase(control.Ended)
+	holder.StartProcess()
+	run.RunFor(3 * time.Second)
+	run.requireOnlyPublishedChunks()
+	if archive.IsMeetingDeleted(run.GetDirectories()[1], "all-hands") {
+		t.Error("the meeting counts as deleted after it ran again, expected it not to")
+	}
+}
+
 func TestDeletionFreesAFullDisk(t *testing.T) {
 	run := startMeeting(t, 20, 2, 1, 100)
 	run.RunFor(time.Second)

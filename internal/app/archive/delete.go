@@ -14,6 +14,8 @@ import (
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 )
 
@@ -46,6 +48,23 @@ type preparedDeletion struct {
 	store.Deletion
 	// Servers names every server of the deployment that this one runs.
 	Servers []string `json:"servers"`
+	// Siblings names the other servers of its region.
+	Siblings []string `json:"siblings"`
+	// HasEnded is true if the server knows that the meeting has ended, and so cannot be recorded again.
+	HasEnded bool `json:"has_ended"`
+}
+
+// canRunWithoutTombstone reports whether only one server of some region would get a new tombstone, while the meeting has not
+// ended. Its siblings could record the meeting again without it, and nobody would reopen the tombstone.
+func canRunWithoutTombstone(answers []preparedDeletion, servers []ServerSource) bool {
+	isFinal := func(answer preparedDeletion) bool {
+		return answer.HasEnded || segment.Tombstone{Generation: answer.Generation}.IsClosed()
+	}
+	isAlone := func(answer preparedDeletion) bool {
+		isSibling := func(server ServerSource) bool { return slices.Contains(answer.Siblings, server.Name) }
+		return len(answer.Siblings) > 0 && !slices.ContainsFunc(servers, isSibling)
+	}
+	return !slices.ContainsFunc(answers, isFinal) && slices.ContainsFunc(answers, isAlone)
 }
 
 // PrepareDeletion returns what a deletion of meeting would remove. It changes nothing, and fails unless every one
@@ -67,6 +86,7 @@ func PrepareDeletion(ctx context.Context, meeting string, servers []ServerSource
 		}
 	}
 	deletion := store.MergeDeletions(prepared)
+	deletion.IsSetAside = deletion.IsSetAside || !deletion.IsWaiting && canRunWithoutTombstone(answers, servers)
 	switch {
 	case err != nil:
 		return store.Deletion{}, fmt.Errorf("%w, since these servers did not agree to delete meeting %q:\n%w", ErrNothingDeleted, meeting, err)
@@ -155,13 +175,21 @@ func (api handler) prepareDeletion(writer http.ResponseWriter, request *http.Req
 		return httpapi.NewProblem(http.StatusConflict, "%v", refusal)
 	}
 	writer.Header().Set("Cache-Control", "no-store")
-	if snapshot := api.GetControl(); snapshot != nil && snapshot.Meeting != request.PathValue("meeting") {
-		meeting, _ := snapshot.Schedule.FindMeeting(request.PathValue("meeting"))
-		deletion.IsSetAside = meeting.CanResume()
+	name := request.PathValue("meeting")
+	controlFile := readControlFile(api.Files, name)
+	answer := preparedDeletion{Deletion: deletion, HasEnded: controlFile.hasEnded()}
+	if snapshot := api.GetControl(); snapshot != nil {
+		meeting, _ := snapshot.Schedule.FindMeeting(name)
+		answer.HasEnded = answer.HasEnded || meeting.HasEnded() || snapshot.Meeting == name && snapshot.Phase == control.Ended
+		answer.IsSetAside = snapshot.Meeting != name && meeting.CanResume() && !answer.HasEnded
 	}
-	answer := preparedDeletion{Deletion: deletion}
+	for index, server := range api.Deployment.Regions[api.Identity.Region].IterateServers() {
+		if index != api.Identity.Server {
+			answer.Siblings = append(answer.Siblings, server.Name)
+		}
+	}
 	// A meeting without speakers can have a report and no segment.
-	answer.HasFiles = answer.HasFiles || !deletion.IsWaiting && readControlFile(api.Files, request.PathValue("meeting")).File != nil
+	answer.HasFiles = answer.HasFiles || !deletion.IsWaiting && controlFile.File != nil
 	for _, server := range GetServerSources(api.Deployment, "", nil) {
 		answer.Servers = append(answer.Servers, server.Name)
 	}

@@ -1,6 +1,10 @@
 package control
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/meshrelay/internal/base/clock"
+)
 
 // Handover is the memory of a replica that had caught up, for a later replica of the same process. Unlike a file, it cannot
 // be an old copy, so a catch-up among such replicas needs one server fewer.
@@ -63,6 +67,13 @@ func (replica *Replica) NoteSelection(selection Selection) {
 	if selection.Supersedes(replica.selection) {
 		replica.selection = selection
 	}
+}
+
+// IsSelectionConfirmed reports whether the other servers confirm that Config.Meeting is the selected meeting. A replica that
+// is starting or partitioned can have missed the start of another one.
+func (replica *Replica) IsSelectionConfirmed(now clock.Instant) bool {
+	isSynchronized := func(other *peer) bool { return replica.IsSynchronized(now, other.id) }
+	return replica.isCurrent(now) && !replica.isSuperseded() && (len(replica.peers) == 0 || slices.ContainsFunc(replica.peers, isSynchronized))
 }
 
 // isSuperseded reports whether the servers have switched to another meeting than this replica's. A rehearsal is never selected.

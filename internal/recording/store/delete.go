@@ -33,7 +33,7 @@ type Deletion struct {
 	Generation uint32 `json:"generation"`
 	// IsWaiting is true if the meeting has yet to go live. Then only its media so far is deleted.
 	IsWaiting bool `json:"is_waiting"`
-	// IsSetAside is true if the servers left the meeting before it went live, and can start it again. It has the effect of
+	// IsSetAside is true if the servers have left the meeting without an end, and can run it again. It has the effect of
 	// IsWaiting: only a server that runs the meeting reopens a closed tombstone, and its holders can all be down then.
 	IsSetAside bool `json:"is_set_aside,omitempty"`
 	// HasFiles is true if a server has a recording or a tombstone of the meeting.
@@ -53,13 +53,13 @@ func MergeDeletions(prepared []Deletion) (merged Deletion) {
 	return merged
 }
 
-// IsMediaOnly reports whether the deletion keeps the meeting open, with its history and its report.
-func (deletion Deletion) IsMediaOnly() bool { return deletion.IsWaiting || deletion.IsSetAside }
-
 // GetTombstone returns the tombstone that the deletion leaves.
 func (deletion Deletion) GetTombstone() segment.Tombstone {
-	if !deletion.IsMediaOnly() {
+	if !deletion.IsWaiting && !deletion.IsSetAside {
 		return segment.Tombstone{Generation: deletion.Generation | 1, Chunks: deletion.Chunks}
+	}
+	if deletion.IsSetAside {
+		deletion.Generation |= 1 // A generation above 0 also applies to a restored disk of version 1.
 	}
 	// The history holds no media, and the export of the later meeting needs it.
 	isHistory := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }

@@ -267,7 +267,7 @@ func (check *checker) checkEgress(region int, attendees []*attendeeRecord) {
 	}
 	floorBytes := int64(5 * (floorBitrate + attendeeFloorBitrate*check.record.attendeeCounts[region]) / 8)
 	var worstShare float64
-	var tightCount, worstEnd int
+	var tightCount, nearFloorCount, worstEnd int
 	for end := range bucketCount {
 		limit := floorBytes
 		for deliveryEnd := end - toleranceBucketCount; deliveryEnd <= end+toleranceBucketCount; deliveryEnd++ {
@@ -280,16 +280,22 @@ func (check *checker) checkEgress(region int, attendees []*attendeeRecord) {
 		if size > floorBytes && float64(size) >= tightShare*float64(limit) {
 			tightCount++
 		}
+		if limit == floorBytes && float64(size) >= tightShare*float64(limit) {
+			nearFloorCount++
+		}
 		if size > limit {
 			check.addViolation("egress_cap", "region %d: %d bytes in the window that ends at %v, expected at most %d", region, size, time.Duration(end)*bucketDuration, limit)
 		}
 	}
-	if check.record.hasProbers && region == 0 && tightCount < minTightWindowCount {
+	if check.record.reachesRatio && region == 0 && tightCount < minTightWindowCount {
 		check.addViolation("empty_record", "%d windows are above the floor and near the cap, expected at least %d", tightCount, minTightWindowCount)
 	}
+	if check.record.hasProbers && region == 1 && nearFloorCount < minTightWindowCount {
+		check.addViolation("empty_record", "%d windows are limited by the floor and near it, expected at least %d", nearFloorCount, minTightWindowCount)
+	}
 	egressBytes, deliveredBytes := sumBuckets(egress, 0, bucketCount), sumBuckets(delivered, 0, bucketCount)
-	check.addFigure("P4 region %d: egress %d of %d delivered bytes (%.1f%%); worst window %.1f%% of its limit, ending at %v; %d windows above the floor and near the cap",
-		region, egressBytes, deliveredBytes, 100*float64(egressBytes)/float64(deliveredBytes), 100*worstShare, time.Duration(worstEnd)*bucketDuration, tightCount)
+	check.addFigure("P4 region %d: egress %d of %d delivered bytes (%.1f%%); worst window %.1f%% of its limit, ending at %v; %d windows above the floor and near the cap, %d near the floor",
+		region, egressBytes, deliveredBytes, 100*float64(egressBytes)/float64(deliveredBytes), 100*worstShare, time.Duration(worstEnd)*bucketDuration, tightCount, nearFloorCount)
 }
 
 // checkBackbone bounds the bytes of promise 5. The packets are encrypted, so it cannot identify chunks.

@@ -9,15 +9,20 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 )
 
-// cloneRecord copies the first attendee, the first speaker's save events and the first export.
-func cloneRecord(original *meetingRecord) *meetingRecord {
-	record, attendee, speaker := *original, *original.attendees[0], original.speakers[0]
-	record.attendees, record.speakers, record.exports = slices.Clone(record.attendees), slices.Clone(record.speakers), slices.Clone(record.exports)
+func cloneAttendee(original *attendeeRecord) *attendeeRecord {
+	attendee := *original
 	messages := *attendee.messageRecord
 	messages.remoteIndexes, messages.messages = maps.Clone(messages.remoteIndexes), slices.Clone(messages.messages)
 	messages.forwardedDigests, messages.receivedSpeakers = maps.Clone(messages.forwardedDigests), maps.Clone(messages.receivedSpeakers)
 	attendee.events, attendee.messageRecord = slices.Clone(attendee.events), &messages
-	record.attendees[0], record.exports[0] = &attendee, maps.Clone(record.exports[0])
+	return &attendee
+}
+
+// cloneRecord copies the first attendee, the first speaker's save events and the first export.
+func cloneRecord(original *meetingRecord) *meetingRecord {
+	record, speaker := *original, original.speakers[0]
+	record.attendees, record.speakers, record.exports = slices.Clone(record.attendees), slices.Clone(record.speakers), slices.Clone(record.exports)
+	record.attendees[0], record.exports[0] = cloneAttendee(original.attendees[0]), maps.Clone(record.exports[0])
 	record.speakers[0] = &speakerRecord{region: speaker.region, captured: speaker.captured, sent: speaker.sent, saveEvents: slices.Clone(speaker.saveEvents)}
 	return &record
 }
@@ -58,7 +63,12 @@ func checkCorruptionsAreDetected(t *testing.T, original *meetingRecord, baseline
 		{"egress burst", "egress_cap", func(_ *meetingRecord, attendee *attendeeRecord) { attendee.egressBytes[100] += 32 << 20 }},
 		{"tripled backbone bytes", "backbone_duplicate", func(record *meetingRecord, _ *attendeeRecord) { record.backboneBytes[0] *= 3 }},
 		{"unknown host", "cross_region_peer", func(_ *meetingRecord, attendee *attendeeRecord) { attendee.getRemoteIndex(node.Endpoint{}) }},
-		{"a third more egress at the cap, or four times as much", "egress_cap", func(_ *meetingRecord, attendee *attendeeRecord) {
+		{"a third more egress at the cap, or four times as much", "egress_cap", func(record *meetingRecord, attendee *attendeeRecord) {
+			if original.hasProbers && !original.reachesRatio {
+				index := slices.IndexFunc(original.attendees, func(other *attendeeRecord) bool { return other.region == 1 })
+				attendee = cloneAttendee(original.attendees[index])
+				record.attendees[index] = attendee
+			}
 			addedThirds := map[bool]int64{true: 1, false: 9}[original.hasProbers]
 			for _, other := range original.attendees {
 				for index, size := range other.egressBytes {

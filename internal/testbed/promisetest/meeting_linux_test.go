@@ -40,6 +40,8 @@ type workload struct {
 	attendeeCounts [regionCount]int
 	// probeBurstCounts is the number of probes for each cell in each probeInterval. 32 ask for about 4 MB/s.
 	probeBurstCounts [regionCount]int
+	// reachesRatio is true if the first region must be near the 25%. With probes, the second must always be near its floor.
+	reachesRatio bool
 }
 
 // meetingRun is a meeting on loopback.
@@ -62,14 +64,14 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 	runMeeting(t, workload{attendeeCounts: [...]int{120, 16}})
 }
 
-// Probes use up whatever budget the attendees leave, so that any error in the budget breaks the cap.
-func TestPromisesHoldUnderFaultsAtTheCap(t *testing.T) {
+// Probes use up whatever budget the attendees leave, so that any error in the second region's budget exceeds its floor.
+func TestPromisesHoldUnderFaultsAtTheFloor(t *testing.T) {
 	runMeeting(t, workload{attendeeCounts: [...]int{120, 16}, probeBurstCounts: [...]int{32, 16}})
 }
 
 // The cap of the first region is over five times its floor. Below four times, servers leave part of it unused.
 func TestPromisesHoldUnderFaultsAtALargerCap(t *testing.T) {
-	runMeeting(t, workload{attendeeCounts: [...]int{220, 16}, probeBurstCounts: [...]int{48, 16}})
+	runMeeting(t, workload{attendeeCounts: [...]int{220, 16}, probeBurstCounts: [...]int{48, 16}, reachesRatio: true})
 }
 
 func runMeeting(t *testing.T, load workload) {

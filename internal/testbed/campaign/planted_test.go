@@ -1,12 +1,16 @@
 package campaign_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -15,7 +19,7 @@ import (
 var runsPlantedBugs = flag.Bool("planted", false, "run the campaign on each planted bug, which takes minutes")
 
 // plantedSeedCount is the number of trials within which the campaign must find each bug.
-const plantedSeedCount = "300"
+const plantedSeedCount = 300
 
 // plantedBug replaces the one occurrence of original in a file below internal.
 type plantedBug struct {
@@ -160,19 +164,43 @@ func TestPlantedBugsMatchTheSource(t *testing.T) {
 	}
 }
 
+// findProblem returns the report of the first trial of program that has a problem of kind, or "". It replays
+// each seed, because a campaign spends most of its time on the reduction of the failure.
+func findProblem(t *testing.T, program, kind string) string {
+	for firstSeed := 1; firstSeed <= plantedSeedCount; {
+		// Most bugs show within four seeds, so the batches start small.
+		reports := make([]string, min(max(2, firstSeed/2), runtime.GOMAXPROCS(0), plantedSeedCount+1-firstSeed))
+		var trials sync.WaitGroup
+		for index := range reports {
+			command := exec.CommandContext(t.Context(), program, "bench", "campaign", "--replay", strconv.Itoa(firstSeed+index), "--out", t.TempDir())
+			trials.Go(func() {
+				if output, err := command.Output(); err != nil && strings.Contains(string(output), "  "+kind+": ") {
+					reports[index] = string(output)
+				}
+			})
+		}
+		trials.Wait()
+		if report := cmp.Or(reports...); report != "" {
+			return report
+		}
+		firstSeed += len(reports)
+	}
+	return ""
+}
+
 func TestCampaignCatchesPlantedBugs(t *testing.T) {
 	if !*runsPlantedBugs {
 		t.Skip("needs -planted")
 	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
-			command := exec.CommandContext(t.Context(), buildWithBug(t, bug), "bench", "campaign", "--seeds", plantedSeedCount, "--max-failures", "1", "--problems", bug.expectedProblem)
-			output, err := command.Output()
-			if err == nil || !strings.Contains(string(output), "  "+bug.expectedProblem+": ") {
-				t.Fatalf("the campaign returned %v, expected %s:\n%s", err, bug.expectedProblem, output)
+			t.Parallel()
+			report := findProblem(t, buildWithBug(t, bug), bug.expectedProblem)
+			if report == "" {
+				t.Fatalf("none of %d trials failed with %s, expected one", plantedSeedCount, bug.expectedProblem)
 			}
-			first, _, _ := strings.Cut(string(output), "\n\n")
-			t.Log(first)
+			seed, _, _ := strings.Cut(report, ":")
+			t.Log("found with " + seed)
 		})
 	}
 }

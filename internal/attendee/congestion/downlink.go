@@ -70,6 +70,9 @@ type busySum struct {
 // Downlink finds the capacity of the receiver's own link from what all paths into it have in common. A queue on some
 // paths belongs to their senders. The zero value is a link that has not been overloaded.
 type Downlink struct {
+	// DelayAllowance is added to the growth of a queue that is an overload; see Processor.GetDelayAllowance.
+	DelayAllowance time.Duration
+
 	// paths have had packets since windowStart.
 	paths                    []*Path
 	windowStart, lastArrival clock.Instant
@@ -168,7 +171,7 @@ func (downlink *Downlink) closeWindow(now clock.Instant) {
 	current.receivedCount, current.lostCount = current.receivedCount+downlink.packetCount, current.lostCount+lostCount
 	current.leastDelay, current.peakDelay = min(current.leastDelay, delay), max(current.peakDelay, delay)
 	current.busy = busySum{current.busy.byteCount + downlink.busy.byteCount, current.busy.duration + downlink.busy.duration}
-	if current.windowCount >= minRunLength && hasReference && current.isOverload(delay) {
+	if current.windowCount >= minRunLength && hasReference && current.isOverload(delay, downlink.DelayAllowance) {
 		if rate := current.getRate(now); rate >= downlink.capacity || now.Sub(downlink.capacityTime) > capacityMemory {
 			downlink.capacity, downlink.capacityTime = rate, now
 		}
@@ -186,9 +189,9 @@ func (current *run) getRate(now clock.Instant) int {
 	return max(rate, 1)
 }
 
-func (current *run) isOverload(delay time.Duration) bool {
+func (current *run) isOverload(delay, allowance time.Duration) bool {
 	lossPercent := 100 * current.lostCount / (current.lostCount + current.receivedCount)
-	return delay-current.leastDelay >= overloadGrowth || delay >= congestedDelay && lossPercent >= queuedLossPercent ||
+	return delay-current.leastDelay >= overloadGrowth+allowance || delay >= congestedDelay && lossPercent >= queuedLossPercent ||
 		lossPercent >= policedLossPercent
 }
 

@@ -34,5 +34,8 @@ func (processor *Processor) AddEvent(now, deadline clock.Instant) {
 	processor.isOverloaded = processor.stallSum >= overloadStallSum || processor.isOverloaded && processor.stallSum > 0
 }
 
+// GetDelayAllowance returns the part of a packet's delay that recent stalls may explain.
+func (processor *Processor) GetDelayAllowance() time.Duration { return processor.stallSum }
+
 // IsOverloaded reports the state at the last event.
 func (processor *Processor) IsOverloaded() bool { return processor.isOverloaded }

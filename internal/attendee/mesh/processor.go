@@ -17,7 +17,9 @@ type processorState struct {
 func (mesh *Mesh) CheckProcessor(deadline clock.Instant) {
 	processor, upload := &mesh.upload.processor, &mesh.upload
 	wasOverloaded := processor.IsOverloaded()
-	switch processor.AddEvent(mesh.now, deadline); {
+	processor.AddEvent(mesh.now, deadline)
+	mesh.downlink.DelayAllowance = processor.GetDelayAllowance()
+	switch {
 	case processor.IsOverloaded() == wasOverloaded:
 	case wasOverloaded:
 		upload.controller.RevertDecreases(mesh.now, processor.savedUplink)

@@ -52,7 +52,7 @@ func (mesh *Mesh) NoteServerQueue(queueDelay time.Duration) {
 // checkCongestion lowers the rate if most paths out of this attendee have a standing queue. A queue on
 // one path alone belongs to that neighbor's link.
 func (mesh *Mesh) checkCongestion(reportedDelay time.Duration) {
-	if reportedDelay <= congestion.QueueThreshold || mesh.isDisabled(settings.CascadeDefence) {
+	if reportedDelay <= congestion.QueueThreshold+mesh.upload.processor.GetDelayAllowance() || mesh.isDisabled(settings.CascadeDefence) {
 		return
 	}
 	mesh.checkPaths(false, reportedDelay)

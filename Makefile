@@ -25,6 +25,7 @@ check-module:
 
 test: test-tools
 	go test -timeout 30m $$(go list ./... | grep -Ev '$(REAL_TIME_PATTERN)')
+	go test -timeout 30m ./internal/testbed/campaign -run CatchesPlantedBugs -planted
 	go test -timeout 30m -p 1 -count 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)')
 
 test-tools:

@@ -1,15 +1,19 @@
-# n-tests2: an overloaded processor is read as a congested link (open)
+# n-tests2: an overloaded processor was read as a congested link
 
-**Found by** `TestWholeMeeting`, in 1 of 3 runs at a load average above 150 on 32 cores.
+**Found by** `TestWholeMeeting`, in 1 of 3 runs at a load average above 150 on 32 cores, and `TestMeetingOfPages`, in 5 of 10 at 58 to 205.
 
-**How it showed.** The agent received nothing from peers for 90 s. In one run of the package at a load average of 330, five more tests
-timed out, four of them with a page at "Sound only": `TestMeetingOfPages`, `TestDemoLinkOpenedTwiceFeedsOnePageFromTheOther`,
-`TestFirefoxPlaysFromAChromiumPageAndSuppliesOne`, `TestSpeakerLinkNeedsOnlyTheManagedAgent` and
-`TestOnlyJoiningTakesASpeakersLinkOverAndLeavingEndsThePicture`. That overload lasted throughout, so dropping video may have been right, and they are not marked.
+**How it showed.** In a trace on two cores beside two busy loops, an agent's uplink estimate stayed at 12 kB/s for over 90 s, and it got almost nothing from peers.
+In a trace of pages, stalls made the downlink count as overloaded, and the level fell from full to audio.
 
-**Probable cause.** Packets that wait for the processor look like a queue on the link. In one passing run, `NoteCongestion` lowered an agent's uplink
-estimate to 12 kB/s, with a hold of up to 90 s. The attendee's `qualityGovernor` holds a lower level for up to 2 minutes. No failed run was traced.
+**Cause.** Packets that wait for the processor look like a queue on the link, and the holds grew while the overload lasted. Each packet train was also charged
+to the pacer at the lowered rate, which takes about 9 s at 12 kB/s. That backlog stopped all upload, even after the rate had risen.
 
-**Fix.** None has been tried.
+**Fix.** The pacer's backlog is at most 120 ms. `congestion.Processor` sums the lateness of the attendee's ticks. Delay up to that sum is no congestion, and
+the end of an overload reverts the decreases of the rates and of the level. A first version used the governor's `evidenceHold`, which stalls had already
+raised; it still took over 50 s. A second let video that overloads the processor itself play for 105 of 240 s, where it had played for 25.
 
-**Test.** `TestWholeMeeting` is marked as intermittent, so it cannot fail the suite. A simulated test should replace that mark.
+**Tests.** `TestVideoAndSharingReturnAfterAProcessorOverload`, `TestVideoThatOverloadsTheProcessorIsRetriedWithBackoff` and `processor_test.go`. `TestWholeMeeting` has no mark.
+Twelve simulated overloads of 70 s with pauses of up to 0.9 s ended in full video and sharing within 5 s. Before, some took over 50 s.
+
+**Cost and limits.** During stalls, a queue must be up to 250 ms longer to count. The last attendee took up to 20 s after an overload of the servers alone, and up to 26 s
+after pauses of up to 3 s everywhere. `TestMeetingOfPages` still fails at a load average of about 200, where pages play only 56% to 82% of the audio on time.

@@ -1,4 +1,4 @@
-# T4: CI omits some checks (open)
+# T4: CI omits some checks (open for `-promises`)
 
 **Found by** a tester (a model) who read the tests.
 
@@ -7,6 +7,11 @@ socket test's checks on an invalid run.
 
 **Done** (3e9d211). `TestSavedChunksSurviveRandomFaults` always runs those six seeds. A violation fails the socket test on an invalid run too; only its quality figures are skipped.
 
-**Open.** `-promises` takes 7 minutes and `-planted` several, and CI has about 5 left of its 20. `-promises` does not pass either:
-`TestPromisesHoldUnderFaultsAtTheCap` reaches only 60% of the cap, so its guard against an empty record fails. Under load, its other tests
-report late and missed audio; the one of commands passed on a quiet machine (549f0a4). This is a gap in the tests, so it has no marked test of its own.
+**Planted bugs.** `make test` runs them. The test replays the same 300 seeds in parallel and reduces no failure. It found all 20 bugs, the last with seed 158, in 16 processor minutes.
+
+**The meeting at the cap was wrong.** Its first region reaches 61% of the cap, because servers leave part of a small cap unused, so its guard always failed.
+As `TestPromisesHoldUnderFaultsAtTheFloor` it has the same workload, faults and limits, and requires 100 windows of the second region at 70% of the floor; it had 404.
+`TestPromisesHoldUnderFaultsAtALargerCap` keeps the guard for the ratio, and has the new one too.
+
+**Open.** Each of the four `-promises` tests has passed when its process stalled for at most 43 ms. Runs with stalls of 173 and 633 ms failed with late audio.
+They take 7 minutes, which CI does not have, and have not passed 20 times in a row. This is a gap in the tests, so it has no marked test of its own.

@@ -22,7 +22,6 @@ import (
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -114,7 +113,6 @@ func (meeting *wholeMeeting) selectTalker(talker *panelist) {
 }
 
 func TestWholeMeeting(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-tests2")
 	runInParallel(t)
 	meeting := startWholeMeeting(t)
 	chair, finance, product, viewer := meeting.panelists[0], meeting.panelists[1], meeting.panelists[2], meeting.viewer

@@ -3,9 +3,14 @@ package mesh
 import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
+
+// maxHandoverGapCount bounds the search for the chunk before a gap. It exceeds the chunks of a camera's key frame.
+const maxHandoverGapCount = 128
 
 // pullManifests requests, under the per-chunk scheduler, the manifests that the map of from adds.
 func (mesh *Mesh) pullManifests(from *Supplier) {
@@ -75,4 +80,29 @@ func (mesh *Mesh) rescueManifests(start, end clock.Instant) {
 	}
 	mesh.server.NoteRequest(mesh.now)
 	peerlink.Send(mesh.sender, &mesh.server.Link, wire.ManifestRequest{Start: start, End: end})
+}
+
+// repairHandover requests a new server's manifests from before the change of server, if its manifest parsed shows a gap in a
+// stream's counters but none in the coverage. The previous server then lagged by more than signerMargin.
+func (mesh *Mesh) repairHandover(parsed *manifest.Manifest) {
+	end := min(mesh.repair.handoverEnd, parsed.Start)
+	oldestTime := mesh.regionNow.Add(-mesh.playoutDelay)
+	if end <= oldestTime || mesh.store.Coverage.GetContiguousEnd() < parsed.Start {
+		return
+	}
+	start := end
+	for _, run := range parsed.Runs {
+		for distance := uint32(1); distance <= min(maxHandoverGapCount, run.FirstCounter); distance++ {
+			if previous := mesh.store.FindEntry(media.NewChunkKey(run.Stream, run.FirstCounter-distance)); previous != nil {
+				if distance > 1 {
+					start = min(start, max(previous.CaptureTime, oldestTime))
+				}
+				break
+			}
+		}
+	}
+	if start < end {
+		mesh.repair.handoverEnd = start
+		peerlink.Send(mesh.sender, &mesh.server.Link, wire.ManifestRequest{Start: start, End: end})
+	}
 }

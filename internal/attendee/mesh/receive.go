@@ -74,6 +74,9 @@ func (mesh *Mesh) acceptManifest(from *Supplier, parsed *manifest.Manifest, enco
 	if !isUseful {
 		return
 	}
+	if from == mesh.server {
+		mesh.repairHandover(parsed)
+	}
 	mesh.checkEpochs(parsed, encoded)
 	mesh.countReceived(from, encoded)
 	mesh.forwardItem(record.GetItem(), stripe.Manifests)

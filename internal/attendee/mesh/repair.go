@@ -31,7 +31,7 @@ const (
 	requestSlack = 30 * time.Millisecond
 	// maxTrustedLag bounds the lag for which a rescue waits. A higher one is a congested supplier's.
 	maxTrustedLag = 140 * time.Millisecond
-	// signerMargin covers the difference between the times at which two servers publish one chunk.
+	// signerMargin covers the usual difference between the times at which two servers publish one chunk.
 	signerMargin = 2 * time.Millisecond
 	// defaultTransitTime is the assumed age of audio at the server until some has been seen.
 	defaultTransitTime = 200 * time.Millisecond
@@ -73,6 +73,8 @@ type repairState struct {
 	// neighbor. They are not requested again before the corresponding retry time.
 	rescuedEnd, manifestRetryTime clock.Instant
 	pulledEnd, pullRetryTime      clock.Instant
+	// handoverEnd is the End of the newest manifest at the last change of server, or the Start of repairHandover's last request.
+	handoverEnd clock.Instant
 }
 
 func (repair *repairState) noteTransit(age time.Duration) {

@@ -74,6 +74,7 @@ func (mesh *Mesh) SetServer(server *Supplier, roundTrip time.Duration) {
 		if mesh.server = server; previous != nil && previous.demanded != 0 {
 			mesh.sendDemand(previous, 0)
 		}
+		mesh.repair.handoverEnd = mesh.store.Coverage.NewestEnd
 		mesh.repair.retryTimes, mesh.repair.manifestRetryTime = [stripe.LevelCount]clock.Instant{}, 0
 		mesh.sendDemands()
 	}

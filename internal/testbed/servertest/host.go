@@ -33,6 +33,8 @@ type Host struct {
 	RewriteMessage func(plaintext []byte) []byte
 	// IsPacketLost, unless it is nil, decides about each packet between this host and other.
 	IsPacketLost func(other *Host) bool
+	// InboundDelay is added to the delay of each packet to this host.
+	InboundDelay time.Duration
 	// SentBytes counts the packets with their IPv4 and UDP headers.
 	SentBytes int
 	// LastStreamSendTime is when the host last tried to send a packet on TCP.
@@ -140,7 +142,7 @@ func (host *Host) SendPacket(destination node.Endpoint, packet []byte) {
 	if (host.Address.Addr() == siteAddress) != (receiver.Address.Addr() == siteAddress) {
 		delay = SiteLinkDelay
 	}
-	receiver.ScheduleTask(delay, func(now clock.Instant) {
+	receiver.ScheduleTask(delay+receiver.InboundDelay, func(now clock.Instant) {
 		receiver.machine.HandlePacket(now, node.Endpoint{Address: host.Address}, packet)
 	})
 }

@@ -14,9 +14,8 @@ could return to the old keys.
 **Fix.** Servers split such a reload into steps that each replace one server's keys, in the deployment's order. The next step begins 12 s after every
 server that answers has published the last one, or after 72 s.
 
-**Test.** `TestSpeakerThatLacksAServerFetchesTheDeploymentOften`, and `TestReplacingAllKeysInOneReloadCausesNoOutage`.
-`TestReplacingAllKeysInOneReloadCostsNoAudio` allows no skipped chunk, and keeps its mark because a busy machine fails it. It passed 14 of 16 runs
-under moderate load. Under heavy load, 12 runs skipped 11 to 43 chunks, and 12 beside them without any reload 16 to 42.
+**Test.** `TestSpeakerThatLacksAServerFetchesTheDeploymentOften`, and `TestReplacingAllKeysInOneReloadCostsNoAudio`, which allows
+only the skips of a descheduled attendee (n-tests1). Without the steps, it lost 516 to 581 chunks in 8 of 8 runs.
 
 **Cost.** Three servers take about 75 s instead of 45 s, and an old key is valid until its step. A restart applies all new keys at once, so a
 server that restarts meanwhile has no link to those with old keys. A speaker sends one request a second while a server of its region is down.

@@ -31,6 +31,8 @@ type AttendeeStatus struct {
 	attendee.Status
 	// PlayedFrameCounts and SkippedChunkCounts are indexed by media.Kind.
 	PlayedFrameCounts, SkippedChunkCounts [media.KindCount]int64
+	// StalledAudioCount is the number of skipped audio chunks that had arrived in time, and expired while this process did not run.
+	StalledAudioCount int64
 }
 
 // LogValue implements slog.LogValuer.
@@ -40,6 +42,7 @@ func (status AttendeeStatus) LogValue() slog.Value {
 		slog.Int("consumer_count", status.ConsumerCount),
 		slog.Int64("peer_bytes", status.BytesFromPeers), slog.Int64("server_bytes", status.BytesFromServers), slog.Int64("uploaded_bytes", status.UploadedBytes),
 		slog.Int64("audio_frames", status.PlayedFrameCounts[media.Audio]), slog.Int64("skipped_audio_chunks", status.SkippedChunkCounts[media.Audio]),
+		slog.Int64("stalled_audio_chunks", status.StalledAudioCount),
 		slog.Int64("main_frames", status.PlayedFrameCounts[media.MainVideo]), slog.Int64("thumbnail_frames", status.PlayedFrameCounts[media.ThumbnailVideo]),
 	)
 }
@@ -74,6 +77,7 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 func (agent *Attendee) GetStatus() (status AttendeeStatus) {
 	agent.host.Call(func(now clock.Instant) {
 		status = AttendeeStatus{Status: agent.machine.GetStatus(now), PlayedFrameCounts: agent.player.frameCounts, SkippedChunkCounts: agent.player.skipCounts}
+		status.StalledAudioCount = agent.player.stalledAudioCount
 	})
 	return status
 }

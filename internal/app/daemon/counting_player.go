@@ -9,6 +9,7 @@ import (
 type countingPlayer struct {
 	players                 []media.Player
 	frameCounts, skipCounts [media.KindCount]int64
+	stalledAudioCount       int64
 }
 
 func (counter *countingPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
@@ -20,6 +21,7 @@ func (counter *countingPlayer) PlayFrame(now clock.Instant, frame *media.PlayedF
 
 func (counter *countingPlayer) SkipChunks(now clock.Instant, skip media.Skip) {
 	counter.skipCounts[skip.Stream.Kind] += int64(skip.EndCounter - skip.FirstCounter)
+	counter.stalledAudioCount += int64(skip.StalledCount)
 	for _, player := range counter.players {
 		player.SkipChunks(now, skip)
 	}

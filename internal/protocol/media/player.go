@@ -43,6 +43,8 @@ type PlayedFrame struct {
 type Skip struct {
 	Stream                   StreamID
 	FirstCounter, EndCounter uint32
+	// StalledCount is the number of those audio chunks that had arrived in time, and expired while this node's timer was overdue.
+	StalledCount uint32
 }
 
 // Player receives a node's playout, in the machine's serialized context. Its methods never block.

@@ -52,6 +52,7 @@ type fixture struct {
 	played         map[media.StreamID][]playedFrame
 	playedEnd      map[media.StreamID]uint32
 	pendingSkip    *media.Skip
+	stalledCount   uint32
 	qualityChanges []bool
 }
 
@@ -91,6 +92,7 @@ func (f *fixture) SkipChunks(now clock.Instant, skip media.Skip) {
 	if f.pendingSkip != nil {
 		f.t.Fatalf("skip %+v follows skip %+v, expected a frame between them", skip, *f.pendingSkip)
 	}
+	f.stalledCount, skip.StalledCount = f.stalledCount+skip.StalledCount, 0
 	f.pendingSkip = &skip
 }
 
@@ -108,6 +110,8 @@ type source struct {
 	postponement          time.Duration
 	// The delays after capture, by frame index and by counter. The default is 0.
 	manifestDelays, chunkDelays map[int]int
+	// datingErrors is added to the announced capture time, by frame index.
+	datingErrors map[int]int
 }
 
 func (f *fixture) scheduleEvent(eventTime int, event func()) {
@@ -119,6 +123,7 @@ func (f *fixture) scheduleSource(input source) {
 		captureTime := input.startTime + 20*index
 		announceTime := captureTime + input.manifestDelays[index]
 		run := manifest.Run{Stream: input.stream, FirstCounter: uint32(index), Channels: input.channels, CaptureTime: getRegionTime(captureTime), Postponement: input.postponement}
+		run.CaptureTime = run.CaptureTime.Add(time.Duration(input.datingErrors[index]) * time.Millisecond)
 		f.scheduleEvent(announceTime, func() { f.addRun(run) })
 		if input.stream.Kind == media.Audio {
 			run.Data = media.AppendBody(nil, media.Header{Timestamp: uint32(index), Count: 1, IsKey: true}, []byte{byte(index)})

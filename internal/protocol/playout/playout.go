@@ -71,10 +71,12 @@ type cursor struct {
 	// next is the first counter that is neither played nor skipped.
 	next uint32
 	// playedEnd is the counter after the last played frame. The chunks from it to next await their Skip.
-	playedEnd   uint32
-	hasPlayed   bool
-	isStarted   bool
-	isDecodable bool
+	playedEnd uint32
+	// stalledCount is the StalledCount of that Skip.
+	stalledCount uint32
+	hasPlayed    bool
+	isStarted    bool
+	isDecodable  bool
 }
 
 // Playout releases a store's media to a player.
@@ -94,6 +96,8 @@ type Playout struct {
 	audioDelay, audioCutoff time.Duration
 	audioLead               time.Duration
 	nextAudioTime           clock.Instant
+	// lateCaptureTime is the local capture time of the newest audio chunk that arrived after audioCutoff.
+	lateCaptureTime clock.Instant
 
 	// cursorKeys[index] identifies the speaker and kind of cursors[index].
 	cursorKeys []uint16
@@ -142,6 +146,9 @@ func (playout *Playout) GetNextAudioTime() clock.Instant { return playout.nextAu
 // NoteAudio schedules an audio chunk that has entered the store.
 func (playout *Playout) NoteAudio(now clock.Instant, stream media.StreamID, counter uint32, entry *store.Entry) {
 	playout.player.NoteAudioArrival(now, stream, counter)
+	if playout.getAge(now, entry) > playout.audioCutoff {
+		playout.lateCaptureTime = max(playout.lateCaptureTime, playout.region.ToLocalTime(entry.CaptureTime))
+	}
 	playout.nextAudioTime = min(playout.nextAudioTime, max(now, playout.region.ToLocalTime(entry.CaptureTime).Add(playout.audioDelay-playout.audioLead)))
 }
 
@@ -154,6 +161,7 @@ func (playout *Playout) TakeCounts() Counts {
 
 // Advance plays or skips everything that is due.
 func (playout *Playout) Advance(now clock.Instant) {
+	scheduledTime := min(playout.nextAudioTime, now)
 	playout.nextAudioTime = clock.Never
 	playout.reception.noteAdvance(now)
 	for index := range playout.store.Tracks {
@@ -162,7 +170,7 @@ func (playout *Playout) Advance(now clock.Instant) {
 		switch {
 		case position == nil:
 		case track.Stream.Kind == media.Audio:
-			playout.advanceAudio(now, track, position)
+			playout.advanceAudio(now, scheduledTime, track, position)
 		default:
 			playout.advanceVideo(now, track, position)
 		}
@@ -218,7 +226,8 @@ func (playout *Playout) isAudioDue(now clock.Instant, entry *store.Entry, lead t
 	return wait <= 0
 }
 
-func (playout *Playout) advanceAudio(now clock.Instant, track *store.Track, position *cursor) {
+// advanceAudio plays or skips the due chunks of track. scheduledTime is when Advance should have been called.
+func (playout *Playout) advanceAudio(now, scheduledTime clock.Instant, track *store.Track, position *cursor) {
 	for {
 		counter, entry := track.FindAnnounced(position.next)
 		// An early release must not pass over a chunk that may still arrive.
@@ -230,9 +239,15 @@ func (playout *Playout) advanceAudio(now clock.Instant, track *store.Track, posi
 			return
 		}
 		position.next = counter + 1
+		// A server with an uncertain offset dates a chunk too early, but no chunk was captured before its predecessor.
+		if previous := track.GetEntry(counter - 1); previous != nil {
+			entry.CaptureTime = max(entry.CaptureTime, previous.CaptureTime)
+		}
 		if playout.assembleFrame(track, counter) && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff {
 			playout.counts.DeliveredBytes += playout.playFrame(now, position, 0)
 			playout.countReception(entry)
+		} else if playout.getAge(scheduledTime, entry) <= playout.audioCutoff && playout.region.ToLocalTime(entry.CaptureTime) > playout.lateCaptureTime {
+			position.stalledCount++
 		}
 	}
 }
@@ -269,10 +284,12 @@ func (playout *Playout) assembleFrame(track *store.Track, first uint32) bool {
 func (playout *Playout) playFrame(now clock.Instant, position *cursor, channels media.ChannelSet) (payloadBytes int) {
 	frame := &playout.frame
 	if position.hasPlayed && position.playedEnd != frame.FirstCounter {
-		playout.player.SkipChunks(now, media.Skip{Stream: frame.Stream, FirstCounter: position.playedEnd, EndCounter: frame.FirstCounter})
+		playout.player.SkipChunks(now, media.Skip{
+			Stream: frame.Stream, FirstCounter: position.playedEnd, EndCounter: frame.FirstCounter, StalledCount: position.stalledCount,
+		})
 	}
 	position.hasPlayed, position.playedEnd = true, frame.FirstCounter+uint32(len(frame.Payloads))
-	position.next = position.playedEnd
+	position.next, position.stalledCount = position.playedEnd, 0
 	for _, payload := range frame.Payloads {
 		payloadBytes += len(payload)
 	}

@@ -69,6 +69,27 @@ func TestAudioIsSkippedAfterPreemption(t *testing.T) {
 	f.checkPlayed(audioStream, 0, 3, 4, 10)
 }
 
+func TestOnlyAudioThatExpiredDuringAStallCountsAsStalled(t *testing.T) {
+	f := newFixture(t, stripe.AudioLevel)
+	f.scheduleSource(source{stream: audioStream, frameCount: 50, manifestDelays: map[int]int{10: 580, 12: lost, 34: 100, 35: 80, 36: 60, 37: 40, 38: 20}})
+	f.runUntil(670)
+	f.now = 780 // Chunks 10 to 13 have expired. Chunk 10 arrives late, and chunk 12 never.
+	f.runUntil(1070)
+	f.SetClock(clock.Region{ID: region.ID, Offset: region.Offset + 100*time.Millisecond}, time.Millisecond)
+	f.runUntil(2000)
+	f.checkPlayed(audioStream, 0, 10, 14, 30, 34, 50)
+	if f.stalledCount != 2 {
+		t.Errorf("stalledCount is %d, expected 2 for chunks 11 and 13", f.stalledCount)
+	}
+}
+
+func TestAudioThatIsDatedBeforeItsPredecessorIsPlayed(t *testing.T) {
+	f := newFixture(t, stripe.AudioLevel)
+	f.scheduleSource(source{stream: audioStream, frameCount: 10, datingErrors: map[int]int{5: -60}})
+	f.runUntil(1500)
+	f.checkPlayed(audioStream, 0, 10)
+}
+
 func TestAudioIsOnTimeAtTheClockErrorBound(t *testing.T) {
 	const errorBound = 80 * time.Millisecond
 	f := newFixture(t, stripe.AudioLevel)

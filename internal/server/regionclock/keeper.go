@@ -25,6 +25,8 @@ const (
 	creationDelay, creationStagger = 300 * time.Millisecond, 60 * time.Millisecond
 	// maxAdoptionError is the largest error bound of an offset that is adopted before creationDelay.
 	maxAdoptionError = 2 * time.Millisecond
+	// adoptionTimeout is how long a starting server waits for an offset whose error bound is at most maxSlewError.
+	adoptionTimeout = time.Second
 	// slewStep per slewInterval corrects 5 ms per second, far above any drift.
 	slewStep, slewInterval = 250 * time.Microsecond, 50 * time.Millisecond
 	// tolerance is the difference that is left uncorrected.
@@ -111,6 +113,9 @@ func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, ann
 	announcement.Region.Offset += sibling.Offset
 	switch ownID := keeper.current.Region.ID; {
 	case announcement.Region.ID == 0:
+	case ownID == 0 && sibling.ErrorBound > maxSlewError && now.Sub(keeper.startTime) < adoptionTimeout:
+		// The correction of such an offset would found a timeline, which costs every attendee audio.
+		keeper.creationTime = max(keeper.creationTime, now.Add(creationDelay))
 	case ownID == 0 && sibling.ErrorBound > maxAdoptionError && now.Sub(keeper.startTime) < creationDelay/2:
 	case ownID == announcement.Region.ID:
 		keeper.current.rank = min(keeper.current.rank, announcement.rank)

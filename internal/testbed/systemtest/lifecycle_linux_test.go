@@ -86,9 +86,7 @@ func TestRollingRestartCostsNoAudio(t *testing.T) {
 	for _, attendee := range attendees {
 		attendee.sendTermination(t)
 		attendee.expectExit(t, 0, `"state":"left"`)
-		if status := attendee.readStatus(t); status.SkippedAudioChunks > 0 && !hasStalled() {
-			t.Errorf("attendee skipped %d audio chunks and played %d, expected no skip", status.SkippedAudioChunks, status.AudioFrames)
-		}
+		attendee.checkNoAudioLoss(t, hasStalled)
 	}
 	speaker.sendTermination(t)
 	speaker.expectExit(t, 0, "")

@@ -107,7 +107,7 @@ func checkExport(t *testing.T, meeting *meeting, name string) {
 	}
 }
 
-// The test is not parallel, because an agent that other tests keep from a core for 30 ms must skip an audio chunk.
+// The test is not parallel, because a server or speaker that other tests keep from a core delivers audio late.
 func TestServersAreAddedRetiredAndRekeyedDuringAMeeting(t *testing.T) {
 	hasStalled := testutil.WatchForStall(t)
 	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "far"}, 3)
@@ -144,11 +144,9 @@ func TestServersAreAddedRetiredAndRekeyedDuringAMeeting(t *testing.T) {
 
 	// Only the servers that neither the speaker nor the first attendee knew at their start remain.
 	newCommandRunner(t, meeting, "drain")(0, "has drained", "lab-3")
-	for index, attendee := range attendees {
+	for _, attendee := range attendees {
 		attendee.waitForPlayout(t)
-		if status := attendee.readStatus(t); status.SkippedAudioChunks > 0 && !hasStalled() {
-			t.Errorf("the attendee of region %d skipped %d audio chunks and played %d, expected no skip", index, status.SkippedAudioChunks, status.AudioFrames)
-		}
+		attendee.checkNoAudioLoss(t, hasStalled)
 	}
 	speaker.sendTermination(t)
 	speaker.expectExit(t, 0, "speaker stopped")

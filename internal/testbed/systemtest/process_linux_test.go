@@ -125,6 +125,7 @@ type attendeeStatus struct {
 	UploadedBytes      int64  `json:"uploaded_bytes"`
 	AudioFrames        int64  `json:"audio_frames"`
 	SkippedAudioChunks int64  `json:"skipped_audio_chunks"`
+	StalledAudioChunks int64  `json:"stalled_audio_chunks"`
 	MainFrames         int64  `json:"main_frames"`
 }
 
@@ -150,6 +151,21 @@ func (running *process) waitForPlayout(tb testing.TB) {
 		status := running.readStatus(tb)
 		return status.AudioFrames >= before.AudioFrames+100 && status.MainFrames >= before.MainFrames+60
 	})
+}
+
+// checkNoAudioLoss expects that an attendee has skipped no audio chunk, except those that had arrived in time and expired while it
+// was descheduled. If hasStalled reports a stall of the machine, which also delays the senders, only an outage is an error.
+func (running *process) checkNoAudioLoss(tb testing.TB, hasStalled func() bool) {
+	tb.Helper()
+	status, maxLostCount := running.readStatus(tb), int64(0)
+	if hasStalled() {
+		maxLostCount = 150 // The loss of all servers costs at least 250 chunks.
+	}
+	if lostCount := status.SkippedAudioChunks - status.StalledAudioChunks; lostCount > maxLostCount {
+		tb.Errorf("the attendee lost %d audio chunks, expected at most %d; its status is %+v", lostCount, maxLostCount, status)
+	} else if status.SkippedAudioChunks > 0 {
+		tb.Logf("the attendee skipped %d audio chunks while it was descheduled, and lost %d", status.StalledAudioChunks, lostCount)
+	}
 }
 
 // sumMetric adds the samples in a Prometheus exposition whose name and labels start with a match of pattern.

@@ -14,7 +14,6 @@ import (
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/httpapi"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -90,20 +89,7 @@ func TestRunningAgentsFollowAKeyRotation(t *testing.T) {
 
 func TestReplacingAllKeysInOneReloadCostsNoAudio(t *testing.T) {
 	t.Parallel()
-	t.Run("three servers", func(t *testing.T) {
-		knownbug.ExpectIntermittentFailure(t, "n-operator9")
-		checkReplacementOfAllKeys(t, 0)
-	})
-}
-
-// The loss of all servers costs 250 chunks or more. An overloaded machine has cost up to 42 without any reload.
-func TestReplacingAllKeysInOneReloadCausesNoOutage(t *testing.T) {
-	t.Parallel()
-	checkReplacementOfAllKeys(t, 150)
-}
-
-func checkReplacementOfAllKeys(t *testing.T, maxSkippedCount int) {
-	t.Helper()
+	hasStalled := testutil.WatchForStall(t)
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	servers := startServers(t, meeting, cluster)
 	meeting.startSpeaker(t, nil)
@@ -126,7 +112,5 @@ func checkReplacementOfAllKeys(t *testing.T, maxSkippedCount int) {
 	}
 	playedCount := attendee.readStatus(t).AudioFrames
 	testutil.WaitUntil(t, "the attendee plays on", func() bool { return attendee.readStatus(t).AudioFrames > playedCount+100 })
-	if skippedCount := attendee.readStatus(t).SkippedAudioChunks; int(skippedCount) > maxSkippedCount {
-		t.Errorf("the attendee skipped %d audio chunks, expected at most %d", skippedCount, maxSkippedCount)
-	}
+	attendee.checkNoAudioLoss(t, hasStalled)
 }

@@ -20,9 +20,7 @@ func TestRotatingTheAuthorityKeyDropsNobodyUntilTheOldOneIsRetired(t *testing.T)
 	reopenRegions(t, servers)
 	meeting.startAttendee(t, nil).waitForPlayout(t)
 	attendee.waitForPlayout(t)
-	if status := attendee.readStatus(t); status.SkippedAudioChunks > 0 && !hasStalled() {
-		t.Errorf("the attendee with the old link skipped %d audio chunks, expected none", status.SkippedAudioChunks)
-	}
+	attendee.checkNoAudioLoss(t, hasStalled)
 
 	runCommand(t, "", executable, "deployment", "rotate-key", meeting.directory, "--retire")
 	newLink := issueLink(t, meeting.directory, "operator", "olga")

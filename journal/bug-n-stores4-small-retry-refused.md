@@ -7,8 +7,9 @@ Found by `TestParityLeavesBudgetForRepeatedRequests`, after a change to the spea
 **Cause.** The early retries for a key frame took the budget down to the reserve of all repeated requests of over three chunks. The next frame's first
 request was lost, and its retries were refused.
 
-**Fix.** The reserve grows with the size of the request, up to the former value.
+**Fix.** The reserve grows with the size of the request, up to 24 KiB. With the former 64 KiB, seeds 11 and 147 still failed: the second
+retry for a key frame of 37 chunks was answered only in part, and one chunk stayed missing.
 
-**Test.** The same, unchanged.
+**Test.** The same, and `TestSecondRetryOfAKeyFrameIsAnsweredWhole` with those two seeds. Seeds 0 to 299 pass.
 
-**Cost.** None measured. Seeds 11 and 147 still miss frames; seed 11 did so before the change to the polls too.
+**Cost.** Large retries can leave 40 KiB less for first requests.

@@ -24,8 +24,9 @@ const (
 	videoParityReserveBytes = 128 << 10
 	// thumbnailParityReserveBytes also keeps the parity of the main video's next key frame.
 	thumbnailParityReserveBytes = videoParityReserveBytes + 16<<10
-	// largeRetryReserveBytes is kept for first requests. It is below the balance at which parity holds the budget.
-	largeRetryReserveBytes = videoParityReserveBytes / 2
+	// largeRetryReserveBytes is kept for first requests. Above it, the balance at which parity holds the budget
+	// pays for both early retries of a key frame.
+	largeRetryReserveBytes = 24 << 10
 	// videoResendReserveBytes is kept for audio.
 	videoResendReserveBytes = 8 << 10
 	// maxReplicaLagBytes is how far a replica's balance may be below a sibling's. It exceeds the credit of the chunks in flight

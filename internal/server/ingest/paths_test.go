@@ -164,9 +164,20 @@ func TestFailoverToAFormerlyLossyReceiverLosesNoAudio(t *testing.T) {
 	checkFailoverAfterLoss(t, 6*time.Second, 0)
 }
 
-// Each burst loses several chunks, and the first request for them is lost too.
-func TestParityLeavesBudgetForRepeatedRequests(t *testing.T) {
-	cluster := startMeeting(t, getSingleSpeakerConfig())
+func TestParityLeavesBudgetForRepeatedRequests(t *testing.T) { checkRepeatedRequests(t, 1) }
+
+// With these seeds, the first answer to the request for a key frame also loses a chunk.
+func TestSecondRetryOfAKeyFrameIsAnsweredWhole(t *testing.T) {
+	for _, seed := range []uint64{11, 147} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { checkRepeatedRequests(t, seed) })
+	}
+}
+
+// checkRepeatedRequests causes bursts that each lose several chunks, and the first request for them too.
+func checkRepeatedRequests(t *testing.T, seed uint64) {
+	config := getSingleSpeakerConfig()
+	config.seed = seed
+	cluster := startMeeting(t, config)
 	cluster.RunFor(10 * time.Second)
 	start := cluster.Now
 	for range 12 {

@@ -62,6 +62,31 @@ func TestVideoOfTheFirstBurstKeepsItsSpacingInEitherTrackOrder(t *testing.T) {
 	}
 }
 
+func TestVideoWithoutAudioKeepsItsDurationAfterTheFirstBurst(t *testing.T) {
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	for range 13 {
+		test.deliverPackets(video.packetizeNext()...)
+	}
+	test.sendFrames(250, video)
+	frames := test.frames[media.MainVideo]
+	if actual, expected := frames[240].CaptureTime.Sub(frames[0].CaptureTime), 240*videoInterval; (actual - expected).Abs() > videoInterval {
+		t.Errorf("240 frames last %v, expected %v", actual, expected)
+	}
+}
+
+func TestStartupBacklogOfVideoWithoutAudioAddsNoLastingDelay(t *testing.T) {
+	for _, backlog := range []time.Duration{300 * time.Millisecond, 3 * time.Second} {
+		test := newFixture(t)
+		video := test.addSender(media.MainVideo, 0, 0)
+		for range backlog / videoInterval {
+			test.deliverPackets(video.packetizeNext()...)
+		}
+		test.sendFrames(250, video)
+		test.checkCount(media.MainVideo, int(backlog/videoInterval)+250)
+	}
+}
+
 func TestLongAudioPacketsOfAMuxerDoNotLeadThePicture(t *testing.T) {
 	test := newFixture(t)
 	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)

@@ -15,3 +15,6 @@ A first version without the second case still gave 100%, since a silent session 
 **Cost.** One read of ICE statistics for each viewer and second.
 
 **Limits.** The first 3 s of an outage, loss on the way to a viewer that still answers, and the outage of a viewer that returns to another server are not counted.
+
+**Open.** A page reconnects to the next server of its list, so the last case is common. Counting every silence was rejected above. The new server
+would have to tell the old one, and no message for that was built. `TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer` is expected to fail.

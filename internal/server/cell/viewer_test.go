@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/server/cell"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -51,5 +52,32 @@ func TestSilenceOfAViewerCountsAsMissedOnceItAnswers(t *testing.T) {
 		if missedSeconds := (played.AudioOwedChunks - played.AudioOnTimeChunks + 25) / 50; missedSeconds < expectedSeconds || missedSeconds > expectedSeconds*11/10 {
 			t.Errorf("after step %d, counts are %+v, expected %d s of missed audio", index, played, expectedSeconds)
 		}
+	}
+}
+
+func TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-tools8")
+	meeting, _ := startClients(t, 0)
+	for index, server := range meeting.Servers {
+		var viewer *cell.Viewer
+		server.CellHost.Post(func(now clock.Instant) {
+			claims := auth.Claims{Meeting: server.Ingest.GetStatus(now).Control.Meeting, Subject: "viewer", Role: auth.Attendee}
+			var err error
+			viewer, err = server.Cells[0].AddViewer(now, cell.ViewerConfig{Claims: claims, Player: &gateway.Fanout{}})
+			testutil.CheckNoError(t, err)
+		})
+		if meeting.RunFor(10 * time.Second); index == 0 {
+			viewer.SetSilent(meeting.Now, true)
+			meeting.RunFor(10 * time.Second)
+			server.Cells[0].RemoveViewer(meeting.Now, viewer)
+		}
+	}
+	var missedCount uint64
+	for _, server := range meeting.Servers {
+		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
+		missedCount += played.AudioOwedChunks - played.AudioOnTimeChunks
+	}
+	if missedCount < 450 {
+		t.Errorf("an outage of 10 s counts as %d missed audio chunks, expected at least 450", missedCount)
 	}
 }

@@ -11,4 +11,5 @@
 **Tests.** `TestEveryServerTellsLeavingFromBeingCutOff`, `TestASpeakerWhoLeavesBetweenTwoRoundsIsNotReported`,
 `TestStoppedEncoderGetsNoKeyFrameWarning`, `TestRefusalOutlastsOnlyAPublisherThatWasSilentSince`.
 
-**Cost.** One more bit in two messages of protocol 3. If a stopping program's last presence message is lost, the alert can still appear.
+**Cost.** One more bit in two messages of protocol 3. A stopping program pings for at least 150 ms, and each server of its region
+notes those pings itself, so a lost presence message raises no alert (`TestSiblingsLearnOfALeavingSpeakerWithoutThePresenceMessage`).

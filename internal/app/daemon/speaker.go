@@ -20,6 +20,9 @@ import (
 // saveTimeout bounds how long a stopping speaker waits for its last acknowledgments.
 const saveTimeout = 3 * time.Second
 
+// minStopDuration lets a stopping speaker tell each server in several pings that it has no source.
+const minStopDuration = 150 * time.Millisecond
+
 // SpeakerOptions connects a speaker to its source. The callbacks run in the machine's context; see speaker.Config.
 type SpeakerOptions struct {
 	// DataDirectory is the root of the spools. Empty selects a directory in the user's profile.
@@ -123,6 +126,7 @@ const airStateTimeout = time.Second
 // Stop waits up to saveTimeout until all chunks are saved, and then stops the machine. The source must have stopped.
 func (agent *Speaker) Stop() {
 	agent.Host.Call(func(now clock.Instant) { agent.Machine.SetSourceConnected(now, false) })
+	pingsSent := time.After(minStopDuration)
 	var unsavedBytes int64
 	if !waitUntil(saveTimeout, func() bool {
 		unsavedBytes = agent.GetStatus().Recording.UnsavedBytes
@@ -131,6 +135,7 @@ func (agent *Speaker) Stop() {
 		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it", "unsaved_bytes", unsavedBytes, "spool_directory", agent.spoolDirectory)
 	}
 	waitUntil(airStateTimeout, func() bool { return !agent.GetStatus().Recording.IsAirStatePending })
+	<-pingsSent
 	status := agent.GetStatus()
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
 		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo],

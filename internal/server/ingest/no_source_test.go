@@ -23,3 +23,18 @@ func TestEveryServerTellsLeavingFromBeingCutOff(t *testing.T) {
 		}
 	}
 }
+
+func TestSiblingsLearnOfALeavingSpeakerWithoutThePresenceMessage(t *testing.T) {
+	cluster := startMeeting(t, getSingleSpeakerConfig())
+	leaving, forwarder := cluster.speakers[1], cluster.findForwarder()
+	cluster.cutFromSiblings(forwarder)
+	leaving.process.runTask(func(now clock.Instant) { leaving.machine.SetSourceConnected(now, false) })
+	cluster.RunFor(50 * time.Millisecond)
+	leaving.killProcess()
+	cluster.RunFor(2 * time.Second)
+	for _, server := range cluster.servers {
+		if speaker := server.getStatus().Speakers[0]; server.id.Region == forwarder.id.Region && !speaker.HasLeft {
+			t.Errorf("server %v reports %+v, expected HasLeft", server.id, speaker)
+		}
+	}
+}

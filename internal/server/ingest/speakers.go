@@ -186,6 +186,9 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	}
 	machine.noteSpeakerClock(now, speaker)
 	source := machine.relay.NoteEpoch(now, speaker.claims.Speaker, ping.Epoch, machine.config.ID.Region)
+	if source != nil && ping.Kinds == speakerwire.NoSource {
+		machine.layout.NoteNoSource(now, source.Speaker) // The forwarder's last presence message can be lost.
+	}
 	if source == nil || !ping.IsForwarder {
 		if ping.Epoch.IsOffline() { // The clock reading lets an export use the epoch, so the log must name its person.
 			return machine.bindSpeaker(now, speaker, ping.Epoch)

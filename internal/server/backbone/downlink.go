@@ -25,8 +25,8 @@ type inboundQueue struct {
 	minRoundTrip time.Duration
 	// baseDelay is the one-way delay without a queue. It includes the clocks' offset.
 	baseDelay time.Duration
-	// delayedTime is the arrival of the last heartbeat that queued for over maxDownlinkQueue.
-	delayedTime clock.Instant
+	// delayedTime is the arrival of the last heartbeat that queued for over maxDownlinkQueue, and promptTime that of the last other one.
+	delayedTime, promptTime clock.Instant
 }
 
 // addHeartbeat returns the queueing delay of message. The round trip bounds it, so baseDelay follows the clocks' drift but
@@ -59,21 +59,45 @@ func (links *Links) measureDownlink(now clock.Instant, peer *Peer, message heart
 	case peer.path.inbound.addHeartbeat(now, message) > maxDownlinkQueue:
 		peer.path.inbound.delayedTime = now
 	default:
-		links.downlink.promptTime, links.downlink.queueDuration = now, 0
+		peer.path.inbound.promptTime, links.downlink.promptTime, links.downlink.queueDuration = now, now, 0
 	}
 }
 
-func (links *Links) updateDownlink(now clock.Instant) {
-	monitor, delayedPeerCount := &links.downlink, 0
-	for _, peer := range links.peers {
-		if delayedTime := peer.path.inbound.delayedTime; delayedTime > monitor.promptTime && now.Sub(delayedTime) < queueSampleLifetime {
-			delayedPeerCount++
+// getQueuedSiblings returns a bit for each sibling whose heartbeats queue while another server's do not.
+func (links *Links) getQueuedSiblings(now clock.Instant) (queuedSiblings uint8) {
+	if now.Sub(links.downlink.promptTime) >= siblingTimeout {
+		return 0
+	}
+	for _, sibling := range links.GetSiblings() {
+		if queue := sibling.path.inbound; queue.delayedTime > queue.promptTime && now.Sub(queue.delayedTime) < queueSampleLifetime {
+			queuedSiblings |= 1 << sibling.ID.Index
 		}
 	}
-	if delayedPeerCount >= minWitnessCount && len(links.GetSiblings()) > 0 {
+	return queuedSiblings
+}
+
+// hasUplinkQueue reports whether another sibling sees a queue in the uplink of peer.
+func (links *Links) hasUplinkQueue(now clock.Instant, peer *Peer) bool {
+	return peer.IsSibling && slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool {
+		return sibling.queuedSiblings&(1<<peer.ID.Index) != 0 && now.Sub(sibling.heartbeatTime) < queueSampleLifetime
+	})
+}
+
+func (links *Links) updateDownlink(now clock.Instant) {
+	monitor, delayedPeerCount, witnessCount := &links.downlink, 0, 0
+	for _, peer := range links.peers {
+		if delayedTime := peer.path.inbound.delayedTime; delayedTime > monitor.promptTime && now.Sub(delayedTime) < queueSampleLifetime {
+			if delayedPeerCount++; !links.hasUplinkQueue(now, peer) {
+				witnessCount++
+			}
+		}
+	}
+	if witnessCount >= minWitnessCount && len(links.GetSiblings()) > 0 {
 		if monitor.queueDuration += TickInterval; monitor.queueDuration >= standingQueueDuration {
 			monitor.congestedUntil = now.Add(congestionHold)
 		}
+	} else if witnessCount < delayedPeerCount {
+		monitor.queueDuration = 0
 	}
 	if slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool { return sibling.isAvailable(now) }) {
 		monitor.siblingTime = now

@@ -231,12 +231,13 @@ func (links *Links) sendHeartbeat(now clock.Instant, peer *Peer) {
 	links.payload = links.config.AppendPayload(now, peer, links.payload[:0])
 	message := heartbeat{
 		sendTime: now, echoTime: peer.echoTime, echoDelay: now.Sub(peer.heartbeatTime), availableServers: links.availableServers,
-		receivers: links.getReceivers(now, peer.ID.Region), echoCount: peer.path.echoCount, calendarOriginMs: links.calendar.getMilliseconds(), payload: links.payload,
+		echoCount: peer.path.echoCount, calendarOriginMs: links.calendar.getMilliseconds(), payload: links.payload,
 	}
 	if peer.IsSibling {
 		message.reachableRegions, message.narrowRegions, message.lossPercents = links.reachableRegions, links.narrowRegions, links.lossPercents
+		message.queuedSiblings = links.getQueuedSiblings(now)
 	} else {
-		message.asymmetry = peer.asymmetry.known
+		message.receivers, message.asymmetry = links.getReceivers(now, peer.ID.Region), peer.asymmetry.known
 	}
 	links.buffer = appendHeartbeat(links.buffer[:0], message)
 	links.SendMessage(peer, links.buffer)

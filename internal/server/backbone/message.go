@@ -39,6 +39,8 @@ type heartbeat struct {
 	availableServers uint8
 	// receivers has a bit for each server of the receiver's region to which the sender gives first copies.
 	receivers uint8
+	// queuedSiblings replaces receivers between siblings. It has a bit for each server in whose uplink the sender sees a queue.
+	queuedSiblings uint8
 	// echoCount is the number of messages that had arrived from the receiver with the echoed heartbeat, modulo 2^16.
 	echoCount uint16
 	// reachableRegions and narrowRegions are empty except between siblings. The sender sheds shown video to narrowRegions.
@@ -56,7 +58,7 @@ type heartbeat struct {
 func appendHeartbeat(buffer []byte, message heartbeat) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, heartbeatType), uint64(message.sendTime))
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(message.echoTime)), uint64(message.echoDelay))
-	buffer = binary.BigEndian.AppendUint16(append(buffer, message.availableServers, message.receivers), message.echoCount)
+	buffer = binary.BigEndian.AppendUint16(append(buffer, message.availableServers, message.receivers|message.queuedSiblings), message.echoCount)
 	buffer = binenc.AppendPrefixedBytes(binenc.AppendPrefixedBytes(buffer, message.reachableRegions), message.narrowRegions)
 	if len(message.reachableRegions) > 0 {
 		buffer = binenc.AppendPrefixedBytes(buffer, message.lossPercents)
@@ -73,7 +75,7 @@ func parseHeartbeat(body []byte) (heartbeat, error) {
 		reachableRegions: reader.ReadPrefixedBytes(), narrowRegions: reader.ReadPrefixedBytes(),
 	}
 	if len(message.reachableRegions) > 0 {
-		message.lossPercents = reader.ReadPrefixedBytes()
+		message.lossPercents, message.queuedSiblings, message.receivers = reader.ReadPrefixedBytes(), message.receivers, 0
 	}
 	message.calendarOriginMs, message.asymmetry, message.payload = reader.ReadUint32(), readAsymmetry(&reader), reader.ReadRest()
 	if err := reader.GetError(); err != nil {

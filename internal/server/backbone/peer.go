@@ -36,7 +36,8 @@ type Peer struct {
 	availableServers uint8
 	// receivers has the bit of each server of this region to which the peer sends first copies.
 	receivers uint8
-	// lossPercents, reachableRegions and narrowRegions are what a sibling last reported.
+	// queuedSiblings, lossPercents, reachableRegions and narrowRegions are what a sibling last reported.
+	queuedSiblings                  uint8
 	lossPercents                    []uint8
 	reachableRegions, narrowRegions regionSet
 	path                            pathMonitor
@@ -71,7 +72,7 @@ func (peer *Peer) addHeartbeat(now clock.Instant, message heartbeat, wakeTime cl
 	peer.reachableRegions, peer.path.echoCount = append(peer.reachableRegions[:0], message.reachableRegions...), peer.path.receivedCount
 	peer.narrowRegions = append(peer.narrowRegions[:0], message.narrowRegions...)
 	peer.lossPercents = append(peer.lossPercents[:0], message.lossPercents...)
-	peer.echoedTime, peer.calendarOriginMs = message.echoTime, message.calendarOriginMs
+	peer.echoedTime, peer.calendarOriginMs, peer.queuedSiblings = message.echoTime, message.calendarOriginMs, message.queuedSiblings
 	if message.echoTime == 0 || message.echoDelay >= peer.timeout {
 		return true
 	}

@@ -147,3 +147,30 @@ func TestOnlyOneServerWithdrawsIfLossFollowsTheAttendees(t *testing.T) {
 		lossy.filterPacket = nil
 	}
 }
+
+func TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested(t *testing.T) {
+	for _, queue := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 700 * time.Millisecond} {
+		t.Run(fmt.Sprint("queue of ", queue), func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.regionCount = 1
+			cluster, access := startMeeting(t, config), link.GetServerAccess()
+			access.Uplink, access.CrossTraffic, access.Queue = 10e6, 10.5e6, queue
+			for _, sibling := range cluster.getOtherServers(cluster.getServer(0, 0)) {
+				sibling.link.SetAccess(cluster.Now, access)
+			}
+			cluster.checkAllReady(30 * time.Second)
+		})
+	}
+}
+
+func TestTwoServersWithCongestedDownlinksLoseTheirReadiness(t *testing.T) {
+	config := getSingleSpeakerConfig()
+	config.regionCount = 1
+	cluster := startMeeting(t, config)
+	healthy := cluster.getServer(0, 0)
+	for _, congested := range cluster.getOtherServers(healthy) {
+		cluster.limitDownlink(congested, 700*time.Millisecond)
+	}
+	cluster.checkAvailability([]*testServer{healthy}, ingest.Available, 3*time.Second)
+	cluster.checkAvailability(cluster.getOtherServers(healthy), ingest.Unavailable, 10*time.Second)
+}

@@ -10,11 +10,14 @@
 was ahead by about half of a standing queue made audio late.
 
 **Fix.** The traffic that keeps a queue standing varies its delay or overflows it. An uplink whose least delay stays within 2 ms for 1 s, with
-under 6% loss, counts as a long path. Calendars can now only make a time earlier, and only while the round trips allow their offset.
+under 6% loss, counts as a long path. Calendars make a time earlier while the round trips allow their offset, and later only in the cases of n-routes1.
 
 **Test.** `TestDistantSpeakerWithAWrongCalendarHasTrueCaptureTimes`, `TestNoCalendarDatesAudioLateBehindAFullQueue`, and the others of `calendars_test.go`.
 
-**Cost.** A distant speaker is dated early for about 1 s after its program first connects, and for as long as its uplink has always lost 6% or more.
+**Cost.** A distant speaker is dated early for about 1 s after its program first connects.
+
+**Still open.** With a wrong calendar, it stays early if its uplink has always lost 6% or more, and is early at times under jitter of tens of
+milliseconds. A standing queue gives the same samples. `TestDistantSpeakerWithLossAndAWrongCalendarHasTrueCaptureTimes` is marked.
 
 **What cannot be observed.** Delays of d+x up and d-x down with a calendar error e give the same timestamps as d both ways with a calendar
 that is x further behind. No rule is right in both. Within the one-way delay the earlier time is taken, so a calendar that is behind by 45 ms

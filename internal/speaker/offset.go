@@ -13,12 +13,17 @@ const (
 	// A calendarOffset follows a sample by at most maxCalendarSlew, since a thread can be preempted between reading two
 	// clocks. A difference of minCalendarStep is a step of a calendar.
 	maxCalendarSlew, minCalendarStep = 250 * time.Microsecond, time.Second
+	// The calendars confirm a midpoint within minCalendarTolerance plus jitterFactor times the uplink's jitter, since jitter
+	// makes the least delays of the two directions differ. The sum is at most maxCalendarTolerance.
+	minCalendarTolerance, maxCalendarTolerance, jitterFactor = 10 * time.Millisecond, 40 * time.Millisecond, 3
 )
 
 // calendarOffset is a server's clock minus the local one, if the calendars of both hosts are right.
 type calendarOffset struct {
 	value   time.Duration
 	isKnown bool
+	// isNearMidpoint is true while value confirms the round trips' midpoint.
+	isNearMidpoint bool
 }
 
 func (offset *calendarOffset) addSample(sample time.Duration) {
@@ -29,13 +34,31 @@ func (offset *calendarOffset) addSample(sample time.Duration) {
 	offset.value, offset.isKnown = offset.value+difference, true
 }
 
+// compareMidpoint updates isNearMidpoint, with a hysteresis of half the tolerance. It becomes true only on a noisy path,
+// since a calendar that is ahead by half of a standing queue is near the midpoint too.
+func (offset *calendarOffset) compareMidpoint(midpoint time.Duration, path *pathDelayEstimator) {
+	tolerance := min(minCalendarTolerance+jitterFactor*path.jitter, maxCalendarTolerance)
+	if offset.isNearMidpoint {
+		tolerance += tolerance / 2
+	}
+	offset.isNearMidpoint = offset.isKnown && (offset.isNearMidpoint || path.isNoisy()) && (midpoint-offset.value).Abs() <= tolerance
+}
+
 // getCaptureOffset returns what translates a capture time to the clock of a responsive server.
 //
 // The midpoint of the round trips is late behind an uplink queue that has stood since the first sample. So the time errs early
-// by all of the uncertainty that is not the path's own delay. The calendars can only make it earlier.
+// by all of the uncertainty that is not the path's own delay, unless the calendars confirm the midpoint.
 func (link *serverLink) getCaptureOffset(now clock.Instant) time.Duration {
 	midpoint, _ := link.clock.GetOffset(now)
 	errorBound := link.clock.GetErrorBound(now)
-	uncertainty := max(link.path.getUncertainty(midpoint, errorBound), clocksync.GetCalendarMargin(midpoint-link.calendar.value, errorBound))
+	if path, calendar := &link.path, link.calendar.value; path.minRoundTrip != 0 &&
+		calendar-min(path.offset, midpoint) > maxClockError && (calendar-path.routeMidpoint).Abs() <= minCalendarTolerance {
+		return min(calendar, midpoint+errorBound) // The present route is symmetric, and the fastest one was not.
+	}
+	uncertainty, lateness := link.path.getUncertainty(midpoint, errorBound), midpoint-link.calendar.value
+	if link.calendar.isNearMidpoint {
+		uncertainty = min(uncertainty, lateness.Abs())
+	}
+	uncertainty = max(uncertainty, clocksync.GetCalendarMargin(lateness, errorBound))
 	return midpoint - max(uncertainty-maxClockError, 0)
 }

@@ -16,6 +16,10 @@ const (
 	minFloorScore, acceptedScore, confirmedScore = -8, 4, 60
 	// acceptedFloorTolerance replaces floorTolerance from acceptedScore, so that jitter revokes no floor.
 	acceptedFloorTolerance = 10 * time.Millisecond
+	// jitterDivisor and lossShareDivisor are the inverse weights of a new sample in jitter and lossShare.
+	jitterDivisor, lossShareDivisor = 32, 128
+	// minNoisyLoss is the loss share from which the acceptance of a floor is unreliable.
+	minNoisyLoss = 0.02
 )
 
 // offsetBounds limits a server's clock minus the local one. upper includes the uplink's delay, and lower the downlink's.
@@ -39,17 +43,36 @@ type pathDelayEstimator struct {
 	score float64
 	// offset is the server's clock minus the local one at the last accepted window, and minRoundTrip the least of those windows.
 	offset, minRoundTrip time.Duration
+	// routeMidpoint is the midpoint of the last accepted window, also on a route that is slower than minRoundTrip.
+	routeMidpoint time.Duration
 	// delay is the one-way delay that both directions have without a queue. A revocation returns it to confirmedDelay.
 	delay, confirmedDelay time.Duration
+	// jitter is the moving average of half the second difference of the samples' upper bounds, which a steadily growing or
+	// draining queue does not raise. lastUpper and lastChange are the last bound and its first difference.
+	jitter, lastUpper, lastChange time.Duration
+	lossShare                     float64
 }
 
 func (path *pathDelayEstimator) addOutcome(isReceived bool) {
+	path.lossShare -= path.lossShare / lossShareDivisor
 	if path.packetCount++; !isReceived {
 		path.lostCount++
+		path.lossShare += 1.0 / lossShareDivisor
 	}
 }
 
+// isNoisy reports whether jitter or loss can make a long path look like a standing queue.
+func (path *pathDelayEstimator) isNoisy() bool {
+	return path.jitter >= floorTolerance || path.lossShare >= minNoisyLoss
+}
+
 func (path *pathDelayEstimator) addSample(now clock.Instant, sample offsetBounds) {
+	change := sample.upper - path.lastUpper
+	if path.windowStart == 0 {
+		change = 0
+	}
+	path.jitter += (min((change-path.lastChange).Abs()/2, maxCalendarTolerance/2) - path.jitter) / jitterDivisor
+	path.lastUpper, path.lastChange = sample.upper, change
 	if path.windowStart != 0 {
 		if now.Sub(path.windowStart) < floorWindow {
 			path.window = offsetBounds{lower: max(path.window.lower, sample.lower), upper: min(path.window.upper, sample.upper)}
@@ -90,6 +113,7 @@ func (path *pathDelayEstimator) finishWindow() {
 		if path.offset += drift; path.minRoundTrip == 0 || window.getRoundTrip() <= path.minRoundTrip+acceptedFloorTolerance {
 			path.offset, path.minRoundTrip = window.getMidpoint(), min(cmp.Or(path.minRoundTrip, window.getRoundTrip()), window.getRoundTrip())
 		}
+		path.routeMidpoint = window.getMidpoint()
 		path.delay = min(max(path.offset-window.lower, 0), window.getRoundTrip()/2)
 	}
 	if path.score >= confirmedScore {

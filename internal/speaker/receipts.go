@@ -30,6 +30,7 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 	link.clock.AddSample(link.acknowledgedTime, feedback.ReceiveTime, feedback.SendTime, now)
 	link.path.addSample(now, offsetBounds{lower: feedback.SendTime.Sub(now), upper: feedback.ReceiveTime.Sub(link.acknowledgedTime)})
 	offset, hasOffset := link.clock.GetOffset(now)
+	link.calendar.compareMidpoint(offset, &link.path)
 	sample := acknowledgment{inFlightBytes: link.inFlight[index].inFlightBytes, minRoundTrip: link.clock.GetMinRoundTrip()}
 	sample.queueDelay = feedback.ReceiveTime.Sub(link.acknowledgedTime) - offset - sample.minRoundTrip/2
 	sample.returnDelay = now.Sub(feedback.SendTime) + offset - sample.minRoundTrip/2

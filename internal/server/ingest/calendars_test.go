@@ -2,15 +2,23 @@ package ingest_test
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
 // checkNoAudioIsDatedLate expects audio since start on every server, dated at most 25 ms after its capture.
 func (cluster *cluster) checkNoAudioIsDatedLate(start time.Duration) {
+	cluster.t.Helper()
+	cluster.checkAudioTimeErrors(start, math.MinInt64)
+}
+
+// checkAudioTimeErrors expects audio since start on every server, dated between minError and 25 ms after its capture.
+func (cluster *cluster) checkAudioTimeErrors(start, minError time.Duration) {
 	cluster.t.Helper()
 	for _, server := range cluster.servers {
 		frameCount := 0
@@ -20,6 +28,9 @@ func (cluster *cluster) checkNoAudioIsDatedLate(start time.Duration) {
 			}
 			if frameCount++; frame.manifestTime-frame.captureTime > 25*time.Millisecond {
 				cluster.t.Fatalf("server %v dated the audio of %v at %v, expected at most 25ms later", server.id, frame.captureTime, frame.manifestTime)
+			}
+			if timeError := frame.manifestTime - frame.captureTime; timeError < minError {
+				cluster.t.Fatalf("server %v dated the audio of %v with an error of %v, expected at least %v", server.id, frame.captureTime, timeError, minError)
 			}
 		}
 		if frameCount == 0 {
@@ -43,16 +54,23 @@ func runWithCalendarErrors(t *testing.T, check func(t *testing.T, calendarError 
 	}
 }
 
+func checkAudioBehindAFullQueue(t *testing.T, calendarError time.Duration) {
+	cluster, access := newCluster(t, getSingleRegionConfig(1)), speakerAccess
+	access.CrossTraffic, access.Queue, cluster.speakers[1].wallStep = 22e6, 200*time.Millisecond, calendarError
+	cluster.speakers[1].link.SetAccess(0, access)
+	cluster.RunFor(startupTime)
+	cluster.startSpeakers()
+	cluster.RunFor(30 * time.Second)
+	cluster.checkNoAudioIsDatedLate(0)
+}
+
 func TestNoCalendarDatesAudioLateBehindAFullQueue(t *testing.T) {
-	runWithCalendarErrors(t, func(t *testing.T, calendarError time.Duration) {
-		cluster, access := newCluster(t, getSingleRegionConfig(1)), speakerAccess
-		access.CrossTraffic, access.Queue, cluster.speakers[1].wallStep = 22e6, 200*time.Millisecond, calendarError
-		cluster.speakers[1].link.SetAccess(0, access)
-		cluster.RunFor(startupTime)
-		cluster.startSpeakers()
-		cluster.RunFor(30 * time.Second)
-		cluster.checkNoAudioIsDatedLate(0)
-	})
+	runWithCalendarErrors(t, checkAudioBehindAFullQueue)
+}
+
+func TestCalendarAheadByHalfOfAFullQueueDatesNoAudioLate(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-routes1")
+	checkAudioBehindAFullQueue(t, 100*time.Millisecond)
 }
 
 // The cross traffic alternates around the uplink's rate, so the queue neither drains nor overflows.
@@ -157,4 +175,33 @@ func TestCaptureTimesAfterAFasterRouteInOneDirection(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestDistantSpeakerWithJitterOrLossHasTrueCaptureTimes(t *testing.T) {
+	for _, testCase := range []struct {
+		jitter time.Duration
+		loss   float64
+	}{
+		{0, 0.04}, {0, 0.08}, {4 * time.Millisecond, 0}, {10 * time.Millisecond, 0},
+		{30 * time.Millisecond, 0}, {50 * time.Millisecond, 0}, {20 * time.Millisecond, 0.03}, {20 * time.Millisecond, 0.08},
+	} {
+		t.Run(fmt.Sprintf("jitter of %v and loss of %v", testCase.jitter, testCase.loss), func(t *testing.T) {
+			cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+			access.Delay, access.Jitter, access.Loss = 150*time.Millisecond-testCase.jitter, testCase.jitter, testCase.loss
+			cluster.speakers[1].link.SetAccess(0, access)
+			cluster.startSpeakers()
+			cluster.RunFor(30 * time.Second)
+			cluster.checkAudioTimeErrors(3*time.Second, -25*time.Millisecond)
+		})
+	}
+}
+
+func TestDistantSpeakerWithLossAndAWrongCalendarHasTrueCaptureTimes(t *testing.T) {
+	knownbug.ExpectFailure(t, "F13")
+	cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+	access.Delay, access.Loss, cluster.speakers[1].wallStep = 150*time.Millisecond, 0.08, time.Minute
+	cluster.speakers[1].link.SetAccess(0, access)
+	cluster.startSpeakers()
+	cluster.RunFor(10 * time.Second)
+	cluster.checkAudioTimeErrors(3*time.Second, -25*time.Millisecond)
 }

@@ -8,6 +8,7 @@
 | `TestOperatorRaisesTheCapAndTheReportShowsIt` | "The cap is 25" never appeared. | The tile names the floor from the first port probe on. | Either text is accepted, so only the report must still show the 25%. 20 of 20. |
 | `TestDemoExitsWithItsVerdict` | No chunk was lost. | Since the fix of B20, a server rewrites a removed segment. | The test zeroes the segments. 20 of 20. |
 | `TestHiddenPageFeedsAnotherUntilThatOneAvoidsPeers` | The page's scripts failed with `ERR_NETWORK_CHANGED`. | The test's LAN gained IPv6 link-local addresses a second after its creation. | It has none; see `TestLANHasNoAddressThatAppearsLater`. |
+| `TestRegionThatWasDownAtAForcedStartEndsItsLiveMeeting` | "address already in use" | Another process could take the port of a stopped server. | A process reserves blocks of ports; see `TestAllocatorsShareNoPortWhileTheirServersAreStopped`. |
 | `TestRotatingTheAuthorityKeyDropsNobodyUntilTheOldOneIsRetired`, `TestServersAreAddedRetiredAndRekeyedDuringAMeeting` | Skipped audio chunks. | See below. | The second no longer runs beside other tests. |
 
 **Skipped audio.** A build that logged each skip ran the rotation test 30 times at a load average of 170, and 26 runs failed with 1,427

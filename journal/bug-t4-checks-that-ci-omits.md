@@ -14,4 +14,5 @@ As `TestPromisesHoldUnderFaultsAtTheFloor` it has the same workload, faults and 
 `TestPromisesHoldUnderFaultsAtALargerCap` keeps the guard for the ratio, and has the new one too.
 
 **Open.** Each of the four `-promises` tests has passed when its process stalled for at most 43 ms. Runs with stalls of 173 and 633 ms failed with late audio.
+One run at the larger cap, with a longest stall of only 41 ms, played three audio frames 540 to 625 ms after capture, in the first 0.8 s while its 236 attendees started. That cause is unknown.
 They take 7 minutes, which CI does not have, and have not passed 20 times in a row. This is a gap in the tests, so it has no marked test of its own.

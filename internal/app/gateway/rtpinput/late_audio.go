@@ -81,12 +81,6 @@ func (track *audioTrack) getArrivalPause(packet *audioPacket) time.Duration {
 	return packet.getLatestCaptureTime().Sub(track.previous.getLatestCaptureTime()) - track.clock.convertTicks(elapsedTicks)
 }
 
-// isMuxerPause reports whether a pause of the audio that ends now can be that of a muxer which waits for its next video
-// frame, as ffmpeg's does. Such a publisher has exactly one video layer, and this process has run meanwhile.
-func (receiver *Receiver) isMuxerPause(now clock.Instant, pause time.Duration) bool {
-	return pause >= minMuxerBurstDuration && len(receiver.layers) == 1 && !receiver.hasProcessStalled(now, pause)
-}
-
 // hasProcessStalled reports whether a stall of this process has ended within window before now.
 func (receiver *Receiver) hasProcessStalled(now clock.Instant, window time.Duration) bool {
 	return now.Sub(receiver.lastTimeoutTime) >= minBurstDuration || now.Sub(receiver.processResumeTime) < window
@@ -98,12 +92,11 @@ func (receiver *Receiver) addAudioPacket(now clock.Instant, packet audioPacket) 
 	pause, lateness := track.getArrivalPause(&packet), track.clock.getLateness(packet.timestamp, packet.getLatestCaptureTime())
 	track.previous, track.held = packet, append(track.held, packet)
 	if receiver.pacer.isRealTime || !receiver.hasProcessStalled(now, minBurstDuration) { // The backlog of a stall is no burst of the encoder.
-		receiver.pacer.noteArrivalPause(packet.arrivalTime, pause, receiver.isMuxerPause(now, pause))
+		receiver.pacer.noteArrivalPause(packet.arrivalTime, pause)
 	}
 	track.arrivals.addArrival(packet.arrivalTime, pause, lateness >= stepThreshold)
 	if track.arrivals.isSteady(packet.arrivalTime) {
 		receiver.pacer.isRealTime, track.clock.hasExplicitSteps = true, true
-		receiver.pacer.muxerBurstCount = 0
 	}
 	if receiver.pacer.isRealTime && lateness >= stepThreshold {
 		if !track.arrivals.hasClockStopped(packet.arrivalTime) {

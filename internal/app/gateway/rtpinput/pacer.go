@@ -13,8 +13,6 @@ const (
 	minBurstDuration = 120 * time.Millisecond
 	// burstCount bursts in a row show a bursty encoder. Fewer are a stall, whose frames keep their times.
 	burstCount = 3
-	// minMuxerBurstDuration is the shortest burst that raises the delay of a real-time publisher. Shorter ones meet the deadline.
-	minMuxerBurstDuration = 250 * time.Millisecond
 	// minBurstWindow holds burstCount bursts of a source with one video frame a second.
 	minBurstWindow = 3500 * time.Millisecond
 	// maxSlewDelay is the largest delay that also shrinks during sound, as fast as a capture clock slews.
@@ -37,7 +35,7 @@ type burst struct {
 // pacer is the jitter buffer for encoders that do not send in real time. It adds one delay to the capture
 // times of all kinds, which keeps lip sync, and holds each frame until its time has come. The delay is the
 // least with which no audio packet overlaps the one before, and with which regular bursts are not late.
-// Once a publisher has sent in real time, only a muxer's bursts raise the delay. Others are stalls, and its audio has a deadline.
+// Bursts never raise the delay of a publisher that has sent in real time, since that would insert a gap in its recording.
 type pacer struct {
 	publishFrame func(frame media.Frame)
 	delay        time.Duration
@@ -49,16 +47,11 @@ type pacer struct {
 	bursts [burstCount]burst
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
-	// muxerBurstCount is the number of consecutive bursts for which Receiver.isMuxerPause holds, without steady audio between them.
-	muxerBurstCount int
-	// hasMuxerDelay is true from burstCount of those until the delay has ended.
-	hasMuxerDelay bool
 }
 
 // resetPublisher forgets the publisher's timing, and discards its frames beyond maxBacklog.
 func (pacer *pacer) resetPublisher(now clock.Instant) {
 	pacer.delay, pacer.bursts, pacer.isRealTime = 0, [burstCount]burst{}, false
-	pacer.muxerBurstCount, pacer.hasMuxerDelay = 0, false
 	endTime := now.Add(maxBacklog)
 	for kind, queue := range pacer.queues {
 		pacer.queues[kind] = slices.DeleteFunc(queue, func(frame media.Frame) bool { return frame.CaptureTime > endTime })
@@ -79,11 +72,8 @@ func (pacer *pacer) getBurstDuration(now clock.Instant) time.Duration {
 }
 
 // noteArrivalPause records that an audio packet arrived pause later than the previous one implied.
-func (pacer *pacer) noteArrivalPause(arrivalTime clock.Instant, pause time.Duration, isMuxerPause bool) {
+func (pacer *pacer) noteArrivalPause(arrivalTime clock.Instant, pause time.Duration) {
 	if pause >= minBurstDuration {
-		if pacer.muxerBurstCount++; !isMuxerPause {
-			pacer.muxerBurstCount = 0
-		}
 		copy(pacer.bursts[:], pacer.bursts[1:])
 		pacer.bursts[burstCount-1] = burst{arrivalTime: arrivalTime, duration: pause}
 	}
@@ -98,7 +88,7 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 		spacing -= spacing / slewDivisor
 	}
 	burstDelay := pacer.getBurstDuration(now)
-	if pacer.isRealTime && pacer.muxerBurstCount < burstCount {
+	if pacer.isRealTime {
 		burstDelay = min(burstDelay, pacer.delay)
 	}
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)
@@ -106,7 +96,6 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 		pacer.resetPublisher(now)
 		return errAheadOfClock
 	}
-	pacer.hasMuxerDelay = (pacer.hasMuxerDelay || pacer.muxerBurstCount >= burstCount) && pacer.delay >= minBurstDuration
 	pacer.lastAudioDuration = duration
 	pacer.addFrame(now, frame)
 	return nil

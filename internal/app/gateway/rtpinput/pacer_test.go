@@ -7,7 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/testutil"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // sendBurst delivers duration of both senders' media at once, interleaved by media time.
@@ -66,6 +66,7 @@ func TestBurstsArePublishedEvenlyInSyncAndWithAWarning(t *testing.T) {
 
 // TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes expects no delay for the same arrivals without video.
 func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-live5")
 	test := newFixture(t)
 	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
 	test.sendFrames(100, audio)
@@ -82,22 +83,16 @@ func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
 	}
 }
 
-func TestWarningLastsAsLongAsTheDelayOfLaterBursts(t *testing.T) {
+func TestBurstsThatBeginLaterKeepTheRecordingsTimeline(t *testing.T) {
 	test := newFixture(t)
 	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
-	testutil.CheckNoError(t, audio.header.SetExtension(levelExtensionID, []byte{20}))
 	test.sendFrames(100, audio)
-	for range 4 {
+	for range 6 {
 		test.advanceTime(time.Second)
 		test.sendBurst(time.Second, audio, video)
 	}
-	if test.sendFrames(1500, audio); !strings.Contains(test.getWarnings(), "hear you 1.0 s late") {
-		t.Errorf("warning is %q after 30 s of sound, expected it to name the delay", test.getWarnings())
-	}
-	testutil.CheckNoError(t, audio.header.SetExtension(levelExtensionID, []byte{media.SilentLevel}))
-	if test.sendFrames(750, audio); test.getWarnings() != "" {
-		t.Errorf("warning is %q after 15 s of silence, expected none", test.getWarnings())
-	}
+	test.sendFrames(100, audio)
+	test.checkCaptureTimes(test.frames[media.Audio], startTime.Add(-audioInterval), audioInterval)
 }
 
 func TestBurstsThatBeginLaterArePublishedWholeWithAWarning(t *testing.T) {

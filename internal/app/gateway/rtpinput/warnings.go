@@ -76,7 +76,7 @@ func (state *warningState) noteKeyFrameWait(lastPacketTime, requestTime, nextKey
 }
 
 func (state *warningState) notePacing(now clock.Instant, pacer *pacer) {
-	if pacer.delay > warningDelay || pacer.hasMuxerDelay || pacer.getBurstDuration(now) > 0 {
+	if pacer.delay > warningDelay || pacer.getBurstDuration(now) > 0 {
 		state.burstTime = now
 	}
 }

@@ -88,6 +88,28 @@ func TestServersOnlyAppliesAfterTheLinksServerHasFailed(t *testing.T) {
 	openLink(1, "bo").checkTrue(`document.querySelector("#upload-limit").value === "unlimited"`)
 }
 
+func TestUndoneChoiceInTheLobbyDoesNotOverrideALaterServersOnly(t *testing.T) {
+	t.Parallel()
+	const recordMethod = `const sendRequest = fetch;
+		window.fetch = (url, options) => sendRequest(url, options).then((response) => {
+			if (String(url).endsWith("/api/server-only")) window.lastMethod = options.method;
+			return response;
+		});`
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	viewer := startBrowser(t).openPage(issueLink(t, cluster, viewerClaims), recordMethod)
+	viewer.selectSharing("server-only")
+	viewer.waitForTrue(`window.lastMethod === "POST"`)
+	viewer.selectSharing("unlimited")
+	viewer.waitForTrue(`window.lastMethod === "DELETE"`)
+	// A choice on another server's page creates this file, and leaves this origin's storage unchanged.
+	for _, directory := range cluster.GetDataDirectories() {
+		testutil.CheckNoError(t, os.WriteFile(filepath.Join(directory, "server-only", control.GetPseudonym(viewerClaims.Subject)), nil, 0o600))
+	}
+	viewer.execute(`window.isFirstLoad = true; setTimeout(() => location.reload())`)
+	viewer.waitForTrue(`!window.isFirstLoad && document.querySelector("#join")?.hidden === false`)
+	viewer.checkTrue(`document.querySelector("#upload-limit").value === "server-only"`)
+}
+
 // The link's host differs from the agent's, so a click on the link's page does not count on the agent's.
 func TestAgentTakesTheSharingChoiceAndOneClickBeforeTheStart(t *testing.T) {
 	t.Parallel()

@@ -91,7 +91,7 @@ async function watchInPage(meeting, region, openAgent) {
   if (!sharing) return watchMeeting(new AttendeeView(), createServerSource());
   const peer = new PeerSource(tileCount, (await region).name, sharing.getUploadLimit(), sharing.allowsPeers());
   // The core's links are fixed at its start.
-  sharing.handleChange = () => (sharing.allowsPeers() === peer.allowsPeers ? peer.setUploadLimit(sharing.getUploadLimit()) : location.reload());
+  sharing.handleChange = () => (sharing.allowsPeers() === peer.allowsPeers ? peer.setUploadLimit(sharing.getUploadLimit()) : sharing.reloadPage());
   return watchMeeting(new AttendeeView(), peer, createServerSource);
 }
 

@@ -53,7 +53,6 @@ export class SharingControl {
     const { connection } = /** @type {any} */ (navigator);
     const isMetered = () => Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
     let wasMetered = false;
-    // A change can reload the page before the servers have it, so the next load sends it again.
     const isChanged = sessionStorage.getItem(changeKey) !== null;
     sessionStorage.removeItem(changeKey);
     let choice = isServerOnly && !isChanged ? serverOnlyValue : loadChoice();
@@ -72,10 +71,7 @@ export class SharingControl {
     });
     this.#select.hidden = false;
     this.#select.addEventListener("change", () => {
-      if ([choice, this.#select.value].includes(serverOnlyValue)) {
-        sessionStorage.setItem(changeKey, "true");
-        this.#sendChoice(this.#select.value, serverURLs);
-      }
+      if ([choice, this.#select.value].includes(serverOnlyValue)) this.#sendChoice(this.#select.value, serverURLs);
       choice = this.#select.value;
       storeChoice(choice, serverURLs);
       this.handleChange();
@@ -96,6 +92,12 @@ export class SharingControl {
       const previous = this.#lastRequests.get(url) ?? Promise.resolve();
       this.#lastRequests.set(url, previous.then(() => retry(() => sendRequest(`${url}/api/server-only`, options), () => {}, signal)).catch(() => {}));
     }
+  }
+
+  /** Reloads the page after a change. The servers may not have that yet, so the next load overrides their choice and sends it again. */
+  reloadPage() {
+    sessionStorage.setItem(changeKey, "true");
+    location.reload();
   }
 
   /** Returns the selected option's value. While allowsPeers is true, that is a value of the agent's upload_limit. */

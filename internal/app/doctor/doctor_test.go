@@ -60,6 +60,8 @@ type faults struct {
 	// meetingStatus, unless it is 0, and meetingBody are the response of /api/meeting.
 	meetingStatus int
 	meetingBody   string
+	// consoleStatus, unless it is 0, is the status of /api/console/session.
+	consoleStatus int
 }
 
 // probeResponder is a server machine behind faults.
@@ -125,6 +127,10 @@ func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 	mux.HandleFunc("/api/meeting", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(cmp.Or(path.meetingStatus, http.StatusNotFound))
 		_, _ = fmt.Fprint(writer, path.meetingBody)
+	})
+	mux.HandleFunc("/api/console/session", func(writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(cmp.Or(path.consoleStatus, http.StatusNotFound))
+		_, _ = fmt.Fprint(writer, `{"detail": "console response"}`)
 	})
 	if path.certificate != nil {
 		server.TLS = &tls.Config{Certificates: []tls.Certificate{*path.certificate}}

@@ -30,7 +30,19 @@ func fetchTokenAnswer(ctx context.Context, checkConfig *Config, client *http.Cli
 	if err != nil || claims.Meeting == config.RehearsalTokenMeeting {
 		return tokenAnswer{} // The token of another deployment is not sent.
 	}
-	response, err := httpapi.SendRequest(ctx, client, http.MethodGet, serverURL+"/api/meeting", checkConfig.Token, nil)
+	answer := requestTokenAnswer(ctx, client, serverURL+"/api/meeting", checkConfig.Token, claims.Role)
+	if answer.severity == Warning && claims.Role == auth.Operator {
+		// During a rehearsal, only the console verifies an operator's token.
+		if consoleAnswer := requestTokenAnswer(ctx, client, serverURL+"/api/console/session", checkConfig.Token, claims.Role); consoleAnswer.severity != "" {
+			return consoleAnswer
+		}
+	}
+	return answer
+}
+
+// requestTokenAnswer sends token to endpointURL, and classifies the response.
+func requestTokenAnswer(ctx context.Context, client *http.Client, endpointURL, token string, role auth.Role) tokenAnswer {
+	response, err := httpapi.SendRequest(ctx, client, http.MethodGet, endpointURL, token, nil)
 	if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem {
 		switch problem.Status {
 		case http.StatusConflict, http.StatusServiceUnavailable: // The meeting has not started, or a rehearsal runs.
@@ -52,7 +64,7 @@ func fetchTokenAnswer(ctx context.Context, checkConfig *Config, client *http.Cli
 		return tokenAnswer{}
 	case meeting.Refusal != "":
 		return tokenAnswer{Failed, meeting.Refusal}
-	case meeting.HasEnded && (claims.Role == auth.Attendee || claims.Role == auth.Speaker):
+	case meeting.HasEnded && (role == auth.Attendee || role == auth.Speaker):
 		return tokenAnswer{Failed, "the meeting has ended"}
 	default:
 		return tokenAnswer{severity: Passed}

@@ -37,3 +37,20 @@ func TestTheServerJudgesALinksMeetingAndRevocation(t *testing.T) {
 		})
 	}
 }
+
+func TestTheConsoleJudgesAnOperatorsLinkDuringARehearsal(t *testing.T) {
+	t.Parallel()
+	for status, expected := range map[int]string{
+		http.StatusOK: `ok +token`, http.StatusForbidden: `FAIL +token .*console response`, http.StatusNotFound: `WARN +token .*but rehearsal`,
+	} {
+		t.Run(http.StatusText(status), func(t *testing.T) {
+			t.Parallel()
+			cluster, checkConfig := startServer(t, faults{meetingStatus: http.StatusServiceUnavailable, meetingBody: `{"detail": "rehearsal"}`, consoleStatus: status})
+			claims := auth.Claims{Meeting: "all-hands", Role: auth.Operator, Expiry: time.Now().Add(time.Hour)}
+			var err error
+			checkConfig.Token, err = auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, claims)
+			testutil.CheckNoError(t, err)
+			assertReport(t, checkConfig, expected)
+		})
+	}
+}

@@ -48,6 +48,8 @@ type downlinkMonitor struct {
 	// queueDuration adds up ticks, so a pause of this server does not count.
 	queueDuration  time.Duration
 	congestedUntil clock.Instant
+	// lossHoldEnd is the last value of congestedUntil that the uplink's loss caused.
+	lossHoldEnd clock.Instant
 	// siblingTime is the last tick at which a sibling was available.
 	siblingTime clock.Instant
 	isWithdrawn bool

@@ -11,8 +11,8 @@ const (
 	// baseDelayWindow is half the longest time for which the least delay is remembered. Clocks that differ by
 	// 400 ppm drift by 8 ms within the whole.
 	baseDelayWindow = 10 * time.Second
-	// sentRecordCount covers the heartbeats of a round trip with full queues.
-	sentRecordCount = 48
+	// sentRecordCount covers the heartbeats of a round trip with full queues: 5 s between siblings.
+	sentRecordCount = 256
 	// A server is lossy for lossyHold once its loss, averaged over about lossWindow, is maxExcessLoss above twice that of
 	// another server of its region. Loss of the whole link affects all alike.
 	maxExcessLoss, lossWindow, lossyHold = 0.1, 3 * time.Second, 15 * time.Second

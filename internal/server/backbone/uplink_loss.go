@@ -46,8 +46,22 @@ func (links *Links) getLossPercent(now clock.Instant, region int) uint8 {
 	return uint8(math.Round(100 * min(max(loss, 0), 1)))
 }
 
+// releaseLossHold ends a withdrawal for loss once fewer than minWitnessCount siblings run, so that attendees keep a backup.
+func (links *Links) releaseLossHold(now clock.Instant) {
+	runningCount := 0
+	for _, sibling := range links.GetSiblings() {
+		if now.Sub(sibling.heartbeatTime) < queueSampleLifetime {
+			runningCount++
+		}
+	}
+	if monitor := &links.downlink; runningCount < minWitnessCount && monitor.congestedUntil == monitor.lossHoldEnd {
+		monitor.congestedUntil = min(monitor.congestedUntil, now)
+	}
+}
+
 // updateUplinkLoss compares this server's loss toward each region with that of its siblings.
 func (links *Links) updateUplinkLoss(now clock.Instant) {
+	links.releaseLossHold(now)
 	for region := range links.regions {
 		state, ownPercent := &links.uplinks[region], links.getLossPercent(now, region)
 		var percentSum, siblingCount int
@@ -71,6 +85,7 @@ func (links *Links) updateUplinkLoss(now clock.Instant) {
 			// Loss that the attendees' load causes follows them. siblingCount omits the servers that they have left within lossyUplinkHold.
 			if isLossyToAll && siblingCount >= minWitnessCount {
 				links.downlink.congestedUntil, links.downlink.isWithdrawn = now.Add(congestionHold), true
+				links.downlink.lossHoldEnd = links.downlink.congestedUntil
 			}
 		}
 		if now < state.lossyUntil {

@@ -158,7 +158,10 @@ func TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested(t *testing.T) {
 			for _, sibling := range cluster.getOtherServers(cluster.getServer(0, 0)) {
 				sibling.link.SetAccess(cluster.Now, access)
 			}
-			cluster.checkAllReady(30 * time.Second)
+			if queue < 700*time.Millisecond { // With 700 ms, a sibling loses over 15% of its packets and withdraws for that.
+				cluster.checkAllReady(30 * time.Second)
+			}
+			cluster.checkAvailability([]*testServer{cluster.getServer(0, 0)}, ingest.Available, 30*time.Second)
 		})
 	}
 }
@@ -173,4 +176,16 @@ func TestTwoServersWithCongestedDownlinksLoseTheirReadiness(t *testing.T) {
 	}
 	cluster.checkAvailability([]*testServer{healthy}, ingest.Available, 3*time.Second)
 	cluster.checkAvailability(cluster.getOtherServers(healthy), ingest.Unavailable, 10*time.Second)
+}
+
+// The attendees of the remaining sibling need a backup.
+func TestLossyServerIsReadySoonAfterASiblingFails(t *testing.T) {
+	cluster := startMeeting(t, getSingleSpeakerConfig())
+	lossy := cluster.getServer(1, 2)
+	lossy.filterPacket = func(node.Endpoint) bool { return lossy.random.Float64() >= 0.22 }
+	cluster.RunFor(10 * time.Second)
+	cluster.checkAvailability([]*testServer{lossy}, ingest.Unavailable, time.Second)
+	cluster.getServer(1, 0).cutPower()
+	cluster.RunFor(600 * time.Millisecond)
+	cluster.checkAvailability([]*testServer{lossy}, ingest.Available, 10*time.Second)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -37,4 +38,31 @@ func TestAttendeesLeaveAServerWithANarrowUplink(t *testing.T) {
 	access := link.GetServerAccess()
 	access.Uplink, access.Queue = 1e6, 200*time.Millisecond
 	checkDegradedPrimary(t, access)
+}
+
+func TestAttendeesLeaveAServerWithADeepUplinkQueue(t *testing.T) {
+	access := link.GetServerAccess()
+	access.Uplink, access.Queue = 1e6, 1500*time.Millisecond
+	checkDegradedPrimary(t, access)
+}
+
+func TestAttendeesKeepTheAudioIfAWithdrawnServerIsTheLastOne(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-routes4")
+	const crashTime = faultStart + 6*time.Second
+	trial := newTrial(t, 5*time.Second, func(meeting *campaign.Meeting) { meeting.Warmup = crashTime + time.Second })
+	for host, start := range []time.Duration{faultStart / 2, crashTime} {
+		trial.Faults = append(trial.Faults, campaign.Fault{Kind: campaign.Crash, Host: host, Start: start, End: time.Hour})
+	}
+	options, congested := getDefaultOptions(), link.GetServerAccess()
+	congested.Downlink, congested.Queue = 5e5, 300*time.Millisecond
+	options.Faults = []simulator.Fault{
+		{At: faultStart, Apply: func(simulation *simulator.Simulation) {
+			simulation.GetNode(2).GetHost().SetAccess(faultStart, congested)
+		}},
+		{At: crashTime - 2*time.Second, Apply: func(simulation *simulator.Simulation) {
+			simulation.GetNode(2).GetHost().SetAccess(crashTime-2*time.Second, link.GetServerAccess())
+		}},
+	}
+	total := runTrial(t, trial, options, "liveness_saving", "liveness_backlog").Total // One server cannot store two copies.
+	checkRange(t, "audio_on_time from 1 s after the crash", total.AudioOnTime, 0.99, 1)
 }

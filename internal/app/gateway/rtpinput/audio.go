@@ -20,6 +20,9 @@ const (
 	maxOpusSampleCount = 5760
 	// audioReorderTimeout repairs packets that swap inside one burst, and delays nothing else audibly.
 	audioReorderTimeout = 5 * time.Millisecond
+	// A packet whose root mean square frequency is below maxNoiseFrequency, in Hz, has the weight noiseWeight in an average level.
+	// Single levels of such narrow-band noise vary as much as those of speech, and would take the turn.
+	maxNoiseFrequency, noiseWeight = 200, 0.1
 )
 
 type audioTrack struct {
@@ -34,6 +37,8 @@ type audioTrack struct {
 	previous         audioPacket
 	// held has the late packets whose capture times are undecided, oldest first.
 	held []audioPacket
+	// noiseLevel is the average level of the current run of packets below maxNoiseFrequency, or 0.
+	noiseLevel float64
 }
 
 func newAudioTrack(ssrc uint32, levelExtensionID uint8) *audioTrack {
@@ -82,8 +87,10 @@ func (receiver *Receiver) drainAudio(now clock.Instant) error {
 	return receiver.releaseAudio(now, now.Add(-maxHoldDuration))
 }
 
-// getLevel returns the packet's root mean square level in -dBov.
+// getLevel returns the packet's root mean square level in -dBov, or the average level of low-frequency noise.
 func (track *audioTrack) getLevel(packet *rtp.Packet) (uint8, error) {
+	noiseLevel := track.noiseLevel
+	track.noiseLevel = 0
 	var extension rtp.AudioLevelExtension
 	if track.levelExtensionID != 0 && extension.Unmarshal(packet.GetExtension(track.levelExtensionID)) == nil {
 		return extension.Level, nil
@@ -95,12 +102,21 @@ func (track *audioTrack) getLevel(packet *rtp.Packet) (uint8, error) {
 	if err != nil {
 		return 0, fmt.Errorf("decode Opus packet: %w", err)
 	}
-	energy := 0.0
+	energy, differenceEnergy, previous := 0.0, 0.0, track.samples[0]
 	for _, sample := range track.samples[:sampleCount] {
 		energy += float64(sample) * float64(sample)
+		differenceEnergy += float64(sample-previous) * float64(sample-previous)
+		previous = sample
 	}
 	if energy == 0 || math.IsNaN(energy) {
 		return media.SilentLevel, nil
 	}
-	return uint8(max(min(math.Round(-10*math.Log10(energy/float64(sampleCount))), media.SilentLevel), 0)), nil
+	level := -10 * math.Log10(energy/float64(sampleCount))
+	if frequency := math.Sqrt(differenceEnergy/energy) * opusTicksPerSecond / (2 * math.Pi); frequency < maxNoiseFrequency {
+		if noiseLevel != 0 {
+			level = noiseLevel + noiseWeight*(level-noiseLevel)
+		}
+		track.noiseLevel = level
+	}
+	return uint8(max(min(math.Round(level), media.SilentLevel), 0)), nil
 }

@@ -177,10 +177,14 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 		receiver.processResumeTime = now
 	}
 	receiver.lastTimeoutTime = now
+	receiver.audio.stepAfterShortResumption(now)
 	if err := receiver.drainAudio(now); err != nil {
 		return err
 	}
 	for _, layer := range receiver.layers {
+		if err := receiver.releaseVideo(now, now.Add(-maxVideoHoldDuration), layer); err != nil {
+			return err
+		}
 		if err := receiver.drainVideo(now, layer); err != nil {
 			return err
 		}
@@ -217,12 +221,15 @@ func (receiver *Receiver) GetStatistics() Statistics { return receiver.statistic
 // PublishHeldFrames publishes the due frames of an ended session that sent late or ahead of the clock.
 func (receiver *Receiver) PublishHeldFrames(now clock.Instant) {
 	_ = receiver.releaseAudio(now, now) // An error only ends the session.
+	for _, layer := range receiver.layers {
+		_ = receiver.releaseVideo(now, now, layer)
+	}
 	receiver.pacer.publishDueFrames(now)
 }
 
 // HasHeldFrames reports whether a frame waits for its capture time.
 func (receiver *Receiver) HasHeldFrames() bool {
-	return !receiver.pacer.isEmpty() || (receiver.audio != nil && len(receiver.audio.held) > 0)
+	return !receiver.pacer.isEmpty() || receiver.hasHeldVideo() || (receiver.audio != nil && len(receiver.audio.held) > 0)
 }
 
 // sendRateEstimate sends REMB, which covers all tracks and their packet headers.

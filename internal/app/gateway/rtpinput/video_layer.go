@@ -49,6 +49,9 @@ type videoLayer struct {
 	parser pictureParser
 	marker markerUsage
 	queue  transferQueue
+	held   []heldPicture
+	// audioOffset is the offset of the audio's clock at the previous picture, or 0.
+	audioOffset time.Duration
 	// isDecodable is true from a key frame until the next loss.
 	isDecodable     bool
 	lastFrameTime   clock.Instant
@@ -81,7 +84,8 @@ func (receiver *Receiver) drainVideo(now clock.Instant, layer *videoLayer) error
 		layer.progressTime, layer.isStallHandled = now, false
 		if lostCount > 0 {
 			receiver.statistics.LostPacketCount += uint64(lostCount)
-			layer.isDecodable, layer.unit.isDamaged = false, true
+			// Held pictures precede the loss. The damaged unit then clears isDecodable after them.
+			layer.isDecodable, layer.unit.isDamaged = layer.isDecodable && len(layer.held) > 0, true
 		}
 		if len(packet.Payload) == 0 {
 			continue // A padding packet.
@@ -123,10 +127,8 @@ func (receiver *Receiver) handleStall(now clock.Instant, layer *videoLayer) erro
 	return nil
 }
 
-func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer) error {
-	unit, previousPixelCount := layer.unit, layer.parser.pixelCount
-	layer.unit = accessUnit{}
-	layer.marker.finishPicture()
+func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, picture *heldPicture) error {
+	unit, previousPixelCount := &picture.accessUnit, layer.parser.pixelCount
 	payload, isKey, err := []byte(nil), false, errMalformedPicture
 	if !unit.isDamaged {
 		payload, isKey, err = layer.parser.parsePicture(unit.annexB)
@@ -143,7 +145,7 @@ func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer)
 		return err
 	}
 	frame := media.Frame{Codec: media.H264, IsKey: isKey, SourceTime: layer.clock.getCaptureTime(unit.timestamp, unit.arrivalTime), Payload: payload}
-	frame.CaptureTime = layer.queue.adjustCaptureTime(now, frame.SourceTime, &unit)
+	frame.CaptureTime = layer.queue.adjustCaptureTime(picture.completionTime, frame.SourceTime, unit)
 	if err := receiver.applyVideoLead(now, layer, &frame); err != nil {
 		return err
 	}
@@ -217,7 +219,7 @@ func (receiver *Receiver) noteArrival(now clock.Instant) {
 // has crashed must not be repeated, and a repetition would take the capture times of a backlog that follows it.
 func (receiver *Receiver) isAliveSince(now, frameTime clock.Instant) bool {
 	return receiver.lastPacketTime.Sub(frameTime) >= minStallDuration && now.Sub(receiver.lastPacketTime) < publisherTimeout &&
-		now.Sub(receiver.resumeTime) >= backlogTimeout
+		now.Sub(receiver.resumeTime) >= backlogTimeout && !receiver.hasHeldVideo()
 }
 
 // isReceivingLargeFrame reports whether packets of a frame that began before maxTransferDelay still arrive.

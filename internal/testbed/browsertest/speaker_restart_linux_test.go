@@ -150,3 +150,14 @@ func checkSessionWithoutNetwork(t *testing.T, setupScript string) {
 		t.Errorf("the session is %q, expected audio to go on in %q", actual, expected)
 	}
 }
+
+func TestSpeakerPageLeavesAfterALongSleepThatItsSessionSurvives(t *testing.T) {
+	runInParallel(t)
+	publisher := startBrowser(t).openPage(startDirectRelay(t).getSpeakerLink(), getDeviceScript(screenColor.String(), 1000))
+	publisher.waitForText("#phase", "Not joined")
+	publisher.click("#join")
+	publisher.waitForText("#phase", "Live")
+	publisher.execute("const readClock = Date.now; Date.now = () => readClock() + 50_000")
+	publisher.waitForText("#warnings", "this computer was asleep")
+	publisher.waitForText("#phase", "Not joined")
+}

@@ -34,6 +34,7 @@ class SpeakerPage {
   #publishError = "";
   /** @type {string[]} The periods in which the user had joined and the program received nothing. */
   #interruptions = [];
+  #lastTickTime = Date.now();
   #meeting;
   #capture;
   #preview = new Tile();
@@ -55,7 +56,10 @@ class SpeakerPage {
     this.#bindControls();
     this.#handleState(state);
     this.#showCapture();
-    setInterval(() => this.#render(), renderIntervalMs);
+    setInterval(() => {
+      this.#leaveAfterSleep();
+      this.#render();
+    }, renderIntervalMs);
   }
 
   /** Runs until the agent refuses the token. */
@@ -126,6 +130,7 @@ class SpeakerPage {
   async #join() {
     const controller = (this.#publishing = new AbortController());
     this.#publishError = "";
+    this.#lastTickTime = Date.now();
     this.#player.startSound();
     let ownSessionID = "";
     // interruptionTime is 0 while a session is connected. Unlike performance.now, it includes a laptop's sleep.
@@ -155,6 +160,16 @@ class SpeakerPage {
     if (controller.signal.aborted) return;
     this.#publishError = error;
     this.#leave();
+  }
+
+  /** A session can survive a sleep, or fail only after it. Browsers run the timers of a page with a live WebRTC track at least once a second. */
+  #leaveAfterSleep() {
+    const now = Date.now();
+    if (this.#publishing && now - this.#lastTickTime > maxInterruptionMs) {
+      this.#publishError = `You left the meeting at ${new Date(this.#lastTickTime).toLocaleTimeString()}, because this computer was asleep. Join again`;
+      this.#leave();
+    }
+    this.#lastTickTime = now;
   }
 
   #leave() {

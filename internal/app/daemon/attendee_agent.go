@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -274,6 +275,9 @@ func (agent *AttendeeAgent) HoldMeeting() (release func()) {
 	})
 }
 
+// otherMeetingRefusal starts the reason for which a cell refuses a token of a meeting that it does not run.
+const otherMeetingRefusal = "token is for meeting"
+
 // GetState implements web.AttendeeAgent.
 func (agent *AttendeeAgent) GetState() web.AttendeeState {
 	agent.mutex.Lock()
@@ -283,6 +287,10 @@ func (agent *AttendeeAgent) GetState() web.AttendeeState {
 		return state
 	}
 	status := current.GetStatus()
+	if status.State == attendee.Refused && status.View.Phase != control.Ended && strings.HasPrefix(status.Refusal, otherMeetingRefusal) {
+		// The region may have missed the meeting's start. The page joins an idle agent again, while the deployment accepts its token.
+		return state
+	}
 	if state.Token = current.Participant.Token; status.State == attendee.Refused { // One server's refusal is not final.
 		state.Refusal = status.Refusal
 	}

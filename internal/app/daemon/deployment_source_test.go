@@ -12,6 +12,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -84,21 +85,8 @@ func TestOneServerOfAnotherMeetingRefusesNoAgentsPage(t *testing.T) {
 	t.Parallel()
 	cluster := writeCluster(t, nil, "europe")
 	// Each server runs another meeting. The first refuses the agent, and the second, which is starting, does not answer it.
-	startServer := func(index int, meeting string) {
-		loaded, err := config.LoadServer(config.GetServerConfigPath(cluster.directory, cluster.Servers[index].Name))
-		testutil.CheckNoError(t, err)
-		loaded.Deployment.Meeting, loaded.StartPolicy = meeting, []control.StartPolicy{control.SkipCatchUp, control.AwaitCatchUp}[index]
-		server, err := daemon.OpenServer(t.Context(), loaded, discardLogger)
-		testutil.CheckNoError(t, err)
-		result := make(chan error)
-		go func() { result <- server.Serve(t.Context(), 0) }()
-		t.Cleanup(func() {
-			testutil.CheckNoError(t, <-result)
-			server.Close()
-		})
-	}
-	startServer(0, "earlier")
-	startServer(1, cluster.Deployment.Meeting)
+	serveMeeting(t, config.GetServerConfigPath(cluster.directory, cluster.Servers[0].Name), "earlier", control.SkipCatchUp)
+	serveMeeting(t, config.GetServerConfigPath(cluster.directory, cluster.Servers[1].Name), cluster.Deployment.Meeting, control.AwaitCatchUp)
 	link, err := config.ParseLink(cluster.issueLink(t, attendeeClaims))
 	testutil.CheckNoError(t, err)
 	cluster.Agent.Servers = []string{link.ServerURL}
@@ -111,4 +99,43 @@ func TestOneServerOfAnotherMeetingRefusesNoAgentsPage(t *testing.T) {
 	if refusal := agent.GetState().Refusal; refusal != "" {
 		t.Errorf("the page gets the final refusal %q, expected none", refusal)
 	}
+}
+
+func TestRegionOfAnotherMeetingLetsAnAgentsPageJoinAgain(t *testing.T) {
+	t.Parallel()
+	cluster := writeCluster(t, nil, "europe")
+	published, err := cluster.Deployment.Encode()
+	testutil.CheckNoError(t, err)
+	currentServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(published) }))
+	defer currentServer.Close()
+	for _, server := range cluster.Servers {
+		serveMeeting(t, config.GetServerConfigPath(cluster.directory, server.Name), "earlier", control.SkipCatchUp)
+	}
+	link, err := config.ParseLink(cluster.issueLink(t, attendeeClaims))
+	testutil.CheckNoError(t, err)
+	cluster.Agent.Servers = []string{currentServer.URL}
+	agent, err := daemon.StartAttendeeAgent(t.Context(), cluster.GetAgentConfig(), daemon.AttendeeOptions{}, discardLogger)
+	testutil.CheckNoError(t, err)
+	defer agent.Stop()
+	defer agent.HoldMeeting()()
+	testutil.CheckNoError(t, agent.Join(t.Context(), link.Token, ""))
+	testutil.WaitUntil(t, "the region has refused the agent", func() bool { return agent.GetStatus().State == attendee.Refused })
+	if state := agent.GetState(); state.Refusal != "" || state.Token != "" {
+		t.Errorf("state is %+v, expected that of an idle agent, which the page's next request joins", state)
+	}
+}
+
+func serveMeeting(t *testing.T, configPath, meeting string, policy control.StartPolicy) {
+	t.Helper()
+	loaded, err := config.LoadServer(configPath)
+	testutil.CheckNoError(t, err)
+	loaded.Deployment.Meeting, loaded.StartPolicy = meeting, policy
+	server, err := daemon.OpenServer(t.Context(), loaded, discardLogger)
+	testutil.CheckNoError(t, err)
+	result := make(chan error)
+	go func() { result <- server.Serve(t.Context(), 0) }()
+	t.Cleanup(func() {
+		testutil.CheckNoError(t, <-result)
+		server.Close()
+	})
 }

@@ -12,11 +12,14 @@ import (
 
 type revokeCommand struct {
 	serverAccessFlags
-	Operator string `required:"" placeholder:"SUBJECT" help:"The subject of the operator whose links stop working, for all meetings."`
+	Operator []string `required:"" sep:"none" placeholder:"SUBJECT" help:"The subject of the operator whose links stop working, for all meetings."`
 }
 
 // Run fails unless every server has applied the revocation and every region has stored it.
 func (command *revokeCommand) Run(ctx context.Context) error {
+	if len(command.Operator) != 1 {
+		return fmt.Errorf("--operator is %q, expected one subject: run the command once for each", command.Operator)
+	}
 	access, err := command.resolveAccess(ctx)
 	if err != nil {
 		return err
@@ -24,7 +27,7 @@ func (command *revokeCommand) Run(ctx context.Context) error {
 	var failures []error
 	for _, serverURL := range access.deployment.GetServerURLs() {
 		client := console.Client{HTTPClient: access.client, ServerURL: serverURL, Token: access.token}
-		outcome, err := client.SubmitCommand(ctx, control.Action{Kind: control.RevokeOperator, Text: command.Operator})
+		outcome, err := client.SubmitCommand(ctx, control.Action{Kind: control.RevokeOperator, Text: command.Operator[0]})
 		switch {
 		case err != nil:
 			failures = append(failures, fmt.Errorf("%s: %w", serverURL, err))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
@@ -100,7 +101,7 @@ func (machine *Machine) SubmitRequest(now clock.Instant, actor string, request c
 		return 0, control.ErrActorRevoked
 	case machine.availability.reason != "" && (action.Kind == control.EndMeeting || action.Kind == control.RevokeSubject):
 		return 0, fmt.Errorf("%v: %w", action.Kind, ErrCutOff)
-	case action.Kind == control.RevokeOperator && strings.ContainsAny(action.Text, " ,;<>"):
+	case action.Kind == control.RevokeOperator && (strings.ContainsAny(action.Text, ",;<>") || strings.ContainsFunc(action.Text, unicode.IsSpace)):
 		return 0, fmt.Errorf("%v: text is %q, expected one subject", action.Kind, action.Text)
 	case action.Kind.IsSpeakerCommand() && action.Subject == "":
 		action.Subject = machine.snapshot.GetSpeaker(action.Speaker).Subject

@@ -122,9 +122,11 @@ func TestListOfOperatorsIsNotRevokedAsOneSubject(t *testing.T) {
 	cluster := newCluster(t, getControlConfig())
 	cluster.RunFor(startupTime)
 	cluster.servers[0].process.runTask(func(now clock.Instant) {
-		request := control.Request{Action: control.Action{Kind: control.RevokeOperator, Text: "olga@example.com,bob@example.com"}}
-		_, err := cluster.servers[0].machine.SubmitRequest(now, "ann", request, 0)
-		testutil.CheckError(t, err, "expected one subject")
+		for _, separator := range []string{",", "\n", "\r", "\t", "\u00a0"} {
+			request := control.Request{Action: control.Action{Kind: control.RevokeOperator, Text: "olga@example.com" + separator + "bob@example.com"}}
+			_, err := cluster.servers[0].machine.SubmitRequest(now, "ann", request, 0)
+			testutil.CheckError(t, err, "expected one subject")
+		}
 	})
 }
 

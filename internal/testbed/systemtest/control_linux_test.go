@@ -173,6 +173,7 @@ func TestRevokedOperatorIsRefusedByEveryAPI(t *testing.T) {
 	checkRefusal("eve")
 	checkStatus(t, producer, http.MethodPost, "console/actions", `{"kind": "revoke_operator", "text": "admin"}`, http.StatusForbidden)
 	link := issueLink(t, meeting.directory, "operator", "admin")
+	startProcess(t, nil, "revoke", link, "--operator", "bob@example.com", "--operator", "eve@example.com").expectExit(t, 1, "expected one subject")
 	startProcess(t, nil, "revoke", link, "--operator", "Olga@Example.com").expectExit(t, 0, "revoked on all servers")
 
 	killProcesses(t, servers...)

@@ -11,4 +11,4 @@ people were present before. An interval without events gets an empty point at ea
 
 **Test.** `TestOutageOfAllServersIsAGapAndAWarning`.
 
-**Cost.** The on-time shares still leave that time out, as the warning says.
+**Cost.** None. n-older6 describes how the on-time shares count that time.

@@ -10,7 +10,7 @@ import (
 const minOutageSeconds = 5
 
 // listOutages returns a warning for each interval in which no server of region recorded, and before which people were present.
-// endSecond is the end of the report. The figures count nothing as owed in such an interval.
+// endSecond is the end of the report.
 func listOutages(region string, regionParts []*Part, people audience, endSecond int64) (warnings []string) {
 	var spans []Span
 	for _, part := range regionParts {
@@ -25,7 +25,8 @@ func listOutages(region string, regionParts []*Part, people audience, endSecond 
 		start, end := spans[index-1][1], spans[index][0]
 		if count := presence.sumSeconds(start-minOutageSeconds, start); count > 0 && end-start >= minOutageSeconds {
 			warnings = append(warnings, fmt.Sprintf(
-				"No server of %s has figures for %d s from %s, so its attendees probably received nothing. The on-time shares leave that time out.",
+				"No server of %s has figures for %d s from %s, so its attendees probably received nothing. "+
+					"The on-time shares count that time as missed for agents that reconnected.",
 				region, end-start, time.Unix(start, 0).UTC().Format(time.RFC3339)))
 		}
 	}

@@ -18,6 +18,9 @@ func TestOutageOfAllServersIsAGapAndAWarning(t *testing.T) {
 	if len(report.Warnings) != 1 || !strings.Contains(report.Warnings[0], "No server of europe has figures for 40 s") {
 		t.Errorf("warnings are %q, expected one that names 40 s", report.Warnings)
 	}
+	if !strings.Contains(strings.Join(report.Warnings, ""), "count that time as missed") {
+		t.Errorf("warnings are %q, expected them to say that the shares include the outage", report.Warnings)
+	}
 	gapPoints := slices.DeleteFunc(slices.Clone(report.Timeline), func(point statistics.Point) bool {
 		return point.AttendeeCount > 0 || point.EgressRate > 0 || point.AudioOnTime != nil
 	})

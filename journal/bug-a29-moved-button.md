@@ -8,7 +8,7 @@ brought the speaker back.
 **Cause.** Buttons move and toggle with each state, and a click ran whatever was there.
 
 **Fix.** The console refuses one click on a button that moved or changed under the pointer or the focus, or that replaced another within 0.7 s, and
-says so. A change that follows the user's own click does not count.
+says so. A change that follows the user's own click counts only for 0.7 s (n-older2).
 
 **Test.** `TestConsoleRefusesAClickOnAButtonThatHasChangedUnderThePointer`, in Chromium.
 

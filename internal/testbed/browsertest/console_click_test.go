@@ -119,3 +119,29 @@ func TestReportPageReadsFromAnotherServer(t *testing.T) {
 	page.execute(`document.querySelector("#period").dispatchEvent(new Event("change"))`)
 	page.waitForText("#alerts", "Server europe-1 did not answer")
 }
+
+func TestConsoleRefusesARepeatedClickJustAfterASlowResponse(t *testing.T) {
+	runInParallel(t)
+	// The page's clock stands still, so the repeated click is within the reaction time under any load.
+	const countCommandsScript = `const sendRequest = fetch;
+		window.commandCount = 0;
+		window.fetch = async (url, options) => {
+			if (String(url).endsWith("/actions")) commandCount++;
+			return sendRequest(url, options);
+		};
+		window.stopClock = (time = performance.now()) => void (performance.now = () => time);`
+	cluster := startProducedCluster(t)
+	startClipSpeaker(t, cluster)
+	page := startBrowser(t).openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims)), countCommandsScript)
+	// A detail of 0 is a key press, and 1 a mouse click.
+	for detail, labels := range [][2]string{{"Bring on stage: Speaker A", "Move backstage: Speaker A"}, {"Mute: Speaker A", "Unmute: Speaker A"}} {
+		page.execute("stopClock()")
+		page.pressLabeledButton(labels[0])
+		button := fmt.Sprintf(`document.querySelector('[aria-label=%q]')`, labels[1])
+		page.waitForTrue(button + "?.disabled === false")
+		time.Sleep(doubleClickInterval)
+		page.execute(fmt.Sprintf(`%s.dispatchEvent(new MouseEvent("click", {bubbles: true, detail: %d, clientX: -1}))`, button, detail))
+		page.checkTrue(fmt.Sprint("commandCount === ", detail+1))
+		page.waitForText("#action-error", "It is now “"+labels[1])
+	}
+}

@@ -47,7 +47,11 @@ func (page *page) pressButton(selector string) {
 
 func (page *page) pressLabeledButton(label string) {
 	page.t.Helper()
-	page.pressButton(fmt.Sprintf("button[aria-label=%q]", label))
+	const reactionTime = 700 * time.Millisecond // The console refuses an earlier press after a label has changed.
+	selector := fmt.Sprintf("button[aria-label=%q]", label)
+	page.waitForTrue(fmt.Sprintf("document.querySelector(%q) !== null", selector))
+	time.Sleep(reactionTime)
+	page.pressButton(selector)
 }
 
 func (page *page) submitText(id, text string) {

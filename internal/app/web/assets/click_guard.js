@@ -10,6 +10,7 @@ const responseTimeoutMs = 5000;
  * @property {string | null} label
  * @property {DOMRect} bounds
  * @property {number} clickTime The time of the last accepted click, until the label changes.
+ * @property {number} labelTime The time at which the user's own click changed the label, until the next click.
  * @property {boolean} hasChangedUnderPointer
  * @property {boolean} hasChangedInFocus
  */
@@ -38,13 +39,14 @@ export function guardButtons(selector, handleRefusal) {
     states = new Map();
     for (const button of document.querySelectorAll(selector)) {
       const [label, bounds] = [button.getAttribute("aria-label"), button.getBoundingClientRect()];
-      const previous = previousStates.get(button) ?? { label, bounds: new DOMRect(), clickTime: -Infinity, hasChangedUnderPointer: false, hasChangedInFocus: false };
+      const previous = previousStates.get(button) ?? { label, bounds: new DOMRect(), clickTime: -Infinity, labelTime: -Infinity, hasChangedUnderPointer: false, hasChangedInFocus: false };
       const hasForeignLabel = label !== previous.label && now - previous.clickTime > responseTimeoutMs;
       if (hasForeignLabel || bounds.x !== previous.bounds.x || bounds.y !== previous.bounds.y) {
         replacedButtons.push({ label: hasForeignLabel ? previous.label : label, bounds: previous.bounds, endTime: now });
       }
       states.set(button, {
         label, bounds, clickTime: label === previous.label ? previous.clickTime : -Infinity,
+        labelTime: label === previous.label || hasForeignLabel ? previous.labelTime : now,
         hasChangedUnderPointer: containsPoint(bounds, pointer) && (previous.hasChangedUnderPointer || hasForeignLabel || !containsPoint(previous.bounds, pointer)),
         hasChangedInFocus: button === document.activeElement && (previous.hasChangedInFocus || hasForeignLabel),
       });
@@ -67,12 +69,15 @@ export function guardButtons(selector, handleRefusal) {
     const now = performance.now();
     const wasOtherButton = replacedButtons.some(({ label, bounds, endTime }) => label !== state.label && now - endTime < reactionTimeMs && containsPoint(bounds, event));
     const isKeyPress = event.detail === 0;
-    if (isKeyPress ? state.hasChangedInFocus : state.hasChangedUnderPointer || wasOtherButton) {
+    // The late response to the user's own click can reverse the command just before they repeat that click.
+    const isLabelNew = now - state.labelTime < reactionTimeMs;
+    if (isLabelNew || (isKeyPress ? state.hasChangedInFocus : state.hasChangedUnderPointer || wasOtherButton)) {
       event.stopPropagation();
       handleRefusal(state.label ?? "");
     } else {
       state.clickTime = now;
     }
     state.hasChangedUnderPointer = state.hasChangedInFocus = false;
+    state.labelTime = -Infinity;
   }, { capture: true });
 }

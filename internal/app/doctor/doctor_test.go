@@ -190,6 +190,7 @@ func TestRunChecksNamesNetworkFault(t *testing.T) {
 		"all blocked":     {faults{maxUDPBytes: 1, isWebSocketDenied: true}, []string{`FAIL +udp`, `WARN +fallback`, `pass WebSocket upgrades`}},
 		"buffering proxy": {faults{isResponseBuffered: true}, []string{`FAIL +events +europe-1`, `buffering off`}},
 		"older server":    {faults{options: `{}`}, []string{fmt.Sprintf(`FAIL +version .* is 2, and this program's is %d`, session.ProtocolVersion)}},
+		"version 3":       {faults{options: `{"protocol_version": 3}`}, []string{`FAIL +version .* is 3, and this program's is`}},
 		"newer server":    {faults{options: `{"protocol_version": 200}`}, []string{`FAIL +version .* is 200,`, `same release`}},
 		"WebRTC blocked":  {faults{isWebRTCBlocked: true}, []string{`FAIL +webrtc +europe-1: no reply .* on UDP and TCP`}},
 		"no link":         {faults{isLinkDown: true}, []string{`FAIL +links +europe-1: it has no link to asia-1`, `replaced host`}},

@@ -2,13 +2,16 @@
 
 **Found by:** The promise check with `-promises.udp-blocked=35` ([outages.md](outages.md)).
 
-**Symptom.** Gaps of 1.3 to 3.1 s in a region of 120. One run on a loaded machine now had a gap of 1.02 s and 98.69% of the audio, against
-limits of 1 s and 99%. In the simulator one failure costs under 0.5 s, and a second one 5 s later 1.6 s in all.
+**Symptom.** Gaps of 1.3 to 3.1 s in a region of 120. In the simulator, a second failure 5 s after the first cost up to 3.3 s.
 
-**Cause.** Probably the budget: a failed server takes its credit and its floor with it, and the backup's own floor is less than that audio
-needs until reports arrive.
+**Cause.** A new backup has about 350 kB. It spent them on the seeds' video, on the digests of video that it refused, and on second copies
+for leases that it had ended. An ended lease, a seed's too, then ranked below the requests that its end caused.
 
-**Open. What was tried.** No change was tried for this case. The cap forbids spending a silent server's part, since it may be sending behind
-a partition. [outages.md](outages.md) has the earlier attempts.
+**Fix.** A client on TCP without video gets only the audio of each manifest; with that, 6 of 8 seeds passed instead of 2. Where the floor pays
+for all such audio, seeds of video yield to it, and a backup keeps 500 ms of it. New audio leases of those clients and of seeds have the
+priority of running ones, and in a shortage a backfill omits what was sent. The test passes on its own seed and on 20 that were not used
+for tuning. The check on real processes was not repeated.
 
-**Test.** `TestSecondFailoverKeepsTheAudioOfAThirdOnTCP`, marked as expected to fail.
+**Test.** `TestSecondFailoverKeepsTheAudioOfAThirdOnTCP`.
+
+**Cost.** After such a second failure, the whole region can lose about 2 s of video.

@@ -2,13 +2,17 @@
 
 **Found by:** `bench workloads`, in the simulator, such as seeds 70017, 70025 and 70111.
 
-**Symptom.** `audio_stall` where more than about 140 attendees of a region need servers for their audio, and few others earn credit. The
+**Symptom.** `audio_stall` where more than about 170 attendees of a region need servers for their audio, and few others earn credit. The
 later ones wait.
 
-**Cause.** What is due gives servers the whole floor at 1.25 times the payload, which is 275 attendees. Audio on TCP costs 1.75 times its
-payload, so even the whole floor carries 195. A server plans about 72% of it, and leaves the rest to its siblings and to a second speaker.
+**Cause.** What is due gives servers the whole floor at 1.25 times the payload, which is 275 attendees. Audio on TCP cost 1.75 times its
+payload. A server plans about 72% of the floor, and leaves the rest to its siblings and to a second speaker.
 
-**Open. What was tried.** [U6](bug-u6-video-displaces-audio.md) raised 70017 from 56% to 73%. Packets of 80 ms would add about 15% by
-calculation, and delay. Nothing found reaches 90% of what is due. An operator can raise the cap.
+**Open. What was tried.** Three manifests now share a packet to a member on TCP that the cap holds at audio. Of 220 attendees, 76% then have
+audio instead of 62%. Longer packets cannot close the gap. 90% of 275 leaves each 8.3 kB/s of the whole floor. The frames with their headers
+take 7.0, `Status` and manifest headers 0.5, and ten packets a second 1.1, with nothing left for a backup or a second speaker. An operator
+can raise the cap.
 
-**Test.** `TestFloorCarriesTheAudioThatIsDueOnTCP`, marked as expected to fail.
+**Test.** `TestFloorCarriesTheAudioOf165OnTCP`, and `TestFloorCarriesTheAudioThatIsDueOnTCP`, which is marked as expected to fail.
+
+**Cost.** That audio arrives up to 90 ms later. Audio that is older than 260 ms at the server does not wait.

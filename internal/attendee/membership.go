@@ -152,6 +152,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	attendee.membership.isReportPending = attendee.membership.isReportPending && status.PingTime < attendee.membership.lastReport
 	attendee.membership.waitReason = status.WaitReason
 	attendee.mesh.SetSpareBudget(status.HasSpareBudget)
+	attendee.mesh.SetSiteCongested(status.IsSiteCongested)
 	link.isGrowing = status.IsGrowing
 	attendee.mesh.SetGrowing(link.supplier, status.IsGrowing)
 	if status.Standing == wire.MemberStanding {

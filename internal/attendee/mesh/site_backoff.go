@@ -29,6 +29,16 @@ type siteBackoff struct {
 	// staleSince is when the audio became stale or the last backoff ended, and 0 while the audio is fresh.
 	staleSince, end, nextFault clock.Instant
 	duration                   time.Duration
+	// isCongested is wire.Status.IsSiteCongested.
+	isCongested bool
+}
+
+// SetSiteCongested takes wire.Status.IsSiteCongested of the primary server.
+func (mesh *Mesh) SetSiteCongested(isCongested bool) { mesh.site.backoff.isCongested = isCongested }
+
+// isSparingSiteLink reports whether this attendee leaves all rescues and leases to the members that bring the media into its site.
+func (mesh *Mesh) isSparingSiteLink() bool {
+	return mesh.site.backoff.isCongested && mesh.site.backoff.isInside
 }
 
 func (mesh *Mesh) updateInside() {
@@ -65,7 +75,7 @@ func (mesh *Mesh) superviseSiteBackoff() bool {
 		backoff.staleSince, backoff.end = 0, mesh.now.Add(backoff.duration+time.Duration(mesh.env.Random.Int64N(int64(backoff.duration))))
 	}
 	// The retry times are renewed with each call, so they end soon after their cause.
-	isBackingOff, retryTime := mesh.now < backoff.end, mesh.now.Add(rescueTrial)
+	isBackingOff, retryTime := mesh.now < backoff.end || mesh.isSparingSiteLink(), mesh.now.Add(rescueTrial)
 	for class := 0; isBackingOff && class < stripe.LevelCount; class++ {
 		mesh.repair.retryTimes[class] = retryTime
 	}

@@ -89,6 +89,8 @@ type Status struct {
 	IsConserving bool
 	// IsGrowing is true while the cell needs its budget to admit members. They then defer every request that can wait.
 	IsGrowing bool
+	// IsSiteCongested is true if the link into the member's LAN has recently been full.
+	IsSiteCongested bool
 	// RedialSpread is the time over which those members spread their next connection if they lose all servers. No server can
 	// refuse a handshake's bytes, so the floor must pay for them.
 	RedialSpread time.Duration
@@ -101,7 +103,7 @@ func (message Status) AppendTo(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer)
 	buffer = binary.BigEndian.AppendUint16(appendInstant(appendInstant(buffer, message.PingTime), message.RegionTime), message.ClockID)
 	buffer = append(buffer, byte(message.Standing), byte(message.WaitReason), byte(message.Health), message.Layout.ThumbnailCount, message.Layout.MainCount)
-	buffer = appendFlags(buffer, message.HasSpareBudget, message.IsShort, message.IsConserving, message.IsGrowing)
+	buffer = appendFlags(buffer, message.HasSpareBudget, message.IsShort, message.IsConserving, message.IsGrowing, message.IsSiteCongested)
 	return finishMessage(appendMilliseconds(buffer, message.RedialSpread), start, StatusType)
 }
 
@@ -112,7 +114,7 @@ func ParseStatus(body []byte) (Status, error) {
 		PingTime: readInstant(&reader), RegionTime: readInstant(&reader), ClockID: reader.ReadUint16(), Standing: Standing(reader.ReadUint8()),
 		WaitReason: min(WaitReason(reader.ReadUint8()), CapWait), Health: readHealth(&reader),
 		Layout: stripe.Layout{ThumbnailCount: reader.ReadUint8(), MainCount: reader.ReadUint8()}, HasSpareBudget: reader.ReadBool(),
-		IsShort: reader.ReadBool(), IsConserving: reader.ReadBool(), IsGrowing: reader.ReadBool(),
+		IsShort: reader.ReadBool(), IsConserving: reader.ReadBool(), IsGrowing: reader.ReadBool(), IsSiteCongested: reader.ReadBool(),
 		RedialSpread: readMilliseconds(&reader),
 	}
 	if !message.Layout.IsValid() {

@@ -86,6 +86,8 @@ type Cell struct {
 	arrivalCount int
 	// streamCount is the number of members on TCP at the last tick.
 	streamCount int
+	// serverFedCount is the number of clients on TCP that only servers can supply, the standby clients included.
+	serverFedCount int
 	// releaseLimiter paces the end of wire.Status.IsConserving.
 	releaseLimiter ratelimit.Limiter
 
@@ -187,7 +189,7 @@ func (cell *Cell) runTick() {
 	if !cell.isDraining {
 		cell.tracker.SetLimits(tracker.Limits{
 			AdmissionRate: cell.getAdmissionLimit(), FloorRate: cell.budget.GetFloorRate(), Backoff: cell.overload.backoff,
-			FeedRate: cell.getFeedLimit(), SeedOnlyRate: cell.getSeedOnlyRate(),
+			FeedRate: cell.getFeedLimit(), SeedOnlyRate: cell.getSeedOnlyRate(), AudioBackoff: cell.overload.audioBackoff,
 			Efficiency: cell.efficiency, IsOverloaded: cell.overload.backoff == maxBackoff,
 		})
 		cell.superviseLoad()

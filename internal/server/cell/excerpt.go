@@ -1,10 +1,27 @@
 package cell
 
 import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/tracker"
+)
+
+const (
+	// coalescedManifestCount manifests share a packet. They span less than the 150 ms after which an attendee suspects its server.
+	coalescedManifestCount = 3
+	// maxCoalescedAge is the age of audio up to which it can wait for the next manifests and still be on time.
+	maxCoalescedAge = 260 * time.Millisecond
+	// coalescingSavingBytes is the mean of the header bytes that this saves for each manifest.
+	coalescingSavingBytes = (peerlink.PacketOverheadBytes + streamHeaderBytes - datagramHeaderBytes) * (coalescedManifestCount - 1) / coalescedManifestCount
+	coalescingSavingIndex = tracker.ExcerptLevelCount
 )
 
 // excerpts holds the excerpts of the stored manifests, for the members that only the server supplies. Without the signature
@@ -12,8 +29,10 @@ import (
 type excerpts struct {
 	// encodings is indexed by the serial of a record, modulo its length, and by level.
 	encodings [store.RecordCount][tracker.ExcerptLevelCount][]byte
-	// savings counts the omitted bytes of each level, at the index of that level.
+	// savings counts the omitted bytes of each level, at the index of that level, and the omitted headers at coalescingSavingIndex.
 	savings stripe.Meter
+	// isUrgent is true if the newest manifest cannot wait for the next one.
+	isUrgent bool
 }
 
 func (held *excerpts) addManifest(record *store.Record, parsed *manifest.Manifest) {
@@ -22,6 +41,32 @@ func (held *excerpts) addManifest(record *store.Record, parsed *manifest.Manifes
 		*encoded = manifest.AppendExcerpt((*encoded)[:0], parsed, stripe.Level(level).GetChannels())
 		held.savings.AddBytes(stripe.GetMask(level), len(record.Encoded)-len(*encoded))
 	}
+	held.isUrgent = parsed.IsIdle || slices.ContainsFunc(parsed.Runs, func(run manifest.Run) bool {
+		return run.Stream.Kind == media.Audio && parsed.End.Sub(run.CaptureTime) > maxCoalescedAge
+	})
+	if !held.isUrgent {
+		held.savings.AddBytes(stripe.GetMask(coalescingSavingIndex), coalescingSavingBytes)
+	}
+}
+
+// coalesceManifests reports whether record, the newest manifest, waits for the next one. If not, it sends those that have waited.
+// The clients take turns, so that the budget sees no burst.
+func (cell *Cell) coalesceManifests(attendee *client, record *store.Record, cause wire.Cause, isDue bool) (isDeferred bool) {
+	isDue = isDue || cell.excerpts.isUrgent || attendee.deferredCount == coalescedManifestCount-1 || (record.Serial+uint32(attendee.index))%coalescedManifestCount == 0
+	if !isDue && attendee.member != nil && attendee.member.TakesCoalescedManifests(cell.now) {
+		attendee.deferredCount++
+		return true
+	}
+	if attendee.deferredCount == 0 {
+		return false
+	}
+	for earlier := range cell.store.IterateRecords(cell.region.ToRegionTime(cell.now).Add(-maxBackfill), clock.Never) {
+		if earlier != record && record.Serial-earlier.Serial <= attendee.deferredCount {
+			cell.sendManifest(attendee, earlier, cause, false)
+		}
+	}
+	attendee.deferredCount = 0
+	return false
 }
 
 // updateExcerptSavings is called once a second. Like the stripes' costs, the savings stay while nothing is published.
@@ -30,13 +75,26 @@ func (cell *Cell) updateExcerptSavings() {
 		return
 	}
 	cell.excerpts.savings.CloseSecond()
+	cell.tracker.SetCoalescingSaving(cell.excerpts.savings.GetRate(stripe.GetMask(coalescingSavingIndex)))
 	for level := range tracker.ExcerptLevelCount {
 		cell.tracker.SetExcerptSaving(stripe.Level(level), cell.excerpts.savings.GetRate(stripe.GetMask(level)))
 	}
 }
 
+// lacksAllVideo reports whether only a server can supply the client, and this one cannot pay for its video now. The digests of that
+// video would take the budget of its audio.
+func (cell *Cell) lacksAllVideo(attendee *client) bool {
+	if attendee.member != nil {
+		return attendee.member.GetReachability() == wire.Blocked && !attendee.member.HasSiteNeighbor() && attendee.height == 0 && cell.budget.IsVideoBlocked(cell.now)
+	}
+	return attendee.isServerFed && attendee.height == 0 && attendee.wasVideoLeaseRefused && attendee.granted&^stripe.Manifests == 0
+}
+
 // selectEncoding returns what the client is sent of record.
 func (cell *Cell) selectEncoding(attendee *client, record *store.Record) []byte {
+	if cell.lacksAllVideo(attendee) {
+		return cell.excerpts.encodings[record.Serial%store.RecordCount][stripe.AudioLevel]
+	}
 	if member := attendee.member; member != nil && member.TakesExcerpts(cell.now) {
 		return cell.excerpts.encodings[record.Serial%store.RecordCount][member.GetLevel()]
 	}

@@ -39,6 +39,8 @@ type subscription struct {
 	isSubscriber bool
 	// claimsSeed is wire.Demand.IsSeed.
 	claimsSeed bool
+	// wasVideoLeaseRefused is true from such a refusal until the client demands nothing.
+	wasVideoLeaseRefused bool
 	// isSuspended is true while the client is not fed because of Cell.resumeTime.
 	isSuspended  bool
 	demandExpiry clock.Instant
@@ -47,6 +49,10 @@ type subscription struct {
 	videoPacer     peerlink.VideoPacer
 	// backlog holds the chunks that the budget or the connection had no room for, from the oldest.
 	backlog []media.ChunkKey
+	// deferredCount is the number of the newest manifests that wait to share a packet with the next one.
+	deferredCount uint32
+	// sentManifests have been sent in this session, for any cause.
+	sentManifests serialSet
 }
 
 // isOrphanedSeed reports whether the client is a seed of a failed cell that has not joined this one yet.
@@ -124,12 +130,12 @@ func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bo
 	if attendee.isSuspended = attendee.link.LastReceive < cell.resumeTime; attendee.isSuspended {
 		return
 	}
-	unsentBytes := cell.getUnsentBytes(attendee)
+	unsentBytes, lacksDigests := cell.getUnsentBytes(attendee), cell.lacksAllVideo(attendee)
 	stripes := attendee.granted & stripe.Manifests
 	if attendee.isSecondBaseWithdrawn {
 		stripes &= stripe.GetMask(stripe.Base)
 	}
-	if stripes != 0 && unsentBytes < maxUnsentBytes {
+	if stripes != 0 && unsentBytes < maxUnsentBytes && !cell.coalesceManifests(attendee, record, attendee.getCause(stripes), wasSuspended) {
 		cause := attendee.getCause(stripes)
 		switch isSent := cell.sendManifest(attendee, record, cause, false); {
 		case !isSent && cause == wire.LeaseCause:
@@ -141,7 +147,7 @@ func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bo
 	if len(attendee.backlog) > 0 {
 		unsentBytes = cell.sendBacklog(attendee, unsentBytes)
 	}
-	for index := range cell.items {
+	for index := 0; index < len(cell.items) && !lacksDigests; index++ {
 		item := &cell.items[index]
 		if item.stripes&attendee.granted != 0 && (!cell.hasRoomForVideo(attendee, unsentBytes) || !cell.sendStandingChunk(attendee, item.key, item.stripes, item.body)) && len(attendee.backlog) < maxBacklogCount {
 			attendee.backlog = append(attendee.backlog, item.key)
@@ -224,7 +230,7 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 		if cell.tracker.IsExpendable(attendee.member, stripes.GetFirst()) {
 			priority = egress.LeafPriority
 		}
-	case cause == wire.SeedCause && cell.tracker.IsVideoCompetingWithAudio():
+	case cause == wire.SeedCause && (cell.tracker.IsVideoCompetingWithAudio() || cell.isAudioFeedUnpaid()):
 		priority = egress.JoinPriority
 	case cause == wire.SeedCause && !stripes.Contains(stripe.Fallback):
 		priority = egress.SeedPriority
@@ -289,14 +295,15 @@ func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bo
 	added := requested &^ attendee.granted
 	var refusal wire.Refusal
 	attendee.height, attendee.claimsSeed = demand.Height, demand.IsSeed
+	attendee.wasVideoLeaseRefused = attendee.wasVideoLeaseRefused && requested != 0
 	attendee.videoPacer.SetRate(demand.MaxVideoRate)
 	for index := range (added &^ attendee.getPlannedStripes() &^ stripe.Manifests).IterateIndices() {
 		if reason, isAdmitted := cell.admitRescue(attendee, index, leaseChargeBytes, true); !isAdmitted {
 			refusal.Reason, refusal.Stripes = reason, refusal.Stripes|stripe.GetMask(index)
 		}
 	}
-	if added&^attendee.getPlannedStripes()&stripe.Manifests != 0 && !cell.budget.CanSpend(cell.now, egress.AudioRescuePriority, leaseChargeBytes) {
-		cell.budget.NoteAudioRefusal(cell.now)
+	if added&^attendee.getPlannedStripes()&stripe.Manifests != 0 && !cell.canLeaseAudio(attendee) {
+		cell.noteAudioRefusal(attendee)
 		refusal.Reason, refusal.Stripes = wire.AudioLeaseEnded, added&^attendee.getPlannedStripes()
 	}
 	added &^= refusal.Stripes
@@ -319,7 +326,10 @@ func (cell *Cell) backfillStripes(attendee *client, added stripe.Mask, since clo
 	}
 	if stripes := added & stripe.Manifests; stripes != 0 {
 		for record := range cell.store.IterateRecords(since, clock.Never) {
-			cell.sendManifest(attendee, record, attendee.getCause(stripes), true)
+			// A client whose lease was ended demands all from its first gap on. Second copies would end that lease too.
+			if !cell.budget.IsVideoBlocked(cell.now) || !attendee.sentManifests.containsSerial(record.Serial) {
+				cell.sendManifest(attendee, record, attendee.getCause(stripes), true)
+			}
 		}
 	}
 	for key, entry := range cell.store.IterateChunks(added, since) {

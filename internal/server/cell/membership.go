@@ -98,6 +98,7 @@ func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Repo
 	entry := cell.findMemberSubnet(join.LocalAddress.Addr(), endpoint.Address.Addr(), join.IsPage)
 	attendee.localIP, attendee.isPage, attendee.peering = join.LocalAddress.Addr(), join.IsPage, entry.Peering
 	profile.Site = cmp.Or(entry.Site, getSubnetName(join, endpoint.Address.Addr()))
+	profile.IsStream = endpoint.IsStream
 	hasUDP := !endpoint.IsStream
 	if join.IsPage {
 		hasUDP = describePage(&profile, join, entry.Site)

@@ -17,11 +17,23 @@ const collapseDuration, collapseShare = 1500 * time.Millisecond, 0.3
 // seeds or control, to at least half. Otherwise it rises by a quarter of that.
 const backoffStep, maxBackoff = 0.03, 0.5
 
+// audioFeedShortageDuration spans the next income, which then pays for the missed audio.
+const audioFeedShortageDuration = 150 * time.Millisecond
+
+// failoverAudioDuration of audio is sent to the members of a failed server before their income follows them.
+// The rescues below its seeds cost as much as one in failoverRescueDivisor members, up to maxFailoverRescueCount.
+const (
+	failoverAudioDuration                         = 500 * time.Millisecond
+	failoverRescueDivisor, maxFailoverRescueCount = 5, 25
+)
+
 // overload is when the budget last failed to pay for a seed, and for a packet without media to a client.
 type overload struct {
 	lastSeedDrop, lastControlDrop clock.Instant
-	// backoff is the share of the allowance that is not planned.
-	backoff float64
+	// audioFeedShortageEnd is audioFeedShortageDuration after it last failed to pay for audio that no peer can supply.
+	audioFeedShortageEnd clock.Instant
+	// backoff is the share of the allowance that is not planned. audioBackoff replaces it for audio, and ignores unpaid video.
+	backoff, audioBackoff float64
 	// lastHealthy is when the cell last showed no sign of a collapse.
 	lastHealthy clock.Instant
 	// expectedRates holds the delivery that the members' levels promised at each recent tick. Members report it within that time.
@@ -33,6 +45,36 @@ func (state *overload) getSettledDelivery() float64 { return slices.Min(state.ex
 
 func (cell *Cell) isShort() bool {
 	return cell.now.Sub(cell.overload.lastControlDrop) < 3*tickInterval
+}
+
+func (cell *Cell) noteAudioRefusal(attendee *client) {
+	cell.budget.NoteAudioRefusal(cell.now)
+	if attendee.isServerFed {
+		cell.overload.audioFeedShortageEnd = cell.now.Add(audioFeedShortageDuration)
+	}
+}
+
+// isAudioFeedUnpaid reports whether seeds of video yield to the audio of single members. They do unless that audio needs the
+// credit that their video earns.
+func (cell *Cell) isAudioFeedUnpaid() bool {
+	return cell.now < cell.overload.audioFeedShortageEnd && cell.isAudioWithinFloor()
+}
+
+func (cell *Cell) getServerFedAudioRate() float64 {
+	return float64(cell.serverFedCount) * cell.getLevelCost(stripe.AudioLevel)
+}
+
+// isAudioWithinFloor reports whether the region's floor pays for the audio of all clients that only servers can supply.
+func (cell *Cell) isAudioWithinFloor() bool {
+	return cell.getServerFedAudioRate() < egress.GetCapRate(0, 0, float64(cell.reportCount))
+}
+
+// needsBudgetForFailoverAudio reports whether video for the members of a failed server would take what their audio needs.
+// Those on TCP notice the failure later than the seeds.
+func (cell *Cell) needsBudgetForFailoverAudio() bool {
+	rescueRate := float64(min(len(cell.clients)/failoverRescueDivisor, maxFailoverRescueCount)) * cell.getLevelCost(stripe.AudioLevel)
+	audioBytes := failoverAudioDuration.Seconds() * (cell.getServerFedAudioRate() + rescueRate)
+	return cell.isAudioWithinFloor() && cell.budget.GetSpareBytes(cell.now, egress.EssentialPriority) < audioBytes
 }
 
 // isInJoinBurst reports whether most members of a large cell wait and the cell sends more than the cap's share of its delivery.
@@ -53,7 +95,13 @@ func (cell *Cell) superviseLoad() {
 		joinBytes = 0
 	}
 	cell.tracker.SetJoinBytes(joinBytes)
-	if cell.isShort() || cell.budget.IsVideoBlocked(cell.now) || cell.now.Sub(state.lastSeedDrop) <= tickInterval {
+	isAudioUnpaid := cell.isShort() || cell.budget.IsVideoBlocked(cell.now)
+	if isAudioUnpaid {
+		state.audioBackoff = min(state.audioBackoff+backoffStep, maxBackoff)
+	} else {
+		state.audioBackoff = max(state.audioBackoff-backoffStep/2, 0)
+	}
+	if isAudioUnpaid || cell.now.Sub(state.lastSeedDrop) <= tickInterval {
 		state.backoff = min(state.backoff+backoffStep, maxBackoff)
 	} else {
 		state.backoff = max(state.backoff-backoffStep/4, 0)

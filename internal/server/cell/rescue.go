@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/egress"
+	"example.com/meshrelay/internal/server/tracker"
 )
 
 const (
@@ -41,9 +42,8 @@ type rescueState struct {
 	// videoDemand counts all video requested, granted or not.
 	videoDemand egress.Share
 	hasSentJoin bool
-	// Bit n of servedManifests is set if the manifest with the serial newestServed-n has been rescued.
-	servedManifests uint64
-	newestServed    uint32
+	// servedManifests have been sent on request.
+	servedManifests serialSet
 	lastAudioRescue clock.Instant
 	// Refusals of video must not delay a client's requests for audio.
 	audioBackoff, videoBackoff backoff
@@ -56,18 +56,22 @@ type backoff struct {
 	retryHint time.Duration
 }
 
-// isUnserved reports whether the manifest with serial has not been rescued yet.
-func (state *rescueState) isUnserved(serial uint32) bool {
-	age := int32(state.newestServed - serial)
-	return age < 0 || state.servedManifests == 0 || age < 64 && state.servedManifests>>age&1 == 0
+// serialSet holds serials of manifests. Bit n of bits is set for the serial newest-n, and older ones count as contained.
+type serialSet struct {
+	bits   uint64
+	newest uint32
 }
 
-// markServed records the rescue of the manifest with serial.
-func (state *rescueState) markServed(serial uint32) {
-	if advance := int32(serial - state.newestServed); advance > 0 || state.servedManifests == 0 {
-		state.servedManifests, state.newestServed = state.servedManifests<<uint32(advance), serial
+func (set *serialSet) containsSerial(serial uint32) bool {
+	age := int32(set.newest - serial)
+	return age >= 0 && set.bits != 0 && (age >= 64 || set.bits>>age&1 != 0)
+}
+
+func (set *serialSet) addSerial(serial uint32) {
+	if advance := int32(serial - set.newest); advance > 0 || set.bits == 0 {
+		set.bits, set.newest = set.bits<<uint32(advance), serial
 	}
-	state.servedManifests |= 1 << (state.newestServed - serial)
+	set.bits |= 1 << (set.newest - serial)
 }
 
 // sendManifest reports whether the budget paid for the manifest. A manifest's first push and its first
@@ -75,7 +79,7 @@ func (state *rescueState) markServed(serial uint32) {
 func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wire.Cause, isExtra bool) bool {
 	encoded := cell.selectEncoding(attendee, record)
 	wireBytes, priority := peerlink.GetWireBytes(record.GetItem(), encoded), egress.AudioRescuePriority
-	isFirstRequest := cause == wire.RequestCause && attendee.isUnserved(record.Serial)
+	isFirstRequest := cause == wire.RequestCause && !attendee.servedManifests.containsSerial(record.Serial)
 	switch {
 	case isFirstRequest: // No demand for video lowers its priority.
 	case attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.GetSpentFraction(cell.now) > greedyDemand:
@@ -83,13 +87,13 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	case cause == wire.SeedCause && !isExtra:
 		priority = egress.EssentialPriority
 	case cause == wire.LeaseCause && attendee.isOrphanedSeed():
-		priority = egress.SeedPriority // Its subtree waits for its backfill too.
+		priority = egress.ControlPriority // Its subtree waits for its backfill too.
 	case cause == wire.ServerFedCause && !isExtra, cause == wire.LeaseCause && attendee.link.Session.GetEndpoint().IsStream:
 		priority = egress.PlannedPriority
 	}
 	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {
 		if priority != egress.ExcessPriority {
-			cell.budget.NoteAudioRefusal(cell.now)
+			cell.noteAudioRefusal(attendee)
 		}
 		if cause == wire.SeedCause {
 			cell.overload.lastSeedDrop = cell.now
@@ -98,7 +102,7 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	}
 	if cause == wire.RequestCause {
 		isExtra = !isFirstRequest
-		attendee.markServed(record.Serial)
+		attendee.servedManifests.addSerial(record.Serial)
 	}
 	if isExtra && !attendee.manifestShare.SpendBytes(cell.now, wireBytes, 1) {
 		return false
@@ -110,7 +114,20 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 		return false
 	}
 	cell.sendItem(attendee, record.GetItem(), encoded, cause)
+	attendee.sentManifests.addSerial(record.Serial)
 	return true
+}
+
+// canLeaseAudio reports whether the budget has room for a new lease of the manifests. A client without another source must not
+// lose to the requests that its lack of a lease causes.
+func (cell *Cell) canLeaseAudio(attendee *client) bool {
+	priority := egress.AudioRescuePriority
+	if attendee.isOrphanedSeed() {
+		priority = egress.ControlPriority
+	} else if attendee.isServerFed && attendee.link.Session.GetEndpoint().IsStream && cell.isAudioWithinFloor() {
+		priority = egress.PlannedPriority
+	}
+	return cell.budget.CanSpend(cell.now, priority, leaseChargeBytes)
 }
 
 func (cell *Cell) rescueManifests(attendee *client, request wire.ManifestRequest) {
@@ -120,7 +137,7 @@ func (cell *Cell) rescueManifests(attendee *client, request wire.ManifestRequest
 	}
 	refusal, sentCount := wire.Refusal{Reason: wire.Unavailable, Stripes: stripe.GetMask(stripe.Base)}, 0
 	for record := range cell.store.IterateRecords(max(request.Start, cell.region.ToRegionTime(cell.now).Add(-maxAudioAge)), request.End) {
-		switch isFirstRequest := attendee.isUnserved(record.Serial); {
+		switch isFirstRequest := !attendee.servedManifests.containsSerial(record.Serial); {
 		case cell.getUnsentBytes(attendee) < maxUnsentBytes && cell.sendManifest(attendee, record, wire.RequestCause, false):
 			sentCount, attendee.lastAudioRescue = sentCount+1, cell.now
 		case isFirstRequest:
@@ -213,12 +230,16 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int, isLease bo
 	demandShare := attendee.videoDemand.AddRequest(cell.now, byteCount)
 	isHeavyUser := demandShare > heavyDemand
 	switch {
+	case attendee.member == nil && cell.needsBudgetForFailoverAudio():
+		return wire.OverBudget, false
 	case attendee.isOrphanedSeed() && demandShare < greedyDemand:
 		priority = egress.SeedPriority
 	case attendee.member == nil && attendee.height <= 1:
 		priority = egress.ExcessPriority
 	case isHeavyUser && (index != stripe.Fallback || attendee.member == nil || attendee.member.GetLevel() == stripe.FullLevel):
 		priority = egress.ExcessPriority
+	case !isLease && weight >= tracker.EarningWeight:
+		priority = egress.SubtreeRepairPriority
 	case weight > 1 || !isLease && demandShare < lightDemand && (len(attendee.backlog) == 0 || !attendee.getPlannedStripes().Contains(index)):
 		priority = egress.RepairPriority
 	case index == stripe.Fallback:
@@ -243,6 +264,9 @@ func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
 		if cell.counters.Refusals++; attendee.site != nil {
 			attendee.site.Refusals++
 		}
+	}
+	if refusal.Stripes&^stripe.Manifests != 0 {
+		attendee.wasVideoLeaseRefused = true
 	}
 	state, maxHint := &attendee.videoBackoff, maxRetryHint
 	if refusal.Stripes&stripe.Manifests != 0 {

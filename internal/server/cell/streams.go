@@ -79,7 +79,7 @@ func (cell *Cell) takeStreamOverhead(attendee *client) int {
 // any that causes more than a slow link explains.
 func (cell *Cell) accountStreams() (queuedBytes int) {
 	isOverdrawn, totalBytes := cell.budget.GetSpareBytes(cell.now, egress.EssentialPriority) < 0, 0
-	cell.streamCount = 0
+	cell.streamCount, cell.serverFedCount = 0, 0
 	for _, attendee := range cell.clients {
 		endpoint := attendee.link.Session.GetEndpoint()
 		if !endpoint.IsStream {
@@ -98,6 +98,9 @@ func (cell *Cell) accountStreams() (queuedBytes int) {
 		queuedBytes += cell.getUnsentBytes(attendee) + attendee.stream.overheadBytes
 		if attendee.member != nil {
 			cell.streamCount++
+		}
+		if attendee.isServerFed {
+			cell.serverFedCount++
 		}
 	}
 	cell.debitSentBytes(totalBytes)

@@ -14,6 +14,10 @@ const (
 	grantShare    = 0.005
 	// videoBlockDuration is how long no video below AudioRescuePriority is sent after audio was refused.
 	videoBlockDuration = 150 * time.Millisecond
+	// The priorities from JoinPriority on also leave audioReserveDuration of the planned audio, up to maxAudioReserveShare of the
+	// pool's depth. That pays for a second speaker, and for what TCP has debited afterwards.
+	audioReserveDuration = 200 * time.Millisecond
+	maxAudioReserveShare = 0.15
 )
 
 // Priority orders the uses of the budget, from the highest.
@@ -33,6 +37,8 @@ const (
 	PlannedPriority
 	// AudioRescuePriority is audio outside the plan.
 	AudioRescuePriority
+	// SubtreeRepairPriority is a chunk without which a large subtree loses its video, and the budget what that video earns.
+	SubtreeRepairPriority
 	// JoinPriority is the admission of an attendee, and video for any other seed.
 	JoinPriority
 	// RepairPriority is a lease that feeds descendants, or one of the few chunks that an attendee lacks. Either keeps many
@@ -49,7 +55,7 @@ const (
 
 // reserves is the share of the pool's depth that each priority leaves to the higher ones. The gap below
 // AudioRescuePriority pays for them from one income to the next.
-var reserves = [priorityCount]float64{0, 0.03, 0.06, 0.16, 0.18, 0.28, 0.3, 0.42, 0.55, 0.75}
+var reserves = [priorityCount]float64{0, 0.03, 0.06, 0.16, 0.18, 0.24, 0.28, 0.3, 0.42, 0.55, 0.75}
 
 // Budget is one cell's access to its server's Pool, in wire bytes.
 type Budget struct {
@@ -60,8 +66,9 @@ type Budget struct {
 	// grant may be used until grantExpiry.
 	grant       grant
 	grantExpiry clock.Instant
-	// attendeeCount is that of the last CellUsage.
+	// attendeeCount and audioRate are those of the last CellUsage.
 	attendeeCount int
+	audioRate     float64
 	// spending holds the cell's egress in each recent slot.
 	spending slotRing[float64]
 }
@@ -76,6 +83,7 @@ func NewBudget(pool *Pool, shard int) *Budget {
 // ReportUsage adds the cell's delivery to the income, and updates the rates. The owner calls it once in every SlotDuration.
 func (budget *Budget) ReportUsage(now clock.Instant, usage CellUsage) {
 	budget.rates, budget.attendeeCount = budget.pool.reportUsage(now, budget.shard, usage), usage.AttendeeCount
+	budget.audioRate = usage.AudioRate
 	budget.spending.advanceSlots(now, 0)
 	budget.limit.addTokens(budget.limit.rate * SlotDuration.Seconds())
 	budget.renewGrant(now, 0)
@@ -131,6 +139,9 @@ func (budget *Budget) GetSpareBytes(now clock.Instant, priority Priority) float6
 		spareBytes = max(spareBytes, room.capBytes-depthBytes)
 	case priority == ExcessPriority:
 		depthBytes = room.depthBytes
+	}
+	if priority >= JoinPriority {
+		spareBytes -= min(audioReserveDuration.Seconds()*budget.audioRate, maxAudioReserveShare*room.depthBytes)
 	}
 	return spareBytes + budget.grant.byteCount - reserves[priority]*depthBytes
 }

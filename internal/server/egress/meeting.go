@@ -20,6 +20,8 @@ const (
 	// region may always send that share of the payload of audio and the picture for all. That counts waiting attendees too,
 	// so it falls to half as the balance goes into debt.
 	startupShare = 0.15
+	// maxStartupSeconds is the time after which a mesh that carries video earns more than the floor.
+	maxStartupSeconds = 4
 	// initialPublishedRate, the reference meeting's, applies until the media has run long enough to be measured.
 	initialPublishedRate = 230_000
 )
@@ -85,6 +87,8 @@ type MeetingBudget struct {
 	isConfirmedLarge          bool
 	lastSmallTime, lastUpdate clock.Instant
 	limit                     float64
+	// floorRelianceSeconds is how long isRelyingOnFloor has been true while media was published.
+	floorRelianceSeconds float64
 }
 
 // NewMeetingBudget returns the budget of the server id, for a meeting whose egress is at most capShare of delivery.
@@ -158,9 +162,19 @@ func (budget *MeetingBudget) UpdateLimit(now clock.Instant) float64 {
 		if !isLarge {
 			balance = max(balance, balance+budget.savedBytes-maxBalance)
 		}
+		budget.floorRelianceSeconds += elapsedSeconds
+		if !isLarge || !budget.isRelyingOnFloor() {
+			budget.floorRelianceSeconds = 0
+		}
 		budget.limit = budget.computeLimit(balance, maxBalance)
 	}
 	return budget.limit
+}
+
+// isRelyingOnFloor reports whether the meeting is over its cap, while this region earns less than its floor and spends most of that.
+func (budget *MeetingBudget) isRelyingOnFloor() bool {
+	own := budget.regions[budget.id.Region].Usage
+	return budget.excessBytes > 0 && budget.getCapRate(own) < min(2*own.EgressRate, getFloorRate(float64(own.AttendeeCount)))
 }
 
 func (budget *MeetingBudget) computeLimit(balance, maxBalance float64) float64 {
@@ -169,7 +183,8 @@ func (budget *MeetingBudget) computeLimit(balance, maxBalance float64) float64 {
 	rate := budget.getCapRate(own) + balance/usageLifetime.Seconds()/float64(len(budget.regions))
 	debtFraction := max(-balance, 0) / max(maxBalance, 1)
 	rate = max(rate, (1-debtFraction/2)*startupShare*budget.published.Picture*attendeeCount)
-	if rate >= getFloorRate(attendeeCount) {
+	// A finite limit also tells the cells to spend the balance only on what raises the delivery.
+	if rate >= getFloorRate(attendeeCount) && budget.floorRelianceSeconds < maxStartupSeconds {
 		return math.Inf(1) // The region's own windows are stricter.
 	}
 	return rate / attendeeCount

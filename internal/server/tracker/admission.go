@@ -368,6 +368,9 @@ func (tracker *Tracker) needsMeasurement(member *Member) bool {
 		isUseful = member.isRefused && member.profile.Reachability <= wire.Cone &&
 			member.uplinkRate < tracker.GetCost(tracker.layout.GetLevelStripes(stripe.ThumbnailLevel))*3/4
 	}
+	if member.nodes[stripe.Base].weight >= EarningWeight && tracker.GetServerLoad() > busyShare*tracker.limits.FeedRate {
+		isUseful = false // The limit of the whole meeting leaves no room for the rescues that a train causes in its subtree.
+	}
 	if member.profile.IsPage && tracker.isBeforeStart() {
 		isUseful = false // The pace of promotions then limits the levels, and trains would slow it.
 	}

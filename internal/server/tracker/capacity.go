@@ -24,6 +24,9 @@ const (
 	deepeningShare  = 0.08
 	saturationShare = 0.22
 	maxDeepening    = 0.6
+	// A seed of audio costs the cap's share of 11 members' audio. So in a large meeting with little else, that lag target grows
+	// further as the seeds go from affordableSeedShare to maxSeedShare of the members.
+	affordableSeedShare, maxSeedShare = 0.035, 0.06
 	// That of other video grows as the whole plan goes from busyShare to fullShare.
 	fullShare = 0.7
 	// calibrationSeconds of media fill the meter's window. Its rates then replace the nominal costs.
@@ -221,6 +224,10 @@ func (tracker *Tracker) getLagLimit(owner *tree) time.Duration {
 	if owner.class == stripe.AudioLevel {
 		// Audio seeds earn almost nothing, so they yield to those of the picture.
 		pressure = max(2*pressure, getPressure(tracker.getSeedShare(stripe.PictureLevel), deepeningShare, saturationShare))
+	}
+	if owner.index == stripe.Base && tracker.wasMeetingLimited && tracker.admission.uploadLevel == stripe.PictureLevel {
+		seedShare := float64(len(owner.sets[seedSet])) / float64(len(tracker.members)+1)
+		pressure += getPressure(seedShare, affordableSeedShare, maxSeedShare)
 	}
 	return tracker.deepenLagTarget(pressure)
 }

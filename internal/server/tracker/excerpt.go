@@ -22,6 +22,8 @@ type excerptSavings struct {
 	// levelRates is for one member, and totalRate for all at the last tick.
 	levelRates [ExcerptLevelCount]int
 	totalRate  int
+	// coalescingRate is for one member whose manifests share packets.
+	coalescingRate int
 }
 
 // TakesExcerpts reports whether the member needs only the part of each manifest that its level plays: it has them from the
@@ -40,6 +42,15 @@ func (member *Member) TakesExcerpts(now clock.Instant) bool {
 	return true
 }
 
+// TakesCoalescedManifests reports whether several manifests share each packet to the member. The budget leaves it only audio,
+// and on TCP the headers of single manifests would be a third of that.
+func (member *Member) TakesCoalescedManifests(now clock.Instant) bool {
+	return member.profile.IsStream && member.level == stripe.AudioLevel && member.TakesExcerpts(now)
+}
+
+// SetCoalescingSaving sets the bytes per second of headers that a member with coalesced manifests is not sent.
+func (tracker *Tracker) SetCoalescingSaving(rate int) { tracker.excerptSavings.coalescingRate = rate }
+
 // SetExcerptSaving sets the bytes per second by which the excerpts of level are shorter than the manifests.
 func (tracker *Tracker) SetExcerptSaving(level stripe.Level, rate int) {
 	tracker.excerptSavings.levelRates[level] = rate
@@ -54,6 +65,9 @@ func (tracker *Tracker) updateExcerptSavings() {
 			if child.member.profile.Reachability == wire.Blocked {
 				savings.totalRate -= streamHeaderRate
 			}
+		}
+		if child.member.profile.Reachability == wire.Blocked && child.member.TakesCoalescedManifests(tracker.now) {
+			savings.totalRate += savings.coalescingRate
 		}
 	}
 }

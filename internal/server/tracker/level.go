@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -26,6 +27,8 @@ const (
 	// It may always have overloadCopyCount copies of all stripes for that long. The income of members that have moved here
 	// follows them a second later.
 	overloadCopyCount = 3
+	// No backoff leaves single members' audio less than audioFloorShare of the floor, less audioRescueShare of the others' audio.
+	audioFloorShare, audioRescueShare = 0.8, 0.1
 	// sheddingStep of the plan is shed in each tick of an overload that the backoff has not ended.
 	sheddingStep = 0.015
 	// busyShare is the booking above which a deeper mesh is preferred to more server load.
@@ -197,7 +200,7 @@ func (tracker *Tracker) promoteMember(member *Member) {
 	if member.level == stripe.AudioLevel {
 		hold = pictureRetryDelay
 	}
-	if level <= member.level || tracker.now.Sub(member.demotionTime) < hold {
+	if level <= member.level || tracker.now.Sub(member.demotionTime) < hold || !tracker.admitSitePromotion(member) {
 		return
 	}
 	if member.level == stripe.AudioLevel && !tracker.hasRoomForAll() {
@@ -411,7 +414,25 @@ func (tracker *Tracker) hasServerCapacity(own *node) bool {
 	if own.member.isServerOnly() {
 		allowance = min(allowance, tracker.allowance-tracker.limits.SeedOnlyRate)
 	}
+	if own.tree.index == stripe.Base && own.quota == 0 {
+		allowance = tracker.getAudioAllowance(allowance)
+	}
+	if own.tree.class > stripe.AudioLevel && own.quota == 0 && own.getExpectedWeight() == 1 {
+		allowance = min(allowance, tracker.limits.FeedRate*admissionShare)
+	}
 	return tracker.GetServerLoad()+float64(own.tree.cost) <= tracker.getServerShare(own.tree)*allowance
+}
+
+// getAudioAllowance undoes the part of the backoff in allowance that unpaid video has caused. Repairs of video would spend what
+// it frees. The limit of the whole meeting has no backoff.
+func (tracker *Tracker) getAudioAllowance(allowance float64) float64 {
+	limits := &tracker.limits
+	meshAudioRate := float64((len(tracker.members) - tracker.GetServerAudioCount()) * tracker.trees[stripe.Base].cost)
+	leastRate := audioFloorShare*limits.FloorRate - audioRescueShare*meshAudioRate
+	if !math.IsInf(limits.FeedRate, 1) {
+		leastRate = 0 // The whole meeting has no floor.
+	}
+	return max(allowance, min(max(allowance*(1-limits.AudioBackoff)/(1-limits.Backoff), leastRate), limits.FeedRate))
 }
 
 // isServerOnly reports whether the member exchanges media with no peer.
@@ -493,7 +514,7 @@ func (tracker *Tracker) shedServerLoad() {
 	}
 	for tracker.GetServerLoad() > limit {
 		victim := tracker.findCheapestServerNode(true)
-		if victim == nil {
+		if victim == nil || victim.tree.index == stripe.Base && victim.quota == 0 && tracker.GetServerLoad() <= sheddingShare*tracker.getAudioAllowance(tracker.allowance) {
 			return
 		}
 		tracker.orphanNode(victim)

@@ -33,6 +33,8 @@ type Profile struct {
 	IsReceiveOnly bool
 	// IsPage makes all links of the attendee data channels.
 	IsPage bool
+	// IsStream is true if the attendee reaches the server by TCP.
+	IsStream bool
 }
 
 // Member is a tracked attendee.

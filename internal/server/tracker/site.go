@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -45,6 +46,9 @@ type site struct {
 	// A starving first member is not replaced before nextTakeover, which is takeoverHold after the last time.
 	nextTakeover clock.Instant
 	takeoverHold time.Duration
+	// congestionEnd is congestionMemory after the site's link was last full. Until then promotionLimiter paces its promotions.
+	congestionEnd    clock.Instant
+	promotionLimiter ratelimit.Limiter
 }
 
 // pathKind is what a member has measured of the paths within its site.

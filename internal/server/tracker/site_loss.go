@@ -21,6 +21,10 @@ const (
 	repairLossDebt     = maxLossDebt - 200*time.Millisecond
 	// maxAudioEntryCount copies of audio may enter over a full link, and one of video.
 	maxAudioEntryCount = 3
+	// congestionMemory spans the repair of a site's trees.
+	congestionMemory = 10 * time.Second
+	// congestedPromotionInterval limits the directives of a congested site's promotions to about 300 kbit/s.
+	congestedPromotionInterval = 10 * time.Millisecond
 )
 
 // NoteSiteLoss records that a message from the server has not reached a client at address. member is nil for a standby
@@ -29,6 +33,19 @@ func (tracker *Tracker) NoteSiteLoss(now clock.Instant, address netip.Addr, memb
 	if member == nil || member.hasLANNeighbor() {
 		tracker.lossDebtEnds[address] = min(max(tracker.lossDebtEnds[address], now).Add(lossDebt), now.Add(maxLossDebt))
 	}
+	if member != nil && member.hasLANNeighbor() && tracker.lossDebtEnds[address].Sub(now) > secondCopyLossDebt {
+		member.site.congestionEnd = now.Add(congestionMemory)
+	}
+}
+
+// IsSiteCongested reports whether the link into the member's LAN has been full within congestionMemory.
+func (member *Member) IsSiteCongested(now clock.Instant) bool {
+	return member.hasLANNeighbor() && now < member.site.congestionEnd
+}
+
+// admitSitePromotion reports whether the link into the member's site has room for the directives of a promotion.
+func (tracker *Tracker) admitSitePromotion(member *Member) bool {
+	return !member.IsSiteCongested(tracker.now) || member.site.promotionLimiter.ConsumeTokens(tracker.now, congestedPromotionInterval, TickInterval)
 }
 
 // IsSiteLinkFull reports whether the link to a client at address loses too much for the stripe at index to be sent outside the plan.

@@ -56,7 +56,8 @@ func (tracker *Tracker) canVideoEarn() bool {
 	getRate := func(reachability wire.Reachability) int {
 		return state.homeCounts[reachability]*homeRate + state.siteCounts[reachability]*fullCost
 	}
-	symmetricRate := min(getRate(wire.Symmetric), int(state.uplinks[wire.Open])+state.surplusCounts[wire.Symmetric]*fullCost)
+	spareOpenRate := max(int(state.uplinks[wire.Open])-state.homeCounts[wire.Symmetric]*tracker.trees[stripe.Base].cost, 0)
+	symmetricRate := min(getRate(wire.Symmetric), spareOpenRate+state.surplusCounts[wire.Symmetric]*fullCost)
 	totalRate := getRate(wire.Open) + getRate(wire.Cone) + symmetricRate + state.surplusCounts[wire.Blocked]*fullCost
 	return float64(totalRate) >= EarningWeight*tracker.limits.FloorRate
 }

@@ -68,6 +68,8 @@ type Tracker struct {
 	// lastAffordableTime is when the allowance last covered the plan.
 	lastAffordableTime clock.Instant
 	limits             Limits
+	// wasMeetingLimited is true once Limits.FeedRate has been finite, so the meeting is too large to rely on the floor.
+	wasMeetingLimited bool
 	// peakFloorRate is the highest recent Limits.FloorRate.
 	peakFloorRate float64
 	// audioShortageEnd is growthDuration after the server last had no room for a member's audio.
@@ -133,8 +135,8 @@ type Limits struct {
 	SeedOnlyRate float64
 	// FloorRate is the allowance without any delivery.
 	FloorRate float64
-	// Backoff is the share by which the allowance has been lowered after refusals.
-	Backoff float64
+	// Backoff is the share by which the allowance has been lowered after refusals. AudioBackoff is the part that applies to audio.
+	Backoff, AudioBackoff float64
 	// Efficiency is the share of their levels that members play.
 	Efficiency float64
 	// IsOverloaded is true while refusals continue although Backoff is at its greatest.
@@ -142,7 +144,9 @@ type Limits struct {
 }
 
 // SetLimits replaces the limits.
-func (tracker *Tracker) SetLimits(limits Limits) { tracker.limits = limits }
+func (tracker *Tracker) SetLimits(limits Limits) {
+	tracker.limits, tracker.wasMeetingLimited = limits, tracker.wasMeetingLimited || !math.IsInf(limits.FeedRate, 1)
+}
 
 // getAdmissionAllowance returns the allowance for added load.
 func (tracker *Tracker) getAdmissionAllowance() float64 {

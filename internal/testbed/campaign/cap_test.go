@@ -8,7 +8,6 @@ import (
 
 	"example.com/meshrelay/internal/testbed/campaign"
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const midSizeCount, midSizeWarmup = 120, 14 * time.Second
@@ -131,7 +130,6 @@ func TestFailoverKeepsTheAudioOfAThirdOnTCPOnConsecutiveSeeds(t *testing.T) {
 }
 
 func TestFailoverWithAThirdOnTCPKeepsTheMainVideoOnSeed7(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "T2")
 	checkFailoverWithAThirdOnTCP(t, newTrial(t, 10*time.Second, func(meeting *campaign.Meeting) {
 		setMidSize(meeting)
 		meeting.Seed = 7
@@ -140,7 +138,6 @@ func TestFailoverWithAThirdOnTCPKeepsTheMainVideoOnSeed7(t *testing.T) {
 
 // 0.9 is a loss of 1 s.
 func TestSecondFailoverKeepsTheAudioOfAThirdOnTCP(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "K12")
 	trial := newMidSizeTrial(t, 10*time.Second)
 	planFailoverWithAThirdOnTCP(t, trial, campaign.PowerLoss)
 	start := trial.Faults[0].End + 2*time.Second

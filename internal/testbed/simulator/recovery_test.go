@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -72,7 +71,7 @@ func TestLargeOfficeOnANarrowLineOutlastsItsRelays(t *testing.T) {
 }
 
 func TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "U12")
+	t.Parallel()
 	simulateWithoutViolation(t, newCrowdedOffice(t, 900))
 }
 

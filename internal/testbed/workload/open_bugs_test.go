@@ -27,12 +27,18 @@ func TestFloorCarriesTheAudioThatIsDueOnTCP(t *testing.T) {
 	checkNoProblem(t, newSmallWorkload(220, newHomes(1, "udp_blocked", 1e6)), "audio_stall")
 }
 
+// With one manifest in each packet, the floor pays for 140.
+func TestFloorCarriesTheAudioOf165OnTCP(t *testing.T) {
+	t.Parallel()
+	checkNoProblem(t, newSmallWorkload(165, newHomes(1, "udp_blocked", 1e6)), "due_audio")
+}
+
 func TestAudioOnTCPStartsWithinTenSecondsWhereVideoPaysForIt(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "U8")
+	t.Parallel()
 	checkNoProblem(t, workload.Draw(70127), "audio_stall")
 }
 
 func TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap(t *testing.T) {
-	knownbug.ExpectFailure(t, "U9")
+	t.Parallel()
 	checkNoProblem(t, newSmallWorkload(1000, newHomes(1, "cone", 500e3)), "egress_cap")
 }

@@ -13,6 +13,9 @@ debt. The rest has no fix. Audio on TCP costs 1.75 times its payload, so 25% of 
 most. With everybody on TCP the ratio is at least 175% unless nobody is served. `all-on-tcp` keeps its windows and serves 23% of the audio,
 to the earliest arrivals; a quarter of them wait for some seconds after two speakers overlap.
 
+`late-audience` has 23.8% on its own seed, and 26.1% on seed 81001. That was 25.4% before the changes of U7 to U9 and K12. Its 402 s with 30
+attendees spend the floor at over 40% of their delivery, which the last 18 s do not always make up for. No fix was tried.
+
 **Test.** `TestMeetingOfAudioWithHalfOnTCPKeepsTheCap` and `TestCapServesAStableSetUntilAnOperatorRaisesIt`. The `audio_stall` that
 `audio-on-tcp` still reports is of the kind of [U7](bug-u7-floor-carries-less-audio.md).
 

@@ -15,6 +15,6 @@ has no stall. Admitting those feeds while the mesh still grows had not helped.
 **What remains.** Audio that the floor cannot pay for still waits for the credit of video, as in U7. Seed 43 stalls through its outage of 6 s
 and for 7 s more. `region-restart` with pages was not run again.
 
-**Test.** `TestAudioOnTCPStartsWithinTenSecondsWhereVideoPaysForIt`.
+**Test.** `TestAudioOnTCPStartsWithinTenSecondsWhereVideoPaysForIt`. `TestAudioBeyondTheFloorOutlastsADownlinkOutage` is marked as expected to fail.
 
 **Cost.** Video for single attendees starts later in such a region.

@@ -16,5 +16,6 @@ to 2.6 times its payload ([U7](bug-u7-floor-carries-less-audio.md)). The estimat
 the seed's audio from 57% to 60% and left its egress.
 
 **Test.** `TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap`.
+`TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap` is marked as expected to fail.
 
 **Cost.** Audio takes more hops there. Its share on time did not fall, also with speakers 140 ms away.

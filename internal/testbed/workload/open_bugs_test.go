@@ -42,3 +42,13 @@ func TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap(t *testing.T) {
 	t.Parallel()
 	checkNoProblem(t, newSmallWorkload(1000, newHomes(1, "cone", 500e3)), "egress_cap")
 }
+
+func TestAudioBeyondTheFloorOutlastsADownlinkOutage(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "U8")
+	checkNoProblem(t, workload.Draw(43), "audio_stall")
+}
+
+func TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "U9")
+	checkNoProblem(t, workload.Draw(70324), "egress_cap")
+}

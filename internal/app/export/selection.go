@@ -110,13 +110,13 @@ func SelectFrames(
 				"expected the servers or data directories of that speaker's region", source.Speaker, uint64(source.Epoch))
 		}
 	}
-	for _, index := range collector.FindLostRegions() {
+	rule := collector.NewRule(selection.readControlLog(ctx, recording, &collector))
+	for _, index := range rule.FindLostRegions() {
 		if !recording.HasDeletedHistory() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
 				"expected the data directories that its servers had then", index+1)
 		}
 	}
-	rule := collector.NewRule(selection.readControlLog(ctx, recording, &collector))
 	var onAir ranges.Set
 	sources := index.getSources()
 	for _, source := range sources {

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -168,5 +169,58 @@ func TestBackupWhoseSegmentsAreFromBeforeTheEndIsNotComplete(t *testing.T) {
 	}
 	if result := cluster.exportBackups(backups); result.IsComplete || len(result.Missing) == 0 {
 		t.Errorf("IsComplete is %t with the problems %q, expected missing chunks", result.IsComplete, result.Problems)
+	}
+}
+
+// runIsolatedStart restarts server for 15 s without a route to its siblings, and then ends the meeting.
+func (cluster *cluster) runIsolatedStart(server *testServer) (endTime time.Duration) {
+	server.killProcess()
+	cluster.cutFromSiblings(server)
+	cluster.RunFor(time.Second)
+	cluster.startServer(server)
+	cluster.RunFor(3 * time.Second)
+	cluster.command(0, moveOnStage, 12*time.Second)
+	server.killProcess()
+	cluster.RunFor(time.Second)
+	return cluster.command(0, endMeeting, 3*time.Second)
+}
+
+func TestExportIsCompleteWithoutTheDiskOfOneIsolatedStart(t *testing.T) {
+	cluster, liveTime := startShow(t, 2)
+	endTime := cluster.runIsolatedStart(cluster.servers[5])
+	result := cluster.exportBackups(cluster.takeBackups()[:5])
+	if !result.IsComplete {
+		t.Errorf("the export has the problems %q, expected none", result.Problems)
+	}
+	result.checkFrames(result.speakers, "the export", liveTime+time.Second, endTime-time.Second, media.Audio)
+}
+
+func TestExportReportsAnIsolatedStartIfASiblingsNotesDoNotSpanIt(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	sibling := cluster.servers[4]
+	cluster.cutFromSiblings(sibling)
+	cluster.runIsolatedStart(cluster.servers[5])
+	// The third server has the sibling's notes from before the isolated start, and the empty disk gets notes from after it.
+	sibling.killProcess()
+	cluster.RunFor(time.Second)
+	sibling.disk.RestoreSnapshot(nil)
+	cluster.startServer(sibling)
+	cluster.RunFor(5 * time.Second)
+	problems := cluster.exportBackups(cluster.takeBackups()[:5]).Problems
+	if !slices.ContainsFunc(problems, func(text string) bool { return strings.HasPrefix(text, "region number 2 took part") }) {
+		t.Errorf("the export has the problems %q, expected one about region number 2", problems)
+	}
+}
+
+func TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-saved6")
+	cluster, _ := startShow(t, 2)
+	cluster.servers[4].killProcess()
+	cluster.runIsolatedStart(cluster.servers[5])
+	cluster.startServer(cluster.servers[4])
+	cluster.RunFor(10 * time.Second)
+	problems := cluster.exportBackups(cluster.takeBackups()[:5]).Problems
+	if slices.ContainsFunc(problems, func(text string) bool { return strings.HasPrefix(text, "region number 2 took part") }) {
+		t.Errorf("the export has the problems %q, expected no lost region after the loss of one disk", problems)
 	}
 }

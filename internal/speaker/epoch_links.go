@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording/epochlog"
 )
@@ -25,12 +26,21 @@ type epochLinks struct {
 	nextSendTime clock.Instant
 	// messageCount counts the messages while any server answered. backlogCount is its value when the spool last had chunks of earlier starts.
 	messageCount, backlogCount int
+	// standbyEpoch is an offline epoch without frames. A program that is standing by uses it in its pings while it sends the
+	// links, so that they lead to an epoch with a clock reading.
+	standbyEpoch media.Epoch
 }
 
 // updateEpochLinks stores the current epoch, and sends the next group of links.
 func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	state := &speaker.epochLinks
-	state.log.SetState(now, epochlog.State{Epoch: cmp.Or(speaker.epoch, speaker.offlineEpoch), OriginTime: speaker.originTime, ControlVersion: speaker.stage.version})
+	if !speaker.isStandingBy() {
+		state.standbyEpoch = 0
+	} else if state.log.NeedsEpoch() {
+		state.standbyEpoch = speaker.createOfflineEpoch()
+	}
+	epoch := cmp.Or(speaker.epoch, speaker.offlineEpoch, state.standbyEpoch)
+	state.log.SetState(now, epochlog.State{Epoch: epoch, OriginTime: speaker.originTime, ControlVersion: speaker.stage.version})
 	if now < state.nextSendTime || speaker.forwarder == nil {
 		return
 	}
@@ -40,6 +50,7 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 		state.backlogCount = state.messageCount
 	}
 	if state.messageCount >= state.backlogCount+epochLinkRepeatCount*len(groups) {
+		state.standbyEpoch = 0
 		return
 	}
 	message := []byte{speakerwire.EpochLinksType}

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -32,10 +33,14 @@ func (speaker *Speaker) limitHeldFrames(now clock.Instant) {
 	}
 }
 
+func (speaker *Speaker) createOfflineEpoch() media.Epoch {
+	return media.NewEpoch(0, max(speaker.env.Random.Uint32(), 1))
+}
+
 // spoolHeldFrames numbers the held frames although no server has confirmed an epoch.
 func (speaker *Speaker) spoolHeldFrames(now clock.Instant) {
 	if speaker.epoch == 0 {
-		speaker.offlineEpoch = media.NewEpoch(0, max(speaker.env.Random.Uint32(), 1))
+		speaker.offlineEpoch = speaker.createOfflineEpoch()
 		speaker.env.Logger.Warn("no server has admitted the speaker; its media goes to the spool", "epoch", uint64(speaker.offlineEpoch))
 		for kind := range speaker.streams {
 			speaker.streams[kind].nextCounter = 0
@@ -71,8 +76,11 @@ func (speaker *Speaker) awaitsKeyFrame(now clock.Instant) bool {
 
 // selectPingEpoch returns the epoch of a ping to link. A server tells the generation only in answer to a ping without an epoch.
 func (speaker *Speaker) selectPingEpoch(now clock.Instant, link *serverLink) media.Epoch {
-	if _, isKnown := link.clock.GetOffset(now); speaker.offlineEpoch == 0 || !isKnown {
+	if _, isKnown := link.clock.GetOffset(now); !isKnown {
 		return speaker.epoch
+	}
+	if speaker.offlineEpoch == 0 {
+		return cmp.Or(speaker.epoch, speaker.epochLinks.standbyEpoch)
 	}
 	if link.offlinePingTime == 0 {
 		link.offlinePingTime = now

@@ -79,7 +79,8 @@ type Status struct {
 
 func (speaker *Speaker) getState() State {
 	switch {
-	case speaker.isSuperseded, speaker.isStandingBy() && speaker.forwarder != nil && speaker.feedback.IsHighestEpochRunning:
+	case speaker.isSuperseded, speaker.isStandingBy() && speaker.forwarder != nil && speaker.feedback.IsHighestEpochRunning &&
+		!speaker.feedback.HighestEpoch.IsOffline(): // An offline epoch supersedes no program, and can be the standbyEpoch of this one.
 		return Superseded
 	case speaker.forwarder != nil && (speaker.isAnnounced || speaker.isStandingBy()):
 		return Connected

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
@@ -83,6 +84,11 @@ func moveSpoolFiles(source, target string) error {
 		data, err := os.ReadFile(filepath.Join(source, name))
 		if err != nil {
 			return err
+		}
+		if slices.Contains(epochLogs, name) { // An earlier start can have copied it from a read-only source, and extended the copy.
+			if targetData, err := os.ReadFile(filepath.Join(target, name)); err == nil && epochlog.ContainsLastStart(targetData, data) {
+				continue
+			}
 		}
 		if err := targetLock.ReplaceFile(name, data); err != nil {
 			return err

@@ -1,11 +1,14 @@
 package daemon_test
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/base/record"
+	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -50,5 +53,33 @@ func TestExistingSpoolDirectoryIsSelectedIfNothingIsWritable(t *testing.T) {
 	testutil.CheckNoError(t, os.Symlink("/proc/self", profileDirectory)) // Not even root can create a file there.
 	if directory, err := daemon.SelectDefaultSpoolDirectory("spool"); err != nil || directory != profileDirectory {
 		t.Errorf("the directory is %q with the error %v, expected %s", directory, err, profileDirectory)
+	}
+}
+
+// A read-only source keeps its files, so each start copies them again.
+func TestMovingASpoolKeepsTheNewerEpochLog(t *testing.T) {
+	const fileName = epochlog.FileNamePrefix + "1"
+	encodeStarts := func(starts string) []byte {
+		return record.Format{Magic: "MREP", Version: 1}.EncodeFile(bytes.Fields([]byte(starts)))
+	}
+	for _, test := range []struct{ source, target, expected string }{
+		{"a", "a b", "a b"}, {"a b", "b c", "b c"}, {"", "a", "a"}, {"a b", "a", "a b"}, {"b", "a", "b"},
+	} {
+		t.Setenv("TMPDIR", t.TempDir())
+		createEpochLog := func(profile, starts string) string {
+			t.Setenv("XDG_CONFIG_HOME", profile)
+			directory, err := daemon.SelectDefaultSpoolDirectory("spool")
+			testutil.CheckNoError(t, err)
+			testutil.CheckNoError(t, os.MkdirAll(directory, 0o700))
+			testutil.CheckNoError(t, os.WriteFile(filepath.Join(directory, fileName), encodeStarts(starts), 0o600))
+			return directory
+		}
+		source, target := createEpochLog(os.DevNull, test.source), createEpochLog(t.TempDir(), test.target)
+		testutil.CheckNoError(t, os.WriteFile(filepath.Join(source, "spool-1.seg"), nil, 0o600))
+		_, err := daemon.SelectDefaultSpoolDirectory("spool")
+		testutil.CheckNoError(t, err)
+		if data, err := os.ReadFile(filepath.Join(target, fileName)); !bytes.Equal(data, encodeStarts(test.expected)) {
+			t.Errorf("%+v: the target has %q with the error %v, expected the starts %q", test, data, err, test.expected)
+		}
 	}
 }

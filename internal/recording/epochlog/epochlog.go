@@ -155,3 +155,17 @@ func (log *Log) GetLinks() (links []Link) {
 	}
 	return links
 }
+
+// NeedsEpoch reports whether the previous start ended in an offline epoch, and the current one has no epoch to link it to.
+func (log *Log) NeedsEpoch() bool {
+	return log.current.epoch == 0 && len(log.earlier) > 0 && log.earlier[len(log.earlier)-1].epoch.IsOffline()
+}
+
+// ContainsLastStart reports whether file lists the last start of otherFile, and so is at least as new. It is true if otherFile has no intact start.
+func ContainsLastStart(file, otherFile []byte) bool {
+	contents, _ := fileFormat.DecodeFile(file) // Only intact records count, as in handleRead.
+	other, _ := fileFormat.DecodeFile(otherFile)
+	return len(other.Payloads) == 0 || slices.ContainsFunc(contents.Payloads, func(payload []byte) bool {
+		return slices.Equal(payload, other.Payloads[len(other.Payloads)-1])
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
@@ -118,5 +119,40 @@ func TestProgramThatNoServerSawBelongsToItsPublisher(t *testing.T) {
 				cluster.exportAll().checkAbsent(startTime, cluster.Now, everyKind...)
 			}
 		})
+	}
+}
+
+func TestProgramWithoutASourceDatesTheOfflineStartThatItResends(t *testing.T) {
+	cluster := startMeeting(t, getSingleRegionConfig(1))
+	publisher := cluster.speakers[1]
+	publisher.killProcess()
+	// Without its epoch log, the first start is equivalent to one on another computer.
+	files := publisher.disk.TakeSnapshot()
+	maps.DeleteFunc(files, func(name string, _ []byte) bool { return strings.HasPrefix(name, epochlog.FileNamePrefix) })
+	publisher.disk.RestoreSnapshot(files)
+	publisher.setOffline(true)
+	publisher.startProgram()
+	startTime := cluster.Now + time.Millisecond
+	cluster.RunFor(4 * time.Second)
+	backstageTime := cluster.command(0, control.Action{Kind: control.MoveBackstage, Subject: "speaker-1"}, 2*time.Second)
+	publisher.killProcess()
+	returnTime := cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "speaker-1"}, time.Second)
+	setSourceConnected := func(isConnected bool) {
+		publisher.filterFrame = func(*media.Frame) bool { return isConnected }
+		publisher.process.runTask(func(now clock.Instant) { publisher.machine.SetSourceConnected(now, isConnected) })
+	}
+	publisher.setOffline(false)
+	publisher.startProgram()
+	for _, hasSource := range []bool{false, true} {
+		setSourceConnected(hasSource)
+		cluster.RunFor(2 * resendTime)
+		publisher.process.runTask(func(now clock.Instant) {
+			if epoch := publisher.machine.GetStatus(now).Epoch; (epoch != 0) != hasSource {
+				t.Errorf("epoch is %d with hasSource=%t, expected an epoch only with a source", epoch, hasSource)
+			}
+		})
+		result := cluster.exportAll()
+		result.checkFrames(result.speakers, "the speaker's file", startTime, backstageTime-maxErrorBound, media.Audio)
+		result.checkAbsent(backstageTime, returnTime, everyKind...)
 	}
 }

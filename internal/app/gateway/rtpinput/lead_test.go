@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestVideoWithoutAudioIsRefusedAMinuteAhead(t *testing.T) {
@@ -72,6 +73,18 @@ func TestVideoWithoutAudioKeepsItsDurationAfterTheFirstBurst(t *testing.T) {
 	frames := test.frames[media.MainVideo]
 	if actual, expected := frames[240].CaptureTime.Sub(frames[0].CaptureTime), 240*videoInterval; (actual - expected).Abs() > videoInterval {
 		t.Errorf("240 frames last %v, expected %v", actual, expected)
+	}
+}
+
+func TestVideoWithoutAudioKeepsItsDurationAfterAFirstBurstAboveOneSecond(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-review3")
+	test := newFixture(t)
+	video := test.addSender(media.MainVideo, 0, 0)
+	test.sendBacklog(2*time.Second, video)
+	test.sendFrames(350, video)
+	frames := test.frames[media.MainVideo]
+	if actual, expected := frames[340].CaptureTime.Sub(frames[0].CaptureTime), 340*videoInterval; (actual - expected).Abs() > videoInterval {
+		t.Errorf("340 frames last %v, expected %v", actual, expected)
 	}
 }
 

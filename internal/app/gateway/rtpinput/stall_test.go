@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -43,6 +44,25 @@ func TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes(t *testing.T) {
 		test.sendFrames(100, audio)
 		test.checkCount(media.Audio, 500+6*countBetweenStalls)
 		test.checkCaptureTimes(test.frames[media.Audio], startTime.Add(-audioInterval), audioInterval)
+	}
+}
+
+func TestEncoderStallsAtTheStartOfASessionAddNoLastingDelay(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-review2")
+	const stallCount, stallDuration = 4, 300 * time.Millisecond
+	test := newFixture(t)
+	audio := test.addSender(media.Audio, 0, 0)
+	testutil.CheckNoError(t, audio.header.SetExtension(levelExtensionID, []byte{20}))
+	for range stallCount {
+		test.sendFrames(2, audio)
+		test.advanceTime(stallDuration)
+		test.sendBacklog(stallDuration, audio)
+	}
+	test.sendFrames(1000, audio)
+	lastIndex := len(test.frames[media.Audio]) - 1
+	arrivalTime := startTime.Add(time.Duration(lastIndex) * audioInterval)
+	if delay := test.frames[media.Audio][lastIndex].publishTime.Sub(arrivalTime); delay > audioInterval {
+		t.Errorf("after 20s of steady audio, a frame is published %v after its arrival, expected at most %v", delay, audioInterval)
 	}
 }
 

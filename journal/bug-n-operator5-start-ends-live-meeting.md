@@ -12,6 +12,7 @@ that answered, and checks again. A reserved server reports any `go_live` that it
 
 **Test.** `TestStartOfAnotherMeetingAndGoLiveExcludeEachOther` and `TestConcurrentStartOfAnotherMeetingDoesNotEndALiveOne`. The second now runs real
 servers, since the reservation precedes the submission to the ingest machine, which its first form called directly.
+`TestStartIsRefusedAfterAGoLiveThatItsServerHasNotReceived` covers the other order, with the `go_live` first.
 
 **Cost.** One more round trip to all servers. If the start's server fails after it, **Go live** is refused for up to 12 s. A server that does not
 answer is not reserved.

@@ -18,17 +18,17 @@ func (source *Deployment) ListRekeyedServers(other *Deployment) (ids []deploymen
 	return ids
 }
 
-// LimitKeyChanges returns next, a result of MergeReload, if that replaces the keys of at most one server of loaded. Otherwise it
-// returns a copy in which only the first of them has new keys, since servers and participants need known keys to learn new ones.
-func (loaded *LoadedServer) LimitKeyChanges(next *LoadedServer) *LoadedServer {
+// LimitKeyChanges returns next, a result of MergeReload, if that replaces the keys of at most maxCount servers of loaded. Otherwise it
+// returns a copy in which only the first maxCount have new keys, since servers and participants need known keys to learn new ones.
+func (loaded *LoadedServer) LimitKeyChanges(next *LoadedServer, maxCount int) *LoadedServer {
 	ids := loaded.Deployment.ListRekeyedServers(next.Deployment)
-	if len(ids) <= 1 || loaded.Deployment.CheckSuccessor(next.Deployment) != nil { // Two reloads in a row can change an ID.
+	if len(ids) <= maxCount || loaded.Deployment.CheckSuccessor(next.Deployment) != nil { // Two reloads in a row can change an ID.
 		return next
 	}
 	step := new(*next)
 	step.Deployment = new(*next.Deployment)
 	step.Deployment.Regions = slices.Clone(next.Deployment.Regions)
-	for _, id := range ids[1:] {
+	for _, id := range ids[maxCount:] {
 		region, current := &step.Deployment.Regions[id.Region], loaded.Deployment.GetServer(id)
 		region.Servers = slices.Clone(region.Servers)
 		region.Servers[id.Index].StaticKey, region.Servers[id.Index].SigningKey = current.StaticKey, current.SigningKey

@@ -219,8 +219,12 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 	keyStep, stopKeyStep := process.startAwaitingKeyStep(ctx)
 	defer stopKeyStep()
 	handleReload := func(reloaded *config.LoadedServer) {
+		maxRekeyedCount := 1
+		if keyStep != nil { // The other servers may not have completed the previous step.
+			maxRekeyedCount = 0
+		}
 		switch {
-		case !process.applyReload(&next, reloaded):
+		case !process.applyReload(&next, reloaded, maxRekeyedCount):
 		case process.mode.rehearsal != nil: // Its end opens the new configuration, which may retire a stolen key.
 			process.console.EndRehearsal(ctx, "the configuration has changed")
 		default:

@@ -33,12 +33,13 @@ func (process *Server) GetSubnets() *subnet.Map { return process.subnets.Load() 
 
 // applyReload puts the subnet map of reloaded into effect, and updates the configuration and credentials of mode, which the next
 // Server runs. needsReopening is true if the configuration differs in more than the map, or a secret of sign-in has changed.
-func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServer) (needsReopening bool) {
+// At most maxRekeyedCount servers get other keys than the running configuration has.
+func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServer, maxRekeyedCount int) (needsReopening bool) {
 	credentials := mode.credentials
 	merged, deferredKeys, err := mode.configured.MergeReload(reloaded)
 	var next *config.LoadedServer
 	if err == nil {
-		next = process.mode.configured.LimitKeyChanges(merged)
+		next = process.mode.configured.LimitKeyChanges(merged, maxRekeyedCount)
 		compared := *mode.configured
 		compared.Subnets, compared.SubnetMapFile = next.Subnets, next.SubnetMapFile
 		if needsReopening = !reflect.DeepEqual(&compared, next) || credentials.hasOutdatedSecrets(next, process.Logger); needsReopening {

@@ -60,6 +60,11 @@ func (process *Server) endAbandonedMeetings(ctx context.Context) {
 		}
 	}
 	selected := process.getSelection().Meeting
+	if process.mode.rehearsal == nil && status.Control.LacksEndEntry() {
+		if _, err := (consoleServer{process}).SubmitAction("start of "+selected, control.Action{Kind: control.EndMeeting}); err != nil {
+			process.Logger.Error("the end was not recorded", "error", err)
+		}
+	}
 	for _, meeting := range status.Control.Schedule.Meetings {
 		if meeting.Name == status.Control.Meeting || meeting.Name == selected || !meeting.CanResume() || !process.hasLeftWaiting(meeting.Name) {
 			continue

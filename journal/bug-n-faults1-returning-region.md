@@ -15,4 +15,4 @@ is in the phase `ended`, whatever its own log says. Once all siblings have answe
 On real processes, both scenarios now air 0 frames, and the export exits with 0.
 
 **Cost.** Each server lists the other regions' logs every 30 s, and more often while one is down. A stored `go_live` that was still pending also ends its meeting.
-No `end_meeting` entry is added for a region that was down, since the export could not date it. So that meeting's export needs running servers to exit with 0.
+No `end_meeting` entry is added for a region that was down until the meeting is reopened (n-saved1). Until then, that meeting's export needs running servers to exit with 0.

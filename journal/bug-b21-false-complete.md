@@ -21,4 +21,4 @@ The tests are `TestBackupFromBeforeAResendIsNotComplete` and `TestBackupIsComple
 
 That costs about 40 bytes a second to each server, and directories now exit with 1 if a speaker vanished on air and never returned: their bytes are
 those of the bug's case. For the same reason nothing can detect a speaker who both began to publish while offline and reconnected only after the copy.
-Recordings from before this change have no reports, and are judged as before.
+Recordings from before this change have no reports, and are judged as before. `TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete` shows the offline start, and is marked as expected to fail.

@@ -17,3 +17,4 @@ On real processes, the report is whole and all three servers have 600 frames.
 **Cost.** In both cases `recording delete` keeps the report, and says so.
 
 **Not covered.** Tombstones that were closed before this fix, and a reused name that runs while two or more servers of a region, all holders of its tombstone, are down.
+`TestTombstoneOfTwoServersSparesTheMeetingThatBothMissed` shows the second case, and is marked as expected to fail.

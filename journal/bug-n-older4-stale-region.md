@@ -13,4 +13,4 @@ deployment.
 **Test.** `TestRegionOfAnotherMeetingLetsAnAgentsPageJoinAgain`.
 
 **Cost.** While it retries, the page can say that the agent is not answering. An agent that was started with a link still exits with
-the refusal.
+the refusal. `TestAgentWithALinkKeepsRunningWhileItsRegionRunsAnotherMeeting` shows the exit, and is marked as expected to fail.

@@ -16,6 +16,7 @@ import (
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/recordingtest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -234,6 +235,39 @@ func TestTombstoneOfASingleServerSparesTheMeetingThatItMissed(t *testing.T) {
 	if archive.IsMeetingDeleted(run.GetDirectories()[1], "all-hands") {
 		t.Error("the meeting counts as deleted after it ran again, expected it not to")
 	}
+}
+
+func TestTombstoneOfTwoServersSparesTheMeetingThatBothMissed(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-faults5")
+	run := startMeeting(t, 19, 3, 1, 100)
+	restartServers := func(meeting string, servers ...*recordingtest.Server) {
+		run.Meeting = meeting
+		for _, server := range servers {
+			server.StartProcess()
+		}
+		run.RunFor(time.Second)
+	}
+	run.RunFor(time.Second)
+	run.finishPublishing(time.Second)
+	holders, sibling := run.Servers[:2], run.Servers[2]
+	sibling.KillProcess()
+	restartServers("other", holders...)
+	_, err := archive.DeleteMeeting(t.Context(), "all-hands", run.serveRecordings(auth.Operator, "any")[:2], "europe-3")
+	testutil.CheckNoError(t, err)
+	for _, server := range holders {
+		server.KillProcess()
+	}
+	restartServers("all-hands", sibling)
+	run.published, run.isPublishing = nil, true
+	run.RunFor(time.Second)
+	run.finishPublishing(time.Second)
+	run.SetPhase(control.Ended)
+	restartServers("all-hands", holders...)
+	run.RunFor(3 * time.Second)
+	if archive.IsMeetingDeleted(run.GetDirectories()[2], "all-hands") {
+		t.Error("IsMeetingDeleted is true on the server that recorded the later meeting, expected false")
+	}
+	run.requireOnlyPublishedChunks()
 }
 
 func TestDeletionFreesAFullDisk(t *testing.T) {

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -122,6 +123,30 @@ func TestRegionOfAnotherMeetingLetsAnAgentsPageJoinAgain(t *testing.T) {
 	testutil.WaitUntil(t, "the region has refused the agent", func() bool { return agent.GetStatus().State == attendee.Refused })
 	if state := agent.GetState(); state.Refusal != "" || state.Token != "" {
 		t.Errorf("state is %+v, expected that of an idle agent, which the page's next request joins", state)
+	}
+}
+
+func TestAgentWithALinkKeepsRunningWhileItsRegionRunsAnotherMeeting(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-older4")
+	cluster := writeCluster(t, nil, "europe")
+	published, err := cluster.Deployment.Encode()
+	testutil.CheckNoError(t, err)
+	currentServer := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(published) }))
+	defer currentServer.Close()
+	for _, server := range cluster.Servers {
+		serveMeeting(t, config.GetServerConfigPath(cluster.directory, server.Name), "earlier", control.SkipCatchUp)
+	}
+	link, err := config.ParseLink(cluster.issueLink(t, attendeeClaims))
+	testutil.CheckNoError(t, err)
+	cluster.Agent.Servers = []string{currentServer.URL}
+	agent, err := daemon.StartAttendeeAgent(t.Context(), cluster.GetAgentConfig(), daemon.AttendeeOptions{Link: link.Token}, discardLogger)
+	testutil.CheckNoError(t, err)
+	defer agent.Stop()
+	testutil.WaitUntil(t, "the region has refused the agent", func() bool { return agent.GetStatus().State == attendee.Refused })
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // Several poll intervals of WaitForEnd.
+	defer cancel()
+	if err := agent.WaitForEnd(ctx); err != nil {
+		t.Errorf("WaitForEnd returned %q, expected nil while the deployment accepts the token", err)
 	}
 }
 

@@ -224,3 +224,21 @@ func TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown(t *
 		t.Errorf("the export has the problems %q, expected no lost region after the loss of one disk", problems)
 	}
 }
+
+func TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete(t *testing.T) {
+	knownbug.ExpectFailure(t, "B21")
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	cluster.command(0, moveBackstage, time.Second) // The speaker's last report is off air.
+	publisher.restartOffline()
+	cluster.command(0, moveOnStage, 8*time.Second)
+	endTime := cluster.command(0, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	publisher.setOffline(false)
+	cluster.RunFor(resendTime)
+	current := cluster.exportAll()
+	current.checkFrames(current.speakers, "the export of the servers", endTime-2*time.Second, endTime-time.Second, media.Audio)
+	if result := cluster.exportBackups(backups); result.IsComplete {
+		result.checkFrames(result.speakers, "the complete export of the backups", endTime-2*time.Second, endTime-time.Second, media.Audio)
+	}
+}

@@ -13,4 +13,8 @@ their uplinks, so their heartbeats count as no evidence of the receiver's downli
 **Test.** `TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested`. `TestTwoServersWithCongestedDownlinksLoseTheirReadiness` guards the true verdict.
 
 **Cost.** In a single region of three servers, a congested downlink is not detected while a sibling's uplink is congested too.
-Two siblings that reach each other promptly, behind one shared queue toward the third server, still look like that server's downlink.
+
+**Still open.** Two siblings that reach each other promptly, behind one shared queue toward the third server, still look like that server's downlink.
+Since the fix of n-routes3, loss is also measured behind queues of 700 ms, so a congested sibling withdraws there while the healthy server stays ready.
+The 700 ms case of the first test then failed, and was narrowed to the healthy server. Its original assertion, that all servers stay ready for 30 s,
+is in `TestAllServersStayReadyIfTwoUplinksHaveDeepQueues`, which is marked.

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/server/ingest"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -188,4 +189,16 @@ func TestLossyServerIsReadySoonAfterASiblingFails(t *testing.T) {
 	cluster.getServer(1, 0).cutPower()
 	cluster.RunFor(600 * time.Millisecond)
 	cluster.checkAvailability([]*testServer{lossy}, ingest.Available, 10*time.Second)
+}
+
+func TestAllServersStayReadyIfTwoUplinksHaveDeepQueues(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-routes2")
+	config := getSingleSpeakerConfig()
+	config.regionCount = 1
+	cluster, access := startMeeting(t, config), link.GetServerAccess()
+	access.Uplink, access.CrossTraffic, access.Queue = 10e6, 10.5e6, 700*time.Millisecond
+	for _, sibling := range cluster.getOtherServers(cluster.getServer(0, 0)) {
+		sibling.link.SetAccess(cluster.Now, access)
+	}
+	cluster.checkAllReady(30 * time.Second)
 }

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/server/regionclock"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestSlowFirstRoundTripOfAStartingServerFoundsNoTimeline(t *testing.T) {
@@ -27,4 +28,29 @@ func TestSlowFirstRoundTripOfAStartingServerFoundsNoTimeline(t *testing.T) {
 			t.Errorf("with slow round trips for %v, the clock ID is %d, expected %d", slowDuration, actual, running.Region.ID)
 		}
 	}
+}
+
+// checkLateFirstSample delivers no announcement before firstSampleDelay, then one with an offset error of 75 ms, then accurate ones.
+func checkLateFirstSample(t *testing.T, firstSampleDelay time.Duration) {
+	t.Helper()
+	const startTime = clock.Instant(time.Hour)
+	running := regionclock.Announcement{Region: clock.Region{ID: 7}}
+	keeper := regionclock.NewKeeper(startTime, node.Environment{Random: rand.New(rand.NewPCG(1, 2)), GetWallTime: time.Now}, 2, 3)
+	sampleTime := startTime.Add(firstSampleDelay)
+	keeper.HandleTick(sampleTime)
+	keeper.HandleAnnouncement(sampleTime, regionclock.Sibling{Offset: 75 * time.Millisecond, ErrorBound: 76 * time.Millisecond}, running)
+	keeper.HandleTick(sampleTime.Add(5 * time.Millisecond))
+	keeper.HandleAnnouncement(sampleTime.Add(10*time.Millisecond), regionclock.Sibling{ErrorBound: time.Millisecond}, running)
+	if actual := keeper.GetRegion(); actual != running.Region {
+		t.Errorf("the region clock is %+v, expected %+v", actual, running.Region)
+	}
+}
+
+func TestInaccurateFirstSampleAfterTheCreationDelayKeepsTheRegionClock(t *testing.T) {
+	checkLateFirstSample(t, 800*time.Millisecond)
+}
+
+func TestInaccurateFirstSampleAfterTheAdoptionTimeoutKeepsTheRegionClock(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-review1")
+	checkLateFirstSample(t, 1300*time.Millisecond)
 }

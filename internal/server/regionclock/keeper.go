@@ -111,16 +111,19 @@ func (keeper *Keeper) foundTimeline(offset time.Duration, rank int64) {
 // HandleAnnouncement adopts or follows the timeline of sibling.
 func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, announcement Announcement) {
 	announcement.Region.Offset += sibling.Offset
-	switch ownID := keeper.current.Region.ID; {
+	ownID := keeper.current.Region.ID
+	shouldAdopt := ownID == 0 || (ownID != announcement.Region.ID && announcement.isPreferredTo(keeper.current))
+	switch {
 	case announcement.Region.ID == 0:
-	case ownID == 0 && sibling.ErrorBound > maxSlewError && now.Sub(keeper.startTime) < adoptionTimeout:
+	case shouldAdopt && sibling.ErrorBound > maxSlewError && now.Sub(keeper.startTime) < adoptionTimeout:
 		// The correction of such an offset would found a timeline, which costs every attendee audio.
+		keeper.current = Announcement{} // Discards a timeline that was founded before the first sample.
 		keeper.creationTime = max(keeper.creationTime, now.Add(creationDelay))
 	case ownID == 0 && sibling.ErrorBound > maxAdoptionError && now.Sub(keeper.startTime) < creationDelay/2:
 	case ownID == announcement.Region.ID:
 		keeper.current.rank = min(keeper.current.rank, announcement.rank)
 		keeper.followSibling(now, sibling, announcement.Region.Offset)
-	case ownID == 0 || announcement.isPreferredTo(keeper.current):
+	case shouldAdopt:
 		keeper.current = announcement
 	}
 }

@@ -178,7 +178,7 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	}
 	speaker.ping, speaker.pingTime = ping, now
 	if digest := machine.replica.GetDigest(); ping.IsForwarder && ping.ViewDigest != digest {
-		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, machine.snapshot.GetSpeakerView())
+		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, machine.replica.GetSnapshot().GetSpeakerView()) // machine.snapshot can be older than digest.
 		machine.table.Send(speaker.link, machine.buffer)
 	}
 	if ping.Epoch == 0 {

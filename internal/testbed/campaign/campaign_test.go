@@ -10,6 +10,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
@@ -72,6 +73,12 @@ func TestCommandsAreDatedWithoutClockReadings(t *testing.T) {
 func TestEveryAttendeeRegainsThePicture(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 1000723, 1004524, 1200309)
+}
+
+// In this trial an attendee is paused shortly after all servers of its region have restarted.
+func TestResumedAttendeePlaysNoLateAudioAfterARegionRestart(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-campaign1")
+	checkSeedsPass(t, 1401225)
 }
 
 func checkSeedsPass(t *testing.T, seeds ...uint64) {

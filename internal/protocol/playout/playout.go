@@ -85,7 +85,7 @@ type Playout struct {
 	// was preempted after now was read skips the chunk instead of playing it late. It is read after
 	// each video frame, so that a late one earns the server no budget.
 	ReadClock func() clock.Instant
-	// MinAudioCutoff is the age up to which audio is played whatever the errorBound of SetClock.
+	// MinAudioCutoff, if not 0, is the age up to which audio is played whatever the errorBound of SetClock.
 	MinAudioCutoff time.Duration
 
 	store  *store.Store
@@ -126,7 +126,9 @@ func (playout *Playout) SetClock(region clock.Region, errorBound time.Duration) 
 	playout.reception.setClock(region)
 	playout.audioCutoff = min(playout.targetDelay+maxAudioLateness, OnTimeLimit-errorBound)
 	playout.audioDelay = min(playout.targetDelay, playout.audioCutoff-minAudioWindow)
-	playout.audioCutoff = max(playout.audioCutoff, min(playout.targetDelay+maxAudioLateness, playout.MinAudioCutoff))
+	if playout.MinAudioCutoff != 0 { // An errorBound above OnTimeLimit needs a negative cutoff.
+		playout.audioCutoff = max(playout.audioCutoff, min(playout.targetDelay+maxAudioLateness, playout.MinAudioCutoff))
+	}
 }
 
 // GetDelay returns the current time from capture to release.

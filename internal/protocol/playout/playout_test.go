@@ -102,6 +102,16 @@ func TestAudioIsOnTimeAtTheClockErrorBound(t *testing.T) {
 	}
 }
 
+// A pause of 1.4 s between a ping and its answer makes the offset too low by nearly its whole error bound.
+func TestAudioIsOnTimeAtAClockErrorAboveTheDeadline(t *testing.T) {
+	const clockError = 700 * time.Millisecond
+	f := newFixture(t, stripe.AudioLevel)
+	f.SetClock(clock.Region{ID: region.ID, Offset: region.Offset - clockError}, clockError)
+	f.scheduleSource(source{stream: audioStream, frameCount: 5, manifestDelays: map[int]int{4: 600}})
+	f.runUntil(1500)
+	f.checkPlayed(audioStream, 0, 4)
+}
+
 func TestNewEpochSupersedesTheOldOne(t *testing.T) {
 	for _, oldStream := range []media.StreamID{audioStream, mainStream} {
 		f, newStream := newFixture(t, stripe.FullLevel), oldStream

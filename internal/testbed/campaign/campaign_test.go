@@ -10,7 +10,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/campaign"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
@@ -77,7 +76,7 @@ func TestEveryAttendeeRegainsThePicture(t *testing.T) {
 
 // In this trial an attendee is paused shortly after all servers of its region have restarted.
 func TestResumedAttendeePlaysNoLateAudioAfterARegionRestart(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-campaign1")
+	t.Parallel()
 	checkSeedsPass(t, 1401225)
 }
 

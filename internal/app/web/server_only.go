@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
@@ -30,14 +31,20 @@ func (store serverOnlyStore) hasSubject(subject string) bool {
 }
 
 func (store serverOnlyStore) addSubject(subject string) error {
-	if err := os.MkdirAll(store.directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(store.directory, 0o700); err != nil {
 		return err
 	}
-	return os.WriteFile(store.getPath(subject), nil, 0o600)
+	if err := os.WriteFile(store.getPath(subject), nil, 0o600); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(store.directory)
 }
 
 func (store serverOnlyStore) removeSubject(subject string) error {
-	if err := os.Remove(store.getPath(subject)); !errors.Is(err, fs.ErrNotExist) {
+	if err := os.Remove(store.getPath(subject)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := durable.SyncDirectory(store.directory); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

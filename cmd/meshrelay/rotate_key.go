@@ -28,7 +28,7 @@ func (command *rotateKeyCommand) Run() error {
 	if err == nil {
 		fmt.Printf(`Wrote a new authority.key. Earlier links stay valid, and new ones work after step 1.
 1. %s
-2. Copy authority.key to the servers that offer sign-in, and restart those. If you use rehearsals, distribute agent.yaml.
+2. Copy authority.key to the servers that offer sign-in, and reload those. If you use rehearsals, distribute agent.yaml.
 3. Issue new links. Once nobody needs the earlier ones, run this command with --retire.
 `, reloadStep)
 	}

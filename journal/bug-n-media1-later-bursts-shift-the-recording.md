@@ -10,4 +10,4 @@
 
 **Test.** `TestBurstsThatBeginLaterKeepTheRecordingsTimeline`. In the tester's script, the offset of the export's audio is constant within 1 ms from second 6, and lip sync is within 16 ms.
 
-**Cost.** n-live5 is open again. Attendees got 55% of that script's audio live, against 83%.
+**Cost.** n-live5 was open again until its second fix. Attendees got 55% of that script's audio live, against 83%.

@@ -1,15 +1,18 @@
-# n-review3: video without audio that starts over 1 s ahead loses that time (open)
+# n-review3: video without audio that starts over 1 s ahead loses that time
 
 **Found by** a tester (a model) of the timing fixes.
 
 **Symptom.** With ffmpeg's `-re -readrate_initial_burst 2`, 15.97 s of video were exported as 13.97 s, with exit status 0 and no warning.
 A viewer got 420 of 480 frames, in 2 of 2 runs. With audio, or with only `-re`, the duration and the frames were complete.
 
-**Cause.** `applyFileLead`, from the fix of n-tools7, takes a lead above `maxFileLead` (1 s) for the backlog of a live source and sets the delay to 0.
-The capture times of the first burst then lose their spacing.
+**Cause.** One delay served the recording and the live path. The fix of n-tools7 set it to 0 above a lead of 1 s, so that a live source's
+startup backlog would not stay late. The capture times of the first burst then lost their spacing.
 
-**What was tried.** No fix. A higher `maxFileLead` would keep a live source late by its startup backlog,
-which `TestStartupBacklogOfVideoWithoutAudioAddsNoLastingDelay` forbids for 3 s.
+**Fix.** The first burst is held until it ends, and is then backdated, which is right for a file and for a backlog. It plays live with
+the delay of n-live5, at 1.5 times its speed until that is gone. Its arrival still decides whether it is on air.
 
-**Test.** `TestVideoWithoutAudioKeepsItsDurationAfterAFirstBurstAboveOneSecond` is marked as expected to fail: 13.6 s become 11.6 s.
-With a first burst of 0.8 s it passes.
+**Test.** `TestVideoWithoutAudioKeepsItsDurationAfterAFirstBurstAboveOneSecond`, `TestFirstBurstOfVideoWithoutAudioIsLiveWholeAndBackdated`,
+`TestFirstBurstKeepsItsDurationDirectlyAfterAnotherPublisher`. With ffmpeg, the export has 15.966 of 15.967 s, and a viewer gets 480 of 480 frames.
+
+**Cost.** Such video starts 0.2 s later. A burst is not backdated into the previous publisher's frames. That part of the lead stays
+as a delay, as it does with audio, and a further publisher discards what exceeds 1 s of it.

@@ -28,7 +28,7 @@ func (speaker *Speaker) holdFrame(now clock.Instant, frame splitFrame) {
 
 func (speaker *Speaker) limitHeldFrames(now clock.Instant) {
 	if len(speaker.heldFrames) > 0 && speaker.getState() != Refused &&
-		(speaker.heldBytes > maxHeldBytes || now.Sub(speaker.heldFrames[0].CaptureTime) > maxHoldDuration) {
+		(speaker.heldBytes > maxHeldBytes || now.Sub(speaker.heldFrames[0].GetLiveTime()) > maxHoldDuration) {
 		speaker.spoolHeldFrames(now)
 	}
 }
@@ -54,7 +54,7 @@ func (speaker *Speaker) spoolHeldFrames(now clock.Instant) {
 func (speaker *Speaker) releaseHeldFrames(now clock.Instant) {
 	speaker.isAnnounced = speaker.epoch != 0
 	for _, frame := range speaker.heldFrames {
-		speaker.numberFrame(now, frame, speaker.isAnnounced && now.Sub(frame.CaptureTime) <= maxLiveAge)
+		speaker.numberFrame(now, frame, speaker.isAnnounced && now.Sub(frame.GetLiveTime()) <= maxLiveAge)
 	}
 	speaker.heldFrames, speaker.heldBytes = nil, 0
 }

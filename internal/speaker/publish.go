@@ -41,6 +41,7 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		speaker.restartTimestamps(now)
 	}
 	frame.CaptureTime = min(frame.CaptureTime, now)
+	frame.LiveDelay = min(frame.LiveDelay, now.Sub(frame.CaptureTime))
 	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
 	if err != nil {
 		return err
@@ -100,7 +101,7 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	firstCounter := stream.nextCounter
 	stream.nextCounter += uint32(len(frame.bodies))
 	mark := speaker.stage.getFrameMark(&frame.Frame)
-	isLive = isLive && (mark != media.OnAir || !speaker.stage.precedesKnownState(&frame.Frame))
+	isLive = isLive && !frame.IsRecordingOnly && (mark != media.OnAir || !speaker.stage.precedesKnownState(&frame.Frame))
 	if mark != media.OnAir && speaker.stage.wasDelayedFromAir(&frame.Frame) {
 		mark, isLive = media.OnAir, false
 	}
@@ -118,7 +119,7 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	for index, body := range frame.bodies {
 		chunk := media.Chunk{Stream: id, Counter: firstCounter + uint32(index), Body: body}
 		if !stream.isInterrupted {
-			speaker.queueChunk(chunk, frame.CaptureTime)
+			speaker.queueChunk(chunk, frame.GetLiveTime())
 		}
 		speaker.spool.AddChunk(now, chunk, getUndelayedTime(&frame.Frame))
 	}

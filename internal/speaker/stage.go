@@ -63,12 +63,14 @@ func (stage *stage) precedesKnownState(frame *media.Frame) bool {
 	return stage.isKnown && frame.GetSourceTime() < stage.firstKnownTimes[frame.Kind]
 }
 
-// wasDelayedFromAir reports whether frame was captured on air and then held back, by the pacer or by a stall of the process.
+// wasDelayedFromAir reports whether frame was certainly captured on air and then held back, by the pacer or by a stall of the process.
 // It belongs in the recording whatever has been commanded since.
 func (stage *stage) wasDelayedFromAir(frame *media.Frame) bool {
 	sourceTime := frame.GetSourceTime()
 	return frame.Repeat == media.Original &&
-		slices.ContainsFunc(stage.onAirPeriods[frame.Kind], func(onAir period) bool { return sourceTime >= onAir.start && sourceTime < onAir.end })
+		slices.ContainsFunc(stage.onAirPeriods[frame.Kind], func(onAir period) bool {
+			return sourceTime >= onAir.start && max(sourceTime, frame.LatestSourceTime) < onAir.end
+		})
 }
 
 // updateStage adopts the state of the responsive server with the longest control log, since a server that is cut off

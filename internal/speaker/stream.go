@@ -56,11 +56,11 @@ func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame) (isBackl
 		stream.needsKeyFrame = true
 	}
 	stream.frameTime, stream.captureTime, stream.silence = now, getUndelayedTime(frame), 0
-	age := now.Sub(frame.CaptureTime)
+	age := now.Sub(frame.GetLiveTime())
 	if age >= maxQueueAge {
 		stream.backlogTime = now
 	}
-	if age > maxLiveAge && stream.backlogTime != 0 && now.Sub(stream.backlogTime) < maxLiveAge {
+	if frame.IsRecordingOnly || (age > maxLiveAge && stream.backlogTime != 0 && now.Sub(stream.backlogTime) < maxLiveAge) {
 		return true
 	}
 	stream.isLimited = (stream.isLimited && !isKey) || !stream.limit.ConsumeBytes(now, len(frame.Payload))

@@ -15,13 +15,15 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
-// Frame describes a complete frame in 24 bytes, since an hour of 12 speakers has four million.
+// Frame describes a complete frame in 28 bytes, since an hour of 12 speakers has four million.
 type Frame struct {
 	FirstCounter uint32
 	// Timestamp is the frame's media.Header.Timestamp.
 	Timestamp uint32
 	// sourceTimestamp is that of the oldest content of a repeated or delayed frame, and otherwise Timestamp.
 	sourceTimestamp uint32
+	// sourceSpan is media.Header.SourceSpan.
+	sourceSpan uint32
 	// milliseconds is the programme time.
 	milliseconds uint32
 	ChunkCount   uint16
@@ -42,7 +44,7 @@ func (frame Frame) getContentTimestamp() uint32 {
 	if frame.repeat == media.Original {
 		return frame.sourceTimestamp
 	}
-	return frame.Timestamp
+	return max(frame.Timestamp, frame.sourceTimestamp)
 }
 
 func (frame Frame) getTimestamp() uint32 { return frame.Timestamp }
@@ -127,8 +129,8 @@ func (index frameIndex) addChunk(chunk media.Chunk) {
 	}
 	added := Frame{
 		FirstCounter: chunk.Counter, Timestamp: header.Timestamp, ChunkCount: header.Count,
-		sourceTimestamp: header.Timestamp - min(header.SourceAge, header.Timestamp),
-		level:           header.Level, IsKey: header.IsKey, mark: header.Mark, repeat: header.Repeat,
+		sourceTimestamp: header.GetSourceTimestamp(), sourceSpan: header.SourceSpan,
+		level: header.Level, IsKey: header.IsKey, mark: header.Mark, repeat: header.Repeat,
 	}
 	if chunk.Stream.Kind == media.Audio {
 		duration := silenceDuration

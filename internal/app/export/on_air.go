@@ -85,7 +85,9 @@ func (source *indexedSource) applyRule(rule *history.Rule) *history.SourceRule {
 
 func (frame Frame) judgeContent(kind media.Kind, rule *history.SourceRule) history.Verdict {
 	timestamp := frame.getContentTimestamp()
-	return max(rule.JudgeFrame(kind, timestamp, frame.getDuration()), rule.JudgeContent(kind, frame.sourceTimestamp, timestamp))
+	// The frame must have been on air at every time at which it can have been captured.
+	span := max(getTimestampDuration(frame.sourceSpan)-getTimestampDuration(timestamp-frame.sourceTimestamp), 0)
+	return max(rule.JudgeFrame(kind, timestamp, span+frame.getDuration()), rule.JudgeContent(kind, frame.sourceTimestamp, timestamp))
 }
 
 // keepOnAirFrames removes the frames of source that their mark or the control log does not allow. It returns the
@@ -114,7 +116,7 @@ func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history
 		isSelected := func(candidate Frame) bool {
 			verdict := judgeFrame(kind, candidate)
 			return verdict == history.OnAir ||
-				(verdict == history.Uncertain && includesWithheld && withheld.HasCounter(media.StreamID{}, candidate.Timestamp))
+				(verdict == history.Uncertain && includesWithheld && withheld.HasCounter(media.StreamID{}, candidate.getContentTimestamp()))
 		}
 		stream := &source.streams[kind]
 		onAir.AddSet(findStretches(stream.id, stream.frames, Frame.getTimestamp, isSelected))

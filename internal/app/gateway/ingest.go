@@ -72,6 +72,7 @@ func (gateway *Gateway) NewIngest(config IngestConfig) *Ingest {
 	ingest := &Ingest{gateway: gateway, config: config}
 	ingest.receiver = rtpinput.NewReceiver(rtpinput.Config{
 		PublishFrame: config.PublishFrame,
+		StartTime:    gateway.config.ReadClock(),
 		SendFeedback: func(packet rtcp.Packet) {
 			select {
 			case ingest.feedback <- packet:

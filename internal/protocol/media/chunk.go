@@ -20,6 +20,10 @@ const (
 	MaxAudioPayloadBytes = 960
 	// MaxFrameChunkCount bounds a video frame at about 2.3 MB.
 	MaxFrameChunkCount = 2048
+	// MaxTimingBytes is the most that Header.SourceSpan and Header.LiveDelay take from a chunk's payload.
+	MaxTimingBytes = 7
+	// minSourceSpan is the least time from a frame's capture to its arrival. A lower Header.SourceSpan is not encoded.
+	minSourceSpan = 5 * time.Millisecond
 	// SilentLevel is the audio level of digital silence.
 	SilentLevel = 127
 	// PauseLevel is the level of the loudest audio that is shortened to reduce a delay.
@@ -47,20 +51,29 @@ type Frame struct {
 	IsKey bool
 	// Level is the audio level in -dBov as in RFC 6464: 0 is the loudest, SilentLevel is silence.
 	Level uint8
-	// CaptureTime is on the speaker's local clock.
+	// CaptureTime is on the speaker's local clock. It is the frame's time in the recording.
 	CaptureTime clock.Instant
+	// LiveDelay postpones the frame on the live path only.
+	LiveDelay time.Duration
 	// SourceTime is 0, or the earlier time from which a repeated or delayed frame's content stems.
 	SourceTime clock.Instant
-	Repeat     Repeat
-	Payload    []byte
+	// LatestSourceTime is 0, or the latest time at which a frame that arrived late can have been captured.
+	LatestSourceTime clock.Instant
+	Repeat           Repeat
+	// IsRecordingOnly is true for a frame that the live path skips to reduce LiveDelay.
+	IsRecordingOnly bool
+	Payload         []byte
 }
+
+// GetLiveTime returns the time from which the frame's playout deadline counts.
+func (frame *Frame) GetLiveTime() clock.Instant { return frame.CaptureTime.Add(frame.LiveDelay) }
 
 // GetSourceTime returns the capture time of the oldest content that the frame holds.
 func (frame *Frame) GetSourceTime() clock.Instant {
 	if frame.SourceTime == 0 {
 		return frame.CaptureTime
 	}
-	return min(frame.SourceTime, frame.CaptureTime)
+	return min(frame.SourceTime, frame.GetLiveTime())
 }
 
 // Header describes a chunk's position in its frame.
@@ -68,8 +81,9 @@ type Header struct {
 	// Timestamp is the capture time since the start of the epoch, in TimestampUnit. It wraps after
 	// 119 hours. The three streams of an epoch share its origin, which gives lip sync.
 	Timestamp uint32
-	// SourceAge is the time from Frame.GetSourceTime to the capture time, in TimestampUnit. Its encoding rounds it up to 20 significant bits.
-	SourceAge uint32
+	// SourceAge is the time from Frame.GetSourceTime to Frame.GetLiveTime, SourceSpan that to Frame.LatestSourceTime, and LiveDelay
+	// is Frame.LiveDelay. All are in TimestampUnit, and their encoding rounds them up to 20 significant bits.
+	SourceAge, SourceSpan, LiveDelay uint32
 	// Index is the chunk's position among the Count chunks of its frame. Counters are consecutive.
 	Index, Count uint16
 	Codec        Codec
@@ -79,6 +93,14 @@ type Header struct {
 	// Mark is what the speaker knew of the producers' commands when it numbered the frame.
 	Mark   Mark
 	Repeat Repeat
+}
+
+// GetLiveTimestamp returns the timestamp of Frame.GetLiveTime.
+func (header *Header) GetLiveTimestamp() uint32 { return header.Timestamp + header.LiveDelay }
+
+// GetSourceTimestamp returns the timestamp of Frame.GetSourceTime.
+func (header *Header) GetSourceTimestamp() uint32 {
+	return header.GetLiveTimestamp() - min(header.SourceAge, header.GetLiveTimestamp())
 }
 
 // Chunk is the unit that speakers number, servers record and attendees exchange.
@@ -98,6 +120,8 @@ const (
 	repeatMask, repeatShift = 0x30, 4
 	// sourceAgeFlag, in the count, announces three bytes: an exponent and a mantissa of sourceAgeBits.
 	sourceAgeFlag, sourceAgeBits = 2 * MaxFrameChunkCount, 20
+	// sourceSpanFlag and liveDelayFlag each announce three further bytes of that form.
+	sourceSpanFlag, liveDelayFlag = 2 * sourceAgeFlag, 4 * sourceAgeFlag
 )
 
 func appendSourceAge(buffer []byte, age uint32) []byte {
@@ -127,12 +151,13 @@ func AppendBody(buffer []byte, header Header, payload []byte) []byte {
 	}
 	buffer = binary.BigEndian.AppendUint32(buffer, header.Timestamp)
 	buffer = binary.AppendUvarint(buffer, uint64(header.Index))
-	if header.SourceAge != 0 {
-		buffer = appendSourceAge(binary.AppendUvarint(buffer, uint64(header.Count)|sourceAgeFlag), header.SourceAge)
-	} else {
-		buffer = binary.AppendUvarint(buffer, uint64(header.Count))
+	count, durations := uint64(header.Count), make([]byte, 0, 9)
+	for index, duration := range [...]uint32{header.SourceAge, header.SourceSpan, header.LiveDelay} {
+		if duration != 0 {
+			count, durations = count|sourceAgeFlag<<index, appendSourceAge(durations, duration)
+		}
 	}
-	return append(buffer, payload...)
+	return append(append(binary.AppendUvarint(buffer, count), durations...), payload...)
 }
 
 // ParseBody decodes a chunk body. The payload aliases body.
@@ -149,6 +174,12 @@ func ParseBody(body []byte) (Header, []byte, error) {
 	if count&sourceAgeFlag != 0 {
 		count, header.SourceAge = count&^sourceAgeFlag, readSourceAge(&reader)
 	}
+	if count&sourceSpanFlag != 0 {
+		count, header.SourceSpan = count&^sourceSpanFlag, readSourceAge(&reader)
+	}
+	if count&liveDelayFlag != 0 {
+		count, header.LiveDelay = count&^liveDelayFlag, readSourceAge(&reader)
+	}
 	payload := reader.ReadRest()
 	switch err := reader.GetError(); {
 	case err != nil:
@@ -162,10 +193,28 @@ func ParseBody(body []byte) (Header, []byte, error) {
 	return header, payload, nil
 }
 
+func convertDuration(duration time.Duration) uint32 {
+	return uint32(min(max(duration/TimestampUnit, 0), math.MaxUint32))
+}
+
+// createHeader returns the fields that all chunks of frame share, except Count.
+func createHeader(frame *Frame, timestamp uint32) Header {
+	header := Header{Timestamp: timestamp, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level, Repeat: frame.Repeat}
+	header.SourceAge, header.LiveDelay = convertDuration(frame.GetLiveTime().Sub(frame.GetSourceTime())), convertDuration(frame.LiveDelay)
+	if span := frame.LatestSourceTime.Sub(frame.GetSourceTime()); frame.LatestSourceTime != 0 && span >= minSourceSpan {
+		header.SourceSpan = convertDuration(span)
+	}
+	return header
+}
+
 // SplitFrame encodes frame as chunk bodies of equal size, except for a slightly shorter last one, so
 // that stripes carry equal rates and one system call can send them all (UDP segmentation offload).
 func SplitFrame(frame Frame, timestamp uint32) ([][]byte, error) {
-	limit := MaxFrameChunkCount * MaxPayloadBytes
+	header, maxChunkBytes := createHeader(&frame, timestamp), MaxPayloadBytes
+	if header.SourceSpan != 0 || header.LiveDelay != 0 {
+		maxChunkBytes -= MaxTimingBytes
+	}
+	limit := MaxFrameChunkCount * maxChunkBytes
 	if frame.Kind == Audio {
 		limit = MaxAudioPayloadBytes
 	}
@@ -173,15 +222,14 @@ func SplitFrame(frame Frame, timestamp uint32) ([][]byte, error) {
 	if size == 0 || size > limit {
 		return nil, fmt.Errorf("split %v frame: payload is %d bytes, expected 1 to %d", frame.Kind, size, limit)
 	}
-	count := (size + MaxPayloadBytes - 1) / MaxPayloadBytes
-	header := Header{Timestamp: timestamp, Count: uint16(count), Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level, Repeat: frame.Repeat}
-	header.SourceAge = uint32(min(frame.CaptureTime.Sub(frame.GetSourceTime())/TimestampUnit, math.MaxUint32))
+	count := (size + maxChunkBytes - 1) / maxChunkBytes
+	header.Count = uint16(count)
 	bodies := make([][]byte, count)
 	payloadBytes := (size + count - 1) / count
 	for index := range bodies {
 		header.Index = uint16(index)
 		payload := frame.Payload[index*payloadBytes : min(size, (index+1)*payloadBytes)]
-		bodies[index] = AppendBody(make([]byte, 0, len(payload)+MaxBodyBytes-MaxPayloadBytes), header, payload)
+		bodies[index] = AppendBody(make([]byte, 0, len(payload)+MaxBodyBytes-maxChunkBytes), header, payload)
 	}
 	return bodies, nil
 }

@@ -25,8 +25,9 @@ type LiveChunk struct {
 	Stream media.StreamID
 	// Timestamp is the chunk's media.Header.Timestamp.
 	Timestamp uint32
-	// CaptureTime is on this server's local clock.
+	// CaptureTime is on this server's local clock. It includes LiveDelay, and Timestamp does not.
 	CaptureTime clock.Instant
+	LiveDelay   time.Duration
 	// IsOnAir is false if attendees must not get the chunk: backstage, muted, or before or after the show.
 	IsOnAir bool
 	// Channels are the video channels that carried the chunk, and had not switched to another stream yet.
@@ -72,6 +73,7 @@ func (recorder *Recorder) GetNextDeadline() clock.Instant {
 // NoteLiveChunk adds chunk to the next notes.
 func (recorder *Recorder) NoteLiveChunk(chunk LiveChunk) {
 	recorder.flushTime = min(recorder.flushTime, chunk.CaptureTime.Add(flushInterval))
+	chunk.CaptureTime, chunk.LiveDelay = chunk.CaptureTime.Add(-chunk.LiveDelay), 0
 	recorder.turns.addChunk(chunk)
 	if chunk.Timestamp >= recorder.latest[chunk.Stream].Timestamp {
 		recorder.latest[chunk.Stream], recorder.anchors[GetSource(chunk.Stream)] = chunk, chunk

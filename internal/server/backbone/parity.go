@@ -76,7 +76,7 @@ func (group *parityGroup) restoreChunk(source *Source, missing media.Chunk) (liv
 	}
 	chunk := livechunk.Chunk{Chunk: missing, Route: livechunk.Route{Region: source.Region}}
 	err = chunk.DecodeHeader()
-	chunk.CaptureTime = source.estimateCaptureTime(chunk.Header.Timestamp)
+	chunk.CaptureTime = source.estimateCaptureTime(chunk.Header.GetLiveTimestamp())
 	return chunk, err
 }
 

@@ -41,7 +41,7 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 		return
 	}
 	state, recorder := &machine.history, machine.recording.GetHistoryRecorder()
-	recorder.NoteMessage(now, history.ClockID(history.GetSource(chunk.Stream)), clock.Instant(time.Duration(chunk.Header.Timestamp)*media.TimestampUnit))
+	recorder.NoteMessage(now, history.ClockID(history.GetSource(chunk.Stream)), clock.Instant(time.Duration(chunk.Header.GetLiveTimestamp())*media.TimestampUnit))
 	if state.layoutStartTime != machine.gossip.joinTime {
 		state.layoutStartTime = machine.gossip.joinTime
 		recorder.InterruptTurn()
@@ -56,6 +56,7 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 	recorder.SetAttendeeCount(attendeeCount)
 	machine.recording.NoteLiveChunk(now, history.LiveChunk{
 		Stream: chunk.Stream, Timestamp: chunk.Header.Timestamp, CaptureTime: chunk.CaptureTime, IsOnAir: chunk.Mark == media.OnAir, Channels: channels,
+		LiveDelay: time.Duration(chunk.Header.LiveDelay) * media.TimestampUnit,
 	})
 }
 

@@ -150,11 +150,12 @@ func (machine *Machine) getSourceGate(now clock.Instant, source *backbone.Source
 func (machine *Machine) markSpeakerChunk(now clock.Instant, speaker *connection, chunk *livechunk.Chunk) {
 	chunk.Mark = max(chunk.Mark, speaker.gate.GetMark(chunk.Stream.Kind, chunk.CaptureTime))
 	isAhead := machine.snapshot.Version > speaker.ping.ControlVersion
-	sourceTime := chunk.CaptureTime
+	sourceTime, timestamp := chunk.CaptureTime, chunk.Header.Timestamp
 	if chunk.Header.Repeat == media.Original {
 		sourceTime = sourceTime.Add(-time.Duration(chunk.Header.SourceAge) * media.TimestampUnit)
+		timestamp = chunk.Header.GetSourceTimestamp()
 	}
 	if isAhead && chunk.Header.Mark == media.OnAir && speaker.gate.IsCapturedOffAir(chunk.Stream.Kind, sourceTime) {
-		machine.recording.GetHistoryRecorder().NoteMarkedFrame(now, chunk.Stream, chunk.Header.Timestamp, machine.snapshot.GetRestrictionIDs(speaker.claims.Subject))
+		machine.recording.GetHistoryRecorder().NoteMarkedFrame(now, chunk.Stream, timestamp, machine.snapshot.GetRestrictionIDs(speaker.claims.Subject))
 	}
 }

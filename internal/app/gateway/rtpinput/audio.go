@@ -78,13 +78,13 @@ func (receiver *Receiver) drainAudio(now clock.Instant) error {
 		}
 		err := receiver.addAudioPacket(now, audioPacket{
 			frame:     media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: track.level, Payload: packet.Payload},
-			timestamp: packet.Timestamp, duration: track.clock.convertTicks(sampleCount), arrivalTime: packet.arrivalTime,
+			timestamp: packet.Timestamp, duration: track.clock.convertTicks(sampleCount), arrivalTime: packet.arrivalTime, followsLoss: lostCount > 0,
 		})
 		if err != nil {
 			return err
 		}
 	}
-	return receiver.releaseAudio(now, now.Add(-maxHoldDuration))
+	return receiver.releaseDecidedAudio(now)
 }
 
 // getLevel returns the packet's root mean square level in -dBov, or the average level of low-frequency noise.

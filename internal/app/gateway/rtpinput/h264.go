@@ -20,7 +20,7 @@ const (
 	// sliceTypeCount and bidirectionalSlice are from ITU-T H.264, table 7-6.
 	sliceTypeCount     = 5
 	bidirectionalSlice = 1
-	maxAccessUnitBytes = media.MaxFrameChunkCount * media.MaxPayloadBytes
+	maxAccessUnitBytes = media.MaxFrameChunkCount * (media.MaxPayloadBytes - media.MaxTimingBytes)
 )
 
 var (

@@ -65,10 +65,15 @@ type audioPacket struct {
 	timestamp   uint32
 	duration    time.Duration
 	arrivalTime clock.Instant
+	followsLoss bool
+}
+
+func (packet audioPacket) getArrival() frameArrival {
+	return frameArrival{packet.timestamp, packet.getLatestCaptureTime(), packet.followsLoss}
 }
 
 // getLatestCaptureTime uses that the first sample precedes the packet by the packet's duration, up to maxPacketizationDelay.
-func (packet *audioPacket) getLatestCaptureTime() clock.Instant {
+func (packet audioPacket) getLatestCaptureTime() clock.Instant {
 	return packet.arrivalTime.Add(-min(packet.duration, maxPacketizationDelay))
 }
 
@@ -86,42 +91,66 @@ func (receiver *Receiver) hasProcessStalled(now clock.Instant, window time.Durat
 	return now.Sub(receiver.lastTimeoutTime) >= minBurstDuration || now.Sub(receiver.processResumeTime) < window
 }
 
+func (track *audioTrack) getLateness(packet *audioPacket) time.Duration {
+	return track.clock.getLateness(packet.timestamp, packet.getLatestCaptureTime())
+}
+
 // addAudioPacket passes packet to the pacer as soon as its capture time is known.
 func (receiver *Receiver) addAudioPacket(now clock.Instant, packet audioPacket) error {
 	track := receiver.audio
-	pause, lateness := track.getArrivalPause(&packet), track.clock.getLateness(packet.timestamp, packet.getLatestCaptureTime())
+	pause, isLate := track.getArrivalPause(&packet), track.getLateness(&packet) >= stepThreshold
 	track.previous, track.held = packet, append(track.held, packet)
-	if receiver.pacer.isRealTime || !receiver.hasProcessStalled(now, minBurstDuration) { // The backlog of a stall is no burst of the encoder.
-		receiver.pacer.noteArrivalPause(packet.arrivalTime, pause)
-	}
-	track.arrivals.addArrival(packet.arrivalTime, pause, lateness >= stepThreshold)
+	receiver.noteArrivalPause(now, packet.arrivalTime, pause)
+	track.arrivals.addArrival(packet.arrivalTime, pause, isLate)
 	if track.arrivals.isSteady(packet.arrivalTime) {
-		receiver.pacer.isRealTime, track.clock.hasExplicitSteps = true, true
+		receiver.pacer.isRealTime, receiver.pacer.burstRun, track.clock.hasExplicitSteps = true, burstRun{}, true
 	}
-	if receiver.pacer.isRealTime && lateness >= stepThreshold {
-		if !track.arrivals.hasClockStopped(packet.arrivalTime) {
-			return nil
-		}
-		for _, held := range track.held {
-			lateness = min(lateness, track.clock.getLateness(held.timestamp, held.getLatestCaptureTime()))
-		}
-		track.clock.setOffset(track.clock.offset + lateness)
+	if receiver.pacer.isRealTime && isLate && track.arrivals.hasClockStopped(packet.arrivalTime) {
+		return receiver.releaseAudio(now, now, true)
 	}
-	return receiver.releaseAudio(now, now)
+	return receiver.releaseDecidedAudio(now)
+}
+
+// releaseDecidedAudio releases the held packets that have proved to be a backlog, or whose hold has expired.
+func (receiver *Receiver) releaseDecidedAudio(now clock.Instant) error {
+	track := receiver.audio
+	if track == nil || len(track.held) == 0 {
+		return nil
+	}
+	holdDuration, idleDuration := now.Sub(track.held[0].arrivalTime), now.Sub(track.previous.arrivalTime)
+	switch {
+	case track.getLateness(&track.held[0]) < stepThreshold || hasCaughtUp(track.getLateness(&track.previous), idleDuration),
+		!receiver.pacer.isRealTime && (idleDuration >= maxBacklogGap || holdDuration >= maxBriefHold):
+		return receiver.releaseAudio(now, now, false)
+	case holdDuration >= maxHoldDuration && !track.isShortRunHeld(now):
+		track.stepAfterShortResumption()
+		return receiver.releaseAudio(now, now.Add(-maxHoldDuration), false)
+	}
+	return nil
 }
 
 // releaseAudio passes the held packets that arrived up to lastArrivalTime to the pacer.
-func (receiver *Receiver) releaseAudio(now, lastArrivalTime clock.Instant) (err error) {
+func (receiver *Receiver) releaseAudio(now, lastArrivalTime clock.Instant, hasClockStopped bool) (err error) {
 	track, count := receiver.audio, 0
 	if track == nil {
 		return nil
 	}
+	var totalStep time.Duration
+	latestTimes := getLatestTimes(&track.clock, track.held)
 	for ; err == nil && count < len(track.held) && track.held[count].arrivalTime <= lastArrivalTime; count++ {
-		packet := &track.held[count]
-		packet.frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
-		// SourceTime decides what is on air, so it allows for the whole packet.
-		packet.frame.SourceTime = packet.frame.CaptureTime.Add(min(maxPacketizationDelay-packet.duration, 0))
-		err = receiver.pacer.addAudio(now, packet.frame, packet.duration)
+		packet, frame := &track.held[count], track.held[count].frame
+		if step := track.clock.getLateness(packet.timestamp, latestTimes[count]); hasClockStopped && step >= stepThreshold {
+			track.clock.setOffset(track.clock.offset + step)
+			totalStep += step
+		}
+		frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
+		// The source times decide what is on air, so they allow for the whole packet.
+		margin := max(packet.duration-maxPacketizationDelay, 0)
+		frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-margin), latestTimes[count].Add(-margin)
+		if track.getLateness(&track.previous) >= stepThreshold {
+			frame.SourceTime = frame.SourceTime.Add(-totalStep) // A packet between two pauses can also precede the first.
+		}
+		err = receiver.pacer.addAudio(now, frame, packet.duration)
 	}
 	track.held = slices.Delete(track.held, 0, count)
 	return err

@@ -2,55 +2,118 @@ package rtpinput
 
 import (
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 )
 
-// maxVideoHoldDuration outlasts the hold of audio that resumes after the video.
-const maxVideoHoldDuration = maxHoldDuration + backlogTimeout
+const (
+	// maxVideoHoldDuration outlasts the hold of audio that resumes after the video.
+	maxVideoHoldDuration = maxHoldDuration + backlogTimeout
+	// maxLiveLateness is the age from which the speaker sends no frame live, so that a hold costs attendees nothing.
+	maxLiveLateness = 600 * time.Millisecond
+)
 
-// heldPicture is a complete access unit that has no capture time yet. Video is too irregular to tell a backlog from
-// a stopped media clock, so late video waits until the audio has decided that.
+// heldPicture is a complete access unit that has no capture time yet. Video is irregular, so late video waits until the
+// audio has told a backlog from a stopped media clock. Its own pace decides only where the audio does not.
 type heldPicture struct {
 	accessUnit
 	completionTime clock.Instant
 }
 
+func (picture heldPicture) getArrival() frameArrival {
+	return frameArrival{picture.timestamp, picture.arrivalTime, picture.isDamaged}
+}
+
+func (layer *videoLayer) getLateness(picture *heldPicture) time.Duration {
+	return layer.clock.getLateness(picture.timestamp, picture.arrivalTime)
+}
+
 func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer) error {
-	layer.held = append(layer.held, heldPicture{layer.unit, now})
-	layer.unit = accessUnit{}
+	picture := heldPicture{layer.unit, now}
+	pause := picture.arrivalTime.Sub(layer.previous.latestTime) - layer.clock.convertTicks(int64(int32(picture.timestamp-layer.previous.timestamp)))
+	layer.arrivals.addArrival(picture.arrivalTime, pause, layer.getLateness(&picture) >= stepThreshold)
+	layer.held, layer.previous, layer.unit = append(layer.held, picture), picture.getArrival(), accessUnit{}
 	layer.marker.finishPicture()
-	err := receiver.releaseVideo(now, now.Add(-maxVideoHoldDuration), layer)
+	err := receiver.releaseVideo(now, layer, false)
 	if len(layer.held) > 0 {
 		layer.recoveryEnd = max(layer.recoveryEnd, now) // The layer is not suspended.
 	}
 	return err
 }
 
-// releaseVideo processes the held pictures whose capture time is known, and all that were complete at lastCompletionTime.
-func (receiver *Receiver) releaseVideo(now, lastCompletionTime clock.Instant, layer *videoLayer) (err error) {
+// releaseVideo processes the held pictures whose capture time is known, or all if hasSessionEnded.
+func (receiver *Receiver) releaseVideo(now clock.Instant, layer *videoLayer, hasSessionEnded bool) (err error) {
+	var latestTimes []clock.Instant
+	var totalStep time.Duration
 	count := 0
 	for ; err == nil && count < len(layer.held); count++ {
 		picture := &layer.held[count]
-		if audio := receiver.audio; audio != nil && audio.clock.hasExplicitSteps {
-			lateness := layer.clock.getLateness(picture.timestamp, picture.arrivalTime)
-			if lateness >= stepThreshold && picture.completionTime > lastCompletionTime && audio.isStepUndecided(now, picture.arrivalTime) {
-				break
-			}
-			if step := min(lateness, audio.clock.offset-layer.audioOffset); layer.audioOffset != 0 && step >= stepThreshold {
-				layer.clock.setOffset(layer.clock.offset + step)
-			}
-			layer.audioOffset = audio.clock.offset
+		if !hasSessionEnded && receiver.isPictureUndecided(now, layer, picture) {
+			break
 		}
-		err = receiver.processPicture(now, layer, picture)
+		if count == 0 {
+			latestTimes = getLatestTimes(&layer.clock, layer.held)
+		}
+		if step := receiver.takeVideoStep(layer, layer.clock.getLateness(picture.timestamp, latestTimes[count])); step >= stepThreshold {
+			layer.clock.setOffset(layer.clock.offset + step)
+			totalStep += step
+		}
+		var uncertainStep time.Duration
+		if layer.getLateness(&layer.held[len(layer.held)-1]) >= stepThreshold {
+			uncertainStep = totalStep // A picture between two pauses can also precede the first.
+		}
+		err = receiver.processPicture(now, layer, picture, uncertainStep, latestTimes[count])
 	}
 	layer.held = slices.Delete(layer.held, 0, count)
 	return err
 }
 
-// isStepUndecided reports whether late audio is held, or whether paused audio may still follow the video that arrived at arrivalTime.
+// isPictureUndecided reports whether later arrivals may still change the capture time of picture.
+func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLayer, picture *heldPicture) bool {
+	lateness, holdDuration, newest := layer.getLateness(picture), now.Sub(picture.completionTime), &layer.held[len(layer.held)-1]
+	if lateness < stepThreshold {
+		return false
+	}
+	audio, idleDuration := receiver.audio, now.Sub(newest.completionTime)
+	hasSteadyAudio := audio != nil && audio.clock.hasExplicitSteps
+	switch {
+	case hasSteadyAudio && holdDuration < maxVideoHoldDuration && audio.isStepUndecided(now, picture.arrivalTime):
+		return true
+	case hasCaughtUp(layer.getLateness(newest), idleDuration) || lateness-layer.queue.delay < stepThreshold:
+		return false
+	case idleDuration < maxBacklogGap && holdDuration < maxBriefHold:
+		return true
+	case layer.hasClockStopped():
+		return false
+	case hasSteadyAudio && len(audio.held) > 0 && picture.arrivalTime.Sub(audio.held[0].arrivalTime).Abs() < backlogTimeout:
+		return true // It belongs to a short run of audio.
+	}
+	return lateness-layer.queue.delay >= maxLiveLateness && holdDuration < maxVideoHoldDuration && newest.arrivalTime.Sub(layer.arrivals.lateSince) < stepTimeout
+}
+
+// takeVideoStep returns for how long the media clock has stood still before the next picture, which is late by at most lateness.
+func (receiver *Receiver) takeVideoStep(layer *videoLayer, lateness time.Duration) (step time.Duration) {
+	if audio := receiver.audio; audio != nil && audio.clock.hasExplicitSteps {
+		if layer.audioOffset != 0 {
+			step = min(lateness, audio.clock.offset-layer.audioOffset)
+		}
+		layer.audioOffset = audio.clock.offset
+	}
+	if step < stepThreshold && lateness-layer.queue.delay >= maxLiveLateness && layer.hasClockStopped() {
+		return lateness
+	}
+	return step
+}
+
+func (layer *videoLayer) hasClockStopped() bool {
+	return layer.arrivals.lateSince != 0 && layer.arrivals.hasClockStopped(layer.previous.latestTime)
+}
+
+// isStepUndecided reports whether late audio is arriving, or whether paused audio may still follow the video that arrived at arrivalTime.
 func (track *audioTrack) isStepUndecided(now, arrivalTime clock.Instant) bool {
-	return len(track.held) > 0 || (arrivalTime.Sub(track.previous.arrivalTime) >= stepThreshold && now.Sub(arrivalTime) < backlogTimeout)
+	return (len(track.held) > 0 && now.Sub(track.previous.arrivalTime) <= maxVideoHoldDuration) ||
+		(arrivalTime.Sub(track.previous.arrivalTime) >= stepThreshold && now.Sub(arrivalTime) < backlogTimeout)
 }
 
 func (receiver *Receiver) hasHeldVideo() bool {

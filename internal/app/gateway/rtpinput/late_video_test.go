@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // sendInterleaved delivers duration of each sender's media in real time.
@@ -69,7 +68,6 @@ func TestShortResumptionBetweenStoppedClocksHasItsTrueTime(t *testing.T) {
 }
 
 func TestResumptionOfTwoPacketsHasItsTrueTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-older7")
 	checkShortResumption(t, 2*audioInterval)
 }
 
@@ -88,7 +86,6 @@ func checkShortResumption(t *testing.T, duration time.Duration) {
 }
 
 func TestVideoWithoutAudioAfterAStoppedClockHasItsTrueTime(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-older7")
 	test := newFixture(t)
 	video := test.addSender(media.MainVideo, 0, 0)
 	test.sendFrames(50, video)

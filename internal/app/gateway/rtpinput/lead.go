@@ -2,6 +2,7 @@ package rtpinput
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -13,8 +14,13 @@ const (
 	maxLeadStep = time.Second
 	// firstBurstDuration is the time in which the media that ffmpeg sends at once at its start has arrived.
 	firstBurstDuration = 500 * time.Millisecond
-	// ffmpeg starts a file between minFileLead and maxFileLead ahead of the clock. Another lead is the backlog of a live source.
-	minFileLead, maxFileLead = 400 * time.Millisecond, maxBacklog
+	// A first burst of video without audio starts at a lead of minBurstLead. It ends when its lead has not grown by as
+	// much for backlogTimeout, and is held for at most maxFirstBurstHold.
+	minBurstLead, maxFirstBurstHold = 10 * time.Millisecond, 2 * time.Second
+	// minFileLead is the least lead that is kept as a delay if it cannot be backdated. ffmpeg starts a file 0.5 s ahead.
+	minFileLead = 400 * time.Millisecond
+	// catchUpDivisor has video without audio play at 1.5 times its speed until the live delay of its first burst is gone.
+	catchUpDivisor = 2
 )
 
 var errAheadOfClock = fmt.Errorf("the encoder is more than %v ahead of the clock: send the media in real time (ffmpeg: -re before each -i)", maxDelay)
@@ -22,27 +28,95 @@ var errAheadOfClock = fmt.Errorf("the encoder is more than %v ahead of the clock
 // applyVideoLead covers the cases in which the pacer's delay, which follows the audio, does not show how far layer is ahead.
 func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, frame *media.Frame) error {
 	if receiver.audio == nil && layer.clock.lead > maxDelay {
+		receiver.pacer.resetPublisher(now)
 		return errAheadOfClock
 	}
 	isFirstBurst := len(receiver.layers) == 1 && now.Sub(receiver.firstPacketTime) < firstBurstDuration
-	if receiver.audio == nil {
-		receiver.pacer.applyFileLead(layer.clock.lead, isFirstBurst)
+	if receiver.audio == nil && layer == receiver.layers[0] {
+		receiver.pacer.applyFileLead(now, frame.CaptureTime, layer.clock.lead)
 	}
 	// The tracks of the first burst are read in any order.
 	if isFirstBurst {
-		frame.CaptureTime = frame.CaptureTime.Add(layer.clock.lead - receiver.pacer.delay)
+		frame.CaptureTime = frame.CaptureTime.Add(max(layer.clock.lead-receiver.pacer.firstBurst.shift, 0) - receiver.pacer.delay)
 	}
 	return nil
 }
 
-// applyFileLead keeps the lead of a file's first burst as the delay of video without audio, so that it keeps its duration.
-func (pacer *pacer) applyFileLead(lead time.Duration, isFirstBurst bool) {
-	switch {
-	case lead > maxFileLead:
-		pacer.delay = 0
-	case isFirstBurst && lead >= minFileLead:
-		pacer.delay = lead
-	default:
-		pacer.delay = min(pacer.delay, lead)
+// firstBurst is the start of video without audio that arrives faster than real time. It is a file's lead or the backlog
+// of a live source. Backdating it keeps its duration in both cases, and adds no lasting delay.
+type firstBurst struct {
+	// startTime is the arrival of the first frame, or 0. growthTime is when the lead last grew by minBurstLead, to lead.
+	startTime, growthTime clock.Instant
+	lead                  time.Duration
+	// firstCaptureTime is that of the first frame, and previousEnd that of the last one of earlier publishers.
+	firstCaptureTime, previousEnd clock.Instant
+	// holdEnd is when the held frames are released, or 0.
+	holdEnd clock.Instant
+	// shift is the part of the lead by which the frames were backdated.
+	shift time.Duration
+	// catchUpEnd is when the live delay reaches 0, or 0.
+	catchUpEnd clock.Instant
+}
+
+func (burst *firstBurst) isHeld() bool { return burst.holdEnd != 0 }
+
+// cancelHold leaves the delays to the audio.
+func (burst *firstBurst) cancelHold() { burst.holdEnd, burst.catchUpEnd = 0, 0 }
+
+// applyFileLead takes the lead of the next frame of video without audio. What the first burst adds to it is a delay until it is backdated.
+func (pacer *pacer) applyFileLead(now, captureTime clock.Instant, lead time.Duration) {
+	burst := &pacer.firstBurst
+	if burst.startTime == 0 {
+		*burst = firstBurst{startTime: now, growthTime: now, holdEnd: now.Add(maxBacklogGap)}
+		burst.firstCaptureTime, burst.previousEnd = captureTime, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
+		return
 	}
+	isGrowing := lead >= burst.lead+minBurstLead && now.Sub(burst.growthTime) < firstBurstDuration
+	if isGrowing {
+		burst.growthTime, burst.lead = now, lead
+	}
+	remainingLead := max(lead-burst.shift, 0)
+	switch {
+	case burst.isHeld() && burst.lead == 0:
+		burst.cancelHold()
+	case burst.isHeld():
+		pacer.delay, burst.holdEnd = lead, min(burst.growthTime.Add(backlogTimeout), burst.startTime.Add(maxFirstBurstHold))
+	case isGrowing && remainingLead >= minFileLead:
+		pacer.delay = remainingLead
+	default:
+		pacer.delay = min(pacer.delay, remainingLead)
+	}
+}
+
+func (pacer *pacer) updateFirstBurst(now clock.Instant) {
+	burst := &pacer.firstBurst
+	if now >= burst.holdEnd {
+		pacer.finishFirstBurst(now)
+	}
+	if burst.catchUpEnd != 0 {
+		pacer.liveDelay = max(burst.catchUpEnd.Sub(now), 0) / catchUpDivisor
+	}
+}
+
+// finishFirstBurst backdates the held frames as far as the previous publisher's allow, and starts their live playout at now.
+func (pacer *pacer) finishFirstBurst(now clock.Instant) {
+	burst := &pacer.firstBurst
+	if !burst.isHeld() {
+		return
+	}
+	if burst.holdEnd = 0; burst.lead == 0 {
+		return
+	}
+	burst.shift = min(pacer.delay, max(burst.firstCaptureTime.Sub(burst.previousEnd)-media.TimestampUnit, 0))
+	for kind, queue := range pacer.queues {
+		for index := range queue {
+			if frame := &queue[index]; frame.CaptureTime > burst.previousEnd {
+				frame.CaptureTime = max(frame.CaptureTime.Add(-burst.shift), burst.previousEnd.Add(time.Duration(index+1)*media.TimestampUnit))
+				pacer.lastTimes[kind] = frame.CaptureTime
+			}
+		}
+	}
+	pacer.delay -= burst.shift
+	pacer.liveDelay = burst.shift + now.Sub(burst.startTime)
+	burst.catchUpEnd = now.Add(catchUpDivisor * pacer.liveDelay)
 }

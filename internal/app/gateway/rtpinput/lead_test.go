@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestVideoWithoutAudioIsRefusedAMinuteAhead(t *testing.T) {
@@ -77,7 +76,6 @@ func TestVideoWithoutAudioKeepsItsDurationAfterTheFirstBurst(t *testing.T) {
 }
 
 func TestVideoWithoutAudioKeepsItsDurationAfterAFirstBurstAboveOneSecond(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-review3")
 	test := newFixture(t)
 	video := test.addSender(media.MainVideo, 0, 0)
 	test.sendBacklog(2*time.Second, video)

@@ -9,12 +9,6 @@ import (
 )
 
 const (
-	// minBurstDuration is the shortest pause in the arrival of audio that starts a burst.
-	minBurstDuration = 120 * time.Millisecond
-	// burstCount bursts in a row show a bursty encoder. Fewer are a stall, whose frames keep their times.
-	burstCount = 3
-	// minBurstWindow holds burstCount bursts of a source with one video frame a second.
-	minBurstWindow = 3500 * time.Millisecond
 	// maxSlewDelay is the largest delay that also shrinks during sound, as fast as a capture clock slews.
 	maxSlewDelay = 40 * time.Millisecond
 	// warningDelay exceeds what ffmpeg sends ahead of the clock when it starts: 0.5 s and the time of its handshake.
@@ -25,33 +19,38 @@ const (
 	maxBacklog = time.Second
 )
 
-// burst is a run of audio packets after a pause in their arrival that their timestamps do not explain.
-type burst struct {
-	arrivalTime clock.Instant
-	// duration is the length of that pause.
-	duration time.Duration
-}
-
-// pacer is the jitter buffer for encoders that do not send in real time. It adds one delay to the capture
-// times of all kinds, which keeps lip sync, and holds each frame until its time has come. The delay is the
-// least with which no audio packet overlaps the one before, and with which regular bursts are not late.
-// Bursts never raise the delay of a publisher that has sent in real time, since that would insert a gap in its recording.
+// pacer is the jitter buffer for encoders that do not send in real time. It holds each frame until its time has come,
+// and delays all kinds alike, which keeps lip sync.
 type pacer struct {
 	publishFrame func(frame media.Frame)
-	delay        time.Duration
-	queues       [media.KindCount][]media.Frame
+	startTime    clock.Instant
+	// delay is part of the capture times. It is the least with which media that is ahead of the clock does not overlap.
+	delay time.Duration
+	// liveDelay is media.Frame.LiveDelay. It keeps bursts from being late, and can change without harm to the recording.
+	liveDelay time.Duration
+	// lastLiveTimes has the live time of the last frame of each kind that was published for the live path.
+	lastLiveTimes [media.KindCount]clock.Instant
+	// skipEnd is the capture time up to which the last reduction of liveDelay has made frames overdue.
+	skipEnd    clock.Instant
+	firstBurst firstBurst
+	queues     [media.KindCount][]media.Frame
 	// lastTimes has the capture time of the last frame of each kind, with its delay.
 	lastTimes         [media.KindCount]clock.Instant
 	lastAudioDuration time.Duration
 	// bursts has the latest bursts, oldest first.
-	bursts [burstCount]burst
+	bursts   [burstCount]burst
+	burstRun burstRun
+	// burstDelayEnd is when liveDelay is reduced unless another burst needs it.
+	burstDelayEnd clock.Instant
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
 }
 
 // resetPublisher forgets the publisher's timing, and discards its frames beyond maxBacklog.
 func (pacer *pacer) resetPublisher(now clock.Instant) {
-	pacer.delay, pacer.bursts, pacer.isRealTime = 0, [burstCount]burst{}, false
+	pacer.finishFirstBurst(now)
+	pacer.reduceLiveDelay(now, 0)
+	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
 	endTime := now.Add(maxBacklog)
 	for kind, queue := range pacer.queues {
 		pacer.queues[kind] = slices.DeleteFunc(queue, func(frame media.Frame) bool { return frame.CaptureTime > endTime })
@@ -59,25 +58,7 @@ func (pacer *pacer) resetPublisher(now clock.Instant) {
 	}
 }
 
-// getBurstDuration returns the length of the bursts in which the encoder sends most of its audio, or 0.
-func (pacer *pacer) getBurstDuration(now clock.Instant) time.Duration {
-	duration := maxDelay
-	for _, burst := range pacer.bursts {
-		duration = min(duration, burst.duration)
-	}
-	if now.Sub(pacer.bursts[0].arrivalTime) > max(2*burstCount*duration, minBurstWindow) {
-		return 0
-	}
-	return duration
-}
-
-// noteArrivalPause records that an audio packet arrived pause later than the previous one implied.
-func (pacer *pacer) noteArrivalPause(arrivalTime clock.Instant, pause time.Duration) {
-	if pause >= minBurstDuration {
-		copy(pacer.bursts[:], pacer.bursts[1:])
-		pacer.bursts[burstCount-1] = burst{arrivalTime: arrivalTime, duration: pause}
-	}
-}
+func (pacer *pacer) getTotalDelay() time.Duration { return pacer.delay + pacer.liveDelay }
 
 // addAudio adapts the delay to frame, which lasts duration, and adds it.
 func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time.Duration) error {
@@ -87,10 +68,9 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 	} else if pacer.delay <= maxSlewDelay {
 		spacing -= spacing / slewDivisor
 	}
-	burstDelay := pacer.getBurstDuration(now)
-	if pacer.isRealTime {
-		burstDelay = min(burstDelay, pacer.delay)
-	}
+	pacer.firstBurst.cancelHold()
+	pacer.expireBurstDelay(now)
+	burstDelay := min(pacer.getBurstDuration(now), pacer.delay)
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)
 	if pacer.delay > maxDelay {
 		pacer.resetPublisher(now)
@@ -111,9 +91,13 @@ func (pacer *pacer) addFrame(now clock.Instant, frame media.Frame) {
 }
 
 func (pacer *pacer) publishDueFrames(now clock.Instant) {
+	if pacer.updateFirstBurst(now); pacer.firstBurst.isHeld() {
+		return
+	}
 	for kind, queue := range pacer.queues {
 		dueCount := 0
-		for ; dueCount < len(queue) && queue[dueCount].CaptureTime <= now; dueCount++ {
+		for ; dueCount < len(queue) && queue[dueCount].CaptureTime.Add(pacer.liveDelay) <= now; dueCount++ {
+			pacer.applyLiveDelay(&queue[dueCount])
 			pacer.publishFrame(queue[dueCount])
 		}
 		pacer.queues[kind] = slices.Delete(queue, 0, dueCount)
@@ -124,12 +108,20 @@ func (pacer *pacer) hasKeyFrame(kind media.Kind) bool {
 	return slices.ContainsFunc(pacer.queues[kind], func(frame media.Frame) bool { return frame.IsKey })
 }
 
-// GetOldestHeldTime returns the earliest true capture time of the original frames that wait in the pacer, or clock.Never.
+// GetOldestHeldTime returns the earliest true capture time of the original frames that wait for a capture time or in the pacer, or clock.Never.
 func (receiver *Receiver) GetOldestHeldTime() clock.Instant {
 	oldestTime := clock.Never
 	for _, queue := range receiver.pacer.queues {
 		if index := slices.IndexFunc(queue, func(frame media.Frame) bool { return frame.Repeat == media.Original }); index >= 0 {
 			oldestTime = min(oldestTime, queue[index].SourceTime)
+		}
+	}
+	if track := receiver.audio; track != nil && len(track.held) > 0 {
+		oldestTime = min(oldestTime, track.held[0].getLatestCaptureTime().Add(-track.getLateness(&track.held[0])))
+	}
+	for _, layer := range receiver.layers {
+		if len(layer.held) > 0 {
+			oldestTime = min(oldestTime, layer.held[0].arrivalTime.Add(-layer.getLateness(&layer.held[0])))
 		}
 	}
 	return oldestTime

@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // sendBurst delivers duration of both senders' media at once, interleaved by media time.
@@ -66,7 +65,6 @@ func TestBurstsArePublishedEvenlyInSyncAndWithAWarning(t *testing.T) {
 
 // TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes expects no delay for the same arrivals without video.
 func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-live5")
 	test := newFixture(t)
 	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
 	test.sendFrames(100, audio)
@@ -77,8 +75,8 @@ func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
 	test.advanceTime(2 * time.Second)
 	test.checkCount(media.Audio, 400)
 	for index, frame := range test.frames[media.Audio][200:] {
-		if age := frame.publishTime.Sub(frame.CaptureTime); age > 50*time.Millisecond {
-			t.Fatalf("audio frame %d was published %v after its capture time, expected at most 50ms", 200+index, age)
+		if age := frame.publishTime.Sub(frame.GetLiveTime()); age > 50*time.Millisecond {
+			t.Fatalf("audio frame %d was published %v after its live time, expected at most 50ms", 200+index, age)
 		}
 	}
 }
@@ -123,8 +121,8 @@ func TestBurstsOfAPublisherThatWasNeverSteadyAreDelayedFromTheThird(t *testing.T
 	test.advanceTime(2 * time.Second)
 	test.checkCount(media.Audio, 305)
 	for index, frame := range test.frames[media.Audio][105:] {
-		if age := frame.publishTime.Sub(frame.CaptureTime); age > 50*time.Millisecond {
-			t.Fatalf("audio frame %d was published %v after its capture time, expected at most 50ms", 105+index, age)
+		if age := frame.publishTime.Sub(frame.GetLiveTime()); age > 50*time.Millisecond {
+			t.Fatalf("audio frame %d was published %v after its live time, expected at most 50ms", 105+index, age)
 		}
 	}
 }

@@ -51,6 +51,8 @@ type Config struct {
 	PublishFrame func(frame media.Frame)
 	// SendFeedback sends an RTCP packet to the publisher.
 	SendFeedback func(packet rtcp.Packet)
+	// StartTime is the earliest time to which a publisher's first burst is backdated.
+	StartTime clock.Instant
 }
 
 // Statistics counts events since the Receiver was created.
@@ -90,7 +92,7 @@ type Receiver struct {
 
 // NewReceiver returns a Receiver without tracks.
 func NewReceiver(config Config) *Receiver {
-	receiver := &Receiver{config: config, pacer: pacer{publishFrame: config.PublishFrame}}
+	receiver := &Receiver{config: config, pacer: pacer{publishFrame: config.PublishFrame, startTime: config.StartTime}}
 	receiver.main = newVideoOutput(&receiver.pacer, media.MainVideo, MainBitsPerSecond)
 	receiver.thumbnail = newVideoOutput(&receiver.pacer, media.ThumbnailVideo, maxThumbnailBitsPerSecond)
 	return receiver
@@ -177,12 +179,11 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 		receiver.processResumeTime = now
 	}
 	receiver.lastTimeoutTime = now
-	receiver.audio.stepAfterShortResumption(now)
 	if err := receiver.drainAudio(now); err != nil {
 		return err
 	}
 	for _, layer := range receiver.layers {
-		if err := receiver.releaseVideo(now, now.Add(-maxVideoHoldDuration), layer); err != nil {
+		if err := receiver.releaseVideo(now, layer, false); err != nil {
 			return err
 		}
 		if err := receiver.drainVideo(now, layer); err != nil {
@@ -220,9 +221,9 @@ func (receiver *Receiver) GetStatistics() Statistics { return receiver.statistic
 
 // PublishHeldFrames publishes the due frames of an ended session that sent late or ahead of the clock.
 func (receiver *Receiver) PublishHeldFrames(now clock.Instant) {
-	_ = receiver.releaseAudio(now, now) // An error only ends the session.
+	_ = receiver.releaseAudio(now, now, false) // An error only ends the session.
 	for _, layer := range receiver.layers {
-		_ = receiver.releaseVideo(now, now, layer)
+		_ = receiver.releaseVideo(now, layer, true)
 	}
 	receiver.pacer.publishDueFrames(now)
 }

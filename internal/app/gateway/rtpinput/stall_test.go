@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -48,7 +47,6 @@ func TestRepeatedStallsOfARealTimePublisherKeepTheCaptureTimes(t *testing.T) {
 }
 
 func TestEncoderStallsAtTheStartOfASessionAddNoLastingDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-review2")
 	const stallCount, stallDuration = 4, 300 * time.Millisecond
 	test := newFixture(t)
 	audio := test.addSender(media.Audio, 0, 0)

@@ -42,14 +42,16 @@ const (
 
 // videoLayer is one simulcast layer.
 type videoLayer struct {
-	ssrc   uint32
-	buffer reorderBuffer
-	clock  captureClock
-	unit   accessUnit
-	parser pictureParser
-	marker markerUsage
-	queue  transferQueue
-	held   []heldPicture
+	ssrc     uint32
+	buffer   reorderBuffer
+	clock    captureClock
+	unit     accessUnit
+	parser   pictureParser
+	marker   markerUsage
+	queue    transferQueue
+	held     []heldPicture
+	arrivals arrivalMonitor
+	previous frameArrival
 	// audioOffset is the offset of the audio's clock at the previous picture, or 0.
 	audioOffset time.Duration
 	// isDecodable is true from a key frame until the next loss.
@@ -127,7 +129,8 @@ func (receiver *Receiver) handleStall(now clock.Instant, layer *videoLayer) erro
 	return nil
 }
 
-func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, picture *heldPicture) error {
+// processPicture publishes picture, which was captured between uncertainStep before the time of its layer's clock and latestTime.
+func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, picture *heldPicture, uncertainStep time.Duration, latestTime clock.Instant) error {
 	unit, previousPixelCount := &picture.accessUnit, layer.parser.pixelCount
 	payload, isKey, err := []byte(nil), false, errMalformedPicture
 	if !unit.isDamaged {
@@ -146,6 +149,7 @@ func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, p
 	}
 	frame := media.Frame{Codec: media.H264, IsKey: isKey, SourceTime: layer.clock.getCaptureTime(unit.timestamp, unit.arrivalTime), Payload: payload}
 	frame.CaptureTime = layer.queue.adjustCaptureTime(picture.completionTime, frame.SourceTime, unit)
+	frame.SourceTime, frame.LatestSourceTime = frame.SourceTime.Add(-uncertainStep), latestTime
 	if err := receiver.applyVideoLead(now, layer, &frame); err != nil {
 		return err
 	}

@@ -76,7 +76,7 @@ func (state *warningState) noteKeyFrameWait(lastPacketTime, requestTime, nextKey
 }
 
 func (state *warningState) notePacing(now clock.Instant, pacer *pacer) {
-	if pacer.delay > warningDelay || pacer.getBurstDuration(now) > 0 {
+	if (pacer.delay > warningDelay && !pacer.firstBurst.isHeld()) || pacer.getBurstDuration(now) > 0 {
 		state.burstTime = now
 	}
 }
@@ -102,9 +102,13 @@ func (receiver *Receiver) ListWarnings(now clock.Instant) (warnings []Warning) {
 		warnings = append(warnings, Warning{media.UndecodableWarning, "the video has no complete key frame, so attendees see no picture: " +
 			"set the key frame interval to 2 s, repeat the headers (SPS and PPS) and check the network to the encoder"})
 	}
-	if isRecent(state.burstTime) {
-		effect := fmt.Sprintf("hear you %.1f s late", receiver.pacer.delay.Seconds())
-		if receiver.pacer.delay < max(receiver.pacer.getBurstDuration(now), minBurstDuration) {
+	if isRecent(state.burstTime) && receiver.audio == nil {
+		warnings = append(warnings, Warning{media.BurstWarning, fmt.Sprintf(
+			"the video is ahead of the clock, so attendees see it %.1f s late: send it in real time (ffmpeg: only -re before each -i)",
+			receiver.pacer.getTotalDelay().Seconds())})
+	} else if isRecent(state.burstTime) {
+		effect := fmt.Sprintf("hear you %.1f s late", receiver.pacer.getTotalDelay().Seconds())
+		if receiver.pacer.getTotalDelay() < max(receiver.pacer.getBurstDuration(now), minBurstDuration) {
 			effect = "may miss parts that the recording has"
 		}
 		warnings = append(warnings, Warning{media.BurstWarning, fmt.Sprintf(

@@ -18,3 +18,5 @@ With one frame in 3 s they get 83% of the audio, against 55%.
 **Cost.** Attendees miss the older part of the first two bursts. Those are the same input as two stalls of a real-time encoder, whose audio must not
 play late. When the bursts have ended, they miss one burst's length, and from 0.6 s on also the video up to the next key frame. The recording has all of it.
 A delayed chunk has up to 8 more bytes, in relay protocol 5.
+An encoder that stalls three times in a row for 2 s in all sends the same packets at the same times as a bursty one, so it gets the delay and the warning too.
+After four stalls of 1 s, 99 more frames played at 1.45 s, and the rest at 461 ms. Stalls of the speaker's program add no delay.

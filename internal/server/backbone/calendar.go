@@ -43,6 +43,13 @@ func (links *Links) getCalendarOffset(peer *Peer) time.Duration {
 	return time.Duration(int32(links.calendar.getMilliseconds()-peer.calendarOriginMs)) * time.Millisecond
 }
 
+// IsPathAsymmetric reports whether the calendars give an offset that peer's round trips allow, but that is not their midpoint.
+func (links *Links) IsPathAsymmetric(now clock.Instant, peer *Peer) bool {
+	midpoint, _ := peer.Clock.GetOffset(now)
+	difference := (links.getCalendarOffset(peer) - midpoint).Abs()
+	return difference > calendarTolerance && difference <= peer.Clock.GetErrorBound(now)+calendarTolerance
+}
+
 // getCalendarMargin returns by how much the calendars show the times of peer, of another region, as too late. An asymmetric
 // link affects all pairs of servers alike and a wrong calendar does not, so the pair that shows the least decides.
 func (links *Links) getCalendarMargin(now clock.Instant, peer *Peer) time.Duration {

@@ -89,7 +89,9 @@ func (machine *Machine) handleGossip(now clock.Instant, peer *backbone.Peer, pay
 		return fmt.Errorf("parse gossip: %w", err)
 	}
 	if offset, isKnown := peer.Clock.GetOffset(now); isKnown {
-		machine.keeper.HandleAnnouncement(now, regionclock.Sibling{Index: peer.ID.Index, Offset: offset, ErrorBound: peer.Clock.GetErrorBound(now)}, announcement)
+		machine.keeper.HandleAnnouncement(now, regionclock.Sibling{
+			Index: peer.ID.Index, Offset: offset, ErrorBound: peer.Clock.GetErrorBound(now), IsAsymmetric: machine.links.IsPathAsymmetric(now, peer),
+		}, announcement)
 	}
 	if machine.gossip.peers[peer].layoutStartMs = layoutStartMs; machine.findLayoutLeader(now) == peer {
 		machine.layout.AdoptState(now, state, machine.isJoining(now, peer))

@@ -207,7 +207,7 @@ func (machine *Machine) handleTick(now clock.Instant) {
 // applyRegionClock makes the server ready when it can, and passes on changes of the region clock.
 func (machine *Machine) applyRegionClock(now clock.Instant) {
 	region, wasReady := machine.keeper.GetRegion(), machine.isReady()
-	if region.ID == 0 || region == machine.region || (!wasReady && !machine.replica.IsCaughtUp()) {
+	if region.ID == 0 || region == machine.region || !wasReady && (!machine.replica.IsCaughtUp() || machine.keeper.IsAdoptionPending(now)) {
 		return
 	}
 	if region.ID != machine.region.ID {

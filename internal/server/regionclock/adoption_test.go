@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/server/regionclock"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestSlowFirstRoundTripOfAStartingServerFoundsNoTimeline(t *testing.T) {
@@ -51,6 +50,5 @@ func TestInaccurateFirstSampleAfterTheCreationDelayKeepsTheRegionClock(t *testin
 }
 
 func TestInaccurateFirstSampleAfterTheAdoptionTimeoutKeepsTheRegionClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-review1")
 	checkLateFirstSample(t, 1300*time.Millisecond)
 }

@@ -23,10 +23,6 @@ const (
 	// A server founds a timeline after creationDelay, and creationStagger later for each lower index,
 	// so that servers that start together found only one.
 	creationDelay, creationStagger = 300 * time.Millisecond, 60 * time.Millisecond
-	// maxAdoptionError is the largest error bound of an offset that is adopted before creationDelay.
-	maxAdoptionError = 2 * time.Millisecond
-	// adoptionTimeout is how long a starting server waits for an offset whose error bound is at most maxSlewError.
-	adoptionTimeout = time.Second
 	// slewStep per slewInterval corrects 5 ms per second, far above any drift.
 	slewStep, slewInterval = 250 * time.Microsecond, 50 * time.Millisecond
 	// tolerance is the difference that is left uncorrected.
@@ -64,14 +60,18 @@ type Sibling struct {
 	Index uint8
 	// Offset is the sibling's local time minus this server's. It is wrong by at most ErrorBound.
 	Offset, ErrorBound time.Duration
+	// IsAsymmetric is true if the calendars give another offset within ErrorBound.
+	IsAsymmetric bool
 }
 
 // Keeper is one server's view of the region clock.
 type Keeper struct {
-	env       node.Environment
-	index     uint8
-	current   Announcement
-	startTime clock.Instant
+	env     node.Environment
+	index   uint8
+	current Announcement
+	// offsets is indexed by sibling.
+	offsets      []stableOffset
+	pendingUntil clock.Instant
 	// creationTime is when to found a timeline if none is adopted by then.
 	creationTime                clock.Instant
 	referenceIndex              uint8
@@ -80,7 +80,7 @@ type Keeper struct {
 
 // NewKeeper returns the keeper of the server at index among serverCount servers.
 func NewKeeper(now clock.Instant, env node.Environment, index uint8, serverCount int) *Keeper {
-	keeper := &Keeper{env: env, index: index, startTime: now, creationTime: now}
+	keeper := &Keeper{env: env, index: index, offsets: make([]stableOffset, serverCount), creationTime: now}
 	if serverCount > 1 {
 		keeper.creationTime = now.Add(creationDelay + time.Duration(index)*creationStagger)
 	}
@@ -95,7 +95,7 @@ func (keeper *Keeper) GetAnnouncement() Announcement { return keeper.current }
 
 // HandleTick founds a timeline when it is due.
 func (keeper *Keeper) HandleTick(now clock.Instant) {
-	if keeper.current.Region.ID == 0 && now >= keeper.creationTime {
+	if keeper.current.Region.ID == 0 && now >= keeper.creationTime && !keeper.IsAdoptionPending(now) {
 		keeper.foundTimeline(0, keeper.env.GetWallTime().UnixMilli())
 	}
 }
@@ -111,22 +111,22 @@ func (keeper *Keeper) foundTimeline(offset time.Duration, rank int64) {
 // HandleAnnouncement adopts or follows the timeline of sibling.
 func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, announcement Announcement) {
 	announcement.Region.Offset += sibling.Offset
-	ownID := keeper.current.Region.ID
-	shouldAdopt := ownID == 0 || (ownID != announcement.Region.ID && announcement.isPreferredTo(keeper.current))
-	switch {
+	isConfirmed := keeper.offsets[sibling.Index].confirmOffset(now, sibling)
+	switch ownID := keeper.current.Region.ID; {
 	case announcement.Region.ID == 0:
-	case shouldAdopt && sibling.ErrorBound > maxSlewError && now.Sub(keeper.startTime) < adoptionTimeout:
-		// The correction of such an offset would found a timeline, which costs every attendee audio.
-		keeper.current = Announcement{} // Discards a timeline that was founded before the first sample.
-		keeper.creationTime = max(keeper.creationTime, now.Add(creationDelay))
-	case ownID == 0 && sibling.ErrorBound > maxAdoptionError && now.Sub(keeper.startTime) < creationDelay/2:
 	case ownID == announcement.Region.ID:
 		keeper.current.rank = min(keeper.current.rank, announcement.rank)
 		keeper.followSibling(now, sibling, announcement.Region.Offset)
-	case shouldAdopt:
-		keeper.current = announcement
+	case ownID != 0 && !announcement.isPreferredTo(keeper.current):
+	case isConfirmed:
+		keeper.current, keeper.pendingUntil = announcement, 0
+	default:
+		keeper.pendingUntil = now.Add(creationDelay)
 	}
 }
+
+// IsAdoptionPending reports whether a sibling has a winning timeline, whose offset is not confirmed yet.
+func (keeper *Keeper) IsAdoptionPending(now clock.Instant) bool { return now < keeper.pendingUntil }
 
 func (keeper *Keeper) followSibling(now clock.Instant, sibling Sibling, offset time.Duration) {
 	hasReference := keeper.referenceTime != 0 && now.Sub(keeper.referenceTime) < referenceTimeout

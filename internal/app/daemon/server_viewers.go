@@ -78,9 +78,9 @@ func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cel
 				host.Post(func(now clock.Instant) { machine.RemoveViewer(now, attached) })
 			}
 		},
-		SetPathDelay: func(delay time.Duration) {
-			if viewerConfig.PathDelay = delay; attached != nil {
-				host.Post(func(clock.Instant) { attached.SetPathDelay(delay) })
+		SetPathDelay: func(delay time.Duration, hasQueue bool) {
+			if viewerConfig.PathDelay, viewerConfig.HasQueue = delay, hasQueue; attached != nil {
+				host.Post(func(clock.Instant) { attached.SetPathDelay(delay, hasQueue) })
 			}
 		},
 		SetSilent: func(isSilent bool) {

@@ -23,9 +23,9 @@ type Subscription struct {
 	Cancel func()
 	// SetCongested reports whether the viewer's downlink loses too much of the main video. It may be nil.
 	SetCongested func(isCongested bool)
-	// SetPathDelay reports the one-way delay to the viewer. The goroutine that calls Start and Cancel calls it,
-	// first before Start. It may be nil.
-	SetPathDelay func(delay time.Duration)
+	// SetPathDelay reports the one-way delay to the viewer, and whether that includes a queue. The goroutine that calls
+	// Start and Cancel calls it, first before Start. It may be nil.
+	SetPathDelay func(delay time.Duration, hasQueue bool)
 	// SetSilent reports that nothing arrives from the viewer, or that something does again. The same goroutine calls it,
 	// after Start. It may be nil.
 	SetSilent func(isSilent bool)

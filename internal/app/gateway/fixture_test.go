@@ -72,7 +72,7 @@ func newFixture(t testing.TB, config gateway.Config) *fixture {
 				subscription.Cancel()
 				test.cancellations <- struct{}{}
 			},
-			SetPathDelay: func(delay time.Duration) { test.pathDelay.Store(int64(delay)) },
+			SetPathDelay: func(delay time.Duration, _ bool) { test.pathDelay.Store(int64(delay)) },
 			SetCongested: func(isCongested bool) { test.congestions <- isCongested },
 		}, nil
 	}

@@ -11,10 +11,14 @@ const pathDelayInterval = 2 * time.Second
 // pathDelaySampleCount is the number of samples after which a round trip expires, since the route can change.
 const pathDelaySampleCount = 3
 
+// A path has a queue if the current round trip, or the median of the last queueSampleCount, exceeds their minimum by
+// 1/queueExcessDivisor. The traffic that keeps a queue standing varies its delay, whereas jitter leaves most samples near the minimum.
+const queueSampleCount, queueExcessDivisor = 15, 16
+
 // pathDelayMonitor reports half of the minimum of the last round trips of a viewer's current candidate pair.
 type pathDelayMonitor struct {
 	// setPathDelay may be nil.
-	setPathDelay func(delay time.Duration)
+	setPathDelay func(delay time.Duration, hasQueue bool)
 	pairID       string
 	roundTrips   []time.Duration
 }
@@ -34,8 +38,10 @@ func (monitor *pathDelayMonitor) addRoundTrip(pairID string, roundTrip time.Dura
 	if pairID != monitor.pairID {
 		monitor.pairID, monitor.roundTrips = pairID, nil
 	}
-	if monitor.roundTrips = append(monitor.roundTrips, roundTrip); len(monitor.roundTrips) > pathDelaySampleCount {
+	if monitor.roundTrips = append(monitor.roundTrips, roundTrip); len(monitor.roundTrips) > queueSampleCount {
 		monitor.roundTrips = monitor.roundTrips[1:]
 	}
-	monitor.setPathDelay(slices.Min(monitor.roundTrips) / 2)
+	current := slices.Min(monitor.roundTrips[max(len(monitor.roundTrips)-pathDelaySampleCount, 0):])
+	sorted := slices.Sorted(slices.Values(monitor.roundTrips))
+	monitor.setPathDelay(current/2, max(sorted[len(sorted)/2], current)-sorted[0] > sorted[0]/queueExcessDivisor)
 }

@@ -54,8 +54,10 @@ type ViewerConfig struct {
 	Claims  auth.Claims
 	Address netip.Addr
 	// PathDelay is the one-way delay to the viewer. Audio is released early enough to arrive on time. Audio that
-	// reaches the cell after that is skipped if it is older than viewerMinAudioCutoff.
+	// reaches the cell too late for that is skipped.
 	PathDelay time.Duration
+	// HasQueue is true if PathDelay includes a queue, which may be on the uplink. Audio is then sent up to viewerMinAudioCutoff.
+	HasQueue bool
 	// Player receives only frames that the budget has paid for.
 	Player media.Player
 	// HandleClosed is called with a *ViewerRefusal when the cell removes the viewer.
@@ -157,8 +159,8 @@ func (cell *Cell) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, er
 	}
 	viewer := &Viewer{cell: cell, config: config, site: site, maxLevel: stripe.FullLevel, account: cell.ledger.OpenAccount()}
 	viewer.playout = playout.New(&cell.store, viewerPlayer{viewer}, cell.config.Settings.Playout.Delay)
-	viewer.playout.ReadClock, viewer.playout.MinAudioCutoff = cell.env.ReadClock, viewerMinAudioCutoff
-	viewer.playout.SetClock(cell.region, viewer.getDeliveryDelay())
+	viewer.playout.ReadClock = cell.env.ReadClock
+	viewer.updatePlayoutClock()
 	cell.viewers.list, cell.viewers.nextAdvance = append(cell.viewers.list, viewer), now
 	cell.viewers.levelCounts[viewer.level]++
 	cell.promoteViewer(viewer)
@@ -193,8 +195,17 @@ func (viewer *Viewer) getDeliveryDelay() time.Duration {
 	return viewer.config.PathDelay + min(viewer.config.PathDelay, maxJitterAllowance)
 }
 
-// SetPathDelay replaces ViewerConfig.PathDelay. Like the cell's methods, it runs in the cell's context.
-func (viewer *Viewer) SetPathDelay(delay time.Duration) { viewer.config.PathDelay = delay }
+func (viewer *Viewer) updatePlayoutClock() {
+	if viewer.playout.MinAudioCutoff = viewerMinAudioCutoff; !viewer.config.HasQueue {
+		viewer.playout.MinAudioCutoff = min(viewerMinAudioCutoff, playout.OnTimeLimit-viewer.config.PathDelay)
+	}
+	viewer.playout.SetClock(viewer.cell.region, viewer.getDeliveryDelay())
+}
+
+// SetPathDelay replaces ViewerConfig.PathDelay and HasQueue. Like the cell's methods, it runs in the cell's context.
+func (viewer *Viewer) SetPathDelay(delay time.Duration, hasQueue bool) {
+	viewer.config.PathDelay, viewer.config.HasQueue = delay, hasQueue
+}
 
 // SetSilent tells whether the viewer has stopped answering. It is still fed, and those frames count as missed once it answers again.
 // See also CountViewerOutage. SetSilent runs in the cell's context.
@@ -239,7 +250,7 @@ func (cell *Cell) advanceViewers() {
 	}
 	cell.viewers.nextAdvance = cell.now.Add(viewerPlayInterval)
 	for _, viewer := range cell.viewers.list {
-		viewer.playout.SetClock(cell.region, viewer.getDeliveryDelay())
+		viewer.updatePlayoutClock()
 		viewer.playout.Advance(cell.now)
 		cell.viewers.nextAdvance = min(cell.viewers.nextAdvance, viewer.playout.GetNextAudioTime())
 	}

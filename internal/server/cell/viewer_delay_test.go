@@ -10,7 +10,6 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/playout"
 	"example.com/meshrelay/internal/server/cell"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -29,11 +28,16 @@ func (player *audioAgePlayer) PlayFrame(now clock.Instant, frame *media.PlayedFr
 // playToViewers returns the players of a viewer without a path delay and of one with pathDelay.
 func playToViewers(t *testing.T, pathDelay time.Duration) (near, distant *audioAgePlayer) {
 	t.Helper()
+	return playOverPath(t, pathDelay, false)
+}
+
+func playOverPath(t *testing.T, pathDelay time.Duration, hasQueue bool) (near, distant *audioAgePlayer) {
+	t.Helper()
 	meeting, _ := startClients(t, 0)
 	server, near, distant := meeting.Servers[0], &audioAgePlayer{}, &audioAgePlayer{}
 	server.CellHost.Post(func(now clock.Instant) {
 		claims := auth.Claims{Meeting: server.Ingest.GetStatus(now).Control.Meeting, Subject: "viewer", Role: auth.Attendee}
-		for _, config := range []cell.ViewerConfig{{Claims: claims, Player: near}, {Claims: claims, Player: distant, PathDelay: pathDelay}} {
+		for _, config := range []cell.ViewerConfig{{Claims: claims, Player: near}, {Claims: claims, Player: distant, PathDelay: pathDelay, HasQueue: hasQueue}} {
 			_, err := server.Cells[0].AddViewer(now, config)
 			testutil.CheckNoError(t, err)
 		}
@@ -52,14 +56,13 @@ func TestDistantViewerGetsItsAudioEarlyEnough(t *testing.T) {
 
 func TestViewerWithAQueueOnItsUplinkGetsAllAudio(t *testing.T) {
 	for _, roundTrip := range []time.Duration{710 * time.Millisecond, 1100 * time.Millisecond, 3 * time.Second} {
-		if near, queued := playToViewers(t, roundTrip/2); queued.frameCount < max(near.frameCount-1, 1) {
+		if near, queued := playOverPath(t, roundTrip/2, true); queued.frameCount < max(near.frameCount-1, 1) {
 			t.Errorf("%d audio frames were sent at a round trip of %v, expected %d", queued.frameCount, roundTrip, near.frameCount)
 		}
 	}
 }
 
 func TestVeryDistantViewerGetsNoLateAudio(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-live3")
 	const pathDelay = 550 * time.Millisecond
 	if _, distant := playToViewers(t, pathDelay); distant.frameCount > 0 {
 		t.Errorf("%d audio frames arrived at an age of up to %v, expected none after %v", distant.frameCount, distant.maxAge+pathDelay, playout.OnTimeLimit)

@@ -8,16 +8,16 @@
 **Cause.** Half of the round trip lowered the age at which audio is skipped, without a lower limit. The round trip was measured only
 while connecting, since consent checks were off, and its minimum never expired.
 
-**Fix.** Audio is still released early, but not skipped below an age of 340 ms. Servers send a consent check every 2 s, and use the
-least of three samples. In the tester's scripts both viewers get all audio, none over 600 ms old.
+**Fix.** Servers send a consent check every 2 s, and release audio early by half of the least of three round trips. A first fix never skipped audio below
+an age of 340 ms, which made it late behind a downlink of over 200 ms. That minimum now needs a queue: the current round trip, or the median
+of the last 15, exceeds their minimum by a sixteenth. Any other path counts as symmetric, and its late audio is skipped.
 
-**Test.** `TestViewerWithAQueueOnItsUplinkGetsAllAudio`, `TestPathDelayIgnoresASpikeAndFollowsARouteChange`,
-`TestPathDelayIsMeasuredAgainAfterConnecting`.
+**Test.** `TestVeryDistantViewerGetsNoLateAudio`, `TestViewerWithAQueueOnItsUplinkGetsAllAudio`, `TestOnlyALastingExcessOfTheRoundTripIsAQueue`,
+`TestPathDelayIgnoresASpikeAndFollowsARouteChange`, `TestPathDelayIsMeasuredAgainAfterConnecting`.
 
-**Cost.** One STUN request per viewer every 2 s. A lasting change of the round trip shifts the playout, which can cause a short gap.
+**Cost.** A steady round trip of 600 ms gets only audio that reaches the server within 230 ms, and one of over 1 s none, even if only its uplink is slow.
+Replayed on round trips measured behind 1 to 8 CUBIC uploads with queues of 0.7 to 3 s, the rule skips a distant speaker for a session's first 3 to 6 s, and at most 0.3% later.
+A real viewer behind a UDP upload with a queue of 1.1 s got 83% of the audio of its seconds 12 to 32, against 99% before.
 
-**Open.** A round trip does not tell which direction is slow. Behind a downlink delay of over 200 ms, audio of a distant speaker can
-arrive late instead of being skipped, as in the release. `TestVeryDistantViewerGetsNoLateAudio` shows it, and is expected to fail.
-It gives the cell the same round trip as `TestViewerWithAQueueOnItsUplinkGetsAllAudio`, and without a common clock no measurement separates two constant delays.
-Taking only a steady round trip as symmetric was examined. Behind two uploads it varied from 825 to 1,518 ms and from 425 to 722 ms, so those would keep
-their audio. But the tester's constant uplink delay would lose all of it again, which is worse, so that was not built.
+**Limit.** Round trips do not tell which direction is slow. A varying queue of over 200 ms on the downlink, or the first 30 s after a route has grown to over 200 ms,
+gives the same samples as a queue on the uplink, and audio can then arrive late. Skipping there would silence every viewer behind a large upload.

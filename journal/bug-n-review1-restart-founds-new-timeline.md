@@ -8,12 +8,15 @@ the region selected a new clock ID, and attendees lost up to 50 audio chunks eac
 **Cause.** The server founded a timeline before its first round trip ended. The wait of n-steady2 covered only a server without a timeline,
 so it adopted its siblings' one with an inaccurate offset. The next sample showed it over 30 ms off, and it founded a winning timeline.
 
-**Fix.** In its first second, such a server discards its own timeline and waits too. In six restarts of real processes, three attendees
-skipped no chunk, against 83 to 132 each without the fix.
+**First fix, replaced.** Such a server waited too, until 1 s of uptime. With 250 ms for the first 1.17 s, attendees still lost audio.
 
-**Test.** `TestInaccurateFirstSampleAfterTheCreationDelayKeepsTheRegionClock`.
+**Fix.** The wrong offset came from the round trips that span the end of the spike, whenever that is. So an offset with an error bound above 2 ms is adopted
+only after it has been stable: for 0.1 s, for 1 s above 30 ms, and for 30 s if the calendars then show the path as asymmetric. A starting server
+is not ready meanwhile. In six restarts of real processes at 250 ms, three attendees lost no audio in a restart, against 116 to 145 chunks each before.
 
-**Cost.** With round trips above 60 ms, such a server has its siblings' timeline up to 0.7 s later. If it is ready already, it uses its own meanwhile.
+**Test.** `TestRestartDuringALatencySpikeKeepsTheRegionClock`, of whose 60 cases 29 failed, and those of `adoption_test.go`.
 
-**Still open.** The wait ends at 1 s of uptime. With 250 ms for the first 1.17 s, attendees still skipped 75 to 144 chunks in six restarts.
-A longer wait would only move that limit, and delay every start on slow links. `TestInaccurateFirstSampleAfterTheAdoptionTimeoutKeepsTheRegionClock` is marked.
+**Cost.** On such links, a start and the end of a partition take that much longer.
+
+**Limit.** A steady excess delay of over 60 ms in one direction gives the same timestamps as a symmetric link with a wrong calendar. If it outlasts the
+wait, the region still replaces its clock when it ends. Stepping only that server's clock instead would make its attendees play late.

@@ -16,7 +16,6 @@ import (
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/recordingtest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -238,7 +237,6 @@ func TestTombstoneOfASingleServerSparesTheMeetingThatItMissed(t *testing.T) {
 }
 
 func TestTombstoneOfTwoServersSparesTheMeetingThatBothMissed(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-faults5")
 	run := startMeeting(t, 19, 3, 1, 100)
 	restartServers := func(meeting string, servers ...*recordingtest.Server) {
 		run.Meeting = meeting
@@ -254,7 +252,10 @@ func TestTombstoneOfTwoServersSparesTheMeetingThatBothMissed(t *testing.T) {
 	restartServers("other", holders...)
 	_, err := archive.DeleteMeeting(t.Context(), "all-hands", run.serveRecordings(auth.Operator, "any")[:2], "europe-3")
 	testutil.CheckNoError(t, err)
-	for _, server := range holders {
+	for index, server := range holders {
+		if !archive.IsMeetingDeleted(run.GetDirectories()[index], "all-hands") {
+			t.Errorf("IsMeetingDeleted is false on server %d after the deletion, expected true", index)
+		}
 		server.KillProcess()
 	}
 	restartServers("all-hands", sibling)

@@ -15,7 +15,6 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 )
 
@@ -48,23 +47,6 @@ type preparedDeletion struct {
 	store.Deletion
 	// Servers names every server of the deployment that this one runs.
 	Servers []string `json:"servers"`
-	// Siblings names the other servers of its region.
-	Siblings []string `json:"siblings"`
-	// HasEnded is true if the server knows that the meeting has ended, and so cannot be recorded again.
-	HasEnded bool `json:"has_ended"`
-}
-
-// canRunWithoutTombstone reports whether only one server of some region would get a new tombstone, while the meeting has not
-// ended. Its siblings could record the meeting again without it, and nobody would reopen the tombstone.
-func canRunWithoutTombstone(answers []preparedDeletion, servers []ServerSource) bool {
-	isFinal := func(answer preparedDeletion) bool {
-		return answer.HasEnded || segment.Tombstone{Generation: answer.Generation}.IsClosed()
-	}
-	isAlone := func(answer preparedDeletion) bool {
-		isSibling := func(server ServerSource) bool { return slices.Contains(answer.Siblings, server.Name) }
-		return len(answer.Siblings) > 0 && !slices.ContainsFunc(servers, isSibling)
-	}
-	return !slices.ContainsFunc(answers, isFinal) && slices.ContainsFunc(answers, isAlone)
 }
 
 // PrepareDeletion returns what a deletion of meeting would remove. It changes nothing, and fails unless every one
@@ -86,7 +68,6 @@ func PrepareDeletion(ctx context.Context, meeting string, servers []ServerSource
 		}
 	}
 	deletion := store.MergeDeletions(prepared)
-	deletion.IsSetAside = deletion.IsSetAside || !deletion.IsWaiting && canRunWithoutTombstone(answers, servers)
 	switch {
 	case err != nil:
 		return store.Deletion{}, fmt.Errorf("%w, since these servers did not agree to delete meeting %q:\n%w", ErrNothingDeleted, meeting, err)
@@ -177,16 +158,12 @@ func (api handler) prepareDeletion(writer http.ResponseWriter, request *http.Req
 	writer.Header().Set("Cache-Control", "no-store")
 	name := request.PathValue("meeting")
 	controlFile := readControlFile(api.Files, name)
-	answer := preparedDeletion{Deletion: deletion, HasEnded: controlFile.hasEnded()}
+	answer := preparedDeletion{Deletion: deletion}
+	answer.HasEnded = answer.HasEnded || controlFile.hasEnded()
 	if snapshot := api.GetControl(); snapshot != nil {
 		meeting, _ := snapshot.Schedule.FindMeeting(name)
 		answer.HasEnded = answer.HasEnded || meeting.HasEnded() || snapshot.Meeting == name && snapshot.Phase == control.Ended
 		answer.IsSetAside = snapshot.Meeting != name && meeting.CanResume() && !answer.HasEnded
-	}
-	for index, server := range api.Deployment.Regions[api.Identity.Region].IterateServers() {
-		if index != api.Identity.Server {
-			answer.Siblings = append(answer.Siblings, server.Name)
-		}
 	}
 	// A meeting without speakers can have a report and no segment.
 	answer.HasFiles = answer.HasFiles || !deletion.IsWaiting && controlFile.File != nil

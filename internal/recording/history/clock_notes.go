@@ -161,7 +161,7 @@ func (clocks *clockRecorder) notePredecessors(now clock.Instant, own media.Strea
 		if !IsHistoryStream(part.Stream) {
 			break // The set is sorted by speaker.
 		}
-		if part.Stream != own && !clocks.knownStreams[part.Stream.Epoch] {
+		if part.Stream.Epoch != own.Epoch && !clocks.knownStreams[part.Stream.Epoch] {
 			clocks.knownStreams[part.Stream.Epoch] = true
 			clocks.predecessors = append(clocks.predecessors, part.Stream.Epoch)
 			clocks.scheduleNote(now, 0)

@@ -82,7 +82,7 @@ func (collector *Collector) AddNote(note media.Chunk) error {
 	switch {
 	case version == 0 || version > noteVersion || kind >= noteTypeCount:
 		return fmt.Errorf("read history note: version is %d and type is %d, expected 1 to %d and below %d", version, kind, noteVersion, noteTypeCount)
-	case kind == reportNote || kind == endNote: // Extent reads these.
+	case kind == reportNote || kind == endNote || kind == isolationNote: // Extent and the store use these.
 		return nil
 	case kind == anchorNote:
 		return author.readAnchors(&reader)

@@ -85,7 +85,8 @@ func ParseMessage(data []byte) (Message, error) {
 		message = FetchReply{RequestID: reader.ReadUint32(), HasChunks: reader.ReadBool()}
 	case tombstoneNoticeType:
 		message = TombstoneNotice{
-			Meeting: reader.readMeeting(), Tombstone: segment.Tombstone{Generation: reader.ReadUint32(), Chunks: reader.readSet()},
+			Meeting:   reader.readMeeting(),
+			Tombstone: segment.Tombstone{Generation: reader.ReadUint32(), Timing: segment.DeletionTiming(reader.ReadUint8()), Chunks: reader.readSet()},
 		}
 	case missingNoticeType:
 		message = MissingNotice{Meeting: reader.readMeeting(), Chunks: reader.readSet()}

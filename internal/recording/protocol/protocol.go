@@ -138,7 +138,8 @@ func SplitSet(set ranges.Set) (parts []ranges.Set) {
 // AppendEncoding implements Message.
 func (message TombstoneNotice) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, tombstoneNoticeType), uint64(message.Meeting))
-	buffer, _ = ranges.AppendSet(binary.BigEndian.AppendUint32(buffer, message.Tombstone.Generation), message.Tombstone.Chunks, maxSetBytes)
+	buffer = append(binary.BigEndian.AppendUint32(buffer, message.Tombstone.Generation), byte(message.Tombstone.Timing))
+	buffer, _ = ranges.AppendSet(buffer, message.Tombstone.Chunks, maxSetBytes)
 	return buffer
 }
 

@@ -97,15 +97,31 @@ type Tombstone struct {
 	// Generation is odd while the meeting is closed: it is over, and nothing more is recorded or reported.
 	// A server that runs the meeting again increments it.
 	Generation uint32
-	Chunks     ranges.Set
+	// Timing belongs to Generation. Of two tombstones of one generation, the higher value counts.
+	Timing DeletionTiming
+	Chunks ranges.Set
 }
+
+// DeletionTiming tells whether a meeting had ended when its tombstone was closed.
+type DeletionTiming uint8
+
+// The values of DeletionTiming. An open tombstone, and a file without that field, has UnknownTiming.
+const (
+	UnknownTiming DeletionTiming = iota
+	BeforeEnd
+	AfterEnd
+)
 
 // IsClosed reports whether the meeting was deleted after it was over, and has not run since.
 func (tombstone Tombstone) IsClosed() bool { return tombstone.Generation%2 == 1 }
 
 // EncodeTombstone returns the contents of a TombstoneFile.
 func EncodeTombstone(tombstone Tombstone) []byte {
-	return tombstoneFormat.AppendEnvelope(nil, appendWholeSet(binary.BigEndian.AppendUint32(nil, tombstone.Generation), tombstone.Chunks))
+	content := appendWholeSet(binary.BigEndian.AppendUint32(nil, tombstone.Generation), tombstone.Chunks)
+	if tombstone.Timing != UnknownTiming {
+		content = append(content, byte(tombstone.Timing))
+	}
+	return tombstoneFormat.AppendEnvelope(nil, content)
 }
 
 // ParseTombstone decodes a TombstoneFile.
@@ -120,5 +136,9 @@ func ParseTombstone(data []byte) (Tombstone, error) {
 	if envelopeError != nil || err != nil {
 		return Tombstone{}, fmt.Errorf("parse tombstone: %w", cmp.Or(envelopeError, err))
 	}
-	return Tombstone{Generation: generation, Chunks: chunks}, nil
+	tombstone := Tombstone{Generation: generation, Chunks: chunks}
+	if reader.GetRemainingBytes() > 0 {
+		tombstone.Timing = DeletionTiming(reader.ReadUint8())
+	}
+	return tombstone, nil
 }

@@ -33,9 +33,10 @@ type Deletion struct {
 	Generation uint32 `json:"generation"`
 	// IsWaiting is true if the meeting has yet to go live. Then only its media so far is deleted.
 	IsWaiting bool `json:"is_waiting"`
-	// IsSetAside is true if the servers have left the meeting without an end, and can run it again. It has the effect of
-	// IsWaiting: only a server that runs the meeting reopens a closed tombstone, and its holders can all be down then.
+	// IsSetAside is true if the servers have left the meeting without an end, and can run it again. It has the effect of IsWaiting.
 	IsSetAside bool `json:"is_set_aside,omitempty"`
+	// HasEnded is true if a server knows that the meeting has ended, and so cannot run again.
+	HasEnded bool `json:"has_ended"`
 	// HasFiles is true if a server has a recording or a tombstone of the meeting.
 	HasFiles bool       `json:"has_files"`
 	Chunks   ranges.Set `json:"chunks"`
@@ -48,6 +49,7 @@ func MergeDeletions(prepared []Deletion) (merged Deletion) {
 		merged.Generation = max(merged.Generation, part.Generation)
 		merged.IsWaiting, merged.HasFiles = merged.IsWaiting || part.IsWaiting, merged.HasFiles || part.HasFiles
 		merged.IsSetAside = merged.IsSetAside && part.IsSetAside // Another server can know of the meeting's end.
+		merged.HasEnded = merged.HasEnded || part.HasEnded
 		merged.Chunks.AddSet(part.Chunks)
 	}
 	return merged
@@ -56,7 +58,11 @@ func MergeDeletions(prepared []Deletion) (merged Deletion) {
 // GetTombstone returns the tombstone that the deletion leaves.
 func (deletion Deletion) GetTombstone() segment.Tombstone {
 	if !deletion.IsWaiting && !deletion.IsSetAside {
-		return segment.Tombstone{Generation: deletion.Generation | 1, Chunks: deletion.Chunks}
+		timing := segment.BeforeEnd
+		if deletion.HasEnded {
+			timing = segment.AfterEnd
+		}
+		return segment.Tombstone{Generation: deletion.Generation | 1, Timing: timing, Chunks: deletion.Chunks}
 	}
 	if deletion.IsSetAside {
 		deletion.Generation |= 1 // A generation above 0 also applies to a restored disk of version 1.
@@ -87,6 +93,7 @@ func (store *Store) PrepareDeletion(now clock.Instant, meeting string) (Deletion
 	chunks := log.accepted.GetUnion(log.ledger.expected).GetPrefixes()
 	return Deletion{
 		Generation: log.tombstone.Generation, IsWaiting: log == store.current && store.phase == control.Waiting,
+		HasEnded: log == store.current && store.phase == control.Ended,
 		HasFiles: len(chunks) > 0 || len(log.segments) > 0 || log.isDeleted(), Chunks: chunks,
 	}, nil
 }
@@ -111,7 +118,10 @@ func (store *Store) CommitDeletion(meeting string, deletion Deletion, done func(
 
 // mergeTombstone applies tombstone, and stores the result if it is new.
 func (store *Store) mergeTombstone(log *meetingLog, tombstone segment.Tombstone) {
-	if tombstone.Generation <= log.tombstone.Generation && len(tombstone.Chunks.GetDifference(log.tombstone.Chunks)) == 0 {
+	if compareGenerations(tombstone, log.tombstone) > 0 && canFollowDeletion(log.accepted.GetDifference(log.tombstone.Chunks), tombstone) {
+		tombstone = segment.Tombstone{Chunks: tombstone.Chunks} // Its holder reopens it after listing this server's chunks.
+	}
+	if compareGenerations(tombstone, log.tombstone) <= 0 && len(tombstone.Chunks.GetDifference(log.tombstone.Chunks)) == 0 {
 		return
 	}
 	store.applyTombstone(log, tombstone)
@@ -121,8 +131,14 @@ func (store *Store) mergeTombstone(log *meetingLog, tombstone segment.Tombstone)
 	store.writeTombstone(log, func(error) {})
 }
 
+func compareGenerations(left, right segment.Tombstone) int {
+	return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Timing, right.Timing))
+}
+
 func (store *Store) applyTombstone(log *meetingLog, tombstone segment.Tombstone) {
-	log.tombstone.Generation = max(log.tombstone.Generation, tombstone.Generation)
+	if compareGenerations(tombstone, log.tombstone) > 0 {
+		log.tombstone.Generation, log.tombstone.Timing = tombstone.Generation, tombstone.Timing
+	}
 	log.tombstone.Chunks.AddSet(tombstone.Chunks)
 	log.accepted.AddSet(tombstone.Chunks)
 	log.durable = log.durable.GetDifference(tombstone.Chunks)
@@ -157,16 +173,6 @@ func (store *Store) NotePhase(phase control.Phase) {
 	}
 	store.phase, store.isPhaseKnown = phase, true
 	store.reopenCurrentMeeting()
-}
-
-// reopenCurrentMeeting resumes the recording of a meeting that runs although it was deleted. An ended meeting
-// never runs again, so this is a new use of its name.
-func (store *Store) reopenCurrentMeeting() {
-	log := store.current
-	if log.isDeleted() && store.isPhaseKnown && store.phase != control.Ended {
-		store.env.Logger.Info("a meeting with a deleted recording runs again, and is recorded", "meeting", store.config.Meeting)
-		store.mergeTombstone(log, segment.Tombstone{Generation: log.tombstone.Generation + 1})
-	}
 }
 
 func (store *Store) writeTombstone(log *meetingLog, done func(err error)) {

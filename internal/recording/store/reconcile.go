@@ -108,6 +108,9 @@ func (store *Store) handleListReply(now clock.Instant, sibling *siblingState, pa
 	sibling.timeout, sibling.replyTime = 3*now.Sub(sibling.requestTime), now
 	sibling.isPassPartial = sibling.isPassPartial || page.IsPartial
 	log := store.getMeeting(page.Meeting)
+	if canFollowDeletion(page.Chunks, log.tombstone) {
+		store.reopenMeeting(log)
+	}
 	if lacked := log.getLackedChunks(page.Chunks); len(lacked) > 0 && !log.isDeleted() {
 		log.expectChunks(store.excludeUncopiedNotes(sibling, log, lacked))
 		if len(sibling.listing) == 0 || sibling.listing[len(sibling.listing)-1].log != log {

@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/protocol"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 // maxRepairCount is the burst of chunks that answers one request. The bursts of two siblings fit a
@@ -31,6 +32,7 @@ func (store *Store) sendNotices(now clock.Instant, sibling int, log *meetingLog)
 	if tombstone := log.tombstone; tombstone.Generation > 0 || len(tombstone.Chunks) > 0 {
 		for _, tombstone.Chunks = range protocol.SplitSet(log.tombstone.Chunks) {
 			store.sendToSibling(now, sibling, protocol.TombstoneNotice{Meeting: log.id, Tombstone: tombstone})
+			tombstone = segment.Tombstone{} // The generation goes only with the first part, whose history streams canFollowDeletion needs.
 		}
 	}
 	if overdue := log.getLackedChunks(log.ledger.overdue); len(overdue) > 0 {

@@ -113,6 +113,7 @@ type Store struct {
 	// deletions wait for the removal of their chunks.
 	deletions []pendingDeletion
 	recorder  *history.Recorder
+	isolation isolationState
 	// isListed is true once the file names are known, and isRecovered once their chunks are.
 	isListed, isRecovered, isReading bool
 	// reconcileAfter is the earliest start of a reconciliation that ends the stale state.
@@ -179,6 +180,7 @@ func (store *Store) AddChunk(now clock.Instant, chunk media.Chunk) {
 	}
 	store.lastChunkTime = now
 	store.appendChunk(now, store.current, chunk)
+	store.noteIsolation(now)
 }
 
 // HandleSpeakerMessage processes a message of the authenticated speaker's Spool. It returns the
@@ -202,6 +204,9 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 }
 
 func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
+	if store.isDeletionUnconfirmed() {
+		return nil // recording.Deleted would make the speaker discard its spool.
+	}
 	store.current.expectChunks(poll.Saved)
 	store.recorder.NoteOnAirReport(now, poll.OnAir)
 	store.buffer = protocol.Acknowledgment{

@@ -1,0 +1,59 @@
+package store
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
+)
+
+// The name of a meeting that was deleted before its end can be used again. A server that runs it reopens the tombstone.
+// If it reaches no holder of the tombstone, it leaves isolation notes, for which the holders reopen it when they return.
+
+// isolationNoteInterval is the minimum time between two isolation notes.
+const isolationNoteInterval = time.Second
+
+type isolationState struct {
+	noteCount    uint32
+	nextNoteTime clock.Instant
+}
+
+// reopenCurrentMeeting resumes the recording of a meeting that has run since its deletion.
+func (store *Store) reopenCurrentMeeting() {
+	if log := store.current; store.isPhaseKnown && (store.phase != control.Ended || log.tombstone.Timing == segment.BeforeEnd) {
+		store.reopenMeeting(log)
+	}
+}
+
+func (store *Store) reopenMeeting(log *meetingLog) {
+	if log.isDeleted() {
+		store.env.Logger.Info("a meeting with a deleted recording runs again, and is recorded", "file", log.getFileName(segment.TombstoneFile))
+		store.mergeTombstone(log, segment.Tombstone{Generation: log.tombstone.Generation + 1})
+	}
+}
+
+// noteIsolation adds an isolation note if a sibling can hold a tombstone that this server would have to reopen.
+func (store *Store) noteIsolation(now clock.Instant) {
+	isUnreachable := func(sibling *siblingState) bool { return !sibling.isReachable(now) }
+	state := &store.isolation
+	if now >= state.nextNoteTime && store.isPhaseKnown && store.phase != control.Ended && slices.ContainsFunc(store.siblings, isUnreachable) {
+		store.appendChunk(now, store.current, store.recorder.CreateIsolationNote(state.noteCount))
+		state.noteCount, state.nextNoteTime = state.noteCount+1, now.Add(isolationNoteInterval)
+	}
+}
+
+// canFollowDeletion reports whether chunks can include a use of the meeting's name after the deletion that left tombstone.
+// A meeting that has ended never runs again.
+func canFollowDeletion(chunks ranges.Set, tombstone segment.Tombstone) bool {
+	return tombstone.IsClosed() && tombstone.Timing != segment.AfterEnd &&
+		slices.ContainsFunc(chunks.GetDifference(tombstone.Chunks), func(part ranges.Range) bool { return history.IsIsolationStream(part.Stream) })
+}
+
+// isDeletionUnconfirmed reports whether a sibling's chunks can still reopen the current meeting's tombstone.
+func (store *Store) isDeletionUnconfirmed() bool {
+	return store.current.isDeleted() && store.current.tombstone.Timing != segment.AfterEnd && store.isStale()
+}

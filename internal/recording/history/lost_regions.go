@@ -3,16 +3,18 @@ package history
 import (
 	"slices"
 	"time"
+
+	"example.com/meshrelay/internal/protocol/deployment"
 )
 
 // minMatchDuration is the time for which a server must have shared a control log with an observer to have written notes itself.
 const minMatchDuration = time.Second
 
-// minSiblingCount is the smallest number of siblings that are a majority of their region without the lost server.
-const minSiblingCount = 2
+// maxUnnotedDuration exceeds the time from a server's last note to its crash, if it relayed media.
+const maxUnnotedDuration = 2 * flushInterval
 
 // FindLostRegions returns the indexes of the regions whose recording of some period was not collected: another region noted a
-// start of one of their servers, no note of their own is by or about that start, and the notes of some sibling do not span it.
+// start of one of their servers, no note of their own is by or about that start, and a sibling can have lost its copy too.
 // Without a backbone, a speaker of that period leaves no trace elsewhere.
 func (rule *Rule) FindLostRegions() (regions []int) {
 	isCovered := map[ClockID]bool{}
@@ -24,7 +26,7 @@ func (rule *Rule) FindLostRegions() (regions []int) {
 	}
 	for _, author := range rule.collector.observers {
 		for id, match := range author.matches {
-			if !isCovered[id] && match.time.Sub(match.firstTime) >= minMatchDuration && !rule.isRecordedBySiblings(match) {
+			if !isCovered[id] && match.time.Sub(match.firstTime) >= minMatchDuration && rule.canLackSecondCopy(match) {
 				regions = append(regions, int(match.server.Region))
 			}
 		}
@@ -33,24 +35,36 @@ func (rule *Rule) FindLostRegions() (regions []int) {
 	return slices.Compact(regions)
 }
 
-// isRecordedBySiblings reports whether every other server in the region of match.server has notes of one start that lasted from
-// before match.firstTime until after match.time. A start that none of them names had no sibling to save a chunk with.
-func (rule *Rule) isRecordedBySiblings(match logMatch) bool {
-	if int(match.server.Region) >= len(rule.input.IsRead) {
-		return false
+// canLackSecondCopy reports whether the notes suggest a second lost disk in the region of lost.server. A saved chunk was on two
+// servers, so one lost disk loses none. That needs a sibling whose notes begin before the end of lost, and none with missing notes.
+func (rule *Rule) canLackSecondCopy(lost logMatch) bool {
+	first, last := rule.graph.placeEvent(lost.clock, lost.firstTime), rule.graph.placeEvent(lost.clock, lost.time)
+	isSibling := func(server deployment.ServerID) bool {
+		return server.Region == lost.server.Region && server != lost.server
 	}
-	first, last := rule.graph.placeEvent(match.clock, match.firstTime), rule.graph.placeEvent(match.clock, match.time)
-	hasNotes := map[uint8]bool{}
+	hasEarlierNotes, hasSpanningNotes, authors := false, map[deployment.ServerID]bool{}, map[ClockID]*observer{}
 	for _, author := range rule.collector.observers {
-		isSibling := author.hasClock && author.server.Region == match.server.Region && author.server != match.server
-		if isSibling && author.startTime <= first.getInterval(author.clock).earliest && last.getInterval(author.clock).latest <= author.lastNoteTime {
-			hasNotes[author.server.Index] = true
+		if !author.hasClock || !isSibling(author.server) {
+			continue
+		}
+		authors[author.clock] = author
+		hasEarlierNotes = hasEarlierNotes || author.startTime <= last.getInterval(author.clock).earliest
+		if author.startTime <= first.getInterval(author.clock).earliest && last.getInterval(author.clock).latest <= author.lastNoteTime {
+			hasSpanningNotes[author.server] = true
 		}
 	}
-	for index := range rule.input.IsRead[match.server.Region] {
-		if uint8(index) != match.server.Index && !hasNotes[uint8(index)] {
-			return false
+	for _, witness := range rule.collector.observers {
+		for id, match := range witness.matches {
+			author := authors[id]
+			switch {
+			case !isSibling(match.server) || hasSpanningNotes[match.server]:
+			case author == nil:
+				return true
+			case match.time.Sub(author.lastNoteTime) > maxUnnotedDuration &&
+				first.getInterval(id).earliest <= match.time && author.lastNoteTime <= last.getInterval(id).latest:
+				return true
+			}
 		}
 	}
-	return len(hasNotes) >= minSiblingCount
+	return !hasEarlierNotes
 }

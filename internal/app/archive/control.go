@@ -95,3 +95,19 @@ func (archive *Archive) ReadControlLogs(ctx context.Context) (logs []ControlLog)
 	}
 	return logs
 }
+
+func readRecordedEnds(files fs.FS, meeting string) ListedControl {
+	data, _ := fs.ReadFile(files, control.InstallationFileName) // Without these entries, an export withholds what they would date.
+	entries := slices.DeleteFunc(ListedControl{File: data}.getEntries(), func(entry control.Entry) bool {
+		return entry.Kind != control.RecordEnd || entry.Meeting != meeting
+	})
+	return ListedControl{File: control.EncodeFile(control.File{Entries: entries})}
+}
+
+// GetRecordedEnds returns the meeting's name, and its distinct RecordEnd entries on all sources.
+func (archive *Archive) GetRecordedEnds() (meeting string, entries []control.Entry) {
+	for _, state := range archive.sources {
+		entries = append(entries, state.listing.RecordedEnds.getEntries()...)
+	}
+	return archive.meeting, control.NewLog(entries...).GetEntries()
+}

@@ -53,6 +53,8 @@ type Report struct {
 	GapChunkCount uint64 `json:"gap_chunk_count"`
 	// Missing has the chunks that were acknowledged, and that no source could supply.
 	Missing []MissingChunks `json:"missing"`
+	// DependsOnBackup is true if some region is complete only by a directory that can be a backup.
+	DependsOnBackup bool `json:"-"`
 }
 
 // MissingChunks is the missing part of one stream. Speaker 0 is a server's history of the programme.
@@ -117,21 +119,21 @@ func (archive *Archive) buildReport() Report {
 			"region number %d took part in the meeting, and is no longer in the deployment; expected its servers' data directories", index+1))
 	}
 	for regionIndex, region := range archive.GetRegions() {
-		counts := make(map[ServerState]int)
+		counts, countsWithoutBackups := make(map[ServerState]int), make(map[ServerState]int)
 		var unreconciled []string
 		for serverIndex, name := range region.Servers {
 			if name == segment.VacantName {
 				continue
 			}
 			state := archive.getServerState(regionIndex, serverIndex, hasGaps, len(speakerProblems) > 0)
+			countsWithoutBackups[archive.getServerState(regionIndex, serverIndex, hasGaps, true)]++
 			report.Servers = append(report.Servers, ServerReport{Region: region.Name, Name: name, State: state})
 			if counts[state]++; state != Reconciled && state != Final {
 				unreconciled = append(unreconciled, fmt.Sprintf("%s is %s", name, state))
 			}
 		}
-		// A saved chunk was on two servers. If all but one are reconciled, one of the two is. If all were
-		// read, the union is what reconciliation would give each of them.
-		if counts[Missing]+counts[Damaged]+counts[Outdated] > 0 && (len(unreconciled) > 1 || counts[Reconciled]+counts[Final] == 0) {
+		report.DependsOnBackup = report.DependsOnBackup || isRegionComplete(counts) && !isRegionComplete(countsWithoutBackups)
+		if !isRegionComplete(counts) {
 			report.IsComplete = false
 			report.Problems = append(report.Problems, fmt.Sprintf(
 				"region %s may lack saved chunks: %s; expected all its servers to be readable, or all but one to be running and reconciled",
@@ -146,6 +148,13 @@ func (archive *Archive) buildReport() Report {
 		report.Problems = append(report.Problems, speakerProblems...)
 	}
 	return report
+}
+
+// isRegionComplete takes the number of a region's servers in each state. A saved chunk was on two servers. If all but one are
+// reconciled, one of the two is. If all were read, the union is what reconciliation would give each of them.
+func isRegionComplete(counts map[ServerState]int) bool {
+	unreadCount := counts[Missing] + counts[Damaged] + counts[Outdated]
+	return unreadCount == 0 || unreadCount+counts[Unconfirmed] == 1 && counts[Reconciled]+counts[Final] > 0
 }
 
 // getServerState returns the best state among the sources of one server. If a stream hasGaps, its speaker can have resent

@@ -25,6 +25,8 @@ type Listing struct {
 	HasLedger bool            `json:"has_ledger"`
 	Segments  []ListedSegment `json:"segments"`
 	Control   ListedControl   `json:"control"`
+	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
+	RecordedEnds ListedControl `json:"recorded_ends"`
 
 	isPossibleBackup bool
 }
@@ -98,7 +100,7 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 		return Listing{}, fmt.Errorf("list recording files: %w", err)
 	}
 	tombstone := readTombstone(files, meeting)
-	listing := Listing{Control: readControlFile(files, meeting), IsDeleted: tombstone.IsClosed(),
+	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.IsClosed(),
 		Inventory: store.Inventory{Deleted: tombstone.Chunks}}
 	meetingID := segment.GetMeetingID(meeting)
 	var indexName segment.FileName

@@ -44,7 +44,7 @@ func (process *Server) endSupersededMeeting(selection control.Selection) {
 	}
 	process.Logger.Warn("the live meeting ends, since another was started", "meeting", snapshot.Meeting, "next_meeting", selection.Meeting)
 	for _, kind := range []control.ActionKind{control.EndMeeting, control.RecordEnd} {
-		if _, err := (consoleServer{process}).SubmitAction("start of "+selection.Meeting, control.Action{Kind: kind, Meeting: snapshot.Meeting}); err != nil {
+		if _, err := (consoleServer{process}).SubmitAction(control.GetStartActor(selection.Meeting), control.Action{Kind: kind, Meeting: snapshot.Meeting}); err != nil {
 			process.Logger.Error("the end was not recorded", "error", err)
 		}
 	}
@@ -61,7 +61,7 @@ func (process *Server) endAbandonedMeetings(ctx context.Context) {
 	}
 	selected := process.getSelection().Meeting
 	if process.mode.rehearsal == nil && status.Control.LacksEndEntry() {
-		if _, err := (consoleServer{process}).SubmitAction("start of "+selected, control.Action{Kind: control.EndMeeting}); err != nil {
+		if _, err := (consoleServer{process}).SubmitAction(control.GetStartActor(status.Control.Meeting), control.Action{Kind: control.EndMeeting}); err != nil {
 			process.Logger.Error("the end was not recorded", "error", err)
 		}
 	}
@@ -70,7 +70,7 @@ func (process *Server) endAbandonedMeetings(ctx context.Context) {
 			continue
 		}
 		process.Logger.Warn("the live meeting ends, since another was started", "meeting", meeting.Name, "next_meeting", selected)
-		if _, err := (consoleServer{process}).SubmitAction("start of "+selected, control.Action{Kind: control.RecordEnd, Meeting: meeting.Name}); err != nil {
+		if _, err := (consoleServer{process}).SubmitAction(control.GetStartActor(selected), control.Action{Kind: control.RecordEnd, Meeting: meeting.Name}); err != nil {
 			process.Logger.Error("the end was not recorded", "error", err)
 		}
 	}

@@ -110,7 +110,15 @@ func SelectFrames(
 				"expected the servers or data directories of that speaker's region", source.Speaker, uint64(source.Epoch))
 		}
 	}
-	rule := collector.NewRule(selection.readControlLog(ctx, recording, &collector))
+	log := selection.readControlLog(ctx, recording, &collector)
+	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
+	rule := collector.NewRule(log)
+	if report.DependsOnBackup && !recording.HasDeletedHistory() {
+		for _, subject := range rule.FindAbsentSpeakers() {
+			selection.addProblem("speaker %q was put on air and had not published since when the directories were last written, "+
+				"so they can lack media that was captured offline; export from the running servers", subject)
+		}
+	}
 	for _, index := range rule.FindLostRegions() {
 		if !recording.HasDeletedHistory() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+

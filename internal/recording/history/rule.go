@@ -23,6 +23,9 @@ type ControlLog struct {
 	HasStartedLive bool
 	// IsRead tells, by region and server index, whose whole log Entries includes.
 	IsRead [][]bool
+	// RecordedEnds has the RecordEnd entries of Meeting in the installation's log.
+	Meeting      string
+	RecordedEnds []control.Entry
 }
 
 // GetMissingRegions returns the regions that can have acknowledged a command which Entries lacks. Two servers of a
@@ -74,6 +77,8 @@ type Rule struct {
 	measured map[Source]bool
 	// contactTimestamps has each source's first reading, and onAirTimestamps when its program first knew that it was on air.
 	contactTimestamps, onAirTimestamps map[Source]uint32
+	// recordedEnd is nil until placeRecordedEnd needs it.
+	recordedEnd *recordedEnd
 }
 
 // NewRule returns the rule of the collected notes and of log.
@@ -292,6 +297,9 @@ func (rule *Rule) placeEntry(entry *control.Entry, source Source) interval {
 	if !isCached {
 		placed = rule.graph.placeEvent(GetServerClock(entry.Stamp.Incarnation), entry.Stamp.Time)
 		rule.placements[entry.ID] = placed
+	}
+	if entry.Kind == control.EndMeeting && entry.Actor == control.GetStartActor(rule.input.Meeting) {
+		return rule.placeRecordedEnd(source, placed.getInterval(ClockID(source)))
 	}
 	return placed.getInterval(ClockID(source))
 }

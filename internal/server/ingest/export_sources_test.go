@@ -11,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -213,7 +212,6 @@ func TestExportReportsAnIsolatedStartIfASiblingsNotesDoNotSpanIt(t *testing.T) {
 }
 
 func TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-saved6")
 	cluster, _ := startShow(t, 2)
 	cluster.servers[4].killProcess()
 	cluster.runIsolatedStart(cluster.servers[5])
@@ -226,7 +224,6 @@ func TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown(t *
 }
 
 func TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete(t *testing.T) {
-	knownbug.ExpectFailure(t, "B21")
 	cluster, _ := startShow(t, 1)
 	publisher := cluster.speakers[1]
 	cluster.command(0, moveBackstage, time.Second) // The speaker's last report is off air.
@@ -240,5 +237,53 @@ func TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete(t *testing.T) {
 	current.checkFrames(current.speakers, "the export of the servers", endTime-2*time.Second, endTime-time.Second, media.Audio)
 	if result := cluster.exportBackups(backups); result.IsComplete {
 		result.checkFrames(result.speakers, "the complete export of the backups", endTime-2*time.Second, endTime-time.Second, media.Audio)
+	}
+}
+
+func TestOneLostDiskIsNoLostRegion(t *testing.T) {
+	for name, test := range map[string]struct {
+		serverCount  int
+		restartDelay time.Duration
+	}{"two servers": {2, time.Hour}, "restarted sibling": {3, 8 * time.Second}, "restarted only sibling": {2, 8 * time.Second}} {
+		t.Run(name, func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.serverCount = test.serverCount
+			cluster := startMeeting(t, config)
+			sibling, lastIndex := cluster.getServer(1, 0), len(cluster.servers)-1
+			cluster.ScheduleAt(cluster.Now+test.restartDelay, func() { sibling.cutPower(); cluster.startServer(sibling) })
+			cluster.runIsolatedStart(cluster.servers[lastIndex])
+			cluster.servers[lastIndex].disk.RestoreSnapshot(nil)
+			cluster.startServer(cluster.servers[lastIndex])
+			cluster.RunFor(10 * time.Second)
+			cluster.exportAll()
+		})
+	}
+}
+
+func TestExportReportsTwoIsolatedStartsWhoseDisksAreLost(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	sibling := cluster.servers[4]
+	sibling.killProcess()
+	cluster.cutFromSiblings(sibling)
+	cluster.startServer(sibling)
+	cluster.runIsolatedStart(cluster.servers[5])
+	problems := cluster.exportBackups(cluster.takeBackups()[:4]).Problems
+	if !slices.ContainsFunc(problems, func(text string) bool { return strings.HasPrefix(text, "region number 2 took part") }) {
+		t.Errorf("the export has the problems %q, expected one about region number 2", problems)
+	}
+}
+
+func TestBackupNamesASpeakerOnStageWhoNeverReachedAServer(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "absent"}, time.Second)
+	cluster.command(0, endMeeting, 2*time.Second)
+	result := cluster.exportBackups(cluster.takeBackups())
+	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.Contains(text, `"absent"`) }) {
+		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names the subject", result.IsComplete, result.Problems)
+	}
+	cluster.exportAll()
+	cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "absent"}, 2*time.Second)
+	if result := cluster.exportBackups(cluster.takeBackups()); !result.IsComplete {
+		t.Errorf("the export has the problems %q after the speaker's removal, expected none", result.Problems)
 	}
 }

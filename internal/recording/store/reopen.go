@@ -17,6 +17,9 @@ import (
 // isolationNoteInterval is the minimum time between two isolation notes.
 const isolationNoteInterval = time.Second
 
+// minIsolationDuration ignores lost packets. A sibling that has answered needs a restart and a deletion to get a new tombstone.
+const minIsolationDuration = 5 * time.Second
+
 type isolationState struct {
 	noteCount    uint32
 	nextNoteTime clock.Instant
@@ -38,7 +41,9 @@ func (store *Store) reopenMeeting(log *meetingLog) {
 
 // noteIsolation adds an isolation note if a sibling can hold a tombstone that this server would have to reopen.
 func (store *Store) noteIsolation(now clock.Instant) {
-	isUnreachable := func(sibling *siblingState) bool { return !sibling.isReachable(now) }
+	isUnreachable := func(sibling *siblingState) bool {
+		return sibling.replyTime == 0 || now.Sub(sibling.replyTime) >= minIsolationDuration
+	}
 	state := &store.isolation
 	if now >= state.nextNoteTime && store.isPhaseKnown && store.phase != control.Ended && slices.ContainsFunc(store.siblings, isUnreachable) {
 		store.appendChunk(now, store.current, store.recorder.CreateIsolationNote(state.noteCount))

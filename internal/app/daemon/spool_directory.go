@@ -86,8 +86,8 @@ func moveSpoolFiles(source, target string) error {
 			return err
 		}
 		if slices.Contains(epochLogs, name) { // An earlier start can have copied it from a read-only source, and extended the copy.
-			if targetData, err := os.ReadFile(filepath.Join(target, name)); err == nil && epochlog.ContainsLastStart(targetData, data) {
-				continue
+			if targetData, err := os.ReadFile(filepath.Join(target, name)); err == nil {
+				data = epochlog.MergeFiles(targetData, data)
 			}
 		}
 		if err := targetLock.ReplaceFile(name, data); err != nil {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/app/daemon"
@@ -60,10 +61,12 @@ func TestExistingSpoolDirectoryIsSelectedIfNothingIsWritable(t *testing.T) {
 func TestMovingASpoolKeepsTheNewerEpochLog(t *testing.T) {
 	const fileName = epochlog.FileNamePrefix + "1"
 	encodeStarts := func(starts string) []byte {
+		starts = strings.ReplaceAll(starts, "|", string(make([]byte, 48))) // The separator of two branches.
 		return record.Format{Magic: "MREP", Version: 1}.EncodeFile(bytes.Fields([]byte(starts)))
 	}
 	for _, test := range []struct{ source, target, expected string }{
-		{"a", "a b", "a b"}, {"a b", "b c", "b c"}, {"", "a", "a"}, {"a b", "a", "a b"}, {"b", "a", "b"},
+		{"a", "a b", "a b"}, {"a b", "b c", "b c"}, {"", "a", "a"}, {"a b", "a", "a b"},
+		{"b", "a", "a | b"}, {"a c", "a b", "a b | a c"}, {"a c", "a b d | a c d", "a b d | a c d"},
 	} {
 		t.Setenv("TMPDIR", t.TempDir())
 		createEpochLog := func(profile, starts string) string {

@@ -27,6 +27,8 @@ const (
 	FileNamePrefix = "epochs-"
 	// maxStartCount is the number of earlier starts that are kept. maxFileBytes exceeds the size of their file.
 	maxStartCount, maxFileBytes = 256, 1 << 16
+	// startBytes is the size of an encoded programStart.
+	startBytes = 48
 	// writeInterval is the time between two writes in an offline epoch, and after a failure.
 	writeInterval = time.Second
 )
@@ -90,14 +92,13 @@ func New(now clock.Instant, env node.Environment, claims auth.Claims) *Log {
 	return log
 }
 
-// handleRead keeps the intact records of a damaged file, since their order holds without the others.
 func (log *Log) handleRead(_ clock.Instant, result node.DiskResult) {
 	log.isBusy = false
-	contents, err := fileFormat.DecodeFile(result.Data)
-	if err = cmp.Or(result.Err, err, contents.GetDamageError()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	payloads, err := decodeRecords(result.Data)
+	if err = cmp.Or(result.Err, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.env.Logger.Warn("record of earlier starts is damaged or unreadable; an export may withhold their offline media", "file", log.fileName, "error", err)
 	}
-	for _, payload := range contents.Payloads[max(len(contents.Payloads)-maxStartCount, 0):] {
+	for _, payload := range payloads[max(len(payloads)-maxStartCount, 0):] {
 		reader := binenc.NewReader(payload)
 		start := programStart{
 			epoch: media.Epoch(reader.ReadUint64()), bootID: reader.ReadUint64(), originTime: clock.Instant(reader.ReadUint64()),
@@ -140,32 +141,42 @@ func (log *Log) SetState(now clock.Instant, state State) {
 	})
 }
 
-func (log *Log) listStarts() []programStart {
+// listStarts adds the current start to the end of each branch.
+func (log *Log) listStarts() (starts []programStart) {
 	if log.current.epoch == 0 {
 		return log.earlier
 	}
-	return append(slices.Clip(log.earlier), log.current)
+	for index, start := range log.earlier {
+		if starts = append(starts, start); isLastOfBranch(log.earlier, index) {
+			starts = append(starts, log.current)
+		}
+	}
+	if !slices.Contains(starts, log.current) {
+		starts = append(starts, log.current)
+	}
+	return starts
 }
 
 // GetLinks returns the link from each start to the next.
 func (log *Log) GetLinks() (links []Link) {
 	starts := log.listStarts()
 	for index := 1; index < len(starts); index++ {
-		links = append(links, starts[index-1].linkTo(starts[index]))
+		if starts[index-1].epoch != 0 && starts[index].epoch != 0 {
+			links = append(links, starts[index-1].linkTo(starts[index]))
+		}
+	}
+	if slices.Contains(starts, programStart{}) {
+		return addBootLinks(links, starts)
 	}
 	return links
 }
 
 // NeedsEpoch reports whether the previous start ended in an offline epoch, and the current one has no epoch to link it to.
 func (log *Log) NeedsEpoch() bool {
-	return log.current.epoch == 0 && len(log.earlier) > 0 && log.earlier[len(log.earlier)-1].epoch.IsOffline()
-}
-
-// ContainsLastStart reports whether file lists the last start of otherFile, and so is at least as new. It is true if otherFile has no intact start.
-func ContainsLastStart(file, otherFile []byte) bool {
-	contents, _ := fileFormat.DecodeFile(file) // Only intact records count, as in handleRead.
-	other, _ := fileFormat.DecodeFile(otherFile)
-	return len(other.Payloads) == 0 || slices.ContainsFunc(contents.Payloads, func(payload []byte) bool {
-		return slices.Equal(payload, other.Payloads[len(other.Payloads)-1])
-	})
+	for index, start := range log.earlier {
+		if log.current.epoch == 0 && start.epoch.IsOffline() && isLastOfBranch(log.earlier, index) {
+			return true
+		}
+	}
+	return false
 }

@@ -30,6 +30,8 @@ func (command *attendeeCommand) Run(ctx context.Context, logger *slog.Logger) er
 	if command.UploadLimit != nil {
 		agentConfig.UploadLimit = *command.UploadLimit
 	}
+	ctx, stopSignals := cancelOnHangup(ctx) // The agent can host a speaker.
+	defer stopSignals()
 	agent, err := daemon.StartAttendeeAgent(ctx, agentConfig, daemon.AttendeeOptions{Link: command.Link, Assignments: command.Set}, logger)
 	if err != nil {
 		return err

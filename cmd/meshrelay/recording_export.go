@@ -75,6 +75,9 @@ func (command *recordingExportCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("read %d chunks, but cannot prove that the files have all saved media that was on air", summary.ChunkCount)
 	}
 	fmt.Fprintf(os.Stderr, "Exported every saved chunk: %d chunks, %v on air.\n", summary.ChunkCount, time.Duration(summary.DurationSeconds)*time.Second)
+	if summary.DependsOnBackup {
+		fmt.Fprintln(os.Stderr, "A directory has what was saved until it was copied, and nothing that an offline speaker has sent since.")
+	}
 	return nil
 }
 

@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
-	"os/signal"
-	"syscall"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
@@ -43,17 +41,13 @@ func (command *speakerCommand) Run(ctx context.Context, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
+	ctx, stopSignals := cancelOnHangup(ctx)
+	defer stopSignals()
 	if command.Synthetic {
 		return daemon.RunSyntheticSpeaker(ctx, participant, command.DataDirectory, logger)
 	}
 	// The managed listen_http belongs to the attendee agent, which may run on the same machine.
 	participant.Agent.ListenHTTP = cmp.Or(command.ListenHTTP, netip.AddrPortFrom(agent.ListenHTTP.Addr(), web.SpeakerAgentPort))
-	// Closing the terminal is a deliberate stop, after which the page must not rejoin. nohup keeps its effect.
-	if !signal.Ignored(syscall.SIGHUP) {
-		var stopSignals context.CancelFunc
-		ctx, stopSignals = signal.NotifyContext(ctx, syscall.SIGHUP)
-		defer stopSignals()
-	}
 	speaker, err := daemon.StartSpeakerAgent(ctx, participant, options, logger)
 	if err != nil {
 		return err

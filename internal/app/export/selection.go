@@ -113,12 +113,6 @@ func SelectFrames(
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	if report.DependsOnBackup && !recording.HasDeletedHistory() {
-		for _, subject := range rule.FindAbsentSpeakers() {
-			selection.addProblem("speaker %q was put on air and had not published since when the directories were last written, "+
-				"so they can lack media that was captured offline; export from the running servers", subject)
-		}
-	}
 	for _, index := range rule.FindLostRegions() {
 		if !recording.HasDeletedHistory() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
@@ -127,6 +121,9 @@ func SelectFrames(
 	}
 	var onAir ranges.Set
 	sources := index.getSources()
+	if report.DependsOnBackup && !recording.HasDeletedHistory() {
+		selection.checkAbsentSpeakers(rule, sources)
+	}
 	for _, source := range sources {
 		source.person = rule.GetPerson(source.id)
 		onAir.AddSet(selection.keepOnAirFrames(source, source.applyRule(rule), options.IncludesWithheld))
@@ -141,6 +138,21 @@ func SelectFrames(
 	selection.Files[0].Video, selection.Files[0].SkippedFrameCount = selectPicture(sources, timeline.Shots, voiceWindows)
 	selection.Files = append(selection.Files, speakerFiles...)
 	return selection, nil
+}
+
+func (selection *Selection) checkAbsentSpeakers(rule *history.Rule, sources []*indexedSource) {
+	lastTimestamps := map[history.Source]uint32{}
+	for _, source := range sources {
+		for _, stream := range source.streams {
+			if count := len(stream.frames); count > 0 {
+				lastTimestamps[source.id] = max(lastTimestamps[source.id], stream.frames[count-1].Timestamp)
+			}
+		}
+	}
+	for _, subject := range rule.FindAbsentSpeakers(lastTimestamps) {
+		selection.addProblem("speaker %q was on air without media or a connection, and can have resent offline media after the "+
+			"directories were copied; export from the running servers", subject)
+	}
 }
 
 func (selection *Selection) addProblem(format string, arguments ...any) {

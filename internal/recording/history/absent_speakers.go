@@ -3,16 +3,21 @@ package history
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
-// FindAbsentSpeakers returns the subjects whom a command put on air, and whose program no server has noted since. Each can have
-// captured media offline, of which no report tells. The servers take none from a speaker whom a producer has removed.
-func (rule *Rule) FindAbsentSpeakers() []string {
-	subjects, lastTimestamps := map[string]bool{}, map[Source]uint32{}
+// maxReadingAge exceeds the age of the reading of a connected speaker that a server notes at a command.
+const maxReadingAge = time.Second
+
+// FindAbsentSpeakers returns the subjects whom a command put on air, who have no later frame, and whose program was not connected
+// when that period ended or since. Each can have captured media offline, of which no report tells. The servers take none from a
+// speaker whom a producer has removed. lastTimestamps has the timestamp of each source's last frame.
+func (rule *Rule) FindAbsentSpeakers(lastTimestamps map[Source]uint32) []string {
+	subjects, contactEnds := map[string]bool{}, map[Source]uint32{}
 	for _, entry := range rule.entries {
 		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRevoked(entry.Subject) {
 			subjects[entry.Subject] = true
@@ -21,29 +26,27 @@ func (rule *Rule) FindAbsentSpeakers() []string {
 	for _, author := range rule.collector.observers {
 		for _, reading := range author.readings {
 			if source := Source(reading.Clock); source.Speaker != 0 {
-				lastTimestamps[source] = max(lastTimestamps[source], toTimestamp(reading.RemoteTime))
+				contactEnds[source] = max(contactEnds[source], toTimestamp(reading.RemoteTime.Add(maxReadingAge)))
 			}
 		}
-		for _, noted := range author.anchors {
-			lastTimestamps[noted.source] = max(lastTimestamps[noted.source], noted.timestamp)
-		}
 	}
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(subjects)), func(subject string) bool {
-		entry := rule.findLastOnAirCommand(subject)
-		if entry == nil {
-			return true
-		}
-		for source, timestamp := range lastTimestamps {
+	hasLaterTimestamp := func(timestamps map[Source]uint32, subject string, entry *control.Entry) bool {
+		for source, timestamp := range timestamps {
 			if rule.GetPerson(source).Subject == subject && timestamp > toTimestamp(rule.placeEntry(entry, source).latest) {
 				return true
 			}
 		}
 		return false
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(subjects)), func(subject string) bool {
+		start, end := rule.findLastOnAirPeriod(subject)
+		return start == nil || hasLaterTimestamp(lastTimestamps, subject, start) || end != nil && hasLaterTimestamp(contactEnds, subject, end)
 	})
 }
 
-// findLastOnAirCommand returns the last entry that put a stream of subject on air, or nil.
-func (rule *Rule) findLastOnAirCommand(subject string) *control.Entry {
+// findLastOnAirPeriod returns the last entry that put a stream of subject on air, and the last one after it that took one off air.
+// Each can be nil.
+func (rule *Rule) findLastOnAirPeriod(subject string) (start, end *control.Entry) {
 	person, isExcluded := rule.final.GetPerson(subject), map[control.EntryID]bool{}
 	after := livechunk.NewStageState(rule.final, person)
 	for index, entry := range slices.Backward(rule.entries) {
@@ -54,11 +57,14 @@ func (rule *Rule) findLastOnAirCommand(subject string) *control.Entry {
 		snapshot := rule.log.GetSnapshot("", rule.input.StartsLive, func(other *control.Entry) bool { return !isExcluded[other.ID] })
 		before := livechunk.NewStageState(snapshot, snapshot.GetPerson(subject))
 		for kind := range media.Kind(media.KindCount) {
-			if after.GetMark(kind) == media.OnAir && before.GetMark(kind) != media.OnAir {
-				return &rule.entries[index]
+			switch wasOnAir, isOnAir := before.GetMark(kind) == media.OnAir, after.GetMark(kind) == media.OnAir; {
+			case isOnAir && !wasOnAir:
+				return &rule.entries[index], end
+			case wasOnAir && !isOnAir && end == nil:
+				end = &rule.entries[index]
 			}
 		}
 		after = before
 	}
-	return nil
+	return nil, nil
 }

@@ -287,3 +287,21 @@ func TestBackupNamesASpeakerOnStageWhoNeverReachedAServer(t *testing.T) {
 		t.Errorf("the export has the problems %q after the speaker's removal, expected none", result.Problems)
 	}
 }
+
+func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {
+	for name, isOffline := range map[string]bool{"connected": false, "disconnected": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startShow(t, 2)
+			publisher := cluster.speakers[1]
+			cluster.command(1, moveBackstage, time.Second)
+			publisher.filterFrame = func(*media.Frame) bool { return false }
+			cluster.command(1, moveOnStage, 2*time.Second)
+			publisher.setOffline(isOffline)
+			cluster.RunFor(3 * time.Second)
+			cluster.command(1, endMeeting, 2*time.Second)
+			if result := cluster.exportBackups(cluster.takeBackups()); result.IsComplete == isOffline {
+				t.Errorf("IsComplete is %t with the problems %q, expected %t", result.IsComplete, result.Problems, !isOffline)
+			}
+		})
+	}
+}

@@ -67,7 +67,9 @@ func TestExportOfAReopenedMeetingStopsAtItsRecordedEnd(t *testing.T) {
 			result.checkAbsent(endTime, cluster.Now, everyKind...)
 			result.checkFrames(result.speakers, "the export", liveTime+time.Second, crashTime, media.Audio)
 			if !test.isEndDated {
-				result.checkWithheldCount(1)
+				if result.IsComplete || len(result.Withheld) != 1 {
+					t.Errorf("the export withholds %+v with the problems %q, expected one part and an incomplete export", result.Withheld, result.Problems)
+				}
 				return
 			}
 			result.checkFrames(cluster.exportAll().speakers, "the export", crashTime, endTime-maxErrorBound, media.Audio)
@@ -77,15 +79,13 @@ func TestExportOfAReopenedMeetingStopsAtItsRecordedEnd(t *testing.T) {
 
 func TestReopeningAfterRebootsWithholdsNothingThatWasRelayed(t *testing.T) {
 	cluster, liveTime := startShow(t, 2)
-	cluster.RunFor(700 * time.Millisecond)
+	cluster.setPartitioned(true)
+	cluster.RunFor(12700 * time.Millisecond)
 	crashTime := cluster.Now
 	cluster.speakers[1].cutPower()
-	cluster.reopenAfterRecordedEnd((*testServer).cutPower, func(server *testServer) {
-		server.cutPower()
-		cluster.setPartitioned(true)
-	})
-	cluster.setPartitioned(false)
-	cluster.RunFor(2 * startupTime)
+	cluster.reopenAfterRecordedEnd(
+		func(server *testServer) { server.cutPower(); cluster.setPartitioned(false) },
+		func(server *testServer) { server.cutPower(); cluster.setPartitioned(true) })
 	result := cluster.exportAll()
 	result.checkFrames(result.speakers, "the export", liveTime+time.Second, crashTime-spoolLossTime, media.Audio)
 }

@@ -20,5 +20,11 @@ its chunks are present. A restarted program reports for the starts whose spool i
 The tests are `TestBackupFromBeforeAResendIsNotComplete` and `TestBackupIsCompleteOnceItsSpeakerCanResendNothing`.
 
 That costs about 40 bytes a second to each server, and directories now exit with 1 if a speaker vanished on air and never returned: their bytes are
-those of the bug's case. For the same reason nothing can detect a speaker who both began to publish while offline and reconnected only after the copy.
-Recordings from before this change have no reports, and are judged as before. `TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete` shows the offline start, and is marked as expected to fail.
+those of the bug's case. A speaker whom a command put on air, who has no later frame and was disconnected when that period ended, also makes directories exit with 1,
+even if that speaker never came. Removing the speaker ends that. `TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete` shows it.
+
+**Why no exact check exists.** Let a speaker publish and report the end of their media while on stage, or never connect to a meeting that starts live.
+In one history that is all. In the other they publish offline, on any computer, and resend after the copy. No packet differs before the copy, so the copies
+are equal. Any meeting has such a second history, so the only answer that is never too confident is exit code 1 for every backup, which would
+also hide the detectable cases. A recording without reports is the same: a speaker who left and one who was cut off leave equal files.
+Exit code 0 therefore means that the files have every chunk that was saved when the copy was made, and the command says so.

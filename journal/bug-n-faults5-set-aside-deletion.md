@@ -9,12 +9,16 @@ the region deleted its report and stopped replicating the recording, and two dra
 
 **Fix.** If the schedule of every answering server says that the meeting was set aside, the tombstone stays open, as for a current meeting that waits.
 `meeting delete` still closes it, since that meeting cannot be started again.
-It also stays open for any meeting without an end if only one server of some region answers, since `deployment.yaml` can select its name again.
+That left names which `deployment.yaml` selects again. A tombstone now says whether the meeting had ended. A server that records a meeting before
+its end without some sibling adds an isolation note each second. Unless the meeting had ended, a server with such a note that the tombstone
+does not list refuses the closing, and a holder that sees one reopens it. A holder also reopens it when it opens the meeting again.
+If an earlier build wrote the tombstone, its holder tells no speaker to discard its spool until it has heard all siblings.
 
-**Test.** `TestDeletionOfASoundCheckThatWasSetAsideKeepsTheMeetingOpen` and `TestTombstoneOfASingleServerSparesTheMeetingThatItMissed`.
-On real processes, the report is whole and all three servers have 600 frames.
+**Test.** `TestDeletionOfASoundCheckThatWasSetAsideKeepsTheMeetingOpen`, `TestTombstoneOfTwoServersSparesTheMeetingThatBothMissed` and `reopen_test.go`.
+On real processes with two holders, 9acb7ff lost the report and had 0, 0 and 475 frames. Now the report is whole, and each server has 477.
 
-**Cost.** In both cases `recording delete` keeps the report, and says so.
+**Cost.** Protocol 5. `recording delete` keeps the report of a meeting that was set aside. If a meeting has no end and a left-out server recorded it
+alone, that server's report stays until the deletion is repeated. One note a second while a sibling is down and media flows.
 
-**Not covered.** Tombstones that were closed before this fix, and a reused name that runs while two or more servers of a region, all holders of its tombstone, are down.
-`TestTombstoneOfTwoServersSparesTheMeetingThatBothMissed` shows the second case, and is marked as expected to fail.
+**Limit.** If an earlier build also recorded the later meeting, it left no notes. Its files are then those of a server that recorded before the
+deletion, to which the deletion must apply. Nor does a meeting without any speaker or command leave a note.

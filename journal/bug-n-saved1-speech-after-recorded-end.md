@@ -8,11 +8,13 @@ captured 8 s before it reached a server. The export had those 380 audio frames, 
 **Cause.** Only the installation's log had the end (n-faults1). The export judges unmarked frames by the meeting's log, in which it was still live.
 
 **Fix.** A server that opens an ended meeting whose log lacks `end_meeting` issues one after its catch-up.
+That dated the end at the reopening. A program that stayed offline through both still had 326 audio frames from after the end exported by 9acb7ff.
+So the export now places that entry at the `record_end` of the installation's log, through any start of the issuing server in the same boot.
+The end is never earlier than 1 s after the last note of a server that relayed media without knowing of an end.
+That bound removes a cost of the first fix, which withheld on-air media if the servers had rebooted and the live region was down at the reopening.
 
-**Test.** `TestReopenedMeetingHasItsRecordedEndInItsOwnLog`. On real processes the export has 0 such frames and keeps the live part,
-also after a restart of all servers.
+**Test.** `TestReopenedMeetingHasItsRecordedEndInItsOwnLog`, `TestExportOfAReopenedMeetingStopsAtItsRecordedEnd` and
+`TestReopeningAfterRebootsWithholdsNothingThatWasRelayed`. On real processes the export has 0 such frames, and exits with 0.
 
-**Cost.** Several servers can each add an entry. It dates the end at the reopening, so it does not cover unmarked frames
-captured between the recorded end and the reopening; that case was not tested.
-If the machines rebooted and the formerly live region is down at the reopening, the export cannot date the entry. A build without
-boot IDs then withheld 2.5 s of the 4 s on air, with a warning that names `--include-withheld` and exit status 1. Either condition alone withheld nothing.
+**Cost.** Several servers can each add an entry. If a server reboots both before and after it records the end, only a calendar could date that (U1).
+Offline speech from the outage until the reopening is then withheld. No stored format changes, so the fix covers existing recordings.

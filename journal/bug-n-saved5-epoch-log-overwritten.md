@@ -7,9 +7,10 @@ The export withheld 14.9 s of on-air media.
 
 **Cause.** A read-only source keeps its files, so `moveSpoolFiles` copied them at each start. The old `epochs-*` file replaced the one that listed the offline start.
 
-**Fix.** The target's epoch log is kept if it lists the source's last start. Two logs that have diverged are not merged, since the order of their starts is
-unknown and a wrong order could export backstage speech: the source's log replaces the target's.
+**Fix.** The two logs are merged. At first the source's replaced the target's if they had diverged, which lost the target's starts.
+Each now becomes a branch. Starts of two branches are linked only within one boot, where their order is known, and the next start follows both.
 
-**Test.** `TestMovingASpoolKeepsTheNewerEpochLog`.
+**Test.** `TestMovingASpoolKeepsTheNewerEpochLog`, `TestMergedLogLinksOnlyStartsWhoseOrderIsKnown` and `TestDamageToAMergedLogInventsNoOrder`.
 
-**Cost.** One more file read for each epoch log that is moved.
+**Cost.** One more file read for each epoch log that is moved. Damage can remove the border of two branches, so a damaged log no longer
+orders earlier starts of different boots.

@@ -7,13 +7,15 @@ The export had every frame, and exited with 1: "region number 2 took part in the
 
 **Cause.** `FindLostRegions` took any start that only another region had noted for a lost region, even if the siblings' notes of that time were read.
 
-**Fix.** Such a start is not reported if every sibling, and at least two, has notes of one start that spans the noted period at its worst clock bounds.
-A chunk needs two servers to be saved, so a server without contact to a sibling saved none.
+**Fix.** A saved chunk is on two servers, so such a start is reported only with a sign of a second lost disk: a sibling's start that was noted and has
+no notes, a sibling that ran in that period over 2 s beyond its last note, or no sibling with notes from before the period's end.
+A first fix required notes of at least two siblings throughout, and so still failed for a sibling that was down, restarted, added or the only one.
 
-**Test.** `TestExportIsCompleteWithoutTheDiskOfOneIsolatedStart`. `TestExportReportsAnIsolatedStartIfASiblingsNotesDoNotSpanIt` checks that two lost disks are still reported.
+**Test.** `TestOneLostDiskIsNoLostRegion` and `TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown`.
+`TestExportReportsAnIsolatedStartIfASiblingsNotesDoNotSpanIt` and `TestExportReportsTwoIsolatedStartsWhoseDisksAreLost` check two lost disks.
 
-**Cost.** Two searches of the clock graph for each such start and observer. The export still exits with 1 after these steps if a sibling was down,
-restarted or retired in that period or wrote no note after it, if the region's servers changed later, or if the region has two servers.
+**Cost.** A second loss is not reported if no surviving note names the start that it erased. Those files equal the ones of a sibling that was down.
 
-**Open.** Those cases remain, since the check cannot tell a sibling without notes of that period from a second lost disk.
-`TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown` shows the first, and is marked as expected to fail.
+**Why no exact check exists.** Let a sibling run in that period, write no further note, and stop. In one history it was idle. In the other it saved
+a speaker's resend together with the lost server, and then got a copy of its disk from before. All surviving files are equal, and only the
+first export is whole. The same holds for a sibling that wrote no note at all and one that got an empty disk. The export exits with 1 for both.

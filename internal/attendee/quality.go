@@ -129,8 +129,10 @@ func (governor *qualityGovernor) isTrialFutile(now clock.Instant) bool {
 // fitLevel lowers the level to one that fits capacity, in bytes per second.
 func (governor *qualityGovernor) fitLevel(now clock.Instant, capacity int) {
 	level := governor.fittingLevel
-	if level > stripe.PictureLevel && now.Sub(governor.overloadTime) < time.Second &&
-		100*governor.mesh.GetLevelCost(level) > tightPercent*capacity {
+	switch {
+	case level > stripe.AudioLevel && governor.mesh.IsLevelCostStale():
+		level = min(level-1, stripe.PictureLevel)
+	case level > stripe.PictureLevel && now.Sub(governor.overloadTime) < time.Second && 100*governor.mesh.GetLevelCost(level) > tightPercent*capacity:
 		level--
 	}
 	for level > stripe.AudioLevel && governor.mesh.GetLevelCost(level) > capacity {

@@ -70,7 +70,7 @@ type busySum struct {
 // Downlink finds the capacity of the receiver's own link from what all paths into it have in common. A queue on some
 // paths belongs to their senders. The zero value is a link that has not been overloaded.
 type Downlink struct {
-	// DelayAllowance is added to the growth of a queue that is an overload; see Processor.GetDelayAllowance.
+	// DelayAllowance is the least delay at which a growing queue is an overload; see Processor.GetDelayAllowance.
 	DelayAllowance time.Duration
 
 	// paths have had packets since windowStart.
@@ -191,8 +191,8 @@ func (current *run) getRate(now clock.Instant) int {
 
 func (current *run) isOverload(delay, allowance time.Duration) bool {
 	lossPercent := 100 * current.lostCount / (current.lostCount + current.receivedCount)
-	return delay-current.leastDelay >= overloadGrowth+allowance || delay >= congestedDelay && lossPercent >= queuedLossPercent ||
-		lossPercent >= policedLossPercent
+	return delay-current.leastDelay >= overloadGrowth && delay >= allowance ||
+		delay >= congestedDelay && lossPercent >= queuedLossPercent || lossPercent >= policedLossPercent
 }
 
 func (downlink *Downlink) checkBurst(now clock.Instant, delay time.Duration, wireBytes int) {

@@ -56,3 +56,14 @@ func TestDelayThatStallsExplainIsNoOverloadOfTheDownlink(t *testing.T) {
 		}
 	}
 }
+
+func TestQueueThatGrowsAboveTheDelayAllowanceIsAnOverload(t *testing.T) {
+	model := newDownlinkModel()
+	model.sendFor(time.Second, offeredRate)
+	start := model.now
+	model.DelayAllowance = 250 * time.Millisecond
+	model.getDelay = func(int) time.Duration { return 200*time.Millisecond + model.now.Sub(start)/5 }
+	if model.sendFor(time.Second, offeredRate); model.GetOverloadCount() == 0 {
+		t.Error("the overload count is 0 after a delay of 200 to 400 ms, expected at least 1")
+	}
+}

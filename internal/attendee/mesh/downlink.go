@@ -51,6 +51,8 @@ type costMeter struct {
 	byteCounts [stripe.MaxCount]int32
 	// hasExcerpts is true if the sums are of excerpts, which omit the stripes above the attendee's level.
 	hasExcerpts bool
+	// lastTime is the region time at which a manifest was last added.
+	lastTime clock.Instant
 }
 
 func (meter *costMeter) addManifest(regionNow clock.Instant, parsed *manifest.Manifest, wireBytes int) {
@@ -66,6 +68,7 @@ func (meter *costMeter) addManifest(regionNow clock.Instant, parsed *manifest.Ma
 			meter.byteCounts[index] /= 2
 		}
 	}
+	meter.lastTime = regionNow
 	meter.duration += min(parsed.End.Sub(parsed.Start), costMemory)
 	meter.byteCounts[stripe.Base] += int32(wireBytes)
 	meter.byteCounts[stripe.SecondBase] += int32(wireBytes)
@@ -118,6 +121,11 @@ func (mesh *Mesh) GetDownlink() *congestion.Downlink { return &mesh.downlink.Dow
 func (mesh *Mesh) GetLevelCost(level stripe.Level) int {
 	costs, layout := &mesh.downlink.costs, mesh.store.Layout
 	return max(costs.getRate(layout.GetLevelStripes(level)), costs.getRate(layout.GetLevelStripes(min(level, stripe.PictureLevel))))
+}
+
+// IsLevelCostStale reports whether all recent manifests were too late to be measured. GetLevelCost may then be far too low.
+func (mesh *Mesh) IsLevelCostStale() bool {
+	return mesh.regionNow.Sub(mesh.downlink.costs.lastTime) > maxMeteredAge
 }
 
 // LimitDownlink stops receiving and relaying the stripes that level does not need, without waiting for the tracker.

@@ -14,7 +14,10 @@ their uplinks, so their heartbeats count as no evidence of the receiver's downli
 
 **Cost.** In a single region of three servers, a congested downlink is not detected while a sibling's uplink is congested too.
 
-**Still open.** Two siblings that reach each other promptly, behind one shared queue toward the third server, still look like that server's downlink.
-Since the fix of n-routes3, loss is also measured behind queues of 700 ms, so a congested sibling withdraws there while the healthy server stays ready.
-The 700 ms case of the first test then failed, and was narrowed to the healthy server. Its original assertion, that all servers stay ready for 30 s,
-is in `TestAllServersStayReadyIfTwoUplinksHaveDeepQueues`, which is marked.
+**Deep queues.** Behind two queues of 700 ms, one of those servers withdrew for its loss, although the other lost as much: that one's report lagged behind its
+queue, and was averaged with the healthy server's. Now each of two siblings must lose much less, and one whose heartbeats queue does not count.
+`TestAllServersStayReadyIfTwoUplinksHaveDeepQueues` shows it.
+
+**Still open.** Two siblings that reach each other promptly, behind one shared queue toward the third server, look like that server's downlink in a deployment of one
+region. Every packet between servers has the same delay in both cases, so heartbeats cannot tell them apart. The server withdraws, because its media is late
+in both cases whenever a sibling forwards it, and staying cost 99% of the audio in n-core2.

@@ -21,6 +21,10 @@ const groupChangeInterval, groupChangeBurst = time.Minute, 2
 type serverHold struct {
 	end      clock.Instant
 	duration time.Duration
+	// isUnreached is true from a failure until the next session.
+	isUnreached bool
+	// wasLossy is true if its path was lossy at the last failover from it.
+	wasLossy bool
 }
 
 // cellSelector chooses the cells to dial. It follows the servers' assignment, unless a server there has failed.
@@ -74,6 +78,7 @@ func (selector *cellSelector) setHint(hint wire.Assignment) {
 
 func (selector *cellSelector) noteFailure(now clock.Instant, server uint8) {
 	hold := &selector.holds[server]
+	hold.isUnreached = true
 	switch {
 	case now < hold.end:
 		return

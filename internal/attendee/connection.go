@@ -18,6 +18,8 @@ const (
 	serverDialTimeout = 1500 * time.Millisecond
 	streamDialTimeout = 4 * time.Second
 	redialDelay       = 500 * time.Millisecond
+	// handshakeRoundTripCount covers TCP, TLS, WebSocket and the session.
+	handshakeRoundTripCount = 4
 	// backupPingInterval keeps the backup's session and NAT mapping alive. A primary that is conserving is asked as often.
 	backupPingInterval = 3 * time.Second
 	// urgentPingInterval applies while an answer is overdue, and for the first clock samples.
@@ -68,6 +70,7 @@ type serverLink struct {
 	isShort, isGrowing bool
 	isDraining         bool
 	health             wire.Health
+	path               pathLoss
 }
 
 // connection is the primary server, which tracks this attendee, and the backup.
@@ -152,6 +155,7 @@ func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 	link.supplier, link.establishTime = mesh.NewServerSupplier(attendee.now, &link.session, int(link.cell.Server)), attendee.now
 	attendee.connection.lastContact, attendee.connection.cells.unansweredServers = attendee.now, 0
+	attendee.connection.cells.holds[link.cell.Server].isUnreached = false
 	if attendee.connection.isStream {
 		attendee.connection.discovery.expectsUDP = false
 		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)
@@ -262,6 +266,7 @@ func (attendee *Attendee) sendPing(link *serverLink) {
 	connection := &attendee.connection
 	ping := wire.Ping{SendTime: attendee.now, IsToPrimary: link == connection.primary, Assignment: connection.cells.assignment}
 	ping.IsServerFed = attendee.membership.join.Reachability == wire.Blocked
+	ping.PrefersBackup = ping.IsToPrimary && attendee.prefersBackup()
 	ping.IsOptional = ping.IsToPrimary && (link.isGrowing || attendee.isConserving() && connection.sampleCount >= initialSampleCount) &&
 		attendee.state == Joined && connection.suspectSince == 0 && attendee.now.Sub(link.lastStatus) < backupPingInterval-reportInterval/2
 	link.lastPing = attendee.now
@@ -365,10 +370,14 @@ func (attendee *Attendee) supervisePrimary() {
 		if backup.health < primary.health {
 			attendee.mesh.DistrustRecentManifests()
 		}
+		if hasFailed {
+			attendee.saveLossVerdict()
+		}
 		attendee.dropFailedServer(attendee.promoteBackup())
 		return
 	}
 	if isBackupAlive && backup.health <= primary.health && connection.cells.isAssignedPrimary(attendee.now, backup.cell) {
+		attendee.restoreLossVerdict()
 		attendee.promoteBackup() // superviseBackup keeps the previous primary if it is the assigned backup.
 		return
 	}
@@ -396,17 +405,34 @@ func (attendee *Attendee) superviseBackup() {
 	case attendee.isConserving() && attendee.isBackupMisplaced():
 		attendee.dropServer(backup)
 	case !backup.isEstablished():
+		if attendee.isRedialOverdue() && attendee.canDialBackup() {
+			attendee.dropFailedServer(backup)
+			attendee.dialBackup()
+		}
 	case backup.isDraining || backup.health == wire.CutOff || backup.supplier.AwaitingSince != 0 && attendee.now.Sub(backup.supplier.AwaitingSince) > backupTimeout:
 		attendee.dropFailedServer(backup)
+	case backup.health == wire.Congested && connection.primary != nil && (connection.primary.health == wire.Isolated || connection.primary.health == wire.Congested):
+		attendee.dropFailedServer(backup) // A third server may be better than both.
 	default:
 		interval := backupPingInterval
-		if attendee.isBackupNeeded() || attendee.getOverdueTime(backup) >= 0 {
+		if attendee.isBackupNeeded() || attendee.isComparingPaths() || attendee.getOverdueTime(backup) >= 0 {
 			interval = 2 * urgentPingInterval
 		}
 		if attendee.now.Sub(max(backup.lastPing, backup.establishTime)) >= interval {
 			attendee.sendPing(backup)
 		}
 	}
+}
+
+// isRedialOverdue reports whether the primary is suspect, and the pending backup is a server that has failed before and is
+// not assigned. Its dial then yields to the next server's, with a timeout that grows with the suspicion.
+func (attendee *Attendee) isRedialOverdue() bool {
+	connection := &attendee.connection
+	backup, cells := connection.backup, &connection.cells
+	server := backup.cell.Server
+	isProbablyDown := cells.holds[server].isUnreached && server != cells.assignment.Primary.Server && server != cells.assignment.Backup.Server
+	timeout := max(handshakeRoundTripCount*attendee.getRoundTrip()+answerSlack, backup.dialTime.Sub(connection.suspectSince))
+	return connection.suspectSince != 0 && isProbablyDown && cells.region.CountServers() > 2 && attendee.now.Sub(backup.dialTime) > timeout
 }
 
 // canDialBackup is false while the attendee waits for admission, unless a cheap handshake takes it to its assigned cell.

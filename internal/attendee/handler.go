@@ -46,6 +46,7 @@ func (attendee *Attendee) routePacket(linkOwner any, counter uint32, plaintext [
 	case *mesh.Consumer:
 		attendee.mesh.HandleConsumerPacket(owner, counter, plaintext)
 	case *serverLink:
+		attendee.measureServerPath(owner, counter, plaintext)
 		attendee.mesh.HandleSupplierPacket(owner.supplier, counter, plaintext)
 	}
 }

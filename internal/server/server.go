@@ -40,7 +40,7 @@ type Config struct {
 	CoreCount int
 }
 
-var healthByAvailability = [...]wire.Health{ingest.Available: wire.Healthy, ingest.Isolated: wire.Isolated, ingest.Unavailable: wire.CutOff}
+var healthByAvailability = [...]wire.Health{ingest.Available: wire.Healthy, ingest.Isolated: wire.Isolated, ingest.Standby: wire.Congested, ingest.Unavailable: wire.CutOff}
 
 // Server holds the machines of one server. The driver runs each on its own port.
 type Server struct {

@@ -18,6 +18,8 @@ const (
 	Healthy Health = iota
 	// Isolated reaches no other server, and cannot tell whether it is the last one or cut off.
 	Isolated
+	// Congested has a link that delays or loses packets. It accepts sessions, so that attendees have a backup if only one other server runs.
+	Congested
 	// CutOff lacks media or commands that other servers have.
 	CutOff
 )

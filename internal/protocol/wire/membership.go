@@ -21,13 +21,15 @@ type Ping struct {
 	IsOptional bool
 	// IsServerFed is true if no peer can reach the attendee, so that a backup would have to feed it.
 	IsServerFed bool
-	Assignment  Assignment
+	// PrefersBackup is true if the path from the primary loses packets, and that from the backup does not.
+	PrefersBackup bool
+	Assignment    Assignment
 }
 
 // AppendTo implements Message.
 func (message Ping) AppendTo(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer)
-	buffer = appendFlags(appendInstant(buffer, message.SendTime), message.IsToPrimary, message.IsOptional, message.IsServerFed)
+	buffer = appendFlags(appendInstant(buffer, message.SendTime), message.IsToPrimary, message.IsOptional, message.IsServerFed, message.PrefersBackup)
 	return finishMessage(appendAssignment(buffer, message.Assignment), start, PingType)
 }
 
@@ -35,7 +37,7 @@ func (message Ping) AppendTo(buffer []byte) []byte {
 func ParsePing(body []byte) (Ping, error) {
 	reader := binenc.NewReader(body)
 	message := Ping{SendTime: readInstant(&reader), IsToPrimary: reader.ReadBool(), IsOptional: reader.ReadBool(), IsServerFed: reader.ReadBool()}
-	message.Assignment = readAssignment(&reader)
+	message.PrefersBackup, message.Assignment = reader.ReadBool(), readAssignment(&reader)
 	return message, checkReader("ping", &reader)
 }
 

@@ -24,6 +24,9 @@ type SiteSize struct {
 // Census counts the attendees that have asked to join a cell or a server, and are present.
 type Census struct {
 	AttendeeCount int
+	// LossyPathCount of them set wire.Ping.PrefersBackup. MeasuredPathCount adds the others that the server feeds.
+	// An announcement carries neither.
+	LossyPathCount, MeasuredPathCount int
 	// LargestSites is sorted from the largest.
 	LargestSites []SiteSize
 }
@@ -53,6 +56,8 @@ func sumCensuses(censuses []Census) (sum Census) {
 	siteCounts := map[SiteHash]int{}
 	for _, census := range censuses {
 		sum.AttendeeCount += census.AttendeeCount
+		sum.LossyPathCount += census.LossyPathCount
+		sum.MeasuredPathCount += census.MeasuredPathCount
 		for _, size := range census.LargestSites {
 			siteCounts[size.Site] += size.AttendeeCount
 		}
@@ -65,6 +70,8 @@ func sumCensuses(censuses []Census) (sum Census) {
 type announcement struct {
 	// isAvailable is true if the server takes attendees, and isStable if it has for stableDuration.
 	isAvailable, isStable bool
+	// isLossy is true while the path to its attendees counts as lossy.
+	isLossy bool
 	// shardCount is the number of cells that the server has cores for.
 	shardCount int
 	census     Census
@@ -73,7 +80,8 @@ type announcement struct {
 }
 
 func (state *announcement) appendTo(buffer []byte) []byte {
-	buffer = append(binenc.AppendBool(binenc.AppendBool(buffer, state.isAvailable), state.isStable), byte(state.shardCount))
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, state.isAvailable), state.isStable)
+	buffer = append(binenc.AppendBool(buffer, state.isLossy), byte(state.shardCount))
 	buffer = append(binary.AppendUvarint(buffer, uint64(state.census.AttendeeCount)), byte(len(state.census.LargestSites)))
 	for _, size := range state.census.LargestSites {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, uint32(size.Site)), uint64(size.AttendeeCount))
@@ -96,7 +104,7 @@ func (state *announcement) appendTo(buffer []byte) []byte {
 func parseAnnouncement(message []byte, region *deployment.Region, index int) (announcement, error) {
 	reader := binenc.NewReader(message)
 	readCount := func() int { return int(min(reader.ReadUvarint(), maxAttendeeCount)) }
-	state := announcement{isAvailable: reader.ReadBool(), isStable: reader.ReadBool(), shardCount: int(reader.ReadUint8())}
+	state := announcement{isAvailable: reader.ReadBool(), isStable: reader.ReadBool(), isLossy: reader.ReadBool(), shardCount: int(reader.ReadUint8())}
 	state.census.AttendeeCount = readCount()
 	for range reader.ReadUint8() {
 		state.census.LargestSites = append(state.census.LargestSites, SiteSize{Site: SiteHash(reader.ReadUint32()), AttendeeCount: readCount()})

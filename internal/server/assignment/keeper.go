@@ -43,6 +43,7 @@ type Keeper struct {
 	announceTimes []clock.Instant
 	cellCensuses  []Census
 	planner       planner
+	lossHold      lossHold
 	// resumeTime is the start or the end of the last pause. Siblings seem silent for up to silenceTimeout after it.
 	resumeTime, availableSince, lastTick clock.Instant
 	buffer                               []byte
@@ -88,7 +89,7 @@ func (keeper *Keeper) HandleTick(now clock.Instant, isAvailable bool) {
 		keeper.resumeTime, keeper.availableSince = now, now
 		clear(keeper.cellCensuses)
 	}
-	keeper.lastTick = now
+	keeper.lastTick, isAvailable = now, isAvailable && !keeper.isAvoided(now)
 	if !isAvailable || !own.isAvailable || keeper.isAlone(now) {
 		keeper.availableSince = now
 	}
@@ -97,6 +98,7 @@ func (keeper *Keeper) HandleTick(now clock.Instant, isAvailable bool) {
 	}
 	own.isAvailable, own.isStable = isAvailable, now.Sub(keeper.availableSince) >= stableDuration
 	own.census, keeper.announceTimes[keeper.config.ServerIndex] = sumCensuses(keeper.cellCensuses), now
+	keeper.updatePathLoss(now)
 	if now.Sub(keeper.resumeTime) >= silenceTimeout {
 		keeper.expireAnnouncements(now)
 		if keeper.findCoordinator() == keeper.config.ServerIndex {

@@ -50,6 +50,8 @@ type downlinkMonitor struct {
 	congestedUntil clock.Instant
 	// lossHoldEnd is the last value of congestedUntil that the uplink's loss caused.
 	lossHoldEnd clock.Instant
+	// lossHold is how long the last withdrawal for loss outlasts the loss.
+	lossHold time.Duration
 	// siblingTime is the last tick at which a sibling was available.
 	siblingTime clock.Instant
 	isWithdrawn bool
@@ -111,7 +113,12 @@ func (links *Links) updateDownlink(now clock.Instant) {
 // IsCongested reports whether this server's downlink is congested or its uplink is lossy, while a sibling is available.
 func (links *Links) IsCongested() bool { return links.downlink.isWithdrawn }
 
+// HasCongestionHold reports whether this server's link counts as congested, whatever the state of its siblings.
+func (links *Links) HasCongestionHold(now clock.Instant) bool {
+	return now < links.downlink.congestedUntil
+}
+
 // isAvailable reports whether the other servers should choose this one as a receiver or requester.
 func (links *Links) isAvailable(now clock.Instant) bool {
-	return !links.isDraining && now >= links.downlink.congestedUntil
+	return !links.isDraining && !links.HasCongestionHold(now)
 }

@@ -14,6 +14,9 @@ const (
 	maxExcessLossPercent, minExcessLossDuration, lossyUplinkHold = 5, 1500 * time.Millisecond, time.Minute
 	// A server that loses maxSiblingLossPercent toward every sibling loses as much toward its attendees.
 	maxSiblingLossPercent = 15
+	// A narrow uplink loses packets only while the server is in use. So the hold of a withdrawal that follows within
+	// lossyUplinkHold of the previous one is lossHoldFactor times as long, up to maxLossHold.
+	lossHoldFactor, maxLossHold = 4, 2 * time.Minute
 	// unusableLink is reported in place of the loss of a link that is lossy or down.
 	unusableLink = math.MaxUint8
 )
@@ -46,6 +49,19 @@ func (links *Links) getLossPercent(now clock.Instant, region int) uint8 {
 	return uint8(math.Round(100 * min(max(loss, 0), 1)))
 }
 
+// withdrawForLoss starts or extends a withdrawal.
+func (monitor *downlinkMonitor) withdrawForLoss(now clock.Instant) {
+	switch {
+	case now < monitor.lossHoldEnd:
+	case monitor.lossHoldEnd != 0 && now.Sub(monitor.lossHoldEnd) < lossyUplinkHold:
+		monitor.lossHold = min(lossHoldFactor*monitor.lossHold, maxLossHold)
+	default:
+		monitor.lossHold = congestionHold
+	}
+	monitor.lossHoldEnd = now.Add(monitor.lossHold)
+	monitor.congestedUntil, monitor.isWithdrawn = monitor.lossHoldEnd, true
+}
+
 // releaseLossHold ends a withdrawal for loss once fewer than minWitnessCount siblings run, so that attendees keep a backup.
 func (links *Links) releaseLossHold(now clock.Instant) {
 	runningCount := 0
@@ -62,12 +78,17 @@ func (links *Links) releaseLossHold(now clock.Instant) {
 // updateUplinkLoss compares this server's loss toward each region with that of its siblings.
 func (links *Links) updateUplinkLoss(now clock.Instant) {
 	links.releaseLossHold(now)
+	queuedSiblings := links.getQueuedSiblings(now)
 	for region := range links.regions {
 		state, ownPercent := &links.uplinks[region], links.getLossPercent(now, region)
-		var percentSum, siblingCount int
+		var percentSum, siblingCount, betterSiblingCount int
 		for _, sibling := range links.GetSiblings() {
 			if sibling.isAvailable(now) && region < len(sibling.lossPercents) && sibling.lossPercents[region] != unusableLink {
 				percentSum, siblingCount = percentSum+int(sibling.lossPercents[region]), siblingCount+1
+				// The loss that a sibling reports from behind a queue is out of date.
+				if int(ownPercent) > 2*int(sibling.lossPercents[region])+maxExcessLossPercent && queuedSiblings&(1<<sibling.ID.Index) == 0 {
+					betterSiblingCount++
+				}
 			}
 		}
 		// A full queue drops the packets of whichever server forwards.
@@ -82,10 +103,9 @@ func (links *Links) updateUplinkLoss(now clock.Instant) {
 			}
 			state.lossyUntil = now.Add(lossyUplinkHold)
 			isLossyToAll := region == int(links.config.ID.Region) && ownPercent >= maxSiblingLossPercent && slices.Min(links.lossPercents) > maxExcessLossPercent
-			// Loss that the attendees' load causes follows them. siblingCount omits the servers that they have left within lossyUplinkHold.
-			if isLossyToAll && siblingCount >= minWitnessCount {
-				links.downlink.congestedUntil, links.downlink.isWithdrawn = now.Add(congestionHold), true
-				links.downlink.lossHoldEnd = links.downlink.congestedUntil
+			// Loss that the attendees' load causes follows them. betterSiblingCount omits the servers that they have left within lossyUplinkHold.
+			if isLossyToAll && betterSiblingCount >= minWitnessCount {
+				links.downlink.withdrawForLoss(now)
 			}
 		}
 		if now < state.lossyUntil {

@@ -44,6 +44,8 @@ type placement struct {
 	applicant       assignment.Applicant
 	hashedAddress   netip.AddrPort
 	lastPrimaryPing clock.Instant
+	// prefersBackup is from that Ping.
+	prefersBackup bool
 	// moveTime is when the client is due to leave for another cell, or 0.
 	moveTime clock.Instant
 }
@@ -80,8 +82,8 @@ func (cell *Cell) HandleAssignments(now clock.Instant, table *assignment.Table) 
 	}
 }
 
-// HandleHealth takes the server's health, which each Status tells. A server that is cut off admits nobody, and
-// sends its direct viewers to another.
+// HandleHealth takes the server's health, which each Status tells. A server that is cut off admits nobody. One that
+// is cut off or congested sends its direct viewers to another.
 func (cell *Cell) HandleHealth(now clock.Instant, health wire.Health) {
 	cell.beginEvent(now)
 	for _, attendee := range cell.clients {
@@ -129,7 +131,7 @@ func (cell *Cell) sendAssignment(attendee *client, ping wire.Ping) {
 	if address := attendee.link.Session.GetEndpoint().Address; address != attendee.hashedAddress {
 		attendee.applicant, attendee.hashedAddress = cell.newApplicant(address), address
 	}
-	attendee.applicant.Previous, attendee.lastPrimaryPing = ping.Assignment, cell.now
+	attendee.applicant.Previous, attendee.lastPrimaryPing, attendee.prefersBackup = ping.Assignment, cell.now, ping.PrefersBackup && attendee.member != nil
 	isSettling := ping.Assignment.IsValid() && cell.now.Sub(state.firstTime) < settlingDuration
 	if state.table == nil || isSettling && int(ping.Assignment.GroupCount) > len(state.table.Groups) {
 		return
@@ -148,6 +150,7 @@ func (cell *Cell) publishCensus() {
 	waitingLimit := maxCensusWithWaiting - (cell.tracker.GetMemberCount() - cell.tracker.GetWaitingCount())
 	// Before the start seeds cost nothing, and a split of admitted members would repeat their signalling.
 	isPublishing := cell.ledger.GetPublishedRate(stripe.FullLevel) > 0
+	var lossyPathCount, measuredPathCount int
 	for _, attendee := range cell.clients {
 		// A ping from before a freeze may be of an attendee that has moved on.
 		if attendee.lastPrimaryPing <= cell.resumeTime || cell.now.Sub(attendee.lastPrimaryPing) >= presenceTimeout {
@@ -161,6 +164,14 @@ func (cell *Cell) publishCensus() {
 			}
 		}
 		siteCounts[attendee.applicant.Site]++
+		switch {
+		case attendee.prefersBackup:
+			lossyPathCount, measuredPathCount = lossyPathCount+1, measuredPathCount+1
+		case attendee.getPlannedStripes() != 0:
+			measuredPathCount++
+		}
 	}
-	cell.config.PublishCensus(assignment.NewCensus(siteCounts))
+	census := assignment.NewCensus(siteCounts)
+	census.LossyPathCount, census.MeasuredPathCount = lossyPathCount, measuredPathCount
+	cell.config.PublishCensus(census)
 }

@@ -132,8 +132,8 @@ func (cell *Cell) AdmitViewer(now clock.Instant, config ViewerConfig) error {
 // checkViewer returns the site of a viewer for whose audio and handshakeBytes the budget has room.
 func (cell *Cell) checkViewer(now clock.Instant, config *ViewerConfig, handshakeBytes int) (*SiteStatistics, error) {
 	cell.beginEvent(now)
-	if !cell.isReady() {
-		return nil, cell.newRetryRefusal("this server is starting or stopping")
+	if reason := cell.getUnavailableReason(); reason != "" {
+		return nil, cell.newRetryRefusal(reason)
 	}
 	if err := cell.checkAdmission(&config.Claims); err != nil {
 		return nil, &ViewerRefusal{Reason: err.Error()}
@@ -226,13 +226,27 @@ func (cell *Cell) SetViewerCongested(now clock.Instant, viewer *Viewer, isConges
 	}
 }
 
+// getUnavailableReason returns why the cell feeds no viewers, or "".
+func (cell *Cell) getUnavailableReason() string {
+	switch {
+	case cell.isDraining:
+		return "this server is stopping"
+	case cell.assignments.health == wire.Congested:
+		return "this server's link is congested"
+	case cell.assignments.health == wire.CutOff:
+		return "this server is cut off from the others"
+	case !cell.isReady():
+		return "this server is starting"
+	default:
+		return ""
+	}
+}
+
 func (cell *Cell) enforceViewerPolicy() {
 	for _, viewer := range slices.Clone(cell.viewers.list) {
-		switch {
-		case cell.isDraining:
-			cell.closeViewer(viewer, &ViewerRefusal{Reason: "this server is stopping", RetryAfter: minRetryHint})
-		case cell.assignments.health == wire.CutOff:
-			cell.closeViewer(viewer, &ViewerRefusal{Reason: "this server is cut off from the others", RetryAfter: minRetryHint})
+		switch reason := cell.getUnavailableReason(); {
+		case reason != "":
+			cell.closeViewer(viewer, &ViewerRefusal{Reason: reason, RetryAfter: minRetryHint})
 		case cell.control.IsRevoked(viewer.config.Claims.Subject):
 			cell.closeViewer(viewer, &ViewerRefusal{Reason: errRemoved.Error()})
 		}

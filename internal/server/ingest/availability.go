@@ -18,6 +18,8 @@ const (
 	// survivorDelay is how long an isolated server must remain a speaker's forwarder to conclude that the others are down.
 	// A speaker who reaches them leaves much sooner.
 	survivorDelay = time.Second
+	// standbyHold outlasts a congestion. If the last sibling has failed, it covers the time until other regions send their media here.
+	standbyHold = time.Second
 	// After suspicionDelay without any message from a server, this one is Isolated before its links time out, so that its
 	// attendees can move within the playout delay. That ends after suspicionDuration, when the links have the verdict.
 	suspicionDelay, suspicionDuration = 130 * time.Millisecond, 1500 * time.Millisecond
@@ -34,11 +36,16 @@ const (
 	Isolated
 	// Available is a server that receives the media and the commands of at least its own region.
 	Available
+	// Standby replaces Unavailable in Config.PublishAvailability for a congested server that had all commands when it became Unavailable.
+	Standby
 )
 
 // availabilityState is the verdict of the last tick, and the evidence that spans ticks.
 type availabilityState struct {
 	value Availability
+	// published is the last argument of Config.PublishAvailability.
+	published  Availability
+	standbyEnd clock.Instant
 	// reason is the cause while a server that has started is Unavailable.
 	reason string
 	// connectedTime is the last time at which the server was neither isolated nor bypassed.
@@ -96,10 +103,17 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 	} else if reason == "" && state.reason != "" {
 		machine.env.Logger.Info("server is ready again")
 	}
-	hasChanged := value != state.value
-	state.value, state.reason = value, reason
+	published := value
+	if machine.isReady() && machine.links.HasCongestionHold(now) && (state.published != Unavailable || slices.ContainsFunc(peers, isSynchronized)) {
+		state.standbyEnd = now.Add(standbyHold)
+	}
+	if value == Unavailable && now < state.standbyEnd {
+		published = Standby
+	}
+	hasChanged := published != state.published
+	state.value, state.published, state.reason = value, published, reason
 	if hasChanged && machine.config.PublishAvailability != nil {
-		machine.config.PublishAvailability(value)
+		machine.config.PublishAvailability(published)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/server/ingest"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -192,7 +191,6 @@ func TestLossyServerIsReadySoonAfterASiblingFails(t *testing.T) {
 }
 
 func TestAllServersStayReadyIfTwoUplinksHaveDeepQueues(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-routes2")
 	config := getSingleSpeakerConfig()
 	config.regionCount = 1
 	cluster, access := startMeeting(t, config), link.GetServerAccess()
@@ -201,4 +199,23 @@ func TestAllServersStayReadyIfTwoUplinksHaveDeepQueues(t *testing.T) {
 		sibling.link.SetAccess(cluster.Now, access)
 	}
 	cluster.checkAllReady(30 * time.Second)
+}
+
+func TestServerThatLosesPacketsWheneverItIsReadyStaysWithdrawnLonger(t *testing.T) {
+	const duration, maxWithdrawalCount = 100 * time.Second, 3
+	cluster := startMeeting(t, getSingleSpeakerConfig())
+	lossy, isReady, withdrawalCount := cluster.getServer(1, 2), true, 0
+	lossy.filterPacket = func(node.Endpoint) bool { return !isReady || lossy.random.Float64() >= 0.3 }
+	for end := cluster.Now + duration; cluster.Now < end; cluster.RunFor(100 * time.Millisecond) {
+		wasReady := isReady
+		if isReady = lossy.getStatus().IsReady; wasReady && !isReady {
+			withdrawalCount++
+		}
+	}
+	if withdrawalCount == 0 || withdrawalCount > maxWithdrawalCount {
+		t.Errorf("the server withdrew %d times in %v, expected 1 to %d", withdrawalCount, duration, maxWithdrawalCount)
+	}
+	cluster.getServer(1, 0).cutPower()
+	cluster.RunFor(600 * time.Millisecond)
+	cluster.checkAvailability([]*testServer{lossy}, ingest.Available, time.Second)
 }

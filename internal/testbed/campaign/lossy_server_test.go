@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/campaign"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -47,7 +46,6 @@ func TestAttendeesLeaveAServerWithADeepUplinkQueue(t *testing.T) {
 }
 
 func TestAttendeesKeepTheAudioIfAWithdrawnServerIsTheLastOne(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-routes4")
 	const crashTime = faultStart + 6*time.Second
 	trial := newTrial(t, 5*time.Second, func(meeting *campaign.Meeting) { meeting.Warmup = crashTime + time.Second })
 	for host, start := range []time.Duration{faultStart / 2, crashTime} {

@@ -1,0 +1,103 @@
+package attendee
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/attendee/congestion"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+const (
+	// A path is lossy if it lost lossyPathPercent of at least minLossPacketCount packets in the last lossWindow.
+	lossyPathPercent, minLossPacketCount, lossWindow = 15, 20, 2 * time.Second
+	// minPromptAnswerCount answers of the backup without a loss show that the attendee's own link is not the cause.
+	// An answer is prompt up to maxPromptQueueDelay above the least round trip. A full queue drops few small packets, but delays them.
+	minPromptAnswerCount, maxPromptQueueDelay = 20, 40 * time.Millisecond
+	// maxVerdictAge is how long after its hold a failed server's path still counts as lossy.
+	maxVerdictAge = 10 * time.Second
+)
+
+// pathLoss measures the loss from one server by the gaps in its packet counters.
+type pathLoss struct {
+	windowStart clock.Instant
+	// receivedCount of the counters from firstCounter up to nextCounter have arrived since windowStart.
+	firstCounter, nextCounter uint32
+	receivedCount             int
+	isLossy, isLossless       bool
+	// promptAnswerCount counts a backup's answers since its last loss, while the primary's path is lossy.
+	promptAnswerCount int
+	// delays is used only on TCP.
+	delays congestion.DelayFilter
+}
+
+func (path *pathLoss) addPacket(now clock.Instant, counter uint32, isLate bool) {
+	if counter > path.nextCounter {
+		path.promptAnswerCount = 0
+	}
+	if path.nextCounter = max(path.nextCounter, counter+1); !isLate {
+		path.receivedCount++
+	}
+	if now.Sub(path.windowStart) >= lossWindow {
+		path.closeWindow(now)
+	}
+}
+
+func (path *pathLoss) closeWindow(now clock.Instant) {
+	sentCount := int(path.nextCounter - path.firstCounter)
+	path.isLossy = sentCount >= minLossPacketCount && 100*(sentCount-path.receivedCount) >= lossyPathPercent*sentCount
+	path.isLossless = sentCount >= minLossPacketCount && path.receivedCount >= sentCount
+	path.windowStart, path.firstCounter, path.receivedCount = now, path.nextCounter, 0
+}
+
+// measureServerPath takes a packet of link. TCP hides its loss, so a packet counts as lost there if one retransmission cannot explain its delay.
+func (attendee *Attendee) measureServerPath(link *serverLink, counter uint32, plaintext []byte) {
+	isLate := false
+	if attendee.connection.isStream {
+		link.path.delays.AddSample(attendee.now, wire.NewPacketReader(plaintext).Timestamp)
+		isLate = link.path.delays.GetLastDelay() > attendee.getRoundTrip()+maxPromptQueueDelay
+	}
+	link.path.addPacket(attendee.now, counter, isLate)
+}
+
+// isComparingPaths reports whether the attendee measures the backup's path because the primary's is lossy.
+func (attendee *Attendee) isComparingPaths() bool {
+	primary, backup := attendee.connection.primary, attendee.connection.backup
+	return primary.isEstablished() && primary.path.isLossy && backup.isEstablished() && backup.health == wire.Healthy &&
+		backup.cell.Server != primary.cell.Server && !attendee.isHeardOnLAN(primary) && !attendee.isConserving()
+}
+
+func (attendee *Attendee) countBackupAnswer(link *serverLink, roundTrip time.Duration) {
+	switch {
+	case link != attendee.connection.backup || !attendee.isComparingPaths():
+		link.path.promptAnswerCount = 0
+	case roundTrip <= attendee.connection.clock.GetMinRoundTrip()+maxPromptQueueDelay:
+		link.path.promptAnswerCount++
+	case attendee.connection.isStream:
+		link.path.promptAnswerCount = 0
+	}
+}
+
+// saveLossVerdict keeps the verdict on the path from the primary, which has failed, for restoreLossVerdict.
+func (attendee *Attendee) saveLossVerdict() {
+	primary := attendee.connection.primary
+	wasLossy := primary.path.isLossy
+	primary.path.closeWindow(attendee.now)
+	attendee.connection.cells.holds[primary.cell.Server].wasLossy = wasLossy || primary.path.isLossy
+}
+
+// restoreLossVerdict precedes a return to the assigned primary. Heavy loss would cause the next failover before a new comparison ends.
+func (attendee *Attendee) restoreLossVerdict() {
+	current, assigned := attendee.connection.primary, attendee.connection.backup
+	hold := &attendee.connection.cells.holds[assigned.cell.Server]
+	if hold.wasLossy && current.path.isLossless && attendee.now.Sub(hold.end) < maxVerdictAge {
+		assigned.path.closeWindow(attendee.now)
+		assigned.path.isLossy, current.path.promptAnswerCount = true, minPromptAnswerCount
+	}
+	hold.wasLossy = false
+}
+
+// prefersBackup returns wire.Ping.PrefersBackup.
+func (attendee *Attendee) prefersBackup() bool {
+	return attendee.isComparingPaths() && attendee.connection.backup.path.promptAnswerCount >= minPromptAnswerCount
+}

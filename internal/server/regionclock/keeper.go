@@ -17,6 +17,7 @@ import (
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/deployment"
 )
 
 const (
@@ -80,7 +81,7 @@ type Keeper struct {
 
 // NewKeeper returns the keeper of the server at index among serverCount servers.
 func NewKeeper(now clock.Instant, env node.Environment, index uint8, serverCount int) *Keeper {
-	keeper := &Keeper{env: env, index: index, offsets: make([]stableOffset, serverCount), creationTime: now}
+	keeper := &Keeper{env: env, index: index, offsets: make([]stableOffset, deployment.MaxServersPerRegion), creationTime: now}
 	if serverCount > 1 {
 		keeper.creationTime = now.Add(creationDelay + time.Duration(index)*creationStagger)
 	}

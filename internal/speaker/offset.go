@@ -8,7 +8,10 @@ import (
 )
 
 const (
-	// maxClockError is the most by which a capture time may be too late, which would make attendees play late.
+	// maxQueueError is the most by which a queue may make a capture time too late. With the errors of the hops between
+	// servers, it must fit in the 10 ms that playout.OnTimeLimit reserves.
+	maxQueueError = 2 * time.Millisecond
+	// maxClockError replaces it as far as the calendars agree with the midpoint, and for an asymmetric route.
 	maxClockError = 20 * time.Millisecond
 	// A calendarOffset follows a sample by at most maxCalendarSlew, since a thread can be preempted between reading two
 	// clocks. A difference of minCalendarStep is a step of a calendar.
@@ -56,9 +59,10 @@ func (link *serverLink) getCaptureOffset(now clock.Instant) time.Duration {
 		return min(calendar, midpoint+errorBound) // The present route is symmetric, and the fastest one was not.
 	}
 	uncertainty, lateness := link.path.getUncertainty(midpoint, errorBound), midpoint-link.calendar.value
+	queueError := min(uncertainty, lateness.Abs())
 	if link.calendar.isNearMidpoint {
-		uncertainty = min(uncertainty, lateness.Abs())
+		uncertainty, queueError = queueError, min(queueError, lateness)
 	}
 	uncertainty = max(uncertainty, clocksync.GetCalendarMargin(lateness, errorBound))
-	return midpoint - max(uncertainty-maxClockError, 0)
+	return midpoint - max(uncertainty-maxClockError, queueError-maxQueueError, 0)
 }

@@ -8,8 +8,13 @@ import (
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
-// maxClockError is the uncertainty of a clock offset that the playout's margin absorbs.
-const maxClockError = 5 * time.Millisecond
+const (
+	// maxQueueError is the most by which a queue may make the times of one hop too late. The 10 ms that
+	// playout.OnTimeLimit reserves cover three hops, the speaker and the region clock.
+	maxQueueError = 2 * time.Millisecond
+	// maxClockError is the bias up to which a route counts as symmetric.
+	maxClockError = 5 * time.Millisecond
+)
 
 // handshakeLifetime is how long after the first clock sample the handshake's round trip describes the route.
 const handshakeLifetime = 30 * time.Second
@@ -127,7 +132,7 @@ func isPresumedFailed(now clock.Instant, peer *Peer, reporters []*Peer) bool {
 	})
 }
 
-// getClockMargin returns by how much a queue or an asymmetric route may have made peer's times too late, beyond maxClockError.
+// getClockMargin returns by how much a queue or an asymmetric route may have made peer's times too late, beyond their limits.
 // The fastest path to the peer's region counts as symmetric. The margin is negative if the midpoint is left from a former route.
 func (links *Links) getClockMargin(now clock.Instant, peer *Peer) time.Duration {
 	var symmetricDelay time.Duration
@@ -144,12 +149,11 @@ func (links *Links) getClockMargin(now clock.Instant, peer *Peer) time.Duration 
 		}
 	}
 	errorBound := peer.Clock.GetErrorBound(now)
-	margin := errorBound - symmetricDelay
+	margin := max(errorBound-symmetricDelay-maxQueueError, 0)
 	midpoint, _ := peer.Clock.GetOffset(now)
 	if !peer.IsSibling {
-		margin = max(margin, min(peer.asymmetry.getCorrection(midpoint), errorBound), links.getCalendarMargin(now, peer)-calendarTolerance)
+		margin = max(margin, min(peer.asymmetry.getCorrection(midpoint), errorBound)-maxClockError, links.getCalendarMargin(now, peer)-calendarTolerance-maxClockError)
 	}
-	margin = max(margin-maxClockError, 0)
 	if tracker := &peer.asymmetry; tracker.isConfirmed {
 		margin = min(margin, max(tracker.offset, tracker.getWindowMidpoint())-midpoint+maxClockError)
 	}

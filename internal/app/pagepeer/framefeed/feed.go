@@ -87,7 +87,12 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 func (feed *Feed) GetAudioLead() time.Duration { return audioLead }
 
 // SkipChunks implements media.Player.
-func (feed *Feed) SkipChunks(_ clock.Instant, skip media.Skip) { feed.lastSkip = skip }
+func (feed *Feed) SkipChunks(_ clock.Instant, skip media.Skip) {
+	if last := feed.lastSkip; last.Stream == skip.Stream && last.EndCounter == skip.FirstCounter {
+		skip.FirstCounter = last.FirstCounter
+	}
+	feed.lastSkip = skip
+}
 
 // NoteAudioArrival implements media.Player.
 func (feed *Feed) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}

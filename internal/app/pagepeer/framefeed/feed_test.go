@@ -54,3 +54,14 @@ func TestAudioCarriesTheCountOfItsOwnLostChunks(t *testing.T) {
 		t.Errorf("frames are %q, expected %q", *lines, expected)
 	}
 }
+
+func TestAudioCarriesTheCountOfConsecutiveSkips(t *testing.T) {
+	feed, lines := newRecordingFeed()
+	stream := media.StreamID{Speaker: 1}
+	feed.SkipChunks(1, media.Skip{Stream: stream, FirstCounter: 4, EndCounter: 7})
+	feed.SkipChunks(1, media.Skip{Stream: stream, FirstCounter: 7, EndCounter: 9})
+	feed.PlayFrame(1, &media.PlayedFrame{Stream: stream, Header: media.Header{Codec: media.Opus}, FirstCounter: 9, Payloads: [][]byte{[]byte("a")}})
+	if expected := []string{"a channel=0 hidden=false skipped=5"}; !slices.Equal(*lines, expected) {
+		t.Errorf("frames are %q, expected %q", *lines, expected)
+	}
+}

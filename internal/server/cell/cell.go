@@ -101,6 +101,7 @@ type Cell struct {
 	// clientsBySubject lists each person's sessions from the oldest.
 	clientsBySubject map[string][]*client
 	subscribers      []*client
+	refusedLeases    []refusedLease
 	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
 	unacknowledged, unsent []*client
 	sweepIndex             int

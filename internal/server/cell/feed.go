@@ -68,6 +68,7 @@ type batchItem struct {
 // HandleBatch stores a manifest and its chunks, and sends them to the clients with a standing request.
 func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 	cell.beginEvent(now)
+	cell.backfillRefusedLeases()
 	record := cell.storeBatch(batch)
 	cell.owed.AddBatch(batch, cell.control)
 	cell.subscribers = slices.DeleteFunc(cell.subscribers, func(attendee *client) bool {
@@ -304,6 +305,7 @@ func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bo
 	}
 	if added&^attendee.getPlannedStripes()&stripe.Manifests != 0 && !cell.canLeaseAudio(attendee) {
 		cell.noteAudioRefusal(attendee)
+		cell.queueRefusedLease(attendee, demand.Since)
 		refusal.Reason, refusal.Stripes = wire.AudioLeaseEnded, added&^attendee.getPlannedStripes()
 	}
 	added &^= refusal.Stripes

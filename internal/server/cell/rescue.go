@@ -124,7 +124,7 @@ func (cell *Cell) canLeaseAudio(attendee *client) bool {
 	priority := egress.AudioRescuePriority
 	if attendee.isOrphanedSeed() {
 		priority = egress.ControlPriority
-	} else if attendee.isServerFed && attendee.link.Session.GetEndpoint().IsStream && cell.isAudioWithinFloor() {
+	} else if cell.isFedFromFloor(attendee) {
 		priority = egress.PlannedPriority
 	}
 	return cell.budget.CanSpend(cell.now, priority, leaseChargeBytes)

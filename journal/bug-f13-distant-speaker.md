@@ -23,3 +23,8 @@ milliseconds. A standing queue gives the same samples. `TestDistantSpeakerWithLo
 that is x further behind. No rule is right in both. Within the one-way delay the earlier time is taken, so a calendar that is behind by 45 ms
 to about a round trip dates its speaker early. A calendar that is ahead or provably wrong is ignored, so a constant, lossless excess delay of the uplink
 that is older than the connection then makes times late by half of it. The promise excludes such a path.
+
+**No fix exists for the remainder.** Take a speaker whose calendar is a minute off. In one history its path has 150 ms each way and loses 8% upward. In the other it has 1 ms
+each way, and a full uplink queue of 298 ms that drops the same packets. With a clock offset that differs by 149 ms, both ends read the same timestamps for any
+packets that they send. The right capture times differ by 149 ms, so any rule is early in the first or late in the second. Early is the safe side: it skips audio.
+Accepting a lossy floor was tried. The marked test passed, and `TestNoCalendarDatesAudioLateBehindAFullQueue` dated audio up to 100 ms late in 5 of 6 cases.

@@ -1,20 +1,19 @@
-# n-promises1: three audio frames were played late just after a start (open)
+# n-promises1: single audio frames were played late on an overloaded machine
 
-**Found by** `TestPromisesHoldUnderFaultsAtALargerCap`, in one run on a loaded machine, which may have lacked the fix of n-steady2.
+**Found by** `TestPromisesHoldUnderFaultsAtALargerCap`: in its first 0.8 s, two attendees played chunk 4 at an age of 624 ms, and one played chunk 11 at 540.2 ms.
 
-**Symptom.** In the first 0.8 s, two attendees played chunk 4 at an age of 624 ms, and one played chunk 11 at 540.2 ms.
+**Causes.** That run's log cannot tell which of these three it met.
 
-**Likely cause, not confirmed.** A thread was descheduled between playout's last clock reading and the player's. That makes one
-frame late and skips its successors, as in the log, whereas an attendee's wrong offset would make the successors late too. The test
-starts 236 attendees in one process at that time. Against this, its stall monitor measured at most 41 ms. Chunk 11 may instead be a
-clock error: a speaker may date a chunk 20 ms late, and playout reserves only 10 ms beyond the attendee's own error bound.
+1. Behind a queue, a speaker could date audio 20 ms late and each of three hops 5 ms more, while attendees reserve 10 ms for all of them. The simulator shows 17 ms.
+2. Playout reported a gap to the player after its deadline check. A player that allocates there can wait for the garbage collector.
+3. The kernel can preempt the thread between the last clock reading and the player's call.
 
-**Tried.** 760 simulated starts paused the speaker, one server or all servers for 45 to 1300 ms, beginning in the speaker's first
-260 ms. None dated audio more than 3 ms late. Pauses of attendees and of starting servers were not simulated.
-Six real starts of the same workload, five with `GOMAXPROCS` of 2 to 4 and stalls of up to 135 ms, did not reproduce it: the oldest
-frame was played at 530.3 ms, and at most 1.1 ms passed between the two readings.
+**Fix.** A queue may add 2 ms at each hop, and at the speaker unless the calendars agree with the later time (n-routes1). Playout checks the deadline again after reporting a gap.
 
-**No fix.** Another clock reading after `SkipChunks` would narrow the window but not close it, and a skip would no longer
-always precede a frame. Only a check in the player covers the call itself.
+**Test.** `TestUplinkQueueDatesAudioWithinThePlayoutReserve`, `TestStallAfterTheDeadlineCheckPlaysNoLateAudio`, `TestAudioThatExpiresDuringASkipIsInTheNextSkip`.
 
-**Test.** `TestStallAfterTheDeadlineCheckPlaysNoLateAudio`, marked as expected to fail, injects such a stall on a virtual clock.
+**Cost.** An uncertain offset dates a speaker up to 18 ms earlier. A frame that expires during a skip is in a second skip, or leaves the first as its epoch's last event.
+
+**The third cause has no fix.** Some instruction follows the last clock reading. A run that is suspended there and one that is not have read
+the same values, so both hand the frame over. At a load average of 200 on 32 cores, 1 of 834,129 frames was late: 506 ms old at the reading, and handed
+over 37 ms later. None was over 513 ms old at its reading.

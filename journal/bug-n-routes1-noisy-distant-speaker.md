@@ -17,3 +17,7 @@ once its least delay is accepted, which takes up to 16 s.
 **Cost, still open.** A lossy or jittery queue that is older than the connection, with a calendar ahead by half of it, gives the same samples as such a path. Its audio is
 late by the calendar's error, as before the second fix of F13. `TestCalendarAheadByHalfOfAFullQueueDatesNoAudioLate` is marked.
 Audio is also late if only the uplink's route lengthens, by twice the calendar's lead.
+
+**No fix exists for the remainder.** A lossy path of 100 ms each way with a right calendar, and a full uplink queue of 200 ms with a calendar that is 100 ms ahead, give both ends
+the same readings of both clocks. The right capture times differ by 100 ms. Taking the earlier one was tried: the marked test passed, and 7 of the 8 cases of
+`TestDistantSpeakerWithJitterOrLossHasTrueCaptureTimes` were 141 to 158 ms early, which is this bug again. That needs no wrong clock and is commoner, so the calendar is believed.

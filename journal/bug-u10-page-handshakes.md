@@ -1,12 +1,17 @@
-# U10: The handshakes of a burst of pages exceed the floor
+# U10: The handshakes of a burst of pages exceeded the floor
 
 **Found by:** A simulated burst of pages.
 
-**Symptom.** 13,000 pages that join an empty region within 6 s exceed its windows by 7%, and faster ones by more.
+**Symptom.** 13,000 pages that joined an empty region within 6 s exceeded its windows by 7%. With 8,000 in 1 s, 48 windows were over.
 
-**Cause.** The driver answers TCP and TLS handshakes before a cell knows of them, and they are debited afterwards.
+**Cause.** The driver answered TLS handshakes before a cell knew of them, and they were debited afterwards.
 
-**Open. What was tried.** No fix was tried. It needs a listener that accepts at the budget's pace, in the driver and in the simulator. That
-listener also serves the pages and the console, which are not charged.
+**Fix.** The listener answers a WebSocket's ClientHello once the server's pool has room for it, and the simulator's does the same. The bytes
+are only reserved, for 400 ms, so clients without a token take nothing from the media. Handshakes always get 40% of the floor, for failovers.
+Pages and the API are told apart by ALPN, and never wait. A reverse proxy's handshakes, and the kernel's answer to a SYN, cannot be paced.
 
-**Test.** `TestHandshakesOfABurstOfPagesKeepTheCap`, marked as expected to fail.
+**Test.** `TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget` and `TestHandshakesOfABurstOfPagesKeepTheCap`. The latter now judges the windows
+alone. Its run ends 1 s after the media starts, so its total is a case of [U11](bug-u11-cap-during-joins.md).
+
+**Cost.** 8,000 pages that arrive in 1 s at two idle servers are connected after 9 s instead of 3 s, and their admission starts 3 to 4 s
+later. A speaker who connects over TCP during such a burst waits with them.

@@ -2,6 +2,8 @@
 package server
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/control"
@@ -17,6 +19,9 @@ import (
 	"example.com/meshrelay/internal/server/owed"
 	"example.com/meshrelay/internal/server/subnet"
 )
+
+// HandshakeRetryInterval is how long a driver waits before it repeats a refused ReserveHandshake.
+const HandshakeRetryInterval = 50 * time.Millisecond
 
 // Config is the input of New.
 type Config struct {
@@ -47,17 +52,19 @@ type Server struct {
 	Ingest *ingest.Machine
 	Cells  []*cell.Cell
 
-	ingestMailbox node.Mailbox
-	cellMailboxes []node.Mailbox
+	ingestMailbox  node.Mailbox
+	cellMailboxes  []node.Mailbox
+	pool           *egress.Pool
+	handshakeBytes int
 }
 
 // New returns a server with one cell for each element of cellEnvs.
 func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs []node.Environment) *Server {
-	server := &Server{ingestMailbox: ingestEnv.Mailbox}
 	pool := egress.NewPool(now, egress.PoolConfig{
 		CapShare: config.Settings.Egress.Cap, ServerIndex: int(config.ID.Index), ServerCount: len(config.Deployment.Regions[config.ID.Region].Servers),
 		CellCount: len(cellEnvs), ProcessID: ingestEnv.Random.Uint32() | 1,
 	})
+	server := &Server{ingestMailbox: ingestEnv.Mailbox, pool: pool, handshakeBytes: cell.GetHandshakeBytes(config.CertificateBytes)}
 	for shard, env := range cellEnvs {
 		server.cellMailboxes = append(server.cellMailboxes, env.Mailbox)
 		server.Cells = append(server.Cells, cell.New(now, env, cell.Config{
@@ -95,6 +102,11 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 func (server *Server) Drain() {
 	server.ingestMailbox.Post(server.Ingest.Drain)
 	server.postToCells((*cell.Cell).Drain)
+}
+
+// ReserveHandshake reports whether the driver may answer a TLS handshake now. Any goroutine may call it.
+func (server *Server) ReserveHandshake(now clock.Instant) bool {
+	return server.pool.ReserveHandshake(now, server.handshakeBytes)
 }
 
 // SetSubnets replaces the subnet map, which may be nil. Any goroutine may call it.

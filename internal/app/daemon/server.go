@@ -146,7 +146,8 @@ func (process *Server) openMachines(context.Context) (err error) {
 }
 
 func (process *Server) openListeners(ctx context.Context) error {
-	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.getHandler(), process.tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
+	tlsConfig := paceHandshakes(process.tlsConfig, process.Machines.ReserveHandshake)
+	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.getHandler(), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
 		return err
 	}
 	return process.openListener(ctx, process.Config.Listen.Metrics, process.newMetricsMux(), nil)

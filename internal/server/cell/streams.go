@@ -23,7 +23,10 @@ type streamState struct {
 	isConserving bool
 }
 
-func (cell *Cell) getHandshakeBytes() int { return streamHandshakeBytes + cell.config.CertificateBytes }
+// GetHandshakeBytes returns the egress of a new connection with a certificate chain of certificateBytes.
+func GetHandshakeBytes(certificateBytes int) int { return streamHandshakeBytes + certificateBytes }
+
+func (cell *Cell) getHandshakeBytes() int { return GetHandshakeBytes(cell.config.CertificateBytes) }
 
 // getRedialTime returns the time in which half of rate, in bytes per second, pays for a new connection of every member on TCP.
 func (cell *Cell) getRedialTime(rate float64) time.Duration {

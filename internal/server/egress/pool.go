@@ -67,6 +67,8 @@ type Pool struct {
 	siblingViewerWeight float64
 	// audioRate is the highest CellUsage.AudioRate of any server, since this one may have to take that over.
 	audioRate float64
+	// handshakeBytes holds what ReserveHandshake has granted in each recent slot.
+	handshakeBytes slotRing[float64]
 	// lastAudioRefusal is a clock.Instant. It is read without the mutex, since it takes effect between two grants.
 	lastAudioRefusal atomic.Int64
 }

@@ -32,6 +32,15 @@ var handshakeBytes = [...]struct{ client, server int }{{60, 60}, {350, 1400}, {4
 
 const handshakeStepCount = uint32(len(handshakeBytes))
 
+// tlsStep is the index of the TLS round trip in handshakeBytes.
+const tlsStep = 1
+
+// HandshakePacer is a Receiver that may delay its answer to a ClientHello.
+type HandshakePacer interface {
+	// AdmitHandshake reports whether the answer is sent now. If not, it calls retry later.
+	AdmitHandshake(now time.Duration, retry func(now time.Duration)) bool
+}
+
 // streamKey names a connection as the host's program does: port is the program's own UDP port.
 type streamKey struct {
 	remote address
@@ -295,7 +304,7 @@ func (stream *stream) readSegments(now time.Duration) {
 	for len(stream.unread) > 0 && stream.unread[0].sequence == stream.readCount && !host.isPaused {
 		packet := stream.unread[0]
 		isHandshake := packet.sequence < handshakeStepCount
-		if host.stopsStreamRead && !isHandshake {
+		if host.stopsStreamRead && !isHandshake || packet.sequence == tlsStep && !stream.admitHandshake(now) {
 			return
 		}
 		stream.unread = slices.Delete(stream.unread, 0, 1)
@@ -315,6 +324,15 @@ func (stream *stream) readSegments(now time.Duration) {
 			stream.sendAcknowledgment(now, acknowledgmentKind)
 		}
 	}
+}
+
+func (stream *stream) admitHandshake(now time.Duration) bool {
+	pacer, isPaced := stream.host.receiver.(HandshakePacer)
+	return !isPaced || pacer.AdmitHandshake(now, func(now time.Duration) {
+		if stream.host.streams[stream.key] == stream {
+			stream.readSegments(now)
+		}
+	})
 }
 
 func (host *Host) readAllStreams(now time.Duration) {

@@ -56,6 +56,22 @@ func (target *Node) attachReceiver(receiver link.Receiver) {
 	target.shard.GetEmulator().AttachHost(int(target.host.GetInfo().Index), receiver)
 }
 
+// serverProgram is a server with its listener.
+type serverProgram struct {
+	*server.Server
+	machineSet
+}
+
+// AdmitHandshake implements link.HandshakePacer.
+func (program *serverProgram) AdmitHandshake(now time.Duration, retry func(now time.Duration)) bool {
+	ingestMachine := program.machineSet[0]
+	isAdmitted := program.ReserveHandshake(ingestMachine.clock.ReadClock(now))
+	if !isAdmitted {
+		ingestMachine.shard.ScheduleTimer(now+server.HandshakeRetryInterval, engine.TimerFunc(retry))
+	}
+	return isAdmitted
+}
+
 func (target *Node) startServer() {
 	simulation := target.simulation
 	id, credentials := simulation.options.Plan.Servers[target.index], simulation.credentials
@@ -66,8 +82,9 @@ func (target *Node) startServer() {
 		_, env := target.addMachine(address.Port(), monotonicClock)
 		cellEnvs = append(cellEnvs, env)
 	}
-	target.attachReceiver(machineSet(target.machines))
-	program := server.New(monotonicClock.ReadClock(target.shard.GetTime()), server.Config{
+	program := &serverProgram{machineSet: target.machines}
+	target.attachReceiver(program)
+	program.Server = server.New(monotonicClock.ReadClock(target.shard.GetTime()), server.Config{
 		Deployment: credentials.Deployment, ID: id, Secrets: credentials.Keys.Servers[id.Region][id.Index],
 		Settings: simulation.options.Settings, Meeting: provision.MeetingName, StartLive: !simulation.startsWaiting,
 	}, ingestEnv, cellEnvs)

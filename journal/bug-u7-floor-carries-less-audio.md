@@ -13,6 +13,11 @@ audio instead of 62%. Longer packets cannot close the gap. 90% of 275 leaves eac
 take 7.0, `Status` and manifest headers 0.5, and ten packets a second 1.1, with nothing left for a backup or a second speaker. An operator
 can raise the cap.
 
+**No fix is possible for `audio-on-tcp` at scale 0.026.** Each region's floor makes audio due to the 520 attendees on TCP, but 1,040 attendees
+are held to 25% with no floor. All media is under 37 kbit/s each, so egress may be at most 0.25 x 1,040 x 37 = 9,620 kbit/s. Only servers reach
+those 520. Without any header, control or seed, 99% of all audio needs 0.98 x 520 x 32 = 16,307 kbit/s, and a steady 90% needs 13,312.
+So either the cap or the audio is missed. The relay keeps the cap.
+
 **Test.** `TestFloorCarriesTheAudioOf165OnTCP`, and `TestFloorCarriesTheAudioThatIsDueOnTCP`, which is marked as expected to fail.
 
 **Cost.** That audio arrives up to 90 ms later. Audio that is older than 260 ms at the server does not wait.

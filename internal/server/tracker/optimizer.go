@@ -74,6 +74,10 @@ func (tracker *Tracker) improveNode(own *node) {
 	if tracker.isUploadNeeded(own.member) && own.remoteCount > 0 {
 		tracker.setQuota(own, int(own.remoteCount))
 	}
+	if peerCount := len(tracker.members) - 1; int(own.quota) > peerCount && tracker.now.Sub(own.member.joinTime) > visitInterval &&
+		tracker.getAvoidableServerLoad() > 0 {
+		tracker.setQuota(own, peerCount) // The cell cannot fill the rest, and another stripe needs that upload.
+	}
 	if tracker.improveLocalNode(own) || own.isLocal {
 		return
 	}

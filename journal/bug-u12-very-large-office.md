@@ -2,19 +2,20 @@
 
 **Found by:** `bench workloads`, in the simulator, seeds 70095 and 70129.
 
-**Symptom.** `audio_stall` after the office's relays fail, from about 100 attendees for each Mbit/s of its line, or where one copy takes two
-thirds of it.
+**Symptom.** `audio_stall` after a fault, from about 100 attendees for each Mbit/s of an office's line, or where one copy takes two thirds of it.
 
-**Cause.** First requests for audio are always answered. For 900 behind 500 kB/s, those answers took up to 2.1 MB/s, and the directives of
-promotions and replacements up to 0.9 MB/s.
+**Cause.** Answers to first requests for audio filled the line, with up to 2.1 MB/s for 900 behind 500 kB/s. Directives were then lost. Their
+resends left in one burst and grew to 300 kB/s, and each late one caused a fault and more directives. A search of 256 members also missed the
+few that had a stripe, so up to five copies entered.
 
-**Fix.** `Status` tells members that their site's link has been full in the last 10 s. Those that are supplied within the site then ask the
-server for nothing, and the tracker promotes at most 100 of them a second. The test's office had 98% of its audio instead of 30%, and all of
-it 1 s after the fault. An office of 600 whose link had never been full took 4 s. Neither seed has a violation.
+**Fix.** Members of a site whose link has been full in the last minute ask the server for nothing, also across a failover. Its promotions and
+resends are paced, its trees are not optimized, its second copies are merged, and no supplier is suspended for a late ticket. The search goes on
+until it finds a supplier. After a failover, an office of 360 on 3.1 Mbit/s has 99.6% of its audio instead of 62%.
 
-**What remains.** Seed 70129, where one copy takes two thirds of the line, still ends at about 89% of its audio. Resent directives keep that
-line full. Its large office alone has 99.9%, and the difference is not explained. These figures predate the changes of K12.
+**Open. What was tried.** On such a line, video that returns after a fault can still take up to a quarter of the audio of single seconds.
+Demoting the whole site after 1.5 s of overload was worse in 3 of the 4 runs that it changed: its 1,500 directives fill the line themselves.
 
-**Test.** `TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays`.
+**Test.** `TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays` and `TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover`.
+`TestVideoThatReturnsToANarrowOfficeCostsNoAudio` is marked as expected to fail.
 
-**Cost.** One byte in `Status`. In such a site, a member whose supplier fails has no rescue until it gets another supplier.
+**Cost.** One byte in `Status`. For 68 s after a site's link was full, a member whose supplier fails has no rescue until it gets another.

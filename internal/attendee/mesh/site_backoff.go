@@ -19,6 +19,8 @@ const (
 	maxSiteBackoff = 8 * time.Second
 	// backoffFaultInterval replaces faultRetryInterval during a backoff.
 	backoffFaultInterval = 2 * time.Second
+	// congestionMemory spans a failover. The next server learns of a narrow link only once its answers have filled it.
+	congestionMemory = 8 * time.Second
 )
 
 // siteBackoff keeps a member that is supplied within its site from asking the server while that does not help. All
@@ -29,16 +31,20 @@ type siteBackoff struct {
 	// staleSince is when the audio became stale or the last backoff ended, and 0 while the audio is fresh.
 	staleSince, end, nextFault clock.Instant
 	duration                   time.Duration
-	// isCongested is wire.Status.IsSiteCongested.
-	isCongested bool
+	// congestionEnd is congestionMemory after the last wire.Status with IsSiteCongested.
+	congestionEnd clock.Instant
 }
 
 // SetSiteCongested takes wire.Status.IsSiteCongested of the primary server.
-func (mesh *Mesh) SetSiteCongested(isCongested bool) { mesh.site.backoff.isCongested = isCongested }
+func (mesh *Mesh) SetSiteCongested(isCongested bool) {
+	if isCongested {
+		mesh.site.backoff.congestionEnd = mesh.now.Add(congestionMemory)
+	}
+}
 
 // isSparingSiteLink reports whether this attendee leaves all rescues and leases to the members that bring the media into its site.
 func (mesh *Mesh) isSparingSiteLink() bool {
-	return mesh.site.backoff.isCongested && mesh.site.backoff.isInside
+	return mesh.now < mesh.site.backoff.congestionEnd && mesh.site.backoff.isInside
 }
 
 func (mesh *Mesh) updateInside() {

@@ -22,6 +22,8 @@ const (
 	lateDirectiveMemory = 3 * time.Second
 	// maxDirectiveCount bounds one member's queue. A member that is this far behind joins again.
 	maxDirectiveCount = 512
+	// A directive has 51 bytes with a peer, and 11 without.
+	meanDirectiveBytes = 40
 )
 
 // directiveQueue delivers one member's directives in order, by go-back-N.
@@ -30,7 +32,7 @@ type directiveQueue struct {
 	directives             []wire.Directive
 	sentCount, resendCount int
 	lastSend               clock.Instant
-	// lateTime is when a directive was last sent for the third time or more.
+	// lateTime is when a directive was last sent for the third time or more, or its resend was deferred.
 	lateTime             clock.Instant
 	joinID, nextSequence uint16
 	// isListed and hasUnsent tell whether the client is in Cell.unacknowledged and Cell.unsent.
@@ -74,8 +76,21 @@ func (cell *Cell) sendNewDirectives() {
 	cell.unsent = cell.unsent[:0]
 }
 
+func (cell *Cell) canSendDirectives(attendee *client) bool {
+	return attendee.member != nil && !attendee.isMoving(cell.now) && cell.now.Sub(attendee.link.LastReceive) <= directiveSilence
+}
+
+func (cell *Cell) admitResend(attendee *client) bool {
+	wireBytes := peerlink.PacketOverheadBytes + len(attendee.directives)*meanDirectiveBytes
+	if cell.canSendDirectives(attendee) && !attendee.member.AdmitResend(cell.now, wireBytes) {
+		attendee.lateTime = cell.now
+		return false
+	}
+	return true
+}
+
 func (cell *Cell) sendDirectives(attendee *client) {
-	if attendee.member == nil || attendee.isMoving(cell.now) || cell.now.Sub(attendee.link.LastReceive) > directiveSilence {
+	if !cell.canSendDirectives(attendee) {
 		return
 	}
 	if attendee.sentCount == 0 {
@@ -92,7 +107,7 @@ func (cell *Cell) resendDirectives() {
 	cell.unacknowledged = slices.DeleteFunc(cell.unacknowledged, func(attendee *client) bool {
 		if attendee.isListed = len(attendee.directives) > 0; len(attendee.directives) > maxDirectiveCount {
 			overloaded = append(overloaded, attendee)
-		} else if attendee.isListed && cell.now.Sub(attendee.lastSend) >= cell.getDirectiveTimeout(attendee) {
+		} else if attendee.isListed && cell.now.Sub(attendee.lastSend) >= cell.getDirectiveTimeout(attendee) && cell.admitResend(attendee) {
 			attendee.sentCount, attendee.resendCount = 0, min(attendee.resendCount+1, maxBackoffCount)
 			if attendee.resendCount > 1 {
 				attendee.lateTime = cell.now

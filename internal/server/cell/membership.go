@@ -191,6 +191,9 @@ func (cell *Cell) handleFault(attendee *client, fault wire.Fault) {
 	if fault.Reason == wire.UnreachableFault && attendee.presence.isPage && cell.now.Sub(cell.overload.lastControlDrop) < lateDirectiveMemory {
 		fault.Reason = wire.ShedFault // The budget may have dropped a signal.
 	}
+	if fault.Reason == wire.SilentFault && isSupplierRunning && supplier.IsSiteCongested(cell.now) && supplier.Owner.(*client).wasDirectiveLate(cell.now) {
+		fault.Reason = wire.ShedFault // It may lack the ticket too. Its suspension would send directives to all its children.
+	}
 	const burst = faultBurst * faultInterval
 	if attendee.member != nil && !cell.isDraining && attendee.faultLimiter.HasTokens(cell.now, burst) && cell.tracker.HandleFault(cell.now, attendee.member, fault) {
 		attendee.faultLimiter.ConsumeTokens(cell.now, faultInterval, burst)

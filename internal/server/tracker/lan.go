@@ -11,7 +11,7 @@ const (
 	// localUtilization is the share of its measured rate that a member uploads within its LAN.
 	localUtilization = 0.3
 	maxLocalFanOut   = 15
-	// localSampleCount bounds the members of a site that a placement examines.
+	// localSampleCount bounds the members of a site that a placement examines once it has found a supplier.
 	localSampleCount = 256
 	// minLocalGain is the lag that a move within a LAN must save.
 	minLocalGain = 2 * localHopLag
@@ -70,7 +70,9 @@ func (tracker *Tracker) findLocalParent(own *node) *node {
 	if len(members) > localSampleCount {
 		start = tracker.random.IntN(len(members))
 	}
-	for offset := range min(len(members), localSampleCount) {
+	// A sample can miss the few that have the stripe, and another copy would then enter.
+	hasEntered := own.member.site.entryCounts[own.tree.index] > 0
+	for offset := 0; offset < len(members) && (offset < localSampleCount || search.best == nil && hasEntered); offset++ {
 		tracker.considerLocalParent(&search, members[(start+offset)%len(members)])
 	}
 	return search.best
@@ -116,7 +118,8 @@ func (tracker *Tracker) improveLocalNode(own *node) bool {
 	}
 	base := &own.member.nodes[stripe.Base]
 	isWithBase := own != base && own.isLocal && base.isLocal && own.parent.member == base.parent.member
-	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal) {
+	// The directives of a move would cross a congested link, and a lost one starves the subtree.
+	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || own.member.IsSiteCongested(tracker.now)) {
 		return false
 	}
 	parent := tracker.findLocalParent(own)
@@ -124,10 +127,13 @@ func (tracker *Tracker) improveLocalNode(own *node) bool {
 		return false
 	}
 	maxLag := own.lag + mergeTolerance
-	if own.isLocal && own != base && base.isLocal && parent.member == base.parent.member {
+	switch {
+	case own.isLocal && own != base && base.isLocal && parent.member == base.parent.member:
 		maxLag = own.parent.lag + localHopLag
-	} else if own.isLocal {
+	case own.isLocal:
 		maxLag = own.parent.lag - minLocalGain
+	case own.member.IsSiteCongested(tracker.now):
+		maxLag = detachedLag // The link has no room for a second copy.
 	}
 	if parent.lag <= maxLag {
 		tracker.attachNode(own, parent)

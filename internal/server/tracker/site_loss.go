@@ -22,9 +22,11 @@ const (
 	// maxAudioEntryCount copies of audio may enter over a full link, and one of video.
 	maxAudioEntryCount = 3
 	// congestionMemory spans the repair of a site's trees.
-	congestionMemory = 10 * time.Second
+	congestionMemory = 60 * time.Second
 	// congestedPromotionInterval limits the directives of a congested site's promotions to about 300 kbit/s.
 	congestedPromotionInterval = 10 * time.Millisecond
+	// congestedResendRate limits its resent directives, in bytes per second. Those of a tick leave together, and must fit the link's queue.
+	congestedResendRate = 100_000
 )
 
 // NoteSiteLoss records that a message from the server has not reached a client at address. member is nil for a standby
@@ -46,6 +48,11 @@ func (member *Member) IsSiteCongested(now clock.Instant) bool {
 // admitSitePromotion reports whether the link into the member's site has room for the directives of a promotion.
 func (tracker *Tracker) admitSitePromotion(member *Member) bool {
 	return !member.IsSiteCongested(tracker.now) || member.site.promotionLimiter.ConsumeTokens(tracker.now, congestedPromotionInterval, TickInterval)
+}
+
+// AdmitResend reports whether the link into the member's site has room for byteCount of resent directives.
+func (member *Member) AdmitResend(now clock.Instant, byteCount int) bool {
+	return !member.IsSiteCongested(now) || member.site.resendLimiter.ConsumeTokens(now, time.Duration(byteCount)*time.Second/congestedResendRate, TickInterval)
 }
 
 // IsSiteLinkFull reports whether the link to a client at address loses too much for the stripe at index to be sent outside the plan.

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 func simulateWithoutViolation(t *testing.T, source *scenario.Scenario) *checker.Result {
@@ -73,6 +75,24 @@ func TestLargeOfficeOnANarrowLineOutlastsItsRelays(t *testing.T) {
 func TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays(t *testing.T) {
 	t.Parallel()
 	simulateWithoutViolation(t, newCrowdedOffice(t, 900))
+}
+
+func checkNarrowOffice(t *testing.T, path string, minAudioShare checker.Figure) {
+	t.Helper()
+	result := simulateWithoutViolation(t, loadScenario(t, path, 1, simulator.Overrides{}))
+	result.Timeline = result.TotalTimeline // The remote region has no attendees.
+	checkAtLeast(t, "audio_on_time from 17 s on", getMean(result, 17, 26, getAudioShare), minAudioShare)
+}
+
+// One copy takes two thirds of the large office's line. Its members' directives must not fill the rest.
+func TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover(t *testing.T) {
+	t.Parallel()
+	checkNarrowOffice(t, "testdata/narrow_office.yaml", 0.95)
+}
+
+func TestVideoThatReturnsToANarrowOfficeCostsNoAudio(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "U12")
+	checkNarrowOffice(t, "testdata/narrow_office_departures.yaml", 0.99)
 }
 
 func TestOfficeFailsOverWhenItsServerAndItsRelaysFailTogether(t *testing.T) {

@@ -113,10 +113,15 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 	closed := extent.reported[recording.AirPaused].GetUnion(extent.reported[recording.AirEnded])
 	for _, open := range extent.openReports {
 		// Any further chunk of a source shows that its report is the later one. That of a restarted program lacks the streams that its spool lacked.
-		further := closed.GetDifference(open)
-		unfinished.AddSet(slices.DeleteFunc(open.GetDifference(closed), func(part ranges.Range) bool {
-			return slices.ContainsFunc(further, func(other ranges.Range) bool { return GetSource(other.Stream) == GetSource(part.Stream) })
-		}))
+		// It closes all epochs of the program, since those that a spool lacks were saved.
+		isOfProgram := func(further ranges.Range) bool {
+			return slices.ContainsFunc(open, func(part ranges.Range) bool { return GetSource(further.Stream) == GetSource(part.Stream) })
+		}
+		// The reports of one program only grow, also when it changes its epoch.
+		isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
+		if !slices.ContainsFunc(closed.GetDifference(open), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
+			unfinished.AddSet(open.GetDifference(closed))
+		}
 	}
 	for _, part := range unfinished {
 		if !IsHistoryStream(part.Stream) {

@@ -110,6 +110,8 @@ func SelectFrames(
 				"expected the servers or data directories of that speaker's region", source.Speaker, uint64(source.Epoch))
 		}
 	}
+	// The notes of a running meeting can be newer than the chunks that were read.
+	expectsRelayedFrames := recording.HasEnded() && !recording.HasDeletedHistory()
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
@@ -119,6 +121,12 @@ func SelectFrames(
 				"expected the data directories that its servers had then", index+1)
 		}
 	}
+	if expectsRelayedFrames && recording.HasUnfinishedSpeaker() {
+		for _, index := range rule.FindRestoredRegions() {
+			selection.addProblem("region number %d ran until the meeting's end, and its recording stops earlier; "+
+				"expected data directories from after the end", index+1)
+		}
+	}
 	var onAir ranges.Set
 	sources := index.getSources()
 	if report.DependsOnBackup && !recording.HasDeletedHistory() {
@@ -126,7 +134,11 @@ func SelectFrames(
 	}
 	for _, source := range sources {
 		source.person = rule.GetPerson(source.id)
-		onAir.AddSet(selection.keepOnAirFrames(source, source.applyRule(rule), options.IncludesWithheld))
+		applied := source.applyRule(rule)
+		if expectsRelayedFrames {
+			selection.checkRelayedFrames(&collector, source, applied)
+		}
+		onAir.AddSet(selection.keepOnAirFrames(source, applied, options.IncludesWithheld))
 	}
 	timeline := collector.BuildTimeline(options.Region, onAir)
 	selection.StartTime, selection.Duration = timeline.StartTime, timeline.Duration
@@ -138,21 +150,6 @@ func SelectFrames(
 	selection.Files[0].Video, selection.Files[0].SkippedFrameCount = selectPicture(sources, timeline.Shots, voiceWindows)
 	selection.Files = append(selection.Files, speakerFiles...)
 	return selection, nil
-}
-
-func (selection *Selection) checkAbsentSpeakers(rule *history.Rule, sources []*indexedSource) {
-	lastTimestamps := map[history.Source]uint32{}
-	for _, source := range sources {
-		for _, stream := range source.streams {
-			if count := len(stream.frames); count > 0 {
-				lastTimestamps[source.id] = max(lastTimestamps[source.id], stream.frames[count-1].Timestamp)
-			}
-		}
-	}
-	for _, subject := range rule.FindAbsentSpeakers(lastTimestamps) {
-		selection.addProblem("speaker %q was on air without media or a connection, and can have resent offline media after the "+
-			"directories were copied; export from the running servers", subject)
-	}
 }
 
 func (selection *Selection) addProblem(format string, arguments ...any) {

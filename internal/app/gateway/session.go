@@ -27,6 +27,8 @@ type session struct {
 	isPublisher bool
 	connection  *webrtc.PeerConnection
 	claim       addressClaim
+	// isSameOrigin is true if a page of this program has created the session.
+	isSameOrigin bool
 	// frameSocket, once it is set, replaces connection.
 	frameSocket atomic.Pointer[websocket.Conn]
 	// connected is closed once media can flow, and closed when the session has ended.
@@ -39,7 +41,7 @@ type session struct {
 func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*session, error) {
 	opened := &session{
 		gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), isPublisher: isPublisher,
-		connected: make(chan struct{}), closed: make(chan struct{}),
+		connected: make(chan struct{}), closed: make(chan struct{}), isSameOrigin: request.Header.Get("Origin") == "http://"+request.Host,
 	}
 	api, err := opened.buildAPI(gateway.getSessionSettings(request), isPublisher)
 	if err != nil {

@@ -170,7 +170,10 @@ func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.R
 		return err
 	}
 	site.pageCount.Add(1)
-	defer site.pageCount.Add(-1)
+	defer func() {
+		site.pageCount.Add(-1)
+		go site.Ingest.CloseAbandonedSession(func() bool { return site.pageCount.Load() > 0 })
+	}()
 	return httpapi.StreamState(writer, request, agentStateInterval, func() (any, error) { return site.buildEvent(), nil })
 }
 

@@ -46,15 +46,16 @@ func (track *audioTrack) isIdle(now clock.Instant) bool {
 }
 
 // AudioWriter gives each talking speaker a track of their own, since Opus streams cannot share one.
-// With more speakers than tracks, the loudest are sent.
+// With more speakers than tracks, the loudest are sent, and steady noise counts as quieter.
 type AudioWriter struct {
 	tracks []audioTrack
 	send   SendFunc
+	levels map[media.SpeakerID]levelHistory
 }
 
 // NewAudioWriter returns a writer for trackCount tracks.
 func NewAudioWriter(trackCount int, send SendFunc) *AudioWriter {
-	writer := &AudioWriter{tracks: make([]audioTrack, trackCount), send: send}
+	writer := &AudioWriter{tracks: make([]audioTrack, trackCount), send: send, levels: map[media.SpeakerID]levelHistory{}}
 	for index := range writer.tracks {
 		writer.tracks[index].peakLevel = media.SilentLevel
 	}
@@ -67,7 +68,10 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 	if frame.Header.Codec != media.Opus || len(frame.Payloads) != 1 {
 		return
 	}
-	index, isFound := writer.selectTrack(now, frame)
+	history := writer.levels[frame.Stream.Speaker]
+	level := history.addLevel(now, float64(frame.Header.Level))
+	writer.levels[frame.Stream.Speaker] = history
+	index, isFound := writer.selectTrack(now, frame, level)
 	if !isFound {
 		return
 	}
@@ -88,7 +92,6 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 		// The dropped packet ends where the previous one did, so the next follows without a gap.
 		elapsedTicks, track.overlapTicks = elapsedTicks-durationTicks, track.overlapTicks-durationTicks
 	}
-	level := float64(frame.Header.Level)
 	if frame.Stream == track.stream {
 		level = min(level, track.getPeakLevel(now))
 		if skippedCount := frame.FirstCounter - track.nextCounter; skippedCount > 0 && skippedCount <= maxConcealedPacketCount {
@@ -104,15 +107,15 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 }
 
 // selectTrack returns the speaker's own track, else the quietest idle one, else the quietest one if
-// frame is clearly louder.
-func (writer *AudioWriter) selectTrack(now clock.Instant, frame *Frame) (trackIndex int, isFound bool) {
+// level is clearly louder.
+func (writer *AudioWriter) selectTrack(now clock.Instant, frame *Frame, level float64) (trackIndex int, isFound bool) {
 	bestScore := 0.0
 	for index := range writer.tracks {
 		track := &writer.tracks[index]
 		if track.stream.Speaker == frame.Stream.Speaker {
 			return index, true
 		}
-		score := track.getPeakLevel(now) - float64(frame.Header.Level) - takeoverMarginDecibels
+		score := track.getPeakLevel(now) - level - takeoverMarginDecibels
 		if track.lastSendTime == 0 {
 			score += 4 * media.SilentLevel
 		} else if track.isIdle(now) {

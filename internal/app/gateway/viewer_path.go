@@ -20,7 +20,8 @@ const (
 	maxPacingDelay = videoQueueTimeout / 2
 	// Video waits while its TCP connection has a full window or more than maxUnsentVideoBytes, which audio would have to follow.
 	maxUnsentVideoBytes = 2400
-	blockedPollInterval = 2 * time.Millisecond
+	// The poll interval doubles during a wait. With the longest one alone, maxUnsentVideoBytes would halve the fastest pacing rate.
+	minBlockedPollInterval, maxBlockedPollInterval = 500 * time.Microsecond, 2 * time.Millisecond
 )
 
 // pacingRates has the bit rate of each pacing level. A faster one delays a key frame less, and needs a longer
@@ -76,11 +77,11 @@ func (path *viewerPath) noteUnrepairedLoss(now clock.Instant, level uint8) {
 	path.pacingEndTime = now.Add(slowPacingDuration)
 }
 
-// waitForVideo returns the pacing level when a packet of sizeBytes, from a frame queued at queueTime, may be sent.
-func (path *viewerPath) waitForVideo(session *session, queueTime clock.Instant, sizeBytes int) (level uint8) {
-	for path.isBlocked() && !isChannelClosed(session.closed) {
+// waitWhileBlocked returns when isBlocked returns false.
+func (path *viewerPath) waitWhileBlocked(isBlocked func() bool) {
+	for interval := minBlockedPollInterval; isBlocked(); interval = min(2*interval, maxBlockedPollInterval) {
 		startTime := time.Now()
-		time.Sleep(blockedPollInterval)
+		time.Sleep(interval)
 		// A pause of this process says nothing about the connection.
 		path.blockedDuration += min(time.Since(startTime), audioQueueTimeout)
 		if path.blockedDuration >= videoQueueTimeout {
@@ -88,6 +89,11 @@ func (path *viewerPath) waitForVideo(session *session, queueTime clock.Instant, 
 			path.congestion.updateState(true)
 		}
 	}
+}
+
+// waitForVideo returns the pacing level when a packet of sizeBytes, from a frame queued at queueTime, may be sent.
+func (path *viewerPath) waitForVideo(session *session, queueTime clock.Instant, sizeBytes int) (level uint8) {
+	path.waitWhileBlocked(func() bool { return path.isBlocked() && !isChannelClosed(session.closed) })
 	now := session.gateway.config.ReadClock()
 	if level = path.getPacingLevel(now); level > 0 && now.Sub(queueTime) > maxPacingDelay {
 		level--

@@ -98,7 +98,8 @@ export async function streamState(url, handleState, signal) {
   signal?.addEventListener("abort", abort);
   let timer = setTimeout(abort, streamTimeoutMs);
   try {
-    const response = await sendRequest(url, { signal: controller.signal });
+    // Firefox would wait for the cache entry of another tab's unfinished response.
+    const response = await sendRequest(url, { cache: "no-store", signal: controller.signal });
     const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
     for (let buffer = ""; ; ) {
       const result = await reader?.read();

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net/http"
 	"strings"
 	"sync"
@@ -25,6 +27,8 @@ const (
 	releaseDelay = 10 * time.Second
 	// deploymentLifetime lets the requests of one page load share a fetch.
 	deploymentLifetime = 5 * time.Second
+	// minRejoinDelay, and as much jitter, spreads the joins of the agents that a whole region refuses.
+	minRejoinDelay = 2 * time.Second
 )
 
 var errAgentStopping = errors.New("the agent is stopping")
@@ -136,7 +140,7 @@ func (agent *AttendeeAgent) GetStatus() AttendeeStatus {
 }
 
 // WaitForEnd returns nil when ctx ends. If the agent was started with a link, it returns an error once
-// the servers refuse the attendee.
+// the servers refuse the attendee. While only its region runs another meeting, it joins again.
 func (agent *AttendeeAgent) WaitForEnd(ctx context.Context) error {
 	if agent.options.Link == "" {
 		<-ctx.Done()
@@ -146,6 +150,9 @@ func (agent *AttendeeAgent) WaitForEnd(ctx context.Context) error {
 	return pollUntilError(ctx, func() error {
 		status := agent.GetStatus()
 		if status.State == attendee.Refused && status.View.Phase != control.Ended {
+			if isRefusedForOtherMeeting(&status) {
+				return agent.repeatJoin(ctx)
+			}
 			return errors.New("the servers refused the attendee: " + status.Refusal)
 		}
 		level := slog.LevelDebug
@@ -155,6 +162,24 @@ func (agent *AttendeeAgent) WaitForEnd(ctx context.Context) error {
 		agent.logger.Log(ctx, level, "attendee status", "status", status)
 		return nil
 	})
+}
+
+// repeatJoin replaces a machine that a region of another meeting has refused. It fails once the deployment does not accept the token.
+func (agent *AttendeeAgent) repeatJoin(ctx context.Context) error {
+	refused := agent.GetAttendee()
+	if refused == nil || refused.GetStatus().State != attendee.Refused {
+		return nil // A page is replacing it.
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-time.After(minRejoinDelay + rand.N(minRejoinDelay)):
+	}
+	err := agent.replaceAttendee(ctx, refused, refused.Participant.Token, refused.Participant.getRegionName())
+	if err != nil && ctx.Err() == nil && refused == agent.GetAttendee() {
+		return fmt.Errorf("the servers refused the attendee: %w", err)
+	}
+	return nil
 }
 
 // GetDeployment implements web.AttendeeAgent. It asks the servers unless it has just done so or is in a
@@ -221,6 +246,11 @@ func (agent *AttendeeAgent) StartSpeaker(ctx context.Context, token, regionName 
 
 // Join implements web.AttendeeAgent.
 func (agent *AttendeeAgent) Join(ctx context.Context, token, regionName string) error {
+	return agent.replaceAttendee(ctx, nil, token, regionName)
+}
+
+// replaceAttendee joins with token. Unless expected is nil, it does so only while that is the current machine.
+func (agent *AttendeeAgent) replaceAttendee(ctx context.Context, expected *Attendee, token, regionName string) error {
 	defer agent.HoldMeeting()()
 	participant, err := agent.resolveParticipant(ctx, token, regionName)
 	if err != nil {
@@ -230,6 +260,9 @@ func (agent *AttendeeAgent) Join(ctx context.Context, token, regionName string) 
 	defer agent.joinMutex.Unlock()
 	if agent.isStopped {
 		return errAgentStopping
+	}
+	if expected != nil && expected != agent.GetAttendee() {
+		return nil
 	}
 	agent.leaveRehearsal()
 	agent.leaveMeeting()
@@ -278,6 +311,10 @@ func (agent *AttendeeAgent) HoldMeeting() (release func()) {
 // otherMeetingRefusal starts the reason for which a cell refuses a token of a meeting that it does not run.
 const otherMeetingRefusal = "token is for meeting"
 
+func isRefusedForOtherMeeting(status *AttendeeStatus) bool {
+	return status.State == attendee.Refused && status.View.Phase != control.Ended && strings.HasPrefix(status.Refusal, otherMeetingRefusal)
+}
+
 // GetState implements web.AttendeeAgent.
 func (agent *AttendeeAgent) GetState() web.AttendeeState {
 	agent.mutex.Lock()
@@ -287,7 +324,7 @@ func (agent *AttendeeAgent) GetState() web.AttendeeState {
 		return state
 	}
 	status := current.GetStatus()
-	if status.State == attendee.Refused && status.View.Phase != control.Ended && strings.HasPrefix(status.Refusal, otherMeetingRefusal) {
+	if isRefusedForOtherMeeting(&status) {
 		// The region may have missed the meeting's start. The page joins an idle agent again, while the deployment accepts its token.
 		return state
 	}

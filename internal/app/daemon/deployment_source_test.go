@@ -14,7 +14,6 @@ import (
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -127,7 +126,7 @@ func TestRegionOfAnotherMeetingLetsAnAgentsPageJoinAgain(t *testing.T) {
 }
 
 func TestAgentWithALinkKeepsRunningWhileItsRegionRunsAnotherMeeting(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-older4")
+	t.Parallel()
 	cluster := writeCluster(t, nil, "europe")
 	published, err := cluster.Deployment.Encode()
 	testutil.CheckNoError(t, err)

@@ -11,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -118,7 +117,6 @@ func TestSpeakerPageOverUDPKeepsItsSessionWithoutANetwork(t *testing.T) {
 }
 
 func TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork(t *testing.T) {
-	knownbug.ExpectFailure(t, "B25")
 	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;")
 }
 

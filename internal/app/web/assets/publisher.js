@@ -1,5 +1,6 @@
 // Publishes a Capture by WHIP as audio, main video and a thumbnail.
 
+import { sleep } from "./api.js";
 import { FrameSocket, hasEncodedTransform } from "./frame_socket.js";
 import { createConnection, MediaPathError, runSession, selectCodec } from "./webrtc.js";
 
@@ -11,10 +12,25 @@ const sizePollIntervalMs = 500;
 // A screen's rate follows the agent's REMB up to this factor, so that it makes up for a large key frame quickly.
 const maxScreenRateFactor = 3;
 // A session over loopback TCP outlasts a loss of the network. Only Chromium, which has userAgentData, is known to connect to it.
-const canUseLoopback = "userAgentData" in navigator;
+let canUseLoopback = "userAgentData" in navigator;
 let usesLoopback = canUseLoopback;
 // Firefox goes on encoding without a path. WebKit is not known to.
 const canUseFrameSocket = !canUseLoopback && hasEncodedTransform && !navigator.vendor.startsWith("Apple");
+// A session waits at most this long for the result of probeLoopback.
+const probeTimeoutMs = 5000;
+/** @type {Promise<void> | undefined} */
+let loopbackProbe;
+
+/** Starts to test whether a browser without a known way to outlast a loss of the network connects over loopback TCP. */
+export function probeLoopback() {
+  if (canUseLoopback || canUseFrameSocket) return;
+  const [connection, controller] = [createConnection(), new AbortController()];
+  connection.addTransceiver("audio", { direction: "recvonly" });
+  loopbackProbe = runSession(connection, "/whep?transport=loopback", controller.signal, () => {
+    usesLoopback = canUseLoopback = true;
+    controller.abort();
+  }).catch(() => {}); // Every session ends with an error.
+}
 
 /**
  * @typedef {object} Bitrates The rates in bit/s that the agent asks for.
@@ -37,6 +53,8 @@ function getThumbnailScale(track) {
  * @param {(sessionID: string) => void} handleConnected
  */
 export async function publishCapture(capture, bitrates, signal, handleConnected) {
+  if (loopbackProbe) await Promise.race([loopbackProbe, sleep(probeTimeoutMs)]);
+  signal.throwIfAborted();
   const connection = createConnection();
   const streams = [new MediaStream()];
   const audio = connection.addTransceiver(capture.tracks.microphone ?? "audio", { direction: "sendonly", streams, sendEncodings: [{ maxBitrate: bitrates.audio }] });

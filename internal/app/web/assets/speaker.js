@@ -4,7 +4,7 @@ import { formatError, getJSON, linkParameters, postJSON, retry, streamState, tok
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { Player } from "./player.js";
-import { publishCapture } from "./publisher.js";
+import { probeLoopback, publishCapture } from "./publisher.js";
 import { LevelMeter, renderControls, renderDevices, renderState } from "./speaker_view.js";
 import { getSpeakerName, Tile } from "./tile.js";
 
@@ -65,6 +65,7 @@ class SpeakerPage {
   /** Runs until the agent refuses the token. */
   async run() {
     void this.#capture.openDevices();
+    probeLoopback();
     await Promise.all([
       retry(() => this.#player.play("/whep", new AbortController().signal), () => {}),
       retry(() => streamState("/api/events", (state) => this.#handleState(state)), () => {

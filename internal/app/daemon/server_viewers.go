@@ -51,7 +51,7 @@ func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer 
 		var err error = httpapi.ErrUnavailable // A stopped host calls nothing.
 		host.Call(func(now clock.Instant) { err = machine.AdmitViewer(now, viewerConfig) })
 		if err == nil {
-			return newCellSubscription(host, machine, viewerConfig, &process.viewerOutages), nil
+			return newCellSubscription(host, machine, viewerConfig, &process.viewerOutages, viewer.OutageStartTime), nil
 		}
 		if refusal, isRefusal := errors.AsType[*cell.ViewerRefusal](err); isRefusal {
 			if refusal.RetryAfter == 0 {
@@ -63,14 +63,19 @@ func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer 
 	return gateway.Subscription{}, problem
 }
 
-func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cell.ViewerConfig, outages *viewerOutages) gateway.Subscription {
+func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cell.ViewerConfig, outages *viewerOutages, outageStartTime clock.Instant) gateway.Subscription {
 	var attached *cell.Viewer
 	removeOutage := func() {}
 	return gateway.Subscription{
 		Start: func() bool {
 			// A refusal ends the session, and the client's next offer receives the reason.
 			host.Call(func(now clock.Instant) { attached, _ = machine.AddViewer(now, viewerConfig) })
-			outages.countOutage(viewerConfig.Claims.Subject)
+			if outageStartTime == 0 {
+				outages.countOutage(viewerConfig.Claims.Subject)
+			} else if attached != nil { // The client also knows of a session on another server.
+				outages.bySubject.Delete(viewerConfig.Claims.Subject)
+				host.Post(func(now clock.Instant) { machine.CountMissedTime(now, attached, max(now.Sub(outageStartTime), 0)) })
+			}
 			return attached != nil
 		},
 		Cancel: func() {

@@ -3,11 +3,13 @@ package gateway
 import (
 	"fmt"
 	"net/http"
+	"strconv"
 	"time"
 
 	"github.com/pion/sdp/v3"
 	"github.com/pion/webrtc/v4"
 
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -29,6 +31,8 @@ type Subscription struct {
 	// SetSilent reports that nothing arrives from the viewer, or that something does again. The same goroutine calls it,
 	// after Start. It may be nil.
 	SetSilent func(isSilent bool)
+	// AddAudioLoss reports audio packets that were sent and did not arrive. Any goroutine calls it, after Start. It may be nil.
+	AddAudioLoss func(packetCount int)
 }
 
 // AddCleanup returns a copy of subscription whose Cancel also calls cleanup.
@@ -70,6 +74,13 @@ func (gateway *Gateway) MountEgress(mux *http.ServeMux, path string, authorize A
 func (gateway *Gateway) startViewer(request *http.Request, offer *offer, subscribe SubscribeFunc) (*session, *sdp.SessionDescription, error) {
 	// Admission comes first, so a refusal costs no peer connection.
 	viewer := newViewer(gateway.config.ReadClock)
+	if text := request.URL.Query().Get("outage_ms"); text != "" {
+		milliseconds, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return nil, nil, httpapi.NewProblem(http.StatusBadRequest, "outage_ms is %q, expected an unsigned 32-bit integer", text)
+		}
+		viewer.OutageStartTime = viewer.readClock().Add(-time.Duration(milliseconds) * time.Millisecond)
+	}
 	subscription, err := subscribe(viewer)
 	if err != nil {
 		return nil, nil, err

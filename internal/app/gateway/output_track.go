@@ -46,6 +46,7 @@ type outputTrack struct {
 	playoutDelayID uint8
 	audioLevelID   uint8
 	playoutDelay   []byte
+	audioLoss      audioLossMeter
 	// requestKeyFrame tells the writer that the viewer's decoder has lost its picture.
 	requestKeyFrame func()
 	// deadline is the clock.Instant at which the audio packet that is being written expires, or 0.
@@ -72,6 +73,7 @@ func (track *outputTrack) sendAudio(packet *rtp.Packet, level uint8, deadline cl
 	if track.audioLevelID != 0 {
 		_ = packet.SetExtension(track.audioLevelID, []byte{level}) // Without it a page marks the speaker as talking.
 	}
+	track.audioLoss.notePacket(packet.SequenceNumber)
 	track.deadline.Store(int64(deadline))
 	defer track.deadline.Store(0)
 	_ = track.local.WriteRTP(packet) // A failed connection closes the session.
@@ -129,6 +131,14 @@ func (track *outputTrack) handlePictureLoss() {
 	track.lossReportTime = time.Now()
 }
 
+func (track *outputTrack) countAudioLoss(report *rtcp.ReceiverReport) {
+	for _, block := range report.Reports {
+		if block.SSRC == track.ssrc && track.history == nil {
+			track.audioLoss.handleReport(block.TotalLost)
+		}
+	}
+}
+
 // readFeedback handles RTCP until the session ends. Key frame requests stop here: speakers send a key
 // frame every 2 s, whatever the size of the audience. detector may be nil.
 func (track *outputTrack) readFeedback(session *session, detector *congestionDetector) {
@@ -149,6 +159,7 @@ func (track *outputTrack) readFeedback(session *session, detector *congestionDet
 					track.handlePictureLoss()
 				}
 			case *rtcp.ReceiverReport:
+				track.countAudioLoss(feedback)
 				if detector != nil {
 					detector.handleReport(feedback, ssrc)
 				}

@@ -30,6 +30,9 @@ type queuedFrame struct {
 
 // Viewer is the media.Player of one WHEP session. Its methods never block.
 type Viewer struct {
+	// OutageStartTime is when the client says that it last received media in its previous session, or 0.
+	OutageStartTime clock.Instant
+
 	readClock              func() clock.Instant
 	audioQueue, videoQueue chan *queuedFrame
 	isReduced              atomic.Bool
@@ -101,7 +104,7 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 	go session.limitInboundRate()
 	path := &viewerPath{traffic: &viewer.traffic, congestion: congestionDetector{setCongested: subscription.SetCongested}}
 	for _, track := range slices.Concat(audioTracks, videoTracks) {
-		track.path = path
+		track.path, track.audioLoss.addLoss = path, subscription.AddAudioLoss
 		session.gateway.tracks.tracks.Store(track.ssrc, track)
 		defer session.gateway.tracks.tracks.CompareAndDelete(track.ssrc, track)
 	}

@@ -80,18 +80,6 @@ func (cell *Cell) countViewerReception(viewer *Viewer) {
 	viewer.playout.ConfirmReception(cell.now)
 }
 
-// CountViewerOutage counts the time since viewer became silent as missed, also after RemoveViewer. The caller has seen the
-// same person start another session, so they had not left.
-func (cell *Cell) CountViewerOutage(now clock.Instant, viewer *Viewer) {
-	if cell.beginEvent(now); viewer.silenceTime == 0 {
-		return
-	}
-	// The silence began some seconds before it was found.
-	first, end := cell.region.ToRegionTime(viewer.silenceTime).GetSecond()-2, cell.region.ToRegionTime(now).GetSecond()
-	seconds := make([]wire.PlayedSecond, min(end-first, wire.MaxReceptionSeconds))
-	cell.addViewerReception(viewer, wire.Reception{ClockID: cell.region.ID, FirstSecond: end - int64(len(seconds)), Seconds: seconds})
-}
-
 func (cell *Cell) addViewerReception(viewer *Viewer, reception wire.Reception) {
 	counts := cell.owed.CountReception(&viewer.cursor, &reception)
 	viewer.site.Playout.Add(counts)

@@ -30,22 +30,21 @@ func TestHiddenPageFeedsAnotherUntilThatOneAvoidsPeers(t *testing.T) {
 	supplier.waitForSound()
 	supplier.minimizeWindow()
 
-	countConnections := `window.connectionCount = 0;
-		window.RTCPeerConnection = class extends RTCPeerConnection { constructor(options) { super(options); connectionCount++; } }`
-	receiver := startBrowser(t, useDefaultPolicies...).openPage(link, countConnections)
+	receiver := startBrowser(t, useDefaultPolicies...).openPage(link, recordConnections)
 	receiver.selectSharing("off")
 	receiver.click("#join")
 	receiver.waitForTrue(isFedByColleagues)
 	receiver.waitForPicture("#stage", expected)
 	receiver.waitForSound()
-	receiver.waitForTrue(isFedByColleagues + " && connectionCount > 0")
+	receiver.waitForTrue(isFedByColleagues + " && connections.length > 0")
 	supplier.waitForTrue(`document.querySelector("#source").textContent.endsWith("sharing with 1 colleague")`)
 	receiver.saveScreenshot("page-fed-by-page")
 
 	receiver.selectSharing("server-only")
-	receiver.waitForTrue(`window.connectionCount === 0 && document.querySelector("#source").textContent === "Receiving from a server in europe"`)
+	receiver.checkTrue(`connections.splice(0).every(({signalingState}) => signalingState === "closed")`)
+	receiver.waitForTrue(`document.querySelector("#source").textContent === "Receiving from a server in europe"`)
 	receiver.waitForPicture("#stage", expected)
-	receiver.checkTrue("connectionCount === 0")
+	receiver.checkTrue("connections.length === 0")
 }
 
 func TestPageStopsSharingOnAMeteredLink(t *testing.T) {

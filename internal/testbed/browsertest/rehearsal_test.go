@@ -2,9 +2,11 @@ package browsertest
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -40,4 +42,27 @@ func TestPagesOfARehearsalLinkSupplyEachOtherAndEnterItsReport(t *testing.T) {
 	console.pressButton("#reports")
 	console.waitForText("#attendee-count", "Showing 2 of 2")
 	console.waitForText("#reasons", "Shared")
+}
+
+func TestRehearsalPageFollowsTheStoredSharingChoice(t *testing.T) {
+	runInParallel(t)
+	// The attendee's token stands in for an admission, so the page attends the running meeting.
+	const admitToMeeting = `const sendRequest = fetch, {postMessage} = Worker.prototype;
+		window.fetch = async (url, options) => url === "/api/rehearsal/join"
+			? Response.json({meeting: "rehearsal", token: options.headers.Authorization.split(" ")[1], remaining_seconds: 600})
+			: sendRequest(url, options);
+		Worker.prototype.postMessage = function (start, transfer) {
+			window.sharing = [Boolean(start.linkPort), start.uploadLimit].join();
+			postMessage.call(this, start, transfer);
+		};`
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	browser, link := startBrowser(t), issueLink(t, cluster, viewerClaims)
+	lobby := browser.openPage(link)
+	lobby.selectSharing("server-only")
+	rehearsal := browser.openPage(strings.Replace(link, "/#", config.RehearsalPagePath+"#", 1), admitToMeeting)
+	rehearsal.waitForTrue(`window.sharing === "false,-1"`)
+	lobby.selectSharing("off")
+	rehearsal.waitForTrue(`window.sharing === "true,-1"`)
+	lobby.selectSharing("2Mbps")
+	rehearsal.waitForTrue(`window.sharing === "true,2000000"`)
 }

@@ -77,6 +77,7 @@ func Mount(mux *http.ServeMux) {
 }
 
 func serveImmutable(writer http.ResponseWriter, request *http.Request, contentType string, body []byte) {
+	writer.Header().Set("Access-Control-Allow-Origin", "*") // A page loads from another server while its own is down.
 	writer.Header().Set("Content-Type", contentType)
 	writer.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")

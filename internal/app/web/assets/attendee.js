@@ -78,20 +78,21 @@ async function watchInPage(meeting, region, openAgent) {
   const sharing = missingFeature ? undefined : new SharingControl(meeting.regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean), Boolean(meeting.is_server_only));
   bindButton("use-agent", async () => setText("agent-note", await openAgent(sharing)));
   const allowsPeers = () => sharing?.allowsPeers() ?? true;
-  const showChoice = () => {
+  const peer = sharing && new PeerSource(tileCount, region);
+  const applyChoice = () => {
+    if (sharing) peer?.setSharing(sharing.getUploadLimit(), sharing.allowsPeers());
     // The agent always connects to colleagues.
     setVisible("use-agent", !isPhone && allowsPeers());
     setVisible("sharing-note", !missingFeature && allowsPeers() && !sessionStorage.getItem("joined"));
   };
-  showChoice();
-  if (sharing) sharing.handleChange = showChoice;
+  applyChoice();
+  if (sharing) sharing.handleChange = applyChoice;
   if (!sessionStorage.getItem("joined")) await waitInLobby(meeting);
   sessionStorage.setItem("joined", "true");
   const createServerSource = () => Object.assign(new ServerSource(tileCount, region), { reason: missingFeature });
-  if (!sharing) return watchMeeting(new AttendeeView(), createServerSource());
-  const peer = new PeerSource(tileCount, (await region).name, sharing.getUploadLimit(), sharing.allowsPeers());
-  // The core's links are fixed at its start.
-  sharing.handleChange = () => (sharing.allowsPeers() === peer.allowsPeers ? peer.setUploadLimit(sharing.getUploadLimit()) : sharing.reloadPage());
+  if (!peer) return watchMeeting(new AttendeeView(), createServerSource());
+  peer.player.startSound();
+  await region;
   return watchMeeting(new AttendeeView(), peer, createServerSource);
 }
 

@@ -6,6 +6,16 @@ const checkIntervalMs = 200;
 // An attendee that is joining or changing its server normally needs less. The jitter spreads a whole region's requests.
 const minJoinTimeoutMs = 8000;
 const joinTimeoutJitterMs = 4000;
+// A primary that works again has this time to connect and to get a key frame, while the backup plays on.
+const handoverTimeoutMs = 8000;
+
+/**
+ * Returns 2 if source shows a picture, 1 if it is only connected, and otherwise 0.
+ * @param {import("./attendee_view.js").Source} source
+ */
+function rankPlayback({ player }) {
+  return player.isConnected ? 1 + Number(player.getSources().pictures[0] !== undefined) : 0;
+}
 
 /** Returns the backupTime of a source that has just started to look for a server. */
 export function getBackupTime() {
@@ -26,6 +36,7 @@ export async function watchMeeting(view, primary, createBackup) {
   /** @type {AbortController | undefined} Exists while the backup runs. */
   let backupController;
   let timer = 0;
+  let handoverDeadline = 0;
   view.selectSource(primary);
   try {
     await new Promise((resolve, reject) => {
@@ -40,9 +51,12 @@ export async function watchMeeting(view, primary, createBackup) {
       };
       timer = setInterval(() => {
         if (performance.now() < primary.backupTime || !createBackup) {
-          backupController?.abort();
-          backupController = undefined;
+          if (!backup || performance.now() > handoverDeadline || rankPlayback(primary) >= rankPlayback(backup)) {
+            backupController?.abort();
+            backupController = undefined;
+          }
         } else {
+          handoverDeadline = performance.now() + handoverTimeoutMs;
           backup ??= createBackup();
           backup.reason = primary.backupReason;
           if (!backupController) startBackup(backup);

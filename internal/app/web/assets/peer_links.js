@@ -10,9 +10,10 @@ const COLLECTION_TRIGGER_BYTES = 128 << 20;
 
 /**
  * Returns the port for `PeerOptions.linkPort`, or undefined if this browser cannot move a data channel to a worker.
+ * @param {AbortSignal} [signal] Closes the port and all its connections.
  * @returns {MessagePort | undefined}
  */
-export function hostPeerLinks() {
+export function hostPeerLinks(signal) {
   if (!canTransferChannels()) return undefined;
   const { port1: port, port2: workerPort } = new MessageChannel();
   /** @type {Map<number, RTCPeerConnection>} */
@@ -51,6 +52,11 @@ export function hostPeerLinks() {
       port.postMessage({ id }); // The core treats it as a failed dial.
     }
   };
+  signal?.addEventListener("abort", () => {
+    port.onmessage = null;
+    port.close();
+    for (const connection of connections.values()) connection.close();
+  });
   return workerPort;
 }
 

@@ -12,12 +12,14 @@ const canReadOutputLatency = !navigator.userAgent.includes("Gecko/");
 const assumedOutputLatencySeconds = 0.04;
 
 /**
- * Returns a tile and the target that the worker draws it on. In Chromium a canvas costs half as much again as a track.
+ * Returns a tile and the target that the worker draws it on. In Chromium a canvas costs half as much again as a track. A thumbnail
+ * still gets one, for the reason in track_canvas.js.
+ * @param {boolean} isThumbnail
  * @returns {{tile: Tile, target: import("./video_decoding.js").VideoTarget}}
  */
-function createVideoOutput() {
+function createVideoOutput(isThumbnail) {
   const tile = new Tile();
-  if (TrackGenerator) {
+  if (TrackGenerator && !isThumbnail) {
     const track = new TrackGenerator({ kind: "video" });
     Object.assign(tile.video, { muted: true, autoplay: true, playsInline: true, srcObject: new MediaStream([track]) });
     return { tile, target: track.writable };
@@ -38,13 +40,13 @@ export class PeerPlayer {
 
   /** @param {number} tileCount */
   constructor(tileCount) {
-    const outputs = Array.from({ length: tileCount }, createVideoOutput);
+    const outputs = Array.from({ length: tileCount }, (_, index) => createVideoOutput(index > 0));
     this.tiles = outputs.map(({ tile }) => tile);
     this.videoTargets = outputs.map(({ target }) => target);
     this.#volume.connect(this.#context.destination);
     // Without this, an iPhone's ring switch mutes Web Audio.
     Object.assign(/** @type {any} */ (navigator).audioSession ?? {}, { type: "playback" });
-    this.startSound();
+    this.#context.suspend().catch(() => {}); // The lobby needs no output device.
   }
 
   /**

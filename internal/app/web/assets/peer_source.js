@@ -4,6 +4,7 @@ import { formatError, getJSON, isPermanentError, RequestError, retry, token } fr
 import { getBackupTime } from "./backup.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { PeerPlayer } from "./peer_player.js";
+import { findAnsweringServer, shuffleServers } from "./regions.js";
 
 // This time spans a key frame interval.
 const trafficWindowMs = 3000;
@@ -26,21 +27,30 @@ export function findMissingFeature() {
 /** @param {string} regionName */
 const fetchPeer = (regionName, serverURL = "") => getJSON(`${serverURL}/api/peer?${new URLSearchParams({ region: regionName })}`);
 
+/** Starts to download the worker's scripts, which only this page's origin can supply. */
+function createWorker() {
+  const worker = new Worker("/assets/peer_worker.js", { type: "module" });
+  /** @type {Promise<import("./peer_worker.js").WorkerEvent>} */
+  const firstEvent = new Promise((resolve) => {
+    // The event has no message if the worker's script has not arrived.
+    worker.onerror = ({ message }) => resolve({ failure: message, isDownloadFailure: !message });
+    worker.onmessage = ({ data }) => data.hasScripts || resolve(data);
+  });
+  return { worker, firstEvent };
+}
+
 /**
  * Returns a worker that has compiled the module, with the response of /api/peer. It throws if a download fails. A failure
  * that another attempt would repeat is part of the result.
- * @param {string} regionName
+ * @param {import("./regions.js").Region} region
+ * @param {ReturnType<typeof createWorker>[]} unusedWorkers One of them is taken before another is created.
  */
-async function loadWorker(regionName) {
-  const response = await fetchPeer(regionName);
-  const worker = new Worker("/assets/peer_worker.js", { type: "module" });
-  /** @type {import("./peer_worker.js").WorkerEvent} */
-  const { failure, isDownloadFailure } = await new Promise((resolve) => {
-    // The event has no message if the worker's script has not arrived.
-    worker.onerror = ({ message }) => resolve({ failure: message, isDownloadFailure: !message });
-    worker.onmessage = ({ data }) => resolve(data);
-    worker.postMessage({ moduleURL: response.module_url, runtimeURL: response.runtime_url });
-  });
+async function loadWorker(region, unusedWorkers) {
+  const serverURL = await findAnsweringServer([...new Set([location.origin, ...shuffleServers(region)])]);
+  const response = await fetchPeer(region.name, serverURL);
+  const { worker, firstEvent } = unusedWorkers.pop() ?? createWorker();
+  worker.postMessage({ moduleURL: serverURL + response.module_url, runtimeURL: serverURL + response.runtime_url });
+  const { failure, isDownloadFailure } = await firstEvent;
   if (!isDownloadFailure) return { response, worker, failure };
   worker.terminate();
   throw new Error(failure);
@@ -52,10 +62,17 @@ export class PeerSource {
   interruption = "";
   refusal = "";
   description = "";
-  backupTime = getBackupTime();
+  backupTime = Infinity;
   backupReason = "This page is still loading its program.";
-  #regionName;
-  #uploadLimit;
+  #regionName = "";
+  #region;
+  #uploadLimit = -1;
+  #allowsPeers = false;
+  #links = new AbortController();
+  #unusedWorkers = [createWorker()];
+  #mixerChannel = new MessageChannel();
+  /** Whether the mixer's first download has succeeded. */
+  #hasMixer;
   /** @type {Worker | undefined} Exists while the core runs. */
   #worker;
   /** @type {{time: number, status: import("./peer_core.js").PeerStatus}[]} */
@@ -65,23 +82,36 @@ export class PeerSource {
   #serverURLs = [];
 
   /**
+   * Downloads the scripts, so that watch needs nothing more from this page's server.
    * @param {number} tileCount
-   * @param {string} regionName
+   * @param {Promise<import("./regions.js").Region>} region
+   */
+  constructor(tileCount, region) {
+    this.player = new PeerPlayer(tileCount);
+    this.tiles = this.player.tiles;
+    this.#region = region;
+    this.#hasMixer = this.player.startMixer(this.#mixerChannel.port1).then(() => true, () => false);
+  }
+
+  /**
    * @param {number} uploadLimit In bit/s: 0 for no limit, negative for no sharing.
    * @param {boolean} allowsPeers
    */
-  constructor(tileCount, regionName, uploadLimit, allowsPeers) {
-    this.allowsPeers = allowsPeers;
-    this.player = new PeerPlayer(tileCount);
-    this.tiles = this.player.tiles;
-    this.#regionName = regionName;
+  setSharing(uploadLimit, allowsPeers) {
+    const needsRestart = allowsPeers !== this.#allowsPeers;
     this.#uploadLimit = uploadLimit;
+    this.#allowsPeers = allowsPeers;
+    this.#sendCommand({ uploadLimit });
+    if (!needsRestart || !this.#worker) return;
+    const linkPort = this.#replaceLinks();
+    this.#worker.postMessage({ restart: { linkPort } }, linkPort ? [linkPort] : []);
   }
 
-  /** @param {number} uploadLimit */
-  setUploadLimit(uploadLimit) {
-    this.#uploadLimit = uploadLimit;
-    this.#sendCommand({ uploadLimit });
+  /** Closes all connections to colleagues, and returns the port for new ones if those are allowed. */
+  #replaceLinks() {
+    this.#links.abort();
+    this.#links = new AbortController();
+    return this.#allowsPeers ? hostPeerLinks(this.#links.signal) : undefined;
   }
 
   /** @param {import("./peer_worker.js").WorkerCommand} command */
@@ -94,6 +124,7 @@ export class PeerSource {
    * @param {AbortSignal} signal
    */
   async watch(signal) {
+    this.backupTime = getBackupTime();
     /** @type {Promise<void>} */
     const ended = new Promise((resolve, reject) => {
       signal.addEventListener("abort", () => resolve());
@@ -128,11 +159,13 @@ export class PeerSource {
    * @param {AbortSignal} signal
    */
   async #startWorker(handleEvent, signal) {
-    const { port1: mixerInput, port2: mixerPort } = new MessageChannel();
+    const { port1: mixerInput, port2: mixerPort } = this.#mixerChannel;
+    const region = await this.#region;
+    this.#regionName = region.name;
     const noteFailure = () => (this.interruption = "The server does not answer. This page tries again by itself.");
     const [{ response, worker, failure }] = await Promise.all([
-      retry(() => loadWorker(this.#regionName), noteFailure, signal),
-      retry(() => this.player.startMixer(mixerInput), noteFailure, signal),
+      retry(() => loadWorker(region, this.#unusedWorkers), noteFailure, signal),
+      this.#hasMixer.then((hasMixer) => (hasMixer ? undefined : retry(() => this.player.startMixer(mixerInput), noteFailure, signal))),
     ]);
     this.#worker = worker;
     this.#serverURLs = JSON.parse(response.config).Region.Servers.map((/** @type {{URL: string}} */ server) => server.URL).filter(Boolean);
@@ -140,7 +173,7 @@ export class PeerSource {
     worker.onerror = ({ message }) => handleEvent({ failure: message });
     worker.onmessage = ({ data }) => handleEvent(data);
     const { videoTargets } = this.player;
-    const linkPort = this.allowsPeers ? hostPeerLinks() : undefined;
+    const linkPort = this.#replaceLinks();
     /** @type {import("./peer_worker.js").WorkerStart} */
     const start = {
       config: response.config, token, uploadLimit: this.#uploadLimit, mixerPort, linkPort, videoTargets,
@@ -185,6 +218,8 @@ export class PeerSource {
   /** @param {import("./peer_core.js").PeerStatus} status */
   #describeTraffic(status) {
     const time = performance.now();
+    // The totals of a restarted core begin at 0.
+    this.#samples = this.#samples.filter((sample) => sample.status.peer_bytes <= status.peer_bytes && sample.status.server_bytes <= status.server_bytes);
     this.#samples.push({ time, status });
     while (this.#samples.length > 1 && time - this.#samples[1].time >= trafficWindowMs) this.#samples.shift();
     const earlier = this.#samples[0].status;

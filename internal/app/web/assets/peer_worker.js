@@ -26,6 +26,7 @@ const videoTimeoutMs = 4000;
  * @property {number} [outputLatencyMs]
  * @property {string} [config]
  * @property {boolean} [shouldLeave]
+ * @property {{linkPort: MessagePort | undefined}} [restart] Replaces the core, whose links are fixed at its start.
  */
 
 /**
@@ -34,6 +35,7 @@ const videoTimeoutMs = 4000;
  * @property {import("./player.js").Sources} [sources]
  * @property {string} [failure] Why the core does not run.
  * @property {boolean} [isDownloadFailure]
+ * @property {boolean} [hasScripts] The first message, which precedes any answer.
  */
 
 /** @param {WorkerEvent} event */
@@ -58,7 +60,7 @@ async function loadModule({ moduleURL, runtimeURL }) {
  * Joins the meeting, and returns the handler of commands.
  * @param {WebAssembly.Module} module
  * @param {WorkerStart} start
- * @returns {Promise<(command: WorkerCommand) => void>}
+ * @returns {Promise<(command: WorkerCommand) => Promise<void>>}
  */
 async function joinMeeting(module, { mixerPort, videoTargets, ...options }) {
   const clock = new PlaybackClock();
@@ -73,7 +75,16 @@ async function joinMeeting(module, { mixerPort, videoTargets, ...options }) {
     speakers.set(frame.speakerId, speaker);
     speaker.addFrame(frame);
   };
-  const peer = await startPeer(module, { ...options, onFrame: handleFrame, onStatus: (status) => postEvent({ status }) });
+  let startCount = 0;
+  const startCore = () => {
+    const startNumber = ++startCount;
+    return startPeer(module, {
+      ...options,
+      onFrame: (frame) => startNumber === startCount && handleFrame(frame),
+      onStatus: (status) => startNumber === startCount && postEvent({ status }),
+    });
+  };
+  let peer = await startCore();
   setInterval(() => {
     const now = getPageTime();
     const pictures = tiles.map(({ picture }) =>
@@ -82,11 +93,14 @@ async function joinMeeting(module, { mixerPort, videoTargets, ...options }) {
     talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
     postEvent({ sources: { pictures, talkingIDs: talkers.map(([speakerID]) => speakerID) } });
   }, reportIntervalMs);
-  return ({ uploadLimit, outputLatencyMs, config, shouldLeave }) => {
-    if (uploadLimit !== undefined) peer.setUploadLimit(uploadLimit);
+  return async ({ uploadLimit, outputLatencyMs, config, shouldLeave, restart }) => {
+    if (uploadLimit !== undefined) peer.setUploadLimit((options.uploadLimit = uploadLimit));
     clock.outputLatencyMs = outputLatencyMs ?? clock.outputLatencyMs;
-    if (config !== undefined) peer.setConfig(config);
-    if (shouldLeave) peer.leave();
+    if (config !== undefined) peer.setConfig((options.config = config));
+    if (shouldLeave || restart) peer.leave();
+    if (!restart) return;
+    options.linkPort = restart.linkPort;
+    peer = await startCore();
   };
 }
 
@@ -94,8 +108,10 @@ onmessage = async ({ data: urls }) => {
   try {
     const module = await loadModule(urls);
     onmessage = ({ data: start }) => {
-      const joined = joinMeeting(module, start).catch((error) => postEvent({ failure: getMessage(error) }));
-      onmessage = async ({ data: command }) => (await joined)?.(command);
+      const reportFailure = (/** @type {unknown} */ error) => postEvent({ failure: getMessage(error) });
+      const joined = joinMeeting(module, start).catch(reportFailure);
+      let lastCommand = Promise.resolve();
+      onmessage = ({ data: command }) => (lastCommand = lastCommand.then(async () => (await joined)?.(command)).catch(reportFailure));
     };
     postEvent({});
   } catch (error) {
@@ -103,3 +119,4 @@ onmessage = async ({ data: urls }) => {
     postEvent({ failure: getMessage(error), isDownloadFailure: error instanceof TypeError });
   }
 };
+postEvent({ hasScripts: true });

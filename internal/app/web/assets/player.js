@@ -1,6 +1,8 @@
 // Plays a WHEP endpoint: the active speaker, thumbnails and up to three voices.
 
+import { discardAudioBacklogs } from "./audio_backlog.js";
 import { createElement } from "./dom.js";
+import { createTrackCanvas } from "./track_canvas.js";
 import { createConnection, runSession, selectCodec } from "./webrtc.js";
 
 const audioTrackCount = 3;
@@ -36,15 +38,17 @@ class Output {
   #nextCountTime = 0;
 
   /** @param {HTMLMediaElement} element */
-  constructor(element) {
+  constructor(element, isThumbnail = false) {
     this.element = element;
+    this.drawTrack = isThumbnail ? createTrackCanvas(element) : undefined;
   }
 
   /** @param {RTCRtpTransceiver} transceiver */
   attach(transceiver) {
     selectCodec(transceiver);
     this.receiver = transceiver.receiver;
-    this.element.srcObject = new MediaStream([transceiver.receiver.track]);
+    if (this.drawTrack) this.drawTrack(transceiver.receiver.track);
+    else this.element.srcObject = new MediaStream([transceiver.receiver.track]);
   }
 
   /** An ended track shows black, so its last frame no longer counts. */
@@ -90,7 +94,7 @@ export class Player {
 
   /** @param {HTMLVideoElement[]} videoElements The active speaker's element, then the thumbnails'. */
   constructor(videoElements) {
-    this.#videos = videoElements.map((element) => new Output(Object.assign(element, { muted: true, autoplay: true, playsInline: true })));
+    this.#videos = videoElements.map((element, index) => new Output(Object.assign(element, { muted: true, autoplay: true, playsInline: true }), index > 0));
     this.#audios = Array.from({ length: audioTrackCount }, () => new Output(document.body.appendChild(createElement("audio", ""))));
     for (const { element } of this.#audios) element.srcObject = new MediaStream();
     this.startSound();
@@ -109,12 +113,18 @@ export class Player {
     for (const output of this.#audios) output.attach(connection.addTransceiver("audio", { direction: "recvonly" }));
     for (const output of this.#videos) output.attach(connection.addTransceiver("video", { direction: "recvonly" }));
     this.startSound();
+    const controller = new AbortController();
+    const abort = () => controller.abort();
+    signal.addEventListener("abort", abort);
+    if (signal.aborted) abort();
     try {
-      await runSession(connection, endpointURL, signal, () => {
+      await runSession(connection, endpointURL, controller.signal, () => {
         this.isConnected = true;
+        discardAudioBacklogs(connection).catch(abort);
         handleConnected?.();
       });
     } finally {
+      signal.removeEventListener("abort", abort);
       // A session whose request to a hung server times out can end after its successor has connected.
       if (this.#connection === connection) {
         this.isConnected = false;
@@ -133,7 +143,7 @@ export class Player {
   startSound() {
     this.isSoundBlocked = false;
     for (const { element } of [...this.#audios, ...this.#videos]) {
-      element.play().catch((error) => (this.isSoundBlocked ||= error.name === "NotAllowedError"));
+      if (element.srcObject) element.play().catch((error) => (this.isSoundBlocked ||= error.name === "NotAllowedError"));
     }
   }
 

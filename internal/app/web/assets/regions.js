@@ -1,8 +1,12 @@
-// Selects the region that is nearest to this browser.
+// Selects the region that is nearest to this browser, and a server that answers.
+
+import { sleep } from "./api.js";
 
 const probeTimeoutMs = 3000;
 // The first request pays for the TCP and TLS handshakes.
 const probeCount = 3;
+// A server has this time to answer before the next one is also asked.
+const probeStaggerMs = 500;
 
 /**
  * @typedef {object} Region
@@ -20,6 +24,30 @@ export function shuffleServers({ server_urls: urls }) {
 }
 
 /**
+ * Throws unless the server or agent at url answers within timeoutMs.
+ * @param {string} url
+ */
+export function pingServer(url, timeoutMs = probeTimeoutMs) {
+  return fetch(`${url}/api/ping`, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
+}
+
+/**
+ * Returns one of urls that answers, preferring the earlier ones, or else the first.
+ * @param {string[]} urls
+ */
+export async function findAnsweringServer(urls) {
+  if (urls.length === 1) return urls[0];
+  let hasAnswer = false;
+  const probeServer = async (/** @type {string} */ url, /** @type {number} */ index) => {
+    if (index > 0) await sleep(index * probeStaggerMs);
+    if (!hasAnswer) await pingServer(url);
+    hasAnswer = true;
+    return url;
+  };
+  return Promise.any(urls.map(probeServer)).catch(() => urls[0]);
+}
+
+/**
  * Returns the least round-trip time to the first server of region that answers, or Infinity.
  * @param {Region} region
  */
@@ -29,7 +57,7 @@ async function measureRoundTripMs(region) {
       let leastMs = Infinity;
       for (let index = 0; index < probeCount; index++) {
         const startTime = performance.now();
-        await fetch(`${url}/api/ping`, { cache: "no-store", signal: AbortSignal.timeout(probeTimeoutMs) });
+        await pingServer(url);
         leastMs = Math.min(leastMs, performance.now() - startTime);
       }
       return leastMs;

@@ -4,10 +4,11 @@ import { formatError, isPermanentError, postJSON, sendRequest, sleep, token } fr
 import { setText } from "./dom.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { selectRegion } from "./regions.js";
-import { isPhone } from "./sharing.js";
+import { getStoredSharing } from "./sharing.js";
 
 // The mean time between two requests for admission. It also bounds how long the page outlasts a rehearsal that is stopped early.
 const pollIntervalMs = 30_000;
+const choicePollIntervalMs = 1000;
 
 /** @typedef {{meeting: string, token: string, remaining_seconds: number}} Admission Its token is empty without a rehearsal. */
 
@@ -40,8 +41,17 @@ async function startWorker(admission) {
   const showFailure = (/** @type {string} */ cause) => showState("This browser cannot take part", formatError(cause));
   worker.onerror = (event) => showFailure(event.message ?? "its worker did not load");
   worker.onmessage = ({ data: { status, failure } }) => (status ? showStatus(status) : showFailure(failure));
-  const linkPort = hostPeerLinks();
-  worker.postMessage({ moduleURL, runtimeURL, config, token: admission.token, uploadLimit: isPhone ? -1 : 0, linkPort }, linkPort ? [linkPort] : []);
+  const { allowsPeers, uploadLimit } = getStoredSharing();
+  // Another tab can change the choice.
+  const timer = setInterval(() => {
+    const current = getStoredSharing();
+    if (current.allowsPeers === allowsPeers && current.uploadLimit === uploadLimit) return;
+    clearInterval(timer);
+    worker.terminate();
+    location.reload();
+  }, choicePollIntervalMs);
+  const linkPort = allowsPeers ? hostPeerLinks() : undefined;
+  worker.postMessage({ moduleURL, runtimeURL, config, token: admission.token, uploadLimit, linkPort }, linkPort ? [linkPort] : []);
   return worker;
 }
 

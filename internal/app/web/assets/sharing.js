@@ -4,11 +4,13 @@ import { retry, sendRequest } from "./api.js";
 import { getElement } from "./dom.js";
 
 const storageKey = "sharing";
-const changeKey = "sharing-changed";
 const serverOnlyValue = "server-only";
 // Each server has its own localStorage, and a cookie reaches the others. Any host of the domain can set it, so it only restricts.
 const serverOnlyCookie = `meshrelay_sharing=${serverOnlyValue}`;
 const cookieLifetimeSeconds = 400 * 24 * 3600;
+/** @type {Record<string, number>} In bit/s. Any other choice uploads nothing. */
+const uploadLimits = { unlimited: 0, "5Mbps": 5_000_000, "2Mbps": 2_000_000, "500kbps": 500_000 };
+const { connection } = /** @type {any} */ (navigator);
 
 export const isPhone = matchMedia("(hover: none) and (pointer: coarse)").matches;
 
@@ -37,6 +39,16 @@ function loadChoice() {
   return document.cookie.split("; ").includes(serverOnlyCookie) ? serverOnlyValue : (localStorage.getItem(storageKey) ?? "unlimited");
 }
 
+function isMetered() {
+  return Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
+}
+
+/** Returns what the browser's stored choice and its network allow on a page without the control. */
+export function getStoredSharing() {
+  const choice = loadChoice();
+  return { allowsPeers: choice !== serverOnlyValue, uploadLimit: isMetered() ? -1 : (uploadLimits[choice] ?? -1) };
+}
+
 export class SharingControl {
   handleChange = () => {};
   #select = getElement("upload-limit", HTMLSelectElement);
@@ -50,13 +62,9 @@ export class SharingControl {
    * @param {boolean} isServerOnly Whether this page's server has stored that choice.
    */
   constructor(serverURLs, isServerOnly) {
-    const { connection } = /** @type {any} */ (navigator);
-    const isMetered = () => Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
     let wasMetered = false;
-    const isChanged = sessionStorage.getItem(changeKey) !== null;
-    sessionStorage.removeItem(changeKey);
-    let choice = isServerOnly && !isChanged ? serverOnlyValue : loadChoice();
-    if (isChanged || loadChoice() === serverOnlyValue) this.#sendChoice(choice, serverURLs);
+    let choice = isServerOnly ? serverOnlyValue : loadChoice();
+    if (loadChoice() === serverOnlyValue) this.#sendChoice(choice, serverURLs);
     const applyNetwork = () => {
       wasMetered = isMetered();
       this.#select.value = wasMetered && choice !== serverOnlyValue ? "off" : choice;
@@ -94,12 +102,6 @@ export class SharingControl {
     }
   }
 
-  /** Reloads the page after a change. The servers may not have that yet, so the next load overrides their choice and sends it again. */
-  reloadPage() {
-    sessionStorage.setItem(changeKey, "true");
-    location.reload();
-  }
-
   /** Returns the selected option's value. While allowsPeers is true, that is a value of the agent's upload_limit. */
   getChoice() {
     return this.#select.value;
@@ -107,7 +109,7 @@ export class SharingControl {
 
   /** Returns the limit in bit/s: 0 for none, negative for no sharing. */
   getUploadLimit() {
-    return Number(this.#select.selectedOptions[0]?.dataset.bitsPerSecond ?? -1);
+    return uploadLimits[this.#select.value] ?? -1;
   }
 
   /** Reports whether the page may connect to colleagues, which shows them its address. */

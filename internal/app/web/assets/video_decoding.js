@@ -1,5 +1,6 @@
 // Decodes the H.264 frames of one tile, and shows each at its time.
 
+import { drawFrame } from "./frame_drawing.js";
 import { getPageTime } from "./playback_clock.js";
 
 // A decoder that is this far behind drops its queue at the next key frame.
@@ -31,13 +32,7 @@ function createRenderer(target) {
     return (frame) => void writer.write(frame).catch(() => frame.close());
   }
   const context = target.getContext("2d", { alpha: false });
-  return (frame) => {
-    if (target.width !== frame.displayWidth || target.height !== frame.displayHeight) {
-      Object.assign(target, { width: frame.displayWidth, height: frame.displayHeight });
-    }
-    context?.drawImage(frame, 0, 0);
-    frame.close();
-  };
+  return (frame) => drawFrame(context, frame);
 }
 
 export class TileVideo {

@@ -40,6 +40,11 @@ function requestStereo(offer) {
   return offer.split(/^(?=m=)/m).map(editSection).join("");
 }
 
+/** @param {RTCPeerConnection} connection */
+export async function applyOffer(connection) {
+  await connection.setLocalDescription({ type: "offer", sdp: requestStereo((await connection.createOffer()).sdp ?? "") });
+}
+
 /**
  * Runs one WHIP or WHEP session, and throws when it ends for any reason. It closes connection.
  * @param {RTCPeerConnection} connection A connection with all its transceivers.
@@ -56,7 +61,7 @@ export async function runSession(connection, endpointURL, signal, handleConnecte
   };
   addEventListener("pagehide", deleteSession);
   try {
-    await connection.setLocalDescription({ type: "offer", sdp: requestStereo((await connection.createOffer()).sdp ?? "") });
+    await applyOffer(connection);
     const response = await sendRequest(endpointURL, { method: "POST", headers: { "Content-Type": "application/sdp" }, body: connection.localDescription?.sdp });
     sessionURL = new URL(response.headers.get("Location") ?? "", response.url).href;
     await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });

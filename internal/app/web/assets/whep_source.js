@@ -2,8 +2,9 @@
 
 import { formatError, isPermanentError, linkParameters, postJSON, RequestError, retry, sleep, streamState } from "./api.js";
 import { getBackupTime } from "./backup.js";
+import { OutageTimer } from "./outage_timer.js";
 import { Player } from "./player.js";
-import { shuffleServers } from "./regions.js";
+import { findAnsweringServer, pingServer, shuffleServers } from "./regions.js";
 import { Tile } from "./tile.js";
 import { describeVersionMismatch } from "./version.js";
 import { MediaPathError } from "./webrtc.js";
@@ -13,6 +14,8 @@ const goLiveSpreadMs = 1500;
 // When media stops for stallTimeoutMs, a server has pingTimeoutMs to show that only the speakers have stopped.
 const stallTimeoutMs = 500;
 const pingTimeoutMs = 1000;
+// An agent shares a computer that may be busy.
+const agentPingTimeoutMs = 2000;
 const stallCheckIntervalMs = 100;
 // While its server is isolated, the page probes the others at this interval.
 const serverProbeIntervalMs = 1000;
@@ -48,6 +51,8 @@ class WhepSource {
   backupReason = "";
   /** Why the last session did not connect. It lasts until one does. */
   #pathFailure = "";
+  /** @type {OutageTimer | undefined} */
+  outageTimer;
 
   /** @param {number} tileCount */
   constructor(tileCount) {
@@ -77,7 +82,10 @@ class WhepSource {
     };
     const play = async (/** @type {number} */ delayMs) => {
       await sleep(delayMs);
-      const playSession = () => this.player.play(`${baseURL}/whep`, controller.signal, () => (this.interruption = this.#pathFailure = ""));
+      const playSession = () => this.player.play(`${baseURL}/whep${this.outageTimer?.getQuery() ?? ""}`, controller.signal, () => {
+        this.interruption = this.#pathFailure = "";
+        this.outageTimer?.noteConnected();
+      });
       await retry(playSession, handleFailure, controller.signal);
     };
     const handleState = (/** @type {StreamEvent} */ event) => {
@@ -95,12 +103,20 @@ class WhepSource {
     };
     signal.throwIfAborted();
     signal.addEventListener("abort", abort);
+    let wasStalled = true;
+    // A hung endpoint keeps its connections open, and their timeouts take 5 to 10 s.
+    const timer = setInterval(() => {
+      const isStalled = this.player.getMediaAgeMs() > stallTimeoutMs;
+      if (isStalled && !wasStalled) pingServer(baseURL, baseURL ? pingTimeoutMs : agentPingTimeoutMs).catch(abort);
+      wasStalled = isStalled;
+    }, stallCheckIntervalMs);
     try {
       await streamState(`${baseURL}/api/events`, handleState, controller.signal);
     } catch (error) {
       if (this.meeting?.phase !== "ended") throw isPermanentError(playbackError) || playbackError instanceof MediaPathError ? playbackError : error;
     } finally {
       signal.removeEventListener("abort", abort);
+      clearInterval(timer);
       abort();
     }
   }
@@ -151,11 +167,19 @@ export class ServerSource extends WhepSource {
     const region = await this.#region;
     this.#urls = shuffleServers(region);
     this.#regionName = region.name;
+    if (signal.aborted) return;
+    this.outageTimer = new OutageTimer(this.player, signal);
     const handleFailure = (/** @type {unknown} */ error) => {
       const hasAnswered = error instanceof RequestError || error instanceof MediaPathError;
       this.interruption = hasAnswered ? formatError(error) : "The server does not answer. This page tries again by itself.";
     };
-    await this.repeatAttempt(() => this.#watchServer(this.#urls[this.#nextServerIndex++ % this.#urls.length], signal), handleFailure, signal);
+    const attempt = async () => {
+      const url = await findAnsweringServer([...this.#urls.slice(this.#nextServerIndex), ...this.#urls.slice(0, this.#nextServerIndex)]);
+      signal.throwIfAborted();
+      this.#nextServerIndex = this.#urls.indexOf(url) + 1;
+      await this.#watchServer(url, signal);
+    };
+    await this.repeatAttempt(attempt, handleFailure, signal);
   }
 
   /**
@@ -165,13 +189,6 @@ export class ServerSource extends WhepSource {
   async #watchServer(url, signal) {
     const controller = new AbortController();
     const abort = () => controller.abort();
-    let wasStalled = true;
-    // A hung server keeps its connections open, and their timeouts take 5 to 10 s.
-    const timer = setInterval(() => {
-      const isStalled = this.player.getMediaAgeMs() > stallTimeoutMs;
-      if (isStalled && !wasStalled) fetch(`${url}/api/ping`, { cache: "no-store", signal: AbortSignal.timeout(pingTimeoutMs) }).catch(abort);
-      wasStalled = isStalled;
-    }, stallCheckIntervalMs);
     // An isolated server may be the last that runs, so the page leaves it only for one that is available.
     let isIsolated = false;
     const leaveIsolatedServer = async () => {
@@ -190,7 +207,6 @@ export class ServerSource extends WhepSource {
       await this.watchEndpoint(url, handleEvent, controller.signal, this.#urls.length > 1);
     } finally {
       signal.removeEventListener("abort", abort);
-      clearInterval(timer);
       clearInterval(probeTimer);
       abort();
     }
@@ -222,6 +238,7 @@ export class AgentSource extends WhepSource {
   /** @param {AbortSignal} signal */
   async watch(signal) {
     let hasJoined = false;
+    let hasAnswered = false;
     const handleEvent = (/** @type {StreamEvent} */ { agent }) => {
       if (!agent) return;
       this.description = agent.peer_share > 0 ? `${Math.round(100 * agent.peer_share)}% received from colleagues` : "Receiving from a server";
@@ -231,12 +248,14 @@ export class AgentSource extends WhepSource {
     };
     const attempt = async () => {
       const uploadLimit = sessionStorage.getItem(uploadLimitKey) ?? linkParameters.get(uploadLimitKey);
+      hasAnswered = false;
       await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, upload_limit: uploadLimit });
-      hasJoined = true;
+      hasJoined = hasAnswered = true;
       await this.watchEndpoint("", handleEvent, signal);
     };
     const handleFailure = (/** @type {unknown} */ error) => {
-      this.interruption = error instanceof RequestError ? formatError(error) : "The meshrelay agent on this computer is not answering.";
+      const state = hasAnswered ? "is not delivering the meeting" : "is not answering";
+      this.interruption = error instanceof RequestError ? formatError(error) : `The meshrelay agent on this computer ${state}.`;
       this.backupTime = 0;
       this.backupReason = this.interruption;
     };

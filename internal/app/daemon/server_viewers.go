@@ -96,6 +96,9 @@ func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cel
 				})
 			}
 		},
+		AddAudioLoss: func(packetCount int) {
+			host.Post(func(clock.Instant) { attached.AddAudioLoss(packetCount) })
+		},
 		SetCongested: func(isCongested bool) {
 			host.Post(func(now clock.Instant) { machine.SetViewerCongested(now, attached, isCongested) })
 		},

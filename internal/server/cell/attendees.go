@@ -82,6 +82,8 @@ func (cell *Cell) countViewerReception(viewer *Viewer) {
 
 func (cell *Cell) addViewerReception(viewer *Viewer, reception wire.Reception) {
 	counts := cell.owed.CountReception(&viewer.cursor, &reception)
+	lostCount := min(viewer.lostAudioCount, counts.AudioOnTimeChunks)
+	viewer.lostAudioCount, counts.AudioOnTimeChunks = viewer.lostAudioCount-lostCount, counts.AudioOnTimeChunks-lostCount
 	viewer.site.Playout.Add(counts)
 	viewer.recent.addCounts(cell.now, counts)
 }

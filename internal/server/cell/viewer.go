@@ -93,6 +93,10 @@ type Viewer struct {
 	isStarted      bool
 	// silenceTime is when the viewer was found silent, or 0 while it answers.
 	silenceTime clock.Instant
+	// discardedAudioCount is the chunks that were sent during a silence, and so count as missed before the viewer reports their loss.
+	discardedAudioCount int
+	// lostAudioCount is the reported loss that the statistics lack.
+	lostAudioCount uint64
 	// sentPayloadBytes is what a media.MeteredPlayer has sent and the statistics have not counted as delivered.
 	sentPayloadBytes int
 }
@@ -323,7 +327,9 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 		return
 	}
 	if player.silenceTime != 0 {
-		player.playout.DiscardFrame()
+		if player.playout.DiscardFrame(); frame.Stream.Kind == media.Audio {
+			player.discardedAudioCount++
+		}
 	}
 	player.brokenChannels &^= frame.Channels
 	player.cell.budget.SpendBytes(now, wireBytes)

@@ -23,3 +23,10 @@ func (cell *Cell) CountMissedTime(now clock.Instant, viewer *Viewer, duration ti
 	seconds := make([]wire.PlayedSecond, min(end-first, wire.MaxReceptionSeconds))
 	cell.addViewerReception(viewer, wire.Reception{ClockID: cell.region.ID, FirstSecond: end - int64(len(seconds)), Seconds: seconds})
 }
+
+// AddAudioLoss deducts chunkCount chunks that did not arrive from the next ones that count as on time. It runs in the cell's context.
+func (viewer *Viewer) AddAudioLoss(chunkCount int) {
+	countedCount := min(chunkCount, viewer.discardedAudioCount)
+	viewer.discardedAudioCount -= countedCount
+	viewer.lostAudioCount += uint64(chunkCount - countedCount)
+}

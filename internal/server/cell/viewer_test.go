@@ -81,3 +81,30 @@ func TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer(t *testing.T
 		t.Errorf("an outage of 10 s counts as %d missed audio chunks, expected at least 450", missedCount)
 	}
 }
+
+func TestOutageAndLossThatAViewerReportsCountAsMissed(t *testing.T) {
+	meeting, _ := startClients(t, 0)
+	server := meeting.Servers[0]
+	meeting.RunFor(15 * time.Second)
+	var viewer *cell.Viewer
+	server.CellHost.Post(func(now clock.Instant) {
+		claims := auth.Claims{Meeting: server.Ingest.GetStatus(now).Control.Meeting, Subject: "viewer", Role: auth.Attendee}
+		var err error
+		viewer, err = server.Cells[0].AddViewer(now, cell.ViewerConfig{Claims: claims, Player: &gateway.Fanout{}})
+		testutil.CheckNoError(t, err)
+		server.Cells[0].CountMissedTime(now, viewer, 10*time.Second)
+	})
+	countMissedChunks := func() uint64 {
+		meeting.RunFor(10 * time.Second)
+		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
+		return played.AudioOwedChunks - played.AudioOnTimeChunks
+	}
+	outageCount := countMissedChunks()
+	if outageCount < 450 || outageCount > 550 {
+		t.Errorf("an outage of 10 s counts as %d missed audio chunks, expected 450 to 550", outageCount)
+	}
+	viewer.AddAudioLoss(70)
+	if lostCount := countMissedChunks() - outageCount; lostCount != 70 {
+		t.Errorf("the loss counts as %d missed audio chunks, expected 70", lostCount)
+	}
+}

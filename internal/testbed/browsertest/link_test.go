@@ -150,13 +150,13 @@ func TestBrowserWithoutWebCodecsPlaysFromAServerAndSurvivesItsDeath(t *testing.T
 	viewer.waitForSound()
 	viewer.saveScreenshot("link-direct")
 
-	sessionURL := getValue[string](viewer, `performance.getEntriesByType("resource").findLast(({name}) => name.endsWith("/whep")).name`)
+	sessionURL := getValue[string](viewer, `performance.getEntriesByType("resource").map(({name}) => name.split("?")[0]).findLast((url) => url.endsWith("/whep"))`)
 	for index, server := range cluster.Servers {
 		if sessionURL == cluster.Deployment.GetServer(server.ID).URL+"/whep" {
 			cluster.Processes[index].Kill()
 		}
 	}
-	viewer.waitForTrue(fmt.Sprintf(`performance.getEntriesByType("resource").some(({name}) => name.endsWith("/whep") && name !== %q)`, sessionURL))
+	viewer.waitForTrue(fmt.Sprintf(`performance.getEntriesByType("resource").map(({name}) => name.split("?")[0]).some((url) => url.endsWith("/whep") && url !== %q)`, sessionURL))
 	viewer.waitForSound()
 	viewer.waitForPicture("#stage", expected)
 }

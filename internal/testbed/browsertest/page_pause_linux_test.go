@@ -17,7 +17,7 @@ func TestDirectViewerLeavesAPausedServerAndReturnsAfterAPauseOfAll(t *testing.T)
 	t.Parallel()
 	const pauseDuration = 17 * time.Second
 	const lastSessionURL = `performance.getEntriesByType("resource")
-		.findLast(({name, responseStatus}) => name.endsWith("/whep") && responseStatus === 201).name`
+		.findLast(({name, responseStatus}) => new URL(name).pathname === "/whep" && responseStatus === 201).name.split("?")[0]`
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe", "america"}, ServersPerRegion: 2})
 	expected := startClipSpeaker(t, cluster)
 	viewer := startBrowser(t).openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee, Region: "america"}), withoutWebCodecs)

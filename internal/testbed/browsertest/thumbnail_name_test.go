@@ -28,11 +28,12 @@ func TestThumbnailOfKeyFramesChangesItsPictureWithItsName(t *testing.T) {
 	// A run counts the timer tasks in a row in which the name is that of the other clip. The first clip is blue, and the second red.
 	viewer.execute(`window.maxRunLength = 0; let runLength = 0;
 		setInterval(() => {
+			document.querySelector("#thumbnails video")?.requestVideoFrameCallback(() => {}); // Headless Chromium then composites it.
 			const [tile] = probe.getTiles("#thumbnails");
 			runLength = tile?.color && tile.color[2] > tile.color[0] && tile.name === "Speaker 3" ? runLength + 1 : 0;
 			maxRunLength = Math.max(maxRunLength, runLength);
 		}, 100)`)
-	const keyFrameInterval, firstClipFrameCount, maxRunLength = 2 * time.Second, 4, 8
+	const keyFrameInterval, maxRunLength = 2 * time.Second, 6
 	counter := uint32(0)
 	playKeyFrame := func(index int) {
 		now := native.ReadClock()
@@ -42,11 +43,12 @@ func TestThumbnailOfKeyFramesChangesItsPictureWithItsName(t *testing.T) {
 			Header: media.Header{Codec: media.H264, IsKey: true, Count: 1}, Channels: media.GetThumbnailChannel(0), Payloads: [][]byte{payloads[index]},
 		})
 	}
-	for range firstClipFrameCount {
-		time.Sleep(keyFrameInterval)
+	// After an uneven interval, as at an earlier switch, a video element falls one frame behind.
+	for _, intervalMs := range []int{0, 2000, 660, 2000, 2000, 2000} {
+		time.Sleep(time.Duration(intervalMs) * time.Millisecond)
 		playKeyFrame(0)
 	}
-	time.Sleep(keyFrameInterval / 10)
+	time.Sleep(keyFrameInterval)
 	playKeyFrame(1)
 	relay.repeat(t, keyFrameInterval, func() { playKeyFrame(1) })
 	viewer.waitForTrue(`probe.getTiles("#thumbnails").some(({name, color}) => name === "Speaker 3" && color[0] > color[2])`)

@@ -234,12 +234,18 @@ type meetingDeleteCommand struct {
 // Run deletes the meeting if the user confirms.
 func (command *meetingDeleteCommand) Run(ctx context.Context) error {
 	return command.giveCommand(ctx, fmt.Sprintf("Deleted meeting %s.", command.Name), func(client console.Client) (console.CommandOutcome, error) {
+		var revision string
 		if !command.Yes {
+			list, err := client.ListMeetings(ctx)
+			if err != nil {
+				return console.CommandOutcome{}, err
+			}
+			revision = list.GetRevision(command.Name)
 			if err := confirmDeletion(ctx, fmt.Sprintf("meeting %q with its recording and attendance report", command.Name), command.Name); err != nil {
 				return console.CommandOutcome{}, err
 			}
 		}
-		return client.DeleteMeeting(ctx, command.Name)
+		return client.DeleteMeeting(ctx, command.Name, revision)
 	})
 }
 

@@ -49,8 +49,7 @@ func (command *recordingDeleteCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	deletion, err = archive.DeleteMeeting(ctx, command.Meeting, servers, command.Without...)
-	if err != nil {
+	if err := archive.DeleteConfirmedRecording(ctx, command.Meeting, deletion, servers, command.Without...); err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "Deleted %s from %d servers.\n", command.describeDeletion(deletion), len(servers))

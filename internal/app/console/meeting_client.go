@@ -37,9 +37,9 @@ func (client Client) EndMeeting(ctx context.Context, name string) (CommandOutcom
 	return client.callMeeting(ctx, http.MethodPost, name, "/end", nil)
 }
 
-// DeleteMeeting deletes a meeting with its recording and report.
-func (client Client) DeleteMeeting(ctx context.Context, name string) (CommandOutcome, error) {
-	return client.callMeeting(ctx, http.MethodDelete, name, "", nil)
+// DeleteMeeting deletes a meeting with its recording and report. revision is the expected MeetingEntry.Revision, or "" for any.
+func (client Client) DeleteMeeting(ctx context.Context, name, revision string) (CommandOutcome, error) {
+	return client.callMeeting(ctx, http.MethodDelete, name, "?revision="+url.QueryEscape(revision), nil)
 }
 
 // SetRetention makes the servers delete each meeting dayCount days after its end, or never if that is 0.

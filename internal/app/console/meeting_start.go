@@ -72,10 +72,10 @@ func (console *Console) prepareStart(ctx context.Context, snapshot *control.Snap
 
 // checkStart returns why the servers' answers in results forbid the start of meeting, or nil.
 func (console *Console) checkStart(results []peerResult[occupancy], snapshot *control.Snapshot, meeting control.MeetingState, isForced bool) error {
-	canForce := false
+	canForce, hasUnknownRegion := false, false
 	refuseStart := func(format string, arguments ...any) error {
 		detail := fmt.Sprintf("meeting %q cannot start, since %s", meeting.Name, fmt.Sprintf(format, arguments...))
-		return &httpapi.Problem{Status: http.StatusConflict, Detail: detail, Extensions: map[string]any{"can_force": canForce}}
+		return &httpapi.Problem{Status: http.StatusConflict, Detail: detail, Extensions: map[string]any{"can_force": canForce, "can_end_live_meeting": hasUnknownRegion}}
 	}
 	silentNames, participantCount := make([][]string, len(console.Deployment.Regions)), 0
 	for _, result := range results {
@@ -91,7 +91,7 @@ func (console *Console) checkStart(results []peerResult[occupancy], snapshot *co
 		}
 	}
 	// Going live takes two disks of a region, so all of its servers but one would know.
-	var hasWholeRegion, hasQuorum, hasUnknownRegion bool
+	var hasWholeRegion, hasQuorum bool
 	for index, region := range console.Deployment.Regions {
 		silentCount := len(silentNames[index])
 		isKnown := silentCount < min(region.CountServers(), 2)

@@ -1,6 +1,6 @@
 // The console's commands: the phase, speakers, the banner, removals and the rehearsal.
 
-import { callServer, runCommand } from "./console_api.js";
+import { callServer, runCommand, showError } from "./console_api.js";
 import { bindButton, createElement, getElement, setPill, setText, setVisible } from "./dom.js";
 import { formatTime } from "./figures.js";
 import { renderLog, setContent, syncChildren } from "./widgets.js";
@@ -138,7 +138,11 @@ export class ControlPanel {
     bindButton("go-live", async () => {
       const stageCount = this.state?.speakers?.filter((speaker) => speaker.is_on_stage && speaker.is_present).length;
       const stage = stageCount ? `Attendees will see and hear the ${stageCount === 1 ? "speaker" : `${stageCount} speakers`} on stage` : "Nobody is on stage yet. Attendees will leave the waiting slate";
-      if (await askConfirmation({ title: "Go live?", text: `${stage}, and the published recording begins.`, label: "Go live" })) await applyAction({ kind: "go_live" });
+      const getStageIDs = () => this.state?.speakers?.filter((speaker) => speaker.is_on_stage).map((speaker) => speaker.id) ?? [];
+      const confirmedIDs = getStageIDs();
+      if (!(await askConfirmation({ title: "Go live?", text: `${stage}, and the published recording begins.`, label: "Go live" }))) return;
+      if (getStageIDs().every((id) => confirmedIDs.includes(id))) await applyAction({ kind: "go_live" });
+      else showError("Nothing was sent, since another speaker has come on stage.");
     });
     bindButton("end-meeting", async () => {
       const question = { title: "End the meeting for everyone?", text: "The programme stops for all attendees. A meeting cannot be resumed.", label: "End meeting", isDangerous: true };

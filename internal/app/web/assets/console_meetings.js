@@ -17,7 +17,7 @@ const stateContents = /** @type {const} */ ({
 });
 
 /**
- * @typedef {{name: string, title: string, state: keyof stateContents, is_current: boolean, start_time?: string, end_time?: string}} Meeting
+ * @typedef {{name: string, title: string, state: keyof stateContents, is_current: boolean, revision: string, start_time?: string, end_time?: string}} Meeting
  * @typedef {{meetings: Meeting[], retention_days: number}} MeetingList
  */
 
@@ -40,26 +40,32 @@ async function startMeeting({ name, title }) {
   const text = "Its links start to work, and those of the current meeting stop. Attendees wait until a producer goes live.";
   if (!(await askConfirmation({ title: `Start ${title}?`, text, label: "Start meeting" }))) return;
   await runCommand(async () => {
-    try {
-      await callServer("POST", `${getPath(name)}/start`, {});
-    } catch (error) {
-      if (!(error instanceof RequestError) || !error.problem.can_force) throw error;
-      const question = { title: `Start ${title} anyway?`, text: `The ${error.message}.`, label: "Force the start", isDangerous: true };
-      if (await askConfirmation(question)) await callServer("POST", `${getPath(name)}/start`, { force: true });
+    // A region can stop answering while the dialog is open, so an unforced request follows each confirmation.
+    /** @type {RequestError | undefined} */
+    let confirmed;
+    for (;;) {
+      try {
+        return await callServer("POST", `${getPath(name)}/start`, {});
+      } catch (error) {
+        if (!(error instanceof RequestError) || !error.problem.can_force) throw error;
+        if (confirmed && (confirmed.problem.can_end_live_meeting || !error.problem.can_end_live_meeting)) return callServer("POST", `${getPath(name)}/start`, { force: true });
+        if (!(await askConfirmation({ title: `Start ${title} anyway?`, text: `The ${error.message}.`, label: "Force the start", isDangerous: true }))) return undefined;
+        confirmed = error;
+      }
     }
   });
 }
 
 /** @param {Meeting} meeting */
-async function endMeeting({ name, title }) {
+async function endMeeting({ name, title, revision }) {
   const text = "The programme stops for all attendees. A meeting cannot be resumed.";
-  if (await askConfirmation({ title: `End ${title}?`, text, label: "End meeting", isDangerous: true })) await runCommand(() => callServer("POST", `${getPath(name)}/end`));
+  if (await askConfirmation({ title: `End ${title}?`, text, label: "End meeting", isDangerous: true })) await runCommand(() => callServer("POST", `${getPath(name)}/end?${new URLSearchParams({ revision })}`));
 }
 
 /** @param {Meeting} meeting */
-async function deleteMeeting({ name, title }) {
+async function deleteMeeting({ name, title, revision }) {
   const text = "Its links stop working, and its recording and attendance report are deleted from all servers. This cannot be undone.";
-  if (await askConfirmation({ title: `Delete ${title}?`, text, label: "Delete meeting", isDangerous: true })) await runCommand(() => callServer("DELETE", getPath(name)));
+  if (await askConfirmation({ title: `Delete ${title}?`, text, label: "Delete meeting", isDangerous: true })) await runCommand(() => callServer("DELETE", `${getPath(name)}?${new URLSearchParams({ revision })}`));
 }
 
 /** The card that only operators see. */

@@ -40,6 +40,8 @@ type observer struct {
 	// mainPicture is from notes of version 1, which have no turns and no audience.
 	mainPicture, turns ranges.Set
 	audience           []audienceSample
+	// seen has the timestamps that notes of version 1 list, on or off air.
+	seen ranges.Set
 
 	// The other fields come from clock notes, and are set if hasClock is.
 	hasClock     bool
@@ -101,6 +103,9 @@ func (collector *Collector) AddNote(note media.Chunk) error {
 		author.mainPicture.AddSet(set)
 	} else {
 		collector.sets[kind].AddSet(set)
+	}
+	if kind == onAirNote || kind == offAirNote {
+		author.seen.AddSet(set)
 	}
 	return nil
 }

@@ -252,6 +252,9 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 	}
 	if old != nil {
 		old.addObservations(applied)
+		if person.Subject == "" {
+			rule.withholdPossibleRemovals(old, applied)
+		}
 	}
 	for kind := range media.Kind(media.KindCount) {
 		stream := source.getStream(kind)

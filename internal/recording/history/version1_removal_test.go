@@ -1,0 +1,69 @@
+package history_test
+
+import (
+	"encoding/binary"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+// addVersion1Anchors adds an anchor for each second in which server saw firstStream. All clocks start at 0.
+func addVersion1Anchors(t *testing.T, collector *history.Collector, server media.Epoch, region byte, states string) {
+	t.Helper()
+	const noteVersion, anchorNote = 1, 4
+	for second, state := range states {
+		if state == 'o' || state == 'b' {
+			now := uint64(time.Duration(second) * time.Second)
+			body := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{noteVersion, anchorNote, region}, now), now)
+			body = binary.BigEndian.AppendUint32(media.AppendStreamID(body, firstStream), uint32(second)*timestampsPerSecond)
+			testutil.CheckNoError(t, collector.AddNote(media.Chunk{Stream: media.StreamID{Epoch: server}, Body: binary.AppendVarint(body, 0)}))
+		}
+	}
+}
+
+func TestVersion1RemovalAppliesUnlessEveryServerSawTheSpeakerAfterIt(t *testing.T) {
+	const aired = "oooooooooooooooo"
+	testCases := []struct {
+		name string
+		// near is a server of region 0, and far has the starts of one of region 1. Spaces precede a start.
+		near     string
+		far      []string
+		expected string
+	}{
+		{"another person was removed", aired, []string{aired}, aired},
+		{"the speaker left soon after", "ooooooooobbbbbbb", []string{"ooooooooo"}, "ooooooooobbbbbbb"},
+		{"partition", aired, []string{"oooo"}, "oooo????????????"},
+		{"partition that ended with the speaker", aired, []string{"oooo...........o"}, "oooo????????????"},
+		{"partition that the speaker outlasted", aired, []string{"oooo........oooo"}, aired},
+		{"restart that the speaker outlasted", aired, []string{"oooo", "            oooo"}, aired},
+		{"restart in a partition", aired, []string{"oo", "   o"}, "oooo????????????"},
+		{"partition from the start", aired, nil, "oooo????????????"},
+		{"resent frames", "ooo", []string{"ooo"}, aired},
+		{"frames resent in a partition", "ooo...........oo", []string{"ooo"}, "oooo????????????"},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			var collector history.Collector
+			for index, states := range append([]string{testCase.near}, testCase.far...) {
+				server := media.NewEpoch(uint32(strings.Count(states, " ")), uint32(index+1))
+				addVersion1Notes(t, &collector, server, states)
+				addVersion1Anchors(t, &collector, server, byte(min(index, 1)), states)
+			}
+			removal := control.Entry{Action: control.Action{Kind: control.RevokeSubject, Text: "ann"}, ID: 1, IsVersion1: true, Time: time.Unix(6, 0)}
+			rule := collector.NewRule(history.ControlLog{Entries: []control.Entry{removal}, IsRead: [][]bool{{true}, {true}}}).ApplyToSource(history.GetSource(firstStream))
+			var actual []byte
+			for second := range uint32(len(aired)) {
+				verdict := rule.JudgeFrame(firstStream.Kind, second*timestampsPerSecond+timestampsPerSecond/2, 0)
+				actual = append(actual, map[history.Verdict]byte{history.OnAir: 'o', history.Uncertain: '?', history.OffAir: 'b'}[verdict])
+			}
+			if string(actual) != testCase.expected {
+				t.Errorf("verdicts are %q, expected %q", actual, testCase.expected)
+			}
+		})
+	}
+}

@@ -85,7 +85,7 @@ func (console *Console) mountMeetingRoutes(mux *http.ServeMux) {
 	console.mountEndpoint(mux, http.MethodGet, "meetings/events", operators, console.streamState(controlInterval, console.listMeetings))
 	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}", operators, console.serveMeetingCommand(console.createMeeting))
 	console.mountEndpoint(mux, http.MethodPatch, "meetings/{name}", operators, console.serveMeetingCommand(requireListed(console.changeMeeting)))
-	console.mountEndpoint(mux, http.MethodDelete, "meetings/{name}", operators, console.serveMeetingCommand(requireListed(requireRevision(console.prepareDeletion))))
+	console.mountEndpoint(mux, http.MethodDelete, "meetings/{name}", operators, console.serveMeetingCommand(requireListedOrDeleted(requireRevision(console.prepareDeletion))))
 	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}/start", operators, console.serveMeetingCommand(requireListed(console.prepareRequestedStart)))
 	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}/end", operators, console.serveMeetingCommand(requireListed(requireRevision(prepareEnd))))
 	console.mountEndpoint(mux, http.MethodPost, "retention", operators, console.serveMeetingCommand(prepareRetention))
@@ -168,6 +168,16 @@ func requireListed(buildAction actionBuilder) actionBuilder {
 			return control.Action{}, httpapi.NewProblem(http.StatusNotFound, "there is no meeting named %q", command.meeting.Name)
 		}
 		return buildAction(command)
+	}
+}
+
+// requireListedOrDeleted permits a repeated deletion, which a region needs after it was restored from a backup.
+func requireListedOrDeleted(buildAction actionBuilder) actionBuilder {
+	return func(command meetingCommand) (control.Action, error) {
+		if command.meeting.IsDeleted {
+			return buildAction(command)
+		}
+		return requireListed(buildAction)(command)
 	}
 }
 

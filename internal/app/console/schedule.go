@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 const (
@@ -84,15 +86,20 @@ func (console *Console) startDueMeeting(ctx context.Context, snapshot *control.S
 
 // deleteExpiredMeeting deletes at most one meeting. Each server checks the expiry again, by its own log and calendar.
 func (console *Console) deleteExpiredMeeting(ctx context.Context, snapshot *control.Snapshot) error {
+	getHoldings := sync.OnceValue(console.Server.GetHoldings)
+	isRestored := func(name string) bool {
+		held := getHoldings()[segment.GetMeetingID(name)]
+		return len(held.Durable) > 0 && !held.IsDeleted
+	}
 	for _, meeting := range snapshot.Schedule.Meetings {
-		if meeting.IsDeleted || !snapshot.Schedule.IsExpired(time.Now(), meeting.EndTime) {
+		if !snapshot.Schedule.IsExpired(time.Now(), meeting.EndTime) || meeting.IsDeleted && !isRestored(meeting.Name) {
 			continue
 		}
 		token, err := archive.IssueRetentionToken(console.SigningKey, console.self.Name)
 		if err == nil {
 			err = console.deleteRecording(ctx, meeting.Name, token)
 		}
-		if err == nil {
+		if err == nil && !meeting.IsDeleted {
 			_, err = console.Server.SubmitAction(scheduleActor, control.Action{Kind: control.DeleteMeeting, Meeting: meeting.Name, Text: control.RecordingDeleted})
 		}
 		if err != nil {

@@ -63,6 +63,7 @@ func Open(ctx context.Context, meeting string, sources []Source) (*Archive, erro
 	if err := archive.checkDeployments(); err != nil {
 		return nil, err
 	}
+	archive.alignRegions()
 	problems := []error{fmt.Errorf("found no recording of meeting %q", meeting)}
 	hasFiles, isDeleted := false, false
 	for _, state := range archive.sources {

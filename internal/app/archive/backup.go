@@ -7,13 +7,13 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
-// excludeUncopiedChunks stops expecting the chunks from after the programme that an intact directory lists and lacks: a copy
-// of a running server can have a later ledger than segment. It follows the reads, and returns the number of those chunks.
+// excludeUncopiedChunks stops expecting the chunks from after the programme that an intact source lists and lacks: a copy
+// of a running server can have a later ledger than segment, and can be restored. It follows the reads, and returns the number of those chunks.
 func (archive *Archive) excludeUncopiedChunks() (chunkCount uint64) {
 	var excluded ranges.Set
 	absent := archive.extent.GetChunksAfterEnd().GetDifference(archive.visited).GetDifference(archive.deleted)
 	for _, state := range archive.sources {
-		if state.listing.isPossibleBackup && state.damage == nil && state.readError == nil {
+		if (state.listing.isPossibleBackup || state.listing.IsReconciled) && state.damage == nil && state.readError == nil {
 			excluded.AddSet(state.expected.GetIntersection(absent))
 			state.expected = state.expected.GetDifference(absent)
 		}

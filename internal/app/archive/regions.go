@@ -78,3 +78,43 @@ func (archive *Archive) findRemovedRegions() (indexes []int) {
 	slices.Sort(indexes)
 	return indexes
 }
+
+// alignRegions gives all listings the region indexes of the meeting's time, which its control log and history use. The removal
+// of a region lowers the later indexes, and only a directory from before it has the earlier ones.
+func (archive *Archive) alignRegions() {
+	var original []segment.RegionNames
+	for _, state := range archive.sources {
+		if listing := &state.listing; listing.Control.File != nil && (original == nil || hasLoweredIndex(listing.Identity.Regions, original)) {
+			original = slices.Clone(listing.Identity.Regions)
+		}
+	}
+	for _, state := range archive.sources {
+		identity := &state.listing.Identity
+		if !hasLoweredIndex(original, identity.Regions) {
+			continue
+		}
+		aligned := slices.Clone(original)
+		for _, region := range identity.Regions {
+			if index := findRegion(aligned, region.Name); index >= 0 {
+				aligned[index] = region
+			} else {
+				original, aligned = append(original, region), append(aligned, region)
+			}
+		}
+		identity.Region, identity.Regions = findRegion(aligned, identity.Regions[identity.Region].Name), aligned
+	}
+}
+
+func findRegion(regions []segment.RegionNames, name string) int {
+	return slices.IndexFunc(regions, func(region segment.RegionNames) bool { return region.Name == name })
+}
+
+// hasLoweredIndex reports whether some region has a lower index in later than in earlier.
+func hasLoweredIndex(earlier, later []segment.RegionNames) bool {
+	for index, region := range later {
+		if index < findRegion(earlier, region.Name) {
+			return true
+		}
+	}
+	return false
+}

@@ -49,6 +49,8 @@ type serverMode struct {
 	selection        control.Selection
 	// handover is nil until a Server of the process has caught up.
 	handover *control.Handover
+	// recordingHandover is from the last Server that ran a meeting.
+	recordingHandover *store.Handover
 	// isReopened is true if the previous Server ran the same meeting with another configuration, and wasCaughtUp if it had also caught up.
 	isReopened, wasCaughtUp bool
 }
@@ -168,7 +170,8 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, logger *slog.Logger) (next serverMode, err error) {
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
-		identity: mode.identity, selection: mode.selection, handover: mode.handover, pendingReload: mode.pendingReload,
+		identity: mode.identity, selection: mode.selection, handover: mode.handover, recordingHandover: mode.recordingHandover,
+		pendingReload: mode.pendingReload,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {
@@ -203,6 +206,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	status := process.GetIngestStatus()
 	if process.IngestHost.Close(); mode.rehearsal == nil {
 		next.meetingControl, next.meetingRecording = status.Control, status.Recording
+		next.recordingHandover = process.Machines.Ingest.GetRecordingStore().GetHandover()
 		handover := process.Machines.Ingest.GetHandover()
 		next.handover, next.wasCaughtUp = cmp.Or(handover, next.handover), handover != nil && next.isReopened
 	}

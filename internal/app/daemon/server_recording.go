@@ -19,6 +19,9 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 	client := process.mode.credentials.peerTrust.NewClient()
 	process.AddCleanup(client.CloseIdleConnections)
 	files, recordingStore, identity := os.DirFS(loaded.DataDirectory), process.Machines.Ingest.GetRecordingStore(), process.mode.identity
+	if process.mode.rehearsal == nil {
+		recordingStore.AcceptHandover(process.mode.recordingHandover) // The host has not started yet.
+	}
 	process.Mux.Handle("GET "+archive.IdentityPath, archive.NewIdentityHandler(identity, func(meeting string) (chunks ranges.Set) {
 		process.IngestHost.Call(func(clock.Instant) {
 			chunks = recordingStore.GetDurableChunks(cmp.Or(meeting, loaded.Deployment.Meeting))

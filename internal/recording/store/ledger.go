@@ -23,6 +23,7 @@ type ledgerState struct {
 	expected ranges.Set
 	// aging is what was missing at the last check, and overdue what was lost or missing at the last two.
 	aging, overdue ranges.Set
+	extent         extentState
 	// recovered is what the ledger listed as held at the start. It is nil once the recovery has ended.
 	recovered ranges.Set
 	// version1 is segment.Ledger.Version1.
@@ -46,7 +47,7 @@ func (log *meetingLog) getMissingChunks() ranges.Set { return log.getLackedChunk
 func (store *Store) noteLostChunks(now clock.Instant, log *meetingLog, chunks ranges.Set) {
 	if len(log.getLackedChunks(chunks)) > 0 && !log.isDeleted() {
 		log.expectChunks(chunks)
-		log.ledger.overdue.AddSet(chunks)
+		log.ledger.overdue.AddSet(log.ledger.extent.excludeChunksAfterEnd(chunks))
 		log.ledger.isDirty = true
 		store.markStale(now)
 	}
@@ -90,6 +91,7 @@ func (store *Store) updateOverdueChunks(log *meetingLog) {
 	ledger := &log.ledger
 	previous := ledger.overdue
 	ledger.overdue, ledger.aging = ledger.expected.GetIntersection(ledger.aging.GetUnion(previous)), ledger.expected.GetUnion(nil)
+	ledger.overdue = ledger.extent.excludeChunksAfterEnd(ledger.overdue)
 	switch name := log.getFileName(segment.LedgerFile); {
 	case len(previous) == 0 && len(ledger.overdue) > 0:
 		store.env.Logger.Warn("acknowledged chunks are missing on this server", "file", name, "chunk_count", ledger.overdue.GetCounterCount())

@@ -228,11 +228,15 @@ func (sibling *siblingState) isReachable(now clock.Instant) bool {
 func (store *Store) finishPass(now clock.Instant, sibling *siblingState) {
 	if !sibling.isReconciled && !sibling.isPassPartial && sibling.passStart >= store.reconcileAfter {
 		sibling.isReconciled = true
-		if !store.isStale() {
-			store.env.Logger.Info("recording reconciled with all siblings", "repaired_chunk_count", store.status.RepairedChunkCount)
-		}
+		store.logReconciliation()
 	}
 	sibling.stopPass(now)
+}
+
+func (store *Store) logReconciliation() {
+	if !store.isStale() {
+		store.env.Logger.Info("recording reconciled with all siblings", "repaired_chunk_count", store.status.RepairedChunkCount)
+	}
 }
 
 func (store *Store) sendRequest(now clock.Instant, sibling *siblingState, request protocol.Message) {

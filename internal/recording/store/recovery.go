@@ -107,7 +107,7 @@ func (store *Store) finishRecovery(now clock.Instant) {
 	store.reopenCurrentMeeting()
 	for _, log := range store.meetings {
 		lost := log.getLackedChunks(log.ledger.recovered)
-		if count := lost.GetDifference(log.ledger.overdue).GetCounterCount(); count > 0 && store.countUnreadableSegments(log) == 0 {
+		if count := log.ledger.extent.excludeChunksAfterEnd(lost).GetDifference(log.ledger.overdue).GetCounterCount(); count > 0 && store.countUnreadableSegments(log) == 0 {
 			store.reportDamage(log.getFileName(segment.LedgerFile), count, errAbsentChunks)
 		}
 		store.noteLostChunks(now, log, lost)
@@ -121,6 +121,7 @@ func (store *Store) finishRecovery(now clock.Instant) {
 	for _, sibling := range store.siblings {
 		sibling.deadline = now
 	}
+	store.AcceptHandover(store.handover)
 }
 
 // addSegment adds a segment that this start has not appended to.

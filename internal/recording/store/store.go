@@ -6,6 +6,7 @@
 //
 // A store starts by recovering: it reads its segments' indexes while it already takes new chunks. It is
 // stale until it has then reconciled with every sibling, because an old disk cannot know that it is old.
+// A store that replaces another in one process can take a Handover instead.
 //
 // Stored data is checked in the background (scrub.go). A chunk that is found damaged or absent is forgotten, so
 // reconciliation fetches it again, and stays in the meeting's ledger until then (ledger.go).
@@ -114,6 +115,8 @@ type Store struct {
 	deletions []pendingDeletion
 	recorder  *history.Recorder
 	isolation isolationState
+	// handover waits for the end of the recovery.
+	handover *Handover
 	// isListed is true once the file names are known, and isRecovered once their chunks are.
 	isListed, isRecovered, isReading bool
 	// reconcileAfter is the earliest start of a reconciliation that ends the stale state.

@@ -15,5 +15,7 @@ Encoding with WebCodecs was built first and dropped: that Firefox's H.264 encode
 
 **Cost.** One more loopback port. In Firefox, a worker that copies each frame, and about 3 MB.
 
-**Open.** Safari, which could not be tested, and browsers without `RTCRtpScriptTransform` still lose the session. Their page names the period
-that the recording lacks. `TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork` is expected to fail.
+**Other browsers.** At its load, the page tries a WHEP session over loopback TCP, and publishes that way if it connects. If it does not, an early
+click on Join waits up to 5 s. `TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork` shows this in Chromium without its identification.
+
+**Not verified.** Safari could not be tested. A browser that connects to no loopback port still loses the session, and its page names the period that the recording lacks.

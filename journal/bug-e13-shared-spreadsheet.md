@@ -20,3 +20,5 @@ Those two key frames and a scroll exceeded the speaker's rate limit in 3 of 10 r
 
 **Open.** A key frame still pauses the picture for about 0.7 s. On an overloaded machine, `TestSmallChangesOfADetailedScreenArriveWithoutPauses`
 measured 1.6 s against its limit of 1.5 s in 1 of 20 runs, so it stays marked.
+Eight times the rate instead of three gave pauses of 0.56 to 1.43 s instead of 0.68 to 1.6 s, in five runs each at a load average over 130.
+That was not kept: the pause remains, and a scroll would burst further beyond the speaker's rate limit.

@@ -10,7 +10,9 @@ partition.
 **Fix.** After that refusal the agent reports itself idle, so the page joins again. Each attempt checks the token against the
 deployment.
 
-**Test.** `TestRegionOfAnotherMeetingLetsAnAgentsPageJoinAgain`.
+An agent that was started with a link joins again every 2 to 4 s, and exits only once the deployment does not accept its token.
+The page says that the agent is not answering only if its request to join has failed.
 
-**Cost.** While it retries, the page can say that the agent is not answering. An agent that was started with a link still exits with
-the refusal. `TestAgentWithALinkKeepsRunningWhileItsRegionRunsAnotherMeeting` shows the exit, and is marked as expected to fail.
+**Tests.** `TestRegionOfAnotherMeetingLetsAnAgentsPageJoinAgain`, `TestAgentWithALinkKeepsRunningWhileItsRegionRunsAnotherMeeting`.
+
+**Cost.** The stale region gets one join from each such agent about every 3 s.

@@ -10,11 +10,13 @@
 starts another on that server within 2 minutes. Counting it at once would charge every killed player and suspended laptop.
 A first version without the second case still gave 100%, since a silent session ends after 8 s. The report now has 67%.
 
-**Tests.** `TestSilenceOfAViewerCountsAsMissedOnceItAnswers`, `TestViewerIsSilentFromTheThirdCheckWithoutAPacket`.
+A page usually returns to another server, so it sends `outage_ms` with its next offer, and that server counts the time as missed. A page that heard 65% was
+reported with 58%, since the first 3 s of each session are not counted. Audio that receiver reports name as lost is deducted: 20% loss gave 81%.
 
-**Cost.** One read of ICE statistics for each viewer and second.
+**Tests.** `TestSilenceOfAViewerCountsAsMissedOnceItAnswers`, `TestViewerIsSilentFromTheThirdCheckWithoutAPacket`,
+`TestOutageAndLossThatAViewerReportsCountAsMissed`, `TestAudioLossExcludesSkippedSequenceNumbers`.
 
-**Limits.** The first 3 s of an outage, loss on the way to a viewer that still answers, and the outage of a viewer that returns to another server are not counted.
+**Cost.** One read of ICE statistics for each viewer and second. Time in which the previous server had no media can count as missed twice.
 
-**Open.** A page reconnects to the next server of its list, so the last case is common. Counting every silence was rejected above. The new server
-would have to tell the old one, and no message for that was built. `TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer` is expected to fail.
+**Open.** Lost video is not deducted, because receiver reports count packets and not undecodable frames. Another WHEP player sends no `outage_ms`,
+so `TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer` is expected to fail.

@@ -13,7 +13,8 @@ Other video leaves 200 ms of the planned audio in the budget. That audio is also
 has no stall. Admitting those feeds while the mesh still grows had not helped.
 
 **What remains.** Audio that the floor cannot pay for still waits for the credit of video, as in U7. Seed 43 stalls through its outage of 6 s
-and for 7 s more. `region-restart` with pages was not run again.
+and for 7 s more. Ending the backoff five times as fast while a quarter wait made that 1 s longer.
+`region-restart` with pages was not run again.
 
 **Test.** `TestAudioOnTCPStartsWithinTenSecondsWhereVideoPaysForIt`. `TestAudioBeyondTheFloorOutlastsADownlinkOutage` is marked as expected to fail.
 

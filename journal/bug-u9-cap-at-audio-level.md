@@ -11,11 +11,12 @@ picture, for the rescues that packet trains cause below a relay, and for shallow
 the cap's share of delivery, relays are not measured again, and audio trees grow deeper. 1,000 attendees on 500 kbit/s went from 29.9% to
 26.6% with the first two changes, and to 23.4% with all.
 
-**What remains.** Seed 70324 still has 37%, and an `audio_stall`. Over half of it is behind symmetric NATs, where a copy of the audio costs up
-to 2.6 times its payload ([U7](bug-u7-floor-carries-less-audio.md)). The estimate of what video can earn now subtracts that audio, which raised
-the seed's audio from 57% to 60% and left its egress.
+Seed 70324, with over half behind symmetric NATs, still had 37%: its balance of 100 MB paid for 650 kB/s of audio rescues. A region that has
+relied on its floor for 4 s now gets none of the balance, if peers supply at least 100 and a third of the server's attendees. That workload has
+24.4%, and 24.0% and 23.5% on two other seeds. Without such a mesh, each cut would lower the delivery as much. A condition on the egress share
+instead left 26% to 29%, since a speaker's outage lifted it.
 
-**Test.** `TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap`.
-`TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap` is marked as expected to fail.
+**Test.** `TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap` and `TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap`.
 
-**Cost.** Audio takes more hops there. Its share on time did not fall, also with speakers 140 ms away.
+**Cost.** Audio takes more hops there. In seed 70324, refused rescues cost those in the mesh 1 point of their audio, and the others gain 2.
+Its `audio_stall` is unchanged, and of the kind of [U7](bug-u7-floor-carries-less-audio.md).

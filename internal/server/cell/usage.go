@@ -63,6 +63,7 @@ func (cell *Cell) publishUsage() {
 	// Members that have moved to another server no longer report. Those that have just joined report irregularly.
 	presentCount := min(2*cell.reportCount, cell.tracker.GetMemberCount()+len(cell.viewers.list))
 	usage := egress.Usage{AttendeeCount: presentCount, DeliveredRate: cell.deliveredRate + raisedRate, EgressRate: cell.budget.GetSpendingRate()}
+	usage.MeshCount = cell.tracker.GetMemberCount() - cell.tracker.GetWaitingCount() - cell.tracker.GetServerAudioCount()
 	cell.config.PublishUsage(usage, egress.PublishedRates{
 		Picture: cell.ledger.GetPublishedRate(stripe.PictureLevel), Full: cell.ledger.GetPublishedRate(stripe.FullLevel),
 	})

@@ -22,6 +22,8 @@ const (
 	startupShare = 0.15
 	// maxStartupSeconds is the time after which a mesh that carries video earns more than the floor.
 	maxStartupSeconds = 4
+	// A large mesh has minMeshCount attendees, and one in minMeshDivisor of its server's.
+	minMeshCount, minMeshDivisor = 100, 3
 	// initialPublishedRate, the reference meeting's, applies until the media has run long enough to be measured.
 	initialPublishedRate = 230_000
 )
@@ -33,10 +35,14 @@ type PublishedRates struct{ Picture, Full float64 }
 type Usage struct {
 	AttendeeCount             int
 	DeliveredRate, EgressRate float64
+	// MeshCount is the attendees that take their audio from a peer. Other servers are not told.
+	MeshCount int
 }
 
 func (usage Usage) addUsage(other Usage) Usage {
-	return Usage{usage.AttendeeCount + other.AttendeeCount, usage.DeliveredRate + other.DeliveredRate, usage.EgressRate + other.EgressRate}
+	return Usage{
+		usage.AttendeeCount + other.AttendeeCount, usage.DeliveredRate + other.DeliveredRate, usage.EgressRate + other.EgressRate, usage.MeshCount + other.MeshCount,
+	}
 }
 
 type usageRecord struct {
@@ -64,7 +70,7 @@ type regionUsage struct {
 func (region *regionUsage) addSample(usage Usage, gain float64) {
 	kept := (1 - gain) * min(float64(usage.AttendeeCount+1)/float64(region.AttendeeCount+1), 1)
 	region.Usage = Usage{
-		usage.AttendeeCount, kept*region.DeliveredRate + gain*usage.DeliveredRate, kept*region.EgressRate + gain*usage.EgressRate,
+		usage.AttendeeCount, kept*region.DeliveredRate + gain*usage.DeliveredRate, kept*region.EgressRate + gain*usage.EgressRate, usage.MeshCount,
 	}
 }
 
@@ -121,7 +127,7 @@ func (budget *MeetingBudget) AppendReport(now clock.Instant, buffer []byte) []by
 // ReadReport takes the report of the server sender. It ignores a malformed one, which leaves its error in reader.
 func (budget *MeetingBudget) ReadReport(now clock.Instant, sender deployment.ServerID, reader *binenc.Reader) {
 	isConfirmedLarge, savedBytes := reader.ReadBool(), float64(reader.ReadUvarint())
-	usage := Usage{readAttendeeCount(reader), float64(reader.ReadUvarint()), float64(reader.ReadUvarint())}
+	usage := Usage{AttendeeCount: readAttendeeCount(reader), DeliveredRate: float64(reader.ReadUvarint()), EgressRate: float64(reader.ReadUvarint())}
 	if reader.GetError() != nil {
 		return
 	}
@@ -177,9 +183,19 @@ func (budget *MeetingBudget) isRelyingOnFloor() bool {
 	return budget.excessBytes > 0 && budget.getCapRate(own) < min(2*own.EgressRate, getFloorRate(float64(own.AttendeeCount)))
 }
 
+// hasLargeMesh reports whether peers deliver enough to pay for this server's seeds. Otherwise each cut of the egress would lower the
+// delivery as much, down to silence.
+func (budget *MeetingBudget) hasLargeMesh() bool {
+	own := budget.regions[budget.id.Region].servers[budget.id.Index]
+	return own.MeshCount >= max(minMeshCount, own.AttendeeCount/minMeshDivisor)
+}
+
 func (budget *MeetingBudget) computeLimit(balance, maxBalance float64) float64 {
 	own := budget.regions[budget.id.Region].Usage
 	attendeeCount := float64(max(own.AttendeeCount, 1))
+	if budget.floorRelianceSeconds >= maxStartupSeconds && budget.hasLargeMesh() {
+		return budget.getCapRate(own) / attendeeCount // The balance is an advance on video, which this region has failed to start.
+	}
 	rate := budget.getCapRate(own) + balance/usageLifetime.Seconds()/float64(len(budget.regions))
 	debtFraction := max(-balance, 0) / max(maxBalance, 1)
 	rate = max(rate, (1-debtFraction/2)*startupShare*budget.published.Picture*attendeeCount)

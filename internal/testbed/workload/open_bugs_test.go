@@ -49,6 +49,6 @@ func TestAudioBeyondTheFloorOutlastsADownlinkOutage(t *testing.T) {
 }
 
 func TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "U9")
+	t.Parallel()
 	checkNoProblem(t, workload.Draw(70324), "egress_cap")
 }

@@ -26,7 +26,7 @@ type splitFrame struct {
 	isLimited bool
 }
 
-// PublishFrame numbers frame and sends it. Until a server has admitted the speaker, frames wait in
+// PublishFrame spools frame, and sends it at its live time. Until a server has admitted the speaker, frames wait in
 // memory, and from maxHoldDuration on in the spool. It does not retain frame.Payload.
 func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error {
 	switch state := speaker.getState(); {
@@ -41,7 +41,7 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		speaker.restartTimestamps(now)
 	}
 	frame.CaptureTime = min(frame.CaptureTime, now)
-	frame.LiveDelay = min(frame.LiveDelay, now.Sub(frame.CaptureTime))
+	frame.LiveDelay = min(frame.LiveDelay, maxFrameDelay)
 	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
 	if err != nil {
 		return err
@@ -112,15 +112,15 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	for _, body := range frame.bodies {
 		media.SetBodyMark(body, mark)
 	}
-	stream.isInterrupted = !isLive || frame.isLimited || (stream.isInterrupted && !frame.IsKey && frame.Kind != media.Audio)
 	if speaker.config.Observer != nil {
 		speaker.config.Observer.NoteFrameSent(now, id, firstCounter, &frame.Frame, frame.bodies)
 	}
+	chunks := make([]media.Chunk, len(frame.bodies))
 	for index, body := range frame.bodies {
-		chunk := media.Chunk{Stream: id, Counter: firstCounter + uint32(index), Body: body}
-		if !stream.isInterrupted {
-			speaker.queueChunk(chunk, frame.GetLiveTime())
-		}
-		speaker.spool.AddChunk(now, chunk, getUndelayedTime(&frame.Frame))
+		chunks[index] = media.Chunk{Stream: id, Counter: firstCounter + uint32(index), Body: body}
+		speaker.spool.AddChunk(now, chunks[index], getUndelayedTime(&frame.Frame))
 	}
+	speaker.scheduleFrame(now, frame.Kind, numberedFrame{
+		chunks: chunks, sourceTime: frame.GetSourceTime(), liveTime: frame.GetLiveTime(), mark: mark, isLive: isLive && !frame.isLimited, isKey: frame.IsKey,
+	})
 }

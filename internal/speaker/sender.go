@@ -73,6 +73,7 @@ func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
 	sender := &speaker.sender
 	sender.pacingTime, sender.window.backlog = clock.Never, 0
 	for _, kind := range [...]media.Kind{media.Audio, media.ThumbnailVideo, media.MainVideo} {
+		speaker.queueDueFrames(now, kind)
 		speaker.dropLateChunks(now, kind)
 		queue := &sender.queues[kind]
 		for len(*queue) > 0 && speaker.getStreamBacklog(now, speaker.forwarder) <= maxLiveBacklog && (kind == media.Audio || speaker.canSendVideo(now)) {

@@ -13,6 +13,9 @@ const replacedVideoTimeout = 2 * time.Second
 // other program. Without a source the video ends at once, where a silent source, such as a still screen, keeps it selectable.
 func (speaker *Speaker) SetSourceConnected(now clock.Instant, isConnected bool) {
 	speaker.isIdle, speaker.nextPingTime = !isConnected, now
+	if isConnected {
+		speaker.skipDelayedFrames()
+	}
 	for _, kind := range videoKinds {
 		if stream := &speaker.streams[kind]; stream.frameTime != 0 {
 			stream.frameTime = min(stream.frameTime, now.Add(replacedVideoTimeout-idleStreamTimeout))

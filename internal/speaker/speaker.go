@@ -175,5 +175,5 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 
 // GetNextDeadline implements node.Machine.
 func (speaker *Speaker) GetNextDeadline() clock.Instant {
-	return min(speaker.nextTickTime, speaker.sender.pacingTime, speaker.table.GetNextDeadline(), speaker.spool.GetNextDeadline())
+	return min(speaker.nextTickTime, speaker.sender.pacingTime, speaker.getNextLiveTime(), speaker.table.GetNextDeadline(), speaker.spool.GetNextDeadline())
 }

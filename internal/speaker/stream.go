@@ -46,6 +46,8 @@ type stream struct {
 	nextRequestTime clock.Instant
 	// backlogTime is when the encoder last delivered a frame that was too old to be sent live.
 	backlogTime clock.Instant
+	// delayedFrames wait for their live times, oldest first.
+	delayedFrames []numberedFrame
 }
 
 // admitFrame notes the delivery of frame, and sets isLimited. The frames of a backlog, as after a stall of this

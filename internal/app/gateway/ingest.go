@@ -282,7 +282,7 @@ func (ingest *Ingest) readTrack(session *session, track *webrtc.TrackRemote, rec
 				if session.frameSocket.Load() != nil {
 					return nil
 				}
-				return ingest.receiver.HandlePacket(now, packet)
+				return ingest.receiver.HandleQueuedPacket(now, packet, session.receiveTimes.takeSocketDelay(now, &packet.Header))
 			})
 		} else if isEndOfStream(session, err) {
 			return

@@ -77,7 +77,7 @@ func (session *session) buildAPI(settings webrtc.SettingEngine, isPublisher bool
 		settings.SetDTLSRetransmissionInterval(publisherHandshakeInterval)
 	}
 	session.watchCandidatePairs(&settings)
-	if settings.SetNet(sessionNetwork{network, &session.gateway.tracks}); !isPublisher {
+	if settings.SetNet(sessionNetwork{network, session}); !isPublisher {
 		session.limitInboundState(&settings)
 	}
 	return webrtc.NewAPI(webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings)), nil

@@ -20,7 +20,7 @@ import (
 // sessionNetwork opens the sockets of a session that does not use the gateway's shared ones.
 type sessionNetwork struct {
 	*stdnet.Net
-	tracks *trackRegistry
+	session *session
 }
 
 // ListenUDP enlarges the receive buffer. Linux's default holds about 90 packets, and an encoder that
@@ -31,7 +31,11 @@ func (network sessionNetwork) ListenUDP(protocol string, address *net.UDPAddr) (
 		return nil, err
 	}
 	_ = socket.SetReadBuffer(socketBufferBytes) // Retransmissions make up for a smaller one.
-	return batchingSocket{UDPConn: socket, writer: native.NewPacketWriter(socket), tracks: network.tracks}, nil
+	batching := batchingSocket{UDPConn: socket, writer: native.NewPacketWriter(socket), tracks: &network.session.gateway.tracks}
+	if network.session.isPublisher && enableTimestamps(socket) {
+		return timestampingSocket{batching, network.session}, nil
+	}
+	return batching, nil
 }
 
 // batchingSocket sends the packets of a frame with one system call.

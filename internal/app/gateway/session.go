@@ -23,10 +23,11 @@ type session struct {
 	gateway *Gateway
 	id      string
 	// token must accompany every later request for the session.
-	token       string
-	isPublisher bool
-	connection  *webrtc.PeerConnection
-	claim       addressClaim
+	token        string
+	isPublisher  bool
+	connection   *webrtc.PeerConnection
+	claim        addressClaim
+	receiveTimes receiveTimes
 	// isSameOrigin is true if a page of this program has created the session.
 	isSameOrigin bool
 	// frameSocket, once it is set, replaces connection.

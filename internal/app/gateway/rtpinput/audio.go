@@ -79,6 +79,7 @@ func (receiver *Receiver) drainAudio(now clock.Instant) error {
 		err := receiver.addAudioPacket(now, audioPacket{
 			frame:     media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: track.level, Payload: packet.Payload},
 			timestamp: packet.Timestamp, duration: track.clock.convertTicks(sampleCount), arrivalTime: packet.arrivalTime, followsLoss: lostCount > 0,
+			socketDelay: packet.socketDelay,
 		})
 		if err != nil {
 			return err

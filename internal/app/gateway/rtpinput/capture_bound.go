@@ -17,7 +17,12 @@ const (
 type frameArrival struct {
 	timestamp   uint32
 	latestTime  clock.Instant
+	socketDelay time.Duration
 	followsLoss bool
+}
+
+func (arrival frameArrival) getUpperBound() clock.Instant {
+	return arrival.latestTime.Add(-arrival.socketDelay)
 }
 
 // getLatestTimes returns the latest possible capture time of each of a track's consecutive frames. A media clock can stop but
@@ -27,13 +32,13 @@ func getLatestTimes[Held interface{ getArrival() frameArrival }](capture *captur
 	latestTimes := make([]clock.Instant, len(held))
 	for index := len(held) - 1; index >= 0; index-- {
 		own := held[index].getArrival()
-		if latestTimes[index] = own.latestTime; index == len(held)-1 {
+		if latestTimes[index] = own.getUpperBound(); index == len(held)-1 {
 			continue
 		}
 		next := held[index+1].getArrival()
 		distance := capture.convertTicks(int64(int32(next.timestamp - own.timestamp)))
-		if distance < stepThreshold || next.followsLoss || next.latestTime.Sub(own.latestTime) < maxBacklogGap {
-			latestTimes[index] = min(own.latestTime, latestTimes[index+1].Add(-distance))
+		if distance < stepThreshold || next.followsLoss || next.getUpperBound().Sub(own.getUpperBound()) < maxBacklogGap {
+			latestTimes[index] = min(own.getUpperBound(), latestTimes[index+1].Add(-distance))
 		}
 	}
 	return latestTimes

@@ -137,3 +137,47 @@ func TestOldestHeldTimeIncludesLateAudio(t *testing.T) {
 		t.Errorf("the oldest held time is %d, expected %d", actual, expectedTime)
 	}
 }
+
+func (test *fixture) checkSourceSpans(kind media.Kind) {
+	test.t.Helper()
+	for index, frame := range test.frames[kind] {
+		if span := frame.LatestSourceTime.Sub(frame.SourceTime); span > 2*videoInterval {
+			test.t.Fatalf("%v frame %d has a span of %v, expected at most %v", kind, index, span, 2*videoInterval)
+		}
+	}
+}
+
+func TestSocketDelayBoundsABacklogThatDoesNotCatchUp(t *testing.T) {
+	for _, kind := range []media.Kind{media.Audio, media.MainVideo} {
+		test := newFixture(t)
+		sender := test.addSender(kind, 0, 0)
+		test.sendFrames(100, sender)
+		test.now = test.now.Add(8 * time.Second)
+		for socketDelay := 8 * time.Second; socketDelay > 5*time.Second; socketDelay -= sender.interval {
+			for _, packet := range sender.packetizeNext() {
+				testutil.CheckNoError(t, test.receiver.HandleQueuedPacket(test.now, packet, socketDelay))
+			}
+		}
+		test.receiver.PublishHeldFrames(test.now)
+		test.checkCount(kind, sender.frameIndex)
+		test.checkSourceSpans(kind)
+	}
+}
+
+func TestNextBurstBoundsTheBacklogOfABurstyEncoder(t *testing.T) {
+	const burstDuration = 480 * time.Millisecond
+	test := newFixture(t)
+	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+	for index := range 20 {
+		sendTime := startTime.Add(time.Duration(index) * burstDuration)
+		if index == 10 {
+			sendTime = sendTime.Add(1300 * time.Millisecond)
+		}
+		test.advanceTime(sendTime.Sub(test.now))
+		test.sendBurst(burstDuration, audio, video)
+	}
+	test.advanceTime(time.Second)
+	test.checkCount(media.Audio, audio.frameIndex)
+	test.checkSourceSpans(media.Audio)
+	test.checkSourceSpans(media.MainVideo)
+}

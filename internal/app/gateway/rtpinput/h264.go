@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -43,6 +44,7 @@ type accessUnit struct {
 	isDamaged    bool
 	timestamp    uint32
 	arrivalTime  clock.Instant
+	socketDelay  time.Duration
 	payloadBytes int
 	depacketizer codecs.H264Packet
 	annexB       []byte
@@ -50,7 +52,7 @@ type accessUnit struct {
 
 func (unit *accessUnit) addPacket(packet arrivedPacket) {
 	if !unit.isOpen {
-		*unit = accessUnit{isOpen: true, timestamp: packet.Timestamp, arrivalTime: packet.arrivalTime}
+		*unit = accessUnit{isOpen: true, timestamp: packet.Timestamp, arrivalTime: packet.arrivalTime, socketDelay: packet.socketDelay}
 		unit.isDamaged = !unit.depacketizer.IsPartitionHead(packet.Payload)
 	}
 	unit.payloadBytes += len(packet.Payload)

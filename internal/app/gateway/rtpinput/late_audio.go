@@ -65,11 +65,12 @@ type audioPacket struct {
 	timestamp   uint32
 	duration    time.Duration
 	arrivalTime clock.Instant
+	socketDelay time.Duration
 	followsLoss bool
 }
 
 func (packet audioPacket) getArrival() frameArrival {
-	return frameArrival{packet.timestamp, packet.getLatestCaptureTime(), packet.followsLoss}
+	return frameArrival{packet.timestamp, packet.getLatestCaptureTime(), packet.socketDelay, packet.followsLoss}
 }
 
 // getLatestCaptureTime uses that the first sample precedes the packet by the packet's duration, up to maxPacketizationDelay.
@@ -119,8 +120,10 @@ func (receiver *Receiver) releaseDecidedAudio(now clock.Instant) error {
 	}
 	holdDuration, idleDuration := now.Sub(track.held[0].arrivalTime), now.Sub(track.previous.arrivalTime)
 	switch {
-	case track.getLateness(&track.held[0]) < stepThreshold || hasCaughtUp(track.getLateness(&track.previous), idleDuration),
-		!receiver.pacer.isRealTime && (idleDuration >= maxBacklogGap || holdDuration >= maxBriefHold):
+	case track.getLateness(&track.held[0]) < stepThreshold || hasCaughtUp(track.getLateness(&track.previous), idleDuration):
+		return receiver.releaseAudio(now, now, false)
+	case receiver.pacer.awaitsNextBurst(track.getLateness(&track.held[0]), holdDuration):
+	case !receiver.pacer.isRealTime && (idleDuration >= maxBacklogGap || holdDuration >= maxBriefHold):
 		return receiver.releaseAudio(now, now, false)
 	case holdDuration >= maxHoldDuration && !track.isShortRunHeld(now):
 		track.stepAfterShortResumption()

@@ -22,7 +22,7 @@ type heldPicture struct {
 }
 
 func (picture heldPicture) getArrival() frameArrival {
-	return frameArrival{picture.timestamp, picture.arrivalTime, picture.isDamaged}
+	return frameArrival{picture.timestamp, picture.arrivalTime, picture.socketDelay, picture.isDamaged}
 }
 
 func (layer *videoLayer) getLateness(picture *heldPicture) time.Duration {
@@ -31,7 +31,11 @@ func (layer *videoLayer) getLateness(picture *heldPicture) time.Duration {
 
 func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer) error {
 	picture := heldPicture{layer.unit, now}
-	pause := picture.arrivalTime.Sub(layer.previous.latestTime) - layer.clock.convertTicks(int64(int32(picture.timestamp-layer.previous.timestamp)))
+	interval := layer.clock.convertTicks(int64(int32(picture.timestamp - layer.previous.timestamp)))
+	if layer.previous.latestTime != 0 {
+		layer.frameInterval = interval
+	}
+	pause := picture.arrivalTime.Sub(layer.previous.latestTime) - interval
 	layer.arrivals.addArrival(picture.arrivalTime, pause, layer.getLateness(&picture) >= stepThreshold)
 	layer.held, layer.previous, layer.unit = append(layer.held, picture), picture.getArrival(), accessUnit{}
 	layer.marker.finishPicture()
@@ -82,7 +86,7 @@ func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLaye
 		return true
 	case hasCaughtUp(layer.getLateness(newest), idleDuration) || lateness-layer.queue.delay < stepThreshold:
 		return false
-	case idleDuration < maxBacklogGap && holdDuration < maxBriefHold:
+	case idleDuration < maxBacklogGap && holdDuration < maxBriefHold, audio != nil && receiver.pacer.awaitsNextBurst(lateness, holdDuration):
 		return true
 	case layer.hasClockStopped():
 		return false

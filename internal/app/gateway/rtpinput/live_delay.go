@@ -19,6 +19,8 @@ const (
 	minBurstRunDuration = 2 * time.Second
 	// minBurstDelayDuration is the least time for which a live delay outlasts the last burst that needed it.
 	minBurstDelayDuration = time.Second
+	// slideDelayTimeout is for how much longer the delay of a source with slides shrinks only during silence.
+	slideDelayTimeout = time.Minute
 )
 
 // burst is a run of audio packets after a pause in their arrival that their timestamps do not explain.
@@ -65,28 +67,44 @@ func (receiver *Receiver) noteArrivalPause(now, arrivalTime clock.Instant, pause
 	isMuxerWaiting := len(receiver.layers) == 1 && pacer.burstRun.count >= burstCount && pacer.burstRun.duration >= minBurstRunDuration
 	if !pacer.isRealTime || isMuxerWaiting {
 		pacer.liveDelay = max(pacer.liveDelay, pacer.getBurstDuration(now)-pacer.delay)
+		// A stall leaves the distance of the video's timestamps unchanged.
+		if len(receiver.layers) == 1 && receiver.layers[0].frameInterval >= max(pause/2, minBurstDuration) {
+			pacer.slideDelay = max(pacer.slideDelay, pacer.getBurstDuration(now))
+		}
 	}
+	pacer.liveDelay = max(pacer.liveDelay, min(pause, pacer.slideDelay)-pacer.delay)
 	if 2*(pause-pacer.delay) >= pacer.liveDelay {
 		pacer.burstDelayEnd = now.Add(max(burstCount*pacer.getTotalDelay(), minBurstDelayDuration))
 	}
 }
 
+// awaitsNextBurst reports whether a frame with lateness is in the backlog of a bursty encoder that has stalled. Only the next
+// burst completes that backlog, and so proves its capture times.
+func (pacer *pacer) awaitsNextBurst(lateness, holdDuration time.Duration) bool {
+	delay := pacer.getTotalDelay()
+	isBursty := pacer.liveDelay > 0 || (!pacer.isRealTime && delay >= minBurstDuration)
+	return isBursty && lateness-delay >= stepThreshold && holdDuration < min(delay+backlogTimeout, maxShortRunHold)
+}
+
 // expireBurstDelay reduces the live delay once the bursts have ended or become much shorter.
-func (pacer *pacer) expireBurstDelay(now clock.Instant) {
+func (pacer *pacer) expireBurstDelay(now clock.Instant, isSilent bool) {
 	if pacer.liveDelay == 0 || now < pacer.burstDelayEnd {
 		return
 	}
 	var needed time.Duration
 	last := pacer.bursts[burstCount-1]
-	if pacer.burstDelayEnd = last.arrivalTime.Add(burstCount * last.duration); now < pacer.burstDelayEnd && pacer.burstRun.count > 0 {
+	neededEnd := last.arrivalTime.Add(burstCount * last.duration)
+	if now < neededEnd && pacer.burstRun.count > 0 {
 		needed = max(last.duration-pacer.delay, 0)
 	}
-	pacer.reduceLiveDelay(now, needed)
-}
-
-func (pacer *pacer) reduceLiveDelay(now clock.Instant, liveDelay time.Duration) {
-	if liveDelay < pacer.liveDelay {
-		pacer.liveDelay, pacer.skipEnd = liveDelay, now.Add(pacer.lastAudioDuration-liveDelay)
+	switch {
+	case needed >= pacer.liveDelay:
+		pacer.burstDelayEnd = neededEnd
+	case pacer.slideDelay == 0 || now.Sub(pacer.burstDelayEnd) >= slideDelayTimeout:
+		pacer.liveDelay, pacer.burstDelayEnd = needed, neededEnd
+		pacer.skipEnd = slices.Max(pacer.lastLiveTimes[:]).Add(pacer.lastAudioDuration - needed)
+	case isSilent:
+		pacer.liveDelay = max(pacer.liveDelay-pacer.lastAudioDuration/4, needed)
 	}
 }
 
@@ -94,6 +112,9 @@ func (pacer *pacer) reduceLiveDelay(now clock.Instant, liveDelay time.Duration) 
 // the audio that would overlap. It takes the video of that time at once, unless that exceeds maxLiveLateness.
 func (pacer *pacer) applyLiveDelay(frame *media.Frame) {
 	liveTime, lastTime := frame.CaptureTime.Add(pacer.liveDelay), pacer.lastLiveTimes[frame.Kind]
+	if end := pacer.firstBurst.catchUpEnd; end != 0 {
+		liveTime = frame.CaptureTime.Add(max(end.Sub(frame.CaptureTime), 0) / (catchUpDivisor + 1))
+	}
 	minSpacing := -maxLiveLateness
 	if frame.Kind == media.Audio {
 		minSpacing = pacer.lastAudioDuration / 2

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func (test *fixture) checkLastLiveDelay(kind media.Kind, expected time.Duration) {
@@ -80,4 +81,58 @@ func TestFirstBurstKeepsItsDurationDirectlyAfterAnotherPublisher(t *testing.T) {
 	test.sendFrames(350, video)
 	frames := test.frames[media.MainVideo][50:390]
 	test.checkCaptureTimes(frames, frames[0].CaptureTime, videoInterval)
+}
+
+func TestLiveDelayDoesNotPostponePublication(t *testing.T) {
+	test := newFixture(t)
+	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+	test.sendInterleaved(2*time.Second, audio, video)
+	for range 6 {
+		test.advanceTime(time.Second)
+		test.sendBurst(time.Second, audio, video)
+	}
+	test.advanceTime(audioInterval)
+	test.checkLastLiveDelay(media.Audio, time.Second)
+	test.checkCount(media.Audio, audio.frameIndex)
+	test.checkCount(media.MainVideo, video.frameIndex)
+	if !test.receiver.HasHeldFrames() {
+		t.Error("HasHeldFrames is false before the last live time, expected true")
+	}
+}
+
+// sendSlides delivers count pictures, one in a second, each with the audio of that second.
+func (test *fixture) sendSlides(count int, audio, video *sender) {
+	for range count {
+		test.advanceTime(time.Second)
+		test.sendBacklog(time.Second, audio)
+		video.header.Timestamp += 90_000 - video.frameTicks
+		test.deliverPackets(video.packetizeNext()...)
+	}
+}
+
+func TestAlternatingSlidesAndMotionKeepTheirLiveDelay(t *testing.T) {
+	for name, ending := range map[string]struct {
+		level    byte
+		duration time.Duration
+	}{"silence": {media.SilentLevel, 5 * time.Second}, "sound": {20, time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			test := newFixture(t)
+			audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+			test.sendInterleaved(2*time.Second, audio, video)
+			test.sendSlides(4, audio, video)
+			firstIndex := audio.frameIndex
+			for range 3 {
+				test.sendSlides(4, audio, video)
+				test.sendInterleaved(6*time.Second, audio, video)
+			}
+			for index, frame := range test.frames[media.Audio][firstIndex:] {
+				if age := frame.publishTime.Sub(frame.GetLiveTime()); age > videoInterval || frame.IsRecordingOnly {
+					t.Fatalf("audio frame %d has the age %v and IsRecordingOnly %t, expected a live frame", index, age, frame.IsRecordingOnly)
+				}
+			}
+			testutil.CheckNoError(t, audio.header.SetExtension(levelExtensionID, []byte{ending.level}))
+			test.sendInterleaved(ending.duration, audio, video)
+			test.checkLastLiveDelay(media.Audio, 0)
+		})
+	}
 }

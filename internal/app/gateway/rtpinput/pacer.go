@@ -30,7 +30,9 @@ type pacer struct {
 	liveDelay time.Duration
 	// lastLiveTimes has the live time of the last frame of each kind that was published for the live path.
 	lastLiveTimes [media.KindCount]clock.Instant
-	// skipEnd is the capture time up to which the last reduction of liveDelay has made frames overdue.
+	// hasDelayedFrames is true until the live time of every published frame has come.
+	hasDelayedFrames bool
+	// skipEnd is the capture time up to which frames overlap those from before the last reduction of liveDelay.
 	skipEnd    clock.Instant
 	firstBurst firstBurst
 	queues     [media.KindCount][]media.Frame
@@ -42,6 +44,8 @@ type pacer struct {
 	burstRun burstRun
 	// burstDelayEnd is when liveDelay is reduced unless another burst needs it.
 	burstDelayEnd clock.Instant
+	// slideDelay is the longest total delay that bursts with a low video frame rate have needed, or 0.
+	slideDelay time.Duration
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
 }
@@ -49,12 +53,13 @@ type pacer struct {
 // resetPublisher forgets the publisher's timing, and discards its frames beyond maxBacklog.
 func (pacer *pacer) resetPublisher(now clock.Instant) {
 	pacer.finishFirstBurst(now)
-	pacer.reduceLiveDelay(now, 0)
+	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd = 0, 0, 0
 	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
 	endTime := now.Add(maxBacklog)
 	for kind, queue := range pacer.queues {
 		pacer.queues[kind] = slices.DeleteFunc(queue, func(frame media.Frame) bool { return frame.CaptureTime > endTime })
 		pacer.lastTimes[kind] = min(pacer.lastTimes[kind], endTime)
+		pacer.lastLiveTimes[kind] = min(pacer.lastLiveTimes[kind], now) // The speaker skips the delayed frames of a replaced source.
 	}
 }
 
@@ -69,7 +74,7 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 		spacing -= spacing / slewDivisor
 	}
 	pacer.firstBurst.cancelHold()
-	pacer.expireBurstDelay(now)
+	pacer.expireBurstDelay(now, frame.Level >= media.PauseLevel)
 	burstDelay := min(pacer.getBurstDuration(now), pacer.delay)
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)
 	if pacer.delay > maxDelay {
@@ -96,12 +101,13 @@ func (pacer *pacer) publishDueFrames(now clock.Instant) {
 	}
 	for kind, queue := range pacer.queues {
 		dueCount := 0
-		for ; dueCount < len(queue) && queue[dueCount].CaptureTime.Add(pacer.liveDelay) <= now; dueCount++ {
+		for ; dueCount < len(queue) && queue[dueCount].CaptureTime <= now; dueCount++ {
 			pacer.applyLiveDelay(&queue[dueCount])
 			pacer.publishFrame(queue[dueCount])
 		}
 		pacer.queues[kind] = slices.Delete(queue, 0, dueCount)
 	}
+	pacer.hasDelayedFrames = slices.Max(pacer.lastLiveTimes[:]) > now
 }
 
 func (pacer *pacer) hasKeyFrame(kind media.Kind) bool {

@@ -47,7 +47,7 @@ const (
 
 // Config connects a Receiver to its caller. Neither function may block or call the Receiver.
 type Config struct {
-	// PublishFrame receives each frame. The payload is immutable.
+	// PublishFrame receives each frame from its capture time on, and applies its LiveDelay. The payload is immutable.
 	PublishFrame func(frame media.Frame)
 	// SendFeedback sends an RTCP packet to the publisher.
 	SendFeedback func(packet rtcp.Packet)
@@ -132,10 +132,16 @@ func (receiver *Receiver) AddVideoTrack(ssrc uint32) error {
 
 // HandlePacket processes an RTP packet and retains it.
 func (receiver *Receiver) HandlePacket(now clock.Instant, packet *rtp.Packet) error {
+	return receiver.HandleQueuedPacket(now, packet, 0)
+}
+
+// HandleQueuedPacket is HandlePacket for a packet that reached this machine at least socketDelay before now.
+func (receiver *Receiver) HandleQueuedPacket(now clock.Instant, packet *rtp.Packet, socketDelay time.Duration) error {
+	arrived := arrivedPacket{packet, now, socketDelay}
 	receiver.firstPacketTime = cmp.Or(receiver.firstPacketTime, now)
 	receiver.noteArrival(now)
 	if audio := receiver.audio; audio != nil && audio.ssrc == packet.SSRC {
-		audio.buffer.insertPacket(now, packet)
+		audio.buffer.insertPacket(arrived)
 		return receiver.drainAudio(now)
 	}
 	layer := receiver.findLayer(packet.SSRC)
@@ -143,7 +149,7 @@ func (receiver *Receiver) HandlePacket(now clock.Instant, packet *rtp.Packet) er
 		receiver.statistics.MalformedPacketCount++
 		return nil
 	}
-	receiver.requestPackets(layer, layer.buffer.insertPacket(now, packet))
+	receiver.requestPackets(layer, layer.buffer.insertPacket(arrived))
 	return receiver.drainVideo(now, layer)
 }
 
@@ -228,9 +234,9 @@ func (receiver *Receiver) PublishHeldFrames(now clock.Instant) {
 	receiver.pacer.publishDueFrames(now)
 }
 
-// HasHeldFrames reports whether a frame waits for its capture time.
+// HasHeldFrames reports whether a frame waits for its capture time or its live time.
 func (receiver *Receiver) HasHeldFrames() bool {
-	return !receiver.pacer.isEmpty() || receiver.hasHeldVideo() || (receiver.audio != nil && len(receiver.audio.held) > 0)
+	return !receiver.pacer.isEmpty() || receiver.pacer.hasDelayedFrames || receiver.hasHeldVideo() || (receiver.audio != nil && len(receiver.audio.held) > 0)
 }
 
 // sendRateEstimate sends REMB, which covers all tracks and their packet headers.

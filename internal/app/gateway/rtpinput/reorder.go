@@ -16,6 +16,8 @@ const maxSequenceDistance = 1024
 type arrivedPacket struct {
 	*rtp.Packet
 	arrivalTime clock.Instant
+	// socketDelay is for how long the packet had waited for this process at arrivalTime.
+	socketDelay time.Duration
 }
 
 // reorderBuffer restores sequence order and drops duplicates. It waits for a missing packet until
@@ -34,7 +36,7 @@ func (buffer *reorderBuffer) getDistance(sequence uint16) int {
 }
 
 // insertPacket stores packet and returns the sequence numbers that it newly shows to be missing.
-func (buffer *reorderBuffer) insertPacket(now clock.Instant, packet *rtp.Packet) (missing []uint16) {
+func (buffer *reorderBuffer) insertPacket(packet arrivedPacket) (missing []uint16) {
 	distance := buffer.getDistance(packet.SequenceNumber)
 	if !buffer.isStarted || distance >= maxSequenceDistance || distance <= -maxSequenceDistance {
 		buffer.isRestarted, buffer.isStarted = buffer.isStarted, true
@@ -55,7 +57,7 @@ func (buffer *reorderBuffer) insertPacket(now clock.Instant, packet *rtp.Packet)
 			missing = append(missing, sequence)
 		}
 	}
-	buffer.packets = slices.Insert(buffer.packets, index, arrivedPacket{packet, now})
+	buffer.packets = slices.Insert(buffer.packets, index, packet)
 	return missing
 }
 

@@ -52,6 +52,8 @@ type videoLayer struct {
 	held     []heldPicture
 	arrivals arrivalMonitor
 	previous frameArrival
+	// frameInterval is the media time between the last two pictures.
+	frameInterval time.Duration
 	// audioOffset is the offset of the audio's clock at the previous picture, or 0.
 	audioOffset time.Duration
 	// isDecodable is true from a key frame until the next loss.

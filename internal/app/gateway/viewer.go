@@ -36,6 +36,7 @@ type Viewer struct {
 	readClock              func() clock.Instant
 	audioQueue, videoQueue chan *queuedFrame
 	isReduced              atomic.Bool
+	activeSpeaker          atomic.Uint32
 	stopped                chan struct{}
 	stopOnce               sync.Once
 	traffic                trafficCounter
@@ -53,6 +54,8 @@ func (viewer *Viewer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	queue := viewer.videoQueue
 	if frame.Stream.Kind == media.Audio {
 		queue = viewer.audioQueue
+	} else if frame.Channels&(media.MainChannel|media.FallbackChannel) != 0 {
+		viewer.activeSpeaker.Store(uint32(frame.Stream.Speaker))
 	}
 	queued := &queuedFrame{Frame: rtpoutput.Frame{PlayedFrame: *frame, IsReduced: viewer.isReduced.Load()}, queueTime: now}
 	queued.Payloads = slices.Clone(frame.Payloads)
@@ -138,6 +141,7 @@ func (viewer *Viewer) sendAudio(session *session, tracks []*outputTrack) {
 	})
 	drainQueue(session, viewer.audioQueue, func(frame *queuedFrame) {
 		if level, deadline = frame.Header.Level, frame.queueTime.Add(audioQueueTimeout); viewer.readClock() <= deadline {
+			writer.SetActiveSpeaker(media.SpeakerID(viewer.activeSpeaker.Load()))
 			writer.WriteFrame(frame.queueTime, &frame.Frame)
 		}
 	})

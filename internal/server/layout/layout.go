@@ -165,7 +165,7 @@ func (layout *Layout) GetActivity(now clock.Instant, id media.SpeakerID, epoch m
 		return Activity{}
 	}
 	return Activity{
-		IsPresent: true, IsTalking: speaker.voice.hasVoiceWithin(now, talkspurtGap), HasAudio: speaker.hasStream(now, media.Audio),
+		IsPresent: true, IsTalking: speaker.voice.hasVoiceWithin(now, media.TalkspurtGap), HasAudio: speaker.hasStream(now, media.Audio),
 		HasMainVideo: speaker.hasStream(now, media.MainVideo), HasThumbnail: speaker.hasStream(now, media.ThumbnailVideo),
 	}
 }

@@ -13,15 +13,11 @@ import (
 const (
 	// maxVoiceLevel is the quietest audio level, in -dBov, that counts as voice.
 	maxVoiceLevel = 54
-	// A level has contrast if it is minVoiceContrast louder than the quietest level of the last one or two levelPeriod.
-	// Speech varies by more between its syllables. A level quieter than maxSteadyVoiceLevel is voice only with contrast.
-	maxSteadyVoiceLevel, minVoiceContrast, levelPeriod = 40, 8, time.Second
-	// A louder level earns the turn for contrastHangover after one with contrast. That is too short for a click to claim it.
+	// A level of media.MaxSteadyVoiceLevel or louder earns the turn for contrastHangover after one with contrast.
+	// That is too short for a click to claim it.
 	contrastHangover = 200 * time.Millisecond
 	// displacementMargin is by how many dB a stream must be louder than a forwarded one to replace it.
 	displacementMargin = 6
-	// talkspurtGap is the silence that ends a talkspurt. Pauses between words are shorter.
-	talkspurtGap = 400 * time.Millisecond
 	// maxAudioFrameDuration is the longest Opus frame.
 	maxAudioFrameDuration = 120 * time.Millisecond
 	// A speaker claims the turn after claimDuration of voice if its holder has been silent for
@@ -71,37 +67,18 @@ type voice struct {
 	hasHeldTurn bool
 	// audibleUntil is until when the stream counts as forwarded.
 	audibleUntil clock.Instant
-	// levels covers the period that ends at the capture time periodEnd, and previousLevels the one before.
-	levels, previousLevels levelRange
-	periodEnd              clock.Instant
-}
-
-// levelRange is in -dBov, so loudest is the lower number.
-type levelRange struct{ loudest, quietest int }
-
-// addLevel reports whether level stands out from the background noise.
-func (voice *voice) addLevel(captureTime clock.Instant, level int) (hasContrast bool) {
-	if captureTime >= voice.periodEnd {
-		voice.previousLevels, voice.levels = voice.levels, levelRange{loudest: level, quietest: level}
-		if captureTime.Sub(voice.periodEnd) >= levelPeriod {
-			// A stream that starts or resumes at a loud level follows silence.
-			if voice.previousLevels = voice.levels; level <= maxSteadyVoiceLevel {
-				voice.previousLevels.quietest = media.SilentLevel
-			}
-		}
-		voice.periodEnd = captureTime.Add(levelPeriod)
-	}
-	voice.levels = levelRange{loudest: min(voice.levels.loudest, level), quietest: max(voice.levels.quietest, level)}
-	return level <= max(voice.levels.quietest, voice.previousLevels.quietest)-minVoiceContrast
+	meter        media.LevelMeter
 }
 
 // isSteady reports whether no level has had contrast for longer than a pause between words.
-func (voice *voice) isSteady() bool { return voice.captureTime.Sub(voice.contrastTime) > talkspurtGap }
+func (voice *voice) isSteady() bool {
+	return voice.captureTime.Sub(voice.contrastTime) > media.TalkspurtGap
+}
 
 func (voice *voice) addChunk(now clock.Instant, chunk *livechunk.Chunk, isHolder bool) {
 	interval := chunk.CaptureTime.Sub(voice.captureTime)
 	voice.captureTime = max(voice.captureTime, chunk.CaptureTime)
-	hasContrast := voice.addLevel(chunk.CaptureTime, int(chunk.Header.Level))
+	hasContrast := voice.meter.AddLevel(chunk.CaptureTime, int(chunk.Header.Level))
 	if interval <= 0 || !IsVoice(chunk.Header.Level) {
 		return
 	}
@@ -111,10 +88,10 @@ func (voice *voice) addChunk(now clock.Instant, chunk *livechunk.Chunk, isHolder
 			voice.duration = 0
 		}
 		voice.contrastTime = chunk.CaptureTime
-	} else if chunk.Header.Level > maxSteadyVoiceLevel {
+	} else if chunk.Header.Level > media.MaxSteadyVoiceLevel {
 		return
 	}
-	if chunk.CaptureTime.Sub(voice.voiceCaptureTime) > talkspurtGap {
+	if chunk.CaptureTime.Sub(voice.voiceCaptureTime) > media.TalkspurtGap {
 		voice.duration, voice.hasHeldTurn = 0, false
 	} else if interval <= maxAudioFrameDuration+media.TimestampUnit && chunk.CaptureTime.Sub(voice.contrastTime) <= contrastHangover {
 		voice.duration += interval
@@ -131,7 +108,7 @@ func (layout *Layout) getAudioPriority(speaker *speakerState) int {
 	if speaker.ID == layout.GetActiveSpeaker() {
 		return displacementMargin + 1
 	}
-	return -min(speaker.voice.levels.loudest, speaker.voice.previousLevels.loudest)
+	return -speaker.voice.meter.GetPeakLevel()
 }
 
 // admitAudio bounds the number of forwarded audio streams. It drops digital silence, then streams without

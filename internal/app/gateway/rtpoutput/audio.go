@@ -33,7 +33,7 @@ type audioTrack struct {
 	lastDurationTicks int64
 	// overlapTicks is how much further the timestamps have advanced than the capture times. It adds to a player's delay.
 	overlapTicks int64
-	// peakLevel is the loudest recent level at lastSendTime, in -dBov.
+	// peakLevel is the loudest recent result of rankFrame at lastSendTime, in -dBov.
 	peakLevel float64
 }
 
@@ -46,16 +46,17 @@ func (track *audioTrack) isIdle(now clock.Instant) bool {
 }
 
 // AudioWriter gives each talking speaker a track of their own, since Opus streams cannot share one.
-// With more speakers than tracks, the loudest are sent, and steady noise counts as quieter.
+// With more speakers than tracks, the active speaker and the loudest are sent, and steady noise counts as quieter.
 type AudioWriter struct {
-	tracks []audioTrack
-	send   SendFunc
-	levels map[media.SpeakerID]levelHistory
+	tracks        []audioTrack
+	send          SendFunc
+	speakers      map[media.SpeakerID]speakerLevels
+	activeSpeaker media.SpeakerID
 }
 
 // NewAudioWriter returns a writer for trackCount tracks.
 func NewAudioWriter(trackCount int, send SendFunc) *AudioWriter {
-	writer := &AudioWriter{tracks: make([]audioTrack, trackCount), send: send, levels: map[media.SpeakerID]levelHistory{}}
+	writer := &AudioWriter{tracks: make([]audioTrack, trackCount), send: send, speakers: map[media.SpeakerID]speakerLevels{}}
 	for index := range writer.tracks {
 		writer.tracks[index].peakLevel = media.SilentLevel
 	}
@@ -68,10 +69,8 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 	if frame.Header.Codec != media.Opus || len(frame.Payloads) != 1 {
 		return
 	}
-	history := writer.levels[frame.Stream.Speaker]
-	level := history.addLevel(now, float64(frame.Header.Level))
-	writer.levels[frame.Stream.Speaker] = history
-	index, isFound := writer.selectTrack(now, frame, level)
+	level := writer.rankFrame(now, frame)
+	index, isFound := writer.selectTrack(now, frame.Stream.Speaker, level)
 	if !isFound {
 		return
 	}
@@ -108,11 +107,11 @@ func (writer *AudioWriter) WriteFrame(now clock.Instant, frame *Frame) {
 
 // selectTrack returns the speaker's own track, else the quietest idle one, else the quietest one if
 // level is clearly louder.
-func (writer *AudioWriter) selectTrack(now clock.Instant, frame *Frame, level float64) (trackIndex int, isFound bool) {
+func (writer *AudioWriter) selectTrack(now clock.Instant, speaker media.SpeakerID, level float64) (trackIndex int, isFound bool) {
 	bestScore := 0.0
 	for index := range writer.tracks {
 		track := &writer.tracks[index]
-		if track.stream.Speaker == frame.Stream.Speaker {
+		if track.stream.Speaker == speaker {
 			return index, true
 		}
 		score := track.getPeakLevel(now) - level - takeoverMarginDecibels

@@ -3,7 +3,7 @@
 import { discardAudioBacklogs } from "./audio_backlog.js";
 import { createElement } from "./dom.js";
 import { createTrackCanvas } from "./track_canvas.js";
-import { createConnection, runSession, selectCodec } from "./webrtc.js";
+import { createConnection, getNewestSource, runSession, selectCodec } from "./webrtc.js";
 
 const audioTrackCount = 3;
 // Each packet's CSRC is the speaker ID, plus this flag for thumbnail video.
@@ -59,7 +59,7 @@ class Output {
 
   /** Notes the source of the newest frame, and reports whether that frame is new. */
   pollSource() {
-    const [newest] = this.receiver?.getContributingSources().sort((left, right) => right.timestamp - left.timestamp) ?? [];
+    const newest = getNewestSource(this.receiver);
     if (!newest || newest.rtpTimestamp === this.rtpTimestamp) return false;
     this.source = newest.source;
     this.rtpTimestamp = newest.rtpTimestamp;

@@ -46,6 +46,14 @@ export async function applyOffer(connection) {
 }
 
 /**
+ * Returns the CSRC entry of the last frame that receiver has played.
+ * @param {RTCRtpReceiver | undefined} receiver
+ */
+export function getNewestSource(receiver) {
+  return receiver?.getContributingSources().sort((left, right) => right.timestamp - left.timestamp).at(0);
+}
+
+/**
  * Runs one WHIP or WHEP session, and throws when it ends for any reason. It closes connection.
  * @param {RTCPeerConnection} connection A connection with all its transceivers.
  * @param {string} endpointURL

@@ -65,6 +65,7 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, fanout *gatew
 	mux := newAgentMux(site.getDeployment)
 	mux.HandleFunc("GET /{$}", site.servePage)
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
+	mux.Handle("GET /api/ping", httpapi.NoContentHandler)
 	mux.Handle("POST /api/join", httpapi.HandlerFunc(site.serveJoin))
 	mux.Handle("GET /speak", ServePage("attendee.html", nil))
 	mux.Handle("POST /api/speak", httpapi.HandlerFunc(site.serveSpeak))

@@ -43,7 +43,7 @@ function watchThroughAgent(meeting) {
   });
   select.addEventListener("change", () => agent.setUploadLimit(select.value).catch(() => select.blur()));
   const createBackup = () => {
-    const region = selectRegion(meeting.regions, meeting.region || (linkParameters.get("region") ?? ""));
+    const region = selectRegion(meeting.regions, meeting.region || (linkParameters.get("region") ?? ""), true);
     return new ServerSource(tileCount, region, meeting.protocol_version);
   };
   return watchMeeting(new AttendeeView(), agent, createBackup);

@@ -72,10 +72,13 @@ async function measureRoundTripMs(region) {
  * Returns the region named assignedName, or else the one with the least round-trip time.
  * @param {Region[]} regions
  * @param {string} assignedName
+ * @param {boolean} [isUrgent] Selects the first region to answer, and so waits for no server that is down.
  */
-export async function selectRegion(regions, assignedName) {
+export async function selectRegion(regions, assignedName, isUrgent = false) {
   const assigned = regions.length === 1 ? regions[0] : regions.find(({ name }) => name === assignedName);
   if (assigned) return assigned;
+  const pingRegion = (/** @type {Region} */ region) => region.server_urls.filter(Boolean).map((url) => pingServer(url).then(() => region));
+  if (isUrgent) return Promise.any(regions.flatMap(pingRegion)).catch(() => regions[0]);
   const roundTrips = await Promise.all(regions.map(measureRoundTripMs));
   return regions[roundTrips.indexOf(Math.min(...roundTrips))];
 }

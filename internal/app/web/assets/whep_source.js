@@ -3,6 +3,7 @@
 import { formatError, isPermanentError, linkParameters, postJSON, RequestError, retry, sleep, streamState } from "./api.js";
 import { getBackupTime } from "./backup.js";
 import { OutageTimer } from "./outage_timer.js";
+import { PingMonitor } from "./ping_monitor.js";
 import { Player } from "./player.js";
 import { findAnsweringServer, pingServer, shuffleServers } from "./regions.js";
 import { Tile } from "./tile.js";
@@ -15,9 +16,9 @@ const goLiveSpreadMs = 1500;
 const stallTimeoutMs = 500;
 const pingTimeoutMs = 1000;
 // An agent shares a computer that may be busy.
-const agentPingTimeoutMs = 2000;
+const agentPingTimeoutMs = 1500;
 const stallCheckIntervalMs = 100;
-// While its server is isolated, the page probes the others at this interval.
+// While its server is isolated or unresponsive, the page probes the others at this interval.
 const serverProbeIntervalMs = 1000;
 const uploadLimitKey = "upload_limit";
 
@@ -53,6 +54,8 @@ class WhepSource {
   #pathFailure = "";
   /** @type {OutageTimer | undefined} */
   outageTimer;
+  /** Whether the current endpoint sends no media and answers no ping. */
+  isUnresponsive = false;
 
   /** @param {number} tileCount */
   constructor(tileCount) {
@@ -104,11 +107,16 @@ class WhepSource {
     signal.throwIfAborted();
     signal.addEventListener("abort", abort);
     let wasStalled = true;
+    const monitor = new PingMonitor(baseURL);
+    const timeoutMs = baseURL ? pingTimeoutMs : agentPingTimeoutMs;
     // A hung endpoint keeps its connections open, and their timeouts take 5 to 10 s.
     const timer = setInterval(() => {
       const isStalled = this.player.getMediaAgeMs() > stallTimeoutMs;
-      if (isStalled && !wasStalled) pingServer(baseURL, baseURL ? pingTimeoutMs : agentPingTimeoutMs).catch(abort);
+      if (isStalled && !wasStalled) pingServer(baseURL, timeoutMs).catch(abort);
       wasStalled = isStalled;
+      this.isUnresponsive = monitor.pollSilenceMs(isStalled) > timeoutMs;
+      // Only the failure of an agent's stream starts its backup.
+      if (this.isUnresponsive && !baseURL && isPlaying) abort();
     }, stallCheckIntervalMs);
     try {
       await streamState(`${baseURL}/api/events`, handleState, controller.signal);
@@ -189,15 +197,19 @@ export class ServerSource extends WhepSource {
   async #watchServer(url, signal) {
     const controller = new AbortController();
     const abort = () => controller.abort();
-    // An isolated server may be the last that runs, so the page leaves it only for one that is available.
+    // An isolated server may be the last that runs, and a slow link delays every ping, so the page leaves only for an available server.
     let isIsolated = false;
-    const leaveIsolatedServer = async () => {
-      const availableURL = isIsolated && (await findAvailableServer(this.#urls.filter((other) => other !== url)));
-      if (!availableURL || !isIsolated || controller.signal.aborted) return;
+    let probeTime = performance.now();
+    const isUnusable = () => isIsolated || this.isUnresponsive;
+    const leaveUnusableServer = async () => {
+      if (!isUnusable() || performance.now() - probeTime < serverProbeIntervalMs) return;
+      probeTime = performance.now();
+      const availableURL = await findAvailableServer(this.#urls.filter((other) => other !== url));
+      if (!availableURL || !isUnusable() || controller.signal.aborted) return;
       this.#nextServerIndex = this.#urls.indexOf(availableURL);
       abort();
     };
-    const probeTimer = setInterval(leaveIsolatedServer, serverProbeIntervalMs);
+    const probeTimer = setInterval(leaveUnusableServer, stallCheckIntervalMs);
     const handleEvent = (/** @type {StreamEvent} */ event) => {
       isIsolated = Boolean(event.is_isolated);
       if (this.#protocolVersion) this.#versionMismatch = describeVersionMismatch(this.#protocolVersion, event.protocol_version);

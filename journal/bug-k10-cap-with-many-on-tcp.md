@@ -13,6 +13,8 @@ served. `all-on-tcp` keeps its windows and serves 23% of the audio, to the earli
 
 `late-audience` still had 26.1% on seed 81001. A relay in a cell of five booked its whole upload for 24 children of one stripe, so other
 stripes came from the server. It now releases the quota that its cell cannot fill. Regions that need two copies send 45% instead of 54%.
+Its own seed and 81001 to 81003 now have 22.9%, 24.6%, 24.9% and 25.3%, and the last still fails. It had 28.4%. Each of its six regions has an
+attendee whom no peer reaches, and those two copies are 1,266 of the 1,283 MB sent before the joins.
 
 **Open: no fix covers every late audience.**
 Compare two meetings that are equal for a time T, in which n attendees need c copies, with

@@ -20,3 +20,5 @@ is not ready meanwhile. In six restarts of real processes at 250 ms, three atten
 
 **Limit.** A steady excess delay of over 60 ms in one direction gives the same timestamps as a symmetric link with a wrong calendar. If it outlasts the
 wait, the region still replaces its clock when it ends. Stepping only that server's clock instead would make its attendees play late.
+
+The wait of 30 s was later limited to 4 s; see n-dating4.

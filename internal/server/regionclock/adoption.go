@@ -10,8 +10,10 @@ const (
 	// maxAdoptionError is the largest error bound of an offset that is adopted at once.
 	maxAdoptionError = 2 * time.Millisecond
 	// Any other offset must first be stable for minStableDuration. With an error bound above maxSlewError that
-	// is slowStableDuration, and asymmetricStableDuration if the calendars contradict the offset.
-	minStableDuration, slowStableDuration, asymmetricStableDuration = 100 * time.Millisecond, time.Second, 30 * time.Second
+	// is slowStableDuration, and the calendars must not contradict the offset.
+	minStableDuration, slowStableDuration = 100 * time.Millisecond, time.Second
+	// adoptionTimeout bounds the wait for a confirmed offset, during which a starting server saves nothing.
+	adoptionTimeout = 4 * time.Second
 )
 
 // stableOffset is the offset that a sibling has had since startTime.
@@ -32,7 +34,7 @@ func (stable *stableOffset) confirmOffset(now clock.Instant, sibling Sibling) bo
 	case sibling.ErrorBound <= maxSlewError:
 		return duration >= minStableDuration
 	case sibling.IsAsymmetric:
-		return duration >= asymmetricStableDuration
+		return false
 	default:
 		return duration >= slowStableDuration
 	}

@@ -52,3 +52,19 @@ func TestInaccurateFirstSampleAfterTheCreationDelayKeepsTheRegionClock(t *testin
 func TestInaccurateFirstSampleAfterTheAdoptionTimeoutKeepsTheRegionClock(t *testing.T) {
 	checkLateFirstSample(t, 1300*time.Millisecond)
 }
+
+func TestUnconfirmedOffsetIsAdoptedAfterATimeout(t *testing.T) {
+	const startTime = clock.Instant(time.Hour)
+	running := regionclock.Announcement{Region: clock.Region{ID: 7}}
+	for name, period := range map[string]time.Duration{"steady": 1, "sawtooth": 800 * time.Millisecond} {
+		keeper := regionclock.NewKeeper(startTime, node.Environment{Random: rand.New(rand.NewPCG(1, 2)), GetWallTime: time.Now}, 2, 3)
+		for uptime := time.Duration(0); uptime <= 4*time.Second; uptime += 20 * time.Millisecond {
+			offset := 50*time.Millisecond + uptime%period/8
+			keeper.HandleAnnouncement(startTime.Add(uptime), regionclock.Sibling{Offset: offset, ErrorBound: offset, IsAsymmetric: true}, running)
+			keeper.HandleTick(startTime.Add(uptime))
+		}
+		if actual := keeper.GetRegion().ID; actual != running.Region.ID {
+			t.Errorf("with a %s delay, the clock ID is %d after 4s, expected %d", name, actual, running.Region.ID)
+		}
+	}
+}

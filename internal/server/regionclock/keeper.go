@@ -71,8 +71,8 @@ type Keeper struct {
 	index   uint8
 	current Announcement
 	// offsets is indexed by sibling.
-	offsets      []stableOffset
-	pendingUntil clock.Instant
+	offsets                    []stableOffset
+	pendingSince, pendingUntil clock.Instant
 	// creationTime is when to found a timeline if none is adopted by then.
 	creationTime                clock.Instant
 	referenceIndex              uint8
@@ -119,9 +119,12 @@ func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, ann
 		keeper.current.rank = min(keeper.current.rank, announcement.rank)
 		keeper.followSibling(now, sibling, announcement.Region.Offset)
 	case ownID != 0 && !announcement.isPreferredTo(keeper.current):
-	case isConfirmed:
+	case isConfirmed || (keeper.IsAdoptionPending(now) && now.Sub(keeper.pendingSince) >= adoptionTimeout):
 		keeper.current, keeper.pendingUntil = announcement, 0
 	default:
+		if keeper.pendingUntil == 0 || now.Sub(keeper.pendingUntil) >= adoptionTimeout {
+			keeper.pendingSince = now
+		}
 		keeper.pendingUntil = now.Add(creationDelay)
 	}
 }

@@ -31,9 +31,11 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 		receiver.pacer.resetPublisher(now)
 		return errAheadOfClock
 	}
-	isFirstBurst := len(receiver.layers) == 1 && now.Sub(receiver.firstPacketTime) < firstBurstDuration
+	isFirstBurst := len(receiver.layers) == 1 && (now.Sub(receiver.firstPacketTime) < firstBurstDuration || receiver.pacer.firstBurst.isHeld())
 	if receiver.audio == nil && layer == receiver.layers[0] {
 		receiver.pacer.applyFileLead(now, frame.CaptureTime, layer.clock.lead)
+	} else if burst := &receiver.pacer.firstBurst; burst.isHeld() && layer.clock.lead >= burst.lead+minBurstLead {
+		burst.lead, burst.holdEnd = layer.clock.lead, min(now.Add(maxBriefHold), burst.startTime.Add(maxFirstBurstHold))
 	}
 	// The tracks of the first burst are read in any order.
 	if isFirstBurst {
@@ -56,12 +58,23 @@ type firstBurst struct {
 	shift time.Duration
 	// catchUpEnd is when the live delay reaches 0, or 0.
 	catchUpEnd clock.Instant
+	// hasAudio is true if audio has begun during the hold.
+	hasAudio bool
 }
 
 func (burst *firstBurst) isHeld() bool { return burst.holdEnd != 0 }
 
 // cancelHold leaves the delays to the audio.
 func (burst *firstBurst) cancelHold() { burst.holdEnd, burst.catchUpEnd = 0, 0 }
+
+// noteAudio shortens the hold to the time in which the audio shows its own lead.
+func (burst *firstBurst) noteAudio(now clock.Instant) {
+	if !burst.isHeld() || burst.lead == 0 {
+		burst.cancelHold()
+	} else if !burst.hasAudio {
+		burst.hasAudio, burst.holdEnd = true, now.Add(maxBriefHold)
+	}
+}
 
 // applyFileLead takes the lead of the next frame of video without audio. What the first burst adds to it is a delay until it is backdated.
 func (pacer *pacer) applyFileLead(now, captureTime clock.Instant, lead time.Duration) {
@@ -104,19 +117,30 @@ func (pacer *pacer) finishFirstBurst(now clock.Instant) {
 	if !burst.isHeld() {
 		return
 	}
-	if burst.holdEnd = 0; burst.lead == 0 {
+	lead := pacer.delay
+	if burst.hasAudio {
+		lead = burst.lead - pacer.delay // Only the video before the first audio is backdated.
+	}
+	if burst.holdEnd = 0; burst.lead == 0 || (burst.hasAudio && lead < minFileLead) {
 		return
 	}
-	burst.shift = min(pacer.delay, max(burst.firstCaptureTime.Sub(burst.previousEnd)-media.TimestampUnit, 0))
+	burst.shift = min(lead, max(burst.firstCaptureTime.Sub(burst.previousEnd)-media.TimestampUnit, 0))
 	for kind, queue := range pacer.queues {
+		shift := burst.shift
+		if media.Kind(kind) == media.Audio {
+			shift -= lead
+		}
 		for index := range queue {
 			if frame := &queue[index]; frame.CaptureTime > burst.previousEnd {
-				frame.CaptureTime = max(frame.CaptureTime.Add(-burst.shift), burst.previousEnd.Add(time.Duration(index+1)*media.TimestampUnit))
+				frame.CaptureTime = max(frame.CaptureTime.Add(-shift), burst.previousEnd.Add(time.Duration(index+1)*media.TimestampUnit))
 				pacer.lastTimes[kind] = frame.CaptureTime
 			}
 		}
 	}
-	pacer.delay -= burst.shift
+	if pacer.delay -= burst.shift; burst.hasAudio {
+		pacer.delay += lead
+		return
+	}
 	pacer.liveDelay = burst.shift + now.Sub(burst.startTime)
 	burst.catchUpEnd = now.Add(catchUpDivisor * pacer.liveDelay)
 }

@@ -124,3 +124,24 @@ func TestStoppedEncoderGetsNoKeyFrameWarning(t *testing.T) {
 		t.Errorf("warning is %q, expected none", warning)
 	}
 }
+
+func TestVideoBeforeALateAudioTrackKeepsItsDurationAndLipSync(t *testing.T) {
+	for _, previousCount := range []int{0, 50} {
+		test := newFixture(t)
+		test.sendFrames(previousCount, test.addSender(media.MainVideo, 0, 0))
+		test.advanceTime(time.Second)
+		test.receiver.StartSession(test.now, nil)
+		video := test.addSender(media.MainVideo, 0, 0)
+		test.sendBacklog(5*time.Second, video)
+		audio := test.addVoiceSender()
+		test.sendBurst(480*time.Millisecond, audio, video)
+		test.sendInterleaved(10*time.Second, audio, video)
+		pictures := test.frames[media.MainVideo][previousCount:]
+		for index, picture := range pictures[:225] {
+			expectedTime := test.frames[media.Audio][0].CaptureTime.Add(time.Duration(index)*videoInterval - 5*time.Second)
+			if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {
+				t.Fatalf("with previousCount %d, video frame %d is %v from the audio, expected at most 50ms", previousCount, index, offset)
+			}
+		}
+	}
+}

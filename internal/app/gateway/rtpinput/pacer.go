@@ -73,7 +73,7 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 	} else if pacer.delay <= maxSlewDelay {
 		spacing -= spacing / slewDivisor
 	}
-	pacer.firstBurst.cancelHold()
+	pacer.firstBurst.noteAudio(now)
 	pacer.expireBurstDelay(now, frame.Level >= media.PauseLevel)
 	burstDelay := min(pacer.getBurstDuration(now), pacer.delay)
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)

@@ -160,7 +160,7 @@ func (participant *Participant) openHost(dataDirectory string, getDeployment fun
 	return native.OpenHost(native.HostConfig{
 		ListenAddress: participant.Agent.ListenUDP,
 		RouteTarget:   servers.Regions[participant.Region].ListServers()[0].IngestAddress,
-		DataDirectory: dataDirectory,
+		DataDirectory: dataDirectory, DefersDirectoryCreation: dataDirectory != "",
 		GetStreamURL: func(address netip.AddrPort) (string, bool) {
 			return streamwire.GetStreamURL(&getDeployment().Deployment, address)
 		},

@@ -11,6 +11,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
@@ -86,7 +87,11 @@ func getSpoolDirectory(participant *Participant, root string) (string, error) {
 	if root == "" {
 		return selectDefaultSpoolDirectory(name)
 	}
-	return filepath.Join(root, name), nil
+	directory := filepath.Join(root, name)
+	if err := durable.CreateDirectory(directory, 0o700); err != nil && !native.IsDiskFull(err) {
+		return "", fmt.Errorf("open data directory %s: %w", directory, err)
+	}
+	return directory, nil
 }
 
 // PublishFrame calls the machine's PublishFrame. frame.CaptureTime is on the clock of native.ReadClock.

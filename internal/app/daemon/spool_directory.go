@@ -30,8 +30,12 @@ func selectDefaultSpoolDirectory(name string) (string, error) {
 		return directory, nil
 	}
 	root, err := createTemporarySpoolRoot()
+	if err == nil {
+		err = durable.CreateDirectory(filepath.Join(root, name), 0o700)
+	}
 	if err != nil {
-		if info, statErr := os.Stat(directory); profile != "" && statErr == nil && info.IsDir() {
+		isFull := native.IsDiskFull(errors.Join(profileErr, err))
+		if info, statErr := os.Stat(directory); profile != "" && (isFull || statErr == nil && info.IsDir()) {
 			return directory, nil // The spool resends its files, and keeps new chunks in memory while writes fail.
 		}
 		return "", fmt.Errorf("select the spool directory (or give --data-directory): %w, and %w", profileErr, err)

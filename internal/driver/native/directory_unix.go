@@ -18,3 +18,8 @@ func lockDirectory(handle *os.File) error {
 }
 
 func syncDirectory(handle *os.File) error { return handle.Sync() }
+
+// IsDiskFull reports whether err is caused by a full file system or an exceeded quota.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}

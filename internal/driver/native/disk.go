@@ -13,7 +13,7 @@ const maxPendingDiskBytes = 160 << 20
 
 // Disk implements node.Disk on a directory, with one goroutine that executes the requests.
 type Disk struct {
-	directory *dataDirectory
+	directory requestExecutor
 	mailbox   node.Mailbox
 	wakeup    chan struct{}
 	finished  chan struct{}
@@ -22,6 +22,10 @@ type Disk struct {
 	jobs         []diskJob
 	pendingBytes int
 	isClosed     bool
+}
+
+type requestExecutor interface {
+	executeRequest(request node.DiskRequest) node.DiskResult
 }
 
 type diskJob struct {
@@ -42,7 +46,7 @@ func OpenDisk(path string, mailbox node.Mailbox) (*Disk, error) {
 }
 
 // startDisk calls release after the last request.
-func startDisk(directory *dataDirectory, mailbox node.Mailbox, release func()) *Disk {
+func startDisk(directory requestExecutor, mailbox node.Mailbox, release func()) *Disk {
 	disk := &Disk{directory: directory, mailbox: mailbox, wakeup: make(chan struct{}, 1), finished: make(chan struct{})}
 	go disk.executeJobs(release)
 	return disk

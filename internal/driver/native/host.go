@@ -13,6 +13,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/base/suite"
+	"example.com/meshrelay/internal/driver/durable"
 )
 
 // HostConfig configures a Host. Every field is optional.
@@ -26,6 +27,8 @@ type HostConfig struct {
 	RouteTarget netip.AddrPort
 	// DataDirectory holds the machine's files. If it is empty, the machine has no disk.
 	DataDirectory string
+	// DefersDirectoryCreation opens the host although DataDirectory cannot be created. Writes then fail until it can.
+	DefersDirectoryCreation bool
 	// DirectoryLock, unless it is nil, replaces DataDirectory by a directory that stays locked after Close.
 	DirectoryLock *DirectoryLock
 	// PollInterval, unless it is 0, makes the host wake at this interval instead of for each packet and
@@ -76,6 +79,10 @@ func OpenHost(config HostConfig) (*Host, error) {
 	}
 	if config.DirectoryLock != nil {
 		host.disk = config.DirectoryLock.openDisk(host.Loop)
+		host.environment.Disk = host.disk
+	} else if config.DefersDirectoryCreation && durable.CreateDirectory(config.DataDirectory, 0o700) != nil {
+		directory := &deferredDirectory{path: config.DataDirectory}
+		host.disk = startDisk(directory, host.Loop, directory.closeDirectory)
 		host.environment.Disk = host.disk
 	} else if config.DataDirectory != "" {
 		if host.disk, err = OpenDisk(config.DataDirectory, host.Loop); err != nil {

@@ -60,13 +60,19 @@ func (client *failoverClient) runRehearsal(ctx context.Context, options Rehearsa
 	// The request outlives an interrupt, since the servers may have started the rehearsal, which must then be stopped.
 	startCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), returnTimeout)
 	defer cancel()
+	requestTime := time.Now()
 	result, err := client.StartRehearsal(startCtx, options.Duration)
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(options.Progress, "Rehearsal %s runs for %v. Interrupt to end it early.\n", result.Period.Rehearsal, options.Duration)
 	printWarnings(options.Progress, result.Warnings)
-	client.printProgress(ctx, options)
+	detector := earlyEndDetector{rehearsalID: result.Period.Rehearsal, startTime: requestTime, duration: options.Duration}
+	client.printProgress(ctx, options, &detector)
+	var earlyEndErr error
+	if ctx.Err() == nil {
+		earlyEndErr = detector.getError()
+	}
 
 	finishCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*returnTimeout+transferTimeout)
 	defer cancel()
@@ -87,8 +93,14 @@ func (client *failoverClient) runRehearsal(ctx context.Context, options Rehearsa
 	err = errors.Join(printSummary(options.Summary, report), writeReportFiles(options.OutputDirectory, report))
 	fmt.Fprintf(options.Progress, "The full report is under Reports in the console, %s%s.\n", client.ServerURL, PagePath)
 	if err == nil && (report.Total.AudioOnTime == nil || *report.Total.AudioOnTime == 0) {
+		if earlyEndErr != nil {
+			return fmt.Errorf("no attendee received audio; %w", earlyEndErr)
+		}
 		return fmt.Errorf("%d attendee(s) joined and none received audio; open a rehearsal link, or run agents whose agent.yaml has a rehearsal_token",
 			report.Total.PersonCount)
+	}
+	if earlyEndErr != nil {
+		printWarnings(options.Progress, []string{earlyEndErr.Error()})
 	}
 	return err
 }
@@ -141,14 +153,20 @@ func formatPercent(share *float64) string {
 	return fmt.Sprintf("%.2f%%", math.Floor(1e4**share+1e-6)/100) // A share with any miss never reads 100%.
 }
 
-func (client *failoverClient) printProgress(ctx context.Context, options RehearsalOptions) {
+func (client *failoverClient) printProgress(ctx context.Context, options RehearsalOptions, detector *earlyEndDetector) {
 	startTime := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, options.Duration)
 	defer cancel()
 	// A server polls the others only while it is asked, so the figures need a request each second.
 	for nextLine := progressInterval; timeutil.SleepUnlessDone(ctx, liveInterval); {
 		state, err := client.fetchFromAnyServer(ctx)
-		if elapsed := time.Since(startTime); elapsed >= nextLine && err == nil {
+		if err != nil {
+			continue
+		}
+		if hasEnded := detector.addState(time.Now(), state); hasEnded {
+			return
+		}
+		if elapsed := time.Since(startTime); elapsed >= nextLine && detector.endTime.IsZero() {
 			nextLine += progressInterval
 			fmt.Fprintf(options.Progress, "%v: %.0f attendees, audio on time %s, video on time %s, egress %.1f Mbit/s\n", elapsed.Round(time.Second),
 				state.Total.AttendeeCount, formatPercent(state.Total.AudioOnTime), formatPercent(state.Total.VideoOnTime), state.Total.EgressRate/1e6)

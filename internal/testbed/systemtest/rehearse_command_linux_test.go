@@ -41,3 +41,16 @@ func TestRehearseCommandDoesNotWaitForAPausedServer(t *testing.T) {
 		t.Errorf("a rehearsal of 10s took %v, expected at most %v", duration, limit)
 	}
 }
+
+func TestRehearseCommandReportsThatAReloadEndedTheRehearsal(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "far"}, 2, requireProducer)
+	servers := startRegionServers(t, meeting, cluster, 0, "q1")
+	command := startProcess(t, nil, "rehearse", meeting.issueLink(t, "operator", "olga"), "--duration=10m")
+	for _, server := range servers {
+		server.waitForLog(t, `"meeting":"rehearsal-`)
+	}
+	runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, "far-1")
+	reloadServers(t, "the rehearsal ends early", servers[0])
+	command.expectExit(t, 1, "the rehearsal ended early")
+}

@@ -67,6 +67,12 @@ func (links *Links) measureDownlink(now clock.Instant, peer *Peer, message heart
 	}
 }
 
+// NotePromptMedia tells that all live media arrives without a queue, so heartbeats that are late queue outside the downlink.
+func (links *Links) NotePromptMedia() { links.downlink.queueDuration = 0 }
+
+// IsPrompt reports whether a packet that arrives at age cannot have passed a congested downlink.
+func IsPrompt(age time.Duration) bool { return age >= 0 && age <= maxDownlinkQueue }
+
 // getQueuedSiblings returns a bit for each sibling whose heartbeats queue while another server's do not.
 func (links *Links) getQueuedSiblings(now clock.Instant) (queuedSiblings uint8) {
 	if now.Sub(links.downlink.promptTime) >= siblingTimeout {

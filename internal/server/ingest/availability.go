@@ -8,6 +8,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/server/backbone"
 )
 
@@ -121,6 +122,18 @@ func (machine *Machine) isForwarding(now clock.Instant) bool {
 	return slices.ContainsFunc(machine.connections, func(speaker *connection) bool {
 		return speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout
 	})
+}
+
+// notePromptAudio rules out a congested downlink if every speaker of the deployment reaches this server directly and promptly.
+func (machine *Machine) notePromptAudio(now clock.Instant, speaker *connection) {
+	speaker.promptAudioTime = now
+	isLate := func(other *connection) bool {
+		isPublishing := other.ping.Kinds != 0 && other.ping.Kinds != speakerwire.NoSource
+		return isPublishing && now.Sub(other.promptAudioTime) >= forwarderTimeout
+	}
+	if len(machine.config.Deployment.Regions) == 1 && !slices.ContainsFunc(machine.connections, isLate) {
+		machine.links.NotePromptMedia()
+	}
 }
 
 // hasSpeakerOfOtherForwarder reports whether a speaker's pings prove that another server is running.

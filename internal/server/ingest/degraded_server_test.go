@@ -2,6 +2,7 @@ package ingest_test
 
 import (
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -218,4 +219,53 @@ func TestServerThatLosesPacketsWheneverItIsReadyStaysWithdrawnLonger(t *testing.
 	cluster.getServer(1, 0).cutPower()
 	cluster.RunFor(600 * time.Millisecond)
 	cluster.checkAvailability([]*testServer{lossy}, ingest.Available, time.Second)
+}
+
+// The roles that the only speaker of a single region gives the servers with the default seed.
+const forwarderIndex, backupIndex, unfedIndex = 2, 0, 1
+
+func (cluster *cluster) delayPacketsFromOtherServers(server *testServer, delay time.Duration) {
+	server.inboundDelays = map[netip.Addr]time.Duration{}
+	for _, other := range cluster.getOtherServers(server) {
+		server.inboundDelays[other.link.GetPublicAddress()] = delay
+	}
+}
+
+func TestServerWithPromptMediaStaysReadyIfItsSiblingsShareAQueueTowardIt(t *testing.T) {
+	for _, index := range []int{forwarderIndex, backupIndex} {
+		t.Run(fmt.Sprint("server ", index), func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.regionCount = 1
+			cluster := startMeeting(t, config)
+			cluster.delayPacketsFromOtherServers(cluster.getServer(0, index), 300*time.Millisecond)
+			cluster.checkAllReady(2 * time.Second)
+			start := cluster.Now
+			cluster.checkAvailability(cluster.servers, ingest.Available, 30*time.Second)
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start})
+		})
+	}
+}
+
+func TestServerWithdrawsIfItsMediaPassesASharedQueue(t *testing.T) {
+	config := getSingleSpeakerConfig()
+	config.regionCount = 1
+	cluster := startMeeting(t, config)
+	server := cluster.getServer(0, unfedIndex)
+	cluster.delayPacketsFromOtherServers(server, 300*time.Millisecond)
+	cluster.RunFor(3 * time.Second)
+	cluster.checkAvailability([]*testServer{server}, ingest.Unavailable, 10*time.Second)
+}
+
+func TestForwarderWithACongestedDownlinkLosesItsReadiness(t *testing.T) {
+	for _, queue := range []time.Duration{150 * time.Millisecond, 700 * time.Millisecond} {
+		t.Run(fmt.Sprint("queue of ", queue), func(t *testing.T) {
+			config := getSingleSpeakerConfig()
+			config.regionCount = 1
+			cluster := startMeeting(t, config)
+			forwarder := cluster.getServer(0, forwarderIndex)
+			cluster.limitDownlink(forwarder, queue)
+			cluster.RunFor(3 * time.Second)
+			cluster.checkAvailability([]*testServer{forwarder}, ingest.Unavailable, 3*time.Second)
+		})
+	}
 }

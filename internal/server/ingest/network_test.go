@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"bytes"
 	"log/slog"
 	"math"
 	"math/rand/v2"
@@ -54,6 +55,8 @@ type host struct {
 	filterPacket func(destination node.Endpoint) bool
 	// inboundLoss is the share of the received packets that the host drops.
 	inboundLoss float64
+	// inboundDelays holds back the packets from some addresses.
+	inboundDelays map[netip.Addr]time.Duration
 	// process is nil while nothing runs.
 	process *process
 	// bootClock is the clock of the next process, or nil if the host boots before that.
@@ -147,7 +150,13 @@ func (running *process) ReceivePacket(_ time.Duration, _ uint16, source node.End
 	if running.inboundLoss > 0 && running.random.Float64() < running.inboundLoss {
 		return
 	}
-	running.runTask(func(now clock.Instant) { running.machine.HandlePacket(now, source, data) })
+	deliverPacket := func() { running.runTask(func(now clock.Instant) { running.machine.HandlePacket(now, source, data) }) }
+	if delay := running.inboundDelays[source.Address.Addr()]; delay > 0 {
+		data = bytes.Clone(data)
+		running.scheduler.ScheduleAt(running.scheduler.Now+delay, deliverPacket)
+		return
+	}
+	deliverPacket()
 }
 
 func (running *process) Submit(request node.DiskRequest, done func(now clock.Instant, result node.DiskResult)) {

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
+	"example.com/meshrelay/internal/server/backbone"
 	"example.com/meshrelay/internal/server/layout"
 )
 
@@ -55,6 +56,8 @@ type connection struct {
 	hasLoggedLimit        bool
 	// sourceEndTime is when a change to speakerwire.NoSource last advanced nextPresenceTime.
 	sourceEndTime clock.Instant
+	// promptAudioTime is the last call of notePromptAudio.
+	promptAudioTime clock.Instant
 	// boundEpoch is the last argument of bindSpeaker.
 	boundEpoch media.Epoch
 	// gate follows the state of the token's person.
@@ -157,6 +160,9 @@ func (machine *Machine) handleSpeakerChunk(now clock.Instant, speaker *connectio
 	case chunk.Stream.Speaker != speaker.claims.Speaker:
 		return fmt.Errorf("chunk is of speaker %d, expected the token's speaker %d", chunk.Stream.Speaker, speaker.claims.Speaker)
 	case speaker.limits[chunk.Stream.Kind].ConsumeBytes(now, len(chunk.Body)):
+		if chunk.Stream.Kind == media.Audio && backbone.IsPrompt(now.Sub(chunk.CaptureTime)) {
+			machine.notePromptAudio(now, speaker)
+		}
 		machine.markSpeakerChunk(now, speaker, &chunk)
 		machine.relay.AddSpeakerChunk(now, &chunk)
 		return nil

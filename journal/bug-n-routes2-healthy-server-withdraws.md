@@ -18,6 +18,7 @@ their uplinks, so their heartbeats count as no evidence of the receiver's downli
 queue, and was averaged with the healthy server's. Now each of two siblings must lose much less, and one whose heartbeats queue does not count.
 `TestAllServersStayReadyIfTwoUplinksHaveDeepQueues` shows it.
 
-**Still open.** Two siblings that reach each other promptly, behind one shared queue toward the third server, look like that server's downlink in a deployment of one
-region. Every packet between servers has the same delay in both cases, so heartbeats cannot tell them apart. The server withdraws, because its media is late
-in both cases whenever a sibling forwards it, and staying cost 99% of the audio in n-core2.
+**A shared queue.** Two siblings behind one queue toward the third server look like its downlink, and heartbeats cannot tell the two apart. Speakers can:
+audio that arrives within 80 ms of its capture has passed no such queue. In a deployment of one region, a server now stays ready while that holds for every publishing speaker
+(`TestServerWithPromptMediaStaysReadyIfItsSiblingsShareAQueueTowardIt`). If a speaker's media comes only through the siblings it is late, and the server withdraws as before
+(`TestServerWithdrawsIfItsMediaPassesASharedQueue`). So it does without such evidence, as with a distant speaker or none, since staying cost 99% of the audio in n-core2.

@@ -224,10 +224,14 @@ func TestServerThatLosesPacketsWheneverItIsReadyStaysWithdrawnLonger(t *testing.
 // The roles that the only speaker of a single region gives the servers with the default seed.
 const forwarderIndex, backupIndex, unfedIndex = 2, 0, 1
 
+// delayPacketsFromOtherServers raises the delay gradually, as a queue that fills does.
 func (cluster *cluster) delayPacketsFromOtherServers(server *testServer, delay time.Duration) {
 	server.inboundDelays = map[netip.Addr]time.Duration{}
-	for _, other := range cluster.getOtherServers(server) {
-		server.inboundDelays[other.link.GetPublicAddress()] = delay
+	for queue := time.Duration(0); queue <= delay; queue += 20 * time.Millisecond {
+		for _, other := range cluster.getOtherServers(server) {
+			server.inboundDelays[other.link.GetPublicAddress()] = queue
+		}
+		cluster.RunFor(50 * time.Millisecond)
 	}
 }
 
@@ -241,7 +245,8 @@ func TestServerWithPromptMediaStaysReadyIfItsSiblingsShareAQueueTowardIt(t *test
 			cluster.checkAllReady(2 * time.Second)
 			start := cluster.Now
 			cluster.checkAvailability(cluster.servers, ingest.Available, 30*time.Second)
-			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start})
+			// A chunk that the speaker's link loses comes from a sibling, through the queue.
+			cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: audioChannel, start: start, maxDelay: 350 * time.Millisecond})
 		})
 	}
 }

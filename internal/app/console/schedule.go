@@ -23,21 +23,38 @@ const (
 	maxOpeningDelay = 12 * time.Hour
 	// resendDuration is how long after an end the speakers can at least resend their spools, before the schedule switches.
 	resendDuration = 30 * time.Second
+	// minEmptyDuration is how long a waiting meeting must be empty before the schedule replaces it. After a fault, an agent
+	// can need 24 s to dial a server that runs.
+	minEmptyDuration = 25 * time.Second
 	// scheduleInterval is the mean time between two checks by any of the servers. Two at once only repeat a command.
 	scheduleInterval = 500 * time.Millisecond
 	// scheduleRetryDelay follows a failure, which can mean that all servers were asked.
 	scheduleRetryDelay = 15 * time.Second
 )
 
+// emptyPeriod is a series of checks in which a meeting was due, and nobody was in the current one.
+type emptyPeriod struct {
+	hasBegun bool
+	// duration adds up the delays between the checks, so a pause of this server does not count.
+	duration time.Duration
+}
+
 // RunSchedule records the end of the current meeting, starts meetings that are due and deletes expired ones, until ctx ends.
 func (console *Console) RunSchedule(ctx context.Context) {
 	meanDelay, lastFailure := scheduleInterval*time.Duration(len(console.peers)), ""
-	for console.Rehearsal == nil && timeutil.SleepUnlessDone(ctx, meanDelay/2+rand.N(meanDelay)) {
+	var empty emptyPeriod
+	for console.Rehearsal == nil {
+		delay := meanDelay/2 + rand.N(meanDelay)
+		if !timeutil.SleepUnlessDone(ctx, delay) {
+			return
+		}
+		empty.duration += delay
 		status := console.Server.GetIngestStatus()
 		if !status.IsReady || status.IsDraining {
+			empty = emptyPeriod{}
 			continue
 		}
-		err := errors.Join(console.recordEnd(status.Control), console.startDueMeeting(ctx, status.Control), console.deleteExpiredMeeting(ctx, status.Control))
+		err := errors.Join(console.recordEnd(status.Control), console.startDueMeeting(ctx, status.Control, &empty), console.deleteExpiredMeeting(ctx, status.Control))
 		if err == nil || ctx.Err() != nil {
 			lastFailure = ""
 			continue
@@ -72,10 +89,24 @@ func FindDueMeeting(snapshot *control.Snapshot, now time.Time) (due control.Meet
 	return due, isFound
 }
 
-func (console *Console) startDueMeeting(ctx context.Context, snapshot *control.Snapshot) error {
+func (console *Console) startDueMeeting(ctx context.Context, snapshot *control.Snapshot, empty *emptyPeriod) error {
 	meeting, isFound := FindDueMeeting(snapshot, time.Now())
 	if !isFound {
+		*empty = emptyPeriod{}
 		return nil
+	}
+	if snapshot.Phase == control.Waiting {
+		if err := console.checkStart(occupancyProcedure.callAll(ctx, console, console.peers, struct{}{}), snapshot, meeting, false); err != nil {
+			*empty = emptyPeriod{}
+			return err
+		}
+		if !empty.hasBegun {
+			*empty = emptyPeriod{hasBegun: true}
+			console.Logger.Info("the schedule waits for participants to reconnect", "due_meeting", meeting.Name, "duration", minEmptyDuration)
+		}
+		if empty.duration < minEmptyDuration {
+			return nil
+		}
 	}
 	action, err := console.prepareStart(ctx, snapshot, meeting, false)
 	if err == nil && !console.runUnlessRehearsing(func() { _, err = console.Server.SubmitAction(scheduleActor, action) }) {

@@ -200,6 +200,21 @@ func TestScheduledMeetingOpensUnlessPeopleWaitInAnother(t *testing.T) {
 	waitForMeeting(t, meeting, cluster, 0)
 }
 
+func TestScheduleWaitsForParticipantsToReconnectAfterARestart(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer)
+	servers, run := startServers(t, meeting, cluster), newCommandRunner(t, meeting, "meeting")
+	speaker := meeting.startSpeaker(t, nil)
+	speaker.waitForLog(t, "speaker state changed")
+	run(0, "Created", "create", "q2", "--at", time.Now().Add(10*time.Minute).Format(time.RFC3339))
+	killProcesses(t, servers...)
+	testutil.CheckNoError(t, speaker.command.Process.Signal(syscall.SIGSTOP))
+	server := startServers(t, meeting, cluster)[0]
+	server.waitForLog(t, "the schedule waits for participants to reconnect")
+	testutil.CheckNoError(t, speaker.command.Process.Signal(syscall.SIGCONT))
+	server.waitForLog(t, `participant(s) are waiting in meeting \"q1\"`)
+}
+
 func TestRetentionDeletesOnlyExpiredMeetings(t *testing.T) {
 	t.Parallel()
 	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer)

@@ -182,7 +182,7 @@ func (console *Console) takeSample(second, tick int64) {
 		capWaitingCount += statistics.CapWaitingCount
 	}
 	console.latest.Store(&localState{attendees: slices.Concat(sample.Attendees, sample.Pages), status: serverStatus{
-		CapWaitingCount: capWaitingCount, Problems: console.Server.GetProblems(),
+		CapWaitingCount: capWaitingCount, Problems: console.Server.GetProblems(), UnreadyReason: status.UnreadyReason,
 		Period: console.period, IsReady: status.IsReady, IsDraining: status.IsDraining, Windows: console.recorder.GetWindows(),
 		Recording: recordingStatus{Health: status.Recording.Health.String(), IsStale: status.Recording.IsStale, StoredBytes: status.Recording.StoredBytes, DiskError: status.Recording.DiskError},
 	}})

@@ -1,9 +1,11 @@
 package console
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -22,8 +24,8 @@ const (
 // ServerState describes one server in a LiveState.
 type ServerState struct {
 	Name string `json:"name"`
-	// State is connecting, unreachable, starting, draining or running; or, if the server runs something
-	// other than this one does, rehearsing or elsewhere.
+	// State is connecting, unreachable, starting, cut off, congested, reconnected, draining or running; or, if the server
+	// runs something other than this one does, rehearsing or elsewhere.
 	State         string `json:"state"`
 	Error         string `json:"error,omitempty"`
 	AttendeeCount int    `json:"attendee_count"`
@@ -91,7 +93,8 @@ func (console *Console) describeServer(server *peer) (ServerState, statistics.Wi
 	case status.Period != console.period:
 		state.State, state.Error = "elsewhere", "runs the meeting "+status.Period.Meeting
 	case !status.IsReady:
-		state.State = "starting"
+		cause, detail, _ := strings.Cut(status.UnreadyReason, ": ")
+		state.State, state.Error, state.Recording = cmp.Or(cause, "starting"), detail, status.Recording
 	default:
 		state.State, state.Recording, state.CapWaitingCount = "running", status.Recording, status.CapWaitingCount
 		state.AttendeeCount, _ = countPeople(status.Windows.GetPeople())

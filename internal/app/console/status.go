@@ -15,6 +15,8 @@ type serverStatus struct {
 	IsReady    bool              `json:"is_ready"`
 	IsDraining bool              `json:"is_draining"`
 	Recording  recordingStatus   `json:"recording"`
+	// UnreadyReason is ingest.Status.UnreadyReason.
+	UnreadyReason string `json:"unready_reason"`
 	// CapWaitingCount is the sum of cell.Statistics.CapWaitingCount.
 	CapWaitingCount int                `json:"cap_waiting_count"`
 	Windows         statistics.Windows `json:"windows"`

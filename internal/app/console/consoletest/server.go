@@ -49,6 +49,8 @@ type Server struct {
 	problems    []monitor.Problem
 	erasures    control.Erasures
 	holdings    store.Holdings
+	// unreadyReason is empty while the server is ready.
+	unreadyReason string
 }
 
 func newServer(deployment *Deployment, spec audienceSpec) *Server {
@@ -85,6 +87,13 @@ func (server *Server) SetHealth(health recording.Health) {
 	server.health = health
 }
 
+// SetUnreadyReason changes ingest.Status.UnreadyReason.
+func (server *Server) SetUnreadyReason(reason string) {
+	server.mutex.Lock()
+	defer server.mutex.Unlock()
+	server.unreadyReason = reason
+}
+
 // GetAudience implements console.Server.
 func (server *Server) GetAudience() ([]cell.Statistics, []cell.Attendee) {
 	server.mutex.Lock()
@@ -112,7 +121,7 @@ func (server *Server) GetIngestStatus() ingest.Status {
 	defer server.mutex.Unlock()
 	snapshot := control.NewSnapshot(Meeting, false, actions...)
 	snapshot.Erasures = server.erasures
-	return ingest.Status{IsReady: true, Control: snapshot, Recording: store.Status{Health: server.health}}
+	return ingest.Status{IsReady: server.unreadyReason == "", UnreadyReason: server.unreadyReason, Control: snapshot, Recording: store.Status{Health: server.health}}
 }
 
 // SetErasures sets the erasures of this server alone.

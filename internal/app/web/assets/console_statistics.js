@@ -34,7 +34,7 @@ const getScopeKey = (scope) => JSON.stringify([scope.region, scope.site]);
  */
 function describeRecording({ servers }) {
   if (servers.some((server) => server.state === "connecting")) return { text: "Checking" };
-  const healthyCount = servers.filter((server) => server.recording.health === "healthy").length;
+  const healthyCount = servers.filter(({ state, recording }) => (state === "running" || state === "draining") && recording.health === "healthy").length;
   const text = `${healthyCount} of ${servers.length} disks`;
   if (healthyCount < 2) return { text: `At risk, ${text}`, tone: "bad" };
   return { text, tone: healthyCount < servers.length ? "warning" : "good" };
@@ -47,7 +47,10 @@ function listProblems(region) {
     if (state === "rehearsing") return `Server ${name} is in a rehearsal.`;
     if (state === "elsewhere") return `Server ${name} takes no part: it ${error}.`;
     if (state === "starting" || state === "draining") return `Server ${name} is ${state}.`;
-    return state === "running" && recording.health !== "healthy" ? `Recording on ${name}: ${recording.health}${recording.disk_error && ` (${recording.disk_error})`}.` : [];
+    if (state === "connecting") return [];
+    const lines = state === "running" ? [] : [`Server ${name} is ${state}: ${error}.`];
+    if (recording.health !== "healthy") lines.push(`Recording on ${name}: ${recording.health}${recording.disk_error && ` (${recording.disk_error})`}.`);
+    return lines;
   });
   // Several servers may report one fault.
   const found = new Map(region.servers.flatMap(({ name, problems = [] }) => problems.map(({ kind, subject, detail }) => [`${kind} ${subject}`, `${name} reports: ${detail}`])));

@@ -1,18 +1,19 @@
-# n-routes7: a server's restart between the steps of a key replacement costs seconds of audio (open)
+# n-routes7: a server's restart between the steps of a key replacement cost seconds of audio
 
 **Found by** a tester (a model) of the saving fixes.
 
-**Symptom.** The keys of a region's three servers are replaced in one reload, and the third server is killed and restarted 18 s later. Two agents lose
-6 and 8 s of audio, in two gaps. The recording is complete.
+**Symptom.** The keys of a region's three servers are replaced in one reload, and the third server is killed and restarted 18 s later. Two agents lost 6 and 8 s of audio.
 
-**Cause.** The restarted server has only its new key, which its siblings accept at the last step, 48 s later. The region therefore takes two steps with two servers.
+**Cause.** The restarted server has only its new key, which its siblings accept at the last step. The region therefore takes two steps with two servers.
 In each, one server has a key that attendees or the speaker do not know yet, while the other drains.
 
-**Fix.** None. In a prototype, a server published the next keys while it waited to reopen, and an attendee without a backup fetched the deployment again. Agents then lost
-0.4 to 1.1 s (two runs). With only the first change they still lost 6 to 8 s. The second makes the whole audience fetch from a region's last available server, several times, as in every
-restart in a region of two. That is much commoner than this case, so it was not kept. Attendees should fetch only when a server tells them that keys have changed.
-Asking each server for its own key was rejected, since a stolen server could keep its old key trusted.
+**Fix.** A server that waits to reopen publishes its siblings' new keys at once, and sends their digest to its attendees (`KeyNotice`). Those with other keys fetch the deployment.
+A prototype without the notice fetched whenever there was no backup, which loaded a region's last server in every restart. Asking each server for its own key was rejected, since a stolen server could keep its old key trusted.
 
-**Test.** None. The steps take two minutes on real processes.
+That left gaps of 0.3 to 1 s at the last step, where the region adopted the restarted server's clock as the oldest. A timeline that a server has founded alone now ages at most 5 s before that server is ready.
+In three runs on real processes, six agents lost no audio. Two lost 2 s of video when they moved between two servers that had no link.
 
-**Cost.** None, since nothing has changed.
+**Tests.** `TestAttendeeWithoutABackupRequestsTheDeploymentOnlyForNewKeys` and `TestServerThatWasNeverReadyDoesNotReplaceTheRegionClock`. `TestServerPublishesTheKeyOfASiblingBeforeItReopens` covers the publication.
+
+**Cost.** A message of relay protocol 5, 6 bytes per status during the wait, which the egress budget pays for. Every attendee of the region fetches the deployment for each new key, also one that uses
+other servers; those requests are uncharged, as before. A step waits 4 s longer for the previous one.

@@ -71,6 +71,8 @@ type serverLink struct {
 	isDraining         bool
 	health             wire.Health
 	path               pathLoss
+	// keyNotice is 0 until the server sends one.
+	keyNotice wire.KeyNotice
 }
 
 // connection is the primary server, which tracks this attendee, and the backup.

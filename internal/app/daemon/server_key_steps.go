@@ -1,11 +1,16 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
+	"reflect"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 const (
@@ -30,7 +35,8 @@ func (process *Server) startAwaitingKeyStep(ctx context.Context) (isDue <-chan s
 	})
 }
 
-// awaitKeyStepOfPeers waits while a server publishes more old keys than this one. One that fails to answer twice in a row is down.
+// awaitKeyStepOfPeers waits while a server publishes more old keys than this one, or reopens.
+// One that fails to answer twice in a row is down.
 func (process *Server) awaitKeyStepOfPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, keyStepTimeout)
 	defer cancel()
@@ -44,9 +50,31 @@ func (process *Server) awaitKeyStepOfPeers(ctx context.Context) {
 			if failureCount++; err != nil {
 				continue
 			}
-			if failureCount = 0; len(target.ListRekeyedServers(published)) <= oldKeyCount {
+			if failureCount = 0; len(target.ListRekeyedServers(published)) > oldKeyCount {
+				continue
+			}
+			if isHeld, err := process.probeLock(ctx, serverURL); err == nil && !isHeld {
 				break
 			}
 		}
 	}
+}
+
+// announceNextKeys publishes the servers of next before the reopening, if only siblings have new keys. This server may be the last
+// one whose key the participants know, and they need another during its drain.
+func (process *Server) announceNextKeys(next *config.LoadedServer) {
+	current := process.mode.meeting.Deployment
+	isInRegion := func(id deployment.ServerID) bool { return id.Region == next.ID.Region }
+	var published *config.Deployment
+	var notice wire.KeyNotice
+	if slices.ContainsFunc(current.ListRekeyedServers(next.Deployment), isInRegion) && reflect.DeepEqual(current.GetServer(next.ID), next.Deployment.GetServer(next.ID)) {
+		published, notice = next.Deployment, wire.KeyNotice(next.Deployment.Regions[next.ID.Region].GetKeyDigest())
+	}
+	process.nextDeployment.Store(published)
+	process.Machines.SetKeyNotice(notice)
+}
+
+// getPublishedRegions returns the servers and keys that participants should use.
+func (process *Server) getPublishedRegions() []deployment.Region {
+	return cmp.Or(process.nextDeployment.Load(), process.mode.meeting.Deployment).Regions
 }

@@ -30,7 +30,7 @@ func (process *Server) mountPages() error {
 	process.webRTCPort = webRTC.GetSharedPort()
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
 		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
-		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer,
+		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated: cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AddPage:    func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		// The choices outlast a rehearsal, whose directory is removed.

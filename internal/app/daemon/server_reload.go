@@ -86,7 +86,9 @@ func (process *Server) startAwaitingReopening(ctx context.Context, next *config.
 // a time, by Burns's algorithm: a claim yields to one with a lower index, and then waits out those with a higher one.
 func (process *Server) awaitReopening(ctx context.Context, next *config.LoadedServer) bool {
 	process.claimsLock.Store(false)
-	process.awaitDepartures(ctx, next.Deployment)
+	if process.awaitDepartures(ctx, next.Deployment); ctx.Err() == nil {
+		process.announceNextKeys(next)
+	}
 	servers, ownIndex := next.Deployment.Regions[next.ID.Region].Servers, next.ID.Index
 	for ; ctx.Err() == nil; timeutil.SleepUnlessDone(ctx, lockPollInterval) {
 		process.claimsLock.Store(false)

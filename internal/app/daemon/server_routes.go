@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"net/http"
+	"reflect"
 	"sync"
 
 	"example.com/meshrelay/internal/app/config"
@@ -42,8 +43,9 @@ func (process *Server) mountDeploymentRoute() {
 	getEncoded := func() (_ []byte, err error) {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if title := process.getTitle(); encoded == nil || title != published.Title {
-			published.Title = title
+		title, regions := process.getTitle(), process.getPublishedRegions()
+		if encoded == nil || title != published.Title || !reflect.DeepEqual(regions, published.Regions) {
+			published.Title, published.Regions = title, regions
 			encoded, err = published.Encode()
 		}
 		return encoded, err

@@ -26,7 +26,7 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
 	}
-	encoded, err := json.Marshal(pageconfig.Config{Region: site.Deployment.Regions[index], Settings: site.Deployment.Settings})
+	encoded, err := json.Marshal(pageconfig.Config{Region: site.GetRegions()[index], Settings: site.Deployment.Settings})
 	if err != nil {
 		return fmt.Errorf("encode page configuration: %w", err)
 	}

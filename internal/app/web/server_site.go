@@ -13,6 +13,7 @@ import (
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/server/subnet"
 )
 
@@ -33,6 +34,8 @@ type ServerSiteConfig struct {
 	GetControl func() *control.Snapshot
 	// IsIsolated reports whether the server may lack commands and media that other servers have. It must be cheap.
 	IsIsolated func() bool
+	// GetRegions returns the regions of Deployment, with the keys that pages should use now.
+	GetRegions func() []deployment.Region
 	// GetTitle returns the title that replaces that of Deployment, or "".
 	GetTitle func() string
 	// AddViewer admits a direct viewer within the egress budget, or returns an *httpapi.Problem.

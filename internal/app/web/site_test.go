@@ -23,6 +23,7 @@ import (
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/server/subnet"
 	"example.com/meshrelay/internal/speaker"
@@ -70,7 +71,8 @@ func newFixture(t *testing.T) *fixture {
 	web.MountServerSite(serverMux, web.ServerSiteConfig{
 		IsIsolated: func() bool { return false },
 		Deployment: test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
-		GetTitle: func() string { return "" },
+		GetRegions: func() []deployment.Region { return test.cluster.Deployment.Regions },
+		GetTitle:   func() string { return "" },
 		AddViewer: func(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {
 			if test.hasBudget {
 				return gateway.Subscription{Cancel: func() {}}, nil

@@ -49,6 +49,7 @@ const (
 	HealthType
 	SignalType
 	ConsumerListType
+	KeyNoticeType
 )
 
 const (

@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/assignment"
 	"example.com/meshrelay/internal/server/egress"
 	"example.com/meshrelay/internal/server/owed"
@@ -94,6 +95,7 @@ type Cell struct {
 	region      clock.Region
 	control     *control.Snapshot
 	isDraining  bool
+	keyNotice   wire.KeyNotice
 	assignments assignmentState
 
 	clients     []*client
@@ -217,6 +219,9 @@ func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
 	cell.enforceViewerPolicy()
 	cell.finishEvent()
 }
+
+// SetKeyNotice adds notice to the answers to pings, unless it is 0.
+func (cell *Cell) SetKeyNotice(notice wire.KeyNotice) { cell.keyNotice = notice }
 
 // Drain tells every client to move to another server. The cell serves each one until it has moved.
 func (cell *Cell) Drain(now clock.Instant) {

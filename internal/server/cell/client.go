@@ -224,6 +224,9 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 	}
 	cell.sendAssignment(attendee, ping)
 	peerlink.Send(cell.sender, &attendee.link, status)
+	if cell.keyNotice != 0 {
+		peerlink.Send(cell.sender, &attendee.link, cell.keyNotice)
+	}
 	cell.requestConsumerList(attendee)
 	if isEssential {
 		cell.sender.Flush()

@@ -185,6 +185,9 @@ func (machine *Machine) detectPause(now clock.Instant) {
 
 func (machine *Machine) handleTick(now clock.Instant) {
 	machine.keeper.HandleTick(now)
+	if !machine.isReady() {
+		machine.keeper.NoteUnused()
+	}
 	machine.replica.HandleTick(now)
 	machine.applyControl(now)
 	machine.updateResume(now)

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/app/config"
@@ -109,6 +110,9 @@ func TestReplacingAllKeysInOneReloadCostsNoAudio(t *testing.T) {
 				return err == nil && len(expected.ListRekeyedServers(published)) <= maxOldKeyCount
 			})
 		}
+	}
+	for _, server := range servers { // A server publishes a sibling's key before it reopens.
+		testutil.WaitUntil(t, "the server has reopened for each key", func() bool { return strings.Count(server.readLog(t), "server started") > len(servers) })
 	}
 	playedCount := attendee.readStatus(t).AudioFrames
 	testutil.WaitUntil(t, "the attendee plays on", func() bool { return attendee.readStatus(t).AudioFrames > playedCount+100 })

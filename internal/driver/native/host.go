@@ -77,14 +77,15 @@ func OpenHost(config HostConfig) (*Host, error) {
 	if config.ReadClock == nil {
 		host.environment.BootID = readBootID()
 	}
-	if config.DirectoryLock != nil {
+	switch {
+	case config.DirectoryLock != nil:
 		host.disk = config.DirectoryLock.openDisk(host.Loop)
 		host.environment.Disk = host.disk
-	} else if config.DefersDirectoryCreation && durable.CreateDirectory(config.DataDirectory, 0o700) != nil {
+	case config.DefersDirectoryCreation && durable.CreateDirectory(config.DataDirectory, 0o700) != nil:
 		directory := &deferredDirectory{path: config.DataDirectory}
 		host.disk = startDisk(directory, host.Loop, directory.closeDirectory)
 		host.environment.Disk = host.disk
-	} else if config.DataDirectory != "" {
+	case config.DataDirectory != "":
 		if host.disk, err = OpenDisk(config.DataDirectory, host.Loop); err != nil {
 			host.Close()
 			return nil, err

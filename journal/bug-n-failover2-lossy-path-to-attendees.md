@@ -20,4 +20,7 @@ At 10% to 40% loss, six simulated attendees on TCP played 97% to 99% of the audi
 **Cost.** Relay protocol 5. The server takes no groups for 1 to 16 minutes while a sibling without that verdict is available. Attendees that lie can cause that.
 So can attendees on TCP behind narrow links, if they are half of those that it feeds: in 4 of 12 such runs with 1 or 4 attendees, without a loss of audio.
 
-**Still open.** A direct viewer has no backup to compare with, and stays on such a server.
+**Direct viewers** have no backup to compare with, so the page tries another available server after five seconds in a row with 10% of the audio lost. Video retransmissions must confirm
+that the path lost it. On TCP, concealed audio and 10 ms of video jitter count instead. The page returns if the other server refuses it. The tests are `TestDirectViewerLeavesAServerThatLosesItsPackets`,
+`TestDirectViewerOnTCPLeavesAServerThatLosesItsPackets` and `TestDirectViewerReturnsToALossyServerIfTheOtherRefusesIt`. A viewer whose own link is at fault reconnects needlessly, after holds
+that double from 1 to 16 minutes. Other WHEP players know only one URL, and stay.

@@ -133,6 +133,11 @@ export class Player {
     }
   }
 
+  /** Returns the statistics of the newest session, or undefined. */
+  async getStatistics() {
+    return this.#connection?.getStats().catch(() => undefined);
+  }
+
   /** Returns the time since the last frame of any track, or Infinity. */
   getMediaAgeMs() {
     this.getSources();

@@ -3,6 +3,7 @@
 import { formatError, isPermanentError, linkParameters, postJSON, RequestError, retry, sleep, streamState } from "./api.js";
 import { getBackupTime } from "./backup.js";
 import { OutageTimer } from "./outage_timer.js";
+import { PathLossMonitor } from "./path_loss.js";
 import { PingMonitor } from "./ping_monitor.js";
 import { Player } from "./player.js";
 import { findAnsweringServer, pingServer, shuffleServers } from "./regions.js";
@@ -154,6 +155,9 @@ export class ServerSource extends WhepSource {
   /** @type {string[]} The region's servers. */
   #urls = [];
   #nextServerIndex = 0;
+  #pathLoss = new PathLossMonitor();
+  /** The lossy server that the page has left, until it plays from another. */
+  #lossyURL = "";
 
   /**
    * @param {number} tileCount
@@ -200,12 +204,25 @@ export class ServerSource extends WhepSource {
     // An isolated server may be the last that runs, and a slow link delays every ping, so the page leaves only for an available server.
     let isIsolated = false;
     let probeTime = performance.now();
-    const isUnusable = () => isIsolated || this.isUnresponsive;
+    const isLossy = () => this.#pathLoss.pollIsLossy(this.player);
+    const isUnusable = () => isIsolated || this.isUnresponsive || isLossy();
     const leaveUnusableServer = async () => {
+      if (controller.signal.aborted) return;
+      if (this.player.isConnected || url === this.#lossyURL) this.#lossyURL = "";
+      // A lossy server is better than one that refuses the viewer.
+      if (this.#lossyURL && this.refusal) {
+        this.#nextServerIndex = this.#urls.indexOf(this.#lossyURL);
+        abort();
+      }
       if (!isUnusable() || performance.now() - probeTime < serverProbeIntervalMs) return;
       probeTime = performance.now();
       const availableURL = await findAvailableServer(this.#urls.filter((other) => other !== url));
       if (!availableURL || !isUnusable() || controller.signal.aborted) return;
+      if (isLossy()) {
+        this.#pathLoss.noteMove();
+        this.#lossyURL = url;
+      }
+      this.refusal = "";
       this.#nextServerIndex = this.#urls.indexOf(availableURL);
       abort();
     };

@@ -149,6 +149,8 @@ func getWithholdingReason(rule *history.SourceRule, part ranges.Range) string {
 		return "a control log that was not read can have taken it off air"
 	case !rule.IsMeasured:
 		return "no server saw this start of the speaker's program, so a command can have taken it off air"
+	case rule.HasPossibleRemoval:
+		return "a participant was removed while a server was cut off from this speaker, and a log of version 1 does not tell which"
 	default:
 		return "a command that can have taken it off air cannot be dated closely enough"
 	}

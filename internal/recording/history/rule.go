@@ -148,6 +148,8 @@ type SourceRule struct {
 	wideBounds ranges.Set
 	// IsMeasured is false if no server has noted the source's clock, so that any command can have touched any frame.
 	IsMeasured bool
+	// HasPossibleRemoval is true if a removal of version 1 during a partition can have named the source's speaker.
+	HasPossibleRemoval bool
 	// LogEnd is the timestamp from which a missing log can hold a command, or math.MaxUint32.
 	LogEnd uint32
 }

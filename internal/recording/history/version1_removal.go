@@ -1,8 +1,6 @@
 package history
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,65 +10,69 @@ import (
 )
 
 // A removal names a subject, and a log of version 1 has no speaker's subject. A server disconnects a removed speaker once it
-// has the command, so a speaker whose media kept reaching every server afterwards is not the removed one. Any other can be.
+// has the command, so a speaker whose media kept reaching every server afterwards is not the removed one.
+// A server whose notes stop counts as crashed, so that a crash costs no media.
 
 // maxPropagationDelay is the time in which a command is assumed to pass between two servers that exchange media.
 const maxPropagationDelay = 2 * time.Second
+
+// minPartitionDuration exceeds the media that a connected server can miss through packet loss.
+const minPartitionDuration = time.Second
 
 // withholdPossibleRemovals makes the frames of old uncertain from each removal that can have named its speaker.
 func (rule *Rule) withholdPossibleRemovals(old *version1Source, applied *SourceRule) {
 	for index := range rule.entries {
 		entry := &rule.entries[index]
-		if entry.Kind != control.RevokeSubject || !entry.IsVersion1 || rule.hasReachedAllServersAfter(entry, old.source.Speaker) {
+		if entry.Kind != control.RevokeSubject || !entry.IsVersion1 || !rule.collector.wasPartitionedAfter(entry, old.source.Speaker) {
 			continue
 		}
 		bounds := old.placeEntry(entry)
 		uncertain := old.source.getTimestampsFrom(toTimestamp(bounds.earliest))
 		applied.notOnAir.AddSet(uncertain)
+		applied.HasPossibleRemoval = true
 		if len(old.onAir.GetIntersection(old.source.getTimestampsFrom(toTimestamp(bounds.latest)))) > 0 {
 			applied.observed = applied.observed.GetDifference(uncertain)
 		}
 	}
 }
 
-// hasReachedAllServersAfter reports whether every server saw speaker after entry for over maxPropagationDelay, or for over half
-// of what was aired if that is less; or whether none saw it, so that they do not differ. Notes of version 1 name no server, so a later
-// start in the region stands for an earlier one.
-func (rule *Rule) hasReachedAllServersAfter(entry *control.Entry, speaker media.SpeakerID) bool {
-	collector, notedRegions := rule.collector, map[int]bool{}
-	var later ranges.Set
+// wasPartitionedAfter reports whether a server that can have issued entry kept writing notes while it missed media of speaker,
+// and saw speaker after entry for at most maxPropagationDelay, or half of what was aired if that is less.
+func (collector *Collector) wasPartitionedAfter(entry *control.Entry, speaker media.SpeakerID) bool {
+	var sources []*version1Source
+	var later, possiblyLater ranges.Set
 	for _, source := range collector.GetLiveSources() {
 		if source.Speaker != speaker {
 			continue
 		}
 		if old := collector.findVersion1Source(source); old != nil {
-			later.AddSet(source.getTimestampsFrom(toTimestamp(old.placeEntry(entry).latest)))
+			bounds := old.placeEntry(entry)
+			sources = append(sources, old)
+			later.AddSet(source.getTimestampsFrom(toTimestamp(bounds.latest)))
+			possiblyLater.AddSet(source.getTimestampsFrom(toTimestamp(bounds.earliest)))
 		}
 	}
-	if len(later.GetIntersection(collector.sets[onAirNote].GetUnion(collector.sets[offAirNote]))) == 0 {
-		return true
+	seen := collector.sets[onAirNote].GetUnion(collector.sets[offAirNote])
+	if len(later.GetIntersection(seen)) == 0 {
+		return false
 	}
 	minDuration := min(maxPropagationDelay, getMediaDuration(later.GetIntersection(collector.sets[onAirNote]))/2)
-	var unreached []*observer
-	compareStarts := func(left, right *observer) int { return cmp.Compare(left.epoch, right.epoch) }
-	for _, author := range slices.SortedFunc(maps.Values(collector.observers), compareStarts) {
-		if len(author.seen) == 0 { // It is a start of a later version.
+	for _, author := range collector.observers {
+		startTime := time.Unix(int64(author.epoch.GetGeneration()), 0) // It is rounded down.
+		canBeIssuer := !author.hasClock && startTime.Before(entry.Time.Add(calendarErrorBound))
+		if !canBeIssuer || getMediaDuration(later.GetIntersection(author.seen)) > minDuration {
 			continue
 		}
-		notedRegions[author.region] = true
-		startTime := time.Unix(int64(author.epoch.GetGeneration()), 0) // It is rounded down.
-		predecessor := slices.IndexFunc(unreached, func(other *observer) bool {
-			return other.region == author.region && int64((toDuration(other.lastNoteTime)+other.wallOffset)/time.Second) <= startTime.Unix()
-		})
-		if predecessor >= 0 {
-			unreached = slices.Delete(unreached, predecessor, predecessor+1)
+		missed := possiblyLater.GetIntersection(seen).GetDifference(author.seen)
+		lastNote := control.Entry{Time: time.Unix(0, int64(toDuration(author.lastNoteTime)+author.wallOffset))}
+		for _, old := range sources {
+			missed = missed.GetDifference(old.source.getTimestampsFrom(toTimestamp(old.placeEntry(&lastNote).earliest)))
 		}
-		canHoldEntry := predecessor >= 0 || startTime.Before(entry.Time.Add(calendarErrorBound))
-		if canHoldEntry && getMediaDuration(later.GetIntersection(author.seen)) <= minDuration {
-			unreached = append(unreached, author)
+		if getMediaDuration(missed) > minPartitionDuration {
+			return true
 		}
 	}
-	return len(unreached) == 0 && len(notedRegions) >= len(rule.input.IsRead)
+	return false
 }
 
 // getMediaDuration returns the duration of the kind of media of which timestamps has the most.

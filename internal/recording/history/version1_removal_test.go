@@ -12,21 +12,26 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// addVersion1Anchors adds an anchor for each second in which server saw firstStream. All clocks start at 0.
+// addVersion1Anchors adds an anchor for each second in which server saw firstStream or, at an 'x', only another speaker.
+// All clocks start at 0.
 func addVersion1Anchors(t *testing.T, collector *history.Collector, server media.Epoch, region byte, states string) {
 	t.Helper()
 	const noteVersion, anchorNote = 1, 4
 	for second, state := range states {
-		if state == 'o' || state == 'b' {
+		if state == 'o' || state == 'b' || state == 'x' {
+			stream := firstStream
+			if state == 'x' {
+				stream.Speaker++
+			}
 			now := uint64(time.Duration(second) * time.Second)
 			body := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{noteVersion, anchorNote, region}, now), now)
-			body = binary.BigEndian.AppendUint32(media.AppendStreamID(body, firstStream), uint32(second)*timestampsPerSecond)
+			body = binary.BigEndian.AppendUint32(media.AppendStreamID(body, stream), uint32(second)*timestampsPerSecond)
 			testutil.CheckNoError(t, collector.AddNote(media.Chunk{Stream: media.StreamID{Epoch: server}, Body: binary.AppendVarint(body, 0)}))
 		}
 	}
 }
 
-func TestVersion1RemovalAppliesUnlessEveryServerSawTheSpeakerAfterIt(t *testing.T) {
+func TestVersion1RemovalAppliesToASpeakerWhomARunningServerMissed(t *testing.T) {
 	const aired = "oooooooooooooooo"
 	testCases := []struct {
 		name string
@@ -37,14 +42,20 @@ func TestVersion1RemovalAppliesUnlessEveryServerSawTheSpeakerAfterIt(t *testing.
 	}{
 		{"another person was removed", aired, []string{aired}, aired},
 		{"the speaker left soon after", "ooooooooobbbbbbb", []string{"ooooooooo"}, "ooooooooobbbbbbb"},
-		{"partition", aired, []string{"oooo"}, "oooo????????????"},
+		{"partition", aired, []string{"ooooxxxxxxxxxxxx"}, "oooo????????????"},
 		{"partition that ended with the speaker", aired, []string{"oooo...........o"}, "oooo????????????"},
 		{"partition that the speaker outlasted", aired, []string{"oooo........oooo"}, aired},
 		{"restart that the speaker outlasted", aired, []string{"oooo", "            oooo"}, aired},
-		{"restart in a partition", aired, []string{"oo", "   o"}, "oooo????????????"},
-		{"partition from the start", aired, nil, "oooo????????????"},
+		{"restart in a partition", aired, []string{"oo", "   o...........x"}, "oooo????????????"},
+		{"partition from the start", aired, []string{"...............x"}, "oooo????????????"},
 		{"resent frames", "ooo", []string{"ooo"}, aired},
-		{"frames resent in a partition", "ooo...........oo", []string{"ooo"}, "oooo????????????"},
+		{"frames resent in a partition", "ooo...........oo", []string{"ooo................x"}, "oooo????????????"},
+		{"crash before the removal", aired, []string{"oooo"}, aired},
+		{"crash soon after the removal", aired, []string{"ooooooooo"}, aired},
+		{"crash of one of two siblings", aired, []string{aired, "oo"}, aired},
+		{"crash while the speaker was offline", "ooo...........oo", []string{"oooxxxxxxxxxx"}, aired},
+		{"restart after the speaker left", aired, []string{"oooo", "                  xx"}, aired},
+		{"region that never ran", aired, nil, aired},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -146,9 +146,29 @@ func (archive *Archive) getExpectedChunks() (expected ranges.Set) {
 
 // HasEpoch reports whether a chunk of speaker's epoch was read, is known to have been acknowledged, or was deleted. It follows ReadChunks.
 func (archive *Archive) HasEpoch(speaker media.SpeakerID, epoch media.Epoch) bool {
-	isOfEpoch := func(part ranges.Range) bool { return part.Stream.Speaker == speaker && part.Stream.Epoch == epoch }
-	return slices.ContainsFunc(archive.visited, isOfEpoch) || slices.ContainsFunc(archive.deleted, isOfEpoch) ||
-		slices.ContainsFunc(archive.getExpectedChunks(), isOfEpoch)
+	return containsEpoch(archive.visited, speaker, epoch) || archive.HasDeletedChunks(speaker, epoch) ||
+		containsEpoch(archive.getExpectedChunks(), speaker, epoch)
+}
+
+// HasDeletedChunks reports whether a chunk of speaker's epoch was deleted.
+func (archive *Archive) HasDeletedChunks(speaker media.SpeakerID, epoch media.Epoch) bool {
+	return containsEpoch(archive.deleted, speaker, epoch)
+}
+
+func containsEpoch(chunks ranges.Set, speaker media.SpeakerID, epoch media.Epoch) bool {
+	return slices.ContainsFunc(chunks, func(part ranges.Range) bool { return part.Stream.Speaker == speaker && part.Stream.Epoch == epoch })
+}
+
+// FollowsDeletedHistory reports whether start, the epoch of a history stream, is later than those of all deleted notes.
+func (archive *Archive) FollowsDeletedHistory(start media.Epoch) bool {
+	return !slices.ContainsFunc(archive.deleted, func(part ranges.Range) bool {
+		return history.IsHistoryStream(part.Stream) && part.Stream.Epoch.GetGeneration() >= start.GetGeneration()
+	})
+}
+
+// IsPartlyDeleted reports whether some source has deleted the meeting and has not run it since.
+func (archive *Archive) IsPartlyDeleted() bool {
+	return archive.HasDeletedHistory() && slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsDeleted })
 }
 
 // HasDeletedHistory reports whether an earlier meeting of this name was deleted. A region that missed the deletion still has its notes.

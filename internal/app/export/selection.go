@@ -111,12 +111,12 @@ func SelectFrames(
 		}
 	}
 	// The notes of a running meeting can be newer than the chunks that were read.
-	expectsRelayedFrames := recording.HasEnded() && !recording.HasDeletedHistory()
+	expectsRelayedFrames := recording.HasEnded()
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	for _, index := range rule.FindLostRegions() {
-		if !recording.HasDeletedHistory() {
+	for _, index := range rule.FindLostRegions(recording.HasDeletedHistory()) {
+		if !recording.IsPartlyDeleted() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
 				"expected the data directories that its servers had then", index+1)
 		}
@@ -129,14 +129,19 @@ func SelectFrames(
 	}
 	var onAir ranges.Set
 	sources := index.getSources()
-	if report.DependsOnBackup && !recording.HasDeletedHistory() {
-		selection.checkAbsentSpeakers(rule, sources)
+	if report.DependsOnBackup {
+		selection.checkAbsentSpeakers(rule, sources, recording.HasDeletedHistory())
+	}
+	for _, source := range collector.GetLiveSources() {
+		if expectsRelayedFrames && index[source] == nil {
+			selection.checkRelayedFrames(&collector, &indexedSource{id: source}, rule.ApplyToSource(source), newDeletionFilter(recording, rule, source))
+		}
 	}
 	for _, source := range sources {
 		source.person = rule.GetPerson(source.id)
 		applied := source.applyRule(rule)
 		if expectsRelayedFrames {
-			selection.checkRelayedFrames(&collector, source, applied)
+			selection.checkRelayedFrames(&collector, source, applied, newDeletionFilter(recording, rule, source.id))
 		}
 		onAir.AddSet(selection.keepOnAirFrames(source, applied, options.IncludesWithheld))
 	}

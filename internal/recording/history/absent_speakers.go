@@ -16,7 +16,8 @@ const maxReadingAge = time.Second
 // FindAbsentSpeakers returns the subjects whom a command put on air, who have no later frame, and whose program was not connected
 // when that period ended or since. Each can have captured media offline, of which no report tells. The servers take none from a
 // speaker whom a producer has removed. lastTimestamps has the timestamp of each source's last frame.
-func (rule *Rule) FindAbsentSpeakers(lastTimestamps map[Source]uint32) []string {
+// If hasDeletedHistory, a command counts only if its issuer's notes remain.
+func (rule *Rule) FindAbsentSpeakers(lastTimestamps map[Source]uint32, hasDeletedHistory bool) []string {
 	subjects, contactEnds := map[string]bool{}, map[Source]uint32{}
 	for _, entry := range rule.entries {
 		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRevoked(entry.Subject) {
@@ -40,7 +41,10 @@ func (rule *Rule) FindAbsentSpeakers(lastTimestamps map[Source]uint32) []string 
 	}
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(subjects)), func(subject string) bool {
 		start, end := rule.findLastOnAirPeriod(subject)
-		return start == nil || hasLaterTimestamp(lastTimestamps, subject, start) || end != nil && hasLaterTimestamp(contactEnds, subject, end)
+		if start == nil || hasDeletedHistory && !rule.hasNotes(GetServerClock(start.Stamp.Incarnation)) {
+			return true
+		}
+		return hasLaterTimestamp(lastTimestamps, subject, start) || end != nil && hasLaterTimestamp(contactEnds, subject, end)
 	})
 }
 

@@ -15,8 +15,10 @@ const maxUnnotedDuration = 2 * flushInterval
 
 // FindLostRegions returns the indexes of the regions whose recording of some period was not collected: another region noted a
 // start of one of their servers, no note of their own is by or about that start, and a sibling can have lost its copy too.
-// Without a backbone, a speaker of that period leaves no trace elsewhere.
-func (rule *Rule) FindLostRegions() (regions []int) {
+// Without a backbone, a speaker of that period leaves no trace elsewhere. If isNameReused, the notes of an earlier use were deleted,
+// so only the starts that lasted until the meeting's end count.
+func (rule *Rule) FindLostRegions(isNameReused bool) (regions []int) {
+	end, hasEnd := rule.placeMeetingEnd()
 	isCovered := map[ClockID]bool{}
 	for _, author := range rule.collector.observers {
 		isCovered[author.clock] = true
@@ -26,6 +28,9 @@ func (rule *Rule) FindLostRegions() (regions []int) {
 	}
 	for _, author := range rule.collector.observers {
 		for id, match := range author.matches {
+			if isNameReused && (!hasEnd || match.time < end.getInterval(id).latest) {
+				continue
+			}
 			if !isCovered[id] && match.time.Sub(match.firstTime) >= minMatchDuration && rule.canLackSecondCopy(match) {
 				regions = append(regions, int(match.server.Region))
 			}

@@ -12,17 +12,24 @@ import (
 const minMissingDuration = time.Second
 
 // FindMissingDuration returns the on-air time that lies between a frame which some server relayed and the last one up to it that
-// was read. timestamps has those of the read frames of applied's source, in ascending order.
-func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps []uint32) (total time.Duration) {
+// was read. timestamps has those of the read frames of applied's source, in ascending order. A relayed frame without a read one
+// before it counts from timestamp 0 if followsDeletion is true for the server start that noted it.
+func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps []uint32, followsDeletion func(start media.Epoch) bool) (total time.Duration) {
 	var missing ranges.Set
 	for _, author := range collector.observers {
 		for key, relayed := range author.anchors {
 			if key.source != applied.source {
 				continue
 			}
-			if index, isRead := slices.BinarySearch(timestamps, relayed.timestamp); !isRead && index > 0 {
-				// The picture is on air whenever the voice is.
-				missing.AddRange(ranges.Range{Stream: applied.source.getStream(media.MainVideo), First: timestamps[index-1], End: relayed.timestamp})
+			// The picture is on air whenever the voice is.
+			gap := ranges.Range{Stream: applied.source.getStream(media.MainVideo), End: relayed.timestamp}
+			switch index, isRead := slices.BinarySearch(timestamps, relayed.timestamp); {
+			case isRead:
+			case index > 0:
+				gap.First = timestamps[index-1]
+				missing.AddRange(gap)
+			case followsDeletion(author.epoch) && gap.End > 0:
+				missing.AddSet(ranges.Set{gap}.GetDifference(applied.notOnAir))
 			}
 		}
 	}
@@ -32,4 +39,23 @@ func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps 
 		}
 	}
 	return total
+}
+
+// HasMatchWithoutNotes reports whether the server start with that epoch shared a control log with one of which no note remains.
+func (rule *Rule) HasMatchWithoutNotes(start media.Epoch) bool {
+	for id := range rule.collector.observers[start].matches {
+		if !rule.hasNotes(id) {
+			return true
+		}
+	}
+	return false
+}
+
+func (rule *Rule) hasNotes(id ClockID) bool {
+	for _, author := range rule.collector.observers {
+		if author.hasClock && author.clock == id {
+			return true
+		}
+	}
+	return false
 }

@@ -134,6 +134,9 @@ func (rule *Rule) NoteMarks(source Source, marks iter.Seq2[uint32, media.Mark]) 
 	}
 }
 
+// HasStartedLive reports whether a server has run the meeting with start_live.
+func (rule *Rule) HasStartedLive() bool { return rule.input.HasStartedLive }
+
 // GetPerson returns the person who published source.
 func (rule *Rule) GetPerson(source Source) control.SpeakerState {
 	return rule.final.GetSpeakerAt(source.Speaker, source.Epoch)

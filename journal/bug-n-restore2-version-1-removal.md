@@ -7,12 +7,12 @@ Found by a tester (a model) of saving, backup and restore.
 **Cause.** A removal names a subject, and a log of version 1 binds speaker IDs only to names. So no removal concerned any speaker.
 
 **Fix.** A server of version 1 disconnects a speaker once it has the removal. So the export clears a speaker whose media reached every server after a removal.
-If it reached only some, the speaker's frames from that removal on are withheld.
+If a running server missed it, the speaker's frames from that removal on are withheld.
 
-**Test.** `TestVersion1RemovalAppliesUnlessEveryServerSawTheSpeakerAfterIt`. The tester's case now has no frame from after the removal, and exits with 1.
+**Test.** `TestVersion1RemovalAppliesToASpeakerWhomARunningServerMissed`. The tester's case now has no frame from after the removal, and exits with 1.
 
 **Cost.** A server that was cut off and took a speaker's removal leaves the same files as one that was down while an attendee was removed elsewhere.
-Both are withheld, and `--include-withheld` exports them.
+Withholding both caused n-archive2, whose journal has the present rule.
 
 **Limit.** If no server saw the speaker live after the removal, resent frames are exported. That is wrong if a removed speaker had stopped publishing, and
 resent them to a server that still lacked the removal. Version 1 does not record when chunks were resent, so its files equal those of any offline speaker

@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -59,22 +60,36 @@ func TestVersion1RemovalAppliesToASpeakerWhomARunningServerMissed(t *testing.T) 
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
-			var collector history.Collector
-			for index, states := range append([]string{testCase.near}, testCase.far...) {
-				server := media.NewEpoch(uint32(strings.Count(states, " ")), uint32(index+1))
-				addVersion1Notes(t, &collector, server, states)
-				addVersion1Anchors(t, &collector, server, byte(min(index, 1)), states)
-			}
-			removal := control.Entry{Action: control.Action{Kind: control.RevokeSubject, Text: "ann"}, ID: 1, IsVersion1: true, Time: time.Unix(6, 0)}
-			rule := collector.NewRule(history.ControlLog{Entries: []control.Entry{removal}, IsRead: [][]bool{{true}, {true}}}).ApplyToSource(history.GetSource(firstStream))
-			var actual []byte
-			for second := range uint32(len(aired)) {
-				verdict := rule.JudgeFrame(firstStream.Kind, second*timestampsPerSecond+timestampsPerSecond/2, 0)
-				actual = append(actual, map[history.Verdict]byte{history.OnAir: 'o', history.Uncertain: '?', history.OffAir: 'b'}[verdict])
-			}
-			if string(actual) != testCase.expected {
+			if actual := judgeVersion1Removal(t, testCase.near, testCase.far); actual != testCase.expected {
 				t.Errorf("verdicts are %q, expected %q", actual, testCase.expected)
 			}
 		})
+	}
+}
+
+// judgeVersion1Removal returns the verdict on each second of a meeting with a removal at 6 s.
+func judgeVersion1Removal(t *testing.T, near string, far []string) string {
+	t.Helper()
+	var collector history.Collector
+	for index, states := range append([]string{near}, far...) {
+		server := media.NewEpoch(uint32(strings.Count(states, " ")), uint32(index+1))
+		addVersion1Notes(t, &collector, server, states)
+		addVersion1Anchors(t, &collector, server, byte(min(index, 1)), states)
+	}
+	removal := control.Entry{Action: control.Action{Kind: control.RevokeSubject, Text: "ann"}, ID: 1, IsVersion1: true, Time: time.Unix(6, 0)}
+	rule := collector.NewRule(history.ControlLog{Entries: []control.Entry{removal}, IsRead: [][]bool{{true}, {true}}}).ApplyToSource(history.GetSource(firstStream))
+	var actual []byte
+	for second := range uint32(16) {
+		verdict := rule.JudgeFrame(firstStream.Kind, second*timestampsPerSecond+timestampsPerSecond/2, 0)
+		actual = append(actual, map[history.Verdict]byte{history.OnAir: 'o', history.Uncertain: '?', history.OffAir: 'b'}[verdict])
+	}
+	return string(actual)
+}
+
+// The server of region 1 is cut off after 4 s, and takes the speaker's removal. A crash leaves the same files.
+func TestVersion1RemovalByAServerWithoutLaterNotesApplies(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-restore2")
+	if actual, expected := judgeVersion1Removal(t, "oooooooooooooooo", []string{"oooo"}), "oooo????????????"; actual != expected {
+		t.Errorf("verdicts are %q, expected %q", actual, expected)
 	}
 }

@@ -135,8 +135,22 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 		ingest.noteRefusal(err)
 		return nil, nil, err
 	}
+	ingest.drainPageSession()
 	ingest.addSession(session, offer)
 	return session, answer, nil
+}
+
+// drainPageSession gives the session that a page has left during a stall of this process the time to read its backlog.
+func (ingest *Ingest) drainPageSession() {
+	ingest.mutex.Lock()
+	previous := ingest.session
+	ingest.mutex.Unlock()
+	if previous != nil && previous.isSameOrigin {
+		select {
+		case <-previous.closed:
+		case <-time.After(drainDuration):
+		}
+	}
 }
 
 func (ingest *Ingest) addSession(session *session, offer *offer) {

@@ -7,7 +7,7 @@ meanwhile stopped saving for 22 s. The log advised `--force-start`, although the
 
 **Cause.** An offset on an asymmetric path had to be stable for 30 s, and each change restarted that wait. The warning was the same for every reason.
 
-**Fix.** The whole wait has a timeout of 4 s, which ends before the first warning.
+**Fix.** The whole wait has a timeout of 4 s. Only a server whose control log has not caught up advises `--force-start`.
 
 **Test.** `TestUnconfirmedOffsetIsAdoptedAfterATimeout`. On real processes the two cases select their clock after 4.4 s and 4.7 s.
 

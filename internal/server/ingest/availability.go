@@ -177,7 +177,10 @@ func (machine *Machine) getUnreadyReason() string {
 func (machine *Machine) reportSlowStart(now clock.Instant) {
 	if !machine.isReady() && now >= machine.nextStartWarningTime {
 		machine.nextStartWarningTime = now.Add(startWarningInterval)
-		machine.env.Logger.Warn("server admits nobody; start the other servers, or use --force-start if they are lost",
-			"reason", machine.getUnreadyReason())
+		message := "server admits nobody"
+		if !machine.replica.IsCaughtUp() {
+			message += "; start the other servers, or use --force-start if they are lost"
+		}
+		machine.env.Logger.Warn(message, "reason", machine.getUnreadyReason())
 	}
 }

@@ -20,5 +20,9 @@ On real processes with two holders, 9acb7ff lost the report and had 0, 0 and 475
 **Cost.** Protocol 5. `recording delete` keeps the report of a meeting that was set aside. If a meeting has no end and a left-out server recorded it
 alone, that server's report stays until the deletion is repeated. One note a second while a sibling is down and media flows.
 
+**Later.** A meeting without any speaker or command wrote no chunk, and so no note. An idle server now adds one note once a sibling has been silent for 5 s.
+`TestTombstoneSparesALaterMeetingWithoutSpeakersOrCommands` shows it. On real processes that meeting's report was lost, and now stays.
+Such a meeting still leaves no note in its first 6 s.
+
 **Limit.** If an earlier build also recorded the later meeting, it left no notes. Its files are then those of a server that recorded before the
-deletion, to which the deletion must apply. Nor does a meeting without any speaker or command leave a note.
+deletion, to which the deletion must apply. `TestTombstoneSparesALaterMeetingOfAnEarlierBuild` is expected to fail.

@@ -19,6 +19,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/recordingtest"
@@ -147,6 +148,9 @@ func (run *meeting) readArchive(sources []archive.Source) (found ranges.Set, rep
 	recording, err := archive.Open(run.t.Context(), "all-hands", sources)
 	testutil.CheckNoError(run.t, err)
 	report, err = recording.ReadChunks(run.t.Context(), func(chunk media.Chunk) error {
+		if history.IsIsolationStream(chunk.Stream) {
+			return nil
+		}
 		if found.HasCounter(chunk.Stream, chunk.Counter) || !slices.Equal(chunk.Body, run.bodies[chunk.Stream][chunk.Counter]) {
 			run.t.Fatalf("chunk %d of %v is repeated or wrong, expected the published body once", chunk.Counter, chunk.Stream)
 		}

@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/recordingtest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -114,4 +115,31 @@ func TestDeletionAfterTheEndAppliesToAServerThatRecordedAlone(t *testing.T) {
 	run.commitDeletion(run.prepareDeletion(holders...), holders...)
 	run.restartServers("all-hands", run.Servers...)
 	run.checkIsDeleted(true, run.Servers...)
+}
+
+func TestTombstoneSparesALaterMeetingWithoutSpeakersOrCommands(t *testing.T) {
+	runWithEachTombstoneFormat(t, func(run *meeting) {
+		run.Speakers[0].KillProcess()
+		run.restartServers("all-hands", run.Servers[2])
+		run.RunFor(10 * time.Second)
+		expectedBytes := run.Servers[2].Store.GetStatus(run.Now).StoredBytes
+		run.RunFor(time.Minute)
+		if actual := run.Servers[2].Store.GetStatus(run.Now).StoredBytes; actual != expectedBytes {
+			run.t.Errorf("StoredBytes is %d after an idle minute, expected %d", actual, expectedBytes)
+		}
+		run.restartServers("other", run.Servers...)
+		run.checkIsDeleted(false, run.Servers...)
+	})
+}
+
+func TestTombstoneSparesALaterMeetingOfAnEarlierBuild(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-faults5")
+	runWithEachTombstoneFormat(t, func(run *meeting) {
+		run.SetPhase(control.Ended) // The server then stores chunks without isolation notes, as earlier builds always do.
+		run.recordOnLastServer()
+		run.Speakers[0].KillProcess()
+		run.requireSubset("the later meeting", run.published, run.readChunks(run.GetDirectories()[2]))
+		run.restartServers("other", run.Servers...)
+		run.checkIsDeleted(false, run.Servers...)
+	})
 }

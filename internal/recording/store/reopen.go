@@ -21,8 +21,8 @@ const isolationNoteInterval = time.Second
 const minIsolationDuration = 5 * time.Second
 
 type isolationState struct {
-	noteCount    uint32
-	nextNoteTime clock.Instant
+	noteCount               uint32
+	startTime, nextNoteTime clock.Instant
 }
 
 // reopenCurrentMeeting resumes the recording of a meeting that has run since its deletion.
@@ -48,6 +48,17 @@ func (store *Store) noteIsolation(now clock.Instant) {
 	if now >= state.nextNoteTime && store.isPhaseKnown && store.phase != control.Ended && slices.ContainsFunc(store.siblings, isUnreachable) {
 		store.appendChunk(now, store.current, store.recorder.CreateIsolationNote(state.noteCount))
 		state.noteCount, state.nextNoteTime = state.noteCount+1, now.Add(isolationNoteInterval)
+	}
+}
+
+// noteIdleIsolation adds one isolation note for each outage of a sibling, since a meeting without chunks still has a report.
+func (store *Store) noteIdleIsolation(now clock.Instant) {
+	lacksNote := func(sibling *siblingState) bool {
+		outageTime := max(sibling.replyTime, store.isolation.startTime).Add(minIsolationDuration)
+		return now >= outageTime && store.isolation.nextNoteTime <= outageTime
+	}
+	if slices.ContainsFunc(store.siblings, lacksNote) {
+		store.noteIsolation(now)
 	}
 }
 

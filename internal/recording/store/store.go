@@ -130,7 +130,7 @@ type Store struct {
 // New returns a store, and starts recovering its index from env.Disk.
 func New(now clock.Instant, env node.Environment, config Config) *Store {
 	store := &Store{
-		env: env, config: config, ledgerTime: clock.Never,
+		env: env, config: config, ledgerTime: clock.Never, isolation: isolationState{startTime: now},
 		writer: writerState{flushTime: clock.Never}, scrub: scrubState{deadline: clock.Never},
 	}
 	store.current = store.getMeeting(segment.GetMeetingID(config.Meeting))
@@ -232,6 +232,7 @@ func (store *Store) HandleTimeout(now clock.Instant) {
 	if now >= store.ledgerTime {
 		store.maintainLedgers(now)
 		store.probeDisk(now)
+		store.noteIdleIsolation(now)
 	}
 	if now >= store.recorder.GetNextDeadline() {
 		store.writeHistory(now)

@@ -36,12 +36,17 @@ media:
 	checkAtLeast(t, "audio_on_time with UDP", checkCapHolds(t, source).Classes["fibre"].AudioOnTime, 0.999)
 }
 
-func TestHandshakesOfABurstOfPagesKeepTheCap(t *testing.T) {
+func loadLargePageBurst(t *testing.T) *scenario.Scenario {
+	t.Helper()
 	source := loadScenario(t, "testdata/page_burst.yaml", 1, simulator.Overrides{})
 	source.Events[0].Count = 8000
-	result := runSimulation(t, newOptions(source)).Result
+	return source
+}
+
+func TestHandshakesOfABurstOfPagesKeepTheCap(t *testing.T) {
+	result := runSimulation(t, newOptions(loadLargePageBurst(t))).Result
 	for _, example := range result.Examples["egress_cap"] {
-		// The run ends 1 s after its media starts. TestMeetingThatEndsDuringItsJoinsKeepsTheCap has the total of such a meeting.
+		// The run ends 1 s after its media starts. TestMeetingThatEndsDuringABurstOfPagesKeepsTheCap checks its total.
 		if example.Node != "meeting" {
 			t.Errorf("a window exceeds the cap: %+v", example)
 		}
@@ -88,4 +93,9 @@ duration: 1s
 regions: [{name: east, attendees: 1, speakers: 2, servers: 3, diameter: 30ms}]
 backbone: {default: {delay: 40ms}}
 events: [{at: 0s, action: join, region: east, count: 1200, over: 800ms}]`))
+}
+
+func TestMeetingThatEndsDuringABurstOfPagesKeepsTheCap(t *testing.T) {
+	knownbug.ExpectFailure(t, "U11")
+	checkCapHolds(t, loadLargePageBurst(t))
 }

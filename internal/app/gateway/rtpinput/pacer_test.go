@@ -36,6 +36,18 @@ func (test *fixture) checkCount(kind media.Kind, expected int) {
 	}
 }
 
+// checkLiveTimes expects the audio from firstIndex on to be on time, with no more delay than bursts of 1 s need.
+func (test *fixture) checkLiveTimes(firstIndex int) {
+	test.t.Helper()
+	const maxAge, maxLiveDelay = 50 * time.Millisecond, time.Second + audioInterval
+	for index, frame := range test.frames[media.Audio][firstIndex:] {
+		if age := frame.publishTime.Sub(frame.GetLiveTime()); age > maxAge || frame.LiveDelay > maxLiveDelay {
+			test.t.Fatalf("audio frame %d was published %v after its live time with a LiveDelay of %v, expected at most %v and %v",
+				firstIndex+index, age, frame.LiveDelay, maxAge, maxLiveDelay)
+		}
+	}
+}
+
 func TestBurstsArePublishedEvenlyInSyncAndWithAWarning(t *testing.T) {
 	const burstCount = 8
 	test := newFixture(t)
@@ -74,11 +86,7 @@ func TestBurstsThatBeginLaterAreDelayedFromTheThird(t *testing.T) {
 	}
 	test.advanceTime(2 * time.Second)
 	test.checkCount(media.Audio, 400)
-	for index, frame := range test.frames[media.Audio][200:] {
-		if age := frame.publishTime.Sub(frame.GetLiveTime()); age > 50*time.Millisecond {
-			t.Fatalf("audio frame %d was published %v after its live time, expected at most 50ms", 200+index, age)
-		}
-	}
+	test.checkLiveTimes(200)
 }
 
 func TestBurstsThatBeginLaterKeepTheRecordingsTimeline(t *testing.T) {
@@ -120,11 +128,7 @@ func TestBurstsOfAPublisherThatWasNeverSteadyAreDelayedFromTheThird(t *testing.T
 	}
 	test.advanceTime(2 * time.Second)
 	test.checkCount(media.Audio, 305)
-	for index, frame := range test.frames[media.Audio][105:] {
-		if age := frame.publishTime.Sub(frame.GetLiveTime()); age > 50*time.Millisecond {
-			t.Fatalf("audio frame %d was published %v after its live time, expected at most 50ms", 105+index, age)
-		}
-	}
+	test.checkLiveTimes(105)
 }
 
 // ffmpeg starts with 0.5 s at once, and makes up for a stall at 1.05 times real time.

@@ -86,10 +86,21 @@ func judgeVersion1Removal(t *testing.T, near string, far []string) string {
 	return string(actual)
 }
 
-// The server of region 1 is cut off after 4 s, and takes the speaker's removal. A crash leaves the same files.
+// The server of region 1 is cut off within 4 s, and takes the speaker's removal. A crash leaves the same files.
 func TestVersion1RemovalByAServerWithoutLaterNotesApplies(t *testing.T) {
 	knownbug.ExpectFailure(t, "n-restore2")
-	if actual, expected := judgeVersion1Removal(t, "oooooooooooooooo", []string{"oooo"}), "oooo????????????"; actual != expected {
-		t.Errorf("verdicts are %q, expected %q", actual, expected)
+	const aired, expected = "oooooooooooooooo", "oooo????????????"
+	for _, starts := range [][]string{{aired, "oooo"}, {aired, "oo", "   o"}, {aired}, {"ooo...........oo", "ooo"}} {
+		if actual := judgeVersion1Removal(t, starts[0], starts[1:]); actual != expected {
+			t.Errorf("with the starts %q the verdicts are %q, expected %q", starts, actual, expected)
+		}
+	}
+}
+
+// The speaker goes offline after 3 s, and is removed at 6 s. Version 1 has the same files after an attendee's removal.
+func TestVersion1RemovalAppliesToResentFrames(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-restore2")
+	if actual := judgeVersion1Removal(t, "ooo", []string{"ooo"}); strings.Contains(actual[6:], "o") {
+		t.Errorf("verdicts are %q, expected none on air from 6 s on", actual)
 	}
 }

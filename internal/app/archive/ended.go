@@ -7,6 +7,11 @@ func (archive *Archive) HasEnded() bool {
 	return slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.Control.hasEnded() })
 }
 
+// IsReplaced reports whether every source that was listed is a server that runs another meeting.
+func (archive *Archive) IsReplaced() bool {
+	return !slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listError == nil && !state.listing.IsReplaced })
+}
+
 // HasUnfinishedSpeaker reports whether the reports that were read lack the end of some speaker's on-air media. It follows ReadChunks.
 func (archive *Archive) HasUnfinishedSpeaker() bool {
 	return len(archive.describeUnfinishedSpeakers()) > 0

@@ -19,6 +19,8 @@ type Listing struct {
 	IsReconciled bool `json:"is_reconciled"`
 	// IsDeleted is true if the meeting was deleted after it was over.
 	IsDeleted bool `json:"is_deleted"`
+	// IsReplaced is true if the server runs another meeting.
+	IsReplaced bool `json:"is_replaced,omitempty"`
 	// Inventory is that of a running server, or what a directory's ledger and tombstone say. A directory's is partial.
 	store.Inventory
 	// HasLedger is false for a directory without a valid ledger, whose segments alone tell what it should hold.

@@ -111,7 +111,7 @@ func SelectFrames(
 		}
 	}
 	// The notes of a running meeting can be newer than the chunks that were read.
-	expectsRelayedFrames := recording.HasEnded()
+	expectsRelayedFrames := recording.HasEnded() || recording.IsReplaced()
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)

@@ -1,11 +1,13 @@
 package ingest_test
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
@@ -91,4 +93,35 @@ func TestBackupOfAReusedNameReportsAbsentSpeakersAndLostRegions(t *testing.T) {
 	cluster.exportBackups(backups).checkHasProblem(`"absent"`)
 	removeRecordingFiles(backups[cluster.config.serverCount:])
 	cluster.exportBackups(backups).checkHasProblem("region number 2 took part")
+}
+
+// replacedSource lists a directory as a server that runs another meeting does.
+type replacedSource struct{ archive.DirectorySource }
+
+func (source replacedSource) ListFiles(ctx context.Context, meeting string) (archive.Listing, error) {
+	listing, err := source.DirectorySource.ListFiles(ctx, meeting)
+	listing.IsReplaced = true
+	return listing, err
+}
+
+func TestExportReportsARestoredRegionOfAReplacedMeetingWithoutAnEnd(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	exportReplacedMeeting := func() *exported {
+		var sources []archive.Source
+		for _, files := range cluster.takeBackups() {
+			sources = append(sources, replacedSource{archive.DirectorySource{Files: files.GetFS()}})
+		}
+		recording, err := archive.Open(t.Context(), meetingName, sources)
+		testutil.CheckNoError(t, err)
+		return cluster.selectFromArchive(recording, export.SelectionOptions{})
+	}
+	backups := cluster.takeBackups()
+	cluster.RunFor(3 * time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.RunFor(2 * time.Second)
+	if result := exportReplacedMeeting(); !result.IsComplete {
+		t.Errorf("the export before the restore has the problems %q, expected none", result.Problems)
+	}
+	cluster.restoreFirstRegion(backups)
+	exportReplacedMeeting().checkHasProblem("relayed speaker 1")
 }

@@ -63,10 +63,14 @@ func (store *Store) noteIdleIsolation(now clock.Instant) {
 }
 
 // canFollowDeletion reports whether chunks can include a use of the meeting's name after the deletion that left tombstone.
-// A meeting that has ended never runs again.
+// A meeting that has ended never runs again, and a server start with deleted notes belongs to the deleted meeting.
 func canFollowDeletion(chunks ranges.Set, tombstone segment.Tombstone) bool {
-	return tombstone.IsClosed() && tombstone.Timing != segment.AfterEnd &&
-		slices.ContainsFunc(chunks.GetDifference(tombstone.Chunks), func(part ranges.Range) bool { return history.IsIsolationStream(part.Stream) })
+	isOfLaterStart := func(part ranges.Range) bool {
+		return history.IsIsolationStream(part.Stream) && !slices.ContainsFunc(tombstone.Chunks, func(deleted ranges.Range) bool {
+			return history.IsHistoryStream(deleted.Stream) && deleted.Stream.Epoch == part.Stream.Epoch
+		})
+	}
+	return tombstone.IsClosed() && tombstone.Timing != segment.AfterEnd && slices.ContainsFunc(chunks, isOfLaterStart)
 }
 
 // isDeletionUnconfirmed reports whether a sibling's chunks can still reopen the current meeting's tombstone.

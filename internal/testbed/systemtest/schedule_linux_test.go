@@ -196,6 +196,10 @@ func TestScheduledMeetingOpensUnlessPeopleWaitInAnother(t *testing.T) {
 		return strings.Contains(servers[0].readLog(t)+servers[1].readLog(t), "participant(s) are waiting in meeting")
 	})
 	speaker.sendTermination(t)
+	// The retry delay and the empty period together would take most of one timeout.
+	testutil.WaitUntil(t, "a server finds the meeting empty", func() bool {
+		return strings.Contains(servers[0].readLog(t)+servers[1].readLog(t), "the schedule waits for participants to reconnect")
+	})
 	meeting.name = "q2"
 	waitForMeeting(t, meeting, cluster, 0)
 }

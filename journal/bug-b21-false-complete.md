@@ -28,3 +28,5 @@ In one history that is all. In the other they publish offline, on any computer, 
 are equal. Any meeting has such a second history, so the only answer that is never too confident is exit code 1 for every backup, which would
 also hide the detectable cases. A recording without reports is the same: a speaker who left and one who was cut off leave equal files.
 Exit code 0 therefore means that the files have every chunk that was saved when the copy was made, and the command says so.
+
+**Test of the remainder.** `TestBackupFromBeforeASpeakersFirstConnectionIsNotComplete` is expected to fail.

@@ -21,3 +21,5 @@ A real viewer behind a UDP upload with a queue of 1.1 s got 83% of the audio of 
 
 **Limit.** Round trips do not tell which direction is slow. A varying queue of over 200 ms on the downlink, or the first 30 s after a route has grown to over 200 ms,
 gives the same samples as a queue on the uplink, and audio can then arrive late. Skipping there would silence every viewer behind a large upload.
+
+**Test of the remainder.** `TestViewerWithAQueueOnItsDownlinkGetsNoLateAudio` and `TestViewerWithAConstantUplinkDelayGetsAllAudio` are expected to fail.

@@ -17,3 +17,5 @@ Withholding both caused n-archive2, whose journal has the present rule.
 **Limit.** If no server saw the speaker live after the removal, resent frames are exported. That is wrong if a removed speaker had stopped publishing, and
 resent them to a server that still lacked the removal. Version 1 does not record when chunks were resent, so its files equal those of any offline speaker
 after an attendee's removal. Withholding both was tried, and made the export of the real meeting in `testdata/version1` incomplete.
+
+**Test of the remainder.** `TestVersion1RemovalAppliesToResentFrames` is expected to fail.

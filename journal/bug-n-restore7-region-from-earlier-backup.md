@@ -16,3 +16,5 @@ On real processes the export exits with 1 and names 15.2 s. With copies from aft
 
 **Limit.** Media that was never relayed stays undetected if the partition outlasted the restore, or if no speaker was on air at the copy.
 The first leaves no trace, and the second leaves the files of a region whose disks were full while nobody spoke.
+
+**Test of the remainder.** `TestExportReportsARegionThatWasRestoredDuringAPartition` is expected to fail.

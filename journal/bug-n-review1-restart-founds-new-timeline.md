@@ -22,3 +22,5 @@ is not ready meanwhile. In six restarts of real processes at 250 ms, three atten
 wait, the region still replaces its clock when it ends. Stepping only that server's clock instead would make its attendees play late.
 
 The wait of 30 s was later limited to 4 s; see n-dating4.
+
+**Test of the remainder.** `TestRestartDuringALastingOneWayDelayKeepsTheRegionClock` is expected to fail.

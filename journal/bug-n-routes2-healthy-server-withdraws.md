@@ -22,3 +22,5 @@ queue, and was averaged with the healthy server's. Now each of two siblings must
 audio that arrives within 80 ms of its capture has passed no such queue. In a deployment of one region, a server now stays ready while that holds for every publishing speaker
 (`TestServerWithPromptMediaStaysReadyIfItsSiblingsShareAQueueTowardIt`). If a speaker's media comes only through the siblings it is late, and the server withdraws as before
 (`TestServerWithdrawsIfItsMediaPassesASharedQueue`). So it does without such evidence, as with a distant speaker or none, since staying cost 99% of the audio in n-core2.
+
+**Test of the remainder.** `TestServerWithoutSpeakersStaysReadyIfItsSiblingsShareAQueueTowardIt` is expected to fail.

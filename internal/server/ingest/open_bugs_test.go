@@ -92,3 +92,12 @@ func TestRestartDuringALastingOneWayDelayKeepsTheRegionClock(t *testing.T) {
 		}
 	}
 }
+
+func TestServerWithoutSpeakersStaysReadyIfItsSiblingsShareAQueueTowardIt(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-routes2")
+	cluster := newCluster(t, getSingleRegionConfig(1))
+	cluster.RunFor(2 * startupTime)
+	cluster.checkAllReady(time.Second)
+	cluster.delayPacketsFromOtherServers(cluster.getServer(0, 0), 300*time.Millisecond)
+	cluster.checkAllReady(30 * time.Second)
+}

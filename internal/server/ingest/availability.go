@@ -177,10 +177,11 @@ func (machine *Machine) getUnreadyReason() string {
 func (machine *Machine) reportSlowStart(now clock.Instant) {
 	if !machine.isReady() && now >= machine.nextStartWarningTime {
 		machine.nextStartWarningTime = now.Add(startWarningInterval)
-		message := "server admits nobody"
-		if !machine.replica.IsCaughtUp() {
-			message += "; start the other servers, or use --force-start if they are lost"
+		logger := machine.env.Logger.With("reason", machine.getUnreadyReason())
+		if machine.replica.IsCaughtUp() {
+			logger.Warn("server admits nobody")
+		} else {
+			logger.Warn("server admits nobody; start the other servers, or use --force-start if they are lost")
 		}
-		machine.env.Logger.Warn(message, "reason", machine.getUnreadyReason())
 	}
 }

@@ -18,4 +18,4 @@ Demoting the whole site after 1.5 s of overload was worse in 3 of the 4 runs tha
 **Test.** `TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays` and `TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover`.
 `TestVideoThatReturnsToANarrowOfficeCostsNoAudio` is marked as expected to fail.
 
-**Cost.** One byte in `Status`. For 68 s after a site's link was full, a member whose supplier fails has no rescue until it gets another.
+**Cost.** One byte in `Status`. For 68 s after a site's link was full (10 s if it has under 200 members), a member whose supplier fails has no rescue until it gets another.

@@ -203,7 +203,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 		status.Standing = wire.DrainingStanding
 	case attendee.member != nil:
 		status.Standing, status.WaitReason = wire.MemberStanding, cell.tracker.GetWaitReason(attendee.member)
-		status.IsSiteCongested = attendee.member.IsSiteCongested(cell.now)
+		status.IsSiteCongested = attendee.member.AreRescuesSuspended(cell.now)
 	}
 	status.IsShort, status.RedialSpread = cell.isShort(), cell.getRedialTime(cell.budget.GetFloorRate())
 	status.IsConserving, status.IsGrowing = cell.updateConserving(attendee), cell.tracker.IsGrowthStarved()

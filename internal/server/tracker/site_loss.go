@@ -23,6 +23,9 @@ const (
 	maxAudioEntryCount = 3
 	// congestionMemory spans the repair of a site's trees.
 	congestionMemory = 60 * time.Second
+	// The rescues of fewer than minCrowdedSiteSize members do not keep a link full. They are suspended for rescueSuspension, which
+	// spans a wire.Status, instead of congestionMemory.
+	minCrowdedSiteSize, rescueSuspension = 200, 2 * time.Second
 	// congestedPromotionInterval limits the directives of a congested site's promotions to about 300 kbit/s.
 	congestedPromotionInterval = 10 * time.Millisecond
 	// congestedResendRate limits its resent directives, in bytes per second. Those of a tick leave together, and must fit the link's queue.
@@ -43,6 +46,12 @@ func (tracker *Tracker) NoteSiteLoss(now clock.Instant, address netip.Addr, memb
 // IsSiteCongested reports whether the link into the member's LAN has been full within congestionMemory.
 func (member *Member) IsSiteCongested(now clock.Instant) bool {
 	return member.hasLANNeighbor() && now < member.site.congestionEnd
+}
+
+// AreRescuesSuspended returns wire.Status.IsSiteCongested.
+func (member *Member) AreRescuesSuspended(now clock.Instant) bool {
+	return member.IsSiteCongested(now) &&
+		(len(member.site.members) >= minCrowdedSiteSize || member.site.congestionEnd.Sub(now) > congestionMemory-rescueSuspension)
 }
 
 // admitSitePromotion reports whether the link into the member's site has room for the directives of a promotion.

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/pem"
 	"net/http"
 	"net/http/httptest"
@@ -10,8 +11,6 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"github.com/coder/websocket"
-
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 )
@@ -19,11 +18,7 @@ import (
 func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 	const expectedCount = 3
 	var reservationCount atomic.Int32
-	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if accepted, err := websocket.Accept(writer, request, nil); err == nil {
-			_ = accepted.CloseNow()
-		}
-	}))
+	listener := httptest.NewUnstartedServer(http.NotFoundHandler())
 	listener.EnableHTTP2, listener.TLS = true, paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}},
 		func(clock.Instant) bool { return reservationCount.Add(1) >= expectedCount })
 	listener.StartTLS()
@@ -36,7 +31,12 @@ func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, client := range map[string]*http.Client{"API": apiClient, "HTTP/2": listener.Client()} {
+	clients, roots := map[string]*http.Client{"API": apiClient, "HTTP/2": listener.Client()}, x509.NewCertPool()
+	roots.AddCert(listener.Certificate())
+	for name, protocols := range map[string][]string{"HTTP/1.1": {"http/1.1"}, "HTTP/1.1 without ALPN": nil} {
+		clients[name] = &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots, NextProtos: protocols}}}
+	}
+	for name, client := range clients {
 		response, err := client.Do(newGetRequest(t, listener.URL))
 		if err != nil {
 			t.Fatal(err)
@@ -46,14 +46,14 @@ func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 			t.Fatalf("the %s client caused %d reservations, expected 0", name, count)
 		}
 	}
-	//nolint:bodyclose // The WebSocket owns the response body.
-	webSocket, _, err := websocket.Dial(t.Context(), listener.URL, &websocket.DialOptions{HTTPClient: apiClient})
-	if err != nil {
-		t.Fatal(err)
-	}
-	_ = webSocket.CloseNow()
-	if count := reservationCount.Load(); count != expectedCount {
-		t.Errorf("the WebSocket opened after %d reservations, expected %d", count, expectedCount)
+	for browser, extensions := range map[string][]uint16{"Chromium": {0x3a3a, 0, 16, 43}, "Firefox": {0, 16, 34, 43}} {
+		for protocol, expected := range map[string]int32{"http/1.1": expectedCount, "h2": 0} {
+			reservationCount.Store(0)
+			_, err := listener.TLS.GetConfigForClient(&tls.ClientHelloInfo{SupportedProtos: []string{protocol}, Extensions: extensions})
+			if count := reservationCount.Load(); err != nil || count != expected {
+				t.Errorf("%s with %s caused %d reservations and error %v, expected %d and nil", browser, protocol, count, err, expected)
+			}
+		}
 	}
 }
 

@@ -17,10 +17,6 @@ const (
 	idleConnectionTimeout = 30 * time.Second
 )
 
-// APIProtocolName is offered by ALPN and never selected. It tells a server that the connection carries no media, so the egress
-// budget does not delay its handshake. Package http omits it for a WebSocket.
-const APIProtocolName = "meshrelay-api"
-
 // NewClient returns a client for the servers' URLs. It honors HTTPS_PROXY and NO_PROXY, and trusts
 // the PEM certificates in caFile, if that is not empty, besides the system's.
 func NewClient(caFile string) (*http.Client, error) {
@@ -33,11 +29,14 @@ func NewClient(caFile string) (*http.Client, error) {
 
 // newTransport trusts the system's certificates if roots is nil.
 func newTransport(roots *x509.CertPool) *http.Transport {
-	return &http.Transport{
+	transport := &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: dialAnyAddress,
 		TLSHandshakeTimeout: tlsHandshakeTimeout, IdleConnTimeout: idleConnectionTimeout,
-		TLSClientConfig: &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots, NextProtos: []string{"http/1.1", APIProtocolName}},
 	}
+	if roots != nil {
+		transport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}
+	}
+	return transport
 }
 
 // SendRequest sends body, which is JSON or nil, with the bearer token. A status of 300 or above becomes a

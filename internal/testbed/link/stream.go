@@ -37,8 +37,8 @@ const tlsStep = 1
 
 // HandshakePacer is a Receiver that may delay its answer to a ClientHello.
 type HandshakePacer interface {
-	// AdmitHandshake reports whether the answer is sent now. If not, it calls retry later.
-	AdmitHandshake(now time.Duration, retry func(now time.Duration)) bool
+	// AdmitHandshake reports whether the answer to the host at peerIndex is sent now. If not, it calls retry later.
+	AdmitHandshake(now time.Duration, peerIndex int, retry func(now time.Duration)) bool
 }
 
 // streamKey names a connection as the host's program does: port is the program's own UDP port.
@@ -328,7 +328,7 @@ func (stream *stream) readSegments(now time.Duration) {
 
 func (stream *stream) admitHandshake(now time.Duration) bool {
 	pacer, isPaced := stream.host.receiver.(HandshakePacer)
-	return !isPaced || pacer.AdmitHandshake(now, func(now time.Duration) {
+	return !isPaced || pacer.AdmitHandshake(now, int(stream.peerIndex), func(now time.Duration) {
 		if stream.host.streams[stream.key] == stream {
 			stream.readSegments(now)
 		}

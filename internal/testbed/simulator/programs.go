@@ -60,10 +60,14 @@ func (target *Node) attachReceiver(receiver link.Receiver) {
 type serverProgram struct {
 	*server.Server
 	machineSet
+	simulation *Simulation
 }
 
-// AdmitHandshake implements link.HandshakePacer.
-func (program *serverProgram) AdmitHandshake(now time.Duration, retry func(now time.Duration)) bool {
+// AdmitHandshake implements link.HandshakePacer. Only pages wait.
+func (program *serverProgram) AdmitHandshake(now time.Duration, peerIndex int, retry func(now time.Duration)) bool {
+	if peer := program.simulation.GetNode(peerIndex); peer.role != link.Attendee || !program.simulation.options.Plan.Attendees[peer.index].IsPage {
+		return true
+	}
 	ingestMachine := program.machineSet[0]
 	isAdmitted := program.ReserveHandshake(ingestMachine.clock.ReadClock(now))
 	if !isAdmitted {
@@ -82,7 +86,7 @@ func (target *Node) startServer() {
 		_, env := target.addMachine(address.Port(), monotonicClock)
 		cellEnvs = append(cellEnvs, env)
 	}
-	program := &serverProgram{machineSet: target.machines}
+	program := &serverProgram{machineSet: target.machines, simulation: simulation}
 	target.attachReceiver(program)
 	program.Server = server.New(monotonicClock.ReadClock(target.shard.GetTime()), server.Config{
 		Deployment: credentials.Deployment, ID: id, Secrets: credentials.Keys.Servers[id.Region][id.Index],

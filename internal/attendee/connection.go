@@ -272,6 +272,7 @@ func (attendee *Attendee) sendPing(link *serverLink) {
 	ping.IsOptional = ping.IsToPrimary && (link.isGrowing || attendee.isConserving() && connection.sampleCount >= initialSampleCount) &&
 		attendee.state == Joined && connection.suspectSince == 0 && attendee.now.Sub(link.lastStatus) < backupPingInterval-reportInterval/2
 	link.lastPing = attendee.now
+	link.path.addPing(ping)
 	if ping.IsOptional {
 		attendee.membership.isReportPending = false
 	} else {
@@ -390,6 +391,7 @@ func (attendee *Attendee) supervisePrimary() {
 	if (isSuspect || connection.sampleCount < initialSampleCount && !attendee.isDeferringRequests()) && attendee.now.Sub(primary.lastPing) >= pingInterval && attendee.state == Joined {
 		attendee.sendPing(primary)
 	}
+	attendee.samplePrimaryAnswers()
 	attendee.superviseMembership()
 }
 

@@ -36,15 +36,30 @@ func TestLossOnBothPathsMovesNoGroup(t *testing.T) {
 	for _, lossShare := range []float64{0.15, 0.3} {
 		setCellLoss(meeting, 0, lossShare)
 		setCellLoss(meeting, 1, lossShare)
-		for _, message := range meeting.RecordMessages(15 * time.Second) {
-			if message.Type != wire.AssignmentType {
-				continue
-			}
-			if primary := servertest.ParseMessage(message, wire.ParseAssignment).Primary; primary.Server != 0 {
-				t.Fatalf("with a loss of %v the primary is server %d, expected 0", lossShare, primary.Server)
-			}
+		checkPrimaryUnchanged(t, meeting, 15*time.Second, lossShare)
+	}
+}
+
+func checkPrimaryUnchanged(t *testing.T, meeting *servertest.Meeting, duration time.Duration, lossShare float64) {
+	t.Helper()
+	for _, message := range meeting.RecordMessages(duration) {
+		if message.Type != wire.AssignmentType {
+			continue
+		}
+		if primary := servertest.ParseMessage(message, wire.ParseAssignment).Primary; primary.Server != 0 {
+			t.Fatalf("with a loss of %v the primary is server %d, expected 0", lossShare, primary.Server)
 		}
 	}
+}
+
+func TestLossOfLargePacketsOnTheAttendeesLinkMovesNoGroup(t *testing.T) {
+	t.Parallel()
+	const lossShare = 0.4
+	meeting := servertest.StartMeeting(t, 1)
+	attendees := meeting.StartAttendees(1)
+	meeting.WaitForMainVideo(attendees)
+	attendees[0].IsInboundPacketLost = func(byteCount int) bool { return byteCount > 500 && meeting.Random.Float64() < lossShare }
+	checkPrimaryUnchanged(t, meeting, 30*time.Second, lossShare)
 }
 
 func TestAttendeesReturnToAnAvoidedServerIfItsSiblingFails(t *testing.T) {

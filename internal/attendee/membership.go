@@ -141,6 +141,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	if link == connection.primary || status.ClockID == connection.clockID && status.Layout == attendee.store.Layout {
 		attendee.addClockSample(status)
 	}
+	link.path.addAnswer(status.PingTime)
 	attendee.countBackupAnswer(link, attendee.now.Sub(status.PingTime))
 	if link == connection.primary {
 		attendee.playout.ConfirmReception(status.PingTime)

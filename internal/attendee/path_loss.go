@@ -1,6 +1,7 @@
 package attendee
 
 import (
+	"math/bits"
 	"time"
 
 	"example.com/meshrelay/internal/attendee/congestion"
@@ -14,6 +15,9 @@ const (
 	// minPromptAnswerCount answers of the backup without a loss show that the attendee's own link is not the cause.
 	// An answer is prompt up to maxPromptQueueDelay above the least round trip. A full queue drops few small packets, but delays them.
 	minPromptAnswerCount, maxPromptQueueDelay = 20, 40 * time.Millisecond
+	// The backup's answers are small, and the attendee's own link may lose only large packets. So on UDP the primary must have
+	// lost minLostAnswerCount of the answers in pathLoss.lostAnswerBits.
+	minLostAnswerCount = 4
 	// maxVerdictAge is how long after its hold a failed server's path still counts as lossy.
 	maxVerdictAge = 10 * time.Second
 )
@@ -27,6 +31,10 @@ type pathLoss struct {
 	isLossy, isLossless       bool
 	// promptAnswerCount counts a backup's answers since its last loss, while the primary's path is lossy.
 	promptAnswerCount int
+	// lostAnswerBits has a bit for each of the last sampled pings, which is set if its answer was lost.
+	lostAnswerBits uint32
+	// sampledPingTime is the send time of the sampled ping that awaits its answer, or 0.
+	sampledPingTime clock.Instant
 	// delays is used only on TCP.
 	delays congestion.DelayFilter
 }
@@ -48,6 +56,23 @@ func (path *pathLoss) closeWindow(now clock.Instant) {
 	path.isLossy = sentCount >= minLossPacketCount && 100*(sentCount-path.receivedCount) >= lossyPathPercent*sentCount
 	path.isLossless = sentCount >= minLossPacketCount && path.receivedCount >= sentCount
 	path.windowStart, path.firstCounter, path.receivedCount = now, path.nextCounter, 0
+}
+
+func (path *pathLoss) addPing(ping wire.Ping) {
+	if path.sampledPingTime == 0 && !ping.IsOptional {
+		path.sampledPingTime = ping.SendTime
+	}
+}
+
+// addAnswer counts the answer to the sampled ping as lost if pingTime is that of a later ping.
+func (path *pathLoss) addAnswer(pingTime clock.Instant) {
+	if path.sampledPingTime == 0 || pingTime < path.sampledPingTime {
+		return
+	}
+	if path.lostAnswerBits <<= 1; pingTime > path.sampledPingTime {
+		path.lostAnswerBits |= 1
+	}
+	path.sampledPingTime = 0
 }
 
 // measureServerPath takes a packet of link. TCP hides its loss, so a packet counts as lost there if one retransmission cannot explain its delay.
@@ -93,11 +118,26 @@ func (attendee *Attendee) restoreLossVerdict() {
 	if hold.wasLossy && current.path.isLossless && attendee.now.Sub(hold.end) < maxVerdictAge {
 		assigned.path.closeWindow(attendee.now)
 		assigned.path.isLossy, current.path.promptAnswerCount = true, minPromptAnswerCount
+		assigned.path.lostAnswerBits = 1<<minLostAnswerCount - 1 // The failover followed unanswered pings.
 	}
 	hold.wasLossy = false
 }
 
+// isPrimaryLosingAnswers reports whether the primary's loss extends to small packets. TCP does not show that, so it is true there.
+func (attendee *Attendee) isPrimaryLosingAnswers() bool {
+	return attendee.connection.isStream || bits.OnesCount32(attendee.connection.primary.path.lostAnswerBits) >= minLostAnswerCount
+}
+
+// samplePrimaryAnswers pings the primary as often as the backup while the comparison needs that.
+func (attendee *Attendee) samplePrimaryAnswers() {
+	primary, backup := attendee.connection.primary, attendee.connection.backup
+	if attendee.isComparingPaths() && backup.path.promptAnswerCount >= minPromptAnswerCount/2 && !attendee.isPrimaryLosingAnswers() &&
+		attendee.now.Sub(primary.lastPing) >= 2*urgentPingInterval {
+		attendee.sendPing(primary)
+	}
+}
+
 // prefersBackup returns wire.Ping.PrefersBackup.
 func (attendee *Attendee) prefersBackup() bool {
-	return attendee.isComparingPaths() && attendee.connection.backup.path.promptAnswerCount >= minPromptAnswerCount
+	return attendee.isComparingPaths() && attendee.connection.backup.path.promptAnswerCount >= minPromptAnswerCount && attendee.isPrimaryLosingAnswers()
 }

@@ -33,6 +33,8 @@ type Host struct {
 	RewriteMessage func(plaintext []byte) []byte
 	// IsPacketLost, unless it is nil, decides about each packet between this host and other.
 	IsPacketLost func(other *Host) bool
+	// IsInboundPacketLost, unless it is nil, decides about each packet to this host by its size.
+	IsInboundPacketLost func(byteCount int) bool
 	// InboundDelay is added to the delay of each packet to this host.
 	InboundDelay time.Duration
 	// SentBytes counts the packets with their IPv4 and UDP headers.
@@ -134,7 +136,7 @@ func (host *Host) SendPacket(destination node.Endpoint, packet []byte) {
 	}
 	host.SentBytes += headerBytes + len(packet)
 	host.meeting.recordPacket(host, receiver, packet)
-	if host.losesPacket(receiver) || receiver.losesPacket(host) {
+	if host.losesPacket(receiver) || receiver.losesPacket(host) || receiver.IsInboundPacketLost != nil && receiver.IsInboundPacketLost(len(packet)) {
 		return
 	}
 	packet = bytes.Clone(packet)

@@ -147,6 +147,7 @@ func (speaker *Speaker) getRecordingStatus(now clock.Instant) spool.Status {
 	}
 	if speaker.getState() != Refused {
 		status.UnsavedBytes += int64(speaker.heldBytes)
+		status.MaxUnwrittenBytes += int64(speaker.heldBytes)
 	}
 	return status
 }

@@ -132,16 +132,18 @@ const airStateTimeout = time.Second
 func (agent *Speaker) Stop() {
 	agent.Host.Call(func(now clock.Instant) { agent.Machine.SetSourceConnected(now, false) })
 	pingsSent := time.After(minStopDuration)
-	var unsavedBytes int64
-	if !waitUntil(saveTimeout, func() bool {
-		unsavedBytes = agent.GetStatus().Recording.UnsavedBytes
-		return unsavedBytes == 0
-	}) {
-		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it", "unsaved_bytes", unsavedBytes, "spool_directory", agent.spoolDirectory)
-	}
+	waitUntil(saveTimeout, func() bool { return agent.GetStatus().Recording.UnsavedBytes == 0 })
 	waitUntil(airStateTimeout, func() bool { return !agent.GetStatus().Recording.IsAirStatePending })
 	<-pingsSent
 	status := agent.GetStatus()
+	switch recording := status.Recording; {
+	case recording.MaxUnwrittenBytes > 0:
+		agent.logger.Error("part of the recording is not saved, and is lost because it was not written to the spool; a start with the same link sends only what the spool has",
+			"unsaved_bytes", recording.UnsavedBytes, "max_lost_bytes", recording.MaxUnwrittenBytes, "disk_error", recording.DiskError)
+	case recording.UnsavedBytes > 0:
+		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it",
+			"unsaved_bytes", recording.UnsavedBytes, "spool_directory", agent.spoolDirectory)
+	}
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
 		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo],
 		"malformed_message_count", status.MalformedMessageCount+status.Recording.MalformedMessageCount)

@@ -354,6 +354,15 @@ func (queue *fileQueue) getUnsavedBytes() int64 {
 	return total
 }
 
+func (queue *fileQueue) getMaxUnwrittenBytes() (total int64) {
+	for _, source := range queue.files {
+		if source.hasUnwrittenEntries {
+			total += source.unsavedBytes
+		}
+	}
+	return total
+}
+
 // getOldestCaptureTime returns a time before which no unsaved chunk of a file of this start was captured.
 func (source *file) getOldestCaptureTime() clock.Instant {
 	if !source.isLoaded {

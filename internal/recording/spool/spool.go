@@ -74,6 +74,8 @@ type Status struct {
 	Lag time.Duration
 	// UnsavedBytes is the size of the chunks that wait for acknowledgments.
 	UnsavedBytes int64
+	// MaxUnwrittenBytes is an upper bound on the part of UnsavedBytes that is only in memory.
+	MaxUnwrittenBytes int64
 	// SavedChunkCount, ResentChunkCount and DiscardedChunkCount count since the start.
 	SavedChunkCount, ResentChunkCount, DiscardedChunkCount, MalformedMessageCount uint64
 	// DamagedFileCount is the number of the spool's files that were damaged, torn or unreadable. How many
@@ -319,7 +321,7 @@ func (spool *Spool) GetNextDeadline() clock.Instant { return min(spool.nextPollT
 // GetStatus returns the state of the speaker's recording.
 func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status := spool.status
-	status.UnsavedBytes = spool.files.getUnsavedBytes()
+	status.UnsavedBytes, status.MaxUnwrittenBytes = spool.files.getUnsavedBytes(), spool.files.getMaxUnwrittenBytes()
 	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
 	status.DamagedFileCount = spool.files.damagedCount
 	status.IsAirStatePending = spool.air.isPending || spool.getNextAirState(now) != spool.air.state

@@ -1,15 +1,36 @@
 package systemtest_test
 
-import "testing"
+import (
+	"strings"
+	"testing"
+)
+
+// buildFullDiskPrefix returns a command prefix that mounts a full file system at fullDirectory, as HOME and TMPDIR.
+func buildFullDiskPrefix(fullDirectory string) []string {
+	// The root directory takes the only inode, so mkdir fails with ENOSPC.
+	const script = `mount -t tmpfs -o nr_inodes=1 none "$0" && HOME="$0" XDG_CONFIG_HOME= TMPDIR="$0" exec "$@"`
+	return []string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, fullDirectory}
+}
+
+func TestSpeakerOnAFullDiskReportsItsLossAtExit(t *testing.T) {
+	t.Parallel()
+	meeting, _ := writeLoopbackMeeting(t, 2)
+	meeting.startServer(t, nil, 0).waitForLog(t, "server started") // Saving needs two servers.
+	speaker := startProcess(t, buildFullDiskPrefix(t.TempDir()), "speaker", "--synthetic", meeting.issueLink(t, "speaker", "speaker"))
+	speaker.waitForLog(t, `"operation":"write"`)
+	speaker.sendTermination(t)
+	speaker.expectExit(t, 0, "is lost because it was not written to the spool")
+	if output := speaker.readLog(t); strings.Contains(output, "start the speaker again") {
+		t.Errorf("the log promises a resend, expected only the report of the loss:\n%s", output)
+	}
+}
 
 func TestSpeakerStartsOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	meeting, cluster := writeLoopbackMeeting(t, 2)
 	startServers(t, meeting, cluster)
-	// The root directory takes the only inode, so mkdir fails with ENOSPC.
-	const script = `mount -t tmpfs -o nr_inodes=1 none "$0" && HOME="$0" XDG_CONFIG_HOME= TMPDIR="$0" exec "$@"`
 	fullDirectory := t.TempDir()
-	prefix := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, fullDirectory}
+	prefix := buildFullDiskPrefix(fullDirectory)
 	for _, options := range [][]string{nil, {"--data-directory", fullDirectory}} {
 		arguments := append([]string{"speaker", "--synthetic", meeting.issueLink(t, "speaker", "speaker")}, options...)
 		speaker := startProcess(t, prefix, arguments...)

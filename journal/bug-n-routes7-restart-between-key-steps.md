@@ -17,3 +17,12 @@ In three runs on real processes, six agents lost no audio. Two lost 2 s of video
 
 **Cost.** A message of relay protocol 5, 6 bytes per status during the wait, which the egress budget pays for. Every attendee of the region fetches the deployment for each new key, also one that uses
 other servers; those requests are uncharged, as before. A step waits 4 s longer for the previous one.
+
+**A second cause,** found by a tester (a model) of that fix. A restart of the first server silenced the region for 20 to 23 s: it published the keys of all steps, and the speaker discarded those that the siblings still used.
+A starting server now polls its siblings, and publishes the key that one uses if a second server confirms it: another sibling, or its own `key-step.yaml` from before the restart.
+The owner's response alone is not enough, since a stolen server gives the same one. `TestRestartedServerPublishesTheKeysThatItsSiblingsUse` covers the three cases.
+In six runs with three servers no agent lost audio, and video gaps lasted up to 2.4 s. A start waits up to 250 ms for the first poll. Two stolen servers of a region can confirm each other's keys for 72 s per server of the deployment after a start.
+
+**Open in a region of two.** The same restart costs 2.2 to 3.4 s of audio there instead of 20 s, and up to 0.8 s at the next step. The restarted server admits nobody before its control log has caught up, which needs the sibling to reopen with the new key.
+Admitting earlier could air a removed speaker, so a fix needs key changes without a reopening, which was not attempted. `TestRestartWithANewKeyInARegionOfTwoCostsNoAudio` is marked.
+A server without `key-step.yaml` and with one running sibling has no second confirmation, and publishes the keys of its file.

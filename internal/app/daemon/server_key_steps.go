@@ -3,6 +3,11 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"time"
@@ -19,7 +24,34 @@ const (
 	keyStepPollInterval = time.Second
 	// keyStepDelay follows that wait. It lets a participant fetch the new keys from the server that reopened last.
 	keyStepDelay = 12 * time.Second
+	// keyStepFileName is the file of the data directory that has the deployment in effect while steps are pending.
+	keyStepFileName = "key-step.yaml"
 )
+
+func (mode serverMode) getKeyStepPath() string {
+	return filepath.Join(mode.configured.DataDirectory, keyStepFileName)
+}
+
+// storeKeyStep writes running to keyStepFileName if steps are pending, and otherwise removes that file.
+func (mode serverMode) storeKeyStep(running *config.Deployment, logger *slog.Logger) {
+	if mode.pendingReload == nil {
+		mode.removeKeyStep(logger)
+		return
+	}
+	encoded, err := running.Encode()
+	if err == nil {
+		err = mode.directoryLock.ReplaceFile(keyStepFileName, encoded)
+	}
+	if err != nil {
+		logger.Warn("the key step was not stored; do not restart the server before the last step", "error", err)
+	}
+}
+
+func (mode serverMode) removeKeyStep(logger *slog.Logger) {
+	if err := os.Remove(mode.getKeyStepPath()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		logger.Warn("the file of a completed key replacement was not removed", "error", err)
+	}
+}
 
 // startAwaitingKeyStep closes isDue once the next server's keys may be replaced. Without pending keys, isDue is nil.
 func (process *Server) startAwaitingKeyStep(ctx context.Context) (isDue <-chan struct{}, stop func()) {
@@ -76,5 +108,5 @@ func (process *Server) announceNextKeys(next *config.LoadedServer) {
 
 // getPublishedRegions returns the servers and keys that participants should use.
 func (process *Server) getPublishedRegions() []deployment.Region {
-	return cmp.Or(process.nextDeployment.Load(), process.mode.meeting.Deployment).Regions
+	return process.mode.siblingKeys.applyOverrides(cmp.Or(process.nextDeployment.Load(), process.mode.meeting.Deployment).Regions)
 }

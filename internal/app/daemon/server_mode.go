@@ -37,7 +37,8 @@ type serverMode struct {
 	credentials         *serverCredentials
 	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
 	pendingReload *config.LoadedServer
-	// directoryLock and processState are the same in all modes of a process.
+	// siblingKeys, directoryLock and processState are the same in all modes of a process.
+	siblingKeys   *siblingKeyWatch
 	directoryLock *native.DirectoryLock
 	processState  *console.ProcessState
 	// identity is that of the meeting's data directory.
@@ -137,6 +138,9 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 	if mode.identity, err = claimDataDirectory(ctx, mode, logger.With("server", loaded.Name)); err != nil && ctx.Err() == nil {
 		return err
 	}
+	var stopKeyWatch func()
+	mode.siblingKeys, stopKeyWatch = startSiblingKeyWatch(ctx, mode, logger.With("server", loaded.Name))
+	defer stopKeyWatch()
 	mode.selection = readSelection(loaded.DataDirectory)
 	for usable := mode; ctx.Err() == nil; {
 		if isStopping, shouldRestart := mode.processState.GetStopRequest(); isStopping {
@@ -171,11 +175,14 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
 		identity: mode.identity, selection: mode.selection, handover: mode.handover, recordingHandover: mode.recordingHandover,
-		pendingReload: mode.pendingReload,
+		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {
 		return next, fmt.Errorf("%w: %w", errNotOpened, err)
+	}
+	if mode.isReopened {
+		mode.storeKeyStep(mode.configured.Deployment, process.Logger)
 	}
 	removeRehearsalFiles := func() {
 		if err := os.RemoveAll(mode.getRehearsalDirectory()); err != nil {

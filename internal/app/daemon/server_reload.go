@@ -53,6 +53,7 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 	mode.configured, mode.credentials, mode.pendingReload = next, credentials, nil
 	if next != merged {
 		mode.pendingReload = merged
+		mode.storeKeyStep(process.mode.configured.Deployment, process.Logger)
 		process.Logger.Warn("several servers have new keys, which take effect one server at a time",
 			"remaining_server_count", len(next.Deployment.ListRekeyedServers(merged.Deployment)))
 	}

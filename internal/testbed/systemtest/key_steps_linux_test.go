@@ -6,9 +6,11 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -29,17 +31,21 @@ func TestUnchangedReloadDoesNotAdvanceAKeyReplacement(t *testing.T) {
 	reloadServers(t, `"needs_reopening":false`, server)
 }
 
+func startMockSibling(t *testing.T, serverURL string, handler http.HandlerFunc) {
+	t.Helper()
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", strings.TrimPrefix(serverURL, "http://"))
+	testutil.CheckNoError(t, err)
+	sibling := &httptest.Server{Listener: listener, Config: &http.Server{Handler: handler, ReadHeaderTimeout: testutil.Timeout}}
+	sibling.Start()
+	t.Cleanup(sibling.Close)
+}
+
 func TestServerPublishesTheKeyOfASiblingBeforeItReopens(t *testing.T) {
 	t.Parallel()
 	meeting, cluster := writeLoopbackMeeting(t, 2)
 	serverURLs := cluster.Deployment.GetServerURLs()
 	// The mock of lab-2 holds the lock on reopening for the whole test.
-	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", strings.TrimPrefix(serverURLs[1], "http://"))
-	testutil.CheckNoError(t, err)
-	sibling := &httptest.Server{Listener: listener, Config: &http.Server{ReadHeaderTimeout: testutil.Timeout}}
-	sibling.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Meshrelay-Reopening", "true") })
-	sibling.Start()
-	t.Cleanup(sibling.Close)
+	startMockSibling(t, serverURLs[1], func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Meshrelay-Reopening", "true") })
 	server := meeting.startServer(t, nil, 0)
 	server.waitForLog(t, "server started")
 	runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, "lab-2")
@@ -48,4 +54,83 @@ func TestServerPublishesTheKeyOfASiblingBeforeItReopens(t *testing.T) {
 		published, err := config.FetchDeployment(t.Context(), http.DefaultClient, serverURLs[0])
 		return err == nil && len(cluster.Deployment.ListRekeyedServers(published)) == 1
 	})
+}
+
+// countNewKeys returns for how many servers lab-1 publishes another key than cluster has.
+func countNewKeys(t *testing.T, cluster *config.Cluster) int {
+	t.Helper()
+	published, err := config.FetchDeployment(t.Context(), http.DefaultClient, cluster.Deployment.GetServerURLs()[0])
+	testutil.CheckNoError(t, err)
+	return len(cluster.Deployment.ListRekeyedServers(published))
+}
+
+func TestRestartedServerPublishesTheKeysThatItsSiblingsUse(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		serverCount, expectedNewKeyCount int
+		hasReloaded                      bool
+	}{
+		"confirmed by a second sibling": {serverCount: 3, expectedNewKeyCount: 1},
+		"confirmed by the stored step":  {serverCount: 2, expectedNewKeyCount: 1, hasReloaded: true},
+		"claimed only by the owner":     {serverCount: 2, expectedNewKeyCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meeting, cluster := writeLoopbackMeeting(t, test.serverCount)
+			oldDeployment, err := cluster.Deployment.Encode()
+			testutil.CheckNoError(t, err)
+			var hasCompletedSteps atomic.Bool
+			for _, serverURL := range cluster.Deployment.GetServerURLs()[1:] {
+				startMockSibling(t, serverURL, func(writer http.ResponseWriter, request *http.Request) {
+					switch {
+					case request.URL.Path != config.DeploymentPath:
+						writer.Header().Set("Meshrelay-Reopening", "true") // lab-1 takes no step.
+						http.NotFound(writer, request)
+					case hasCompletedSteps.Load():
+						http.ServeFile(writer, request, filepath.Join(meeting.directory, config.DeploymentFileName))
+					default:
+						_, _ = writer.Write(oldDeployment)
+					}
+				})
+			}
+			server := meeting.startServer(t, nil, 0)
+			server.waitForLog(t, "server started")
+			for _, configured := range cluster.Servers {
+				runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, configured.Name)
+			}
+			if test.hasReloaded {
+				reloadServers(t, "take effect one server at a time", server)
+			}
+			server.sendTermination(t)
+			server.expectExit(t, 0, "")
+			server = meeting.startServer(t, nil, 0)
+			server.waitForLog(t, "server started")
+			server.waitForLog(t, "the region uses other server keys")
+			if newKeyCount := countNewKeys(t, cluster); newKeyCount != test.expectedNewKeyCount {
+				t.Fatalf("lab-1 publishes %d new keys, expected %d", newKeyCount, test.expectedNewKeyCount)
+			}
+			hasCompletedSteps.Store(true)
+			testutil.WaitUntil(t, "lab-1 publishes all new keys", func() bool { return countNewKeys(t, cluster) == test.serverCount })
+		})
+	}
+}
+
+func TestRestartWithANewKeyInARegionOfTwoCostsNoAudio(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-routes7")
+	hasStalled := testutil.WatchForStall(t)
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	servers := startServers(t, meeting, cluster)
+	meeting.startSpeaker(t, nil)
+	attendee := meeting.startAttendee(t, nil)
+	attendee.waitForPlayout(t)
+	runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, "lab-1")
+	servers[0].sendTermination(t)
+	servers[0].expectExit(t, 0, "")
+	meeting.startServer(t, nil, 0).waitForLog(t, "server started")
+	reloadServers(t, `"needs_reopening":true`, servers[1])
+	for index := range servers {
+		waitForReadiness(t, cluster, index, http.StatusOK)
+	}
+	attendee.waitForPlayout(t)
+	attendee.checkNoAudioLoss(t, hasStalled)
 }

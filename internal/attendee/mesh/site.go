@@ -22,9 +22,11 @@ const (
 	// A stripe of a member of a LAN is starving for lackLifetime after one of its chunks has needed a rescue.
 	lackLifetime = 300 * time.Millisecond
 	// A LAN that carries under slowLANCopyCount copies is measured again every slowLANInterval. A passing fault of the
-	// train's receiver may have been the cause.
-	slowLANCopyCount = 8
-	slowLANInterval  = 8 * time.Second
+	// train's receiver may have been the cause. So is any other site under slowSiteCopyCount, since that fault may
+	// have lengthened the round trip too.
+	slowLANCopyCount  = 8
+	slowSiteCopyCount = 2
+	slowLANInterval   = 8 * time.Second
 	// trainSpread separates the trains of neighbors that join together, which would share one receiver's link.
 	trainSpread = 200 * time.Millisecond
 )
@@ -220,7 +222,8 @@ func (mesh *Mesh) findSiteLink() *peerlink.Link {
 func (mesh *Mesh) needsSiteMeasurement() bool {
 	site := &mesh.site
 	rate := site.controller.GetMeasuredRate()
-	isDoubtful := mesh.isOnLAN() && rate < slowLANCopyCount*mesh.GetLevelCost(stripe.FullLevel)
+	fullCost := mesh.GetLevelCost(stripe.FullLevel)
+	isDoubtful := mesh.isOnLAN() && rate < slowLANCopyCount*fullCost || rate < slowSiteCopyCount*fullCost
 	return rate == 0 || isDoubtful && mesh.now.Sub(site.lastMeasurement) >= slowLANInterval ||
 		site.controller.NeedsMeasurement(mesh.now, mesh.upload.granted != 0)
 }

@@ -91,9 +91,11 @@ type stripeState struct {
 	lackTime clock.Instant
 }
 
-// getNextQuickAttempts returns quickAttempts for the next planned supplier.
-func (state *stripeState) getNextQuickAttempts() uint8 {
+// getNextQuickAttempts returns quickAttempts for the supplier that directive names.
+func (state *stripeState) getNextQuickAttempts(directive *wire.Directive) uint8 {
 	switch {
+	case state.planned == wire.ServerSupplier && state.hasDelivered && directive.UsesDataChannel:
+		return 0 // Each failure leads back to the server, so a slow browser would never get a whole dial.
 	case state.hasDelivered:
 		return maxQuickAttempts
 	case state.isFaulty && state.quickAttempts > 0:
@@ -127,7 +129,7 @@ func (mesh *Mesh) assignStripes(directive *wire.Directive) {
 		*state = stripeState{
 			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag,
 			isLeased: state.isLeased || state.planned == wire.ServerSupplier, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
-			quickAttempts: state.getNextQuickAttempts(),
+			quickAttempts: state.getNextQuickAttempts(directive),
 		}
 		if state.previous == supplier {
 			state.previous = nil

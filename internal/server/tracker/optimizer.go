@@ -66,6 +66,9 @@ func (tracker *Tracker) visitMember(member *Member) {
 // improveNode moves an attached node if that saves a copy from the server or into a site, or much lag.
 func (tracker *Tracker) improveNode(own *node) {
 	own.updateSets() // Its site may have grown.
+	if own.isOnServer() && own.lag > own.parent.getOutputLag()+own.member.accessDelay+lagTolerance {
+		own.updateLags() // The round trip at its attachment included a stall or a queue.
+	}
 	if own.quota > 0 && (own.remoteCount == 0 || tracker.isNeedlessSeed(own)) || !own.isNeeded() {
 		if tracker.setQuota(own, 0); own.parent == nil {
 			return

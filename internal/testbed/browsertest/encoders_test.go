@@ -166,15 +166,19 @@ func TestAudioInBurstsIsWholeAndReported(t *testing.T) {
 
 func TestChangedSlideStaysOnScreenAndInTheRecording(t *testing.T) {
 	t.Parallel()
-	const seconds = 11
+	// The encoder runs until the second page has loaded, which can take any time. That page then gets the picture within joinTimeout.
+	const seconds, joinTimeout = 600, 4 * time.Second
 	first, second := color{255, 0, 0}, color{0, 0, 255}
 	meeting := startEncoderMeeting(t, "europe")
 	browser := startBrowser(t)
 	viewer := browser.openPage(meeting.attendeeLink)
 	viewer.waitForTrue(`document.querySelector("#stage video").srcObject`)
+	commandReader, commandWriter, err := os.Pipe()
+	testutil.CheckNoError(t, err)
+	t.Cleanup(func() { _, _ = commandReader.Close(), commandWriter.Close() })
 	// The video is a key frame and a delta frame, and then nothing.
-	_, wait := startEncoder(t, meeting.speakerLink, "-re -f lavfi -i color=red:s=640x360:r=1:d=2,drawbox=c=blue:t=fill:enable=n -re "+
-		getToneInput(seconds)+" -max_interleave_delta 50000 -sc_threshold 0 "+ffmpegVideoOptions)
+	_, wait := startEncoderWithInput(t, meeting.speakerLink, "-re -f lavfi -i color=red:s=640x360:r=1:d=2,drawbox=c=blue:t=fill:enable=n -re "+
+		getToneInput(seconds)+" -max_interleave_delta 50000 -sc_threshold 0 "+ffmpegVideoOptions, commandReader)
 	expected := picture{name: "Encoder", width: 640, color: second, isStill: true}
 	viewer.waitForPicture("#stage", expected)
 	viewer.execute(`window.changeCount = 0;
@@ -186,7 +190,17 @@ func TestChangedSlideStaysOnScreenAndInTheRecording(t *testing.T) {
 	if count := getValue[int](viewer, "changeCount"); count > 0 {
 		t.Errorf("the still picture was replaced or hidden %d times, expected 0", count)
 	}
-	browser.openPage(meeting.attendeeLink).waitForPicture("#stage", expected)
+	joiner := browser.openPage(meeting.attendeeLink)
+	joiner.waitForText("#phase", "Live")
+	joinTime, hasStalled := time.Now(), testutil.WatchForStall(t)
+	joiner.waitForPicture("#stage", expected)
+	elapsed := time.Since(joinTime)
+	t.Logf("the second page showed the picture %v after it connected", elapsed)
+	if elapsed > joinTimeout && !hasStalled() {
+		t.Errorf("the picture took %v, expected at most %v", elapsed, joinTimeout)
+	}
+	_, err = commandWriter.WriteString("q")
+	testutil.CheckNoError(t, err)
 	testutil.CheckNoError(t, wait())
 	for _, path := range meeting.exportFiles() {
 		if colors := slices.CompactFunc(decodeColors(t, path), color.isNear); !slices.EqualFunc(colors, []color{first, second}, color.isNear) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"os/exec"
 	"strings"
 	"sync"
@@ -33,6 +34,12 @@ func startFFmpeg(t *testing.T, relay *directRelay, background color, frequency i
 // speaker agent behind link. wait returns when ffmpeg has ended.
 func startEncoder(t *testing.T, link, options string) (stop func(), wait func() error) {
 	t.Helper()
+	return startEncoderWithInput(t, link, options, nil)
+}
+
+// startEncoderWithInput is startEncoder with standardInput, on which "q" ends ffmpeg and its session.
+func startEncoderWithInput(t *testing.T, link, options string, standardInput io.Reader) (stop func(), wait func() error) {
+	t.Helper()
 	agent, err := config.ParseLink(link)
 	testutil.CheckNoError(t, err)
 	arguments := strings.Fields(fmt.Sprintf("-loglevel warning %s -c:a libopus -ac 2 -b:a 48k -f whip -handshake_timeout 60000 -authorization %s %s/whip",
@@ -40,7 +47,7 @@ func startEncoder(t *testing.T, link, options string) (stop func(), wait func() 
 	ctx, cancel := context.WithCancel(t.Context())
 	command := exec.CommandContext(ctx, testutil.FindProgram(t, "ffmpeg"), arguments...)
 	var output bytes.Buffer
-	command.Stderr = &output
+	command.Stdin, command.Stderr = standardInput, &output
 	if err := command.Start(); err != nil {
 		t.Fatal(err)
 	}

@@ -22,6 +22,8 @@ const (
 	overloadGrowth     = 40 * time.Millisecond
 	queuedLossPercent  = 15
 	policedLossPercent = 40
+	// A policer causes at least minPolicedGapCount gaps in a run. Fewer are the loss bursts of a radio link.
+	minPolicedGapCount = 5
 	// The capacity is measured between packets that waited for each other, if they took minBusyTime. A link without
 	// a queue has none. Errors lower the estimate, so the highest one of capacityMemory counts.
 	minBusyTime    = 80 * time.Millisecond
@@ -47,9 +49,9 @@ type Path struct {
 	DelayFilter
 	// IsReference marks a sender whose own uplink is never the bottleneck: a server.
 	IsReference bool
-	// receivedCount, lostCount and leastDelay cover the Downlink's current window.
-	receivedCount, lostCount int32
-	leastDelay               time.Duration
+	// These cover the Downlink's current window. A gap is a sequence of lost packets.
+	receivedCount, lostCount, gapCount int32
+	leastDelay                         time.Duration
 }
 
 // run is a sequence of congested windows.
@@ -57,6 +59,7 @@ type run struct {
 	start                               clock.Instant
 	windowCount                         int
 	byteCount, receivedCount, lostCount int
+	gapCount                            int
 	leastDelay, peakDelay               time.Duration
 	busy                                busySum
 }
@@ -111,6 +114,7 @@ func (downlink *Downlink) AddPacket(now clock.Instant, path *Path, timestamp uin
 		downlink.paths, path.leastDelay = append(downlink.paths, path), path.GetLastDelay()
 	}
 	path.receivedCount, path.lostCount = path.receivedCount+1, path.lostCount+int32(lostCount)
+	path.gapCount += int32(min(lostCount, 1))
 	path.leastDelay = min(path.leastDelay, path.GetLastDelay())
 	downlink.byteCount, downlink.packetCount = downlink.byteCount+wireBytes, downlink.packetCount+1
 	if gap <= path.GetLastDelay() {
@@ -130,7 +134,7 @@ func (downlink *Downlink) AddPacket(now clock.Instant, path *Path, timestamp uin
 
 func (downlink *Downlink) startWindow(now clock.Instant) {
 	for _, path := range downlink.paths {
-		path.receivedCount, path.lostCount = 0, 0
+		path.receivedCount, path.lostCount, path.gapCount = 0, 0, 0
 	}
 	clear(downlink.paths)
 	downlink.paths, downlink.windowStart, downlink.byteCount, downlink.packetCount = downlink.paths[:0], now, 0, 0
@@ -138,7 +142,7 @@ func (downlink *Downlink) startWindow(now clock.Instant) {
 }
 
 func (downlink *Downlink) closeWindow(now clock.Instant) {
-	var congestedCount, congestedPathCount, lostCount int
+	var congestedCount, congestedPathCount, lostCount, gapCount int
 	var delaySum time.Duration
 	hasClearReference := false
 	for _, path := range downlink.paths {
@@ -148,6 +152,7 @@ func (downlink *Downlink) closeWindow(now clock.Instant) {
 		}
 		congestedCount, congestedPathCount = congestedCount+int(path.receivedCount), congestedPathCount+1
 		lostCount, delaySum = lostCount+int(path.lostCount), delaySum+time.Duration(path.receivedCount)*path.leastDelay
+		gapCount += int(path.gapCount)
 		if path.IsReference {
 			downlink.referenceTime = now
 		}
@@ -169,6 +174,7 @@ func (downlink *Downlink) closeWindow(now clock.Instant) {
 	}
 	current.windowCount, current.byteCount = current.windowCount+1, current.byteCount+downlink.byteCount
 	current.receivedCount, current.lostCount = current.receivedCount+downlink.packetCount, current.lostCount+lostCount
+	current.gapCount += gapCount
 	current.leastDelay, current.peakDelay = min(current.leastDelay, delay), max(current.peakDelay, delay)
 	current.busy = busySum{current.busy.byteCount + downlink.busy.byteCount, current.busy.duration + downlink.busy.duration}
 	if current.windowCount >= minRunLength && hasReference && current.isOverload(delay, downlink.DelayAllowance) {
@@ -192,7 +198,8 @@ func (current *run) getRate(now clock.Instant) int {
 func (current *run) isOverload(delay, allowance time.Duration) bool {
 	lossPercent := 100 * current.lostCount / (current.lostCount + current.receivedCount)
 	return delay-current.leastDelay >= overloadGrowth && delay >= allowance ||
-		delay >= congestedDelay && lossPercent >= queuedLossPercent || lossPercent >= policedLossPercent
+		delay >= congestedDelay && lossPercent >= queuedLossPercent ||
+		lossPercent >= policedLossPercent && current.gapCount >= minPolicedGapCount
 }
 
 func (downlink *Downlink) checkBurst(now clock.Instant, delay time.Duration, wireBytes int) {

@@ -2,6 +2,7 @@ package congestion_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -85,6 +86,27 @@ func TestDownlinkBlamesItselfForNoOtherFault(t *testing.T) {
 		model.sendFor(20*time.Second, offeredRate)
 		if count := model.GetOverloadCount(); count != 0 {
 			t.Errorf("%s: the overload count is %d, expected 0", name, count)
+		}
+	}
+}
+
+// A radio link loses bursts of packets. At a low packet rate, two of them exceed the loss of a policer.
+func TestDownlinkDistinguishesLossBurstsFromAPolicer(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		lostCounts []int
+		isOverload bool
+	}{
+		"two bursts": {[]int{0, 0, 0, 6, 0, 0, 0, 0, 0, 0, 0, 9}, false},
+		"policer":    {slices.Repeat([]int{1}, 24), true},
+	} {
+		var downlink congestion.Downlink
+		path, now := congestion.Path{IsReference: true}, clock.Instant(time.Hour)
+		for _, lostCount := range slices.Concat(make([]int, 80), testCase.lostCounts, make([]int, 80)) {
+			now = now.Add(20 * time.Millisecond)
+			downlink.AddPacket(now, &path, wire.GetTimestamp(now), downlinkPacketBytes, lostCount)
+		}
+		if count := downlink.GetOverloadCount(); (count > 0) != testCase.isOverload {
+			t.Errorf("%s: the overload count is %d, expected an overload: %t", name, count, testCase.isOverload)
 		}
 	}
 }

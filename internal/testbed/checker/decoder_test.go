@@ -77,6 +77,8 @@ type priorityCase struct {
 	video wire.Message
 	// hasNoEvidence leaves out the server's packet to the requester before the request.
 	hasNoEvidence bool
+	// hasOutage ends an outage without a restart after the first request. The server then shows its session and the manifest again.
+	hasOutage bool
 	// isBlockedLater blocks the requester's connection after the request.
 	isBlockedLater bool
 	// isVideoQueued keeps the video in the TCP queue, and wasVideoQueued releases earlier video from it.
@@ -95,6 +97,17 @@ func (testCase *priorityCase) rescueVideo(h *history, seed, requester checker.Ho
 	if !testCase.isVideoQueued {
 		h.shard.NotePacketSent(eastServer, seed, 1000, video)
 	}
+}
+
+func (testCase *priorityCase) endOutage(h *history, seed, requester checker.Host, frame *sentFrame) {
+	if !testCase.hasOutage {
+		return
+	}
+	h.shard.NoteServerOutage(checker.ServerOutage{Start: h.now, End: h.now})
+	later := *frame
+	later.captureTime += time.Second
+	h.sendMessages(eastServer, requester, wire.Manifest{Cause: wire.SeedCause, Encoded: buildManifest(&later).Encoded})
+	h.sendMessages(eastServer, seed, wire.Manifest{Cause: wire.SeedCause, Encoded: buildManifest(frame).Encoded})
 }
 
 func TestRescuePriority(t *testing.T) {
@@ -118,6 +131,7 @@ func TestRescuePriority(t *testing.T) {
 		{name: "ignored without a known session", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true},
 		{name: "refused without a known session", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true, answer: refusal, isViolation: true},
 		{name: "second request ignored", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, isRepeated: true},
+		{name: "second request ignored after an outage", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, hasOutage: true, isRepeated: true},
 		{name: "hint of 19 ms", requestAge: requestAge, rescueDelay: time.Second, answer: wire.Refusal{RetryAfter: 19 * time.Millisecond}, isViolation: true},
 	}
 	for _, testCase := range testCases {
@@ -145,6 +159,7 @@ func TestRescuePriority(t *testing.T) {
 					if testCase.isBlocked {
 						h.shard.NoteStreamBlocked(eastServer, requester.host)
 					}
+					testCase.endOutage(h, seed.host, requester.host, frame)
 					if testCase.isRepeated {
 						h.sendMessages(requester.host, eastServer, request)
 					}

@@ -127,7 +127,9 @@ func (shard *Shard) NoteServerOutage(outage ServerOutage) {
 	if shard.decoder != nil {
 		state := shard.decoder.getServer(Host{Role: RoleServer, Region: outage.Server.Region, Index: int32(outage.Server.Index)})
 		state.evaluateRequests(outage.Start)
-		state.held, state.pending = nil, nil
+		if state.pending = nil; outage.IsRestart {
+			state.held = nil
+		}
 		clear(state.lastSendTimes)
 	}
 	shard.summary.ServerOutages = append(shard.summary.ServerOutages, outage)

@@ -8,11 +8,11 @@
 2. Playout reported a gap to the player after its deadline check. A player that allocates there can wait for the garbage collector.
 3. The kernel can preempt the thread between the last clock reading and the player's call.
 
-**Fix.** A queue may add 2 ms at each hop, and at the speaker unless the calendars agree with the later time (n-routes1). Playout checks the deadline again after reporting a gap.
+**Fix.** A queue may add 2 ms at each hop, and at the speaker unless the calendars agree with the later time (n-routes1). A gap is a field of the next frame, so no player code runs between the deadline check and the handover (n-flaky3).
 
-**Test.** `TestUplinkQueueDatesAudioWithinThePlayoutReserve`, `TestStallAfterTheDeadlineCheckPlaysNoLateAudio`, `TestAudioThatExpiresDuringASkipIsInTheNextSkip`.
+**Test.** `TestUplinkQueueDatesAudioWithinThePlayoutReserve`, `TestStallAfterTheDeadlineCheckPlaysNoLateAudio`.
 
-**Cost.** An uncertain offset dates a speaker up to 18 ms earlier. A frame that expires during a skip is in a second skip, or leaves the first as its epoch's last event.
+**Cost.** An uncertain offset dates a speaker up to 18 ms earlier.
 
 **The third cause has no fix.** Some instruction follows the last clock reading. A run that is suspended there and one that is not have read
 the same values, so both hand the frame over. At a load average of 200 on 32 cores, 1 of 834,129 frames was late: 506 ms old at the reading, and handed

@@ -88,11 +88,12 @@ func (monitor *monitor) playVideoFrame(now clock.Instant, stream *monitoredStrea
 }
 
 func (monitor *monitor) playFrame(now clock.Instant, stream *monitoredStream, first *livechunk.Chunk, channels media.ChannelSet, payloads [][]byte) {
+	frame := media.PlayedFrame{Stream: stream.id, FirstCounter: first.Counter, Channels: channels, Header: first.Header, CaptureTime: first.CaptureTime, Payloads: payloads}
 	if stream.nextCounter != 0 && first.Counter > stream.nextCounter {
-		monitor.player.SkipChunks(now, media.Skip{Stream: stream.id, FirstCounter: stream.nextCounter, EndCounter: first.Counter})
+		frame.Skip = media.Skip{Stream: stream.id, FirstCounter: stream.nextCounter, EndCounter: first.Counter}
 	}
 	stream.nextCounter = first.Counter + uint32(len(payloads))
-	monitor.player.PlayFrame(now, &media.PlayedFrame{Stream: stream.id, FirstCounter: first.Counter, Channels: channels, Header: first.Header, CaptureTime: first.CaptureTime, Payloads: payloads})
+	monitor.player.PlayFrame(now, &frame)
 }
 
 func (monitor *monitor) repairGaps(now clock.Instant, roundTrip time.Duration, request func(now clock.Instant, gaps livechunk.Range)) {

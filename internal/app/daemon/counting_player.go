@@ -14,16 +14,10 @@ type countingPlayer struct {
 
 func (counter *countingPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	counter.frameCounts[frame.Stream.Kind]++
+	counter.skipCounts[frame.Stream.Kind] += int64(frame.Skip.GetChunkCount())
+	counter.stalledAudioCount += int64(frame.Skip.StalledCount)
 	for _, player := range counter.players {
 		player.PlayFrame(now, frame)
-	}
-}
-
-func (counter *countingPlayer) SkipChunks(now clock.Instant, skip media.Skip) {
-	counter.skipCounts[skip.Stream.Kind] += int64(skip.EndCounter - skip.FirstCounter)
-	counter.stalledAudioCount += int64(skip.StalledCount)
-	for _, player := range counter.players {
-		player.SkipChunks(now, skip)
 	}
 }
 

@@ -72,9 +72,6 @@ func (fanout *Fanout) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	}
 }
 
-// SkipChunks implements media.Player.
-func (fanout *Fanout) SkipChunks(clock.Instant, media.Skip) {}
-
 // NoteAudioArrival implements media.Player.
 func (fanout *Fanout) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
 

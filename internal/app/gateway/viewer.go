@@ -65,9 +65,6 @@ func (viewer *Viewer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	}
 }
 
-// SkipChunks implements media.Player. The writers find gaps from the counters.
-func (viewer *Viewer) SkipChunks(clock.Instant, media.Skip) {}
-
 // NoteAudioArrival implements media.Player.
 func (viewer *Viewer) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
 

@@ -35,11 +35,13 @@ type PlayedFrame struct {
 	// Payloads holds each chunk's payload. The bytes are immutable and may be retained; the outer
 	// slice may not.
 	Payloads [][]byte
+	// Skip is the gap before the frame, or empty. As a part of the frame, it can neither delay it nor be reported without it.
+	Skip Skip
 }
 
 // Skip reports that the chunks of Stream from FirstCounter up to, and excluding, EndCounter will not
 // be played. Within an epoch, every counter between two played frames is in exactly one Skip, which
-// precedes the later frame.
+// is that of the later frame.
 type Skip struct {
 	Stream                   StreamID
 	FirstCounter, EndCounter uint32
@@ -47,12 +49,13 @@ type Skip struct {
 	StalledCount uint32
 }
 
+// GetChunkCount returns the number of skipped chunks.
+func (skip Skip) GetChunkCount() int { return int(skip.EndCounter - skip.FirstCounter) }
+
 // Player receives a node's playout, in the machine's serialized context. Its methods never block.
 type Player interface {
 	// PlayFrame hands over a frame that is due now. It must not retain frame.
 	PlayFrame(now clock.Instant, frame *PlayedFrame)
-	// SkipChunks reports a gap.
-	SkipChunks(now clock.Instant, skip Skip)
 	// NoteAudioArrival reports that an audio chunk has entered the playout buffer.
 	NoteAudioArrival(now clock.Instant, stream StreamID, counter uint32)
 	// SetReducedQuality reports whether the active speaker's picture is now the FallbackChannel's

@@ -51,7 +51,6 @@ type fixture struct {
 	events         map[int][]func()
 	played         map[media.StreamID][]playedFrame
 	playedEnd      map[media.StreamID]uint32
-	pendingSkip    *media.Skip
 	stalledCount   uint32
 	qualityChanges []bool
 }
@@ -69,11 +68,13 @@ func (f *fixture) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	end, hasPlayed := f.playedEnd[frame.Stream]
 	hasGap := hasPlayed && end != frame.FirstCounter
 	expectedSkip := media.Skip{Stream: frame.Stream, FirstCounter: end, EndCounter: frame.FirstCounter}
+	skip := frame.Skip
+	f.stalledCount, skip.StalledCount = f.stalledCount+skip.StalledCount, 0
 	switch {
 	case frame.FirstCounter < end:
 		f.t.Fatalf("%v: counter is %d, expected at least %d", frame.Stream, frame.FirstCounter, end)
-	case hasGap != (f.pendingSkip != nil) || hasGap && *f.pendingSkip != expectedSkip:
-		f.t.Fatalf("skip is %+v, expected %+v unless that is empty", f.pendingSkip, expectedSkip)
+	case hasGap != (skip != media.Skip{}) || hasGap && skip != expectedSkip:
+		f.t.Fatalf("skip is %+v, expected %+v unless that is empty", skip, expectedSkip)
 	case (hasGap || !hasPlayed) && !frame.Header.IsKey:
 		f.t.Fatalf("%v resumed at counter %d, expected a key frame", frame.Stream, frame.FirstCounter)
 	case len(frame.Payloads) != int(frame.Header.Count):
@@ -84,16 +85,8 @@ func (f *fixture) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 			f.t.Fatalf("payload is %x, expected %x", payload, expected)
 		}
 	}
-	f.pendingSkip, f.playedEnd[frame.Stream] = nil, frame.FirstCounter+uint32(len(frame.Payloads))
+	f.playedEnd[frame.Stream] = frame.FirstCounter + uint32(len(frame.Payloads))
 	f.played[frame.Stream] = append(f.played[frame.Stream], playedFrame{index: int(frame.Header.Timestamp), age: now.Sub(frame.CaptureTime)})
-}
-
-func (f *fixture) SkipChunks(now clock.Instant, skip media.Skip) {
-	if f.pendingSkip != nil {
-		f.t.Fatalf("skip %+v follows skip %+v, expected a frame between them", skip, *f.pendingSkip)
-	}
-	f.stalledCount, skip.StalledCount = f.stalledCount+skip.StalledCount, 0
-	f.pendingSkip = &skip
 }
 
 func (f *fixture) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}

@@ -12,14 +12,15 @@ import (
 	"example.com/meshrelay/internal/protocol/playout"
 )
 
-// stallingPlayer advances the clock by 145 ms in SkipChunks, as if its thread were descheduled there.
+// stallingPlayer advances the clock by 145 ms when it processes a skip, as if its thread were descheduled there.
 type stallingPlayer struct{ *fixture }
-
-func (player stallingPlayer) SkipChunks(clock.Instant, media.Skip) { player.now += 145 }
 
 func (player stallingPlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 	if age := getLocalTime(player.now).Sub(frame.CaptureTime); age > playout.OnTimeLimit {
 		player.t.Errorf("chunk %d was played at age %v, expected at most %v", frame.FirstCounter, age, playout.OnTimeLimit)
+	}
+	if frame.Skip.GetChunkCount() > 0 {
+		player.now += 145
 	}
 }
 
@@ -32,31 +33,29 @@ func TestStallAfterTheDeadlineCheckPlaysNoLateAudio(t *testing.T) {
 	f.runUntil(1500)
 }
 
-// rangePlayer records the counters of frames and skips, and stalls for 45 ms in its first skip.
+// rangePlayer records the counters of the frames and skips of a stallingPlayer.
 type rangePlayer struct {
-	*fixture
+	stallingPlayer
 	ranges []string
 }
 
-func (player *rangePlayer) SkipChunks(_ clock.Instant, skip media.Skip) {
-	if player.ranges = append(player.ranges, fmt.Sprintf("skip %d to %d", skip.FirstCounter, skip.EndCounter)); len(player.ranges) == 2 {
-		player.now += 45
+func (player *rangePlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
+	if skip := frame.Skip; skip.GetChunkCount() > 0 {
+		player.ranges = append(player.ranges, fmt.Sprintf("skip %d to %d", skip.FirstCounter, skip.EndCounter))
 	}
-}
-
-func (player *rangePlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 	player.ranges = append(player.ranges, fmt.Sprint("play ", frame.FirstCounter))
+	player.stallingPlayer.PlayFrame(now, frame)
 }
 
-func TestAudioThatExpiresDuringASkipIsInTheNextSkip(t *testing.T) {
+func TestStallAtASkipLeavesNoSkipAsTheLastEvent(t *testing.T) {
 	f := newFixture(t, stripe.AudioLevel)
-	player := &rangePlayer{fixture: f}
+	player := &rangePlayer{stallingPlayer: stallingPlayer{f}}
 	f.Playout = playout.New(&f.store, player, playoutDelay*time.Millisecond)
 	f.ReadClock = func() clock.Instant { return getLocalTime(f.now) }
 	f.SetClock(region, time.Millisecond)
 	f.scheduleSource(source{stream: audioStream, frameCount: 4, manifestDelays: map[int]int{1: lost}})
 	f.runUntil(1500)
-	if expected := []string{"play 0", "skip 1 to 2", "skip 2 to 3", "play 3"}; !slices.Equal(player.ranges, expected) {
+	if expected := []string{"play 0", "skip 1 to 2", "play 2"}; !slices.Equal(player.ranges, expected) {
 		t.Errorf("the player got %q, expected %q", player.ranges, expected)
 	}
 }

@@ -70,7 +70,7 @@ type cursor struct {
 	wakeTime clock.Instant
 	// next is the first counter that is neither played nor skipped.
 	next uint32
-	// playedEnd is the counter after the last played frame or Skip. The chunks from it to next await their Skip.
+	// playedEnd is the counter after the last played frame. The chunks from it to next await their Skip.
 	playedEnd uint32
 	// stalledCount is the StalledCount of that Skip.
 	stalledCount uint32
@@ -245,19 +245,13 @@ func (playout *Playout) advanceAudio(now, scheduledTime clock.Instant, track *st
 		if previous := track.GetEntry(counter - 1); previous != nil {
 			entry.CaptureTime = max(entry.CaptureTime, previous.CaptureTime)
 		}
-		if playout.assembleFrame(track, counter) && playout.prepareAudioFrame(now, position, entry) {
+		if playout.assembleFrame(track, counter) && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff {
 			playout.counts.DeliveredBytes += playout.playFrame(now, position, 0)
 			playout.countReception(entry)
 		} else if playout.getAge(scheduledTime, entry) <= playout.audioCutoff && playout.region.ToLocalTime(entry.CaptureTime) > playout.lateCaptureTime {
 			position.stalledCount++
 		}
 	}
-}
-
-// prepareAudioFrame reports the gap before playout.frame if that is on time, and returns whether it still is afterwards.
-func (playout *Playout) prepareAudioFrame(now clock.Instant, position *cursor, entry *store.Entry) bool {
-	isOnTime := func() bool { return playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff }
-	return isOnTime() && (!playout.reportGap(now, position) || isOnTime())
 }
 
 func (playout *Playout) refreshTime(now clock.Instant) clock.Instant {
@@ -288,23 +282,13 @@ func (playout *Playout) assembleFrame(track *store.Track, first uint32) bool {
 	return true
 }
 
-// reportGap reports the unreported chunks before playout.frame as skipped, and returns whether there were any.
-func (playout *Playout) reportGap(now clock.Instant, position *cursor) bool {
-	frame := &playout.frame
-	if !position.hasPlayed || position.playedEnd == frame.FirstCounter {
-		return false
-	}
-	playout.player.SkipChunks(now, media.Skip{
-		Stream: frame.Stream, FirstCounter: position.playedEnd, EndCounter: frame.FirstCounter, StalledCount: position.stalledCount,
-	})
-	position.playedEnd, position.stalledCount = frame.FirstCounter, 0
-	return true
-}
-
-// playFrame reports the gap before playout.frame, plays it and returns its payload bytes.
+// playFrame plays playout.frame with the gap before it, and returns its payload bytes.
 func (playout *Playout) playFrame(now clock.Instant, position *cursor, channels media.ChannelSet) (payloadBytes int) {
 	frame := &playout.frame
-	playout.reportGap(now, position)
+	frame.Skip = media.Skip{}
+	if position.hasPlayed && position.playedEnd != frame.FirstCounter {
+		frame.Skip = media.Skip{Stream: frame.Stream, FirstCounter: position.playedEnd, EndCounter: frame.FirstCounter, StalledCount: position.stalledCount}
+	}
 	position.hasPlayed, position.playedEnd = true, frame.FirstCounter+uint32(len(frame.Payloads))
 	position.next, position.stalledCount = position.playedEnd, 0
 	for _, payload := range frame.Payloads {

@@ -90,7 +90,9 @@ type Viewer struct {
 	// brokenChannels have lost a frame to the budget, and wait for a key frame.
 	brokenChannels media.ChannelSet
 	unpaidBytes    int
-	isStarted      bool
+	// playedEnds has the counter after the last frame of each stream that the budget has paid for.
+	playedEnds map[media.StreamID]uint32
+	isStarted  bool
 	// silenceTime is when the viewer was found silent, or 0 while it answers.
 	silenceTime clock.Instant
 	// discardedAudioCount is the chunks that were sent during a silence, and so count as missed before the viewer reports their loss.
@@ -323,7 +325,6 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 	if !frame.Header.IsKey && frame.Channels&player.brokenChannels != 0 || !player.cell.budget.CanSpend(now, priority, wireBytes) {
 		player.brokenChannels, player.unpaidBytes = player.brokenChannels|frame.Channels, player.unpaidBytes+payloadBytes
 		player.playout.DiscardFrame()
-		player.SkipChunks(now, media.Skip{Stream: frame.Stream, FirstCounter: frame.FirstCounter, EndCounter: frame.FirstCounter + uint32(len(frame.Payloads))})
 		return
 	}
 	if player.silenceTime != 0 {
@@ -333,11 +334,21 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 	}
 	player.brokenChannels &^= frame.Channels
 	player.cell.budget.SpendBytes(now, wireBytes)
+	player.extendSkip(frame)
 	player.config.Player.PlayFrame(now, frame)
 }
 
-func (player viewerPlayer) SkipChunks(now clock.Instant, skip media.Skip) {
-	player.config.Player.SkipChunks(now, skip)
+// extendSkip makes frame.Skip start after the last frame that the viewer's player got, so that it covers discarded frames.
+func (player viewerPlayer) extendSkip(frame *media.PlayedFrame) {
+	if end, hasPlayed := player.playedEnds[frame.Stream]; hasPlayed && end != frame.FirstCounter {
+		frame.Skip = media.Skip{Stream: frame.Stream, FirstCounter: end, EndCounter: frame.FirstCounter, StalledCount: frame.Skip.StalledCount}
+	} else {
+		frame.Skip = media.Skip{}
+	}
+	if player.playedEnds == nil {
+		player.playedEnds = map[media.StreamID]uint32{}
+	}
+	player.playedEnds[frame.Stream] = frame.FirstCounter + uint32(len(frame.Payloads))
 }
 
 func (player viewerPlayer) NoteAudioArrival(now clock.Instant, stream media.StreamID, counter uint32) {

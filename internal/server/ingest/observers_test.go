@@ -66,7 +66,6 @@ func (publisher *testSpeaker) PlayFrame(_ clock.Instant, frame *media.PlayedFram
 	}
 	publisher.played = append(publisher.played, playedFrame{sent, publisher.scheduler.Now})
 }
-func (*testSpeaker) SkipChunks(clock.Instant, media.Skip)                   {}
 func (*testSpeaker) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
 func (*testSpeaker) SetReducedQuality(clock.Instant, bool)                  {}
 

@@ -45,7 +45,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "playing late audio", file: "protocol/playout/playout.go", expectedProblem: "late_audio",
-		original:    " && playout.prepareAudioFrame(now, position, entry)",
+		original:    " && playout.getAge(playout.refreshTime(now), entry) <= playout.audioCutoff",
 		replacement: "",
 	},
 	{

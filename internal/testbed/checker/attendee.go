@@ -164,6 +164,9 @@ func (attendee *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 		attendee.addViolation(WrongChunk, now, "played %d chunks of %v, expected at least 1 of a speaker of the meeting", len(frame.Payloads), frame.Stream)
 		return
 	}
+	if frame.Skip != (media.Skip{}) {
+		attendee.SkipChunks(0, frame.Skip)
+	}
 	position := &attendee.positions[frame.Stream.Speaker-1][frame.Stream.Kind]
 	isInOrder := attendee.advancePosition(now, position, frame)
 	verified := shard.verifyFrame(frame)
@@ -202,7 +205,7 @@ func (attendee *Attendee) advancePosition(now time.Duration, position *playoutPo
 	return true
 }
 
-// SkipChunks implements media.Player. A skip before the first played frame of an epoch has no effect.
+// SkipChunks checks the gap before a frame. A skip before the first played frame of an epoch has no effect.
 func (attendee *Attendee) SkipChunks(_ clock.Instant, skip media.Skip) {
 	if !attendee.shard.meeting.isKnownStream(skip.Stream) {
 		return

@@ -163,18 +163,17 @@ func (record *attendeeRecord) GetNextDeadline() clock.Instant {
 }
 
 func (record *attendeeRecord) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
-	hiddenChannel := media.FallbackChannel
+	playTime, hiddenChannel := readTime(), media.FallbackChannel
+	if skip := frame.Skip; skip != (media.Skip{}) {
+		record.events = append(record.events, playEvent{time: playTime, first: chunkID{skip.Stream, skip.FirstCounter}, endCounter: skip.EndCounter, isSkip: true})
+	}
 	if record.isReduced {
 		hiddenChannel = media.MainChannel
 	}
 	record.events = append(record.events, playEvent{
-		time: readTime(), first: chunkID{frame.Stream, frame.FirstCounter}, endCounter: frame.FirstCounter + uint32(len(frame.Payloads)),
+		time: playTime, first: chunkID{frame.Stream, frame.FirstCounter}, endCounter: frame.FirstCounter + uint32(len(frame.Payloads)),
 		digest: hashPayloads(frame.Payloads...), isShown: frame.Channels != hiddenChannel,
 	})
-}
-
-func (record *attendeeRecord) SkipChunks(_ clock.Instant, skip media.Skip) {
-	record.events = append(record.events, playEvent{time: readTime(), first: chunkID{skip.Stream, skip.FirstCounter}, endCounter: skip.EndCounter, isSkip: true})
 }
 
 func (*attendeeRecord) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}

@@ -73,11 +73,7 @@ func (player *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 	}
 	player.nextCounters[frame.Stream] = frame.FirstCounter + uint32(len(frame.Payloads))
 	player.FrameCounts[frame.Stream.Kind]++
-}
-
-// SkipChunks implements media.Player.
-func (player *Attendee) SkipChunks(_ clock.Instant, skip media.Skip) {
-	player.SkippedChunkCounts[skip.Stream.Kind] += int(skip.EndCounter - skip.FirstCounter)
+	player.SkippedChunkCounts[frame.Stream.Kind] += frame.Skip.GetChunkCount()
 }
 
 // NoteAudioArrival implements media.Player.

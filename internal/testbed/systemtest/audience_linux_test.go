@@ -178,7 +178,8 @@ type audioArrival struct {
 	time    clock.Instant
 }
 
-func (player *totalingPlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
+func (player *totalingPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
+	player.countSkip(now, frame.Skip)
 	if frame.Stream.Kind == media.Audio {
 		player.audioFrames.Add(1)
 		if !player.hasPlayedAudio {
@@ -193,7 +194,7 @@ func (player *totalingPlayer) PlayFrame(_ clock.Instant, frame *media.PlayedFram
 	player.payloadBytes.Add(int64(byteCount))
 }
 
-func (player *totalingPlayer) SkipChunks(now clock.Instant, skip media.Skip) {
+func (player *totalingPlayer) countSkip(now clock.Instant, skip media.Skip) {
 	for counter := skip.FirstCounter; skip.Stream.Kind == media.Audio && counter < skip.EndCounter; counter++ {
 		player.skippedAudioChunks.Add(1)
 		if arrival := player.arrivals[counter%uint32(len(player.arrivals))]; arrival.counter != counter || now.Sub(arrival.time) < earlyArrivalMargin {

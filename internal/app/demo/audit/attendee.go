@@ -53,6 +53,9 @@ func (attendee *Attendee) PlayFrame(now clock.Instant, frame *media.PlayedFrame)
 	audit := attendee.audit
 	audit.mutex.Lock()
 	defer audit.mutex.Unlock()
+	if frame.Skip != (media.Skip{}) {
+		attendee.checkSkip(frame.Skip)
+	}
 	attendee.advancePosition(frame.Stream, frame.FirstCounter, frame.FirstCounter+uint32(len(frame.Payloads)))
 	audit.report.PlayedFrameCounts[frame.Stream.Kind]++
 	attendee.hasAudio = attendee.hasAudio || frame.Stream.Kind == media.Audio
@@ -71,10 +74,8 @@ func (attendee *Attendee) PlayFrame(now clock.Instant, frame *media.PlayedFrame)
 	}
 }
 
-// SkipChunks implements media.Player. A skip before the first frame of an epoch has no effect.
-func (attendee *Attendee) SkipChunks(_ clock.Instant, skip media.Skip) {
-	attendee.audit.mutex.Lock()
-	defer attendee.audit.mutex.Unlock()
+// checkSkip checks the gap before a frame. A skip before the first frame of an epoch has no effect.
+func (attendee *Attendee) checkSkip(skip media.Skip) {
 	if current := attendee.positions[getPositionKey(skip.Stream)]; current == nil || current.epoch != skip.Stream.Epoch {
 		return
 	}

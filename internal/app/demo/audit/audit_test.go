@@ -62,8 +62,8 @@ func TestAuditCatchesEachFaultyHistory(t *testing.T) {
 	}{
 		"correct history": {func(meeting *history) {
 			meeting.playCounters(0)
-			meeting.attendee.SkipChunks(captureTime, media.Skip{Stream: stream, FirstCounter: 1, EndCounter: 3})
-			meeting.playCounters(3)
+			skip := media.Skip{Stream: stream, FirstCounter: 1, EndCounter: 3}
+			meeting.attendee.PlayFrame(captureTime.Add(checker.PlayDeadline), &media.PlayedFrame{Stream: stream, FirstCounter: 3, Payloads: [][]byte{{3}}, Skip: skip})
 			meeting.saveFirstChunk(first, second)
 			for second := range 20 {
 				meeting.CheckEgress(captureTime.Add(time.Duration(second)*time.Second), 0, uint64(second)*2_000_000)

@@ -47,7 +47,6 @@ type Feed struct {
 	IsReducedQuality bool
 
 	channels [2 + media.MaxThumbnailCount]channelState
-	lastSkip media.Skip
 }
 
 // PlayFrame implements media.Player. It drops synthetic media, which no decoder accepts.
@@ -57,9 +56,7 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 	}
 	frame := Frame{Stream: played.Stream, Header: played.Header, CaptureTime: played.CaptureTime, Data: slices.Concat(played.Payloads...)}
 	if played.Stream.Kind == media.Audio {
-		if skip := feed.lastSkip; skip.Stream == played.Stream && skip.EndCounter == played.FirstCounter {
-			frame.SkippedChunkCount = int(skip.EndCounter - skip.FirstCounter)
-		}
+		frame.SkippedChunkCount = played.Skip.GetChunkCount()
 		feed.HandleFrame(frame)
 		return
 	}
@@ -85,14 +82,6 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 
 // GetAudioLead implements playout.BufferingPlayer.
 func (feed *Feed) GetAudioLead() time.Duration { return audioLead }
-
-// SkipChunks implements media.Player.
-func (feed *Feed) SkipChunks(_ clock.Instant, skip media.Skip) {
-	if last := feed.lastSkip; last.Stream == skip.Stream && last.EndCounter == skip.FirstCounter {
-		skip.FirstCounter = last.FirstCounter
-	}
-	feed.lastSkip = skip
-}
 
 // NoteAudioArrival implements media.Player.
 func (feed *Feed) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}

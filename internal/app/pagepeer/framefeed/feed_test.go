@@ -45,23 +45,12 @@ func TestAudioCarriesTheCountOfItsOwnLostChunks(t *testing.T) {
 	first, second := media.StreamID{Speaker: 1}, media.StreamID{Speaker: 2}
 	opus := media.Header{Codec: media.Opus}
 	feed.PlayFrame(1, &media.PlayedFrame{Stream: first, FirstCounter: 3, Payloads: [][]byte{[]byte("synthetic")}})
-	feed.SkipChunks(1, media.Skip{Stream: first, FirstCounter: 4, EndCounter: 7})
-	feed.PlayFrame(1, &media.PlayedFrame{Stream: first, Header: opus, FirstCounter: 7, Payloads: [][]byte{[]byte("a")}})
+	skip := media.Skip{Stream: first, FirstCounter: 4, EndCounter: 7}
+	feed.PlayFrame(1, &media.PlayedFrame{Stream: first, Header: opus, FirstCounter: 7, Skip: skip, Payloads: [][]byte{[]byte("a")}})
 	feed.PlayFrame(1, &media.PlayedFrame{Stream: second, Header: opus, FirstCounter: 7, Payloads: [][]byte{[]byte("b")}})
 	feed.PlayFrame(1, &media.PlayedFrame{Stream: first, Header: opus, FirstCounter: 8, Payloads: [][]byte{[]byte("c")}})
 	expected := []string{"a channel=0 hidden=false skipped=3", "b channel=0 hidden=false skipped=0", "c channel=0 hidden=false skipped=0"}
 	if !slices.Equal(*lines, expected) {
-		t.Errorf("frames are %q, expected %q", *lines, expected)
-	}
-}
-
-func TestAudioCarriesTheCountOfConsecutiveSkips(t *testing.T) {
-	feed, lines := newRecordingFeed()
-	stream := media.StreamID{Speaker: 1}
-	feed.SkipChunks(1, media.Skip{Stream: stream, FirstCounter: 4, EndCounter: 7})
-	feed.SkipChunks(1, media.Skip{Stream: stream, FirstCounter: 7, EndCounter: 9})
-	feed.PlayFrame(1, &media.PlayedFrame{Stream: stream, Header: media.Header{Codec: media.Opus}, FirstCounter: 9, Payloads: [][]byte{[]byte("a")}})
-	if expected := []string{"a channel=0 hidden=false skipped=5"}; !slices.Equal(*lines, expected) {
 		t.Errorf("frames are %q, expected %q", *lines, expected)
 	}
 }

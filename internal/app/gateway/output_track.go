@@ -134,7 +134,7 @@ func (track *outputTrack) handlePictureLoss() {
 func (track *outputTrack) countAudioLoss(report *rtcp.ReceiverReport) {
 	for _, block := range report.Reports {
 		if block.SSRC == track.ssrc && track.history == nil {
-			track.audioLoss.handleReport(block.TotalLost)
+			track.audioLoss.handleReport(block)
 		}
 	}
 }

@@ -24,11 +24,13 @@ export function shuffleServers({ server_urls: urls }) {
 }
 
 /**
- * Throws unless the server or agent at url answers within timeoutMs.
+ * Throws unless the server or agent at url answers within timeoutMs. An error status is that of a reverse proxy.
  * @param {string} url
  */
-export function pingServer(url, timeoutMs = probeTimeoutMs) {
-  return fetch(`${url}/api/ping`, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
+export async function pingServer(url, timeoutMs = probeTimeoutMs) {
+  const response = await fetch(`${url}/api/ping`, { cache: "no-store", signal: AbortSignal.timeout(timeoutMs) });
+  if (!response.ok) throw new Error(`${url}/api/ping returned status ${response.status}, expected 204`);
+  return response;
 }
 
 /**

@@ -100,7 +100,9 @@ func (ingest *Ingest) GetStatus() IngestStatus {
 	status.OldestHeldTime = ingest.receiver.GetOldestHeldTime()
 	if session := ingest.session; session != nil && !isChannelClosed(session.closed) {
 		status.SessionID = session.id
-		status.IsConnected = session.isConnected()
+		// After a pause, the ICE state remains disconnected until its next check, although packets are published.
+		isReceiving := isChannelClosed(session.connected) && now.Sub(ingest.receiver.GetLastPacketTime()) < disconnectedTimeout
+		status.IsConnected = session.isConnected() || isReceiving
 		for _, warning := range ingest.receiver.ListWarnings(now) {
 			status.Warnings, status.WarningSet = append(status.Warnings, warning.Text), status.WarningSet|warning.Kind
 		}

@@ -197,7 +197,7 @@ class SpeakerPage {
     this.#preview.show(hasOtherPublisher ? "Preview, not what is sent" : previewName, true, false);
     const gapWarning = this.#interruptions.length > 0 ? `This page was disconnected, so the recording lacks all or part of ${this.#interruptions.join(", ")}` : "";
     const warnings = [this.#publishError, gapWarning, ...Object.values(this.#capture.errors)];
-    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, warnings);
+    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings);
     this.#meter.render();
     const joinButton = getElement("join", HTMLButtonElement);
     setText("join", this.#publishing ? "Leave" : "Join the meeting");

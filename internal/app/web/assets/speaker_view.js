@@ -24,15 +24,18 @@ const savedLagWarningMs = 5000;
 /**
  * @param {SpeakerState | undefined} state
  * @param {boolean} isMicrophoneOn
+ * @param {boolean} isJoined This page publishes, or reconnects without a click.
  * @returns {[string, "neutral" | "live" | "good" | "warning", string]} The pill's text and tone, and an explanation.
  */
-function describeState(state, isMicrophoneOn) {
+function describeState(state, isMicrophoneOn, isJoined) {
   if (!state) return ["Offline", "warning", "The meshrelay speaker program on this computer is not answering. Start it, or open your link again."];
   if (state.view.phase === "ended") return ["Ended", "neutral", "The meeting has ended."];
   if (state.state === "refused") return ["Refused", "warning", "You are not in the meeting. Ask its organizer for help."];
   if (state.state === "superseded") return ["Joined elsewhere", "warning", "Your link is or was in use in another place. Join to take over."];
   if (state.state === "connecting") return ["Connecting", "warning", "Connecting to the servers."];
   if (state.state === "reconnecting") return ["Reconnecting", "warning", "Nobody receives you now. What you send is kept for the recording."];
+  // Media can be published before the event that reports it arrives.
+  if (!state.is_publishing && (isJoined || state.session_id)) return ["Joining", "warning", "Your sound and picture are connecting. Others may already see and hear you."];
   if (!state.is_publishing) return ["Not joined", "neutral", "Nobody sees or hears you until you join."];
   if (!state.is_on_stage) return ["Backstage", "good", "Only other speakers receive you. A producer brings you on stage."];
   if (state.view.phase === "waiting") return ["On stage, not live yet", "good", "Attendees see a waiting slate until the producer goes live."];
@@ -44,10 +47,11 @@ function describeState(state, isMicrophoneOn) {
 /**
  * @param {SpeakerState | undefined} state
  * @param {boolean} isMicrophoneOn
+ * @param {boolean} isJoined This page publishes, or reconnects without a click.
  * @param {string[]} pageWarnings
  */
-export function renderState(state, isMicrophoneOn, pageWarnings) {
-  const [text, tone, explanation] = describeState(state, isMicrophoneOn);
+export function renderState(state, isMicrophoneOn, isJoined, pageWarnings) {
+  const [text, tone, explanation] = describeState(state, isMicrophoneOn, isJoined);
   setPill("phase", text, tone);
   setText("explanation", explanation);
   setText("banner", state?.view.banner ?? "");

@@ -28,6 +28,8 @@ type LiveChunk struct {
 	// CaptureTime is on this server's local clock. It includes LiveDelay, and Timestamp does not.
 	CaptureTime clock.Instant
 	LiveDelay   time.Duration
+	// IsBackdated is true for a frame of a first burst whose Timestamp precedes its source time.
+	IsBackdated bool
 	// IsOnAir is false if attendees must not get the chunk: backstage, muted, or before or after the show.
 	IsOnAir bool
 	// Channels are the video channels that carried the chunk, and had not switched to another stream yet.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -41,7 +42,7 @@ func (turns *turnRecorder) addChunk(chunk LiveChunk) {
 			turns.extendTurn(latest, chunk.CaptureTime)
 		}
 	}
-	if !chunk.isMainPicture() {
+	if !chunk.isMainPicture() || turns.overlapsCurrentTurn(chunk) {
 		return
 	}
 	first := chunk.Timestamp
@@ -54,6 +55,13 @@ func (turns *turnRecorder) addChunk(chunk LiveChunk) {
 	}
 	turns.addRange(ranges.Range{Stream: chunk.Stream, First: first, End: chunk.Timestamp + 1})
 	*current = chunk
+}
+
+// overlapsCurrentTurn reports whether chunk is backdated to a time at which attendees saw another source.
+func (turns *turnRecorder) overlapsCurrentTurn(chunk LiveChunk) bool {
+	return chunk.IsBackdated && slices.ContainsFunc(turns.current[:], func(latest LiveChunk) bool {
+		return latest.IsOnAir && GetSource(latest.Stream) != GetSource(chunk.Stream) && chunk.CaptureTime < latest.CaptureTime
+	})
 }
 
 // extendTurn records that latest was still the picture at captureTime.

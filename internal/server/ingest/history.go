@@ -56,7 +56,7 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 	recorder.SetAttendeeCount(attendeeCount)
 	machine.recording.NoteLiveChunk(now, history.LiveChunk{
 		Stream: chunk.Stream, Timestamp: chunk.Header.Timestamp, CaptureTime: chunk.CaptureTime, IsOnAir: chunk.Mark == media.OnAir, Channels: channels,
-		LiveDelay: time.Duration(chunk.Header.LiveDelay) * media.TimestampUnit,
+		LiveDelay: time.Duration(chunk.Header.LiveDelay) * media.TimestampUnit, IsBackdated: chunk.Header.GetSourceTimestamp() > chunk.Header.Timestamp,
 	})
 }
 

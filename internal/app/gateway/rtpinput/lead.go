@@ -19,6 +19,8 @@ const (
 	minBurstLead, maxFirstBurstHold = 10 * time.Millisecond, 2 * time.Second
 	// minFileLead is the least lead that is kept as a delay if it cannot be backdated. ffmpeg starts a file 0.5 s ahead.
 	minFileLead = 400 * time.Millisecond
+	// minVideoOffset exceeds that lead, so that a partly read burst of video is not taken for a track that starts later.
+	minVideoOffset = 600 * time.Millisecond
 	// catchUpDivisor has video without audio play at 1.5 times its speed until the live delay of its first burst is gone.
 	catchUpDivisor = 2
 )
@@ -35,7 +37,12 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 	if receiver.audio == nil && layer == receiver.layers[0] {
 		receiver.pacer.applyFileLead(now, frame.CaptureTime, layer.clock.lead)
 	} else if burst := &receiver.pacer.firstBurst; burst.isHeld() && layer.clock.lead >= burst.lead+minBurstLead {
-		burst.lead, burst.holdEnd = layer.clock.lead, min(now.Add(maxBriefHold), burst.startTime.Add(maxFirstBurstHold))
+		burst.lead = layer.clock.lead
+		burst.extendHold(now)
+	} else if isFirstBurst && burst.startTime == 0 && receiver.pacer.delay > maxSlewDelay {
+		*burst = firstBurst{startTime: now, firstCaptureTime: frame.CaptureTime, hasAudio: true}
+		burst.previousEnd = max(receiver.pacer.lastTimes[media.MainVideo], receiver.pacer.lastTimes[media.ThumbnailVideo], receiver.pacer.startTime)
+		burst.extendHold(now)
 	}
 	// The tracks of the first burst are read in any order.
 	if isFirstBurst {
@@ -66,6 +73,10 @@ func (burst *firstBurst) isHeld() bool { return burst.holdEnd != 0 }
 
 // cancelHold leaves the delays to the audio.
 func (burst *firstBurst) cancelHold() { burst.holdEnd, burst.catchUpEnd = 0, 0 }
+
+func (burst *firstBurst) extendHold(now clock.Instant) {
+	burst.holdEnd = min(now.Add(maxBriefHold), burst.startTime.Add(maxFirstBurstHold))
+}
 
 // noteAudio shortens the hold to the time in which the audio shows its own lead.
 func (burst *firstBurst) noteAudio(now clock.Instant) {
@@ -119,9 +130,9 @@ func (pacer *pacer) finishFirstBurst(now clock.Instant) {
 	}
 	lead := pacer.delay
 	if burst.hasAudio {
-		lead = burst.lead - pacer.delay // Only the video before the first audio is backdated.
+		lead = burst.lead - pacer.delay // It is negative for video that starts after the audio, which is then postponed.
 	}
-	if burst.holdEnd = 0; burst.lead == 0 || (burst.hasAudio && lead < minFileLead) {
+	if burst.holdEnd = 0; burst.lead == 0 || (burst.hasAudio && lead < minFileLead && -lead < minVideoOffset) {
 		return
 	}
 	burst.shift = min(lead, max(burst.firstCaptureTime.Sub(burst.previousEnd)-media.TimestampUnit, 0))

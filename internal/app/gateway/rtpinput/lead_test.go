@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestVideoWithoutAudioIsRefusedAMinuteAhead(t *testing.T) {
@@ -142,6 +143,42 @@ func TestVideoBeforeALateAudioTrackKeepsItsDurationAndLipSync(t *testing.T) {
 			if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {
 				t.Fatalf("with previousCount %d, video frame %d is %v from the audio, expected at most 50ms", previousCount, index, offset)
 			}
+		}
+	}
+}
+
+// checkTrackOffset sends a file whose video starts videoOffset after its audio. The first burst's audio is read first.
+func checkTrackOffset(t *testing.T, videoOffset time.Duration) *fixture {
+	t.Helper()
+	test := newFixture(t)
+	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+	test.sendBacklog(480*time.Millisecond+max(videoOffset, 0), audio)
+	test.sendBacklog(480*time.Millisecond+max(-videoOffset, 0), video)
+	test.sendInterleaved(10*time.Second, audio, video)
+	for index, picture := range test.frames[media.MainVideo][:150] {
+		expectedTime := test.frames[media.Audio][0].CaptureTime.Add(time.Duration(index)*videoInterval + videoOffset)
+		if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {
+			t.Fatalf("with videoOffset %v, video frame %d is %v from the audio, expected at most 50ms", videoOffset, index, offset)
+		}
+	}
+	return test
+}
+
+func TestTrackOffsetKeepsLipSyncIfAudioIsReadFirst(t *testing.T) {
+	checkTrackOffset(t, 2*time.Second)
+	checkTrackOffset(t, -2*time.Second)
+}
+
+func TestSmallTrackOffsetKeepsLipSync(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-dating9")
+	checkTrackOffset(t, 280*time.Millisecond)
+	checkTrackOffset(t, -280*time.Millisecond)
+}
+
+func TestFirstBurstHasNoSourceTimeBeforeItsSession(t *testing.T) {
+	for index, frame := range checkTrackOffset(t, 0).frames[media.MainVideo] {
+		if offset := frame.GetSourceTime().Sub(startTime); offset < 0 {
+			t.Fatalf("video frame %d has a source time of %v in its session, expected at least 0s", index, offset)
 		}
 	}
 }

@@ -75,11 +75,15 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 	}
 	pacer.firstBurst.noteAudio(now)
 	pacer.expireBurstDelay(now, frame.Level >= media.PauseLevel)
+	previousDelay := pacer.delay
 	burstDelay := min(pacer.getBurstDuration(now), pacer.delay)
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)
 	if pacer.delay > maxDelay {
 		pacer.resetPublisher(now)
 		return errAheadOfClock
+	}
+	if pacer.firstBurst.isHeld() && pacer.delay >= previousDelay+minBurstLead {
+		pacer.firstBurst.extendHold(now)
 	}
 	pacer.lastAudioDuration = duration
 	pacer.addFrame(now, frame)
@@ -88,7 +92,10 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 
 // addFrame publishes frame when its delayed capture time has come.
 func (pacer *pacer) addFrame(now clock.Instant, frame media.Frame) {
-	frame.SourceTime = frame.GetSourceTime()
+	// The CaptureTime of a first burst excludes the delay, so it can precede the session.
+	if frame.SourceTime == 0 || frame.Repeat != media.Original {
+		frame.SourceTime = frame.GetSourceTime()
+	}
 	frame.CaptureTime = max(frame.CaptureTime.Add(pacer.delay), pacer.lastTimes[frame.Kind].Add(media.TimestampUnit))
 	pacer.lastTimes[frame.Kind] = frame.CaptureTime
 	pacer.queues[frame.Kind] = append(pacer.queues[frame.Kind], frame)

@@ -18,3 +18,4 @@ A listing now says whether its server runs another meeting. If all do, relayed f
 
 **Limit.** Notes do not say whether they precede a deletion. So for a reused name, a region whose media was never relayed and whose lost starts ended early
 is not reported. Nor is the loss of all later frames of an epoch that was partly deleted while waiting, if the meeting once ran with `start_live`.
+`TestExportOfAReusedNameReportsARegionThatLostItsRecordingBeforeTheEnd` shows the first case, and is expected to fail. The `start_live` case has no test.

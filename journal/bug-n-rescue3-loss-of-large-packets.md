@@ -12,3 +12,4 @@ the attendee pings the primary five times a second until that holds. In the test
 **Test.** `TestLossOfLargePacketsOnTheAttendeesLinkMovesNoGroup`.
 
 **Cost.** Those pings, and a later move where the loss is near 15%. Attendees on UDP stay on a server whose path loses only large packets.
+`TestAttendeesLeaveAServerThatLosesOnlyLargePackets` shows that with a loss of 80%, and is expected to fail. With 40%, playout is complete.

@@ -115,6 +115,8 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 				pause := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, log.Frames[position+1].Index) - captureTime
 				if pause < maxStillPause {
 					actual.addTime(stream.Kind, coverageTime+pause/2)
+				} else if stream.Kind == media.MainVideo {
+					actual.addTime(stream.Kind, coverageTime+evaluation.getInterruptedStillDuration(stream, captureTime))
 				}
 			} else if stream.Kind == media.MainVideo {
 				actual.addTime(stream.Kind, coverageTime+evaluation.getFinalStillDuration(stream, captureTime))

@@ -40,7 +40,26 @@ func (evaluation *evaluation) getFinalStillDuration(stream media.StreamID, captu
 	if log == nil || len(log.Frames) == 0 {
 		return 0
 	}
-	pause := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, log.Frames[len(log.Frames)-1].Index) - captureTime
+	return evaluation.getStillDuration(stream.Speaker, log.Frames[len(log.Frames)-1].Index, captureTime)
+}
+
+// getInterruptedStillDuration returns for how long the program of stream went on after its frame of main video at captureTime,
+// if its thumbnail shows that it was interrupted within maxStillPause, and otherwise 0.
+func (evaluation *evaluation) getInterruptedStillDuration(stream media.StreamID, captureTime time.Duration) time.Duration {
+	stream.Kind = media.ThumbnailVideo
+	log := evaluation.summary.Sent[stream]
+	for position := 0; log != nil && position+1 < len(log.Frames); position++ {
+		index, nextIndex := log.Frames[position].Index, log.Frames[position+1].Index
+		if nextIndex != index+1 && evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, nextIndex) > captureTime {
+			return evaluation.getStillDuration(stream.Speaker, index, captureTime)
+		}
+	}
+	return 0
+}
+
+// getStillDuration returns the time from captureTime to the thumbnail frame at thumbnailIndex, if that is a still screen's pause, and otherwise 0.
+func (evaluation *evaluation) getStillDuration(speaker media.SpeakerID, thumbnailIndex uint32, captureTime time.Duration) time.Duration {
+	pause := evaluation.meeting.getCaptureTime(speaker, media.ThumbnailVideo, thumbnailIndex) - captureTime
 	if pause <= evaluation.meeting.intervals[media.MainVideo] || pause >= maxStillPause {
 		return 0
 	}

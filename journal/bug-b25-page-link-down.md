@@ -19,3 +19,4 @@ Encoding with WebCodecs was built first and dropped: that Firefox's H.264 encode
 click on Join waits up to 5 s. `TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork` shows this in Chromium without its identification.
 
 **Not verified.** Safari could not be tested. A browser that connects to no loopback port still loses the session, and its page names the period that the recording lacks.
+`TestSpeakerPageWithoutLoopbackTCPKeepsItsSessionWithoutANetwork` shows the lost session in a Chromium whose page drops TCP candidates, and is expected to fail.

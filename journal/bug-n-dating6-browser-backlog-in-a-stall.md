@@ -17,3 +17,4 @@ The page's next session waits up to 0.2 s for that.
 **Limit.** The rest of the stall is not sent, and the page reports an interruption. Keeping the disconnected session was tried:
 the audio still ended after 5.3 s, and the page had no interruption to report. TCP has no receive time for each packet, so
 with a restriction during the stall the export withholds and reports the backlog. `--include-withheld` has it.
+`TestSpeakerPageLosesNoMediaInALongStallOfItsProgram` stalls the program for 9 s, and is expected to fail. It checks the warning of the page, not the export.

@@ -108,21 +108,23 @@ func TestSpeakerPageJoinsAgainOnlyAfterAShortInterruption(t *testing.T) {
 }
 
 func TestSpeakerPageKeepsItsSessionWithoutANetwork(t *testing.T) {
+	runInParallel(t)
 	checkSessionWithoutNetwork(t, "")
 }
 
 // Without userAgentData the page publishes over UDP, as in every browser other than Chromium.
 func TestSpeakerPageOverUDPKeepsItsSessionWithoutANetwork(t *testing.T) {
+	runInParallel(t)
 	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData;")
 }
 
 func TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork(t *testing.T) {
+	runInParallel(t)
 	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;")
 }
 
 // checkSessionWithoutNetwork removes the only interface of a publishing page that has run setupScript.
 func checkSessionWithoutNetwork(t *testing.T, setupScript string) {
-	runInParallel(t)
 	if !testutil.EnterNetworkNamespace(t) {
 		return
 	}

@@ -1,0 +1,65 @@
+package browsertest
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestSpeakerPageWithoutLoopbackTCPKeepsItsSessionWithoutANetwork(t *testing.T) {
+	runInParallel(t)
+	knownbug.ExpectIntermittentFailure(t, "B25")
+	// Chromium acts as a browser that has no encoded transform and ignores TCP candidates.
+	checkSessionWithoutNetwork(t, `delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;
+		const {setRemoteDescription} = RTCPeerConnection.prototype;
+		RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {
+			return setRemoteDescription.call(this, {type, sdp: sdp.replace(/^a=candidate:\S+ \d+ tcp .*\r\n/gim, "")});
+		};`)
+}
+
+func TestSpeakerPageLosesNoMediaInALongStallOfItsProgram(t *testing.T) {
+	runInParallel(t)
+	knownbug.ExpectIntermittentFailure(t, "n-dating6")
+	const stallDuration = 9 * time.Second
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
+	process, pageURL := startSpeakerProcess(t, issueLink(t, cluster, annClaims))
+	publisher := startBrowser(t).openPage(pageURL, getDeviceScript(screenColor.String(), 1000))
+	publisher.waitForText("#phase", "Not joined")
+	publisher.click("#join")
+	publisher.waitForText("#phase", "Live")
+	const hasNoGap = `!document.querySelector("#warnings").textContent.includes("the recording lacks")`
+	publisher.checkStaysTrue(hasNoGap)
+	testutil.CheckNoError(t, process.Signal(syscall.SIGSTOP))
+	time.Sleep(stallDuration)
+	testutil.CheckNoError(t, process.Signal(syscall.SIGCONT))
+	publisher.waitForText("#phase", "Live")
+	publisher.checkStaysTrue(hasNoGap)
+}
+
+// startSpeakerProcess runs the speaker command with link until the test ends.
+func startSpeakerProcess(t *testing.T, link string) (process *os.Process, pageURL string) {
+	t.Helper()
+	output, err := os.Create(filepath.Join(t.ArtifactDir(), "speaker.log"))
+	testutil.CheckNoError(t, err)
+	defer output.Close()
+	command := exec.CommandContext(t.Context(), getProgram(t), "speaker", "--listen-http=127.0.0.1:0", "--data-directory", t.TempDir(), link)
+	command.Stdout, command.Stderr, command.SysProcAttr = output, output, &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	testutil.CheckNoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() }) // The end of the context has killed it.
+	linkPattern := regexp.MustCompile(`http://\S+#token=\S+`)
+	testutil.WaitUntil(t, "the speaker command has printed the link of its page", func() bool {
+		text, err := os.ReadFile(output.Name())
+		testutil.CheckNoError(t, err)
+		pageURL = string(linkPattern.Find(text))
+		return pageURL != ""
+	})
+	return command.Process, pageURL
+}

@@ -1,6 +1,6 @@
 # n-campaign2: the checker ignored a still screen that preceded a pause
 
-**Found by** the campaign: seed 1600846 on 0cc551c. Its reduced trial also fails on 9acb7ff.
+**Found by** the campaign: seed 1600846 on 0cc551c. Its reduced trial also fails on 9acb7ff. Seed 1601235 has the same cause.
 
 **How it showed.** `on_air_not_exported`: the programme had no picture within 1 s of the silent speaker's key frames at 6.996 s and 7.362 s.
 
@@ -12,6 +12,6 @@ between frames under 3 s apart, and after a program's last frame until that prog
 The bounds are those for a program's end. The pause itself does not count, nor does a gap of 3 s in which the thumbnail goes on.
 
 **Test.** `TestStillScreenCoversTheProgrammeUntilItsProgramPauses`, which also expects a violation for a missing still frame and for a picture
-that stays frozen during the pause. `TestStillScreenBeforeAPauseIsNoExportViolation` replays the seed.
+that stays frozen during the pause. `TestStillScreenBeforeAPauseIsNoExportViolation` replays both seeds.
 
 **Cost.** None. The relay and the export are unchanged.

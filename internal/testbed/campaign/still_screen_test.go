@@ -2,7 +2,7 @@ package campaign_test
 
 import "testing"
 
-// In this trial a speaker's program pauses 1.9 s after a frame of its still screen, and sends the next one 3.3 s after it.
+// In these trials a pause of a speaker's program puts two frames of its still screen over 3 s apart.
 func TestStillScreenBeforeAPauseIsNoExportViolation(t *testing.T) {
-	checkSeedsPass(t, 1600846)
+	checkSeedsPass(t, 1600846, 1601235)
 }

@@ -166,14 +166,27 @@ func (archive *Archive) FollowsDeletedHistory(start media.Epoch) bool {
 	})
 }
 
-// IsPartlyDeleted reports whether some source has deleted the meeting and has not run it since.
+// IsPartlyDeleted reports whether some source has deleted the meeting, and no source with that deletion has run it since.
 func (archive *Archive) IsPartlyDeleted() bool {
-	return archive.HasDeletedHistory() && slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsDeleted })
+	return archive.HasDeletedHistory() && slices.ContainsFunc(archive.sources, func(state *sourceState) bool {
+		return state.listing.IsDeleted && !archive.hasRunAfterDeletion(state.listing.Deleted)
+	})
+}
+
+// hasRunAfterDeletion reports whether some source has a reopened tombstone that covers deleted, the chunks of a closed one.
+func (archive *Archive) hasRunAfterDeletion(deleted ranges.Set) bool {
+	return containsHistory(deleted) && slices.ContainsFunc(archive.sources, func(state *sourceState) bool {
+		return !state.listing.IsDeleted && len(deleted.GetDifference(state.listing.Deleted)) == 0
+	})
+}
+
+func containsHistory(chunks ranges.Set) bool {
+	return len(chunks) > 0 && history.IsHistoryStream(chunks[0].Stream)
 }
 
 // HasDeletedHistory reports whether an earlier meeting of this name was deleted. A region that missed the deletion still has its notes.
 func (archive *Archive) HasDeletedHistory() bool {
-	return len(archive.deleted) > 0 && history.IsHistoryStream(archive.deleted[0].Stream)
+	return containsHistory(archive.deleted)
 }
 
 // GetExpectedChunkCount estimates the number of chunks that ReadChunks visits.

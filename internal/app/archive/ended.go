@@ -7,9 +7,19 @@ func (archive *Archive) HasEnded() bool {
 	return slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.Control.hasEnded() })
 }
 
-// IsReplaced reports whether every source that was listed is a server that runs another meeting.
+// IsReplaced reports whether a server was listed, and every listed server runs another meeting.
 func (archive *Archive) IsReplaced() bool {
-	return !slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listError == nil && !state.listing.IsReplaced })
+	isReplaced := false
+	for _, state := range archive.sources {
+		if _, isDirectory := state.source.(DirectorySource); isDirectory || state.listError != nil {
+			continue
+		}
+		if !state.listing.IsReplaced {
+			return false
+		}
+		isReplaced = true
+	}
+	return isReplaced
 }
 
 // HasUnfinishedSpeaker reports whether the reports that were read lack the end of some speaker's on-air media. It follows ReadChunks.

@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -25,6 +26,15 @@ func (cluster *cluster) setPublishing(isPublishing bool) {
 // startAfterDeletedSoundCheck returns two regions whose speakers have stopped publishing. With deletesHistory, the deletion is that of
 // a meeting which deployment.yaml replaced, and all servers restart after it.
 func startAfterDeletedSoundCheck(t *testing.T, deletesHistory bool, deletingServerCount int) *cluster {
+	cluster := startWithDeletedSoundCheck(t, deletesHistory, deletingServerCount)
+	if deletesHistory {
+		cluster.reopenDeletedMeeting()
+	}
+	return cluster
+}
+
+// startWithDeletedSoundCheck is startAfterDeletedSoundCheck without the restart.
+func startWithDeletedSoundCheck(t *testing.T, deletesHistory bool, deletingServerCount int) *cluster {
 	config := getDefaultConfig()
 	config.startLive, config.speakerRegions = false, []int{0, 1}
 	cluster := startMeeting(t, config)
@@ -46,14 +56,15 @@ func startAfterDeletedSoundCheck(t *testing.T, deletesHistory bool, deletingServ
 		})
 	}
 	cluster.RunFor(time.Second)
-	if deletesHistory {
-		for _, server := range cluster.servers {
-			server.killProcess()
-			cluster.startServer(server)
-		}
-		cluster.RunFor(2 * startupTime)
-	}
 	return cluster
+}
+
+func (cluster *cluster) reopenDeletedMeeting() {
+	for _, server := range cluster.servers {
+		server.killProcess()
+		cluster.startServer(server)
+	}
+	cluster.RunFor(2 * startupTime)
 }
 
 func (result *exported) checkHasProblem(expected string) {
@@ -106,8 +117,7 @@ func (source replacedSource) ListFiles(ctx context.Context, meeting string) (arc
 
 func TestExportReportsARestoredRegionOfAReplacedMeetingWithoutAnEnd(t *testing.T) {
 	cluster, _ := startShow(t, 2)
-	exportReplacedMeeting := func() *exported {
-		var sources []archive.Source
+	exportReplacedMeeting := func(sources ...archive.Source) *exported {
 		for _, files := range cluster.takeBackups() {
 			sources = append(sources, replacedSource{archive.DirectorySource{Files: files.GetFS()}})
 		}
@@ -124,4 +134,24 @@ func TestExportReportsARestoredRegionOfAReplacedMeetingWithoutAnEnd(t *testing.T
 	}
 	cluster.restoreFirstRegion(backups)
 	exportReplacedMeeting().checkHasProblem("relayed speaker 1")
+	exportReplacedMeeting(archive.DirectorySource{Files: backups[0].GetFS()}).checkHasProblem("relayed speaker 1")
+}
+
+func TestRestoredTombstoneDoesNotHideALostRegion(t *testing.T) {
+	cluster := startWithDeletedSoundCheck(t, true, 6)
+	closedBackups := cluster.takeBackups()
+	// These servers reopen the tombstone at once. Servers that run another meeting keep it closed.
+	name := segment.FileName{Meeting: segment.GetMeetingID(meetingName), Type: segment.TombstoneFile}.String()
+	for _, files := range closedBackups {
+		tombstone, err := segment.ParseTombstone(files[name])
+		testutil.CheckNoError(t, err)
+		files[name] = segment.EncodeTombstone(store.Deletion{Chunks: tombstone.Chunks}.GetTombstone())
+	}
+	cluster.reopenDeletedMeeting()
+	cluster.setPublishing(true)
+	cluster.command(1, goLive, 3*time.Second)
+	cluster.command(1, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	copy(backups, closedBackups[:cluster.config.serverCount])
+	cluster.exportBackups(backups).checkHasProblem("region number 1 took part")
 }

@@ -42,6 +42,8 @@ type observer struct {
 	audience           []audienceSample
 	// seen has the timestamps that notes of version 1 list, on or off air.
 	seen ranges.Set
+	// captureTimes maps the time of each anchor note to that of its newest anchor.
+	captureTimes map[time.Duration]time.Duration
 
 	// The other fields come from clock notes, and are set if hasClock is.
 	hasClock     bool
@@ -76,6 +78,7 @@ func (collector *Collector) AddNote(note media.Chunk) error {
 	if author == nil {
 		author = &observer{
 			epoch: note.Stream.Epoch, anchors: map[anchorKey]anchor{}, matches: map[ClockID]logMatch{}, arrivals: map[entryArrival]bool{},
+			captureTimes: map[time.Duration]time.Duration{},
 		}
 		collector.observers[author.epoch] = author
 	}
@@ -171,6 +174,9 @@ func (author *observer) readAnchors(reader *binenc.Reader) error {
 		read.time = toDuration(noteTime) - time.Duration(reader.ReadVarint())
 		if reader.GetError() == nil {
 			author.addAnchor(read)
+			if newest, isPresent := author.captureTimes[toDuration(noteTime)]; !isPresent || read.time > newest {
+				author.captureTimes[toDuration(noteTime)] = read.time
+			}
 		}
 	}
 	if err := reader.GetError(); err != nil {

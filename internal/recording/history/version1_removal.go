@@ -1,6 +1,7 @@
 package history
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (collector *Collector) wasPartitionedAfter(entry *control.Entry, speaker me
 	for _, author := range collector.observers {
 		startTime := time.Unix(int64(author.epoch.GetGeneration()), 0) // It is rounded down.
 		canBeIssuer := !author.hasClock && startTime.Before(entry.Time.Add(calendarErrorBound))
-		if !canBeIssuer || getMediaDuration(later.GetIntersection(author.seen)) > minDuration {
+		if !canBeIssuer || getMediaDuration(later.GetIntersection(author.seen)) > minDuration || author.wasPausedAt(entry.Time) {
 			continue
 		}
 		missed := possiblyLater.GetIntersection(seen).GetDifference(author.seen)
@@ -70,6 +71,18 @@ func (collector *Collector) wasPartitionedAfter(entry *control.Entry, speaker me
 		}
 		if getMediaDuration(missed) > minPartitionDuration {
 			return true
+		}
+	}
+	return false
+}
+
+// wasPausedAt reports whether the observer was paused at wallTime of its own clock: its next note is much later, and has only
+// much earlier media. A running server notes media within flushInterval.
+func (author *observer) wasPausedAt(wallTime time.Time) bool {
+	localTime := time.Duration(wallTime.UnixNano()) - author.wallOffset
+	for _, noteTime := range slices.Sorted(maps.Keys(author.captureTimes)) {
+		if noteTime >= localTime-maxUnnotedDuration {
+			return noteTime > localTime+maxUnnotedDuration && author.captureTimes[noteTime] < localTime-maxUnnotedDuration
 		}
 	}
 	return false

@@ -14,20 +14,24 @@ import (
 )
 
 // addVersion1Anchors adds an anchor for each second in which server saw firstStream or, at an 'x', only another speaker.
-// All clocks start at 0.
+// At a 'p' it resumes from a pause, and notes the first second of that pause. All clocks start at 0.
 func addVersion1Anchors(t *testing.T, collector *history.Collector, server media.Epoch, region byte, states string) {
 	t.Helper()
 	const noteVersion, anchorNote = 1, 4
 	for second, state := range states {
-		if state == 'o' || state == 'b' || state == 'x' {
-			stream := firstStream
+		if state == 'o' || state == 'b' || state == 'x' || state == 'p' {
+			stream, captureSecond := firstStream, second
+			if state == 'p' {
+				captureSecond = len(strings.TrimRight(states[:second], "."))
+			}
 			if state == 'x' {
 				stream.Speaker++
 			}
 			now := uint64(time.Duration(second) * time.Second)
 			body := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{noteVersion, anchorNote, region}, now), now)
-			body = binary.BigEndian.AppendUint32(media.AppendStreamID(body, stream), uint32(second)*timestampsPerSecond)
-			testutil.CheckNoError(t, collector.AddNote(media.Chunk{Stream: media.StreamID{Epoch: server}, Body: binary.AppendVarint(body, 0)}))
+			body = binary.BigEndian.AppendUint32(media.AppendStreamID(body, stream), uint32(captureSecond)*timestampsPerSecond)
+			body = binary.AppendVarint(body, int64(time.Duration(second-captureSecond)*time.Second))
+			testutil.CheckNoError(t, collector.AddNote(media.Chunk{Stream: media.StreamID{Epoch: server}, Body: body}))
 		}
 	}
 }
@@ -56,6 +60,10 @@ func TestVersion1RemovalAppliesToASpeakerWhomARunningServerMissed(t *testing.T) 
 		{"crash of one of two siblings", aired, []string{aired, "oo"}, aired},
 		{"crash while the speaker was offline", "ooo...........oo", []string{"oooxxxxxxxxxx"}, aired},
 		{"restart after the speaker left", aired, []string{"oooo", "                  xx"}, aired},
+		{"pause until after the speaker left", aired, []string{"o.................p"}, aired},
+		{"pause that ended with the speaker", aired, []string{"o.............po"}, aired},
+		{"partition after a pause", aired, []string{"o.....pxxxxxxxxx"}, "oooo????????????"},
+		{"partition before a pause", aired, []string{"ooooxxxxxxxx......p"}, "oooo????????????"},
 		{"region that never ran", aired, nil, aired},
 	}
 	for _, testCase := range testCases {
@@ -94,6 +102,15 @@ func TestVersion1RemovalByAServerWithoutLaterNotesApplies(t *testing.T) {
 		if actual := judgeVersion1Removal(t, starts[0], starts[1:]); actual != expected {
 			t.Errorf("with the starts %q the verdicts are %q, expected %q", starts, actual, expected)
 		}
+	}
+}
+
+// The server of region 1 is paused directly after a note, so no late note shows the pause. A partition leaves the same files.
+func TestVersion1RemovalIgnoresAPausedServerWithoutALateNote(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-archive7")
+	const aired = "oooooooooooooooo"
+	if actual := judgeVersion1Removal(t, aired, []string{"o..............o"}); actual != aired {
+		t.Errorf("verdicts are %q, expected %q", actual, aired)
 	}
 }
 

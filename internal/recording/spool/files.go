@@ -20,7 +20,8 @@ const (
 	maxFileAge   = 10 * time.Second
 	// maxFileCount bounds the spool at 8 GiB, about 13 hours of a speaker's streams.
 	maxFileCount = 8192
-	// backlogFileCount is the number of oldest files that stay in memory to be resent.
+	// backlogFileCount is the number of oldest files that stay in memory to be resent. So do as many of the oldest
+	// files that are not deferred.
 	backlogFileCount = 2
 	// maxResidentBytes bounds memory when the disk fails or falls behind: about 6 minutes of media.
 	maxResidentBytes = 64 << 20
@@ -200,13 +201,15 @@ func (queue *fileQueue) maintainFiles(now clock.Instant) {
 		if isInBacklog {
 			backlogIndex++
 		}
+		// The oldest files are the backlog again as soon as a second server takes chunks.
+		isResident := isInBacklog || index < backlogFileCount
 		switch {
 		case isClosed && target.unsavedCount == 0, index < len(queue.files)-maxFileCount:
 			queue.dropFile(target)
 		case isClosed && target.hasUnwrittenEntries && queue.residentBytes > maxResidentBytes:
 			queue.env.Logger.Error("unsaved chunks discarded", "chunk_count", target.unsavedCount, "disk_error", queue.diskError)
 			queue.dropFile(target)
-		case isClosed && !target.hasUnwrittenEntries && !isInBacklog && now.Sub(target.lastAddTime) > liveWindow:
+		case isClosed && !target.hasUnwrittenEntries && !isResident && now.Sub(target.lastAddTime) > liveWindow:
 			queue.unloadFile(target)
 		}
 	}

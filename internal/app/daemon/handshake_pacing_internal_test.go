@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/coder/websocket"
+
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 )
@@ -54,6 +56,33 @@ func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 				t.Errorf("%s with %s caused %d reservations and error %v, expected %d and nil", browser, protocol, count, err, expected)
 			}
 		}
+	}
+}
+
+func TestPacedWebSocketOpensAfterItsReservation(t *testing.T) {
+	const expectedCount, greaseExtension = 3, 0x3a3a
+	var reservationCount atomic.Int32
+	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if accepted, err := websocket.Accept(writer, request, nil); err == nil {
+			_ = accepted.CloseNow()
+		}
+	}))
+	listener.TLS = paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12}, func(clock.Instant) bool { return reservationCount.Add(1) >= expectedCount })
+	getPacedConfig := listener.TLS.GetConfigForClient
+	listener.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+		hello.Extensions = append(hello.Extensions, greaseExtension) // crypto/tls cannot send GREASE.
+		return getPacedConfig(hello)
+	}
+	listener.StartTLS()
+	t.Cleanup(listener.Close)
+	//nolint:bodyclose // The WebSocket owns the response body.
+	webSocket, _, err := websocket.Dial(t.Context(), listener.URL, &websocket.DialOptions{HTTPClient: listener.Client()})
+	if err != nil {
+		t.Fatal(err)
+	}
+	_ = webSocket.CloseNow()
+	if count := reservationCount.Load(); count != expectedCount {
+		t.Errorf("the WebSocket opened after %d reservations, expected %d", count, expectedCount)
 	}
 }
 

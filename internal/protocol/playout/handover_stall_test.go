@@ -47,15 +47,26 @@ func (player *rangePlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 	player.stallingPlayer.PlayFrame(now, frame)
 }
 
-func TestStallAtASkipLeavesNoSkipAsTheLastEvent(t *testing.T) {
+// checkStalledRanges plays frameCount audio frames without frame 1, and compares the ranges of a rangePlayer with expected.
+func checkStalledRanges(t *testing.T, frameCount int, expected ...string) {
+	t.Helper()
 	f := newFixture(t, stripe.AudioLevel)
 	player := &rangePlayer{stallingPlayer: stallingPlayer{f}}
 	f.Playout = playout.New(&f.store, player, playoutDelay*time.Millisecond)
 	f.ReadClock = func() clock.Instant { return getLocalTime(f.now) }
 	f.SetClock(region, time.Millisecond)
-	f.scheduleSource(source{stream: audioStream, frameCount: 4, manifestDelays: map[int]int{1: lost}})
+	f.scheduleSource(source{stream: audioStream, frameCount: frameCount, manifestDelays: map[int]int{1: lost}})
 	f.runUntil(1500)
-	if expected := []string{"play 0", "skip 1 to 2", "play 2"}; !slices.Equal(player.ranges, expected) {
+	if !slices.Equal(player.ranges, expected) {
 		t.Errorf("the player got %q, expected %q", player.ranges, expected)
 	}
+}
+
+func TestStallAtASkipLeavesNoSkipAsTheLastEvent(t *testing.T) {
+	checkStalledRanges(t, 4, "play 0", "skip 1 to 2", "play 2")
+}
+
+func TestAudioThatExpiresDuringASkipIsInTheNextSkip(t *testing.T) {
+	// After the stall, frame 7 is 45 ms late and frame 8 is 25 ms late. The limit is 30 ms.
+	checkStalledRanges(t, 9, "play 0", "skip 1 to 2", "play 2", "skip 3 to 8", "play 8")
 }

@@ -167,7 +167,7 @@ func TestAudioInBurstsIsWholeAndReported(t *testing.T) {
 func TestChangedSlideStaysOnScreenAndInTheRecording(t *testing.T) {
 	t.Parallel()
 	// The encoder runs until the second page has loaded, which can take any time. That page then gets the picture within joinTimeout.
-	const seconds, joinTimeout = 600, 4 * time.Second
+	const seconds, joinTimeout, minStillDuration = 600, 4 * time.Second, 10 * time.Second
 	first, second := color{255, 0, 0}, color{0, 0, 255}
 	meeting := startEncoderMeeting(t, "europe")
 	browser := startBrowser(t)
@@ -181,6 +181,7 @@ func TestChangedSlideStaysOnScreenAndInTheRecording(t *testing.T) {
 		getToneInput(seconds)+" -max_interleave_delta 50000 -sc_threshold 0 "+ffmpegVideoOptions, commandReader)
 	expected := picture{name: "Encoder", width: 640, color: second, isStill: true}
 	viewer.waitForPicture("#stage", expected)
+	stillStartTime := time.Now()
 	viewer.execute(`window.changeCount = 0;
 		const video = document.querySelector("#stage video");
 		const countFrame = () => (changeCount++, video.requestVideoFrameCallback(countFrame));
@@ -199,6 +200,7 @@ func TestChangedSlideStaysOnScreenAndInTheRecording(t *testing.T) {
 	if elapsed > joinTimeout && !hasStalled() {
 		t.Errorf("the picture took %v, expected at most %v", elapsed, joinTimeout)
 	}
+	time.Sleep(minStillDuration - time.Since(stillStartTime)) // The recording must keep the picture for minStillDuration.
 	_, err = commandWriter.WriteString("q")
 	testutil.CheckNoError(t, err)
 	testutil.CheckNoError(t, wait())

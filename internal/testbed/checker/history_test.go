@@ -81,13 +81,14 @@ type viewer struct {
 	measuredBytes int64
 }
 
-// playFrame plays frame after reporting the gap before it.
+// playFrame plays frame with the gap before it.
 func (viewer *viewer) playFrame(frame *sentFrame) {
+	played := frame.PlayedFrame
 	if next, hasPlayed := viewer.nextCounters[frame.Stream]; hasPlayed && next < frame.FirstCounter {
-		viewer.SkipChunks(0, media.Skip{Stream: frame.Stream, FirstCounter: next, EndCounter: frame.FirstCounter})
+		played.Skip = media.Skip{Stream: frame.Stream, FirstCounter: next, EndCounter: frame.FirstCounter}
 	}
 	viewer.nextCounters[frame.Stream] = frame.getEndCounter()
-	viewer.PlayFrame(0, &frame.PlayedFrame)
+	viewer.PlayFrame(0, &played)
 	if now := viewer.history.now; now >= warmup && now < warmup+measuredTime {
 		viewer.measuredBytes += frame.byteCount
 	}

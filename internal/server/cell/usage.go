@@ -41,7 +41,8 @@ func (cell *Cell) getWeight() float64 {
 		}
 	}
 	if table := cell.assignments.table; hasMeshMember && table != nil && len(table.Groups) > 1 {
-		meshWeight = max(meshWeight, serverFedWeight) // However small a group's mesh is, it needs one copy from the server.
+		// However small a group's mesh is, it needs one copy from the server, and repairs for its members in addition.
+		meshWeight = max(meshWeight, serverFedWeight+min(meshWeight, serverFedWeight))
 	}
 	return total + meshWeight
 }

@@ -15,7 +15,7 @@ func TestSmallGroupClaimsACopyBesideItsServerFedMember(t *testing.T) {
 		attendee.isServerFed, attendee.granted = isServerFed, stripe.Manifests
 		cell.clients = append(cell.clients, attendee)
 	}
-	if weight := cell.getWeight(); weight != 2*serverFedWeight {
-		t.Errorf("the weight is %g, expected %d for two copies", weight, 2*serverFedWeight)
+	if weight := cell.getWeight(); weight != 2*serverFedWeight+2 {
+		t.Errorf("the weight is %g, expected %d for two copies and two mesh members", weight, 2*serverFedWeight+2)
 	}
 }

@@ -225,8 +225,9 @@ func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripe
 	case cause == wire.LeaseCause:
 		cell.sendLeasedChunk(attendee, item, stripes.GetFirst(), body)
 		return true
-	case cause == wire.SeedCause && attendee.member.GetWeight(stripes.GetFirst()) < tracker.EarningWeight && attendee.height < 2:
-		// After a failover a seed joins before its subtree does, so its own account of its height counts too.
+	case cause == wire.SeedCause && attendee.member.GetWeight(stripes.GetFirst()) < tracker.EarningWeight &&
+		(attendee.height < 2 || !cell.tracker.IsAwaitingSubtree(attendee.member)):
+		// After a failover a seed joins before its subtree does, so its own account of its height counts at first.
 		priority = egress.JoinPriority
 		if cell.tracker.IsExpendable(attendee.member, stripes.GetFirst()) {
 			priority = egress.LeafPriority

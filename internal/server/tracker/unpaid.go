@@ -17,3 +17,8 @@ func (tracker *Tracker) NoteUnpaidChunk(member *Member, stripes stripe.Mask) {
 		}
 	}
 }
+
+// IsAwaitingSubtree reports whether member joined within overloadDuration, so that its descendants may still follow it here.
+func (tracker *Tracker) IsAwaitingSubtree(member *Member) bool {
+	return tracker.now.Sub(member.joinTime) < overloadDuration
+}

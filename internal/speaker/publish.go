@@ -42,6 +42,7 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 	}
 	frame.CaptureTime = min(frame.CaptureTime, now)
 	frame.LiveDelay = min(frame.LiveDelay, maxFrameDelay)
+	speaker.recordStall(now, &frame)
 	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
 	if err != nil {
 		return err
@@ -67,6 +68,25 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		return ErrRateLimited
 	}
 	return nil
+}
+
+func (speaker *Speaker) detectStall(now clock.Instant) {
+	if now.Sub(speaker.nextTickTime) > media.MaxErrorBound {
+		speaker.resumeTime = now
+	}
+}
+
+// recordStall extends to now the LatestSourceTime of the first off-air frame that a stall has delayed. The program learns of no
+// command during a stall, so an export needs that span to report the frames whose marks are outdated.
+func (speaker *Speaker) recordStall(now clock.Instant, frame *media.Frame) {
+	stream, dueTime := &speaker.streams[frame.Kind], max(frame.CaptureTime, frame.LatestSourceTime)
+	speaker.detectStall(now)
+	if frame.LatestSourceTime == 0 || frame.Repeat != media.Original || dueTime < stream.stallEnd || speaker.resumeTime.Sub(dueTime) <= media.MaxErrorBound {
+		return
+	}
+	if speaker.stage.getFrameMark(frame) != media.OnAir && !speaker.stage.wasDelayedFromAir(frame) {
+		frame.LatestSourceTime, stream.stallEnd = now, now
+	}
 }
 
 // restartTimestamps moves the timestamps' origin, which needs a new epoch.

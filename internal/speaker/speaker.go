@@ -106,8 +106,10 @@ type Speaker struct {
 	// limitTime is when the rate limit last kept a frame from the live path.
 	limitTime                  clock.Instant
 	nextTickTime, nextPingTime clock.Instant
-	status                     Status
-	buffer                     []byte
+	// resumeTime is the end of the last stall of this program of over media.MaxErrorBound.
+	resumeTime clock.Instant
+	status     Status
+	buffer     []byte
 }
 
 // New returns a speaker that starts to connect. config.Region must be a region of the deployment.
@@ -156,6 +158,7 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		speaker.table.HandleTimeout(now)
 	}
 	if now >= speaker.nextTickTime {
+		speaker.detectStall(now)
 		speaker.nextTickTime = now.Add(tickInterval)
 		speaker.updateNarrowUplink(now)
 		speaker.updateLinks(now)

@@ -46,6 +46,8 @@ type stream struct {
 	nextRequestTime clock.Instant
 	// backlogTime is when the encoder last delivered a frame that was too old to be sent live.
 	backlogTime clock.Instant
+	// stallEnd is the end of the last stall that recordStall has recorded.
+	stallEnd clock.Instant
 	// delayedFrames wait for their live times, oldest first.
 	delayedFrames []numberedFrame
 }

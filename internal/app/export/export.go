@@ -178,7 +178,7 @@ func (job *exportJob) readChunks(recording *archive.Archive) (err error) {
 		if readCount%1024 == 0 {
 			job.reportProgress(ReadingStage, readCount, expectedCount)
 		}
-		if header, _, _ := media.ParseBody(chunk.Body); header.Mark != media.OnAir && !job.options.HasRawChunks {
+		if header, _, _ := media.ParseBody(chunk.Body); header.Mark != media.OnAir && !job.options.HasRawChunks && !job.options.IncludesWithheld {
 			return nil
 		}
 		return job.files.addChunk(chunk)

@@ -18,7 +18,7 @@ import (
 // without a report.
 const minWithheldDuration = time.Second
 
-// WithheldMedia is a part of an epoch that has no mark, and that the control log cannot prove to have been on air.
+// WithheldMedia is a part of an epoch that can have been on air, which its marks and the control log do not prove.
 type WithheldMedia struct {
 	Speaker media.SpeakerID `json:"speaker"`
 	Epoch   media.Epoch     `json:"epoch,string"`
@@ -93,24 +93,33 @@ func (frame Frame) judgeContent(kind media.Kind, rule *history.SourceRule) histo
 // keepOnAirFrames removes the frames of source that their mark or the control log does not allow. It returns the
 // timestamps from the first to the last frame of each stretch that remains.
 func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history.SourceRule, includesWithheld bool) (onAir ranges.Set) {
+	late := findLatePeriods(source, rule)
 	judgeFrame := func(kind media.Kind, candidate Frame) history.Verdict {
-		if candidate.mark != media.OnAir {
-			return history.OffAir
+		verdict := history.OffAir
+		if candidate.mark == media.OnAir {
+			verdict = candidate.judgeContent(kind, rule)
 		}
-		return candidate.judgeContent(kind, rule)
+		if verdict == history.OffAir && late.overlapsFrame(kind, candidate) {
+			return history.Uncertain
+		}
+		return verdict
 	}
+	isUncertain := func(kind media.Kind, candidate Frame) bool { return judgeFrame(kind, candidate) == history.Uncertain }
+	lateOmissions := late.findLongOmissions(isUncertain)
+	hasLateOmission := func(part ranges.Range) bool { return len(lateOmissions.GetIntersection(ranges.Set{part})) > 0 }
 	var uncertain ranges.Set
 	for kind := range media.Kind(media.KindCount) {
 		uncertain.AddSet(findStretches(media.StreamID{}, source.streams[kind].frames, Frame.getContentTimestamp, func(candidate Frame) bool {
-			return judgeFrame(kind, candidate) == history.Uncertain
+			return isUncertain(kind, candidate)
 		}))
 	}
 	withheld := slices.DeleteFunc(uncertain, func(part ranges.Range) bool {
 		duration := max(getTimestampDuration(part.End-part.First), rule.GetUncertainDuration(part.First, part.End))
-		return rule.IsMeasured && part.End <= rule.LogEnd && duration < minWithheldDuration && !rule.HasWideBound(part.First, part.End)
+		return rule.IsMeasured && part.End <= rule.LogEnd && duration < minWithheldDuration && !rule.HasWideBound(part.First, part.End) &&
+			!hasLateOmission(part)
 	})
 	for _, part := range withheld {
-		selection.addWithheld(source, part, getWithholdingReason(rule, part), includesWithheld)
+		selection.addWithheld(source, part, getWithholdingReason(rule, part, hasLateOmission(part)), includesWithheld)
 	}
 	for kind := range media.Kind(media.KindCount) {
 		isSelected := func(candidate Frame) bool {
@@ -143,7 +152,7 @@ func findStretches(stream media.StreamID, frames []Frame, getTimestamp func(Fram
 	return stretches
 }
 
-func getWithholdingReason(rule *history.SourceRule, part ranges.Range) string {
+func getWithholdingReason(rule *history.SourceRule, part ranges.Range, isLate bool) string {
 	switch {
 	case part.End > rule.LogEnd:
 		return "a control log that was not read can have taken it off air"
@@ -151,6 +160,8 @@ func getWithholdingReason(rule *history.SourceRule, part ranges.Range) string {
 		return "no server saw this start of the speaker's program, so a command can have taken it off air"
 	case rule.HasPossibleRemoval:
 		return "a participant was removed while a server was cut off from this speaker, and a log of version 1 does not tell which"
+	case isLate:
+		return "the encoder or the speaker's program delayed it across a command, so it can have been off air"
 	default:
 		return "a command that can have taken it off air cannot be dated closely enough"
 	}

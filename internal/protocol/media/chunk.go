@@ -24,6 +24,8 @@ const (
 	MaxTimingBytes = 7
 	// minSourceSpan is the least time from a frame's capture to its arrival. A lower Header.SourceSpan is not encoded.
 	minSourceSpan = 5 * time.Millisecond
+	// MaxErrorBound is the most on-air media beside a command that an export omits without a report.
+	MaxErrorBound = 250 * time.Millisecond
 	// SilentLevel is the audio level of digital silence.
 	SilentLevel = 127
 	// PauseLevel is the level of the loudest audio that is shortened to reduce a delay.

@@ -47,7 +47,7 @@ func (log ControlLog) isServerRead(server deployment.ServerID) bool {
 }
 
 // maxErrorBound is the distance from the middle of a command's bounds to their ends that a connected speaker stays within.
-const maxErrorBound = 250 * time.Millisecond
+const maxErrorBound = media.MaxErrorBound
 
 // Verdict is what the control log says about a frame.
 type Verdict uint8
@@ -186,6 +186,11 @@ func (applied *SourceRule) JudgeContent(kind media.Kind, sourceTimestamp, timest
 		return Uncertain
 	}
 	return OnAir
+}
+
+// SelectOnAirTimestamps returns those of timestamps that are on air wherever the commands lie.
+func (applied *SourceRule) SelectOnAirTimestamps(timestamps ranges.Set) ranges.Set {
+	return timestamps.GetDifference(applied.notOnAir)
 }
 
 // GetUncertainDuration returns the longest period of Uncertain verdicts that overlaps the timestamps from first up to end.

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -13,17 +14,15 @@ func TestFrameIsExportedOnlyIfOnAirAtEveryPossibleCaptureTime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			cluster, _ := startShow(t, 1)
 			publisher, start := cluster.speakers[1], cluster.Now
-			publisher.filterFrame = func(frame *media.Frame) bool {
-				frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-span), frame.CaptureTime
-				return true
-			}
+			publisher.setSourceSpan(span, everyKind...)
 			cluster.RunFor(time.Second)
 			publisher.setOffline(isOffline)
 			backstageTime := cluster.command(0, moveBackstage, 3*time.Second)
 			stageTime := cluster.command(0, moveOnStage, 200*time.Millisecond)
 			publisher.setOffline(false)
 			cluster.RunFor(8 * time.Second)
-			result := cluster.exportAll()
+			result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
+			result.checkWithheldCount(2)
 			result.checkWhole(start, backstageTime-maxErrorBound)
 			result.checkAbsent(backstageTime, stageTime+span, everyKind...)
 			result.checkWhole(stageTime+3*time.Second, cluster.Now-time.Second)

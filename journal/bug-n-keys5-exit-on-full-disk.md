@@ -7,8 +7,11 @@
 **Cause.** The message depended on the unsaved bytes alone, whether or not they had reached the disk.
 
 **Fix.** The spool's status has an upper bound on the unsaved bytes that are only in memory. If there are any at the exit, the speaker logs an error with `max_lost_bytes` and the disk's error instead.
-The media was never confirmed as saved, and is still lost. The exit status stays 0, and the next start has no file from which to learn of the loss.
+The media was never confirmed as saved, and is still lost. The command exits with 1, also if the spool discarded chunks at its limit earlier.
+It leaves an empty file outside the spool directory, which needs no free block. The next start removes that, and warns in its log and on the page.
 
-**Test.** `TestSpeakerOnAFullDiskReportsItsLossAtExit`.
+**Test.** `TestSpeakerOnAFullDiskReportsItsLossAtExit` and `TestSpeakerWarnsOfTheLossOfItsPreviousStart`, both on real processes.
 
-**Cost.** None.
+**Cost.** A disk that has not finished its last write after 3 s gives exit status 1 too.
+
+**Limit.** After SIGKILL, or on a disk without a free inode, there is no such file.

@@ -52,13 +52,14 @@ func (command *speakerCommand) Run(ctx context.Context, logger *slog.Logger) err
 	if err != nil {
 		return err
 	}
-	defer speaker.Stop()
 	fmt.Printf("Speaker page:  %s\nWHIP endpoint: %s (the bearer token is the link's token)\n", config.FormatLink(speaker.URL, participant.Token), speaker.URL+web.WHIPPath)
 	if command.ListenWHIP.IsValid() {
 		scheme := map[bool]string{true: "http", false: "https"}[command.WHIPNoTLS]
 		fmt.Printf("Other machines can publish to %s://%v%s, with media on UDP port %d.\n", scheme, command.ListenWHIP, web.WHIPPath, options.GetMediaAddress().Port())
 	}
-	return speaker.WaitForEnd(ctx)
+	err = speaker.WaitForEnd(ctx)
+	speaker.Stop()
+	return cmp.Or(err, speaker.GetLossError())
 }
 
 func (command *speakerCommand) getOptions() (options daemon.SpeakerOptions, err error) {

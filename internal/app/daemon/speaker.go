@@ -51,6 +51,10 @@ type Speaker struct {
 	logger         *slog.Logger
 	watch          *deploymentWatch
 	stopWatching   func()
+	lossMarker     lossMarker
+	lossError      error
+	// hasEarlierLoss is true if the previous start has left lossMarker.
+	hasEarlierLoss bool
 }
 
 // StartSpeaker opens the spool and starts to connect. The caller calls Stop.
@@ -74,7 +78,10 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	host.Start(machine)
 	logger.Info("speaker started", "meeting", participant.Deployment.Meeting, "region", participant.getRegionName(), "speaker", participant.Claims.Speaker, "spool_directory", spoolDirectory)
 	agent := &Speaker{Host: host, Machine: machine, spoolDirectory: spoolDirectory, canTakeOver: options.isIdle, logger: logger}
-	agent.watch = watch
+	agent.watch, agent.lossMarker = watch, newLossMarker(spoolDirectory, options.DataDirectory)
+	if agent.hasEarlierLoss = agent.lossMarker.removeFiles(); agent.hasEarlierLoss {
+		logger.Warn("an earlier start lost unsaved media that the spool could not store, so the recording can lack it", "spool_directory", spoolDirectory)
+	}
 	watch.followSpeaker(machine)
 	agent.stopWatching = watch.startWatching(host, logger)
 	return agent, nil
@@ -143,6 +150,9 @@ func (agent *Speaker) Stop() {
 	case recording.UnsavedBytes > 0:
 		agent.logger.Warn("part of the recording is not saved; start the speaker again with the same link to send it",
 			"unsaved_bytes", recording.UnsavedBytes, "spool_directory", agent.spoolDirectory)
+	}
+	if status.Recording.MaxUnwrittenBytes > 0 || status.Recording.HasOverflowed {
+		agent.recordLoss()
 	}
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
 		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo],

@@ -48,8 +48,9 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 		GetTokenKeys:  func() []ed25519.PublicKey { return agent.watch.current.Load().GetTokenKeys() },
 		GetServerTime: participant.getExpiryTime, HostURL: options.hostURL,
 		// The status tells the page why frames are dropped.
-		PublishFrame: func(frame media.Frame) { _ = agent.PublishFrame(frame) },
-		GetStatus:    func() speaker.Status { return agent.GetStatus() },
+		PublishFrame:   func(frame media.Frame) { _ = agent.PublishFrame(frame) },
+		GetStatus:      func() speaker.Status { return agent.GetStatus() },
+		HasEarlierLoss: func() bool { return agent.hasEarlierLoss },
 		SetSourceConnected: func(isConnected bool) {
 			agent.Host.Call(func(now clock.Instant) { agent.Machine.SetSourceConnected(now, isConnected) })
 		},

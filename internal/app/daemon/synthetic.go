@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -18,7 +19,7 @@ func RunSyntheticSpeaker(ctx context.Context, participant *Participant, dataDire
 }
 
 // runSyntheticSpeaker takes isTalking for synthetic.EncoderConfig.
-func runSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, isTalking func(time.Duration) bool, logger *slog.Logger) error {
+func runSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, isTalking func(time.Duration) bool, logger *slog.Logger) (err error) {
 	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: participant.Claims.Speaker, IsTalking: isTalking}, 0)
 	agent, err := StartSpeaker(participant, SpeakerOptions{
 		DataDirectory:   dataDirectory,
@@ -27,7 +28,10 @@ func runSyntheticSpeaker(ctx context.Context, participant *Participant, dataDire
 	if err != nil {
 		return err
 	}
-	defer agent.Stop()
+	defer func() {
+		agent.Stop()
+		err = cmp.Or(err, agent.GetLossError())
+	}()
 	var source sync.WaitGroup
 	defer source.Wait()
 	ctx, cancel := context.WithCancel(ctx)

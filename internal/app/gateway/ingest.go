@@ -36,6 +36,8 @@ type IngestStatus struct {
 	// SessionID is the last element of the newest session's URL, or "" if that session has ended.
 	SessionID   string
 	IsConnected bool
+	// IsPage is true if the speaker page has created that session.
+	IsPage bool
 	// Refusal tells why the newest publisher was refused, and Warnings what degrades its media.
 	Refusal  string
 	Warnings []string
@@ -99,12 +101,12 @@ func (ingest *Ingest) GetStatus() IngestStatus {
 	status := IngestStatus{Refusal: ingest.refusal, Statistics: ingest.receiver.GetStatistics(), IsDrained: !ingest.receiver.HasHeldFrames()}
 	status.OldestHeldTime = ingest.receiver.GetOldestHeldTime()
 	if session := ingest.session; session != nil && !isChannelClosed(session.closed) {
-		status.SessionID = session.id
+		status.SessionID, status.IsPage = session.id, session.isSameOrigin
 		// After a pause, the ICE state remains disconnected until its next check, although packets are published.
 		isReceiving := isChannelClosed(session.connected) && now.Sub(ingest.receiver.GetLastPacketTime()) < disconnectedTimeout
 		status.IsConnected = session.isConnected() || isReceiving
 		for _, warning := range ingest.receiver.ListWarnings(now) {
-			status.Warnings, status.WarningSet = append(status.Warnings, warning.Text), status.WarningSet|warning.Kind
+			status.Warnings, status.WarningSet = append(status.Warnings, warning.GetText(status.IsPage)), status.WarningSet|warning.Kind
 		}
 	} else if ingest.receiver.GetLastPacketTime() > ingest.refusalTime {
 		status.Refusal = "" // Another publisher went on, so the refusal does not explain its end.
@@ -244,7 +246,7 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 						ingest.receiver.RequestKeyFrame(now, media.Kind(kind))
 					}
 				}
-				loggedWarnings = logNewWarnings(logger, ingest.receiver.ListWarnings(now), loggedWarnings)
+				loggedWarnings = logNewWarnings(logger, ingest.receiver.ListWarnings(now), loggedWarnings, session.isSameOrigin)
 				return ingest.receiver.HandleTimeout(now)
 			})
 		}
@@ -252,10 +254,10 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 }
 
 // logNewWarnings logs the warnings whose kind is not in previous, and returns the kinds of all.
-func logNewWarnings(logger *slog.Logger, warnings []rtpinput.Warning, previous media.Warnings) (current media.Warnings) {
+func logNewWarnings(logger *slog.Logger, warnings []rtpinput.Warning, previous media.Warnings, isPage bool) (current media.Warnings) {
 	for _, warning := range warnings {
 		if previous&warning.Kind == 0 {
-			logger.Warn("the encoder's settings degrade the meeting", "reason", warning.Text)
+			logger.Warn("the encoder's settings degrade the meeting", "reason", warning.GetText(isPage))
 		}
 		current |= warning.Kind
 	}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway"
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -44,6 +45,8 @@ type SpeakerSiteConfig struct {
 	ReadClock          func() clock.Instant
 	// GetServerTime is that of AttendeeAgent.
 	GetServerTime func(ctx context.Context) time.Time
+	// HasEarlierLoss, unless it is nil, reports whether the previous start has lost unsaved media.
+	HasEarlierLoss func() bool
 	// HostURL is the origin of the attendee agent that has started this speaker, or empty.
 	HostURL string
 }
@@ -180,7 +183,10 @@ func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.R
 func (site *SpeakerSite) buildEvent() speakerEvent {
 	// Frames pass from the gateway to the speaker, so in this order at least one status counts each.
 	ingest, status := site.Ingest.GetStatus(), site.config.GetStatus()
-	warnings := slices.Concat(getSpeakerWarnings(&status), []string{ingest.Refusal}, ingest.Warnings)
+	warnings := slices.Concat(getSpeakerWarnings(&status, ingest.IsPage), []string{ingest.Refusal}, ingest.Warnings)
+	if site.config.HasEarlierLoss != nil && site.config.HasEarlierLoss() {
+		warnings = append(warnings, "this computer could not store unsaved media before the speaker's last restart, so part of it may be missing from the recording")
+	}
 	event := speakerEvent{
 		State: status.State, View: status.View, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted,
 		IsActive: status.ActiveSpeaker == site.config.Speaker, SessionID: ingest.SessionID, IsPublishing: ingest.IsConnected || !ingest.IsDrained,
@@ -193,7 +199,7 @@ func (site *SpeakerSite) buildEvent() speakerEvent {
 	return event
 }
 
-func getSpeakerWarnings(status *speaker.Status) []string {
+func getSpeakerWarnings(status *speaker.Status, isPage bool) []string {
 	warnings := []string{status.RefusalReason}
 	if status.IsCongested {
 		warnings = append(warnings, "your connection is too slow for the video, so attendees miss frames")
@@ -202,8 +208,8 @@ func getSpeakerWarnings(status *speaker.Status) []string {
 		warnings = append(warnings, "the encoder's bit rate is above the meeting's limit, so attendees miss frames; the recording has them")
 	}
 	if status.IsPictureWithheld {
-		warnings = append(warnings, "attendees see no picture, because the encoder has sent no key frame since you went on air: "+
-			"set the key frame interval to 2 s and send a constant frame rate")
+		warnings = append(warnings, rtpinput.Warning{Text: "attendees see no picture, because the encoder has sent no key frame since you went on air: " +
+			"set the key frame interval to 2 s and send a constant frame rate"}.GetText(isPage))
 	}
 	if status.Recording.DiskError != "" {
 		warnings = append(warnings, "this computer cannot store unsaved media: "+status.Recording.DiskError)

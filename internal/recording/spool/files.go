@@ -69,6 +69,7 @@ type fileQueue struct {
 	startTime         clock.Instant
 	discardedCount    uint64
 	damagedCount      int
+	hasOverflowed     bool
 	diskError         string
 }
 
@@ -204,10 +205,14 @@ func (queue *fileQueue) maintainFiles(now clock.Instant) {
 		// The oldest files are the backlog again as soon as a second server takes chunks.
 		isResident := isInBacklog || index < backlogFileCount
 		switch {
-		case isClosed && target.unsavedCount == 0, index < len(queue.files)-maxFileCount:
+		case isClosed && target.unsavedCount == 0:
+			queue.dropFile(target)
+		case index < len(queue.files)-maxFileCount:
+			queue.hasOverflowed = true
 			queue.dropFile(target)
 		case isClosed && target.hasUnwrittenEntries && queue.residentBytes > maxResidentBytes:
 			queue.env.Logger.Error("unsaved chunks discarded", "chunk_count", target.unsavedCount, "disk_error", queue.diskError)
+			queue.hasOverflowed = true
 			queue.dropFile(target)
 		case isClosed && !target.hasUnwrittenEntries && !isResident && now.Sub(target.lastAddTime) > liveWindow:
 			queue.unloadFile(target)

@@ -27,7 +27,7 @@ func TestSpoolMemoryIsBoundedWithoutServers(t *testing.T) {
 		if heapBytes, limit := testutil.GetHeapBytes(), map[bool]int64{false: 16 << 20, true: 100 << 20}[isDiskFull]; heapBytes > limit {
 			t.Errorf("full disk %t: the heap has %d bytes after 100 MB of chunks, expected at most %d", isDiskFull, heapBytes, limit)
 		}
-		if (status.DiscardedChunkCount > 0) != isDiskFull || strings.Contains(status.DiskError, "no space") != isDiskFull {
+		if (status.DiscardedChunkCount > 0) != isDiskFull || status.HasOverflowed != isDiskFull || strings.Contains(status.DiskError, "no space") != isDiskFull {
 			t.Errorf("full disk %t: status is %+v, expected discards and an error only with a full disk", isDiskFull, status)
 		}
 		runtime.KeepAlive(region)

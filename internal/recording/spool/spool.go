@@ -78,6 +78,8 @@ type Status struct {
 	MaxUnwrittenBytes int64
 	// SavedChunkCount, ResentChunkCount and DiscardedChunkCount count since the start.
 	SavedChunkCount, ResentChunkCount, DiscardedChunkCount, MalformedMessageCount uint64
+	// HasOverflowed is true once chunks were discarded at the limit of the spool's memory or files.
+	HasOverflowed bool
 	// DamagedFileCount is the number of the spool's files that were damaged, torn or unreadable. How many
 	// chunks they lost is unknown.
 	DamagedFileCount int
@@ -323,7 +325,7 @@ func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status := spool.status
 	status.UnsavedBytes, status.MaxUnwrittenBytes = spool.files.getUnsavedBytes(), spool.files.getMaxUnwrittenBytes()
 	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
-	status.DamagedFileCount = spool.files.damagedCount
+	status.DamagedFileCount, status.HasOverflowed = spool.files.damagedCount, spool.files.hasOverflowed
 	status.IsAirStatePending = spool.air.isPending || spool.getNextAirState(now) != spool.air.state
 	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
 	status.Lag = now.Sub(oldestTime)

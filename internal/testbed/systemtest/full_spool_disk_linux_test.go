@@ -19,10 +19,28 @@ func TestSpeakerOnAFullDiskReportsItsLossAtExit(t *testing.T) {
 	speaker := startProcess(t, buildFullDiskPrefix(t.TempDir()), "speaker", "--synthetic", meeting.issueLink(t, "speaker", "speaker"))
 	speaker.waitForLog(t, `"operation":"write"`)
 	speaker.sendTermination(t)
-	speaker.expectExit(t, 0, "is lost because it was not written to the spool")
+	speaker.expectExit(t, 1, "is lost because it was not written to the spool")
 	if output := speaker.readLog(t); strings.Contains(output, "start the speaker again") {
 		t.Errorf("the log promises a resend, expected only the report of the loss:\n%s", output)
 	}
+}
+
+func TestSpeakerWarnsOfTheLossOfItsPreviousStart(t *testing.T) {
+	t.Parallel()
+	meeting, _ := writeLoopbackMeeting(t, 2)
+	meeting.startServer(t, nil, 0).waitForLog(t, "server started") // Saving needs two servers.
+	// The file system has free inodes and no free block. The first SIGTERM restarts the speaker in the same mount namespace.
+	const script = `mount -t tmpfs -o size=4k none "$0" || exit; cat /dev/zero >"$0/filler"; export HOME="$0" XDG_CONFIG_HOME= TMPDIR="$0"
+		trap 'kill $!' TERM; setpriv --pdeathsig KILL "$@" & wait; wait; exec "$@"`
+	prefix := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, t.TempDir()}
+	speaker := startProcess(t, prefix, "speaker", "--synthetic", meeting.issueLink(t, "speaker", "speaker"))
+	speaker.waitForLog(t, `"operation":"write"`)
+	const warning = "an earlier start lost unsaved media"
+	if output := speaker.readLog(t); strings.Contains(output, warning) {
+		t.Errorf("the log of the first start contains %q, expected no such warning:\n%s", warning, output)
+	}
+	speaker.sendTermination(t)
+	speaker.waitForLog(t, warning)
 }
 
 func TestSpeakerStartsOnAFullDisk(t *testing.T) {

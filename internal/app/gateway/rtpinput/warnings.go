@@ -2,6 +2,7 @@ package rtpinput
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -24,8 +25,17 @@ const (
 // Warning is a publisher's setting that degrades its media.
 type Warning struct {
 	Kind media.Warnings
-	// Text tells the speaker the cause, the effect and the setting to change.
+	// Text tells the speaker the cause and the effect, and after a colon the setting to change.
 	Text string
+}
+
+// GetText returns Text, or with isPage a variant for the speaker page, whose user cannot change the encoder's settings.
+func (warning Warning) GetText(isPage bool) string {
+	if !isPage {
+		return warning.Text
+	}
+	problem, _, _ := strings.Cut(warning.Text, ": ")
+	return problem + ": if this lasts, close other programs, then leave and join again"
 }
 
 // warningState has the last time of each cause, or 0.

@@ -13,4 +13,7 @@
 **Cost.** Such a session's first pictures wait about 50 ms.
 
 **Open.** Video under 0.6 s late and audio under 0.4 s late keep their error during the first burst; `TestSmallTrackOffsetKeepsLipSync` is marked.
-An ordinary burst of 0.5 s of which one track is only partly read looks the same when the hold ends. Lower thresholds were not measured.
+An ordinary burst of 0.5 s of which one track is only partly read looks the same when the hold ends.
+
+**Attempt.** With both thresholds at 100 ms the marked test passes, but ffmpeg's sessions do not improve. With offsets of 0.3 s, on an overloaded machine,
+the first picture was over 50 ms from its sound in 17 of 18 sessions, before and after. So the thresholds are not the only cause, and a fix must be measured with ffmpeg.

@@ -10,12 +10,37 @@ import (
 	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/speaker"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func (fixture *fixture) setServersSilent(isSilent bool) {
 	for _, server := range fixture.servers {
 		server.isSilent = isSilent
+	}
+}
+
+func (fixture *fixture) countSpooledChunks(t *testing.T) (spooledCount int) {
+	for name, data := range fixture.disk.TakeSnapshot() {
+		if strings.HasPrefix(name, epochlog.FileNamePrefix) {
+			continue
+		}
+		contents, err := segment.ScanFile(data)
+		testutil.CheckNoError(t, err)
+		spooledCount += len(contents.Chunks)
+	}
+	return spooledCount
+}
+
+func TestFirstFrameWithoutAServerIsSpooledWithin150Milliseconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-dating11")
+	fixture := newFixture(t, onAir)
+	fixture.setServersSilent(true)
+	frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, Payload: make([]byte, 100)}
+	testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
+	fixture.RunFor(150 * time.Millisecond)
+	if count := fixture.countSpooledChunks(t); count != 1 {
+		t.Errorf("the spool's files have %d chunks, expected 1", count)
 	}
 }
 
@@ -38,15 +63,7 @@ func TestFramesFromBeforeAnyServerAnswersAreSpooled(t *testing.T) {
 	}
 	publishFrames(offlineFrameCount)
 	fixture.RunFor(settleTime)
-	spooledCount := 0
-	for name, data := range fixture.disk.TakeSnapshot() {
-		if strings.HasPrefix(name, epochlog.FileNamePrefix) {
-			continue
-		}
-		contents, err := segment.ScanFile(data)
-		testutil.CheckNoError(t, err)
-		spooledCount += len(contents.Chunks)
-	}
+	spooledCount := fixture.countSpooledChunks(t)
 	if spooledCount != offlineFrameCount*chunksPerFrame {
 		t.Errorf("the spool's files have %d chunks, expected %d", spooledCount, offlineFrameCount*chunksPerFrame)
 	}

@@ -85,11 +85,30 @@ func (meeting *encoderMeeting) exportFiles() []string {
 		status := meeting.speaker.Ingest.GetStatus()
 		return status.SessionID == "" && status.IsDrained && meeting.speaker.GetStatus().Recording.UnsavedBytes == 0
 	})
-	directory, link := filepath.Join(t.ArtifactDir(), "export"), issueLink(t, meeting.cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
+	directory := exportMeeting(t, meeting.cluster)
+	return []string{filepath.Join(directory, "speakers", "Encoder.mkv"), filepath.Join(directory, "programme.mkv")}
+}
+
+// exportMeeting expects a complete export of the meeting of cluster, and returns its directory.
+func exportMeeting(t *testing.T, cluster *localcluster.Cluster) string {
+	directory, link := filepath.Join(t.ArtifactDir(), "export"), issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	if output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", link, "--no-mp4", "--out", directory).CombinedOutput(); err != nil {
 		t.Fatalf("export: %v: %s", err, output)
 	}
-	return []string{filepath.Join(directory, "speakers", "Encoder.mkv"), filepath.Join(directory, "programme.mkv")}
+	return directory
+}
+
+// listRecordedAudioTimes returns the times of the audio packets that a speaker has sent, in the Matroska file at path.
+func listRecordedAudioTimes(t *testing.T, path string) (packetTimes []time.Duration) {
+	for line := range strings.Lines(string(decodeWithFFmpeg(t, path, "-vn -c:a copy -f framecrc"))) {
+		// The fifth field is the size. The export fills gaps with packets of 3 bytes.
+		if fields := strings.Split(line, ","); len(fields) > 4 && line[0] != '#' && strings.TrimSpace(fields[4]) != "3" {
+			packetTime, err := time.ParseDuration(strings.TrimSpace(fields[2]) + "ms")
+			testutil.CheckNoError(t, err)
+			packetTimes = append(packetTimes, packetTime)
+		}
+	}
+	return packetTimes
 }
 
 // decodeColors returns the mean color of each frame of the file at path.
@@ -109,13 +128,7 @@ func (meeting *encoderMeeting) checkWholeRecording(frameCount, seconds int) {
 		if count := len(decodeColors(t, path)); count < frameCount || count > frameCount+1 {
 			t.Errorf("%s has %d pictures, expected %d", filepath.Base(path), count, frameCount)
 		}
-		toneCount := 0
-		for line := range strings.Lines(string(decodeWithFFmpeg(t, path, "-vn -c:a copy -f framecrc"))) {
-			// The fifth field is the size. The export fills gaps with packets of 3 bytes.
-			if fields := strings.Split(line, ","); len(fields) > 4 && line[0] != '#' && strings.TrimSpace(fields[4]) != "3" {
-				toneCount++
-			}
-		}
+		toneCount := len(listRecordedAudioTimes(t, path))
 		if expected := seconds * audioFramesPerSecond; toneCount < expected {
 			t.Errorf("%s has %d audio packets of the tone, expected at least %d", filepath.Base(path), toneCount, expected)
 		}

@@ -1,10 +1,14 @@
 package browsertest
 
 import (
+	"encoding/json"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -31,17 +35,47 @@ func TestSpeakerPageLosesNoMediaInALongStallOfItsProgram(t *testing.T) {
 	const stallDuration = 9 * time.Second
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
 	process, pageURL := startSpeakerProcess(t, issueLink(t, cluster, annClaims))
-	publisher := startBrowser(t).openPage(pageURL, getDeviceScript(screenColor.String(), 1000))
+	publisher := startBrowser(t).openPage(pageURL, getDeviceScript(screenColor.String(), 1000)+"devices.isTalking = true;")
 	publisher.waitForText("#phase", "Not joined")
 	publisher.click("#join")
 	publisher.waitForText("#phase", "Live")
-	const hasNoGap = `!document.querySelector("#warnings").textContent.includes("the recording lacks")`
-	publisher.checkStaysTrue(hasNoGap)
+	waitUntilSaved := func() {
+		startTime := time.Now()
+		testutil.WaitUntil(t, "the media up to now is saved", func() bool { return readSavedTime(t, pageURL).After(startTime) })
+	}
+	waitUntilSaved()
 	testutil.CheckNoError(t, process.Signal(syscall.SIGSTOP))
 	time.Sleep(stallDuration)
 	testutil.CheckNoError(t, process.Signal(syscall.SIGCONT))
 	publisher.waitForText("#phase", "Live")
-	publisher.checkStaysTrue(hasNoGap)
+	waitUntilSaved()
+	packetTimes := listRecordedAudioTimes(t, filepath.Join(exportMeeting(t, cluster), "speakers", "Ann.mkv"))
+	for second := range stallDuration / time.Second { // The tone sounds for 700 ms of each second.
+		if !slices.ContainsFunc(packetTimes, func(packetTime time.Duration) bool { return (packetTime-packetTimes[0])/time.Second == second }) {
+			t.Errorf("the speaker's file has no audio in second %d, expected some in each of the first %v", second, stallDuration)
+		}
+	}
+}
+
+// readSavedTime returns the "saved up to" time of the speaker's program at pageURL, or the zero value if it has no publisher.
+func readSavedTime(t *testing.T, pageURL string) time.Time {
+	t.Helper()
+	origin, token, _ := strings.Cut(pageURL, "/#token=")
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, origin+"/api/state", http.NoBody)
+	testutil.CheckNoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+token)
+	response, err := http.DefaultClient.Do(request)
+	testutil.CheckNoError(t, err)
+	defer response.Body.Close()
+	var state struct {
+		IsPublishing bool  `json:"is_publishing"`
+		SavedUntil   int64 `json:"saved_until_ms"`
+	}
+	testutil.CheckNoError(t, json.NewDecoder(response.Body).Decode(&state))
+	if !state.IsPublishing {
+		return time.Time{}
+	}
+	return time.UnixMilli(state.SavedUntil)
 }
 
 // startSpeakerProcess runs the speaker command with link until the test ends.

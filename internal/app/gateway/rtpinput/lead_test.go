@@ -175,6 +175,17 @@ func TestSmallTrackOffsetKeepsLipSync(t *testing.T) {
 	checkTrackOffset(t, -280*time.Millisecond)
 }
 
+// A crash of the speaker's program loses every frame that is not published, since only those reach the spool.
+func TestMediaAheadOfTheClockIsPublishedWithin150Milliseconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-dating11")
+	test := newFixture(t)
+	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+	test.sendBurst(480*time.Millisecond, audio, video)
+	test.sendInterleaved(4*time.Second, audio, video)
+	test.advanceTime(150 * time.Millisecond)
+	test.checkCount(media.Audio, audio.frameIndex)
+}
+
 func TestFirstBurstHasNoSourceTimeBeforeItsSession(t *testing.T) {
 	for index, frame := range checkTrackOffset(t, 0).frames[media.MainVideo] {
 		if offset := frame.GetSourceTime().Sub(startTime); offset < 0 {

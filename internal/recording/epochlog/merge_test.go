@@ -26,7 +26,7 @@ func (disk *singleFileDisk) Submit(request node.DiskRequest, done func(now clock
 
 // runProgram adds a start at minute epoch of a boot, and returns the earlier and the later epoch of each link.
 func (disk *singleFileDisk) runProgram(epoch media.Epoch, bootID uint64) (pairs [][2]media.Epoch) {
-	elapsed := time.Duration(epoch) * time.Minute
+	elapsed := time.Duration(uint32(epoch)) * time.Minute
 	log := epochlog.New(clock.Instant(elapsed), node.Environment{
 		Disk: disk, BootID: bootID, Logger: slog.New(slog.DiscardHandler), GetWallTime: func() time.Time { return time.Unix(1e9, 0).Add(elapsed) },
 	}, auth.Claims{})
@@ -79,6 +79,18 @@ func TestDamageToAMergedLogInventsNoOrder(t *testing.T) {
 			if pair[0] >= pair[1] {
 				t.Errorf("damage at byte %d gives the link %v, expected ascending epochs", index, pair)
 			}
+		}
+	}
+}
+
+func TestMergedLogNeedsAnEpochIfAnyBranchEndsOffline(t *testing.T) {
+	var offline, online singleFileDisk
+	offline.runProgram(1, 1)
+	online.runProgram(media.NewEpoch(1, 2), 2)
+	for index, data := range [][]byte{online.data, epochlog.MergeFiles(offline.data, online.data), epochlog.MergeFiles(online.data, offline.data)} {
+		env := node.Environment{Disk: &singleFileDisk{data}, Logger: slog.New(slog.DiscardHandler), GetWallTime: func() time.Time { return time.Unix(1e9, 0) }}
+		if actual, expected := epochlog.New(0, env, auth.Claims{}).NeedsEpoch(), index > 0; actual != expected {
+			t.Errorf("NeedsEpoch of log %d is %t, expected %t", index, actual, expected)
 		}
 	}
 }

@@ -16,6 +16,18 @@ A listing now says whether its server runs another meeting. If all do, relayed f
 
 **Cost.** The reported duration is an upper bound, and can include deleted time.
 
-**Limit.** Notes do not say whether they precede a deletion. So for a reused name, a region whose media was never relayed and whose lost starts ended early
-is not reported. Nor is the loss of all later frames of an epoch that was partly deleted while waiting, if the meeting once ran with `start_live`.
-`TestExportOfAReusedNameReportsARegionThatLostItsRecordingBeforeTheEnd` shows the first case, and is expected to fail. The `start_live` case has no test.
+**Later.** Two cases still exited with 0.
+
+- Under a reused name, a lost start that ended early was ignored, since its notes could have been deleted. It now counts if the start that noted it follows the deletion:
+  that start is later than all deleted ones, and its region has every deletion. The test is `TestExportOfAReusedNameReportsARegionThatLostItsRecordingBeforeTheEnd`.
+  `TestExportOfAReusedNameIsCompleteIfALeftOutRegionStartedLast` shows why the region matters.
+- If a region once ran with `start_live`, the deleted part of an epoch could have been on air, so the loss of the rest was ignored. Such a deletion still precedes `go_live`,
+  so relayed frames count from that command. The test is `TestExportReportsARestoredRegionAfterADeletionThatFollowsStartLive`.
+
+On real processes both exit with 0 before the restore and with 1 after it. A whole export can now exit with 1 if a server that was left out of the deletion
+had started last, and had reached another region but no sibling. Its start counts as part of the later meeting, as in n-archive4.
+
+**Why the rest stays.** Let only a region that missed the deletion note the lost starts. A note names a start by a random incarnation, and a tombstone by an unrelated
+epoch. In one history those starts ran the sound check, and their notes were deleted. In the other they ran the later meeting, saved media behind a partition, and lost
+their disks. Only calendar clocks, which can be wrong, could link the two kinds of name, and only the first export is whole. Counting such notes was tried, and fails the test of the left-out region above.
+`TestExportOfAReusedNameReportsALostRegionThatOnlyALeftOutRegionNoted` is expected to fail.

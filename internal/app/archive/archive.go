@@ -166,6 +166,15 @@ func (archive *Archive) FollowsDeletedHistory(start media.Epoch) bool {
 	})
 }
 
+// CanPrecedeDeletion reports whether start, the epoch of a history stream of region, can belong to a deleted use of the meeting's name.
+// A region that missed a deletion keeps such starts, also ones that are later than all deleted notes.
+func (archive *Archive) CanPrecedeDeletion(region int, start media.Epoch) bool {
+	hasEveryDeletion := func(state *sourceState) bool {
+		return state.listing.Identity.Region == region && !containsHistory(archive.deleted.GetDifference(state.listing.Deleted))
+	}
+	return archive.HasDeletedHistory() && (!archive.FollowsDeletedHistory(start) || !slices.ContainsFunc(archive.sources, hasEveryDeletion))
+}
+
 // IsPartlyDeleted reports whether some source has deleted the meeting, and no source with that deletion has run it since.
 func (archive *Archive) IsPartlyDeleted() bool {
 	return archive.HasDeletedHistory() && slices.ContainsFunc(archive.sources, func(state *sourceState) bool {

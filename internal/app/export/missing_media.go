@@ -1,6 +1,7 @@
 package export
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -25,23 +26,28 @@ func (selection *Selection) checkAbsentSpeakers(rule *history.Rule, sources []*i
 	}
 }
 
-// newDeletionFilter returns a function that reports whether source has deleted chunks, and what a server start aired of it is later.
-func newDeletionFilter(recording *archive.Archive, rule *history.Rule, source history.Source) func(start media.Epoch) bool {
-	return func(start media.Epoch) bool {
+// newDeletionFilter returns a function that gives the timestamp from which what a server start aired of source is later than its
+// deleted chunks. That is math.MaxUint32 if it is unknown, or source has no deleted chunks.
+func newDeletionFilter(recording *archive.Archive, rule *history.Rule, source history.Source) func(start media.Epoch) uint32 {
+	return func(start media.Epoch) uint32 {
 		switch {
 		case !recording.HasDeletedChunks(source.Speaker, source.Epoch) || recording.IsPartlyDeleted():
-			return false
 		case recording.HasDeletedHistory(): // A region that missed the deletion keeps starts that ran beside the deleted ones.
-			return recording.FollowsDeletedHistory(start) && !rule.HasMatchWithoutNotes(start)
-		default: // A deletion that keeps the history precedes go_live.
-			return !rule.HasStartedLive()
+			if recording.FollowsDeletedHistory(start) && !rule.HasMatchWithoutNotes(start) {
+				return 0
+			}
+		case rule.HasStartedLive(): // A deletion that keeps the history precedes go_live.
+			return rule.GetGoLiveTimestamp(source)
+		default:
+			return 0
 		}
+		return math.MaxUint32
 	}
 }
 
 // checkRelayedFrames reports on-air media of source that only the history knows of. It precedes keepOnAirFrames.
 func (selection *Selection) checkRelayedFrames(
-	collector *history.Collector, source *indexedSource, applied *history.SourceRule, followsDeletion func(start media.Epoch) bool,
+	collector *history.Collector, source *indexedSource, applied *history.SourceRule, getDeletionBound func(start media.Epoch) uint32,
 ) {
 	var timestamps []uint32
 	for _, stream := range source.streams {
@@ -50,7 +56,7 @@ func (selection *Selection) checkRelayedFrames(
 		}
 	}
 	slices.Sort(timestamps)
-	if duration := collector.FindMissingDuration(applied, timestamps, followsDeletion); duration > 0 {
+	if duration := collector.FindMissingDuration(applied, timestamps, getDeletionBound); duration > 0 {
 		selection.addProblem("a server relayed speaker %d in epoch %016x for up to %v on air of which no source has a frame; "+
 			"expected newer data directories of that speaker's region, or the speaker's resend", source.id.Speaker, uint64(source.id.Epoch), duration.Round(time.Millisecond))
 	}

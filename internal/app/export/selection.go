@@ -115,7 +115,7 @@ func SelectFrames(
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	for _, index := range rule.FindLostRegions(recording.HasDeletedHistory()) {
+	for _, index := range rule.FindLostRegions(recording.CanPrecedeDeletion) {
 		if !recording.IsPartlyDeleted() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
 				"expected the data directories that its servers had then", index+1)

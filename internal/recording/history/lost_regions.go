@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // minMatchDuration is the time for which a server must have shared a control log with an observer to have written notes itself.
@@ -15,9 +16,9 @@ const maxUnnotedDuration = 2 * flushInterval
 
 // FindLostRegions returns the indexes of the regions whose recording of some period was not collected: another region noted a
 // start of one of their servers, no note of their own is by or about that start, and a sibling can have lost its copy too.
-// Without a backbone, a speaker of that period leaves no trace elsewhere. If isNameReused, the notes of an earlier use were deleted,
-// so only the starts that lasted until the meeting's end count.
-func (rule *Rule) FindLostRegions(isNameReused bool) (regions []int) {
+// Without a backbone, a speaker of that period leaves no trace elsewhere. A start for which canPrecedeDeletion is true can have
+// noted starts whose notes were deleted, so of those only the ones that lasted until the meeting's end count.
+func (rule *Rule) FindLostRegions(canPrecedeDeletion func(region int, start media.Epoch) bool) (regions []int) {
 	end, hasEnd := rule.placeMeetingEnd()
 	isCovered := map[ClockID]bool{}
 	for _, author := range rule.collector.observers {
@@ -27,8 +28,9 @@ func (rule *Rule) FindLostRegions(isNameReused bool) (regions []int) {
 		}
 	}
 	for _, author := range rule.collector.observers {
+		canNoteDeletedStart := canPrecedeDeletion(author.region, author.epoch)
 		for id, match := range author.matches {
-			if isNameReused && (!hasEnd || match.time < end.getInterval(id).latest) {
+			if canNoteDeletedStart && (!hasEnd || match.time < end.getInterval(id).latest) {
 				continue
 			}
 			if !isCovered[id] && match.time.Sub(match.firstTime) >= minMatchDuration && rule.canLackSecondCopy(match) {

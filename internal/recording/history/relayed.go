@@ -1,9 +1,11 @@
 package history
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/ranges"
 )
@@ -13,8 +15,8 @@ const minMissingDuration = time.Second
 
 // FindMissingDuration returns the on-air time that lies between a frame which some server relayed and the last one up to it that
 // was read. timestamps has those of the read frames of applied's source, in ascending order. A relayed frame without a read one
-// before it counts from timestamp 0 if followsDeletion is true for the server start that noted it.
-func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps []uint32, followsDeletion func(start media.Epoch) bool) (total time.Duration) {
+// before it counts from the timestamp that getDeletionBound returns for the server start that noted it.
+func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps []uint32, getDeletionBound func(start media.Epoch) uint32) (total time.Duration) {
 	var missing ranges.Set
 	for _, author := range collector.observers {
 		for key, relayed := range author.anchors {
@@ -28,8 +30,10 @@ func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps 
 			case index > 0:
 				gap.First = timestamps[index-1]
 				missing.AddRange(gap)
-			case followsDeletion(author.epoch) && gap.End > 0:
-				missing.AddSet(ranges.Set{gap}.GetDifference(applied.notOnAir))
+			default:
+				if gap.First = getDeletionBound(author.epoch); gap.First < gap.End {
+					missing.AddSet(ranges.Set{gap}.GetDifference(applied.notOnAir))
+				}
 			}
 		}
 	}
@@ -39,6 +43,15 @@ func (collector *Collector) FindMissingDuration(applied *SourceRule, timestamps 
 		}
 	}
 	return total
+}
+
+// GetGoLiveTimestamp returns a timestamp of source by which a GoLive entry had been issued, or math.MaxUint32.
+func (rule *Rule) GetGoLiveTimestamp(source Source) uint32 {
+	index := slices.IndexFunc(rule.entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive && !entry.IsVersion1 })
+	if index < 0 {
+		return math.MaxUint32
+	}
+	return toTimestamp(rule.placeEntry(&rule.entries[index], source).latest)
 }
 
 // HasMatchWithoutNotes reports whether the server start with that epoch shared a control log with one of which no note remains.

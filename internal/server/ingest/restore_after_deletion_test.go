@@ -39,6 +39,13 @@ func startWithDeletedSoundCheck(t *testing.T, deletesHistory bool, deletingServe
 	config.startLive, config.speakerRegions = false, []int{0, 1}
 	cluster := startMeeting(t, config)
 	cluster.command(1, moveOnStage, 3*time.Second)
+	cluster.deleteSoundCheck(deletesHistory, deletingServerCount)
+	return cluster
+}
+
+// deleteSoundCheck stops all media, and deletes the recording on the first deletingServerCount servers.
+func (cluster *cluster) deleteSoundCheck(deletesHistory bool, deletingServerCount int) {
+	t := cluster.t
 	cluster.setPublishing(false)
 	cluster.RunFor(7 * time.Second)
 	var prepared []store.Deletion
@@ -56,7 +63,6 @@ func startWithDeletedSoundCheck(t *testing.T, deletesHistory bool, deletingServe
 		})
 	}
 	cluster.RunFor(time.Second)
-	return cluster
 }
 
 func (cluster *cluster) reopenDeletedMeeting() {

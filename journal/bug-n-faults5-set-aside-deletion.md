@@ -22,7 +22,9 @@ alone, that server's report stays until the deletion is repeated. One note a sec
 
 **Later.** A meeting without any speaker or command wrote no chunk, and so no note. An idle server now adds one note once a sibling has been silent for 5 s.
 `TestTombstoneSparesALaterMeetingWithoutSpeakersOrCommands` shows it. On real processes that meeting's report was lost, and now stays.
-Such a meeting still leaves no note in its first 6 s.
+That left a meeting of under 6 s, whose report a server saves when it stops. A live server now adds the note as soon as it counts an attendee, which takes that attendee's first usage report.
+`TestFirstAttendeeOfAnIdleMeetingAddsAnIsolationNoteIfASiblingIsDown` shows it. On real processes such a report was lost, and now stays, with an agent and with a direct viewer.
 
 **Limit.** If an earlier build also recorded the later meeting, it left no notes. Its files are then those of a server that recorded before the
-deletion, to which the deletion must apply. `TestTombstoneSparesALaterMeetingOfAnEarlierBuild` is expected to fail.
+deletion, to which the deletion must apply. A left-out server can have recorded, gone live and ended the meeting in either order with the deletion, and
+a tombstone has no time. So any rule that keeps the later meeting also keeps a deleted one. `TestTombstoneSparesALaterMeetingOfAnEarlierBuild` is expected to fail.

@@ -62,6 +62,14 @@ func (store *Store) noteIdleIsolation(now clock.Instant) {
 	}
 }
 
+// NoteAudience tells the store that the server has an attendee. A live meeting then has a report, so its first isolation note
+// does not wait for minIsolationDuration.
+func (store *Store) NoteAudience(now clock.Instant) {
+	if store.isRecovered && store.phase == control.Live && store.isolation.noteCount == 0 {
+		store.noteIsolation(now)
+	}
+}
+
 // canFollowDeletion reports whether chunks can include a use of the meeting's name after the deletion that left tombstone.
 // A meeting that has ended never runs again, and a server start with deleted notes belongs to the deleted meeting.
 func canFollowDeletion(chunks ranges.Set, tombstone segment.Tombstone) bool {

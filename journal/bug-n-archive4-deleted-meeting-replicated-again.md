@@ -12,6 +12,6 @@ Found by a tester (a model) of the fixes to stores and exports. The fix of n-fau
 
 **Cost.** If `--without` names a server that still runs the meeting, the deletion applies to that start too, as in 9acb7ff.
 
-**Limit.** A start that never reached a sibling leaves the same chunks before a deletion as after it. Only calendar clocks could order the two, and a wrong one
+**Limit.** A start that never reached a sibling leaves the same chunks before a deletion as after it. No message passes between it and the holders in either order, so their files are equal too. Only calendar clocks could order the two, and a wrong one
 would delete a later meeting's report. So it reopens the tombstone, and the deletion has to be repeated.
 `TestDeletionAppliesToAServerThatRestartedWithoutItsSiblings` is marked for that.

@@ -19,3 +19,15 @@ resent them to a server that still lacked the removal. Version 1 does not record
 after an attendee's removal. Withholding both was tried, and made the export of the real meeting in `testdata/version1` incomplete.
 
 **Test of the remainder.** `TestVersion1RemovalAppliesToResentFrames` is expected to fail.
+
+**Why no exact rule exists.** An entry of version 1 has neither its issuer nor its arrival times, and a server writes notes only while it receives live media.
+So three pairs of histories leave equal files:
+
+| A speaker was removed | An attendee was removed |
+| --- | --- |
+| By a cut-off server that received no media afterwards | While that server was down |
+| While offline, and resent to a server without the removal | While that speaker was offline |
+| Behind a partition, and was disconnected at its end | Behind a partition, at whose end the speaker left |
+
+The first pair needs no rare fault: a region without speakers, cut off until the speaker was disconnected, left 7 s from after the removal in 4 of 4 exports on real processes.
+Withholding it was tried, and caused n-archive2. The export is whole for the first two pairs, as that of df5f54c was, and withholds for the third.

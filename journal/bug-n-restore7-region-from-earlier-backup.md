@@ -15,6 +15,7 @@ On real processes the export exits with 1 and names 15.2 s. With copies from aft
 **Cost.** An export also exits with 1 if relayed media was never saved, as after full disks, until its speaker has resent it.
 
 **Limit.** Media that was never relayed stays undetected if the partition outlasted the restore, or if no speaker was on air at the copy.
-The first leaves no trace, and the second leaves the files of a region whose disks were full while nobody spoke.
+The first leaves the files of a region whose disks were full from the copy on, and that restarted at the time of the restore.
+The second leaves those of a region whose disks were full while nobody spoke. Neither region saved anything more, and both of those exports are whole, so no exact check exists.
 
 **Test of the remainder.** `TestExportReportsARegionThatWasRestoredDuringAPartition` is expected to fail.

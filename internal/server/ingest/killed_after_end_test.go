@@ -1,0 +1,30 @@
+package ingest_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
+)
+
+func TestBackupIsCompleteIfASpeakerIsKilledSoonAfterTheEnd(t *testing.T) {
+	checkBackupAfterSpeakerKill(t, 200*time.Millisecond)
+}
+
+func TestBackupIsCompleteIfASpeakerIsKilledBeforeItReportsTheEnd(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-archive9")
+	checkBackupAfterSpeakerKill(t, 10*time.Millisecond)
+}
+
+func checkBackupAfterSpeakerKill(t *testing.T, delayAfterEnd time.Duration) {
+	cluster, _ := startShow(t, 1)
+	endTime := cluster.command(0, endMeeting, delayAfterEnd)
+	cluster.speakers[1].cutPower()
+	cluster.RunFor(3 * time.Second)
+	result := cluster.exportBackups(cluster.takeBackups())
+	result.checkFrames(result.speakers, "the export of the backups", endTime-time.Second, endTime-100*time.Millisecond, media.Audio)
+	if !result.IsComplete {
+		t.Errorf("the export has the problems %q, expected a complete one", result.Problems)
+	}
+}

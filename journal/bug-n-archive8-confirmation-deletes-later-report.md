@@ -13,4 +13,10 @@ The answer then deleted that meeting's attendance report, in 2 of 2 runs.
 
 **Cost.** The operator repeats the command after such a change.
 
-**Limit.** Reports are not compared. A later use without an end that writes neither media nor a history note counts as unchanged.
+**Later.** A later use with `start_live` and without an end writes neither media nor a history note, and still counted as unchanged. Each server now
+lists the keys of the report's files when it prepares a deletion, and a new key refuses the answer. Every run of a server has its own key.
+
+`meeting delete` and the console's Delete had the same mistake, also for a later use with media. A planned meeting's revision came from the schedule, which
+does not know what `deployment.yaml` selects. It now includes the server's run, so a restart, a reload, a rehearsal or another meeting during the prompt refuses the answer.
+
+`TestConfirmationDoesNotDeleteTheReportOfALaterIdleMeeting` runs both commands against real servers.

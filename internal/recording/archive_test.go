@@ -60,8 +60,8 @@ func (run *meeting) serveRecordings(role auth.Role, tokenMeeting string) []archi
 		adapter, handler := httpServer{lock: &lock, region: run.Region, server: server}, http.NotFoundHandler()
 		if server.IsRunning() {
 			handler = archive.NewHandler(archive.HandlerConfig{
-				DeleteReports: func() error { return nil },
-				Deployment:    run.Deployment, Client: http.DefaultClient,
+				DeleteReports: func() error { return nil }, ListReportKeys: func(string) []string { return nil },
+				Deployment: run.Deployment, Client: http.DefaultClient,
 				Identity:   segment.NewIdentity(run.Deployment, deployment.ServerID{Index: uint8(index)}),
 				GetControl: func() *control.Snapshot { return snapshot },
 				Files:      run.wrapFiles(index, adapter), Store: server.Store, Mailbox: adapter, Logger: slog.New(slog.DiscardHandler),
@@ -210,5 +210,18 @@ func TestOnlyProducersAndOperatorsReachRecordings(t *testing.T) {
 	for _, foreignName := range []string{name, segment.IdentityFileName} {
 		_, err := source.ReadSegment(t.Context(), "other", foreignName)
 		testutil.CheckError(t, err, "404")
+	}
+}
+
+func TestListingTellsWhetherTheServerRunsAnotherMeeting(t *testing.T) {
+	run := startMeeting(t, 19, 3, 1, 100)
+	run.RunFor(time.Second)
+	server := run.serveRecordings(auth.Operator, "all-hands")[0]
+	for name, expected := range map[string]bool{"all-hands": false, "earlier": true} {
+		listing, err := server.ListFiles(t.Context(), name)
+		testutil.CheckNoError(t, err)
+		if listing.IsReplaced != expected {
+			t.Errorf("IsReplaced of meeting %q is %t, expected %t", name, listing.IsReplaced, expected)
+		}
 	}
 }

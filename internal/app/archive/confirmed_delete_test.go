@@ -19,11 +19,14 @@ func TestConfirmationDoesNotDeleteALaterMeetingWithoutMedia(t *testing.T) {
 		confirmed, current store.Deletion
 		expectedError      error
 	}{
-		"unchanged":                  {store.Deletion{Chunks: notes}, store.Deletion{Chunks: notes}, nil},
-		"ran again and ended":        {store.Deletion{}, store.Deletion{HasEnded: true, Chunks: notes}, archive.ErrNothingDeleted},
-		"ran again and was replaced": {store.Deletion{}, store.Deletion{Chunks: notes}, archive.ErrNothingDeleted},
-		"idle server while waiting":  {store.Deletion{IsWaiting: true}, store.Deletion{IsWaiting: true, Chunks: notes}, nil},
-		"idle server after the end":  {store.Deletion{HasEnded: true}, store.Deletion{HasEnded: true, Chunks: notes}, nil},
+		"unchanged":                    {store.Deletion{Chunks: notes}, store.Deletion{Chunks: notes}, nil},
+		"ran again and ended":          {store.Deletion{}, store.Deletion{HasEnded: true, Chunks: notes}, archive.ErrNothingDeleted},
+		"ran again and was replaced":   {store.Deletion{}, store.Deletion{Chunks: notes}, archive.ErrNothingDeleted},
+		"same report":                  {store.Deletion{ReportKeys: []string{"a"}}, store.Deletion{ReportKeys: []string{"a"}}, nil},
+		"ran again with only a report": {store.Deletion{ReportKeys: []string{"a"}}, store.Deletion{ReportKeys: []string{"a", "b"}}, archive.ErrNothingDeleted},
+		"restart after the end":        {store.Deletion{HasEnded: true}, store.Deletion{HasEnded: true, ReportKeys: []string{"a"}}, nil},
+		"idle server while waiting":    {store.Deletion{IsWaiting: true}, store.Deletion{IsWaiting: true, Chunks: notes}, nil},
+		"idle server after the end":    {store.Deletion{HasEnded: true}, store.Deletion{HasEnded: true, Chunks: notes}, nil},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var isDeleted atomic.Bool

@@ -159,6 +159,7 @@ func (api handler) prepareDeletion(writer http.ResponseWriter, request *http.Req
 	name := request.PathValue("meeting")
 	controlFile := readControlFile(api.Files, name)
 	answer := preparedDeletion{Deletion: deletion}
+	answer.ReportKeys = api.ListReportKeys(name)
 	answer.HasEnded = answer.HasEnded || controlFile.hasEnded()
 	if snapshot := api.GetControl(); snapshot != nil {
 		meeting, _ := snapshot.Schedule.FindMeeting(name)

@@ -41,6 +41,8 @@ type HandlerConfig struct {
 	// Store is used only in tasks posted to Mailbox.
 	Store   *store.Store
 	Mailbox node.Mailbox
+	// ListReportKeys returns this server's part of store.Deletion.ReportKeys.
+	ListReportKeys func(meeting string) []string
 	// DeleteReports is called once a meeting has its tombstone.
 	DeleteReports func() error
 	Logger        *slog.Logger

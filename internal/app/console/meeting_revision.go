@@ -21,7 +21,7 @@ func (list MeetingList) GetRevision(name string) string {
 	return unlistedRevision
 }
 
-func getMeetingRevision(snapshot *control.Snapshot, meeting control.MeetingState) string {
+func (console *Console) getMeetingRevision(snapshot *control.Snapshot, meeting control.MeetingState) string {
 	switch isCurrent := meeting.Name == snapshot.Meeting; {
 	case isCurrent && snapshot.Phase != control.Ended:
 		return fmt.Sprintf("%v.%d", snapshot.Phase, max(meeting.SwitchTime.UnixMilli(), 0))
@@ -30,16 +30,17 @@ func getMeetingRevision(snapshot *control.Snapshot, meeting control.MeetingState
 	case isCurrent || meeting.HasEnded():
 		return control.Ended.String()
 	}
-	return fmt.Sprintf("%s.%d", PlannedState, max(meeting.SwitchTime.UnixMilli(), 0))
+	// The schedule does not know of a meeting that deployment.yaml selects. Each such switch begins a new run of the server.
+	return fmt.Sprintf("%s.%d.%s", PlannedState, max(meeting.SwitchTime.UnixMilli(), 0), console.recorder.GetHeader().Run)
 }
 
 // requireRevision refuses a request whose optional parameter "revision" is outdated, as after a confirmation that stayed open.
-func requireRevision(buildAction actionBuilder) actionBuilder {
+func (console *Console) requireRevision(buildAction actionBuilder) actionBuilder {
 	return func(command meetingCommand) (control.Action, error) {
-		expected, actual := command.request.URL.Query().Get("revision"), getMeetingRevision(command.snapshot, command.meeting)
+		expected, actual := command.request.URL.Query().Get("revision"), console.getMeetingRevision(command.snapshot, command.meeting)
 		if expected != "" && expected != actual {
 			return control.Action{}, httpapi.NewProblem(http.StatusConflict,
-				"meeting %q has changed since the prompt, so the command was refused: its revision is %q, expected %q", command.meeting.Name, actual, expected)
+				"meeting %q or its server has changed since the prompt, so the command was refused: its revision is %q, expected %q", command.meeting.Name, actual, expected)
 		}
 		return buildAction(command)
 	}

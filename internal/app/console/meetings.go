@@ -44,7 +44,7 @@ type MeetingEntry struct {
 	IsCurrent bool      `json:"is_current"`
 	StartTime time.Time `json:"start_time,omitzero"`
 	EndTime   time.Time `json:"end_time,omitzero"`
-	// Revision changes when the meeting opens, goes live, is set aside or ends.
+	// Revision changes when the meeting opens, goes live, is set aside or ends. A planned meeting's is valid for one run of one server.
 	Revision string `json:"revision"`
 }
 
@@ -85,9 +85,9 @@ func (console *Console) mountMeetingRoutes(mux *http.ServeMux) {
 	console.mountEndpoint(mux, http.MethodGet, "meetings/events", operators, console.streamState(controlInterval, console.listMeetings))
 	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}", operators, console.serveMeetingCommand(console.createMeeting))
 	console.mountEndpoint(mux, http.MethodPatch, "meetings/{name}", operators, console.serveMeetingCommand(requireListed(console.changeMeeting)))
-	console.mountEndpoint(mux, http.MethodDelete, "meetings/{name}", operators, console.serveMeetingCommand(requireListedOrDeleted(requireRevision(console.prepareDeletion))))
+	console.mountEndpoint(mux, http.MethodDelete, "meetings/{name}", operators, console.serveMeetingCommand(requireListedOrDeleted(console.requireRevision(console.prepareDeletion))))
 	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}/start", operators, console.serveMeetingCommand(requireListed(console.prepareRequestedStart)))
-	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}/end", operators, console.serveMeetingCommand(requireListed(requireRevision(prepareEnd))))
+	console.mountEndpoint(mux, http.MethodPost, "meetings/{name}/end", operators, console.serveMeetingCommand(requireListed(console.requireRevision(prepareEnd))))
 	console.mountEndpoint(mux, http.MethodPost, "retention", operators, console.serveMeetingCommand(prepareRetention))
 	occupancyProcedure.mountHandler(console, mux)
 	startReservationProcedure.mountHandler(console, mux)
@@ -109,7 +109,7 @@ func (console *Console) listMeetings() (any, error) {
 	describeMeeting := func(meeting control.MeetingState, state string) MeetingEntry {
 		return MeetingEntry{
 			Name: meeting.Name, Title: console.getTitle(meeting), State: state, StartTime: meeting.StartTime, EndTime: meeting.EndTime,
-			Revision: getMeetingRevision(snapshot, meeting),
+			Revision: console.getMeetingRevision(snapshot, meeting),
 		}
 	}
 	var planned, ended []MeetingEntry

@@ -90,6 +90,14 @@ func (console *Console) isDeleted(period statistics.Period) bool {
 	return console.IsMeetingDeleted(period.Meeting)
 }
 
+// ListReportKeys returns the keys of the stored files that the deletion of meeting would remove.
+func (console *Console) ListReportKeys(meeting string) (keys []string) {
+	for _, key := range console.store.ListFileKeys(statistics.Period{Meeting: meeting}) {
+		keys = append(keys, string(key))
+	}
+	return keys
+}
+
 // RemoveDeletedReports removes this server's Parts of each meeting whose recording is deleted.
 func (console *Console) RemoveDeletedReports() error {
 	periods := map[statistics.Period]bool{console.period: true}

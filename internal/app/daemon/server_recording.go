@@ -32,6 +32,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		Deployment: &loaded.Deployment.Deployment, Identity: identity, Client: client, GetControl: process.getControl,
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger,
 		GetControlFile: process.Machines.Ingest.GetControlFile,
+		ListReportKeys: func(meeting string) []string { return process.console.ListReportKeys(meeting) },
 		DeleteReports:  func() error { return process.console.RemoveDeletedReports() },
 	})
 	process.Mux.Handle(archive.PathPrefix, httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {

@@ -40,6 +40,8 @@ type Deletion struct {
 	// HasFiles is true if a server has a recording or a tombstone of the meeting.
 	HasFiles bool       `json:"has_files"`
 	Chunks   ranges.Set `json:"chunks"`
+	// ReportKeys identifies the files of the meeting's report, in ascending order. The store neither sets nor reads it.
+	ReportKeys []string `json:"report_keys,omitempty"`
 }
 
 // MergeDeletions returns the deletion that all of prepared add up to.
@@ -51,7 +53,10 @@ func MergeDeletions(prepared []Deletion) (merged Deletion) {
 		merged.IsSetAside = merged.IsSetAside && part.IsSetAside // Another server can know of the meeting's end.
 		merged.HasEnded = merged.HasEnded || part.HasEnded
 		merged.Chunks.AddSet(part.Chunks)
+		merged.ReportKeys = append(merged.ReportKeys, part.ReportKeys...)
 	}
+	slices.Sort(merged.ReportKeys)
+	merged.ReportKeys = slices.Compact(merged.ReportKeys)
 	return merged
 }
 

@@ -3,6 +3,7 @@ package systemtest_test
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -64,5 +65,42 @@ func TestConfirmationDoesNotDeleteAMeetingHeldAfterThePrompt(t *testing.T) {
 				t.Errorf("%v were deleted, expected no chunks", deleted)
 			}
 		})
+	}
+}
+
+func TestConfirmationDoesNotDeleteTheReportOfALaterIdleMeeting(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	servers, link := startServers(t, meeting, cluster), meeting.issueLink(t, "operator", "olga")
+	selectMeeting := func(name string) {
+		killProcesses(t, servers...)
+		cluster.Deployment.Meeting = name
+		testutil.CheckNoError(t, (&config.Directory{Path: meeting.directory, Deployment: cluster.Deployment}).WriteDeployment())
+		servers = startServers(t, meeting, cluster)
+	}
+	runCommand(t, "", executable, "meeting", "schedule", "q1", "--title=First quarter", link)
+	selectMeeting("q2")
+	waitUntilDeletable(t, meeting, cluster)
+	refusalChecks := []func(){openPrompt(t, "recording", "delete", "--meeting", "q1", link), openPrompt(t, "meeting", "delete", "q1", link)}
+
+	selectMeeting("q1")
+	attendee := meeting.startAttendee(t, nil)
+	hasReport := func() bool {
+		paths, err := filepath.Glob(filepath.Join(meeting.getDataDirectory("*"), "*", "q1+*.report")) // A kill loses a temporary file.
+		testutil.CheckNoError(t, err)
+		return slices.ContainsFunc(paths, func(path string) bool {
+			contents, err := os.ReadFile(path)
+			return err == nil && strings.Contains(string(contents), "attendee-1")
+		})
+	}
+	testutil.WaitUntil(t, "the report has the attendee", hasReport)
+	killProcesses(t, attendee)
+	selectMeeting("q2")
+	waitUntilDeletable(t, meeting, cluster)
+	for _, expectRefusal := range refusalChecks {
+		expectRefusal()
+	}
+	if !hasReport() {
+		t.Error("no file has attendee-1, expected the report of the later meeting")
 	}
 }

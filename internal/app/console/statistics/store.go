@@ -221,11 +221,8 @@ func (store *Store) writePart(part *Part) error {
 	return nil
 }
 
-// RemovePeriod deletes the Parts of period and its meeting's damaged files, and ignores later Parts of period.
-func (store *Store) RemovePeriod(period Period) error {
-	store.writeMutex.Lock()
-	defer store.writeMutex.Unlock()
-	store.removedPeriods[period] = true
+// ListFileKeys returns the keys of the files that RemovePeriod would remove.
+func (store *Store) ListFileKeys(period Period) []FileKey {
 	inventory := store.GetInventory()
 	keys := slices.DeleteFunc(inventory.Damaged, func(key FileKey) bool { return key.GetMeeting() != period.Meeting || period.Rehearsal != "" })
 	for _, header := range inventory.Headers {
@@ -233,6 +230,15 @@ func (store *Store) RemovePeriod(period Period) error {
 			keys = append(keys, header.GetFileKey())
 		}
 	}
+	return keys
+}
+
+// RemovePeriod deletes the Parts of period and its meeting's damaged files, and ignores later Parts of period.
+func (store *Store) RemovePeriod(period Period) error {
+	store.writeMutex.Lock()
+	defer store.writeMutex.Unlock()
+	store.removedPeriods[period] = true
+	keys := store.ListFileKeys(period)
 	var names []string
 	for _, key := range keys {
 		names = append(names, string(key)+version1Extension, string(key)+fileExtension)

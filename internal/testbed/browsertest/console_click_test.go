@@ -109,6 +109,21 @@ func TestThirdConsoleTabStillSendsCommands(t *testing.T) {
 	last.waitForText("#log", "Welcome")
 }
 
+func TestConsoleTabsWithMoreStreamsThanConnectionsAllShowACommand(t *testing.T) {
+	runInParallel(t)
+	cluster, chromium := startProducedCluster(t), startBrowser(t)
+	tabs := make([]*page, 5)
+	for index := range tabs {
+		tabs[index] = chromium.openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims)))
+		tabs[index].waitForText("#tiles", "disks healthy")
+		tabs[index].waitForText("#phase", "Not live yet")
+	}
+	tabs[len(tabs)-1].submitText("banner-text", "Welcome")
+	for _, tab := range tabs {
+		tab.waitForText("#log", "Welcome")
+	}
+}
+
 func TestReportPageReadsFromAnotherServer(t *testing.T) {
 	runInParallel(t)
 	cluster := startProducedCluster(t)

@@ -1,6 +1,7 @@
 // The console's connection, which moves to another server when the current one fails.
 
 import { formatError, getJSON, isPermanentError, retry, sendRequest, sleep, streamState, token } from "./api.js";
+import { announceTab, reopenDelayMs, watchOtherTabs } from "./console_tabs.js";
 import { setText, setVisible } from "./dom.js";
 
 const failoverDelayMs = 500;
@@ -152,13 +153,23 @@ export async function followStreams(handlers, handleInterruption) {
       for (;;) {
         const release = new AbortController();
         if (index === 0) releaseConnection = () => release.abort();
+        const signal = AbortSignal.any([controller.signal, release.signal]);
+        let hasOtherTab = false;
+        const releaseToOtherTab = () => {
+          hasOtherTab = true;
+          release.abort();
+        };
         await streamState(getURL(path), (state) => {
+          watchOtherTabs(releaseToOtherTab, signal);
+          announceTab();
           clearTimeout(timer);
           timer = startTimer();
           handlers[path](state);
-        }, AbortSignal.any([controller.signal, release.signal])).catch((error) => {
+        }, signal).catch((error) => {
           if (controller.signal.aborted || !release.signal.aborted) throw error;
         });
+        if (hasOtherTab) await sleep(reopenDelayMs);
+        controller.signal.throwIfAborted();
       }
     };
     const error = await Promise.race(Object.keys(handlers).map(followStream)).catch((reason) => reason);

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -38,7 +39,7 @@ func (console *Console) admitAgent(writer http.ResponseWriter, request *http.Req
 	}
 	var admission Admission
 	name := cmp.Or(identity.Name, claims.Name, control.TruncateText(claims.Subject, auth.MaxNameBytes))
-	admitted := auth.Claims{Subject: identity.Subject, Name: name, Role: auth.Attendee, Region: claims.Region}
+	admitted := auth.Claims{Subject: statistics.FormatRehearsalSubject(claims.Subject, identity.Subject), Name: name, Role: auth.Attendee, Region: claims.Region}
 	if rehearsal := console.Rehearsal; rehearsal != nil {
 		admission = Admission{RehearsalIdentity: rehearsal.GetIdentity(), RemainingSeconds: time.Until(rehearsal.EndTime).Seconds()}
 		if admission.Token, err = rehearsal.IssueToken(admitted); err != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/pagepeer/bundle"
@@ -94,7 +95,8 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	}
 	response := newMeetingResponse(site.Deployment, claims)
 	response.Name = cmp.Or(site.GetTitle(), response.Name)
-	response.IsServerOnly = site.serverOnly.hasSubject(claims.Subject)
+	linkSubject, _ := statistics.GetLinkSubject(claims.Subject)
+	response.IsServerOnly = site.serverOnly.hasSubject(claims.Subject) || site.serverOnly.hasSubject(linkSubject)
 	if snapshot := site.GetControl(); snapshot != nil {
 		response.HasEnded = snapshot.Phase == control.Ended
 		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {

@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"errors"
+	"os/exec"
 	"strings"
 	"testing"
 
@@ -42,6 +43,14 @@ func TestPagesOfARehearsalLinkSupplyEachOtherAndEnterItsReport(t *testing.T) {
 	console.pressButton("#reports")
 	console.waitForText("#attendee-count", "Showing 2 of 2")
 	console.waitForText("#reasons", "Shared")
+
+	console.waitForText("#attendees", "agents")
+	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
+	if output, err := exec.CommandContext(t.Context(), getProgram(t), "erase", "agents", operatorLink).CombinedOutput(); err != nil {
+		t.Fatalf("erase failed with %v, expected success: %s", err, output)
+	}
+	console.execute("location.reload()")
+	console.waitForTrue(`((text) => text.match(/erased-/g)?.length >= 2 && !text.includes("agents"))(document.querySelector("#attendees").innerText)`)
 }
 
 func TestRehearsalPageFollowsTheStoredSharingChoice(t *testing.T) {
@@ -60,6 +69,10 @@ func TestRehearsalPageFollowsTheStoredSharingChoice(t *testing.T) {
 	lobby := browser.openPage(link)
 	lobby.selectSharing("server-only")
 	rehearsal := browser.openPage(strings.Replace(link, "/#", config.RehearsalPagePath+"#", 1), admitToMeeting)
+	rehearsal.waitForTrue(`window.sharing === "false,-1"`)
+	// A server without a common domain has neither the cookie nor the storage, and only its own copy of the choice.
+	lobby.execute(`const {getJSON, sleep} = await import("/assets/api.js"); while (!(await getJSON("/api/meeting")).is_server_only) await sleep(50)`)
+	rehearsal.execute(`window.sharing = ""; localStorage.clear(); document.cookie = "meshrelay_sharing=; Max-Age=0"; location.reload()`)
 	rehearsal.waitForTrue(`window.sharing === "false,-1"`)
 	lobby.selectSharing("off")
 	rehearsal.waitForTrue(`window.sharing === "true,-1"`)

@@ -12,7 +12,7 @@ import (
 // redact replaces each erased person by a pseudonym without a name or an IP address, which keeps all figures. It reports whether part changed.
 func (part *Part) redact(erasures control.Erasures) (hasChanged bool) {
 	for index := range part.Attendees {
-		if record := &part.Attendees[index]; erasures.RedactSubject(&record.Subject) {
+		if record := &part.Attendees[index]; erasures.RedactSubject(&record.Subject) || record.redactPageSubject(erasures) {
 			record.Name, record.PublicIP, hasChanged = "", netip.Addr{}, true
 		}
 	}

@@ -31,3 +31,25 @@ func TestErasureRemovesThePublicIPAddress(t *testing.T) {
 	server.SetErasures(control.Erasures{control.GetPseudonym("ann"): true, control.GetPseudonym("bo"): true})
 	checkOutput(false)
 }
+
+func TestErasureFindsThePagesOfARehearsalLink(t *testing.T) {
+	longSubject := strings.Repeat("eve", 85)
+	server := newRun("europe-1", startSecond)
+	server.addSeconds(5,
+		cell.Attendee{Subject: statistics.FormatRehearsalSubject("eve@example.com", "page-1"), Name: "Eve Adams"},
+		cell.Attendee{Subject: statistics.FormatRehearsalSubject("eve@example.com", "page-2"), Name: "Eve Adams"},
+		cell.Attendee{Subject: statistics.FormatRehearsalSubject(longSubject, "page-3"), Name: "Eve Long"},
+		cell.Attendee{Subject: "page-4", Name: "eve@example.com"},
+		cell.Attendee{Subject: statistics.FormatRehearsalSubject("bo@example.com", "page-5"), Name: "Bo"})
+	server.SetErasures(control.Erasures{control.GetPseudonym("eve@example.com"): true, control.GetPseudonym(longSubject): true})
+	namesBySubject := map[string]string{}
+	for _, record := range server.GetPart(statistics.Projection{}).Attendees {
+		namesBySubject[record.Subject] = record.Name
+		if strings.Contains(strings.ToLower(record.Subject+record.Name), "eve") {
+			t.Errorf("a record has subject %q and name %q, expected a pseudonym without a name", record.Subject, record.Name)
+		}
+	}
+	if len(namesBySubject) != 5 || namesBySubject["bo@example.com/page-5"] != "Bo" {
+		t.Errorf("the records are %v, expected 5, with that of Bo unchanged", namesBySubject)
+	}
+}

@@ -37,14 +37,16 @@ async function startWorker(admission) {
   const meeting = await getJSON("/api/meeting");
   const region = await selectRegion(meeting.regions, meeting.region);
   const { module_url: moduleURL, runtime_url: runtimeURL, config } = await getJSON(`/api/peer?${new URLSearchParams({ region: region.name })}`);
+  let isServerOnly = Boolean(meeting.is_server_only);
   const worker = new Worker("/assets/rehearsal_worker.js", { type: "module" });
   const showFailure = (/** @type {string} */ cause) => showState("This browser cannot take part", formatError(cause));
   worker.onerror = (event) => showFailure(event.message ?? "its worker did not load");
   worker.onmessage = ({ data: { status, failure } }) => (status ? showStatus(status) : showFailure(failure));
-  const { allowsPeers, uploadLimit } = getStoredSharing();
+  const { allowsPeers, uploadLimit } = getStoredSharing(isServerOnly);
   // Another tab can change the choice.
-  const timer = setInterval(() => {
-    const current = getStoredSharing();
+  const timer = setInterval(async () => {
+    isServerOnly &&= await getJSON("/api/meeting").then((latest) => Boolean(latest.is_server_only), () => true);
+    const current = getStoredSharing(isServerOnly);
     if (current.allowsPeers === allowsPeers && current.uploadLimit === uploadLimit) return;
     clearInterval(timer);
     worker.terminate();

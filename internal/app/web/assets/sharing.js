@@ -43,9 +43,12 @@ function isMetered() {
   return Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
 }
 
-/** Returns what the browser's stored choice and its network allow on a page without the control. */
-export function getStoredSharing() {
-  const choice = loadChoice();
+/**
+ * Returns what the stored choice and the browser's network allow on a page without the control.
+ * @param {boolean} isServerOnly Whether this page's server has stored that choice.
+ */
+export function getStoredSharing(isServerOnly) {
+  const choice = isServerOnly ? serverOnlyValue : loadChoice();
   return { allowsPeers: choice !== serverOnlyValue, uploadLimit: isMetered() ? -1 : (uploadLimits[choice] ?? -1) };
 }
 

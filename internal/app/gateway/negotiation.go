@@ -19,10 +19,6 @@ const (
 	// senderReportInterval keeps the reports of a viewer's eight tracks under 400 bytes a second.
 	senderReportInterval = 2 * time.Second
 
-	// publisherHandshakeInterval replaces the 1 s after which DTLS first resends. ffmpeg drops the first
-	// flight, and then sends the media of that time ahead of the clock, which attendees hear as delay.
-	publisherHandshakeInterval = 50 * time.Millisecond
-
 	playoutDelayURI = "http://www.webrtc.org/experiments/rtp-hdrext/playout-delay"
 )
 
@@ -73,9 +69,6 @@ func (session *session) buildAPI(settings webrtc.SettingEngine, isPublisher bool
 	// The source address of a check can be forged, and an ICE lite agent would send media there. A full
 	// agent first needs the answer to a check of its own. A publisher receives no media.
 	settings.SetLite(isPublisher)
-	if isPublisher {
-		settings.SetDTLSRetransmissionInterval(publisherHandshakeInterval)
-	}
 	session.watchCandidatePairs(&settings)
 	if settings.SetNet(sessionNetwork{network, session}); !isPublisher {
 		session.limitInboundState(&settings)

@@ -46,7 +46,11 @@ type batchingSocket struct {
 }
 
 func (socket batchingSocket) WriteTo(packet []byte, destination net.Addr) (int, error) {
-	return socket.writer.WriteBefore(packet, destination, socket.tracks.notePacket(packet, nil))
+	deadline := socket.tracks.notePacket(packet, nil)
+	if isClientHello(packet) {
+		_, _ = socket.writer.WriteBefore(packet, destination, deadline) // The next call reports an error.
+	}
+	return socket.writer.WriteBefore(packet, destination, deadline)
 }
 
 func (socket batchingSocket) Close() error {

@@ -21,7 +21,11 @@ type sharedPacketConn struct {
 }
 
 func (connection sharedPacketConn) WriteTo(packet []byte, destination net.Addr) (int, error) {
-	return connection.WriteBefore(packet, destination, connection.gateway.tracks.notePacket(packet, nil))
+	deadline := connection.gateway.tracks.notePacket(packet, nil)
+	if isClientHello(packet) {
+		_, _ = connection.WriteBefore(packet, destination, deadline) // The next call reports an error.
+	}
+	return connection.WriteBefore(packet, destination, deadline)
 }
 
 func (connection sharedPacketConn) LocalAddr() net.Addr {

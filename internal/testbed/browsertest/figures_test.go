@@ -87,10 +87,13 @@ func TestFFmpegSpeakersWhoTakeTurnsHaveAllAudioOnTime(t *testing.T) {
 	report := waitForReport(t, client, 0)
 	report = waitForReport(t, client, report.End.Sub(report.Start)+3*time.Second)
 	// Counting the silences as misses gives under 0.8. A busy machine may lose a few chunks.
-	if share := report.Total.AudioOnTime; share == nil || *share < 0.95 {
+	share := report.Total.AudioOnTime
+	if share != nil {
+		t.Logf("audio on time is %v", *share)
+	}
+	if share == nil || *share < 0.95 {
 		t.Fatalf("total is %+v, expected at least 0.95 of the audio on time", report.Total)
 	}
-	t.Logf("audio on time is %v", *report.Total.AudioOnTime)
 }
 
 func TestReportPageShowsNoFiguresUnderAnotherReportsName(t *testing.T) {

@@ -64,9 +64,12 @@ export class PathLossMonitor {
     const lostCount = current.lostAudio - previous.lostAudio;
     // Audio that never reached the server also counts as lost. Video has no such gaps in its sequence numbers.
     const isVideoIntact = current.video > previous.video && current.videoNack === previous.videoNack;
-    const isLossy = lostCount > 0 && lostCount >= minLossShare * (current.audio - previous.audio) && !isVideoIntact;
+    // Discarding an audio backlog restarts the audio counts at 0. A sample without new audio shows neither loss nor its absence.
+    const audioCount = current.audio - previous.audio;
+    const isLossy = audioCount > 0 && lostCount >= minLossShare * audioCount && !isVideoIntact;
     const isDelayed = current.isTCP && current.videoJitter >= minJitterSeconds && current.concealedSample !== previous.concealedSample;
-    this.#lossySampleCount = isLossy || isDelayed ? this.#lossySampleCount + 1 : 0;
+    if (isLossy || isDelayed) this.#lossySampleCount++;
+    else if (audioCount > 0) this.#lossySampleCount = 0;
     this.#counts = current;
   }
 }

@@ -41,7 +41,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	if !logger.Enabled(ctx, slog.LevelDebug) {
 		logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
 	}
-	fmt.Println("Starting 6 servers in 2 regions, 5 speakers and 12 attendees on this machine...")
+	fmt.Println("Starting 9 servers in 3 regions, 5 speakers and 12 attendees on this machine...")
 	meeting, err := demo.Start(ctx, demo.Config{Executable: executable, Directory: directory, Settings: relaySettings, Logger: logger})
 	if err != nil {
 		return err

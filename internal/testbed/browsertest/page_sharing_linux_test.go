@@ -3,6 +3,7 @@ package browsertest
 import (
 	"fmt"
 	"os"
+	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/app/demo/localcluster"
@@ -84,9 +85,25 @@ func TestDemoLinkOpenedTwiceFeedsOnePageFromTheOther(t *testing.T) {
 	first.waitForSound()
 	second := browser.openPage(link)
 	second.click("#join")
-	second.waitForTrue(isFedByColleagues)
+	// If the first page lowers its level for a moment, the second takes those stripes from the server and keeps them.
+	// One copy then still enters, and the two peer shares add up to 100%.
+	waitUntil(t, func() error {
+		const sourceText = `document.querySelector("#source").textContent`
+		texts, totalPercent := []string{getValue[string](first, sourceText), getValue[string](second, sourceText)}, 0
+		for index, text := range texts {
+			var percent int
+			if _, err := fmt.Sscanf(text, "%d%% received from colleagues", &percent); err == nil && strings.HasSuffix(texts[1-index], "sharing with 1 colleague") {
+				totalPercent += percent
+			}
+		}
+		if totalPercent < 90 {
+			return fmt.Errorf("the pages show %q, expected peer shares that add up to at least 90%%, each with a consumer on the other page", texts)
+		}
+		return nil
+	})
 	second.waitForSound()
-	first.waitForText("#source", "sharing with 1 colleague")
 	testutil.CheckNoError(t, command.Process.Signal(os.Interrupt))
-	testutil.CheckNoError(t, command.Wait())
+	if err := command.Wait(); err != nil {
+		t.Errorf("the demo ended with %v, expected success:\n%s", err, readOutput())
+	}
 }

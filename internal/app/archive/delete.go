@@ -74,10 +74,19 @@ func PrepareDeletion(ctx context.Context, meeting string, servers []ServerSource
 	case len(unlisted) > 0:
 		return store.Deletion{}, fmt.Errorf("%w: the list of servers lacks %s, expected the deployment that the servers run",
 			ErrNothingDeleted, strings.Join(unlisted, ", "))
+	case deletion.IsWaiting && slices.ContainsFunc(prepared, canHaveGoneLive):
+		waiting := servers[slices.IndexFunc(prepared, func(part store.Deletion) bool { return part.IsWaiting })]
+		return store.Deletion{}, fmt.Errorf("%w: meeting %q has ended or was replaced, and is still waiting on %v; "+
+			"repeat the command once that server has caught up", ErrNothingDeleted, meeting, waiting)
 	case !deletion.HasFiles:
 		return store.Deletion{}, fmt.Errorf("%w: %w of meeting %q", ErrNothingDeleted, ErrNoRecording, meeting)
 	}
 	return deletion, nil
+}
+
+// canHaveGoneLive reports whether one server's answer can cover more than a sound check.
+func canHaveGoneLive(part store.Deletion) bool {
+	return part.HasEnded || part.HasFiles && !part.IsWaiting && !part.IsSetAside
 }
 
 // surveyTimeout bounds the delay that a server which is down adds to HasRecording.

@@ -115,7 +115,9 @@ func SelectFrames(
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	for _, index := range rule.FindLostRegions(recording.CanPrecedeDeletion) {
+	sources := index.getSources()
+	absentSubjects := findAbsentSpeakers(rule, sources, recording.HasDeletedHistory())
+	for _, index := range rule.FindLostRegions(recording.CanPrecedeDeletion, recording.HasUnfinishedSpeaker() || len(absentSubjects) > 0) {
 		if !recording.IsPartlyDeleted() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
 				"expected the data directories that its servers had then", index+1)
@@ -128,9 +130,8 @@ func SelectFrames(
 		}
 	}
 	var onAir ranges.Set
-	sources := index.getSources()
 	if report.DependsOnBackup {
-		selection.checkAbsentSpeakers(rule, sources, recording.HasDeletedHistory())
+		selection.checkAbsentSpeakers(absentSubjects)
 	}
 	for _, source := range collector.GetLiveSources() {
 		if expectsRelayedFrames && index[source] == nil {

@@ -58,6 +58,7 @@ type connection struct {
 	sourceEndTime clock.Instant
 	// promptAudioTime is the last call of notePromptAudio.
 	promptAudioTime clock.Instant
+	returnFeed      layout.ReturnFeed
 	// boundEpoch is the last argument of bindSpeaker.
 	boundEpoch media.Epoch
 	// gate follows the state of the token's person.
@@ -255,13 +256,20 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 func (machine *Machine) sendToSpeakers(now clock.Instant, chunk *livechunk.Chunk, captureTime clock.Instant) {
 	for _, speaker := range machine.connections {
 		if speaker.ping.HasPlayer && speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout {
-			machine.sendToSpeaker(speaker, chunk, captureTime)
+			machine.sendToSpeaker(now, speaker, chunk, captureTime)
 		}
 	}
 }
 
-func (machine *Machine) sendToSpeaker(speaker *connection, chunk *livechunk.Chunk, captureTime clock.Instant) {
-	if speaker.claims.Speaker != chunk.Stream.Speaker && (chunk.Stream.Kind == media.Audio || !speaker.ping.DeclinesVideo) {
+func (machine *Machine) sendToSpeaker(now clock.Instant, speaker *connection, chunk *livechunk.Chunk, captureTime clock.Instant) {
+	if speaker.claims.Speaker == chunk.Stream.Speaker {
+		return
+	}
+	isAdmitted := !speaker.ping.DeclinesVideo
+	if chunk.Stream.Kind == media.Audio {
+		isAdmitted = machine.layout.AdmitReturnAudio(now, &speaker.returnFeed, chunk.Stream.Speaker, speaker.ping.DeclinesVideo)
+	}
+	if isAdmitted {
 		machine.buffer = livechunk.AppendChunk(append(machine.buffer[:0], speakerwire.ChunkType), chunk, captureTime.Sub(chunk.CaptureTime))
 		machine.table.Send(speaker.link, machine.buffer)
 	}
@@ -277,7 +285,7 @@ func (machine *Machine) handleSpeakerRequest(now clock.Instant, speaker *connect
 	if cache := machine.relay.GetCache(gaps.Stream); cache != nil && machine.layout.IsStreamShown(gaps.Stream) {
 		for chunk := range cache.GetChunks(gaps.FirstCounter, gaps.FirstCounter+uint32(gaps.Count)) {
 			if !chunk.IsExpired(now) && speaker.limits[media.MainVideo].ConsumeBytes(now, len(chunk.Body)) {
-				machine.sendToSpeaker(speaker, chunk, chunk.CaptureTime)
+				machine.sendToSpeaker(now, speaker, chunk, chunk.CaptureTime)
 			}
 		}
 	}

@@ -51,6 +51,9 @@ type Config struct {
 	Settings settings.Settings
 	// RequestKeyFrame asks the encoder of kind for a key frame. It must not call the Speaker.
 	RequestKeyFrame func(now clock.Instant, kind media.Kind)
+	// RestartRepetition reports that a server lacks the last key frame of kind or a later frame. It may be nil, and
+	// must not call the Speaker.
+	RestartRepetition func(kind media.Kind)
 	// Observer may be nil.
 	Observer Observer
 	// Player receives the other speakers' audio and the active speaker's main video. It may be nil.

@@ -97,6 +97,9 @@ func (speaker *Speaker) handleKeyFrameRequest(now clock.Instant, kind media.Kind
 		}
 		stream.needsKeyFrame = true
 		speaker.requestKeyFrames(now)
+		if speaker.config.RestartRepetition != nil {
+			speaker.config.RestartRepetition(kind)
+		}
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/cell"
 )
@@ -98,6 +100,13 @@ func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cel
 		},
 		AddAudioLoss: func(packetCount int) {
 			host.Post(func(clock.Instant) { attached.AddAudioLoss(packetCount) })
+		},
+		SetMaxLevel: func(level stripe.Level) {
+			host.Post(func(now clock.Instant) { machine.SetViewerMaxLevel(now, attached, level) })
+		},
+		SpendBudget: func(channels media.ChannelSet, packetCount, payloadBytes int) (isPaid bool) {
+			host.Call(func(now clock.Instant) { isPaid = machine.PayForRepetition(now, channels, packetCount, payloadBytes) })
+			return isPaid
 		},
 		SetCongested: func(isCongested bool) {
 			host.Post(func(now clock.Instant) { machine.SetViewerCongested(now, attached, isCongested) })

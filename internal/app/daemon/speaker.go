@@ -27,10 +27,11 @@ const minStopDuration = 150 * time.Millisecond
 // SpeakerOptions connects a speaker to its source. The callbacks run in the machine's context; see speaker.Config.
 type SpeakerOptions struct {
 	// DataDirectory is the root of the spools. Empty selects a directory in the user's profile.
-	DataDirectory   string
-	RequestKeyFrame func(now clock.Instant, kind media.Kind)
-	Observer        speaker.Observer
-	Player          media.Player
+	DataDirectory     string
+	RequestKeyFrame   func(now clock.Instant, kind media.Kind)
+	RestartRepetition func(kind media.Kind)
+	Observer          speaker.Observer
+	Player            media.Player
 	// ListenWHIP, if valid, is where StartSpeakerAgent also serves WHIP to other machines, with WHIPCertificate
 	// if that names files. Media uses the next port, as the one ICE candidate: ffmpeg tries only the first.
 	ListenWHIP      netip.AddrPort
@@ -73,7 +74,7 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	}
 	machine := speaker.New(native.ReadClock(), host.GetEnvironment(), speaker.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token, Settings: participant.Deployment.Settings,
-		RequestKeyFrame: options.RequestKeyFrame, Observer: options.Observer, Player: options.Player, IsIdle: options.isIdle,
+		RequestKeyFrame: options.RequestKeyFrame, RestartRepetition: options.RestartRepetition, Observer: options.Observer, Player: options.Player, IsIdle: options.isIdle,
 	})
 	host.Start(machine)
 	logger.Info("speaker started", "meeting", participant.Deployment.Meeting, "region", participant.getRegionName(), "speaker", participant.Claims.Speaker, "spool_directory", spoolDirectory)

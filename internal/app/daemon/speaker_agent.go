@@ -35,7 +35,7 @@ type SpeakerAgent struct {
 }
 
 // StartSpeakerAgent starts a speaker and serves its page on participant.Agent.ListenHTTP. It sets
-// options.RequestKeyFrame and options.Player. The caller calls Stop.
+// options.RequestKeyFrame, options.RestartRepetition and options.Player. The caller calls Stop.
 func StartSpeakerAgent(ctx context.Context, participant *Participant, options SpeakerOptions, logger *slog.Logger) (*SpeakerAgent, error) {
 	mediaConfig := gateway.Config{ListenAddress: options.GetMediaAddress(), HasLoopbackTCP: true}
 	site, err := openAgentSite(ctx, participant.Agent.ListenHTTP, mediaConfig, logger)
@@ -58,6 +58,7 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 	agent.Ingest, agent.pages = pages.Ingest, pages
 	options.Player, options.isIdle = monitor, true
 	options.RequestKeyFrame = func(_ clock.Instant, kind media.Kind) { pages.Ingest.RequestKeyFrame(kind) }
+	options.RestartRepetition = pages.Ingest.RestartRepetition
 	if agent.Speaker, err = StartSpeaker(participant, options, logger); err != nil {
 		site.closeSite()
 		return nil, err

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"sync"
+	"time"
 
 	"github.com/pion/rtcp"
 )
@@ -11,8 +12,9 @@ const maxReorderedCount = 25
 
 // audioLossMeter finds the packets of one audio track that were sent and that the viewer's reports name as lost.
 type audioLossMeter struct {
-	// addLoss may be nil.
+	// addLoss and limiter may be nil.
 	addLoss func(packetCount int)
+	limiter *levelLimiter
 
 	mutex        sync.Mutex
 	lastSequence uint16
@@ -21,6 +23,9 @@ type audioLossMeter struct {
 	// lastReport is the previous report, and lastSkippedCount was skippedCount at its arrival.
 	lastReport       rtcp.ReceptionReport
 	lastSkippedCount int
+	// lastSentCount was sentCount at lastReportTime.
+	lastSentCount  int
+	lastReportTime time.Time
 	// totalOffset is added to a report's cumulative loss, which restarts at 0 when the viewer recreates its receive stream.
 	totalOffset int
 }
@@ -59,7 +64,12 @@ func (meter *audioLossMeter) handleReport(report rtcp.ReceptionReport) {
 	meter.lastReport, meter.lastSkippedCount = report, meter.skippedCount
 	addedCount := max(min(meter.totalOffset+total-meter.skippedCount, meter.sentCount)-meter.lostCount, 0)
 	meter.lostCount += addedCount
+	startTime, sentCount := meter.lastReportTime, meter.sentCount-meter.lastSentCount
+	meter.lastReportTime, meter.lastSentCount = time.Now(), meter.sentCount
 	meter.mutex.Unlock()
+	if meter.limiter != nil {
+		meter.limiter.addAudioReport(startTime, sentCount, addedCount)
+	}
 	if addedCount > 0 && meter.addLoss != nil {
 		meter.addLoss(addedCount)
 	}

@@ -9,8 +9,10 @@ import (
 	"github.com/pion/sdp/v3"
 	"github.com/pion/webrtc/v4"
 
+	"example.com/meshrelay/internal/app/gateway/rtpoutput"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
 // maxAudioTrackCount is the number of speakers that a viewer can hear at once.
@@ -25,6 +27,10 @@ type Subscription struct {
 	Cancel func()
 	// SetCongested reports whether the viewer's downlink loses too much of the main video. It may be nil.
 	SetCongested func(isCongested bool)
+	// SetMaxLevel reports the highest level at which a congested downlink carries the audio. It may be nil.
+	SetMaxLevel func(level stripe.Level)
+	// SpendBudget pays for the packets of a repetition just before they leave. It may be nil.
+	SpendBudget rtpoutput.SpendFunc
 	// SetPathDelay reports the one-way delay to the viewer, and whether that includes a queue. The goroutine that calls
 	// Start and Cancel calls it, first before Start. It may be nil.
 	SetPathDelay func(delay time.Duration, hasQueue bool)

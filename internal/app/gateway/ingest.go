@@ -55,8 +55,8 @@ type IngestStatus struct {
 type Ingest struct {
 	gateway *Gateway
 	config  IngestConfig
-	// keyFrameRequests is separate from mutex, because its caller may run inside PublishFrame.
-	keyFrameRequests [media.KindCount]atomic.Bool
+	// The requests are separate from mutex, because their caller may run inside PublishFrame.
+	keyFrameRequests, restartRequests [media.KindCount]atomic.Bool
 
 	mutex    sync.Mutex
 	receiver *rtpinput.Receiver
@@ -92,6 +92,9 @@ func (ingest *Ingest) Mount(mux *http.ServeMux, path string) {
 
 // RequestKeyFrame asks the publisher for a key frame of kind. It never blocks.
 func (ingest *Ingest) RequestKeyFrame(kind media.Kind) { ingest.keyFrameRequests[kind].Store(true) }
+
+// RestartRepetition returns a running repetition of kind to its key frame. It never blocks.
+func (ingest *Ingest) RestartRepetition(kind media.Kind) { ingest.restartRequests[kind].Store(true) }
 
 // GetStatus returns the current state.
 func (ingest *Ingest) GetStatus() IngestStatus {
@@ -244,6 +247,9 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 				for kind := range ingest.keyFrameRequests {
 					if ingest.keyFrameRequests[kind].Swap(false) {
 						ingest.receiver.RequestKeyFrame(now, media.Kind(kind))
+					}
+					if ingest.restartRequests[kind].Swap(false) {
+						ingest.receiver.RestartRepetition(media.Kind(kind))
 					}
 				}
 				loggedWarnings = logNewWarnings(logger, ingest.receiver.ListWarnings(now), loggedWarnings, session.isSameOrigin)

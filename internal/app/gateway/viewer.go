@@ -21,6 +21,8 @@ const (
 	videoQueueLength  = 384
 	audioQueueTimeout = 100 * time.Millisecond
 	videoQueueTimeout = time.Second
+	// budgetRetryInterval is the wait of a repetition after the egress budget has refused a part of it.
+	budgetRetryInterval = 20 * time.Millisecond
 )
 
 type queuedFrame struct {
@@ -102,19 +104,26 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 		return
 	}
 	go session.limitInboundRate()
-	path := &viewerPath{traffic: &viewer.traffic, congestion: congestionDetector{setCongested: subscription.SetCongested}}
+	path, limiter := &viewerPath{traffic: &viewer.traffic}, newLevelLimiter(subscription.SetMaxLevel)
+	if subscription.SetCongested != nil {
+		path.congestion.setCongested = func(isCongested bool) {
+			limiter.setCongested(isCongested)
+			subscription.SetCongested(isCongested)
+		}
+	}
 	for _, track := range slices.Concat(audioTracks, videoTracks) {
-		track.path, track.audioLoss.addLoss = path, subscription.AddAudioLoss
+		track.path, track.audioLoss.addLoss, track.audioLoss.limiter = path, subscription.AddAudioLoss, limiter
 		session.gateway.tracks.tracks.Store(track.ssrc, track)
 		defer session.gateway.tracks.tracks.CompareAndDelete(track.ssrc, track)
 	}
 	go viewer.sendAudio(session, audioTracks)
-	go viewer.sendVideo(session, videoTracks, path)
+	go viewer.sendVideo(session, videoTracks, path, subscription.SpendBudget)
 	silence, silenceTicks := silenceMonitor{setSilent: subscription.SetSilent}, time.Tick(silenceCheckInterval)
 	for ticks := time.Tick(pathDelayInterval); ; {
 		select {
 		case <-silenceTicks:
 			silence.sampleInbound(session)
+			limiter.handleTick()
 		case <-ticks:
 			monitor.sampleRoundTrip(session)
 		case <-session.closed:
@@ -144,12 +153,13 @@ func (viewer *Viewer) sendAudio(session *session, tracks []*outputTrack) {
 	})
 }
 
-func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *viewerPath) {
+func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *viewerPath, spendBudget rtpoutput.SpendFunc) {
 	var queueTime clock.Instant
 	writer := rtpoutput.NewVideoWriter(len(tracks), func(index int, packet *rtp.Packet) {
 		viewer.traffic.payloadBytes.Add(int64(len(packet.Payload)))
 		tracks[index].sendVideo(packet, path.waitForVideo(session, queueTime, len(packet.Payload)))
 	})
+	writer.SpendBudget = spendBudget
 	for index, track := range tracks {
 		track.enableVideoFeatures(session.gateway.config.IsLocalOnly, func() { writer.RequestKeyFrame(index) })
 		if index == 0 {
@@ -158,16 +168,26 @@ func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *v
 			go track.readFeedback(session, nil)
 		}
 	}
-	drainQueue(session, viewer.videoQueue, func(frame *queuedFrame) {
-		isExpired := viewer.readClock().Sub(frame.queueTime) > videoQueueTimeout
-		if queueTime = frame.queueTime; !isExpired {
-			writer.WriteFrame(&frame.Frame)
+	var retry <-chan time.Time
+	for {
+		select {
+		case <-session.closed:
+			return
+		case <-retry:
+			retry, queueTime = nil, viewer.readClock()
+		case frame := <-viewer.videoQueue:
+			if queueTime = frame.queueTime; viewer.readClock().Sub(queueTime) <= videoQueueTimeout {
+				writer.WriteFrame(&frame.Frame)
+			}
+		}
+		if retry == nil && writer.SendBacklog() {
+			retry = time.After(budgetRetryInterval)
 		}
 		if len(viewer.videoQueue) == 0 {
 			path.blockedDuration = 0
 		}
 		path.congestion.updateState(false)
-	})
+	}
 }
 
 func drainQueue(session *session, queue <-chan *queuedFrame, handleFrame func(*queuedFrame)) {

@@ -27,6 +27,8 @@ const (
 	viewerHeaderBytes = 80
 	// viewerStreamHeaderBytes is IPv4, TCP with timestamps, and the length of RFC 4571.
 	viewerStreamHeaderBytes = 54
+	// repetitionReserveBytes is what a repetition at egress.LeafPriority leaves for live video.
+	repetitionReserveBytes = 48_000
 	// viewerAudioRate is the planned wire rate of a viewer's audio.
 	viewerAudioRate = 14_000
 	// viewerShare of the allowance is planned for viewers and the tracker together. Audio-only viewers
@@ -58,7 +60,7 @@ type ViewerConfig struct {
 	PathDelay time.Duration
 	// HasQueue is true if PathDelay includes a queue, which may be on the uplink. Audio is then sent up to viewerMinAudioCutoff.
 	HasQueue bool
-	// Player receives only frames that the budget has paid for.
+	// Player receives only frames that the budget has paid for, and repeated frames, which it sends after PayForRepetition.
 	Player media.Player
 	// HandleClosed is called with a *ViewerRefusal when the cell removes the viewer.
 	HandleClosed func(now clock.Instant, reason error)
@@ -84,6 +86,7 @@ type Viewer struct {
 	recent  recentCounts
 
 	level, maxLevel stripe.Level
+	isCongested     bool
 	// promotionTime is promotionHold after the last demotion. lastPromotion is 0 unless a promotion has followed that.
 	promotionTime, lastPromotion clock.Instant
 	promotionHold                time.Duration
@@ -223,11 +226,26 @@ func (viewer *Viewer) SetSilent(now clock.Instant, isSilent bool) {
 
 // SetViewerCongested limits a viewer whose downlink loses packets to thumbnail quality, or ends the limit.
 func (cell *Cell) SetViewerCongested(now clock.Instant, viewer *Viewer, isCongested bool) {
-	if viewer.maxLevel = stripe.FullLevel; isCongested {
-		viewer.maxLevel = stripe.ThumbnailLevel
+	viewer.isCongested = isCongested
+	cell.applyLevelLimit(now, viewer)
+}
+
+// SetViewerMaxLevel limits a viewer whose downlink loses audio at a higher level. stripe.FullLevel ends the limit.
+func (cell *Cell) SetViewerMaxLevel(now clock.Instant, viewer *Viewer, level stripe.Level) {
+	viewer.maxLevel = level
+	cell.applyLevelLimit(now, viewer)
+}
+
+func (viewer *Viewer) getLevelLimit() stripe.Level {
+	if viewer.isCongested {
+		return min(viewer.maxLevel, stripe.ThumbnailLevel)
 	}
-	if viewer.level > viewer.maxLevel && slices.Contains(cell.viewers.list, viewer) {
-		cell.setViewerLevel(viewer, viewer.maxLevel)
+	return viewer.maxLevel
+}
+
+func (cell *Cell) applyLevelLimit(now clock.Instant, viewer *Viewer) {
+	if limit := viewer.getLevelLimit(); viewer.level > limit && slices.Contains(cell.viewers.list, viewer) {
+		cell.setViewerLevel(viewer, limit)
 		viewer.playout.SetLevel(now, viewer.level)
 	}
 }
@@ -304,6 +322,27 @@ func (cell *Cell) countViewerTraffic(viewer *Viewer, playedBytes int) {
 	viewer.site.DeliveredBytes += uint64(playedBytes)
 }
 
+func getViewerWireBytes(packetCount, payloadBytes int) int {
+	return payloadBytes + payloadBytes/16 + viewerHeaderBytes*packetCount
+}
+
+func getViewerVideoPriority(channels media.ChannelSet) egress.Priority {
+	if channels&media.FallbackChannel != 0 {
+		return egress.PicturePriority
+	}
+	return egress.LeafPriority
+}
+
+// PayForRepetition debits packetCount packets with payloadBytes that a viewer's player sends now, or returns false. A player
+// holds repeated frames until the last one, so a payment in PlayFrame would count in an earlier window of the cap.
+func (cell *Cell) PayForRepetition(now clock.Instant, channels media.ChannelSet, packetCount, payloadBytes int) bool {
+	priority, wireBytes := getViewerVideoPriority(channels), getViewerWireBytes(packetCount, payloadBytes)
+	if priority == egress.LeafPriority && cell.budget.GetSpareBytes(now, priority) < float64(wireBytes+repetitionReserveBytes) {
+		return false
+	}
+	return cell.budget.CanSpend(now, priority, wireBytes) && cell.budget.SpendBytes(now, wireBytes)
+}
+
 // viewerPlayer pays for each frame before the viewer's player gets it.
 type viewerPlayer struct{ *Viewer }
 
@@ -312,16 +351,18 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 		player.playout.DiscardFrame()
 		return
 	}
-	payloadBytes, priority := 0, egress.LeafPriority
+	payloadBytes, priority := 0, getViewerVideoPriority(frame.Channels)
 	for _, payload := range frame.Payloads {
 		payloadBytes += len(payload)
 	}
 	if frame.Stream.Kind == media.Audio {
 		priority = egress.AudioRescuePriority
-	} else if frame.Channels&media.FallbackChannel != 0 {
-		priority = egress.PicturePriority
 	}
-	wireBytes := payloadBytes + payloadBytes/16 + viewerHeaderBytes*((payloadBytes+viewerPacketBytes-1)/viewerPacketBytes)
+	paidBytes := payloadBytes
+	if frame.Header.Repeat != media.Original {
+		paidBytes = min(payloadBytes, 1) // The player sends at most a padding packet now.
+	}
+	wireBytes := getViewerWireBytes((paidBytes+viewerPacketBytes-1)/viewerPacketBytes, paidBytes)
 	if !frame.Header.IsKey && frame.Channels&player.brokenChannels != 0 || !player.cell.budget.CanSpend(now, priority, wireBytes) {
 		player.brokenChannels, player.unpaidBytes = player.brokenChannels|frame.Channels, player.unpaidBytes+payloadBytes
 		player.playout.DiscardFrame()
@@ -333,6 +374,7 @@ func (player viewerPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame
 		}
 	}
 	player.brokenChannels &^= frame.Channels
+	player.unpaidBytes += payloadBytes - paidBytes
 	player.cell.budget.SpendBytes(now, wireBytes)
 	player.extendSkip(frame)
 	player.config.Player.PlayFrame(now, frame)

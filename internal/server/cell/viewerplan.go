@@ -49,11 +49,11 @@ func (viewer *Viewer) startPromotionHold(now clock.Instant) {
 
 // promoteViewer raises a viewer as far as the plan has room.
 func (cell *Cell) promoteViewer(viewer *Viewer) {
-	if viewer.level >= viewer.maxLevel || cell.now < viewer.promotionTime {
+	if viewer.level >= viewer.getLevelLimit() || cell.now < viewer.promotionTime {
 		return
 	}
 	room := viewerShare*cell.getForecastAllowance() - cell.tracker.GetServerLoad() - cell.getViewerLoad(stripe.FullLevel) + cell.getViewerCost(viewer.level)
-	for level := viewer.maxLevel; level > viewer.level; level-- {
+	for level := viewer.getLevelLimit(); level > viewer.level; level-- {
 		if cell.getViewerCost(level) <= room {
 			cell.setViewerLevel(viewer, level)
 		}

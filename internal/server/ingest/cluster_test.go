@@ -87,9 +87,9 @@ type testSpeaker struct {
 	machine *speaker.Speaker
 	encoder *synthetic.Encoder
 	// filterFrame may change a frame, and drops it by returning false.
-	filterFrame                   func(frame *media.Frame) bool
-	isTalking, ignoresKeyRequests bool
-	keyRequestCounts              [media.KindCount]int
+	filterFrame                     func(frame *media.Frame) bool
+	isTalking, ignoresKeyRequests   bool
+	keyRequestCounts, restartCounts [media.KindCount]int
 	// played has the frames of the other speakers.
 	played []playedFrame
 }
@@ -237,6 +237,7 @@ func (publisher *testSpeaker) startProgram() {
 	publisher.startProcess(func(now clock.Instant, env node.Environment) node.Machine {
 		publisher.machine = speaker.New(now, env, speaker.Config{
 			Deployment: cluster.deployment, Region: publisher.region, Token: publisher.token, Settings: cluster.config.settings, Observer: publisher, Player: publisher,
+			RestartRepetition: func(kind media.Kind) { publisher.restartCounts[kind]++ },
 			RequestKeyFrame: func(_ clock.Instant, kind media.Kind) {
 				if publisher.keyRequestCounts[kind]++; !publisher.ignoresKeyRequests {
 					publisher.encoder.RequestKeyFrame(kind)

@@ -105,6 +105,25 @@ func TestChangedSlideStaysForViewersAndReachesJoiners(t *testing.T) {
 	}
 }
 
+func TestRestartedRepetitionStartsAtOnceAndEnds(t *testing.T) {
+	for _, requestCount := range []int{1, 8} {
+		show := newSlideShow(t)
+		for range 25 {
+			show.showSlide(36_000, 260*time.Millisecond)
+		}
+		show.waitWithRequests(2 * time.Second)
+		switchTime := show.now
+		for index := range 8 { // One repetition takes 6 s.
+			if index < requestCount {
+				show.receiver.RestartRepetition(media.MainVideo)
+			}
+			show.waitWithRequests(time.Second)
+		}
+		show.checkEverySlideIsDecodedOnce(media.MainVideo, startTime)
+		show.checkEverySlideIsDecodedOnce(media.MainVideo, switchTime)
+	}
+}
+
 func TestSlidesThatChangeEverySecondReachJoiners(t *testing.T) {
 	show := newSlideShow(t)
 	for range 12 {

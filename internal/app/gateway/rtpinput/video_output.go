@@ -17,6 +17,8 @@ const (
 	minRepeatCostBytes = 500
 	// maxDebtSeconds is the longest that main video above the rate postpones repetitions after it has stopped.
 	maxDebtSeconds = 4
+	// maxRestartCount bounds the restarts of one repetition, so that it ends although a server keeps asking.
+	maxRestartCount = 2
 )
 
 // keepAlivePayload is a filler NAL unit. No decoder receives it; see media.RepeatPart.
@@ -50,6 +52,8 @@ type pictureGroup struct {
 	sizeBytes  int
 	// publishedCount frames have been published, and repeatedCount of them in the running repetition.
 	publishedCount, repeatedCount int
+	// restartCount is the restarts since the last complete repetition.
+	restartCount int
 }
 
 func (group *pictureGroup) addFrame(frame media.Frame) {
@@ -82,6 +86,16 @@ func (output *videoOutput) selectSource(layer *videoLayer) {
 func (output *videoOutput) requestKeyFrame(now clock.Instant) {
 	if output.requestTime == 0 && output.source != nil && !output.pacer.hasKeyFrame(output.kind) {
 		output.requestTime = now
+	}
+}
+
+// RestartRepetition returns a running repetition of kind to its key frame, for a server that cannot use the remaining frames.
+func (receiver *Receiver) RestartRepetition(kind media.Kind) {
+	for _, output := range [...]*videoOutput{&receiver.main, &receiver.thumbnail} {
+		if group := &output.group; output.kind == kind && group.repeatedCount > 0 && group.restartCount < maxRestartCount {
+			group.repeatedCount = 0
+			group.restartCount++
+		}
 	}
 }
 
@@ -176,7 +190,7 @@ func (output *videoOutput) repeatNextFrame(now, captureTime clock.Instant) {
 	frame.Repeat = media.RepeatPart
 	group.repeatedCount++
 	if group.repeatedCount == group.publishedCount {
-		frame.Repeat, group.repeatedCount, output.requestTime = media.RepeatEnd, 0, 0
+		frame.Repeat, group.repeatedCount, group.restartCount, output.requestTime = media.RepeatEnd, 0, 0, 0
 	}
 	output.publishFrame(now, frame, max(len(frame.Payload), minRepeatCostBytes))
 }

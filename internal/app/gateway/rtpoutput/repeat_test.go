@@ -20,6 +20,7 @@ func TestRepetitionGoesOnlyToADecoderThatLacksThePicture(t *testing.T) {
 		{"loss in a repetition", "(A_c)d(Abcd)", "Abcd"},
 		{"loss of an original", "A_c(Abc)d", "AAbcd"},
 		{"decoder that has lost its picture", "Ab!(Ab)(Ab)", "AbAb.."},
+		{"joiner that asks during a repetition", "(A!b)(Ab)", "Ab.."},
 		{"keep-alive frame", "(x/Ab(x/c", "Ab.c"},
 	} {
 		packets := recorder{}

@@ -24,12 +24,16 @@ type videoTrack struct {
 	keepAliveTime clock.Instant
 	// needsKeyFrame is true from RequestKeyFrame until a key frame is sent.
 	needsKeyFrame atomic.Bool
+	backlog       videoBacklog
 }
 
 // VideoWriter sends the active speaker's picture on track 0 and thumbnail i on track i+1. A track
 // starts, changes its source and resumes after a gap only at a key frame. A repetition of a still picture
 // goes only to a track that lacks the picture. The others get padding, which shows that the source is alive.
 type VideoWriter struct {
+	// SpendBudget pays for repetitions, which then leave only in SendBacklog. If it is nil, WriteFrame sends them.
+	SpendBudget SpendFunc
+
 	tracks []videoTrack
 	send   SendFunc
 }
@@ -68,7 +72,7 @@ func (writer *VideoWriter) WriteFrame(frame *Frame) {
 		track.stream, track.nextCounter = frame.Stream, frame.FirstCounter+uint32(len(frame.Payloads))
 		if decodable := track.filter.AddFrame(frame, frame.Header, payloadBytes, canContinue); len(decodable) > 0 {
 			writer.sendFrames(index, decodable)
-		} else if track.filter.IsCurrent() && frame.CaptureTime.Sub(track.keepAliveTime) >= keepAliveInterval {
+		} else if track.filter.IsCurrent() && len(track.backlog.packets) == 0 && frame.CaptureTime.Sub(track.keepAliveTime) >= keepAliveInterval {
 			track.keepAliveTime = frame.CaptureTime
 			packet := track.buildPacket(nil, false)
 			packet.Padding, packet.Header.PaddingSize = true, 1
@@ -82,13 +86,25 @@ func (writer *VideoWriter) sendFrames(trackIndex int, frames []*Frame) {
 	track, last := &writer.tracks[trackIndex], frames[len(frames)-1]
 	elapsedTicks := max(track.getElapsedTicks(last, videoTicksPerSecond)-int64(len(frames)-1), 1)
 	track.keepAliveTime = last.CaptureTime
+	if frames[0].Header.IsKey {
+		track.needsKeyFrame.Store(false)
+		track.discardBacklog()
+	} else if len(track.backlog.packets) > maxBacklogPacketCount {
+		track.filter = media.DecodeFilter[*Frame]{}
+		return
+	}
+	isDeferred := len(track.backlog.packets) > 0 || (writer.SpendBudget != nil && last.Header.Repeat != media.Original)
 	for _, frame := range frames {
 		// Without aggregation, the payloader sends every parameter set and keeps no state.
 		payloads := (&codecs.H264Payloader{DisableStapA: true}).Payload(MaxPayloadBytes, bytes.Join(frame.Payloads, nil))
 		track.startFrame(frame, elapsedTicks)
 		elapsedTicks = 1
 		for payloadIndex, payload := range payloads {
-			writer.send(trackIndex, track.buildPacket(payload, payloadIndex == len(payloads)-1))
+			if packet := track.buildPacket(payload, payloadIndex == len(payloads)-1); isDeferred {
+				track.backlog.packets, track.backlog.channels = append(track.backlog.packets, packet), last.Channels
+			} else {
+				writer.send(trackIndex, packet)
+			}
 		}
 	}
 }

@@ -76,3 +76,30 @@ func TestVideoThatOverloadsTheProcessorIsRetriedWithBackoff(t *testing.T) {
 		t.Errorf("main video overloaded the processor for %d s of %v, expected 1 to %d s", overloadedSeconds, measuredDuration, maxOverloadedSeconds)
 	}
 }
+
+// A browser receives packets in another process. An overload delays that process too, also while the attendee's timers are on time.
+func TestServerFedVideoReturnsAfterPacketDelaysBetweenStalls(t *testing.T) {
+	t.Parallel()
+	const episodeCount, recoveryDuration = 2, 25 * time.Second
+	meeting := servertest.StartMeeting(t, 1)
+	attendees := meeting.StartAttendees(1)
+	meeting.WaitForMainVideo(attendees)
+	host := attendees[0].Host
+	for episode := range episodeCount {
+		host.PauseFor(200 * time.Millisecond)
+		meeting.RunFor(5 * time.Second)
+		for range 12 {
+			host.InboundDelay += 40 * time.Millisecond
+			meeting.RunFor(40 * time.Millisecond)
+		}
+		host.InboundDelay = 0
+		meeting.RunFor(2 * time.Second)
+		if share := meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo]; share > 0 {
+			t.Fatalf("after episode %d the share of main video is %v, expected a lowered level", episode, share)
+		}
+		meeting.RunFor(recoveryDuration)
+		if share := meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo]; share < 0.9 {
+			t.Fatalf("%v after episode %d the share of main video is %v, expected at least 0.9", recoveryDuration, episode, share)
+		}
+	}
+}

@@ -33,6 +33,9 @@ const (
 	supplierHold   = 4 * time.Second
 	maxHold        = 2 * time.Minute
 	qualityMemory  = time.Minute
+	// For processorMemory after an overload of the processor, linkHold only doubles too. The stalls of other local processes,
+	// such as a browser's network process, delay packets as a narrow link does, and make no timer of this attendee late.
+	processorMemory = 15 * time.Second
 	// stepInterval separates the later steps of one rise.
 	stepInterval = 3 * time.Second
 	// A link that has lost packets has recovered after cleanSecondLimit seconds without.
@@ -75,6 +78,8 @@ type qualityGovernor struct {
 	isProcessorFault, isProcessorRise bool
 	processorRetryTime                clock.Instant
 	processorHold                     time.Duration
+	// processorMemoryEnd is processorMemory after the processor was last overloaded.
+	processorMemoryEnd clock.Instant
 }
 
 func newQualityGovernor(owner *mesh.Mesh) qualityGovernor {
@@ -98,6 +103,9 @@ func (governor *qualityGovernor) takeStarvation() (isStarved bool) {
 
 // handleTick applies the measurements of the downlink and the holds.
 func (governor *qualityGovernor) handleTick(now clock.Instant) {
+	if governor.mesh.IsProcessorOverloaded() {
+		governor.processorMemoryEnd = now.Add(processorMemory)
+	}
 	downlink := governor.mesh.GetDownlink()
 	hasRecovered := downlink.IsWider() || governor.isLossy && governor.lossySeconds&(1<<cleanSecondLimit-1) == 0
 	switch {
@@ -161,7 +169,7 @@ func (governor *qualityGovernor) lowerLevel(now clock.Instant, level stripe.Leve
 	case governor.isEarlyRise:
 		governor.evidenceHold = min(max(linkHoldFactor*governor.evidenceHold, stepInterval), maxHold)
 		governor.evidenceTime = now.Add(governor.evidenceHold)
-	case isLinkFault:
+	case isLinkFault && now >= governor.processorMemoryEnd:
 		governor.hold *= linkHoldFactor
 	default:
 		governor.hold *= 2

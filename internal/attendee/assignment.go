@@ -40,6 +40,7 @@ type cellSelector struct {
 	// latest differs from assignment if it names a cell that region lacks.
 	latest  wire.Assignment
 	refresh refreshState
+	trial   backupTrial
 }
 
 // newCellSelector has no valid assignment, and until then the region's first cell as its primary.
@@ -112,7 +113,7 @@ func (selector *cellSelector) getNextCell(primary *serverLink) (cell wire.CellID
 	if primary != nil {
 		excludedServers = 1 << primary.cell.Server
 	}
-	return selector.findNextCell(excludedServers)
+	return selector.findNextCell(selector.lastServer, excludedServers)
 }
 
 // skipUnansweredServers returns preferred, or another cell if the server of preferred has not answered and one has not been dialed yet.
@@ -120,17 +121,17 @@ func (selector *cellSelector) skipUnansweredServers(preferred wire.CellID) wire.
 	if selector.unansweredServers&(1<<preferred.Server) == 0 {
 		return preferred
 	}
-	if cell, isFound := selector.findNextCell(selector.unansweredServers); isFound {
+	if cell, isFound := selector.findNextCell(selector.lastServer, selector.unansweredServers); isFound {
 		return cell
 	}
 	selector.unansweredServers = 0
 	return preferred
 }
 
-func (selector *cellSelector) findNextCell(excludedServers uint8) (cell wire.CellID, isFound bool) {
+func (selector *cellSelector) findNextCell(previousServer, excludedServers uint8) (cell wire.CellID, isFound bool) {
 	serverCount := len(selector.region.Servers)
 	for offset := 1; offset <= serverCount; offset++ {
-		server := uint8((int(selector.lastServer) + offset) % serverCount)
+		server := uint8((int(previousServer) + offset) % serverCount)
 		if !selector.region.Servers[server].IsVacant && excludedServers&(1<<server) == 0 {
 			shard := int(selector.assignment.Primary.Shard) % len(selector.region.Servers[server].CellAddresses)
 			return wire.CellID{Server: server, Shard: uint8(shard)}, true

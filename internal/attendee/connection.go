@@ -315,6 +315,7 @@ func (attendee *Attendee) superviseConnection() {
 		attendee.reconnectAfterOutage()
 	}
 	attendee.supervisePrimary()
+	attendee.superviseBackupTrial()
 	attendee.superviseBackup()
 }
 
@@ -483,7 +484,7 @@ func (attendee *Attendee) isBackupMisplaced() bool {
 	}
 	cell, isFound := connection.cells.getAssignedSecondCell(attendee.now, connection.primary)
 	if isFound {
-		return connection.backup.cell != cell
+		return connection.backup.cell != cell && (cell == connection.cells.assignment.Primary || !attendee.hasTrialBackup())
 	}
 	return connection.backup.cell.Server == connection.primary.cell.Server
 }

@@ -20,7 +20,17 @@ const (
 	minLostAnswerCount = 4
 	// maxVerdictAge is how long after its hold a failed server's path still counts as lossy.
 	maxVerdictAge = 10 * time.Second
+	// A third server replaces a lossy backup for backupTrialDuration. The next trial starts backupTrialBackoff after that at the earliest.
+	backupTrialDuration, backupTrialBackoff = 20 * time.Second, 40 * time.Second
 )
+
+// backupTrial is the last unassigned cell that was dialed to compare its path with the primary's. It may be the backup until end.
+type backupTrial struct {
+	cell wire.CellID
+	end  clock.Instant
+	// unqueuedAnswerCount counts the backups' prompt answers in comparisons. Any late answer resets it, as does a lossless primary.
+	unqueuedAnswerCount int
+}
 
 // pathLoss measures the loss from one server by the gaps in its packet counters.
 type pathLoss struct {
@@ -75,6 +85,10 @@ func (path *pathLoss) addAnswer(pingTime clock.Instant) {
 	path.sampledPingTime = 0
 }
 
+func (path *pathLoss) isLosingAnswers() bool {
+	return bits.OnesCount32(path.lostAnswerBits) >= minLostAnswerCount
+}
+
 // measureServerPath takes a packet of link. TCP hides its loss, so a packet counts as lost there if one retransmission cannot explain its delay.
 func (attendee *Attendee) measureServerPath(link *serverLink, counter uint32, plaintext []byte) {
 	isLate := false
@@ -93,11 +107,16 @@ func (attendee *Attendee) isComparingPaths() bool {
 }
 
 func (attendee *Attendee) countBackupAnswer(link *serverLink, roundTrip time.Duration) {
+	isPrompt, trial := roundTrip <= attendee.connection.clock.GetMinRoundTrip()+maxPromptQueueDelay, &attendee.connection.cells.trial
+	if !isPrompt || link == attendee.connection.primary && link.path.isLossless {
+		trial.unqueuedAnswerCount = 0
+	}
 	switch {
 	case link != attendee.connection.backup || !attendee.isComparingPaths():
 		link.path.promptAnswerCount = 0
-	case roundTrip <= attendee.connection.clock.GetMinRoundTrip()+maxPromptQueueDelay:
+	case isPrompt:
 		link.path.promptAnswerCount++
+		trial.unqueuedAnswerCount++
 	case attendee.connection.isStream:
 		link.path.promptAnswerCount = 0
 	}
@@ -125,7 +144,7 @@ func (attendee *Attendee) restoreLossVerdict() {
 
 // isPrimaryLosingAnswers reports whether the primary's loss extends to small packets. TCP does not show that, so it is true there.
 func (attendee *Attendee) isPrimaryLosingAnswers() bool {
-	return attendee.connection.isStream || bits.OnesCount32(attendee.connection.primary.path.lostAnswerBits) >= minLostAnswerCount
+	return attendee.connection.isStream || attendee.connection.primary.path.isLosingAnswers()
 }
 
 // samplePrimaryAnswers pings the primary as often as the backup while the comparison needs that.
@@ -140,4 +159,33 @@ func (attendee *Attendee) samplePrimaryAnswers() {
 // prefersBackup returns wire.Ping.PrefersBackup.
 func (attendee *Attendee) prefersBackup() bool {
 	return attendee.isComparingPaths() && attendee.connection.backup.path.promptAnswerCount >= minPromptAnswerCount && attendee.isPrimaryLosingAnswers()
+}
+
+// superviseBackupTrial replaces the assigned backup by a third server if both assigned paths are lossy. That is not needed with
+// several groups, where each server is the backup of another's group, or on TCP, where such loss causes failovers.
+func (attendee *Attendee) superviseBackupTrial() {
+	connection := &attendee.connection
+	backup, cells := connection.backup, &connection.cells
+	if connection.isStream || cells.assignment.GroupCount != 1 || !attendee.isComparingPaths() {
+		return
+	}
+	if attendee.hasTrialBackup() && attendee.prefersBackup() {
+		cells.trial.end = attendee.now.Add(backupTrialDuration) // The primary needs the verdicts of half of its seeds at once.
+	}
+	// Late answers show a full queue in the attendee's own link, which no server avoids.
+	isBackupLossy := backup.path.isLosingAnswers() && cells.trial.unqueuedAnswerCount >= minPromptAnswerCount
+	isReplaceable := backup.cell == cells.assignment.Backup && connection.suspectSince == 0 && !connection.primary.isUnwell() && attendee.canDialBackup()
+	if !isBackupLossy || !isReplaceable || cells.trial.end != 0 && attendee.now.Sub(cells.trial.end) < backupTrialBackoff {
+		return
+	}
+	if cell, isFound := cells.findNextCell(cells.trial.cell.Server, 1<<connection.primary.cell.Server|1<<backup.cell.Server); isFound {
+		cells.trial = backupTrial{cell: cell, end: attendee.now.Add(backupTrialDuration)}
+		attendee.dropServer(backup)
+		connection.backup = attendee.dialServer(cell)
+	}
+}
+
+func (attendee *Attendee) hasTrialBackup() bool {
+	backup, trial := attendee.connection.backup, attendee.connection.cells.trial
+	return attendee.now < trial.end && backup.cell == trial.cell && backup.health == wire.Healthy
 }

@@ -20,9 +20,11 @@ const (
 type Packet struct {
 	Source node.Endpoint
 	Data   []byte
-	// age is the time since the packet reached a polled socket.
-	age time.Duration
+	age    time.Duration
 }
+
+// GetAge returns how long the packet waited in its socket. It is 0 without Socket.EnablePacketAges.
+func (packet Packet) GetAge() time.Duration { return packet.age }
 
 // Loop serializes all calls into one machine and runs its timer. It implements node.Mailbox. Its
 // methods are safe for concurrent use, but only Post may be called from the machine's own context.

@@ -22,12 +22,16 @@ type futexReceiver struct {
 	isInterrupted atomic.Uint32
 }
 
+func (batch *batchIO) EnablePacketAges() bool {
+	return unix.SetsockoptInt(int(batch.descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) == nil
+}
+
 func (batch *batchIO) enablePolling() polledReceiver {
 	descriptor := int(batch.descriptor)
 	if bufferBytes, err := unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF); err != nil || bufferBytes < minPolledBufferBytes {
 		return nil
 	}
-	if unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) != nil || batch.poller.Close() != nil {
+	if !batch.EnablePacketAges() || batch.poller.Close() != nil {
 		return nil
 	}
 	return &futexReceiver{batchReceiver: batch.batchReceiver}

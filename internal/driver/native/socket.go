@@ -33,6 +33,8 @@ type packetIO interface {
 	packetSender
 	// Serve passes received packets to handlePackets until the socket is closed.
 	Serve(handlePackets func(packets []Packet))
+	// EnablePacketAges makes the kernel timestamp received packets, and reports whether it can.
+	EnablePacketAges() bool
 	// enablePolling replaces Serve by the result, which is invalid after Close. It returns nil if the
 	// socket cannot be polled.
 	enablePolling() polledReceiver
@@ -111,6 +113,8 @@ func (socket portableIO) SendPacket(destination netip.AddrPort, packet []byte) {
 func (portableIO) Flush() {}
 
 func (portableIO) enableReplySources() {}
+
+func (portableIO) EnablePacketAges() bool { return false }
 
 func (portableIO) enablePolling() polledReceiver { return nil }
 

@@ -201,7 +201,7 @@ func (run *meetingRun) startAttendee(region int, kind attendeeKind) {
 	}
 	machine := attendee.New(native.ReadClock(), env, attendee.Config{Deployment: servers, Region: region, Token: run.issueToken(claims, region), Settings: run.deployment.Settings, Player: record})
 	record.Machine = machine
-	host.Start(record)
+	record.startOnHost(run.t, host)
 	run.attendees, run.record.attendees = append(run.attendees, runningAttendee{host, machine, record}), append(run.record.attendees, record)
 }
 
@@ -214,7 +214,7 @@ func (run *meetingRun) startProber(region int) {
 	env := host.GetEnvironment()
 	table := session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy)})
 	record := &attendeeRecord{Machine: table, messageRecord: newMessageRecord(env.Network), region: region, address: host.Socket.GetAddress(), serverRegions: run.serverRegions}
-	host.Start(record)
+	record.startOnHost(run.t, host)
 	run.probers, run.record.attendees = append(run.probers, host), append(run.record.attendees, record)
 	sendProbes := func(clock.Instant) {
 		for _, server := range run.deployment.Regions[region].Servers {

@@ -4,10 +4,12 @@ import (
 	"hash/maphash"
 	"net/netip"
 	"sync"
+	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -140,6 +142,26 @@ type attendeeRecord struct {
 }
 
 func (record *attendeeRecord) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
+	record.handlePacketAt(now, readTime(), source, packet)
+}
+
+// startOnHost replaces host.Start. It dates datagrams by their kernel timestamps, so that a stall of this process moves no egress into a later window.
+func (record *attendeeRecord) startOnHost(t *testing.T, host *native.Host) {
+	if !host.Socket.EnablePacketAges() {
+		t.Fatal("EnablePacketAges is false, expected true")
+	}
+	host.Loop.Start(record)
+	go host.Socket.Serve(func(packets []native.Packet) {
+		batchTime := readTime()
+		host.Call(func(now clock.Instant) {
+			for _, packet := range packets {
+				record.handlePacketAt(now, batchTime-packet.GetAge(), packet.Source, packet.Data)
+			}
+		})
+	})
+}
+
+func (record *attendeeRecord) handlePacketAt(now clock.Instant, arrivalTime time.Duration, source node.Endpoint, packet []byte) {
 	record.source = source
 	record.getRemoteIndex(source)
 	_, isServer := record.serverRegions[source.Address]
@@ -148,7 +170,7 @@ func (record *attendeeRecord) HandlePacket(now clock.Instant, source node.Endpoi
 		if source.IsStream {
 			headerBytes = streamHeaderBytes
 		}
-		record.egressBytes[readTime()/bucketDuration] += int64(len(packet) + headerBytes)
+		record.egressBytes[arrivalTime/bucketDuration] += int64(len(packet) + headerBytes)
 	}
 	if !record.isKilled && (isServer || !record.isIsolated) && (source.IsStream || !record.isUDPBlocked) {
 		record.Machine.HandlePacket(now, source, packet)

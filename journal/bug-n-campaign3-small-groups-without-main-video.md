@@ -14,3 +14,11 @@ The floor is still divided by weight, so enough small groups, or a higher bitrat
 **Test.** `TestSmallGroupsReceiveMainVideo`.
 
 **Cost.** Beside meshes of fewer than 20 members, cells with server-fed attendees or direct viewers get a smaller share of the income.
+
+**Open.** With `cells.max_group_size` 10, 96 attendees in 12 groups have audio and a picture, but no main video. The cap would pay for 12 copies once all play it,
+but no cell's income pays for its first copy. With 400 attendees, a setting of 32 gives 97.7% of the main video, 64 gives 99.7%, and 100 all of it. The default is 2,500.
+
+**What was tried.** A planner that splits no further below 32 attendees per group passes the test. But it overrides the operator's limit for one core, and the campaign's meetings
+would no longer split into several cells per server, so their faults would go untested. Lending income between cells would change the budget of every meeting, and was not tried.
+
+**Test of the remainder.** `TestTwelveGroupsOfEightReceiveMainVideo` is expected to fail.

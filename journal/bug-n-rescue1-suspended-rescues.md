@@ -14,3 +14,7 @@ The absence of loss does not tell a wide line from one that only fits one copy, 
 **Test.** `TestRescuesResumeInASmallSiteAfterCongestion`. `TestRescuesResumeInALargeSiteAfterCongestion` is marked as expected to fail.
 
 **Cost.** The rescues of a smaller site can fill a narrow line again from 10 s after its last congestion, until the next `Status`.
+
+**A second attempt** suspended sites of every size for 10 s. The offices of 400 and 900 still passed their tests. The office of 360 ran six times, with a failover or the loss of its relays.
+Its region's audio fell from 99.2% to 97.8% in one run and from 98.1% to 97.0% in another, with new losses of up to 11% of a second 18 s after the fault. The other four were within 0.3 points.
+So it makes U12 worse, though far less than the 38% above. It was not adopted, and its gain on wide lines was not measured.

@@ -24,3 +24,6 @@ audio that arrives within 80 ms of its capture has passed no such queue. In a de
 (`TestServerWithdrawsIfItsMediaPassesASharedQueue`). So it does without such evidence, as with a distant speaker or none, since staying cost 99% of the audio in n-core2.
 
 **Test of the remainder.** `TestServerWithoutSpeakersStaysReadyIfItsSiblingsShareAQueueTowardIt` is expected to fail.
+
+**What was tried for the remainder.** A prototype kept the server of a single region ready until some speaker's audio had reached it promptly. It passed that test, but servers with a really congested
+downlink then stayed ready too: `TestServerWithACongestedDownlinkLosesItsReadiness`, `TestTwoServersWithCongestedDownlinksLoseTheirReadiness` and `TestServerWithdrawsIfItsMediaPassesASharedQueue` failed.

@@ -19,3 +19,6 @@ Demoting the whole site after 1.5 s of overload was worse in 3 of the 4 runs tha
 `TestVideoThatReturnsToANarrowOfficeCostsNoAudio` is marked as expected to fail.
 
 **Cost.** One byte in `Status`. For 68 s after a site's link was full (10 s if it has under 200 members), a member whose supplier fails has no rescue until it gets another.
+
+**Other seeds.** On seeds 1 to 6 of `narrow_office.yaml`, the region has 95.0% to 99.9% of its audio, without a violation. On seed 2 the worst second has only 63%.
+The margin is small: in the first version of the fix of n-relay1, 14 members that dialed another backup turned that run into 75% and `audio_stall`.

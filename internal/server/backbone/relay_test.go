@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/server/backbone"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const (
@@ -106,6 +107,40 @@ func TestLinkTooNarrowForThePictureKeepsAudioAndThumbnails(t *testing.T) {
 				network.checkDelivery(1, 1, media.MainVideo, start, 1)
 			})
 		}
+	}
+}
+
+func checkAudioBehindShortQueue(t *testing.T, delay time.Duration, link bottleneck) {
+	network := startNetwork(t, 2, delay)
+	network.bottleneck = link
+	for forwarder := range uint8(3) {
+		network.startSpeaker(media.SpeakerID(forwarder+1), forwarder)
+	}
+	network.RunFor(15 * time.Second)
+	start := network.Now
+	network.RunFor(60 * time.Second)
+	network.checkDelivery(1, 1, media.Audio, start, 0.99)
+	network.checkDelivery(1, 2, media.ThumbnailVideo, start, 0.9)
+
+	network.bottleneck.bitrate = 0
+	network.RunFor(30 * time.Second)
+	start = network.Now
+	network.RunFor(3 * time.Second)
+	network.checkDelivery(1, 1, media.MainVideo, start, 1)
+}
+
+func TestNarrowLinkWithAShortQueueKeepsAudioAndThumbnails(t *testing.T) {
+	for _, delay := range []time.Duration{40 * time.Millisecond, longDelay} {
+		for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 150 * time.Millisecond}, {bitrate: 1.6e6, maxQueueDelay: 50 * time.Millisecond}} {
+			t.Run(fmt.Sprint(delay, " ", link.bitrate), func(t *testing.T) { checkAudioBehindShortQueue(t, delay, link) })
+		}
+	}
+}
+
+func TestNarrowLinkWithAQueueOfAFewPacketsKeepsAudioAndThumbnails(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-delivery6")
+	for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 30 * time.Millisecond}, {bitrate: 1.2e6, maxQueueDelay: 10 * time.Millisecond}} {
+		t.Run(fmt.Sprint(link.maxQueueDelay), func(t *testing.T) { checkAudioBehindShortQueue(t, longDelay, link) })
 	}
 }
 

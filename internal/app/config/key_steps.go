@@ -18,10 +18,22 @@ func (source *Deployment) ListRekeyedServers(other *Deployment) (ids []deploymen
 	return ids
 }
 
+// OrderRekeyedServers returns the result of ListRekeyedServers, starting with those of previousOrder in that order.
+func (source *Deployment) OrderRekeyedServers(other *Deployment, previousOrder []deployment.ServerID) []deployment.ServerID {
+	rekeyedIDs := source.ListRekeyedServers(other)
+	var orderedIDs []deployment.ServerID
+	for _, id := range slices.Concat(previousOrder, rekeyedIDs) {
+		if slices.Contains(rekeyedIDs, id) && !slices.Contains(orderedIDs, id) {
+			orderedIDs = append(orderedIDs, id)
+		}
+	}
+	return orderedIDs
+}
+
 // LimitKeyChanges returns next, a result of MergeReload, if that replaces the keys of at most maxCount servers of loaded. Otherwise it
 // returns a copy in which only the first maxCount have new keys, since servers and participants need known keys to learn new ones.
-func (loaded *LoadedServer) LimitKeyChanges(next *LoadedServer, maxCount int) *LoadedServer {
-	ids := loaded.Deployment.ListRekeyedServers(next.Deployment)
+// ids is the result of OrderRekeyedServers for the two deployments.
+func (loaded *LoadedServer) LimitKeyChanges(next *LoadedServer, ids []deployment.ServerID, maxCount int) *LoadedServer {
 	if len(ids) <= maxCount || loaded.Deployment.CheckSuccessor(next.Deployment) != nil { // Two reloads in a row can change an ID.
 		return next
 	}

@@ -53,9 +53,25 @@ func (mode serverMode) removeKeyStep(logger *slog.Logger) {
 	}
 }
 
-// startAwaitingKeyStep closes isDue once the next server's keys may be replaced. Without pending keys, isDue is nil.
+// listLastRekeyedServers returns the servers whose keys have changed since beforeKeyStep.
+func (mode serverMode) listLastRekeyedServers() []deployment.ServerID {
+	if mode.beforeKeyStep == nil {
+		return nil
+	}
+	return mode.beforeKeyStep.ListRekeyedServers(mode.configured.Deployment)
+}
+
+// hasReplacedKey reports whether published still has a key that the last step replaced.
+func (mode serverMode) hasReplacedKey(published *config.Deployment) bool {
+	return slices.ContainsFunc(mode.listLastRekeyedServers(), func(id deployment.ServerID) bool {
+		return !slices.Contains(mode.beforeKeyStep.ListRekeyedServers(published), id)
+	})
+}
+
+// startAwaitingKeyStep closes isDue once the next server's keys may be replaced, which a later reload may request too.
+// Without a recent or pending change of keys, isDue is nil.
 func (process *Server) startAwaitingKeyStep(ctx context.Context) (isDue <-chan struct{}, stop func()) {
-	if process.mode.pendingReload == nil {
+	if process.mode.pendingReload == nil && process.mode.beforeKeyStep == nil {
 		return nil, func() {}
 	}
 	done := make(chan struct{})
@@ -67,12 +83,12 @@ func (process *Server) startAwaitingKeyStep(ctx context.Context) (isDue <-chan s
 	})
 }
 
-// awaitKeyStepOfPeers waits while a server publishes more old keys than this one, or reopens.
+// awaitKeyStepOfPeers waits while a server reopens, or lacks the last step and publishes more old keys than this one.
 // One that fails to answer twice in a row is down.
 func (process *Server) awaitKeyStepOfPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, keyStepTimeout)
 	defer cancel()
-	target := process.mode.pendingReload.Deployment
+	target := cmp.Or(process.mode.pendingReload, process.mode.configured).Deployment
 	oldKeyCount := len(target.ListRekeyedServers(process.mode.configured.Deployment))
 	for _, serverURL := range target.GetServerURLs() {
 		for failureCount := 0; failureCount < 2; timeutil.SleepUnlessDone(ctx, keyStepPollInterval) {
@@ -82,7 +98,7 @@ func (process *Server) awaitKeyStepOfPeers(ctx context.Context) {
 			if failureCount++; err != nil {
 				continue
 			}
-			if failureCount = 0; len(target.ListRekeyedServers(published)) > oldKeyCount {
+			if failureCount = 0; len(target.ListRekeyedServers(published)) > oldKeyCount && process.mode.hasReplacedKey(published) {
 				continue
 			}
 			if isHeld, err := process.probeLock(ctx, serverURL); err == nil && !isHeld {

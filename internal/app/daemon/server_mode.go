@@ -16,6 +16,7 @@ import (
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/server/subnet"
@@ -37,6 +38,10 @@ type serverMode struct {
 	credentials         *serverCredentials
 	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
 	pendingReload *config.LoadedServer
+	// keyOrder has the servers with new keys in the order of the reloads, so that all servers take the same steps.
+	keyOrder []deployment.ServerID
+	// beforeKeyStep is the deployment before the last change of keys until the next step is due, and otherwise nil.
+	beforeKeyStep *config.Deployment
 	// siblingKeys, directoryLock and processState are the same in all modes of a process.
 	siblingKeys   *siblingKeyWatch
 	directoryLock *native.DirectoryLock
@@ -175,7 +180,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
 		identity: mode.identity, selection: mode.selection, handover: mode.handover, recordingHandover: mode.recordingHandover,
-		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys,
+		pendingReload: mode.pendingReload, keyOrder: mode.keyOrder, beforeKeyStep: mode.beforeKeyStep, siblingKeys: mode.siblingKeys,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {
@@ -210,6 +215,9 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	options.isServing.Store(false)
 	stopServing()
 	tasks.Wait()
+	if len(mode.configured.Deployment.ListRekeyedServers(next.configured.Deployment)) > 0 {
+		next.beforeKeyStep = mode.configured.Deployment
+	}
 	status := process.GetIngestStatus()
 	if process.IngestHost.Close(); mode.rehearsal == nil {
 		next.meetingControl, next.meetingRecording = status.Control, status.Recording
@@ -262,7 +270,7 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 		case reloaded := <-reloads:
 			handleReload(reloaded)
 		case <-keyStep:
-			if keyStep = nil; next.pendingReload != nil {
+			if keyStep, next.beforeKeyStep = nil, nil; next.pendingReload != nil {
 				handleReload(next.pendingReload)
 			}
 		case <-reopening:

@@ -38,8 +38,10 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 	credentials := mode.credentials
 	merged, deferredKeys, err := mode.configured.MergeReload(reloaded)
 	var next *config.LoadedServer
+	var keyOrder []deployment.ServerID
 	if err == nil {
-		next = process.mode.configured.LimitKeyChanges(merged, maxRekeyedCount)
+		keyOrder = process.mode.configured.Deployment.OrderRekeyedServers(merged.Deployment, mode.keyOrder)
+		next = process.mode.configured.LimitKeyChanges(merged, keyOrder, maxRekeyedCount)
 		compared := *mode.configured
 		compared.Subnets, compared.SubnetMapFile = next.Subnets, next.SubnetMapFile
 		if needsReopening = !reflect.DeepEqual(&compared, next) || credentials.hasOutdatedSecrets(next, process.Logger); needsReopening {
@@ -50,7 +52,7 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 		process.Logger.Error("configuration was not reloaded; the server keeps the previous one", "error", err)
 		return false
 	}
-	mode.configured, mode.credentials, mode.pendingReload = next, credentials, nil
+	mode.configured, mode.credentials, mode.pendingReload, mode.keyOrder = next, credentials, nil, keyOrder
 	if next != merged {
 		mode.pendingReload = merged
 		mode.storeKeyStep(process.mode.configured.Deployment, process.Logger)
@@ -69,7 +71,9 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 // holdsReopeningLock reports whether the siblings must not drain now.
 func (process *Server) holdsReopeningLock(isReady bool) bool {
 	uptime := time.Since(process.openTime)
-	isSettling := process.mode.isReopened && (uptime < minLockDuration || !isReady && uptime < maxLockDuration)
+	// A server with a new key becomes ready only after a sibling has reopened, which needs the lock.
+	hasNewKey := slices.Contains(process.mode.listLastRekeyedServers(), process.Config.ID)
+	isSettling := process.mode.isReopened && (uptime < minLockDuration || !isReady && !hasNewKey && uptime < maxLockDuration)
 	return isSettling || process.claimsLock.Load() || process.isDraining.Load() || process.mode.processState.MayDrain()
 }
 

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"strings"
-
-	"example.com/meshrelay/internal/app/console"
 )
 
 type diagnoseCommand struct {
@@ -20,11 +18,12 @@ func (command *diagnoseCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var matches []console.Participant
-	if err := access.callAnyServer(func(client console.Client) (err error) {
-		matches, err = client.FindParticipants(ctx, command.Person)
+	server, err := access.findReadyServer(ctx)
+	if err != nil {
 		return err
-	}); err != nil {
+	}
+	matches, err := server.client.FindParticipants(ctx, command.Person)
+	if err != nil {
 		return err
 	}
 	if len(matches) == 0 {

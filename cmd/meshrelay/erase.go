@@ -19,11 +19,11 @@ func (command *eraseCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client, _, err := access.findReadyServer(ctx)
+	server, err := access.findReadyServer(ctx)
 	if err != nil {
 		return err
 	}
-	result, err := client.ErasePerson(ctx, command.Subject)
+	result, err := server.client.ErasePerson(ctx, command.Subject)
 	if err != nil {
 		return err
 	}

@@ -17,8 +17,6 @@ import (
 )
 
 const (
-	// probeTimeout includes TLS on the longest link.
-	probeTimeout = 4 * time.Second
 	// switchTimeout is far above the time in which connected servers change their meeting.
 	switchTimeout      = 30 * time.Second
 	switchPollInterval = 100 * time.Millisecond
@@ -43,30 +41,17 @@ type meetingFlags struct {
 	serverAccessFlags
 }
 
-// findReadyServer returns a client of the first server that lists the meetings, and that list. A command goes to only one
-// server, since a request without an answer may have taken effect.
-func (access serverAccess) findReadyServer(ctx context.Context) (ready console.Client, list console.MeetingList, err error) {
-	err = access.callAnyServer(func(client console.Client) (err error) {
-		probeCtx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
-		ready = client
-		list, err = client.ListMeetings(probeCtx)
-		return err
-	})
-	return ready, list, err
-}
-
 // giveCommand calls submit with a ready server, and prints result.
 func (flags *serverAccessFlags) giveCommand(ctx context.Context, result string, submit func(client console.Client) (console.CommandOutcome, error)) error {
 	access, err := flags.resolveAccess(ctx)
 	if err != nil {
 		return err
 	}
-	client, _, err := access.findReadyServer(ctx)
+	server, err := access.findReadyServer(ctx)
 	if err != nil {
 		return err
 	}
-	outcome, err := submit(client)
+	outcome, err := submit(server.client)
 	if err != nil {
 		return err
 	}
@@ -94,7 +79,7 @@ func (command *meetingListCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	_, list, err := access.findReadyServer(ctx)
+	list, err := access.fetchMeetings(ctx)
 	if err != nil {
 		return err
 	}

@@ -118,7 +118,7 @@ func (flags *serverAccessFlags) listMeetings(ctx context.Context) []console.Meet
 	if err != nil {
 		return nil
 	}
-	_, list, _ := access.findReadyServer(ctx)
+	list, _ := access.fetchMeetings(ctx)
 	return append(list.Meetings, console.MeetingEntry{Name: access.deployment.Meeting, Title: access.deployment.GetTitle()})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/meshrelay/internal/app/console"
@@ -25,21 +26,44 @@ func (command *revokeCommand) Run(ctx context.Context) error {
 		return err
 	}
 	var failures []error
-	for _, serverURL := range access.deployment.GetServerURLs() {
-		client := console.Client{HTTPClient: access.client, ServerURL: serverURL, Token: access.token}
-		outcome, err := client.SubmitCommand(ctx, control.Action{Kind: control.RevokeOperator, Text: command.Operator[0]})
+	var merged *console.CommandOutcome
+	// A revocation is idempotent, so each side of a partition gets it.
+	for _, probe := range access.startProbes(ctx) {
+		if merged != nil && !slices.Contains(merged.UnappliedServers, probe.serverName) {
+			continue
+		}
+		var outcome console.CommandOutcome
+		<-probe.done
+		if err = probe.err; err == nil {
+			outcome, err = probe.client.SubmitCommand(ctx, control.Action{Kind: control.RevokeOperator, Text: command.Operator[0]})
+		}
 		switch {
 		case err != nil:
-			failures = append(failures, fmt.Errorf("%s: %w", serverURL, err))
+			failures = append(failures, fmt.Errorf("%s: %w", probe.client.ServerURL, err))
 		case outcome.State == console.CompleteState:
-			fmt.Printf("The operator's links of %s are revoked on all servers.\n", outcome.Text)
-			return nil
+			merged = &outcome
+		case !outcome.IsInEffect && len(outcome.UnappliedServers) == 0:
+			failures = append(failures, fmt.Errorf("%s: the server did not confirm that the revocation is in effect", probe.client.ServerURL))
+		case merged == nil:
+			merged = &outcome
 		default:
-			return fmt.Errorf("the revocation of %s is pending, and spreads as servers return; not applied by: %s; not stored in: %s",
-				outcome.Text, joinNames(outcome.UnappliedServers), joinNames(outcome.LackingRegions))
+			merged.UnappliedServers = intersectNames(merged.UnappliedServers, outcome.UnappliedServers)
+			merged.LackingRegions = intersectNames(merged.LackingRegions, outcome.LackingRegions)
 		}
 	}
+	if merged != nil && len(merged.UnappliedServers)+len(merged.LackingRegions) == 0 {
+		fmt.Printf("The operator's links of %s are revoked on all servers.\n", merged.Text)
+		return nil
+	}
+	if merged != nil {
+		return fmt.Errorf("the revocation of %s is pending, and spreads as servers return; not applied by: %s; not stored in: %s",
+			merged.Text, joinNames(merged.UnappliedServers), joinNames(merged.LackingRegions))
+	}
 	return fmt.Errorf("no server accepted the revocation:\n%w", errors.Join(failures...))
+}
+
+func intersectNames(names, otherNames []string) []string {
+	return slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(otherNames, name) })
 }
 
 func joinNames(names []string) string {

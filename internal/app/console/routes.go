@@ -104,8 +104,8 @@ func (console *Console) checkAccess(claims auth.Claims) error {
 	case claims.Role == auth.Operator:
 		return httpapi.CheckRevocation(claims, console.getMeetingControl())
 	}
-	return cmp.Or(httpapi.CheckScheduledMeeting(claims, console.period.Meeting, console.getMeetingControl),
-		httpapi.CheckRevocation(claims, console.getMeetingControl()))
+	err := httpapi.CheckScheduledMeeting(claims, console.period.Meeting, console.getMeetingControl)
+	return cmp.Or(httpapi.AddAlternativeServers(err, console.ListAlternativeServerURLs), httpapi.CheckRevocation(claims, console.getMeetingControl()))
 }
 
 // streamState returns an event stream that ends when the token expires or its subject is removed.
@@ -129,7 +129,7 @@ func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request
 	httpapi.WriteJSON(writer, map[string]any{
 		"meeting": console.period.Meeting, "title": console.getTitle(meeting), "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
 		"server_urls": console.Deployment.GetServerURLs(), "region_names": console.Deployment.GetRegionNames(),
-		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes,
+		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes, "connectivity": console.getConnectivity(),
 	})
 	return nil
 }

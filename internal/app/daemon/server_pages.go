@@ -31,8 +31,9 @@ func (process *Server) mountPages() error {
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
 		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
-		IsIsolated: cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
-		AddPage:    func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
+		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
+		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
+		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
 		// The choices outlast a rehearsal, whose directory is removed.
 		ServerOnlyDirectory: filepath.Join(process.mode.meeting.DataDirectory, "server-only"),
 	})

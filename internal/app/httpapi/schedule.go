@@ -2,7 +2,9 @@ package httpapi
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"time"
 
@@ -49,6 +51,23 @@ func CheckScheduledMeeting(claims auth.Claims, current string, getControl func()
 		problem.Extensions["start_time"] = meeting.StartTime
 	}
 	return problem
+}
+
+// AddAlternativeServers returns err, a result of CheckScheduledMeeting, with the servers that may have created or started the
+// meeting without this one. If listServerURLs returns any, the refusal is temporary. An end or a deletion is final.
+func AddAlternativeServers(err error, listServerURLs func() []string) error {
+	problem, isProblem := errors.AsType[*Problem](err)
+	if !isProblem || problem.Status == http.StatusGone {
+		return err
+	}
+	serverURLs := listServerURLs()
+	if len(serverURLs) == 0 {
+		return err
+	}
+	extended := *problem
+	extended.RetryAfter, extended.Extensions = cmp.Or(problem.RetryAfter, earlyRetryHint), map[string]any{"alternative_server_urls": serverURLs}
+	maps.Copy(extended.Extensions, problem.Extensions)
+	return &extended
 }
 
 // isProducerExpired reports whether claims are a producer's without an expiry, whose meeting has long ended.

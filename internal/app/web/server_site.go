@@ -35,6 +35,8 @@ type ServerSiteConfig struct {
 	GetControl func() *control.Snapshot
 	// IsIsolated reports whether the server may lack commands and media that other servers have. It must be cheap.
 	IsIsolated func() bool
+	// ListAlternativeServerURLs is the argument of httpapi.AddAlternativeServers. It must be cheap.
+	ListAlternativeServerURLs func() []string
 	// GetRegions returns the regions of Deployment, with the keys that pages should use now.
 	GetRegions func() []deployment.Region
 	// GetTitle returns the title that replaces that of Deployment, or "".
@@ -59,7 +61,8 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	bundle.Mount(mux)
 	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET "+config.RehearsalPagePath, ServePage("rehearsal.html", site.Deployment.GetServerURLs()))
-	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
+	mux.Handle("OPTIONS /api/meeting", httpapi.NoContentHandler)
+	mux.Handle("GET /api/meeting", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveMeeting)))
 	mux.Handle("OPTIONS /api/peer", httpapi.NoContentHandler)
 	mux.Handle("GET /api/peer", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.servePeer)))
 	mux.HandleFunc("GET /api/options", func(writer http.ResponseWriter, _ *http.Request) {
@@ -83,7 +86,7 @@ func getRemoteAddress(request *http.Request) netip.Addr {
 func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth.Role) (auth.Claims, error) {
 	claims, err := httpapi.Authenticate(request, site.Deployment.GetTokenKeys(), roles...)
 	if err == nil && claims.Role != auth.Operator {
-		err = httpapi.CheckScheduledMeeting(claims, site.Deployment.Meeting, site.GetControl)
+		err = httpapi.AddAlternativeServers(httpapi.CheckScheduledMeeting(claims, site.Deployment.Meeting, site.GetControl), site.ListAlternativeServerURLs)
 	}
 	return claims, err
 }

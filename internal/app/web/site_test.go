@@ -69,8 +69,9 @@ func newFixture(t *testing.T) *fixture {
 	}
 	serverMux := http.NewServeMux()
 	web.MountServerSite(serverMux, web.ServerSiteConfig{
-		IsIsolated: func() bool { return false },
-		Deployment: test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
+		ListAlternativeServerURLs: func() []string { return nil },
+		IsIsolated:                func() bool { return false },
+		Deployment:                test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
 		GetRegions: func() []deployment.Region { return test.cluster.Deployment.Regions },
 		GetTitle:   func() string { return "" },
 		AddViewer: func(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/testbed/knownbug"
@@ -29,6 +30,63 @@ func TestUnchangedReloadDoesNotAdvanceAKeyReplacement(t *testing.T) {
 		return err == nil && len(expected.ListRekeyedServers(published)) == 1
 	})
 	reloadServers(t, `"needs_reopening":false`, server)
+}
+
+func TestRekeyedServerDoesNotDelayTheReopeningOfItsSibling(t *testing.T) {
+	t.Parallel()
+	const maxDelay = 20 * time.Second // A server that is not ready otherwise holds the lock for 30 s.
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	servers := startServers(t, meeting, cluster)
+	meeting.startSpeaker(t, nil)
+	servers[1].waitForLog(t, "speaker connected")
+	runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, "lab-2")
+	reloadServers(t, `"needs_reopening":true`, servers...)
+	var reopeningTimes []time.Time
+	for _, server := range servers {
+		testutil.WaitUntil(t, "the server has reopened", func() bool { return len(server.listLogTimes(t, "server started")) == 2 })
+		reopeningTimes = append(reopeningTimes, server.listLogTimes(t, "server started")[1])
+	}
+	if delay := reopeningTimes[0].Sub(reopeningTimes[1]); delay > maxDelay {
+		t.Errorf("lab-1 reopened %v after lab-2, expected at most %v", delay, maxDelay)
+	}
+}
+
+func TestLaterReloadDoesNotReplaceThePendingKeyStep(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 3)
+	serverURLs := cluster.Deployment.GetServerURLs()
+	startMockSibling(t, serverURLs[1], func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Meshrelay-Reopening", "true") })
+	server := meeting.startServer(t, nil, 0)
+	server.waitForLog(t, "server started")
+	for _, name := range []string{"lab-3", "lab-2"} {
+		runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, name)
+		reloadServers(t, "configuration reloaded", server)
+	}
+	expectText(t, "the log", server.readLog(t), `(?s)"needs_reopening":true.*"needs_reopening":false`)
+	testutil.WaitUntil(t, "lab-1 publishes a new key", func() bool { return countNewKeys(t, cluster) > 0 })
+	published, err := config.FetchDeployment(t.Context(), http.DefaultClient, serverURLs[0])
+	testutil.CheckNoError(t, err)
+	if ids := cluster.Deployment.ListRekeyedServers(published); len(ids) != 1 || ids[0].Index != 2 {
+		t.Errorf("lab-1 publishes new keys for %v, expected one for lab-3", ids)
+	}
+}
+
+func TestKeyReplacementWaitsForThePreviousOne(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	servers := startServers(t, meeting, cluster)
+	killProcesses(t, servers[1])
+	server := servers[0]
+	for _, name := range []string{"lab-2", "lab-1"} {
+		runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, name)
+		reloadServers(t, "configuration reloaded", server)
+		testutil.WaitUntil(t, "lab-1 has reopened", func() bool { return len(server.listLogTimes(t, "server started")) >= 2 })
+	}
+	expectText(t, "the log", server.readLog(t), `(?s)"needs_reopening":true.*"needs_reopening":false`)
+	testutil.WaitUntil(t, "lab-1 has reopened twice", func() bool { return len(server.listLogTimes(t, "server started")) == 3 })
+	if newKeyCount := countNewKeys(t, cluster); newKeyCount != 2 {
+		t.Errorf("lab-1 publishes %d new keys, expected 2", newKeyCount)
+	}
 }
 
 func startMockSibling(t *testing.T, serverURL string, handler http.HandlerFunc) {

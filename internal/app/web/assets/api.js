@@ -3,6 +3,7 @@
 const requestTimeoutMs = 10_000;
 // Servers send a keep-alive every 4 s.
 const streamTimeoutMs = 10_000;
+const alternativeServerTimeoutMs = 3000;
 const firstRetryDelayMs = 250;
 const maxRetryDelayMs = 4000;
 
@@ -73,6 +74,38 @@ export async function sendRequest(url, options = {}) {
  */
 export async function getJSON(url) {
   return (await sendRequest(url)).json();
+}
+
+/**
+ * Returns the first JSON response to path from one of serverURLs for which isUsable is true, or undefined.
+ * @param {string[]} serverURLs
+ * @param {string} path
+ * @param {(body: any) => boolean} [isUsable]
+ * @returns {Promise<{serverURL: string, body: any} | undefined>}
+ */
+export function findAlternativeResponse(serverURLs, path, isUsable = () => true) {
+  const queryServer = async (/** @type {string} */ serverURL) => {
+    const body = await (await sendRequest(serverURL + path, { signal: AbortSignal.timeout(alternativeServerTimeoutMs) })).json();
+    if (!isUsable(body)) throw new Error(`the response of ${serverURL} is not usable`);
+    return { serverURL, body };
+  };
+  return Promise.any(serverURLs.map(queryServer)).catch(() => undefined);
+}
+
+/**
+ * Returns the JSON response to path from serverURL. A partitioned server may have missed the start of the link's meeting, so
+ * its refusal names other servers, whose response is returned instead. If all fail, it throws the error of serverURL.
+ * @param {string} serverURL
+ * @param {string} path
+ */
+export async function getJSONWithFailover(serverURL, path) {
+  try {
+    return { serverURL, body: await getJSON(serverURL + path) };
+  } catch (error) {
+    const response = error instanceof RequestError && (await findAlternativeResponse(error.problem.alternative_server_urls ?? [], path));
+    if (!response) throw error;
+    return response;
+  }
 }
 
 /**

@@ -1,7 +1,7 @@
 // The attendee page. From a server it runs the attendee core itself, and from the agent it plays the agent's mesh.
 // Where neither works, it plays from a server by WHEP.
 
-import { describeStart, formatError, getJSON, linkParameters, postJSON, RequestError, retry, token } from "./api.js";
+import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, RequestError, retry, token } from "./api.js";
 import { AttendeeView, showSlate } from "./attendee_view.js";
 import { watchMeeting } from "./backup.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
@@ -153,7 +153,7 @@ async function startPage() {
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
   if (location.pathname === "/speak") return startSpeaking();
   /** @type {Meeting} */
-  const meeting = await retry(() => getJSON("/api/meeting"), showDelay);
+  const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showDelay)).body;
   document.title = meeting.name;
   setText("title", meeting.name);
   if (meeting.is_agent) return watchThroughAgent(meeting);

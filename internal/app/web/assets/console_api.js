@@ -1,10 +1,13 @@
 // The console's connection, which moves to another server when the current one fails.
 
-import { formatError, getJSON, isPermanentError, retry, sendRequest, sleep, streamState, token } from "./api.js";
+import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, retry, sendRequest, sleep, streamState, token } from "./api.js";
 import { announceTab, reopenDelayMs, watchOtherTabs } from "./console_tabs.js";
 import { setText, setVisible } from "./dom.js";
 
+const sessionPath = "/api/console/session";
 const failoverDelayMs = 500;
+// An isolated server may be the last that runs, so its response counts after this delay.
+const isolatedServerDelayMs = 500;
 // A report waits for the transfer of every server's figures, and a rehearsal for servers that do not answer.
 const readTimeoutMs = 60_000;
 const commandTimeoutMs = 12_000;
@@ -25,6 +28,7 @@ const connectionWaitMs = 250;
  * @property {string[]} region_names
  * @property {Reason[]} reasons
  * @property {number} max_banner_bytes
+ * @property {{is_isolated?: boolean}} connectivity
  */
 
 let serverURL = location.origin;
@@ -69,9 +73,26 @@ export async function callServer(method, path, body) {
   }
 }
 
+/** @param {Session} session */
+const isConnected = (session) => !session.connectivity.is_isolated;
+
+/**
+ * Selects the first server, and returns its session. That is the page's origin, unless another one has later state.
+ * @returns {Promise<Session>}
+ */
+async function openSession() {
+  const first = await getJSONWithFailover(location.origin, sessionPath);
+  const selected = (!isConnected(first.body) && (await findAlternativeResponse(first.body.server_urls, sessionPath, isConnected))) || first;
+  serverURL = selected.serverURL;
+  return selected.body;
+}
+
 /** Makes the server that answers first the current one. */
 async function selectServer() {
-  const probeServer = (/** @type {string} */ url) => getJSON(`${url}/api/console/session`).then(() => url);
+  const probeServer = async (/** @type {string} */ url) => {
+    if (!isConnected(await getJSON(url + sessionPath))) await sleep(isolatedServerDelayMs);
+    return url;
+  };
   // A server that refuses the token gives the cause in the next attempt.
   const selectedURL = await Promise.any(serverURLs.map(probeServer)).catch((/** @type {AggregateError} */ failure) => {
     return serverURLs[failure.errors.findIndex(isPermanentError)] ?? location.origin;
@@ -125,7 +146,7 @@ export function showError(text, errorID = "action-error") {
 export async function startPage(runPage) {
   try {
     if (!token) throw new Error("open this page with a producer's or an operator's link, or sign in at /sign-in?role=producer");
-    const session = await retry(() => getJSON(getURL("session")), (error) => setText("failure", `${formatError(error)} Trying again.`));
+    const session = await retry(openSession, (error) => setText("failure", `${formatError(error)} Trying again.`));
     setText("failure", "");
     serverURLs = session.server_urls;
     await runPage(session);

@@ -1,6 +1,6 @@
 // The source that makes this page an attendee of the mesh. The core runs in peer_worker.js.
 
-import { formatError, getJSON, isPermanentError, RequestError, retry, token } from "./api.js";
+import { formatError, getJSON, getJSONWithFailover, isPermanentError, RequestError, retry, token } from "./api.js";
 import { getBackupTime } from "./backup.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { PeerPlayer } from "./peer_player.js";
@@ -25,7 +25,7 @@ export function findMissingFeature() {
 }
 
 /** @param {string} regionName */
-const fetchPeer = (regionName, serverURL = "") => getJSON(`${serverURL}/api/peer?${new URLSearchParams({ region: regionName })}`);
+const getPeerPath = (regionName) => `/api/peer?${new URLSearchParams({ region: regionName })}`;
 
 /** Starts to download the worker's scripts, which only this page's origin can supply. */
 function createWorker() {
@@ -46,8 +46,8 @@ function createWorker() {
  * @param {ReturnType<typeof createWorker>[]} unusedWorkers One of them is taken before another is created.
  */
 async function loadWorker(region, unusedWorkers) {
-  const serverURL = await findAnsweringServer([...new Set([location.origin, ...shuffleServers(region)])]);
-  const response = await fetchPeer(region.name, serverURL);
+  const answeringURL = await findAnsweringServer([...new Set([location.origin, ...shuffleServers(region)])]);
+  const { serverURL, body: response } = await getJSONWithFailover(answeringURL, getPeerPath(region.name));
   const { worker, firstEvent } = unusedWorkers.pop() ?? createWorker();
   worker.postMessage({ moduleURL: serverURL + response.module_url, runtimeURL: serverURL + response.runtime_url });
   const { failure, isDownloadFailure } = await firstEvent;
@@ -185,7 +185,7 @@ export class PeerSource {
   async #refreshConfig() {
     const firstIndex = Math.floor(Math.random() * this.#serverURLs.length);
     for (const serverURL of [...this.#serverURLs.slice(firstIndex), ...this.#serverURLs.slice(0, firstIndex), ""]) {
-      const response = await fetchPeer(this.#regionName, serverURL).catch(() => undefined);
+      const response = await getJSON(serverURL + getPeerPath(this.#regionName)).catch(() => undefined);
       if (response) return this.#sendCommand({ config: response.config });
     }
   }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -64,16 +63,13 @@ func (access serverAccess) startProbes(ctx context.Context) (probes []*serverPro
 func (access serverAccess) findReadyServer(ctx context.Context) (*serverProbe, error) {
 	var best *serverProbe
 	var failures []error
-	var refusal error
 	probes := access.startProbes(ctx)
 	for _, probe := range probes {
 		<-probe.done
 		problem, isProblem := errors.AsType[*httpapi.Problem](probe.err)
 		switch {
-		case isProblem && problem.Status < http.StatusInternalServerError:
-			if best == nil { // A partitioned server may not know the token's meeting, so a later one can still accept it.
-				refusal = cmp.Or(refusal, probe.err)
-			}
+		case isProblem && problem.Status < http.StatusInternalServerError && problem.Status != http.StatusConflict && best == nil:
+			return nil, probe.err // The token is refused. A 409 is not final, since the server may have missed the start of its meeting.
 		case probe.err != nil:
 			failures = append(failures, fmt.Errorf("%s: %w", probe.client.ServerURL, probe.err))
 		case access.isServerExplicit && probe.client.ServerURL == access.preferredURL,
@@ -82,9 +78,6 @@ func (access serverAccess) findReadyServer(ctx context.Context) (*serverProbe, e
 		case best == nil || isBetterConnected(probe.connectivity, best.connectivity):
 			best = probe
 		}
-	}
-	if refusal != nil {
-		return nil, refusal
 	}
 	if best == nil {
 		return nil, fmt.Errorf("no server accepted the request:\n%w", errors.Join(failures...))

@@ -47,8 +47,6 @@ func (frame Frame) getContentTimestamp() uint32 {
 	return max(frame.Timestamp, frame.sourceTimestamp)
 }
 
-func (frame Frame) getTimestamp() uint32 { return frame.Timestamp }
-
 func (frame Frame) getDuration() time.Duration {
 	return time.Duration(frame.durationMilliseconds) * time.Millisecond
 }

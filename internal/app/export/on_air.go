@@ -121,6 +121,7 @@ func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history
 	for _, part := range withheld {
 		selection.addWithheld(source, part, getWithholdingReason(rule, part, hasLateOmission(part)), includesWithheld)
 	}
+	shifts := findSkipShifts(source.streams[media.Audio].frames)
 	for kind := range media.Kind(media.KindCount) {
 		isSelected := func(candidate Frame) bool {
 			verdict := judgeFrame(kind, candidate)
@@ -128,8 +129,11 @@ func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history
 				(verdict == history.Uncertain && includesWithheld && withheld.HasCounter(media.StreamID{}, candidate.getContentTimestamp()))
 		}
 		stream := &source.streams[kind]
-		onAir.AddSet(findStretches(stream.id, stream.frames, Frame.getTimestamp, isSelected))
+		onAir.AddSet(findStretches(stream.id, stream.frames, shifts.getTimestamp, isSelected))
 		stream.frames = slices.DeleteFunc(stream.frames, func(candidate Frame) bool { return !isSelected(candidate) })
+		for index, frame := range stream.frames {
+			stream.frames[index].Timestamp = shifts.getTimestamp(frame)
+		}
 	}
 	return onAir
 }

@@ -26,6 +26,8 @@ const (
 	minSourceSpan = 5 * time.Millisecond
 	// MaxErrorBound is the most on-air media beside a command that an export omits without a report.
 	MaxErrorBound = 250 * time.Millisecond
+	// SkipCompression divides the distances of the timestamps of frames that a gateway skips to remove a standing delay.
+	SkipCompression = 16
 	// SilentLevel is the audio level of digital silence.
 	SilentLevel = 127
 	// PauseLevel is the level of the loudest audio that is shortened to reduce a delay.
@@ -62,7 +64,7 @@ type Frame struct {
 	// LatestSourceTime is 0, or the latest time at which a frame that arrived late can have been captured.
 	LatestSourceTime clock.Instant
 	Repeat           Repeat
-	// IsRecordingOnly is true for a frame that the live path skips to reduce LiveDelay.
+	// IsRecordingOnly is true for a frame that the live path skips to reduce a delay.
 	IsRecordingOnly bool
 	Payload         []byte
 }

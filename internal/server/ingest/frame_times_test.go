@@ -22,7 +22,9 @@ func TestFrameIsExportedOnlyIfOnAirAtEveryPossibleCaptureTime(t *testing.T) {
 			publisher.setOffline(false)
 			cluster.RunFor(8 * time.Second)
 			result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
-			result.checkWithheldCount(2)
+			if result.checkWithheldCount(2); len(result.Problems) != len(result.Withheld) {
+				t.Errorf("the export has the problems %q, expected only the withheld parts", result.Problems)
+			}
 			result.checkWhole(start, backstageTime-maxErrorBound)
 			result.checkAbsent(backstageTime, stageTime+span, everyKind...)
 			result.checkWhole(stageTime+3*time.Second, cluster.Now-time.Second)

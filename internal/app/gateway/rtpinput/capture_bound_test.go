@@ -181,3 +181,40 @@ func TestNextBurstBoundsTheBacklogOfABurstyEncoder(t *testing.T) {
 	test.checkSourceSpans(media.Audio)
 	test.checkSourceSpans(media.MainVideo)
 }
+
+// A span of over media.MaxErrorBound beside a command makes an export omit the frame and exit with 1.
+func TestBurstThatArrivesInPartsHasCertainSourceTimes(t *testing.T) {
+	const partInterval, settledCount = 15 * time.Millisecond, 200
+	test := newFixture(t)
+	audio := test.addVoiceSender()
+	for range 10 {
+		for _, count := range []time.Duration{1, 1, 1, 15, 16, 16} {
+			test.sendBacklog(count*audioInterval, audio)
+			test.advanceTime(partInterval)
+		}
+		test.advanceTime(time.Second - 6*partInterval)
+	}
+	test.checkCount(media.Audio, audio.frameIndex)
+	test.checkLiveTimes(settledCount)
+	for burst := range slices.Chunk(test.frames[media.Audio][settledCount:], 50) {
+		uncertain := slices.DeleteFunc(burst, func(frame publishedFrame) bool {
+			return frame.LatestSourceTime.Sub(frame.SourceTime) <= media.MaxErrorBound/2
+		})
+		if duration := time.Duration(len(uncertain)) * audioInterval; duration > media.MaxErrorBound/2 {
+			t.Fatalf("%v of a burst have uncertain source times, expected at most %v", duration, media.MaxErrorBound/2)
+		}
+	}
+}
+
+func TestNextBurstBoundsALateBurstOfAFileAheadOfTheClock(t *testing.T) {
+	test := newFixture(t)
+	audio := test.addVoiceSender()
+	test.sendBacklog(6*time.Second, audio)
+	for _, milliseconds := range []time.Duration{1000, 1000, 1000, 1000, 1300, 700, 1000} {
+		test.advanceTime(milliseconds * time.Millisecond)
+		test.sendBacklog(time.Second, audio)
+	}
+	test.advanceTime(10 * time.Second)
+	test.checkCount(media.Audio, audio.frameIndex)
+	test.checkSourceSpans(media.Audio)
+}

@@ -92,6 +92,17 @@ func (receiver *Receiver) hasProcessStalled(now clock.Instant, window time.Durat
 	return now.Sub(receiver.lastTimeoutTime) >= minBurstDuration || now.Sub(receiver.processResumeTime) < window
 }
 
+// getProcessStall returns the duration of a stall of this process that has just ended within the session, or 0.
+func (receiver *Receiver) getProcessStall(now clock.Instant) time.Duration {
+	if lastCallTime := max(receiver.lastTimeoutTime, receiver.sessionStartTime); lastCallTime != 0 && now.Sub(lastCallTime) >= minBurstDuration {
+		return now.Sub(lastCallTime)
+	}
+	if now.Sub(receiver.processResumeTime) < minBurstDuration {
+		return receiver.processStallDuration
+	}
+	return 0
+}
+
 func (track *audioTrack) getLateness(packet *audioPacket) time.Duration {
 	return track.clock.getLateness(packet.timestamp, packet.getLatestCaptureTime())
 }
@@ -104,10 +115,11 @@ func (receiver *Receiver) addAudioPacket(now clock.Instant, packet audioPacket) 
 	receiver.noteArrivalPause(now, packet.arrivalTime, pause)
 	track.arrivals.addArrival(packet.arrivalTime, pause, isLate)
 	if track.arrivals.isSteady(packet.arrivalTime) {
-		receiver.pacer.isRealTime, receiver.pacer.burstRun, track.clock.hasExplicitSteps = true, burstRun{}, true
+		receiver.pacer.noteSteadyAudio()
+		track.clock.hasExplicitSteps = true
 	}
 	if receiver.pacer.isRealTime && isLate && track.arrivals.hasClockStopped(packet.arrivalTime) {
-		return receiver.releaseAudio(now, now, true)
+		return receiver.releaseAudio(now, nil, true)
 	}
 	return receiver.releaseDecidedAudio(now)
 }
@@ -121,26 +133,40 @@ func (receiver *Receiver) releaseDecidedAudio(now clock.Instant) error {
 	holdDuration, idleDuration := now.Sub(track.held[0].arrivalTime), now.Sub(track.previous.arrivalTime)
 	switch {
 	case track.getLateness(&track.held[0]) < stepThreshold || hasCaughtUp(track.getLateness(&track.previous), idleDuration):
-		return receiver.releaseAudio(now, now, false)
+		return receiver.releaseAudio(now, nil, false)
 	case receiver.pacer.awaitsNextBurst(track.getLateness(&track.held[0]), holdDuration):
 	case !receiver.pacer.isRealTime && (idleDuration >= maxBacklogGap || holdDuration >= maxBriefHold):
-		return receiver.releaseAudio(now, now, false)
+		return receiver.releaseAudio(now, receiver.awaitsRestOfBurst, false)
 	case holdDuration >= maxHoldDuration && !track.isShortRunHeld(now):
 		track.stepAfterShortResumption()
-		return receiver.releaseAudio(now, now.Add(-maxHoldDuration), false)
+		return receiver.releaseAudio(now, isWithinHoldDuration, false)
 	}
 	return nil
 }
 
-// releaseAudio passes the held packets that arrived up to lastArrivalTime to the pacer.
-func (receiver *Receiver) releaseAudio(now, lastArrivalTime clock.Instant, hasClockStopped bool) (err error) {
+// awaitsRestOfBurst reports whether packet stays held. A busy encoder sends a burst in parts, and only the last proves the
+// capture times of the others. So each packet waits for that until its live time.
+func (receiver *Receiver) awaitsRestOfBurst(now clock.Instant, packet *audioPacket) bool {
+	age := now.Sub(packet.getLatestCaptureTime()) + receiver.audio.getLateness(packet)
+	if age < receiver.pacer.delay && now.Sub(packet.arrivalTime) < receiver.pacer.getBurstDuration(now) {
+		return true // The pacer would hold it too, and the next burst can complete a late one.
+	}
+	return age < receiver.pacer.getTotalDelay() && isWithinHoldDuration(now, packet) && now.Sub(receiver.audio.previous.arrivalTime) < minBurstDuration
+}
+
+func isWithinHoldDuration(now clock.Instant, packet *audioPacket) bool {
+	return now.Sub(packet.arrivalTime) < maxHoldDuration
+}
+
+// releaseAudio passes the held packets to the pacer, up to the first for which staysHeld is true. staysHeld can be nil.
+func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clock.Instant, packet *audioPacket) bool, hasClockStopped bool) (err error) {
 	track, count := receiver.audio, 0
 	if track == nil {
 		return nil
 	}
 	var totalStep time.Duration
 	latestTimes := getLatestTimes(&track.clock, track.held)
-	for ; err == nil && count < len(track.held) && track.held[count].arrivalTime <= lastArrivalTime; count++ {
+	for ; err == nil && count < len(track.held) && (staysHeld == nil || !staysHeld(now, &track.held[count])); count++ {
 		packet, frame := &track.held[count], track.held[count].frame
 		if step := track.clock.getLateness(packet.timestamp, latestTimes[count]); hasClockStopped && step >= stepThreshold {
 			track.clock.setOffset(track.clock.offset + step)
@@ -153,7 +179,7 @@ func (receiver *Receiver) releaseAudio(now, lastArrivalTime clock.Instant, hasCl
 		if track.getLateness(&track.previous) >= stepThreshold {
 			frame.SourceTime = frame.SourceTime.Add(-totalStep) // A packet between two pauses can also precede the first.
 		}
-		err = receiver.pacer.addAudio(now, frame, packet.duration)
+		err = receiver.pacer.addAudio(now, frame, packet.duration, max(packet.socketDelay, receiver.getProcessStall(now)))
 	}
 	track.held = slices.Delete(track.held, 0, count)
 	return err

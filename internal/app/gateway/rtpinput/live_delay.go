@@ -119,7 +119,7 @@ func (pacer *pacer) applyLiveDelay(frame *media.Frame) {
 	if frame.Kind == media.Audio {
 		minSpacing = pacer.lastAudioDuration / 2
 	}
-	frame.IsRecordingOnly = frame.CaptureTime < pacer.skipEnd && liveTime.Sub(lastTime) < minSpacing
+	frame.IsRecordingOnly = frame.IsRecordingOnly || (frame.CaptureTime < pacer.skipEnd && liveTime.Sub(lastTime) < minSpacing)
 	frame.LiveDelay = max(liveTime, lastTime.Add(media.TimestampUnit), frame.SourceTime).Sub(frame.CaptureTime)
 	if !frame.IsRecordingOnly {
 		pacer.lastLiveTimes[frame.Kind] = frame.GetLiveTime()

@@ -32,7 +32,7 @@ type pacer struct {
 	lastLiveTimes [media.KindCount]clock.Instant
 	// hasDelayedFrames is true until the live time of every published frame has come.
 	hasDelayedFrames bool
-	// skipEnd is the capture time up to which frames overlap those from before the last reduction of liveDelay.
+	// skipEnd is the capture time up to which frames overlap those from before the last reduction of a delay.
 	skipEnd    clock.Instant
 	firstBurst firstBurst
 	queues     [media.KindCount][]media.Frame
@@ -48,12 +48,20 @@ type pacer struct {
 	slideDelay time.Duration
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
+	standing   standingDelay
+	// skip is the last reduction of delay. It applies to the times in queues and lastTimes on publication.
+	skip delaySkip
+	// publishedTimes has the capture time of the last published frame of each kind.
+	publishedTimes [media.KindCount]clock.Instant
 }
 
-// resetPublisher forgets the publisher's timing, and discards its frames beyond maxBacklog.
+// resetPublisher forgets the publisher's timing, and discards its frames that are ahead of the clock beyond maxBacklog.
 func (pacer *pacer) resetPublisher(now clock.Instant) {
 	pacer.finishFirstBurst(now)
-	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd = 0, 0, 0
+	if pacer.delay > maxBacklog {
+		pacer.skipDelay(now, pacer.delay)
+	}
+	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd, pacer.standing = 0, 0, 0, standingDelay{}
 	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
 	endTime := now.Add(maxBacklog)
 	for kind, queue := range pacer.queues {
@@ -65,8 +73,8 @@ func (pacer *pacer) resetPublisher(now clock.Instant) {
 
 func (pacer *pacer) getTotalDelay() time.Duration { return pacer.delay + pacer.liveDelay }
 
-// addAudio adapts the delay to frame, which lasts duration, and adds it.
-func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time.Duration) error {
+// addAudio adapts the delay to frame, which lasts duration and has waited up to processDelay for this process, and adds it.
+func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration, processDelay time.Duration) error {
 	spacing := pacer.lastAudioDuration
 	if frame.Level >= media.PauseLevel {
 		spacing /= 2
@@ -85,8 +93,10 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration time
 	if pacer.firstBurst.isHeld() && pacer.delay >= previousDelay+minBurstLead {
 		pacer.firstBurst.extendHold(now)
 	}
+	pacer.noteAudioTime(frame.CaptureTime.Add(pacer.delay), processDelay)
 	pacer.lastAudioDuration = duration
 	pacer.addFrame(now, frame)
+	pacer.removeStandingDelay(now)
 	return nil
 }
 
@@ -108,9 +118,13 @@ func (pacer *pacer) publishDueFrames(now clock.Instant) {
 	}
 	for kind, queue := range pacer.queues {
 		dueCount := 0
-		for ; dueCount < len(queue) && queue[dueCount].CaptureTime <= now; dueCount++ {
-			pacer.applyLiveDelay(&queue[dueCount])
-			pacer.publishFrame(queue[dueCount])
+		for ; dueCount < len(queue) && pacer.skip.compressTime(queue[dueCount].CaptureTime) <= now && pacer.publishedTimes[kind] < now; dueCount++ {
+			frame := &queue[dueCount]
+			pacer.skip.compressFrame(frame)
+			frame.CaptureTime = min(max(frame.CaptureTime, pacer.publishedTimes[kind].Add(media.TimestampUnit)), now)
+			pacer.publishedTimes[kind] = frame.CaptureTime
+			pacer.applyLiveDelay(frame)
+			pacer.publishFrame(*frame)
 		}
 		pacer.queues[kind] = slices.Delete(queue, 0, dueCount)
 	}

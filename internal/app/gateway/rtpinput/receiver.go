@@ -87,7 +87,10 @@ type Receiver struct {
 	resumeTime clock.Instant
 	// lastTimeoutTime is the last call of HandleTimeout, and processResumeTime the last one that came minBurstDuration late.
 	lastTimeoutTime, processResumeTime clock.Instant
-	statistics                         Statistics
+	// processStallDuration is the length of the stall that ended at processResumeTime.
+	processStallDuration time.Duration
+	sessionStartTime     clock.Instant
+	statistics           Statistics
 }
 
 // NewReceiver returns a Receiver without tracks.
@@ -104,6 +107,7 @@ func (receiver *Receiver) StartSession(now clock.Instant, parameterSets [][]byte
 	receiver.PublishHeldFrames(now)
 	receiver.audio, receiver.layers, receiver.senderClock, receiver.warnings = nil, nil, minimumFilter{}, warningState{}
 	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = parameterSets, 0, 0
+	receiver.sessionStartTime = now
 	receiver.pacer.resetPublisher(now)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)
@@ -182,7 +186,7 @@ func (receiver *Receiver) RequestKeyFrame(now clock.Instant, kind media.Kind) {
 // HandleTimeout releases packets that waited for a lost one, and sends due feedback.
 func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 	if now.Sub(receiver.lastTimeoutTime) >= minBurstDuration {
-		receiver.processResumeTime = now
+		receiver.processResumeTime, receiver.processStallDuration = now, receiver.getProcessStall(now)
 	}
 	receiver.lastTimeoutTime = now
 	if err := receiver.drainAudio(now); err != nil {
@@ -227,7 +231,7 @@ func (receiver *Receiver) GetStatistics() Statistics { return receiver.statistic
 
 // PublishHeldFrames publishes the due frames of an ended session that sent late or ahead of the clock.
 func (receiver *Receiver) PublishHeldFrames(now clock.Instant) {
-	_ = receiver.releaseAudio(now, now, false) // An error only ends the session.
+	_ = receiver.releaseAudio(now, nil, false) // An error only ends the session.
 	for _, layer := range receiver.layers {
 		_ = receiver.releaseVideo(now, layer, true)
 	}

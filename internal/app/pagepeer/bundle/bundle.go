@@ -29,13 +29,8 @@ var (
 		return fmt.Sprintf("/module/%x/", hash[:12])
 	})
 	// getGzipModule is for clients behind a proxy that removes "br" from Accept-Encoding.
-	getGzipModule = sync.OnceValue(func() []byte {
-		var compressed bytes.Buffer
-		compressor := gzip.NewWriter(&compressed)
-		_, _ = compressor.Write(getPlainModule()) // A buffer accepts every write.
-		_ = compressor.Close()
-		return compressed.Bytes()
-	})
+	getGzipModule  = sync.OnceValue(func() []byte { return compressGzip(getPlainModule()) })
+	getGzipRuntime = sync.OnceValue(func() []byte { return compressGzip(runtimeScript) })
 	getPlainModule = sync.OnceValue(func() []byte {
 		plain, err := io.ReadAll(brotli.NewReader(bytes.NewReader(brotliModule)))
 		if err != nil {
@@ -45,19 +40,32 @@ var (
 	})
 )
 
+func compressGzip(plain []byte) []byte {
+	var compressed bytes.Buffer
+	compressor := gzip.NewWriter(&compressed)
+	_, _ = compressor.Write(plain) // A buffer accepts every write.
+	_ = compressor.Close()
+	return compressed.Bytes()
+}
+
 // GetModulePath returns the URL path of the module.
 func GetModulePath() string { return getPathPrefix() + "peer.wasm" }
 
 // GetRuntimePath returns the URL path of the script that the module needs.
 func GetRuntimePath() string { return getPathPrefix() + "wasm_exec.js" }
 
-// GetDownloadBytes returns the length of both bodies for a browser that accepts Brotli.
-func GetDownloadBytes() int { return len(brotliModule) + len(runtimeScript) }
+// GetDownloadBytes returns the length of both bodies for a browser that accepts Brotli and gzip.
+func GetDownloadBytes() int { return len(brotliModule) + len(getGzipRuntime()) }
 
 // Mount serves both paths. Another build's paths are not found, so a cached module never meets another build's configuration.
 func Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+GetRuntimePath(), func(writer http.ResponseWriter, request *http.Request) {
-		serveImmutable(writer, request, "text/javascript; charset=utf-8", runtimeScript)
+		body := runtimeScript
+		if strings.Contains(request.Header.Get("Accept-Encoding"), "gzip") {
+			writer.Header().Set("Content-Encoding", "gzip")
+			body = getGzipRuntime()
+		}
+		serveImmutable(writer, request, "text/javascript; charset=utf-8", body)
 	})
 	mux.HandleFunc("GET "+GetModulePath(), func(writer http.ResponseWriter, request *http.Request) {
 		var body []byte
@@ -71,13 +79,13 @@ func Mount(mux *http.ServeMux) {
 		default:
 			body = getPlainModule()
 		}
-		writer.Header().Set("Vary", "Accept-Encoding")
 		serveImmutable(writer, request, "application/wasm", body)
 	})
 }
 
 func serveImmutable(writer http.ResponseWriter, request *http.Request, contentType string, body []byte) {
 	writer.Header().Set("Access-Control-Allow-Origin", "*") // A page loads from another server while its own is down.
+	writer.Header().Set("Vary", "Accept-Encoding")
 	writer.Header().Set("Content-Type", contentType)
 	writer.Header().Set("Cache-Control", "public, max-age=31536000, immutable")
 	writer.Header().Set("X-Content-Type-Options", "nosniff")

@@ -81,13 +81,13 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "exporting without the mark", file: "app/export/on_air.go", expectedProblem: "off_air_exported",
-		original:    "if candidate.mark != media.OnAir {",
-		replacement: "if false {",
+		original:    "if candidate.mark == media.OnAir {",
+		replacement: "if true {",
 	},
 	{
 		name: "exporting without the control log", file: "app/export/on_air.go", expectedProblem: "off_air_exported",
-		original:    "return candidate.judgeContent(kind, rule)",
-		replacement: "return history.OnAir",
+		original:    "verdict = candidate.judgeContent(kind, rule)",
+		replacement: "verdict = history.OnAir",
 	},
 	{
 		name: "letting a concurrent on-air command win", file: "protocol/control/evaluate.go", expectedProblem: "off_air_exported",

@@ -26,6 +26,8 @@ type historyState struct {
 	attendeeCounts []int
 	// layoutStartTime is the gossipState.joinTime of the recorded turn.
 	layoutStartTime clock.Instant
+	// outageTime is when the server last was paused, or had no active speaker while it was not Available.
+	outageTime clock.Instant
 }
 
 func (state *historyState) setAttendeeCount(shard, count int) {
@@ -49,7 +51,7 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 	}
 	// The cells still count attendees that have left a paused or unavailable server.
 	attendeeCount := 0
-	if machine.availability.value != Unavailable && now.Sub(machine.gossip.joinTime) >= joinDuration {
+	if machine.availability.value != Unavailable && now.Sub(state.outageTime) >= joinDuration {
 		for _, count := range state.attendeeCounts {
 			attendeeCount += count
 		}

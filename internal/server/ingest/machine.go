@@ -179,6 +179,7 @@ func (machine *Machine) detectPause(now clock.Instant) {
 		machine.relay.DiscardBacklog(now)
 		machine.startResume(now)
 		machine.resetLayoutStart(now)
+		machine.history.outageTime = now
 	}
 	machine.eventTime = now
 }
@@ -194,6 +195,9 @@ func (machine *Machine) handleTick(now clock.Instant) {
 	machine.applyRegionClock(now)
 	if machine.layout.HandleTick(now); machine.layout.GetActiveSpeaker() == 0 {
 		machine.resetLayoutStart(now)
+		if machine.availability.value != Available {
+			machine.history.outageTime = now
+		}
 	}
 	machine.links.HandleTick(now)
 	machine.relay.HandleTick(now)

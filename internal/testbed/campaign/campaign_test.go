@@ -191,6 +191,7 @@ func TestTrialsThatFoundBugs(t *testing.T) {
 		{"the export left out the end of an epoch without naming it", 5280, []int{12, 22, 40, 41, 42, 43, 44, 45}},
 		{"a speaker stayed below an epoch that only attendees and its spool remembered", 221764, []int{21, 22, 30, 31, 32, 35, 41, 42, 43, 46, 47}},
 		{"the checker expected a pending unmute to last through a restart of its region", 500888, []int{1, 7, 8, 16, 18, 20}},
+		{"a server that had lacked an active speaker noted no audience", 2410005, []int{0, 1, 12, 14, 21, 24}},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.bug, func(t *testing.T) {

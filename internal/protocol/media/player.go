@@ -10,7 +10,7 @@ const MaxThumbnailCount = 6
 type ChannelSet uint8
 
 const (
-	// MainChannel carries the active speaker's main video.
+	// MainChannel carries the active speaker's main video, or their thumbnail while only that reaches the server.
 	MainChannel ChannelSet = 1 << iota
 	// FallbackChannel carries the active speaker's thumbnail, for attendees without main video.
 	FallbackChannel

@@ -87,5 +87,5 @@ func (selector *channelSelector) admitFrame(now clock.Instant, frame *media.Play
 	if picture := admitted & selector.level.GetChannels() & pictureChannels; picture != 0 {
 		selector.setReduced(now, picture == media.FallbackChannel, player)
 	}
-	return admitted
+	return admitted & selector.selected // A thumbnail on both picture channels is shown on the one that remains.
 }

@@ -70,7 +70,7 @@ func (playout *Playout) hasEarlierFrame(track *store.Track, entry *store.Entry) 
 func (playout *Playout) hasPendingSwitch(track *store.Track, entry *store.Entry) bool {
 	for index := range playout.store.Tracks {
 		other := &playout.store.Tracks[index]
-		if other == track || other.Stream.Kind != track.Stream.Kind {
+		if other == track || other.Stream.Kind == media.Audio {
 			continue
 		}
 		first := other.First

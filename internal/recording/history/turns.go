@@ -33,6 +33,12 @@ func (recorder *Recorder) SetAttendeeCount(count int) { recorder.turns.attendeeC
 func (recorder *Recorder) InterruptTurn() { clear(recorder.turns.current[:]) }
 
 func (turns *turnRecorder) addChunk(chunk LiveChunk) {
+	if chunk.Stream.Kind == media.ThumbnailVideo && chunk.Channels&media.MainChannel != 0 {
+		// The thumbnail replaces main video that was shed on the live path only, so the turn is also that stream's.
+		replaced := chunk
+		replaced.Stream.Kind = media.MainVideo
+		turns.addChunk(replaced)
+	}
 	current := &turns.current[chunk.Stream.Kind]
 	if !chunk.IsOnAir && chunk.Stream == current.Stream {
 		*current = LiveChunk{}

@@ -125,14 +125,15 @@ func (layout *Layout) GetCurrentChannels(chunk *livechunk.Chunk) (channels media
 	return channels
 }
 
-// IsStreamShown reports whether a channel carries or awaits stream.
+// IsStreamShown reports whether a channel carries or awaits stream, or returns to it once it is no longer shed.
 func (layout *Layout) IsStreamShown(stream media.StreamID) bool {
 	for index := range layout.channels {
 		if channel := &layout.channels[index]; channel.target == stream || channel.current.stream == stream {
 			return true
 		}
 	}
-	return false
+	active := layout.findSpeaker(layout.GetActiveSpeaker())
+	return active != nil && stream == active.getStream(media.MainVideo)
 }
 
 // GetAwaitedStreams yields the streams whose key frame a channel awaits. With includeCurrent, it also

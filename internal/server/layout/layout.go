@@ -39,6 +39,11 @@ type speakerState struct {
 	// claimCounter is the counter of the speaker's latest claim.
 	claimCounter uint64
 	voice        voice
+	shedding     shedDetector
+}
+
+func (speaker *speakerState) getStream(kind media.Kind) media.StreamID {
+	return media.StreamID{Epoch: speaker.epoch, Speaker: speaker.ID, Kind: kind}
 }
 
 func (speaker *speakerState) hasStream(now clock.Instant, kind media.Kind) bool {
@@ -108,7 +113,7 @@ func (layout *Layout) NotePresence(now clock.Instant, id media.SpeakerID, epoch 
 	speaker := layout.getSpeaker(id)
 	hasChanged := speaker.epoch != epoch
 	if hasChanged {
-		speaker.epoch, speaker.publishedEnds = epoch, [media.KindCount]uint32{}
+		speaker.epoch, speaker.publishedEnds, speaker.shedding = epoch, [media.KindCount]uint32{}, shedDetector{}
 		speaker.SpeakerState = layout.control.GetSpeakerAt(id, epoch)
 	}
 	speaker.presenceTime = now

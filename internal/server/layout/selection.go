@@ -30,17 +30,22 @@ func (layout *Layout) HandleTick(now clock.Instant) {
 			thumbnails[index] = layout.findCandidate(now, media.ThumbnailVideo, layout.selection)
 		}
 	}
+	for _, speaker := range layout.speakers {
+		layout.updateShedding(now, speaker)
+	}
 	for index, id := range layout.selection {
 		var target media.StreamID
-		if speaker, kind := layout.findSpeaker(id), getChannelKind(index); speaker.canShow(now, kind) {
-			target = media.StreamID{Epoch: speaker.epoch, Speaker: id, Kind: kind}
+		speaker := layout.findSpeaker(id)
+		if kind := getChannelKind(now, index, speaker); speaker.canShow(now, kind) {
+			target = speaker.getStream(kind)
 		}
 		layout.channels[index].setTarget(target)
 	}
 }
 
-func getChannelKind(index int) media.Kind {
-	if index == mainIndex {
+// getChannelKind returns the stream of speaker, who may be nil, that belongs on the channel at index.
+func getChannelKind(now clock.Instant, index int, speaker *speakerState) media.Kind {
+	if index == mainIndex && (!speaker.canShow(now, media.ThumbnailVideo) || !speaker.shedding.isShed) {
 		return media.MainVideo
 	}
 	return media.ThumbnailVideo

@@ -1,0 +1,112 @@
+package ingest_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/link"
+)
+
+func (publisher *testSpeaker) limitUplink(bitsPerSecond link.Rate) {
+	access := speakerAccess
+	access.Uplink = bitsPerSecond
+	publisher.link.SetAccess(publisher.cluster.Now, access)
+}
+
+// checkMainChannel expects the playable frames of each server's main channel, from start until drainTime ago, to be
+// of id and kind, with no pause above maxPause.
+func (cluster *cluster) checkMainChannel(servers []*testServer, id media.SpeakerID, kind media.Kind, start, maxPause time.Duration) {
+	cluster.t.Helper()
+	for _, server := range servers {
+		previousTime, longestPause := start, time.Duration(0)
+		for _, frame := range server.cells.getPlayableFrames(media.MainChannel) {
+			if frame.captureTime < start {
+				continue
+			}
+			if frame.stream.Speaker != id || frame.stream.Kind != kind {
+				cluster.t.Fatalf("server %v shows %v at %v, expected the %v of speaker %d", server.id, frame.stream, frame.captureTime, kind, id)
+			}
+			previousTime, longestPause = frame.captureTime, max(longestPause, frame.captureTime-previousTime)
+		}
+		if longestPause = max(longestPause, cluster.Now-drainTime-previousTime); longestPause > maxPause {
+			cluster.t.Fatalf("the main channel of server %v paused for %v after %v, expected at most %v", server.id, longestPause, start, maxPause)
+		}
+	}
+}
+
+func TestThumbnailReplacesMainVideoThatTheUplinkSheds(t *testing.T) {
+	for _, bitsPerSecond := range []link.Rate{600e3, 800e3} {
+		t.Run(fmt.Sprint(bitsPerSecond), func(t *testing.T) {
+			cluster := startMeeting(t, getSingleRegionConfig(2))
+			pinSpeaker := func(id media.SpeakerID, duration time.Duration) (start time.Duration) {
+				start = cluster.Now
+				cluster.command(0, control.Action{Kind: control.PinSpeaker, Speaker: id}, duration)
+				return start
+			}
+			cluster.speakers[2].limitUplink(bitsPerSecond)
+			cluster.RunFor(5 * time.Second)
+			start := pinSpeaker(2, 20*time.Second)
+			cluster.checkMainChannel(cluster.servers, 2, media.ThumbnailVideo, start+5*time.Second, time.Second)
+			start = pinSpeaker(1, 5*time.Second)
+			cluster.checkMainChannel(cluster.servers, 1, media.MainVideo, start+time.Second, 100*time.Millisecond)
+			secondTurnStart := pinSpeaker(2, 8*time.Second)
+			cluster.checkMainChannel(cluster.servers, 2, media.ThumbnailVideo, secondTurnStart+time.Second, time.Second)
+
+			recoveryTime := cluster.Now
+			cluster.speakers[2].link.SetAccess(recoveryTime, speakerAccess)
+			cluster.RunFor(30 * time.Second)
+			cluster.checkMainChannel(cluster.servers, 2, media.MainVideo, recoveryTime+5*time.Second, 100*time.Millisecond)
+			programme := cluster.exportAll().programme
+			for _, frame := range cluster.frames {
+				isExpected := frame.stream.Speaker == 2 && frame.stream.Kind == media.MainVideo
+				if _, isPresent := programme[frame]; frame.stream.Kind != media.Audio && isPresent != isExpected &&
+					frame.captureTime > secondTurnStart+2*time.Second && frame.captureTime < recoveryTime+10*time.Second {
+					t.Fatalf("the programme has %v, captured at %v: %t, expected %t", frame.chunkID, frame.captureTime, isPresent, isExpected)
+				}
+			}
+		})
+	}
+}
+
+func TestPictureDoesNotFollowAFluctuatingUplink(t *testing.T) {
+	cluster := startMeeting(t, getSingleRegionConfig(1))
+	publisher, relapseTime := cluster.speakers[1], cluster.Now+14*time.Second
+	for range 3 {
+		publisher.limitUplink(700e3)
+		cluster.RunFor(6 * time.Second)
+		publisher.limitUplink(speakerAccess.Uplink)
+		cluster.RunFor(3 * time.Second)
+	}
+	cluster.checkMainChannel(cluster.servers, 1, media.ThumbnailVideo, relapseTime, 2*time.Second)
+	cluster.RunFor(12 * time.Second)
+	cluster.checkMainChannel(cluster.servers, 1, media.MainVideo, relapseTime+21*time.Second, 100*time.Millisecond)
+}
+
+func TestStillScreenIsNotReplacedByItsThumbnail(t *testing.T) {
+	cluster := startMeeting(t, getSingleRegionConfig(1))
+	presenter, lastMainTime := cluster.speakers[1], cluster.Now
+	keepAlive := func(frame *media.Frame) bool {
+		if frame.Kind == media.MainVideo {
+			if cluster.Now-lastMainTime < media.KeepAliveInterval {
+				return false
+			}
+			lastMainTime = cluster.Now
+		}
+		return true
+	}
+	presenter.filterFrame = keepAlive
+	cluster.RunFor(10200 * time.Millisecond)
+	// Both streams pause, and the thumbnail resumes 500 ms before the main video.
+	presenter.filterFrame = func(frame *media.Frame) bool { return frame.Kind == media.Audio }
+	cluster.RunFor(10 * time.Second)
+	presenter.filterFrame, lastMainTime = keepAlive, cluster.Now-2*time.Second
+	cluster.RunFor(10 * time.Second)
+	frames := cluster.servers[0].cells.getFrames(media.MainChannel)
+	if index := slices.IndexFunc(frames, func(frame *announcedFrame) bool { return frame.stream.Kind != media.MainVideo }); index >= 0 || len(frames) == 0 {
+		t.Errorf("the main channel has %d frames with a thumbnail at index %d, expected only main video", len(frames), index)
+	}
+}

@@ -236,7 +236,9 @@ func (mesh *Mesh) getVideoRateLimit(stripes stripe.Mask) int {
 	for class, count := range counts {
 		extraRate = max(extraRate, spareRate*count/max(classCounts[class], 1))
 	}
-	if mesh.downlink.GetQueueDepth() >= deepQueueDelay && (level == stripe.FullLevel || mesh.upload.granted&stripe.Manifests == 0) {
+	// A large thumbnail frame overflows the queue of a link that is too narrow for main video.
+	canBurst := level == stripe.FullLevel || mesh.upload.granted&stripe.Manifests == 0 && !mesh.store.HasLargeThumbnail(mesh.regionNow)
+	if mesh.downlink.GetQueueDepth() >= deepQueueDelay && canBurst {
 		return deepQueueFactor * (ownCost + extraRate)
 	}
 	return ownCost + extraRate

@@ -154,7 +154,7 @@ func (mesh *Mesh) repairChunks() {
 			if entry == nil {
 				continue
 			}
-			if mesh.regionNow.Sub(entry.CaptureTime) > playout.VideoLimit+mesh.store.GetGrace()-mesh.repair.roundTrip {
+			if mesh.regionNow.Sub(entry.CaptureTime) > playout.VideoLimit+mesh.store.GetChunkGrace(missing.key)-mesh.repair.roundTrip {
 				mesh.noteLateChunk(entry)
 				continue
 			}

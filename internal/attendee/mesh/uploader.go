@@ -209,7 +209,8 @@ func (mesh *Mesh) drainQueues() {
 func (mesh *Mesh) findSendableData(queued queuedItem) (data []byte) {
 	consumer, stripes := queued.consumer, stripe.Manifests
 	if !queued.item.IsManifest() {
-		if entry := mesh.store.FindEntry(queued.item.GetKey()); entry != nil && mesh.regionNow.Sub(entry.CaptureTime) < maxSendAge+mesh.store.GetGrace() {
+		key := queued.item.GetKey()
+		if entry := mesh.store.FindEntry(key); entry != nil && mesh.regionNow.Sub(entry.CaptureTime) < maxSendAge+mesh.store.GetChunkGrace(key) {
 			data, stripes = entry.Body, entry.Stripes
 		}
 	} else if record := mesh.store.FindRecord(queued.item); record != nil && mesh.regionNow.Sub(record.End) < maxSendAge {

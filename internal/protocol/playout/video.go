@@ -31,7 +31,7 @@ func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, posi
 			}
 			canDecode := isKey || position.isDecodable && counter == position.next
 			if canDecode || !position.isDecodable {
-				playout.finishVideoFrame(now, position, entry, canDecode)
+				playout.finishVideoFrame(now, track, position, entry, canDecode)
 				continue
 			}
 		}
@@ -39,7 +39,7 @@ func (playout *Playout) advanceVideo(now clock.Instant, track *store.Track, posi
 		resumeCounter, hasKeyFrame := playout.findDueKeyFrame(now, track, counter+1)
 		switch {
 		case hasKeyFrame:
-		case playout.getAge(now, entry) > VideoLimit+playout.store.GetGrace():
+		case playout.getAge(now, entry) > VideoLimit+playout.store.GetTrackGrace(track):
 			resumeCounter = counter + 1
 		default:
 			return
@@ -90,11 +90,11 @@ func (playout *Playout) hasPendingSwitch(track *store.Track, entry *store.Entry)
 }
 
 // finishVideoFrame plays or skips the complete frame in playout.frame, whose first chunk is entry.
-func (playout *Playout) finishVideoFrame(now clock.Instant, position *cursor, entry *store.Entry, canDecode bool) {
+func (playout *Playout) finishVideoFrame(now clock.Instant, track *store.Track, position *cursor, entry *store.Entry, canDecode bool) {
 	frame := &playout.frame
 	chunkCount := len(frame.Payloads)
 	var channels media.ChannelSet
-	if canDecode && playout.getAge(now, entry)+entry.GetPostponement() <= VideoLimit+playout.store.GetGrace() {
+	if canDecode && playout.getAge(now, entry)+entry.GetPostponement() <= VideoLimit+playout.store.GetTrackGrace(track) {
 		channels = playout.channels.admitFrame(now, frame, entry.Channels, playout.player)
 	}
 	position.isDecodable = channels != 0

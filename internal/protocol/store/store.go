@@ -62,6 +62,8 @@ type Store struct {
 	graceEnd   clock.Instant
 	nextSerial uint32
 	records    [RecordCount]Record
+
+	largeThumbnailEnd clock.Instant
 }
 
 // Reset empties the store. Manifests that end after since count as missing.
@@ -184,7 +186,10 @@ func (store *Store) ExpireMedia(now clock.Instant) {
 	store.Coverage.DropBefore(now.Add(-gapRetention))
 	for index := len(store.Tracks) - 1; index >= 0; index-- {
 		track := &store.Tracks[index]
-		if track.dropBefore(now.Add(-Retention - store.grace)); track.First == track.End {
+		if now >= track.graceEnd {
+			track.grace = 0
+		}
+		if track.dropBefore(now.Add(-Retention - store.GetTrackGrace(track))); track.First == track.End {
 			store.Tracks = slices.Delete(store.Tracks, index, index+1)
 		}
 	}

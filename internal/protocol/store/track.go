@@ -44,6 +44,9 @@ type Track struct {
 	// frameChunkCount chunks have been announced with frameCaptureTime.
 	frameCaptureTime clock.Instant
 	frameChunkCount  int
+	// grace is what a large thumbnail frame adds to this track's age limits until graceEnd.
+	grace    time.Duration
+	graceEnd clock.Instant
 }
 
 // GetEntry returns the entry at counter, or nil if no manifest has announced it. The pointer is valid

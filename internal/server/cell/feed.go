@@ -169,10 +169,10 @@ func (attendee *client) getKeepaliveInterval() time.Duration {
 // sendBacklog sends what the budget and the connection now have room for, and forgets what is too old. It returns
 // unsentBytes with what it has added.
 func (cell *Cell) sendBacklog(attendee *client, unsentBytes int) int {
-	oldest := cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge - cell.store.GetGrace())
+	oldest := cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge)
 	attendee.backlog = slices.DeleteFunc(attendee.backlog, func(key media.ChunkKey) bool {
 		entry := cell.store.FindEntry(key)
-		if entry == nil || entry.CaptureTime < oldest {
+		if entry == nil || entry.CaptureTime.Add(cell.store.GetChunkGrace(key)) < oldest {
 			if entry != nil && cell.now.Sub(attendee.lastUnpaidTime) < tickInterval && attendee.member != nil {
 				cell.tracker.NoteUnpaidChunk(attendee.member, entry.Stripes)
 			}

@@ -8,12 +8,12 @@
 which attendees at full quality do not receive.
 
 **Fix.** `layout/shedding.go` follows which frames of the active speaker's two streams are decodable. After 3.5 s of thumbnail without a second of
-main video, the main channel targets the thumbnail. The time counts thumbnail frames only, so an outage or a pause of both streams changes nothing, and it exceeds
-the 2.5 s between a still screen's frames. A relapse within a minute holds the thumbnail for 20 s. The main video keeps its backbone class and its repair, or it could not return.
+main video, the main channel targets the thumbnail. The time counts thumbnail frames only, so an outage or a pause of both streams changes nothing, and only while
+the main video has a chunk that it cannot decode, which a still screen never has. A relapse within a minute holds the thumbnail for 20 s. The main video keeps its backbone class and its repair, or it could not return.
 The history notes such a turn as one of the main video, so the programme has the recorded main video. The playout now also waits for a pending switch between streams of different kinds.
 
-The first version needed 3 s of main video for every return, and failed `TestNarrowUplinkCarriesAudio`. It also counted the wait for a turn's first key frame
-in full, and failed `TestOldPictureRunsWhileKeyFrameRequestsAreIgnored`. That time now counts half.
+The first version needed 3 s of main video for every return, and failed `TestNarrowUplinkCarriesAudio`. It also took a mere pause of the main video
+for shedding, and failed `TestOldPictureRunsWhileKeyFrameRequestsAreIgnored` and `TestLargeFramesOfAStillScreenFailNoSupplier`.
 
 **Tests.** `TestThumbnailReplacesMainVideoThatTheUplinkSheds`, `TestPictureDoesNotFollowAFluctuatingUplink` and
 `TestMainVideoReturnsWithAKeyFrameThatIsOlderThanTheThumbnail` fail without the fix. `TestStillScreenIsNotReplacedByItsThumbnail` guards against a false detection.

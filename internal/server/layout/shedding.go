@@ -12,8 +12,8 @@ import (
 const (
 	// A stream is usable once its frames have been decodable without a gap for minUsableDuration.
 	minUsableDuration = time.Second
-	// Main video is shed after shedTimeout of usable thumbnail without a usable main frame. That exceeds the pause of a still picture.
-	shedTimeout = media.KeepAliveInterval + time.Second
+	// Main video is shed after shedTimeout of usable thumbnail in which its run was blocked. That exceeds the wait for a key frame after one loss.
+	shedTimeout = 3500 * time.Millisecond
 	// maxThumbnailInterval is the most that one thumbnail frame counts toward shedTimeout, since both streams may have paused.
 	maxThumbnailInterval = 2 * time.Second
 	// Main video returns once it is usable. If it is shed again within relapseWindow, it needs relapseHold and relapseRunDuration without a gap.
@@ -24,11 +24,16 @@ const (
 type decodableRun struct {
 	// nextCounter follows the run's last frame, and is 0 before the first run.
 	nextCounter uint32
+	// endCounter follows the highest chunk that has arrived.
+	endCounter uint32
 	// startTime and endTime are the capture times of its first and last frame.
 	startTime, endTime clock.Instant
 }
 
 func (run *decodableRun) getDuration() time.Duration { return run.endTime.Sub(run.startTime) }
+
+// isBlocked reports whether a chunk has arrived that the run cannot include. A still picture has none.
+func (run *decodableRun) isBlocked() bool { return run.endCounter > run.nextCounter }
 
 // addFrames takes the new frames of cache, which may be nil, and returns the capture time that they add to a usable run.
 // After a gap, the next run starts at a key frame, once it is too late to repair the gap.
@@ -37,6 +42,7 @@ func (run *decodableRun) addFrames(now clock.Instant, cache *livechunk.Cache) (u
 		return 0
 	}
 	for chunk := range cache.GetChunks(run.nextCounter, math.MaxUint32) {
+		run.endCounter = max(run.endCounter, chunk.Counter+1)
 		isContinuation := run.nextCounter != 0 && chunk.Counter == run.nextCounter
 		canStart := run.nextCounter == 0 || chunk.Header.IsKey && chunk.IsExpired(now)
 		if chunk.Header.Index != 0 || !isContinuation && !canStart || !isFrameComplete(cache, chunk) {
@@ -64,7 +70,7 @@ func isFrameComplete(cache *livechunk.Cache, first *livechunk.Chunk) bool {
 // shedDetector detects that an uplink or the backbone delivers a speaker's thumbnail and not their main video.
 type shedDetector struct {
 	main, thumbnail decodableRun
-	// missingDuration is the usable thumbnail since the last usable main frame.
+	// missingDuration is the usable thumbnail since the last usable main frame, while main was blocked.
 	missingDuration time.Duration
 	isShed          bool
 	// Shedding before relapseEnd is a relapse, which lasts at least until holdEnd. Otherwise holdEnd is 0.
@@ -79,13 +85,11 @@ func (layout *Layout) updateShedding(now clock.Instant, speaker *speakerState) {
 		return
 	}
 	elapsed := min(detector.thumbnail.addFrames(now, layout.config.GetCache(speaker.getStream(media.ThumbnailVideo))), maxThumbnailInterval)
-	if layout.channels[mainIndex].isAwaiting(mainStream) {
-		elapsed /= 2 // The previous picture still runs, and an encoder that ignores requests may need longer for a key frame.
-	}
-	detector.missingDuration += elapsed
 	isMainUsable := detector.main.addFrames(now, layout.config.GetCache(mainStream)) > 0
 	if isMainUsable {
 		detector.missingDuration = 0
+	} else if detector.main.isBlocked() {
+		detector.missingDuration += elapsed
 	}
 	switch {
 	case !detector.isShed:

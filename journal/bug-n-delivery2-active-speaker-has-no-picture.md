@@ -12,12 +12,15 @@ main video, the main channel targets the thumbnail. The time counts thumbnail fr
 the main video has a chunk that it cannot decode, which a still screen never has. A relapse within a minute holds the thumbnail for 20 s. The main video keeps its backbone class and its repair, or it could not return.
 The history notes such a turn as one of the main video, so the programme has the recorded main video. The playout now also waits for a pending switch between streams of different kinds.
 
+A region that got no main chunk for 1 s also deselected the speaker, whose thumbnail then moved between the picture and a tile. The forwarder now sends presence
+messages while it sheds; `TestSpeakersStaySelectableWhileTheBackboneShedsTheirMainVideo` fails without them.
+
 The first version needed 3 s of main video for every return, and failed `TestNarrowUplinkCarriesAudio`. It also took a mere pause of the main video
 for shedding, and failed `TestOldPictureRunsWhileKeyFrameRequestsAreIgnored` and `TestLargeFramesOfAStillScreenFailNoSupplier`.
 
 **Tests.** `TestThumbnailReplacesMainVideoThatTheUplinkSheds`, `TestPictureDoesNotFollowAFluctuatingUplink` and
 `TestMainVideoReturnsWithAKeyFrameThatIsOlderThanTheThumbnail` fail without the fix. `TestStillScreenIsNotReplacedByItsThumbnail` guards against a false detection.
-On real processes, both uplinks give 30 frames/s, and the backbone 20 and 27 in two runs.
-The backbone case has no Go test: at 1 Mbit/s, the link model's short queue lets no thumbnail through either.
+On real processes, both uplinks and the backbone give 30 frames/s.
+The switch behind a backbone has no Go test: at 1 Mbit/s, the link model's short queue lets no thumbnail through either.
 
 **Cost.** A speaker's first such turn still lacks their picture for 4 to 8 s. Main video returns 1 to 2 s later than the link does, or up to 20 s after a relapse.

@@ -72,6 +72,9 @@ func (relay *Relay) sendFirstCopy(now clock.Instant, region uint8, chunk *livech
 	if chunk.Stream.Kind != media.Audio && !relay.links.admitVideo(now, region, relay.getVideoClass(chunk.Stream), len(relay.buffer)) {
 		relay.budget.debitBytes(now, region, getCredit(chunk)) // Every server of the region has credited the chunk.
 		relay.counters.ShedChunkCount++
+		if source := relay.GetSource(chunk.Stream.Speaker); source != nil {
+			source.ShedTime = now
+		}
 		return
 	}
 	relay.links.SendMessage(receiver, relay.buffer)

@@ -19,6 +19,8 @@ type Source struct {
 	Caches       [media.KindCount]*livechunk.Cache
 	// ExpiredArrivalTime is when a new chunk last arrived too late to play, or 0.
 	ExpiredArrivalTime clock.Instant
+	// ShedTime is when this server last withheld a chunk from another region, or 0.
+	ShedTime clock.Instant
 	// Warnings is what the speaker's program last reported, at WarningTime. The relay's owner sets both.
 	Warnings    media.Warnings
 	WarningTime clock.Instant

@@ -110,3 +110,16 @@ func TestStillScreenIsNotReplacedByItsThumbnail(t *testing.T) {
 		t.Errorf("the main channel has %d frames with a thumbnail at index %d, expected only main video", len(frames), index)
 	}
 }
+
+func TestSpeakersStaySelectableWhileTheBackboneShedsTheirMainVideo(t *testing.T) {
+	config := getDefaultConfig()
+	config.speakerRegions, config.backbone.Delay, config.backbone.Bandwidth = []int{0, 0}, 40*time.Millisecond, 2e6
+	cluster := startMeeting(t, config)
+	for range 100 {
+		cluster.RunFor(200 * time.Millisecond)
+		speakers := cluster.getServer(1, 0).getStatus().Speakers
+		if len(speakers) != 2 || !speakers[0].HasMainVideo || !speakers[1].HasMainVideo {
+			t.Fatalf("the remote region's speakers at %v are %+v, expected 2 with main video", cluster.Now, speakers)
+		}
+	}
+}

@@ -206,7 +206,8 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	for kind, cache := range source.Caches {
 		isIdle = isIdle || (ping.Kinds.HasKind(media.Kind(kind)) && now.Sub(cache.GetArrivalTime()) > presenceInterval)
 	}
-	if (isIdle || ping.Warnings != 0) && now >= speaker.nextPresenceTime {
+	isShed := source.ShedTime != 0 && now.Sub(source.ShedTime) < layout.PresenceTimeout
+	if (isIdle || isShed || ping.Warnings != 0) && now >= speaker.nextPresenceTime {
 		speaker.nextPresenceTime = now.Add(presenceInterval)
 		source.Warnings, source.WarningTime = ping.Warnings, now
 		machine.broadcastPresence(now, source, ping.Kinds)

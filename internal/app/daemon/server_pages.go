@@ -32,12 +32,23 @@ func (process *Server) mountPages() error {
 		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
+		IsResuming:                process.newResumeCache(),
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
 		// The choices outlast a rehearsal, whose directory is removed.
 		ServerOnlyDirectory: filepath.Join(process.mode.meeting.DataDirectory, "server-only"),
 	})
 	return nil
+}
+
+// newResumeCache stays true for one more controlCacheDuration, in which the cached control state can still be that of the pause.
+func (process *Server) newResumeCache() func() bool {
+	wasResuming := false
+	return cacheResult(func() bool {
+		isCacheStale := wasResuming
+		wasResuming = consoleServer{process}.IsResuming()
+		return wasResuming || isCacheStale
+	})
 }
 
 func (process *Server) newControlCache() func() *control.Snapshot {

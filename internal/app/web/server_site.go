@@ -35,6 +35,8 @@ type ServerSiteConfig struct {
 	GetControl func() *control.Snapshot
 	// IsIsolated reports whether the server may lack commands and media that other servers have. It must be cheap.
 	IsIsolated func() bool
+	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
+	IsResuming func() bool
 	// ListAlternativeServerURLs is the argument of httpapi.AddAlternativeServers. It must be cheap.
 	ListAlternativeServerURLs func() []string
 	// GetRegions returns the regions of Deployment, with the keys that pages should use now.
@@ -128,8 +130,20 @@ func (site *serverSite) serveAvailability(writer http.ResponseWriter, _ *http.Re
 	return nil
 }
 
-func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Request) error {
+// authenticateViewer also refuses a removed subject. After a pause, it first waits for the commands of that time.
+func (site *serverSite) authenticateViewer(request *http.Request) (auth.Claims, error) {
 	claims, err := site.authenticateRequest(request, viewerRoles...)
+	if err == nil {
+		err = httpapi.DelayRequest(request, site.IsResuming)
+	}
+	if err == nil {
+		err = httpapi.CheckRevocation(claims, site.GetControl())
+	}
+	return claims, err
+}
+
+func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Request) error {
+	claims, err := site.authenticateViewer(request)
 	if err != nil {
 		return err
 	}
@@ -153,10 +167,7 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 }
 
 func (site *serverSite) authorizeViewer(request *http.Request) (gateway.SubscribeFunc, error) {
-	claims, err := site.authenticateRequest(request, viewerRoles...)
-	if err == nil {
-		err = httpapi.CheckRevocation(claims, site.GetControl())
-	}
+	claims, err := site.authenticateViewer(request)
 	address := getRemoteAddress(request)
 	return func(viewer *gateway.Viewer) (gateway.Subscription, error) {
 		release, err := site.viewers.acquireSession(claims.Subject)

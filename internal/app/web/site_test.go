@@ -45,6 +45,8 @@ type fixture struct {
 	state     web.AttendeeState
 	joinCount int
 	hasBudget bool
+	// missedSnapshot is the state that the server learns when it resumes.
+	missedSnapshot atomic.Pointer[control.Snapshot]
 }
 
 func newCluster(t *testing.T) *config.Cluster {
@@ -70,8 +72,15 @@ func newFixture(t *testing.T) *fixture {
 	serverMux := http.NewServeMux()
 	web.MountServerSite(serverMux, web.ServerSiteConfig{
 		ListAlternativeServerURLs: func() []string { return nil },
-		IsIsolated:                func() bool { return false },
-		Deployment:                test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
+		IsResuming: func() bool {
+			missed := test.missedSnapshot.Swap(nil)
+			if missed != nil {
+				test.snapshot.Store(missed)
+			}
+			return missed != nil
+		},
+		IsIsolated: func() bool { return false },
+		Deployment: test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
 		GetRegions: func() []deployment.Region { return test.cluster.Deployment.Regions },
 		GetTitle:   func() string { return "" },
 		AddViewer: func(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {

@@ -41,6 +41,7 @@ type serverLink struct {
 	clock       clocksync.Estimator
 	calendar    calendarOffset
 	path        pathDelayEstimator
+	pingLoss    pingLoss
 	// feedback is the latest of session, which arrived at feedbackTime.
 	feedback     speakerwire.Feedback
 	feedbackTime clock.Instant
@@ -125,13 +126,17 @@ func (speaker *Speaker) selectServers(now clock.Instant) {
 			return 3 + int(link.feedback.ReachableRegionCount)
 		}
 	}
+	isBetter := func(link, other *serverLink) bool {
+		score, otherScore := getScore(link), getScore(other)
+		return score > otherScore || score == otherScore && score > 1 && link.hasLessLoss(other)
+	}
 	// Starting at the speaker's ID spreads a region's speakers over its servers.
 	selectBest := func(best, excluded *serverLink) *serverLink {
 		if best == excluded || getScore(best) == 0 {
 			best = nil
 		}
 		for offset := range speaker.links {
-			if link := speaker.links[(int(speaker.id)+offset)%len(speaker.links)]; link != excluded && getScore(link) > getScore(best) {
+			if link := speaker.links[(int(speaker.id)+offset)%len(speaker.links)]; link != excluded && isBetter(link, best) {
 				best = link
 			}
 		}

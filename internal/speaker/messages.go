@@ -22,6 +22,9 @@ func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
 		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil, DeclinesVideo: speaker.downlink.isCongested(now),
 	})
 	speaker.sendPacket(now, link, speaker.buffer, nil)
+	if link.session != nil {
+		link.pingLoss.pendingCounters = append(link.pingLoss.pendingCounters, link.inFlight[len(link.inFlight)-1].counter)
+	}
 }
 
 func (speaker *Speaker) sendRecordingMessage(now clock.Instant, server int, message []byte) {

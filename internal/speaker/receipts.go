@@ -50,6 +50,7 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 			continue
 		}
 		link.path.addOutcome(isReceived)
+		link.pingLoss.addOutcome(packet.counter, isReceived)
 		if packet.settledBytes > 0 {
 			speaker.sender.window.addOutcome(packet.settledBytes, isReceived)
 		}
@@ -96,6 +97,7 @@ func (speaker *Speaker) settlePacket(link *serverLink, packet sentPacket, isRece
 func (speaker *Speaker) expirePackets(now clock.Instant, link *serverLink) {
 	for len(link.inFlight) > 0 && now.Sub(link.inFlight[0].sendTime) > inFlightTimeout {
 		speaker.settlePacket(link, link.inFlight[0], false)
+		link.pingLoss.removePacket(link.inFlight[0].counter)
 		link.inFlight = link.inFlight[1:]
 	}
 }

@@ -1,0 +1,24 @@
+# n-case1: an agent stays on UDP that carries only small datagrams
+
+Open. Such a path is below the documented MTU of 1,280, and `doctor` names it.
+
+**Found by** a tester (a model), in a rehearsal.
+
+**Symptom.** With inbound UDP limited to 200 or 300 bytes, agents play none or a third of the audio, and most never move to TCP.
+
+**Cause.** The move needs a capacity under 80% of the audio's cost. That cost is measured from the manifests that arrive, so it falls with them.
+An outbound limit under 252 bytes passes probes but no handshake, and an agent with a probe reply does not dial TCP.
+
+**Attempt.** An attendee with a lossy path from its primary, and without any datagram of 464 bytes so far, sent ten padded probes a second.
+Twenty without a reply counted as starvation. The simulated audio at an MTU of 320 rose from 81% to at least 99.5%. Four real agents on one LAN played:
+
+| Limit | 200 bytes | 300 bytes |
+| --- | --- | --- |
+| On all inbound UDP, as in the tester's steps | 100% each | 100%, 33%, 32%, 30% |
+| On UDP from outside the LAN | 100%, 0%, 100%, 63% | 27% each |
+
+In the first row all moved to TCP, but at 300 bytes three were then fed by peers over UDP. In the second most stayed on UDP, probably because a neighbor's
+large datagram ended the check. Ignoring the LAN's datagrams would make every member of a congested office probe. A server limits its replies to one
+network, so that office could move to TCP. The attempt was not kept.
+
+**Tests.** `TestAttendeeLeavesUDPThatCarriesOnlySmallDatagrams` and `TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake` are expected to fail.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/servertest"
 )
 
@@ -88,11 +89,7 @@ func TestServerFedVideoReturnsAfterPacketDelaysBetweenStalls(t *testing.T) {
 	for episode := range episodeCount {
 		host.PauseFor(200 * time.Millisecond)
 		meeting.RunFor(5 * time.Second)
-		for range 12 {
-			host.InboundDelay += 40 * time.Millisecond
-			meeting.RunFor(40 * time.Millisecond)
-		}
-		host.InboundDelay = 0
+		delayInboundPackets(meeting, host)
 		meeting.RunFor(2 * time.Second)
 		if share := meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo]; share > 0 {
 			t.Fatalf("after episode %d the share of main video is %v, expected a lowered level", episode, share)
@@ -101,5 +98,64 @@ func TestServerFedVideoReturnsAfterPacketDelaysBetweenStalls(t *testing.T) {
 		if share := meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo]; share < 0.9 {
 			t.Fatalf("%v after episode %d the share of main video is %v, expected at least 0.9", recoveryDuration, episode, share)
 		}
+	}
+}
+
+func TestServerFedVideoReturnsSoonAfterALongOverloadWithPacketDelays(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "n-flaky6")
+	const recoveryDuration = 25 * time.Second
+	for _, overloadDuration := range []time.Duration{80 * time.Second, 3 * time.Minute} {
+		meeting := servertest.StartMeeting(t, 1)
+		attendees := meeting.StartAttendees(1)
+		meeting.WaitForMainVideo(attendees)
+		host := attendees[0].Host
+		for start := meeting.Now; meeting.Now.Sub(start) < overloadDuration; {
+			host.PauseFor(200 * time.Millisecond)
+			meeting.RunFor(5 * time.Second)
+			delayInboundPackets(meeting, host)
+		}
+		end := meeting.Now
+		for meeting.RunFor(2 * time.Second); meeting.Now.Sub(end) < 3*time.Minute; {
+			if meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo] >= 0.9 {
+				break
+			}
+		}
+		if delay := meeting.Now.Sub(end); delay > recoveryDuration {
+			t.Errorf("main video returned %v after an overload of %v, expected at most %v", delay, overloadDuration, recoveryDuration)
+		}
+	}
+}
+
+// delayInboundPackets runs for 480 ms, in which the inbound delay of host grows by as much, and then removes that delay.
+func delayInboundPackets(meeting *servertest.Meeting, host *servertest.Host) {
+	for range 12 {
+		host.InboundDelay += 40 * time.Millisecond
+		meeting.RunFor(40 * time.Millisecond)
+	}
+	host.InboundDelay = 0
+}
+
+func TestVideoThatCausesAStallAndPacketDelaysIsRetriedWithBackoff(t *testing.T) {
+	t.Parallel()
+	const warmupDuration, measuredDuration, maxEpisodeCount = 3 * time.Minute, 4 * time.Minute, 3
+	meeting := servertest.StartMeeting(t, 1)
+	attendees := meeting.StartAttendees(1)
+	meeting.WaitForMainVideo(attendees)
+	host, episodeCount := attendees[0].Host, 0
+	for start := meeting.Now; meeting.Now.Sub(start) < warmupDuration+measuredDuration; {
+		if meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo] == 0 {
+			continue
+		}
+		if meeting.Now.Sub(start) > warmupDuration {
+			episodeCount++
+		}
+		host.PauseFor(200 * time.Millisecond)
+		meeting.RunFor(5 * time.Second)
+		delayInboundPackets(meeting, host)
+		meeting.RunFor(2 * time.Second)
+	}
+	if episodeCount == 0 || episodeCount > maxEpisodeCount {
+		t.Errorf("main video was tried %d times in %v, expected 1 to %d", episodeCount, measuredDuration, maxEpisodeCount)
 	}
 }

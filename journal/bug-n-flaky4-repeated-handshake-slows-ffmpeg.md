@@ -15,4 +15,11 @@ A first guess was that ffmpeg's two `-re` inputs throttle each other. Without WH
 
 **Test.** `TestSlowPublisherReceivesNoEarlyHandshakeRetransmission`. With ffmpeg's last flight delayed by 120 ms, 4 of 4 real encoders were slowed before the fix and 0 of 4 after it.
 
-**Cost.** One more packet of about 150 bytes in each handshake, also a viewer's. A stall of over 1 s at that step still triggers ffmpeg's fault, and needs a restart of ffmpeg.
+**Cost.** One more packet of about 150 bytes in each handshake, also a viewer's.
+
+**Second fix.** A stall of over 1 s at that step still caused a retransmission. A publisher's own socket now sends the last flight only once to an address of this machine,
+if the publisher requested no certificate, as ffmpeg does. `TestStalledLocalPublisherReceivesOneLastFlight` fails without that. With ffmpeg's last flight delayed by 1.5 s,
+3 of 3 real encoders were slowed before and 0 of 3 after. If a local firewall or proxy drops that flight or its answer, the handshake now times out.
+
+**Open.** With `--listen-whip`, all publishers use the shared socket, which still retransmits. Across a network, a stall cannot be told from a loss.
+`TestStalledPublisherOnTheSharedSocketReceivesOneLastFlight` is expected to fail.

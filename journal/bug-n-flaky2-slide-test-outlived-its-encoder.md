@@ -7,7 +7,7 @@
 **Cause.** The test was wrong. Its encoder ran for 11 s, which left about 4 s to open a tab, load the page and show the picture. After that there was
 no speaker. A delay of 5 s before the second page gives the same output.
 
-**Fix.** The encoder runs until the second page shows the picture. The page has 4 s for that from its connection, unless the test's process stalls.
+**Fix.** The encoder runs until the second page shows the picture. The page has 4 s for that from its connection, plus the duration of any stalls of the test's process.
 
 **Test.** The same test, which passes with that delay.
 

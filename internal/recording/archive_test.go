@@ -144,17 +144,20 @@ func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
 	}
 }
 
+// readArchive expects each chunk once and unchanged. found omits the isolation notes, which servers write and no speaker publishes.
 func (run *meeting) readArchive(sources []archive.Source) (found ranges.Set, report archive.Report) {
 	recording, err := archive.Open(run.t.Context(), "all-hands", sources)
 	testutil.CheckNoError(run.t, err)
+	var notes ranges.Set
 	report, err = recording.ReadChunks(run.t.Context(), func(chunk media.Chunk) error {
-		if history.IsIsolationStream(chunk.Stream) {
-			return nil
+		chunks, expectedBody := &notes, new(history.Recorder).CreateIsolationNote(chunk.Counter).Body
+		if !history.IsIsolationStream(chunk.Stream) {
+			chunks, expectedBody = &found, run.bodies[chunk.Stream][chunk.Counter]
 		}
-		if found.HasCounter(chunk.Stream, chunk.Counter) || !slices.Equal(chunk.Body, run.bodies[chunk.Stream][chunk.Counter]) {
+		if chunks.HasCounter(chunk.Stream, chunk.Counter) || !slices.Equal(chunk.Body, expectedBody) {
 			run.t.Fatalf("chunk %d of %v is repeated or wrong, expected the published body once", chunk.Counter, chunk.Stream)
 		}
-		found.AddCounter(chunk.Stream, chunk.Counter)
+		chunks.AddCounter(chunk.Stream, chunk.Counter)
 		return nil
 	})
 	testutil.CheckNoError(run.t, err)

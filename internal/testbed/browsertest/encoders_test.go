@@ -206,12 +206,12 @@ func TestChangedSlideStaysOnScreenAndInTheRecording(t *testing.T) {
 	}
 	joiner := browser.openPage(meeting.attendeeLink)
 	joiner.waitForText("#phase", "Live")
-	joinTime, hasStalled := time.Now(), testutil.WatchForStall(t)
+	joinTime, getStallDuration := time.Now(), testutil.MeasureStalls(t)
 	joiner.waitForPicture("#stage", expected)
 	elapsed := time.Since(joinTime)
 	t.Logf("the second page showed the picture %v after it connected", elapsed)
-	if elapsed > joinTimeout && !hasStalled() {
-		t.Errorf("the picture took %v, expected at most %v", elapsed, joinTimeout)
+	if stallDuration := getStallDuration(); elapsed > joinTimeout+stallDuration {
+		t.Errorf("the picture took %v, expected at most %v plus this process's stalls of %v", elapsed, joinTimeout, stallDuration)
 	}
 	time.Sleep(minStillDuration - time.Since(stillStartTime)) // The recording must keep the picture for minStillDuration.
 	_, err = commandWriter.WriteString("q")

@@ -43,18 +43,21 @@ func TestSpeakerPageLosesNoMediaInALongStallOfItsProgram(t *testing.T) {
 		startTime := time.Now()
 		testutil.WaitUntil(t, "the media up to now is saved", func() bool { return readSavedTime(t, pageURL).After(startTime) })
 	}
+	liveTime := time.Now()
 	waitUntilSaved()
 	testutil.CheckNoError(t, process.Signal(syscall.SIGSTOP))
 	time.Sleep(stallDuration)
 	testutil.CheckNoError(t, process.Signal(syscall.SIGCONT))
+	expectedDuration := time.Since(liveTime)
 	publisher.waitForText("#phase", "Live")
 	waitUntilSaved()
 	packetTimes := listRecordedAudioTimes(t, filepath.Join(exportMeeting(t, cluster), "speakers", "Ann.mkv"))
-	for second := range stallDuration / time.Second { // The tone sounds for 700 ms of each second.
+	for second := range expectedDuration / time.Second { // The tone sounds for 700 ms of each second.
 		if !slices.ContainsFunc(packetTimes, func(packetTime time.Duration) bool { return (packetTime-packetTimes[0])/time.Second == second }) {
-			t.Errorf("the speaker's file has no audio in second %d, expected some in each of the first %v", second, stallDuration)
+			t.Errorf("the speaker's file has no audio in second %d, expected some in each of the first %v", second, expectedDuration)
 		}
 	}
+	publisher.checkStaysTrue(`!document.querySelector("#warnings").textContent.includes("the recording lacks")`)
 }
 
 // readSavedTime returns the "saved up to" time of the speaker's program at pageURL, or the zero value if it has no publisher.

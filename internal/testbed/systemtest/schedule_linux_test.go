@@ -196,12 +196,14 @@ func TestScheduledMeetingOpensUnlessPeopleWaitInAnother(t *testing.T) {
 		return strings.Contains(servers[0].readLog(t)+servers[1].readLog(t), "participant(s) are waiting in meeting")
 	})
 	speaker.sendTermination(t)
-	// The retry delay and the empty period together would take most of one timeout.
-	testutil.WaitUntil(t, "a server finds the meeting empty", func() bool {
-		return strings.Contains(servers[0].readLog(t)+servers[1].readLog(t), "the schedule waits for participants to reconnect")
-	})
+	speaker.expectExit(t, 0, "")
 	meeting.name = "q2"
-	waitForMeeting(t, meeting, cluster, 0)
+	waitForMeeting(t, meeting, cluster, 0) // Its timeout covers one retry delay of 15 s and minEmptyDuration.
+	const minEmptyDuration, emptyMessage = 25 * time.Second, "the schedule waits for participants to reconnect"
+	emptyTimes := append(servers[0].listLogTimes(t, emptyMessage), servers[1].listLogTimes(t, emptyMessage)...)
+	if !slices.ContainsFunc(emptyTimes, func(emptyTime time.Time) bool { return time.Since(emptyTime) >= minEmptyDuration }) {
+		t.Errorf("q2 opened by %v, expected at least %v after a server found q1 empty, at %v", time.Now(), minEmptyDuration, emptyTimes)
+	}
 }
 
 func TestScheduleWaitsForParticipantsToReconnectAfterARestart(t *testing.T) {

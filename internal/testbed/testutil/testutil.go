@@ -6,7 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 )
@@ -70,15 +70,30 @@ func FindProgram(tb testing.TB, name string) string {
 // WatchForStall returns a function that reports whether this process has since been descheduled for
 // so long that the machine itself may have made audio late.
 func WatchForStall(tb testing.TB) (hasStalled func() bool) {
+	getStallDuration := MeasureStalls(tb)
+	return func() bool { return getStallDuration() > 0 }
+}
+
+// MeasureStalls returns a function that sums the intervals of over 200 ms for which this process has since been descheduled.
+func MeasureStalls(tb testing.TB) (getStallDuration func() time.Duration) {
 	const maxInterval = 200 * time.Millisecond
-	var isStalled atomic.Bool
+	var mutex sync.Mutex
+	previousTime, total := time.Now(), time.Duration(0)
+	getStallDuration = func() time.Duration {
+		mutex.Lock()
+		defer mutex.Unlock()
+		now := time.Now()
+		if interval := now.Sub(previousTime); interval > maxInterval && tb.Context().Err() == nil {
+			total += interval
+		}
+		previousTime = now
+		return total
+	}
 	go func() {
 		for tb.Context().Err() == nil {
-			start := time.Now()
-			if time.Sleep(5 * time.Millisecond); time.Since(start) > maxInterval {
-				isStalled.Store(true)
-			}
+			time.Sleep(5 * time.Millisecond)
+			getStallDuration()
 		}
 	}()
-	return isStalled.Load
+	return getStallDuration
 }

@@ -91,7 +91,7 @@ func (gateway *Gateway) startViewer(request *http.Request, offer *offer, subscri
 	if err != nil {
 		return nil, nil, err
 	}
-	session, err := gateway.openSession(request, false)
+	session, err := gateway.openSession(request, offer, false)
 	if err != nil {
 		subscription.Cancel()
 		return nil, nil, err

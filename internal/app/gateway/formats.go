@@ -82,6 +82,15 @@ func setFormats(section *sdp.MediaDescription, formats []payloadFormat) {
 	}
 }
 
+// offersOnlyNACK reports whether section has rtcp-fb lines, and all of them name the generic NACK (RFC 4585, section 4.2).
+func offersOnlyNACK(section *sdp.MediaDescription) bool {
+	_, hasFeedback := section.Attribute("rtcp-fb")
+	return hasFeedback && !slices.ContainsFunc(section.Attributes, func(attribute sdp.Attribute) bool {
+		_, feedbackType, _ := strings.Cut(attribute.Value, " ")
+		return attribute.Key == "rtcp-fb" && strings.TrimSpace(feedbackType) != "nack"
+	})
+}
+
 // selectAudioFormats keeps the first Opus format. Its rtpmap is the same for mono and stereo (RFC 7587, section 7).
 func (parsed *offer) selectAudioFormats(section *sdp.MediaDescription) error {
 	offered := listFormats(section)

@@ -128,7 +128,7 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 		ingest.noteRefusal(err)
 		return nil, nil, err
 	}
-	session, err := ingest.gateway.openSession(request, true)
+	session, err := ingest.gateway.openSession(request, offer, true)
 	if err != nil {
 		return nil, nil, err
 	}

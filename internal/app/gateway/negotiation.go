@@ -56,7 +56,9 @@ func (session *session) buildAPI(settings webrtc.SettingEngine, isPublisher bool
 	if err != nil {
 		return nil, err
 	}
-	interceptors.Add(reports)
+	if !session.isNACKOnly {
+		interceptors.Add(reports)
+	}
 	for uri, kind := range extensions {
 		if err := engine.RegisterHeaderExtension(webrtc.RTPHeaderExtensionCapability{URI: uri}, kind); err != nil {
 			return nil, err

@@ -31,6 +31,9 @@ type offer struct {
 	isBundled bool
 	// isStereo is true if the client says that it sends or prefers stereo.
 	isStereo bool
+	// isNACKOnly is true for a publisher without audio whose only feedback type is the generic NACK. It gets no other RTCP,
+	// because ffmpeg reads one datagram per frame, and exits once its ICE consent responses have been queued for 30 s.
+	isNACKOnly bool
 	// parameterSets are the H.264 NAL units of sprop-parameter-sets.
 	parameterSets [][]byte
 	// ufrag and password are the client's ICE credentials.
@@ -81,6 +84,7 @@ func parseOffer(body []byte, rules offerRules) (*offer, error) {
 		return nil, err
 	}
 	if rules.isPublisher {
+		parsed.isNACKOnly = parsed.audioCount == 0 && offersOnlyNACK(accepted[0])
 		if err := selectDemultiplexing(&description); err != nil {
 			return nil, err
 		}

@@ -30,6 +30,8 @@ type session struct {
 	receiveTimes receiveTimes
 	// isSameOrigin is true if a page of this program has created the session.
 	isSameOrigin bool
+	// isNACKOnly is that of the offer.
+	isNACKOnly bool
 	// frameSocket, once it is set, replaces connection.
 	frameSocket atomic.Pointer[websocket.Conn]
 	// connected is closed once media can flow, and closed when the session has ended.
@@ -39,9 +41,9 @@ type session struct {
 
 // openSession registers a session that closes by itself when its connection is lost or is not
 // established in time.
-func (gateway *Gateway) openSession(request *http.Request, isPublisher bool) (*session, error) {
+func (gateway *Gateway) openSession(request *http.Request, offer *offer, isPublisher bool) (*session, error) {
 	opened := &session{
-		gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), isPublisher: isPublisher,
+		gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), isPublisher: isPublisher, isNACKOnly: offer.isNACKOnly,
 		connected: make(chan struct{}), closed: make(chan struct{}), isSameOrigin: request.Header.Get("Origin") == "http://"+request.Host,
 	}
 	api, err := opened.buildAPI(gateway.getSessionSettings(request), isPublisher)

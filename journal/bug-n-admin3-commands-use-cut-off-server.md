@@ -14,4 +14,6 @@ Readiness alone would not do, since an isolated server reports ready. `--deploym
 
 **Tests.** `TestOperatorCommandsAvoidAPartitionedFirstServer`, `TestRevocationReachesBothSidesOfAPartition` and `TestOperatorCommandsSkipAPausedServerAndUseTheLastSurvivor`.
 
+`rehearse` started on the link's server even if that was partitioned. It now selects its server in the same way (`TestRehearseAvoidsAPartitionedServerOfTheLink`).
+
 **Cost.** One request to every server per command. A revocation during a partition has one log entry per side.

@@ -16,4 +16,6 @@ The console prefers a server that is not isolated when it opens or fails over, w
 A direct viewer that selects the partitioned server waits about 10 s for the next one.
 In an even split, a link for a meeting that was replaced without an end can open on the side that still runs it.
 
-**Remaining.** A console that is already open stays on its isolated server, with its warning, until it is reloaded.
+**A console that was already open** stayed on its isolated server with stale state, since its streams did not fail. The control state now has `is_isolated`.
+While that is true, the console probes the other servers every 2 s, and moves to one that is not isolated. A move aborts unanswered commands, as a failover does.
+`TestOpenConsoleLeavesAnIsolatedServer` covers it.

@@ -31,7 +31,11 @@ func (command *rehearseCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	client := console.Client{HTTPClient: httpClient, ServerURL: link.ServerURL, Token: link.Token}
+	server, err := serverAccess{deployment: deployment, client: httpClient, token: link.Token, preferredURL: link.ServerURL}.findReadyServer(ctx)
+	if err != nil {
+		return err
+	}
+	client := console.Client{HTTPClient: httpClient, ServerURL: server.client.ServerURL, Token: link.Token}
 	return client.RunRehearsal(ctx, console.RehearsalOptions{
 		Duration: command.Duration, OutputDirectory: command.Out, Progress: os.Stderr, Summary: os.Stdout, ServerURLs: deployment.GetServerURLs(),
 	})

@@ -30,6 +30,8 @@ type controlState struct {
 	Rehearsal    string `json:"rehearsal"`
 	RehearsalEnd int64  `json:"rehearsal_end"`
 	CanRehearse  bool   `json:"can_rehearse"`
+	// IsIsolated is that of Connectivity.
+	IsIsolated bool `json:"is_isolated,omitempty"`
 }
 
 func (console *Console) getControlState() (any, error) {
@@ -45,6 +47,7 @@ func (console *Console) getControlState() (any, error) {
 		Log: log[max(len(log)-maxLogEntryCount, 0):], Rehearsal: console.period.Rehearsal, CanRehearse: console.Rehearsal == nil && !console.isOnAir(snapshot),
 	}
 	state.Pending, state.SeenIDs = console.getPendingCommands(state.Log), status.ControlHeads
+	state.IsIsolated = console.getConnectivity().IsIsolated
 	if console.Rehearsal != nil {
 		state.RehearsalEnd = console.Rehearsal.EndTime.Unix()
 	}

@@ -100,3 +100,20 @@ func TestDirectViewerLeavesAServerWhoseMediaPortIsBlocked(t *testing.T) {
 	viewer.waitForText("#slate", "Waiting for a speaker")
 	viewer.checkTrue("window.hasFailed")
 }
+
+func TestOpenConsoleLeavesAnIsolatedServer(t *testing.T) {
+	t.Parallel()
+	if !enterLAN(t) {
+		return
+	}
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 3, EditCluster: disableStartLive})
+	page := startBrowser(t).openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims)))
+	page.waitForText("#connection", "Connected to europe-1")
+
+	isolateServer(t, cluster, 0)
+	producer := newProducerClient(t, cluster)
+	producer.ServerURL = cluster.Deployment.GetServerURLs()[1]
+	_, err := producer.SubmitCommand(t.Context(), control.Action{Kind: control.GoLive})
+	testutil.CheckNoError(t, err)
+	page.waitForText("#phase", "Live")
+}

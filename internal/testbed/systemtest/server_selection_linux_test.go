@@ -61,3 +61,19 @@ func TestOperatorCommandsSkipAPausedServerAndUseTheLastSurvivor(t *testing.T) {
 	killProcesses(t, servers[1])
 	startProcess(t, nil, "meeting", "list", link).expectExit(t, 0, "live (current)")
 }
+
+func TestRehearseAvoidsAPartitionedServerOfTheLink(t *testing.T) {
+	if t.Parallel(); !testutil.EnterNetworkNamespace(t) {
+		return
+	}
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 3, requireProducer)
+	startServers(t, meeting, cluster)
+	port := cluster.Deployment.Regions[0].Servers[0].IngestAddress.Port()
+	dropPackets(t, fmt.Sprint("udp sport ", port), fmt.Sprint("udp dport ", port))
+	for index, expectedCount := range []int{2, 1, 1} {
+		waitForUnreachableCount(t, meeting, cluster, index, expectedCount)
+	}
+	command := startRehearseCommand(t, meeting, cluster)
+	command.sendTermination(t)
+	command.expectExit(t, 1, "in the console, "+cluster.Deployment.GetServerURLs()[1]) // No attendee has joined.
+}

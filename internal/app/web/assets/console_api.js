@@ -8,6 +8,8 @@ const sessionPath = "/api/console/session";
 const failoverDelayMs = 500;
 // An isolated server may be the last that runs, so its response counts after this delay.
 const isolatedServerDelayMs = 500;
+// While its server is isolated, an open console probes the others at this interval.
+const isolationProbeIntervalMs = 2000;
 // A report waits for the transfer of every server's figures, and a rehearsal for servers that do not answer.
 const readTimeoutMs = 60_000;
 const commandTimeoutMs = 12_000;
@@ -97,6 +99,11 @@ async function selectServer() {
   const selectedURL = await Promise.any(serverURLs.map(probeServer)).catch((/** @type {AggregateError} */ failure) => {
     return serverURLs[failure.errors.findIndex(isPermanentError)] ?? location.origin;
   });
+  setServer(selectedURL);
+}
+
+/** @param {string} selectedURL */
+function setServer(selectedURL) {
   if (selectedURL === serverURL) return;
   commandController.abort();
   [serverURL, commandController] = [selectedURL, new AbortController()];
@@ -157,8 +164,22 @@ export async function startPage(runPage) {
 }
 
 /**
+ * Returns the URL of a server that is not isolated while the current one is, or undefined once signal is aborted.
+ * @param {() => boolean} isIsolated
+ * @param {AbortSignal} signal
+ */
+async function waitForConnectedServer(isIsolated, signal) {
+  for (;;) {
+    await sleep(isolationProbeIntervalMs);
+    if (signal.aborted) return undefined;
+    const response = isIsolated() && (await findAlternativeResponse(serverURLs.filter((url) => url !== serverURL), sessionPath, isConnected));
+    if (response && isIsolated()) return response.serverURL;
+  }
+}
+
+/**
  * Follows streams until an error that no other server can mend. After any other, all of them move to the
- * server that answers first.
+ * server that answers first. They also move if the first stream has is_isolated, and another server is not isolated.
  * @param {Record<string, (state: any) => void>} handlers The handler of each stream's path. At least one
  *     stream has an event each second. The first is opened again whenever a request may need its connection.
  * @param {() => void} handleInterruption
@@ -170,6 +191,7 @@ export async function followStreams(handlers, handleInterruption) {
     const controller = new AbortController();
     const startTimer = () => setTimeout(() => controller.abort(), silenceTimeoutMs);
     let timer = startTimer();
+    let isIsolated = false;
     const followStream = async (/** @type {string} */ path, /** @type {number} */ index) => {
       for (;;) {
         const release = new AbortController();
@@ -185,6 +207,7 @@ export async function followStreams(handlers, handleInterruption) {
           announceTab();
           clearTimeout(timer);
           timer = startTimer();
+          if (index === 0) isIsolated = Boolean(state.is_isolated);
           handlers[path](state);
         }, signal).catch((error) => {
           if (controller.signal.aborted || !release.signal.aborted) throw error;
@@ -193,11 +216,16 @@ export async function followStreams(handlers, handleInterruption) {
         controller.signal.throwIfAborted();
       }
     };
-    const error = await Promise.race(Object.keys(handlers).map(followStream)).catch((reason) => reason);
+    const connectedURL = waitForConnectedServer(() => isIsolated, controller.signal);
+    const urlOrError = await Promise.race([...Object.keys(handlers).map(followStream), connectedURL]).catch((reason) => reason);
     clearTimeout(timer);
     controller.abort();
-    if (isPermanentError(error)) throw error;
+    if (isPermanentError(urlOrError)) throw urlOrError;
     handleInterruption();
+    if (typeof urlOrError === "string") {
+      setServer(urlOrError);
+      continue;
+    }
     await sleep(failoverDelayMs);
     await selectServer();
   }

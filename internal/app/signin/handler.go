@@ -25,6 +25,7 @@ import (
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
 )
 
 const (
@@ -42,6 +43,8 @@ type Config struct {
 	Deployment *config.Deployment
 	// ServerURL is the advertised base URL of this server.
 	ServerURL string
+	// GetControl returns nil while the server starts.
+	GetControl func() *control.Snapshot
 	// HTTPClient reaches the provider.
 	// Secrets, if it is nil, is loaded from the files that SignIn names.
 	Secrets    *Secrets

@@ -25,6 +25,7 @@ import (
 	"example.com/meshrelay/internal/app/signin"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -68,6 +69,7 @@ type fixture struct {
 	deployment *config.Deployment
 	// limitedPath holds the path at which the provider answers 429.
 	limitedPath *atomic.Value
+	snapshot    *atomic.Pointer[control.Snapshot]
 }
 
 func newFixture(t testing.TB, changes ...func(*config.SignIn)) *fixture {
@@ -111,11 +113,14 @@ func newFixture(t testing.TB, changes ...func(*config.SignIn)) *fixture {
 	for _, change := range changes {
 		change(&loaded.SignIn)
 	}
-	handler, err := signin.New(signin.Config{SignIn: loaded.SignIn, Deployment: loaded.Deployment, ServerURL: server.URL, HTTPClient: &http.Client{}, Logger: slog.New(slog.DiscardHandler)})
+	snapshot := &atomic.Pointer[control.Snapshot]{}
+	handler, err := signin.New(signin.Config{
+		SignIn: loaded.SignIn, Deployment: loaded.Deployment, ServerURL: server.URL, GetControl: snapshot.Load, HTTPClient: &http.Client{}, Logger: slog.New(slog.DiscardHandler),
+	})
 	testutil.CheckNoError(t, err)
 	mux.Handle(signin.StartPath, handler)
 	mux.Handle(signin.CallbackPath, handler)
-	return &fixture{provider: provider, server: server, deployment: loaded.Deployment, limitedPath: limitedPath}
+	return &fixture{provider: provider, server: server, deployment: loaded.Deployment, limitedPath: limitedPath, snapshot: snapshot}
 }
 
 func (setup *fixture) newBrowser() *http.Client {

@@ -13,4 +13,6 @@ a speaker was unfinished or absent, since it can have saved a resend.
 
 **Cost.** A lost resend of which no report or entry tells is no longer reported after a restart, as it was not without one (B21).
 
-**Limit.** A recording of version 1 has no speakers' reports, so nothing excludes a resend to the lost starts. Its export still exits with 1.
+**Open for version 1.** Such a recording has no speakers' reports, so nothing excludes a resend to the lost starts: the backup is the same with and without one.
+On real processes, a region was backed up under df5f54c, upgraded, and restarted in turn. The export from that backup and the other region's directories had all 251 chunks, and exited with 1.
+After only an upgrade of all servers at once, or only a restart under df5f54c, it exited with 0. `TestVersion1BackupExportsAfterAnUpgradeAndARestart` is marked.

@@ -18,5 +18,10 @@ On real processes, the same steps 20 s and 3 s apart lost no audio.
 
 **Cost.** A replacement begins 12 s after the previous one has ended, or up to 72 s if a running server has missed that reload.
 
-**Remaining.** Two running servers have no link for about 6 s per key, instead of 30 s, since a server knows one key per sibling (n-routes7).
+**Open.** Two running servers have no link for about 6 s per key, instead of 30 s, since a server knows one key per sibling (n-routes7).
 A server that misses a reload and gets the next orders those keys by index, which can differ from its siblings' order for one step.
+The test of n-routes7 covers neither, since it restarts a server. `TestKeyReplacementKeepsTheLinkOfTwoServers` (5.1 s with different keys) and
+`TestServerThatMissedAReloadKeepsTheKeyOrder` are marked.
+
+The first needs key changes without a reopening, since reopening both servers at once would interrupt the audio. The second needs the order in `deployment.yaml`, which is the same
+file for either order of two replacements. Neither was attempted.

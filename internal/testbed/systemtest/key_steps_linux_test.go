@@ -35,6 +35,17 @@ func TestUnchangedReloadDoesNotAdvanceAKeyReplacement(t *testing.T) {
 func TestRekeyedServerDoesNotDelayTheReopeningOfItsSibling(t *testing.T) {
 	t.Parallel()
 	const maxDelay = 20 * time.Second // A server that is not ready otherwise holds the lock for 30 s.
+	checkKeyMismatchDuration(t, maxDelay)
+}
+
+func TestKeyReplacementKeepsTheLinkOfTwoServers(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "n-admin6")
+	checkKeyMismatchDuration(t, time.Second)
+}
+
+// checkKeyMismatchDuration expects lab-1 to accept the new key of lab-2 at most maxDelay after lab-2 uses it. They have no link meanwhile.
+func checkKeyMismatchDuration(t *testing.T, maxDelay time.Duration) {
 	meeting, cluster := writeLoopbackMeeting(t, 2)
 	servers := startServers(t, meeting, cluster)
 	meeting.startSpeaker(t, nil)
@@ -53,16 +64,31 @@ func TestRekeyedServerDoesNotDelayTheReopeningOfItsSibling(t *testing.T) {
 
 func TestLaterReloadDoesNotReplaceThePendingKeyStep(t *testing.T) {
 	t.Parallel()
+	checkKeyOrder(t, false)
+}
+
+func TestServerThatMissedAReloadKeepsTheKeyOrder(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "n-admin6")
+	checkKeyOrder(t, true)
+}
+
+// checkKeyOrder replaces the keys of lab-3 and then lab-2, and expects lab-1 to publish that of lab-3 first.
+func checkKeyOrder(t *testing.T, missesFirstReload bool) {
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	serverURLs := cluster.Deployment.GetServerURLs()
 	startMockSibling(t, serverURLs[1], func(writer http.ResponseWriter, _ *http.Request) { writer.Header().Set("Meshrelay-Reopening", "true") })
 	server := meeting.startServer(t, nil, 0)
 	server.waitForLog(t, "server started")
-	for _, name := range []string{"lab-3", "lab-2"} {
+	for index, name := range []string{"lab-3", "lab-2"} {
 		runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, name)
-		reloadServers(t, "configuration reloaded", server)
+		if index > 0 || !missesFirstReload {
+			reloadServers(t, "configuration reloaded", server)
+		}
 	}
-	expectText(t, "the log", server.readLog(t), `(?s)"needs_reopening":true.*"needs_reopening":false`)
+	if !missesFirstReload {
+		expectText(t, "the log", server.readLog(t), `(?s)"needs_reopening":true.*"needs_reopening":false`)
+	}
 	testutil.WaitUntil(t, "lab-1 publishes a new key", func() bool { return countNewKeys(t, cluster) > 0 })
 	published, err := config.FetchDeployment(t.Context(), http.DefaultClient, serverURLs[0])
 	testutil.CheckNoError(t, err)

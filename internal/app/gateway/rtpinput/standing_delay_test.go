@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -165,4 +166,13 @@ func TestDrainedQueueLeavesAtMostTheInitialLead(t *testing.T) {
 	test.runQueue(5*time.Second, 0, 0, sources)
 	test.advanceTime(300 * time.Millisecond)
 	test.checkCount(media.Audio, sources[0].frameIndex)
+}
+
+func TestInitialBacklogOfALiveEncoderLeavesNoStandingDelay(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-audit1")
+	test := newFixture(t)
+	sources := test.startLiveSession()
+	test.runQueue(time.Second, time.Second, time.Second, sources)
+	test.runQueue(10*time.Second, 0, 0, sources)
+	test.checkNoStandingDelay(sources)
 }

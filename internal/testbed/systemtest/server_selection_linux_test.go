@@ -67,13 +67,12 @@ func TestRehearseAvoidsAPartitionedServerOfTheLink(t *testing.T) {
 		return
 	}
 	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 3, requireProducer)
-	startServers(t, meeting, cluster)
+	servers := startServers(t, meeting, cluster)
 	port := cluster.Deployment.Regions[0].Servers[0].IngestAddress.Port()
 	dropPackets(t, fmt.Sprint("udp sport ", port), fmt.Sprint("udp dport ", port))
 	for index, expectedCount := range []int{2, 1, 1} {
 		waitForUnreachableCount(t, meeting, cluster, index, expectedCount)
 	}
-	command := startRehearseCommand(t, meeting, cluster)
-	command.sendTermination(t)
-	command.expectExit(t, 1, "in the console, "+cluster.Deployment.GetServerURLs()[1]) // No attendee has joined.
+	startRehearseCommand(t, meeting, cluster)
+	servers[1].waitForLog(t, "rehearsal requested")
 }

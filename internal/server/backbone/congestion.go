@@ -45,11 +45,8 @@ const (
 	// minDrainRate is the fall of the queueing delay, per unit of time, at which a further decrease is needless.
 	minDrainRate = 0.05
 	// maxLossShare is the loss at which unshownClass yields, for a link that polices its rate without a queue. Other classes
-	// ignore loss without a queue, which may be random. It is measured over at least minLossSampleCount messages.
+	// ignore loss, which may be random. It is measured over at least minLossSampleCount messages.
 	maxLossShare, minLossSampleCount = 0.05, 200
-	// Loss above overflowLossShare beside a standing queue of minOverflowDelay is a short queue that overflows. It limits all classes but
-	// the thumbnails.
-	overflowLossShare, minOverflowDelay = 0.1, 15 * time.Millisecond
 	// A limit grows only after holdDuration without a queue above its class's delay. That exceeds the interval of key frames, so a
 	// link that their bursts fill gets no lower class.
 	holdDuration = 2500 * time.Millisecond
@@ -75,11 +72,6 @@ type congestionController struct {
 	// samples has the queueing delays of sampleWindow, and at least the last two.
 	samples              []delaySample
 	sentCount, lostCount int
-	// delaySum has the queueing delay once for each of sentCount.
-	delaySum      time.Duration
-	isOverflowing bool
-	// longQueueTime is when the queue last was long enough for its delay to limit the shown main video.
-	longQueueTime clock.Instant
 	// queueDelay is the estimate at decisionTime. A decision follows the previous one by the time that its effect takes to be reported.
 	queueDelay               time.Duration
 	decisionTime, sampleTime clock.Instant
@@ -151,10 +143,6 @@ func (controller *congestionController) addSample(now clock.Instant, sample path
 		queueDelay = min(queueDelay, recent.delay)
 	}
 	controller.sentCount, controller.lostCount = controller.sentCount+sample.sentCount, controller.lostCount+sample.lostCount
-	controller.delaySum += time.Duration(sample.sentCount) * queueDelay
-	if queueDelay > classPolicies[mainClass].maxQueueDelay {
-		controller.longQueueTime = now
-	}
 	isOnset := false
 	for class, policy := range classPolicies {
 		limit := &controller.limits[class]
@@ -198,13 +186,7 @@ func (controller *congestionController) decreaseLimits(now clock.Instant, queueD
 	isLossy := false
 	if controller.sentCount >= minLossSampleCount {
 		isLossy = float64(controller.lostCount) > maxLossShare*float64(controller.sentCount)
-		wasOverflowing, meanDelay := controller.isOverflowing, controller.delaySum/time.Duration(controller.sentCount)
-		controller.isOverflowing = float64(controller.lostCount) > overflowLossShare*float64(controller.sentCount) &&
-			meanDelay > minOverflowDelay && now.Sub(controller.longQueueTime) > holdDuration
-		controller.sentCount, controller.lostCount, controller.delaySum = 0, 0, 0
-		if controller.isOverflowing {
-			controller.handleOverflow(now, elapsed, wasOverflowing)
-		}
+		controller.sentCount, controller.lostCount = 0, 0
 	}
 	for class := range classCount {
 		limit, policy := &controller.limits[class], classPolicies[class]
@@ -224,14 +206,6 @@ func (controller *congestionController) decreaseLimits(now clock.Instant, queueD
 		limit.sentBytes, limit.shedBytes = 0, 0
 	}
 	controller.queueDelay, controller.decisionTime = queueDelay, now
-}
-
-// handleOverflow limits the shown main video only if the overflow outlasts that of the lower classes, or follows a rise of its limit.
-func (controller *congestionController) handleOverflow(now clock.Instant, elapsed time.Duration, isRepeated bool) {
-	controller.limits[auxiliaryClass].decreaseRate(now, elapsed, 0)
-	if limit := &controller.limits[mainClass]; isRepeated || limit.isActive {
-		limit.decreaseRate(now, elapsed, 0)
-	}
 }
 
 // decreaseRate sets the limit to factor times the rate of the last elapsed time.

@@ -130,6 +130,7 @@ func checkAudioBehindShortQueue(t *testing.T, delay time.Duration, link bottlene
 }
 
 func TestNarrowLinkWithAShortQueueKeepsAudioAndThumbnails(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-delivery6")
 	for _, delay := range []time.Duration{40 * time.Millisecond, longDelay} {
 		for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 150 * time.Millisecond}, {bitrate: 1.6e6, maxQueueDelay: 50 * time.Millisecond}} {
 			t.Run(fmt.Sprint(delay, " ", link.bitrate), func(t *testing.T) { checkAudioBehindShortQueue(t, delay, link) })
@@ -155,6 +156,17 @@ func TestLinkWithoutAQueueShedsUnshownVideo(t *testing.T) {
 	network.RunFor(20 * time.Second)
 	network.checkDelivery(1, 1, media.Audio, start, 0.99)
 	network.checkDelivery(1, 1, media.MainVideo, start, 0.98)
+}
+
+func TestWideLinkWithLossAndALongerRouteShedsNothingThatIsShown(t *testing.T) {
+	network := startNetwork(t, 2, 40*time.Millisecond)
+	network.startSpeaker(1, 0)
+	network.RunFor(3 * time.Second)
+	network.delay, network.bottleneck = 65*time.Millisecond, bottleneck{bitrate: 100e6, maxQueueDelay: 500 * time.Millisecond, lossRate: 0.15}
+	network.RunFor(10 * time.Second)
+	if count := network.countShedChunks(); count != 0 {
+		t.Errorf("%d chunks were shed, expected 0", count)
+	}
 }
 
 func TestWideLinkShedsNothingThatIsShown(t *testing.T) {

@@ -10,8 +10,8 @@ import (
 	"example.com/meshrelay/internal/recording/history"
 )
 
-// findAbsentSpeakers returns the subjects of the speakers whose offline media a backup can lack.
-func findAbsentSpeakers(rule *history.Rule, sources []*indexedSource, hasDeletedHistory bool) []string {
+// checkAbsentSpeakers reports the speakers whose offline media a backup can lack.
+func (selection *Selection) checkAbsentSpeakers(rule *history.Rule, sources []*indexedSource, hasDeletedHistory bool) {
 	lastTimestamps := map[history.Source]uint32{}
 	for _, source := range sources {
 		for _, stream := range source.streams {
@@ -20,12 +20,7 @@ func findAbsentSpeakers(rule *history.Rule, sources []*indexedSource, hasDeleted
 			}
 		}
 	}
-	return rule.FindAbsentSpeakers(lastTimestamps, hasDeletedHistory)
-}
-
-// checkAbsentSpeakers reports a result of findAbsentSpeakers.
-func (selection *Selection) checkAbsentSpeakers(subjects []string) {
-	for _, subject := range subjects {
+	for _, subject := range rule.FindAbsentSpeakers(lastTimestamps, hasDeletedHistory) {
 		selection.addProblem("speaker %q was on air without media or a connection, and can have resent offline media after the "+
 			"directories were copied; export from the running servers", subject)
 	}

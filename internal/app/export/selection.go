@@ -115,9 +115,7 @@ func SelectFrames(
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	sources := index.getSources()
-	absentSubjects := findAbsentSpeakers(rule, sources, recording.HasDeletedHistory())
-	for _, index := range rule.FindLostRegions(recording.CanPrecedeDeletion, recording.HasUnfinishedSpeaker() || len(absentSubjects) > 0) {
+	for _, index := range rule.FindLostRegions(recording.CanPrecedeDeletion) {
 		if !recording.IsPartlyDeleted() {
 			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
 				"expected the data directories that its servers had then", index+1)
@@ -130,8 +128,9 @@ func SelectFrames(
 		}
 	}
 	var onAir ranges.Set
+	sources := index.getSources()
 	if report.DependsOnBackup {
-		selection.checkAbsentSpeakers(absentSubjects)
+		selection.checkAbsentSpeakers(rule, sources, recording.HasDeletedHistory())
 	}
 	for _, source := range collector.GetLiveSources() {
 		if expectsRelayedFrames && index[source] == nil {

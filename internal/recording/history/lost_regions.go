@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -19,8 +18,7 @@ const maxUnnotedDuration = 2 * flushInterval
 // start of one of their servers, no note of their own is by or about that start, and a sibling can have lost its copy too.
 // Without a backbone, a speaker of that period leaves no trace elsewhere. A start for which canPrecedeDeletion is true can have
 // noted starts whose notes were deleted, so of those only the ones that lasted until the meeting's end count.
-// Unless expectsResend, a start that ran after the end and named no speaker does not count if its region's notes span the end.
-func (rule *Rule) FindLostRegions(canPrecedeDeletion func(region int, start media.Epoch) bool, expectsResend bool) (regions []int) {
+func (rule *Rule) FindLostRegions(canPrecedeDeletion func(region int, start media.Epoch) bool) (regions []int) {
 	end, hasEnd := rule.placeMeetingEnd()
 	isCovered := map[ClockID]bool{}
 	for _, author := range rule.collector.observers {
@@ -35,40 +33,13 @@ func (rule *Rule) FindLostRegions(canPrecedeDeletion func(region int, start medi
 			if canNoteDeletedStart && (!hasEnd || match.time < end.getInterval(id).latest) {
 				continue
 			}
-			if isCovered[id] || match.time.Sub(match.firstTime) < minMatchDuration {
-				continue
-			}
-			followsEnd := hasEnd && match.time > end.getInterval(id).latest && rule.hasNotesSpanning(end, match.server.Region)
-			if (expectsResend || !followsEnd || rule.hasNamedSpeaker(id)) && rule.canLackSecondCopy(match) {
+			if !isCovered[id] && match.time.Sub(match.firstTime) >= minMatchDuration && rule.canLackSecondCopy(match) {
 				regions = append(regions, int(match.server.Region))
 			}
 		}
 	}
 	slices.Sort(regions)
 	return slices.Compact(regions)
-}
-
-// hasNotesSpanning reports whether all but one server of region have a start with notes from before until after instant.
-// Every chunk that was saved by then is on the disk of one of them.
-func (rule *Rule) hasNotesSpanning(instant event, region uint8) bool {
-	if int(region) >= len(rule.input.IsRead) {
-		return false
-	}
-	servers := map[deployment.ServerID]bool{}
-	for _, author := range rule.collector.observers {
-		bounds := instant.getInterval(author.clock)
-		if author.hasClock && author.server.Region == region && author.startTime <= bounds.earliest && bounds.latest <= author.lastNoteTime {
-			servers[author.server] = true
-		}
-	}
-	return len(servers) >= max(len(rule.input.IsRead[region])-1, 1)
-}
-
-// hasNamedSpeaker reports whether the server start with clock id has issued a NameSpeaker entry.
-func (rule *Rule) hasNamedSpeaker(id ClockID) bool {
-	return slices.ContainsFunc(rule.entries, func(entry control.Entry) bool {
-		return entry.Kind == control.NameSpeaker && GetServerClock(entry.Stamp.Incarnation) == id
-	})
 }
 
 // canLackSecondCopy reports whether the notes suggest a second lost disk in the region of lost.server. A saved chunk was on two

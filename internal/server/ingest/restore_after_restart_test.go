@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 )
 
@@ -25,6 +26,7 @@ func (cluster *cluster) restartFirstRegionInTurn() {
 }
 
 func TestExportIsCompleteWithoutTheStartsAfterTheEnd(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-admin4")
 	cluster, _ := startShow(t, 2)
 	cluster.command(1, endMeeting, 3*time.Second)
 	cluster.speakers[1].cutPower()

@@ -10,3 +10,4 @@ Found by a tester (a model) of the operator's tools.
 That hid a real loss ([n-deletion1](bug-n-deletion1-restore-hides-resend.md)). The surviving files do not tell whether a speaker resent media to a lost start.
 
 **Test.** `TestExportIsCompleteWithoutTheStartsAfterTheEnd` is marked as expected to fail. The other tests of its file check lost starts that must count.
+`TestVersion1BackupExportsAfterAnUpgradeAndARestart` is marked too. On real processes, that export had all 251 chunks and exited with 1.

@@ -10,7 +10,8 @@
 - The speaker sent the copy first, and the main key frame passed `maxQueueAge` behind it.
 
 **Fix.** A thumbnail frame of over 24 chunks extends its own stream's age limits by 20 ms per chunk, up to the existing 1.4 s. The store's common grace is unchanged, since it also
-suspends the judgment of suppliers. Such frames are not sent at twice the rate. A speaker whose main video has been congested gives the copy a live delay of 1.2 s.
+suspends the judgment of suppliers. Such frames are not sent at twice the rate.
+A live delay of 1.2 s for the copy gave the table's last two rows. It was undone, because it reordered the main picture (n-picture1), so expect their earlier values.
 
 | Frames in 50 s, real processes | Before | After |
 | --- | --- | --- |
@@ -19,12 +20,13 @@ suspends the judgment of suppliers. Such frames are not sent at twice the rate. 
 | Main frames of 1,500, uplink of 2,500 kbit/s | 529 | 1,500 |
 | The same at 2,000 kbit/s | 517 | 976 (758 with a delay of 0.9 s) |
 
-**Tests.** `TestLargeThumbnailKeyFramesPassANarrowDownlink` and `TestThumbnailCopyDoesNotDisplaceTheMainKeyFrame` fail without the fix.
+**Tests.** `TestLargeThumbnailKeyFramesPassANarrowDownlink` fails without the fix.
 
-**Cost.** Such a thumbnail plays up to 2.2 s after its capture, and 1.2 s later from a speaker whose program has seen congestion.
+**Cost.** Such a thumbnail plays up to 2.2 s after its capture.
 
 **Still open.**
 
+- The copy displaces the main key frame on the uplink: `TestThumbnailCopyDoesNotDisplaceTheMainKeyFrame` is marked as expected to fail at 2 Mbit/s.
 - An uplink with room for the main video, but not for its copy too, loses main video: `TestMainVideoPrecedesAThumbnailCopyForWhichTheUplinkHasNoCapacity` is marked as expected to fail.
   Dropping the copy would take the picture from everybody at reduced quality. Sending the payload once needs a new message.
 - On TCP, the audio outages of n-delivery9 occur in every run, and the picture does not improve reliably. Pacing the thumbnail there too gave 1, 0 and 15 pictures, and was not kept.

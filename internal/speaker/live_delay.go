@@ -1,30 +1,9 @@
 package speaker
 
 import (
-	"time"
-
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
-
-const (
-	// An uplink that carries main video sends two frames of minDelayedCopyBytes well within maxQueueAge.
-	minDelayedCopyBytes = 32 << 10
-	// thumbnailCopyDelay is the time for a main key frame and for the frames that queue behind it.
-	thumbnailCopyDelay = 1200 * time.Millisecond
-)
-
-// delayThumbnailCopy adds thumbnailCopyDelay to the LiveDelay of a large thumbnail frame that duplicates the main key frame, as from an
-// encoder with one layer. Thumbnails are sent first, so the key frame would expire behind it. An uplink that has never been congested needs no delay.
-func (speaker *Speaker) delayThumbnailCopy(frame *media.Frame) {
-	switch sizeBytes := len(frame.Payload); {
-	case !frame.IsKey || frame.Repeat != media.Original || frame.Kind == media.Audio:
-	case frame.Kind == media.MainVideo:
-		speaker.sender.mainKeyFrameBytes = sizeBytes
-	case sizeBytes == speaker.sender.mainKeyFrameBytes && sizeBytes >= minDelayedCopyBytes && speaker.streams[media.MainVideo].congestionTime != 0:
-		frame.LiveDelay += thumbnailCopyDelay
-	}
-}
 
 // numberedFrame is a frame that is in the spool, and not yet in the live queue.
 type numberedFrame struct {

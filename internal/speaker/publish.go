@@ -41,7 +41,6 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		speaker.restartTimestamps(now)
 	}
 	frame.CaptureTime = min(frame.CaptureTime, now)
-	speaker.delayThumbnailCopy(&frame)
 	frame.LiveDelay = min(frame.LiveDelay, maxFrameDelay)
 	speaker.recordStall(now, &frame)
 	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))

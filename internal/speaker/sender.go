@@ -57,8 +57,6 @@ type sender struct {
 	videoPauseEnd clock.Instant
 	// pacingTime is when copyPacer admits the next copy, or clock.Never.
 	pacingTime clock.Instant
-	// mainKeyFrameBytes is the payload size of the latest key frame of main video.
-	mainKeyFrameBytes int
 }
 
 func newSender(now clock.Instant) sender {

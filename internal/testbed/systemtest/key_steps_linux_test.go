@@ -97,6 +97,37 @@ func checkKeyOrder(t *testing.T, missesFirstReload bool) {
 	}
 }
 
+// lab-2 may have reopened with its first new key before the second reload, so lab-1 must take that step too.
+func TestSecondReplacementOfAKeyKeepsThePendingKeyStep(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, "n-input2")
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	serverURLs := cluster.Deployment.GetServerURLs()
+	var isLockReleased atomic.Bool
+	startMockSibling(t, serverURLs[1], func(writer http.ResponseWriter, _ *http.Request) {
+		if !isLockReleased.Load() {
+			writer.Header().Set("Meshrelay-Reopening", "true")
+		}
+	})
+	server := meeting.startServer(t, nil, 0)
+	server.waitForLog(t, "server started")
+	var deployments []*config.Deployment
+	for range 2 {
+		runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, "lab-2")
+		replaced, err := config.LoadDeployment(filepath.Join(meeting.directory, config.DeploymentFileName))
+		testutil.CheckNoError(t, err)
+		deployments = append(deployments, replaced)
+		reloadServers(t, "configuration reloaded", server)
+	}
+	isLockReleased.Store(true)
+	testutil.WaitUntil(t, "lab-1 has reopened", func() bool { return len(server.listLogTimes(t, "server started")) >= 2 })
+	published, err := config.FetchDeployment(t.Context(), http.DefaultClient, serverURLs[0])
+	testutil.CheckNoError(t, err)
+	if ids := deployments[0].ListRekeyedServers(published); len(ids) != 0 {
+		t.Errorf("after its first step lab-1 publishes other keys for %v, expected the keys of the first reload", ids)
+	}
+}
+
 func TestKeyReplacementWaitsForThePreviousOne(t *testing.T) {
 	t.Parallel()
 	meeting, cluster := writeLoopbackMeeting(t, 2)

@@ -9,7 +9,7 @@ After 6 s the publisher reconnected, and its new session was 0.9 s late.
 all but 1 s of those frames, and inherited that second.
 
 **Fix.** The skip of n-delivery1 also covers the first packet's wait in the socket or in a stall of the process. A publisher that starts without a lead of its own
-is no file, so up to 2 s more are covered: an inherited delay, or a queue that stood at the start. Before a new session discards frames, the same skip publishes them.
+is no file, so up to 2 s more are covered, for a queue that stood at the start. The skip of an inherited delay was reverted (n-input1, n-inherited1). Before a new session discards frames, the same skip publishes them.
 
 **Test.** `TestProcessStallBeforeTheFirstPacketLeavesNoStandingDelay`, `TestSocketDelayOfTheFirstPacketLeavesNoStandingDelay`,
 `TestReconnectionKeepsTheBacklogOfAStallBeforeTheFirstPacket` and `TestLeadOfAReplacedFileLeavesNoStandingDelay`. In both of the tester's cases audio plays at 462 ms,

@@ -26,6 +26,8 @@ type standingDelay struct {
 	// firstCaptureTime is that of the publisher's first packet, or 0. initialDelay is what this process and the previous publisher added to it.
 	firstCaptureTime clock.Instant
 	initialDelay     time.Duration
+	// inheritedDelay is the previous publisher's part of initialDelay.
+	inheritedDelay time.Duration
 	// fileLead is the part of the delay that is kept. It is 0 unless hasInitialLead.
 	fileLead       time.Duration
 	hasInitialLead bool
@@ -44,7 +46,7 @@ type delaySkip struct {
 func (pacer *pacer) noteAudioTime(captureTime clock.Instant, processDelay time.Duration) {
 	standing := &pacer.standing
 	if standing.firstCaptureTime == 0 {
-		*standing = standingDelay{maxDatingError: processDelay, firstCaptureTime: captureTime, initialDelay: processDelay + pacer.delay}
+		*standing = standingDelay{maxDatingError: processDelay, firstCaptureTime: captureTime, initialDelay: processDelay + pacer.delay, inheritedDelay: pacer.delay}
 		return
 	}
 	standing.maxDatingError = max(standing.maxDatingError+captureTime.Sub(pacer.lastTimes[media.Audio])-pacer.lastAudioDuration, 0)
@@ -55,7 +57,7 @@ func (pacer *pacer) noteSteadyAudio() {
 	if standing := &pacer.standing; !pacer.isRealTime {
 		if lead := pacer.delay - standing.initialDelay; lead >= minInitialLead {
 			standing.fileLead, standing.hasInitialLead = lead, true
-		} else {
+		} else if standing.inheritedDelay <= maxSlewDelay { // An inherited delay follows no gap into which the export could expand a skip.
 			standing.maxDatingError += min(maxInitialQueueDelay, standing.firstCaptureTime.Sub(pacer.startTime))
 		}
 	}

@@ -1,0 +1,43 @@
+package rtpinput_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/pion/rtp"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+// No gap precedes an inherited delay, so the export would shift all earlier media by the duration of its skip.
+func TestDelayInheritedFromAReplacedFileIsNotSkipped(t *testing.T) {
+	test := newFixture(t)
+	file := test.startLiveSession()
+	test.sendBurst(800*time.Millisecond, file[0].sender, file[1].sender)
+	test.runQueue(8*time.Second, 0, 0, test.startLiveSession())
+	test.checkSkippedAudio(0)
+}
+
+func TestQueueOfUnderTwoPacketsLeavesNoStandingDelay(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-input3")
+	const packetCount, packetDuration, queueDelay = 200, 120 * time.Millisecond, 230 * time.Millisecond
+	test := newFixture(t)
+	test.receiver.StartSession(test.now, nil)
+	test.receiver.AddAudioTrack(1, 1)
+	header, startTime := rtp.Header{SSRC: 1}, test.now
+	testutil.CheckNoError(t, header.SetExtension(1, []byte{20}))
+	for index := range time.Duration(packetCount) {
+		arrivalOffset := index * packetDuration
+		if arrivalOffset >= 8*time.Second && arrivalOffset < 12*time.Second {
+			arrivalOffset += queueDelay
+		}
+		test.advanceTime(max(startTime.Add(arrivalOffset).Sub(test.now), 0))
+		// The payload has six Opus frames of 20 ms.
+		testutil.CheckNoError(t, test.receiver.HandlePacket(test.now, &rtp.Packet{Header: header, Payload: []byte{0xfb, 6, 1, 1, 1, 1, 1, 1}}))
+		header.SequenceNumber, header.Timestamp = header.SequenceNumber+1, header.Timestamp+5760
+	}
+	test.advanceTime(packetDuration)
+	test.checkCount(media.Audio, packetCount)
+}

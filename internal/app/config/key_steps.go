@@ -18,35 +18,59 @@ func (source *Deployment) ListRekeyedServers(other *Deployment) (ids []deploymen
 	return ids
 }
 
-// OrderRekeyedServers returns the result of ListRekeyedServers, starting with those of previousOrder in that order.
-func (source *Deployment) OrderRekeyedServers(other *Deployment, previousOrder []deployment.ServerID) []deployment.ServerID {
-	rekeyedIDs := source.ListRekeyedServers(other)
-	var orderedIDs []deployment.ServerID
-	for _, id := range slices.Concat(previousOrder, rekeyedIDs) {
-		if slices.Contains(rekeyedIDs, id) && !slices.Contains(orderedIDs, id) {
-			orderedIDs = append(orderedIDs, id)
-		}
-	}
-	return orderedIDs
+// KeyChange is one replacement of a server's keys.
+type KeyChange struct {
+	id     deployment.ServerID
+	server deployment.Server
+	// secrets are those of the local server in the reload that had the change.
+	secrets deployment.ServerSecrets
 }
 
-// LimitKeyChanges returns next, a result of MergeReload, if that replaces the keys of at most maxCount servers of loaded. Otherwise it
-// returns a copy in which only the first maxCount have new keys, since servers and participants need known keys to learn new ones.
-// ids is the result of OrderRekeyedServers for the two deployments.
-func (loaded *LoadedServer) LimitKeyChanges(next *LoadedServer, ids []deployment.ServerID, maxCount int) *LoadedServer {
-	if len(ids) <= maxCount || loaded.Deployment.CheckSuccessor(next.Deployment) != nil { // Two reloads in a row can change an ID.
+// QueueKeyChanges returns the changes that lead from loaded to next: those of previous that are still pending, and then the new ones.
+// A second replacement of a server's keys does not supersede the first, which other servers may have applied already.
+func (loaded *LoadedServer) QueueKeyChanges(next *LoadedServer, previous []KeyChange) (changes []KeyChange) {
+	rekeyedIDs := loaded.Deployment.ListRekeyedServers(next.Deployment)
+	lastQueued := make(map[deployment.ServerID]deployment.Server)
+	for _, change := range previous {
+		if slices.Contains(rekeyedIDs, change.id) && change.server.StaticKey != loaded.Deployment.GetServer(change.id).StaticKey {
+			changes, lastQueued[change.id] = append(changes, change), change.server
+		}
+	}
+	for _, id := range rekeyedIDs {
+		nextID, _ := next.Deployment.FindServer(loaded.Deployment.GetServer(id).Name)
+		if server := next.Deployment.Regions[nextID.Region].Servers[nextID.Index]; server.StaticKey != lastQueued[id].StaticKey {
+			changes = append(changes, KeyChange{id: id, server: server, secrets: next.Secrets})
+		}
+	}
+	return changes
+}
+
+// LimitKeyChanges returns next, a result of MergeReload, if changes, its result of QueueKeyChanges, has at most maxCount entries. Otherwise it
+// returns a copy with the keys of loaded and only the first maxCount changes, since servers and participants need known keys to learn new ones.
+func (loaded *LoadedServer) LimitKeyChanges(next *LoadedServer, changes []KeyChange, maxCount int) *LoadedServer {
+	if len(changes) <= maxCount || loaded.Deployment.CheckSuccessor(next.Deployment) != nil { // Two reloads in a row can change an ID.
 		return next
 	}
 	step := new(*next)
 	step.Deployment = new(*next.Deployment)
 	step.Deployment.Regions = slices.Clone(next.Deployment.Regions)
-	for _, id := range ids[maxCount:] {
-		region, current := &step.Deployment.Regions[id.Region], loaded.Deployment.GetServer(id)
-		region.Servers = slices.Clone(region.Servers)
-		region.Servers[id.Index].StaticKey, region.Servers[id.Index].SigningKey = current.StaticKey, current.SigningKey
-		if id == loaded.ID {
-			step.Secrets = loaded.Secrets
-		}
+	for _, change := range changes[maxCount:] {
+		current := loaded.Deployment.Regions[change.id.Region].Servers[change.id.Index]
+		step.applyKeyChange(KeyChange{id: change.id, server: current, secrets: loaded.Secrets})
+	}
+	for _, change := range changes[:maxCount] {
+		step.applyKeyChange(change)
 	}
 	return step
+}
+
+// applyKeyChange modifies loaded.Deployment.Regions, which must not be shared.
+func (loaded *LoadedServer) applyKeyChange(change KeyChange) {
+	region := &loaded.Deployment.Regions[change.id.Region]
+	region.Servers = slices.Clone(region.Servers)
+	server := &region.Servers[change.id.Index]
+	server.StaticKey, server.SigningKey = change.server.StaticKey, change.server.SigningKey
+	if change.id == loaded.ID {
+		loaded.Secrets = change.secrets
+	}
 }

@@ -89,7 +89,10 @@ func (process *Server) awaitKeyStepOfPeers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, keyStepTimeout)
 	defer cancel()
 	target := cmp.Or(process.mode.pendingReload, process.mode.configured).Deployment
-	oldKeyCount := len(target.ListRekeyedServers(process.mode.configured.Deployment))
+	// The key of the last step counts as new even if a pending step replaces it again.
+	oldKeyCount := len(slices.DeleteFunc(process.mode.configured.Deployment.ListRekeyedServers(target), func(id deployment.ServerID) bool {
+		return slices.Contains(process.mode.listLastRekeyedServers(), id)
+	}))
 	for _, serverURL := range target.GetServerURLs() {
 		for failureCount := 0; failureCount < 2; timeutil.SleepUnlessDone(ctx, keyStepPollInterval) {
 			requestCtx, cancelRequest := context.WithTimeout(ctx, lockProbeTimeout)

@@ -16,7 +16,6 @@ import (
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/server/subnet"
@@ -38,8 +37,8 @@ type serverMode struct {
 	credentials         *serverCredentials
 	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
 	pendingReload *config.LoadedServer
-	// keyOrder has the servers with new keys in the order of the reloads, so that all servers take the same steps.
-	keyOrder []deployment.ServerID
+	// keyOrder has the changes of keys in the order of the reloads, so that all servers take the same steps.
+	keyOrder []config.KeyChange
 	// beforeKeyStep is the deployment before the last change of keys until the next step is due, and otherwise nil.
 	beforeKeyStep *config.Deployment
 	// siblingKeys, directoryLock and processState are the same in all modes of a process.

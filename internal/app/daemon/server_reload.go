@@ -38,9 +38,9 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 	credentials := mode.credentials
 	merged, deferredKeys, err := mode.configured.MergeReload(reloaded)
 	var next *config.LoadedServer
-	var keyOrder []deployment.ServerID
+	var keyOrder []config.KeyChange
 	if err == nil {
-		keyOrder = process.mode.configured.Deployment.OrderRekeyedServers(merged.Deployment, mode.keyOrder)
+		keyOrder = process.mode.configured.QueueKeyChanges(merged, mode.keyOrder)
 		next = process.mode.configured.LimitKeyChanges(merged, keyOrder, maxRekeyedCount)
 		compared := *mode.configured
 		compared.Subnets, compared.SubnetMapFile = next.Subnets, next.SubnetMapFile

@@ -100,7 +100,6 @@ func checkKeyOrder(t *testing.T, missesFirstReload bool) {
 // lab-2 may have reopened with its first new key before the second reload, so lab-1 must take that step too.
 func TestSecondReplacementOfAKeyKeepsThePendingKeyStep(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-input2")
 	meeting, cluster := writeLoopbackMeeting(t, 2)
 	serverURLs := cluster.Deployment.GetServerURLs()
 	var isLockReleased atomic.Bool

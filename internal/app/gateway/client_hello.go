@@ -16,7 +16,7 @@ func isPlaintextHandshake(packet []byte) bool {
 
 // isClientHello reports whether packet starts with a DTLS ClientHello.
 //
-// The UDP sockets send such a packet twice. ffmpeg drops the first, and would then send the media of DTLS's retransmission
+// The UDP sockets send such a packet three times. ffmpeg drops the first, and would then send the media of DTLS's retransmission
 // timeout of 1 s ahead of the clock, which attendees hear as delay. That timeout must not be shortened instead: if a repeated
 // flight reaches ffmpeg after the end of its handshake, it sends only one packet for each that it receives from then on.
 func isClientHello(packet []byte) bool {
@@ -39,4 +39,12 @@ func (filter *lastFlightFilter) isRedundant(packet []byte, destination net.Addr)
 	header := [messageHeaderBytes]byte(packet[messageTypeOffset:])
 	address, isUDP := destination.(*net.UDPAddr)
 	return isUDP && isLocalIP(address.IP) && !filter.firstHeader.CompareAndSwap(nil, &header) && *filter.firstHeader.Load() == header
+}
+
+// getExtraCopyCount returns how often a UDP socket repeats packet. ffmpeg drops the first ClientHello, and the path may lose another.
+func getExtraCopyCount(packet []byte) int {
+	if isClientHello(packet) {
+		return 2
+	}
+	return 0
 }

@@ -22,6 +22,8 @@ type slowHandshakeSocket struct {
 	lastFlightDelay time.Duration
 	mutex           sync.Mutex
 	clientHellos    [][]byte
+	// lostHelloCount is the number of further ClientHellos to drop, as lost on the path.
+	lostHelloCount int
 	// helloTime is when the second ClientHello was read, which precedes the gateway's last flight.
 	helloTime       time.Time
 	lastFlightTimes []time.Time
@@ -40,7 +42,7 @@ func (socket *slowHandshakeSocket) ReadFrom(buffer []byte) (int, net.Addr, error
 	} else if socket.clientHellos = append(socket.clientHellos, bytes.Clone(buffer[:length])); len(socket.clientHellos) == 2 {
 		socket.helloTime = time.Now()
 	}
-	isDropped, isDelayed := isHello && len(socket.clientHellos) == 1, !isHello && len(socket.lastFlightTimes) == 1
+	isDropped, isDelayed := isHello && len(socket.clientHellos) <= 1+socket.lostHelloCount, !isHello && len(socket.lastFlightTimes) == 1
 	socket.mutex.Unlock()
 	if isDropped {
 		return socket.ReadFrom(buffer)
@@ -68,6 +70,26 @@ func TestSlowPublisherReceivesNoEarlyHandshakeRetransmission(t *testing.T) {
 			}
 			if !bytes.Equal(socket.clientHellos[0], socket.clientHellos[1]) {
 				t.Error("the second ClientHello is a retransmission after a timeout, expected a copy of the first")
+			}
+		})
+	}
+}
+
+func TestLostClientHelloNeedsNoRetransmissionTimeout(t *testing.T) {
+	for name, config := range map[string]gateway.Config{"session socket": {}, "shared socket": serverConfig} {
+		t.Run(name, func(t *testing.T) {
+			test := newFixture(t, config)
+			client, socket := test.newSlowPublisher(0, true)
+			socket.mutex.Lock()
+			socket.lostHelloCount = 1
+			socket.mutex.Unlock()
+			test.connectClient(client, "/whip")
+
+			socket.mutex.Lock()
+			defer socket.mutex.Unlock()
+			// A retransmission has a new record sequence number.
+			if !bytes.Equal(socket.clientHellos[0], socket.clientHellos[2]) {
+				t.Error("the third ClientHello is a retransmission after a timeout, expected a copy of the first")
 			}
 		})
 	}

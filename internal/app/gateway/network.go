@@ -55,7 +55,7 @@ func (socket batchingSocket) WriteTo(packet []byte, destination net.Addr) (int, 
 		return len(packet), nil
 	}
 	deadline := socket.tracks.notePacket(packet, nil)
-	if isClientHello(packet) {
+	for range getExtraCopyCount(packet) {
 		_, _ = socket.writer.WriteBefore(packet, destination, deadline) // The next call reports an error.
 	}
 	return socket.writer.WriteBefore(packet, destination, deadline)

@@ -22,7 +22,7 @@ type sharedPacketConn struct {
 
 func (connection sharedPacketConn) WriteTo(packet []byte, destination net.Addr) (int, error) {
 	deadline := connection.gateway.tracks.notePacket(packet, nil)
-	if isClientHello(packet) {
+	for range getExtraCopyCount(packet) {
 		_, _ = connection.WriteBefore(packet, destination, deadline) // The next call reports an error.
 	}
 	return connection.WriteBefore(packet, destination, deadline)

@@ -24,3 +24,9 @@ On real processes, both uplinks and the backbone give 30 frames/s.
 The switch behind a backbone has no Go test: at 1 Mbit/s, the link model's short queue lets no thumbnail through either.
 
 **Cost.** A speaker's first such turn still lacks their picture for 4 to 8 s. Main video returns 1 to 2 s later than the link does, or up to 20 s after a relapse.
+
+**Open.** Two tests are marked. The same checks pass on wide links.
+
+- `TestFirstTurnOnANarrowUplinkHasAPicture`: at 600 kbit/s, the main channel has no frame of the speaker from 1 to 3 s into their first turn.
+- `TestRegionBehindANarrowBackboneHasAPicture`: behind a narrow backbone the fallback thumbnail plays few frames, and none at 700 kbit/s.
+  The link model's queue is short, so this test does not separate the bug from n-delivery6. It passed with the overflow rule that was undone for n-links1.

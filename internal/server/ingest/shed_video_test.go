@@ -8,6 +8,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -122,4 +123,55 @@ func TestSpeakersStaySelectableWhileTheBackboneShedsTheirMainVideo(t *testing.T)
 			t.Fatalf("the remote region's speakers at %v are %+v, expected 2 with main video", cluster.Now, speakers)
 		}
 	}
+}
+
+// checkPictureFrameRate expects at least 15 playable frames/s of id in server's main channel, from start until drainTime ago.
+func (cluster *cluster) checkPictureFrameRate(server *testServer, id media.SpeakerID, start time.Duration) {
+	cluster.t.Helper()
+	frameCount, end := 0, cluster.Now-drainTime
+	for _, frame := range server.cells.getPlayableFrames(media.MainChannel) {
+		if frame.stream.Speaker == id && frame.captureTime >= start && frame.captureTime < end {
+			frameCount++
+		}
+	}
+	if minCount := int(15 * (end - start).Seconds()); frameCount < minCount {
+		cluster.t.Errorf("server %v shows %d frames of speaker %d in %v, expected at least %d", server.id, frameCount, id, end-start, minCount)
+	}
+}
+
+func checkFirstTurnHasAPicture(t *testing.T, uplink link.Rate) {
+	cluster := startMeeting(t, getSingleRegionConfig(2))
+	cluster.speakers[2].limitUplink(uplink)
+	cluster.RunFor(5 * time.Second)
+	start := cluster.Now
+	cluster.command(0, control.Action{Kind: control.PinSpeaker, Speaker: 2}, 3*time.Second+drainTime)
+	cluster.checkPictureFrameRate(cluster.servers[0], 2, start+time.Second)
+}
+
+func TestFirstTurnOnAWideUplinkHasAPicture(t *testing.T) {
+	checkFirstTurnHasAPicture(t, speakerAccess.Uplink)
+}
+
+func TestFirstTurnOnANarrowUplinkHasAPicture(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-delivery2")
+	checkFirstTurnHasAPicture(t, 600e3)
+}
+
+func checkRemoteRegionHasAPicture(t *testing.T, bandwidth link.Rate) {
+	config := getDefaultConfig()
+	config.speakerRegions, config.backbone.Delay, config.backbone.Bandwidth = []int{0, 0}, 40*time.Millisecond, bandwidth
+	cluster := startMeeting(t, config)
+	cluster.RunFor(10 * time.Second)
+	start := cluster.Now
+	cluster.RunFor(10*time.Second + drainTime)
+	cluster.checkPictureFrameRate(cluster.getServer(1, 0), 1, start)
+}
+
+func TestRegionBehindAWideBackboneHasAPicture(t *testing.T) {
+	checkRemoteRegionHasAPicture(t, 1e9)
+}
+
+func TestRegionBehindANarrowBackboneHasAPicture(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-delivery2")
+	checkRemoteRegionHasAPicture(t, 700e3)
 }

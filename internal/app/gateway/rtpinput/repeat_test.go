@@ -8,6 +8,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // slideShow is an encoder that ignores PLI, and sends video only when a slide changes.
@@ -158,4 +159,27 @@ func TestRepetitionIsDatedBackOnlyIfItHoldsAReplacedSlide(t *testing.T) {
 	if len(repeated) == 0 || slices.ContainsFunc(repeated, func(frame publishedFrame) bool { return frame.GetSourceTime() > changeTime }) {
 		t.Errorf("%d frames were repeated, expected some, and none with a source time after the change", len(repeated))
 	}
+}
+
+// checkStillScreenArrivesAfterASwitch expects the current picture within 2 s of a server's request, after slideCount frames of 36 kB.
+func checkStillScreenArrivesAfterASwitch(t *testing.T, slideCount int) {
+	show := newSlideShow(t)
+	for range slideCount {
+		show.showSlide(36_000, 260*time.Millisecond)
+	}
+	show.waitWithRequests(2 * time.Second)
+	switchTime := show.now
+	show.receiver.RequestKeyFrame(show.now, media.MainVideo)
+	show.receiver.RestartRepetition(media.MainVideo)
+	show.waitWithRequests(2 * time.Second)
+	show.checkEverySlideIsDecodedOnce(media.MainVideo, switchTime)
+}
+
+func TestSwitchToAStillScreenOfFewFramesTakesUnderTwoSeconds(t *testing.T) {
+	checkStillScreenArrivesAfterASwitch(t, 4)
+}
+
+func TestSwitchToAStillScreenOfOneMegabyteTakesUnderTwoSeconds(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-delivery7")
+	checkStillScreenArrivesAfterASwitch(t, 28)
 }

@@ -10,6 +10,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
@@ -78,6 +79,16 @@ func TestEveryAttendeeRegainsThePicture(t *testing.T) {
 func TestResumedAttendeePlaysNoLateAudioAfterARegionRestart(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 1401225)
+}
+
+func TestExportAfterPowerLossesOnSlowDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-campaign7")
+	checkSeedsPass(t, 3000145)
+}
+
+func TestExportAfterPowerLossesOnFullDisks(t *testing.T) {
+	knownbug.ExpectFailure(t, "n-campaign7")
+	checkSeedsPass(t, 3000715)
 }
 
 func checkSeedsPass(t *testing.T, seeds ...uint64) {

@@ -102,8 +102,12 @@ func newPicture(stream *indexedStream, source *indexedSource) *picture {
 	return result
 }
 
+func convertToMilliseconds(start, end time.Duration) ranges.Range {
+	return ranges.Range{First: uint32(max(start, 0).Milliseconds()), End: uint32(end.Milliseconds())}
+}
+
 func (picture *picture) iterateSpans(start, end time.Duration) iter.Seq[ranges.Range] {
-	return picture.spans.IterateOverlaps(ranges.Range{First: uint32(max(start, 0).Milliseconds()), End: uint32(end.Milliseconds())})
+	return picture.spans.IterateOverlaps(convertToMilliseconds(start, end))
 }
 
 // isDecodable reports whether the stream has a picture at any time from start up to end.
@@ -119,6 +123,44 @@ type cut struct {
 	picture *picture
 	index   int
 	time    time.Duration
+}
+
+// listCuts returns the key frames from start up to end.
+func (picture *picture) listCuts(start, end time.Duration) (cuts []cut) {
+	first := picture.findFrame(start)
+	for offset, frame := range picture.frames[first:picture.findFrame(end)] {
+		if frame.IsKey {
+			cuts = append(cuts, cut{picture: picture, index: first + offset, time: frame.GetTime()})
+		}
+	}
+	return cuts
+}
+
+// newShot converts span, which is in milliseconds.
+func (picture *picture) newShot(span ranges.Range) history.Shot {
+	return history.Shot{Stream: picture.id, Start: time.Duration(span.First) * time.Millisecond, End: time.Duration(span.End) * time.Millisecond}
+}
+
+// findFallbackShots returns the decodable parts of thumbnail in those gaps of mainVideo within part that exceed
+// history.MaxStillDuration. Main video that is decodable for less than maxHoldDuration does not end a gap.
+func findFallbackShots(part history.Shot, mainVideo, thumbnail *picture) (shots []history.Shot) {
+	var whole, covered ranges.Set
+	whole.AddRange(convertToMilliseconds(part.Start, part.End))
+	for span := range mainVideo.iterateSpans(part.Start, part.End) {
+		if decodable := mainVideo.newShot(span); decodable.End-decodable.Start >= maxHoldDuration {
+			covered.AddRange(span)
+		}
+	}
+	for _, missing := range whole.GetDifference(covered) {
+		if gap := mainVideo.newShot(missing); gap.End-gap.Start > history.MaxStillDuration {
+			for span := range thumbnail.iterateSpans(gap.Start, gap.End) {
+				if fallback := thumbnail.newShot(span); len(thumbnail.listCuts(fallback.Start, fallback.End)) > 0 {
+					shots = append(shots, fallback)
+				}
+			}
+		}
+	}
+	return shots
 }
 
 // shot is a history.Shot. With hasEntry, its first frame is a key frame.
@@ -139,28 +181,31 @@ type pictureSelector struct {
 // had taken off air, it keeps the current picture while that lasts, or takes that of the speaker who talks.
 func selectPicture(sources []*indexedSource, shots []history.Shot, loudest []history.Source) (track Track, skippedCount int) {
 	var candidates []cut
-	pictures := make(map[media.StreamID]*picture)
+	pictures, thumbnails := make(map[media.StreamID]*picture), make(map[media.StreamID]*picture)
 	for _, source := range sources {
-		stream := &source.streams[media.MainVideo]
-		if len(stream.frames) == 0 {
-			stream = &source.streams[media.ThumbnailVideo]
+		mainID := media.StreamID{Epoch: source.id.Epoch, Speaker: source.id.Speaker, Kind: media.MainVideo}
+		preferred := newPicture(&source.streams[media.MainVideo], source)
+		pictures[mainID], thumbnails[mainID] = preferred, newPicture(&source.streams[media.ThumbnailVideo], source)
+		if len(preferred.frames) == 0 {
+			preferred = thumbnails[mainID]
+			pictures[preferred.id] = preferred
 		}
-		pictures[stream.id] = newPicture(stream, source)
-		for index, candidate := range stream.frames {
-			if candidate.IsKey {
-				candidates = append(candidates, cut{picture: pictures[stream.id], index: index, time: candidate.GetTime()})
-			}
-		}
+		candidates = append(candidates, preferred.listCuts(0, math.MaxInt64)...)
 	}
 	selector := pictureSelector{loudest: loudest}
 	for _, part := range shots {
-		if shown := pictures[part.Stream]; shown != nil {
-			for span := range shown.iterateSpans(part.Start, part.End) {
-				part.Start, part.End = time.Duration(span.First)*time.Millisecond, time.Duration(span.End)*time.Millisecond
-				first := shown.findFrame(part.Start)
-				selector.shots = append(selector.shots, shot{Shot: part, hasEntry: first < shown.findFrame(part.End) && shown.frames[first].IsKey})
+		shown, thumbnail := pictures[part.Stream], thumbnails[part.Stream]
+		if shown == nil {
+			continue
+		}
+		if thumbnail != nil {
+			for _, fallback := range findFallbackShots(part, shown, thumbnail) {
+				selector.addShots(shown, part.Start, fallback.Start)
+				selector.addShots(thumbnail, fallback.Start, fallback.End)
+				candidates, part.Start = append(candidates, thumbnail.listCuts(fallback.Start, fallback.End)...), fallback.End
 			}
 		}
+		selector.addShots(shown, part.Start, part.End)
 	}
 	slices.SortStableFunc(candidates, func(left, right cut) int { return cmp.Compare(left.time, right.time) })
 	for _, candidate := range candidates {
@@ -176,6 +221,18 @@ func selectPicture(sources []*indexedSource, shots []history.Shot, loudest []his
 		skippedCount += current.picture.addDecodableFrames(&track, current.index, end)
 	}
 	return track, skippedCount
+}
+
+// addShots appends the parts from start up to end in which shown is decodable.
+func (selector *pictureSelector) addShots(shown *picture, start, end time.Duration) {
+	if start >= end {
+		return
+	}
+	for span := range shown.iterateSpans(start, end) {
+		part := shown.newShot(span)
+		first := shown.findFrame(part.Start)
+		selector.shots = append(selector.shots, shot{Shot: part, hasEntry: first < shown.findFrame(part.End) && shown.frames[first].IsKey})
+	}
 }
 
 // findShot returns the shot at programmeTime or else the next one, or nil.
@@ -200,6 +257,9 @@ func (selector *pictureSelector) isCutNeeded(candidate cut) bool {
 		return false
 	case shot != nil && shot.Stream == candidate.picture.id && (shot.Start <= now || !isCurrentAlive):
 		return true
+	case shot != nil && shot.Start <= now && shot.Stream != current.id && history.GetSource(shot.Stream) == history.GetSource(current.id):
+		// The speaker stays the picture until the next key frame of their other stream.
+		return false
 	case isCurrentAlive:
 		// A still screen has no shot between its frames, and attendees went on seeing it.
 		lastTime := current.frames[max(current.findFrame(now)-1, 0)].GetTime()

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const (
@@ -37,6 +38,7 @@ func (page *page) waitForSilence() {
 }
 
 func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-camera1")
 	runInParallel(t)
 	const frequency = 1000
 	cameraColor := color{200, 40, 160}

@@ -19,7 +19,7 @@ type attendeeCommand struct {
 // Run serves the attendee page until a signal arrives, or the servers refuse the link.
 func (command *attendeeCommand) Run(ctx context.Context, logger *slog.Logger) error {
 	// An agent needs a few percent of one core. With more processors, each packet and frame wakes a second
-	// thread only to look for work (journal/sockets-driver.md).
+	// thread only to look for work (journal/decisions/sockets-driver.md).
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)
 	}

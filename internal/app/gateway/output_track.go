@@ -26,7 +26,7 @@ const (
 
 // A playout-delay extension bounds a browser's video buffer with two 12-bit values in units of 10 ms. A
 // browser does not align separate streams, so the range matches the least delay of its audio buffer, and
-// over a network also what jitter adds to that (journal/webrtc-gateway.md).
+// over a network also what jitter adds to that (journal/decisions/webrtc-gateway.md).
 var (
 	localPlayoutDelay  = []byte{0x00, 0x20, 0x02} // 20 ms.
 	remotePlayoutDelay = []byte{0x00, 0x30, 0x08} // 30 to 80 ms.

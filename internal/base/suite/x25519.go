@@ -10,7 +10,7 @@ import (
 )
 
 // x25519Agreement is Noise's 25519 function. It gives the results of noise.DH25519 in under a third of
-// the time, because that also computes the public key in every call. See journal/sessions.md.
+// the time, because that also computes the public key in every call. See journal/decisions/sessions.md.
 type x25519Agreement struct{}
 
 func (x25519Agreement) GenerateKeypair(entropy io.Reader) (noise.DHKey, error) {

@@ -19,7 +19,7 @@ const (
 	// maxOpenFileCount bounds the descriptors that are kept open for appends.
 	maxOpenFileCount = 16
 	// minBulkBytes is the size from which synced appends leave the page cache. Reusing their pages is faster
-	// than filling new ones; see journal/recording-integrity.md.
+	// than filling new ones; see journal/decisions/recording-integrity.md.
 	minBulkBytes = 1 << 20
 )
 

@@ -11,9 +11,9 @@
 // the machine and sends its output, so forwarding costs no copy and no second wake-up.
 //
 // A server's hosts have a poll interval: a wake-up costs more than a packet, and they receive thousands
-// of packets a second (journal/server-cost.md).
+// of packets a second (journal/decisions/server-cost.md).
 //
 // On Linux, the data path makes only system calls that cannot block, and makes them with RawSyscall.
 // An ordinary call wakes the runtime's monitor thread, which costs an idle agent more than its packets
-// do (journal/sockets-driver.md).
+// do (journal/decisions/sockets-driver.md).
 package native

@@ -28,7 +28,7 @@ const (
 )
 
 // CongestionControl is the TCP algorithm that a stream selects on Linux. CUBIC, the usual default, cannot carry a
-// meeting over a path that loses 0.5%. See journal/tcp-model.md.
+// meeting over a path that loses 0.5%. See journal/decisions/tcp-model.md.
 const CongestionControl = "bbr"
 
 // stream is one WebSocket connection and the packets that wait for its next flush.

@@ -2,7 +2,7 @@ package settings
 
 import "time"
 
-// Cells configures into how many groups a region divides its attendees. See journal/cell-assignment.md.
+// Cells configures into how many groups a region divides its attendees. See journal/decisions/cell-assignment.md.
 type Cells struct {
 	// MinGroupSize is the number of attendees per server above which a region uses all its servers. Every group needs its own seeds.
 	MinGroupSize int `yaml:"min_group_size"`

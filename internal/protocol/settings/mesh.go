@@ -40,14 +40,14 @@ const (
 type Mesh struct {
 	// Scheduler selects how attendees request chunks. PerChunkScheduler needs no uplink estimate and no
 	// trees, but spends the whole cap and still loses most main video, so it is only for comparisons
-	// (journal/pull-ahead.md).
+	// (journal/decisions/pull-ahead.md).
 	Scheduler string `yaml:"scheduler"`
 	// MainStripeCount and ThumbnailStripeCount are the numbers of stripes of the two classes of video.
 	MainStripeCount      int `yaml:"main_stripes"`
 	ThumbnailStripeCount int `yaml:"thumbnail_stripes"`
 	// SecondAudio selects who receives audio from two independent suppliers.
 	// SecondAudioAlways gains under 0.01% of audio for 10% more upload, so it suits only lossy links with
-	// upload to spare (journal/pull-ahead.md).
+	// upload to spare (journal/decisions/pull-ahead.md).
 	SecondAudio string `yaml:"second_audio"`
 	// LagTarget is the longest predicted time from the server until a supplier has passed a chunk on.
 	// A lower value makes the mesh shallower and costs more seeds.
@@ -58,7 +58,7 @@ type Mesh struct {
 	// MaxFanOut bounds the neighbors that one attendee supplies with one stripe.
 	MaxFanOut int `yaml:"max_fan_out"`
 	// DisabledDefence switches one defence off. That gains nothing; it is for the testbed, to show the
-	// failure that the defence contains (journal/defences.md).
+	// failure that the defence contains (journal/decisions/defences.md).
 	DisabledDefence string `yaml:"disabled_defence"`
 }
 

@@ -18,7 +18,7 @@ const (
 )
 
 // congestionControl models BBR, which the server selects, for a sender that is limited by its media. See
-// journal/tcp-model.md for the calibration.
+// journal/decisions/tcp-model.md for the calibration.
 type congestionControl struct {
 	openTime, roundTrip time.Duration
 	// window shrinks only when a queue overflows. It stands for BBR's estimate of the path's bandwidth.

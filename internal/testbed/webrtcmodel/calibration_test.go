@@ -153,7 +153,7 @@ func (path *path) sendVideo(duration time.Duration, sent video) (delays []time.D
 // wireBytes holds what the sender and the receiver send for an opening, in an idle second, and for a message.
 type wireBytes struct{ opening, idle, message [2]float64 }
 
-// checkWireBytes compares actual with the result of TestChromiumSendsTheRecordedBytes. See journal/page-model.md.
+// checkWireBytes compares actual with the result of TestChromiumSendsTheRecordedBytes. See journal/decisions/page-model.md.
 func checkWireBytes(t *testing.T, actual wireBytes) {
 	t.Helper()
 	expected := wireBytes{opening: [2]float64{3934, 3801}, idle: [2]float64{89, 91}, message: [2]float64{1181, 42}}
@@ -238,7 +238,7 @@ func TestDelayUnderLossResemblesChromiums(t *testing.T) {
 			}
 			maxRatio := 1 + delayTolerance
 			if test.video == wholeVideo && test.loss > 0.01 {
-				maxRatio = 2 // A known miss, on an association that is close to saturation. See journal/page-model.md.
+				maxRatio = 2 // A known miss, on an association that is close to saturation. See journal/decisions/page-model.md.
 			}
 			test.checkDelays(t, delays, maxRatio)
 		})

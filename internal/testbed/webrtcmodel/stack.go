@@ -1,6 +1,6 @@
 // Package webrtcmodel is the simulator's datachannel.Driver. It sends the packets that Chromium sends, with their sizes
 // and round trips, over the emulated network: STUN, connectivity checks, the DTLS and SCTP handshakes, consent checks, and
-// messages and acknowledgments under SCTP's congestion window. It encrypts nothing. journal/page-model.md has the measurements.
+// messages and acknowledgments under SCTP's congestion window. It encrypts nothing. journal/decisions/page-model.md has the measurements.
 //
 // All associations of a host share its one emulated port, so they also share a NAT mapping.
 package webrtcmodel

@@ -9,7 +9,7 @@ import (
 )
 
 // A frame of a shared screen can hold seconds of the main video's rate. The publisher then takes long to
-// send it, and encodes nothing until its rate control has made up for it (journal/encoders.md).
+// send it, and encodes nothing until its rate control has made up for it (journal/decisions/encoders.md).
 const (
 	// maxTransferDelay is the most by which the time to send frames may add to their age. The speaker does
 	// not send older frames live.

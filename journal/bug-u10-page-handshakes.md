@@ -1,20 +1,0 @@
-# U10: The handshakes of a burst of pages exceeded the floor
-
-**Found by:** A simulated burst of pages.
-
-**Symptom.** 13,000 pages that joined an empty region within 6 s exceeded its windows by 7%. With 8,000 in 1 s, 48 windows were over.
-
-**Cause.** The driver answered TLS handshakes before a cell knew of them, and they were debited afterwards.
-
-**Fix.** The listener answers a WebSocket's ClientHello once the server's pool has room for it, and the simulator's does the same. The bytes
-are only reserved, for 400 ms, so clients without a token take nothing from the media. Handshakes always get 40% of the floor, for failovers.
-Page loads and programs other than browsers never wait. A reverse proxy's handshakes, and the kernel's answer to a SYN, cannot be paced.
-
-**Test.** `TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget` and `TestHandshakesOfABurstOfPagesKeepTheCap`. The latter now judges the windows
-alone. Its run ends 1 s after the media starts, so its total is a case of [U11](bug-u11-cap-during-joins.md).
-
-**Cost.** 8,000 pages that arrive in 1 s at two idle servers are connected after 9 s instead of 3 s, and their admission starts 3 to 4 s
-later.
-
-**Open. What was tried.** Agents on TCP are not paced, nor is the first handshake of Firefox, which offers `h2`. Pacing every client without `h2`
-[closed health checks](bug-n-rescue2-paced-health-checks.md), which is worse. `TestHandshakesOfABurstOfAgentsOnTCPKeepTheCap` is marked as expected to fail.

@@ -4,7 +4,7 @@ import "slices"
 
 const audioKey, mainKey, thumbnailKey, pictureKey = "audio_on_time", "main_on_time", "thumbnail_on_time", "picture_on_time"
 
-// scenarioTargets adds the targets of each scenario that has some.
+// scenarioTargets adds the targets of each scenario of agents that has some.
 var scenarioTargets = map[string]func(list *targetList){
 	"all-hands": func(list *targetList) {
 		list.addQuality(0.065, 0.9995, 0.998)
@@ -17,14 +17,6 @@ var scenarioTargets = map[string]func(list *targetList){
 		list.addMaximum(list.classes, "uplink_queue_p99_ms", 50)
 		list.addMaximum(list.total, "site_copies", 1.5)
 	},
-	"all-browsers":                (*targetList).addAllBrowsersTargets,
-	"all-browsers-no-mdns":        (*targetList).addAllBrowsersTargets,
-	"half-browsers":               func(list *targetList) { list.addQuality(0.08, 0.999, 0.995) },
-	"home-day-browsers":           func(list *targetList) { list.addPageTargets(0.025) },
-	"rescue-storm-browsers":       func(list *targetList) { list.addPageTargets(0.04) },
-	"congestion-cascade-browsers": func(list *targetList) { list.addPageTargets(0.06) },
-	"server-faults-browsers":      func(list *targetList) { list.addPageTargets(0.075) },
-	"firewalled-offices-browsers": func(list *targetList) { list.addPageTargets(0.04) },
 	"home-day": func(list *targetList) {
 		list.addQuality(0.025, 0.9995, 0.998)
 		list.addMaximum(list.classes, "uplink_queue_p99_ms", 50)
@@ -89,11 +81,7 @@ var scenarioTargets = map[string]func(list *targetList){
 		list.addShare(selectPeriods(list.report.TotalTimeline, 13, 0), 0.999, audioKey)
 		list.addShare(selectPeriods(list.report.TotalTimeline, 20, 0), 0.97, pictureKey)
 	},
-	"region-restart": func(list *targetList) {
-		list.addEgress(list.total, "egress_share", 0.12)
-		list.addShareFrom(16, 0.999, audioKey)
-		list.addShareFrom(20, 0.99, mainKey, thumbnailKey)
-	},
+	"region-restart": func(list *targetList) { list.addOutageTargets(0.12, 16, 20) },
 	"not-a-lan": func(list *targetList) {
 		list.addEgress(list.total, "egress_share", 0.15)
 		list.addShare(list.classes, 0.999, audioKey)
@@ -116,20 +104,4 @@ var scenarioTargets = map[string]func(list *targetList){
 		list.addQuality(0.08, 0.9995, 0.998)
 		list.addShare(selectPeriods(list.report.Timeline, 0, 300), 0.995, mainKey)
 	},
-}
-
-func (list *targetList) addAllBrowsersTargets() {
-	list.addQuality(0.08, 0.999, 0.995)
-	list.addEgress(list.total, "mesh_egress_share", 0.02)
-	list.addMaximum(list.total, "site_copies", 2)
-	list.addStartup(2000, 4000)
-	list.addPageBytes(1_500_000)
-}
-
-// addPageTargets adds the targets of a scenario in pages whose egress target with agents is agentEgress.
-func (list *targetList) addPageTargets(agentEgress float64) {
-	list.addQuality(agentEgress+0.03, 0.999, 0.99)
-	if len(list.report.Events) > 0 {
-		list.addRecovery(5)
-	}
 }

@@ -36,6 +36,8 @@ type targetList struct {
 	report                  *Report
 	total, regions, classes []scope
 	targets                 []Target
+	// extraEgress is added to every limit on egress.
+	extraEgress float64
 }
 
 func selectScopes(prefix string, names []string, figures map[string]checker.Figures, excluded ...string) (scopes []scope) {
@@ -49,11 +51,11 @@ func selectScopes(prefix string, names []string, figures map[string]checker.Figu
 
 // listTargets returns nil unless the report's scenario has targets.
 func listTargets(report *Report) []Target {
-	addTargets, isKnown := scenarioTargets[report.Scenario]
-	if !isKnown {
+	addTargets, extraEgress := findTargets(report.Scenario)
+	if addTargets == nil {
 		return nil
 	}
-	list := &targetList{report: report, total: []scope{{"total", report.Total}}}
+	list := &targetList{report: report, total: []scope{{"total", report.Total}}, extraEgress: extraEgress}
 	list.regions, list.classes = list.selectOtherRegions(), list.selectOtherClasses()
 	addTargets(list)
 	list.addMinimum(list.total, "saved_share", 0.999)
@@ -80,7 +82,7 @@ func (list *targetList) addEgress(scopes []scope, key string, limit float64) {
 	if list.report.Scale <= smallScale {
 		limit += smallScaleEgress
 	}
-	list.addMaximum(scopes, key, limit)
+	list.addMaximum(scopes, key, limit+list.extraEgress)
 }
 
 // addShare adds the least share on time of each of keys.

@@ -37,8 +37,8 @@ func (random generator) drawMilliseconds(lowest, highest int) time.Duration {
 	return time.Duration(lowest+random.IntN(highest-lowest+1)) * time.Millisecond
 }
 
-// Draw returns the workload of seed.
-func Draw(seed uint64) *Workload {
+// DrawWithAgents returns the workload of seed without pages and without a fault of the whole region.
+func DrawWithAgents(seed uint64) *Workload {
 	random := generator{rand.New(rand.NewPCG(seed, 0x776f726b6c6f6164))}
 	workload := &Workload{
 		Seed: seed, AttendeeCount: random.drawLogUniform(minAttendeeCount, largeAttendeeCount), ServerCount: drawChoice(random, 2, 3, 3, 3, 4),

@@ -35,7 +35,7 @@ func TestFloorCarriesTheAudioOf165OnTCP(t *testing.T) {
 
 func TestAudioOnTCPStartsWithinTenSecondsWhereVideoPaysForIt(t *testing.T) {
 	t.Parallel()
-	checkNoProblem(t, workload.Draw(70127), "audio_stall")
+	checkNoProblem(t, workload.DrawWithAgents(70127), "audio_stall")
 }
 
 func TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap(t *testing.T) {
@@ -45,10 +45,10 @@ func TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap(t *testing.T) {
 
 func TestAudioBeyondTheFloorOutlastsADownlinkOutage(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "U8")
-	checkNoProblem(t, workload.Draw(43), "audio_stall")
+	checkNoProblem(t, workload.DrawWithAgents(43), "audio_stall")
 }
 
 func TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap(t *testing.T) {
 	t.Parallel()
-	checkNoProblem(t, workload.Draw(70324), "egress_cap")
+	checkNoProblem(t, workload.DrawWithAgents(70324), "egress_cap")
 }

@@ -25,7 +25,7 @@ func newSmallWorkload(attendeeCount int, classes ...workload.Class) *workload.Wo
 }
 
 func drawWithoutEvents(seed uint64) *workload.Workload {
-	drawn := workload.Draw(seed)
+	drawn := workload.DrawWithAgents(seed)
 	drawn.Events = nil
 	return drawn
 }

@@ -29,6 +29,7 @@ func (workload *Workload) listSimplifications() (candidates []*Workload) {
 		addCandidate(class.Site.Size > 0, func(candidate *Workload) { candidate.Classes[index].Site = scenario.Site{} })
 	}
 	addCandidate(workload.Media != referenceMedia, func(candidate *Workload) { candidate.Media = referenceMedia })
+	addCandidate(workload.PagePercent > 0, func(candidate *Workload) { candidate.PagePercent = 0 })
 	addCandidate(workload.ChurnPercent > 0, func(candidate *Workload) { candidate.ChurnPercent = 0 })
 	addCandidate(workload.PlannedAttendeeCount > workload.AttendeeCount, func(candidate *Workload) {
 		candidate.PlannedAttendeeCount = candidate.AttendeeCount

@@ -59,7 +59,9 @@ type Workload struct {
 	Classes                 []Class
 	Media                   Media
 	ChurnPercent            int
-	Events                  []Event
+	// PagePercent is the share of the attendees that run in a page.
+	PagePercent int
+	Events      []Event
 }
 
 // GetFirstJudgedSecond returns the second of the measured time from which the due quality is expected.

@@ -34,10 +34,33 @@ func TestDrawnWorkloadsAreValidScenariosOfEverySize(t *testing.T) {
 	}
 }
 
+func TestDrawnWorkloadsHavePagesUnderEachFaultOfAWholeRegion(t *testing.T) {
+	faultCounts := map[scenario.Action]int{}
+	for seed := range uint64(100) {
+		parsed, err := scenario.Parse("workload.yaml", []byte(workload.Draw(seed).FormatScenario()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		eventCounts := map[scenario.Action]int{}
+		for _, event := range parsed.Events {
+			eventCounts[event.Action]++
+			isReload := event.Action == scenario.ActionLeave && event.Select.Count > 0
+			if parsed.BrowserShare > 0 && (isReload || eventCounts[event.Action] == parsed.Regions[0].ServerCount) {
+				faultCounts[event.Action]++
+			}
+		}
+	}
+	for _, action := range []scenario.Action{scenario.ActionPauseServer, scenario.ActionKillServer, scenario.ActionLeave} {
+		if faultCounts[action] < 5 {
+			t.Errorf("%d of 100 workloads have pages and %v in the whole region, expected at least 5", faultCounts[action], action)
+		}
+	}
+}
+
 // Links that take longer than the deadline fail whatever the audience and the faults are.
 func TestFailingWorkloadShrinksToItsCause(t *testing.T) {
 	t.Parallel()
-	failing := workload.Draw(9)
+	failing := workload.DrawWithAgents(9)
 	failing.AttendeeCount, failing.Classes = 60, slices.Repeat(failing.Classes[:1], 2)
 	failing.Classes[1].Delay = 600 * time.Millisecond
 	failing.Events = []workload.Event{{Start: 0, End: 1, Keys: "action: change_address, select: {share: 2%}"}}

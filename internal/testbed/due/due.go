@@ -93,6 +93,9 @@ func (model *Model) listHosts(elapsed time.Duration) []host {
 		if attendee := &run.Attendees[index]; attendee.Start <= elapsed && elapsed < attendee.Leave && !isAbsent[index] {
 			access := getAccess(index)
 			hosts[index] = host{uplink: float64(max(access.Uplink-access.CrossTraffic, 0)), downlink: float64(access.Downlink), isPresent: true}
+			if run.Scenario.AccessClasses[attendee.Class].IsReceiveOnly {
+				hosts[index].uplink = 0
+			}
 		}
 	}
 	return hosts

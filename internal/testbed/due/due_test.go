@@ -47,6 +47,8 @@ func TestDueLevelsOfScenarios(t *testing.T) {
 		{"extends: downlink-outage.yaml", 5, "office picture, branch picture, fibre-open picture, fibre picture, cable picture, dsl picture, mobile picture, proxy picture"},
 		// The floor is 18 Mbit/s for 1,000, whose audio needs 60, and 16.1 for 50, whose picture needs 12.4.
 		{blocked, 0, "proxy nothing"},
+		{strings.Replace(blocked, "nat: udp_blocked", "can_upload: true", 1), 0, "proxy main"},
+		{strings.Replace(blocked, "nat: udp_blocked", "can_upload: false", 1), 0, "proxy nothing"},
 		{blocked + "regions: [{name: europe, attendees: 50, speakers: 12, servers: 3, diameter: 30ms}]", 0, "proxy picture"},
 	} {
 		if actual := describeLevels(t, testCase.text, testCase.second*time.Second); actual != testCase.expected {

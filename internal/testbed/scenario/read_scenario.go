@@ -90,13 +90,15 @@ func checkShareSum(source field, shares []float64) {
 
 func (reader *reader) readClasses(source field) {
 	for _, item := range source.readList(1, maxClassCount) {
-		class := item.readMapping(append([]string{"name", "share", "nat", "site"}, accessKeys...)...)
+		class := item.readMapping(append([]string{"name", "share", "nat", "site", "can_upload"}, accessKeys...)...)
 		reader.scenario.AccessClasses = append(reader.scenario.AccessClasses, AccessClass{
 			Name:   readNewName(class.getField("name"), &reader.classNames),
 			Share:  class.getField("share").readShare(),
 			Access: readAccess(class),
 			NAT:    readOptional(class.getField("nat"), NATNone, readNAT),
 			Site:   readOptional(class.getField("site"), Site{}, readSite),
+
+			IsReceiveOnly: !readOptional(class.getField("can_upload"), true, field.readBoolean),
 		})
 	}
 	checkShareSum(source, reader.getDefaultShares())

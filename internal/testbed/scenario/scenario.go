@@ -100,6 +100,8 @@ type AccessClass struct {
 	NAT   NAT
 	// Site has Size 0 if the class's attendees are not in offices.
 	Site Site
+	// IsReceiveOnly is true if the class's attendees have turned sharing off, as on a phone or a metered link.
+	IsReceiveOnly bool
 }
 
 // Site is an office of Size attendees that share a subnet, a NAT and a link.

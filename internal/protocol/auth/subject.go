@@ -3,6 +3,7 @@ package auth
 import (
 	"regexp"
 	"strings"
+	"sync"
 	"unicode"
 
 	"golang.org/x/text/unicode/norm"
@@ -11,10 +12,21 @@ import (
 // addressPattern captures an address that has no punctuation at either end.
 const addressPattern = `(?:mailto:)*([\pL\pN_][^<>:"\s]*@[^<>:"\s]*[\pL\pN])`
 
-// decoratedAddress matches one address as mail clients copy it. Group 1 is the display name, and one
+// decoratedAddress has no initializer, which would link the regular expression compiler into the page's module.
+var decoratedAddress struct {
+	sync.Once
+	*regexp.Regexp
+}
+
+// matchDecoratedAddress matches one address as mail clients copy it. Group 1 is the display name, and one
 // of the other groups is the address.
-var decoratedAddress = regexp.MustCompile(
-	`^(?:([^<>]*)<\s*` + addressPattern + `\s*>|['"]` + addressPattern + `['"]|` + addressPattern + `)[.,;\s]*$`)
+func matchDecoratedAddress(subject string) (groups []string) {
+	decoratedAddress.Do(func() {
+		decoratedAddress.Regexp = regexp.MustCompile(
+			`^(?:([^<>]*)<\s*` + addressPattern + `\s*>|['"]` + addressPattern + `['"]|` + addressPattern + `)[.,;\s]*$`)
+	})
+	return decoratedAddress.FindStringSubmatch(subject)
+}
 
 // NormalizeSubject returns the one form in which subjects are stored and compared. It is idempotent.
 //
@@ -42,7 +54,7 @@ func stripDecoration(subject string) string {
 	if !strings.ContainsAny(subject, `<'":`) && !strings.ContainsAny(subject[len(subject)-1:], ".,;") {
 		return subject
 	}
-	groups := decoratedAddress.FindStringSubmatch(subject)
+	groups := matchDecoratedAddress(subject)
 	if groups == nil {
 		return subject
 	}

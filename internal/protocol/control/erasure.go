@@ -3,15 +3,21 @@ package control
 import (
 	"crypto/sha256"
 	"fmt"
-	"regexp"
+	"strings"
 )
 
-var pseudonymPattern = regexp.MustCompile(`^erased-[0-9a-f]{24}$`)
+func isPseudonym(subject string) bool { return isPrefixedHex(subject, "erased-", 24) }
+
+// isPrefixedHex reports whether text is prefix followed by digitCount lower-case hexadecimal digits.
+func isPrefixedHex(text, prefix string, digitCount int) bool {
+	digits, hasPrefix := strings.CutPrefix(text, prefix)
+	return hasPrefix && len(digits) == digitCount && strings.Trim(digits, "0123456789abcdef") == ""
+}
 
 // GetPseudonym returns what replaces subject after its erasure. It is idempotent. Whoever knows subject can compute it, which
 // keeps a removed person's links refused.
 func GetPseudonym(subject string) string {
-	if pseudonymPattern.MatchString(subject) {
+	if isPseudonym(subject) {
 		return subject
 	}
 	digest := sha256.Sum256([]byte("meshrelay erasure 1\x00" + subject))

@@ -54,7 +54,7 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 			siteCommands[entry.Text] = append(siteCommands[entry.Text], entry)
 		case RevokeSubject:
 			snapshot.revokedSubjects[entry.Text], snapshot.removalIDs[entry.Text] = true, entry.ID
-			snapshot.hasRevokedPseudonym = snapshot.hasRevokedPseudonym || pseudonymPattern.MatchString(entry.Text)
+			snapshot.hasRevokedPseudonym = snapshot.hasRevokedPseudonym || isPseudonym(entry.Text)
 		}
 	}
 	snapshot.speakerCommands = speakerCommands

@@ -6,7 +6,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"regexp"
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/record"
@@ -56,10 +55,8 @@ func GetFileName(meeting string) string {
 	return fmt.Sprintf("control-%x", hash[:8])
 }
 
-var fileNamePattern = regexp.MustCompile(`^control-[0-9a-f]{16}$`)
-
 // IsFileName reports whether name can be a result of GetFileName.
-func IsFileName(name string) bool { return fileNamePattern.MatchString(name) }
+func IsFileName(name string) bool { return isPrefixedHex(name, "control-", 16) }
 
 // EncodeFile returns file in the current version.
 func EncodeFile(file File) []byte {

@@ -17,63 +17,71 @@ type adoption struct {
 	expiry   clock.Instant
 }
 
-// adoptions holds the nodes whose reported supplier has not joined yet.
+// adoptions keeps the links that joining members report.
 type adoptions struct {
+	topology *topology
+	capacity *uploadCapacity
+
+	// bySupplier holds the nodes whose reported supplier has not joined yet, and expiries the same in the order of their timeouts.
 	bySupplier map[wire.PeerID][]*node
-	queue      []adoption
+	expiries   []adoption
+}
+
+func newAdoptions(topology *topology, capacity *uploadCapacity) *adoptions {
+	return &adoptions{topology: topology, capacity: capacity, bySupplier: map[wire.PeerID][]*node{}}
 }
 
 // adoptSuppliers keeps the links that member reports and those that earlier members reported to it. It
 // returns whether member has any supplier.
-func (tracker *Tracker) adoptSuppliers(member *Member, join *wire.Join) (hasSupplier bool) {
+func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (hasSupplier bool) {
 	for index := range member.nodes {
 		own, supplierID := &member.nodes[index], join.Suppliers[index]
 		own.announced, hasSupplier = supplierID, hasSupplier || supplierID != wire.NoSupplier
-		switch supplier := tracker.memberByID[supplierID]; {
+		switch supplier := adoptions.topology.memberByID[supplierID]; {
 		case supplierID == wire.ServerSupplier:
-			tracker.attachNode(own, &own.tree.root)
+			adoptions.topology.attachNode(own, &own.tree.root)
 		case !supplierID.IsAttendee() || member.profile.Reachability == wire.Blocked && member.site == nil:
 		case supplier != nil:
-			tracker.adoptLink(own, supplier)
+			adoptions.adoptLink(own, supplier)
 		default:
 			own.isAdopting = true
-			tracker.adoptions.bySupplier[supplierID] = append(tracker.adoptions.bySupplier[supplierID], own)
-			tracker.adoptions.queue = append(tracker.adoptions.queue, adoption{supplier: supplierID, node: own, expiry: tracker.now.Add(adoptionTimeout)})
+			adoptions.bySupplier[supplierID] = append(adoptions.bySupplier[supplierID], own)
+			adoptions.expiries = append(adoptions.expiries, adoption{supplier: supplierID, node: own, expiry: adoptions.topology.now.Add(adoptionTimeout)})
 		}
 	}
-	for _, child := range tracker.adoptions.bySupplier[member.id] {
+	for _, child := range adoptions.bySupplier[member.id] {
 		if child.isAdopting {
-			tracker.adoptLink(child, member)
+			adoptions.adoptLink(child, member)
 		}
 	}
-	delete(tracker.adoptions.bySupplier, member.id)
+	delete(adoptions.bySupplier, member.id)
 	return hasSupplier
 }
 
-func (tracker *Tracker) adoptLink(own *node, supplier *Member) {
+func (adoptions *adoptions) adoptLink(own *node, supplier *Member) {
 	parent := &supplier.nodes[own.tree.index]
 	own.isAdopting = false
 	isBlocked := max(own.member.profile.Reachability, supplier.profile.Reachability) == wire.Blocked || supplier.isInMeshedSite()
 	if isBlocked && !own.member.sharesSite(supplier) || parent.isInSubtree(own) || !supplier.CanSupply() || supplier.isWaiting {
-		tracker.orphanNode(own)
+		adoptions.topology.orphanNode(own)
 		return
 	}
-	tracker.attachNode(own, parent)
-	tracker.setQuota(parent, int(max(parent.quota, parent.remoteCount)))
+	adoptions.topology.attachNode(own, parent)
+	adoptions.capacity.setQuota(parent, int(max(parent.quota, parent.remoteCount)))
 	if parent.parent == nil {
-		tracker.enqueueNode(parent)
+		adoptions.topology.enqueueNode(parent)
 	}
 }
 
-func (tracker *Tracker) expireAdoptions() {
-	for len(tracker.adoptions.queue) > 0 && tracker.adoptions.queue[0].expiry <= tracker.now {
-		expired := tracker.adoptions.queue[0]
-		tracker.adoptions.queue[0] = adoption{}
-		tracker.adoptions.queue = tracker.adoptions.queue[1:]
-		delete(tracker.adoptions.bySupplier, expired.supplier)
+func (adoptions *adoptions) expireAdoptions() {
+	for len(adoptions.expiries) > 0 && adoptions.expiries[0].expiry <= adoptions.topology.now {
+		expired := adoptions.expiries[0]
+		adoptions.expiries[0] = adoption{}
+		adoptions.expiries = adoptions.expiries[1:]
+		delete(adoptions.bySupplier, expired.supplier)
 		if expired.node.isAdopting {
 			expired.node.isAdopting = false
-			tracker.orphanNode(expired.node)
+			adoptions.topology.orphanNode(expired.node)
 		}
 	}
 }

@@ -49,24 +49,26 @@ func (member *Member) TakesCoalescedManifests(now clock.Instant) bool {
 }
 
 // SetCoalescingSaving sets the bytes per second of headers that a member with coalesced manifests is not sent.
-func (tracker *Tracker) SetCoalescingSaving(rate int) { tracker.excerptSavings.coalescingRate = rate }
+func (tracker *Tracker) SetCoalescingSaving(rate int) {
+	tracker.topology.excerptSavings.coalescingRate = rate
+}
 
 // SetExcerptSaving sets the bytes per second by which the excerpts of level are shorter than the manifests.
 func (tracker *Tracker) SetExcerptSaving(level stripe.Level, rate int) {
-	tracker.excerptSavings.levelRates[level] = rate
+	tracker.topology.excerptSavings.levelRates[level] = rate
 }
 
-func (tracker *Tracker) updateExcerptSavings() {
-	savings := &tracker.excerptSavings
+func (topology *topology) updateExcerptSavings() {
+	savings := &topology.excerptSavings
 	savings.totalRate = 0
-	for _, child := range tracker.trees[stripe.Base].root.children {
-		if child.member.TakesExcerpts(tracker.now) {
+	for _, child := range topology.trees[stripe.Base].root.children {
+		if child.member.TakesExcerpts(topology.now) {
 			savings.totalRate += savings.levelRates[child.member.level]
 			if child.member.profile.Reachability == wire.Blocked {
 				savings.totalRate -= streamHeaderRate
 			}
 		}
-		if child.member.profile.Reachability == wire.Blocked && child.member.TakesCoalescedManifests(tracker.now) {
+		if child.member.profile.Reachability == wire.Blocked && child.member.TakesCoalescedManifests(topology.now) {
 			savings.totalRate += savings.coalescingRate
 		}
 	}

@@ -88,58 +88,70 @@ func (record *reputation) countAvoided(now clock.Instant) (count int) {
 	return count
 }
 
-// HandleFault replaces a supplier that has failed member. It ignores a fault that names a replaced
-// supplier, and then returns false.
-func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
-	tracker.now = now
-	if tracker.isCausedBySiteLink(member, fault) {
+// faultHandler replaces and suspends the suppliers that members report.
+type faultHandler struct {
+	topology *topology
+	capacity *uploadCapacity
+	sites    *siteRegistry
+	siteLoss *siteLoss
+	levels   *levels
+	prober   *reachabilityProber
+
+	faultCounts [wire.FaultReasonCount]uint64
+}
+
+func newFaultHandler(topology *topology, capacity *uploadCapacity, sites *siteRegistry, siteLoss *siteLoss, levels *levels, prober *reachabilityProber) *faultHandler {
+	return &faultHandler{topology: topology, capacity: capacity, sites: sites, siteLoss: siteLoss, levels: levels, prober: prober}
+}
+
+func (faults *faultHandler) handleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
+	if faults.siteLoss.isCausedBySiteLink(member, fault) {
 		return false
 	}
 	for index := range member.nodes {
 		own := &member.nodes[index]
 		if fault.Stripes.Contains(index) && own.announced == fault.Supplier && fault.Supplier.IsAttendee() {
 			own.announced, own.isAdopting, isCurrent = noAnnouncement, false, true
-			tracker.orphanNode(own)
+			faults.topology.orphanNode(own)
 		}
 	}
 	if !isCurrent {
 		return false
 	}
-	tracker.faults[fault.Reason]++
-	record, supplier := &member.reputation, tracker.memberByID[fault.Supplier]
+	faults.faultCounts[fault.Reason]++
+	record, supplier := &member.reputation, faults.topology.memberByID[fault.Supplier]
 	record.avoided[record.avoidCount%len(record.avoided)] = avoidedPeer{
 		id: fault.Supplier, expiry: now.Add(avoidDuration), reason: fault.Reason, isLocal: supplier != nil && member.sharesSite(supplier),
 	}
 	record.avoidCount++
 	if fault.IsIsolated {
-		tracker.isolateMember(member)
+		faults.isolateMember(member)
 	} else if member.isCutOff(now) {
-		tracker.releaseMember(member)
+		faults.capacity.releaseMember(member)
 	}
 	if supplier != nil {
 		if record.countAvoided(now) < suspectReporterCount || fault.Reason == wire.CorruptFault || fault.Reason == wire.ShedFault {
-			tracker.recordSupplierFault(supplier, member, fault)
+			faults.recordSupplierFault(supplier, member, fault)
 		}
 		if fault.Reason == wire.UnreachableFault {
-			tracker.noteUnreachable(member, supplier)
+			faults.prober.noteUnreachable(member, supplier)
 		}
 	}
-	tracker.placePendingNodes()
 	return true
 }
 
 // isolateMember moves a member that hears no neighbor to the server, and its children to others.
-func (tracker *Tracker) isolateMember(member *Member) {
-	member.reputation.isolatedUntil = tracker.now.Add(avoidDuration)
-	tracker.releaseMember(member)
-	if member.level > stripe.PictureLevel && tracker.isServerBusy() {
+func (faults *faultHandler) isolateMember(member *Member) {
+	member.reputation.isolatedUntil = faults.topology.now.Add(avoidDuration)
+	faults.capacity.releaseMember(member)
+	if member.level > stripe.PictureLevel && faults.capacity.isServerBusy() {
 		// Its children are about to deliver less, so the allowance promises more than the budget will have.
-		member.demotionTime = tracker.now
-		tracker.setLevel(member, stripe.PictureLevel)
+		member.demotionTime = faults.topology.now
+		faults.levels.setLevel(member, stripe.PictureLevel)
 	}
 	for index := range member.nodes {
 		if own := &member.nodes[index]; own.getSupplierID().IsAttendee() {
-			tracker.orphanNode(own)
+			faults.topology.orphanNode(own)
 		}
 	}
 }
@@ -153,22 +165,22 @@ func (record *reputation) forgetOutage() {
 
 // recordSupplierFault moves all children of a supplier once several have given up on it, so that one member's
 // bad link or false claim affects nobody else.
-func (tracker *Tracker) recordSupplierFault(supplier, reporter *Member, fault wire.Fault) {
+func (faults *faultHandler) recordSupplierFault(supplier, reporter *Member, fault wire.Fault) {
 	childCount := 0
 	for index := range supplier.nodes {
 		own := &supplier.nodes[index]
 		childCount += len(own.children)
 		if fault.Stripes.Contains(index) {
-			tracker.setQuota(own, int(own.remoteCount))
+			faults.capacity.setQuota(own, int(own.remoteCount))
 		}
 	}
 	supplier.leavePool()
 	record := &supplier.reputation
-	if fault.Reason == wire.ShedFault || fault.Reason == wire.StarvedFault && !tracker.isTakeoverDue(supplier, reporter, fault.Stripes) {
+	if fault.Reason == wire.ShedFault || fault.Reason == wire.StarvedFault && !faults.sites.isTakeoverDue(supplier, reporter, fault.Stripes) {
 		return
 	}
-	if tracker.now.Sub(record.firstFaultTime) > faultWindow {
-		record.firstFaultTime, record.faultReporters = tracker.now, record.faultReporters[:0]
+	if faults.topology.now.Sub(record.firstFaultTime) > faultWindow {
+		record.firstFaultTime, record.faultReporters = faults.topology.now, record.faultReporters[:0]
 	}
 	if !slices.Contains(record.faultReporters, reporter.id) {
 		record.faultReporters = append(record.faultReporters, reporter.id)
@@ -178,7 +190,7 @@ func (tracker *Tracker) recordSupplierFault(supplier, reporter *Member, fault wi
 		// The children of a member of a LAN take all stripes from it, and an extra copy costs the whole site.
 		isConfirmed = len(record.faultReporters) >= 2 || childCount == 0 || reporter == supplier.site.standby
 	}
-	if !isConfirmed || tracker.now < record.suspendedUntil {
+	if !isConfirmed || faults.topology.now < record.suspendedUntil {
 		return
 	}
 	record.suspension = min(max(2*record.suspension, minSuspension), maxSuspension)
@@ -189,13 +201,13 @@ func (tracker *Tracker) recordSupplierFault(supplier, reporter *Member, fault wi
 	if fault.Reason == wire.CorruptFault {
 		record.suspension = max(record.suspension, corruptSuspension)
 	}
-	record.suspendedUntil = tracker.now.Add(record.suspension)
+	record.suspendedUntil = faults.topology.now.Add(record.suspension)
 	if fault.Reason == wire.StarvedFault {
-		tracker.noteTakeover(supplier.site)
+		faults.sites.noteTakeover(supplier.site)
 	}
 	if reporter.sharesLAN(supplier) && fault.Reason != wire.UnreachableFault {
-		tracker.replaceFirstMember(supplier)
+		faults.sites.replaceFirstMember(supplier)
 	} else {
-		tracker.releaseMember(supplier)
+		faults.capacity.releaseMember(supplier)
 	}
 }

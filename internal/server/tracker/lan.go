@@ -32,48 +32,48 @@ func (member *Member) IsSuppliedOnLAN() bool {
 }
 
 // placeOnLAN attaches own within its LAN. If the stripe has stopped entering, the standby brings it in.
-func (tracker *Tracker) placeOnLAN(own *node) bool {
+func (placement *placement) placeOnLAN(own *node) bool {
 	member := own.member
 	if !member.hasLANNeighbor() {
 		return false
 	}
 	standby := member.site.standby
 	if own.tree.index == stripe.SecondBase && standby != nil {
-		return tracker.placeSecondBase(own, standby)
+		return placement.placeSecondBase(own, standby)
 	}
-	parent := tracker.findLocalParent(own)
-	if parent == nil && standby != nil && standby != member && standby.isAvailable(tracker.now) {
-		if next := &standby.nodes[own.tree.index]; next.lag >= detachedLag && next.parent == nil && next.isNeeded() && tracker.placeNode(next) {
-			parent = tracker.findLocalParent(own)
+	parent := placement.findLocalParent(own)
+	if parent == nil && standby != nil && standby != member && standby.isAvailable(placement.topology.now) {
+		if next := &standby.nodes[own.tree.index]; next.lag >= detachedLag && next.parent == nil && next.isNeeded() && placement.placeNode(next) {
+			parent = placement.findLocalParent(own)
 		}
 	}
 	if parent != nil {
-		tracker.attachNode(own, parent)
+		placement.topology.attachNode(own, parent)
 	}
 	return parent != nil
 }
 
 // findLocalParent returns the node in the LAN of own with the least lag and room for a child, or nil. The member's supplier
 // of audio comes first: all trees of a LAN are then alike, and a member costs the server three directives.
-func (tracker *Tracker) findLocalParent(own *node) *node {
-	if tracker.settings.MaxFanOut == 0 {
+func (placement *placement) findLocalParent(own *node) *node {
+	if placement.topology.settings.MaxFanOut == 0 {
 		return nil
 	}
-	search := localSearch{own: own, bestCost: detachedLag, burstUtilization: tracker.getBurstUtilization(), fullCost: tracker.getFullCost()}
+	search := localSearch{own: own, bestCost: detachedLag, burstUtilization: placement.capacity.getBurstUtilization(), fullCost: placement.topology.getFullCost()}
 	if base := &own.member.nodes[stripe.Base]; base.isLocal && base != own {
-		tracker.considerLocalParent(&search, base.parent.member)
+		placement.considerLocalParent(&search, base.parent.member)
 		if search.bestCost < starvedPenalty {
 			return search.best
 		}
 	}
 	members, start := own.member.site.members, 0
 	if len(members) > localSampleCount {
-		start = tracker.random.IntN(len(members))
+		start = placement.topology.random.IntN(len(members))
 	}
 	// A sample can miss the few that have the stripe, and another copy would then enter.
 	hasEntered := own.member.site.entryCounts[own.tree.index] > 0
 	for offset := 0; offset < len(members) && (offset < localSampleCount || search.best == nil && hasEntered); offset++ {
-		tracker.considerLocalParent(&search, members[(start+offset)%len(members)])
+		placement.considerLocalParent(&search, members[(start+offset)%len(members)])
 	}
 	return search.best
 }
@@ -86,7 +86,7 @@ type localSearch struct {
 	fullCost         int
 }
 
-func (tracker *Tracker) considerLocalParent(search *localSearch, member *Member) {
+func (placement *placement) considerLocalParent(search *localSearch, member *Member) {
 	own := search.own
 	candidate := &member.nodes[own.tree.index]
 	if candidate.lag >= search.bestCost || candidate == own.parent {
@@ -95,14 +95,14 @@ func (tracker *Tracker) considerLocalParent(search *localSearch, member *Member)
 	// Each child may come to need all stripes.
 	capacity, childCount := member.getLocalCapacity(search.burstUtilization, search.fullCost), len(candidate.children)-int(candidate.remoteCount)
 	maxChildCount := min(max(capacity/search.fullCost, minLANCopyCount), maxLocalFanOut)
-	rate := tracker.getLocalRate(member) + own.tree.cost
+	rate := placement.getLocalRate(member) + own.tree.cost
 	// A stripe that has entered the site is always passed on once.
 	hasRoom := childCount < maxChildCount && rate <= capacity || childCount == 0 && candidate.isEntry() && rate <= member.uploadLimit
 	cost := candidate.lag + localHopLag*time.Duration(childCount)/time.Duration(maxChildCount)
-	if !hasRoom || cost >= search.bestCost || !member.isAvailable(tracker.now) || candidate.isInSubtree(own) {
+	if !hasRoom || cost >= search.bestCost || !member.isAvailable(placement.topology.now) || candidate.isInSubtree(own) {
 		return
 	}
-	if avoided := own.member.reputation.findAvoided(tracker.now, member.id); avoided != nil {
+	if avoided := own.member.reputation.findAvoided(placement.topology.now, member.id); avoided != nil {
 		cost += starvedPenalty
 		if avoided.reason != wire.StarvedFault || cost >= search.bestCost {
 			return
@@ -112,17 +112,17 @@ func (tracker *Tracker) considerLocalParent(search *localSearch, member *Member)
 }
 
 // improveLocalNode moves own to a local parent if it has a remote one, or one with much more lag.
-func (tracker *Tracker) improveLocalNode(own *node) bool {
+func (placement *placement) improveLocalNode(own *node) bool {
 	if !own.member.hasLANNeighbor() || own.tree.index == stripe.SecondBase && own.member.site.standby != nil {
 		return false
 	}
 	base := &own.member.nodes[stripe.Base]
 	isWithBase := own != base && own.isLocal && base.isLocal && own.parent.member == base.parent.member
 	// The directives of a move would cross a congested link, and a lost one starves the subtree.
-	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || own.member.IsSiteCongested(tracker.now)) {
+	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || own.member.IsSiteCongested(placement.topology.now)) {
 		return false
 	}
-	parent := tracker.findLocalParent(own)
+	parent := placement.findLocalParent(own)
 	if parent == nil {
 		return false
 	}
@@ -132,21 +132,21 @@ func (tracker *Tracker) improveLocalNode(own *node) bool {
 		maxLag = own.parent.lag + localHopLag
 	case own.isLocal:
 		maxLag = own.parent.lag - minLocalGain
-	case own.member.IsSiteCongested(tracker.now):
+	case own.member.IsSiteCongested(placement.topology.now):
 		maxLag = detachedLag // The link has no room for a second copy.
 	}
 	if parent.lag <= maxLag {
-		tracker.attachNode(own, parent)
+		placement.topology.attachNode(own, parent)
 	}
 	return parent.lag <= maxLag
 }
 
 // getLocalRate returns what the member uploads within its LAN, in bytes per second.
-func (tracker *Tracker) getLocalRate(member *Member) int {
+func (placement *placement) getLocalRate(member *Member) int {
 	rate := 0
 	for index := range member.nodes {
 		own := &member.nodes[index]
-		rate += (len(own.children) - int(own.remoteCount)) * tracker.trees[index].cost
+		rate += (len(own.children) - int(own.remoteCount)) * placement.topology.trees[index].cost
 	}
 	return rate
 }
@@ -173,19 +173,19 @@ func (member *Member) canExport() bool {
 }
 
 // getExportCapacity returns what an exporter of a LAN may upload to other networks, in bytes per second.
-func (tracker *Tracker) getExportCapacity(member *Member) int {
+func (capacity *uploadCapacity) getExportCapacity(member *Member) int {
 	freeRate := max(member.uplinkRate-len(member.site.members)*memberControlRate, 0)
-	share := min(tracker.utilization.current, maxExportUtilization) * float64(freeRate) / float64(member.site.getExporterCount())
-	if tracker.hasSeenPage {
-		share = min(share, float64(maxChannelExportCopyCount*tracker.getFullCost()/member.site.getExporterCount()))
+	share := min(capacity.utilization.current, maxExportUtilization) * float64(freeRate) / float64(member.site.getExporterCount())
+	if capacity.topology.hasSeenPage {
+		share = min(share, float64(maxChannelExportCopyCount*capacity.topology.getFullCost()/member.site.getExporterCount()))
 	}
 	return min(int(share), int((maxUtilization-localUtilization)*float64(member.getSiteRate())), member.uploadLimit/2, maxUploadRate)
 }
 
 // positionLANRelay gives a relay on a LAN a position from which it can supply within limit. It replaces the member that
 // brings the stripe into the site, so that no second copy enters.
-func (tracker *Tracker) positionLANRelay(relay *node, limit time.Duration) bool {
-	if relay.parent == nil && tracker.placeOnLAN(relay) && relay.getOutputLag() <= limit {
+func (placement *placement) positionLANRelay(relay *node, limit time.Duration) bool {
+	if relay.parent == nil && placement.placeOnLAN(relay) && relay.getOutputLag() <= limit {
 		return true
 	}
 	entry := relay
@@ -195,11 +195,11 @@ func (tracker *Tracker) positionLANRelay(relay *node, limit time.Duration) bool 
 	if entry != relay && (entry.quota > 0 || entry.parent == nil) {
 		return false
 	}
-	if !tracker.placeOnPeer(relay, limit) && !tracker.placeOnServer(relay, true) {
+	if !placement.placeOnPeer(relay, limit) && !placement.server.placeOnServer(relay, true) {
 		return false
 	}
 	if entry != relay && entry.parent != nil {
-		tracker.orphanNode(entry)
+		placement.topology.orphanNode(entry)
 	}
 	return true
 }

@@ -6,7 +6,6 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
-	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -115,15 +114,6 @@ func (member *Member) isAvailable(now clock.Instant) bool {
 		!member.isCutOff(now)
 }
 
-// isNew reports whether own should wait for a relay instead of loading a busy server.
-func (tracker *Tracker) isNew(own *node) bool {
-	start := own.member.admissionTime
-	if own.tree.index == stripe.Base {
-		start = own.member.joinTime
-	}
-	return tracker.now.Sub(start) < joinTimeout && own.member.profile.Reachability != wire.Blocked
-}
-
 // canReach reports whether the member can be a remote child of supplier. A member of a meshed site supplies only that site.
 func (member *Member) canReach(supplier *Member) bool {
 	if supplier.isInMeshedSite() {
@@ -149,131 +139,7 @@ func (member *Member) newDirective(action wire.Action, stripes stripe.Mask, reci
 	return directive
 }
 
-// AddMember tracks an attendee that is not a member, and assigns it suppliers. The tracker keeps the
-// level and the suppliers that join names. report is the attendee's first.
-func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile, join *wire.Join, report *wire.Report) *Member {
-	tracker.now = now
-	member := &Member{
-		Owner: owner, id: wire.GetPeerID(profile.Key), profile: profile, nodes: make([]node, len(tracker.trees)),
-		joinTime: now, admissionTime: now, accessDelay: defaultAccessDelay, index: len(tracker.members), promotionHold: minPromotionHold,
-	}
-	for index := range member.nodes {
-		member.nodes[index] = newNode(member, &tracker.trees[index])
-	}
-	tracker.members, tracker.memberByID[member.id] = append(tracker.members, member), member
-	member.joinReachability = profile.Reachability
-	tracker.hasSeenPage = tracker.hasSeenPage || profile.IsPage
-	tracker.joinSubnet(member)
-	member.profile.Reachability = member.getBestReachability()
-	tracker.countLevel(member, 1)
-	tracker.applyReport(member, report)
-	switch {
-	case tracker.settings.Scheduler == settings.PerChunkScheduler:
-		tracker.visitSwarmMember(member)
-		tracker.setLevel(member, member.maxLevel)
-	case tracker.adoptSuppliers(member, join):
-		tracker.setLevel(member, min(member.maxLevel, join.Level))
-	default:
-		member.isWaitAnnounced = join.IsArrival // It has nothing to withdraw.
-		tracker.enqueueMember(member)
-		if tracker.admission.joinBytes > 0 {
-			tracker.admitMember(member)
-		}
-	}
-	if tracker.needsMeasurement(member) {
-		tracker.requestMeasurement(member)
-	}
-	tracker.placePendingNodes()
-	return member
-}
-
-// RemoveMember stops tracking member and finds its children other suppliers. With isExpelled, its
-// neighbors are also told to disconnect it.
-func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpelled bool) {
-	tracker.now, member.isRemoved, member.neededStripes = now, true, 0
-	if isExpelled {
-		tracker.disconnectNeighbors(member)
-	}
-	tracker.countLevel(member, -1)
-	for index := range member.nodes {
-		own := &member.nodes[index]
-		own.isAdopting = false
-		tracker.releaseChildren(own)
-		tracker.detachNode(own)
-	}
-	tracker.leaveSubnet(member)
-	member.uploadLimit, member.neighbors = 0, nil
-	tracker.updateCapacity(member)
-	last := tracker.members[len(tracker.members)-1]
-	tracker.members[member.index], last.index = last, member.index
-	tracker.members[len(tracker.members)-1] = nil
-	tracker.members = tracker.members[:len(tracker.members)-1]
-	delete(tracker.memberByID, member.id)
-	tracker.placePendingNodes()
-}
-
-func (tracker *Tracker) disconnectNeighbors(member *Member) {
-	disconnect := func(neighbor *Member) {
-		tracker.outbox.SendDirective(neighbor, wire.Directive{Action: wire.DisconnectAction, Peer: member.id, Key: member.profile.Key})
-	}
-	for index := range member.nodes {
-		own := &member.nodes[index]
-		if own.getSupplierID().IsAttendee() {
-			disconnect(own.parent.member)
-		}
-		for _, child := range own.children {
-			disconnect(child.member)
-		}
-	}
-	for _, neighbor := range member.neighbors {
-		if !neighbor.isRemoved {
-			disconnect(neighbor)
-		}
-	}
-}
-
-// FindMember returns the member with id, or nil.
-func (tracker *Tracker) FindMember(id wire.PeerID) *Member { return tracker.memberByID[id] }
-
-// IsReporting reports whether the member with id has reported within reportTimeout.
-func (tracker *Tracker) IsReporting(id wire.PeerID) bool {
-	member := tracker.memberByID[id]
-	return member != nil && tracker.now.Sub(member.lastReport) < reportTimeout
-}
-
-// HandleReport updates what member can upload and receive.
-func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *wire.Report) {
-	tracker.now = now
-	if member.uplinkRate > 0 && report.UplinkRate > 5*member.uplinkRate/2 {
-		tracker.admission.lastUplinkRise = now
-	}
-	previousUplink, previousSiteRate, previousLimit := member.uplinkRate, member.siteRate, member.uploadLimit
-	previousLevel := member.maxLevel
-	tracker.applyReport(member, report)
-	tracker.handleReachedPeer(member, report.ReachedPeer)
-	if member.uplinkRate < previousUplink || member.siteRate < previousSiteRate || member.uploadLimit < previousLimit {
-		tracker.trimQuotas(member)
-	}
-	if member.maxLevel != previousLevel {
-		tracker.applyMaxLevel(member, previousLevel)
-	}
-	if tracker.needsMeasurement(member) {
-		tracker.requestMeasurement(member)
-	}
-	tracker.placePendingNodes()
-}
-
-func (tracker *Tracker) applyReport(member *Member, report *wire.Report) {
-	tracker.countLevel(member, -1)
-	member.lastReport, member.maxLevel = tracker.now, report.MaxLevel
-	member.uplinkRate, member.uploadLimit = report.UplinkRate, report.UploadLimit
-	if report.UplinkRate > member.peakUplinkRate {
-		member.peakUplinkRate, tracker.admission.isSorted = report.UplinkRate, tracker.admission.isSorted && !member.isWaiting
-	}
-	if report.RoundTrip > 0 {
-		member.accessDelay = max(report.RoundTrip/2-serverAccessDelay, time.Millisecond)
-	}
-	tracker.countLevel(member, 1)
-	tracker.applySitePath(member, report)
-	tracker.updateCapacity(member)
+// isServerOnly reports whether the member exchanges media with no peer.
+func (member *Member) isServerOnly() bool {
+	return member.profile.Reachability == wire.Blocked && !member.HasSiteNeighbor()
 }

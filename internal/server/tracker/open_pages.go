@@ -11,12 +11,12 @@ func (member *Member) needsOpenPage() bool {
 }
 
 // takeUntestedPage returns the page with the fastest uplink among a few that may be open, or nil.
-func (tracker *Tracker) takeUntestedPage(prober *Member) (best *Member) {
-	start := tracker.random.IntN(len(tracker.members))
-	for offset := range min(len(tracker.members), sampleCount) {
-		other := tracker.members[(start+offset)%len(tracker.members)]
+func (prober *reachabilityProber) takeUntestedPage(member *Member) (best *Member) {
+	start := prober.topology.random.IntN(len(prober.topology.members))
+	for offset := range min(len(prober.topology.members), sampleCount) {
+		other := prober.topology.members[(start+offset)%len(prober.topology.members)]
 		isCandidate := other.profile.IsPage && !other.isTestedForOpenness && other.profile.Reachability == wire.Cone
-		if isCandidate && other.capacity > 0 && !prober.sharesSubnet(other) && tracker.canBeProbed(other) &&
+		if isCandidate && other.capacity > 0 && !member.sharesSubnet(other) && prober.canBeProbed(other) &&
 			(best == nil || other.uplinkRate > best.uplinkRate) {
 			best = other
 		}
@@ -28,7 +28,7 @@ func (tracker *Tracker) takeUntestedPage(prober *Member) (best *Member) {
 }
 
 // setPageOpen changes a page from wire.Cone to wire.Open or back, and leaves it its children.
-func (tracker *Tracker) setPageOpen(page *Member, isOpen bool) {
+func (prober *reachabilityProber) setPageOpen(page *Member, isOpen bool) {
 	previous, next := wire.Open, wire.Cone
 	if isOpen {
 		previous, next = wire.Cone, wire.Open
@@ -36,11 +36,11 @@ func (tracker *Tracker) setPageOpen(page *Member, isOpen bool) {
 	if page.profile.Reachability != previous {
 		return
 	}
-	tracker.countLevel(page, -1)
+	prober.topology.countLevel(page, -1)
 	page.profile.Reachability, page.joinReachability = next, next
-	tracker.countLevel(page, 1)
+	prober.topology.countLevel(page, 1)
 	for index := range page.nodes {
 		page.nodes[index].updateSets()
 	}
-	tracker.updateCapacity(page)
+	prober.capacity.updateCapacity(page)
 }

@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"iter"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -24,64 +23,78 @@ const (
 	symmetricRank     = 1 << 20
 )
 
+// placement finds a node its supplier: in its site, among the relays, or the server. Its only state is the topology.
+type placement struct {
+	topology *topology
+	budget   *serverBudget
+	growth   *growth
+	capacity *uploadCapacity
+	siteLoss *siteLoss
+	server   *serverPlan
+}
+
+func newPlacement(topology *topology, budget *serverBudget, growth *growth, capacity *uploadCapacity, siteLoss *siteLoss, server *serverPlan) *placement {
+	return &placement{topology: topology, budget: budget, growth: growth, capacity: capacity, siteLoss: siteLoss, server: server}
+}
+
 // placeNode finds own a supplier, in the order of what it costs the server and the other members.
-func (tracker *Tracker) placeNode(own *node) bool {
-	member, limit := own.member, tracker.getLagLimit(own.tree)
-	relaxedLimit := max(limit, time.Duration(float64(tracker.settings.LagTarget)*lagRelaxation))
+func (placement *placement) placeNode(own *node) bool {
+	member, limit := own.member, placement.getLagLimit(own.tree)
+	relaxedLimit := max(limit, time.Duration(float64(placement.topology.settings.LagTarget)*lagRelaxation))
 	switch {
 	case own.isAdopting:
 		return true
 	case member.profile.Reachability == wire.Blocked:
-		if tracker.placeOnLAN(own) || tracker.placeOnPeer(own, limit) {
+		if placement.placeOnLAN(own) || placement.placeOnPeer(own, limit) {
 			return true
 		}
 		if own.tree.index == stripe.SecondBase && (member.site == nil || member != member.site.standby) {
 			return false
 		}
-		return !tracker.isDeferringFeed(own) && tracker.placeOnServer(own, true)
-	case tracker.settings.Scheduler == settings.PerChunkScheduler:
-		return tracker.placeInSwarm(own)
-	case own.tree.index == stripe.Base && member.isCutOff(tracker.now) && tracker.placeOnServer(own, true):
+		return !placement.growth.isDeferringFeed(own) && placement.server.placeOnServer(own, true)
+	case placement.topology.settings.Scheduler == settings.PerChunkScheduler:
+		return placement.placeInSwarm(own)
+	case own.tree.index == stripe.Base && member.isCutOff(placement.topology.now) && placement.server.placeOnServer(own, true):
 		return true
-	case own.tree.index != stripe.Base && member.isCutOff(tracker.now):
-		return own.tree.index != stripe.SecondBase && tracker.placeOnServer(own, true)
+	case own.tree.index != stripe.Base && member.isCutOff(placement.topology.now):
+		return own.tree.index != stripe.SecondBase && placement.server.placeOnServer(own, true)
 	}
-	if tracker.placeOnLAN(own) || tracker.isSurplusCopy(own) {
+	if placement.placeOnLAN(own) || placement.siteLoss.isSurplusCopy(own) {
 		return own.parent != nil
 	}
-	if tracker.placeOnPeer(own, limit) || own.tree.index == stripe.SecondBase && own.quota == 0 {
+	if placement.placeOnPeer(own, limit) || own.tree.index == stripe.SecondBase && own.quota == 0 {
 		return own.parent != nil
 	}
-	if own.quota == 0 && tracker.isServerBusy() {
-		if tracker.placeOnPeer(own, relaxedLimit) || tracker.reclaimUpload(own) && tracker.placeOnPeer(own, limit) {
+	if own.quota == 0 && placement.capacity.isServerBusy() {
+		if placement.placeOnPeer(own, relaxedLimit) || placement.reclaimUpload(own) && placement.placeOnPeer(own, limit) {
 			return true
 		}
-		if own.weight == 1 && tracker.isNew(own) && own.announced == wire.NoSupplier {
+		if own.weight == 1 && placement.topology.isNew(own) && own.announced == wire.NoSupplier {
 			return false
 		}
 	}
-	if tracker.isDeferringFeed(own) {
-		return tracker.placeOnPeer(own, relaxedLimit)
+	if placement.growth.isDeferringFeed(own) {
+		return placement.placeOnPeer(own, relaxedLimit)
 	}
-	return tracker.placeOnServer(own, true) || tracker.placeUnderRelay(own, relaxedLimit) || tracker.bridgeOnServer(own)
+	return placement.server.placeOnServer(own, true) || placement.placeUnderRelay(own, relaxedLimit) || placement.server.bridgeOnServer(own)
 }
 
 // placeOnPeer attaches own to an existing relay, or recruits or promotes one for it.
-func (tracker *Tracker) placeOnPeer(own *node, limit time.Duration) bool {
-	if own.member.isInMeshedSite() && tracker.placeInMeshedSite(own, limit) {
+func (placement *placement) placeOnPeer(own *node, limit time.Duration) bool {
+	if own.member.isInMeshedSite() && placement.placeInMeshedSite(own, limit) {
 		return true
 	}
 	if own.member.profile.Reachability == wire.Blocked {
 		return false
 	}
-	if tracker.placeUnderRelay(own, limit) {
+	if placement.placeUnderRelay(own, limit) {
 		return true
 	}
 	if own.quota > 0 {
-		return tracker.promoteStrongerRelay(own) && tracker.placeUnderRelay(own, limit)
+		return placement.promoteStrongerRelay(own) && placement.placeUnderRelay(own, limit)
 	}
-	relay := tracker.createRelay(own, limit, tracker.pickSpareMember)
-	return relay == own || relay != nil && tracker.placeUnderRelay(own, limit)
+	relay := placement.createRelay(own, limit, placement.pickSpareMember)
+	return relay == own || relay != nil && placement.placeUnderRelay(own, limit)
 }
 
 // parentSearch is the best position found so far for own.
@@ -98,43 +111,43 @@ func newParentSearch(own *node, limit time.Duration) parentSearch {
 }
 
 // placeUnderRelay attaches own to the relay with the least lag that has a vacancy or a child of lower rank.
-func (tracker *Tracker) placeUnderRelay(own *node, limit time.Duration) bool {
+func (placement *placement) placeUnderRelay(own *node, limit time.Duration) bool {
 	search, sets := newParentSearch(own, limit), &own.tree.sets
-	tracker.searchSet(&search, sets[vacantSet])
+	placement.searchSet(&search, sets[vacantSet])
 	if own.quota > 0 || own.weight > 1 {
-		tracker.searchSet(&search, sets[seedSet])
+		placement.searchSet(&search, sets[seedSet])
 	}
 	if search.best == nil && own.member.profile.Reachability == wire.Symmetric {
-		tracker.searchSet(&search, sets[openRelaySet])
+		placement.searchSet(&search, sets[openRelaySet])
 	} else if search.best == nil && own.quota > 0 {
-		tracker.searchSet(&search, sets[relaySet])
+		placement.searchSet(&search, sets[relaySet])
 	}
-	return tracker.finishSearch(&search)
+	return placement.finishSearch(&search)
 }
 
 // finishSearch takes the position that search has found, if any.
-func (tracker *Tracker) finishSearch(search *parentSearch) bool {
+func (placement *placement) finishSearch(search *parentSearch) bool {
 	if search.best == nil {
 		return false
 	}
 	if search.victim != nil {
-		tracker.orphanNode(search.victim)
+		placement.topology.orphanNode(search.victim)
 	}
-	tracker.attachNode(search.own, search.best)
+	placement.topology.attachNode(search.own, search.best)
 	return true
 }
 
-func (tracker *Tracker) searchSet(search *parentSearch, candidates []*node) {
+func (placement *placement) searchSet(search *parentSearch, candidates []*node) {
 	own := search.own
-	for candidate := range tracker.sampleNodes(candidates) {
+	for candidate := range placement.topology.sampleNodes(candidates) {
 		cost, isFull := candidate.getOutputLag(), candidate.remoteCount >= candidate.quota
-		if cost+search.reach > search.limit && (search.reach > 0 || !candidate.isOnServer()) || isFull && tracker.isRetrying {
+		if cost+search.reach > search.limit && (search.reach > 0 || !candidate.isOnServer()) || isFull && placement.server.isRetrying {
 			continue
 		}
 		if isFull {
 			cost += evictionPenalty
 		}
-		if cost-knownSupplierBonus >= search.bestCost || !tracker.canSupply(candidate, own) {
+		if cost-knownSupplierBonus >= search.bestCost || !placement.canSupply(candidate, own) {
 			continue
 		}
 		if own.member.hasSupplier(candidate.member) {
@@ -151,13 +164,13 @@ func (tracker *Tracker) searchSet(search *parentSearch, candidates []*node) {
 }
 
 // canSupply reports whether candidate may become the remote parent of own.
-func (tracker *Tracker) canSupply(candidate, own *node) bool {
+func (placement *placement) canSupply(candidate, own *node) bool {
 	supplier, member := candidate.member, own.member
 	if other := own.tree.index ^ 1; other <= stripe.SecondBase && member.nodes[other].getSupplierID() == supplier.id {
 		return false // The two suppliers of manifests must be independent.
 	}
-	return candidate != own.parent && member.canReach(supplier) && supplier.isAvailable(tracker.now) &&
-		!member.reputation.isAvoiding(tracker.now, supplier.id) && !candidate.isInSubtree(own)
+	return candidate != own.parent && member.canReach(supplier) && supplier.isAvailable(placement.topology.now) &&
+		!member.reputation.isAvoiding(placement.topology.now, supplier.id) && !candidate.isInSubtree(own)
 }
 
 func (member *Member) hasSupplier(supplier *Member) bool {
@@ -196,10 +209,10 @@ func (own *node) findWeakestChild() *node {
 
 // createRelay gives the member that pickMember returns a quota in the tree of own, and a position
 // from which it can supply within limit. The result may be own.
-func (tracker *Tracker) createRelay(own *node, limit time.Duration, pickMember func(*node) *Member) *node {
+func (placement *placement) createRelay(own *node, limit time.Duration, pickMember func(*node) *Member) *node {
 	for range relayAttemptCount {
 		member := pickMember(own)
-		for ; member != nil && !tracker.canReceive(member, own.tree.index); member = pickMember(own) {
+		for ; member != nil && !placement.topology.canReceive(member, own.tree.index); member = pickMember(own) {
 			member.leavePool()
 		}
 		if member == nil {
@@ -207,12 +220,12 @@ func (tracker *Tracker) createRelay(own *node, limit time.Duration, pickMember f
 		}
 		relay := &member.nodes[own.tree.index]
 		previousQuota := int(relay.quota)
-		quota := min(previousQuota+member.spare/own.tree.cost, tracker.getMaxQuota(member, own.tree))
-		if quota > previousQuota && (quota > 1 || member.isInMeshedSite()) && member.isAvailable(tracker.now) && !relay.isAdopting && (relay == own || tracker.canSupply(relay, own)) {
-			if tracker.setQuota(relay, quota); tracker.positionRelay(relay, limit) {
+		quota := min(previousQuota+member.spare/own.tree.cost, placement.capacity.getMaxQuota(member, own.tree))
+		if quota > previousQuota && (quota > 1 || member.isInMeshedSite()) && member.isAvailable(placement.topology.now) && !relay.isAdopting && (relay == own || placement.canSupply(relay, own)) {
+			if placement.capacity.setQuota(relay, quota); placement.positionRelay(relay, limit) {
 				return relay
 			}
-			tracker.setQuota(relay, previousQuota)
+			placement.capacity.setQuota(relay, previousQuota)
 		}
 		member.leavePool() // It returns with its next report.
 	}
@@ -220,13 +233,13 @@ func (tracker *Tracker) createRelay(own *node, limit time.Duration, pickMember f
 }
 
 // pickSpareMember keeps open members for symmetric NATs unless they have clearly more to spare.
-func (tracker *Tracker) pickSpareMember(own *node) *Member {
-	best, reachability := tracker.pools[wire.Open].getStrongest(), own.member.profile.Reachability
-	if cone := tracker.pools[wire.Cone].getStrongest(); cone != nil && reachability <= wire.Cone && (best == nil || 4*cone.spare >= 3*best.spare) {
+func (placement *placement) pickSpareMember(own *node) *Member {
+	best, reachability := placement.capacity.pools[wire.Open].getStrongest(), own.member.profile.Reachability
+	if cone := placement.capacity.pools[wire.Cone].getStrongest(); cone != nil && reachability <= wire.Cone && (best == nil || 4*cone.spare >= 3*best.spare) {
 		best = cone
 	}
-	if symmetric := tracker.pools[wire.Symmetric].getStrongest(); symmetric != nil && reachability == wire.Open && tracker.isServerBusy() &&
-		symmetric.spare >= 2*own.tree.cost && tracker.needsSymmetricUpload() {
+	if symmetric := placement.capacity.pools[wire.Symmetric].getStrongest(); symmetric != nil && reachability == wire.Open && placement.capacity.isServerBusy() &&
+		symmetric.spare >= 2*own.tree.cost && placement.capacity.needsSymmetricUpload() {
 		best = symmetric
 	}
 	if best == nil || best.spare < own.tree.cost {
@@ -239,60 +252,52 @@ func (tracker *Tracker) pickSpareMember(own *node) *Member {
 }
 
 // positionRelay moves relay toward the server if its children would be over limit where it is.
-func (tracker *Tracker) positionRelay(relay *node, limit time.Duration) bool {
+func (placement *placement) positionRelay(relay *node, limit time.Duration) bool {
 	if relay.isOnServer() || relay.getOutputLag() <= limit {
 		return true
 	}
 	if relay.member.hasLANNeighbor() {
-		return tracker.positionLANRelay(relay, limit)
+		return placement.positionLANRelay(relay, limit)
 	}
-	return tracker.placeOnPeer(relay, limit) || tracker.placeOnServer(relay, true)
+	return placement.placeOnPeer(relay, limit) || placement.server.placeOnServer(relay, true)
 }
 
 // promoteStrongerRelay makes a much stronger relay than own a seed, if there is one. A seed's fan-out
 // multiplies that of every relay below it.
-func (tracker *Tracker) promoteStrongerRelay(own *node) bool {
+func (placement *placement) promoteStrongerRelay(own *node) bool {
 	var strongest *node
-	for candidate := range tracker.sampleNodes(own.tree.sets[relaySet]) {
+	for candidate := range placement.topology.sampleNodes(own.tree.sets[relaySet]) {
 		if 2*candidate.quota >= 3*own.quota && !candidate.isOnServer() && !candidate.isLocal && candidate.lag < detachedLag &&
-			(strongest == nil || candidate.quota > strongest.quota) && tracker.canSupply(candidate, own) {
+			(strongest == nil || candidate.quota > strongest.quota) && placement.canSupply(candidate, own) {
 			strongest = candidate
 		}
 	}
-	return strongest != nil && tracker.placeOnServer(strongest, false)
+	return strongest != nil && placement.server.placeOnServer(strongest, false)
 }
 
 // reclaimUpload frees the upload of a relay in a lower class than own.
-func (tracker *Tracker) reclaimUpload(own *node) bool {
-	if !tracker.canPreempt || tracker.isRetrying {
+func (placement *placement) reclaimUpload(own *node) bool {
+	if !placement.server.canPreempt || placement.server.isRetrying {
 		return false
 	}
-	for index := len(tracker.trees) - 1; tracker.trees[index].class > own.tree.class; index-- {
+	for index := len(placement.topology.trees) - 1; placement.topology.trees[index].class > own.tree.class; index-- {
 		var strongest *node
-		for candidate := range tracker.sampleNodes(tracker.trees[index].sets[relaySet]) {
+		for candidate := range placement.topology.sampleNodes(placement.topology.trees[index].sets[relaySet]) {
 			if (strongest == nil || candidate.quota > strongest.quota) && own.member.canReach(candidate.member) {
 				strongest = candidate
 			}
 		}
 		if strongest != nil {
-			tracker.setQuota(strongest, 0)
+			placement.capacity.setQuota(strongest, 0)
 			return true
 		}
 	}
 	return false
 }
 
-// sampleNodes yields all of nodes, or sampleCount consecutive ones from a random index.
-func (tracker *Tracker) sampleNodes(nodes []*node) iter.Seq[*node] {
-	return func(yield func(*node) bool) {
-		start := 0
-		if len(nodes) > sampleCount {
-			start = tracker.random.IntN(len(nodes))
-		}
-		for offset := range min(len(nodes), sampleCount) {
-			if !yield(nodes[(start+offset)%len(nodes)]) {
-				return
-			}
-		}
+func (placement *placement) placeInSwarm(own *node) bool {
+	if !own.member.isSwarmSeed || !placement.server.placeOnServer(own, true) {
+		placement.topology.attachNode(own, &own.tree.swarm)
 	}
+	return true
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
-	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -20,8 +19,6 @@ const (
 	// unreachableMemory is the time after which a failed dial is forgotten.
 	unreachableWindow = 700 * time.Millisecond
 	unreachableMemory = 10 * time.Second
-	// provenLinkAge is the age at which a link would have been reported if its dial had failed.
-	provenLinkAge = 2 * time.Second
 	// Such a verdict is tested with a dial that moves no media, after minProbeInterval and then half as often each time.
 	minProbeInterval = 2500 * time.Millisecond
 	maxProbeInterval = 10 * time.Second
@@ -52,126 +49,95 @@ type reachabilityState struct {
 	isTestedForOpenness bool
 }
 
+// reachabilityProber lowers a member's reachability after failed dials, and tests those verdicts with probes.
+type reachabilityProber struct {
+	topology  *topology
+	announcer *announcer
+	capacity  *uploadCapacity
+	sites     *siteRegistry
+}
+
+func newReachabilityProber(topology *topology, announcer *announcer, capacity *uploadCapacity, sites *siteRegistry) *reachabilityProber {
+	return &reachabilityProber{topology: topology, announcer: announcer, capacity: capacity, sites: sites}
+}
+
 // noteUnreachable acts on a failed dial: a subnet that is no LAN or isolates its clients, a NAT that is stricter than
 // its probes showed, or a firewall.
-func (tracker *Tracker) noteUnreachable(member, supplier *Member) {
+func (prober *reachabilityProber) noteUnreachable(member, supplier *Member) {
 	isLocal := member.sharesSite(supplier)
 	if isLocal && member.pathKind == unmeasuredPath {
-		tracker.isolateNewMember(member)
+		prober.sites.isolateNewMember(member)
 		return
 	}
 	if supplier.profile.IsPage && member.profile.Reachability == wire.Symmetric && !member.sharesSite(supplier) {
-		tracker.setPageOpen(supplier, false)
+		prober.setPageOpen(supplier, false)
 	}
-	switch elapsed := tracker.now.Sub(member.lastUnreachable); {
+	switch elapsed := prober.topology.now.Sub(member.lastUnreachable); {
 	case elapsed < unreachableWindow:
 		return
 	case elapsed > unreachableMemory:
 		member.unreachableCount = 0
 	}
-	member.lastUnreachable = tracker.now
+	member.lastUnreachable = prober.topology.now
 	member.unreachableCount++
 	if member.unreachableCount < unreachableLimit && (!isLocal || member.unreachableCount < localUnreachableLimit) {
 		return
 	}
 	member.unreachableCount = 0
 	if isLocal {
-		tracker.splitSite(slices.Clone(member.site.members))
+		prober.sites.splitSite(slices.Clone(member.site.members))
 		return
 	}
 	lowered := min(max(member.profile.Reachability+1, wire.Symmetric), wire.Blocked)
 	if member.profile.Reachability == wire.Open && supplier.profile.Reachability == wire.Symmetric {
 		lowered = wire.Cone // A firewall before its public address filters as a cone NAT does.
 	}
-	tracker.setReachability(member, lowered)
-	member.probeTimer.restartTimer(tracker.now)
+	prober.setReachability(member, lowered)
+	member.probeTimer.restartTimer(prober.topology.now)
 	for index := range member.nodes {
 		if own := &member.nodes[index]; own.getSupplierID().IsAttendee() && !member.sharesSite(own.parent.member) {
-			tracker.orphanNode(own)
+			prober.topology.orphanNode(own)
 		}
 	}
 }
 
-// isolateNewMember takes a member that has never reached its site out of it, with its descendants. If nobody has reached
-// anybody, the site ends. Each would otherwise wait for the timeouts of its own dials.
-func (tracker *Tracker) isolateNewMember(first *Member) {
-	own, moved := first.site, []*Member{first}
-	if own.pathCounts[unmeasuredPath] == len(own.members) {
-		tracker.splitSite(slices.Clone(own.members))
-		return
-	}
-	for index := 0; index < len(moved); index++ {
-		for _, child := range moved[index].nodes[stripe.Base].children {
-			if child.member.site == own {
-				moved = append(moved, child.member)
-			}
-		}
-	}
-	tracker.splitSite(moved)
-}
-
-// splitSite makes a site of each group of members, all of one site, that working links connect. Probes merge those that
-// belong together, so two LANs with one address and one subnet end as two sites. The largest group of a whole site stays.
-func (tracker *Tracker) splitSite(members []*Member) {
-	roots, sizes := make([]*Member, len(members)), map[*Member]int{}
-	var largest *Member
-	for index, member := range members {
-		root := &member.nodes[stripe.Base]
-		for root.parent != nil && !root.isEntry() && root.member.pathKind != unmeasuredPath && tracker.now.Sub(root.attachTime) >= provenLinkAge {
-			root = root.parent
-		}
-		roots[index] = root.member
-		sizes[root.member]++
-		if sizes[root.member] > sizes[largest] && len(members) == len(member.site.members) {
-			largest = root.member
-		}
-	}
-	sites := map[*Member]*site{}
-	for index, member := range members {
-		if root := roots[index]; root != largest {
-			sites[root] = cmp.Or(sites[root], &site{})
-			tracker.moveToSite(member, sites[root])
-		}
-	}
-}
-
-func (tracker *Tracker) setReachability(member *Member, reachability wire.Reachability) {
+func (prober *reachabilityProber) setReachability(member *Member, reachability wire.Reachability) {
 	if !member.isInMeshedSite() {
 		for index := range member.nodes {
-			tracker.setQuota(&member.nodes[index], 0)
+			prober.capacity.setQuota(&member.nodes[index], 0)
 		}
 	}
-	tracker.countLevel(member, -1)
+	prober.topology.countLevel(member, -1)
 	member.profile.Reachability = reachability
-	tracker.countLevel(member, 1)
-	tracker.updateCapacity(member)
+	prober.topology.countLevel(member, 1)
+	prober.capacity.updateCapacity(member)
 }
 
 // probeVerdicts has the member dial a peer that it is assumed not to reach, if that is due.
-func (tracker *Tracker) probeVerdicts(member *Member) {
-	if tracker.now.Sub(member.lastProbe) < minProbeInterval {
+func (prober *reachabilityProber) probeVerdicts(member *Member) {
+	if prober.topology.now.Sub(member.lastProbe) < minProbeInterval {
 		return
 	}
 	var target *Member
 	switch own := member.site; {
-	case member.profile.Reachability > member.getBestReachability() && tracker.now >= member.probeTimer.next:
-		member.probeTimer.restartTimer(tracker.now)
-		target = tracker.findRemoteProbeTarget(member)
-	case own != nil && len(own.members) < len(member.subnet.members) && tracker.now >= own.probeTimer.next:
-		own.probeTimer.restartTimer(tracker.now)
-		isCandidate := func(other *Member) bool { return other.site != own && tracker.canBeProbed(other) }
-		failed := tracker.memberByID[member.probedPeer]
+	case member.profile.Reachability > member.getBestReachability() && prober.topology.now >= member.probeTimer.next:
+		member.probeTimer.restartTimer(prober.topology.now)
+		target = prober.findRemoteProbeTarget(member)
+	case own != nil && len(own.members) < len(member.subnet.members) && prober.topology.now >= own.probeTimer.next:
+		own.probeTimer.restartTimer(prober.topology.now)
+		isCandidate := func(other *Member) bool { return other.site != own && prober.canBeProbed(other) }
+		failed := prober.topology.memberByID[member.probedPeer]
 		target = cmp.Or(
-			tracker.findSubnetMember(member.subnet, func(other *Member) bool { return isCandidate(other) && (failed == nil || !other.sharesSite(failed)) }),
-			tracker.findSubnetMember(member.subnet, isCandidate),
+			prober.sites.findSubnetMember(member.subnet, func(other *Member) bool { return isCandidate(other) && (failed == nil || !other.sharesSite(failed)) }),
+			prober.sites.findSubnetMember(member.subnet, isCandidate),
 		)
-	case tracker.hasSeenPage && member.needsOpenPage():
-		target = tracker.takeUntestedPage(member)
+	case prober.topology.hasSeenPage && member.needsOpenPage():
+		target = prober.takeUntestedPage(member)
 	}
 	if target != nil {
-		member.probedPeer, member.lastProbe = target.id, tracker.now
-		tracker.outbox.SendDirective(target, member.newDirective(wire.ServeAction, 0, target))
-		tracker.outbox.SendDirective(member, target.newDirective(wire.ProbeAction, 0, member))
+		member.probedPeer, member.lastProbe = target.id, prober.topology.now
+		prober.announcer.outbox.SendDirective(target, member.newDirective(wire.ServeAction, 0, target))
+		prober.announcer.outbox.SendDirective(member, target.newDirective(wire.ProbeAction, 0, member))
 	}
 }
 
@@ -183,17 +149,17 @@ func (member *Member) getBestReachability() wire.Reachability {
 	return member.joinReachability
 }
 
-func (tracker *Tracker) canBeProbed(member *Member) bool {
-	return member.isWillingToSupply() && tracker.now.Sub(member.lastReport) < reportTimeout
+func (prober *reachabilityProber) canBeProbed(member *Member) bool {
+	return member.isWillingToSupply() && prober.topology.now.Sub(member.lastReport) < reportTimeout
 }
 
 // findRemoteProbeTarget returns a member outside the subnet that only the lowered reachability keeps member from, or nil.
-func (tracker *Tracker) findRemoteProbeTarget(member *Member) *Member {
-	start := tracker.random.IntN(len(tracker.members))
-	for offset := range min(len(tracker.members), sampleCount) {
-		other := tracker.members[(start+offset)%len(tracker.members)]
+func (prober *reachabilityProber) findRemoteProbeTarget(member *Member) *Member {
+	start := prober.topology.random.IntN(len(prober.topology.members))
+	for offset := range min(len(prober.topology.members), sampleCount) {
+		other := prober.topology.members[(start+offset)%len(prober.topology.members)]
 		isDenied := canDial(member.getBestReachability(), other.getBestReachability()) && !canDial(member.profile.Reachability, other.joinReachability)
-		if isDenied && other != member && !member.sharesSubnet(other) && tracker.canBeProbed(other) {
+		if isDenied && other != member && !member.sharesSubnet(other) && prober.canBeProbed(other) {
 			return other
 		}
 	}
@@ -201,8 +167,8 @@ func (tracker *Tracker) findRemoteProbeTarget(member *Member) *Member {
 }
 
 // handleReachedPeer ends the verdict that the member's probe of the peer with id has refuted.
-func (tracker *Tracker) handleReachedPeer(member *Member, id wire.PeerID) {
-	target := tracker.memberByID[id]
+func (prober *reachabilityProber) handleReachedPeer(member *Member, id wire.PeerID) {
+	target := prober.topology.memberByID[id]
 	if target == nil || id != member.probedPeer {
 		return
 	}
@@ -211,29 +177,17 @@ func (tracker *Tracker) handleReachedPeer(member *Member, id wire.PeerID) {
 	case member.sharesSite(target):
 		return
 	case member.sharesSubnet(target):
-		tracker.mergeSites(member.site, target.site)
+		prober.sites.mergeSites(member.site, target.site)
 		target.forgetFailures()
 	case member.joinReachability == wire.Symmetric && target.profile.IsPage && target.joinReachability == wire.Cone:
-		tracker.setPageOpen(target, true)
+		prober.setPageOpen(target, true)
 	case target.joinReachability == wire.Open:
-		tracker.setReachability(member, max(min(member.profile.Reachability, wire.Symmetric), member.joinReachability))
+		prober.setReachability(member, max(min(member.profile.Reachability, wire.Symmetric), member.joinReachability))
 		member.probeTimer = probeTimer{}
 	default:
-		tracker.setReachability(member, member.joinReachability)
+		prober.setReachability(member, member.joinReachability)
 	}
 	member.forgetFailures()
-}
-
-// mergeSites moves the members of the smaller site to the other.
-func (tracker *Tracker) mergeSites(small, large *site) {
-	if len(small.members) > len(large.members) {
-		small, large = large, small
-	}
-	for _, member := range slices.Clone(small.members) {
-		tracker.moveToSite(member, large)
-		member.forgetFailures()
-	}
-	large.probeTimer = probeTimer{}
 }
 
 // forgetFailures ends what the member's failed dials have left: avoided suppliers, a suspension, and the hold on its level.

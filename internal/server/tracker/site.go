@@ -110,20 +110,32 @@ func (member *Member) getSiteRate() int {
 	}
 }
 
+// siteRegistry groups the members into subnets and sites.
+type siteRegistry struct {
+	topology *topology
+	capacity *uploadCapacity
+
+	subnets map[string]*subnet
+}
+
+func newSiteRegistry(topology *topology, capacity *uploadCapacity) *siteRegistry {
+	return &siteRegistry{topology: topology, capacity: capacity, subnets: map[string]*subnet{}}
+}
+
 // joinSubnet puts the member into the site that holds most of its subnet. Without one, it stays alone until a probe succeeds.
-func (tracker *Tracker) joinSubnet(member *Member) {
+func (sites *siteRegistry) joinSubnet(member *Member) {
 	if member.profile.Site == "" || !member.profile.LocalAddress.IsValid() {
 		return
 	}
-	own := tracker.subnets[member.profile.Site]
+	own := sites.subnets[member.profile.Site]
 	if own == nil {
 		own = &subnet{}
-		tracker.subnets[member.profile.Site] = own
+		sites.subnets[member.profile.Site] = own
 	}
 	if member.joinReachability == wire.Symmetric {
 		own.symmetricCount++
 	}
-	joined := tracker.findSubnetMember(own, func(other *Member) bool { return 2*len(other.site.members) > len(own.members) })
+	joined := sites.findSubnetMember(own, func(other *Member) bool { return 2*len(other.site.members) > len(own.members) })
 	member.subnet, member.subnetIndex, own.members = own, len(own.members), append(own.members, member)
 	if joined != nil {
 		member.enterSite(joined.site)
@@ -133,9 +145,9 @@ func (tracker *Tracker) joinSubnet(member *Member) {
 }
 
 // findSubnetMember returns the first of a few random members for which isSelected is true, or nil.
-func (tracker *Tracker) findSubnetMember(own *subnet, isSelected func(*Member) bool) *Member {
+func (sites *siteRegistry) findSubnetMember(own *subnet, isSelected func(*Member) bool) *Member {
 	for attempt := 0; attempt < siteSampleCount && len(own.members) > 0; attempt++ {
-		if member := own.members[tracker.random.IntN(len(own.members))]; isSelected(member) {
+		if member := own.members[sites.topology.random.IntN(len(own.members))]; isSelected(member) {
 			return member
 		}
 	}
@@ -143,7 +155,7 @@ func (tracker *Tracker) findSubnetMember(own *subnet, isSelected func(*Member) b
 }
 
 // leaveSubnet requires that the member has no children, no quota and no supplier in its site.
-func (tracker *Tracker) leaveSubnet(member *Member) {
+func (sites *siteRegistry) leaveSubnet(member *Member) {
 	own := member.subnet
 	if own == nil {
 		return
@@ -157,7 +169,7 @@ func (tracker *Tracker) leaveSubnet(member *Member) {
 	own.members[len(own.members)-1] = nil
 	own.members, member.subnet = own.members[:len(own.members)-1], nil
 	if len(own.members) == 0 {
-		delete(tracker.subnets, member.profile.Site)
+		delete(sites.subnets, member.profile.Site)
 	}
 }
 
@@ -196,39 +208,39 @@ func (own *node) isEntry() bool {
 }
 
 // releaseSiteLinks reschedules the member's children, and the member itself where its supplier is in its site.
-func (tracker *Tracker) releaseSiteLinks(member *Member) {
-	tracker.releaseMember(member)
+func (sites *siteRegistry) releaseSiteLinks(member *Member) {
+	sites.capacity.releaseMember(member)
 	for index := range member.nodes {
 		if own := &member.nodes[index]; own.parent != nil && !own.isEntry() {
-			tracker.orphanNode(own)
+			sites.topology.orphanNode(own)
 		}
 	}
 }
 
 // moveToSite makes the member one of target, which is of the same subnet.
-func (tracker *Tracker) moveToSite(member *Member, target *site) {
-	tracker.releaseSiteLinks(member)
+func (sites *siteRegistry) moveToSite(member *Member, target *site) {
+	sites.releaseSiteLinks(member)
 	for index := range member.nodes {
 		if own := &member.nodes[index]; own.getSupplierID().IsAttendee() && own.parent.member.site == target {
-			tracker.orphanNode(own)
+			sites.topology.orphanNode(own)
 		}
 	}
 	member.leaveSite()
 	member.enterSite(target)
-	tracker.updateCapacity(member)
+	sites.capacity.updateCapacity(member)
 }
 
 // applySitePath takes what the member has measured within its site. Two thirds of those who have measured decide
 // whether the site is a LAN.
-func (tracker *Tracker) applySitePath(member *Member, report *wire.Report) {
+func (sites *siteRegistry) applySitePath(member *Member, report *wire.Report) {
 	own := member.site
 	if own == nil {
 		return
 	}
 	if member.joinReachability == wire.Open && report.SiteRoundTrip > wire.MaxLANRoundTrip && !member.nodes[stripe.Base].isEntry() {
 		// The subnet is a provider's. Anybody can reach its members, so they need no site.
-		tracker.releaseSiteLinks(member)
-		tracker.leaveSubnet(member)
+		sites.releaseSiteLinks(member)
+		sites.leaveSubnet(member)
 		return
 	}
 	own.pathCounts[member.pathKind]--
@@ -236,7 +248,7 @@ func (tracker *Tracker) applySitePath(member *Member, report *wire.Report) {
 		own.lastRate = report.SiteRate
 	}
 	member.siteRate, member.siteRoundTrip = report.SiteRate, report.SiteRoundTrip
-	isSlow := localUtilization*float64(member.getSiteRate()) < float64(minLANCopyCount*tracker.getFullCost())
+	isSlow := localUtilization*float64(member.getSiteRate()) < float64(minLANCopyCount*sites.topology.getFullCost())
 	switch {
 	case report.SiteRoundTrip == 0:
 		member.pathKind = unmeasuredPath
@@ -248,16 +260,16 @@ func (tracker *Tracker) applySitePath(member *Member, report *wire.Report) {
 	own.pathCounts[member.pathKind]++
 	lanCount, meshCount := own.pathCounts[lanPath], own.pathCounts[meshPath]
 	if own.isMeshed && lanCount > 2*meshCount || !own.isMeshed && meshCount > 2*lanCount {
-		tracker.setMeshed(own, !own.isMeshed)
+		sites.setMeshed(own, !own.isMeshed)
 	}
 }
 
-func (tracker *Tracker) setMeshed(own *site, isMeshed bool) {
+func (sites *siteRegistry) setMeshed(own *site, isMeshed bool) {
 	for _, member := range own.members {
-		tracker.releaseSiteLinks(member)
+		sites.releaseSiteLinks(member)
 	}
-	own.isMeshed, own.standby, own.sets = isMeshed, nil, make([]nodeSets, len(tracker.trees))
+	own.isMeshed, own.standby, own.sets = isMeshed, nil, make([]nodeSets, len(sites.topology.trees))
 	for _, member := range own.members {
-		tracker.updateCapacity(member)
+		sites.capacity.updateCapacity(member)
 	}
 }

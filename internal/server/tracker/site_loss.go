@@ -32,13 +32,23 @@ const (
 	congestedResendRate = 100_000
 )
 
-// NoteSiteLoss records that a message from the server has not reached a client at address. member is nil for a standby
-// client, whose site is not known.
-func (tracker *Tracker) NoteSiteLoss(now clock.Instant, address netip.Addr, member *Member) {
+// siteLoss decides from lost messages whether a site's link is full.
+type siteLoss struct {
+	topology *topology
+
+	// lossDebtEnds holds, by public address, when the losses on the way from the server will have been forgotten.
+	lossDebtEnds map[netip.Addr]clock.Instant
+}
+
+func newSiteLoss(topology *topology) *siteLoss {
+	return &siteLoss{topology: topology, lossDebtEnds: map[netip.Addr]clock.Instant{}}
+}
+
+func (siteLoss *siteLoss) noteSiteLoss(now clock.Instant, address netip.Addr, member *Member) {
 	if member == nil || member.hasLANNeighbor() {
-		tracker.lossDebtEnds[address] = min(max(tracker.lossDebtEnds[address], now).Add(lossDebt), now.Add(maxLossDebt))
+		siteLoss.lossDebtEnds[address] = min(max(siteLoss.lossDebtEnds[address], now).Add(lossDebt), now.Add(maxLossDebt))
 	}
-	if member != nil && member.hasLANNeighbor() && tracker.lossDebtEnds[address].Sub(now) > secondCopyLossDebt {
+	if member != nil && member.hasLANNeighbor() && siteLoss.lossDebtEnds[address].Sub(now) > secondCopyLossDebt {
 		member.site.congestionEnd = now.Add(congestionMemory)
 	}
 }
@@ -55,8 +65,8 @@ func (member *Member) AreRescuesSuspended(now clock.Instant) bool {
 }
 
 // admitSitePromotion reports whether the link into the member's site has room for the directives of a promotion.
-func (tracker *Tracker) admitSitePromotion(member *Member) bool {
-	return !member.IsSiteCongested(tracker.now) || member.site.promotionLimiter.ConsumeTokens(tracker.now, congestedPromotionInterval, TickInterval)
+func (siteLoss *siteLoss) admitSitePromotion(member *Member) bool {
+	return !member.IsSiteCongested(siteLoss.topology.now) || member.site.promotionLimiter.ConsumeTokens(siteLoss.topology.now, congestedPromotionInterval, TickInterval)
 }
 
 // AdmitResend reports whether the link into the member's site has room for byteCount of resent directives.
@@ -64,9 +74,8 @@ func (member *Member) AdmitResend(now clock.Instant, byteCount int) bool {
 	return !member.IsSiteCongested(now) || member.site.resendLimiter.ConsumeTokens(now, time.Duration(byteCount)*time.Second/congestedResendRate, TickInterval)
 }
 
-// IsSiteLinkFull reports whether the link to a client at address loses too much for the stripe at index to be sent outside the plan.
-func (tracker *Tracker) IsSiteLinkFull(now clock.Instant, address netip.Addr, member *Member, index int) bool {
-	end, hasDebt := tracker.lossDebtEnds[address]
+func (siteLoss *siteLoss) isSiteLinkFull(now clock.Instant, address netip.Addr, member *Member, index int) bool {
+	end, hasDebt := siteLoss.lossDebtEnds[address]
 	switch {
 	case !hasDebt || member != nil && !member.hasLANNeighbor():
 		return false
@@ -83,31 +92,31 @@ func (own *node) isFirstCopy() bool {
 }
 
 // isSurplusCopy reports whether a supplier outside the LAN of own would send one more copy over a full link.
-func (tracker *Tracker) isSurplusCopy(own *node) bool {
+func (siteLoss *siteLoss) isSurplusCopy(own *node) bool {
 	member, index := own.member, own.tree.index
 	switch {
-	case !tracker.IsSiteLinkFull(tracker.now, member.profile.PublicAddress.Addr(), member, index):
+	case !siteLoss.isSiteLinkFull(siteLoss.topology.now, member.profile.PublicAddress.Addr(), member, index):
 		return false
 	case index != stripe.Base:
 		return member.site.entryCounts[index] > 0
 	case member.site.entryCounts[index] < maxAudioEntryCount:
 		return false
 	default:
-		return !member.isAvailable(tracker.now) || slices.ContainsFunc(member.site.members, func(other *Member) bool {
-			return other.nodes[index].isEntry() && other.isAvailable(tracker.now)
+		return !member.isAvailable(siteLoss.topology.now) || slices.ContainsFunc(member.site.members, func(other *Member) bool {
+			return other.nodes[index].isEntry() && other.isAvailable(siteLoss.topology.now)
 		})
 	}
 }
 
 // isCausedBySiteLink reports whether fault blames a running supplier on the LAN while the site's link is full. Another would starve
 // too, and the directives for it would take more of that link.
-func (tracker *Tracker) isCausedBySiteLink(member *Member, fault wire.Fault) bool {
-	supplier := tracker.memberByID[fault.Supplier]
+func (siteLoss *siteLoss) isCausedBySiteLink(member *Member, fault wire.Fault) bool {
+	supplier := siteLoss.topology.memberByID[fault.Supplier]
 	isStall := fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault
 	return isStall && supplier != nil && member.sharesLAN(supplier) &&
-		tracker.lossDebtEnds[member.profile.PublicAddress.Addr()].Sub(tracker.now) > secondCopyLossDebt
+		siteLoss.lossDebtEnds[member.profile.PublicAddress.Addr()].Sub(siteLoss.topology.now) > secondCopyLossDebt
 }
 
-func (tracker *Tracker) expireLossDebts() {
-	maps.DeleteFunc(tracker.lossDebtEnds, func(_ netip.Addr, end clock.Instant) bool { return end <= tracker.now })
+func (siteLoss *siteLoss) expireLossDebts() {
+	maps.DeleteFunc(siteLoss.lossDebtEnds, func(_ netip.Addr, end clock.Instant) bool { return end <= siteLoss.topology.now })
 }

@@ -19,16 +19,16 @@ const (
 
 // superviseStandby gives the LAN a standby if first brings its audio in over TCP. The standby takes the manifests
 // over a connection of its own and passes them to first, so a stall of either connection delays no audio.
-func (tracker *Tracker) superviseStandby(first *Member) {
+func (levels *levels) superviseStandby(first *Member) {
 	base, own := &first.nodes[stripe.Base], first.site
 	if !base.isEntry() || own.isMeshed || len(base.children) == 0 {
 		return
 	}
 	isSuitable := func(member *Member) bool {
-		return member.nodes[stripe.Base].isLocal && member.pathKind == lanPath && member.isAvailable(tracker.now)
+		return member.nodes[stripe.Base].isLocal && member.pathKind == lanPath && member.isAvailable(levels.topology.now)
 	}
 	isNeeded := first.profile.Reachability == wire.Blocked && len(own.members) >= minStandbySiteSize &&
-		tracker.settings.Scheduler != settings.PerChunkScheduler
+		levels.topology.settings.Scheduler != settings.PerChunkScheduler
 	previous := own.standby
 	if isNeeded && previous != nil && isSuitable(previous) {
 		return
@@ -42,9 +42,9 @@ func (tracker *Tracker) superviseStandby(first *Member) {
 	}
 	for _, member := range [...]*Member{previous, own.standby, first} {
 		if member != nil && !member.isWaiting {
-			tracker.releaseChildren(&member.nodes[stripe.SecondBase])
-			tracker.detachNode(&member.nodes[stripe.SecondBase])
-			tracker.setLevel(member, member.level)
+			levels.capacity.releaseChildren(&member.nodes[stripe.SecondBase])
+			levels.topology.detachNode(&member.nodes[stripe.SecondBase])
+			levels.setLevel(member, member.level)
 		}
 	}
 }
@@ -59,36 +59,36 @@ func (member *Member) isInStandbyPair() bool {
 }
 
 // placeSecondBase attaches the first member's second stripe of manifests to the standby. The standby's is not on the LAN.
-func (tracker *Tracker) placeSecondBase(own *node, standby *Member) bool {
+func (placement *placement) placeSecondBase(own *node, standby *Member) bool {
 	source := &standby.nodes[stripe.SecondBase]
-	if own == source || source.lag >= detachedLag || source.isInSubtree(own) || !standby.isAvailable(tracker.now) {
+	if own == source || source.lag >= detachedLag || source.isInSubtree(own) || !standby.isAvailable(placement.topology.now) {
 		return false
 	}
-	tracker.attachNode(own, source)
+	placement.topology.attachNode(own, source)
 	return true
 }
 
 // replaceFirstMember moves all children of a member that brings stripes into its LAN, and makes it a leaf there.
-func (tracker *Tracker) replaceFirstMember(first *Member) {
-	tracker.releaseMember(first)
+func (sites *siteRegistry) replaceFirstMember(first *Member) {
+	sites.capacity.releaseMember(first)
 	for index := range first.nodes {
 		if own := &first.nodes[index]; own.isEntry() {
-			tracker.orphanNode(own)
+			sites.topology.orphanNode(own)
 		}
 	}
 }
 
 // isTakeoverDue reports whether supplier, which reporter has found starving on stripes, brings them into their LAN and may be
 // replaced. The cause may be the site's link, and then no other member does better.
-func (tracker *Tracker) isTakeoverDue(supplier, reporter *Member, stripes stripe.Mask) bool {
-	return reporter.sharesLAN(supplier) && tracker.now >= supplier.site.nextTakeover &&
+func (sites *siteRegistry) isTakeoverDue(supplier, reporter *Member, stripes stripe.Mask) bool {
+	return reporter.sharesLAN(supplier) && sites.topology.now >= supplier.site.nextTakeover &&
 		stripes.GetFirst() < len(supplier.nodes) && supplier.nodes[stripes.GetFirst()].isEntry()
 }
 
-func (tracker *Tracker) noteTakeover(own *site) {
-	if tracker.now.Sub(own.nextTakeover) > maxTakeoverHold {
+func (sites *siteRegistry) noteTakeover(own *site) {
+	if sites.topology.now.Sub(own.nextTakeover) > maxTakeoverHold {
 		own.takeoverHold = 0
 	}
 	own.takeoverHold = min(max(2*own.takeoverHold, minTakeoverHold), maxTakeoverHold)
-	own.nextTakeover = tracker.now.Add(own.takeoverHold)
+	own.nextTakeover = sites.topology.now.Add(own.takeoverHold)
 }

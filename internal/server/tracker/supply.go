@@ -5,6 +5,13 @@ import (
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
+const (
+	// Upload is scarce if thumbnails for all need more than scarceUploadShare of it. Audio and the picture then book
+	// at most scarceUtilization of an uplink, since a relay with a queue costs its whole subtree rescues.
+	scarceUploadShare = 0.9
+	scarceUtilization = 0.55
+)
+
 // supply is the upload of a cell's members and the copies that they need, both indexed by reachability. A site needs one copy.
 type supply struct {
 	// uplinks is in bytes per second, if the unmeasured ones are like the others.
@@ -47,36 +54,30 @@ func measureSupply(members []*Member) (measured supply) {
 }
 
 // canVideoEarn reports whether all the video that peers can carry would raise the allowance above the floor.
-func (tracker *Tracker) canVideoEarn() bool {
-	state, fullCost := &tracker.supply, tracker.getFullCost()
+func (capacity *uploadCapacity) canVideoEarn() bool {
+	state, fullCost := &capacity.supply, capacity.topology.getFullCost()
 	homeRate := fullCost
-	if tracker.admission.uploadLevel < stripe.FullLevel {
-		homeRate = tracker.GetCost(tracker.layout.GetLevelStripes(stripe.PictureLevel)) / 2 // Weak uplinks need many seeds and repairs.
+	if capacity.uploadLevel < stripe.FullLevel {
+		homeRate = capacity.topology.getCost(capacity.topology.layout.GetLevelStripes(stripe.PictureLevel)) / 2 // Weak uplinks need many seeds and repairs.
 	}
 	getRate := func(reachability wire.Reachability) int {
 		return state.homeCounts[reachability]*homeRate + state.siteCounts[reachability]*fullCost
 	}
-	spareOpenRate := max(int(state.uplinks[wire.Open])-state.homeCounts[wire.Symmetric]*tracker.trees[stripe.Base].cost, 0)
+	spareOpenRate := max(int(state.uplinks[wire.Open])-state.homeCounts[wire.Symmetric]*capacity.topology.trees[stripe.Base].cost, 0)
 	symmetricRate := min(getRate(wire.Symmetric), spareOpenRate+state.surplusCounts[wire.Symmetric]*fullCost)
 	totalRate := getRate(wire.Open) + getRate(wire.Cone) + symmetricRate + state.surplusCounts[wire.Blocked]*fullCost
-	return float64(totalRate) >= EarningWeight*tracker.limits.FloorRate
+	return float64(totalRate) >= EarningWeight*capacity.budget.limits.FloorRate
 }
 
-// isSavingForAudio reports whether the server lacks room for somebody's audio, and video would not earn it.
-func (tracker *Tracker) isSavingForAudio() bool {
-	return tracker.now < tracker.audioShortageEnd && !tracker.canVideoEarn()
-}
-
-// IsVideoCompetingWithAudio reports whether audio needs much of an allowance that video cannot raise.
-func (tracker *Tracker) IsVideoCompetingWithAudio() bool {
-	return float64(tracker.GetServerAudioCount()*tracker.trees[stripe.Base].cost) > spareShare*tracker.limits.FloorRate && !tracker.canVideoEarn()
+func (capacity *uploadCapacity) isVideoCompetingWithAudio() bool {
+	return float64(capacity.topology.getServerAudioCount()*capacity.topology.trees[stripe.Base].cost) > spareShare*capacity.budget.limits.FloorRate && !capacity.canVideoEarn()
 }
 
 // getDemands returns the bytes per second that the members of each reachability need if all have level.
-func (tracker *Tracker) getDemands(level stripe.Level) (demands [wire.Blocked]float64) {
-	for reachability, counts := range tracker.supply.copyCounts {
+func (capacity *uploadCapacity) getDemands(level stripe.Level) (demands [wire.Blocked]float64) {
+	for reachability, counts := range capacity.supply.copyCounts {
 		for maxLevel, count := range counts {
-			demands[reachability] += float64(count * tracker.GetCost(tracker.layout.GetLevelStripes(min(level, stripe.Level(maxLevel)))))
+			demands[reachability] += float64(count * capacity.topology.getCost(capacity.topology.layout.GetLevelStripes(min(level, stripe.Level(maxLevel)))))
 		}
 	}
 	return demands
@@ -84,22 +85,50 @@ func (tracker *Tracker) getDemands(level stripe.Level) (demands [wire.Blocked]fl
 
 // needsSymmetricUpload reports whether the other uplinks are too weak for all video. Few members can use a relay behind a
 // symmetric NAT, so none is recruited otherwise.
-func (tracker *Tracker) needsSymmetricUpload() bool {
-	demands, uplinks := tracker.getDemands(stripe.FullLevel), &tracker.supply.uplinks
+func (capacity *uploadCapacity) needsSymmetricUpload() bool {
+	demands, uplinks := capacity.getDemands(stripe.FullLevel), &capacity.supply.uplinks
 	spareOpenRate := max(scarceUtilization*uplinks[wire.Open]-demands[wire.Symmetric], 0)
 	return demands[wire.Open]+demands[wire.Cone] > scarceUtilization*uplinks[wire.Cone]+spareOpenRate
 }
 
 // getBalance returns the bytes per second that relays could be asked for if all had level, and the upload that can reach that
 // demand. A symmetric NAT exchanges packets only with a public address.
-func (tracker *Tracker) getBalance(level stripe.Level) (demand, upload float64) {
-	demands, uplinks := tracker.getDemands(level), &tracker.supply.uplinks
+func (capacity *uploadCapacity) getBalance(level stripe.Level) (demand, upload float64) {
+	demands, uplinks := capacity.getDemands(level), &capacity.supply.uplinks
 	demand = demands[wire.Open] + demands[wire.Cone] + min(demands[wire.Symmetric], maxUtilization*uplinks[wire.Open])
 	return demand, uplinks[wire.Open] + uplinks[wire.Cone] + min(uplinks[wire.Symmetric], demands[wire.Open]/maxUtilization)
 }
 
 // getNeededUtilization returns the share of the reachable upload that level takes.
-func (tracker *Tracker) getNeededUtilization(level stripe.Level) float64 {
-	demand, upload := tracker.getBalance(level)
+func (capacity *uploadCapacity) getNeededUtilization(level stripe.Level) float64 {
+	demand, upload := capacity.getBalance(level)
 	return demand / (upload + 1)
+}
+
+// hasRoomForAll reports whether neither upload nor the server is expected to limit anybody's level.
+func (capacity *uploadCapacity) hasRoomForAll() bool {
+	return capacity.uploadLevel == stripe.FullLevel && !capacity.utilization.isShort && !capacity.isServerBusy()
+}
+
+// updateScarcity compares the cell's measured upload with what thumbnails would need.
+func (capacity *uploadCapacity) updateScarcity() {
+	capacity.totalUplink, capacity.supply = 0, measureSupply(capacity.topology.members)
+	for _, member := range capacity.topology.members {
+		capacity.totalUplink += int64(member.getCountedUplink())
+	}
+	for capacity.uploadLevel = stripe.FullLevel; capacity.uploadLevel > stripe.PictureLevel && capacity.supply.isMeasured; capacity.uploadLevel-- {
+		if demand, upload := capacity.getBalance(capacity.uploadLevel); demand <= scarceUploadShare*upload+busyShare*capacity.budget.getAdmissionAllowance() {
+			return
+		}
+	}
+}
+
+// isUploadScarce reports whether the uplinks cannot carry thumbnails to all, or only with repairs that the budget has yet to earn.
+func (capacity *uploadCapacity) isUploadScarce() bool {
+	level := capacity.uploadLevel
+	return level == stripe.PictureLevel || level == stripe.ThumbnailLevel && (capacity.growth.hasBacklog() || capacity.growth.isGrowing())
+}
+
+func (capacity *uploadCapacity) isServerBusy() bool {
+	return capacity.budget.isHalfBooked() || capacity.utilization.isExhausted
 }

@@ -12,9 +12,7 @@
 package tracker
 
 import (
-	"math"
 	"math/rand/v2"
-	"net/netip"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -32,145 +30,74 @@ type Outbox interface {
 	SendDirective(member *Member, directive wire.Directive)
 }
 
-// Tracker is the membership and topology of one cell.
+// Tracker is the membership and topology of one cell. It passes each event to its components, of which each uses only those
+// that are declared before it.
 type Tracker struct {
-	// hasSeenPage spares a meeting of agents the search for open pages.
-	hasSeenPage bool
+	topology     *topology
+	budget       *serverBudget
+	growth       *growth
+	announcer    *announcer
+	capacity     *uploadCapacity
+	sites        *siteRegistry
+	siteLoss     *siteLoss
+	server       *serverPlan
+	placement    *placement
+	levels       *levels
+	measurements *measurements
+	admission    *admission
+	adoptions    *adoptions
+	prober       *reachabilityProber
+	faults       *faultHandler
+	swarm        *swarm
 
-	settings settings.Mesh
-	layout   stripe.Layout
-	random   *rand.Rand
-	outbox   Outbox
-	now      clock.Instant
-
-	members    []*Member
-	memberByID map[wire.PeerID]*Member
-	subnets    map[string]*subnet
-	// lossDebtEnds holds, by public address, when the losses on the way from the server will have been forgotten.
-	lossDebtEnds map[netip.Addr]clock.Instant
-	trees        []tree
-	swarmSeeds   []*Member
-	// pools orders the members of each reachability that can relay by their spare upload.
-	pools [wire.Blocked]relayPool
-	// levelCounts counts members by reachability and level; limitedCounts only those that the tracker,
-	// not their own link, holds at that level.
-	levelCounts, limitedCounts [wire.Blocked + 1][stripe.LevelCount]int
-
-	admission      admission
-	utilization    utilization
-	supply         supply
-	totalUplink    int64
-	excerptSavings excerptSavings
-	// measuredSeconds counts the calls of UpdateCosts.
-	measuredSeconds int
-	// allowance is the egress in bytes per second that the budget is expected to give.
-	allowance float64
-	// lastAffordableTime is when the allowance last covered the plan.
-	lastAffordableTime clock.Instant
-	limits             Limits
-	// wasMeetingLimited is true once Limits.FeedRate has been finite, so the meeting is too large to rely on the floor.
-	wasMeetingLimited bool
-	// peakFloorRate is the highest recent Limits.FloorRate.
-	peakFloorRate float64
-	// audioShortageEnd is growthDuration after the server last had no room for a member's audio.
-	audioShortageEnd clock.Instant
-	// reserveScale is the part of the usual reserve that the plan leaves of the allowance.
-	reserveScale float64
-	// canPreempt and serverShare govern the placement in progress.
-	canPreempt  bool
-	serverShare float64
-	// isRetrying is true while a node is placed for the second time in one call of placePendingNodes.
-	isRetrying     bool
+	// placementRound counts the calls of placePendingNodes.
 	placementRound uint32
-
 	// deferred holds the nodes of new members that found no supplier, until the next tick.
-	pending, deferred []*node
-	changed           []*Member
-	adoptions         adoptions
-	visitIndex        int
-	faults            [wire.FaultReasonCount]uint64
+	deferred []*node
+	// visitIndex is the index of the member whose positions were last reconsidered.
+	visitIndex int
 }
 
 // New returns a tracker without members.
 func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
-	tracker := &Tracker{
-		settings: config, random: random, outbox: outbox, utilization: utilization{current: defaultUtilization, ceiling: maxUtilization}, canPreempt: true,
-		limits: Limits{Efficiency: 1, AdmissionRate: math.Inf(1), FeedRate: math.Inf(1)}, serverShare: admissionShare, reserveScale: 1,
-		layout:     stripe.Layout{ThumbnailCount: uint8(config.ThumbnailStripeCount), MainCount: uint8(config.MainStripeCount)},
-		memberByID: map[wire.PeerID]*Member{}, subnets: map[string]*subnet{}, lossDebtEnds: map[netip.Addr]clock.Instant{}, adoptions: adoptions{bySupplier: map[wire.PeerID][]*node{}},
-	}
-	tracker.admission.joinBytes = math.Inf(1)
-	tracker.trees = make([]tree, tracker.layout.GetCount())
-	for index := range tracker.trees {
-		tracker.trees[index].initializeStripe(index, tracker.layout)
-	}
+	tracker := &Tracker{topology: newTopology(config, random)}
+	tracker.budget = newServerBudget(tracker.topology)
+	tracker.growth = newGrowth(tracker.topology, tracker.budget)
+	tracker.announcer = newAnnouncer(tracker.topology, tracker.growth, outbox)
+	tracker.capacity = newUploadCapacity(tracker.topology, tracker.budget, tracker.growth)
+	tracker.sites = newSiteRegistry(tracker.topology, tracker.capacity)
+	tracker.siteLoss = newSiteLoss(tracker.topology)
+	tracker.server = newServerPlan(tracker.topology, tracker.budget, tracker.growth, tracker.capacity, tracker.siteLoss)
+	tracker.placement = newPlacement(tracker.topology, tracker.budget, tracker.growth, tracker.capacity, tracker.siteLoss, tracker.server)
+	tracker.levels = newLevels(tracker.topology, tracker.budget, tracker.growth, tracker.capacity, tracker.siteLoss, tracker.server, tracker.placement)
+	tracker.measurements = newMeasurements(tracker.topology, tracker.budget, tracker.growth, tracker.announcer)
+	tracker.admission = newAdmission(tracker.topology, tracker.growth, tracker.capacity, tracker.placement, tracker.levels, tracker.measurements)
+	tracker.adoptions = newAdoptions(tracker.topology, tracker.capacity)
+	tracker.prober = newReachabilityProber(tracker.topology, tracker.announcer, tracker.capacity, tracker.sites)
+	tracker.faults = newFaultHandler(tracker.topology, tracker.capacity, tracker.sites, tracker.siteLoss, tracker.levels, tracker.prober)
+	tracker.swarm = newSwarm(tracker.topology, tracker.announcer, tracker.capacity, tracker.levels)
 	return tracker
-}
-
-// GetLayout returns the stripes that the tracker plans.
-func (tracker *Tracker) GetLayout() stripe.Layout { return tracker.layout }
-
-// GetMemberCount returns the number of members, the waiting ones included.
-func (tracker *Tracker) GetMemberCount() int { return len(tracker.members) }
-
-// GetLevelCount returns the number of admitted members at level.
-func (tracker *Tracker) GetLevelCount(level stripe.Level) int {
-	count := 0
-	for _, counts := range tracker.levelCounts {
-		count += counts[level]
-	}
-	return count
-}
-
-// GetFaultCounts returns the number of replaced suppliers by wire.FaultReason.
-func (tracker *Tracker) GetFaultCounts() [wire.FaultReasonCount]uint64 { return tracker.faults }
-
-// Limits qualifies the allowance of HandleTick. Rates are in bytes per second.
-type Limits struct {
-	// AdmissionRate bounds the egress up to which load is added to the server. Load is shed only above the allowance.
-	AdmissionRate float64
-	// FeedRate also bounds it for a promotion above the picture of a member that only the server can supply.
-	FeedRate float64
-	// SeedOnlyRate is the part of the allowance that is not for members whom only the server can supply.
-	SeedOnlyRate float64
-	// FloorRate is the allowance without any delivery.
-	FloorRate float64
-	// Backoff is the share by which the allowance has been lowered after refusals. AudioBackoff is the part that applies to audio.
-	Backoff, AudioBackoff float64
-	// Efficiency is the share of their levels that members play.
-	Efficiency float64
-	// IsOverloaded is true while refusals continue although Backoff is at its greatest.
-	IsOverloaded bool
-}
-
-// SetLimits replaces the limits.
-func (tracker *Tracker) SetLimits(limits Limits) {
-	tracker.limits, tracker.wasMeetingLimited = limits, tracker.wasMeetingLimited || !math.IsInf(limits.FeedRate, 1)
-}
-
-// getAdmissionAllowance returns the allowance for added load.
-func (tracker *Tracker) getAdmissionAllowance() float64 {
-	return min(tracker.allowance, tracker.limits.AdmissionRate)
 }
 
 // HandleTick enforces allowance, the expected egress budget in bytes per second, and improves part of the topology.
 func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
-	tracker.now, tracker.allowance = now, allowance
-	tracker.peakFloorRate = max(tracker.peakFloorRate*peakFloorDecay, tracker.limits.FloorRate)
-	tracker.updateExcerptSavings()
-	tracker.updateReserveScale()
-	tracker.updateScarcity()
-	tracker.updateUtilization()
-	tracker.expireAdoptions()
-	tracker.expireLossDebts()
-	tracker.shedServerLoad()
+	tracker.topology.now = now
+	tracker.budget.setAllowance(allowance)
+	tracker.topology.updateExcerptSavings()
+	tracker.growth.countBacklog()
+	tracker.measurements.updateMeanUplink()
+	tracker.capacity.updateScarcity()
+	tracker.capacity.updateUtilization()
+	tracker.adoptions.expireAdoptions()
+	tracker.siteLoss.expireLossDebts()
+	tracker.server.shedServerLoad()
 	for _, waiting := range tracker.deferred {
-		tracker.enqueueNode(waiting)
+		tracker.topology.enqueueNode(waiting)
 	}
 	tracker.deferred = nil
 	tracker.placePendingNodes()
 	tracker.growMesh()
-	if !tracker.isSavingSignals() {
+	if !tracker.growth.isSavingSignals() {
 		tracker.visitMembers()
 	}
 	tracker.placePendingNodes()
@@ -179,95 +106,129 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 // placePendingNodes finds a supplier for every pending node, then tells the members what has changed.
 func (tracker *Tracker) placePendingNodes() {
 	tracker.placementRound++
-	for index := 0; index < len(tracker.pending); index++ { //nolint:intrange // The loop appends to the slice.
-		pending := tracker.pending[index]
+	for index := 0; index < len(tracker.topology.pending); index++ { //nolint:intrange // The loop appends to the slice.
+		pending := tracker.topology.pending[index]
 		// A node displaces others only once per call, so every chain of displacements ends.
-		pending.isPending, tracker.isRetrying, pending.lastRound = false, pending.lastRound == tracker.placementRound, tracker.placementRound
+		pending.isPending, tracker.server.isRetrying, pending.lastRound = false, pending.lastRound == tracker.placementRound, tracker.placementRound
 		switch {
 		case pending.parent != nil || !pending.isNeeded():
-		case pending.tree.index != stripe.Base && tracker.isSavingSignals():
+		case pending.tree.index != stripe.Base && tracker.growth.isSavingSignals():
 			tracker.deferred = append(tracker.deferred, pending)
-		case tracker.placeNode(pending):
-		case pending.tree.index != stripe.Base && tracker.isNew(pending) && len(pending.children) == 0:
-			tracker.setQuota(pending, 0)
+		case tracker.placement.placeNode(pending):
+		case pending.tree.index == stripe.Base:
+			tracker.admission.enqueueMember(pending.member)
+		case tracker.topology.isNew(pending) && len(pending.children) == 0:
+			tracker.capacity.setQuota(pending, 0)
 			tracker.deferred = append(tracker.deferred, pending)
 		default:
-			tracker.abandonNode(pending)
+			tracker.levels.abandonNode(pending)
 		}
 	}
-	tracker.isRetrying = false
-	clear(tracker.pending)
-	tracker.pending = tracker.pending[:0]
-	for _, member := range tracker.changed {
-		if member.isChanged = false; !member.isRemoved {
-			tracker.announceChanges(member)
+	tracker.server.isRetrying = false
+	clear(tracker.topology.pending)
+	tracker.topology.pending = tracker.topology.pending[:0]
+	tracker.announcer.announceChangedMembers()
+}
+
+// UpdateCosts follows the wire rates in meter. The owner calls it once a second while media flows.
+func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
+	tracker.capacity.decayFrameSizes()
+	tracker.topology.updateCosts(meter)
+}
+
+// HandleFault replaces a supplier that has failed member. It ignores a fault that names a replaced
+// supplier, and then returns false.
+func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
+	tracker.topology.now = now
+	if isCurrent = tracker.faults.handleFault(now, member, fault); isCurrent {
+		tracker.placePendingNodes()
+	}
+	return isCurrent
+}
+
+// AddMember tracks an attendee that is not a member, and assigns it suppliers. The tracker keeps the
+// level and the suppliers that join names. report is the attendee's first.
+func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile, join *wire.Join, report *wire.Report) *Member {
+	tracker.topology.now = now
+	member := tracker.topology.insertMember(owner, profile)
+	tracker.sites.joinSubnet(member)
+	member.profile.Reachability = member.getBestReachability()
+	tracker.topology.countLevel(member, 1)
+	tracker.applyReport(member, report)
+	switch {
+	case tracker.topology.settings.Scheduler == settings.PerChunkScheduler:
+		tracker.swarm.visitSwarmMember(member)
+		tracker.levels.setLevel(member, member.maxLevel)
+	case tracker.adoptions.adoptSuppliers(member, join):
+		tracker.levels.setLevel(member, min(member.maxLevel, join.Level))
+	default:
+		member.isWaitAnnounced = join.IsArrival // It has nothing to withdraw.
+		tracker.admission.enqueueMember(member)
+		if tracker.growth.joinBytes > 0 {
+			tracker.admission.admitMember(member)
 		}
 	}
-	clear(tracker.changed)
-	tracker.changed = tracker.changed[:0]
+	if tracker.measurements.needsMeasurement(member) {
+		tracker.measurements.requestMeasurement(member)
+	}
+	tracker.placePendingNodes()
+	return member
 }
 
-func (tracker *Tracker) enqueueNode(orphan *node) {
-	if !orphan.isPending {
-		orphan.isPending, tracker.pending = true, append(tracker.pending, orphan)
+// RemoveMember stops tracking member and finds its children other suppliers. With isExpelled, its
+// neighbors are also told to disconnect it.
+func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpelled bool) {
+	tracker.topology.now, member.isRemoved, member.neededStripes = now, true, 0
+	if isExpelled {
+		tracker.announcer.disconnectNeighbors(member)
 	}
-}
-
-func (tracker *Tracker) markChanged(member *Member) {
-	if !member.isChanged {
-		member.isChanged, tracker.changed = true, append(tracker.changed, member)
-	}
-}
-
-// announceChanges sends one directive per new supplier, and the supplier's ticket.
-func (tracker *Tracker) announceChanges(member *Member) {
-	if member.isWaiting {
-		tracker.announceWait(member)
-		return
-	}
-	member.isWaitAnnounced = false
-	if !member.isLevelAnnounced || member.announcedLevel != member.level {
-		member.isLevelAnnounced, member.announcedLevel = true, member.level
-		tracker.outbox.SendDirective(member, wire.Directive{Action: wire.SetLevelAction, Level: member.level})
-	}
+	tracker.topology.countLevel(member, -1)
 	for index := range member.nodes {
-		first := &member.nodes[index]
-		supplierID := first.getSupplierID()
-		if supplierID == first.announced || first.isAdopting {
-			continue
-		}
-		var stripes stripe.Mask
-		for other := index; other < len(member.nodes); other++ {
-			if same := &member.nodes[other]; same.getSupplierID() == supplierID && same.announced != supplierID && !same.isAdopting {
-				same.announced, stripes = supplierID, stripes|stripe.GetMask(other)
-			}
-		}
-		if supplierID.IsAttendee() {
-			tracker.introduceMembers(member, first.parent.member, stripes, stripes)
-		} else {
-			tracker.outbox.SendDirective(member, wire.Directive{Action: wire.PullAction, Stripes: stripes, Peer: supplierID})
-		}
+		own := &member.nodes[index]
+		own.isAdopting = false
+		tracker.capacity.releaseChildren(own)
+		tracker.topology.detachNode(own)
 	}
+	tracker.sites.leaveSubnet(member)
+	member.uploadLimit, member.neighbors = 0, nil
+	tracker.capacity.updateCapacity(member)
+	tracker.topology.deleteMember(member)
+	tracker.placePendingNodes()
 }
 
-// announceWait withdraws all of the member's suppliers with one directive.
-func (tracker *Tracker) announceWait(member *Member) {
-	if member.isWaitAnnounced {
-		return
+// HandleReport updates what member can upload and receive.
+func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *wire.Report) {
+	tracker.topology.now = now
+	if member.uplinkRate > 0 && report.UplinkRate > 5*member.uplinkRate/2 {
+		tracker.measurements.lastUplinkRise = now
 	}
-	member.isWaitAnnounced, member.isLevelAnnounced = true, false
-	for index := range member.nodes {
-		member.nodes[index].announced = wire.NoSupplier
+	previousUplink, previousSiteRate, previousLimit := member.uplinkRate, member.siteRate, member.uploadLimit
+	previousLevel := member.maxLevel
+	tracker.applyReport(member, report)
+	tracker.prober.handleReachedPeer(member, report.ReachedPeer)
+	if member.uplinkRate < previousUplink || member.siteRate < previousSiteRate || member.uploadLimit < previousLimit {
+		tracker.capacity.trimQuotas(member)
 	}
-	tracker.outbox.SendDirective(member, wire.Directive{Action: wire.WaitAction})
+	if member.maxLevel != previousLevel {
+		tracker.levels.applyMaxLevel(member, previousLevel)
+	}
+	if tracker.measurements.needsMeasurement(member) {
+		tracker.measurements.requestMeasurement(member)
+	}
+	tracker.placePendingNodes()
 }
 
-// introduceMembers tells receiver to pull pulled from supplier, and supplier to allow allowed.
-func (tracker *Tracker) introduceMembers(receiver, supplier *Member, pulled, allowed stripe.Mask) {
-	tracker.admission.joinBytes -= introductionBytes
-	if receiver.profile.IsPage || supplier.profile.IsPage {
-		tracker.admission.joinBytes -= signalingBytes
+func (tracker *Tracker) applyReport(member *Member, report *wire.Report) {
+	tracker.topology.countLevel(member, -1)
+	member.lastReport, member.maxLevel = tracker.topology.now, report.MaxLevel
+	member.uplinkRate, member.uploadLimit = report.UplinkRate, report.UploadLimit
+	if report.UplinkRate > member.peakUplinkRate {
+		member.peakUplinkRate, tracker.admission.isSorted = report.UplinkRate, tracker.admission.isSorted && !member.isWaiting
 	}
-	tracker.outbox.SendDirective(supplier, receiver.newDirective(wire.ServeAction, allowed, supplier))
-	tracker.outbox.SendDirective(receiver, supplier.newDirective(wire.PullAction, pulled, receiver))
+	if report.RoundTrip > 0 {
+		member.accessDelay = max(report.RoundTrip/2-serverAccessDelay, time.Millisecond)
+	}
+	tracker.topology.countLevel(member, 1)
+	tracker.sites.applySitePath(member, report)
+	tracker.capacity.updateCapacity(member)
 }

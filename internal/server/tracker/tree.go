@@ -199,25 +199,25 @@ func (own *node) setMembership(setIndex int, isMember bool) {
 }
 
 // attachNode makes parent the supplier of own, which may have another one.
-func (tracker *Tracker) attachNode(own, parent *node) {
-	tracker.unlinkNode(own)
+func (topology *topology) attachNode(own, parent *node) {
+	topology.unlinkNode(own)
 	own.parent, own.childIndex, own.isAdopting = parent, int32(len(parent.children)), false
-	own.attachTime = tracker.now
+	own.attachTime = topology.now
 	own.isLocal = parent.member != nil && own.member.sharesLAN(parent.member)
 	parent.children = append(parent.children, own)
 	own.accountForLink(1)
 	own.updateLags()
-	tracker.markChanged(own.member)
+	topology.markChanged(own.member)
 }
 
 // detachNode leaves own, with its subtree, without a supplier.
-func (tracker *Tracker) detachNode(own *node) {
-	tracker.unlinkNode(own)
+func (topology *topology) detachNode(own *node) {
+	topology.unlinkNode(own)
 	own.updateLags()
-	tracker.markChanged(own.member)
+	topology.markChanged(own.member)
 }
 
-func (tracker *Tracker) unlinkNode(own *node) {
+func (topology *topology) unlinkNode(own *node) {
 	parent := own.parent
 	if parent == nil {
 		return
@@ -247,20 +247,7 @@ func (own *node) accountForLink(sign int32) {
 }
 
 // orphanNode detaches own and schedules it for a new supplier.
-func (tracker *Tracker) orphanNode(own *node) {
-	tracker.detachNode(own)
-	tracker.enqueueNode(own)
-}
-
-// releaseChildren ends the node's work as a supplier. Relays are rescheduled before leaves, which can
-// then attach to them.
-func (tracker *Tracker) releaseChildren(own *node) {
-	for _, isRelayPass := range [...]bool{true, false} {
-		for index := len(own.children) - 1; index >= 0; index-- {
-			if child := own.children[index]; !isRelayPass || len(child.children) > 0 {
-				tracker.orphanNode(child)
-			}
-		}
-	}
-	tracker.setQuota(own, 0)
+func (topology *topology) orphanNode(own *node) {
+	topology.detachNode(own)
+	topology.enqueueNode(own)
 }

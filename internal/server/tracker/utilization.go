@@ -51,9 +51,8 @@ type utilization struct {
 	isOpenShort bool
 }
 
-// NoteFrame records the size of a video frame on channels.
-func (tracker *Tracker) NoteFrame(channels media.ChannelSet, byteCount int) {
-	state := &tracker.utilization
+func (capacity *uploadCapacity) noteFrame(channels media.ChannelSet, byteCount int) {
+	state := &capacity.utilization
 	if channels&media.MainChannel != 0 {
 		state.frameBytes = max(state.frameBytes, float64(byteCount))
 	}
@@ -63,87 +62,75 @@ func (tracker *Tracker) NoteFrame(channels media.ChannelSet, byteCount int) {
 }
 
 // getUtilization returns the share of the member's uplink that may be booked.
-func (tracker *Tracker) getUtilization(member *Member) float64 {
-	if tracker.utilization.isOpenShort && member.profile.Reachability == wire.Open && tracker.isServerBusy() {
-		return max(tracker.utilization.current, scarceUtilization)
+func (capacity *uploadCapacity) getUtilization(member *Member) float64 {
+	if capacity.utilization.isOpenShort && member.profile.Reachability == wire.Open && capacity.isServerBusy() {
+		return max(capacity.utilization.current, scarceUtilization)
 	}
-	return tracker.utilization.current
+	return capacity.utilization.current
 }
 
 // getMaxQuota returns the most remote children that the member could have in owner. Audio and the picture take only
 // a part of an uplink, so that a second speaker or a key frame delays the other video instead.
-func (tracker *Tracker) getMaxQuota(member *Member, owner *tree) int {
+func (capacity *uploadCapacity) getMaxQuota(member *Member, owner *tree) int {
 	if member.isInMeshedSite() {
-		return min(tracker.settings.MaxFanOut, len(member.site.members)-1)
+		return min(capacity.topology.settings.MaxFanOut, len(member.site.members)-1)
 	}
-	quota := tracker.settings.MaxFanOut
+	quota := capacity.topology.settings.MaxFanOut
 	if owner.class <= stripe.PictureLevel {
 		quota = min(quota, max(int(scarceUtilization*float64(member.uplinkRate))/owner.cost, minAudioQuota))
 	}
 	if owner.class == stripe.PictureLevel {
-		quota = min(quota, max(int(pictureDrainTime.Seconds()*float64(member.uplinkRate)/(tracker.utilization.pictureFrameBytes+1)), minPictureQuota))
+		quota = min(quota, max(int(pictureDrainTime.Seconds()*float64(member.uplinkRate)/(capacity.utilization.pictureFrameBytes+1)), minPictureQuota))
 	}
 	return quota
 }
 
 // getBurstUtilization returns the utilization at which the largest frame drains in frameDrainTime.
-func (tracker *Tracker) getBurstUtilization() float64 {
-	mainRate := tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel) &^ tracker.layout.GetLevelStripes(stripe.ThumbnailLevel))
-	return min(max(frameDrainTime.Seconds()*float64(mainRate)/(tracker.utilization.frameBytes+1), minUtilization), defaultUtilization)
+func (capacity *uploadCapacity) getBurstUtilization() float64 {
+	mainRate := capacity.topology.getCost(capacity.topology.layout.GetLevelStripes(stripe.FullLevel) &^ capacity.topology.layout.GetLevelStripes(stripe.ThumbnailLevel))
+	return min(max(frameDrainTime.Seconds()*float64(mainRate)/(capacity.utilization.frameBytes+1), minUtilization), defaultUtilization)
 }
 
-func (tracker *Tracker) getFullCost() int {
-	return tracker.GetCost(tracker.layout.GetLevelStripes(stripe.FullLevel))
-}
-
-func (tracker *Tracker) updateUtilization() {
-	state := &tracker.utilization
-	demand, _ := tracker.getBalance(stripe.FullLevel)
-	state.isShort = tracker.getAvoidableServerLoad() > max(shortageShare*demand, float64(tracker.getFullCost())) || tracker.isMeshLimited()
-	tracker.updateCeiling()
+func (capacity *uploadCapacity) updateUtilization() {
+	state := &capacity.utilization
+	demand, _ := capacity.getBalance(stripe.FullLevel)
+	state.isShort = capacity.topology.getAvoidableServerLoad() > max(shortageShare*demand, float64(capacity.topology.getFullCost())) || capacity.isMeshLimited()
+	capacity.updateCeiling()
 	state.isExhausted = state.isShort && state.current >= state.ceiling-utilizationGain
 	if !state.isShort {
 		state.boost = max(state.boost-boostDecay, 0)
 	} else if !state.isExhausted {
 		state.boost = min(state.boost+boostStep, 1)
 	}
-	target := min(max((supplyHeadroom+state.boost)*tracker.getNeededUtilization(stripe.FullLevel), (1+state.boost)*tracker.getBurstUtilization()), state.ceiling)
-	if tracker.isUploadScarce() {
-		target = min(max(tracker.getNeededUtilization(stripe.PictureLevel)/scarceUtilization, defaultUtilization), scarceUtilization)
+	target := min(max((supplyHeadroom+state.boost)*capacity.getNeededUtilization(stripe.FullLevel), (1+state.boost)*capacity.getBurstUtilization()), state.ceiling)
+	if capacity.isUploadScarce() {
+		target = min(max(capacity.getNeededUtilization(stripe.PictureLevel)/scarceUtilization, defaultUtilization), scarceUtilization)
 	}
 	state.current += (target - state.current) * utilizationGain
-	tracker.updateOpenCeiling()
+	capacity.updateOpenCeiling()
 }
 
-func (tracker *Tracker) updateCeiling() {
-	switch state := &tracker.utilization; {
-	case tracker.limits.Efficiency < lowEfficiency && tracker.isHalfBooked() && state.current > scarceUtilization:
+func (capacity *uploadCapacity) updateCeiling() {
+	switch state := &capacity.utilization; {
+	case capacity.budget.limits.Efficiency < lowEfficiency && capacity.budget.isHalfBooked() && state.current > scarceUtilization:
 		state.ceiling = max(min(state.ceiling-ceilingStep, state.current), scarceUtilization)
-	case tracker.limits.Efficiency > goodEfficiency:
+	case capacity.budget.limits.Efficiency > goodEfficiency:
 		state.ceiling = min(state.ceiling+ceilingStep/4, maxUtilization)
 	}
 }
 
 // isMeshLimited reports whether many members that any relay could supply lack a level, and the server cannot give it to them.
-func (tracker *Tracker) isMeshLimited() bool {
+func (capacity *uploadCapacity) isMeshLimited() bool {
 	limitedCount := 0
-	for _, counts := range tracker.limitedCounts[:wire.Symmetric] {
+	for _, counts := range capacity.topology.limitedCounts[:wire.Symmetric] {
 		for _, count := range counts {
 			limitedCount += count
 		}
 	}
-	return float64(limitedCount) > tolerableLimitedShare*float64(len(tracker.members)) && !tracker.hasBacklog() && tracker.isHalfBooked()
+	return float64(limitedCount) > tolerableLimitedShare*float64(len(capacity.topology.members)) && !capacity.growth.hasBacklog() && capacity.budget.isHalfBooked()
 }
 
-// getAvoidableServerLoad returns the bytes per second that the server sends to leaves which any relay could supply.
-func (tracker *Tracker) getAvoidableServerLoad() float64 {
-	load := 0
-	for index := range tracker.trees {
-		for _, child := range tracker.trees[index].root.children {
-			if child.quota == 0 && child.member.profile.Reachability <= wire.Cone {
-				load += tracker.trees[index].cost
-			}
-		}
-	}
-	return float64(load)
+func (capacity *uploadCapacity) decayFrameSizes() {
+	capacity.utilization.frameBytes *= frameDecay
+	capacity.utilization.pictureFrameBytes *= frameDecay
 }

@@ -1,0 +1,103 @@
+package tracker
+
+import (
+	"math"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+const (
+	// growthDuration is the time from a member's admission until its delivery has raised the allowance.
+	growthDuration = 3 * time.Second
+	// siteAdmissionInterval separates the admissions of sites while their audio is costly.
+	siteAdmissionInterval = 2 * TickInterval
+)
+
+// growth paces new links by the egress that their directives and signals cost, and records whether that limits the mesh.
+type growth struct {
+	topology *topology
+	budget   *serverBudget
+
+	// joinBytes is what admissions may cost until the next tick.
+	joinBytes float64
+	// backlogCount is the number of waiting members at the last tick that a relay or a site could supply.
+	backlogCount int
+	// lastGrowth is when a member that had to wait was last admitted without a feed of its own from the server.
+	lastGrowth clock.Instant
+	// growthEnd is growthDuration after the last such growth at which many were left, and lastExhaustion when joinBytes last ran out.
+	growthEnd, lastExhaustion clock.Instant
+	// lastEmptyBacklog is the last tick without a backlog.
+	lastEmptyBacklog clock.Instant
+}
+
+func newGrowth(topology *topology, budget *serverBudget) *growth {
+	return &growth{topology: topology, budget: budget, joinBytes: math.Inf(1)}
+}
+
+// isSavingSignals reports whether new links for video wait for the next tick's joinBytes. That loses nothing before the start,
+// while a link whose signals the budget drops fails, and costs another.
+func (growth *growth) isSavingSignals() bool {
+	return growth.joinBytes <= 0 && growth.topology.hasSeenPage && growth.budget.isBeforeStart()
+}
+
+// hasBacklog reports whether many members wait that any relay could supply.
+func (growth *growth) hasBacklog() bool {
+	return float64(growth.backlogCount) > 1+tolerableLimitedShare*float64(len(growth.topology.members))
+}
+
+// noteGrowth records that own, which had to wait, has found a supplier.
+func (growth *growth) noteGrowth(own *node) {
+	if !own.isOnServer() || own.quota > 0 || own.getExpectedWeight() > 1 {
+		growth.lastGrowth = growth.topology.now
+	}
+}
+
+// isGrowing reports whether the mesh has recently taken members while many lacked audio or the picture.
+func (growth *growth) isGrowing() bool { return growth.topology.now < growth.growthEnd }
+
+func (growth *growth) isGrowthStarved() bool {
+	return growth.isGrowing() && growth.topology.now.Sub(growth.lastExhaustion) < time.Second
+}
+
+// finishTick records whether the admissions and promotions of this tick have spent joinBytes and grown the mesh.
+func (growth *growth) finishTick() {
+	if growth.joinBytes <= 0 {
+		growth.lastExhaustion = growth.topology.now
+	}
+	if !growth.hasBacklog() {
+		growth.lastEmptyBacklog = growth.topology.now
+	}
+	lackingCount := growth.backlogCount + growth.topology.limitedCounts[wire.Open][stripe.AudioLevel] + growth.topology.limitedCounts[wire.Cone][stripe.AudioLevel]
+	if growth.lastGrowth == growth.topology.now && float64(lackingCount) > 1+tolerableLimitedShare*float64(len(growth.topology.members)) {
+		growth.growthEnd = growth.topology.now.Add(growthDuration)
+	}
+}
+
+// isDeferringFeed reports whether own must not get a feed of its own from the server yet. What that costs in a second
+// admits dozens of members to the mesh, and their delivery then pays for it.
+func (growth *growth) isDeferringFeed(own *node) bool {
+	isSingle := own.getExpectedWeight() == 1 || own.weight == 1 && own.tree.index == stripe.Base && growth.isDeferringSites()
+	canGrow := growth.hasBacklog() && (growth.isGrowing() || growth.topology.now.Sub(growth.lastEmptyBacklog) < growthDuration)
+	isStarved := growth.isGrowing() && growth.topology.now.Sub(growth.lastExhaustion) <= 2*TickInterval
+	return (canGrow || isStarved) && own.quota == 0 && isSingle && own.announced == wire.NoSupplier &&
+		growth.topology.getServerLoad() > spareShare/2*growth.budget.getAdmissionAllowance()
+}
+
+// isDeferringSites reports whether audio for a further site waits like a single feed. It costs a whole copy, and only a few of
+// the site's members would be admitted soon while those of other sites are being admitted.
+func (growth *growth) isDeferringSites() bool {
+	isCostly := float64(growth.topology.getServerAudioCount()*growth.topology.trees[stripe.Base].cost) > spareShare*growth.budget.getAdmissionAllowance()
+	return growth.topology.now.Sub(growth.lastExhaustion) < time.Second || isCostly && growth.topology.now.Sub(growth.lastGrowth) < siteAdmissionInterval
+}
+
+func (growth *growth) countBacklog() {
+	growth.backlogCount = 0
+	for _, member := range growth.topology.members {
+		if member.isWaiting && (member.profile.Reachability <= wire.Cone || member.HasSiteNeighbor()) {
+			growth.backlogCount++
+		}
+	}
+}

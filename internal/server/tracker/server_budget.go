@@ -1,0 +1,127 @@
+package tracker
+
+import (
+	"math"
+
+	"example.com/meshrelay/internal/protocol/media/stripe"
+)
+
+const (
+	// Key frames need minReserveScale of that rest, and rescues rescueShare of what remote relays send.
+	minReserveScale = 0.7
+	rescueShare     = 0.03
+	// No backoff leaves single members' audio less than audioFloorShare of the floor, less audioRescueShare of the others' audio.
+	audioFloorShare, audioRescueShare = 0.8, 0.1
+	// busyShare is the booking above which a deeper mesh is preferred to more server load.
+	busyShare = 0.5
+	// spareShare is the booking below which relays leave the chunks that they would deliver late to the server.
+	spareShare = 0.3
+	// The floor is reduced below reducedFloorShare of its peak, of which peakFloorDecay remains after a tick.
+	reducedFloorShare, peakFloorDecay = 0.85, 0.999
+)
+
+// serverBudget compares the planned load of the server with the egress that the cell may use.
+type serverBudget struct {
+	topology *topology
+
+	// allowance is the egress in bytes per second that the budget is expected to give.
+	allowance float64
+	limits    Limits
+	// wasMeetingLimited is true once Limits.FeedRate has been finite, so the meeting is too large to rely on the floor.
+	wasMeetingLimited bool
+	// peakFloorRate is the highest recent Limits.FloorRate.
+	peakFloorRate float64
+	// reserveScale is the part of the usual reserve that the plan leaves of the allowance.
+	reserveScale float64
+}
+
+func newServerBudget(topology *topology) *serverBudget {
+	return &serverBudget{topology: topology, limits: Limits{Efficiency: 1, AdmissionRate: math.Inf(1), FeedRate: math.Inf(1)}, reserveScale: 1}
+}
+
+// isBeforeStart reports whether nothing is published.
+func (budget *serverBudget) isBeforeStart() bool { return math.IsInf(budget.limits.AdmissionRate, 1) }
+
+// getSeedShare returns the share of the allowance that the seeds of the classes up to class cost.
+func (budget *serverBudget) getSeedShare(class stripe.Level) float64 {
+	load := 0
+	for index := 0; index < len(budget.topology.trees) && budget.topology.trees[index].class <= class; index++ {
+		owner := &budget.topology.trees[index]
+		load += owner.cost * (len(owner.sets[seedSet]) + len(owner.sets[siteSeedSet]))
+	}
+	return float64(load) / max(budget.allowance, 1)
+}
+
+// lacksPartOfFloor reports whether the floor is the allowance, and has fallen as it does while a sibling is away. A demotion
+// is then no sign that the last promotion came too early.
+func (budget *serverBudget) lacksPartOfFloor() bool {
+	return budget.allowance < budget.peakFloorRate && budget.limits.FloorRate < reducedFloorShare*budget.peakFloorRate
+}
+
+func (budget *serverBudget) getSeedLoad() float64 {
+	return budget.getSeedShare(stripe.FullLevel) * max(budget.allowance, 1)
+}
+
+func (budget *serverBudget) hasSpareBudget() bool {
+	return budget.topology.getServerLoad() < spareShare*budget.allowance
+}
+
+func (budget *serverBudget) isHalfBooked() bool {
+	return budget.topology.getServerLoad() > busyShare*budget.getAdmissionAllowance()
+}
+
+func (budget *serverBudget) updateReserveScale() {
+	meshRate := 0
+	for index := range budget.topology.trees {
+		for _, relay := range budget.topology.trees[index].sets[relaySet] {
+			meshRate += int(relay.remoteCount) * budget.topology.trees[index].cost
+		}
+	}
+	budget.reserveScale = min(minReserveScale+rescueShare*float64(meshRate)/((1-promotionShare)*budget.allowance+1), 1)
+}
+
+// getAudioAllowance undoes the part of the backoff in allowance that unpaid video has caused. Repairs of video would spend what
+// it frees. The limit of the whole meeting has no backoff.
+func (budget *serverBudget) getAudioAllowance(allowance float64) float64 {
+	limits := &budget.limits
+	meshAudioRate := float64((len(budget.topology.members) - budget.topology.getServerAudioCount()) * budget.topology.trees[stripe.Base].cost)
+	leastRate := audioFloorShare*limits.FloorRate - audioRescueShare*meshAudioRate
+	if !math.IsInf(limits.FeedRate, 1) {
+		leastRate = 0 // The whole meeting has no floor.
+	}
+	return max(allowance, min(max(allowance*(1-limits.AudioBackoff)/(1-limits.Backoff), leastRate), limits.FeedRate))
+}
+
+// Limits qualifies the allowance of HandleTick. Rates are in bytes per second.
+type Limits struct {
+	// AdmissionRate bounds the egress up to which load is added to the server. Load is shed only above the allowance.
+	AdmissionRate float64
+	// FeedRate also bounds it for a promotion above the picture of a member that only the server can supply.
+	FeedRate float64
+	// SeedOnlyRate is the part of the allowance that is not for members whom only the server can supply.
+	SeedOnlyRate float64
+	// FloorRate is the allowance without any delivery.
+	FloorRate float64
+	// Backoff is the share by which the allowance has been lowered after refusals. AudioBackoff is the part that applies to audio.
+	Backoff, AudioBackoff float64
+	// Efficiency is the share of their levels that members play.
+	Efficiency float64
+	// IsOverloaded is true while refusals continue although Backoff is at its greatest.
+	IsOverloaded bool
+}
+
+func (budget *serverBudget) setLimits(limits Limits) {
+	budget.limits, budget.wasMeetingLimited = limits, budget.wasMeetingLimited || !math.IsInf(limits.FeedRate, 1)
+}
+
+// getAdmissionAllowance returns the allowance for added load.
+func (budget *serverBudget) getAdmissionAllowance() float64 {
+	return min(budget.allowance, budget.limits.AdmissionRate)
+}
+
+// setAllowance starts a tick with allowance, in bytes per second.
+func (budget *serverBudget) setAllowance(allowance float64) {
+	budget.allowance = allowance
+	budget.peakFloorRate = max(budget.peakFloorRate*peakFloorDecay, budget.limits.FloorRate)
+	budget.updateReserveScale()
+}

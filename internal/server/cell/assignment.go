@@ -28,12 +28,12 @@ const (
 	settlingDuration = 3 * time.Second
 )
 
-// assignmentState is a cell's copy of its region's table.
-type assignmentState struct {
+// assigner tells clients their cells from a copy of the region's table, and counts them for that table.
+type assigner struct {
+	*cellState
 	// table is nil until the server has one, at firstTime.
 	table                            *assignment.Table
 	firstTime, splitTime, nextCensus clock.Instant
-	health                           wire.Health
 	// isMovePossible is true from a fall of health until the first Goodbye.
 	isMovePossible bool
 }
@@ -54,28 +54,27 @@ func (attendee *client) isMoving(now clock.Instant) bool {
 	return attendee.moveTime != 0 && now >= attendee.moveTime && now.Sub(attendee.moveTime) < moveDuration
 }
 
-func (cell *Cell) getID() wire.CellID {
-	return wire.CellID{Server: cell.config.Server.Index, Shard: uint8(cell.config.Shard)}
-}
-
 // HandleAssignments takes the region's table. Attendees learn their part of it with their next Status.
 func (cell *Cell) HandleAssignments(now clock.Instant, table *assignment.Table) {
-	state := &cell.assignments
-	if state.table == nil {
-		state.firstTime = now
-	} else if len(table.Groups) > len(state.table.Groups) {
-		state.splitTime = now
+	cell.assigner.setTable(now, table)
+}
+
+func (assigner *assigner) setTable(now clock.Instant, table *assignment.Table) {
+	if assigner.table == nil {
+		assigner.firstTime = now
+	} else if len(table.Groups) > len(assigner.table.Groups) {
+		assigner.splitTime = now
 	}
-	state.table = table
-	own := cell.getID()
-	for _, attendee := range cell.clients {
+	assigner.table = table
+	own := assigner.getID()
+	for _, attendee := range assigner.clients.list {
 		delay := table.GetSplitDelay(attendee.applicant)
 		switch {
 		case attendee.member == nil || attendee.isMoving(now):
-		case table.Assign(attendee.applicant, now.Sub(state.splitTime)).Primary != own:
+		case table.Assign(attendee.applicant, now.Sub(assigner.splitTime)).Primary != own:
 			attendee.moveTime = now
 		case table.Assign(attendee.applicant, delay).Primary != own:
-			attendee.moveTime = state.splitTime.Add(delay)
+			attendee.moveTime = assigner.splitTime.Add(delay)
 		default:
 			attendee.moveTime = 0
 		}
@@ -86,80 +85,79 @@ func (cell *Cell) HandleAssignments(now clock.Instant, table *assignment.Table) 
 // is cut off or congested sends its direct viewers to another.
 func (cell *Cell) HandleHealth(now clock.Instant, health wire.Health) {
 	cell.beginEvent(now)
-	for _, attendee := range cell.clients {
-		if health > cell.assignments.health && attendee.member != nil {
+	for _, attendee := range cell.clients.list {
+		if health > cell.health && attendee.member != nil {
 			peerlink.Send(cell.sender, &attendee.link, health)
 		}
 	}
-	cell.assignments.health, cell.assignments.isMovePossible = health, health > cell.assignments.health
+	cell.health, cell.assigner.isMovePossible = health, health > cell.health
 	cell.enforceViewerPolicy()
 	cell.finishEvent()
 }
 
 // noteGoodbye takes the first departure after a fall of the server's health as the start of everybody's move. Had the
 // other servers failed instead, nobody would leave.
-func (cell *Cell) noteGoodbye(leaving *client) {
+func (assigner *assigner) noteGoodbye(leaving *client) {
 	leaving.placement = placement{}
-	if state := &cell.assignments; state.isMovePossible {
-		state.isMovePossible = false
-		for _, attendee := range cell.clients {
-			attendee.moveTime = cell.now
+	if assigner.isMovePossible {
+		assigner.isMovePossible = false
+		for _, attendee := range assigner.clients.list {
+			attendee.moveTime = assigner.now
 		}
 	}
 }
 
-func (cell *Cell) newApplicant(address netip.AddrPort) assignment.Applicant {
-	entry, _ := cell.config.Subnets.Lookup(address.Addr())
+func (assigner *assigner) newApplicant(address netip.AddrPort) assignment.Applicant {
+	entry, _ := assigner.subnets.Lookup(address.Addr())
 	return assignment.Applicant{Site: assignment.HashSite(entry.Site, address.Addr()), Port: address.Port()}
 }
 
 // getProbeHint tells a new attendee which cells to dial.
-func (cell *Cell) getProbeHint(source netip.AddrPort) (hint session.ProbeHint) {
-	if table := cell.assignments.table; table != nil && cell.isReady() {
-		hint = table.Assign(cell.newApplicant(source), 0).Encode()
+func (assigner *assigner) getProbeHint(source netip.AddrPort) (hint session.ProbeHint) {
+	if table := assigner.table; table != nil && assigner.isReady() {
+		hint = table.Assign(assigner.newApplicant(source), 0).Encode()
 	}
 	return hint
 }
 
 // sendAssignment corrects the assignment that a client has echoed in ping.
-func (cell *Cell) sendAssignment(attendee *client, ping wire.Ping) {
-	state := &cell.assignments
+func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 	if !ping.IsToPrimary {
 		attendee.lastPrimaryPing = 0
 		return
 	}
 	if address := attendee.link.Session.GetEndpoint().Address; address != attendee.hashedAddress {
-		attendee.applicant, attendee.hashedAddress = cell.newApplicant(address), address
+		attendee.applicant, attendee.hashedAddress = assigner.newApplicant(address), address
 	}
-	attendee.applicant.Previous, attendee.lastPrimaryPing, attendee.prefersBackup = ping.Assignment, cell.now, ping.PrefersBackup && attendee.member != nil
-	isSettling := ping.Assignment.IsValid() && cell.now.Sub(state.firstTime) < settlingDuration
-	if state.table == nil || isSettling && int(ping.Assignment.GroupCount) > len(state.table.Groups) {
+	attendee.applicant.Previous, attendee.lastPrimaryPing, attendee.prefersBackup = ping.Assignment, assigner.now, ping.PrefersBackup && attendee.member != nil
+	isSettling := ping.Assignment.IsValid() && assigner.now.Sub(assigner.firstTime) < settlingDuration
+	if assigner.table == nil || isSettling && int(ping.Assignment.GroupCount) > len(assigner.table.Groups) {
 		return
 	}
-	if current := state.table.Assign(attendee.applicant, cell.now.Sub(state.splitTime)); current != ping.Assignment {
-		peerlink.Send(cell.sender, &attendee.link, current)
+	if current := assigner.table.Assign(attendee.applicant, assigner.now.Sub(assigner.splitTime)); current != ping.Assignment {
+		peerlink.Send(assigner.sender, &attendee.link, current)
 	}
 }
 
-func (cell *Cell) publishCensus() {
-	if cell.now < cell.assignments.nextCensus || cell.config.PublishCensus == nil {
+func (assigner *assigner) publishCensus() {
+	if assigner.now < assigner.nextCensus || assigner.config.PublishCensus == nil {
 		return
 	}
-	cell.assignments.nextCensus = cell.now.Add(censusInterval)
+	assigner.nextCensus = assigner.now.Add(censusInterval)
 	siteCounts := map[assignment.SiteHash]int{}
-	waitingLimit := maxCensusWithWaiting - (cell.tracker.GetMemberCount() - cell.tracker.GetWaitingCount())
+	waitingLimit := maxCensusWithWaiting - (assigner.tracker.GetMemberCount() - assigner.tracker.GetWaitingCount())
 	// Before the start seeds cost nothing, and a split of admitted members would repeat their signalling.
-	isPublishing := cell.ledger.GetPublishedRate(stripe.FullLevel) > 0
+	isPublishing := assigner.ledger.GetPublishedRate(stripe.FullLevel) > 0
 	var lossyPathCount, measuredPathCount int
-	for _, attendee := range cell.clients {
+	for _, attendee := range assigner.clients.list {
 		// A ping from before a freeze may be of an attendee that has moved on.
-		if attendee.lastPrimaryPing <= cell.resumeTime || cell.now.Sub(attendee.lastPrimaryPing) >= presenceTimeout {
+		if attendee.lastPrimaryPing <= assigner.resumeTime || assigner.now.Sub(attendee.lastPrimaryPing) >= presenceTimeout {
 			continue
 		}
 		if attendee.member != nil && attendee.member.IsWaiting() && isPublishing {
 			waitingLimit--
 			// One that waits in another cell than its own would add to a group that has reached the limit there.
-			if waitingLimit < 0 || attendee.applicant.Previous.Primary != cell.getID() {
+			if waitingLimit < 0 || attendee.applicant.Previous.Primary != assigner.getID() {
 				continue
 			}
 		}
@@ -173,5 +171,5 @@ func (cell *Cell) publishCensus() {
 	}
 	census := assignment.NewCensus(siteCounts)
 	census.LossyPathCount, census.MeasuredPathCount = lossyPathCount, measuredPathCount
-	cell.config.PublishCensus(census)
+	assigner.config.PublishCensus(census)
 }

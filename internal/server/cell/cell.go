@@ -5,20 +5,16 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
-	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/link/stun"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
-	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/assignment"
 	"example.com/meshrelay/internal/server/egress"
-	"example.com/meshrelay/internal/server/owed"
 	"example.com/meshrelay/internal/server/subnet"
 	"example.com/meshrelay/internal/server/tracker"
 )
@@ -55,97 +51,56 @@ type Config struct {
 
 // Cell is one attendee shard of a server.
 type Cell struct {
-	env    node.Environment
-	config Config
-	now    clock.Instant
-	// resumeTime is socketDrainTime after the end of the last freeze. A client that has sent nothing since may have
-	// moved to its backup, and is not fed.
-	resumeTime clock.Instant
+	*cellState
+	// Each component uses only those above it.
+	gate       *egressGate
+	streams    *streamMeter
+	planner    *loadPlanner
+	audience   *audience
+	assigner   *assigner
+	directives *directiveSender
+	members    *memberRegistry
+	rescuer    *rescuer
+	*viewerSet
+	feeder *feeder
 
-	table    *session.Table
-	sender   *peerlink.Sender
-	store    store.Store
-	tracker  *tracker.Tracker
-	budget   *egress.Budget
-	ledger   egress.Ledger
-	meter    stripe.Meter
-	excerpts excerpts
-	// efficiency is reported delivery over what the members' levels would deliver without loss.
-	efficiency                       float64
-	deliveredRate, peakDeliveredRate float64
-	reportCount                      int
-	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
-	controlRate  float64
-	controlBytes uint64
-	overload     overload
-	sessionless  sessionlessLimiters
-	// isSendingEssential gives the packet being sent egress.EssentialPriority.
-	isSendingEssential bool
-	// repeatingClient is the sender of the current packet if a repeated request for audio in it was not served.
-	repeatingClient *client
-	// arrivalCount counts the attendees that have entered the region since the last tick.
-	arrivalCount int
-	// streamCount is the number of members on TCP at the last tick.
-	streamCount int
-	// serverFedCount is the number of clients on TCP that only servers can supply, the standby clients included.
-	serverFedCount int
-	// releaseLimiter paces the end of wire.Status.IsConserving.
-	releaseLimiter ratelimit.Limiter
-
-	region      clock.Region
-	control     *control.Snapshot
-	isDraining  bool
-	keyNotice   wire.KeyNotice
-	assignments assignmentState
-
-	clients     []*client
-	clientByKey map[[32]byte]*client
-	// clientsBySubject lists each person's sessions from the oldest.
-	clientsBySubject map[string][]*client
-	subscribers      []*client
-	refusedLeases    []refusedLease
-	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
-	unacknowledged, unsent []*client
-	sweepIndex             int
-	items                  []batchItem
-	viewers                viewerSet
-
-	nextTick  clock.Instant
-	tickCount int
-	counters  Counters
-	sites     map[string]*SiteStatistics
-	owed      owed.Meter
+	table      *session.Table
+	keyNotice  wire.KeyNotice
+	sweepIndex int
+	nextTick   clock.Instant
 }
 
 // New returns a cell without clients.
 func New(now clock.Instant, env node.Environment, config Config) *Cell {
-	cell := &Cell{
-		env: env, config: config, now: now, efficiency: 1, nextTick: now.Add(tickInterval),
-		clientByKey: map[[32]byte]*client{}, clientsBySubject: map[string][]*client{}, sites: map[string]*SiteStatistics{},
+	shared := &cellState{
+		env: env, config: config, now: now, subnets: subnetResolver{config.Subnets}, clients: newClientSet(),
+		sender: peerlink.NewSender(), budget: egress.NewBudget(config.Pool, config.Shard),
 	}
-	cell.budget = egress.NewBudget(config.Pool, config.Shard)
-	cell.tracker = tracker.New(config.Settings.Mesh, env.Random, directiveOutbox{cell})
+	cell := &Cell{cellState: shared, nextTick: now.Add(tickInterval)}
+	cell.gate = &egressGate{cellState: shared, Network: env.Network}
+	cell.streams = &streamMeter{cellState: shared, gate: cell.gate}
+	cell.planner = &loadPlanner{cellState: shared, gate: cell.gate, streams: cell.streams, efficiency: 1}
+	cell.audience = &audience{cellState: shared, sites: map[string]*SiteStatistics{}}
+	cell.assigner = &assigner{cellState: shared}
+	cell.directives = &directiveSender{cellState: shared, gate: cell.gate}
+	cell.members = &memberRegistry{cellState: shared, audience: cell.audience, directives: cell.directives, gate: cell.gate, planner: cell.planner}
+	cell.rescuer = &rescuer{cellState: shared, gate: cell.gate, planner: cell.planner}
+	cell.viewerSet = &viewerSet{cellState: shared, audience: cell.audience, gate: cell.gate, planner: cell.planner}
+	cell.feeder = &feeder{cellState: shared, gate: cell.gate, planner: cell.planner, rescuer: cell.rescuer, viewers: cell.viewerSet}
+	cell.planner.viewerLevelCounts = &cell.levelCounts
+	cell.tracker = tracker.New(config.Settings.Mesh, env.Random, cell.directives)
 	cell.tracker.HandleTick(now, cell.budget.GetRate())
 	cell.store.Reset(cell.tracker.GetLayout(), 0)
-	env.Network = meteredNetwork{Network: env.Network, cell: cell}
+	env.Network = cell.gate
 	cell.table = session.NewTable(env, session.Config{
-		Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true, GetProbeHint: cell.getProbeHint,
+		Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true, GetProbeHint: cell.assigner.getProbeHint,
 	})
-	cell.sender = peerlink.NewSender()
 	return cell
 }
 
-func (cell *Cell) beginEvent(now clock.Instant) {
-	if now.Sub(cell.now) > minFreezeDuration {
-		cell.resumeTime = now.Add(socketDrainTime)
-	}
-	cell.now = now
-	cell.sender.BeginEvent(now)
-}
-
 func (cell *Cell) finishEvent() {
-	cell.refuseRepeatedAudio()
-	cell.sendNewDirectives()
+	cell.rescuer.refuseRepeatedAudio()
+	cell.directives.sendNewDirectives()
 	cell.sender.Flush()
 }
 
@@ -153,7 +108,7 @@ func (cell *Cell) finishEvent() {
 func (cell *Cell) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
 	cell.beginEvent(now)
 	if stun.IsRequest(packet) && !source.IsStream {
-		cell.answerSTUN(source, packet)
+		cell.gate.answerSTUN(source, packet)
 	} else {
 		cell.table.HandlePacket(now, source, packet)
 	}
@@ -162,7 +117,7 @@ func (cell *Cell) HandlePacket(now clock.Instant, source node.Endpoint, packet [
 
 // GetNextDeadline implements node.Machine.
 func (cell *Cell) GetNextDeadline() clock.Instant {
-	return min(cell.nextTick, cell.table.GetNextDeadline(), cell.viewers.getNextDeadline())
+	return min(cell.nextTick, cell.table.GetNextDeadline(), cell.getViewerDeadline())
 }
 
 // HandleTimeout implements node.Machine.
@@ -180,24 +135,21 @@ func (cell *Cell) HandleTimeout(now clock.Instant) {
 func (cell *Cell) runTick() {
 	cell.tickCount++
 	cell.store.ExpireMedia(cell.region.ToRegionTime(cell.now))
-	cell.deliveredRate, cell.reportCount = cell.ledger.AdvanceSlot(cell.now)
+	cell.planner.deliveredRate, cell.planner.reportCount = cell.ledger.AdvanceSlot(cell.now)
 	cell.publishUsage()
 	if cell.tickCount%ticksPerSecond == 0 {
-		cell.updateForecast()
-		cell.updateExcerptSavings()
+		cell.planner.updateForecast()
+		cell.feeder.updateExcerptSavings()
 		cell.logState()
 	}
 	cell.sweepClients()
-	cell.publishCensus()
+	cell.assigner.publishCensus()
 	if !cell.isDraining {
-		cell.tracker.SetLimits(tracker.Limits{
-			AdmissionRate: cell.getAdmissionLimit(), FloorRate: cell.budget.GetFloorRate(), Backoff: cell.overload.backoff,
-			FeedRate: cell.getFeedLimit(), SeedOnlyRate: cell.getSeedOnlyRate(), AudioBackoff: cell.overload.audioBackoff,
-			Efficiency: cell.efficiency, IsOverloaded: cell.overload.backoff == maxBackoff,
-		})
-		cell.superviseLoad()
-		cell.tracker.HandleTick(cell.now, cell.planViewers(cell.getForecastAllowance()))
-		cell.resendDirectives()
+		cell.planner.updateLimits()
+		cell.tracker.HandleTick(cell.now, cell.planViewers(cell.planner.getForecastAllowance()))
+		for _, attendee := range cell.directives.resendDirectives() {
+			cell.members.removeMember(attendee)
+		}
 	}
 }
 
@@ -213,8 +165,8 @@ func (cell *Cell) HandleRegionClock(now clock.Instant, region clock.Region) {
 func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
 	cell.beginEvent(now)
 	cell.control = snapshot
-	for _, attendee := range cell.clients {
-		cell.enforcePolicy(attendee)
+	for _, attendee := range cell.clients.list {
+		cell.members.enforcePolicy(attendee)
 	}
 	cell.enforceViewerPolicy()
 	cell.finishEvent()

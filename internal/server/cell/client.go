@@ -2,8 +2,6 @@ package cell
 
 import (
 	"errors"
-	"fmt"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -13,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/wire"
-	"example.com/meshrelay/internal/server/egress"
 )
 
 const (
@@ -47,6 +44,7 @@ type client struct {
 	placement
 
 	presence                    presence
+	key                         [32]byte
 	subject                     string
 	name                        string
 	index                       int
@@ -65,24 +63,6 @@ type client struct {
 // that it does not receive.
 func (attendee *client) admitReply(now clock.Instant) bool {
 	return attendee.replyLimiter.ConsumeTokens(now, replyInterval, replyBurst*replyInterval)
-}
-
-// checkAdmission returns why the holder of claims may not watch.
-func (cell *Cell) checkAdmission(claims *auth.Claims) error {
-	if claims.Meeting != cell.control.Meeting {
-		return fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, cell.control.Meeting)
-	}
-	if claims.Role == auth.Operator {
-		return errors.New("token has the operator role, expected attendee, speaker or producer")
-	}
-	if cell.control.IsRevoked(claims.Subject) {
-		return errRemoved
-	}
-	return nil
-}
-
-func (cell *Cell) isReady() bool {
-	return cell.control != nil && cell.region.ID != 0 && !cell.isDraining && cell.assignments.health != wire.CutOff
 }
 
 type sessionHandler struct{ *Cell }
@@ -106,21 +86,20 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
 	attendee := established.Owner.(*client)
 	attendee.establishTime, attendee.stream.endpoint = now, established.GetEndpoint()
-	if sessions := handler.clientsBySubject[attendee.subject]; len(sessions) == 0 || now.Sub(sessions[len(sessions)-1].establishTime) >= minHandshakeInterval {
-		handler.accountHandshake(established.GetEndpoint())
+	if sessions := handler.clients.bySubject[attendee.subject]; len(sessions) == 0 || now.Sub(sessions[len(sessions)-1].establishTime) >= minHandshakeInterval {
+		handler.gate.accountHandshake(established.GetEndpoint())
 	}
-	if previous := handler.clientByKey[established.GetRemoteKey()]; previous != nil {
+	if previous := handler.clients.byKey[established.GetRemoteKey()]; previous != nil {
 		attendee.rescueState = previous.rescueState // A new session does not renew the fair share.
 		handler.removeClient(previous, previous.link.Session.GetEndpoint() != established.GetEndpoint())
 	}
-	if sessions := handler.clientsBySubject[attendee.subject]; len(sessions) == maxSubjectSessionCount {
+	if sessions := handler.clients.bySubject[attendee.subject]; len(sessions) == maxSubjectSessionCount {
 		attendee.rescueState = sessions[0].rescueState
 		handler.removeClient(sessions[0], sessions[0].link.Session.GetEndpoint() != established.GetEndpoint())
 	}
-	handler.clientsBySubject[attendee.subject] = append(handler.clientsBySubject[attendee.subject], attendee)
-	attendee.link, attendee.index = peerlink.Link{Session: established, LastReceive: now}, len(handler.clients)
-	handler.clients, handler.clientByKey[established.GetRemoteKey()] = append(handler.clients, attendee), attendee
-	handler.enforcePolicy(attendee)
+	attendee.link, attendee.key = peerlink.Link{Session: established, LastReceive: now}, established.GetRemoteKey()
+	handler.clients.addClient(attendee)
+	handler.members.enforcePolicy(attendee)
 }
 
 func (handler sessionHandler) HandleClosed(_ clock.Instant, closed *session.Session, _ error) {
@@ -156,81 +135,36 @@ func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []
 	case wire.JoinType:
 		return wire.Dispatch(body, wire.ParseJoin, func(parsed wire.Join) { *join = &parsed })
 	case wire.ReportType:
-		return wire.Dispatch(body, wire.ParseReport, func(report wire.Report) { cell.handleReport(attendee, *join, &report) })
+		return wire.Dispatch(body, wire.ParseReport, func(report wire.Report) { cell.members.handleReport(attendee, *join, &report) })
 	case wire.DirectiveAckType:
 		return wire.Dispatch(body, wire.ParseDirectiveAck, attendee.acknowledgeDirectives)
 	case wire.FaultType:
-		return wire.Dispatch(body, wire.ParseFault, func(fault wire.Fault) { cell.handleFault(attendee, fault) })
+		return wire.Dispatch(body, wire.ParseFault, func(fault wire.Fault) { cell.members.handleFault(attendee, fault) })
 	case wire.TrainPacketType:
-		return wire.Dispatch(body, wire.ParseTrainPacket, func(train wire.TrainPacket) { cell.handleTrainPacket(attendee, train) })
+		return wire.Dispatch(body, wire.ParseTrainPacket, func(train wire.TrainPacket) { cell.members.handleTrainPacket(attendee, train) })
 	case wire.DemandType:
-		return wire.Dispatch(body, wire.ParseDemand, func(demand wire.Demand) { cell.handleDemand(attendee, demand, isNewest) })
+		return wire.Dispatch(body, wire.ParseDemand, func(demand wire.Demand) { cell.feeder.handleDemand(attendee, demand, isNewest) })
 	case wire.NackType:
-		return wire.Dispatch(body, wire.ParseNack, func(nack wire.Nack) { cell.handleNack(attendee, nack) })
+		return wire.Dispatch(body, wire.ParseNack, func(nack wire.Nack) { cell.rescuer.handleNack(attendee, nack) })
 	case wire.ChunkRequestType:
-		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { cell.rescueChunk(attendee, request.Key, wire.RequestCause) })
+		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { cell.rescuer.rescueChunk(attendee, request.Key, wire.RequestCause) })
 	case wire.ParityRequestType:
-		return wire.Dispatch(body, wire.ParseParityRequest, func(request wire.ParityRequest) { cell.rescueGroup(attendee, request) })
+		return wire.Dispatch(body, wire.ParseParityRequest, func(request wire.ParityRequest) { cell.rescuer.rescueGroup(attendee, request) })
 	case wire.ManifestRequestType:
-		return wire.Dispatch(body, wire.ParseManifestRequest, func(request wire.ManifestRequest) { cell.rescueManifests(attendee, request) })
+		return wire.Dispatch(body, wire.ParseManifestRequest, func(request wire.ManifestRequest) { cell.rescuer.rescueManifests(attendee, request) })
 	case wire.ManifestType:
 		return cell.handleReturnedManifest(attendee, body)
 	case wire.ConsumerListType:
-		return wire.Dispatch(body, wire.ParseConsumerList, func(list wire.ConsumerList) { cell.handleConsumerList(attendee, list) })
+		return wire.Dispatch(body, wire.ParseConsumerList, func(list wire.ConsumerList) { cell.members.handleConsumerList(attendee, list) })
 	case wire.SignalType:
-		return wire.Dispatch(body, wire.ParseSignal, func(signal wire.Signal) { cell.relaySignal(attendee, signal) })
+		return wire.Dispatch(body, wire.ParseSignal, func(signal wire.Signal) { cell.members.relaySignal(attendee, signal) })
 	case wire.GoodbyeType:
 		attendee.presence.hasLeft = true
-		cell.noteGoodbye(attendee)
-		cell.removeMember(attendee)
+		cell.assigner.noteGoodbye(attendee)
+		cell.members.removeMember(attendee)
 		return nil
 	default:
 		return wire.ErrUnexpectedType
-	}
-}
-
-func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
-	if cell.now.Sub(attendee.lastStatus) < minStatusInterval {
-		return
-	}
-	attendee.lastStatus, attendee.isServerFed = cell.now, ping.IsServerFed
-	status := wire.Status{PingTime: ping.SendTime, RegionTime: cell.region.ToRegionTime(cell.now), ClockID: cell.region.ID, Layout: cell.store.Layout}
-	status.HasSpareBudget, status.Health = cell.tracker.HasSpareBudget(), cell.assignments.health
-	switch {
-	case attendee.isRevoked:
-		status.Standing = wire.RemovedStanding
-	case cell.isDraining:
-		status.Standing = wire.DrainingStanding
-	case attendee.member != nil:
-		status.Standing, status.WaitReason = wire.MemberStanding, cell.tracker.GetWaitReason(attendee.member)
-		status.IsSiteCongested = attendee.member.AreRescuesSuspended(cell.now)
-	}
-	status.IsShort, status.RedialSpread = cell.isShort(), cell.getRedialTime(cell.budget.GetFloorRate())
-	status.IsConserving, status.IsGrowing = cell.updateConserving(attendee), cell.tracker.IsGrowthStarved()
-	if ping.IsOptional && (status.IsConserving || status.IsGrowing) && status.Standing == wire.MemberStanding {
-		cell.sendAssignment(attendee, ping)
-		return
-	}
-	isEssential := cell.budget.GetSpareBytes(cell.now, egress.SeedPriority) <= 0
-	if isEssential && !attendee.statusLimiter.ConsumeTokens(cell.now, wire.ShortStatusInterval, wire.ShortStatusInterval/2) {
-		return
-	}
-	if isEssential {
-		cell.sender.Flush()
-		cell.isSendingEssential, status.IsShort = true, true
-		if len(attendee.directives) == 1 && attendee.directives[0].Action == wire.WaitAction {
-			peerlink.Send(cell.sender, &attendee.link, attendee.directives[0]) // It ends the requests that the cell cannot pay for.
-		}
-	}
-	cell.sendAssignment(attendee, ping)
-	peerlink.Send(cell.sender, &attendee.link, status)
-	if cell.keyNotice != 0 {
-		peerlink.Send(cell.sender, &attendee.link, cell.keyNotice)
-	}
-	cell.requestConsumerList(attendee)
-	if isEssential {
-		cell.sender.Flush()
-		cell.isSendingEssential = false
 	}
 }
 
@@ -242,32 +176,23 @@ func (attendee *client) getMemberTimeout() time.Duration {
 }
 
 func (cell *Cell) sweepClients() {
-	for range (len(cell.clients) + ticksPerSweep - 1) / ticksPerSweep {
-		cell.sweepIndex = (cell.sweepIndex + len(cell.clients) - 1) % len(cell.clients)
-		attendee := cell.clients[cell.sweepIndex]
+	for range (len(cell.clients.list) + ticksPerSweep - 1) / ticksPerSweep {
+		cell.sweepIndex = (cell.sweepIndex + len(cell.clients.list) - 1) % len(cell.clients.list)
+		attendee := cell.clients.list[cell.sweepIndex]
 		if cell.now.Sub(attendee.link.LastReceive) > clientTimeout {
 			cell.removeClient(attendee, true)
 		} else if cell.now.Sub(attendee.lastReport) > attendee.getMemberTimeout() {
-			cell.removeMember(attendee)
+			cell.members.removeMember(attendee)
 		}
 	}
 }
 
 func (cell *Cell) removeClient(attendee *client, closesStream bool) {
 	cell.sender.Flush()
-	cell.debitSentBytes(cell.takeStreamOverhead(attendee))
-	cell.removeMember(attendee)
+	cell.gate.debitSentBytes(cell.streams.takeStreamOverhead(attendee))
+	cell.members.removeMember(attendee)
 	attendee.granted = 0
-	last := cell.clients[len(cell.clients)-1]
-	cell.clients[attendee.index], last.index = last, attendee.index
-	cell.clients[len(cell.clients)-1] = nil
-	cell.clients = cell.clients[:len(cell.clients)-1]
-	delete(cell.clientByKey, attendee.link.Session.GetRemoteKey())
-	if sessions := slices.DeleteFunc(cell.clientsBySubject[attendee.subject], func(other *client) bool { return other == attendee }); len(sessions) > 0 {
-		cell.clientsBySubject[attendee.subject] = sessions
-	} else {
-		delete(cell.clientsBySubject, attendee.subject)
-	}
+	cell.clients.removeClient(attendee)
 	if endpoint := attendee.link.Session.GetEndpoint(); endpoint.IsStream && closesStream {
 		cell.env.Network.CloseStream(endpoint)
 	}

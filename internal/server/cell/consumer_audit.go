@@ -11,30 +11,30 @@ import (
 const joinAuditDelay = 4 * time.Second
 
 // countRemovals counts the retirement of token keys as one removal. Each retirement reopens the servers, so all members join again.
-func (cell *Cell) countRemovals() int {
-	if cell.config.Deployment.HasRetiredTokenKey() {
-		return cell.control.GetRevokedCount() + 1
+func (members *memberRegistry) countRemovals() int {
+	if members.config.Deployment.HasRetiredTokenKey() {
+		return members.control.GetRevokedCount() + 1
 	}
-	return cell.control.GetRevokedCount()
+	return members.control.GetRevokedCount()
 }
 
 // requestConsumerList asks a member for its consumers once after each removal. A link between attendees outlives the membership
 // and the assignment that created it, so only the supplier knows whether it still feeds a removed attendee.
-func (cell *Cell) requestConsumerList(attendee *client) {
-	if attendee.member != nil && attendee.auditedRemovalCount != cell.countRemovals() && cell.now >= attendee.firstAuditTime {
-		peerlink.Send(cell.sender, &attendee.link, wire.ConsumerList{})
+func (members *memberRegistry) requestConsumerList(attendee *client) {
+	if attendee.member != nil && attendee.auditedRemovalCount != members.countRemovals() && members.now >= attendee.firstAuditTime {
+		peerlink.Send(members.sender, &attendee.link, wire.ConsumerList{})
 	}
 }
 
 // handleConsumerList disconnects the consumers that are no members, since any of them may have been removed.
-func (cell *Cell) handleConsumerList(attendee *client, list wire.ConsumerList) {
-	if attendee.member == nil || attendee.auditedRemovalCount == cell.countRemovals() {
+func (members *memberRegistry) handleConsumerList(attendee *client, list wire.ConsumerList) {
+	if attendee.member == nil || attendee.auditedRemovalCount == members.countRemovals() {
 		return
 	}
-	attendee.auditedRemovalCount = cell.countRemovals()
+	attendee.auditedRemovalCount = members.countRemovals()
 	for _, peer := range list.Peers {
-		if peer.IsAttendee() && cell.tracker.FindMember(peer) == nil {
-			cell.queueDirective(attendee, wire.NewDisconnectDirective(peer))
+		if peer.IsAttendee() && members.tracker.FindMember(peer) == nil {
+			members.directives.queueDirective(attendee, wire.NewDisconnectDirective(peer))
 		}
 	}
 }

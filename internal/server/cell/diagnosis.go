@@ -53,10 +53,10 @@ func (device *Device) IsLimitedByCap() bool {
 }
 
 // getDevice omits Recent and the suppliers.
-func (cell *Cell) getDevice(attendee *client) Device {
+func (audience *audience) getDevice(attendee *client) Device {
 	device := Device{Site: attendee.site.Name, Sharing: attendee.getSharing(), WaitReason: wire.QueueWait}
 	if member := attendee.member; member != nil {
-		device.Level, device.MaxLevel, device.WaitReason = member.GetLevel(), member.GetMaxLevel(), cell.tracker.GetWaitReason(member)
+		device.Level, device.MaxLevel, device.WaitReason = member.GetLevel(), member.GetMaxLevel(), audience.tracker.GetWaitReason(member)
 	}
 	return device
 }
@@ -67,11 +67,11 @@ func (viewer *Viewer) getDevice() Device {
 
 // ListDevices returns the present devices of the person with subject.
 func (cell *Cell) ListDevices(now clock.Instant, subject string) (devices []Device) {
-	for _, attendee := range cell.clientsBySubject[subject] {
+	for _, attendee := range cell.clients.bySubject[subject] {
 		if !attendee.isPresent(now) {
 			continue
 		}
-		device := cell.getDevice(attendee)
+		device := cell.audience.getDevice(attendee)
 		device.IsStream, device.Recent = attendee.link.Session.GetEndpoint().IsStream, attendee.presence.recent.getSum()
 		device.IsPage = attendee.presence.isPage
 		if member := attendee.member; member != nil {
@@ -82,7 +82,7 @@ func (cell *Cell) ListDevices(now clock.Instant, subject string) (devices []Devi
 		}
 		devices = append(devices, device)
 	}
-	for _, viewer := range cell.viewers.list {
+	for _, viewer := range cell.viewerList {
 		if viewer.config.Claims.Subject == subject {
 			device := viewer.getDevice()
 			device.Recent = viewer.recent.getSum()

@@ -35,23 +35,29 @@ type directiveQueue struct {
 	// lateTime is when a directive was last sent for the third time or more, or its resend was deferred.
 	lateTime             clock.Instant
 	joinID, nextSequence uint16
-	// isListed and hasUnsent tell whether the client is in Cell.unacknowledged and Cell.unsent.
+	// isListed and hasUnsent tell whether the client is in directiveSender.unacknowledged and directiveSender.unsent.
 	isListed, hasUnsent bool
 	// isSecondBaseWithdrawn is true if the member has been told to drop stripe.SecondBase, which needs no handover.
 	isSecondBaseWithdrawn bool
 }
 
-type directiveOutbox struct{ cell *Cell }
+// directiveSender delivers the tracker's directives to all members.
+type directiveSender struct {
+	*cellState
+	gate *egressGate
+	// unacknowledged holds the clients with directives in flight, and unsent those with new ones.
+	unacknowledged, unsent []*client
+}
 
-func (outbox directiveOutbox) SendDirective(member *tracker.Member, directive wire.Directive) {
-	if !outbox.cell.isDraining {
-		outbox.cell.queueDirective(member.Owner.(*client), directive)
+func (outbox *directiveSender) SendDirective(member *tracker.Member, directive wire.Directive) {
+	if !outbox.isDraining {
+		outbox.queueDirective(member.Owner.(*client), directive)
 	}
 }
 
-func (cell *Cell) queueDirective(attendee *client, directive wire.Directive) {
+func (outbox *directiveSender) queueDirective(attendee *client, directive wire.Directive) {
 	directive.JoinID, directive.Sequence = attendee.joinID, attendee.nextSequence
-	cell.noteAssignedPeer(attendee, &directive)
+	outbox.noteAssignedPeer(attendee, &directive)
 	if directive.Action == wire.WaitAction {
 		attendee.directives, attendee.sentCount = nil, 0 // It replaces all earlier ones.
 	}
@@ -60,73 +66,71 @@ func (cell *Cell) queueDirective(attendee *client, directive wire.Directive) {
 	}
 	attendee.directives, attendee.nextSequence = append(attendee.directives, directive), attendee.nextSequence+1
 	if !attendee.hasUnsent {
-		attendee.hasUnsent, cell.unsent = true, append(cell.unsent, attendee)
+		attendee.hasUnsent, outbox.unsent = true, append(outbox.unsent, attendee)
 	}
 	if !attendee.isListed {
-		attendee.isListed, cell.unacknowledged = true, append(cell.unacknowledged, attendee)
+		attendee.isListed, outbox.unacknowledged = true, append(outbox.unacknowledged, attendee)
 	}
 }
 
-func (cell *Cell) sendNewDirectives() {
-	for _, attendee := range cell.unsent {
+func (outbox *directiveSender) sendNewDirectives() {
+	for _, attendee := range outbox.unsent {
 		attendee.hasUnsent = false
-		cell.sendDirectives(attendee)
+		outbox.sendDirectives(attendee)
 	}
-	clear(cell.unsent)
-	cell.unsent = cell.unsent[:0]
+	clear(outbox.unsent)
+	outbox.unsent = outbox.unsent[:0]
 }
 
-func (cell *Cell) canSendDirectives(attendee *client) bool {
-	return attendee.member != nil && !attendee.isMoving(cell.now) && cell.now.Sub(attendee.link.LastReceive) <= directiveSilence
+func (outbox *directiveSender) canSendDirectives(attendee *client) bool {
+	return attendee.member != nil && !attendee.isMoving(outbox.now) && outbox.now.Sub(attendee.link.LastReceive) <= directiveSilence
 }
 
-func (cell *Cell) admitResend(attendee *client) bool {
+func (outbox *directiveSender) admitResend(attendee *client) bool {
 	wireBytes := peerlink.PacketOverheadBytes + len(attendee.directives)*meanDirectiveBytes
-	if cell.canSendDirectives(attendee) && !attendee.member.AdmitResend(cell.now, wireBytes) {
-		attendee.lateTime = cell.now
+	if outbox.canSendDirectives(attendee) && !attendee.member.AdmitResend(outbox.now, wireBytes) {
+		attendee.lateTime = outbox.now
 		return false
 	}
 	return true
 }
 
-func (cell *Cell) sendDirectives(attendee *client) {
-	if !cell.canSendDirectives(attendee) {
+func (outbox *directiveSender) sendDirectives(attendee *client) {
+	if !outbox.canSendDirectives(attendee) {
 		return
 	}
 	if attendee.sentCount == 0 {
-		attendee.lastSend = cell.now
+		attendee.lastSend = outbox.now
 	}
 	for _, directive := range attendee.directives[attendee.sentCount:] {
-		peerlink.Send(cell.sender, &attendee.link, directive)
+		peerlink.Send(outbox.sender, &attendee.link, directive)
 	}
 	attendee.sentCount = len(attendee.directives)
 }
 
-func (cell *Cell) resendDirectives() {
-	var overloaded []*client
-	cell.unacknowledged = slices.DeleteFunc(cell.unacknowledged, func(attendee *client) bool {
+// resendDirectives returns the members whose queue exceeds maxDirectiveCount.
+func (outbox *directiveSender) resendDirectives() (overloaded []*client) {
+	outbox.unacknowledged = slices.DeleteFunc(outbox.unacknowledged, func(attendee *client) bool {
 		if attendee.isListed = len(attendee.directives) > 0; len(attendee.directives) > maxDirectiveCount {
 			overloaded = append(overloaded, attendee)
-		} else if attendee.isListed && cell.now.Sub(attendee.lastSend) >= cell.getDirectiveTimeout(attendee) && cell.admitResend(attendee) {
+		} else if attendee.isListed && outbox.now.Sub(attendee.lastSend) >= outbox.getDirectiveTimeout(attendee) && outbox.admitResend(attendee) {
 			attendee.sentCount, attendee.resendCount = 0, min(attendee.resendCount+1, maxBackoffCount)
 			if attendee.resendCount > 1 {
-				attendee.lateTime = cell.now
+				attendee.lateTime = outbox.now
 			}
-			cell.sendDirectives(attendee)
-			if attendee.sentCount > 0 && !cell.isShort() {
-				cell.noteSiteLoss(attendee)
+			outbox.sendDirectives(attendee)
+			if attendee.sentCount > 0 && !outbox.gate.isShort() {
+				outbox.noteSiteLoss(attendee)
 			}
 		}
 		return !attendee.isListed
 	})
-	for _, attendee := range overloaded {
-		cell.removeMember(attendee)
-	}
+	return overloaded
 }
 
 // getDirectiveTimeout is long on TCP, which loses only what the budget has dropped.
-func (cell *Cell) getDirectiveTimeout(attendee *client) time.Duration {
-	if attendee.link.Session.GetEndpoint().IsStream && cell.overload.lastControlDrop < attendee.lastSend {
+func (outbox *directiveSender) getDirectiveTimeout(attendee *client) time.Duration {
+	if attendee.link.Session.GetEndpoint().IsStream && outbox.gate.lastControlDrop < attendee.lastSend {
 		return directiveTimeout << maxBackoffCount
 	}
 	return directiveTimeout << attendee.resendCount
@@ -146,5 +150,17 @@ func (queue *directiveQueue) acknowledgeDirectives(acknowledgment wire.Directive
 		if queue.resendCount = 0; len(queue.directives) == 0 {
 			queue.directives = nil
 		}
+	}
+}
+
+// noteAssignedPeer records the reachability of the peer that directive assigns to attendee, if any.
+func (outbox *directiveSender) noteAssignedPeer(attendee *client, directive *wire.Directive) {
+	if directive.Action != wire.PullAction && directive.Action != wire.ServeAction {
+		return
+	}
+	if peer := outbox.tracker.FindMember(directive.Peer); peer != nil && peer.GetReachability() == wire.Blocked {
+		attendee.presence.hasBlockedPeer = true
+	} else if peer != nil {
+		attendee.presence.hasUDPPeer = true
 	}
 }

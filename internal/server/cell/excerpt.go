@@ -51,18 +51,18 @@ func (held *excerpts) addManifest(record *store.Record, parsed *manifest.Manifes
 
 // coalesceManifests reports whether record, the newest manifest, waits for the next one. If not, it sends those that have waited.
 // The clients take turns, so that the budget sees no burst.
-func (cell *Cell) coalesceManifests(attendee *client, record *store.Record, cause wire.Cause, isDue bool) (isDeferred bool) {
-	isDue = isDue || cell.excerpts.isUrgent || attendee.deferredCount == coalescedManifestCount-1 || (record.Serial+uint32(attendee.index))%coalescedManifestCount == 0
-	if !isDue && attendee.member != nil && attendee.member.TakesCoalescedManifests(cell.now) {
+func (feeder *feeder) coalesceManifests(attendee *client, record *store.Record, cause wire.Cause, isDue bool) (isDeferred bool) {
+	isDue = isDue || feeder.excerpts.isUrgent || attendee.deferredCount == coalescedManifestCount-1 || (record.Serial+uint32(attendee.index))%coalescedManifestCount == 0
+	if !isDue && attendee.member != nil && attendee.member.TakesCoalescedManifests(feeder.now) {
 		attendee.deferredCount++
 		return true
 	}
 	if attendee.deferredCount == 0 {
 		return false
 	}
-	for earlier := range cell.store.IterateRecords(cell.region.ToRegionTime(cell.now).Add(-maxBackfill), clock.Never) {
+	for earlier := range feeder.store.IterateRecords(feeder.region.ToRegionTime(feeder.now).Add(-maxBackfill), clock.Never) {
 		if earlier != record && record.Serial-earlier.Serial <= attendee.deferredCount {
-			cell.sendManifest(attendee, earlier, cause, false)
+			feeder.rescuer.sendManifest(attendee, earlier, cause, false)
 		}
 	}
 	attendee.deferredCount = 0
@@ -70,33 +70,33 @@ func (cell *Cell) coalesceManifests(attendee *client, record *store.Record, caus
 }
 
 // updateExcerptSavings is called once a second. Like the stripes' costs, the savings stay while nothing is published.
-func (cell *Cell) updateExcerptSavings() {
-	if cell.ledger.GetPublishedRate(stripe.FullLevel) == 0 {
+func (feeder *feeder) updateExcerptSavings() {
+	if feeder.ledger.GetPublishedRate(stripe.FullLevel) == 0 {
 		return
 	}
-	cell.excerpts.savings.CloseSecond()
-	cell.tracker.SetCoalescingSaving(cell.excerpts.savings.GetRate(stripe.GetMask(coalescingSavingIndex)))
+	feeder.excerpts.savings.CloseSecond()
+	feeder.tracker.SetCoalescingSaving(feeder.excerpts.savings.GetRate(stripe.GetMask(coalescingSavingIndex)))
 	for level := range tracker.ExcerptLevelCount {
-		cell.tracker.SetExcerptSaving(stripe.Level(level), cell.excerpts.savings.GetRate(stripe.GetMask(level)))
+		feeder.tracker.SetExcerptSaving(stripe.Level(level), feeder.excerpts.savings.GetRate(stripe.GetMask(level)))
 	}
 }
 
 // lacksAllVideo reports whether only a server can supply the client, and this one cannot pay for its video now. The digests of that
 // video would take the budget of its audio.
-func (cell *Cell) lacksAllVideo(attendee *client) bool {
+func (rescuer *rescuer) lacksAllVideo(attendee *client) bool {
 	if attendee.member != nil {
-		return attendee.member.GetReachability() == wire.Blocked && !attendee.member.HasSiteNeighbor() && attendee.height == 0 && cell.budget.IsVideoBlocked(cell.now)
+		return attendee.member.GetReachability() == wire.Blocked && !attendee.member.HasSiteNeighbor() && attendee.height == 0 && rescuer.budget.IsVideoBlocked(rescuer.now)
 	}
 	return attendee.isServerFed && attendee.height == 0 && attendee.wasVideoLeaseRefused && attendee.granted&^stripe.Manifests == 0
 }
 
 // selectEncoding returns what the client is sent of record.
-func (cell *Cell) selectEncoding(attendee *client, record *store.Record) []byte {
-	if cell.lacksAllVideo(attendee) {
-		return cell.excerpts.encodings[record.Serial%store.RecordCount][stripe.AudioLevel]
+func (rescuer *rescuer) selectEncoding(attendee *client, record *store.Record) []byte {
+	if rescuer.lacksAllVideo(attendee) {
+		return rescuer.excerpts.encodings[record.Serial%store.RecordCount][stripe.AudioLevel]
 	}
-	if member := attendee.member; member != nil && member.TakesExcerpts(cell.now) {
-		return cell.excerpts.encodings[record.Serial%store.RecordCount][member.GetLevel()]
+	if member := attendee.member; member != nil && member.TakesExcerpts(rescuer.now) {
+		return rescuer.excerpts.encodings[record.Serial%store.RecordCount][member.GetLevel()]
 	}
 	return record.Encoded
 }

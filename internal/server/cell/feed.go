@@ -32,6 +32,17 @@ const (
 	maxBackfill = 600 * time.Millisecond
 )
 
+// feeder stores each batch and sends it to the clients with a standing request.
+type feeder struct {
+	*cellState
+	gate        *egressGate
+	planner     *loadPlanner
+	rescuer     *rescuer
+	viewers     *viewerSet
+	subscribers []*client
+	items       []batchItem
+}
+
 // subscription is a client's standing request.
 type subscription struct {
 	granted      stripe.Mask
@@ -41,7 +52,7 @@ type subscription struct {
 	claimsSeed bool
 	// wasVideoLeaseRefused is true from such a refusal until the client demands nothing.
 	wasVideoLeaseRefused bool
-	// isSuspended is true while the client is not fed because of Cell.resumeTime.
+	// isSuspended is true while the client is not fed because of cellState.resumeTime.
 	isSuspended  bool
 	demandExpiry clock.Instant
 	// lastUnpaidTime is when the budget last failed to pay for a planned chunk.
@@ -68,45 +79,49 @@ type batchItem struct {
 // HandleBatch stores a manifest and its chunks, and sends them to the clients with a standing request.
 func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 	cell.beginEvent(now)
-	cell.backfillRefusedLeases()
-	record := cell.storeBatch(batch)
-	cell.owed.AddBatch(batch, cell.control)
-	cell.subscribers = slices.DeleteFunc(cell.subscribers, func(attendee *client) bool {
-		if now >= attendee.demandExpiry {
+	cell.rescuer.backfillRefusedLeases()
+	record := cell.feeder.storeBatch(batch)
+	cell.audience.owed.AddBatch(batch, cell.control)
+	cell.feeder.feedSubscribers(record, !batch.Manifest.IsIdle)
+	cell.finishEvent()
+}
+
+func (feeder *feeder) feedSubscribers(record *store.Record, isActive bool) {
+	feeder.subscribers = slices.DeleteFunc(feeder.subscribers, func(attendee *client) bool {
+		if feeder.now >= attendee.demandExpiry {
 			// One burst of loss on a quiet uplink can take several renewals, so planned stripes last as long
 			// as the membership.
 			attendee.granted &= attendee.getPlannedStripes()
 		}
 		attendee.isSubscriber = attendee.granted != 0
 		if attendee.isSubscriber {
-			cell.feedClient(attendee, record, !batch.Manifest.IsIdle)
+			feeder.feedClient(attendee, record, isActive)
 		}
 		return !attendee.isSubscriber
 	})
-	cell.finishEvent()
 }
 
-// storeBatch fills cell.items and counts the batch as published.
-func (cell *Cell) storeBatch(batch *manifest.Batch) *store.Record {
-	record, _ := cell.store.AddManifest(cell.region.ToRegionTime(cell.now), &batch.Manifest, batch.Encoded, func(track *store.Track, counter uint32, entry *store.Entry) {
+// storeBatch fills feeder.items and counts the batch as published.
+func (feeder *feeder) storeBatch(batch *manifest.Batch) *store.Record {
+	record, _ := feeder.store.AddManifest(feeder.region.ToRegionTime(feeder.now), &batch.Manifest, batch.Encoded, func(track *store.Track, counter uint32, entry *store.Entry) {
 		if track.Stream.Kind == media.Audio {
-			cell.countPublished(entry)
-			cell.viewers.noteAudio(cell.now, track.Stream, counter, entry)
+			feeder.countPublished(entry)
+			feeder.viewers.noteAudio(feeder.now, track.Stream, counter, entry)
 		}
 	})
-	cell.meter.AddBytes(stripe.Manifests, peerlink.GetWireBytes(record.GetItem(), batch.Encoded))
-	cell.excerpts.addManifest(record, &batch.Manifest)
-	cell.items = cell.items[:0]
+	feeder.planner.meter.AddBytes(stripe.Manifests, peerlink.GetWireBytes(record.GetItem(), batch.Encoded))
+	feeder.excerpts.addManifest(record, &batch.Manifest)
+	feeder.items = feeder.items[:0]
 	bodies := batch.Bodies
 	for runIndex := range batch.Manifest.Runs {
 		run := &batch.Manifest.Runs[runIndex]
 		for index := 0; run.Stream.Kind != media.Audio && index < run.GetChunkCount(); index++ {
 			key := media.NewChunkKey(run.Stream, run.FirstCounter+uint32(index))
-			if entry := cell.store.FindEntry(key); entry != nil && entry.Body == nil {
+			if entry := feeder.store.FindEntry(key); entry != nil && entry.Body == nil {
 				entry.Body = bodies[0]
-				cell.items = append(cell.items, batchItem{key: key, stripes: entry.Stripes, body: entry.Body})
-				cell.meter.AddBytes(entry.Stripes, peerlink.GetWireBytes(store.GetChunkItem(key), entry.Body))
-				cell.countPublished(entry)
+				feeder.items = append(feeder.items, batchItem{key: key, stripes: entry.Stripes, body: entry.Body})
+				feeder.planner.meter.AddBytes(entry.Stripes, peerlink.GetWireBytes(store.GetChunkItem(key), entry.Body))
+				feeder.countPublished(entry)
 			}
 			bodies = bodies[1:]
 		}
@@ -114,48 +129,48 @@ func (cell *Cell) storeBatch(batch *manifest.Batch) *store.Record {
 	return record
 }
 
-func (cell *Cell) countPublished(entry *store.Entry) {
+func (feeder *feeder) countPublished(entry *store.Entry) {
 	header, payload, _ := media.ParseBody(entry.Body) // A malformed body has no payload and is never played.
 	if header.Index == 0 {
-		cell.tracker.NoteFrame(entry.Channels, int(header.Count)*len(payload))
+		feeder.tracker.NoteFrame(entry.Channels, int(header.Count)*len(payload))
 	}
 	for level := range stripe.Level(stripe.LevelCount) {
 		if entry.Channels == 0 || entry.Channels&level.GetChannels() != 0 {
-			cell.ledger.AddPublished(level, len(payload))
+			feeder.ledger.AddPublished(level, len(payload))
 		}
 	}
 }
 
-func (cell *Cell) feedClient(attendee *client, record *store.Record, isActive bool) {
+func (feeder *feeder) feedClient(attendee *client, record *store.Record, isActive bool) {
 	wasSuspended := attendee.isSuspended
-	if attendee.isSuspended = attendee.link.LastReceive < cell.resumeTime; attendee.isSuspended {
+	if attendee.isSuspended = attendee.link.LastReceive < feeder.resumeTime; attendee.isSuspended {
 		return
 	}
-	unsentBytes, lacksDigests := cell.getUnsentBytes(attendee), cell.lacksAllVideo(attendee)
+	unsentBytes, lacksDigests := feeder.getUnsentBytes(attendee), feeder.rescuer.lacksAllVideo(attendee)
 	stripes := attendee.granted & stripe.Manifests
 	if attendee.isSecondBaseWithdrawn {
 		stripes &= stripe.GetMask(stripe.Base)
 	}
-	if stripes != 0 && unsentBytes < maxUnsentBytes && !cell.coalesceManifests(attendee, record, attendee.getCause(stripes), wasSuspended) {
+	if stripes != 0 && unsentBytes < maxUnsentBytes && !feeder.coalesceManifests(attendee, record, attendee.getCause(stripes), wasSuspended) {
 		cause := attendee.getCause(stripes)
-		switch isSent := cell.sendManifest(attendee, record, cause, false); {
+		switch isSent := feeder.rescuer.sendManifest(attendee, record, cause, false); {
 		case !isSent && cause == wire.LeaseCause:
-			cell.endLeases(attendee)
+			feeder.endLeases(attendee)
 		case isSent && wasSuspended:
-			cell.backfillStripes(attendee, stripes, cell.region.ToRegionTime(cell.now).Add(-maxBackfill))
+			feeder.backfillStripes(attendee, stripes, feeder.region.ToRegionTime(feeder.now).Add(-maxBackfill))
 		}
 	}
 	if len(attendee.backlog) > 0 {
-		unsentBytes = cell.sendBacklog(attendee, unsentBytes)
+		unsentBytes = feeder.sendBacklog(attendee, unsentBytes)
 	}
-	for index := 0; index < len(cell.items) && !lacksDigests; index++ {
-		item := &cell.items[index]
-		if item.stripes&attendee.granted != 0 && (!cell.hasRoomForVideo(attendee, unsentBytes) || !cell.sendStandingChunk(attendee, item.key, item.stripes, item.body)) && len(attendee.backlog) < maxBacklogCount {
+	for index := 0; index < len(feeder.items) && !lacksDigests; index++ {
+		item := &feeder.items[index]
+		if item.stripes&attendee.granted != 0 && (!feeder.hasRoomForVideo(attendee, unsentBytes) || !feeder.sendStandingChunk(attendee, item.key, item.stripes, item.body)) && len(attendee.backlog) < maxBacklogCount {
 			attendee.backlog = append(attendee.backlog, item.key)
 		}
 	}
-	if isActive && attendee.granted != 0 && cell.now.Sub(attendee.link.LastSend) >= attendee.getKeepaliveInterval() && cell.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
-		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
+	if isActive && attendee.granted != 0 && feeder.now.Sub(attendee.link.LastSend) >= attendee.getKeepaliveInterval() && feeder.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
+		peerlink.Send(feeder.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
 	}
 }
 
@@ -168,17 +183,17 @@ func (attendee *client) getKeepaliveInterval() time.Duration {
 
 // sendBacklog sends what the budget and the connection now have room for, and forgets what is too old. It returns
 // unsentBytes with what it has added.
-func (cell *Cell) sendBacklog(attendee *client, unsentBytes int) int {
-	oldest := cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge)
+func (feeder *feeder) sendBacklog(attendee *client, unsentBytes int) int {
+	oldest := feeder.region.ToRegionTime(feeder.now).Add(-maxBacklogAge)
 	attendee.backlog = slices.DeleteFunc(attendee.backlog, func(key media.ChunkKey) bool {
-		entry := cell.store.FindEntry(key)
-		if entry == nil || entry.CaptureTime.Add(cell.store.GetChunkGrace(key)) < oldest {
-			if entry != nil && cell.now.Sub(attendee.lastUnpaidTime) < tickInterval && attendee.member != nil {
-				cell.tracker.NoteUnpaidChunk(attendee.member, entry.Stripes)
+		entry := feeder.store.FindEntry(key)
+		if entry == nil || entry.CaptureTime.Add(feeder.store.GetChunkGrace(key)) < oldest {
+			if entry != nil && feeder.now.Sub(attendee.lastUnpaidTime) < tickInterval && attendee.member != nil {
+				feeder.tracker.NoteUnpaidChunk(attendee.member, entry.Stripes)
 			}
 			return true
 		}
-		if !cell.hasRoomForVideo(attendee, unsentBytes) || !cell.sendStandingChunk(attendee, key, entry.Stripes, entry.Body) {
+		if !feeder.hasRoomForVideo(attendee, unsentBytes) || !feeder.sendStandingChunk(attendee, key, entry.Stripes, entry.Body) {
 			return false
 		}
 		if attendee.link.Session.GetEndpoint().IsStream {
@@ -213,132 +228,119 @@ func (attendee *client) getCause(stripes stripe.Mask) wire.Cause {
 
 // sendStandingChunk reports whether the chunk is done with. A chunk that the client's downlink has no room for yet is not,
 // nor a planned one that the budget cannot pay for yet.
-func (cell *Cell) sendStandingChunk(attendee *client, key media.ChunkKey, stripes stripe.Mask, body []byte) (isDone bool) {
+func (feeder *feeder) sendStandingChunk(attendee *client, key media.ChunkKey, stripes stripe.Mask, body []byte) (isDone bool) {
 	item, cause, priority := store.GetChunkItem(key), attendee.getCause(stripes&attendee.granted), egress.ControlPriority
 	if stripes &= attendee.granted; stripes == 0 {
 		return true
 	}
-	if !attendee.videoPacer.CanSend(cell.now) {
+	if !attendee.videoPacer.CanSend(feeder.now) {
 		return false
 	}
 	switch {
 	case cause == wire.LeaseCause:
-		cell.sendLeasedChunk(attendee, item, stripes.GetFirst(), body)
+		feeder.sendLeasedChunk(attendee, item, stripes.GetFirst(), body)
 		return true
 	case cause == wire.SeedCause && attendee.member.GetWeight(stripes.GetFirst()) < tracker.EarningWeight &&
-		(attendee.height < 2 || !cell.tracker.IsAwaitingSubtree(attendee.member)):
+		(attendee.height < 2 || !feeder.tracker.IsAwaitingSubtree(attendee.member)):
 		// After a failover a seed joins before its subtree does, so its own account of its height counts at first.
 		priority = egress.JoinPriority
-		if cell.tracker.IsExpendable(attendee.member, stripes.GetFirst()) {
+		if feeder.tracker.IsExpendable(attendee.member, stripes.GetFirst()) {
 			priority = egress.LeafPriority
 		}
-	case cause == wire.SeedCause && (cell.tracker.IsVideoCompetingWithAudio() || cell.isAudioFeedUnpaid()):
+	case cause == wire.SeedCause && (feeder.tracker.IsVideoCompetingWithAudio() || feeder.rescuer.isAudioFeedUnpaid()):
 		priority = egress.JoinPriority
 	case cause == wire.SeedCause && !stripes.Contains(stripe.Fallback):
 		priority = egress.SeedPriority
 	case cause == wire.SeedCause:
-	case stripes.Contains(stripe.Fallback) && cell.overload.backoff == 0:
+	case stripes.Contains(stripe.Fallback) && feeder.planner.overload.backoff == 0:
 		priority = egress.JoinPriority // The planned picture comes before the repairs of higher levels.
 	case stripes.Contains(stripe.Fallback):
 		priority = egress.PicturePriority // In a shortage those repairs come first, since they earn the budget.
 	default:
 		priority = egress.LeafPriority
 	}
-	if !cell.budget.CanSpend(cell.now, priority, len(body)) {
+	if !feeder.budget.CanSpend(feeder.now, priority, len(body)) {
 		if cause == wire.SeedCause {
-			cell.overload.lastSeedDrop = cell.now
+			feeder.gate.lastSeedDrop = feeder.now
 		}
-		attendee.lastUnpaidTime = cell.now
+		attendee.lastUnpaidTime = feeder.now
 		return false
 	}
-	cell.sendItem(attendee, item, body, cause)
+	feeder.gate.sendItem(attendee, item, body, cause)
 	return true
 }
 
 // sendLeasedChunk ends the leases from the stripe at index on if the chunk is not admitted.
-func (cell *Cell) sendLeasedChunk(attendee *client, item store.Item, index int, body []byte) {
-	reason, isAdmitted := cell.admitRescue(attendee, index, peerlink.GetWireBytes(item, body), true)
+func (feeder *feeder) sendLeasedChunk(attendee *client, item store.Item, index int, body []byte) {
+	reason, isAdmitted := feeder.rescuer.admitRescue(attendee, index, peerlink.GetWireBytes(item, body), true)
 	if isAdmitted {
-		cell.sendItem(attendee, item, body, wire.LeaseCause)
+		feeder.gate.sendItem(attendee, item, body, wire.LeaseCause)
 		return
 	}
 	leased := attendee.granted &^ attendee.getPlannedStripes() &^ (stripe.GetMask(index) - 1)
 	attendee.granted &^= leased
-	cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Stripes: leased})
+	feeder.rescuer.refuseRequest(attendee, wire.Refusal{Reason: reason, Stripes: leased})
 }
 
 // endLeases ends all leases of a client whose audio the budget cannot pay for. It then costs no keepalives, and
 // the other clients' leases can be paid in full.
-func (cell *Cell) endLeases(attendee *client) {
+func (feeder *feeder) endLeases(attendee *client) {
 	leased := attendee.granted &^ attendee.getPlannedStripes()
 	attendee.granted &^= leased
-	cell.refuseRequest(attendee, wire.Refusal{Reason: wire.AudioLeaseEnded, Stripes: leased})
-}
-
-func (cell *Cell) sendItem(attendee *client, item store.Item, data []byte, cause wire.Cause) {
-	cell.sender.SendItem(&attendee.link, item, data, cause)
-	cell.countMedia(attendee, cause, len(data))
-	attendee.videoPacer.AddItem(cell.now, item, data)
-}
-
-func (cell *Cell) countMedia(attendee *client, cause wire.Cause, byteCount int) {
-	cell.counters.MediaBytes[cause] += uint64(byteCount)
-	if attendee.site != nil {
-		attendee.site.EgressBytes += uint64(byteCount)
-	}
+	feeder.rescuer.refuseRequest(attendee, wire.Refusal{Reason: wire.AudioLeaseEnded, Stripes: leased})
 }
 
 // handleDemand grants the planned stripes and the manifests, and leases other stripes as the budget allows.
-func (cell *Cell) handleDemand(attendee *client, demand wire.Demand, isNewest bool) {
+func (feeder *feeder) handleDemand(attendee *client, demand wire.Demand, isNewest bool) {
 	if !isNewest {
 		return
 	}
-	requested := demand.Stripes & (stripe.GetMask(cell.store.Layout.GetCount()) - 1)
+	requested := demand.Stripes & (stripe.GetMask(feeder.store.Layout.GetCount()) - 1)
 	added := requested &^ attendee.granted
 	var refusal wire.Refusal
 	attendee.height, attendee.claimsSeed = demand.Height, demand.IsSeed
 	attendee.wasVideoLeaseRefused = attendee.wasVideoLeaseRefused && requested != 0
 	attendee.videoPacer.SetRate(demand.MaxVideoRate)
 	for index := range (added &^ attendee.getPlannedStripes() &^ stripe.Manifests).IterateIndices() {
-		if reason, isAdmitted := cell.admitRescue(attendee, index, leaseChargeBytes, true); !isAdmitted {
+		if reason, isAdmitted := feeder.rescuer.admitRescue(attendee, index, leaseChargeBytes, true); !isAdmitted {
 			refusal.Reason, refusal.Stripes = reason, refusal.Stripes|stripe.GetMask(index)
 		}
 	}
-	if added&^attendee.getPlannedStripes()&stripe.Manifests != 0 && !cell.canLeaseAudio(attendee) {
-		cell.noteAudioRefusal(attendee)
-		cell.queueRefusedLease(attendee, demand.Since)
+	if added&^attendee.getPlannedStripes()&stripe.Manifests != 0 && !feeder.rescuer.canLeaseAudio(attendee) {
+		feeder.rescuer.noteAudioRefusal(attendee)
+		feeder.rescuer.queueRefusedLease(attendee, demand.Since)
 		refusal.Reason, refusal.Stripes = wire.AudioLeaseEnded, added&^attendee.getPlannedStripes()
 	}
 	added &^= refusal.Stripes
-	attendee.granted, attendee.demandExpiry = requested&^refusal.Stripes, cell.now.Add(peerlink.LeaseDuration)
+	attendee.granted, attendee.demandExpiry = requested&^refusal.Stripes, feeder.now.Add(peerlink.LeaseDuration)
 	if attendee.granted != 0 && !attendee.isSubscriber {
-		attendee.isSubscriber, cell.subscribers = true, append(cell.subscribers, attendee)
+		attendee.isSubscriber, feeder.subscribers = true, append(feeder.subscribers, attendee)
 	}
 	if refusal.Stripes != 0 {
-		cell.refuseRequest(attendee, refusal)
+		feeder.rescuer.refuseRequest(attendee, refusal)
 	}
-	if (added != 0 || demand.NeedsOffer && refusal.Stripes == 0) && attendee.admitReply(cell.now) {
-		peerlink.Send(cell.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
+	if (added != 0 || demand.NeedsOffer && refusal.Stripes == 0) && attendee.admitReply(feeder.now) {
+		peerlink.Send(feeder.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
 	}
-	cell.backfillStripes(attendee, added, max(demand.Since, cell.region.ToRegionTime(cell.now).Add(-maxBackfill)))
+	feeder.backfillStripes(attendee, added, max(demand.Since, feeder.region.ToRegionTime(feeder.now).Add(-maxBackfill)))
 }
 
-func (cell *Cell) backfillStripes(attendee *client, added stripe.Mask, since clock.Instant) {
-	if added == 0 || cell.now < cell.resumeTime || cell.getUnsentBytes(attendee) >= maxUnsentFrameBytes {
+func (feeder *feeder) backfillStripes(attendee *client, added stripe.Mask, since clock.Instant) {
+	if added == 0 || feeder.now < feeder.resumeTime || feeder.getUnsentBytes(attendee) >= maxUnsentFrameBytes {
 		return
 	}
 	if stripes := added & stripe.Manifests; stripes != 0 {
-		for record := range cell.store.IterateRecords(since, clock.Never) {
+		for record := range feeder.store.IterateRecords(since, clock.Never) {
 			// A client whose lease was ended demands all from its first gap on. Second copies would end that lease too.
-			if !cell.budget.IsVideoBlocked(cell.now) || !attendee.sentManifests.containsSerial(record.Serial) {
-				cell.sendManifest(attendee, record, attendee.getCause(stripes), true)
+			if !feeder.budget.IsVideoBlocked(feeder.now) || !attendee.sentManifests.containsSerial(record.Serial) {
+				feeder.rescuer.sendManifest(attendee, record, attendee.getCause(stripes), true)
 			}
 		}
 	}
-	for key, entry := range cell.store.IterateChunks(added, since) {
+	for key, entry := range feeder.store.IterateChunks(added, since) {
 		// A subscription that is renewed again and again must not draw more than its fair share.
-		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.videoShare.SpendBytes(cell.now, len(entry.Body), 2) {
-			if !cell.sendStandingChunk(attendee, key, entry.Stripes, entry.Body) && len(attendee.backlog) < maxBacklogCount {
+		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.videoShare.SpendBytes(feeder.now, len(entry.Body), 2) {
+			if !feeder.sendStandingChunk(attendee, key, entry.Stripes, entry.Body) && len(attendee.backlog) < maxBacklogCount {
 				attendee.backlog = append(attendee.backlog, key)
 			}
 		}

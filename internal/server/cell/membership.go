@@ -26,6 +26,17 @@ const (
 	faultBurst    = 20
 )
 
+// memberRegistry turns clients into members of the tracker, and passes on their reports, faults and signals.
+type memberRegistry struct {
+	*cellState
+	audience   *audience
+	directives *directiveSender
+	gate       *egressGate
+	planner    *loadPlanner
+	// arrivalCount counts the attendees that have entered the region since the last tick.
+	arrivalCount int
+}
+
 // membership is a client's state as a member.
 type membership struct {
 	// member is nil for a standby client.
@@ -51,51 +62,51 @@ type membership struct {
 	firstAuditTime      clock.Instant
 }
 
-func (cell *Cell) handleReport(attendee *client, join *wire.Join, report *wire.Report) {
-	cell.noteReport(attendee, join, report)
+func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, report *wire.Report) {
+	members.audience.noteReport(attendee, join, report)
 	if join != nil && !attendee.hasSentJoin {
 		attendee.hasSentJoin = true
 		if join.IsArrival {
-			cell.arrivalCount++
+			members.arrivalCount++
 		}
 	}
-	isRepeated := cell.now.Sub(attendee.lastReport) < minReportInterval
+	isRepeated := members.now.Sub(attendee.lastReport) < minReportInterval
 	switch {
-	case cell.isDraining:
+	case members.isDraining:
 	case join != nil && !isRepeated && (attendee.member == nil || join.ID != attendee.joinID):
-		cell.removeMember(attendee)
-		cell.addMember(attendee, join, report)
+		members.removeMember(attendee)
+		members.addMember(attendee, join, report)
 	case join != nil && join.ID != attendee.joinID:
-		cell.removeMember(attendee) // A Status would confirm this Join as a member's, and the attendee would not repeat it.
+		members.removeMember(attendee) // A Status would confirm this Join as a member's, and the attendee would not repeat it.
 	case attendee.member != nil && attendee.link.Session.GetEndpoint().Address != attendee.publicAddress:
-		cell.removeMember(attendee)
+		members.removeMember(attendee)
 	case attendee.member != nil && !isRepeated:
-		cell.tracker.HandleReport(cell.now, attendee.member, report)
+		members.tracker.HandleReport(members.now, attendee.member, report)
 	}
 	if attendee.member == nil {
 		return
 	}
-	attendee.lastReport = cell.now
-	attendee.site.DeliveredBytes += uint64(cell.ledger.CreditDelivery(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
-	if version := cell.control.Version + 1; report.ViewVersion != version && cell.now.Sub(attendee.lastView) >= minViewInterval {
-		view, priority := cell.control.GetView(), egress.PicturePriority
-		if attendee.member.IsWaiting() || cell.tracker.IsGrowthStarved() {
+	attendee.lastReport = members.now
+	attendee.site.DeliveredBytes += uint64(members.ledger.CreditDelivery(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
+	if version := members.control.Version + 1; report.ViewVersion != version && members.now.Sub(attendee.lastView) >= minViewInterval {
+		view, priority := members.control.GetView(), egress.PicturePriority
+		if attendee.member.IsWaiting() || members.tracker.IsGrowthStarved() {
 			priority = egress.ExcessPriority
 		}
-		if !cell.isInJoinBurst() && cell.budget.CanSpend(cell.now, priority, len(view)) {
-			attendee.lastView = cell.now
-			peerlink.Send(cell.sender, &attendee.link, wire.View{Version: version, Data: view})
+		if !members.planner.isInJoinBurst() && members.budget.CanSpend(members.now, priority, len(view)) {
+			attendee.lastView = members.now
+			peerlink.Send(members.sender, &attendee.link, wire.View{Version: version, Data: view})
 		}
 	}
 }
 
-func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Report) {
+func (members *memberRegistry) addMember(attendee *client, join *wire.Join, report *wire.Report) {
 	endpoint := attendee.link.Session.GetEndpoint()
 	profile := tracker.Profile{Key: attendee.link.Session.GetRemoteKey(), PublicAddress: endpoint.Address, LocalAddress: join.LocalAddress, Reachability: join.Reachability}
-	if local := join.LocalAddress.Addr(); !local.IsPrivate() && local != endpoint.Address.Addr() && !cell.isMapped(local) {
+	if local := join.LocalAddress.Addr(); !local.IsPrivate() && local != endpoint.Address.Addr() && !members.subnets.isMapped(local) {
 		profile.LocalAddress = netip.AddrPort{} // Peers must not be made to send to an arbitrary host.
 	}
-	entry := cell.findMemberSubnet(join.LocalAddress.Addr(), endpoint.Address.Addr(), join.IsPage)
+	entry := members.subnets.findMemberSubnet(join.LocalAddress.Addr(), endpoint.Address.Addr(), join.IsPage)
 	attendee.localIP, attendee.isPage, attendee.peering = join.LocalAddress.Addr(), join.IsPage, entry.Peering
 	profile.Site = cmp.Or(entry.Site, getSubnetName(join, endpoint.Address.Addr()))
 	profile.IsStream = endpoint.IsStream
@@ -103,8 +114,8 @@ func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Repo
 	if join.IsPage {
 		hasUDP = describePage(&profile, join, entry.Site)
 	}
-	attendee.site = cell.getSiteStatistics(entry.Site)
-	attendee.publicAddress, attendee.isSiteDisabled, attendee.sharing = endpoint.Address, cell.control.IsPeeringDisabled(entry.Site), CanShare
+	attendee.site = members.audience.getSiteStatistics(entry.Site)
+	attendee.publicAddress, attendee.isSiteDisabled, attendee.sharing = endpoint.Address, members.control.IsPeeringDisabled(entry.Site), CanShare
 	switch {
 	case attendee.isSiteDisabled || entry.Peering == subnet.PeeringOff:
 		profile.Reachability, profile.Site, attendee.sharing = wire.Blocked, "", PeeringOff
@@ -116,13 +127,13 @@ func (cell *Cell) addMember(attendee *client, join *wire.Join, report *wire.Repo
 	profile.IsReceiveOnly = attendee.sharing == PeeringOff || entry.Peering == subnet.PeeringReceiveOnly
 	attendee.directiveQueue = directiveQueue{joinID: join.ID, isListed: attendee.isListed, hasUnsent: attendee.hasUnsent}
 	if attendee.lastReport == 0 {
-		attendee.account = cell.ledger.OpenAccount()
+		attendee.account = members.ledger.OpenAccount()
 	}
-	attendee.member = cell.tracker.AddMember(cell.now, attendee, profile, join, report)
-	attendee.auditedRemovalCount, attendee.firstAuditTime = 0, cell.now.Add(joinAuditDelay)
-	cell.counters.Joins++
+	attendee.member = members.tracker.AddMember(members.now, attendee, profile, join, report)
+	attendee.auditedRemovalCount, attendee.firstAuditTime = 0, members.now.Add(joinAuditDelay)
+	members.counters.Joins++
 	if attendee.member.IsWaiting() {
-		cell.counters.DeferredJoins++
+		members.counters.DeferredJoins++
 	}
 }
 
@@ -141,68 +152,49 @@ func getSubnetName(join *wire.Join, public netip.Addr) string {
 	}
 }
 
-func (cell *Cell) isMapped(address netip.Addr) bool {
-	_, isFound := cell.config.Subnets.Lookup(address)
-	return isFound
-}
-
-// findSubnet prefers the site of the public address, which the attendee cannot forge. The stricter
-// peering policy of the two addresses applies.
-func (cell *Cell) findSubnet(local, public netip.Addr) subnet.Entry {
-	localEntry, _ := cell.config.Subnets.Lookup(local)
-	entry, isFound := cell.config.Subnets.Lookup(public)
-	if !isFound {
-		return localEntry
-	}
-	if entry.Peering == subnet.PeeringOn || localEntry.Peering == subnet.PeeringOff {
-		entry.Peering = localEntry.Peering
-	}
-	return entry
-}
-
-func (cell *Cell) removeMember(attendee *client) {
+func (members *memberRegistry) removeMember(attendee *client) {
 	if attendee.member == nil {
 		return
 	}
 	member := attendee.member
 	attendee.member, attendee.directives = nil, nil
-	cell.tracker.RemoveMember(cell.now, member, attendee.isRevoked)
+	members.tracker.RemoveMember(members.now, member, attendee.isRevoked)
 }
 
-func (cell *Cell) enforcePolicy(attendee *client) {
-	if cell.control.IsRevoked(attendee.subject) {
+func (members *memberRegistry) enforcePolicy(attendee *client) {
+	if members.control.IsRevoked(attendee.subject) {
 		attendee.isRevoked, attendee.granted = true, 0
-		cell.removeMember(attendee)
-	} else if attendee.member != nil && attendee.isSiteDisabled != cell.control.IsPeeringDisabled(attendee.site.Name) {
-		cell.removeMember(attendee)
+		members.removeMember(attendee)
+	} else if attendee.member != nil && attendee.isSiteDisabled != members.control.IsPeeringDisabled(attendee.site.Name) {
+		members.removeMember(attendee)
 	}
 }
 
-func (cell *Cell) handleFault(attendee *client, fault wire.Fault) {
+func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
 	isSupplierRunning := fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault ||
-		fault.Reason == wire.SilentFault && cell.tracker.IsReporting(fault.Supplier)
-	if cell.now.Sub(cell.overload.lastSeedDrop) < seedDropMemory && isSupplierRunning {
+		fault.Reason == wire.SilentFault && members.tracker.IsReporting(fault.Supplier)
+	if members.now.Sub(members.gate.lastSeedDrop) < seedDropMemory && isSupplierRunning {
 		return // Another supplier would starve too.
 	}
-	supplier := cell.tracker.FindMember(fault.Supplier)
-	if fault.Reason == wire.UnreachableFault && supplier != nil && (supplier.Owner.(*client).wasDirectiveLate(cell.now) || attendee.wasDirectiveLate(cell.now)) {
+	supplier := members.tracker.FindMember(fault.Supplier)
+	if fault.Reason == wire.UnreachableFault && supplier != nil && (supplier.Owner.(*client).wasDirectiveLate(members.now) || attendee.wasDirectiveLate(members.now)) {
 		fault.Reason = wire.ShedFault // The supplier may have lacked the ticket, so the dial shows nothing about the network.
 	}
-	if fault.Reason == wire.UnreachableFault && attendee.presence.isPage && cell.now.Sub(cell.overload.lastControlDrop) < lateDirectiveMemory {
+	if fault.Reason == wire.UnreachableFault && attendee.presence.isPage && members.now.Sub(members.gate.lastControlDrop) < lateDirectiveMemory {
 		fault.Reason = wire.ShedFault // The budget may have dropped a signal.
 	}
-	if fault.Reason == wire.SilentFault && isSupplierRunning && supplier.IsSiteCongested(cell.now) && supplier.Owner.(*client).wasDirectiveLate(cell.now) {
+	if fault.Reason == wire.SilentFault && isSupplierRunning && supplier.IsSiteCongested(members.now) && supplier.Owner.(*client).wasDirectiveLate(members.now) {
 		fault.Reason = wire.ShedFault // It may lack the ticket too. Its suspension would send directives to all its children.
 	}
 	const burst = faultBurst * faultInterval
-	if attendee.member != nil && !cell.isDraining && attendee.faultLimiter.HasTokens(cell.now, burst) && cell.tracker.HandleFault(cell.now, attendee.member, fault) {
-		attendee.faultLimiter.ConsumeTokens(cell.now, faultInterval, burst)
+	if attendee.member != nil && !members.isDraining && attendee.faultLimiter.HasTokens(members.now, burst) && members.tracker.HandleFault(members.now, attendee.member, fault) {
+		attendee.faultLimiter.ConsumeTokens(members.now, faultInterval, burst)
 	}
 }
 
 // handleTrainPacket answers the last packet of a train, or a later one that asks for the result.
-func (cell *Cell) handleTrainPacket(attendee *client, packet wire.TrainPacket) {
-	if result, isComplete := attendee.train.AddPacket(cell.now, packet); isComplete && attendee.admitReply(cell.now) {
-		peerlink.Send(cell.sender, &attendee.link, result)
+func (members *memberRegistry) handleTrainPacket(attendee *client, packet wire.TrainPacket) {
+	if result, isComplete := attendee.train.AddPacket(members.now, packet); isComplete && attendee.admitReply(members.now) {
+		peerlink.Send(members.sender, &attendee.link, result)
 	}
 }

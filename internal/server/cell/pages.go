@@ -1,14 +1,10 @@
 package cell
 
 import (
-	"net/netip"
 	"time"
 
-	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/peerlink"
-	"example.com/meshrelay/internal/link/stun"
 	"example.com/meshrelay/internal/protocol/wire"
-	"example.com/meshrelay/internal/server/subnet"
 	"example.com/meshrelay/internal/server/tracker"
 )
 
@@ -19,20 +15,14 @@ const (
 	signalBurst    = 200
 )
 
-// answerSTUN tells source its address. The answer is paid for like a probe's.
-func (cell *Cell) answerSTUN(source node.Endpoint, request []byte) {
-	var buffer [stun.HeaderBytes + 24]byte
-	meteredNetwork{Network: cell.env.Network, cell: cell}.SendPacket(source, stun.AppendResponse(buffer[:0], request, source.Address))
-}
-
 // relaySignal passes signal between two members. The recipient ignores it unless the tracker has introduced the sender.
-func (cell *Cell) relaySignal(sender *client, signal wire.Signal) {
-	recipient := cell.tracker.FindMember(signal.Peer)
-	if sender.member == nil || recipient == nil || !sender.signalLimiter.ConsumeTokens(cell.now, signalInterval, signalBurst*signalInterval) {
+func (members *memberRegistry) relaySignal(sender *client, signal wire.Signal) {
+	recipient := members.tracker.FindMember(signal.Peer)
+	if sender.member == nil || recipient == nil || !sender.signalLimiter.ConsumeTokens(members.now, signalInterval, signalBurst*signalInterval) {
 		return
 	}
 	signal.Peer = wire.GetPeerID(sender.link.Session.GetRemoteKey())
-	peerlink.Send(cell.sender, &recipient.Owner.(*client).link, signal)
+	peerlink.Send(members.sender, &recipient.Owner.(*client).link, signal)
 }
 
 // describePage corrects the profile of a page, and returns whether its UDP works. Its neighbors will send to the address
@@ -45,13 +35,4 @@ func describePage(profile *tracker.Profile, join *wire.Join, siteName string) (h
 		profile.Site = publicIP.String()
 	}
 	return join.ObservedIP == publicIP
-}
-
-// getHiddenPolicy returns the policy of a page whose local address is hidden. Unless its public address has a row, any
-// private range of the map may hold it.
-func (cell *Cell) getHiddenPolicy(entry subnet.Entry, local, public netip.Addr) subnet.Peering {
-	if local.IsValid() || cell.isMapped(public) {
-		return entry.Peering
-	}
-	return cell.config.Subnets.GetStrictestPrivatePolicy()
 }

@@ -34,6 +34,18 @@ const (
 	maxAudioAge = 600 * time.Millisecond
 )
 
+// rescuer decides what is sent outside the plan, and refuses the rest with a retry hint.
+type rescuer struct {
+	*cellState
+	gate    *egressGate
+	planner *loadPlanner
+	// repeatingClient is the sender of the current packet if a repeated request for audio in it was not served.
+	repeatingClient *client
+	refusedLeases   []refusedLease
+	// audioFeedShortageEnd is audioFeedShortageDuration after the budget last failed to pay for audio that no peer can supply.
+	audioFeedShortageEnd clock.Instant
+}
+
 // rescueState is what a client has drawn from the budget outside the plan.
 type rescueState struct {
 	// Each class has its own share, so that rescues of main video cannot cost a client its last picture
@@ -76,13 +88,13 @@ func (set *serialSet) addSerial(serial uint32) {
 
 // sendManifest reports whether the budget paid for the manifest. A manifest's first push and its first
 // request are outside the fair share; with isExtra, it is charged.
-func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wire.Cause, isExtra bool) bool {
-	encoded := cell.selectEncoding(attendee, record)
+func (rescuer *rescuer) sendManifest(attendee *client, record *store.Record, cause wire.Cause, isExtra bool) bool {
+	encoded := rescuer.selectEncoding(attendee, record)
 	wireBytes, priority := peerlink.GetWireBytes(record.GetItem(), encoded), egress.AudioRescuePriority
 	isFirstRequest := cause == wire.RequestCause && !attendee.servedManifests.containsSerial(record.Serial)
 	switch {
 	case isFirstRequest: // No demand for video lowers its priority.
-	case attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.GetSpentFraction(cell.now) > greedyDemand:
+	case attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.GetSpentFraction(rescuer.now) > greedyDemand:
 		priority = egress.ExcessPriority
 	case cause == wire.SeedCause && !isExtra:
 		priority = egress.EssentialPriority
@@ -91,12 +103,12 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 	case cause == wire.ServerFedCause && !isExtra, cause == wire.LeaseCause && attendee.link.Session.GetEndpoint().IsStream:
 		priority = egress.PlannedPriority
 	}
-	if !cell.budget.CanSpend(cell.now, priority, wireBytes) {
+	if !rescuer.budget.CanSpend(rescuer.now, priority, wireBytes) {
 		if priority != egress.ExcessPriority {
-			cell.noteAudioRefusal(attendee)
+			rescuer.noteAudioRefusal(attendee)
 		}
 		if cause == wire.SeedCause {
-			cell.overload.lastSeedDrop = cell.now
+			rescuer.gate.lastSeedDrop = rescuer.now
 		}
 		return false
 	}
@@ -104,133 +116,129 @@ func (cell *Cell) sendManifest(attendee *client, record *store.Record, cause wir
 		isExtra = !isFirstRequest
 		attendee.servedManifests.addSerial(record.Serial)
 	}
-	if isExtra && !attendee.manifestShare.SpendBytes(cell.now, wireBytes, 1) {
+	if isExtra && !attendee.manifestShare.SpendBytes(rescuer.now, wireBytes, 1) {
 		return false
 	}
 	if cause == wire.RequestCause && !isFirstRequest {
-		cell.noteSiteLoss(attendee)
+		rescuer.noteSiteLoss(attendee)
 	}
-	if (isExtra || cause == wire.LeaseCause) && cell.isSiteLinkFull(attendee, stripe.Base) {
+	if (isExtra || cause == wire.LeaseCause) && rescuer.isSiteLinkFull(attendee, stripe.Base) {
 		return false
 	}
-	cell.sendItem(attendee, record.GetItem(), encoded, cause)
+	rescuer.gate.sendItem(attendee, record.GetItem(), encoded, cause)
 	attendee.sentManifests.addSerial(record.Serial)
 	return true
 }
 
 // canLeaseAudio reports whether the budget has room for a new lease of the manifests. A client without another source must not
 // lose to the requests that its lack of a lease causes.
-func (cell *Cell) canLeaseAudio(attendee *client) bool {
+func (rescuer *rescuer) canLeaseAudio(attendee *client) bool {
 	priority := egress.AudioRescuePriority
 	if attendee.isOrphanedSeed() {
 		priority = egress.ControlPriority
-	} else if cell.isFedFromFloor(attendee) {
+	} else if rescuer.isFedFromFloor(attendee) {
 		priority = egress.PlannedPriority
 	}
-	return cell.budget.CanSpend(cell.now, priority, leaseChargeBytes)
+	return rescuer.budget.CanSpend(rescuer.now, priority, leaseChargeBytes)
 }
 
-func (cell *Cell) rescueManifests(attendee *client, request wire.ManifestRequest) {
-	if closeTime := attendee.stream.closeTime; closeTime != 0 && cell.now.Sub(closeTime) < memberTimeout {
-		cell.budget.NoteAudioRefusal(cell.now) // No answer reaches the client before its session has moved.
+func (rescuer *rescuer) rescueManifests(attendee *client, request wire.ManifestRequest) {
+	if closeTime := attendee.stream.closeTime; closeTime != 0 && rescuer.now.Sub(closeTime) < memberTimeout {
+		rescuer.budget.NoteAudioRefusal(rescuer.now) // No answer reaches the client before its session has moved.
 		return
 	}
 	refusal, sentCount := wire.Refusal{Reason: wire.Unavailable, Stripes: stripe.GetMask(stripe.Base)}, 0
-	for record := range cell.store.IterateRecords(max(request.Start, cell.region.ToRegionTime(cell.now).Add(-maxAudioAge)), request.End) {
+	for record := range rescuer.store.IterateRecords(max(request.Start, rescuer.region.ToRegionTime(rescuer.now).Add(-maxAudioAge)), request.End) {
 		switch isFirstRequest := !attendee.servedManifests.containsSerial(record.Serial); {
-		case cell.getUnsentBytes(attendee) < maxUnsentBytes && cell.sendManifest(attendee, record, wire.RequestCause, false):
-			sentCount, attendee.lastAudioRescue = sentCount+1, cell.now
+		case rescuer.getUnsentBytes(attendee) < maxUnsentBytes && rescuer.sendManifest(attendee, record, wire.RequestCause, false):
+			sentCount, attendee.lastAudioRescue = sentCount+1, rescuer.now
 		case isFirstRequest:
 			refusal.Reason = wire.OverBudget
 		default:
-			cell.repeatingClient = attendee
+			rescuer.repeatingClient = attendee
 		}
 	}
-	cell.counters.AudioRescues += uint64(sentCount)
-	if sentCount == 0 && cell.repeatingClient == nil || refusal.Reason != wire.Unavailable {
-		cell.refuseRequest(attendee, refusal)
+	rescuer.counters.AudioRescues += uint64(sentCount)
+	if sentCount == 0 && rescuer.repeatingClient == nil || refusal.Reason != wire.Unavailable {
+		rescuer.refuseRequest(attendee, refusal)
 	}
 }
 
 // refuseRepeatedAudio answers a packet whose repeated requests for audio were not served, unless it has been sent other audio.
 // The retry hint would then hold back the client's next first requests too.
-func (cell *Cell) refuseRepeatedAudio() {
-	if attendee := cell.repeatingClient; attendee != nil && attendee.lastAudioRescue != cell.now {
-		cell.refuseRequest(attendee, wire.Refusal{Reason: wire.OverBudget, Stripes: stripe.GetMask(stripe.Base)})
+func (rescuer *rescuer) refuseRepeatedAudio() {
+	if attendee := rescuer.repeatingClient; attendee != nil && attendee.lastAudioRescue != rescuer.now {
+		rescuer.refuseRequest(attendee, wire.Refusal{Reason: wire.OverBudget, Stripes: stripe.GetMask(stripe.Base)})
 	}
-	cell.repeatingClient = nil
+	rescuer.repeatingClient = nil
 }
 
-func (cell *Cell) rescueChunk(attendee *client, key media.ChunkKey, cause wire.Cause) {
-	entry, reason := cell.store.FindEntry(key), wire.Unavailable
+func (rescuer *rescuer) rescueChunk(attendee *client, key media.ChunkKey, cause wire.Cause) {
+	entry, reason := rescuer.store.FindEntry(key), wire.Unavailable
 	if entry != nil && entry.Stripes != 0 && entry.Body != nil {
 		item, isAdmitted := store.GetChunkItem(key), false
-		if reason = wire.OverBudget; cell.hasRoomForVideo(attendee, cell.getUnsentBytes(attendee)) {
-			reason, isAdmitted = cell.admitRescue(attendee, entry.Stripes.GetFirst(), peerlink.GetWireBytes(item, entry.Body), false)
+		if reason = wire.OverBudget; rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) {
+			reason, isAdmitted = rescuer.admitRescue(attendee, entry.Stripes.GetFirst(), peerlink.GetWireBytes(item, entry.Body), false)
 		}
 		if isAdmitted {
-			cell.counters.VideoRescues++
-			cell.sendItem(attendee, item, entry.Body, cause)
+			rescuer.counters.VideoRescues++
+			rescuer.gate.sendItem(attendee, item, entry.Body, cause)
 			return
 		}
 	}
-	cell.refuseRequest(attendee, wire.Refusal{Reason: reason, Key: key})
+	rescuer.refuseRequest(attendee, wire.Refusal{Reason: reason, Key: key})
 }
 
 // rescueGroup sends the parity of a group of chunks, on the terms of one rescue. The client has other
 // sources for them, so a refusal is left to its next request for a chunk.
-func (cell *Cell) rescueGroup(attendee *client, group wire.ParityRequest) {
+func (rescuer *rescuer) rescueGroup(attendee *client, group wire.ParityRequest) {
 	var data [media.MaxBodyBytes]byte
 	parity, index := wire.Parity{Group: group, Parity: media.Parity{Data: data[:0]}}, 0
 	for _, key := range group.GetKeys() {
-		entry := cell.store.FindEntry(key)
+		entry := rescuer.store.FindEntry(key)
 		if entry == nil || entry.Stripes == 0 || entry.Body == nil {
 			return
 		}
 		index = entry.Stripes.GetFirst()
 		parity.AddBody(entry.Body)
 	}
-	if _, isAdmitted := cell.admitRescue(attendee, index, len(parity.Data)+peerlink.PacketOverheadBytes, false); isAdmitted {
-		cell.counters.VideoRescues++
-		cell.sender.SendParity(&attendee.link, parity)
-		cell.countMedia(attendee, wire.RequestCause, len(parity.Data))
+	if _, isAdmitted := rescuer.admitRescue(attendee, index, len(parity.Data)+peerlink.PacketOverheadBytes, false); isAdmitted {
+		rescuer.counters.VideoRescues++
+		rescuer.sender.SendParity(&attendee.link, parity)
+		rescuer.gate.countMedia(attendee, wire.RequestCause, len(parity.Data))
 	}
 }
 
-func (cell *Cell) handleNack(attendee *client, nack wire.Nack) {
+func (rescuer *rescuer) handleNack(attendee *client, nack wire.Nack) {
 	for item := range attendee.link.IterateLostItems(nack) {
-		cell.noteSiteLoss(attendee)
+		rescuer.noteSiteLoss(attendee)
 		if !item.IsManifest() {
-			cell.rescueChunk(attendee, item.GetKey(), wire.ResendCause)
-		} else if record := cell.store.FindRecord(item); record != nil {
-			cell.sendManifest(attendee, record, wire.ResendCause, true)
+			rescuer.rescueChunk(attendee, item.GetKey(), wire.ResendCause)
+		} else if record := rescuer.store.FindRecord(item); record != nil {
+			rescuer.sendManifest(attendee, record, wire.ResendCause, true)
 		}
 	}
 }
 
-func (cell *Cell) noteSiteLoss(attendee *client) {
-	cell.tracker.NoteSiteLoss(cell.now, attendee.link.Session.GetEndpoint().Address.Addr(), attendee.member)
-}
-
-func (cell *Cell) isSiteLinkFull(attendee *client, index int) bool {
+func (rescuer *rescuer) isSiteLinkFull(attendee *client, index int) bool {
 	if attendee.isOrphanedSeed() && index == stripe.Base {
 		return false
 	}
-	return cell.tracker.IsSiteLinkFull(cell.now, attendee.link.Session.GetEndpoint().Address.Addr(), attendee.member, index)
+	return rescuer.tracker.IsSiteLinkFull(rescuer.now, attendee.link.Session.GetEndpoint().Address.Addr(), attendee.member, index)
 }
 
 // admitRescue decides whether byteCount of video on the stripe at index may be sent outside the plan,
 // and charges the client's share if so. The more attendees the bytes feed, the higher their priority.
-func (cell *Cell) admitRescue(attendee *client, index, byteCount int, isLease bool) (reason wire.RefusalReason, isAdmitted bool) {
+func (rescuer *rescuer) admitRescue(attendee *client, index, byteCount int, isLease bool) (reason wire.RefusalReason, isAdmitted bool) {
 	weight := 1 + int(min(attendee.height, 1)) // Only a member's descendants are known.
 	if attendee.member != nil {
 		weight = attendee.member.GetWeight(index)
 	}
 	priority, share := egress.LeafPriority, &attendee.videoShare
-	demandShare := attendee.videoDemand.AddRequest(cell.now, byteCount)
+	demandShare := attendee.videoDemand.AddRequest(rescuer.now, byteCount)
 	isHeavyUser := demandShare > heavyDemand
 	switch {
-	case attendee.member == nil && cell.needsBudgetForFailoverAudio():
+	case attendee.member == nil && rescuer.needsBudgetForFailoverAudio():
 		return wire.OverBudget, false
 	case attendee.isOrphanedSeed() && demandShare < greedyDemand:
 		priority = egress.SeedPriority
@@ -248,20 +256,20 @@ func (cell *Cell) admitRescue(attendee *client, index, byteCount int, isLease bo
 	if index == stripe.Fallback && priority != egress.ExcessPriority {
 		share = &attendee.pictureShare
 	}
-	if cell.budget.IsVideoBlocked(cell.now) || !cell.budget.CanSpend(cell.now, priority, byteCount) {
+	if rescuer.budget.IsVideoBlocked(rescuer.now) || !rescuer.budget.CanSpend(rescuer.now, priority, byteCount) {
 		return wire.OverBudget, false
 	}
-	if cell.isSiteLinkFull(attendee, index) {
+	if rescuer.isSiteLinkFull(attendee, index) {
 		return wire.OverShare, false
 	}
-	return wire.OverShare, share.SpendBytes(cell.now, byteCount, weight)
+	return wire.OverShare, share.SpendBytes(rescuer.now, byteCount, weight)
 }
 
 // refuseRequest adds a jittered retry hint, so that refused clients do not return together. A client
 // that ignores the hint gets no answer until it has passed.
-func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
+func (rescuer *rescuer) refuseRequest(attendee *client, refusal wire.Refusal) {
 	if refusal.Reason != wire.Unavailable {
-		if cell.counters.Refusals++; attendee.site != nil {
+		if rescuer.counters.Refusals++; attendee.site != nil {
 			attendee.site.Refusals++
 		}
 	}
@@ -271,15 +279,15 @@ func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
 	state, maxHint := &attendee.videoBackoff, maxRetryHint
 	if refusal.Stripes&stripe.Manifests != 0 {
 		// A hint longer than the shortage loses audio, so it grows only as far as the refusals of all members need.
-		state, maxHint = &attendee.audioBackoff, cell.getRefillTime(refusalBytes*cell.tracker.GetMemberCount(), refusalShare)
+		state, maxHint = &attendee.audioBackoff, rescuer.getRefillTime(refusalBytes*rescuer.tracker.GetMemberCount(), refusalShare)
 	}
 	// Refusals must not take what the directives need.
-	if refusal.Reason != wire.AudioLeaseEnded && (cell.now < state.expiry || cell.budget.GetSpareBytes(cell.now, egress.PlannedPriority) <= 0) {
+	if refusal.Reason != wire.AudioLeaseEnded && (rescuer.now < state.expiry || rescuer.budget.GetSpareBytes(rescuer.now, egress.PlannedPriority) <= 0) {
 		return
 	}
 	refusal.RetryAfter = minRetryHint
 	if refusal.Reason != wire.Unavailable {
-		if cell.now.Sub(state.expiry) > 2*maxRetryHint {
+		if rescuer.now.Sub(state.expiry) > 2*maxRetryHint {
 			state.retryHint = 0
 		}
 		state.retryHint = max(min(2*state.retryHint, maxHint), minRetryHint)
@@ -288,10 +296,10 @@ func (cell *Cell) refuseRequest(attendee *client, refusal wire.Refusal) {
 	if refusal.Reason == wire.OverShare {
 		refusal.RetryAfter = max(refusal.RetryAfter, shareRetryHint)
 	}
-	state.expiry = cell.now.Add(min(refusal.RetryAfter, 4*minRetryHint))
-	if refusal.Reason != wire.Unavailable && cell.isSiteLinkFull(attendee, stripe.Base) {
-		refusal.RetryAfter, state.expiry = maxRetryHint, cell.now.Add(maxRetryHint) // Refusals cross that link too.
+	state.expiry = rescuer.now.Add(min(refusal.RetryAfter, 4*minRetryHint))
+	if refusal.Reason != wire.Unavailable && rescuer.isSiteLinkFull(attendee, stripe.Base) {
+		refusal.RetryAfter, state.expiry = maxRetryHint, rescuer.now.Add(maxRetryHint) // Refusals cross that link too.
 	}
-	refusal.RetryAfter += time.Duration(cell.env.Random.Int64N(int64(refusal.RetryAfter)))
-	peerlink.Send(cell.sender, &attendee.link, refusal)
+	refusal.RetryAfter += time.Duration(rescuer.env.Random.Int64N(int64(refusal.RetryAfter)))
+	peerlink.Send(rescuer.sender, &attendee.link, refusal)
 }

@@ -114,15 +114,6 @@ type Statistics struct {
 	Sites []SiteStatistics
 }
 
-func (cell *Cell) getSiteStatistics(name string) *SiteStatistics {
-	site := cell.sites[name]
-	if site == nil {
-		site = &SiteStatistics{Name: name}
-		cell.sites[name] = site
-	}
-	return site
-}
-
 func (attendee *client) getSharing() Sharing {
 	switch member := attendee.member; {
 	case attendee.presence.hidesAddress && member != nil && member.IsAloneInOffice():
@@ -148,25 +139,25 @@ func (attendee *client) getSharing() Sharing {
 func (cell *Cell) GetStatistics(now clock.Instant) Statistics {
 	statistics := Statistics{
 		Counters: cell.counters, Sessions: cell.table.GetCounters(), Faults: cell.tracker.GetFaultCounts(),
-		ClientCount: len(cell.clients), MemberCount: cell.tracker.GetMemberCount(), SubscriberCount: len(cell.subscribers), ViewerCount: len(cell.viewers.list),
-		DeliveredRate: cell.deliveredRate, AllowedRate: cell.budget.GetRate(),
+		ClientCount: len(cell.clients.list), MemberCount: cell.tracker.GetMemberCount(), SubscriberCount: len(cell.feeder.subscribers), ViewerCount: len(cell.viewerList),
+		DeliveredRate: cell.planner.deliveredRate, AllowedRate: cell.budget.GetRate(),
 	}
-	statistics.OwedToEach = cell.owed.GetTotal()
-	for _, site := range cell.sites {
+	statistics.OwedToEach = cell.audience.owed.GetTotal()
+	for _, site := range cell.audience.sites {
 		site.AttendeeCounts, site.CapLimitedCount = [SharingCount]int{}, 0
 	}
-	for _, attendee := range cell.clients {
+	for _, attendee := range cell.clients.list {
 		if attendee.isPresent(now) {
-			attendee.site.countDevice(cell.getDevice(attendee))
+			attendee.site.countDevice(cell.audience.getDevice(attendee))
 		}
 		if attendee.member != nil && cell.tracker.GetWaitReason(attendee.member) == wire.CapWait {
 			statistics.CapWaitingCount++
 		}
 	}
-	for _, viewer := range cell.viewers.list {
+	for _, viewer := range cell.viewerList {
 		viewer.site.countDevice(viewer.getDevice())
 	}
-	for _, site := range cell.sites {
+	for _, site := range cell.audience.sites {
 		statistics.Sites = append(statistics.Sites, *site)
 	}
 	slices.SortFunc(statistics.Sites, func(left, right SiteStatistics) int { return cmp.Compare(left.Name, right.Name) })
@@ -178,6 +169,6 @@ func (cell *Cell) logState() {
 	if !cell.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
 		return
 	}
-	cell.env.Logger.Debug("cell state", "shard", cell.config.Shard, "topology", cell.tracker.GetTopology(), "limit", int(min(cell.budget.GetMeetingLimit(), 1e9)), "waiting", cell.tracker.GetWaitingCount(), "delivered_rate", int(cell.deliveredRate), "allowed_rate", int(cell.budget.GetRate()),
-		"forecast_rate", int(cell.getForecastAllowance()), "planned_rate", int(cell.tracker.GetServerLoad()), "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
+	cell.env.Logger.Debug("cell state", "shard", cell.config.Shard, "topology", cell.tracker.GetTopology(), "limit", int(min(cell.budget.GetMeetingLimit(), 1e9)), "waiting", cell.tracker.GetWaitingCount(), "delivered_rate", int(cell.planner.deliveredRate), "allowed_rate", int(cell.budget.GetRate()),
+		"forecast_rate", int(cell.planner.getForecastAllowance()), "planned_rate", int(cell.tracker.GetServerLoad()), "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
 }

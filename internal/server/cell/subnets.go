@@ -11,20 +11,51 @@ import (
 // keep their site until their next join, so that renamed sites do not dissolve the mesh.
 func (cell *Cell) HandleSubnets(now clock.Instant, subnets *subnet.Map) {
 	cell.beginEvent(now)
-	cell.config.Subnets = subnets
-	for _, attendee := range cell.clients {
-		if cell.findMemberSubnet(attendee.localIP, attendee.publicAddress.Addr(), attendee.isPage).Peering != attendee.peering {
-			cell.removeMember(attendee)
+	cell.subnets.Map = subnets
+	for _, attendee := range cell.clients.list {
+		if cell.subnets.findMemberSubnet(attendee.localIP, attendee.publicAddress.Addr(), attendee.isPage).Peering != attendee.peering {
+			cell.members.removeMember(attendee)
 		}
 	}
 	cell.finishEvent()
 }
 
+// subnetResolver finds an attendee's site and peering policy. Map may be nil.
+type subnetResolver struct{ *subnet.Map }
+
 // findMemberSubnet is findSubnet with the policy of a page whose address is hidden.
-func (cell *Cell) findMemberSubnet(local, public netip.Addr, isPage bool) subnet.Entry {
-	entry := cell.findSubnet(local, public)
+func (subnets subnetResolver) findMemberSubnet(local, public netip.Addr, isPage bool) subnet.Entry {
+	entry := subnets.findSubnet(local, public)
 	if isPage {
-		entry.Peering = cell.getHiddenPolicy(entry, local, public)
+		entry.Peering = subnets.getHiddenPolicy(entry, local, public)
 	}
 	return entry
+}
+
+func (subnets subnetResolver) isMapped(address netip.Addr) bool {
+	_, isFound := subnets.Lookup(address)
+	return isFound
+}
+
+// findSubnet prefers the site of the public address, which the attendee cannot forge. The stricter
+// peering policy of the two addresses applies.
+func (subnets subnetResolver) findSubnet(local, public netip.Addr) subnet.Entry {
+	localEntry, _ := subnets.Lookup(local)
+	entry, isFound := subnets.Lookup(public)
+	if !isFound {
+		return localEntry
+	}
+	if entry.Peering == subnet.PeeringOn || localEntry.Peering == subnet.PeeringOff {
+		entry.Peering = localEntry.Peering
+	}
+	return entry
+}
+
+// getHiddenPolicy returns the policy of a page whose local address is hidden. Unless its public address has a row, any
+// private range of the map may hold it.
+func (subnets subnetResolver) getHiddenPolicy(entry subnet.Entry, local, public netip.Addr) subnet.Peering {
+	if local.IsValid() || subnets.isMapped(public) {
+		return entry.Peering
+	}
+	return subnets.GetStrictestPrivatePolicy()
 }

@@ -16,13 +16,15 @@ const (
 	standbyWeight   = 0.04
 )
 
-func (cell *Cell) getViewerWeight() float64 { return serverFedWeight * float64(len(cell.viewers.list)) }
+func (viewers *viewerSet) getViewerWeight() float64 {
+	return serverFedWeight * float64(len(viewers.viewerList))
+}
 
 // getWeight returns egress.CellUsage.Weight.
 func (cell *Cell) getWeight() float64 {
 	total := cell.getViewerWeight()
 	meshWeight, hasMeshMember := 0.0, false
-	for _, attendee := range cell.clients {
+	for _, attendee := range cell.clients.list {
 		isServerFed := attendee.isServerFed
 		if attendee.member != nil {
 			isServerFed = attendee.member.GetReachability() == wire.Blocked
@@ -40,7 +42,7 @@ func (cell *Cell) getWeight() float64 {
 			meshWeight += standbyWeight
 		}
 	}
-	if table := cell.assignments.table; hasMeshMember && table != nil && len(table.Groups) > 1 {
+	if table := cell.assigner.table; hasMeshMember && table != nil && len(table.Groups) > 1 {
 		// However small a group's mesh is, it needs one copy from the server, and repairs for its members in addition.
 		meshWeight = max(meshWeight, serverFedWeight+min(meshWeight, serverFedWeight))
 	}
@@ -49,21 +51,21 @@ func (cell *Cell) getWeight() float64 {
 
 // publishUsage reports to the server's egress.Pool and egress.MeetingBudget.
 func (cell *Cell) publishUsage() {
-	raisedRate, queuedBytes := cell.getRaisedDeliveryRate(), cell.accountStreams()
+	raisedRate, queuedBytes := cell.planner.getRaisedDeliveryRate(), cell.streams.accountStreams()
 	cell.budget.ReportUsage(cell.now, egress.CellUsage{
 		DeliveredBytes: cell.ledger.TakeFreshBytes() + raisedRate*tickInterval.Seconds(), Weight: cell.getWeight(),
-		AttendeeCount: cell.reportCount, ArrivalCount: cell.arrivalCount, QueuedBytes: float64(queuedBytes),
+		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes),
 		ViewerWeight: cell.getViewerWeight(), HasMembers: cell.tracker.GetMemberCount() > 0,
 		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
 		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
 	})
-	cell.arrivalCount = 0
+	cell.members.arrivalCount = 0
 	if cell.config.PublishUsage == nil {
 		return
 	}
 	// Members that have moved to another server no longer report. Those that have just joined report irregularly.
-	presentCount := min(2*cell.reportCount, cell.tracker.GetMemberCount()+len(cell.viewers.list))
-	usage := egress.Usage{AttendeeCount: presentCount, DeliveredRate: cell.deliveredRate + raisedRate, EgressRate: cell.budget.GetSpendingRate()}
+	presentCount := min(2*cell.planner.reportCount, cell.tracker.GetMemberCount()+len(cell.viewerList))
+	usage := egress.Usage{AttendeeCount: presentCount, DeliveredRate: cell.planner.deliveredRate + raisedRate, EgressRate: cell.budget.GetSpendingRate()}
 	usage.MeshCount = cell.tracker.GetMemberCount() - cell.tracker.GetWaitingCount() - cell.tracker.GetServerAudioCount()
 	cell.config.PublishUsage(usage, egress.PublishedRates{
 		Picture: cell.ledger.GetPublishedRate(stripe.PictureLevel), Full: cell.ledger.GetPublishedRate(stripe.FullLevel),
@@ -72,21 +74,8 @@ func (cell *Cell) publishUsage() {
 
 // HandleMeetingLimit takes the result of egress.MeetingBudget.UpdateLimit.
 func (cell *Cell) HandleMeetingLimit(_ clock.Instant, ratePerAttendee float64) {
-	if cell.isInJoinBurst() {
+	if cell.planner.isInJoinBurst() {
 		ratePerAttendee = 0
 	}
 	cell.budget.SetMeetingLimit(ratePerAttendee)
-}
-
-// getSeedOnlyRate returns the part of the allowance that seedHeadroom adds to the limit of the whole meeting.
-func (cell *Cell) getSeedOnlyRate() float64 {
-	if cell.isInJoinBurst() {
-		return 0
-	}
-	return max(cell.getForecastAllowance()-max(cell.budget.GetMeetingLimit()-cell.controlRate, 0), 0)
-}
-
-// getLimitedAllowance returns the egress that may be planned under the limit of the whole meeting.
-func (cell *Cell) getLimitedAllowance() float64 {
-	return max(cell.budget.GetMeetingLimit()-cell.controlRate, seedHeadroom*cell.getLevelCost(stripe.FullLevel))
 }

@@ -8,12 +8,12 @@ import (
 )
 
 func TestSmallGroupClaimsACopyBesideItsServerFedMember(t *testing.T) {
-	var cell Cell
-	cell.assignments.table = &assignment.Table{Groups: make([]assignment.Placement, 2)}
+	cell := Cell{cellState: &cellState{}, assigner: &assigner{}, viewerSet: &viewerSet{}}
+	cell.assigner.table = &assignment.Table{Groups: make([]assignment.Placement, 2)}
 	for _, isServerFed := range []bool{true, false, false} {
 		attendee := &client{}
 		attendee.isServerFed, attendee.granted = isServerFed, stripe.Manifests
-		cell.clients = append(cell.clients, attendee)
+		cell.clients.list = append(cell.clients.list, attendee)
 	}
 	if weight := cell.getWeight(); weight != 2*serverFedWeight+2 {
 		t.Errorf("the weight is %g, expected %d for two copies and two mesh members", weight, 2*serverFedWeight+2)

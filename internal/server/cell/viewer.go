@@ -77,7 +77,7 @@ func (refusal *ViewerRefusal) Error() string { return refusal.Reason }
 
 // Viewer is an admitted browser.
 type Viewer struct {
-	cell    *Cell
+	cell    *cellState
 	config  ViewerConfig
 	site    *SiteStatistics
 	playout *playout.Playout
@@ -108,21 +108,26 @@ type Viewer struct {
 
 // viewerSet is the viewers of a cell.
 type viewerSet struct {
-	list              []*Viewer
+	*cellState
+	audience *audience
+	gate     *egressGate
+	planner  *loadPlanner
+
+	viewerList        []*Viewer
 	levelCounts       [stripe.LevelCount]int
 	nextAdvance       clock.Instant
 	earlyRetryLimiter ratelimit.Limiter
 }
 
-func (viewers *viewerSet) getNextDeadline() clock.Instant {
-	if len(viewers.list) == 0 {
+func (viewers *viewerSet) getViewerDeadline() clock.Instant {
+	if len(viewers.viewerList) == 0 {
 		return clock.Never
 	}
 	return viewers.nextAdvance
 }
 
 func (viewers *viewerSet) noteAudio(now clock.Instant, stream media.StreamID, counter uint32, entry *store.Entry) {
-	for _, viewer := range viewers.list {
+	for _, viewer := range viewers.viewerList {
 		viewer.playout.NoteAudio(now, stream, counter, entry)
 		viewers.nextAdvance = min(viewers.nextAdvance, viewer.playout.GetNextAudioTime())
 	}
@@ -130,49 +135,49 @@ func (viewers *viewerSet) noteAudio(now clock.Instant, stream media.StreamID, co
 
 // AdmitViewer debits the page and the handshake of a viewer that AddViewer would accept now. It keeps no
 // state, since the viewer may never connect. Its error is a *ViewerRefusal.
-func (cell *Cell) AdmitViewer(now clock.Instant, config ViewerConfig) error {
-	_, err := cell.checkViewer(now, &config, viewerAdmissionBytes)
+func (viewers *viewerSet) AdmitViewer(now clock.Instant, config ViewerConfig) error {
+	_, err := viewers.checkViewer(now, &config, viewerAdmissionBytes)
 	if err == nil {
-		cell.spendBudget(viewerAdmissionBytes)
+		viewers.gate.spendBudget(viewerAdmissionBytes)
 	}
 	return err
 }
 
 // checkViewer returns the site of a viewer for whose audio and handshakeBytes the budget has room.
-func (cell *Cell) checkViewer(now clock.Instant, config *ViewerConfig, handshakeBytes int) (*SiteStatistics, error) {
-	cell.beginEvent(now)
-	if reason := cell.getUnavailableReason(); reason != "" {
-		return nil, cell.newRetryRefusal(reason)
+func (viewers *viewerSet) checkViewer(now clock.Instant, config *ViewerConfig, handshakeBytes int) (*SiteStatistics, error) {
+	viewers.beginEvent(now)
+	if reason := viewers.getUnavailableReason(); reason != "" {
+		return nil, viewers.newRetryRefusal(reason)
 	}
-	if err := cell.checkAdmission(&config.Claims); err != nil {
+	if err := viewers.checkAdmission(&config.Claims); err != nil {
 		return nil, &ViewerRefusal{Reason: err.Error()}
 	}
-	entry, _ := cell.config.Subnets.Lookup(config.Address)
-	site := cell.getSiteStatistics(entry.Site)
-	audioLoad := cell.tracker.GetServerLoad() + float64((len(cell.viewers.list)+1)*viewerAudioRate)
-	hasTokens := handshakeBytes == 0 || cell.budget.CanSpend(now, egress.PicturePriority, handshakeBytes)
-	if audioLoad > viewerAudioShare*cell.getForecastAllowance() || !hasTokens {
-		cell.counters.Refusals++
+	entry, _ := viewers.subnets.Lookup(config.Address)
+	site := viewers.audience.getSiteStatistics(entry.Site)
+	audioLoad := viewers.tracker.GetServerLoad() + float64((len(viewers.viewerList)+1)*viewerAudioRate)
+	hasTokens := handshakeBytes == 0 || viewers.budget.CanSpend(now, egress.PicturePriority, handshakeBytes)
+	if audioLoad > viewerAudioShare*viewers.planner.getForecastAllowance() || !hasTokens {
+		viewers.counters.Refusals++
 		site.Refusals++
-		return nil, cell.newRetryRefusal("the server's egress budget has no room for another viewer without the agent")
+		return nil, viewers.newRetryRefusal("the server's egress budget has no room for another viewer without the agent")
 	}
 	return site, nil
 }
 
 // AddViewer feeds a viewer that has connected after AdmitViewer, at the highest level that the budget is
 // expected to carry. Its error is a *ViewerRefusal.
-func (cell *Cell) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, error) {
-	site, err := cell.checkViewer(now, &config, 0)
+func (viewers *viewerSet) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, error) {
+	site, err := viewers.checkViewer(now, &config, 0)
 	if err != nil {
 		return nil, err
 	}
-	viewer := &Viewer{cell: cell, config: config, site: site, maxLevel: stripe.FullLevel, account: cell.ledger.OpenAccount()}
-	viewer.playout = playout.New(&cell.store, viewerPlayer{viewer}, cell.config.Settings.Playout.Delay)
-	viewer.playout.ReadClock = cell.env.ReadClock
+	viewer := &Viewer{cell: viewers.cellState, config: config, site: site, maxLevel: stripe.FullLevel, account: viewers.ledger.OpenAccount()}
+	viewer.playout = playout.New(&viewers.store, viewerPlayer{viewer}, viewers.config.Settings.Playout.Delay)
+	viewer.playout.ReadClock = viewers.env.ReadClock
 	viewer.updatePlayoutClock()
-	cell.viewers.list, cell.viewers.nextAdvance = append(cell.viewers.list, viewer), now
-	cell.viewers.levelCounts[viewer.level]++
-	cell.promoteViewer(viewer)
+	viewers.viewerList, viewers.nextAdvance = append(viewers.viewerList, viewer), now
+	viewers.levelCounts[viewer.level]++
+	viewers.promoteViewer(viewer)
 	// What was due before the admission is passed over, since the viewer's previous server may have sent it.
 	viewer.playout.Advance(now)
 	viewer.isStarted = true
@@ -181,20 +186,20 @@ func (cell *Cell) AddViewer(now clock.Instant, config ViewerConfig) (*Viewer, er
 	return viewer, nil
 }
 
-func (cell *Cell) newRetryRefusal(reason string) *ViewerRefusal {
-	isEarly := cell.viewers.earlyRetryLimiter.ConsumeTokens(cell.now, earlyRetryInterval, earlyRetryHint)
+func (viewers *viewerSet) newRetryRefusal(reason string) *ViewerRefusal {
+	isEarly := viewers.earlyRetryLimiter.ConsumeTokens(viewers.now, earlyRetryInterval, earlyRetryHint)
 	if isEarly {
 		return &ViewerRefusal{Reason: reason, RetryAfter: earlyRetryHint}
 	}
-	return &ViewerRefusal{Reason: reason, RetryAfter: viewerRetryHint + time.Duration(cell.env.Random.Int64N(int64(viewerRetryHint)))}
+	return &ViewerRefusal{Reason: reason, RetryAfter: viewerRetryHint + time.Duration(viewers.env.Random.Int64N(int64(viewerRetryHint)))}
 }
 
 // RemoveViewer stops feeding viewer. It is idempotent, and must not be called from the viewer's Player.
-func (cell *Cell) RemoveViewer(_ clock.Instant, viewer *Viewer) {
-	if index := slices.Index(cell.viewers.list, viewer); index >= 0 {
-		cell.viewers.list = slices.Delete(cell.viewers.list, index, index+1)
-		cell.viewers.levelCounts[viewer.level]--
-		cell.countViewerTraffic(viewer, 0)
+func (viewers *viewerSet) RemoveViewer(_ clock.Instant, viewer *Viewer) {
+	if index := slices.Index(viewers.viewerList, viewer); index >= 0 {
+		viewers.viewerList = slices.Delete(viewers.viewerList, index, index+1)
+		viewers.levelCounts[viewer.level]--
+		viewers.countViewerTraffic(viewer, 0)
 	}
 }
 
@@ -225,15 +230,15 @@ func (viewer *Viewer) SetSilent(now clock.Instant, isSilent bool) {
 }
 
 // SetViewerCongested limits a viewer whose downlink loses packets to thumbnail quality, or ends the limit.
-func (cell *Cell) SetViewerCongested(now clock.Instant, viewer *Viewer, isCongested bool) {
+func (viewers *viewerSet) SetViewerCongested(now clock.Instant, viewer *Viewer, isCongested bool) {
 	viewer.isCongested = isCongested
-	cell.applyLevelLimit(now, viewer)
+	viewers.applyLevelLimit(now, viewer)
 }
 
 // SetViewerMaxLevel limits a viewer whose downlink loses audio at a higher level. stripe.FullLevel ends the limit.
-func (cell *Cell) SetViewerMaxLevel(now clock.Instant, viewer *Viewer, level stripe.Level) {
+func (viewers *viewerSet) SetViewerMaxLevel(now clock.Instant, viewer *Viewer, level stripe.Level) {
 	viewer.maxLevel = level
-	cell.applyLevelLimit(now, viewer)
+	viewers.applyLevelLimit(now, viewer)
 }
 
 func (viewer *Viewer) getLevelLimit() stripe.Level {
@@ -243,76 +248,76 @@ func (viewer *Viewer) getLevelLimit() stripe.Level {
 	return viewer.maxLevel
 }
 
-func (cell *Cell) applyLevelLimit(now clock.Instant, viewer *Viewer) {
-	if limit := viewer.getLevelLimit(); viewer.level > limit && slices.Contains(cell.viewers.list, viewer) {
-		cell.setViewerLevel(viewer, limit)
+func (viewers *viewerSet) applyLevelLimit(now clock.Instant, viewer *Viewer) {
+	if limit := viewer.getLevelLimit(); viewer.level > limit && slices.Contains(viewers.viewerList, viewer) {
+		viewers.setViewerLevel(viewer, limit)
 		viewer.playout.SetLevel(now, viewer.level)
 	}
 }
 
 // getUnavailableReason returns why the cell feeds no viewers, or "".
-func (cell *Cell) getUnavailableReason() string {
+func (viewers *viewerSet) getUnavailableReason() string {
 	switch {
-	case cell.isDraining:
+	case viewers.isDraining:
 		return "this server is stopping"
-	case cell.assignments.health == wire.Congested:
+	case viewers.health == wire.Congested:
 		return "this server's link is congested"
-	case cell.assignments.health == wire.CutOff:
+	case viewers.health == wire.CutOff:
 		return "this server is cut off from the others"
-	case !cell.isReady():
+	case !viewers.isReady():
 		return "this server is starting"
 	default:
 		return ""
 	}
 }
 
-func (cell *Cell) enforceViewerPolicy() {
-	for _, viewer := range slices.Clone(cell.viewers.list) {
-		switch reason := cell.getUnavailableReason(); {
+func (viewers *viewerSet) enforceViewerPolicy() {
+	for _, viewer := range slices.Clone(viewers.viewerList) {
+		switch reason := viewers.getUnavailableReason(); {
 		case reason != "":
-			cell.closeViewer(viewer, &ViewerRefusal{Reason: reason, RetryAfter: minRetryHint})
-		case cell.control.IsRevoked(viewer.config.Claims.Subject):
-			cell.closeViewer(viewer, &ViewerRefusal{Reason: errRemoved.Error()})
+			viewers.closeViewer(viewer, &ViewerRefusal{Reason: reason, RetryAfter: minRetryHint})
+		case viewers.control.IsRevoked(viewer.config.Claims.Subject):
+			viewers.closeViewer(viewer, &ViewerRefusal{Reason: errRemoved.Error()})
 		}
 	}
 }
 
-func (cell *Cell) closeViewer(viewer *Viewer, refusal *ViewerRefusal) {
-	cell.RemoveViewer(cell.now, viewer)
-	viewer.config.HandleClosed(cell.now, refusal)
+func (viewers *viewerSet) closeViewer(viewer *Viewer, refusal *ViewerRefusal) {
+	viewers.RemoveViewer(viewers.now, viewer)
+	viewer.config.HandleClosed(viewers.now, refusal)
 }
 
-func (cell *Cell) advanceViewers() {
-	if cell.now < cell.viewers.getNextDeadline() {
+func (viewers *viewerSet) advanceViewers() {
+	if viewers.now < viewers.getViewerDeadline() {
 		return
 	}
-	cell.viewers.nextAdvance = cell.now.Add(viewerPlayInterval)
-	for _, viewer := range cell.viewers.list {
+	viewers.nextAdvance = viewers.now.Add(viewerPlayInterval)
+	for _, viewer := range viewers.viewerList {
 		viewer.updatePlayoutClock()
-		viewer.playout.Advance(cell.now)
-		cell.viewers.nextAdvance = min(cell.viewers.nextAdvance, viewer.playout.GetNextAudioTime())
+		viewer.playout.Advance(viewers.now)
+		viewers.nextAdvance = min(viewers.nextAdvance, viewer.playout.GetNextAudioTime())
 	}
 }
 
 // creditViewer reports for a viewer, once a second, what it was sent.
-func (cell *Cell) creditViewer(viewer *Viewer) {
+func (viewers *viewerSet) creditViewer(viewer *Viewer) {
 	counts := viewer.playout.TakeCounts()
-	cell.countViewerTraffic(viewer, int(cell.ledger.CreditDelivery(&viewer.account, viewer.level, max(counts.DeliveredBytes-viewer.unpaidBytes, 0))))
-	cell.countViewerReception(viewer)
+	viewers.countViewerTraffic(viewer, int(viewers.ledger.CreditDelivery(&viewer.account, viewer.level, max(counts.DeliveredBytes-viewer.unpaidBytes, 0))))
+	viewers.countViewerReception(viewer)
 	viewer.unpaidBytes = 0
-	cell.spendBudget(viewerControlBytes)
+	viewers.gate.spendBudget(viewerControlBytes)
 }
 
 // countViewerTraffic adds to the statistics what the viewer's player has sent, of which up to playedBytes were on time. The budget
 // has paid for more: for retransmissions that may never happen, and for frames for which the viewer has no track.
-func (cell *Cell) countViewerTraffic(viewer *Viewer, playedBytes int) {
+func (viewers *viewerSet) countViewerTraffic(viewer *Viewer, playedBytes int) {
 	if player, isMetered := viewer.config.Player.(media.MeteredPlayer); isMetered {
 		traffic := player.TakeTraffic()
 		wireBytes := traffic.PacketBytes + traffic.DatagramCount*datagramHeaderBytes + traffic.StreamPacketCount*viewerStreamHeaderBytes
 		if viewer.config.Address.Unmap().Is6() {
 			wireBytes += (traffic.DatagramCount + traffic.StreamPacketCount) * extraIPv6Bytes
 		}
-		cell.counters.EgressBytes += uint64(wireBytes)
+		viewers.counters.EgressBytes += uint64(wireBytes)
 		viewer.site.EgressBytes += uint64(wireBytes)
 		// A frame can be played before one call and sent before the next.
 		sentBytes := viewer.sentPayloadBytes + traffic.PayloadBytes
@@ -335,12 +340,12 @@ func getViewerVideoPriority(channels media.ChannelSet) egress.Priority {
 
 // PayForRepetition debits packetCount packets with payloadBytes that a viewer's player sends now, or returns false. A player
 // holds repeated frames until the last one, so a payment in PlayFrame would count in an earlier window of the cap.
-func (cell *Cell) PayForRepetition(now clock.Instant, channels media.ChannelSet, packetCount, payloadBytes int) bool {
+func (viewers *viewerSet) PayForRepetition(now clock.Instant, channels media.ChannelSet, packetCount, payloadBytes int) bool {
 	priority, wireBytes := getViewerVideoPriority(channels), getViewerWireBytes(packetCount, payloadBytes)
-	if priority == egress.LeafPriority && cell.budget.GetSpareBytes(now, priority) < float64(wireBytes+repetitionReserveBytes) {
+	if priority == egress.LeafPriority && viewers.budget.GetSpareBytes(now, priority) < float64(wireBytes+repetitionReserveBytes) {
 		return false
 	}
-	return cell.budget.CanSpend(now, priority, wireBytes) && cell.budget.SpendBytes(now, wireBytes)
+	return viewers.budget.CanSpend(now, priority, wireBytes) && viewers.budget.SpendBytes(now, wireBytes)
 }
 
 // viewerPlayer pays for each frame before the viewer's player gets it.

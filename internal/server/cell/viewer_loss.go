@@ -9,19 +9,19 @@ import (
 
 // CountViewerOutage counts the time since viewer became silent as missed, also after RemoveViewer. The caller has seen the
 // same person start another session, so they had not left.
-func (cell *Cell) CountViewerOutage(now clock.Instant, viewer *Viewer) {
+func (viewers *viewerSet) CountViewerOutage(now clock.Instant, viewer *Viewer) {
 	if viewer.silenceTime != 0 {
 		// The silence began some seconds before it was found.
-		cell.CountMissedTime(now, viewer, now.Sub(viewer.silenceTime)+2*time.Second)
+		viewers.CountMissedTime(now, viewer, now.Sub(viewer.silenceTime)+2*time.Second)
 	}
 }
 
 // CountMissedTime counts what was owed during the last duration as missed by viewer.
-func (cell *Cell) CountMissedTime(now clock.Instant, viewer *Viewer, duration time.Duration) {
-	cell.beginEvent(now)
-	first, end := cell.region.ToRegionTime(now.Add(-duration)).GetSecond(), cell.region.ToRegionTime(now).GetSecond()
+func (viewers *viewerSet) CountMissedTime(now clock.Instant, viewer *Viewer, duration time.Duration) {
+	viewers.beginEvent(now)
+	first, end := viewers.region.ToRegionTime(now.Add(-duration)).GetSecond(), viewers.region.ToRegionTime(now).GetSecond()
 	seconds := make([]wire.PlayedSecond, min(end-first, wire.MaxReceptionSeconds))
-	cell.addViewerReception(viewer, wire.Reception{ClockID: cell.region.ID, FirstSecond: end - int64(len(seconds)), Seconds: seconds})
+	viewers.addViewerReception(viewer, wire.Reception{ClockID: viewers.region.ID, FirstSecond: end - int64(len(seconds)), Seconds: seconds})
 }
 
 // AddAudioLoss deducts chunkCount chunks that did not arrive from the next ones that count as on time. It runs in the cell's context.
@@ -29,4 +29,21 @@ func (viewer *Viewer) AddAudioLoss(chunkCount int) {
 	countedCount := min(chunkCount, viewer.discardedAudioCount)
 	viewer.discardedAudioCount -= countedCount
 	viewer.lostAudioCount += uint64(chunkCount - countedCount)
+}
+
+// countViewerReception counts what a direct viewer was sent while it answered.
+func (viewers *viewerSet) countViewerReception(viewer *Viewer) {
+	if viewer.silenceTime != 0 {
+		return
+	}
+	viewers.addViewerReception(viewer, viewer.playout.GetReception(viewers.now))
+	viewer.playout.ConfirmReception(viewers.now)
+}
+
+func (viewers *viewerSet) addViewerReception(viewer *Viewer, reception wire.Reception) {
+	counts := viewers.audience.owed.CountReception(&viewer.cursor, &reception)
+	lostCount := min(viewer.lostAudioCount, counts.AudioOnTimeChunks)
+	viewer.lostAudioCount, counts.AudioOnTimeChunks = viewer.lostAudioCount-lostCount, counts.AudioOnTimeChunks-lostCount
+	viewer.site.Playout.Add(counts)
+	viewer.recent.addCounts(viewers.now, counts)
 }

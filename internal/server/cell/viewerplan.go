@@ -12,27 +12,27 @@ const (
 	viewerHysteresis = 1.08
 )
 
-func (cell *Cell) getViewerCost(level stripe.Level) float64 {
-	return viewerAudioRate + viewerOverhead*float64(cell.tracker.GetCost(cell.store.Layout.GetLevelStripes(level)&^stripe.Manifests))
+func (viewers *viewerSet) getViewerCost(level stripe.Level) float64 {
+	return viewerAudioRate + viewerOverhead*float64(viewers.tracker.GetCost(viewers.store.Layout.GetLevelStripes(level)&^stripe.Manifests))
 }
 
 // getViewerLoad returns the planned egress to viewers if none were above ceiling.
-func (cell *Cell) getViewerLoad(ceiling stripe.Level) float64 {
+func (viewers *viewerSet) getViewerLoad(ceiling stripe.Level) float64 {
 	load := 0.0
-	for level, count := range cell.viewers.levelCounts {
-		load += float64(count) * cell.getViewerCost(min(stripe.Level(level), ceiling))
+	for level, count := range viewers.levelCounts {
+		load += float64(count) * viewers.getViewerCost(min(stripe.Level(level), ceiling))
 	}
 	return load
 }
 
-func (cell *Cell) setViewerLevel(viewer *Viewer, level stripe.Level) {
+func (viewers *viewerSet) setViewerLevel(viewer *Viewer, level stripe.Level) {
 	if level < viewer.level {
-		viewer.startPromotionHold(cell.now)
+		viewer.startPromotionHold(viewers.now)
 	} else {
-		viewer.lastPromotion = cell.now
+		viewer.lastPromotion = viewers.now
 	}
-	cell.viewers.levelCounts[viewer.level]--
-	cell.viewers.levelCounts[level]++
+	viewers.levelCounts[viewer.level]--
+	viewers.levelCounts[level]++
 	viewer.level = level
 }
 
@@ -48,51 +48,50 @@ func (viewer *Viewer) startPromotionHold(now clock.Instant) {
 }
 
 // promoteViewer raises a viewer as far as the plan has room.
-func (cell *Cell) promoteViewer(viewer *Viewer) {
-	if viewer.level >= viewer.getLevelLimit() || cell.now < viewer.promotionTime {
+func (viewers *viewerSet) promoteViewer(viewer *Viewer) {
+	if viewer.level >= viewer.getLevelLimit() || viewers.now < viewer.promotionTime {
 		return
 	}
-	room := viewerShare*cell.getForecastAllowance() - cell.tracker.GetServerLoad() - cell.getViewerLoad(stripe.FullLevel) + cell.getViewerCost(viewer.level)
+	room := viewerShare*viewers.planner.getForecastAllowance() - viewers.tracker.GetServerLoad() - viewers.getViewerLoad(stripe.FullLevel) + viewers.getViewerCost(viewer.level)
 	for level := viewer.getLevelLimit(); level > viewer.level; level-- {
-		if cell.getViewerCost(level) <= room {
-			cell.setViewerLevel(viewer, level)
+		if viewers.getViewerCost(level) <= room {
+			viewers.setViewerLevel(viewer, level)
 		}
 	}
 }
 
 // planViewers fits the viewers into what the tracker leaves of allowance, and returns the tracker's part.
 // Viewers keep their audio and picture against the tracker; it has the first claim to the rest.
-func (cell *Cell) planViewers(allowance float64) (trackerAllowance float64) {
-	viewers := cell.viewers.list
-	if len(viewers) == 0 {
+func (viewers *viewerSet) planViewers(allowance float64) (trackerAllowance float64) {
+	if len(viewers.viewerList) == 0 {
 		return allowance
 	}
-	for index := cell.tickCount % ticksPerSecond; index < len(viewers); index += ticksPerSecond {
-		viewer, previous := viewers[index], viewers[index].level
-		cell.creditViewer(viewer)
-		if cell.needsViewerDemotion(viewer, allowance) {
-			cell.setViewerLevel(viewer, viewer.level-1)
+	for index := viewers.tickCount % ticksPerSecond; index < len(viewers.viewerList); index += ticksPerSecond {
+		viewer, previous := viewers.viewerList[index], viewers.viewerList[index].level
+		viewers.creditViewer(viewer)
+		if viewers.needsViewerDemotion(viewer, allowance) {
+			viewers.setViewerLevel(viewer, viewer.level-1)
 		} else {
-			cell.promoteViewer(viewer)
+			viewers.promoteViewer(viewer)
 		}
 		if viewer.level != previous {
-			viewer.playout.SetLevel(cell.now, viewer.level)
+			viewer.playout.SetLevel(viewers.now, viewer.level)
 		}
 	}
-	return max(allowance-cell.getViewerLoad(stripe.PictureLevel), allowance/2)
+	return max(allowance-viewers.getViewerLoad(stripe.PictureLevel), allowance/2)
 }
 
 // needsViewerDemotion selects the viewers at the highest level while the plan is over the allowance, or
 // while a viewer without a picture waits for room.
-func (cell *Cell) needsViewerDemotion(viewer *Viewer, allowance float64) bool {
+func (viewers *viewerSet) needsViewerDemotion(viewer *Viewer, allowance float64) bool {
 	for level := viewer.level + 1; level < stripe.LevelCount; level++ {
-		if cell.viewers.levelCounts[level] > 0 {
+		if viewers.levelCounts[level] > 0 {
 			return false
 		}
 	}
-	load := cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel)
+	load := viewers.tracker.GetServerLoad() + viewers.getViewerLoad(stripe.FullLevel)
 	if viewer.level > stripe.PictureLevel {
-		waitingLoad := float64(cell.viewers.levelCounts[stripe.AudioLevel]) * (cell.getViewerCost(stripe.PictureLevel) - viewerAudioRate)
+		waitingLoad := float64(viewers.levelCounts[stripe.AudioLevel]) * (viewers.getViewerCost(stripe.PictureLevel) - viewerAudioRate)
 		if waitingLoad > 0 && load+waitingLoad > viewerShare*allowance {
 			return true
 		}

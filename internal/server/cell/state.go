@@ -1,0 +1,90 @@
+package cell
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/egress"
+	"example.com/meshrelay/internal/server/tracker"
+)
+
+// cellState is what all components of a cell share: the time, the meeting's state, and the collaborators from other packages.
+type cellState struct {
+	env    node.Environment
+	config Config
+	now    clock.Instant
+	// resumeTime is socketDrainTime after the end of the last freeze. A client that has sent nothing since may have
+	// moved to its backup, and is not fed.
+	resumeTime clock.Instant
+	tickCount  int
+
+	region     clock.Region
+	control    *control.Snapshot
+	subnets    subnetResolver
+	health     wire.Health
+	isDraining bool
+
+	clients  clientSet
+	sender   *peerlink.Sender
+	store    store.Store
+	excerpts excerpts
+	tracker  *tracker.Tracker
+	budget   *egress.Budget
+	ledger   egress.Ledger
+	counters Counters
+}
+
+func (shared *cellState) beginEvent(now clock.Instant) {
+	if now.Sub(shared.now) > minFreezeDuration {
+		shared.resumeTime = now.Add(socketDrainTime)
+	}
+	shared.now = now
+	shared.sender.BeginEvent(now)
+}
+
+func (shared *cellState) isReady() bool {
+	return shared.control != nil && shared.region.ID != 0 && !shared.isDraining && shared.health != wire.CutOff
+}
+
+// checkAdmission returns why the holder of claims may not watch.
+func (shared *cellState) checkAdmission(claims *auth.Claims) error {
+	if claims.Meeting != shared.control.Meeting {
+		return fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, shared.control.Meeting)
+	}
+	if claims.Role == auth.Operator {
+		return errors.New("token has the operator role, expected attendee, speaker or producer")
+	}
+	if shared.control.IsRevoked(claims.Subject) {
+		return errRemoved
+	}
+	return nil
+}
+
+func (shared *cellState) getID() wire.CellID {
+	return wire.CellID{Server: shared.config.Server.Index, Shard: uint8(shared.config.Shard)}
+}
+
+func (shared *cellState) getLevelCost(level stripe.Level) float64 {
+	return float64(shared.tracker.GetCost(shared.store.Layout.GetLevelStripes(level)))
+}
+
+func (shared *cellState) noteSiteLoss(attendee *client) {
+	shared.tracker.NoteSiteLoss(shared.now, attendee.link.Session.GetEndpoint().Address.Addr(), attendee.member)
+}
+
+// getRefillTime returns the time in which share of the cell's income pays for byteCount. Probes reach cells without
+// attendees too, so each cell counts at least an equal part of its server's.
+func (shared *cellState) getRefillTime(byteCount int, share float64) time.Duration {
+	cellCount := len(shared.config.Deployment.GetServer(shared.config.Server).CellAddresses)
+	rate := max(shared.budget.GetRate(), shared.budget.GetServerRate()/float64(cellCount))
+	return time.Duration(min(float64(byteCount)/(share*rate), sessionlessBurst.Seconds()) * float64(time.Second))
+}

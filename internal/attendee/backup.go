@@ -1,0 +1,113 @@
+package attendee
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+const (
+	// handshakeRoundTripCount covers TCP, TLS, WebSocket and the session.
+	handshakeRoundTripCount = 4
+	// backupPingInterval keeps the backup's session and NAT mapping alive. A primary that is conserving is asked as often.
+	backupPingInterval = 3 * time.Second
+	// backupTimeout is how long an unanswered backup is kept.
+	backupTimeout = 1500 * time.Millisecond
+)
+
+func (attendee *Attendee) superviseBackup() {
+	connection := &attendee.connection
+	backup := connection.backup
+	switch {
+	case backup == nil:
+		if attendee.now >= connection.nextDial && attendee.canDialBackup() {
+			attendee.dialBackup()
+		}
+	case attendee.isBackupMisplaced() && attendee.canDialBackup():
+		attendee.dropServer(backup)
+		attendee.dialBackup()
+	case attendee.isConserving() && attendee.isBackupMisplaced():
+		attendee.dropServer(backup)
+	case !backup.isEstablished():
+		if attendee.isRedialOverdue() && attendee.canDialBackup() {
+			attendee.dropFailedServer(backup)
+			attendee.dialBackup()
+		}
+	case backup.isDraining || backup.health == wire.CutOff || backup.supplier.AwaitingSince != 0 && attendee.now.Sub(backup.supplier.AwaitingSince) > backupTimeout:
+		attendee.dropFailedServer(backup)
+	case backup.health == wire.Congested && connection.primary != nil && (connection.primary.health == wire.Isolated || connection.primary.health == wire.Congested):
+		attendee.dropFailedServer(backup) // A third server may be better than both.
+	default:
+		interval := backupPingInterval
+		if attendee.isBackupNeeded() || attendee.isComparingPaths() || attendee.getOverdueTime(backup) >= 0 {
+			interval = 2 * urgentPingInterval
+		}
+		if attendee.now.Sub(max(backup.lastPing, backup.establishTime)) >= interval {
+			attendee.sendPing(backup)
+		}
+	}
+}
+
+func (attendee *Attendee) dialBackup() {
+	connection := &attendee.connection
+	cell, isFound := connection.cells.getAssignedSecondCell(attendee.now, connection.primary)
+	if !isFound {
+		cell, isFound = connection.cells.getNextCell(connection.primary)
+	}
+	if isFound && connection.isStream {
+		cell = connection.cells.skipUnansweredServers(cell)
+	}
+	if isFound {
+		connection.backup = attendee.dialServer(cell)
+	}
+}
+
+// canDialBackup is false while the attendee waits for admission, unless a cheap handshake takes it to its assigned cell.
+func (attendee *Attendee) canDialBackup() bool {
+	connection := &attendee.connection
+	isWaiting := attendee.isDeferringRequests() && !connection.primary.isUnwell()
+	cell, _ := connection.cells.getAssignedSecondCell(attendee.now, connection.primary)
+	isMoving := connection.cells.isAssignedPrimary(attendee.now, cell)
+	if connection.isStream {
+		hasFailedAttempt := connection.discovery.expectsUDP && attendee.now.Sub(connection.discovery.fallbackTime) > serverDialTimeout
+		primary := connection.primary
+		// A cell that is short of budget may answer late, and only its answer tells whether to conserve.
+		awaitsStatus := primary.isEstablished() && primary.lastStatus == 0 && attendee.now.Sub(primary.establishTime) < 2*wire.ShortStatusInterval
+		isDeferred := isWaiting || awaitsStatus || attendee.isConserving() && primary.isEstablished() && !primary.isUnwell()
+		// A move after the admission would repeat the signalling with its neighbors.
+		isUrgent := isMoving && (!isWaiting || attendee.membership.join.Reachability != wire.Blocked)
+		return connection.canDialStream(attendee.now) && !hasFailedAttempt && (!isDeferred || isUrgent)
+	}
+	return connection.discovery.hasReply && (!isWaiting || isMoving)
+}
+
+// isRedialOverdue reports whether the primary is suspect, and the pending backup is a server that has failed before and is
+// not assigned. Its dial then yields to the next server's, with a timeout that grows with the suspicion.
+func (attendee *Attendee) isRedialOverdue() bool {
+	connection := &attendee.connection
+	backup, cells := connection.backup, &connection.cells
+	server := backup.cell.Server
+	isProbablyDown := cells.holds[server].isUnreached && server != cells.assignment.Primary.Server && server != cells.assignment.Backup.Server
+	timeout := max(handshakeRoundTripCount*attendee.getRoundTrip()+answerSlack, backup.dialTime.Sub(connection.suspectSince))
+	return connection.suspectSince != 0 && isProbablyDown && cells.region.CountServers() > 2 && attendee.now.Sub(backup.dialTime) > timeout
+}
+
+// isBackupMisplaced reports whether another cell should replace the backup. None does while the primary is in doubt.
+func (attendee *Attendee) isBackupMisplaced() bool {
+	connection := &attendee.connection
+	if primary := connection.primary; !primary.isEstablished() || primary.isUnwell() || connection.suspectSince != 0 {
+		return false
+	}
+	cell, isFound := connection.cells.getAssignedSecondCell(attendee.now, connection.primary)
+	if isFound {
+		return connection.backup.cell != cell && (cell == connection.cells.assignment.Primary || !attendee.hasTrialBackup())
+	}
+	return connection.backup.cell.Server == connection.primary.cell.Server
+}
+
+// isBackupNeeded reports whether the backup is about to become the primary, and has to show that it is alive.
+func (attendee *Attendee) isBackupNeeded() bool {
+	connection := &attendee.connection
+	isFailingOver := connection.suspectSince != 0 && attendee.now.Sub(connection.suspectSince) > failoverDelay/2
+	return isFailingOver || connection.primary.isUnwell() || connection.cells.isAssignedPrimary(attendee.now, connection.backup.cell)
+}

@@ -1,0 +1,128 @@
+package attendee
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/attendee/mesh"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/link/session"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+const (
+	serverDialTimeout = 1500 * time.Millisecond
+	streamDialTimeout = 4 * time.Second
+	redialDelay       = 500 * time.Millisecond
+)
+
+// serverLink is the session to one server's cell.
+type serverLink struct {
+	cell    wire.CellID
+	session serverSession
+	// supplier is nil until the session is established.
+	supplier                *mesh.Supplier
+	dialTime, establishTime clock.Instant
+	lastPing, lastStatus    clock.Instant
+	// isShort and isGrowing are from the last wire.Status.
+	isShort, isGrowing bool
+	isDraining         bool
+	health             wire.Health
+	path               pathLoss
+	// keyNotice is 0 until the server sends one.
+	keyNotice wire.KeyNotice
+}
+
+func (link *serverLink) isEstablished() bool { return link != nil && link.supplier != nil }
+
+// isUnwell reports whether the attendee should leave link if it has a better server.
+func (link *serverLink) isUnwell() bool {
+	return link != nil && (link.isDraining || link.health != wire.Healthy)
+}
+
+func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
+	connection, server := &attendee.connection, &attendee.getServers()[cell.Server]
+	link, timeout := &serverLink{cell: cell, dialTime: attendee.now}, serverDialTimeout
+	if connection.isStream && !connection.discovery.expectsUDP {
+		timeout = streamDialTimeout
+	}
+	connection.cells.lastServer = cell.Server
+	if connection.isStream && !connection.primary.isEstablished() {
+		connection.cells.unansweredServers |= 1 << cell.Server
+	}
+	link.session.attendee = attendee
+	link.session.Session = attendee.table.Dial(attendee.now, session.DialRequest{
+		RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{{Address: server.CellAddresses[cell.Shard], IsStream: connection.isStream}},
+		Credential: []byte(attendee.config.Token), Timeout: timeout, Owner: link,
+	})
+	return link
+}
+
+func (attendee *Attendee) handleServerEstablished(link *serverLink) {
+	link.supplier, link.establishTime = mesh.NewServerSupplier(attendee.now, &link.session, int(link.cell.Server)), attendee.now
+	attendee.connection.lastContact, attendee.connection.cells.unansweredServers = attendee.now, 0
+	attendee.connection.cells.holds[link.cell.Server].isUnreached = false
+	if attendee.connection.isStream {
+		attendee.connection.discovery.expectsUDP = false
+		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)
+	}
+	if link == attendee.connection.primary {
+		attendee.selectServer(link)
+		attendee.startJoin()
+	}
+}
+
+// handleServerRefusal is final once two servers agree, because one server's wall clock can be wrong.
+func (attendee *Attendee) handleServerRefusal(link *serverLink, reason string) {
+	connection := &attendee.connection
+	connection.refusedServers |= 1 << link.cell.Server
+	attendee.refusal = reason
+	attendee.dropFailedServer(link)
+	if hasTwo := connection.refusedServers&(connection.refusedServers-1) != 0; (hasTwo || connection.cells.region.CountServers() == 1) && !connection.primary.isEstablished() {
+		attendee.stopWithRefusal(reason)
+	}
+}
+
+func (attendee *Attendee) dropFailedServer(link *serverLink) {
+	if link != nil {
+		attendee.connection.cells.noteFailure(attendee.now, link.cell.Server)
+		attendee.dropServer(link)
+	}
+}
+
+func (attendee *Attendee) dropServer(link *serverLink) {
+	connection := &attendee.connection
+	if link == nil {
+		return
+	}
+	if link == connection.primary {
+		connection.primary, attendee.state = nil, Connecting
+	} else {
+		connection.backup, connection.nextDial = nil, attendee.now.Add(redialDelay)
+	}
+	attendee.selectServer(connection.primary)
+	attendee.sender.Flush()
+	link.supplier = nil
+	attendee.table.Close(link.session.Session)
+	if endpoint := link.session.GetEndpoint(); endpoint.IsStream {
+		attendee.env.Network.CloseStream(endpoint)
+	}
+}
+
+func (attendee *Attendee) sendPing(link *serverLink) {
+	connection := &attendee.connection
+	ping := wire.Ping{SendTime: attendee.now, IsToPrimary: link == connection.primary, Assignment: connection.cells.assignment}
+	ping.IsServerFed = attendee.membership.join.Reachability == wire.Blocked
+	ping.PrefersBackup = ping.IsToPrimary && attendee.prefersBackup()
+	ping.IsOptional = ping.IsToPrimary && (link.isGrowing || attendee.isConserving() && connection.sampleCount >= initialSampleCount) &&
+		attendee.state == Joined && connection.suspectSince == 0 && attendee.now.Sub(link.lastStatus) < backupPingInterval-reportInterval/2
+	link.lastPing = attendee.now
+	link.path.addPing(ping)
+	if ping.IsOptional {
+		attendee.membership.isReportPending = false
+	} else {
+		link.supplier.NoteRequest(attendee.now)
+	}
+	peerlink.Send(attendee.sender, &link.supplier.Link, ping)
+}

@@ -135,6 +135,11 @@ func (attendee *Attendee) getServers() []deployment.Server {
 	return attendee.config.Deployment.Regions[attendee.config.Region].Servers
 }
 
+// getRandomDuration returns a uniform duration from 0 to limit.
+func (attendee *Attendee) getRandomDuration(limit time.Duration) time.Duration {
+	return time.Duration(attendee.env.Random.Int64N(int64(limit) + 1))
+}
+
 func (attendee *Attendee) isStopped() bool { return attendee.state >= Refused }
 
 func (attendee *Attendee) beginEvent(now clock.Instant) {

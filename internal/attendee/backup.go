@@ -11,6 +11,8 @@ const (
 	handshakeRoundTripCount = 4
 	// backupPingInterval keeps the backup's session and NAT mapping alive. A primary that is conserving is asked as often.
 	backupPingInterval = 3 * time.Second
+	// The dials of backups are spread over standbySpreadFactor times the duration of the primary's handshake.
+	standbySpreadFactor = 4
 	// backupTimeout is how long an unanswered backup is kept.
 	backupTimeout = 1500 * time.Millisecond
 )
@@ -26,7 +28,7 @@ func (attendee *Attendee) superviseBackup() {
 	case attendee.isBackupMisplaced() && attendee.canDialBackup():
 		attendee.dropServer(backup)
 		attendee.dialBackup()
-	case attendee.isConserving() && attendee.isBackupMisplaced():
+	case attendee.isBackupDeferred() && attendee.isBackupMisplaced(), attendee.isBackupSuperfluous():
 		attendee.dropServer(backup)
 	case !backup.isEstablished():
 		if attendee.isRedialOverdue() && attendee.canDialBackup() {
@@ -42,7 +44,7 @@ func (attendee *Attendee) superviseBackup() {
 		if attendee.isBackupNeeded() || attendee.isComparingPaths() || attendee.getOverdueTime(backup) >= 0 {
 			interval = 2 * urgentPingInterval
 		}
-		if attendee.now.Sub(max(backup.lastPing, backup.establishTime)) >= interval {
+		if attendee.isPingDue(backup, interval) {
 			attendee.sendPing(backup)
 		}
 	}
@@ -70,15 +72,42 @@ func (attendee *Attendee) canDialBackup() bool {
 	isMoving := connection.cells.isAssignedPrimary(attendee.now, cell)
 	if connection.isStream {
 		hasFailedAttempt := connection.discovery.expectsUDP && attendee.now.Sub(connection.discovery.fallbackTime) > serverDialTimeout
-		primary := connection.primary
-		// A cell that is short of budget may answer late, and only its answer tells whether to conserve.
-		awaitsStatus := primary.isEstablished() && primary.lastStatus == 0 && attendee.now.Sub(primary.establishTime) < 2*wire.ShortStatusInterval
-		isDeferred := isWaiting || awaitsStatus || attendee.isConserving() && primary.isEstablished() && !primary.isUnwell()
+		isDeferred := isWaiting || attendee.isAwaitingFirstStatus() || attendee.isBackupDeferred()
 		// A move after the admission would repeat the signalling with its neighbors.
 		isUrgent := isMoving && (!isWaiting || attendee.membership.join.Reachability != wire.Blocked)
 		return connection.canDialStream(attendee.now) && !hasFailedAttempt && (!isDeferred || isUrgent)
 	}
 	return connection.discovery.hasReply && (!isWaiting || isMoving)
+}
+
+// isAwaitingFirstStatus allows for a cell that is short of budget and answers late. Only its answer tells whether to conserve.
+func (attendee *Attendee) isAwaitingFirstStatus() bool {
+	primary := attendee.connection.primary
+	return primary.isEstablished() && primary.lastStatus == 0 && attendee.now.Sub(primary.establishTime) < 2*wire.ShortStatusInterval
+}
+
+// isBackupDeferred reports whether an attendee on TCP has no backup because no delivery has paid for the handshake.
+func (attendee *Attendee) isBackupDeferred() bool {
+	connection := &attendee.connection
+	if !connection.isStream || !connection.primary.isEstablished() || connection.primary.isUnwell() {
+		return false
+	}
+	return connection.isConserving || connection.suspectSince == 0 && (connection.standbyTime == 0 || attendee.now < connection.standbyTime)
+}
+
+// scheduleBackup follows the first delivery. The duration of the primary's handshake shows how many others wait for theirs.
+func (attendee *Attendee) scheduleBackup() {
+	if connection := &attendee.connection; connection.isStream && connection.standbyTime == 0 {
+		spread := min(standbySpreadFactor*connection.primary.establishTime.Sub(connection.primary.dialTime), queuedDialTimeout)
+		connection.standbyTime = attendee.now.Add(attendee.getRandomDuration(spread))
+	}
+}
+
+// isBackupSuperfluous reports whether the backup has lost the race with the primary's dial, and has cost no TLS handshake yet.
+func (attendee *Attendee) isBackupSuperfluous() bool {
+	connection := &attendee.connection
+	return attendee.isConnecting(connection.backup) && attendee.isBackupDeferred() && !attendee.isAwaitingFirstStatus() &&
+		!connection.cells.isAssignedPrimary(attendee.now, connection.backup.cell)
 }
 
 // isRedialOverdue reports whether the primary is suspect, and the pending backup is a server that has failed before and is
@@ -95,7 +124,7 @@ func (attendee *Attendee) isRedialOverdue() bool {
 // isBackupMisplaced reports whether another cell should replace the backup. None does while the primary is in doubt.
 func (attendee *Attendee) isBackupMisplaced() bool {
 	connection := &attendee.connection
-	if primary := connection.primary; !primary.isEstablished() || primary.isUnwell() || connection.suspectSince != 0 {
+	if attendee.isPrimaryInDoubt() {
 		return false
 	}
 	cell, isFound := connection.cells.getAssignedSecondCell(attendee.now, connection.primary)

@@ -32,7 +32,9 @@ type connection struct {
 	transport       fallback.Selector
 	cells           cellSelector
 	// nextDial is when a missing backup may be dialed.
-	nextDial     clock.Instant
+	nextDial clock.Instant
+	// standbyTime is when a backup may be dialed that is not needed yet. It is 0 until the attendee has played.
+	standbyTime  clock.Instant
 	suspectSince clock.Instant
 	lastContact  clock.Instant
 
@@ -59,7 +61,7 @@ func (attendee *Attendee) dialCell() {
 	connection := &attendee.connection
 	connection.primary = attendee.dialServer(connection.cells.assignment.Primary)
 	connection.suspectSince, connection.lastContact, connection.nextDial = 0, attendee.now, attendee.now.Add(backupDialDelay)
-	if connection.isStream {
+	if connection.standbyTime = 0; connection.isStream {
 		connection.nextDial = attendee.now.Add(streamBackupDialDelay)
 	}
 }
@@ -144,6 +146,11 @@ func (attendee *Attendee) superviseConnection() {
 		if link.isEstablished() {
 			connection.lastContact = max(connection.lastContact, link.supplier.Link.LastReceive)
 			link.session.sendDueBatch()
+		} else if link != nil && connection.isStream {
+			if link == connection.primary && attendee.mayBeQueued(link) {
+				connection.lastContact = attendee.now
+			}
+			attendee.superviseDial(link)
 		}
 	}
 	silence := attendee.now.Sub(connection.lastContact)

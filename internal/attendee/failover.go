@@ -43,7 +43,10 @@ func (attendee *Attendee) supervisePrimary() {
 			delay = busyJoinDelay
 		}
 		if hasBackup && (primary == nil || attendee.now.Sub(backup.establishTime) >= delay) {
-			attendee.dropFailedServer(attendee.promoteBackup())
+			// A connection that is still queued may lead to the assigned cell. superviseBackup ends it otherwise.
+			if previous := attendee.promoteBackup(); !attendee.config.IsPage || !attendee.isConnecting(previous) {
+				attendee.dropFailedServer(previous)
+			}
 		}
 		return
 	case attendee.getOverdueTime(primary) < 0 && (connection.suspectSince == 0 || primary.supplier.Link.LastReceive >= connection.suspectSince):
@@ -58,7 +61,11 @@ func (attendee *Attendee) supervisePrimary() {
 	} else if isSuspect && hasBackup {
 		attendee.selectServer(backup)
 	}
-	hasFailed := isSuspect && attendee.now.Sub(connection.suspectSince) >= failoverDelay
+	if hasBackup && attendee.getOverdueTime(backup) >= failoverDelay/2 {
+		backup.stallTime = attendee.now
+	}
+	// A silence that the backup has shared is no evidence against the primary.
+	hasFailed := isSuspect && hasBackup && attendee.now.Sub(max(connection.suspectSince, backup.stallTime)) >= failoverDelay
 	isBackupAlive := hasBackup && attendee.now.Sub(backup.supplier.Link.LastReceive) < failoverDelay/2
 	if isBackupAlive && (primary.isDraining || backup.health < primary.health || hasFailed) {
 		if backup.health < primary.health {
@@ -79,7 +86,7 @@ func (attendee *Attendee) supervisePrimary() {
 	if attendee.isConserving() {
 		pingInterval = reportInterval
 	}
-	if (isSuspect || connection.sampleCount < initialSampleCount && !attendee.isDeferringRequests()) && attendee.now.Sub(primary.lastPing) >= pingInterval && attendee.state == Joined {
+	if (isSuspect || connection.sampleCount < initialSampleCount && !attendee.isDeferringRequests()) && attendee.isPingDue(primary, pingInterval) && attendee.state == Joined {
 		attendee.sendPing(primary)
 	}
 	attendee.samplePrimaryAnswers()
@@ -107,6 +114,11 @@ func (attendee *Attendee) getOverdueTime(link *serverLink) time.Duration {
 
 func (attendee *Attendee) isHeardOnLAN(link *serverLink) bool {
 	return link.isEstablished() && attendee.mesh.IsHeardOnLAN(link.supplier)
+}
+
+func (attendee *Attendee) isPrimaryInDoubt() bool {
+	primary := attendee.connection.primary
+	return !primary.isEstablished() || primary.isUnwell() || attendee.connection.suspectSince != 0
 }
 
 // isDeferringRequests reports whether the primary needs its budget for admissions, or is too busy to answer this attendee's.

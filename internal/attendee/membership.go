@@ -109,6 +109,7 @@ func (attendee *Attendee) sendReport() {
 		}
 		if member.countTime = attendee.now; counts.DeliveredBytes > 0 {
 			attendee.connection.streamLimiter = 0
+			attendee.scheduleBackup()
 		}
 		attendee.quality.addSecond(attendee.now, member.level, counts)
 		report.DeliveredBytes = counts.DeliveredBytes

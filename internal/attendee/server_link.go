@@ -15,6 +15,9 @@ const (
 	serverDialTimeout = 1500 * time.Millisecond
 	streamDialTimeout = 4 * time.Second
 	redialDelay       = 500 * time.Millisecond
+	// queuedDialTimeout is how long a page keeps its position in a server's queue of TLS handshakes. It cannot tell that queue from
+	// a dead server, so the backup dials the other servers meanwhile.
+	queuedDialTimeout = 15 * time.Second
 )
 
 // serverLink is the session to one server's cell.
@@ -24,7 +27,11 @@ type serverLink struct {
 	// supplier is nil until the session is established.
 	supplier                *mesh.Supplier
 	dialTime, establishTime clock.Instant
-	lastPing, lastStatus    clock.Instant
+	// connectTime is the last tick at which its TCP connection was not open yet.
+	connectTime clock.Instant
+	// stallTime is the last tick at which it was overdue as the backup.
+	stallTime            clock.Instant
+	lastPing, lastStatus clock.Instant
 	// isShort and isGrowing are from the last wire.Status.
 	isShort, isGrowing bool
 	isDraining         bool
@@ -43,10 +50,11 @@ func (link *serverLink) isUnwell() bool {
 
 func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 	connection, server := &attendee.connection, &attendee.getServers()[cell.Server]
-	link, timeout := &serverLink{cell: cell, dialTime: attendee.now}, serverDialTimeout
+	link, timeout := &serverLink{cell: cell, dialTime: attendee.now, connectTime: attendee.now}, serverDialTimeout
 	if connection.isStream && !connection.discovery.expectsUDP {
-		timeout = streamDialTimeout
+		timeout = queuedDialTimeout + streamDialTimeout // superviseDial ends it sooner.
 	}
+	attendee.env.Logger.Debug("server dialed", "cell", cell, "is_stream", connection.isStream)
 	connection.cells.lastServer = cell.Server
 	if connection.isStream && !connection.primary.isEstablished() {
 		connection.cells.unansweredServers |= 1 << cell.Server
@@ -57,6 +65,44 @@ func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 		Credential: []byte(attendee.config.Token), Timeout: timeout, Owner: link,
 	})
 	return link
+}
+
+// isConnecting reports whether link, which may be nil, waits for its TCP connection to open.
+func (attendee *Attendee) isConnecting(link *serverLink) bool {
+	return link != nil && !link.isEstablished() && attendee.table.GetStreamState(link.session.GetEndpoint()) == node.StreamConnecting
+}
+
+// mayBeQueued reports whether the pending dial of link should wait for queuedDialTimeout.
+func (attendee *Attendee) mayBeQueued(link *serverLink) bool {
+	connection := &attendee.connection
+	if link == connection.primary {
+		return attendee.config.IsPage && connection.sampleCount == 0
+	}
+	return attendee.config.IsPage && !attendee.isPrimaryInDoubt()
+}
+
+// superviseDial ends a pending dial on TCP whose connection has been refused or has timed out.
+func (attendee *Attendee) superviseDial(link *serverLink) {
+	connection := &attendee.connection
+	switch attendee.table.GetStreamState(link.session.GetEndpoint()) {
+	case node.StreamConnecting:
+		timeout := streamDialTimeout
+		if attendee.mayBeQueued(link) {
+			timeout = queuedDialTimeout
+		}
+		if link.connectTime = attendee.now; attendee.now.Sub(link.dialTime) < timeout {
+			return
+		}
+	case node.StreamOpen:
+		if attendee.now.Sub(link.connectTime) < streamDialTimeout {
+			return
+		}
+	case node.StreamClosed:
+		if link == connection.primary {
+			connection.nextDial = attendee.now
+		}
+	}
+	attendee.dropFailedServer(link)
 }
 
 func (attendee *Attendee) handleServerEstablished(link *serverLink) {
@@ -125,4 +171,13 @@ func (attendee *Attendee) sendPing(link *serverLink) {
 		link.supplier.NoteRequest(attendee.now)
 	}
 	peerlink.Send(attendee.sender, &link.supplier.Link, ping)
+}
+
+// isPingDue reports whether interval has passed since the last ping to link. TCP still holds a ping that is unanswered, and the
+// server pays for the acknowledgment of each repetition, so the interval then grows with the silence.
+func (attendee *Attendee) isPingDue(link *serverLink, interval time.Duration) bool {
+	if since := link.supplier.AwaitingSince; attendee.connection.isStream && since != 0 && link.lastPing >= since {
+		interval = min(max(failoverDelay/2, 2*link.lastPing.Sub(since), interval), reportInterval)
+	}
+	return attendee.now.Sub(max(link.lastPing, link.establishTime)) >= interval
 }

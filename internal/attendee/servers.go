@@ -52,8 +52,8 @@ func (attendee *Attendee) isFollowingAssignment() bool {
 		})
 	}
 	assignment := connection.cells.latest
-	hasBoth := hasSession(assignment.Primary.Server) && hasSession(assignment.Backup.Server)
-	return attendee.state == Joined && (!assignment.IsValid() || assignment == connection.cells.assignment && (hasBoth || attendee.isWaitingForAdmission()))
+	hasSessions := hasSession(assignment.Primary.Server) && (hasSession(assignment.Backup.Server) || attendee.isBackupDeferred())
+	return attendee.state == Joined && (!assignment.IsValid() || assignment == connection.cells.assignment && (hasSessions || attendee.isWaitingForAdmission()))
 }
 
 // SetDeployment replaces Config.Deployment by one with the same regions. Sessions to unchanged servers go on.

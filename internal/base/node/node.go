@@ -33,6 +33,19 @@ type Endpoint struct {
 	IsStream bool
 }
 
+// StreamState is the stage of a TCP connection. A browser does not tell whether a server has accepted a connection that
+// waits for its TLS handshake, so no driver does.
+type StreamState uint8
+
+// The states of a stream.
+const (
+	// StreamClosed is a connection that was never opened, or was refused, reset or closed.
+	StreamClosed StreamState = iota
+	// StreamConnecting queues packets until the TCP, TLS and WebSocket handshakes have ended.
+	StreamConnecting
+	StreamOpen
+)
+
 // Machine is a protocol state machine that owns one UDP port.
 type Machine interface {
 	// HandlePacket processes one packet. It may modify packet and must not retain it.
@@ -85,6 +98,8 @@ type Environment struct {
 	// TakeStreamOverhead returns the wire bytes that TCP has sent to a stream endpoint on its own since the last call:
 	// acknowledgments and retransmissions, without the handshake. It is nil if the driver cannot tell.
 	TakeStreamOverhead func(destination Endpoint) int
+	// GetStreamState returns the state of the connection to a stream endpoint. It is nil if the driver opens no connections.
+	GetStreamState func(destination Endpoint) StreamState
 	// RetainBytes returns an immutable copy of data. The simulator shares equal copies among nodes.
 	RetainBytes func(data []byte) []byte
 	Logger      *slog.Logger

@@ -55,7 +55,7 @@ func (host *Host) GetEnvironment() node.Environment {
 	return node.Environment{
 		Network: host, Mailbox: host, Suite: suite.Standard{}, Entropy: cryptorand.Reader,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetWallTime: time.Now, ReadClock: host.Clock.Read,
-		RetainBytes: bytes.Clone, Logger: slog.New(slog.DiscardHandler),
+		GetStreamState: host.getStreamState, RetainBytes: bytes.Clone, Logger: slog.New(slog.DiscardHandler),
 	}
 }
 

@@ -54,6 +54,17 @@ func (host *Host) GetUnsentBytes(destination node.Endpoint) int {
 	return len(target.queue) + target.socket.Get("bufferedAmount").Int()
 }
 
+func (host *Host) getStreamState(destination node.Endpoint) node.StreamState {
+	switch target := host.streams[destination.Address]; {
+	case target == nil || target.closeTime != 0:
+		return node.StreamClosed
+	case target.isOpen:
+		return node.StreamOpen
+	default:
+		return node.StreamConnecting
+	}
+}
+
 // CloseStream implements node.Network. The browser still sends what an open connection has queued, such as a Goodbye.
 func (host *Host) CloseStream(destination node.Endpoint) {
 	target := host.streams[destination.Address]

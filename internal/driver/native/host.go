@@ -73,7 +73,7 @@ func OpenHost(config HostConfig) (*Host, error) {
 	})
 	host.Streams = NewStreams(StreamConfig{HandlePackets: host.handleStreamPackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, Logger: config.Logger})
 	host.environment = NewEnvironment(host, host.Loop, config.Logger)
-	host.environment.TakeStreamOverhead = host.Streams.TakeOverhead
+	host.environment.TakeStreamOverhead, host.environment.GetStreamState = host.Streams.TakeOverhead, host.Streams.GetState
 	if config.ReadClock == nil {
 		host.environment.BootID = readBootID()
 	}

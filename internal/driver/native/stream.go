@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -45,6 +46,8 @@ type stream struct {
 	// accepted is the client's connection, or nil. Streams.mutex guards anonymousElement, its entry in Streams.anonymous.
 	accepted         net.Conn
 	anonymousElement *list.Element
+	// hasEnded is true while a connection that this machine opened stays registered for redialDelay.
+	hasEnded atomic.Bool
 
 	mutex sync.Mutex
 	// queue holds frameHeaderBytes of room, and then each packet after its length.
@@ -80,6 +83,19 @@ func (stream *stream) getUnsentBytes() int {
 		return len(stream.queue) - frameHeaderBytes
 	}
 	return len(stream.queue) - frameHeaderBytes + stream.socket.getUnsentBytes()
+}
+
+func (stream *stream) getState() node.StreamState {
+	stream.mutex.Lock()
+	defer stream.mutex.Unlock()
+	switch {
+	case stream.hasEnded.Load():
+		return node.StreamClosed
+	case stream.socket == nil:
+		return node.StreamConnecting
+	default:
+		return node.StreamOpen
+	}
 }
 
 func (stream *stream) takeOverhead() int {

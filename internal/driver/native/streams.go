@@ -143,6 +143,14 @@ func (streams *Streams) TakeOverhead(destination node.Endpoint) int {
 	return 0
 }
 
+// GetState is node.Environment.GetStreamState.
+func (streams *Streams) GetState(destination node.Endpoint) node.StreamState {
+	if target := streams.getStream(destination.Address); target != nil {
+		return target.getState()
+	}
+	return node.StreamClosed
+}
+
 // CloseStream closes the connection to destination and discards its queue.
 func (streams *Streams) CloseStream(destination netip.AddrPort) {
 	if target := streams.getStream(destination); target != nil {
@@ -236,6 +244,7 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 		} else {
 			streams.config.Logger.Debug("TCP fallback failed to connect", "url", url, "error", err)
 		}
+		opened.hasEnded.Store(true)
 		select {
 		case <-opened.ctx.Done():
 		case <-time.After(redialDelay):

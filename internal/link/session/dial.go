@@ -22,9 +22,9 @@ const (
 	// preferenceMargin, at most maxPreferenceDelay, while the preferred endpoints are tried again.
 	preferenceMargin   = 5 * time.Millisecond
 	maxPreferenceDelay = 100 * time.Millisecond
-	// minStreamRetryInterval spans the opening of a TCP connection. It loses nothing, and each repetition costs the server an
-	// acknowledgment and an answer.
-	minStreamRetryInterval = 400 * time.Millisecond
+	// minStreamRetryInterval starts once a TCP connection is open, which is checked every streamPollInterval. TCP loses nothing, so
+	// a repetition helps only if the server has ignored the initiation. Each costs it an acknowledgment and an answer.
+	minStreamRetryInterval, streamPollInterval = 400 * time.Millisecond, 100 * time.Millisecond
 	// maxImmediateRetries bounds the transmissions that unauthenticated packets trigger in one dial.
 	maxImmediateRetries = 8
 	// maxInvalidResponses bounds the key agreements that forged responses cause in one dial.
@@ -61,6 +61,8 @@ type dial struct {
 	immediateCount     int
 	invalidCount       int
 	punchID            uint64
+	// isQueued is true while the last initiation waits for its TCP connection to open.
+	isQueued bool
 	// remoteVersion is the version in an unauthenticated mismatch notice, or 0.
 	remoteVersion uint64
 
@@ -150,10 +152,14 @@ func (table *Table) handleDialTimer(now clock.Instant, attempt *dial) {
 }
 
 func (table *Table) transmitInitiation(now clock.Instant, attempt *dial) {
-	table.sendInitiations(now, attempt, attempt.candidates)
-	attempt.transmissionCount++
-	deadline := table.getRetryDeadline(now, attempt.transmissionCount)
-	if attempt.candidates[0].endpoint.IsStream {
+	if !attempt.isQueued {
+		table.sendInitiations(now, attempt, attempt.candidates)
+		attempt.transmissionCount++
+	}
+	deadline, endpoint := table.getRetryDeadline(now, attempt.transmissionCount), attempt.candidates[0].endpoint
+	if attempt.isQueued = table.GetStreamState(endpoint) == node.StreamConnecting; attempt.isQueued {
+		deadline = now.Add(streamPollInterval)
+	} else if endpoint.IsStream {
 		deadline = max(deadline, now.Add(minStreamRetryInterval))
 	}
 	table.timers.setTimer(&attempt.timer, min(deadline, attempt.endTime))

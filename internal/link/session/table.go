@@ -96,6 +96,14 @@ func NewTable(env node.Environment, config Config) *Table {
 // GetCounters returns a copy of the table's counters.
 func (table *Table) GetCounters() Counters { return table.counters }
 
+// GetStreamState returns the state of the connection to endpoint. It is node.StreamOpen for an endpoint that needs none.
+func (table *Table) GetStreamState(endpoint node.Endpoint) node.StreamState {
+	if !endpoint.IsStream || table.env.GetStreamState == nil {
+		return node.StreamOpen
+	}
+	return table.env.GetStreamState(endpoint)
+}
+
 // GetNextDeadline implements node.Machine.
 func (table *Table) GetNextDeadline() clock.Instant { return table.timers.nextDeadline }
 

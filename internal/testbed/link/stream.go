@@ -89,6 +89,18 @@ func (host *Host) TakeStreamOverhead(port uint16, destination node.Endpoint) (by
 	return byteCount
 }
 
+// GetStreamState is node.Environment.GetStreamState for the connection from port to destination.
+func (host *Host) GetStreamState(port uint16, destination node.Endpoint) node.StreamState {
+	switch stream := host.streams[streamKey{remote: toAddress(destination.Address), port: port}]; {
+	case stream == nil:
+		return node.StreamClosed
+	case stream.readCount < handshakeStepCount:
+		return node.StreamConnecting
+	default:
+		return node.StreamOpen
+	}
+}
+
 // CloseStream resets the connection from port to destination and discards its queue.
 func (host *Host) CloseStream(now time.Duration, port uint16, destination node.Endpoint) {
 	if stream := host.streams[streamKey{remote: toAddress(destination.Address), port: port}]; stream != nil && destination.IsStream {

@@ -112,6 +112,10 @@ func (machine *machine) takeStreamOverhead(destination node.Endpoint) int {
 	return machine.host.TakeStreamOverhead(machine.port, destination)
 }
 
+func (machine *machine) getStreamState(destination node.Endpoint) node.StreamState {
+	return machine.host.GetStreamState(machine.port, destination)
+}
+
 // CloseStream implements node.Network.
 func (machine *machine) CloseStream(destination node.Endpoint) {
 	machine.host.CloseStream(machine.shard.GetTime(), machine.port, destination)

@@ -37,7 +37,7 @@ func (target *Node) addMachine(port uint16, monotonicClock plan.ClockError) (*ma
 		binary.BigEndian.PutUint64(entropySeed[offset:], target.random.Uint64())
 	}
 	env := node.Environment{
-		Network: added, Mailbox: added, Suite: standin.Suite{}, TakeStreamOverhead: added.takeStreamOverhead,
+		Network: added, Mailbox: added, Suite: standin.Suite{}, TakeStreamOverhead: added.takeStreamOverhead, GetStreamState: added.getStreamState,
 		Entropy: rand.NewChaCha8(entropySeed), Random: rand.New(rand.NewPCG(target.random.Uint64(), target.random.Uint64())),
 		GetWallTime: target.getWallTime, RetainBytes: target.shard.byteCache.retainBytes, Logger: target.newLogger(),
 	}

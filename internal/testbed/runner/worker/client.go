@@ -117,6 +117,10 @@ func (client *client) GetUnsentBytes(destination node.Endpoint) int {
 	return client.host.GetUnsentBytes(link.ClientPort, mapEndpoint(destination))
 }
 
+func (client *client) getStreamState(destination node.Endpoint) node.StreamState {
+	return client.host.GetStreamState(link.ClientPort, mapEndpoint(destination))
+}
+
 // CloseStream implements node.Network.
 func (client *client) CloseStream(destination node.Endpoint) {
 	client.host.CloseStream(client.loop.now, link.ClientPort, mapEndpoint(destination))

@@ -35,6 +35,7 @@ func (local *localHost) startClient(host int) error {
 		logger = worker.Logger.With("host", host)
 	}
 	env := native.NewEnvironment(started, started, logger)
+	env.GetStreamState = started.getStreamState
 	env.GetWallTime = func() time.Time { return worker.StartTime.Add(started.loop.now + started.clock.Offset) }
 	started.host = local.loop.emulator.AttachHost(host, started)
 	if role, index := worker.Plan.LocateHost(host); role == link.Attendee {

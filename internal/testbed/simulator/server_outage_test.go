@@ -1,0 +1,86 @@
+package simulator_test
+
+import (
+	"context"
+	"log/slog"
+	"regexp"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/scenario"
+)
+
+// logCounter counts the log records from startTime on by their message.
+type logCounter struct {
+	startTime time.Duration
+	mutex     sync.Mutex
+	counts    map[string]int
+}
+
+func (*logCounter) Enabled(context.Context, slog.Level) bool   { return true }
+func (counter *logCounter) WithAttrs([]slog.Attr) slog.Handler { return counter }
+func (counter *logCounter) WithGroup(string) slog.Handler      { return counter }
+
+func (counter *logCounter) Handle(_ context.Context, record slog.Record) error {
+	counter.mutex.Lock()
+	defer counter.mutex.Unlock()
+	for attribute := range record.Attrs {
+		if attribute.Key == "at" && attribute.Value.Duration() >= counter.startTime {
+			counter.counts[record.Message]++
+		}
+	}
+	return nil
+}
+
+// simulateAndCountLogs also returns the attendees' log records of the measured time by their message.
+func simulateAndCountLogs(t *testing.T, source *scenario.Scenario) (*checker.Result, map[string]int) {
+	t.Helper()
+	options, counter := newOptions(source), &logCounter{startTime: source.Warmup, counts: map[string]int{}}
+	options.Logger, options.LogNodes = slog.New(counter), regexp.MustCompile("^attendee")
+	result := runSimulation(t, options).Result
+	if result.CountViolations() > 0 {
+		t.Errorf("violations are %v, expected none", result.Violations)
+	}
+	return result, counter.counts
+}
+
+const outagePageCount = 100
+
+func parsePageScenario(t *testing.T, durationAndEvents string) *scenario.Scenario {
+	t.Helper()
+	source := parseScenario(t, `warmup: 10s
+browser_share: 100%
+regions: [{name: east, attendees: 1, speakers: 2, servers: 3, diameter: 30ms}]
+backbone: {default: {delay: 40ms}}
+access_classes: [{name: home, share: 100%, uplink: 20Mbps, downlink: 100Mbps, delay: 8ms, jitter: 1ms, loss: 0.1%, queue: 100ms, nat: cone}]
+churn: {per_minute: 0}
+`+durationAndEvents)
+	source.Regions[0].AttendeeCount = outagePageCount
+	return source
+}
+
+// The backups resume first, which is no evidence against the primary.
+func TestPauseOfAllServersCausesNoFailover(t *testing.T) {
+	t.Parallel()
+	_, counts := simulateAndCountLogs(t, parsePageScenario(t, `duration: 5s
+events:
+  - {at: 1s, action: pause_server, server: {region: east, index: 0}, for: 1600ms}
+  - {at: 1s, action: pause_server, server: {region: east, index: 1}, for: 1400ms}
+  - {at: 1s, action: pause_server, server: {region: east, index: 2}, for: 1400ms}`))
+	if count := counts["backup server promoted"]; count > 0 {
+		t.Errorf("%d of %d pages failed over, expected none", count, outagePageCount)
+	}
+}
+
+func TestPagesJoinWhileTheFirstServerIsDown(t *testing.T) {
+	t.Parallel()
+	result, _ := simulateAndCountLogs(t, parsePageScenario(t, `duration: 8s
+events:
+  - {at: 0s, action: kill_server, server: {region: east, index: 0}}
+  - {at: 4s, action: join, region: east, count: 20, over: 100ms}`))
+	if delay := result.Total.FirstAudioP99; delay > 2000 {
+		t.Errorf("first audio takes %v ms, expected at most 2000", delay)
+	}
+}

@@ -61,10 +61,10 @@ func (attendee *Attendee) supervisePrimary() {
 	} else if isSuspect && hasBackup {
 		attendee.selectServer(backup)
 	}
-	if hasBackup && attendee.getOverdueTime(backup) >= failoverDelay/2 {
+	if hasBackup && connection.isStream && backup.supplier.Link.LastReceive < connection.suspectSince && attendee.getOverdueTime(backup) >= failoverDelay/2 {
 		backup.stallTime = attendee.now
 	}
-	// A silence that the backup has shared is no evidence against the primary.
+	// A silence that the backup has shared is no evidence against the primary. On UDP it may be a lost answer instead.
 	hasFailed := isSuspect && hasBackup && attendee.now.Sub(max(connection.suspectSince, backup.stallTime)) >= failoverDelay
 	isBackupAlive := hasBackup && attendee.now.Sub(backup.supplier.Link.LastReceive) < failoverDelay/2
 	if isBackupAlive && (primary.isDraining || backup.health < primary.health || hasFailed) {

@@ -38,16 +38,7 @@ func (attendee *Attendee) supervisePrimary() {
 	hasBackup := backup.isEstablished() && !backup.isDraining
 	switch {
 	case !primary.isEstablished():
-		delay := firstJoinDelay
-		if attendee.isPrimaryBusy() {
-			delay = busyJoinDelay
-		}
-		if hasBackup && (primary == nil || attendee.now.Sub(backup.establishTime) >= delay) {
-			// A connection that is still queued may lead to the assigned cell. superviseBackup ends it otherwise.
-			if previous := attendee.promoteBackup(); !attendee.config.IsPage || !attendee.isConnecting(previous) {
-				attendee.dropFailedServer(previous)
-			}
-		}
+		attendee.superviseMissingPrimary()
 		return
 	case attendee.getOverdueTime(primary) < 0 && (connection.suspectSince == 0 || primary.supplier.Link.LastReceive >= connection.suspectSince):
 		connection.suspectSince = 0
@@ -91,6 +82,22 @@ func (attendee *Attendee) supervisePrimary() {
 	}
 	attendee.samplePrimaryAnswers()
 	attendee.superviseMembership()
+}
+
+// superviseMissingPrimary promotes a backup whose handshake has ended first.
+func (attendee *Attendee) superviseMissingPrimary() {
+	primary, backup := attendee.connection.primary, attendee.connection.backup
+	hasBackup := backup.isEstablished() && !backup.isDraining
+	delay := firstJoinDelay
+	if attendee.isPrimaryBusy() {
+		delay = busyJoinDelay
+	}
+	if hasBackup && (primary == nil || attendee.now.Sub(backup.establishTime) >= delay) {
+		// A connection that is still queued may lead to the assigned cell. superviseBackup ends it otherwise.
+		if previous := attendee.promoteBackup(); !attendee.config.IsPage || !attendee.isConnecting(previous) {
+			attendee.dropFailedServer(previous)
+		}
+	}
 }
 
 // getOverdueTime returns by how much an answer or the flow from link is overdue. It is negative if neither is.

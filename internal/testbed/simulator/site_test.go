@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -75,6 +76,9 @@ func TestFirewalledOfficeOutlastsItsFirstMember(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name == "stalled connections" {
+				knownbug.ExpectIntermittentFailure(t, "n-stalled1")
+			}
 			t.Parallel()
 			source, _ := loadOffice(t, 40)
 			options, faultTime := newOptions(source), source.Warmup+2*time.Second

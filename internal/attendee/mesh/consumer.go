@@ -6,7 +6,6 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
-	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/store"
@@ -24,6 +23,28 @@ const (
 	maxRequestBacklog = 60 * time.Millisecond
 	neighborRetryHint = 40 * time.Millisecond
 )
+
+// upstreamStatus is what an Offer says about this attendee's own supply.
+type upstreamStatus interface {
+	getInheritedStarvation() stripe.Mask
+	getHopCount(stripes stripe.Mask) int
+}
+
+// consumerSet holds the neighbors that may pull from this attendee, and the stripes granted to each.
+type consumerSet struct {
+	*sharedState
+	downlink *downlinkState
+	uplink   *uplinkState
+	upload   *uploader
+
+	upstream upstreamStatus
+	// granted is the union of the consumers' stripes, and starving the stripes that are behind.
+	granted, starving stripe.Mask
+	heights           [stripe.MaxCount]uint8
+	receivers         [stripe.MaxCount][]*Consumer
+	connected         []*Consumer
+	tickets           []ticket
+}
 
 // ticket lets the neighbor with key connect and request stripes.
 type ticket struct {
@@ -54,8 +75,8 @@ type Consumer struct {
 	pacing      consumerPacing
 }
 
-func (mesh *Mesh) findConsumer(key [32]byte) *Consumer {
-	for _, consumer := range mesh.upload.consumers {
+func (consumers *consumerSet) findConsumer(key [32]byte) *Consumer {
+	for _, consumer := range consumers.connected {
 		if consumer.link.Session.GetRemoteKey() == key {
 			return consumer
 		}
@@ -63,97 +84,81 @@ func (mesh *Mesh) findConsumer(key [32]byte) *Consumer {
 	return nil
 }
 
-func (mesh *Mesh) addTicket(directive *wire.Directive) {
-	upload := &mesh.upload
-	upload.tickets = slices.DeleteFunc(upload.tickets, func(old ticket) bool { return mesh.now >= old.expiry })
-	upload.tickets = append(upload.tickets, ticket{key: directive.Key, stripes: directive.Stripes, expiry: mesh.now.Add(ticketLifetime), isLocal: directive.IsLocal})
-	consumer := mesh.findConsumer(directive.Key)
+func (consumers *consumerSet) addTicket(directive *wire.Directive) {
+	consumers.tickets = slices.DeleteFunc(consumers.tickets, func(old ticket) bool { return consumers.now >= old.expiry })
+	consumers.tickets = append(consumers.tickets, ticket{key: directive.Key, stripes: directive.Stripes, expiry: consumers.now.Add(ticketLifetime), isLocal: directive.IsLocal})
+	consumer := consumers.findConsumer(directive.Key)
 	if consumer != nil {
 		consumer.allowed, consumer.shed = consumer.allowed|directive.Stripes, consumer.shed&^directive.Stripes
 		consumer.isLocal = directive.IsLocal
 	}
 	if consumer == nil || consumer.link.Session.GetEndpoint().Address.Addr() != directive.Address.Addr() {
-		mesh.config.Dialer.ExpectConsumer(directive)
+		consumers.config.Dialer.ExpectConsumer(directive)
 	}
 }
 
-func (mesh *Mesh) mergeTickets(key [32]byte) (merged ticket, hasTicket bool) {
-	for _, held := range mesh.upload.tickets {
-		if held.key == key && mesh.now < held.expiry {
+func (consumers *consumerSet) mergeTickets(key [32]byte) (merged ticket, hasTicket bool) {
+	for _, held := range consumers.tickets {
+		if held.key == key && consumers.now < held.expiry {
 			merged.stripes, merged.isLocal, hasTicket = merged.stripes|held.stripes, held.isLocal, true
 		}
 	}
 	return merged, hasTicket
 }
 
-// AcceptConsumer returns the owner of a session that the neighbor with key opens, or session.ErrIgnore
-// if its ticket has not arrived.
-func (mesh *Mesh) AcceptConsumer(key [32]byte) (*Consumer, error) {
-	if _, hasTicket := mesh.mergeTickets(key); !hasTicket {
-		return nil, session.ErrIgnore
-	}
-	return &Consumer{repairCredit: maxRepairCredit}, nil
-}
-
-// HandleConsumerEstablished registers a consumer. It replaces an older session of the same neighbor.
-func (mesh *Mesh) HandleConsumerEstablished(consumer *Consumer, established peerlink.Session) {
-	if previous := mesh.findConsumer(established.GetRemoteKey()); previous != nil {
+func (consumers *consumerSet) handleConsumerEstablished(consumer *Consumer, established peerlink.Session) {
+	if previous := consumers.findConsumer(established.GetRemoteKey()); previous != nil {
 		consumer.allowed = previous.allowed
-		mesh.closeConsumer(previous)
+		consumers.closeConsumer(previous)
 	}
-	held, _ := mesh.mergeTickets(established.GetRemoteKey())
+	held, _ := consumers.mergeTickets(established.GetRemoteKey())
 	consumer.isLocal = held.isLocal
-	consumer.link, consumer.allowed, consumer.lastDemand = peerlink.Link{Session: established, LastReceive: mesh.now}, consumer.allowed|held.stripes, mesh.now
-	mesh.upload.consumers = append(mesh.upload.consumers, consumer)
+	consumer.link, consumer.allowed, consumer.lastDemand = peerlink.Link{Session: established, LastReceive: consumers.now}, consumer.allowed|held.stripes, consumers.now
+	consumers.connected = append(consumers.connected, consumer)
 	if consumer.isLocal {
-		mesh.noteSiteRoundTrip(&consumer.link)
+		consumers.uplink.noteSiteRoundTrip(&consumer.link)
 	}
 }
 
-// HandleConsumerClosed forgets a consumer whose session has ended.
-func (mesh *Mesh) HandleConsumerClosed(consumer *Consumer) { mesh.closeConsumer(consumer) }
-
-// ListConsumers returns the neighbors that are connected as consumers, and then those that only have a valid ticket.
-func (mesh *Mesh) ListConsumers() (peers []wire.PeerID) {
-	for _, consumer := range mesh.upload.consumers {
+func (consumers *consumerSet) listConsumers() (peers []wire.PeerID) {
+	for _, consumer := range consumers.connected {
 		peers = append(peers, wire.GetPeerID(consumer.link.Session.GetRemoteKey()))
 	}
-	for _, held := range mesh.upload.tickets {
-		if peer := wire.GetPeerID(held.key); mesh.now < held.expiry && !slices.Contains(peers, peer) {
+	for _, held := range consumers.tickets {
+		if peer := wire.GetPeerID(held.key); consumers.now < held.expiry && !slices.Contains(peers, peer) {
 			peers = append(peers, peer)
 		}
 	}
 	return peers
 }
 
-func (mesh *Mesh) disconnectConsumer(peer wire.PeerID) {
-	mesh.upload.tickets = slices.DeleteFunc(mesh.upload.tickets, func(held ticket) bool { return wire.GetPeerID(held.key) == peer })
-	for _, consumer := range slices.Clone(mesh.upload.consumers) {
+func (consumers *consumerSet) disconnectConsumer(peer wire.PeerID) {
+	consumers.tickets = slices.DeleteFunc(consumers.tickets, func(held ticket) bool { return wire.GetPeerID(held.key) == peer })
+	for _, consumer := range slices.Clone(consumers.connected) {
 		if wire.GetPeerID(consumer.link.Session.GetRemoteKey()) == peer {
-			mesh.closeConsumer(consumer)
+			consumers.closeConsumer(consumer)
 		}
 	}
 }
 
-func (mesh *Mesh) closeConsumer(consumer *Consumer) {
+func (consumers *consumerSet) closeConsumer(consumer *Consumer) {
 	if consumer.isClosed {
 		return
 	}
 	if consumer.granted != 0 {
-		peerlink.Send(mesh.sender, &consumer.link, wire.Goodbye{})
+		peerlink.Send(consumers.sender, &consumer.link, wire.Goodbye{})
 	}
-	mesh.sender.Flush()
-	mesh.setGranted(consumer, 0)
+	consumers.sender.Flush()
+	consumers.setGranted(consumer, 0)
 	consumer.isClosed = true
 	consumer.link.Session.Close()
-	mesh.upload.consumers = slices.DeleteFunc(mesh.upload.consumers, func(other *Consumer) bool { return other == consumer })
+	consumers.connected = slices.DeleteFunc(consumers.connected, func(other *Consumer) bool { return other == consumer })
 }
 
 // setGranted keeps each stripe's receivers in descending order of height, so that relays are sent to first.
-func (mesh *Mesh) setGranted(consumer *Consumer, granted stripe.Mask) {
-	upload := &mesh.upload
+func (consumers *consumerSet) setGranted(consumer *Consumer, granted stripe.Mask) {
 	for index := range (consumer.granted | granted).IterateIndices() {
-		receivers := slices.DeleteFunc(upload.receivers[index], func(other *Consumer) bool { return other == consumer })
+		receivers := slices.DeleteFunc(consumers.receivers[index], func(other *Consumer) bool { return other == consumer })
 		if granted.Contains(index) {
 			position := 0
 			for position < len(receivers) && receivers[position].height >= consumer.height {
@@ -161,161 +166,160 @@ func (mesh *Mesh) setGranted(consumer *Consumer, granted stripe.Mask) {
 			}
 			receivers = slices.Insert(receivers, position, consumer)
 		}
-		upload.receivers[index], upload.heights[index] = receivers, 0
-		if upload.granted &^= stripe.GetMask(index); len(receivers) > 0 {
-			upload.granted, upload.heights[index] = upload.granted|stripe.GetMask(index), min(receivers[0].height+1, maxHeight)
+		consumers.receivers[index], consumers.heights[index] = receivers, 0
+		if consumers.granted &^= stripe.GetMask(index); len(receivers) > 0 {
+			consumers.granted, consumers.heights[index] = consumers.granted|stripe.GetMask(index), min(receivers[0].height+1, maxHeight)
 		}
 	}
 	consumer.granted = granted
 }
 
 // getHeight returns the number of mesh levels below this attendee on stripes.
-func (mesh *Mesh) getHeight(stripes stripe.Mask) (height uint8) {
-	for index := range (stripes & mesh.upload.granted).IterateIndices() {
-		height = max(height, mesh.upload.heights[index])
+func (consumers *consumerSet) getHeight(stripes stripe.Mask) (height uint8) {
+	for index := range (stripes & consumers.granted).IterateIndices() {
+		height = max(height, consumers.heights[index])
 	}
 	return height
 }
 
-// HandleConsumerPacket processes a packet from a consumer.
-func (mesh *Mesh) HandleConsumerPacket(consumer *Consumer, counter uint32, plaintext []byte) {
-	_, isNewest := consumer.link.NoteReceive(mesh.now, counter)
-	mesh.unheardCount = 0
-	packet := wire.NewPacketReader(plaintext)
-	for messageType, body, isPresent := packet.ReadMessage(); isPresent && !consumer.isClosed; messageType, body, isPresent = packet.ReadMessage() {
-		if mesh.handleConsumerMessage(consumer, messageType, body, isNewest) != nil {
-			mesh.counters.MalformedMessages++
-		}
-	}
-	if packet.GetError() != nil {
-		mesh.counters.MalformedMessages++
-	}
-}
-
-func (mesh *Mesh) handleConsumerMessage(consumer *Consumer, messageType wire.Type, body []byte, isNewest bool) error {
+func (consumers *consumerSet) handleConsumerMessage(consumer *Consumer, messageType wire.Type, body []byte, isNewest bool) error {
 	switch messageType {
 	case wire.DemandType:
 		return wire.Dispatch(body, wire.ParseDemand, func(demand wire.Demand) {
 			if isNewest {
-				mesh.handleDemand(consumer, demand)
+				consumers.handleDemand(consumer, demand)
 			}
 		})
 	case wire.NackType:
 		return wire.Dispatch(body, wire.ParseNack, func(nack wire.Nack) {
 			for item := range consumer.link.IterateLostItems(nack) {
-				mesh.queueRepair(consumer, item, wire.ResendCause)
+				consumers.upload.queueRepair(consumer, item, wire.ResendCause)
 			}
 		})
 	case wire.ChunkRequestType:
-		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { mesh.handleChunkRequest(consumer, request) })
+		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { consumers.upload.handleChunkRequest(consumer, request) })
 	case wire.CancelType:
 		return wire.Dispatch(body, wire.ParseCancel, func(cancel wire.Cancel) { consumer.canceled.addKey(cancel.Key) })
 	case wire.ManifestRequestType:
 		return wire.Dispatch(body, wire.ParseManifestRequest, func(request wire.ManifestRequest) {
-			for record := range mesh.store.IterateRecords(request.Start, request.End) {
-				mesh.queueRepair(consumer, record.GetItem(), wire.RequestCause)
+			for record := range consumers.store.IterateRecords(request.Start, request.End) {
+				consumers.upload.queueRepair(consumer, record.GetItem(), wire.RequestCause)
 			}
 		})
 	case wire.TrainPacketType, wire.TrainResultType:
 		if !consumer.isLocal {
 			return wire.ErrUnexpectedType
 		}
-		return mesh.handleTrainMessage(&consumer.link, &consumer.train, messageType, body)
+		return consumers.uplink.handleTrainMessage(&consumer.link, &consumer.train, messageType, body)
 	case wire.GoodbyeType:
-		mesh.setGranted(consumer, 0)
-		mesh.closeConsumer(consumer)
+		consumers.setGranted(consumer, 0)
+		consumers.closeConsumer(consumer)
 		return nil
 	default:
 		return wire.ErrUnexpectedType
 	}
 }
 
-func (mesh *Mesh) handleDemand(consumer *Consumer, demand wire.Demand) {
-	consumer.lastDemand, consumer.queueDelay, consumer.receiveRate, consumer.needsMaps = mesh.now, demand.QueueDelay, demand.ReceiveRate, demand.NeedsMaps
+func (consumers *consumerSet) handleDemand(consumer *Consumer, demand wire.Demand) {
+	consumer.lastDemand, consumer.queueDelay, consumer.receiveRate, consumer.needsMaps = consumers.now, demand.QueueDelay, demand.ReceiveRate, demand.NeedsMaps
 	consumer.pacing.SetRate(demand.MaxVideoRate)
-	if mesh.upload.limit < 0 {
+	if consumers.uplink.limit < 0 {
 		consumer.shed = demand.Stripes
 	}
-	consumer.shed |= demand.Stripes & mesh.downlink.excluded &^ stripe.Manifests
+	consumer.shed |= demand.Stripes & consumers.downlink.excluded &^ stripe.Manifests
 	granted, height := demand.Stripes&consumer.allowed&^consumer.shed, min(demand.Height, maxHeight)
 	added := granted &^ consumer.granted
 	if granted != consumer.granted || height != consumer.height {
 		consumer.height = height
-		mesh.setGranted(consumer, granted)
+		consumers.setGranted(consumer, granted)
 	}
 	if demand.NeedsOffer || granted != demand.Stripes {
-		mesh.sendOffer(consumer)
+		consumers.sendOffer(consumer)
 	}
 	if added&stripe.Manifests != 0 {
-		for record := range mesh.store.IterateRecords(demand.Since, clock.Never) {
-			mesh.queueItem(manifestQueue, consumer, record.GetItem(), wire.StandingCause)
+		for record := range consumers.store.IterateRecords(demand.Since, clock.Never) {
+			consumers.upload.queueItem(manifestQueue, consumer, record.GetItem(), wire.StandingCause)
 		}
 	}
 	if added&^stripe.Manifests != 0 {
-		for key, entry := range mesh.store.IterateChunks(added, demand.Since) {
-			mesh.queueItem(mesh.getQueueIndex(entry.Stripes&added), consumer, store.GetChunkItem(key), wire.StandingCause)
+		for key, entry := range consumers.store.IterateChunks(added, demand.Since) {
+			consumers.upload.queueItem(consumers.upload.getQueueIndex(entry.Stripes&added), consumer, store.GetChunkItem(key), wire.StandingCause)
 		}
 	}
-	mesh.checkCongestion(demand.QueueDelay)
+	consumers.checkCongestion(demand.QueueDelay)
 }
 
-func (mesh *Mesh) sendOffer(consumer *Consumer) {
-	peerlink.Send(mesh.sender, &consumer.link, wire.Offer{
-		Granted: consumer.granted, Shed: consumer.shed, Starving: mesh.upload.starving & consumer.granted,
-		Inherited: mesh.getInheritedStarvation() & consumer.granted, HopCount: uint8(min(mesh.GetHopCount(consumer.granted)+1, 255)),
+func (consumers *consumerSet) sendOffer(consumer *Consumer) {
+	peerlink.Send(consumers.sender, &consumer.link, wire.Offer{
+		Granted: consumer.granted, Shed: consumer.shed, Starving: consumers.starving & consumer.granted,
+		Inherited: consumers.upstream.getInheritedStarvation() & consumer.granted, HopCount: uint8(min(consumers.upstream.getHopCount(consumer.granted)+1, 255)),
 	})
 }
 
-func (mesh *Mesh) handleChunkRequest(consumer *Consumer, request wire.ChunkRequest) {
-	refusal := wire.Refusal{Reason: wire.Unavailable, RetryAfter: neighborRetryHint, Key: request.Key}
-	if entry := mesh.store.FindEntry(request.Key); entry != nil && entry.Body != nil && entry.Stripes != 0 {
-		if refusal.Reason = wire.OverBudget; mesh.getBacklog(consumer) < maxRequestBacklog && mesh.queueRepair(consumer, store.GetChunkItem(request.Key), wire.RequestCause) {
-			return
-		}
-	}
-	if !mesh.isDisabled(settings.StaleMapDefence) {
-		peerlink.Send(mesh.sender, &consumer.link, refusal)
-	}
-}
-
-// queueRepair sends item ahead of standing video. A consumer with standing requests pays with credit, so
-// that it cannot take the uplink from the others.
-func (mesh *Mesh) queueRepair(consumer *Consumer, item store.Item, cause wire.Cause) bool {
-	if mesh.upload.limit < 0 || consumer.allowed != 0 && consumer.repairCredit < chunksPerRepair {
-		return false
-	}
-	consumer.repairCredit = max(consumer.repairCredit-chunksPerRepair, 0)
-	if item.IsManifest() {
-		mesh.queueItem(manifestQueue, consumer, item, cause)
-	} else {
-		mesh.queueItem(repairQueue, consumer, item, cause)
-	}
-	return true
-}
-
 // superviseConsumers ends expired leases, and sends keepalives and the maps that have no media to travel with.
-func (mesh *Mesh) superviseConsumers() {
-	mesh.upload.hasMap = false
-	for index := len(mesh.upload.consumers) - 1; index >= 0; index-- {
-		consumer := mesh.upload.consumers[index]
-		mesh.releaseHeldItems(consumer)
+func (consumers *consumerSet) superviseConsumers() {
+	consumers.upload.hasMap = false
+	for index := len(consumers.connected) - 1; index >= 0; index-- {
+		consumer := consumers.connected[index]
+		consumers.upload.releaseHeldItems(consumer)
 		switch {
-		case mesh.now.Sub(consumer.lastDemand) > peerlink.LeaseDuration:
-			mesh.closeConsumer(consumer)
+		case consumers.now.Sub(consumer.lastDemand) > peerlink.LeaseDuration:
+			consumers.closeConsumer(consumer)
 		case consumer.allowed == 0 && consumer.needsMaps:
-			if mesh.activeSince != 0 && mesh.getBacklog(consumer) < maxRequestBacklog && mesh.now.Sub(consumer.lastMap) >= mesh.getSwarmMapInterval() || mesh.now.Sub(consumer.lastMap) >= mapLifetime {
-				mesh.sendMap(consumer)
+			if consumers.activeSince != 0 && consumers.upload.getBacklog(consumer) < maxRequestBacklog && consumers.now.Sub(consumer.lastMap) >= consumers.getSwarmMapInterval() || consumers.now.Sub(consumer.lastMap) >= mapLifetime {
+				consumers.upload.sendMap(consumer)
 			}
-		case consumer.granted != 0 && mesh.now.Sub(consumer.link.LastSend) >= mesh.getKeepaliveInterval():
-			mesh.sendOffer(consumer)
+		case consumer.granted != 0 && consumers.now.Sub(consumer.link.LastSend) >= consumers.getKeepaliveInterval():
+			consumers.sendOffer(consumer)
 		}
 	}
-	mesh.runProber()
 }
 
-func (mesh *Mesh) getKeepaliveInterval() time.Duration {
-	if mesh.activeSince == 0 {
+func (consumers *consumerSet) getKeepaliveInterval() time.Duration {
+	if consumers.activeSince == 0 {
 		return renewalInterval
 	}
 	return peerlink.KeepaliveInterval
+}
+
+// getSubtreeAllowance returns how much earlier than a leaf this attendee needs the chunks of stripes.
+func (consumers *consumerSet) getSubtreeAllowance(stripes stripe.Mask) time.Duration {
+	if consumers.isDisabled(settings.StormDefence) {
+		return 0
+	}
+	return levelAllowance * time.Duration(consumers.getHeight(stripes))
+}
+
+// announceStarvation tells the site's consumers of a starving stripe. Their links usually carry other stripes too, and so no keepalives.
+func (consumers *consumerSet) announceStarvation(wasStarving stripe.Mask) {
+	if wasStarving|consumers.starving == 0 {
+		return
+	}
+	for _, consumer := range consumers.connected {
+		if consumer.isLocal && consumer.granted&(wasStarving|consumers.starving) != 0 {
+			consumers.sendOffer(consumer)
+		}
+	}
+}
+
+// forwardItem queues a verified item once for each consumer of stripes.
+func (consumers *consumerSet) forwardItem(item store.Item, stripes stripe.Mask) {
+	var served stripe.Mask
+	for index := range (stripes & consumers.granted).IterateIndices() {
+		queueIndex := consumers.upload.getQueueIndex(stripe.GetMask(index))
+		for _, consumer := range consumers.receivers[index] {
+			switch {
+			case consumer.granted&served != 0:
+			case !item.IsManifest() && consumer.delayed.takeKey(item.GetKey()):
+				consumers.upload.queueItem(delayedQueue, consumer, item, wire.StandingCause)
+			default:
+				consumers.upload.queueItem(queueIndex, consumer, item, wire.StandingCause)
+			}
+		}
+		served |= stripe.GetMask(index)
+	}
+}
+
+func (consumers *consumerSet) getSwarmMapInterval() time.Duration {
+	return time.Duration(len(consumers.connected)*swarmMapBytes*swarmMapDivisor) * time.Second / time.Duration(consumers.uplink.getPacingRate())
 }

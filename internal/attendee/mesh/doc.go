@@ -13,6 +13,13 @@
 //
 // Nothing is stored or forwarded before it matches a signed manifest.
 //
+// Mesh delegates to components with their own state:
+//
+//   - suppliers: stripeTable records each stripe's source, supplierSet sends the standing requests, and
+//     stripeSupervisor decides on leases and faults;
+//   - repair: chunkRepairer and manifestRepairer request what is missing, and mediaReceiver verifies what arrives;
+//   - upload: consumerSet grants stripes, uploader queues and sends, and uplinkState holds the rates.
+//
 // The owner brackets every event with BeginEvent and FinishEvent, passes in the sessions' events and the
 // tracker's directives, calls SetClock before media can be accepted, calls Tick about every 20 ms, and
 // calls FinishEvent again at GetNextDeadline.

@@ -6,11 +6,9 @@ import (
 
 	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/base/clock"
-	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
-	"example.com/meshrelay/internal/protocol/wire"
 )
 
 const (
@@ -85,6 +83,7 @@ func (meter *costMeter) getRate(stripes stripe.Mask) int {
 
 // downlinkState is what this attendee's own link carries.
 type downlinkState struct {
+	*sharedState
 	congestion.Downlink
 	costs costMeter
 	// chunkBytes is the mean wire length of each stripe's chunks, or 0.
@@ -114,160 +113,27 @@ func (downlink *downlinkState) addChunkBytes(index, wireBytes int) {
 	downlink.chunkBytes[index] = int32(mean + (wireBytes-mean)/8)
 }
 
-// GetDownlink returns the measurement of this attendee's own link.
-func (mesh *Mesh) GetDownlink() *congestion.Downlink { return &mesh.downlink.Downlink }
-
-// GetLevelCost returns the wire rate of level in bytes per second. It is at least that of the picture, which main video replaces.
-func (mesh *Mesh) GetLevelCost(level stripe.Level) int {
-	costs, layout := &mesh.downlink.costs, mesh.store.Layout
+func (downlink *downlinkState) getLevelCost(level stripe.Level) int {
+	costs, layout := &downlink.costs, downlink.store.Layout
 	return max(costs.getRate(layout.GetLevelStripes(level)), costs.getRate(layout.GetLevelStripes(min(level, stripe.PictureLevel))))
 }
 
-// IsLevelCostStale reports whether all recent manifests were too late to be measured. GetLevelCost may then be far too low.
-func (mesh *Mesh) IsLevelCostStale() bool {
-	return mesh.regionNow.Sub(mesh.downlink.costs.lastTime) > maxMeteredAge
-}
-
-// LimitDownlink stops receiving and relaying the stripes that level does not need, without waiting for the tracker.
-// stripe.FullLevel excludes nothing. Suppliers and repairs keep under limit bytes per second, unless that is 0.
-func (mesh *Mesh) LimitDownlink(level stripe.Level, limit int) {
-	mesh.downlink.level, mesh.downlink.limit = level, limit
-	var excluded stripe.Mask
-	if level < stripe.FullLevel {
-		excluded = ^mesh.store.Layout.GetLevelStripes(level)
-	}
-	if excluded == mesh.downlink.excluded {
-		return
-	}
-	if excluded&^mesh.downlink.excluded != 0 {
-		mesh.downlink.WaitForDrain(mesh.now.Add(mesh.downlink.lastDelay + mesh.repair.roundTrip + drainMargin))
-	}
-	mesh.downlink.excluded = excluded
-	mesh.trackedStripes &^= excluded
-	for index := range excluded.IterateIndices() {
-		state := &mesh.stripes[index]
-		*state = stripeState{planned: state.planned, assignTime: state.assignTime, lag: initialLag}
-	}
-	for _, consumer := range mesh.upload.consumers {
-		mesh.shedStripes(consumer, consumer.granted&excluded&^stripe.Manifests)
-	}
-	mesh.sendDemands()
-}
-
-// isBehindOwnQueue reports whether this attendee's own link explains late stripes. A lease would then make them later.
-func (mesh *Mesh) isBehindOwnQueue() bool {
-	return mesh.downlink.IsSuspected(mesh.now) || mesh.downlink.limit > 0 && mesh.getDownlinkDelay() > stallTimeout
-}
-
-// getDownlinkDelay returns the queueing delay that all current paths have in common. One path alone shows it only
-// on a link that is known to be narrow. A server's path shows it best there, since a path that began behind the queue hides it.
-func (mesh *Mesh) getDownlinkDelay() time.Duration {
-	if server := mesh.server; mesh.downlink.limit > 0 && server != nil && mesh.now.Sub(server.Link.LastReceive) < sampleLifetime {
-		return server.path.GetLastDelay()
-	}
-	leastDelay, pathCount := time.Duration(clock.Never), 0
-	addPath := func(supplier *Supplier) {
-		if supplier != nil && supplier.isEstablished && mesh.now.Sub(supplier.Link.LastReceive) < sampleLifetime {
-			leastDelay, pathCount = min(leastDelay, supplier.path.GetLastDelay()), pathCount+1
-		}
-	}
-	addPath(mesh.server)
-	for _, supplier := range mesh.suppliers {
-		addPath(supplier)
-	}
-	if pathCount == 0 || pathCount == 1 && mesh.downlink.limit == 0 {
-		return 0
-	}
-	return leastDelay
-}
-
-// getSupplierQueue returns the standing queue of the path from supplier before this attendee's own link.
-func (mesh *Mesh) getSupplierQueue(supplier *Supplier) time.Duration {
-	delay := supplier.path.GetStandingDelay()
-	if delay <= congestion.QueueThreshold {
-		return delay
-	}
-	if mesh.downlink.IsSuspected(mesh.now) {
-		return 0
-	}
-	return max(min(delay, supplier.path.GetLastDelay())-mesh.getDownlinkDelay(), 0)
-}
-
 // reserveRepair reports whether the downlink has room for byteCount of repaired video, and then counts the bytes.
-func (mesh *Mesh) reserveRepair(byteCount int) bool {
-	downlink := &mesh.downlink
+func (downlink *downlinkState) reserveRepair(byteCount int) bool {
 	if downlink.limit == 0 {
 		return true
 	}
-	if downlink.repairPacer.GetBacklog(mesh.now) > repairBurst {
+	if downlink.repairPacer.GetBacklog(downlink.now) > repairBurst {
 		return false
 	}
-	spareRate := max(downlink.limit-mesh.GetLevelCost(downlink.level), downlink.limit/minRepairDivisor, 1)
-	downlink.repairPacer.AddBytes(mesh.now, byteCount, spareRate)
+	spareRate := max(downlink.limit-downlink.getLevelCost(downlink.level), downlink.limit/minRepairDivisor, 1)
+	downlink.repairPacer.AddBytes(downlink.now, byteCount, spareRate)
 	return true
 }
 
-// isQueuedAtDownlink reports whether this attendee's own link explains why entry is missing: it waits in the link's queue,
-// or behind the pacer of a supplier that is still working through earlier chunks.
-func (mesh *Mesh) isQueuedAtDownlink(entry *store.Entry) bool {
-	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
-	isPaced := entry.AnnounceTime >= state.newestAnnounce && mesh.now.Sub(state.lastDelivery) < silenceTimeout
-	return isPaced || mesh.regionNow.Sub(entry.AnnounceTime) < min(state.lag, maxTrustedLag)+mesh.getDownlinkDelay()
-}
-
-// getVideoRateLimit returns the most that one supplier of stripes may send of video in bytes per second, or 0.
-func (mesh *Mesh) getVideoRateLimit(stripes stripe.Mask) int {
-	if mesh.downlink.limit == 0 || stripes&^stripe.Manifests == 0 {
-		return 0
-	}
-	layout, costs, level := mesh.store.Layout, &mesh.downlink.costs, mesh.downlink.level
-	videoStripes := layout.GetLevelStripes(level) &^ stripe.Manifests
-	videoCost, ownCost := max(costs.getRate(videoStripes), 1), costs.getRate(stripes&videoStripes)
-	spareRate := max(mesh.downlink.limit-audioReservePercent*mesh.GetLevelCost(stripe.AudioLevel)/100-videoCost, videoCost/minSpareDivisor)
-	// Each class may take all the spare rate, since key frames of different classes rarely coincide.
-	var classCounts, counts [stripe.LevelCount]int
-	for index := range videoStripes.IterateIndices() {
-		classCounts[layout.GetClass(index)]++
-		if stripes.Contains(index) {
-			counts[layout.GetClass(index)]++
-		}
-	}
-	extraRate := spareRate / layout.GetCount()
-	for class, count := range counts {
-		extraRate = max(extraRate, spareRate*count/max(classCounts[class], 1))
-	}
-	// A large thumbnail frame overflows the queue of a link that is too narrow for main video.
-	canBurst := level == stripe.FullLevel || mesh.upload.granted&stripe.Manifests == 0 && !mesh.store.HasLargeThumbnail(mesh.regionNow)
-	if mesh.downlink.GetQueueDepth() >= deepQueueDelay && canBurst {
-		return deepQueueFactor * (ownCost + extraRate)
-	}
-	return ownCost + extraRate
-}
-
 // canResend reports whether the downlink has room for the lostCount packets from supplier. It always has for audio alone.
-func (mesh *Mesh) canResend(supplier *Supplier, lostCount int) bool {
-	return supplier.demanded != 0 && supplier.demanded&^stripe.Manifests == 0 || mesh.reserveRepair(lostCount*defaultChunkBytes)
-}
-
-// probeDownlink asks a neighbor for recent manifests again, which it sends in one burst.
-func (mesh *Mesh) probeDownlink() {
-	downlink, interval := &mesh.downlink, probeInterval
-	if downlink.HasUnconfirmedBurst(mesh.now) {
-		interval = confirmationInterval
-	}
-	if downlink.excluded == 0 || downlink.limit == 0 || downlink.IsWider() || downlink.IsSuspected(mesh.now) ||
-		mesh.now.Sub(downlink.lastProbe) < interval || len(mesh.suppliers) == 0 {
-		return
-	}
-	supplier := mesh.suppliers[mesh.env.Random.IntN(len(mesh.suppliers))]
-	if supplier.granted == 0 {
-		return
-	}
-	byteCount := downlink.GetProbeBytes() + defaultChunkBytes
-	span := min(time.Duration(byteCount)*time.Second/time.Duration(max(mesh.GetLevelCost(stripe.AudioLevel), 1)), maxProbeAge)
-	downlink.lastProbe = mesh.now
-	end := mesh.store.Coverage.NewestEnd
-	peerlink.Send(mesh.sender, &supplier.Link, wire.ManifestRequest{Start: end.Add(-span), End: end})
+func (downlink *downlinkState) canResend(supplier *Supplier, lostCount int) bool {
+	return supplier.demanded != 0 && supplier.demanded&^stripe.Manifests == 0 || downlink.reserveRepair(lostCount*defaultChunkBytes)
 }
 
 // countAnnouncement adds a video chunk to the cost of its stripes.
@@ -281,10 +147,9 @@ func (downlink *downlinkState) countAnnouncement(regionNow clock.Instant, entry 
 }
 
 // checkLoss ends the second.
-func (mesh *Mesh) checkLoss() {
-	downlink := &mesh.downlink
+func (downlink *downlinkState) checkLoss() {
 	if lossyDivisor*downlink.lostCount > downlink.receivedCount {
-		mesh.counters.LossySeconds++
+		downlink.counters.LossySeconds++
 	}
 	downlink.receivedCount, downlink.lostCount = 0, 0
 }

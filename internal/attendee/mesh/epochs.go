@@ -25,19 +25,19 @@ type highestEpoch struct {
 
 // checkEpochs returns a manifest to the server if the servers announce a speaker below that manifest's epoch. They have then
 // lost all knowledge of it, and the player would drop the speaker for the rest of the meeting.
-func (mesh *Mesh) checkEpochs(parsed *manifest.Manifest, encoded []byte) {
+func (receiver *mediaReceiver) checkEpochs(parsed *manifest.Manifest, encoded []byte) {
 	for runIndex := range parsed.Runs {
 		stream := parsed.Runs[runIndex].Stream
-		index := slices.IndexFunc(mesh.epochs, func(known highestEpoch) bool { return known.speaker == stream.Speaker })
+		index := slices.IndexFunc(receiver.epochs, func(known highestEpoch) bool { return known.speaker == stream.Speaker })
 		if index < 0 {
-			index, mesh.epochs = len(mesh.epochs), append(mesh.epochs, highestEpoch{speaker: stream.Speaker})
+			index, receiver.epochs = len(receiver.epochs), append(receiver.epochs, highestEpoch{speaker: stream.Speaker})
 		}
-		switch known := &mesh.epochs[index]; {
+		switch known := &receiver.epochs[index]; {
 		case stream.Epoch > known.epoch:
-			known.epoch, known.evidence, known.nextReportTime = stream.Epoch, encoded, mesh.now.Add(epochReportInterval)
-		case stream.Epoch < known.epoch && mesh.now >= known.nextReportTime && mesh.server != nil:
-			known.nextReportTime = mesh.now.Add(epochReportInterval)
-			peerlink.Send(mesh.sender, &mesh.server.Link, wire.Manifest{Encoded: known.evidence})
+			known.epoch, known.evidence, known.nextReportTime = stream.Epoch, encoded, receiver.now.Add(epochReportInterval)
+		case stream.Epoch < known.epoch && receiver.now >= known.nextReportTime && receiver.suppliers.server != nil:
+			known.nextReportTime = receiver.now.Add(epochReportInterval)
+			peerlink.Send(receiver.sender, &receiver.suppliers.server.Link, wire.Manifest{Encoded: known.evidence})
 		}
 	}
 }

@@ -64,55 +64,46 @@ type Counters struct {
 	CorruptChunks, MalformedMessages int64
 }
 
-// Mesh is one attendee's links and requests.
+// Mesh is one attendee's links and requests. Each component points only to those declared before it.
 type Mesh struct {
-	now, regionNow clock.Instant
-	region         clock.Region
-	store          *store.Store
-	sender         *peerlink.Sender
-	// lastReceive is the time of the last packet from any supplier.
-	lastReceive clock.Instant
-	// unheardCount is the number of suppliers that have been reported as silent since the last packet from any neighbor.
-	unheardCount int
-	// quietUntil suspends the blame of suppliers just after this attendee's own link has stalled.
-	quietUntil   clock.Instant
-	playoutDelay time.Duration
-	counters     Counters
-	tickCount    uint8
+	sharedState
+	tickCount  uint8
+	nextSecond clock.Instant
 
-	// trackedStripes are those whose missing chunks are repaired.
-	trackedStripes stripe.Mask
-	stripes        [stripe.MaxCount]stripeState
-	server         *Supplier
-	suppliers      []*Supplier
-	repair         repairState
-	epochs         []highestEpoch
-	downlink       downlinkState
-	early          []earlyChunk
-	upload         uploader
-	site           sitePath
-	// reachedPeer is the last peer that a ProbeAction has reached.
-	reachedPeer wire.PeerID
-
-	// activeSince is when manifests last changed from idle to active, and 0 while they are idle.
-	activeSince clock.Instant
-	parsed      manifest.Manifest
-	nextSecond  clock.Instant
-	env         node.Environment
-	config      Config
-	// distrustEnd is when DistrustRecentManifests ends.
-	distrustEnd clock.Instant
+	downlink   downlinkState
+	uplink     uplinkState
+	upload     uploader
+	consumers  consumerSet
+	table      stripeTable
+	suppliers  supplierSet
+	chunks     chunkRepairer
+	manifests  manifestRepairer
+	supervisor stripeSupervisor
+	receiver   mediaReceiver
 }
 
 // New returns a mesh without links.
 func New(env node.Environment, config Config) *Mesh {
-	mesh := &Mesh{env: env, config: config, store: config.Store, sender: config.Sender}
-	mesh.upload.prober.IsWindowLimited, mesh.site.prober.IsWindowLimited = config.IsPage, config.IsPage
+	mesh := &Mesh{sharedState: sharedState{env: env, config: config, store: config.Store, sender: config.Sender}}
+	shared := &mesh.sharedState
+	mesh.downlink = downlinkState{sharedState: shared}
+	mesh.uplink = uplinkState{sharedState: shared}
+	mesh.upload = uploader{sharedState: shared, uplink: &mesh.uplink}
+	mesh.consumers = consumerSet{sharedState: shared, downlink: &mesh.downlink, uplink: &mesh.uplink, upload: &mesh.upload, upstream: &mesh.supervisor}
+	mesh.table = stripeTable{sharedState: shared, uplink: &mesh.uplink}
+	mesh.suppliers = supplierSet{sharedState: shared, downlink: &mesh.downlink, uplink: &mesh.uplink, consumers: &mesh.consumers, table: &mesh.table}
+	mesh.chunks = chunkRepairer{
+		sharedState: shared, downlink: &mesh.downlink, uplink: &mesh.uplink, consumers: &mesh.consumers, table: &mesh.table, suppliers: &mesh.suppliers,
+	}
+	mesh.manifests = manifestRepairer{sharedState: shared, downlink: &mesh.downlink, consumers: &mesh.consumers, table: &mesh.table, suppliers: &mesh.suppliers}
+	mesh.supervisor = stripeSupervisor{
+		sharedState: shared, downlink: &mesh.downlink, uplink: &mesh.uplink, consumers: &mesh.consumers, table: &mesh.table, suppliers: &mesh.suppliers, manifests: &mesh.manifests,
+	}
+	mesh.receiver = mediaReceiver{
+		sharedState: shared, downlink: &mesh.downlink, uplink: &mesh.uplink, consumers: &mesh.consumers, table: &mesh.table, suppliers: &mesh.suppliers, chunks: &mesh.chunks, manifests: &mesh.manifests,
+	}
+	mesh.uplink.prober.IsWindowLimited, mesh.uplink.site.prober.IsWindowLimited = config.IsPage, config.IsPage
 	return mesh
-}
-
-func (mesh *Mesh) isDisabled(defence string) bool {
-	return mesh.config.Settings.DisabledDefence == defence
 }
 
 // BeginEvent sets the time of the following calls.
@@ -124,10 +115,10 @@ func (mesh *Mesh) BeginEvent(now clock.Instant) {
 // FinishEvent sends what the pacer allows, and the open packet.
 func (mesh *Mesh) FinishEvent() {
 	if mesh.upload.queuedCount > 0 {
-		mesh.drainQueues()
+		mesh.upload.drainQueues()
 	}
 	mesh.sender.Flush()
-	mesh.chargePacer(mesh.getPacingRate())
+	mesh.uplink.chargePacer(mesh.uplink.getPacingRate())
 }
 
 // GetNextDeadline returns when the pacer lets queued media go.
@@ -135,7 +126,7 @@ func (mesh *Mesh) GetNextDeadline() clock.Instant {
 	if mesh.upload.queuedCount == 0 {
 		return clock.Never
 	}
-	return mesh.upload.pacer.GetWakeTime()
+	return mesh.uplink.pacer.GetWakeTime()
 }
 
 // SetClock sets the translation to region time, the stripe layout and the playout delay. A new timeline
@@ -147,11 +138,14 @@ func (mesh *Mesh) SetClock(region clock.Region, layout stripe.Layout, playoutDel
 		return
 	}
 	mesh.store.Reset(layout, mesh.regionNow.Add(-joinBackfill))
-	mesh.repair, mesh.early = repairState{roundTrip: mesh.repair.roundTrip, manifestInterval: manifest.ActiveInterval, transitTime: defaultTransitTime}, nil
-	for index := range mesh.stripes {
-		mesh.stripes[index].waitingSince, mesh.stripes[index].newestAnnounce = 0, 0
+	mesh.manifestInterval, mesh.signer = manifest.ActiveInterval, 0
+	mesh.table.missing, mesh.chunks.group, mesh.receiver.early, mesh.receiver.parities = nil, wire.ParityRequest{}, nil, nil
+	mesh.suppliers.retryTimes, mesh.suppliers.mapsNeededUntil = [stripe.LevelCount]clock.Instant{}, 0
+	mesh.manifests.resetRequests()
+	for index := range mesh.table.states {
+		mesh.table.states[index].waitingSince, mesh.table.states[index].newestAnnounce = 0, 0
 	}
-	mesh.sendDemands() // Directives may have come before the first clock sample.
+	mesh.suppliers.sendDemands() // Directives may have come before the first clock sample.
 }
 
 // HandleTick runs the timers of suppliers, repairs and consumers.
@@ -164,22 +158,23 @@ func (mesh *Mesh) HandleTick() {
 	case 1:
 		mesh.store.ExpireMedia(mesh.regionNow)
 	case 3:
-		mesh.superviseSuppliers()
-		mesh.probeDownlink()
+		mesh.suppliers.superviseSuppliers()
+		mesh.suppliers.probeDownlink()
 	default:
-		mesh.superviseStripes()
+		mesh.supervisor.superviseStripes()
 	}
-	mesh.repairManifests()
-	mesh.repairChunks()
-	mesh.promoteDelayedChunks()
-	mesh.superviseConsumers()
+	mesh.manifests.repairManifests()
+	mesh.chunks.repairChunks()
+	mesh.upload.promoteDelayedChunks()
+	mesh.consumers.superviseConsumers()
+	mesh.runProber()
 	mesh.runSiteProber()
 	if mesh.now >= mesh.nextSecond {
 		mesh.nextSecond = mesh.now.Add(time.Second)
-		mesh.checkLoss()
-		mesh.reportSlowSuppliers()
-		mesh.shedConsumers()
-		mesh.expireEarlyChunks()
+		mesh.downlink.checkLoss()
+		mesh.supervisor.reportSlowSuppliers()
+		mesh.consumers.shedConsumers()
+		mesh.receiver.expireEarlyChunks()
 	}
 }
 
@@ -187,63 +182,52 @@ func (mesh *Mesh) HandleTick() {
 func (mesh *Mesh) ApplyDirective(directive *wire.Directive) {
 	switch directive.Action {
 	case wire.PullAction:
-		mesh.assignStripes(directive)
+		mesh.suppliers.assignStripes(directive)
 	case wire.ServeAction:
-		mesh.addTicket(directive)
+		mesh.consumers.addTicket(directive)
 	case wire.DisconnectAction:
-		mesh.disconnectConsumer(directive.Peer)
-		if supplier := mesh.findSupplier(directive.Peer); supplier != nil {
-			mesh.dropSupplier(supplier, wire.ShedFault)
+		mesh.consumers.disconnectConsumer(directive.Peer)
+		if supplier := mesh.suppliers.findSupplier(directive.Peer); supplier != nil {
+			mesh.suppliers.dropSupplier(supplier, wire.ShedFault)
 		}
 	case wire.MeasureAction:
-		if !mesh.upload.prober.IsRunning() {
-			mesh.upload.prober.Start(mesh.now)
+		if !mesh.uplink.prober.IsRunning() {
+			mesh.uplink.prober.Start(mesh.now)
 		}
 	case wire.ProbeAction:
-		mesh.probePeer(directive)
+		mesh.suppliers.probePeer(directive)
 	case wire.WaitAction:
 		mesh.ReleaseStripes()
 		mesh.Reset()
-		mesh.upload.controller = congestion.Controller{} // The cell measures the uplink again before it relies on it.
+		mesh.uplink.controller = congestion.Controller{} // The cell measures the uplink again before it relies on it.
 	case wire.SetLevelAction:
 	}
 }
 
 // Reset says goodbye to every neighbor and forgets all assignments, as after a change of network.
 func (mesh *Mesh) Reset() {
-	for len(mesh.suppliers) > 0 {
-		mesh.closeSupplier(mesh.suppliers[0])
+	for len(mesh.suppliers.neighbors) > 0 {
+		mesh.suppliers.closeSupplier(mesh.suppliers.neighbors[0])
 	}
-	for len(mesh.upload.consumers) > 0 {
-		mesh.closeConsumer(mesh.upload.consumers[0])
+	for len(mesh.consumers.connected) > 0 {
+		mesh.consumers.closeConsumer(mesh.consumers.connected[0])
 	}
-	for index := range mesh.stripes {
-		state := &mesh.stripes[index]
-		*state = stripeState{newestAnnounce: state.newestAnnounce, isLeased: mesh.trackedStripes.Contains(index) && index != stripe.SecondBase, assignTime: mesh.now}
+	for index := range mesh.table.states {
+		state := &mesh.table.states[index]
+		*state = stripeState{newestAnnounce: state.newestAnnounce, isLeased: mesh.table.tracked.Contains(index) && index != stripe.SecondBase, assignTime: mesh.now}
 	}
-	mesh.upload.tickets, mesh.site = nil, sitePath{backoff: mesh.site.backoff}
-	mesh.sendDemands()
+	mesh.consumers.tickets, mesh.uplink.site = nil, sitePath{}
+	mesh.suppliers.sendDemands()
 }
 
 // ReleaseStripes stops receiving everything until the tracker assigns it again. It follows Reset.
 func (mesh *Mesh) ReleaseStripes() {
-	mesh.stripes, mesh.trackedStripes = [stripe.MaxCount]stripeState{}, 0
-	mesh.upload.controller.ForgetCongestion()
+	mesh.table.states, mesh.table.tracked = [stripe.MaxCount]stripeState{}, 0
+	mesh.uplink.controller.ForgetCongestion()
 }
 
 // GetCounters returns the totals.
 func (mesh *Mesh) GetCounters() Counters { return mesh.counters }
 
-// GetConsumerCount returns the number of neighbors that this attendee supplies.
-func (mesh *Mesh) GetConsumerCount() int { return len(mesh.upload.consumers) }
-
-// GetHopCount returns the largest number of attendees between the server and this one on stripes.
-func (mesh *Mesh) GetHopCount(stripes stripe.Mask) int {
-	hopCount := 0
-	for index := range stripes.IterateIndices() {
-		if supplier := mesh.stripes[index].supplier; supplier != nil {
-			hopCount = max(hopCount, int(supplier.hopCount))
-		}
-	}
-	return hopCount
-}
+// FinishDirectives sends the requests that the preceding ApplyDirective calls have changed.
+func (mesh *Mesh) FinishDirectives() { mesh.suppliers.sendDemands() }

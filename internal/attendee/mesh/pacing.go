@@ -21,7 +21,7 @@ type heldItem struct {
 	queueIndex int
 }
 
-func (mesh *Mesh) paceItem(queueIndex int, queued queuedItem) {
+func (upload *uploader) paceItem(queueIndex int, queued queuedItem) {
 	pacing := &queued.consumer.pacing
 	position := len(pacing.held)
 	for position > 0 && pacing.held[position-1].queueIndex > queueIndex {
@@ -29,19 +29,19 @@ func (mesh *Mesh) paceItem(queueIndex int, queued queuedItem) {
 	}
 	pacing.held = slices.Insert(pacing.held, position, heldItem{queuedItem: queued, queueIndex: queueIndex})
 	pacing.held = pacing.held[:min(len(pacing.held), maxHeldCount)]
-	mesh.releaseHeldItems(queued.consumer)
+	upload.releaseHeldItems(queued.consumer)
 }
 
 // releaseHeldItems moves the chunks that the consumer's downlink has room for to the upload queues.
-func (mesh *Mesh) releaseHeldItems(consumer *Consumer) {
+func (upload *uploader) releaseHeldItems(consumer *Consumer) {
 	pacing := &consumer.pacing
-	for ; len(pacing.held) > 0 && pacing.CanSend(mesh.now); pacing.held = pacing.held[1:] {
+	for ; len(pacing.held) > 0 && pacing.CanSend(upload.now); pacing.held = pacing.held[1:] {
 		next := pacing.held[0]
-		data := mesh.findSendableData(next.queuedItem)
+		data := upload.findSendableData(next.queuedItem)
 		if data == nil {
 			continue
 		}
-		pacing.AddItem(mesh.now, next.item, data)
-		mesh.appendItem(next.queueIndex, next.queuedItem)
+		pacing.AddItem(upload.now, next.item, data)
+		upload.appendItem(next.queueIndex, next.queuedItem)
 	}
 }

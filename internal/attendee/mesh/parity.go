@@ -40,52 +40,52 @@ func (burst *burstTracker) noteArrival(now clock.Instant, key media.ChunkKey, en
 
 // predictArrival returns when a main chunk that waits in its supplier's queue will arrive, or 0 if it
 // is lost or its supplier has stopped.
-func (mesh *Mesh) predictArrival(key media.ChunkKey, entry *store.Entry) clock.Instant {
-	burst := &mesh.stripes[entry.Stripes.GetFirst()].burst
+func (chunks *chunkRepairer) predictArrival(key media.ChunkKey, entry *store.Entry) clock.Instant {
+	burst := &chunks.table.states[entry.Stripes.GetFirst()].burst
 	offset, isSameStream := key.GetOffsetFrom(burst.lastKey)
-	if !isSameStream || offset <= 0 || mesh.now.Sub(burst.lastArrival) > burst.spacing+arrivalGuard {
+	if !isSameStream || offset <= 0 || chunks.now.Sub(burst.lastArrival) > burst.spacing+arrivalGuard {
 		return 0
 	}
-	return max(burst.lastArrival.Add(burst.spacing*time.Duration(offset/int(mesh.store.Layout.MainCount))), mesh.now)
+	return max(burst.lastArrival.Add(burst.spacing*time.Duration(offset/int(chunks.store.Layout.MainCount))), chunks.now)
 }
 
 // coverChunk adds a chunk that its supplier will deliver in time to the next parity request, which
 // rescues any one of its chunks for the egress of one. It returns false if the chunk itself has to be rescued.
-func (mesh *Mesh) coverChunk(missing *missingChunk, entry *store.Entry) bool {
-	arrival := mesh.predictArrival(missing.key, entry)
-	if mesh.isRepairedOnLAN(&mesh.stripes[entry.Stripes.GetFirst()]) || missing.isDelayed || arrival == 0 || arrival.Add(coverMargin) > mesh.getDeadline(entry) {
+func (chunks *chunkRepairer) coverChunk(missing *missingChunk, entry *store.Entry) bool {
+	arrival := chunks.predictArrival(missing.key, entry)
+	if chunks.table.isRepairedOnLAN(&chunks.table.states[entry.Stripes.GetFirst()]) || missing.isDelayed || arrival == 0 || arrival.Add(coverMargin) > chunks.getDeadline(entry) {
 		return false
 	}
 	if !missing.isCovered {
-		if mesh.repair.group.AddKey(missing.key); mesh.repair.group.KeyCount == wire.MaxParityKeyCount {
-			mesh.requestParity()
+		if chunks.group.AddKey(missing.key); chunks.group.KeyCount == wire.MaxParityKeyCount {
+			chunks.requestParity()
 		}
 	}
-	missing.isCovered, missing.nextAttempt = true, max(arrival.Add(arrivalGuard), mesh.now.Add(mesh.repair.roundTrip))
+	missing.isCovered, missing.nextAttempt = true, max(arrival.Add(arrivalGuard), chunks.now.Add(chunks.serverRoundTrip))
 	return true
 }
 
 // fillGroup adds to an open parity request the chunks that would soon need one of their own.
-func (mesh *Mesh) fillGroup() {
-	for index := 0; index < len(mesh.repair.missing) && mesh.repair.group.KeyCount > 0; index++ {
-		missing := &mesh.repair.missing[index]
-		if entry := mesh.findMissingEntry(missing.key); !missing.isCovered && entry != nil && mesh.getRescueTime(entry).Sub(mesh.now) < groupWindow {
-			mesh.coverChunk(missing, entry)
+func (chunks *chunkRepairer) fillGroup() {
+	for index := 0; index < len(chunks.table.missing) && chunks.group.KeyCount > 0; index++ {
+		missing := &chunks.table.missing[index]
+		if entry := chunks.table.findMissingEntry(missing.key); !missing.isCovered && entry != nil && chunks.getRescueTime(entry).Sub(chunks.now) < groupWindow {
+			chunks.coverChunk(missing, entry)
 		}
 	}
 }
 
-func (mesh *Mesh) requestParity() {
-	if group := &mesh.repair.group; group.KeyCount > 0 {
-		if mesh.reserveRepair(defaultChunkBytes) {
-			peerlink.Send(mesh.sender, &mesh.server.Link, *group)
+func (chunks *chunkRepairer) requestParity() {
+	if group := &chunks.group; group.KeyCount > 0 {
+		if chunks.downlink.reserveRepair(defaultChunkBytes) {
+			peerlink.Send(chunks.sender, &chunks.suppliers.server.Link, *group)
 		}
 		group.KeyCount = 0
 	}
 }
 
-func (mesh *Mesh) receiveParity(parity wire.Parity) {
-	held := &mesh.repair.parities
+func (receiver *mediaReceiver) receiveParity(parity wire.Parity) {
+	held := &receiver.parities
 	if len(*held) == maxHeldParityCount {
 		*held = slices.Delete(*held, 0, 1)
 	}
@@ -94,12 +94,12 @@ func (mesh *Mesh) receiveParity(parity wire.Parity) {
 }
 
 // recoverChunks uses each held parity that lacks one chunk, and drops those that lack none or have expired.
-func (mesh *Mesh) recoverChunks(server *Supplier) {
-	mesh.repair.parities = slices.DeleteFunc(mesh.repair.parities, func(parity wire.Parity) bool {
+func (receiver *mediaReceiver) recoverChunks(server *Supplier) {
+	receiver.parities = slices.DeleteFunc(receiver.parities, func(parity wire.Parity) bool {
 		var missingKey media.ChunkKey
 		var missing *store.Entry
 		for _, key := range parity.Group.GetKeys() {
-			switch entry := mesh.store.FindEntry(key); {
+			switch entry := receiver.store.FindEntry(key); {
 			case entry == nil:
 				return true
 			case entry.Body == nil && missing != nil:
@@ -112,10 +112,10 @@ func (mesh *Mesh) recoverChunks(server *Supplier) {
 			return true
 		}
 		for _, key := range parity.Group.GetKeys() {
-			parity.AddBody(mesh.store.FindEntry(key).Body)
+			parity.AddBody(receiver.store.FindEntry(key).Body)
 		}
 		body, _ := parity.GetBody() // After an error, the empty body fails the verification.
-		mesh.verifyChunk(server, wire.Chunk{Cause: wire.ResendCause, Key: missingKey, Body: body}, missing, false)
+		receiver.verifyChunk(server, wire.Chunk{Cause: wire.ResendCause, Key: missingKey, Body: body}, missing, false)
 		return true
 	})
 }

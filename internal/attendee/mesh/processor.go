@@ -15,19 +15,19 @@ type processorState struct {
 // CheckProcessor takes the deadline of the owner's next tick. When an overload of the processor ends, it
 // reverts the decreases of the upload rates since its start. Congestion of a link then lowers them again.
 func (mesh *Mesh) CheckProcessor(deadline clock.Instant) {
-	processor, upload := &mesh.upload.processor, &mesh.upload
+	processor := &mesh.uplink.processor
 	wasOverloaded := processor.IsOverloaded()
 	processor.AddEvent(mesh.now, deadline)
 	mesh.downlink.DelayAllowance = processor.GetDelayAllowance()
 	switch {
 	case processor.IsOverloaded() == wasOverloaded:
 	case wasOverloaded:
-		upload.controller.RevertDecreases(mesh.now, processor.savedUplink)
-		mesh.site.controller.RevertDecreases(mesh.now, processor.savedSitePath)
+		mesh.uplink.controller.RevertDecreases(mesh.now, processor.savedUplink)
+		mesh.uplink.site.controller.RevertDecreases(mesh.now, processor.savedSitePath)
 	default:
-		processor.savedUplink, processor.savedSitePath = upload.controller, mesh.site.controller
+		processor.savedUplink, processor.savedSitePath = mesh.uplink.controller, mesh.uplink.site.controller
 	}
 }
 
 // IsProcessorOverloaded reports the result of the last CheckProcessor.
-func (mesh *Mesh) IsProcessorOverloaded() bool { return mesh.upload.processor.IsOverloaded() }
+func (mesh *Mesh) IsProcessorOverloaded() bool { return mesh.uplink.processor.IsOverloaded() }

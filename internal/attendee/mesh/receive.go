@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media"
@@ -24,6 +23,24 @@ const (
 	earlyChunkTimeout = 500 * time.Millisecond
 )
 
+// mediaReceiver dispatches the packets of suppliers, and stores and forwards the media that it has verified.
+type mediaReceiver struct {
+	*sharedState
+	downlink  *downlinkState
+	uplink    *uplinkState
+	consumers *consumerSet
+	table     *stripeTable
+	suppliers *supplierSet
+	chunks    *chunkRepairer
+	manifests *manifestRepairer
+
+	early []earlyChunk
+	// parities holds the answers to parity requests that cannot be used yet.
+	parities []wire.Parity
+	epochs   []highestEpoch
+	parsed   manifest.Manifest
+}
+
 // earlyChunk is a chunk that cannot be verified yet.
 type earlyChunk struct {
 	chunk   wire.Chunk
@@ -31,183 +48,254 @@ type earlyChunk struct {
 	arrival clock.Instant
 }
 
-func (mesh *Mesh) receiveManifest(from *Supplier, message wire.Manifest) {
-	parsed := &mesh.parsed
-	encoded := mesh.env.RetainBytes(message.Encoded)
-	if manifest.Parse(encoded, parsed) != nil || int(parsed.Signer) >= len(mesh.config.Servers) || parsed.IsExcerpt && !from.isServer {
-		mesh.rejectCorruption(from)
+func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Manifest) {
+	parsed := &receiver.parsed
+	encoded := receiver.env.RetainBytes(message.Encoded)
+	if manifest.Parse(encoded, parsed) != nil || int(parsed.Signer) >= len(receiver.config.Servers) || parsed.IsExcerpt && !from.isServer {
+		receiver.rejectCorruption(from)
 		return
 	}
-	if parsed.ClockID != mesh.region.ID || mesh.region.ID == 0 || mesh.regionNow.Sub(parsed.End).Abs() > store.Retention {
+	if parsed.ClockID != receiver.region.ID || receiver.region.ID == 0 || receiver.regionNow.Sub(parsed.End).Abs() > store.Retention {
 		return
 	}
-	if !mesh.store.HasManifest(parsed.Signer, parsed.End) {
-		if !parsed.IsExcerpt && !mesh.hasValidSignature(parsed.Signer, encoded) {
-			mesh.rejectCorruption(from)
+	if !receiver.store.HasManifest(parsed.Signer, parsed.End) {
+		if !parsed.IsExcerpt && !receiver.hasValidSignature(parsed.Signer, encoded) {
+			receiver.rejectCorruption(from)
 			return
 		}
-		mesh.acceptManifest(from, parsed, encoded)
+		receiver.acceptManifest(from, parsed, encoded)
 	}
 	if message.Cause != wire.RequestCause {
 		for index := range (from.demanded & stripe.Manifests).IterateIndices() {
-			mesh.noteDelivery(from, index, parsed.End, max(parsed.End.Add(parsed.GetNextInterval()), mesh.stripes[index].waitingSince), false)
+			receiver.suppliers.noteDelivery(from, index, parsed.End, max(parsed.End.Add(parsed.GetNextInterval()), receiver.table.states[index].waitingSince), false)
 		}
 	}
 }
 
-func (mesh *Mesh) hasValidSignature(signer uint8, encoded []byte) bool {
+func (receiver *mediaReceiver) hasValidSignature(signer uint8, encoded []byte) bool {
 	signed, signature := manifest.SplitSignature(encoded)
-	return mesh.env.Suite.VerifySignature(mesh.config.Servers[signer].SigningKey, signed, signature)
+	return receiver.env.Suite.VerifySignature(receiver.config.Servers[signer].SigningKey, signed, signature)
 }
 
-func (mesh *Mesh) acceptManifest(from *Supplier, parsed *manifest.Manifest, encoded []byte) {
-	mesh.downlink.costs.addManifest(mesh.regionNow, parsed, len(encoded)+peerlink.PacketOverheadBytes)
-	record, isUseful := mesh.store.AddManifest(mesh.regionNow, parsed, encoded, mesh.noteAnnouncement)
-	if parsed.End == mesh.store.Coverage.NewestEnd {
-		mesh.repair.manifestInterval, mesh.repair.signer = parsed.GetNextInterval(), parsed.Signer
+func (receiver *mediaReceiver) acceptManifest(from *Supplier, parsed *manifest.Manifest, encoded []byte) {
+	receiver.downlink.costs.addManifest(receiver.regionNow, parsed, len(encoded)+peerlink.PacketOverheadBytes)
+	record, isUseful := receiver.store.AddManifest(receiver.regionNow, parsed, encoded, receiver.noteAnnouncement)
+	if parsed.End == receiver.store.Coverage.NewestEnd {
+		receiver.manifestInterval, receiver.signer = parsed.GetNextInterval(), parsed.Signer
 		if parsed.IsIdle {
-			mesh.activeSince = 0
-		} else if mesh.activeSince == 0 {
-			mesh.activeSince = mesh.now
+			receiver.activeSince = 0
+		} else if receiver.activeSince == 0 {
+			receiver.activeSince = receiver.now
 		}
 	}
 	if !isUseful {
 		return
 	}
-	if from == mesh.server {
-		mesh.repairHandover(parsed)
+	if from == receiver.suppliers.server {
+		receiver.manifests.repairHandover(parsed)
 	}
-	mesh.checkEpochs(parsed, encoded)
-	mesh.countReceived(from, encoded)
-	mesh.forwardItem(record.GetItem(), stripe.Manifests)
-	mesh.forecastManifest(peerlink.GetWireBytes(record.GetItem(), encoded))
-	mesh.verifyEarlyChunks()
-	if mesh.stripes[stripe.Base].planned == wire.SwarmSupplier {
-		mesh.repairChunks()
+	receiver.checkEpochs(parsed, encoded)
+	receiver.countReceived(from, encoded)
+	receiver.consumers.forwardItem(record.GetItem(), stripe.Manifests)
+	receiver.consumers.forecastManifest(peerlink.GetWireBytes(record.GetItem(), encoded))
+	receiver.verifyEarlyChunks()
+	if receiver.table.states[stripe.Base].planned == wire.SwarmSupplier {
+		receiver.chunks.repairChunks()
 	}
 }
 
-func (mesh *Mesh) noteAnnouncement(track *store.Track, counter uint32, entry *store.Entry) {
+func (receiver *mediaReceiver) noteAnnouncement(track *store.Track, counter uint32, entry *store.Entry) {
 	if track.Stream.Kind == media.Audio {
-		mesh.repair.noteTransit(entry.AnnounceTime.Sub(entry.CaptureTime))
-		mesh.config.Listener.NoteAudio(track.Stream, counter, entry)
+		receiver.manifests.noteTransit(entry.AnnounceTime.Sub(entry.CaptureTime))
+		receiver.config.Listener.NoteAudio(track.Stream, counter, entry)
 		return
 	}
 	for index := range entry.Stripes.IterateIndices() {
-		state := &mesh.stripes[index]
-		state.announcedCount, state.lastAnnouncement = state.announcedCount+1, mesh.now
+		state := &receiver.table.states[index]
+		state.announcedCount, state.lastAnnouncement = state.announcedCount+1, receiver.now
 		if state.waitingSince == 0 && state.planned != wire.NoSupplier {
 			state.waitingSince = entry.AnnounceTime
 		}
 	}
-	mesh.downlink.countAnnouncement(mesh.regionNow, entry)
-	mesh.forecastChunk(media.NewChunkKey(track.Stream, counter), entry)
-	if entry.Stripes&mesh.trackedStripes != 0 {
-		mesh.addMissingChunk(media.NewChunkKey(track.Stream, counter), entry)
+	receiver.downlink.countAnnouncement(receiver.regionNow, entry)
+	receiver.consumers.forecastChunk(media.NewChunkKey(track.Stream, counter), entry)
+	if entry.Stripes&receiver.table.tracked != 0 {
+		receiver.chunks.addMissingChunk(media.NewChunkKey(track.Stream, counter), entry)
 	}
 }
 
-func (mesh *Mesh) receiveChunk(from *Supplier, chunk wire.Chunk) {
-	entry := mesh.store.FindEntry(chunk.Key)
+func (receiver *mediaReceiver) receiveChunk(from *Supplier, chunk wire.Chunk) {
+	entry := receiver.store.FindEntry(chunk.Key)
 	if entry != nil {
-		mesh.verifyChunk(from, chunk, entry, false)
+		receiver.verifyChunk(from, chunk, entry, false)
 		return
 	}
-	if len(mesh.early) == maxEarlyChunkCount {
-		mesh.expireEarlyChunks()
+	if len(receiver.early) == maxEarlyChunkCount {
+		receiver.expireEarlyChunks()
 	}
-	if len(mesh.early) < maxEarlyChunkCount {
-		chunk.Body = mesh.env.RetainBytes(chunk.Body)
-		mesh.early = append(mesh.early, earlyChunk{chunk: chunk, from: from, arrival: mesh.now})
+	if len(receiver.early) < maxEarlyChunkCount {
+		chunk.Body = receiver.env.RetainBytes(chunk.Body)
+		receiver.early = append(receiver.early, earlyChunk{chunk: chunk, from: from, arrival: receiver.now})
 	}
 }
 
-func (mesh *Mesh) verifyEarlyChunks() {
-	waiting := mesh.early[:0]
-	for _, early := range mesh.early {
-		if entry := mesh.store.FindEntry(early.chunk.Key); entry != nil {
-			mesh.verifyChunk(early.from, early.chunk, entry, true)
-		} else if mesh.now.Sub(early.arrival) < earlyChunkTimeout {
+func (receiver *mediaReceiver) verifyEarlyChunks() {
+	waiting := receiver.early[:0]
+	for _, early := range receiver.early {
+		if entry := receiver.store.FindEntry(early.chunk.Key); entry != nil {
+			receiver.verifyChunk(early.from, early.chunk, entry, true)
+		} else if receiver.now.Sub(early.arrival) < earlyChunkTimeout {
 			waiting = append(waiting, early)
 		}
 	}
-	clear(mesh.early[len(waiting):])
-	mesh.early = waiting
+	clear(receiver.early[len(waiting):])
+	receiver.early = waiting
 }
 
-func (mesh *Mesh) expireEarlyChunks() {
-	mesh.early = slices.DeleteFunc(mesh.early, func(early earlyChunk) bool { return mesh.now.Sub(early.arrival) >= earlyChunkTimeout })
+func (receiver *mediaReceiver) expireEarlyChunks() {
+	receiver.early = slices.DeleteFunc(receiver.early, func(early earlyChunk) bool { return receiver.now.Sub(early.arrival) >= earlyChunkTimeout })
 }
 
 // verifyChunk stores and forwards a chunk that matches its announcement. isRetained tells whether
 // chunk.Body is already an immutable copy.
-func (mesh *Mesh) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Entry, isRetained bool) {
-	if entry.Stripes == 0 || mesh.env.Suite.ComputeDigest(chunk.Body) != entry.Digest {
-		mesh.rejectCorruption(from)
+func (receiver *mediaReceiver) verifyChunk(from *Supplier, chunk wire.Chunk, entry *store.Entry, isRetained bool) {
+	if entry.Stripes == 0 || receiver.env.Suite.ComputeDigest(chunk.Body) != entry.Digest {
+		receiver.rejectCorruption(from)
 		return
 	}
 	if entry.Body == nil {
 		if entry.Body = chunk.Body; !isRetained {
-			entry.Body = mesh.env.RetainBytes(chunk.Body)
+			entry.Body = receiver.env.RetainBytes(chunk.Body)
 		}
 		item := store.GetChunkItem(chunk.Key)
-		mesh.countReceived(from, entry.Body)
-		mesh.forwardItem(item, entry.Stripes)
+		receiver.countReceived(from, entry.Body)
+		receiver.consumers.forwardItem(item, entry.Stripes)
 		for index := range entry.Stripes.IterateIndices() {
-			mesh.downlink.addChunkBytes(index, peerlink.GetWireBytes(item, entry.Body))
+			receiver.downlink.addChunkBytes(index, peerlink.GetWireBytes(item, entry.Body))
 		}
-		mesh.noteArrival(from, chunk.Cause, entry)
+		receiver.noteArrival(from, chunk.Cause, entry)
 		if chunk.Cause == wire.RequestCause || chunk.Cause == wire.ResendCause {
-			mesh.cancelChunk(from, chunk.Key, entry)
+			receiver.chunks.cancelChunk(from, chunk.Key, entry)
 		}
 	}
 	if chunk.Cause == wire.StandingCause && chunk.Key.GetKind() == media.MainVideo {
-		mesh.stripes[entry.Stripes.GetFirst()].burst.noteArrival(mesh.now, chunk.Key, entry)
+		receiver.table.states[entry.Stripes.GetFirst()].burst.noteArrival(receiver.now, chunk.Key, entry)
 	}
 	if chunk.Cause != wire.RequestCause {
 		for index := range (entry.Stripes & from.demanded).IterateIndices() {
-			mesh.noteDelivery(from, index, entry.AnnounceTime, 0, mesh.regionNow.Sub(entry.CaptureTime) < mesh.getUsefulAge(from))
+			receiver.suppliers.noteDelivery(from, index, entry.AnnounceTime, 0, receiver.regionNow.Sub(entry.CaptureTime) < receiver.suppliers.getUsefulAge(from))
 		}
 	}
 }
 
-// getUsefulAge returns the age up to which a chunk shows that its supplier works. Without a queue on the
-// path, late chunks are the backlog of key frames, which every other supplier has too.
-func (mesh *Mesh) getUsefulAge(from *Supplier) time.Duration {
-	if mesh.getSupplierQueue(from) > congestion.QueueThreshold {
-		return playout.OnTimeLimit + mesh.store.GetGrace()
+func (receiver *mediaReceiver) noteArrival(from *Supplier, cause wire.Cause, entry *store.Entry) {
+	if from.isServer && cause == wire.RequestCause && receiver.isSupplierAccountable(entry) {
+		receiver.table.states[entry.Stripes.GetFirst()].rescuedCount++
 	}
-	return maxBacklogAge + mesh.store.GetGrace()
-}
-
-// isSupplierAccountable is false for a chunk that was late at the source, and during a very large frame.
-func (mesh *Mesh) isSupplierAccountable(entry *store.Entry) bool {
-	return entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && mesh.store.GetGrace() == 0
-}
-
-func (mesh *Mesh) noteArrival(from *Supplier, cause wire.Cause, entry *store.Entry) {
-	if from.isServer && cause == wire.RequestCause && mesh.isSupplierAccountable(entry) {
-		mesh.stripes[entry.Stripes.GetFirst()].rescuedCount++
-	}
-	if age := mesh.regionNow.Sub(entry.CaptureTime); age > mesh.playoutDelay {
-		mesh.config.Listener.NoteOverdueVideo()
-		if age > playout.OnTimeLimit+mesh.store.GetGrace() {
-			mesh.noteLateChunk(entry)
+	if age := receiver.regionNow.Sub(entry.CaptureTime); age > receiver.playoutDelay {
+		receiver.config.Listener.NoteOverdueVideo()
+		if age > playout.OnTimeLimit+receiver.store.GetGrace() {
+			receiver.chunks.noteLateChunk(entry)
 		}
 	}
 }
 
-func (mesh *Mesh) countReceived(from *Supplier, data []byte) {
+func (receiver *mediaReceiver) countReceived(from *Supplier, data []byte) {
 	if from.isServer {
-		mesh.counters.BytesFromServers += int64(len(data))
+		receiver.counters.BytesFromServers += int64(len(data))
 	} else {
-		mesh.counters.BytesFromPeers += int64(len(data))
+		receiver.counters.BytesFromPeers += int64(len(data))
 	}
 }
 
 // rejectCorruption drops a neighbor whose data failed verification. Links are authenticated, so the
 // neighbor itself has altered it.
-func (mesh *Mesh) rejectCorruption(from *Supplier) {
-	mesh.counters.CorruptChunks++
-	mesh.dropSupplier(from, wire.CorruptFault)
+func (receiver *mediaReceiver) rejectCorruption(from *Supplier) {
+	receiver.counters.CorruptChunks++
+	receiver.suppliers.dropSupplier(from, wire.CorruptFault)
+}
+
+func (receiver *mediaReceiver) handleAvailability(from *Supplier, availability *wire.Availability) {
+	if from.availability == nil {
+		from.availability = new(wire.Availability)
+	}
+	*from.availability, from.mapTime = *availability, receiver.now
+	if !from.isSwarmNeighbor {
+		return
+	}
+	receiver.manifests.pullManifests(from)
+	receiver.chunks.repairChunks()
+}
+
+func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter uint32, plaintext []byte) {
+	if receiver.now.Sub(receiver.suppliers.lastReceive) > ownStallSilence {
+		receiver.suppliers.quietUntil = receiver.now.Add(stallRecovery)
+	}
+	receiver.suppliers.lastReceive, supplier.AwaitingSince = receiver.now, 0
+	if !supplier.isServer {
+		receiver.suppliers.unheardCount = 0
+	}
+	nack, isNewest := supplier.Link.NoteReceive(receiver.now, counter)
+	packet, wireBytes := wire.NewPacketReader(plaintext), len(plaintext)-wire.PacketHeaderBytes+peerlink.PacketOverheadBytes
+	receiver.downlink.AddPacket(receiver.now, &supplier.path, packet.Timestamp, wireBytes, int(nack.Count))
+	receiver.downlink.receivedCount, receiver.downlink.lostCount = receiver.downlink.receivedCount+1, receiver.downlink.lostCount+int32(nack.Count)
+	receiver.downlink.lastDelay = supplier.path.GetLastDelay()
+	supplier.receivedBytes += wireBytes
+	if nack.Count > 0 {
+		supplier.lastLoss = receiver.regionNow
+	}
+	hasRescues := supplier.isServer && receiver.now < receiver.suppliers.mapsNeededUntil
+	if nack.Count > 0 && (supplier.demanded != 0 || hasRescues && receiver.hasSpareBudget) && receiver.downlink.canResend(supplier, int(nack.Count)) {
+		peerlink.Send(receiver.sender, &supplier.Link, nack)
+	}
+	for messageType, body, isPresent := packet.ReadMessage(); isPresent && !supplier.isClosed; messageType, body, isPresent = packet.ReadMessage() {
+		if receiver.handleSupplierMessage(supplier, messageType, body, isNewest) != nil {
+			receiver.counters.MalformedMessages++
+		}
+	}
+	if packet.GetError() != nil {
+		receiver.counters.MalformedMessages++
+	}
+	if len(receiver.parities) > 0 && receiver.suppliers.server != nil {
+		receiver.recoverChunks(receiver.suppliers.server)
+	}
+}
+
+func (receiver *mediaReceiver) handleSupplierMessage(supplier *Supplier, messageType wire.Type, body []byte, isNewest bool) error {
+	switch messageType {
+	case wire.ChunkType:
+		chunk, err := wire.ParseChunk(body)
+		if err == nil {
+			receiver.receiveChunk(supplier, chunk)
+		}
+		return err
+	case wire.ManifestType:
+		return wire.Dispatch(body, wire.ParseManifest, func(message wire.Manifest) { receiver.receiveManifest(supplier, message) })
+	case wire.OfferType:
+		return wire.Dispatch(body, wire.ParseOffer, func(offer wire.Offer) {
+			if isNewest {
+				receiver.suppliers.handleOffer(supplier, offer)
+			}
+		})
+	case wire.AvailabilityType:
+		return wire.Dispatch(body, wire.ParseAvailability, func(availability wire.Availability) { receiver.handleAvailability(supplier, &availability) })
+	case wire.RefusalType:
+		return wire.Dispatch(body, wire.ParseRefusal, func(refusal wire.Refusal) { receiver.chunks.handleRefusal(supplier, refusal) })
+	case wire.DelayNoticeType:
+		return wire.Dispatch(body, wire.ParseDelayNotice, func(notice wire.DelayNotice) { receiver.chunks.handleDelayNotice(supplier, notice) })
+	case wire.GoodbyeType:
+		receiver.suppliers.dropSupplier(supplier, wire.ShedFault)
+		return nil
+	default:
+		if supplier.isLocal && (messageType == wire.TrainPacketType || messageType == wire.TrainResultType) {
+			return receiver.uplink.handleTrainMessage(&supplier.Link, &supplier.train, messageType, body)
+		}
+		if !supplier.isServer {
+			return wire.ErrUnexpectedType
+		}
+		if messageType == wire.ParityType {
+			return wire.Dispatch(body, wire.ParseParity, receiver.receiveParity)
+		}
+		return receiver.config.Listener.HandleControl(supplier, messageType, body)
+	}
 }

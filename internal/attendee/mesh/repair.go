@@ -1,7 +1,6 @@
 package mesh
 
 import (
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -52,185 +51,146 @@ type missingChunk struct {
 	isOverdue bool
 }
 
-// repairState is what the attendee lacks, and what it has requested.
-type repairState struct {
-	missing []missingChunk
-	// group is the parity request being built, and parities holds the answers that cannot be used yet.
-	group    wire.ParityRequest
-	parities []wire.Parity
-	// roundTrip is the round trip to the server.
-	roundTrip time.Duration
-	// retryTimes holds the server's retry hint for each class of stripes.
-	retryTimes      [stripe.LevelCount]clock.Instant
-	mapsNeededUntil clock.Instant
+// chunkRepairer requests missing chunks from neighbors and from the server.
+type chunkRepairer struct {
+	*sharedState
+	downlink  *downlinkState
+	uplink    *uplinkState
+	consumers *consumerSet
+	table     *stripeTable
+	suppliers *supplierSet
 
-	// manifestInterval and signer come from the newest manifest.
-	manifestInterval time.Duration
-	signer           uint8
-	// transitTime is the recent peak of audio's age at the server.
-	transitTime time.Duration
-	// The manifests up to rescuedEnd have been requested from the server, and those up to pulledEnd from a
-	// neighbor. They are not requested again before the corresponding retry time.
-	rescuedEnd, manifestRetryTime clock.Instant
-	pulledEnd, pullRetryTime      clock.Instant
-	// handoverEnd is the End of the newest manifest at the last change of server, or the Start of repairHandover's last request.
-	handoverEnd clock.Instant
+	// group is the parity request being built.
+	group wire.ParityRequest
 }
 
-func (repair *repairState) noteTransit(age time.Duration) {
-	repair.transitTime = max(age, repair.transitTime-time.Millisecond)
-}
-
-func (mesh *Mesh) addMissingChunk(key media.ChunkKey, entry *store.Entry) {
+func (chunks *chunkRepairer) addMissingChunk(key media.ChunkKey, entry *store.Entry) {
 	missing := missingChunk{key: key}
-	if supplier := mesh.stripes[entry.Stripes.GetFirst()].supplier; supplier != nil && supplier.earlyNotices.takeKey(key) {
-		mesh.markDelayed(&missing, entry)
+	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; supplier != nil && supplier.earlyNotices.takeKey(key) {
+		chunks.markDelayed(&missing, entry)
 	} else {
-		missing.nextAttempt = min(mesh.getPullTime(entry), mesh.getRescueTime(entry))
+		missing.nextAttempt = min(chunks.getPullTime(entry), chunks.getRescueTime(entry))
 	}
-	mesh.repair.missing = append(mesh.repair.missing, missing)
+	chunks.table.missing = append(chunks.table.missing, missing)
 }
 
 // getPullTime returns the local time from which other neighbors are asked for entry.
-func (mesh *Mesh) getPullTime(entry *store.Entry) clock.Instant {
-	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
+func (chunks *chunkRepairer) getPullTime(entry *store.Entry) clock.Instant {
+	state := &chunks.table.states[(entry.Stripes & chunks.table.tracked).GetFirst()]
 	if state.planned == wire.SwarmSupplier {
 		return 0
 	}
-	return mesh.region.ToLocalTime(entry.AnnounceTime).Add(state.lag + pullDelay)
-}
-
-// getSubtreeAllowance returns how much earlier than a leaf this attendee needs the chunks of stripes.
-func (mesh *Mesh) getSubtreeAllowance(stripes stripe.Mask) time.Duration {
-	if mesh.isDisabled(settings.StormDefence) {
-		return 0
-	}
-	return levelAllowance * time.Duration(mesh.getHeight(stripes))
+	return chunks.region.ToLocalTime(entry.AnnounceTime).Add(state.lag + pullDelay)
 }
 
 // getDeadline returns the local time by which entry must arrive to be on time for this attendee's subtree.
-func (mesh *Mesh) getDeadline(entry *store.Entry) clock.Instant {
-	return mesh.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - mesh.getSubtreeAllowance(entry.Stripes))
+func (chunks *chunkRepairer) getDeadline(entry *store.Entry) clock.Instant {
+	return chunks.region.ToLocalTime(entry.CaptureTime).Add(playout.OnTimeLimit - chunks.consumers.getSubtreeAllowance(entry.Stripes))
 }
 
 // getRescueTime returns the local time from which the server is asked for entry.
-func (mesh *Mesh) getRescueTime(entry *store.Entry) clock.Instant {
-	deadline := mesh.getDeadline(entry).Add(-mesh.repair.roundTrip - mesh.config.Settings.RescueMargin)
+func (chunks *chunkRepairer) getRescueTime(entry *store.Entry) clock.Instant {
+	deadline := chunks.getDeadline(entry).Add(-chunks.serverRoundTrip - chunks.config.Settings.RescueMargin)
 	// A chunk that was late at the source still takes the mesh, or every attendee would ask at once.
-	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
-	return max(deadline, mesh.region.ToLocalTime(entry.AnnounceTime).Add(min(state.lag, maxTrustedLag)+requestSlack))
+	state := &chunks.table.states[(entry.Stripes & chunks.table.tracked).GetFirst()]
+	return max(deadline, chunks.region.ToLocalTime(entry.AnnounceTime).Add(min(state.lag, maxTrustedLag)+requestSlack))
 }
 
-func (mesh *Mesh) noteLateChunk(entry *store.Entry) {
+func (chunks *chunkRepairer) noteLateChunk(entry *store.Entry) {
 	// A planned stripe that the server refuses to repair lacks budget, which the tracker answers.
 	index := entry.Stripes.GetFirst()
-	isRefused := mesh.now.Sub(mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)]) < time.Second && mesh.stripes[index].planned != wire.SwarmSupplier
+	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second && chunks.table.states[index].planned != wire.SwarmSupplier
 	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused {
-		mesh.counters.LateChunks++
+		chunks.counters.LateChunks++
 	}
-}
-
-// findMissingEntry returns nil for a chunk that has arrived, has expired or is no longer needed.
-func (mesh *Mesh) findMissingEntry(key media.ChunkKey) *store.Entry {
-	if entry := mesh.store.FindEntry(key); entry != nil && entry.Body == nil && entry.Stripes&mesh.trackedStripes != 0 {
-		return entry
-	}
-	return nil
-}
-
-func (mesh *Mesh) hasMissingChunk(index int) bool {
-	return slices.ContainsFunc(mesh.repair.missing, func(missing missingChunk) bool {
-		entry := mesh.findMissingEntry(missing.key)
-		return entry != nil && entry.Stripes.Contains(index)
-	})
 }
 
 // repairChunks requests the missing chunks that are due, and forgets those that have arrived or expired.
-func (mesh *Mesh) repairChunks() {
-	remaining := mesh.repair.missing[:0]
-	for _, missing := range mesh.repair.missing {
-		if mesh.now >= missing.nextAttempt {
-			entry := mesh.findMissingEntry(missing.key)
+func (chunks *chunkRepairer) repairChunks() {
+	remaining := chunks.table.missing[:0]
+	for _, missing := range chunks.table.missing {
+		if chunks.now >= missing.nextAttempt {
+			entry := chunks.table.findMissingEntry(missing.key)
 			if entry == nil {
 				continue
 			}
-			if mesh.regionNow.Sub(entry.CaptureTime) > playout.VideoLimit+mesh.store.GetChunkGrace(missing.key)-mesh.repair.roundTrip {
-				mesh.noteLateChunk(entry)
+			if chunks.regionNow.Sub(entry.CaptureTime) > playout.VideoLimit+chunks.store.GetChunkGrace(missing.key)-chunks.serverRoundTrip {
+				chunks.noteLateChunk(entry)
 				continue
 			}
-			missing.nextAttempt = mesh.requestChunk(&missing, entry)
+			missing.nextAttempt = chunks.requestChunk(&missing, entry)
 		}
 		remaining = append(remaining, missing)
 	}
-	mesh.repair.missing = remaining
-	mesh.fillGroup()
-	mesh.requestParity()
+	chunks.table.missing = remaining
+	chunks.fillGroup()
+	chunks.requestParity()
 }
 
 // requestChunk asks a neighbor or the server for a missing chunk, and returns when to look at it again.
-func (mesh *Mesh) requestChunk(missing *missingChunk, entry *store.Entry) (nextAttempt clock.Instant) {
-	server, index := mesh.server, (entry.Stripes & mesh.trackedStripes).GetFirst()
-	state := &mesh.stripes[index]
-	key, rescueTime := missing.key, mesh.getRescueTime(entry)
-	if mesh.now >= rescueTime {
-		state.lackTime = mesh.now
+func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.Entry) (nextAttempt clock.Instant) {
+	server, index := chunks.suppliers.server, (entry.Stripes & chunks.table.tracked).GetFirst()
+	state := &chunks.table.states[index]
+	key, rescueTime := missing.key, chunks.getRescueTime(entry)
+	if chunks.now >= rescueTime {
+		state.lackTime = chunks.now
 	}
-	if mesh.isRepairedOnLAN(state) {
-		return mesh.repairOnLAN(missing, entry, state)
+	if chunks.table.isRepairedOnLAN(state) {
+		return chunks.repairOnLAN(missing, entry, state)
 	}
-	if mesh.downlink.limit > 0 && mesh.isQueuedAtDownlink(entry) {
-		return mesh.now
+	if chunks.downlink.limit > 0 && chunks.suppliers.isQueuedAtDownlink(entry) {
+		return chunks.now
 	}
-	if mesh.now < rescueTime && !missing.isDelayed {
-		holder := mesh.findHolder(key)
+	if chunks.now < rescueTime && !missing.isDelayed {
+		holder := chunks.findHolder(key)
 		if holder == nil {
-			holder = mesh.findLossySupplier(entry)
+			holder = chunks.findLossySupplier(entry)
 		}
-		if holder != nil && mesh.reserveRepair(defaultChunkBytes) {
-			peerlink.Send(mesh.sender, &holder.Link, wire.ChunkRequest{Key: key})
-			return min(mesh.now.Add(holder.Link.Session.GetHandshakeRoundTrip()+3*requestSlack), rescueTime)
+		if holder != nil && chunks.downlink.reserveRepair(defaultChunkBytes) {
+			peerlink.Send(chunks.sender, &holder.Link, wire.ChunkRequest{Key: key})
+			return min(chunks.now.Add(holder.Link.Session.GetHandshakeRoundTrip()+3*requestSlack), rescueTime)
 		}
-		return mesh.now
+		return chunks.now
 	}
 	isBackfilling := server != nil && server.demanded.Contains(index) && !server.granted.Contains(index)
 	isReleased := state.planned == wire.NoSupplier && !state.isLeased && state.previous == nil
-	if mesh.isSparingServer(server) || isBackfilling || isReleased || mesh.now < mesh.repair.retryTimes[mesh.store.Layout.GetClass(index)] {
-		return mesh.now
+	if chunks.suppliers.isSparingServer(server) || isBackfilling || isReleased || chunks.now < chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)] {
+		return chunks.now
 	}
-	if mesh.isAheadOfStream(entry, state) || mesh.isStartingOnLAN(index) {
-		return mesh.now
+	if chunks.isAheadOfStream(entry, state) || chunks.table.isStartingOnLAN(index) {
+		return chunks.now
 	}
-	if mesh.coverChunk(missing, entry) {
+	if chunks.coverChunk(missing, entry) {
 		return missing.nextAttempt
 	}
-	if !mesh.reserveRepair(mesh.downlink.getChunkBytes(index)) {
-		return mesh.now
+	if !chunks.downlink.reserveRepair(chunks.downlink.getChunkBytes(index)) {
+		return chunks.now
 	}
-	missing.isRequested, mesh.repair.mapsNeededUntil = true, mesh.now.Add(mapInterest)
-	server.NoteRequest(mesh.now)
-	peerlink.Send(mesh.sender, &server.Link, wire.ChunkRequest{Key: key})
-	return mesh.now.Add(mesh.repair.roundTrip + requestSlack + mesh.getDownlinkDelay())
+	missing.isRequested, chunks.suppliers.mapsNeededUntil = true, chunks.now.Add(mapInterest)
+	server.NoteRequest(chunks.now)
+	peerlink.Send(chunks.sender, &server.Link, wire.ChunkRequest{Key: key})
+	return chunks.now.Add(chunks.serverRoundTrip + requestSlack + chunks.suppliers.getDownlinkDelay())
 }
 
 // findLossySupplier returns the neighbor that has passed over entry and lost a packet since its announcement, or nil.
 // The Nack or the resend was then lost too.
-func (mesh *Mesh) findLossySupplier(entry *store.Entry) *Supplier {
-	state := &mesh.stripes[(entry.Stripes & mesh.trackedStripes).GetFirst()]
+func (chunks *chunkRepairer) findLossySupplier(entry *store.Entry) *Supplier {
+	state := &chunks.table.states[(entry.Stripes & chunks.table.tracked).GetFirst()]
 	supplier := state.supplier
-	if supplier == nil || supplier.lastLoss < entry.AnnounceTime || state.newestAnnounce <= entry.AnnounceTime || mesh.now < supplier.busyUntil {
+	if supplier == nil || supplier.lastLoss < entry.AnnounceTime || state.newestAnnounce <= entry.AnnounceTime || chunks.now < supplier.busyUntil {
 		return nil
 	}
 	return supplier
 }
 
 // findHolder returns a random neighbor whose current map lists key.
-func (mesh *Mesh) findHolder(key media.ChunkKey) *Supplier {
+func (chunks *chunkRepairer) findHolder(key media.ChunkKey) *Supplier {
 	var holder *Supplier
 	holderCount := 0
-	for _, supplier := range mesh.suppliers {
-		isCurrent := mesh.now.Sub(supplier.mapTime) < mapLifetime || supplier.availability != nil && mesh.isDisabled(settings.StaleMapDefence)
-		if isCurrent && mesh.now >= supplier.busyUntil && supplier.availability.HasChunk(key) {
-			if holderCount++; holderCount == 1 || mesh.env.Random.IntN(holderCount) == 0 {
+	for _, supplier := range chunks.suppliers.neighbors {
+		isCurrent := chunks.now.Sub(supplier.mapTime) < mapLifetime || supplier.availability != nil && chunks.isDisabled(settings.StaleMapDefence)
+		if isCurrent && chunks.now >= supplier.busyUntil && supplier.availability.HasChunk(key) {
+			if holderCount++; holderCount == 1 || chunks.env.Random.IntN(holderCount) == 0 {
 				holder = supplier
 			}
 		}
@@ -238,38 +198,26 @@ func (mesh *Mesh) findHolder(key media.ChunkKey) *Supplier {
 	return holder
 }
 
-func (mesh *Mesh) handleAvailability(from *Supplier, availability *wire.Availability) {
-	if from.availability == nil {
-		from.availability = new(wire.Availability)
-	}
-	*from.availability, from.mapTime = *availability, mesh.now
-	if !from.isSwarmNeighbor {
-		return
-	}
-	mesh.pullManifests(from)
-	mesh.repairChunks()
-}
-
-func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {
-	retryTime := mesh.now.Add(refusal.RetryAfter)
+func (chunks *chunkRepairer) handleRefusal(from *Supplier, refusal wire.Refusal) {
+	retryTime := chunks.now.Add(refusal.RetryAfter)
 	if !from.isServer {
 		from.busyUntil = retryTime
-		for index := range mesh.repair.missing {
-			if missing := &mesh.repair.missing[index]; missing.key == refusal.Key {
-				missing.nextAttempt = mesh.now
+		for index := range chunks.table.missing {
+			if missing := &chunks.table.missing[index]; missing.key == refusal.Key {
+				missing.nextAttempt = chunks.now
 			}
 		}
 		return
 	}
-	if entry := mesh.store.FindEntry(refusal.Key); entry != nil && entry.Stripes != 0 && refusal.Reason != wire.Unavailable {
+	if entry := chunks.store.FindEntry(refusal.Key); entry != nil && entry.Stripes != 0 && refusal.Reason != wire.Unavailable {
 		refusal.Stripes = entry.Stripes
 	}
 	if refusal.Stripes == 0 {
 		return
 	}
 	// What the server refuses for one class, it also refuses for the lower ones.
-	for class := mesh.store.Layout.GetClass(refusal.Stripes.GetFirst()); class < stripe.LevelCount; class++ {
-		if mesh.repair.retryTimes[class] = retryTime; refusal.Reason == wire.Unavailable {
+	for class := chunks.store.Layout.GetClass(refusal.Stripes.GetFirst()); class < stripe.LevelCount; class++ {
+		if chunks.suppliers.retryTimes[class] = retryTime; refusal.Reason == wire.Unavailable {
 			break
 		}
 	}
@@ -279,9 +227,71 @@ func (mesh *Mesh) handleRefusal(from *Supplier, refusal wire.Refusal) {
 	}
 	if leases != 0 && refusal.Key == 0 {
 		for index := range leases.IterateIndices() {
-			mesh.stripes[index].leaseRetryTime = retryTime
+			chunks.table.states[index].leaseRetryTime = retryTime
 		}
 		from.granted &^= leases
-		mesh.sendDemands()
+		chunks.suppliers.sendDemands()
 	}
+}
+
+// handleDelayNotice makes the rescue of a main chunk due if from supplies it. The notice can overtake the
+// chunk's manifest.
+func (chunks *chunkRepairer) handleDelayNotice(from *Supplier, notice wire.DelayNotice) {
+	if notice.Key.GetKind() != media.MainVideo {
+		return
+	}
+	if chunks.store.FindEntry(notice.Key) == nil {
+		from.earlyNotices.addKey(notice.Key)
+		return
+	}
+	entry := chunks.table.findMissingEntry(notice.Key)
+	if entry == nil || chunks.table.states[entry.Stripes.GetFirst()].supplier != from {
+		return
+	}
+	for index := range chunks.table.missing {
+		if missing := &chunks.table.missing[index]; missing.key == notice.Key && !missing.isDelayed {
+			chunks.markDelayed(missing, entry)
+			if !missing.isRequested {
+				missing.nextAttempt = chunks.requestChunk(missing, entry)
+			}
+		}
+	}
+}
+
+// markDelayed accepts a DelayNotice, and counts it against the supplier, which may deliver the chunk all the same.
+func (chunks *chunkRepairer) markDelayed(missing *missingChunk, entry *store.Entry) {
+	if missing.isDelayed = true; chunks.isSupplierAccountable(entry) {
+		chunks.table.states[entry.Stripes.GetFirst()].delayedCount++
+	}
+}
+
+// cancelChunk tells the supplier of a main chunk that from has repaired not to send it.
+func (chunks *chunkRepairer) cancelChunk(from *Supplier, key media.ChunkKey, entry *store.Entry) {
+	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; key.GetKind() == media.MainVideo && supplier != nil && supplier != from && supplier.granted != 0 {
+		peerlink.Send(chunks.sender, &supplier.Link, wire.Cancel{Key: key})
+	}
+}
+
+// repairOnLAN asks the supplier for a chunk that may have been lost on the way from it, and returns when to look at it again.
+func (chunks *chunkRepairer) repairOnLAN(missing *missingChunk, entry *store.Entry, state *stripeState) (nextAttempt clock.Instant) {
+	supplier := state.supplier
+	if chunks.now >= chunks.getDeadline(entry) && !missing.isOverdue {
+		missing.isOverdue = true
+		if chunks.isSupplierAccountable(entry) && supplier.inherited&entry.Stripes == 0 {
+			state.delayedCount++
+		}
+	}
+	if supplier.lastLoss < entry.AnnounceTime || chunks.now < supplier.busyUntil {
+		return chunks.now
+	}
+	peerlink.Send(chunks.sender, &supplier.Link, wire.ChunkRequest{Key: missing.key})
+	return chunks.now.Add(chunks.uplink.site.roundTrip + requestSlack)
+}
+
+// isAheadOfStream reports whether entry's manifest came from a neighbor before the TCP connection that is planned to bring
+// both. The chunk is then already in that connection.
+func (chunks *chunkRepairer) isAheadOfStream(entry *store.Entry, state *stripeState) bool {
+	base := &chunks.table.states[stripe.Base]
+	return state.planned == wire.ServerSupplier && base.planned == wire.ServerSupplier && base.waitingSince != 0 &&
+		entry.AnnounceTime > base.newestAnnounce && chunks.suppliers.server.Link.Session.GetEndpoint().IsStream
 }

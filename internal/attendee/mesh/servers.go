@@ -1,6 +1,38 @@
 package mesh
 
-import "example.com/meshrelay/internal/protocol/deployment"
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+)
 
 // SetServers replaces Config.Servers, whose keys verify the manifests.
 func (mesh *Mesh) SetServers(servers []deployment.Server) { mesh.config.Servers = servers }
+
+// IsHeardOnLAN reports whether the last manifests are those of server, and come through a supplier on the LAN that still answers.
+// If the server fails, that supplier brings another's manifests. Until then, what is left unanswered was lost on the site's link.
+func (mesh *Mesh) IsHeardOnLAN(server *Supplier) bool {
+	supplier := mesh.table.states[stripe.Base].supplier
+	return mesh.table.isLANSupplier(supplier) && mesh.signer == server.serverIndex && mesh.getSilence(supplier) < faultDelay
+}
+
+// DistrustRecentManifests makes the next server send all that can still be played. The last one has lost the media, so
+// its manifests cover times for which they do not list every chunk.
+func (mesh *Mesh) DistrustRecentManifests() {
+	mesh.table.distrustEnd = mesh.now.Add(demandRetryInterval)
+}
+
+// SetServer selects the server for planned stripes, leases and rescues. It may be nil.
+func (mesh *Mesh) SetServer(server *Supplier, roundTrip time.Duration) {
+	mesh.serverRoundTrip = roundTrip
+	if previous := mesh.suppliers.server; previous != server {
+		if mesh.suppliers.server = server; previous != nil && previous.demanded != 0 {
+			mesh.suppliers.sendDemand(previous, 0)
+		}
+		mesh.manifests.handoverEnd = mesh.store.Coverage.NewestEnd
+		mesh.suppliers.retryTimes, mesh.manifests.rescueRetryTime = [stripe.LevelCount]clock.Instant{}, 0
+		mesh.suppliers.sendDemands()
+	}
+}

@@ -35,25 +35,18 @@ type siteBackoff struct {
 	congestionEnd clock.Instant
 }
 
-// SetSiteCongested takes wire.Status.IsSiteCongested of the primary server.
-func (mesh *Mesh) SetSiteCongested(isCongested bool) {
-	if isCongested {
-		mesh.site.backoff.congestionEnd = mesh.now.Add(congestionMemory)
-	}
-}
-
 // isSparingSiteLink reports whether this attendee leaves all rescues and leases to the members that bring the media into its site.
-func (mesh *Mesh) isSparingSiteLink() bool {
-	return mesh.now < mesh.site.backoff.congestionEnd && mesh.site.backoff.isInside
+func (supervisor *stripeSupervisor) isSparingSiteLink() bool {
+	return supervisor.now < supervisor.backoff.congestionEnd && supervisor.backoff.isInside
 }
 
-func (mesh *Mesh) updateInside() {
-	backoff := &mesh.site.backoff
-	if base := mesh.stripes[stripe.Base].supplier; base != nil && base.isLocal {
+func (supervisor *stripeSupervisor) updateInside() {
+	backoff := &supervisor.backoff
+	if base := supervisor.table.states[stripe.Base].supplier; base != nil && base.isLocal {
 		backoff.isInside, backoff.isWhollyInside = true, true
 	}
-	for index := range mesh.store.Layout.GetCount() {
-		if state := &mesh.stripes[index]; state.planned == wire.ServerSupplier || state.supplier != nil && !state.supplier.isLocal {
+	for index := range supervisor.store.Layout.GetCount() {
+		if state := &supervisor.table.states[index]; state.planned == wire.ServerSupplier || state.supplier != nil && !state.supplier.isLocal {
 			backoff.isInside, backoff.isWhollyInside = backoff.isInside && index != stripe.Base, false
 		}
 	}
@@ -61,40 +54,40 @@ func (mesh *Mesh) updateInside() {
 
 // superviseSiteBackoff suspends all leases and rescues during a backoff, and the leases of video on a LAN at all times.
 // It reports whether it has suspended any.
-func (mesh *Mesh) superviseSiteBackoff() bool {
-	backoff := &mesh.site.backoff
-	mesh.updateInside()
-	isStale := mesh.regionNow.Sub(mesh.store.Coverage.GetContiguousEnd()) > staleAudioLag+mesh.repair.manifestInterval
+func (supervisor *stripeSupervisor) superviseSiteBackoff() bool {
+	backoff := &supervisor.backoff
+	supervisor.updateInside()
+	isStale := supervisor.regionNow.Sub(supervisor.store.Coverage.GetContiguousEnd()) > staleAudioLag+supervisor.manifestInterval
 	switch {
 	case !backoff.isInside:
-		backoff.staleSince, backoff.end = 0, min(backoff.end, mesh.now)
-	case mesh.now < backoff.end:
+		backoff.staleSince, backoff.end = 0, min(backoff.end, supervisor.now)
+	case supervisor.now < backoff.end:
 	case !isStale:
 		backoff.staleSince = 0
 	case backoff.staleSince == 0:
-		backoff.staleSince = mesh.now
-	case mesh.now.Sub(backoff.staleSince) >= rescueTrial+mesh.repair.roundTrip && mesh.hasAskedServer():
-		if mesh.now.Sub(backoff.end) > maxSiteBackoff {
+		backoff.staleSince = supervisor.now
+	case supervisor.now.Sub(backoff.staleSince) >= rescueTrial+supervisor.serverRoundTrip && supervisor.hasAskedServer():
+		if supervisor.now.Sub(backoff.end) > maxSiteBackoff {
 			backoff.duration = 0
 		}
 		backoff.duration = min(max(2*backoff.duration, minSiteBackoff), maxSiteBackoff)
-		backoff.staleSince, backoff.end = 0, mesh.now.Add(backoff.duration+time.Duration(mesh.env.Random.Int64N(int64(backoff.duration))))
+		backoff.staleSince, backoff.end = 0, supervisor.now.Add(backoff.duration+time.Duration(supervisor.env.Random.Int64N(int64(backoff.duration))))
 	}
 	// The retry times are renewed with each call, so they end soon after their cause.
-	isBackingOff, retryTime := mesh.now < backoff.end || mesh.isSparingSiteLink(), mesh.now.Add(rescueTrial)
+	isBackingOff, retryTime := supervisor.now < backoff.end || supervisor.isSparingSiteLink(), supervisor.now.Add(rescueTrial)
 	for class := 0; isBackingOff && class < stripe.LevelCount; class++ {
-		mesh.repair.retryTimes[class] = retryTime
+		supervisor.suppliers.retryTimes[class] = retryTime
 	}
-	for index := range mesh.store.Layout.GetCount() {
-		if isBackingOff || index > stripe.SecondBase && backoff.isWhollyInside && mesh.isOnLAN() {
-			mesh.stripes[index].leaseRetryTime = retryTime
+	for index := range supervisor.store.Layout.GetCount() {
+		if isBackingOff || index > stripe.SecondBase && backoff.isWhollyInside && supervisor.uplink.isOnLAN() {
+			supervisor.table.states[index].leaseRetryTime = retryTime
 		}
 	}
-	return isBackingOff || backoff.isWhollyInside && mesh.isOnLAN()
+	return isBackingOff || backoff.isWhollyInside && supervisor.uplink.isOnLAN()
 }
 
-func (mesh *Mesh) hasAskedServer() bool {
-	return mesh.stripes[stripe.Base].isLeased || mesh.now.Sub(mesh.repair.manifestRetryTime) < rescueTrial
+func (supervisor *stripeSupervisor) hasAskedServer() bool {
+	return supervisor.table.states[stripe.Base].isLeased || supervisor.now.Sub(supervisor.manifests.rescueRetryTime) < rescueTrial
 }
 
 // takeFaultTurn reports whether faults may be sent now.

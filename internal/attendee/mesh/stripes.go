@@ -3,12 +3,15 @@ package mesh
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
+	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -59,6 +62,19 @@ const (
 	newStripeBackfill = 150 * time.Millisecond
 )
 
+// stripeTable holds the source of each stripe and the chunks that are missing. It sends nothing.
+type stripeTable struct {
+	*sharedState
+	uplink *uplinkState
+
+	// tracked holds the stripes whose missing chunks are repaired.
+	tracked stripe.Mask
+	states  [stripe.MaxCount]stripeState
+	missing []missingChunk
+	// distrustEnd is when DistrustRecentManifests ends.
+	distrustEnd clock.Instant
+}
+
 // stripeState is where one stripe comes from, and how well.
 type stripeState struct {
 	// supplier is the link to planned if that is a neighbor. previous is the neighbor that supplies the
@@ -105,169 +121,119 @@ func (state *stripeState) getNextQuickAttempts(directive *wire.Directive) uint8 
 	}
 }
 
-// GetSuppliers returns the planned supplier of each stripe that is working, for a Join.
-func (mesh *Mesh) GetSuppliers() (suppliers [stripe.MaxCount]wire.PeerID) {
-	for index := range mesh.stripes {
-		if state := &mesh.stripes[index]; state.planned != wire.SwarmSupplier {
-			suppliers[index] = state.planned
-		}
-	}
-	return suppliers
-}
-
-func (mesh *Mesh) assignStripes(directive *wire.Directive) {
-	var supplier *Supplier
-	if directive.Peer.IsAttendee() {
-		supplier = mesh.getOrDialSupplier(directive)
-		supplier.isSwarmNeighbor = directive.Stripes == 0
-	}
-	for index := range directive.Stripes.IterateIndices() {
-		state := &mesh.stripes[index]
-		if state.supplier != nil && state.hasDelivered && !state.isFaulty && state.supplier != supplier {
-			state.previous = state.supplier
-		}
-		*state = stripeState{
-			planned: directive.Peer, supplier: supplier, previous: state.previous, newestAnnounce: state.newestAnnounce, lag: initialLag,
-			isLeased: state.isLeased || state.planned == wire.ServerSupplier, assignTime: mesh.now, leaseRetryTime: state.leaseRetryTime,
-			quickAttempts: state.getNextQuickAttempts(directive),
-		}
-		if state.previous == supplier {
-			state.previous = nil
-		}
-		if index == stripe.SecondBase && directive.Peer == wire.NoSupplier {
-			state.isLeased = false // Its consumers have the same manifests on the first path.
-		}
-		if directive.Peer == wire.SwarmSupplier {
-			mesh.trackedStripes |= stripe.GetMask(index)
-		}
-	}
-}
-
-// FinishDirectives sends the requests that the preceding ApplyDirective calls have changed.
-func (mesh *Mesh) FinishDirectives() { mesh.sendDemands() }
-
-// noteDelivery records that from delivered something of the stripe at index. The stripe's next
-// announcement is due at nextExpected, which is 0 if unknown.
-// isUseful tells whether it is young enough to count whatever its lag.
-func (mesh *Mesh) noteDelivery(from *Supplier, index int, announceTime, nextExpected clock.Instant, isUseful bool) {
-	state := &mesh.stripes[index]
-	state.newestAnnounce, state.lastDelivery = max(state.newestAnnounce, announceTime), mesh.now
-	if mesh.downlink.excluded.Contains(index) {
-		return
-	}
-	if from.isServer && state.isLeased && state.planned != wire.NoSupplier {
-		mesh.trackedStripes |= stripe.GetMask(index)
-	}
-	lag := mesh.regionNow.Sub(announceTime)
-	if state.supplier != from && (!from.isServer || state.planned != wire.ServerSupplier) || lag > freshLag && !isUseful {
-		return
-	}
-	state.waitingSince, state.stallTime, state.hasMissedFrame = nextExpected, 0, false
-	state.lag += (lag - state.lag) / 16
-	if !state.hasDelivered || state.isLeased {
-		mesh.confirmSupplier(index)
-	}
-}
-
-// confirmSupplier merges the stripe back: its planned supplier delivers, so the other sources are dropped.
-func (mesh *Mesh) confirmSupplier(index int) {
-	state := &mesh.stripes[index]
-	if state.isFaulty && state.faultReason != wire.SilentFault && state.faultReason != wire.StarvedFault {
-		return
-	}
-	state.hasDelivered, state.isLeased, state.isFaulty, state.previous = true, false, false, nil
-	mesh.trackedStripes |= stripe.GetMask(index)
-	mesh.sendDemands()
-}
-
-// failStripes stops using supplier for stripes.
-func (mesh *Mesh) failStripes(supplier *Supplier, stripes stripe.Mask, reason wire.FaultReason) {
-	for index := range (stripes &^ mesh.downlink.excluded).IterateIndices() {
-		state := &mesh.stripes[index]
-		if state.previous == supplier {
-			state.previous, state.isLeased = nil, state.planned != wire.NoSupplier && index != stripe.SecondBase
-		}
-		if state.supplier == supplier {
-			state.supplier = nil
-			mesh.markFaulty(index, reason)
-		}
-	}
-	mesh.reportFaults()
-}
-
-func (mesh *Mesh) markFaulty(index int, reason wire.FaultReason) {
-	state := &mesh.stripes[index]
+func (table *stripeTable) markFaulty(index int, reason wire.FaultReason) {
+	state := &table.states[index]
 	state.isFaulty, state.faultReason, state.faultTime = true, reason, 0
-	if index <= stripe.SecondBase || !mesh.isLANSupplier(state.supplier) {
-		state.isLeased = state.isLeased || state.previous == nil && mesh.needsLease(index)
+	if index <= stripe.SecondBase || !table.isLANSupplier(state.supplier) {
+		state.isLeased = state.isLeased || state.previous == nil && table.needsLease(index)
 	}
 }
 
 // needsLease is false for a stripe of manifests while the other one works.
-func (mesh *Mesh) needsLease(index int) bool {
-	if mesh.isDisabled(settings.StormDefence) && mesh.trackedStripes.Contains(index) {
+func (table *stripeTable) needsLease(index int) bool {
+	if table.isDisabled(settings.StormDefence) && table.tracked.Contains(index) {
 		return false
 	}
 	if index > stripe.SecondBase {
 		return true
 	}
-	other := &mesh.stripes[index^1]
+	other := &table.states[index^1]
 	return !other.isLeased && (!other.hasDelivered || other.stallTime != 0 || other.isFaulty)
 }
 
-func (mesh *Mesh) reportFaults() {
-	for index := range mesh.store.Layout.GetCount() {
-		first := &mesh.stripes[index]
-		if !first.isFaulty || mesh.now.Sub(first.faultTime) < faultRetryInterval {
-			continue
-		}
-		isServerHeard := mesh.server != nil && mesh.now.Sub(mesh.server.Link.LastReceive) < silenceTimeout
-		if first.faultTime == 0 && isServerHeard && (first.faultReason == wire.SilentFault || first.faultReason == wire.UnreachableFault) {
-			mesh.unheardCount++
-		}
-		fault := wire.Fault{Supplier: first.planned, Reason: first.faultReason, IsIsolated: mesh.unheardCount >= isolationCount}
-		for other := index; other < mesh.store.Layout.GetCount(); other++ {
-			if state := &mesh.stripes[other]; state.isFaulty && state.planned == fault.Supplier {
-				state.faultTime, fault.Stripes = mesh.now, fault.Stripes|stripe.GetMask(other)
-			}
-		}
-		mesh.config.Listener.ReportFault(fault)
-	}
-}
-
-// DistrustRecentManifests makes the next server send all that can still be played. The last one has lost the media, so
-// its manifests cover times for which they do not list every chunk.
-func (mesh *Mesh) DistrustRecentManifests() { mesh.distrustEnd = mesh.now.Add(demandRetryInterval) }
-
 // getResumeTime returns the announce time from which a new source of stripes has to send.
-func (mesh *Mesh) getResumeTime(stripes stripe.Mask) clock.Instant {
-	since := mesh.regionNow
-	if mesh.now < mesh.distrustEnd {
-		since = since.Add(-mesh.playoutDelay)
+func (table *stripeTable) getResumeTime(stripes stripe.Mask) clock.Instant {
+	since := table.regionNow
+	if table.now < table.distrustEnd {
+		since = since.Add(-table.playoutDelay)
 	}
 	for index := range stripes.IterateIndices() {
 		switch {
 		case index <= stripe.SecondBase:
-			since = min(since, mesh.store.Coverage.GetContiguousEnd().Add(-signerMargin))
-		case mesh.trackedStripes.Contains(index):
-			since = min(since, mesh.store.Coverage.NewestEnd+1)
+			since = min(since, table.store.Coverage.GetContiguousEnd().Add(-signerMargin))
+		case table.tracked.Contains(index):
+			since = min(since, table.store.Coverage.NewestEnd+1)
 		default:
-			since = min(since, mesh.regionNow.Add(-newStripeBackfill))
+			since = min(since, table.regionNow.Add(-newStripeBackfill))
 		}
 	}
-	for _, missing := range mesh.repair.missing {
-		if entry := mesh.store.FindEntry(missing.key); entry != nil && entry.Body == nil && entry.Stripes&stripes != 0 {
+	for _, missing := range table.missing {
+		if entry := table.store.FindEntry(missing.key); entry != nil && entry.Body == nil && entry.Stripes&stripes != 0 {
 			since = min(since, entry.AnnounceTime)
 		}
 	}
 	return since
 }
 
-func (mesh *Mesh) logLeases(stripes stripe.Mask) {
+func (table *stripeTable) logLeases(stripes stripe.Mask) {
 	for index := range stripes.IterateIndices() {
-		if state := &mesh.stripes[index]; state.isLeased && mesh.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
-			mesh.env.Logger.Debug("stripe leased", "stripe", index, "has_delivered", state.hasDelivered, "is_faulty", state.isFaulty, "reason", state.faultReason,
-				"assigned_for", mesh.now.Sub(state.assignTime), "delay", mesh.getDelay(state), "lag", state.lag)
+		if state := &table.states[index]; state.isLeased && table.env.Logger.Enabled(context.Background(), slog.LevelDebug) {
+			table.env.Logger.Debug("stripe leased", "stripe", index, "has_delivered", state.hasDelivered, "is_faulty", state.isFaulty, "reason", state.faultReason,
+				"assigned_for", table.now.Sub(state.assignTime), "delay", table.getDelay(state), "lag", state.lag)
 		}
+	}
+}
+
+func (table *stripeTable) getHopCount(stripes stripe.Mask) int {
+	hopCount := 0
+	for index := range stripes.IterateIndices() {
+		if supplier := table.states[index].supplier; supplier != nil {
+			hopCount = max(hopCount, int(supplier.hopCount))
+		}
+	}
+	return hopCount
+}
+
+// findMissingEntry returns nil for a chunk that has arrived, has expired or is no longer needed.
+func (table *stripeTable) findMissingEntry(key media.ChunkKey) *store.Entry {
+	if entry := table.store.FindEntry(key); entry != nil && entry.Body == nil && entry.Stripes&table.tracked != 0 {
+		return entry
+	}
+	return nil
+}
+
+func (table *stripeTable) hasMissingChunk(index int) bool {
+	return slices.ContainsFunc(table.missing, func(missing missingChunk) bool {
+		entry := table.findMissingEntry(missing.key)
+		return entry != nil && entry.Stripes.Contains(index)
+	})
+}
+
+// getDelay returns how far the stripe is behind its usual lag.
+func (table *stripeTable) getDelay(state *stripeState) time.Duration {
+	if state.waitingSince == 0 {
+		return 0
+	}
+	return table.regionNow.Sub(state.waitingSince) - state.lag
+}
+
+// releaseStripe stops receiving a stripe that is no longer planned.
+func (table *stripeTable) releaseStripe(index int) {
+	state, class := &table.states[index], table.store.Layout.GetClass(index)
+	if state.assignTime == 0 {
+		return
+	}
+	timeout := releaseDelay
+	if table.states[stripe.Base].planned == wire.NoSupplier {
+		timeout = rejoinTimeout
+	} else if (class == stripe.FullLevel || class == stripe.PictureLevel) && table.config.Listener.IsChangingPicture() {
+		timeout = pictureChangeTimeout
+	}
+	if table.now.Sub(state.assignTime) >= timeout {
+		*state = stripeState{}
+		table.tracked &^= stripe.GetMask(index)
+	}
+}
+
+// reportStall marks the supplier of a stalled stripe as faulty, unless it is heard and only one isolated frame is late.
+// No later frame can then show that it works, and it does not send the chunks that were canceled after a repair.
+func (table *stripeTable) reportStall(index int, reason wire.FaultReason) {
+	state := &table.states[index]
+	isHeard := state.supplier != nil && state.supplier.granted.Contains(index) && table.getSilence(state.supplier) <= silenceTimeout
+	switch {
+	case !isHeard || index <= stripe.SecondBase || state.hasMissedFrame || table.now.Sub(state.lastAnnouncement) < faultDelay:
+		table.markFaulty(index, reason)
+	case !table.hasMissingChunk(index):
+		state.waitingSince, state.stallTime, state.isLeased, state.hasMissedFrame = 0, 0, false, true
 	}
 }

@@ -1,7 +1,7 @@
 package mesh
 
 import (
-	"time"
+	"slices"
 
 	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -9,113 +9,104 @@ import (
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
-// getDelay returns how far the stripe is behind its usual lag.
-func (mesh *Mesh) getDelay(state *stripeState) time.Duration {
-	if state.waitingSince == 0 {
-		return 0
-	}
-	return mesh.regionNow.Sub(state.waitingSince) - state.lag
+// stripeSupervisor decides when a stripe is leased from the server, and when its supplier is reported.
+type stripeSupervisor struct {
+	*sharedState
+	downlink  *downlinkState
+	uplink    *uplinkState
+	consumers *consumerSet
+	table     *stripeTable
+	suppliers *supplierSet
+	manifests *manifestRepairer
+
+	backoff siteBackoff
 }
 
-func (mesh *Mesh) superviseStripes() {
-	isOwnStall := mesh.now < mesh.quietUntil || mesh.now.Sub(mesh.lastReceive) > ownStallSilence && mesh.now.Sub(mesh.lastReceive) < ownStallAllowance
-	isOwnQueue := mesh.isBehindOwnQueue()
-	needsDemands, hasFault, wasStarving := mesh.superviseSiteBackoff(), false, mesh.upload.starving
-	mesh.upload.starving = 0
-	for index := range mesh.store.Layout.GetCount() {
-		state := &mesh.stripes[index]
+func (supervisor *stripeSupervisor) getHopCount(stripes stripe.Mask) int {
+	return supervisor.table.getHopCount(stripes)
+}
+
+func (supervisor *stripeSupervisor) superviseStripes() {
+	isOwnStall := supervisor.now < supervisor.suppliers.quietUntil || supervisor.now.Sub(supervisor.suppliers.lastReceive) > ownStallSilence && supervisor.now.Sub(supervisor.suppliers.lastReceive) < ownStallAllowance
+	isOwnQueue := supervisor.suppliers.isBehindOwnQueue()
+	needsDemands, hasFault, wasStarving := supervisor.superviseSiteBackoff(), false, supervisor.consumers.starving
+	supervisor.consumers.starving = 0
+	for index := range supervisor.store.Layout.GetCount() {
+		state := &supervisor.table.states[index]
 		wasLeased, previous := state.isLeased, state.previous
 		switch {
 		case state.planned == wire.NoSupplier:
-			mesh.releaseStripe(index)
-		case mesh.downlink.excluded.Contains(index):
-			state.assignTime, state.waitingSince = mesh.now, 0
+			supervisor.table.releaseStripe(index)
+		case supervisor.downlink.excluded.Contains(index):
+			state.assignTime, state.waitingSince = supervisor.now, 0
 		case state.planned == wire.SwarmSupplier:
-			state.isLeased = state.isLeased && mesh.now.Sub(state.assignTime) < startTimeout
+			state.isLeased = state.isLeased && supervisor.now.Sub(state.assignTime) < startTimeout
 		case isOwnQueue:
 		case !state.hasDelivered:
-			mesh.superviseStart(index)
+			supervisor.superviseStart(index)
 		case state.planned != wire.ServerSupplier && !isOwnStall:
-			mesh.superviseFlow(index)
+			supervisor.superviseFlow(index)
 		}
-		isStarving := mesh.getDelay(state) > starvingThreshold || mesh.isStarvingOnLAN(state) || index == stripe.Base && mesh.hasAudioGapOnLAN()
-		if isStarving && !mesh.isDisabled(settings.StormDefence) {
-			mesh.upload.starving |= stripe.GetMask(index)
+		isStarving := supervisor.table.getDelay(state) > starvingThreshold || supervisor.table.isStarvingOnLAN(state) || index == stripe.Base && supervisor.table.hasAudioGapOnLAN()
+		if isStarving && !supervisor.isDisabled(settings.StormDefence) {
+			supervisor.consumers.starving |= stripe.GetMask(index)
 		}
-		if state.leaseRetryTime != 0 && mesh.now >= state.leaseRetryTime {
+		if state.leaseRetryTime != 0 && supervisor.now >= state.leaseRetryTime {
 			state.leaseRetryTime, needsDemands = 0, true
 		}
 		needsDemands, hasFault = needsDemands || state.isLeased != wasLeased || state.previous != previous, hasFault || state.isFaulty
 	}
-	mesh.announceStarvation(wasStarving)
+	supervisor.consumers.announceStarvation(wasStarving)
 	if needsDemands {
-		mesh.sendDemands()
+		supervisor.suppliers.sendDemands()
 	}
-	if hasFault && mesh.site.backoff.takeFaultTurn(mesh.now) {
-		mesh.reportFaults()
-	}
-}
-
-// releaseStripe stops receiving a stripe that is no longer planned.
-func (mesh *Mesh) releaseStripe(index int) {
-	state, class := &mesh.stripes[index], mesh.store.Layout.GetClass(index)
-	if state.assignTime == 0 {
-		return
-	}
-	timeout := releaseDelay
-	if mesh.stripes[stripe.Base].planned == wire.NoSupplier {
-		timeout = rejoinTimeout
-	} else if (class == stripe.FullLevel || class == stripe.PictureLevel) && mesh.config.Listener.IsChangingPicture() {
-		timeout = pictureChangeTimeout
-	}
-	if mesh.now.Sub(state.assignTime) >= timeout {
-		*state = stripeState{}
-		mesh.trackedStripes &^= stripe.GetMask(index)
+	if hasFault && supervisor.backoff.takeFaultTurn(supervisor.now) {
+		supervisor.suppliers.reportFaults()
 	}
 }
 
 // superviseStart watches a stripe whose planned supplier has not delivered yet.
-func (mesh *Mesh) superviseStart(index int) {
-	state, source := &mesh.stripes[index], mesh.stripes[index].supplier
+func (supervisor *stripeSupervisor) superviseStart(index int) {
+	state, source := &supervisor.table.states[index], supervisor.table.states[index].supplier
 	if state.planned == wire.ServerSupplier {
-		source = mesh.server
+		source = supervisor.suppliers.server
 	}
-	elapsed, isGranted := mesh.now.Sub(state.assignTime), source != nil && source.granted.Contains(index)
+	elapsed, isGranted := supervisor.now.Sub(state.assignTime), source != nil && source.granted.Contains(index)
 	answerTime := elapsed
 	if source != nil && source.usesDataChannel {
 		answerTime -= dataChannelAllowance
 	}
-	hasStalledPrevious := state.previous != nil && mesh.GetSilence(state.previous) > silenceTimeout
+	hasStalledPrevious := state.previous != nil && supervisor.getSilence(state.previous) > silenceTimeout
 	switch {
 	case isGranted && elapsed > startTimeout && state.waitingSince == 0 && index > stripe.SecondBase:
-		mesh.confirmSupplier(index) // Nothing is published on the stripe.
+		supervisor.suppliers.confirmSupplier(index) // Nothing is published on the stripe.
 	case state.planned == wire.ServerSupplier:
 	case answerTime > replacementDialTimeout && state.quickAttempts > 0 && state.isLeased && !state.isFaulty && source != nil && !source.isEstablished:
-		mesh.markFaulty(index, wire.SilentFault)
-	case answerTime > grantTimeout && !state.isFaulty && (!isGranted || index <= stripe.SecondBase || mesh.getDelay(state) > stallTimeout):
+		supervisor.table.markFaulty(index, wire.SilentFault)
+	case answerTime > grantTimeout && !state.isFaulty && (!isGranted || index <= stripe.SecondBase || supervisor.table.getDelay(state) > stallTimeout):
 		if isGranted && source.starving.Contains(index) {
-			mesh.reportStall(index, wire.StarvedFault)
+			supervisor.table.reportStall(index, wire.StarvedFault)
 		} else {
-			mesh.reportStall(index, wire.SilentFault)
+			supervisor.table.reportStall(index, wire.SilentFault)
 		}
-	case mesh.isStartingOnLAN(index):
-	case hasStalledPrevious || state.previous == nil && (elapsed > startTimeout || mesh.trackedStripes.Contains(index)):
-		state.previous, state.isLeased = nil, state.isLeased || mesh.needsLease(index)
+	case supervisor.table.isStartingOnLAN(index):
+	case hasStalledPrevious || state.previous == nil && (elapsed > startTimeout || supervisor.table.tracked.Contains(index)):
+		state.previous, state.isLeased = nil, state.isLeased || supervisor.table.needsLease(index)
 	}
 }
 
 // superviseFlow leases a stripe whose neighbor has stopped delivering, and reports the neighbor if that lasts.
-func (mesh *Mesh) superviseFlow(index int) {
-	state, supplier := &mesh.stripes[index], mesh.stripes[index].supplier
+func (supervisor *stripeSupervisor) superviseFlow(index int) {
+	state, supplier := &supervisor.table.states[index], supervisor.table.states[index].supplier
 	isStalled, reportDelay, reason := true, faultDelay, wire.SilentFault
-	if supplier != nil && mesh.GetSilence(supplier) <= silenceTimeout {
+	if supplier != nil && supervisor.getSilence(supplier) <= silenceTimeout {
 		timeout := stallTimeout
 		if supplier.starving.Contains(index) {
 			timeout, reportDelay, reason = stallTimeout+starvingAllowance, starvingFaultDelay, wire.StarvedFault
 		}
-		delay := mesh.getDelay(state)
-		isStalled = delay > timeout && delay-mesh.getDownlinkDelay() > timeout && !mesh.isDisabled(settings.CascadeDefence)
-	} else if supplier != nil && mesh.isDisabled(settings.StaleMapDefence) {
+		delay := supervisor.table.getDelay(state)
+		isStalled = delay > timeout && delay-supervisor.suppliers.getDownlinkDelay() > timeout && !supervisor.isDisabled(settings.CascadeDefence)
+	} else if supplier != nil && supervisor.isDisabled(settings.StaleMapDefence) {
 		isStalled = false
 	}
 	if !isStalled {
@@ -125,44 +116,50 @@ func (mesh *Mesh) superviseFlow(index int) {
 		return
 	}
 	if state.stallTime == 0 {
-		state.stallTime = mesh.now
+		state.stallTime = supervisor.now
 	}
-	if mesh.isLANSupplier(supplier) {
-		reportDelay = mesh.superviseLANFlow(index)
+	if supervisor.table.isLANSupplier(supplier) {
+		reportDelay = supervisor.table.superviseLANFlow(index)
 	} else {
-		state.isLeased = state.isLeased || mesh.needsLease(index)
+		state.isLeased = state.isLeased || supervisor.table.needsLease(index)
 	}
-	if !state.isFaulty && mesh.now.Sub(state.stallTime) >= reportDelay {
-		mesh.reportStall(index, reason)
-	}
-}
-
-// reportStall marks the supplier of a stalled stripe as faulty, unless it is heard and only one isolated frame is late.
-// No later frame can then show that it works, and it does not send the chunks that were canceled after a repair.
-func (mesh *Mesh) reportStall(index int, reason wire.FaultReason) {
-	state := &mesh.stripes[index]
-	isHeard := state.supplier != nil && state.supplier.granted.Contains(index) && mesh.GetSilence(state.supplier) <= silenceTimeout
-	switch {
-	case !isHeard || index <= stripe.SecondBase || state.hasMissedFrame || mesh.now.Sub(state.lastAnnouncement) < faultDelay:
-		mesh.markFaulty(index, reason)
-	case !mesh.hasMissingChunk(index):
-		state.waitingSince, state.stallTime, state.isLeased, state.hasMissedFrame = 0, 0, false, true
+	if !state.isFaulty && supervisor.now.Sub(state.stallTime) >= reportDelay {
+		supervisor.table.reportStall(index, reason)
 	}
 }
 
 // reportSlowSuppliers reports, once a second, the neighbors that deliver too late.
-func (mesh *Mesh) reportSlowSuppliers() {
-	for index := stripe.Fallback; index < mesh.store.Layout.GetCount(); index++ {
-		state := &mesh.stripes[index]
+func (supervisor *stripeSupervisor) reportSlowSuppliers() {
+	for index := stripe.Fallback; index < supervisor.store.Layout.GetCount(); index++ {
+		state := &supervisor.table.states[index]
 		share := float64(max(state.rescuedCount, state.delayedCount)) / float64(max(state.announcedCount, 10))
 		isSlow := share >= slowShare && state.supplier != nil && state.hasDelivered && !state.isFaulty
-		isChecked := !mesh.isDisabled(settings.CascadeDefence) && !mesh.isDisabled(settings.StaleMapDefence)
+		isChecked := !supervisor.isDisabled(settings.CascadeDefence) && !supervisor.isDisabled(settings.StaleMapDefence)
 		if isSlow && isChecked && (state.wasSlow || share >= failedShare) {
 			state.isFaulty, state.faultReason, state.faultTime = true, wire.SlowFault, 0
-			if mesh.isRepairedOnLAN(state) && mesh.getSupplierQueue(state.supplier) <= congestion.QueueThreshold {
+			if supervisor.table.isRepairedOnLAN(state) && supervisor.suppliers.getSupplierQueue(state.supplier) <= congestion.QueueThreshold {
 				state.faultReason = wire.StarvedFault // The chunks may never have entered the site.
 			}
 		}
 		state.wasSlow, state.announcedCount, state.rescuedCount, state.delayedCount = isSlow, 0, 0, 0
 	}
+}
+
+// getInheritedStarvation returns the starving stripes that this attendee's consumers should leave to others: its supplier
+// on the LAN is starving too, or has just been replaced, or it asks the server itself.
+func (supervisor *stripeSupervisor) getInheritedStarvation() (stripes stripe.Mask) {
+	for index := range supervisor.consumers.starving.IterateIndices() {
+		if state := &supervisor.table.states[index]; supervisor.table.isRepairedOnLAN(state) && state.supplier.starving.Contains(index) || supervisor.table.isRestarting(state) ||
+			index == stripe.Base && supervisor.isAskingForConsumers() {
+			stripes |= stripe.GetMask(index)
+		}
+	}
+	return stripes
+}
+
+// isAskingForConsumers reports whether this attendee's requests for audio stand for those of its consumers: it is supplied within
+// its site, and a recent packet of one of them shows that its own link works.
+func (supervisor *stripeSupervisor) isAskingForConsumers() bool {
+	return supervisor.backoff.isInside && supervisor.suppliers.server != nil && !supervisor.suppliers.server.Link.Session.GetEndpoint().IsStream &&
+		slices.ContainsFunc(supervisor.consumers.connected, func(consumer *Consumer) bool { return supervisor.now.Sub(consumer.link.LastReceive) < renewalInterval })
 }

@@ -24,6 +24,29 @@ const (
 	stallRecovery   = 40 * time.Millisecond
 )
 
+// supplierSet holds the links that this attendee pulls from, and keeps their standing requests equal to the stripeTable.
+type supplierSet struct {
+	*sharedState
+	downlink  *downlinkState
+	uplink    *uplinkState
+	consumers *consumerSet
+	table     *stripeTable
+
+	server    *Supplier
+	neighbors []*Supplier
+	// lastReceive is the time of the last packet from any supplier.
+	lastReceive clock.Instant
+	// quietUntil suspends the blame of suppliers just after this attendee's own link has stalled.
+	quietUntil clock.Instant
+	// unheardCount is the number of suppliers that have been reported as silent since the last packet from any neighbor.
+	unheardCount int
+	// retryTimes holds the server's retry hint for each class of stripes.
+	retryTimes      [stripe.LevelCount]clock.Instant
+	mapsNeededUntil clock.Instant
+	// reachedPeer is the last peer that a ProbeAction has reached.
+	reachedPeer wire.PeerID
+}
+
 // Supplier is a neighbor or a server that this attendee pulls from.
 type Supplier struct {
 	Link peerlink.Link
@@ -67,29 +90,8 @@ func NewServerSupplier(now clock.Instant, established peerlink.Session, index in
 	}
 }
 
-// SetServer selects the server for planned stripes, leases and rescues. It may be nil.
-func (mesh *Mesh) SetServer(server *Supplier, roundTrip time.Duration) {
-	mesh.repair.roundTrip = roundTrip
-	if previous := mesh.server; previous != server {
-		if mesh.server = server; previous != nil && previous.demanded != 0 {
-			mesh.sendDemand(previous, 0)
-		}
-		mesh.repair.handoverEnd = mesh.store.Coverage.NewestEnd
-		mesh.repair.retryTimes, mesh.repair.manifestRetryTime = [stripe.LevelCount]clock.Instant{}, 0
-		mesh.sendDemands()
-	}
-}
-
-// GetSilence returns for how long a supplier that should be sending has not.
-func (mesh *Mesh) GetSilence(supplier *Supplier) time.Duration {
-	if supplier.granted&supplier.demanded == 0 || mesh.activeSince == 0 {
-		return 0
-	}
-	return mesh.now.Sub(max(supplier.Link.LastReceive, mesh.activeSince))
-}
-
-func (mesh *Mesh) findSupplier(id wire.PeerID) *Supplier {
-	for _, supplier := range mesh.suppliers {
+func (suppliers *supplierSet) findSupplier(id wire.PeerID) *Supplier {
+	for _, supplier := range suppliers.neighbors {
 		if supplier.id == id {
 			return supplier
 		}
@@ -97,77 +99,61 @@ func (mesh *Mesh) findSupplier(id wire.PeerID) *Supplier {
 	return nil
 }
 
-func (mesh *Mesh) getOrDialSupplier(directive *wire.Directive) *Supplier {
-	supplier := mesh.findSupplier(directive.Peer)
-	if supplier != nil && supplier.isEstablished && mesh.now.Sub(supplier.Link.LastReceive) > renewalInterval+manifestIdleAllowance {
-		mesh.closeSupplier(supplier) // The neighbor may have restarted or moved.
+func (suppliers *supplierSet) getOrDialSupplier(directive *wire.Directive) *Supplier {
+	supplier := suppliers.findSupplier(directive.Peer)
+	if supplier != nil && supplier.isEstablished && suppliers.now.Sub(supplier.Link.LastReceive) > renewalInterval+manifestIdleAllowance {
+		suppliers.closeSupplier(supplier) // The neighbor may have restarted or moved.
 		supplier = nil
 	}
 	if supplier == nil {
 		supplier = &Supplier{id: directive.Peer, usesDataChannel: directive.UsesDataChannel}
-		supplier.Link.Session = mesh.config.Dialer.DialSupplier(directive, supplier)
-		mesh.suppliers = append(mesh.suppliers, supplier)
+		supplier.Link.Session = suppliers.config.Dialer.DialSupplier(directive, supplier)
+		suppliers.neighbors = append(suppliers.neighbors, supplier)
 	}
 	supplier.isLocal = directive.IsLocal
 	return supplier
 }
 
-// HandleSupplierEstablished starts pulling from a neighbor that has accepted the dial.
-func (mesh *Mesh) HandleSupplierEstablished(supplier *Supplier) {
-	supplier.isEstablished, supplier.Link.LastReceive = true, mesh.now
+func (suppliers *supplierSet) handleSupplierEstablished(supplier *Supplier) {
+	supplier.isEstablished, supplier.Link.LastReceive = true, suppliers.now
 	if supplier.isLocal {
-		mesh.noteSiteRoundTrip(&supplier.Link)
+		suppliers.uplink.noteSiteRoundTrip(&supplier.Link)
 	}
 	if supplier.isProbe {
-		supplier.isProbe, mesh.reachedPeer = false, supplier.id
+		supplier.isProbe, suppliers.reachedPeer = false, supplier.id
 	}
-	mesh.sendDemands()
+	suppliers.sendDemands()
 }
 
 // probePeer dials a peer only to find out whether it can be reached.
-func (mesh *Mesh) probePeer(directive *wire.Directive) {
-	supplier := mesh.getOrDialSupplier(directive)
+func (suppliers *supplierSet) probePeer(directive *wire.Directive) {
+	supplier := suppliers.getOrDialSupplier(directive)
 	supplier.isProbe = !supplier.isEstablished
 	if supplier.isEstablished {
-		mesh.reachedPeer = supplier.id
+		suppliers.reachedPeer = supplier.id
 	}
-}
-
-// TakeReachedPeer returns, once, the last peer that a ProbeAction has reached, or wire.NoSupplier.
-func (mesh *Mesh) TakeReachedPeer() (reached wire.PeerID) {
-	reached, mesh.reachedPeer = mesh.reachedPeer, wire.NoSupplier
-	return reached
-}
-
-// HandleSupplierClosed reports a failed dial, or that the neighbor's end of a link has gone.
-func (mesh *Mesh) HandleSupplierClosed(supplier *Supplier) {
-	reason := wire.UnreachableFault
-	if supplier.isEstablished {
-		reason = wire.SilentFault
-	}
-	mesh.dropSupplier(supplier, reason)
 }
 
 // dropSupplier closes the link, and leases its stripes until the tracker names another supplier.
-func (mesh *Mesh) dropSupplier(supplier *Supplier, reason wire.FaultReason) {
+func (suppliers *supplierSet) dropSupplier(supplier *Supplier, reason wire.FaultReason) {
 	if supplier.isServer || supplier.isClosed {
 		return
 	}
-	mesh.failStripes(supplier, ^stripe.Mask(0), reason)
-	mesh.closeSupplier(supplier)
-	mesh.sendDemands()
+	suppliers.failStripes(supplier, ^stripe.Mask(0), reason)
+	suppliers.closeSupplier(supplier)
+	suppliers.sendDemands()
 }
 
-func (mesh *Mesh) closeSupplier(supplier *Supplier) {
+func (suppliers *supplierSet) closeSupplier(supplier *Supplier) {
 	if supplier.isEstablished {
-		peerlink.Send(mesh.sender, &supplier.Link, wire.Goodbye{})
-		mesh.sender.Flush()
+		peerlink.Send(suppliers.sender, &supplier.Link, wire.Goodbye{})
+		suppliers.sender.Flush()
 	}
 	supplier.isClosed = true
 	supplier.Link.Session.Close()
-	mesh.suppliers = slices.DeleteFunc(mesh.suppliers, func(other *Supplier) bool { return other == supplier })
-	for index := range mesh.stripes {
-		state := &mesh.stripes[index]
+	suppliers.neighbors = slices.DeleteFunc(suppliers.neighbors, func(other *Supplier) bool { return other == supplier })
+	for index := range suppliers.table.states {
+		state := &suppliers.table.states[index]
 		if state.supplier == supplier {
 			state.supplier = nil
 		}
@@ -178,93 +164,93 @@ func (mesh *Mesh) closeSupplier(supplier *Supplier) {
 }
 
 // getDemandedStripes returns what this attendee needs from supplier.
-func (mesh *Mesh) getDemandedStripes(supplier *Supplier) stripe.Mask {
+func (suppliers *supplierSet) getDemandedStripes(supplier *Supplier) stripe.Mask {
 	var stripes stripe.Mask
-	canLease := !mesh.isSparingServer(supplier)
-	for index := range mesh.store.Layout.GetCount() {
-		state := &mesh.stripes[index]
-		isFromServer := state.planned == wire.ServerSupplier || state.isLeased && canLease && mesh.now >= state.leaseRetryTime
+	canLease := !suppliers.isSparingServer(supplier)
+	for index := range suppliers.store.Layout.GetCount() {
+		state := &suppliers.table.states[index]
+		isFromServer := state.planned == wire.ServerSupplier || state.isLeased && canLease && suppliers.now >= state.leaseRetryTime
 		if supplier.isServer && isFromServer || state.supplier == supplier || state.previous == supplier {
 			stripes |= stripe.GetMask(index)
 		}
 	}
-	return stripes &^ mesh.downlink.excluded
+	return stripes &^ suppliers.downlink.excluded
 }
 
 // sendDemands tells every supplier whose stripes have changed.
-func (mesh *Mesh) sendDemands() {
-	if mesh.region.ID == 0 {
+func (suppliers *supplierSet) sendDemands() {
+	if suppliers.region.ID == 0 {
 		return
 	}
-	if mesh.server != nil {
-		if stripes := mesh.getDemandedStripes(mesh.server); stripes != mesh.server.demanded {
-			mesh.sendDemand(mesh.server, stripes)
+	if suppliers.server != nil {
+		if stripes := suppliers.getDemandedStripes(suppliers.server); stripes != suppliers.server.demanded {
+			suppliers.sendDemand(suppliers.server, stripes)
 		}
 	}
-	for index := len(mesh.suppliers) - 1; index >= 0; index-- {
-		supplier := mesh.suppliers[index]
-		switch stripes := mesh.getDemandedStripes(supplier); {
+	for index := len(suppliers.neighbors) - 1; index >= 0; index-- {
+		supplier := suppliers.neighbors[index]
+		switch stripes := suppliers.getDemandedStripes(supplier); {
 		case stripes == 0 && !supplier.isSwarmNeighbor && !supplier.isProbe:
-			mesh.closeSupplier(supplier)
+			suppliers.closeSupplier(supplier)
 		case supplier.isEstablished && (stripes != supplier.demanded || supplier.lastDemand == 0):
-			mesh.sendDemand(supplier, stripes)
+			suppliers.sendDemand(supplier, stripes)
 		}
 	}
 }
 
 // superviseSuppliers renews standing requests, with congestion feedback.
-func (mesh *Mesh) superviseSuppliers() {
-	if server := mesh.server; server != nil && server.demanded|server.granted != 0 {
-		mesh.renewDemand(server)
+func (suppliers *supplierSet) superviseSuppliers() {
+	if server := suppliers.server; server != nil && server.demanded|server.granted != 0 {
+		suppliers.renewDemand(server)
 	}
-	for index := len(mesh.suppliers) - 1; index >= 0; index-- {
-		if supplier := mesh.suppliers[index]; supplier.isSwarmNeighbor && supplier.isEstablished && mesh.now.Sub(supplier.Link.LastReceive) > swarmTimeout {
-			mesh.closeSupplier(supplier)
+	for index := len(suppliers.neighbors) - 1; index >= 0; index-- {
+		if supplier := suppliers.neighbors[index]; supplier.isSwarmNeighbor && supplier.isEstablished && suppliers.now.Sub(supplier.Link.LastReceive) > swarmTimeout {
+			suppliers.closeSupplier(supplier)
 		} else if supplier.isEstablished {
-			mesh.renewDemand(supplier)
+			suppliers.renewDemand(supplier)
 		}
 	}
 }
 
-func (mesh *Mesh) renewDemand(supplier *Supplier) {
+func (suppliers *supplierSet) renewDemand(supplier *Supplier) {
 	interval := renewalInterval
 	switch {
 	case supplier.granted != supplier.demanded:
 		interval = max(demandRetryInterval, supplier.Link.Session.GetHandshakeRoundTrip()/2)
 	case supplier.isServer:
-	case mesh.getSupplierQueue(supplier) > congestion.QueueThreshold:
+	case suppliers.getSupplierQueue(supplier) > congestion.QueueThreshold:
 		interval = congestedFeedbackInterval
 	}
-	if mesh.now.Sub(supplier.lastDemand) >= interval {
-		mesh.sendDemand(supplier, supplier.demanded)
+	if suppliers.now.Sub(supplier.lastDemand) >= interval {
+		suppliers.sendDemand(supplier, supplier.demanded)
 	}
 }
 
-func (mesh *Mesh) sendDemand(supplier *Supplier, stripes stripe.Mask) {
-	if elapsed := mesh.now.Sub(supplier.rateStart); elapsed >= congestedFeedbackInterval {
+func (suppliers *supplierSet) sendDemand(supplier *Supplier, stripes stripe.Mask) {
+	if elapsed := suppliers.now.Sub(supplier.rateStart); elapsed >= congestedFeedbackInterval {
 		supplier.receiveRate = int(time.Duration(supplier.receivedBytes) * time.Second / elapsed)
-		supplier.rateStart, supplier.receivedBytes = mesh.now, 0
+		supplier.rateStart, supplier.receivedBytes = suppliers.now, 0
 	}
 	if supplier.isServer && stripes != supplier.demanded {
-		mesh.logLeases(stripes &^ supplier.demanded)
+		suppliers.table.logLeases(stripes &^ supplier.demanded)
 	}
-	supplier.demanded, supplier.granted, supplier.lastDemand = stripes, supplier.granted&stripes, mesh.now
+	supplier.demanded, supplier.granted, supplier.lastDemand = stripes, supplier.granted&stripes, suppliers.now
 	demand := wire.Demand{
-		Stripes: stripes, Height: mesh.getHeight(stripes), NeedsOffer: supplier.granted != stripes,
-		NeedsMaps:  supplier.isSwarmNeighbor || mesh.now < mesh.repair.mapsNeededUntil,
-		QueueDelay: mesh.getSupplierQueue(supplier), ReceiveRate: supplier.receiveRate,
+		Stripes: stripes, Height: suppliers.consumers.getHeight(stripes), NeedsOffer: supplier.granted != stripes,
+		NeedsMaps:  supplier.isSwarmNeighbor || suppliers.now < suppliers.mapsNeededUntil,
+		QueueDelay: suppliers.getSupplierQueue(supplier), ReceiveRate: supplier.receiveRate,
 	}
 	if !supplier.Link.Session.GetEndpoint().IsStream {
-		demand.MaxVideoRate = mesh.getVideoRateLimit(stripes) // TCP paces by itself, and its bursts show a wider link.
+		demand.MaxVideoRate = suppliers.getVideoRateLimit(stripes) // TCP paces by itself, and its bursts show a wider link.
 	}
-	for index := range (stripes & mesh.upload.granted).IterateIndices() {
-		demand.IsSeed = demand.IsSeed || supplier.isServer && mesh.stripes[index].planned == wire.ServerSupplier
+	for index := range (stripes & suppliers.consumers.granted).IterateIndices() {
+		demand.IsSeed = demand.IsSeed || supplier.isServer && suppliers.table.states[index].planned == wire.ServerSupplier
 	}
 	if demand.NeedsOffer {
-		demand.Since = mesh.getResumeTime(stripes &^ supplier.granted)
-		supplier.NoteRequest(mesh.now)
+		demand.Since = suppliers.table.getResumeTime(stripes &^ supplier.granted)
+		supplier.NoteRequest(suppliers.now)
 	}
-	peerlink.Send(mesh.sender, &supplier.Link, demand)
+	peerlink.Send(suppliers.sender, &supplier.Link, demand)
 }
 
 // NoteRequest records that an answer is expected from supplier.
@@ -274,87 +260,19 @@ func (supplier *Supplier) NoteRequest(now clock.Instant) {
 	}
 }
 
-// HandleSupplierPacket processes a packet from a neighbor supplier or a server.
-func (mesh *Mesh) HandleSupplierPacket(supplier *Supplier, counter uint32, plaintext []byte) {
-	if mesh.now.Sub(mesh.lastReceive) > ownStallSilence {
-		mesh.quietUntil = mesh.now.Add(stallRecovery)
-	}
-	mesh.lastReceive, supplier.AwaitingSince = mesh.now, 0
-	if !supplier.isServer {
-		mesh.unheardCount = 0
-	}
-	nack, isNewest := supplier.Link.NoteReceive(mesh.now, counter)
-	packet, wireBytes := wire.NewPacketReader(plaintext), len(plaintext)-wire.PacketHeaderBytes+peerlink.PacketOverheadBytes
-	mesh.downlink.AddPacket(mesh.now, &supplier.path, packet.Timestamp, wireBytes, int(nack.Count))
-	mesh.downlink.receivedCount, mesh.downlink.lostCount = mesh.downlink.receivedCount+1, mesh.downlink.lostCount+int32(nack.Count)
-	mesh.downlink.lastDelay = supplier.path.GetLastDelay()
-	supplier.receivedBytes += wireBytes
-	if nack.Count > 0 {
-		supplier.lastLoss = mesh.regionNow
-	}
-	hasRescues := supplier.isServer && mesh.now < mesh.repair.mapsNeededUntil
-	if nack.Count > 0 && (supplier.demanded != 0 || hasRescues && mesh.upload.hasSpareBudget) && mesh.canResend(supplier, int(nack.Count)) {
-		peerlink.Send(mesh.sender, &supplier.Link, nack)
-	}
-	for messageType, body, isPresent := packet.ReadMessage(); isPresent && !supplier.isClosed; messageType, body, isPresent = packet.ReadMessage() {
-		if mesh.handleSupplierMessage(supplier, messageType, body, isNewest) != nil {
-			mesh.counters.MalformedMessages++
-		}
-	}
-	if packet.GetError() != nil {
-		mesh.counters.MalformedMessages++
-	}
-	if len(mesh.repair.parities) > 0 && mesh.server != nil {
-		mesh.recoverChunks(mesh.server)
-	}
-}
-
-func (mesh *Mesh) handleSupplierMessage(supplier *Supplier, messageType wire.Type, body []byte, isNewest bool) error {
-	switch messageType {
-	case wire.ChunkType:
-		chunk, err := wire.ParseChunk(body)
-		if err == nil {
-			mesh.receiveChunk(supplier, chunk)
-		}
-		return err
-	case wire.ManifestType:
-		return wire.Dispatch(body, wire.ParseManifest, func(message wire.Manifest) { mesh.receiveManifest(supplier, message) })
-	case wire.OfferType:
-		return wire.Dispatch(body, wire.ParseOffer, func(offer wire.Offer) {
-			if isNewest {
-				mesh.handleOffer(supplier, offer)
-			}
-		})
-	case wire.AvailabilityType:
-		return wire.Dispatch(body, wire.ParseAvailability, func(availability wire.Availability) { mesh.handleAvailability(supplier, &availability) })
-	case wire.RefusalType:
-		return wire.Dispatch(body, wire.ParseRefusal, func(refusal wire.Refusal) { mesh.handleRefusal(supplier, refusal) })
-	case wire.DelayNoticeType:
-		return wire.Dispatch(body, wire.ParseDelayNotice, func(notice wire.DelayNotice) { mesh.handleDelayNotice(supplier, notice) })
-	case wire.GoodbyeType:
-		mesh.dropSupplier(supplier, wire.ShedFault)
-		return nil
-	default:
-		if supplier.isLocal && (messageType == wire.TrainPacketType || messageType == wire.TrainResultType) {
-			return mesh.handleTrainMessage(&supplier.Link, &supplier.train, messageType, body)
-		}
-		if !supplier.isServer {
-			return wire.ErrUnexpectedType
-		}
-		if messageType == wire.ParityType {
-			return wire.Dispatch(body, wire.ParseParity, mesh.receiveParity)
-		}
-		return mesh.config.Listener.HandleControl(supplier, messageType, body)
-	}
-}
-
-func (mesh *Mesh) handleOffer(supplier *Supplier, offer wire.Offer) {
+func (suppliers *supplierSet) handleOffer(supplier *Supplier, offer wire.Offer) {
 	supplier.granted, supplier.starving, supplier.inherited, supplier.hopCount = offer.Granted, offer.Starving, offer.Inherited, offer.HopCount
-	if supplier.isServer && supplier != mesh.server && offer.Granted != 0 && mesh.now.Sub(supplier.lastDemand) > demandRetryInterval {
-		mesh.sendDemand(supplier, 0)
+	if supplier.isServer && supplier != suppliers.server && offer.Granted != 0 && suppliers.now.Sub(supplier.lastDemand) > demandRetryInterval {
+		suppliers.sendDemand(supplier, 0)
 	}
 	if shed := offer.Shed & supplier.demanded; shed != 0 && !supplier.isServer {
-		mesh.failStripes(supplier, shed, wire.ShedFault)
-		mesh.sendDemands()
+		suppliers.failStripes(supplier, shed, wire.ShedFault)
+		suppliers.sendDemands()
 	}
+}
+
+// isSparingServer reports whether the attendee requests no rescue and no lease from server, which may be nil. One second of
+// a lease costs as much as 50 admissions, so only those that supply a relay do while the mesh grows.
+func (suppliers *supplierSet) isSparingServer(server *Supplier) bool {
+	return server == nil || server.isGrowing && suppliers.consumers.getHeight(^stripe.Mask(0)) < 2
 }

@@ -1,149 +1,124 @@
 package mesh
 
 import (
-	"math"
 	"time"
 
 	"example.com/meshrelay/internal/attendee/congestion"
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
-	"example.com/meshrelay/internal/protocol/media/stripe"
-	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
-const (
-	// feedbackLifetime is how long a report of a standing queue counts.
-	feedbackLifetime = 400 * time.Millisecond
-	// serverFeedbackLifetime spans the interval between pings.
-	serverFeedbackLifetime = 1200 * time.Millisecond
-	// The tracker books up to bookedLimitShare of the user's ceiling, and consumers are shed above grantedLimitShare.
-	// The gap absorbs a ripple of the stripes' rates, and the rest carries repairs and the headers of data channels.
-	bookedLimitShare  = 0.8
-	grantedLimitShare = 0.92
-)
+// uplinkState holds the rates at which this attendee may send, and charges the sent bytes against them.
+type uplinkState struct {
+	*sharedState
 
-// SetUploadLimit sets the user's ceiling in bytes per second: 0 for none, negative for no sharing.
-func (mesh *Mesh) SetUploadLimit(limit int) {
-	mesh.upload.limit = limit
-	mesh.shedConsumers()
+	pacer congestion.Pacer
+	// bookedUntil is the region time at which the uplink will have sent everything announced so far.
+	bookedUntil clock.Instant
+	// chargedBytes is how much of the sender's total the pacer has counted.
+	chargedBytes int64
+	controller   congestion.Controller
+	prober       congestion.Prober
+	site         sitePath
+	// limit is the user's ceiling in bytes per second: 0 for none, negative for no sharing.
+	limit int
+	// limitPacer models a link with the rate limit.
+	limitPacer congestion.Pacer
+	// serverQueueDelay is the standing queue that pings to the server showed at serverQueueTime.
+	serverQueueDelay time.Duration
+	serverQueueTime  clock.Instant
+	processor        processorState
 }
 
-// SetConserving selects brief measurements of the uplink; see wire.Status.IsConserving.
-func (mesh *Mesh) SetConserving(isConserving bool) { mesh.upload.prober.IsBrief = isConserving }
-
-// GetUplink returns the estimated uplink rate, which is 0 until measured, and the most that may be
-// booked on it, both in bytes per second.
-func (mesh *Mesh) GetUplink() (rate, limit int) {
-	if limit = int(math.Ceil(bookedLimitShare * float64(max(mesh.upload.limit, 0)))); mesh.upload.limit == 0 {
-		limit = math.MaxInt32
-	}
-	return mesh.upload.controller.GetMeasuredRate(), limit
+// sitePath is what this attendee has measured of the paths to the members of its site. They do not cross the site's link.
+type sitePath struct {
+	controller congestion.Controller
+	prober     congestion.Prober
+	// roundTrip is the least handshake round trip with a member of the site, or 0.
+	roundTrip       time.Duration
+	lastMeasurement clock.Instant
 }
 
-// NoteServerQueue reports the standing queueing delay on the round trip to the server.
-func (mesh *Mesh) NoteServerQueue(queueDelay time.Duration) {
-	if mesh.server != nil {
-		queueDelay -= mesh.server.path.GetLastDelay() // That part is the downlink's.
+// bookUplink adds byteCount to the forecast of the uplink if the bytes leave by the region time limit.
+func (uplink *uplinkState) bookUplink(consumer *Consumer, byteCount int, limit clock.Instant) (isBooked bool) {
+	// An overloaded uplink drops what is older than maxSendAge, so its backlog is never longer.
+	finish := min(max(uplink.bookedUntil, uplink.regionNow), uplink.regionNow.Add(maxSendAge)).Add(time.Duration(byteCount) * time.Second / time.Duration(uplink.getSendRate(consumer)))
+	if finish <= limit {
+		uplink.bookedUntil = finish
 	}
-	mesh.upload.serverQueueDelay, mesh.upload.serverQueueTime = queueDelay, mesh.now
-	mesh.checkCongestion(queueDelay)
+	return finish <= limit
 }
 
-// checkCongestion lowers the rate if most paths out of this attendee have a standing queue. A queue on
-// one path alone belongs to that neighbor's link.
-func (mesh *Mesh) checkCongestion(reportedDelay time.Duration) {
-	if reportedDelay <= congestion.QueueThreshold+mesh.upload.processor.GetDelayAllowance() || mesh.isDisabled(settings.CascadeDefence) {
-		return
-	}
-	mesh.checkPaths(false, reportedDelay)
-	mesh.checkPaths(true, reportedDelay)
-}
-
-// checkPaths judges the paths within the site, or those that leave it.
-func (mesh *Mesh) checkPaths(isLocal bool, reportedDelay time.Duration) {
-	upload, controller := &mesh.upload, mesh.getController(isLocal)
-	pathCount, queuedCount, receivedRate, leastDelay := 0, 0, 0, reportedDelay
-	for _, consumer := range upload.consumers {
-		if consumer.isLocal != isLocal {
-			continue
-		}
-		pathCount, receivedRate = pathCount+1, receivedRate+consumer.receiveRate
-		if consumer.queueDelay > congestion.QueueThreshold && mesh.now.Sub(consumer.lastDemand) < feedbackLifetime {
-			queuedCount, leastDelay = queuedCount+1, min(leastDelay, consumer.queueDelay)
-		}
-	}
-	isServerQueued := upload.serverQueueDelay > congestion.QueueThreshold && mesh.now.Sub(upload.serverQueueTime) < serverFeedbackLifetime
-	isCongested := isServerQueued && (queuedCount > 0 || pathCount == 0 && !isLocal) || queuedCount >= max(2, (pathCount+1)/2)
-	if isCongested && (pathCount > 0 || controller.GetMeasuredRate() > 0) && controller.NoteCongestion(mesh.now, leastDelay, receivedRate) {
-		mesh.shedConsumers()
+func (uplink *uplinkState) noteSiteRoundTrip(link *peerlink.Link) {
+	roundTrip := max(link.Session.GetHandshakeRoundTrip(), time.Millisecond)
+	if uplink.site.roundTrip == 0 || roundTrip < uplink.site.roundTrip {
+		uplink.site.roundTrip = roundTrip
 	}
 }
 
-// shedConsumers withdraws stripes until each kind of path, and the user's ceiling, carries the rest.
-// Serving fewer consumers on time beats serving all of them late.
-func (mesh *Mesh) shedConsumers() {
-	for _, isLocal := range [...]bool{false, true} {
-		mesh.shedToRate(mesh.getController(isLocal).GetPacingRate(), func(consumer *Consumer) bool { return consumer.isLocal == isLocal })
-	}
-	if mesh.upload.limit != 0 {
-		mesh.shedToRate(int(math.Floor(grantedLimitShare*float64(mesh.upload.limit))), func(*Consumer) bool { return true })
-	}
+func (uplink *uplinkState) isOnLAN() bool {
+	return uplink.site.roundTrip != 0 && uplink.site.roundTrip <= wire.MaxLANRoundTrip
 }
 
-// shedToRate withdraws stripes from the selected consumers, the lowest class and leaves first, until they take at most maxRate.
-func (mesh *Mesh) shedToRate(maxRate int, isSelected func(*Consumer) bool) {
-	upload, excess := &mesh.upload, -maxRate
-	for _, consumer := range upload.consumers {
-		if isSelected(consumer) {
-			excess += mesh.downlink.costs.getRate(consumer.granted)
-		}
-	}
-	for index := stripe.MaxCount - 1; index >= 0 && excess > 0; index-- {
-		for position := len(upload.receivers[index]) - 1; position >= 0 && excess > 0; position-- {
-			if consumer := upload.receivers[index][position]; isSelected(consumer) {
-				mesh.shedStripes(consumer, stripe.GetMask(index))
-				excess -= mesh.downlink.costs.getRate(stripe.GetMask(index))
+// handleTrainMessage processes a neighbor's TrainPacket or TrainResult.
+func (uplink *uplinkState) handleTrainMessage(link *peerlink.Link, train *peerlink.FlightReceiver, messageType wire.Type, body []byte) error {
+	if messageType == wire.TrainPacketType {
+		return wire.Dispatch(body, wire.ParseTrainPacket, func(packet wire.TrainPacket) {
+			addPacket := train.AddPacket
+			if isDataChannel(link) {
+				addPacket = train.AddFlightPacket
 			}
+			if result, isComplete := addPacket(uplink.now, packet); isComplete {
+				peerlink.Send(uplink.sender, link, result)
+			}
+		})
+	}
+	return wire.Dispatch(body, wire.ParseTrainResult, func(result wire.TrainResult) {
+		// An interim result would make the tracker plan the site as homes, and then again as a LAN.
+		if capacity := uplink.site.prober.HandleResult(uplink.now, result); capacity > 0 && !uplink.site.prober.IsRunning() {
+			uplink.site.controller.SetCapacity(uplink.now, capacity)
 		}
-	}
+	})
 }
 
-func (mesh *Mesh) shedStripes(consumer *Consumer, stripes stripe.Mask) {
-	if stripes != 0 {
-		consumer.shed |= stripes
-		mesh.setGranted(consumer, consumer.granted&^consumer.shed)
-		mesh.sendOffer(consumer)
+// getController returns the controller of the paths within the site, or of those that leave it.
+func (uplink *uplinkState) getController(isLocal bool) *congestion.Controller {
+	if isLocal {
+		return &uplink.site.controller
 	}
+	return &uplink.controller
 }
 
-// runProber sends packet trains while the uplink is otherwise idle.
-func (mesh *Mesh) runProber() {
-	upload := &mesh.upload
-	if !upload.prober.IsRunning() {
-		if !upload.controller.NeedsMeasurement(mesh.now, upload.granted != 0) {
-			return
+func (uplink *uplinkState) getPathRate(isLocal bool) int {
+	rate := uplink.getController(isLocal).GetPacingRate()
+	if limit := uplink.limit; limit > 0 {
+		if uplink.limitPacer.GetBacklog(uplink.now) >= maxLimitBacklog {
+			return min(rate, limit)
 		}
-		upload.prober.Start(mesh.now)
+		return min(rate, 2*limit) // The mean is booked; key frames need the rest.
 	}
-	server := mesh.server
-	if server == nil || upload.queuedCount > 0 || upload.limit < 0 {
-		return
-	}
-	if server.Link.Session.GetEndpoint().IsStream && !mesh.config.IsPage {
-		return // An agent on TCP uploads only within its site.
-	}
-	mesh.sender.Flush()
-	mesh.chargePacer(mesh.getPacingRate())
-	upload.prober.SendPackets(mesh.now, func(packet wire.TrainPacket) { peerlink.Send(mesh.sender, &server.Link, packet) })
-	if upload.controller.GetMeasuredRate() == 0 {
-		mesh.sender.Flush()
-		upload.chargedBytes = mesh.sender.SentBytes // No rate is known at which to charge the train.
-	}
+	return rate
 }
 
-// HandleTrainResult applies a cell's answer to a packet train.
-func (mesh *Mesh) HandleTrainResult(result wire.TrainResult) {
-	if capacity := mesh.upload.prober.HandleResult(mesh.now, result); capacity > 0 {
-		mesh.upload.controller.SetCapacity(mesh.now, capacity)
+func (uplink *uplinkState) getPacingRate() int { return uplink.getPathRate(false) }
+
+// getSendRate returns the rate at which packets to consumer occupy the uplink.
+func (uplink *uplinkState) getSendRate(consumer *Consumer) int {
+	return uplink.getPathRate(consumer.isLocal)
+}
+
+// chargePacer counts every packet sent since the last call, control packets included.
+func (uplink *uplinkState) chargePacer(rate int) {
+	if uplink.sender.SentBytes != uplink.chargedBytes {
+		byteCount := int(uplink.sender.SentBytes - uplink.chargedBytes)
+		uplink.pacer.AddBytes(uplink.now, byteCount, rate)
+		if rate != uplink.limit { // The user's ceiling is no estimate, and counts every byte.
+			uplink.pacer.LimitBacklog(uplink.now)
+		}
+		if uplink.limit > 0 {
+			uplink.limitPacer.AddBytes(uplink.now, byteCount, uplink.limit)
+		}
+		uplink.chargedBytes = uplink.sender.SentBytes
 	}
 }

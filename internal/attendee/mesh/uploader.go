@@ -3,12 +3,11 @@ package mesh
 import (
 	"time"
 
-	"example.com/meshrelay/internal/attendee/congestion"
-	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/playout"
+	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -57,85 +56,46 @@ type itemQueue struct {
 	head  int
 }
 
-// uploader is the state of the uplink and of everything sent over it.
+// uploader queues the items for consumers by priority, and sends them at the rate of the uplink.
 type uploader struct {
+	*sharedState
+	uplink *uplinkState
+
 	queuedCount int
-	// granted is the union of the consumers' stripes, and starving the stripes that are behind.
-	granted, starving stripe.Mask
-	heights           [stripe.MaxCount]uint8
-	pacer             congestion.Pacer
-	// bookedUntil is the region time at which the uplink will have sent everything announced so far.
-	bookedUntil clock.Instant
-	// hasSpareBudget is the cell's last word on whether DelayNotices may be sent.
-	hasSpareBudget bool
-	// chargedBytes is how much of the sender's total the pacer has counted.
-	chargedBytes int64
-	controller   congestion.Controller
-	queues       [queueCount]itemQueue
-	receivers    [stripe.MaxCount][]*Consumer
-
-	consumers []*Consumer
-	tickets   []ticket
-	prober    congestion.Prober
-	// limit is the user's ceiling in bytes per second: 0 for none, negative for no sharing.
-	limit int
-	// limitPacer models a link with the rate limit.
-	limitPacer congestion.Pacer
-	// serverQueueDelay is the standing queue that pings to the server showed at serverQueueTime.
-	serverQueueDelay time.Duration
-	serverQueueTime  clock.Instant
-	availability     wire.Availability
-	hasMap           bool
-
-	processor processorState
+	queues      [queueCount]itemQueue
+	// availability is the map of this tick if hasMap is true.
+	availability wire.Availability
+	hasMap       bool
 }
 
-func (mesh *Mesh) getQueueIndex(stripes stripe.Mask) int {
-	if class := mesh.store.Layout.GetClass(stripes.GetFirst()); class != stripe.AudioLevel {
+func (upload *uploader) getQueueIndex(stripes stripe.Mask) int {
+	if class := upload.store.Layout.GetClass(stripes.GetFirst()); class != stripe.AudioLevel {
 		return fallbackQueue + int(class-stripe.PictureLevel)
 	}
 	return manifestQueue
 }
 
-// forwardItem queues a verified item once for each consumer of stripes.
-func (mesh *Mesh) forwardItem(item store.Item, stripes stripe.Mask) {
-	var served stripe.Mask
-	for index := range (stripes & mesh.upload.granted).IterateIndices() {
-		queueIndex := mesh.getQueueIndex(stripe.GetMask(index))
-		for _, consumer := range mesh.upload.receivers[index] {
-			switch {
-			case consumer.granted&served != 0:
-			case !item.IsManifest() && consumer.delayed.takeKey(item.GetKey()):
-				mesh.queueItem(delayedQueue, consumer, item, wire.StandingCause)
-			default:
-				mesh.queueItem(queueIndex, consumer, item, wire.StandingCause)
-			}
-		}
-		served |= stripe.GetMask(index)
-	}
-}
-
-func (mesh *Mesh) queueItem(queueIndex int, consumer *Consumer, item store.Item, cause wire.Cause) {
+func (upload *uploader) queueItem(queueIndex int, consumer *Consumer, item store.Item, cause wire.Cause) {
 	if queueIndex == mainQueue && consumer.height == 0 {
 		queueIndex = leafMainQueue
 	}
 	if pacing := &consumer.pacing; queueIndex != manifestQueue && (pacing.IsLimited() || len(pacing.held) > 0) {
-		mesh.paceItem(queueIndex, queuedItem{consumer: consumer, item: item, cause: cause})
+		upload.paceItem(queueIndex, queuedItem{consumer: consumer, item: item, cause: cause})
 	} else {
-		mesh.appendItem(queueIndex, queuedItem{consumer: consumer, item: item, cause: cause})
+		upload.appendItem(queueIndex, queuedItem{consumer: consumer, item: item, cause: cause})
 	}
 }
 
-func (mesh *Mesh) appendItem(queueIndex int, queued queuedItem) {
-	if mesh.upload.queuedCount == maxQueuedCount {
+func (upload *uploader) appendItem(queueIndex int, queued queuedItem) {
+	if upload.queuedCount == maxQueuedCount {
 		return
 	}
-	queue := &mesh.upload.queues[queueIndex]
+	queue := &upload.queues[queueIndex]
 	if queue.head > 0 && (queue.head == len(queue.items) || len(queue.items) == cap(queue.items)) {
 		queue.items, queue.head = queue.items[:copy(queue.items, queue.items[queue.head:])], 0
 	}
 	queue.items = append(queue.items, queued)
-	mesh.upload.queuedCount++
+	upload.queuedCount++
 }
 
 func (upload *uploader) popItem(queue *itemQueue) queuedItem {
@@ -145,75 +105,35 @@ func (upload *uploader) popItem(queue *itemQueue) queuedItem {
 	return next
 }
 
-// getController returns the controller of the paths within the site, or of those that leave it.
-func (mesh *Mesh) getController(isLocal bool) *congestion.Controller {
-	if isLocal {
-		return &mesh.site.controller
-	}
-	return &mesh.upload.controller
+func (upload *uploader) getBacklog(consumer *Consumer) time.Duration {
+	return time.Duration(upload.queuedCount) * meanPacketBytes * time.Second / time.Duration(upload.uplink.getSendRate(consumer))
 }
 
-func (mesh *Mesh) getPathRate(isLocal bool) int {
-	rate := mesh.getController(isLocal).GetPacingRate()
-	if limit := mesh.upload.limit; limit > 0 {
-		if mesh.upload.limitPacer.GetBacklog(mesh.now) >= maxLimitBacklog {
-			return min(rate, limit)
-		}
-		return min(rate, 2*limit) // The mean is booked; key frames need the rest.
-	}
-	return rate
-}
-
-func (mesh *Mesh) getPacingRate() int { return mesh.getPathRate(false) }
-
-// getSendRate returns the rate at which packets to consumer occupy the uplink.
-func (mesh *Mesh) getSendRate(consumer *Consumer) int { return mesh.getPathRate(consumer.isLocal) }
-
-func (mesh *Mesh) getBacklog(consumer *Consumer) time.Duration {
-	return time.Duration(mesh.upload.queuedCount) * meanPacketBytes * time.Second / time.Duration(mesh.getSendRate(consumer))
-}
-
-// chargePacer counts every packet sent since the last call, control packets included.
-func (mesh *Mesh) chargePacer(rate int) {
-	if upload := &mesh.upload; mesh.sender.SentBytes != upload.chargedBytes {
-		byteCount := int(mesh.sender.SentBytes - upload.chargedBytes)
-		upload.pacer.AddBytes(mesh.now, byteCount, rate)
-		if rate != upload.limit { // The user's ceiling is no estimate, and counts every byte.
-			upload.pacer.LimitBacklog(mesh.now)
-		}
-		if upload.limit > 0 {
-			upload.limitPacer.AddBytes(mesh.now, byteCount, upload.limit)
-		}
-		upload.chargedBytes = mesh.sender.SentBytes
-	}
-}
-
-func (mesh *Mesh) drainQueues() {
-	upload := &mesh.upload
+func (upload *uploader) drainQueues() {
 	for index := range upload.queues {
 		for queue := &upload.queues[index]; queue.head < len(queue.items); {
-			if !upload.pacer.CanSend(mesh.now) {
+			if !upload.uplink.pacer.CanSend(upload.now) {
 				return
 			}
 			next := upload.popItem(queue)
-			mesh.sendQueuedItem(next)
+			upload.sendQueuedItem(next)
 			if queue.head == len(queue.items) || queue.items[queue.head].consumer != next.consumer {
-				mesh.sender.Flush()
+				upload.sender.Flush()
 			}
-			mesh.chargePacer(mesh.getSendRate(next.consumer))
+			upload.uplink.chargePacer(upload.uplink.getSendRate(next.consumer))
 		}
 	}
 }
 
 // findSendableData returns nil for an item that has expired or is no longer requested.
-func (mesh *Mesh) findSendableData(queued queuedItem) (data []byte) {
+func (upload *uploader) findSendableData(queued queuedItem) (data []byte) {
 	consumer, stripes := queued.consumer, stripe.Manifests
 	if !queued.item.IsManifest() {
 		key := queued.item.GetKey()
-		if entry := mesh.store.FindEntry(key); entry != nil && mesh.regionNow.Sub(entry.CaptureTime) < maxSendAge+mesh.store.GetChunkGrace(key) {
+		if entry := upload.store.FindEntry(key); entry != nil && upload.regionNow.Sub(entry.CaptureTime) < maxSendAge+upload.store.GetChunkGrace(key) {
 			data, stripes = entry.Body, entry.Stripes
 		}
-	} else if record := mesh.store.FindRecord(queued.item); record != nil && mesh.regionNow.Sub(record.End) < maxSendAge {
+	} else if record := upload.store.FindRecord(queued.item); record != nil && upload.regionNow.Sub(record.End) < maxSendAge {
 		data = record.Encoded
 	}
 	if consumer.isClosed || queued.cause == wire.StandingCause && consumer.granted&stripes == 0 {
@@ -222,8 +142,8 @@ func (mesh *Mesh) findSendableData(queued queuedItem) (data []byte) {
 	return data
 }
 
-func (mesh *Mesh) sendQueuedItem(queued queuedItem) {
-	consumer, data := queued.consumer, mesh.findSendableData(queued)
+func (upload *uploader) sendQueuedItem(queued queuedItem) {
+	consumer, data := queued.consumer, upload.findSendableData(queued)
 	if data == nil {
 		return
 	}
@@ -233,43 +153,80 @@ func (mesh *Mesh) sendQueuedItem(queued queuedItem) {
 		}
 		consumer.repairCredit = min(consumer.repairCredit+1, maxRepairCredit)
 	}
-	mesh.sender.SendItem(&consumer.link, queued.item, data, queued.cause)
-	mesh.counters.UploadedBytes += int64(len(data))
-	if consumer.needsMaps && mesh.now.Sub(consumer.lastMap) >= mapInterval && mesh.sender.GetFreeBytes(&consumer.link) >= maxMapBytes {
-		mesh.sendMap(consumer)
+	upload.sender.SendItem(&consumer.link, queued.item, data, queued.cause)
+	upload.counters.UploadedBytes += int64(len(data))
+	if consumer.needsMaps && upload.now.Sub(consumer.lastMap) >= mapInterval && upload.sender.GetFreeBytes(&consumer.link) >= maxMapBytes {
+		upload.sendMap(consumer)
 	}
 }
 
-func (mesh *Mesh) getSwarmMapInterval() time.Duration {
-	return time.Duration(len(mesh.upload.consumers)*swarmMapBytes*swarmMapDivisor) * time.Second / time.Duration(mesh.getPacingRate())
-}
-
 // sendMap builds the availability map at most once per tick.
-func (mesh *Mesh) sendMap(consumer *Consumer) {
-	availability := &mesh.upload.availability
-	if !mesh.upload.hasMap {
-		mesh.upload.hasMap, availability.ManifestEnd, availability.StreamCount = true, mesh.store.Coverage.NewestEnd, 0
-		for index := 0; index < len(mesh.store.Tracks) && availability.StreamCount < wire.MaxMapStreamCount; index++ {
-			if streamMap := mesh.mapTrack(&mesh.store.Tracks[index]); streamMap.Held != 0 {
+func (upload *uploader) sendMap(consumer *Consumer) {
+	availability := &upload.availability
+	if !upload.hasMap {
+		upload.hasMap, availability.ManifestEnd, availability.StreamCount = true, upload.store.Coverage.NewestEnd, 0
+		for index := 0; index < len(upload.store.Tracks) && availability.StreamCount < wire.MaxMapStreamCount; index++ {
+			if streamMap := upload.mapTrack(&upload.store.Tracks[index]); streamMap.Held != 0 {
 				availability.Streams[availability.StreamCount] = streamMap
 				availability.StreamCount++
 			}
 		}
 	}
-	consumer.lastMap = mesh.now
-	peerlink.Send(mesh.sender, &consumer.link, availability)
+	consumer.lastMap = upload.now
+	peerlink.Send(upload.sender, &consumer.link, availability)
 }
 
 // mapTrack lists the held chunks of a video track that can still be played on time.
-func (mesh *Mesh) mapTrack(track *store.Track) wire.StreamMap {
+func (upload *uploader) mapTrack(track *store.Track) wire.StreamMap {
 	streamMap := wire.StreamMap{Newest: media.NewChunkKey(track.Stream, track.End-1)}
 	for offset := uint32(0); offset < min(track.End-track.First, 64) && track.Stream.Kind != media.Audio; offset++ {
 		if entry := track.GetEntry(track.End - 1 - offset); entry != nil && entry.Body != nil {
-			if mesh.regionNow.Sub(entry.CaptureTime) > mesh.playoutDelay {
+			if upload.regionNow.Sub(entry.CaptureTime) > upload.playoutDelay {
 				break
 			}
 			streamMap.Held |= 1 << offset
 		}
 	}
 	return streamMap
+}
+
+// promoteDelayedChunks moves the delayed copies that no Cancel has followed in time ahead of other main video.
+// The server has refused them, and the frames after them cannot be decoded without them.
+func (upload *uploader) promoteDelayedChunks() {
+	for queue := &upload.queues[delayedQueue]; queue.head < len(queue.items); {
+		entry := upload.store.FindEntry(queue.items[queue.head].item.GetKey())
+		if entry != nil && upload.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit {
+			return
+		}
+		if queued := upload.popItem(queue); entry != nil {
+			upload.queueItem(thumbnailQueue, queued.consumer, queued.item, queued.cause)
+		}
+	}
+}
+
+func (upload *uploader) handleChunkRequest(consumer *Consumer, request wire.ChunkRequest) {
+	refusal := wire.Refusal{Reason: wire.Unavailable, RetryAfter: neighborRetryHint, Key: request.Key}
+	if entry := upload.store.FindEntry(request.Key); entry != nil && entry.Body != nil && entry.Stripes != 0 {
+		if refusal.Reason = wire.OverBudget; upload.getBacklog(consumer) < maxRequestBacklog && upload.queueRepair(consumer, store.GetChunkItem(request.Key), wire.RequestCause) {
+			return
+		}
+	}
+	if !upload.isDisabled(settings.StaleMapDefence) {
+		peerlink.Send(upload.sender, &consumer.link, refusal)
+	}
+}
+
+// queueRepair sends item ahead of standing video. A consumer with standing requests pays with credit, so
+// that it cannot take the uplink from the others.
+func (upload *uploader) queueRepair(consumer *Consumer, item store.Item, cause wire.Cause) bool {
+	if upload.uplink.limit < 0 || consumer.allowed != 0 && consumer.repairCredit < chunksPerRepair {
+		return false
+	}
+	consumer.repairCredit = max(consumer.repairCredit-chunksPerRepair, 0)
+	if item.IsManifest() {
+		upload.queueItem(manifestQueue, consumer, item, cause)
+	} else {
+		upload.queueItem(repairQueue, consumer, item, cause)
+	}
+	return true
 }

@@ -50,7 +50,7 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "skipping verification", file: "attendee/mesh/receive.go", expectedProblem: "wrong_chunk",
-		original:    "mesh.env.Suite.ComputeDigest(chunk.Body) != entry.Digest",
+		original:    "receiver.env.Suite.ComputeDigest(chunk.Body) != entry.Digest",
 		replacement: "false",
 	},
 	{

@@ -1,0 +1,52 @@
+package mesh
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+)
+
+func TestConsumerSetSendsToRelaysFirst(t *testing.T) {
+	var consumers consumerSet
+	leaf, relay, base := &Consumer{}, &Consumer{height: 1}, stripe.GetMask(stripe.Base)
+	consumers.setGranted(leaf, base)
+	consumers.setGranted(relay, base)
+	if height := consumers.getHeight(base); height != 2 || !slices.Equal(consumers.receivers[stripe.Base], []*Consumer{relay, leaf}) {
+		t.Errorf("the height is %d and the receivers are %v, expected 2 and the relay before the leaf", height, consumers.receivers[stripe.Base])
+	}
+	consumers.setGranted(relay, 0)
+	if height := consumers.getHeight(base); height != 1 {
+		t.Errorf("the height is %d with only a leaf, expected 1", height)
+	}
+}
+
+func TestStripeTableLeasesManifestsOnlyWithoutAWorkingPath(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		second     stripeState
+		needsLease bool
+	}{
+		"absent":     {stripeState{}, true},
+		"delivering": {stripeState{hasDelivered: true}, false},
+		"stalled":    {stripeState{hasDelivered: true, stallTime: 1}, true},
+		"leased":     {stripeState{isLeased: true}, false},
+	} {
+		table := stripeTable{sharedState: &sharedState{}}
+		table.states[stripe.SecondBase] = testCase.second
+		if needsLease := table.needsLease(stripe.Base); needsLease != testCase.needsLease {
+			t.Errorf("needsLease is %t with the second path %s, expected %t", needsLease, name, testCase.needsLease)
+		}
+	}
+}
+
+func TestUplinkBooksOnlyBytesThatLeaveByTheirDeadline(t *testing.T) {
+	uplink := uplinkState{sharedState: &sharedState{}}
+	byteCount, deadline := uplink.getPacingRate()/10, clock.Instant(0).Add(250*time.Millisecond)
+	for index, expected := range []bool{true, true, false} {
+		if isBooked := uplink.bookUplink(&Consumer{}, byteCount, deadline); isBooked != expected {
+			t.Errorf("booking %d of 100 ms with a deadline of 250 ms returned %t, expected %t", index, isBooked, expected)
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package mesh
+
+import "example.com/meshrelay/internal/protocol/media/stripe"
+
+// StartAfterWaiting prepares for the first suppliers of an attendee that had to wait for admission. Its cell is short of
+// budget and its suppliers are new too, so it gives them grantTimeout before it asks the server, and asks for nothing old.
+func (mesh *Mesh) StartAfterWaiting() {
+	retryTime := mesh.now.Add(grantTimeout)
+	mesh.store.Coverage.DropBefore(mesh.regionNow)
+	for index := range mesh.table.states {
+		mesh.table.states[index].leaseRetryTime = retryTime
+	}
+	for class := range mesh.suppliers.retryTimes {
+		mesh.suppliers.retryTimes[class] = retryTime
+	}
+}
+
+// SetGrowing takes wire.Status.IsGrowing of server.
+func (mesh *Mesh) SetGrowing(server *Supplier, isGrowing bool) {
+	if server.isGrowing != isGrowing {
+		server.isGrowing = isGrowing
+		mesh.suppliers.sendDemands()
+	}
+}
+
+// SetSpareBudget tells whether the cell can pay for the chunks that this attendee would deliver late.
+func (mesh *Mesh) SetSpareBudget(hasSpareBudget bool) { mesh.hasSpareBudget = hasSpareBudget }
+
+// LimitDownlink stops receiving and relaying the stripes that level does not need, without waiting for the tracker.
+// stripe.FullLevel excludes nothing. Suppliers and repairs keep under limit bytes per second, unless that is 0.
+func (mesh *Mesh) LimitDownlink(level stripe.Level, limit int) {
+	mesh.downlink.level, mesh.downlink.limit = level, limit
+	var excluded stripe.Mask
+	if level < stripe.FullLevel {
+		excluded = ^mesh.store.Layout.GetLevelStripes(level)
+	}
+	if excluded == mesh.downlink.excluded {
+		return
+	}
+	if excluded&^mesh.downlink.excluded != 0 {
+		mesh.downlink.WaitForDrain(mesh.now.Add(mesh.downlink.lastDelay + mesh.serverRoundTrip + drainMargin))
+	}
+	mesh.downlink.excluded = excluded
+	mesh.table.tracked &^= excluded
+	for index := range excluded.IterateIndices() {
+		state := &mesh.table.states[index]
+		*state = stripeState{planned: state.planned, assignTime: state.assignTime, lag: initialLag}
+	}
+	for _, consumer := range mesh.consumers.connected {
+		mesh.consumers.shedStripes(consumer, consumer.granted&excluded&^stripe.Manifests)
+	}
+	mesh.suppliers.sendDemands()
+}
+
+// SetSiteCongested takes wire.Status.IsSiteCongested of the primary server.
+func (mesh *Mesh) SetSiteCongested(isCongested bool) {
+	if isCongested {
+		mesh.supervisor.backoff.congestionEnd = mesh.now.Add(congestionMemory)
+	}
+}
+
+// SetUploadLimit sets the user's ceiling in bytes per second: 0 for none, negative for no sharing.
+func (mesh *Mesh) SetUploadLimit(limit int) {
+	mesh.uplink.limit = limit
+	mesh.consumers.shedConsumers()
+}

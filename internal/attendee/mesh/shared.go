@@ -1,0 +1,45 @@
+package mesh
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/store"
+)
+
+// sharedState is the time of the current event, the media and the configuration, which every component of a Mesh uses.
+type sharedState struct {
+	now, regionNow                clock.Instant
+	region                        clock.Region
+	store                         *store.Store
+	sender                        *peerlink.Sender
+	playoutDelay, serverRoundTrip time.Duration
+	// activeSince is when manifests last changed from idle to active, and 0 while they are idle.
+	activeSince clock.Instant
+	// manifestInterval and signer come from the newest manifest.
+	manifestInterval time.Duration
+	signer           uint8
+	// hasSpareBudget is the cell's last word on whether DelayNotices may be sent.
+	hasSpareBudget bool
+	counters       Counters
+	env            node.Environment
+	config         Config
+}
+
+func (shared *sharedState) isDisabled(defence string) bool {
+	return shared.config.Settings.DisabledDefence == defence
+}
+
+// isSupplierAccountable is false for a chunk that was late at the source, and during a very large frame.
+func (shared *sharedState) isSupplierAccountable(entry *store.Entry) bool {
+	return entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && shared.store.GetGrace() == 0
+}
+
+func (shared *sharedState) getSilence(supplier *Supplier) time.Duration {
+	if supplier.granted&supplier.demanded == 0 || shared.activeSince == 0 {
+		return 0
+	}
+	return shared.now.Sub(max(supplier.Link.LastReceive, shared.activeSince))
+}

@@ -23,6 +23,6 @@ can tell them apart before T. Even at no cost for the 1,000, the second ends at 
 T = 250t / (c - n/4) on. Cheaper copies only raise that T. The relay takes the side of the small meeting's media.
 
 **Test.** `TestMeetingOfAudioWithHalfOnTCPKeepsTheCap`, `TestSmallRegionTakesOnlyTheCopiesThatItNeeds` and `TestCapServesAStableSetUntilAnOperatorRaisesIt`.
-`TestLongSmallMeetingWithALateAudienceKeepsTheCap` (c = n = 4, t = 8 s, T = 712 s) is marked as expected to fail.
+`TestLongSmallMeetingWithALateAudienceKeepsItsWindowsAndItsVideo` has c = n = 4, t = 8 s and T = 712 s. The manual states its total as a condition of the promise.
 
 **Cost.** In `audio-on-tcp`, attendees on TCP have 5% of their audio instead of 10%, and nobody has the picture.

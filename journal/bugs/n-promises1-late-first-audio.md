@@ -17,3 +17,4 @@
 **The third cause has no fix.** Some instruction follows the last clock reading. A run that is suspended there and one that is not have read
 the same values, so both hand the frame over. At a load average of 200 on 32 cores, 1 of 834,129 frames was late: 506 ms old at the reading, and handed
 over 37 ms later. None was over 513 ms old at its reading.
+The manual states this as a condition. `TestPreemptionAfterAnyClockReadingPlaysAtMostOneLateFrame` shows that later frames are skipped.

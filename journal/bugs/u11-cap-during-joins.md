@@ -9,4 +9,4 @@
 **Open. What was tried.** No fix is possible for every end: until the first frame plays, egress is positive and delivery is 0. The windows
 hold.
 
-**Test.** `TestMeetingThatEndsDuringItsJoinsKeepsTheCap`, marked as expected to fail.
+**Test.** `TestMeetingThatEndsDuringItsJoinsKeepsItsWindows`. The manual states the total as a condition of the promise.

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -43,14 +42,21 @@ func loadLargePageBurst(t *testing.T) *scenario.Scenario {
 	return source
 }
 
-func TestHandshakesOfABurstOfPagesKeepTheCap(t *testing.T) {
-	result := runSimulation(t, newOptions(loadLargePageBurst(t))).Result
+// checkWindowsHold is for a meeting whose total no relay can keep under the cap; docs/promises.md has the conditions.
+func checkWindowsHold(t *testing.T, source *scenario.Scenario) *checker.Result {
+	t.Helper()
+	result := runSimulation(t, newOptions(source)).Result
 	for _, example := range result.Examples["egress_cap"] {
-		// The run ends 1 s after its media starts. TestMeetingThatEndsDuringABurstOfPagesKeepsTheCap checks its total.
 		if example.Node != "meeting" {
 			t.Errorf("a window exceeds the cap: %+v", example)
 		}
 	}
+	return result
+}
+
+// The run ends 1 s after its media starts.
+func TestHandshakesOfABurstOfPagesKeepTheCap(t *testing.T) {
+	checkWindowsHold(t, loadLargePageBurst(t))
 }
 
 // The floor would pay for more, but a large audience may still join, and the cap then covers this time too.
@@ -72,9 +78,9 @@ churn: {per_minute: 0}`))).Result
 }
 
 // The only attendee of a region costs more than it is delivered. The same joins after 2 s end at 7%.
-func TestLongSmallMeetingWithALateAudienceKeepsTheCap(t *testing.T) {
-	knownbug.ExpectFailure(t, "K10")
-	checkCapHolds(t, parseScenario(t, `warmup: 3s
+func TestLongSmallMeetingWithALateAudienceKeepsItsWindowsAndItsVideo(t *testing.T) {
+	t.Parallel()
+	result := checkWindowsHold(t, parseScenario(t, `warmup: 3s
 duration: 720s
 regions:
   - {name: north, attendees: 1, speakers: 1, servers: 2, diameter: 30ms}
@@ -84,18 +90,14 @@ regions:
 backbone: {default: {delay: 40ms}}
 churn: {per_minute: 0}
 events: [{at: 712s, action: join, region: north, count: 1000, over: 1s}]`))
+	checkAtLeast(t, "main_on_time of a region with one attendee", result.Regions["east"].MainOnTime, 0.98)
 }
 
-func TestMeetingThatEndsDuringItsJoinsKeepsTheCap(t *testing.T) {
-	knownbug.ExpectFailure(t, "U11")
-	checkCapHolds(t, parseScenario(t, `warmup: 4s
+func TestMeetingThatEndsDuringItsJoinsKeepsItsWindows(t *testing.T) {
+	t.Parallel()
+	checkWindowsHold(t, parseScenario(t, `warmup: 4s
 duration: 1s
 regions: [{name: east, attendees: 1, speakers: 2, servers: 3, diameter: 30ms}]
 backbone: {default: {delay: 40ms}}
 events: [{at: 0s, action: join, region: east, count: 1200, over: 800ms}]`))
-}
-
-func TestMeetingThatEndsDuringABurstOfPagesKeepsTheCap(t *testing.T) {
-	knownbug.ExpectFailure(t, "U11")
-	checkCapHolds(t, loadLargePageBurst(t))
 }

@@ -56,9 +56,7 @@ func (command *recordingExportCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	for _, problem := range summary.Problems {
-		fmt.Fprintln(os.Stderr, "Warning:", problem)
-	}
+	printProblems(summary.Verdict)
 	if command.RawChunks {
 		fmt.Println(filepath.Join(command.Out, export.ChunksDirectory))
 	}
@@ -71,20 +69,16 @@ func (command *recordingExportCommand) Run(ctx context.Context) error {
 	if len(summary.Withheld) > 0 && !command.IncludeWithheld {
 		fmt.Fprintln(os.Stderr, "To get the withheld parts, export again with every server, or with --include-withheld and review them.")
 	}
-	if !summary.IsComplete {
-		return fmt.Errorf("read %d chunks, but cannot prove that the files have all saved media that was on air", summary.ChunkCount)
+	if summary.IsComplete {
+		fmt.Fprintf(os.Stderr, "Exported every saved chunk: %d chunks, %v on air.\n", summary.ChunkCount, time.Duration(summary.DurationSeconds)*time.Second)
 	}
-	fmt.Fprintf(os.Stderr, "Exported every saved chunk: %d chunks, %v on air.\n", summary.ChunkCount, time.Duration(summary.DurationSeconds)*time.Second)
-	if summary.DependsOnBackup {
-		fmt.Fprintln(os.Stderr, "A directory has what was saved until it was copied, and nothing that an offline speaker has sent since.")
-	}
-	return nil
+	return checkStatus(summary.Status, fmt.Sprintf("the export of %d chunks", summary.ChunkCount))
 }
 
 func (command *recordingExportCommand) openArchive(ctx context.Context) (*archive.Archive, error) {
 	var sources []archive.Source
 	for _, directory := range command.DataDirectory {
-		sources = append(sources, archive.DirectorySource{Name: directory, Files: os.DirFS(directory), IsPossibleBackup: true})
+		sources = append(sources, archive.DirectorySource{Name: directory, Files: os.DirFS(directory)})
 	}
 	if command.Link == "" {
 		if len(sources) == 0 || command.Meeting == "" {

@@ -96,7 +96,11 @@ func (run *meeting) getDirectorySources(indexes ...int) (sources []archive.Sourc
 }
 
 func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
-	getServers := func(run *meeting) []archive.Source { return toSources(run.serveRecordings(auth.Producer, "all-hands")) }
+	t.Parallel()
+	getServers := func(run *meeting) []archive.Source {
+		run.endMeeting()
+		return toSources(run.serveRecordings(auth.Producer, "all-hands"))
+	}
 	emptyDisk := func(server *recordingtest.Server) {
 		server.ReplaceDisk(nil)
 		server.StartProcess()
@@ -122,11 +126,15 @@ func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
 			run.RunFor(5 * time.Second)
 			return getServers(run)
 		}, "missing unconfirmed reconciled", false},
-		{"all directories", func(run *meeting) []archive.Source { return run.getDirectorySources(0, 1, 2) }, "unconfirmed unconfirmed unconfirmed", true},
-		{"one directory twice", func(run *meeting) []archive.Source { return run.getDirectorySources(1, 1, 2) }, "missing unconfirmed unconfirmed", false},
+		{"all directories", func(run *meeting) []archive.Source {
+			run.endMeeting()
+			return run.getDirectorySources(0, 1, 2)
+		}, "unconfirmed unconfirmed unconfirmed", true},
+		{"directories from before the end", func(run *meeting) []archive.Source { return run.getDirectorySources(1, 1, 2) }, "missing unconfirmed unconfirmed", false},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
+			t.Parallel()
 			run := startMeeting(t, 10, 3, 2, 1100)
 			run.LossShare = 0.01
 			run.RunFor(14 * time.Second)
@@ -137,7 +145,7 @@ func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
 			for _, server := range report.Servers {
 				states = append(states, string(server.State))
 			}
-			if strings.Join(states, " ") != testCase.expectedStates || report.IsComplete != testCase.expectedIsComplete || report.GapChunkCount != 0 {
+			if strings.Join(states, " ") != testCase.expectedStates || (report.Status == archive.Complete) != testCase.expectedIsComplete || report.GapChunkCount != 0 {
 				t.Errorf("report is %+v, expected states %q, IsComplete %t and no gaps", report, testCase.expectedStates, testCase.expectedIsComplete)
 			}
 		})
@@ -168,6 +176,7 @@ func TestArchiveReplacesCorruptRecordsFromAnotherServer(t *testing.T) {
 	run := startMeeting(t, 11, 2, 2, 1100)
 	run.RunFor(14 * time.Second)
 	run.finishPublishing(time.Second)
+	run.endMeeting()
 	name := segment.FileName{Meeting: segment.GetMeetingID("all-hands"), Type: segment.SegmentFile}.String()
 	for index, server := range run.Servers {
 		snapshot := server.Disk.TakeSnapshot()
@@ -176,7 +185,7 @@ func TestArchiveReplacesCorruptRecordsFromAnotherServer(t *testing.T) {
 		server.ReplaceDisk(snapshot)
 		found, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
 		hasIntactCopy := index == 0
-		if slices.Equal(found, run.published) != hasIntactCopy || report.IsComplete != hasIntactCopy {
+		if slices.Equal(found, run.published) != hasIntactCopy || (report.Status == archive.Complete) != hasIntactCopy {
 			t.Errorf("with %d of 2 copies corrupt the report is %+v, expected IsComplete %t", index+1, report, hasIntactCopy)
 		}
 	}
@@ -223,8 +232,8 @@ func TestListingTellsWhetherTheServerRunsAnotherMeeting(t *testing.T) {
 	for name, expected := range map[string]bool{"all-hands": false, "earlier": true} {
 		listing, err := server.ListFiles(t.Context(), name)
 		testutil.CheckNoError(t, err)
-		if listing.IsReplaced != expected {
-			t.Errorf("IsReplaced of meeting %q is %t, expected %t", name, listing.IsReplaced, expected)
+		if listing.IsOver != expected {
+			t.Errorf("IsOver of meeting %q is %t, expected %t", name, listing.IsOver, expected)
 		}
 	}
 }

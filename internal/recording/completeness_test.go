@@ -1,6 +1,7 @@
 package recording_test
 
 import (
+	"context"
 	"io"
 	"io/fs"
 	"slices"
@@ -54,6 +55,7 @@ func TestUnreadableBlockCostsOnlyItsRecords(t *testing.T) {
 	run := startMeeting(t, 43, 2, 2, 1100)
 	run.RunFor(14 * time.Second)
 	run.finishPublishing(time.Second)
+	run.endMeeting()
 	run.wrapFiles = func(index int, files fs.FS) fs.FS {
 		return badBlockFS{FS: files, offset: int64(10+10*index) * blockBytes}
 	}
@@ -64,7 +66,7 @@ func TestUnreadableBlockCostsOnlyItsRecords(t *testing.T) {
 	for _, sources := range [][]archive.Source{directories, toSources(run.serveRecordings(auth.Operator, "any"))} {
 		found, report := run.readArchive(sources)
 		run.requireSubset("exported chunks", run.published, found)
-		if !report.IsComplete || !strings.Contains(strings.Join(report.Problems, "\n"), syscall.EIO.Error()) {
+		if report.Status != archive.Complete || !strings.Contains(strings.Join(report.Problems, "\n"), syscall.EIO.Error()) {
 			t.Errorf("report is %+v, expected a complete one that names the read error", report)
 		}
 	}
@@ -74,6 +76,7 @@ func TestOldDirectoryDoesNotHideAnAddedRegion(t *testing.T) {
 	run := startMeeting(t, 44, 3, 1, 100)
 	run.RunFor(3 * time.Second)
 	run.finishPublishing(2 * time.Second)
+	run.endMeeting()
 	sources := run.getDirectorySources(0)
 	for _, server := range run.Servers {
 		files := server.Disk.TakeSnapshot()
@@ -84,9 +87,18 @@ func TestOldDirectoryDoesNotHideAnAddedRegion(t *testing.T) {
 		sources = append(sources, archive.DirectorySource{Files: files.GetFS()})
 	}
 	_, report := run.readArchive(sources)
-	if report.IsComplete || !slices.ContainsFunc(report.Problems, func(text string) bool { return strings.HasPrefix(text, "region added") }) {
+	if report.Status == archive.Complete || !slices.ContainsFunc(report.Problems, func(text string) bool { return strings.HasPrefix(text, "region added") }) {
 		t.Errorf("report is %+v, expected an incomplete one that names the region added", report)
 	}
+}
+
+// runningSource lists a directory as its running server does.
+type runningSource struct{ archive.DirectorySource }
+
+func (source runningSource) ListFiles(ctx context.Context, meeting string) (archive.Listing, error) {
+	listing, err := source.DirectorySource.ListFiles(ctx, meeting)
+	listing.IsRunning = true
+	return listing, err
 }
 
 func TestRegionThatWasAddedAfterAMeetingIsNotPartOfIt(t *testing.T) {
@@ -97,7 +109,7 @@ func TestRegionThatWasAddedAfterAMeetingIsNotPartOfIt(t *testing.T) {
 	identity.Region, identity.Regions = 1, append(identity.Regions, segment.RegionNames{Name: "added", Servers: []string{"added-1"}})
 	files := disk.Snapshot{segment.IdentityFileName: segment.EncodeIdentity(identity)}
 	for _, expectedCount := range []int{1, 2} {
-		recording, err := archive.Open(t.Context(), "all-hands", append(run.getDirectorySources(0, 1), archive.DirectorySource{Files: files.GetFS()}))
+		recording, err := archive.Open(t.Context(), "all-hands", append(run.getDirectorySources(0, 1), runningSource{archive.DirectorySource{Files: files.GetFS()}}))
 		testutil.CheckNoError(t, err)
 		if regions := recording.GetRegions(); len(regions) != expectedCount {
 			t.Errorf("with %d files in the added region the regions are %v, expected %d", len(files), regions, expectedCount)
@@ -137,8 +149,9 @@ func TestHistoryThatOnlyALostDiskHadIsNotMissing(t *testing.T) {
 	run.RunFor(time.Second)
 	run.Servers[1].Disk.IsFull, run.Servers[2].Disk.IsFull = false, false
 	run.RunFor(15 * time.Second)
+	run.endMeeting()
 	_, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
-	if status := run.Servers[1].Store.GetStatus(run.Now); !report.IsComplete || status.MissingChunkCount > 0 {
+	if status := run.Servers[1].Store.GetStatus(run.Now); report.Status != archive.Complete || status.MissingChunkCount > 0 {
 		t.Errorf("the problems are %q with %d missing chunks, expected none", report.Problems, status.MissingChunkCount)
 	}
 }

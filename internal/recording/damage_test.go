@@ -104,7 +104,7 @@ func TestLossOfTheOnlyCopyMakesTheExportIncomplete(t *testing.T) {
 			for _, missing := range report.Missing {
 				reportedCount += missing.ChunkCount
 			}
-			if (lostCount == 0) != (kind == "flipped header bit") || report.IsComplete != (lostCount == 0) || reportedCount != lostCount {
+			if (lostCount == 0) != (kind == "flipped header bit") || (report.Status == archive.Incomplete) != (lostCount > 0) || reportedCount != lostCount {
 				t.Errorf("%s: %d chunks are lost and the report is %+v, expected it to list exactly those", stage, lostCount, report)
 			}
 			return lostCount
@@ -138,8 +138,8 @@ func TestDamagedIdentityIsReportedAndRestored(t *testing.T) {
 		files := server.Disk.TakeSnapshot()
 		files[segment.IdentityFileName] = damaged
 		server.ReplaceDisk(files)
-		if _, report := run.readArchive(run.getDirectorySources(0, 1)); !report.IsComplete {
-			t.Errorf("with identity %q the report is %+v, expected a complete one", damaged, report)
+		if _, report := run.readArchive(run.getDirectorySources(0, 1)); report.Status != archive.Unverified {
+			t.Errorf("with identity %q the report is %+v, expected nothing missing", damaged, report)
 		}
 		if index == 2 {
 			server.StartProcess()
@@ -163,15 +163,17 @@ func TestSpeakerRevealsTheLossOfEveryDisk(t *testing.T) {
 	run.RunFor(4 * time.Second)
 	run.finishPublishing(time.Second)
 	_, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
-	if report.IsComplete || !strings.Contains(strings.Join(report.Problems, "\n"), "of speaker 1's audio stream are missing") {
+	if report.Status != archive.Incomplete || !strings.Contains(strings.Join(report.Problems, "\n"), "of speaker 1's audio stream are missing") {
 		t.Errorf("report is %+v, expected it to be incomplete and to name the speaker's audio", report)
 	}
 }
 
-func TestUnreadableSegmentsMakeTheExportIncompleteUntilTheyAreRead(t *testing.T) {
+func TestUnreadableSegmentsPreventACompleteExportUntilTheyAreRead(t *testing.T) {
+	t.Parallel()
 	run := recordTwoSegments(t, 3)
 	run.Speakers[0].KillProcess()
 	run.Speakers[1].KillProcess()
+	run.endMeeting()
 	prefix := strings.TrimSuffix(getSegmentName(0).String(), "seg") // It covers the index and the ledger too.
 	for _, server := range run.Servers {
 		server.UnreadablePrefix = prefix
@@ -179,8 +181,8 @@ func TestUnreadableSegmentsMakeTheExportIncompleteUntilTheyAreRead(t *testing.T)
 	}
 	run.RunFor(3 * time.Second)
 	_, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
-	if report.IsComplete || !strings.Contains(strings.Join(report.Problems, "\n"), "00000000.seg: permission denied") {
-		t.Errorf("report is %+v, expected it to be incomplete and to give the cause", report)
+	if report.Status == archive.Complete || !strings.Contains(strings.Join(report.Problems, "\n"), "00000000.seg: permission denied") {
+		t.Errorf("report is %+v, expected it not to be complete and to give the cause", report)
 	}
 	if status := run.Servers[0].Store.GetStatus(run.Now); status.Health != recording.Incomplete || status.UnreadableFileCount != 1 {
 		t.Errorf("status is %+v, expected health %q and 1 unreadable file", status, recording.Incomplete)
@@ -190,7 +192,7 @@ func TestUnreadableSegmentsMakeTheExportIncompleteUntilTheyAreRead(t *testing.T)
 	}
 	run.RunFor(4 * time.Second)
 	found, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
-	if !report.IsComplete || !slices.Equal(found, run.published) {
+	if report.Status != archive.Complete || !slices.Equal(found, run.published) {
 		t.Errorf("report is %+v, expected every chunk once the files are readable", report)
 	}
 }

@@ -170,7 +170,7 @@ func TestMeetingIsRecordedAfterItsSoundCheckWasDeleted(t *testing.T) {
 	run.finishPublishing(4 * time.Second)
 	run.requireOnlyPublishedChunks()
 	found, report := run.readArchive(append(run.getDirectorySources(0, 1, 2), archive.DirectorySource{Files: oldDisk.GetFS()}))
-	if !slices.Equal(found, run.published) || !report.IsComplete || report.GapChunkCount != 0 {
+	if !slices.Equal(found, run.published) || report.Status != archive.Unverified || report.GapChunkCount != 0 {
 		t.Errorf("the export has %v with report %+v, expected exactly %v and no gaps", found, report, run.published)
 	}
 }

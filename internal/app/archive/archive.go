@@ -1,5 +1,5 @@
 // Package archive reads a meeting's recording as the union of several servers' files, from data
-// directories or over HTTP, and judges whether that union must hold every saved chunk.
+// directories or over HTTP, and compares that union with the meeting's seal.
 package archive
 
 import (
@@ -11,7 +11,9 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"time"
 
+	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
@@ -20,6 +22,9 @@ import (
 
 // prefetchCount is the number of segments that are read ahead. It bounds memory at about 32 MiB.
 const prefetchCount = 6
+
+// sealTimeout exceeds the time in which servers that have just started seal a meeting.
+const sealTimeout, sealPollInterval = 6 * time.Second, 250 * time.Millisecond
 
 // ErrDeleted reports that a meeting has a tombstone and no other media.
 var ErrDeleted = errors.New("the recording was deleted")
@@ -32,38 +37,36 @@ type sourceState struct {
 	listError, readError error
 	// damage describes the first damaged segment.
 	damage error
-	// expected is the chunks that the source knows to have been acknowledged.
-	expected ranges.Set
-	// hasUnreadChunks is true if a segment could not be read, and nothing tells which chunks it holds.
-	hasUnreadChunks bool
 }
 
 // Archive is one meeting on a set of sources.
 type Archive struct {
 	meeting string
 	sources []*sourceState
+	// seal is the union of the sources' seals, and acknowledged that of their ledgers and indexes.
+	seal         segment.Seal
+	acknowledged ranges.Set
 	// visited is the chunks that ReadChunks has passed on. It never passes on deleted ones.
 	visited, deleted ranges.Set
 	extent           history.Extent
 }
 
-// Open lists the meeting's files on every source. It fails only if no source can be listed, none holds
-// the meeting, the meeting was deleted, or the sources are of different deployments.
+// Open lists the meeting's files on every source, and waits up to sealTimeout for a pending seal. It fails only if no source
+// can be listed, none holds the meeting, the meeting was deleted, or the sources are of different deployments.
 func Open(ctx context.Context, meeting string, sources []Source) (*Archive, error) {
 	archive := &Archive{meeting: meeting}
 	for _, source := range sources {
 		archive.sources = append(archive.sources, &sourceState{source: source})
 	}
 	// One server may know of a chunk that another has yet to list, so the files are listed after all inventories.
-	archive.listSources(ctx)
-	for _, state := range archive.sources {
-		state.expected = state.listing.Acknowledged
+	archive.readInventories(ctx)
+	for deadline := time.Now().Add(sealTimeout); archive.isSealPending() && time.Now().Before(deadline) && timeutil.SleepUnlessDone(ctx, sealPollInterval); {
+		archive.readInventories(ctx)
 	}
 	archive.listSources(ctx)
 	if err := archive.checkDeployments(); err != nil {
 		return nil, err
 	}
-	archive.alignRegions()
 	problems := []error{fmt.Errorf("found no recording of meeting %q", meeting)}
 	hasFiles, isDeleted := false, false
 	for _, state := range archive.sources {
@@ -74,17 +77,34 @@ func Open(ctx context.Context, meeting string, sources []Source) (*Archive, erro
 		hasFiles = hasFiles || len(state.listing.Segments) > 0 || len(state.listing.Acknowledged) > 0
 		isDeleted = isDeleted || state.listing.IsDeleted || len(state.listing.Deleted) > 0
 	}
-	hasMedia := slices.ContainsFunc(archive.getExpectedChunks(), func(part ranges.Range) bool { return !history.IsHistoryStream(part.Stream) })
 	switch {
-	case isDeleted && !hasMedia:
+	case isDeleted && !hasMedia(archive.getExpectedChunks()):
 		return nil, fmt.Errorf("meeting %q: %w", meeting, ErrDeleted)
 	case !hasFiles:
 		if len(problems) > len(archive.sources) {
-			problems[0] = fmt.Errorf("no source of meeting %q could be read", meeting)
+			problems[0] = fmt.Errorf("no source of meeting %q could be read; if the servers wait for one that is gone, "+
+				"export their directories with --data-directory, or start them with --force-start", meeting)
 		}
 		return nil, errors.Join(problems...)
 	}
 	return archive, nil
+}
+
+func (archive *Archive) readInventories(ctx context.Context) {
+	archive.listSources(ctx)
+	for _, state := range archive.sources {
+		archive.acknowledged.AddSet(state.listing.Acknowledged)
+		archive.seal.MergeSeal(state.listing.Seal)
+	}
+}
+
+// isSealPending reports whether the meeting is over, and a running server's region can still seal it.
+func (archive *Archive) isSealPending() bool {
+	isOver := slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsOver })
+	return isOver && len(archive.getExpectedChunks()) > 0 && slices.ContainsFunc(archive.sources, func(state *sourceState) bool {
+		listing := &state.listing
+		return listing.IsRunning && !listing.IsRestored && !listing.IsDeleted && !archive.seal.HasRegion(listing.Identity.GetRegionName())
+	})
 }
 
 // listSources lists each source that has not failed yet.
@@ -101,6 +121,7 @@ func (archive *Archive) listSources(ctx context.Context) {
 		}
 	}
 	group.Wait()
+	archive.alignRegions()
 }
 
 // checkDeployments refuses to unite the files of two deployments, whose meetings may have the same name.
@@ -136,66 +157,9 @@ func (listed ListedSegment) getChunks() (chunks ranges.Set, isKnown bool) {
 	return index.Chunks, true
 }
 
-// getExpectedChunks returns the chunks that any source knows to have been acknowledged, and that are not deleted.
-func (archive *Archive) getExpectedChunks() (expected ranges.Set) {
-	for _, state := range archive.sources {
-		expected.AddSet(state.expected)
-	}
-	return expected.GetDifference(archive.deleted)
-}
-
-// HasEpoch reports whether a chunk of speaker's epoch was read, is known to have been acknowledged, or was deleted. It follows ReadChunks.
-func (archive *Archive) HasEpoch(speaker media.SpeakerID, epoch media.Epoch) bool {
-	return containsEpoch(archive.visited, speaker, epoch) || archive.HasDeletedChunks(speaker, epoch) ||
-		containsEpoch(archive.getExpectedChunks(), speaker, epoch)
-}
-
-// HasDeletedChunks reports whether a chunk of speaker's epoch was deleted.
-func (archive *Archive) HasDeletedChunks(speaker media.SpeakerID, epoch media.Epoch) bool {
-	return containsEpoch(archive.deleted, speaker, epoch)
-}
-
-func containsEpoch(chunks ranges.Set, speaker media.SpeakerID, epoch media.Epoch) bool {
-	return slices.ContainsFunc(chunks, func(part ranges.Range) bool { return part.Stream.Speaker == speaker && part.Stream.Epoch == epoch })
-}
-
-// FollowsDeletedHistory reports whether start, the epoch of a history stream, is later than those of all deleted notes.
-func (archive *Archive) FollowsDeletedHistory(start media.Epoch) bool {
-	return !slices.ContainsFunc(archive.deleted, func(part ranges.Range) bool {
-		return history.IsHistoryStream(part.Stream) && part.Stream.Epoch.GetGeneration() >= start.GetGeneration()
-	})
-}
-
-// CanPrecedeDeletion reports whether start, the epoch of a history stream of region, can belong to a deleted use of the meeting's name.
-// A region that missed a deletion keeps such starts, also ones that are later than all deleted notes.
-func (archive *Archive) CanPrecedeDeletion(region int, start media.Epoch) bool {
-	hasEveryDeletion := func(state *sourceState) bool {
-		return state.listing.Identity.Region == region && !containsHistory(archive.deleted.GetDifference(state.listing.Deleted))
-	}
-	return archive.HasDeletedHistory() && (!archive.FollowsDeletedHistory(start) || !slices.ContainsFunc(archive.sources, hasEveryDeletion))
-}
-
-// IsPartlyDeleted reports whether some source has deleted the meeting, and no source with that deletion has run it since.
-func (archive *Archive) IsPartlyDeleted() bool {
-	return archive.HasDeletedHistory() && slices.ContainsFunc(archive.sources, func(state *sourceState) bool {
-		return state.listing.IsDeleted && !archive.hasRunAfterDeletion(state.listing.Deleted)
-	})
-}
-
-// hasRunAfterDeletion reports whether some source has a reopened tombstone that covers deleted, the chunks of a closed one.
-func (archive *Archive) hasRunAfterDeletion(deleted ranges.Set) bool {
-	return containsHistory(deleted) && slices.ContainsFunc(archive.sources, func(state *sourceState) bool {
-		return !state.listing.IsDeleted && len(deleted.GetDifference(state.listing.Deleted)) == 0
-	})
-}
-
-func containsHistory(chunks ranges.Set) bool {
-	return len(chunks) > 0 && history.IsHistoryStream(chunks[0].Stream)
-}
-
-// HasDeletedHistory reports whether an earlier meeting of this name was deleted. A region that missed the deletion still has its notes.
-func (archive *Archive) HasDeletedHistory() bool {
-	return containsHistory(archive.deleted)
+// getExpectedChunks returns the sealed or acknowledged chunks that are not deleted.
+func (archive *Archive) getExpectedChunks() ranges.Set {
+	return archive.seal.Chunks.GetUnion(archive.acknowledged).GetDifference(archive.deleted)
 }
 
 // GetExpectedChunkCount estimates the number of chunks that ReadChunks visits.
@@ -227,7 +191,7 @@ func (archive *Archive) readSource(ctx context.Context, state *sourceState, visi
 		if err := ctx.Err(); err != nil {
 			return fmt.Errorf("read recording: %w", err)
 		}
-		state.noteResult(listed, result)
+		archive.noteResult(state, listed, result)
 		if errors.Is(result.err, ErrUnreachable) {
 			return nil
 		}
@@ -248,17 +212,14 @@ func (archive *Archive) readSource(ctx context.Context, state *sourceState, visi
 }
 
 // noteResult records what the read of a segment shows about its source.
-func (state *sourceState) noteResult(listed ListedSegment, result segmentResult) {
+func (archive *Archive) noteResult(state *sourceState, listed ListedSegment, result segmentResult) {
 	_, isKnown := listed.getChunks()
-	if result.err != nil {
-		state.hasUnreadChunks = state.hasUnreadChunks || !isKnown && state.listing.IsPartial && len(result.Chunks) == 0
-		state.readError = cmp.Or(state.readError, result.err)
-	}
+	state.readError = cmp.Or(state.readError, result.err)
 	if result.HasInteriorDamage || result.Damage != nil && isKnown {
 		state.damage = cmp.Or(state.damage, fmt.Errorf("%s: %w", listed.Name, result.Damage))
 	}
 	if !isKnown && !state.listing.HasLedger && result.HasInteriorDamage {
-		state.expected = state.expected.GetUnion(result.EstimateWrittenChunks())
+		archive.acknowledged.AddSet(result.EstimateWrittenChunks())
 	}
 }
 

@@ -85,7 +85,7 @@ func ReadClaim(files fs.FS, meeting string, servers *deployment.Deployment, id d
 		return source.Name == servers.GetServer(id).Name || len(region) > 1 && !isInRegion
 	})
 	var err error
-	claim.Stored, err = readIdentity(files)
+	claim.Stored, err = ReadIdentity(files)
 	if err != nil {
 		claim.Stored, claim.IsNew = claim.Next, true
 		if !errors.Is(err, fs.ErrNotExist) || hasServerFiles(files) {

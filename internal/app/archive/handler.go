@@ -102,7 +102,6 @@ func awaitTask[T any](ctx context.Context, mailbox node.Mailbox, task func(now c
 
 func (api handler) serveListing(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
 	meeting := request.PathValue("meeting")
-	snapshot := api.GetControl()
 	// The store's state is read first, so the files hold at least the chunks that it lists.
 	live, err := awaitTask(request.Context(), api.Mailbox, func(now clock.Instant, results chan<- Listing) {
 		results <- Listing{IsReconciled: !api.Store.GetStatus(now).IsStale, Inventory: api.Store.GetInventory(meeting)}
@@ -115,7 +114,7 @@ func (api handler) serveListing(writer http.ResponseWriter, request *http.Reques
 		return err
 	}
 	listing.Identity, listing.IsReconciled, listing.Inventory, listing.HasLedger = api.Identity, live.IsReconciled, live.Inventory, true
-	listing.IsReplaced = snapshot != nil && snapshot.Meeting != meeting
+	listing.IsRunning = true
 	if err := api.addControlInMemory(request.Context(), meeting, &listing); err != nil {
 		return err
 	}

@@ -11,9 +11,9 @@ import (
 // A directory can be from before one was added or removed, so running servers decide which servers of their regions are retired.
 func (archive *Archive) GetRegions() (regions []segment.RegionNames) {
 	currentCount := 0
-	for _, isDirectory := range []bool{false, true} {
+	for _, isRunning := range []bool{true, false} {
 		for _, state := range archive.sources {
-			if state.listing.isPossibleBackup != isDirectory {
+			if state.listing.IsRunning != isRunning {
 				continue
 			}
 			for index, region := range state.listing.Identity.Regions {
@@ -46,7 +46,7 @@ func (archive *Archive) isAddedAfterMeeting(index int, region segment.RegionName
 		case state.listError != nil || listing.Identity.Region != index:
 		case listing.Control.File != nil || listing.Control.ReadError != "" || len(listing.Segments)+len(listing.Acknowledged) > 0:
 			return false
-		case !listing.isPossibleBackup && listing.Identity.Server < len(unlisted):
+		case (listing.IsRunning || archive.seal.HasRegion(region.Name)) && listing.Identity.Server < len(unlisted):
 			unlisted[listing.Identity.Server], isListed = segment.VacantName, true
 		}
 	}

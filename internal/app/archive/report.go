@@ -3,35 +3,52 @@ package archive
 import (
 	"fmt"
 	"slices"
-	"strings"
 
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 )
 
-// ServerState is how much a server's copy proves.
+// Status tells whether an export or a backup has everything that was saved.
+type Status string
+
+const (
+	// Complete means that every region has sealed the meeting, and nothing is missing.
+	Complete Status = "complete"
+	// Unverified means that nothing is known to be missing, and some region has not sealed the meeting.
+	Unverified Status = "unverified"
+	// Incomplete means that something is missing or withheld.
+	Incomplete Status = "incomplete"
+)
+
+// Verdict is a Status with its reasons.
+type Verdict struct {
+	Status Status `json:"status"`
+	// Problems explains a Status other than Complete, and has the warnings.
+	Problems []string `json:"problems"`
+}
+
+// AddProblem adds a line to Problems, and lowers Status to status. A warning has the status Complete.
+func (verdict *Verdict) AddProblem(status Status, format string, arguments ...any) {
+	if verdict.Status == Complete || status == Incomplete {
+		verdict.Status = status
+	}
+	verdict.Problems = append(verdict.Problems, fmt.Sprintf(format, arguments...))
+}
+
+// ServerState tells how a server's copy was read.
 type ServerState string
 
 const (
 	// Missing means that no source gave the server's files.
 	Missing ServerState = "missing"
-	// Damaged means that the server lists chunks that could not be read from any source.
-	Damaged ServerState = "damaged"
-	// Unconfirmed means that the files were read, but may be those of an old or empty disk: the server is
-	// stale, or the source is a directory.
+	// Unconfirmed means that the source is a directory, or a server that is stale.
 	Unconfirmed ServerState = "unconfirmed"
-	// Outdated means that the files can be a copy from before the last chunk was saved.
-	Outdated ServerState = "outdated"
-	// Final means that the server is stale or the source is a directory, but the disk was reconciled after the meeting's end.
-	Final ServerState = "final"
-	// Reconciled means that the server holds every chunk that it ever acknowledged, and all were read.
+	// Reconciled means that the source is a server that is not stale.
 	Reconciled ServerState = "reconciled"
 )
-
-// statesByStrength has the states in ascending order of what they prove.
-var statesByStrength = []ServerState{Missing, Damaged, Outdated, Unconfirmed, Final, Reconciled}
 
 // ServerReport is one server's part in an export.
 type ServerReport struct {
@@ -42,19 +59,14 @@ type ServerReport struct {
 
 // Report says what ReadChunks found.
 type Report struct {
-	// IsComplete is true if the chunks that were read must include every chunk saved before Open.
-	IsComplete bool `json:"is_complete"`
-	// Problems explains each region that is not proven complete, and each failure of a source.
-	Problems []string       `json:"problems"`
-	Servers  []ServerReport `json:"servers"`
+	Verdict
+	Servers []ServerReport `json:"servers"`
 	// ChunkCount is the number of media chunks. GapChunkCount is the number of counters that are absent
 	// although a later one of their stream is present; in a complete export none of them was ever saved.
 	ChunkCount    uint64 `json:"chunk_count"`
 	GapChunkCount uint64 `json:"gap_chunk_count"`
-	// Missing has the chunks that were acknowledged, and that no source could supply.
+	// Missing has the chunks that were sealed or acknowledged, and that no source could supply.
 	Missing []MissingChunks `json:"missing"`
-	// DependsOnBackup is true if some region is complete only by a directory that can be a backup.
-	DependsOnBackup bool `json:"-"`
 }
 
 // MissingChunks is the missing part of one stream. Speaker 0 is a server's history of the programme.
@@ -77,8 +89,8 @@ func (missing MissingChunks) String() string {
 		missing.ChunkCount, owner, missing.Epoch, missing.FirstCounter, missing.LastCounter)
 }
 
-func (archive *Archive) listMissingChunks() []MissingChunks {
-	list, missing := []MissingChunks{}, archive.getExpectedChunks().GetDifference(archive.visited)
+func listMissingChunks(missing ranges.Set) []MissingChunks {
+	list := []MissingChunks{}
 	for index, part := range missing {
 		if index == 0 || missing[index-1].Stream != part.Stream {
 			list = append(list, MissingChunks{
@@ -93,90 +105,82 @@ func (archive *Archive) listMissingChunks() []MissingChunks {
 }
 
 func (archive *Archive) buildReport() Report {
-	report := Report{IsComplete: true, Problems: []string{}}
+	report := Report{Verdict: Verdict{Status: Complete, Problems: []string{}}}
 	for _, state := range archive.sources {
 		for _, err := range []error{state.listError, state.readError, state.damage} {
 			if err != nil {
-				report.Problems = append(report.Problems, fmt.Sprintf("%v: %v", state.source, err))
+				report.AddProblem(Complete, "%v: %v", state.source, err)
 			}
 		}
 	}
-	if count := archive.excludeUncopiedChunks(); count > 0 {
-		report.Problems = append(report.Problems, fmt.Sprintf(
-			"the directories lack %d off-air chunks that their ledgers list, as copies of running servers can; no playable file needs them", count))
+	absent, afterEnd := archive.getExpectedChunks().GetDifference(archive.visited), archive.extent.GetChunksAfterEnd()
+	if count := absent.GetIntersection(afterEnd).GetCounterCount(); count > 0 {
+		report.AddProblem(Complete, "the sources lack %d off-air chunks from after the meeting's end; no playable file needs them", count)
 	}
-	report.Missing = archive.listMissingChunks()
+	report.Missing = listMissingChunks(absent.GetDifference(afterEnd))
 	for _, missing := range report.Missing {
-		report.IsComplete, report.Problems = false, append(report.Problems, missing.String())
+		report.AddProblem(Incomplete, "%v", missing)
 	}
 	exported := slices.DeleteFunc(slices.Clone(archive.visited), func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) })
 	report.ChunkCount = exported.GetCounterCount()
-	gaps := exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted)
-	report.GapChunkCount = gaps.GetCounterCount()
-	hasGaps, speakerProblems := len(gaps.GetDifference(archive.extent.GetChunksAfterEnd())) > 0, archive.describeUnfinishedSpeakers()
-	for _, index := range archive.findRemovedRegions() {
-		report.IsComplete, report.Problems = false, append(report.Problems, fmt.Sprintf(
-			"region number %d took part in the meeting, and is no longer in the deployment; expected its servers' data directories", index+1))
-	}
-	for regionIndex, region := range archive.GetRegions() {
-		counts, countsWithoutBackups := make(map[ServerState]int), make(map[ServerState]int)
-		var unreconciled []string
-		for serverIndex, name := range region.Servers {
-			if name == segment.VacantName {
-				continue
-			}
-			state := archive.getServerState(regionIndex, serverIndex, hasGaps, len(speakerProblems) > 0)
-			countsWithoutBackups[archive.getServerState(regionIndex, serverIndex, hasGaps, true)]++
-			report.Servers = append(report.Servers, ServerReport{Region: region.Name, Name: name, State: state})
-			if counts[state]++; state != Reconciled && state != Final {
-				unreconciled = append(unreconciled, fmt.Sprintf("%s is %s", name, state))
-			}
-		}
-		report.DependsOnBackup = report.DependsOnBackup || isRegionComplete(counts) && !isRegionComplete(countsWithoutBackups)
-		if !isRegionComplete(counts) {
-			report.IsComplete = false
-			report.Problems = append(report.Problems, fmt.Sprintf(
-				"region %s may lack saved chunks: %s; expected all its servers to be readable, or all but one to be running and reconciled",
-				region.Name, strings.Join(unreconciled, ", ")))
-			if counts[Outdated] > 0 {
-				report.Problems = append(report.Problems, fmt.Sprintf("a directory of region %s can be a copy from before the last chunk was "+
-					"saved, since it lacks the end of the meeting or of a speaker's media, or a stream has gaps; export from the running servers", region.Name))
-			}
-		}
-	}
-	if !report.IsComplete && slices.ContainsFunc(report.Servers, func(server ServerReport) bool { return server.State == Outdated }) {
-		report.Problems = append(report.Problems, speakerProblems...)
-	}
+	report.GapChunkCount = exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted).GetCounterCount()
+	archive.reportRegions(&report)
+	archive.reportUnfinishedSpeakers(&report)
 	return report
 }
 
-// isRegionComplete takes the number of a region's servers in each state. A saved chunk was on two servers. If all but one are
-// reconciled, one of the two is. If all were read, the union is what reconciliation would give each of them.
-func isRegionComplete(counts map[ServerState]int) bool {
-	unreadCount := counts[Missing] + counts[Damaged] + counts[Outdated]
-	return unreadCount == 0 || unreadCount+counts[Unconfirmed] == 1 && counts[Reconciled]+counts[Final] > 0
+func (archive *Archive) reportRegions(report *Report) {
+	for _, index := range archive.findRemovedRegions() {
+		report.AddProblem(Incomplete,
+			"region number %d took part in the meeting, and is no longer in the deployment; expected its servers' data directories", index+1)
+	}
+	for regionIndex, region := range archive.GetRegions() {
+		for serverIndex, name := range region.Servers {
+			if name != segment.VacantName {
+				report.Servers = append(report.Servers, ServerReport{Region: region.Name, Name: name, State: archive.getServerState(regionIndex, serverIndex)})
+			}
+		}
+		isRestored := func(state *sourceState) bool {
+			return state.listing.IsRestored && state.listing.Identity.Region == regionIndex
+		}
+		switch {
+		case archive.seal.HasRegion(region.Name):
+		case slices.ContainsFunc(archive.sources, isRestored):
+			report.AddProblem(Unverified, "region %s was restored from a backup that it had not sealed, and can have saved more after that backup", region.Name)
+		default:
+			report.AddProblem(Unverified, "region %s has not sealed the meeting in any source; it does once the meeting is over, "+
+				"and all its servers but one are running and not stale", region.Name)
+		}
+	}
 }
 
-// getServerState returns the best state among the sources of one server. If a stream hasGaps, its speaker can have resent
-// chunks after the meeting's end. With hasUnfinishedSpeaker, a speaker can have sent later chunks after a directory was copied.
-func (archive *Archive) getServerState(region, server int, hasGaps, hasUnfinishedSpeaker bool) ServerState {
-	strength := 0
-	for _, source := range archive.sources {
-		listing, state := &source.listing, Unconfirmed
-		if source.listError != nil || listing.Identity.Region != region || listing.Identity.Server != server {
-			continue
-		}
-		switch isSettled := !hasGaps && listing.Control.hasEnded(); {
-		case source.hasUnreadChunks || len(source.expected.GetDifference(archive.visited).GetDifference(archive.deleted)) > 0:
-			state = Damaged
-		case listing.IsReconciled:
-			state = Reconciled
-		case listing.isPossibleBackup && (!isSettled || hasUnfinishedSpeaker):
-			state = Outdated
-		case listing.IsFinal && isSettled:
-			state = Final
-		}
-		strength = max(strength, slices.Index(statesByStrength, state))
+// reportUnfinishedSpeakers warns of each epoch of an ended meeting whose speaker can have on-air chunks that were never saved.
+// The servers take none from a speaker whom a producer has removed.
+func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
+	var entries []control.Entry
+	for _, state := range archive.sources {
+		entries = append(entries, state.listing.Control.getEntries()...)
 	}
-	return statesByStrength[strength]
+	snapshot := control.NewLog(entries...).GetSnapshot(archive.meeting, false, nil)
+	for _, source := range archive.extent.FindUnfinishedSources(archive.visited.GetUnion(archive.deleted)) {
+		if snapshot.Phase == control.Ended && !snapshot.IsRevoked(snapshot.GetSpeakerAt(source.Speaker, source.Epoch).Subject) {
+			report.AddProblem(Complete, "speaker %d in epoch %016x was on air or had unsent media at its last contact; "+
+				"if that computer connects again, it resends what it has, so export and back up again afterwards", source.Speaker, uint64(source.Epoch))
+		}
+	}
+}
+
+// getServerState returns the best state among the sources of one server.
+func (archive *Archive) getServerState(region, server int) ServerState {
+	state := Missing
+	for _, source := range archive.sources {
+		switch listing := &source.listing; {
+		case source.listError != nil || listing.Identity.Region != region || listing.Identity.Server != server:
+		case listing.IsReconciled:
+			return Reconciled
+		default:
+			state = Unconfirmed
+		}
+	}
+	return state
 }

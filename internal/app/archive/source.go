@@ -15,13 +15,12 @@ import (
 // Listing describes one server's files of one meeting. It is also the body of an HTTP reply.
 type Listing struct {
 	Identity segment.Identity `json:"identity"`
-	// IsReconciled is true if the server is running and not stale. A directory alone cannot show that.
+	// IsRunning is false for a directory. IsReconciled is true if the server is running and not stale.
+	IsRunning    bool `json:"is_running"`
 	IsReconciled bool `json:"is_reconciled"`
 	// IsDeleted is true if the meeting was deleted after it was over.
 	IsDeleted bool `json:"is_deleted"`
-	// IsReplaced is true if the server runs another meeting.
-	IsReplaced bool `json:"is_replaced,omitempty"`
-	// Inventory is that of a running server, or what a directory's ledger and tombstone say. A directory's is partial.
+	// Inventory is that of a running server, or what a directory's ledger and tombstone say.
 	store.Inventory
 	// HasLedger is false for a directory without a valid ledger, whose segments alone tell what it should hold.
 	HasLedger bool            `json:"has_ledger"`
@@ -29,8 +28,6 @@ type Listing struct {
 	Control   ListedControl   `json:"control"`
 	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
 	RecordedEnds ListedControl `json:"recorded_ends"`
-
-	isPossibleBackup bool
 }
 
 // ListedSegment is one segment of a Listing.
@@ -55,8 +52,6 @@ type DirectorySource struct {
 	// Name labels the directory in messages.
 	Name  string
 	Files fs.FS
-	// IsPossibleBackup is true unless the caller knows that Files is the server's disk as it is now.
-	IsPossibleBackup bool
 }
 
 func (source DirectorySource) String() string { return source.Name }
@@ -71,17 +66,16 @@ func (source DirectorySource) ListFiles(_ context.Context, meeting string) (List
 		return Listing{}, err
 	}
 	listing.Acknowledged.AddSet(ledger.Held.GetUnion(ledger.Missing))
-	listing.HasLedger, listing.IsPartial, listing.isPossibleBackup = ledgerError == nil, true, source.IsPossibleBackup
-	listing.IsFinal = ledger.IsFinal
-	listing.Identity, err = readIdentity(source.Files)
+	listing.HasLedger, listing.Seal, listing.IsRestored = ledgerError == nil, ledger.Seal, ledger.IsRestored
+	listing.Identity, err = ReadIdentity(source.Files)
 	if err != nil {
 		return Listing{}, fmt.Errorf("expected a server's data directory: %w", err)
 	}
 	return listing, nil
 }
 
-// readIdentity returns the first valid copy of a directory's identity, or the error of the first copy.
-func readIdentity(files fs.FS) (identity segment.Identity, firstError error) {
+// ReadIdentity returns the first valid copy of a directory's identity, or the error of the first copy.
+func ReadIdentity(files fs.FS) (identity segment.Identity, firstError error) {
 	for _, name := range segment.IdentityFileNames {
 		data, err := fs.ReadFile(files, name)
 		if err == nil {

@@ -69,8 +69,10 @@ type Options struct {
 // Summary describes an export.
 type Summary struct {
 	archive.Report
-	Title    string    `json:"title"`
-	Chapters []Chapter `json:"chapters"`
+	// IsComplete is true if Status is archive.Complete.
+	IsComplete bool      `json:"is_complete"`
+	Title      string    `json:"title"`
+	Chapters   []Chapter `json:"chapters"`
 	// StartTime and DurationSeconds are those of the programme. Both are zero if nothing was on air.
 	StartTime       time.Time   `json:"start_time,omitzero"`
 	DurationSeconds float64     `json:"duration_seconds"`
@@ -92,7 +94,7 @@ type exportJob struct {
 	percent      int
 }
 
-// WriteFiles exports recording. An export that is not proven complete is not an error; see Summary.IsComplete. After
+// WriteFiles exports recording. An export that is not proven complete is not an error; see Summary.Status. After
 // an error, the output directory has only whole files. Memory grows by one Frame for each frame.
 func WriteFiles(ctx context.Context, recording *archive.Archive, options Options) (Summary, error) {
 	job := &exportJob{options: options}
@@ -130,7 +132,8 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 	}
 	selection := job.selection
 	summary := Summary{
-		Report: selection.Report, StartTime: selection.StartTime, DurationSeconds: selection.Duration.Seconds(),
+		Report: selection.Report, IsComplete: selection.Status == archive.Complete,
+		StartTime: selection.StartTime, DurationSeconds: selection.Duration.Seconds(),
 		Files: []MediaFile{}, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
 	}
 	var voices []*MediaFile

@@ -148,8 +148,8 @@ func TestVersion1RecordingExportsWhatItsOwnProgramDid(t *testing.T) {
 	testutil.CheckNoError(t, err)
 	directory := t.TempDir()
 	summary, err := export.WriteFiles(t.Context(), recording, export.Options{OutputDirectory: directory})
-	if err != nil || !summary.IsComplete {
-		t.Fatalf("the export has the problems %q and error %v, expected a complete one", summary.Problems, err)
+	if err != nil || summary.Status != archive.Unverified {
+		t.Fatalf("the export has the problems %q and error %v, expected only the lack of a seal", summary.Problems, err)
 	}
 	for name, oldName := range map[string]string{"programme.mkv": "programme.mkv", "speakers/Test_speaker.mkv": "speakers/speaker-1.mkv"} {
 		for _, mapping := range []string{"0:a", "0:v"} {
@@ -204,7 +204,7 @@ func TestVersion1SpoolIsExportedUnlessACommandCanHaveTouchedIt(t *testing.T) {
 	// The version 1 export ended at observedDuration, and the spool has over 2 s more.
 	const observedDuration = 8248 * time.Millisecond
 	whole := selectVersion1Frames(t, nil)
-	if !whole.IsComplete || whole.Duration < observedDuration+2*time.Second {
+	if whole.Status != archive.Unverified || whole.Duration < observedDuration+2*time.Second {
 		t.Fatalf("the programme lasts %v with the problems %q, expected 2s more than %v", whole.Duration, whole.Problems, observedDuration)
 	}
 	cut := selectVersion1Frames(t, encodeVersion1Entry(whole.StartTime.Add(observedDuration+time.Second), control.MoveBackstage, 1))
@@ -219,7 +219,7 @@ func TestVersion1FramesThatWereAiredDespiteACommandAreWithheld(t *testing.T) {
 	const commandOffset = 4 * time.Second
 	commandTime := selectVersion1Frames(t, nil).StartTime.Add(commandOffset)
 	cut := selectVersion1Frames(t, encodeVersion1Entry(commandTime, control.EndMeeting, 0))
-	if cut.Duration > commandOffset || cut.IsComplete || len(cut.Withheld) == 0 {
+	if cut.Duration > commandOffset || cut.Status != archive.Incomplete || len(cut.Withheld) == 0 {
 		t.Errorf("the programme lasts %v and withholds %+v, expected at most %v and an incomplete export that names the rest",
 			cut.Duration, cut.Withheld, commandOffset)
 	}

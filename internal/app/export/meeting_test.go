@@ -155,6 +155,9 @@ func (writer *directoryWriter) openArchive() *archive.Archive {
 	if len(writer.data) > 0 {
 		writer.flushSegment()
 	}
+	ledger := segment.EncodeLedger(segment.Ledger{Seal: segment.Seal{Signers: []segment.SignerID{segment.GetSignerID("europe")}}})
+	ledgerName := segment.FileName{Meeting: segment.GetMeetingID(meetingName), Type: segment.LedgerFile}
+	testutil.CheckNoError(writer.tb, os.WriteFile(filepath.Join(writer.directory, ledgerName.String()), ledger, 0o600))
 	recording, err := archive.Open(writer.tb.Context(), meetingName, []archive.Source{archive.DirectorySource{Files: os.DirFS(writer.directory)}})
 	testutil.CheckNoError(writer.tb, err)
 	return recording

@@ -62,6 +62,9 @@ func (selection *Selection) readControlLog(ctx context.Context, recording *archi
 		return slices.ContainsFunc(log.Entries, func(entry control.Entry) bool { return entry.Kind == kind })
 	}
 	log.StartsLive = log.StartsLive || (collector.HasVersion1Programme() && !hasKind(control.GoLive))
+	if !log.StartsLive && !hasKind(control.GoLive) && !hasKind(control.EndMeeting) { // Servers also seal a meeting that they have set aside.
+		selection.AddProblem(archive.Unverified, "the meeting has not gone live in any source, and can have done so later")
+	}
 	for _, region := range log.GetMissingRegions() {
 		selection.addProblem("region %s can have commands that were not read; expected the control log of all its servers but one, "+
 			"and of at least one", regions[region].Name)

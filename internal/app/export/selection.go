@@ -25,7 +25,7 @@ type SelectionOptions struct {
 
 // Selection says which frames go into which playable file.
 type Selection struct {
-	// Report.IsComplete also needs every region's control log, and that nothing is withheld.
+	// The status archive.Complete also needs every region's control log, and that nothing is withheld.
 	archive.Report
 	// Files has the programme first. A file can be empty.
 	Files    []FileSelection
@@ -104,46 +104,14 @@ func SelectFrames(
 		return nil, fmt.Errorf("select frames: %w", err)
 	}
 	selection := &Selection{Report: report, Withheld: []WithheldMedia{}}
-	for _, source := range collector.GetLiveSources() {
-		if !recording.HasEpoch(source.Speaker, source.Epoch) {
-			selection.addProblem("a server relayed speaker %d in epoch %016x, and no source has a chunk of it; "+
-				"expected the servers or data directories of that speaker's region", source.Speaker, uint64(source.Epoch))
-		}
-	}
-	// The notes of a running meeting can be newer than the chunks that were read.
-	expectsRelayedFrames := recording.HasEnded() || recording.IsReplaced()
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	for _, index := range rule.FindLostRegions(recording.CanPrecedeDeletion) {
-		if !recording.IsPartlyDeleted() {
-			selection.addProblem("region number %d took part in the meeting, and no source has its recording of that time; "+
-				"expected the data directories that its servers had then", index+1)
-		}
-	}
-	if expectsRelayedFrames && recording.HasUnfinishedSpeaker() {
-		for _, index := range rule.FindRestoredRegions() {
-			selection.addProblem("region number %d ran until the meeting's end, and its recording stops earlier; "+
-				"expected data directories from after the end", index+1)
-		}
-	}
 	var onAir ranges.Set
 	sources := index.getSources()
-	if report.DependsOnBackup {
-		selection.checkAbsentSpeakers(rule, sources, recording.HasDeletedHistory())
-	}
-	for _, source := range collector.GetLiveSources() {
-		if expectsRelayedFrames && index[source] == nil {
-			selection.checkRelayedFrames(&collector, &indexedSource{id: source}, rule.ApplyToSource(source), newDeletionFilter(recording, rule, source))
-		}
-	}
 	for _, source := range sources {
 		source.person = rule.GetPerson(source.id)
-		applied := source.applyRule(rule)
-		if expectsRelayedFrames {
-			selection.checkRelayedFrames(&collector, source, applied, newDeletionFilter(recording, rule, source.id))
-		}
-		onAir.AddSet(selection.keepOnAirFrames(source, applied, options.IncludesWithheld))
+		onAir.AddSet(selection.keepOnAirFrames(source, source.applyRule(rule), options.IncludesWithheld))
 	}
 	timeline := collector.BuildTimeline(options.Region, onAir)
 	selection.StartTime, selection.Duration = timeline.StartTime, timeline.Duration
@@ -158,6 +126,5 @@ func SelectFrames(
 }
 
 func (selection *Selection) addProblem(format string, arguments ...any) {
-	selection.IsComplete = false
-	selection.Problems = append(selection.Problems, fmt.Sprintf(format, arguments...))
+	selection.AddProblem(archive.Incomplete, format, arguments...)
 }

@@ -17,6 +17,9 @@ import (
 // maxPropagationDelay is the time in which a command is assumed to pass between two servers that exchange media.
 const maxPropagationDelay = 2 * time.Second
 
+// maxUnnotedDuration exceeds the time from a server's last note to its pause, if it relayed media.
+const maxUnnotedDuration = 2 * flushInterval
+
 // minPartitionDuration exceeds the media that a connected server can miss through packet loss.
 const minPartitionDuration = time.Second
 

@@ -24,6 +24,12 @@ func (reader *fieldReader) readSet() ranges.Set {
 	return set
 }
 
+func (reader *fieldReader) readSeal() segment.Seal {
+	seal, err := segment.ReadSeal(&reader.Reader)
+	reader.err = cmp.Or(reader.err, err)
+	return seal
+}
+
 func (reader *fieldReader) readChunk() media.Chunk {
 	chunk := segment.ReadChunk(&reader.Reader)
 	if !segment.IsStorable(chunk) {
@@ -74,7 +80,8 @@ func ParseMessage(data []byte) (Message, error) {
 	case listReplyType:
 		message = ListReply{
 			RequestID: reader.ReadUint32(), Meeting: reader.readMeeting(), IsPartial: reader.ReadBool(),
-			HasMoreMeetings: reader.ReadBool(), Chunks: reader.readSet(), HasMoreChunks: reader.ReadBool(),
+			HasMoreMeetings: reader.ReadBool(), IsStale: reader.ReadBool(), IsRestored: reader.ReadBool(),
+			Chunks: reader.readSet(), HasMoreChunks: reader.ReadBool(),
 		}
 	case fetchRequestType:
 		message = FetchRequest{RequestID: reader.ReadUint32(), Meeting: reader.readMeeting(), IsNewestFirst: reader.ReadBool(),
@@ -90,8 +97,10 @@ func ParseMessage(data []byte) (Message, error) {
 		}
 	case missingNoticeType:
 		message = MissingNotice{Meeting: reader.readMeeting(), Chunks: reader.readSet()}
+	case sealNoticeType:
+		message = SealNotice{Meeting: reader.readMeeting(), Digest: reader.ReadUint32(), Seal: reader.readSeal()}
 	default:
-		return nil, fmt.Errorf("parse recording message: type is %d, expected %d to %d", messageType, pollType, missingNoticeType)
+		return nil, fmt.Errorf("parse recording message: type is %d, expected %d to %d", messageType, pollType, sealNoticeType)
 	}
 	if err := cmp.Or(reader.GetError(), reader.err); err != nil {
 		return nil, fmt.Errorf("parse recording message: %w", err)

@@ -3,7 +3,7 @@
 //
 // A speaker sends Poll and Resend to the servers of its region, and gets Acknowledgment. A server sends
 // ListRequest and FetchRequest to its siblings, and gets ListReply, or any number of Repair and then
-// FetchReply. TombstoneNotice and MissingNotice precede a meeting's first ListReply.
+// FetchReply. TombstoneNotice, MissingNotice and SealNotice precede a meeting's first ListReply. SealNotice also goes to other regions.
 // A set that exceeds a datagram is cut short, which is safe: no message gives a meaning to the absence of a counter.
 package protocol
 
@@ -26,6 +26,9 @@ const AcknowledgmentLifetime = 2 * time.Second
 // maxSetBytes leaves room for the fixed fields of any message.
 const maxSetBytes = recording.MaxMessageBytes - 20
 
+// maxSignerCount exceeds the most regions of a deployment, and leaves room for a range in a SealNotice.
+const maxSignerCount = 280
+
 const (
 	pollType = iota + 1
 	acknowledgmentType
@@ -37,6 +40,7 @@ const (
 	fetchReplyType
 	tombstoneNoticeType
 	missingNoticeType
+	sealNoticeType
 )
 
 // Message is one of this package's message types.
@@ -88,7 +92,9 @@ type ListReply struct {
 	HasMoreMeetings, HasMoreChunks bool
 	// IsPartial is true if the sender has segments that it cannot read, whose chunks it cannot list.
 	IsPartial bool
-	Chunks    ranges.Set
+	// IsStale is true if the sender can lack chunks that it has acknowledged. IsRestored is that of its segment.Ledger of Meeting.
+	IsStale, IsRestored bool
+	Chunks              ranges.Set
 }
 
 // FetchRequest asks a sibling for some of Chunks.
@@ -125,14 +131,40 @@ type MissingNotice struct {
 	Chunks  ranges.Set
 }
 
+// SealNotice carries the sender's seal of a meeting, with a part of its chunks. SplitSeal makes it fit a datagram.
+type SealNotice struct {
+	Meeting segment.MeetingID
+	// Digest is the result of ComputeDigest for the whole seal.
+	Digest uint32
+	Seal   segment.Seal
+}
+
+// SplitSeal divides seal into one or more notices.
+func SplitSeal(meeting segment.MeetingID, seal segment.Seal) (notices []SealNotice) {
+	seal.Signers = seal.Signers[:min(len(seal.Signers), maxSignerCount)]
+	notice := SealNotice{Meeting: meeting, Digest: seal.ComputeDigest(), Seal: seal}
+	for _, notice.Seal.Chunks = range splitSet(seal.Chunks, maxSetBytes-binary.Size(seal.Signers)) {
+		notices = append(notices, notice)
+	}
+	return notices
+}
+
 // SplitSet divides set into parts that each fit one notice. The empty set has one part.
-func SplitSet(set ranges.Set) (parts []ranges.Set) {
+func SplitSet(set ranges.Set) []ranges.Set { return splitSet(set, maxSetBytes) }
+
+func splitSet(set ranges.Set, maxPartBytes int) (parts []ranges.Set) {
 	var buffer [maxSetBytes]byte
 	for len(set) > 0 || len(parts) == 0 {
-		_, rest := ranges.AppendSet(buffer[:0], set, maxSetBytes)
+		_, rest := ranges.AppendSet(buffer[:0], set, maxPartBytes)
 		parts, set = append(parts, set[:len(set)-len(rest)]), rest
 	}
 	return parts
+}
+
+// AppendEncoding implements Message.
+func (message SealNotice) AppendEncoding(buffer []byte) []byte {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, sealNoticeType), uint64(message.Meeting))
+	return segment.AppendSeal(binary.BigEndian.AppendUint32(buffer, message.Digest), message.Seal)
 }
 
 // AppendEncoding implements Message.
@@ -188,6 +220,7 @@ func (message ListRequest) AppendEncoding(buffer []byte) []byte {
 func (message ListReply) AppendEncoding(buffer []byte) []byte {
 	buffer = appendRequestHeader(buffer, listReplyType, message.RequestID, message.Meeting)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.IsPartial), message.HasMoreMeetings)
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.IsStale), message.IsRestored)
 	buffer, rest := ranges.AppendSet(buffer, message.Chunks, maxSetBytes)
 	return binenc.AppendBool(buffer, message.HasMoreChunks || len(rest) > 0)
 }

@@ -16,6 +16,9 @@ func getExampleMessages(set ranges.Set) []protocol.Message {
 	chunk := media.Chunk{Stream: set[0].Stream, Counter: 7, Body: make([]byte, media.MaxBodyBytes)}
 	return []protocol.Message{
 		protocol.Poll{SendTime: 1, Chunks: set, Saved: set[1:]},
+		protocol.SealNotice{Meeting: 7, Digest: 8, Seal: segment.Seal{Generation: 2, Signers: []segment.SignerID{3, 4}, Chunks: set[:1]}},
+		protocol.ListReply{IsStale: true, Chunks: set},
+		protocol.ListReply{IsRestored: true, Chunks: set},
 		protocol.Poll{SendTime: 1, OnAir: recording.OnAirReport{State: recording.AirEnded, Chunks: set[:1], EarlierChunks: set[1:]}},
 		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, IsReportDurable: true},
 		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:]},

@@ -76,6 +76,9 @@ func (identity Identity) GetServerName() string {
 	return identity.Regions[identity.Region].Servers[identity.Server]
 }
 
+// GetRegionName returns the name of that server's region.
+func (identity Identity) GetRegionName() string { return identity.Regions[identity.Region].Name }
+
 // VacantName stands at the index of a retired server. It is no valid name.
 const VacantName = "-"
 

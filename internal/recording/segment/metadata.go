@@ -56,8 +56,18 @@ type Ledger struct {
 	// IsFinal is true if the server was not stale at some time after the meeting was over. So the disk is not an old one
 	// from before the meeting's end.
 	IsFinal bool
-	// Version1 has what version 1 recorded on this disk, until the server knows that no sibling has deleted the meeting. It is stored unless empty.
+	// Version1 has what version 1 recorded on this disk, until the server knows that no sibling has deleted the meeting.
 	Version1 ranges.Set
+	// Seal is empty in the files of releases without seals.
+	Seal Seal
+	// IsRestored is true if a disk of the region was restored from a backup that the region had not sealed. The region then cannot
+	// know what it has saved, and does not seal the meeting.
+	IsRestored bool
+}
+
+// IsEmpty reports whether ledger needs no file.
+func (ledger Ledger) IsEmpty() bool {
+	return len(ledger.Held)+len(ledger.Missing) == 0 && ledger.Seal.IsEmpty() && !ledger.IsRestored
 }
 
 // EncodeLedger returns the contents of a LedgerFile.
@@ -67,8 +77,12 @@ func EncodeLedger(ledger Ledger) []byte {
 		flags[0] = 1
 	}
 	content := appendWholeSet(appendWholeSet(flags, ledger.Held), ledger.Missing)
-	if len(ledger.Version1) > 0 {
+	hasSeal := !ledger.Seal.IsEmpty() || ledger.IsRestored
+	if len(ledger.Version1) > 0 || hasSeal {
 		content = appendWholeSet(content, ledger.Version1)
+	}
+	if hasSeal {
+		content = AppendSeal(binenc.AppendBool(content, ledger.IsRestored), ledger.Seal)
 	}
 	return ledgerFormat.AppendEnvelope(nil, content)
 }
@@ -77,18 +91,21 @@ func EncodeLedger(ledger Ledger) []byte {
 func ParseLedger(data []byte) (Ledger, error) {
 	content, envelopeError := ledgerFormat.ParseEnvelope(data)
 	reader := binenc.NewReader(content)
-	isFinal := reader.ReadUint8() == 1
-	held, heldError := ranges.ReadSet(&reader)
-	missing, missingError := ranges.ReadSet(&reader)
-	var version1 ranges.Set
-	var version1Error error
+	ledger := Ledger{IsFinal: reader.ReadUint8() == 1}
+	var heldError, missingError, version1Error, sealError error
+	ledger.Held, heldError = ranges.ReadSet(&reader)
+	ledger.Missing, missingError = ranges.ReadSet(&reader)
 	if reader.GetRemainingBytes() > 0 {
-		version1, version1Error = ranges.ReadSet(&reader)
+		ledger.Version1, version1Error = ranges.ReadSet(&reader)
 	}
-	if err := cmp.Or(envelopeError, heldError, missingError, version1Error); err != nil {
+	if reader.GetRemainingBytes() > 0 {
+		ledger.IsRestored = reader.ReadBool()
+		ledger.Seal, sealError = ReadSeal(&reader)
+	}
+	if err := cmp.Or(envelopeError, heldError, missingError, version1Error, sealError); err != nil {
 		return Ledger{}, fmt.Errorf("parse recording ledger: %w", err)
 	}
-	return Ledger{Held: held, Missing: missing, IsFinal: isFinal, Version1: version1}, nil
+	return ledger, nil
 }
 
 // Tombstone is what has been deleted of a meeting. Two tombstones merge into the union of their chunks and the

@@ -5,7 +5,6 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 )
@@ -67,6 +66,7 @@ func (store *Store) maintainLedgers(now clock.Instant) {
 		}
 		store.updateFinalFlag(log)
 		store.deleteVersion1Chunks(log)
+		store.updateSeal(now, log)
 		if log.isTombstoneDirty {
 			store.writeTombstone(log, func(error) {})
 		}
@@ -74,6 +74,7 @@ func (store *Store) maintainLedgers(now clock.Instant) {
 			store.writeLedger(log)
 		}
 	}
+	store.sendSeals(now)
 }
 
 // updateFinalFlag maintains segment.Ledger.IsFinal. A later start is stale, and keeps the flag.
@@ -81,8 +82,7 @@ func (store *Store) updateFinalFlag(log *meetingLog) {
 	if log == store.current && !store.isPhaseKnown {
 		return
 	}
-	isOver := log != store.current || store.phase == control.Ended
-	if isFinal := isOver && (log.ledger.isFinal || !store.isStale()); isFinal != log.ledger.isFinal {
+	if isFinal := store.isOver(log) && (log.ledger.isFinal || !store.isStale()); isFinal != log.ledger.isFinal {
 		log.ledger.isFinal, log.ledger.isDirty = isFinal, true
 	}
 }
@@ -106,8 +106,11 @@ func (log *meetingLog) getFileName(fileType segment.FileType) string {
 
 func (store *Store) writeLedger(log *meetingLog) {
 	ledger := segment.Ledger{Held: log.durable, Missing: log.getMissingChunks(), IsFinal: log.ledger.isFinal, Version1: log.ledger.version1}
+	if !log.isDeleted() {
+		ledger.Seal, ledger.IsRestored = log.seal.Seal, log.seal.isRestored
+	}
 	request := node.DiskRequest{Operation: node.DiskRemove, Name: log.getFileName(segment.LedgerFile)}
-	if len(ledger.Held)+len(ledger.Missing) > 0 {
+	if !ledger.IsEmpty() {
 		request.Operation, request.Data = node.DiskReplace, segment.EncodeLedger(ledger)
 	}
 	log.ledger.isDirty, log.ledger.isWriting = false, true

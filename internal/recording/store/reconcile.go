@@ -48,6 +48,10 @@ type siblingState struct {
 	replyTime  clock.Instant
 	// isPassPartial is true if the sibling had unreadable segments during this pass.
 	isPassPartial bool
+	// isPassStale is true if the sibling was stale during this pass. freshListingTime is the start of the latest whole listing
+	// during which it was not.
+	isPassStale      bool
+	freshListingTime clock.Instant
 	// isReconciled is true once a pass that started after Store.reconcileAfter has ended.
 	isReconciled bool
 }
@@ -90,6 +94,8 @@ func (store *Store) HandleSiblingMessage(now clock.Instant, sibling int, message
 		store.mergeTombstone(store.getMeeting(received.Meeting), received.Tombstone)
 	case protocol.MissingNotice:
 		store.getMeeting(received.Meeting).expectChunks(received.Chunks)
+	case protocol.SealNotice:
+		store.handleSealNotice(received)
 	case protocol.Repair:
 		if store.appendChunk(now, store.getMeeting(received.Meeting), received.Chunk) {
 			store.status.RepairedChunkCount++
@@ -107,7 +113,11 @@ func (store *Store) handleListReply(now clock.Instant, sibling *siblingState, pa
 	}
 	sibling.timeout, sibling.replyTime = 3*now.Sub(sibling.requestTime), now
 	sibling.isPassPartial = sibling.isPassPartial || page.IsPartial
+	sibling.isPassStale = sibling.isPassStale || page.IsStale
 	log := store.getMeeting(page.Meeting)
+	if page.IsRestored && !log.seal.isRestored {
+		log.seal.isRestored, log.ledger.isDirty = true, true
+	}
 	if canFollowDeletion(page.Chunks, log.tombstone) {
 		store.reopenMeeting(log)
 	}
@@ -128,6 +138,9 @@ func (store *Store) handleListReply(now clock.Instant, sibling *siblingState, pa
 		sibling.cursor = protocol.Cursor{Meeting: page.Meeting + 1}
 	default:
 		sibling.offers, sibling.listing, sibling.isFetching = sibling.listing, nil, true
+		if !sibling.isPassStale {
+			sibling.freshListingTime = sibling.passStart
+		}
 	}
 	store.advanceReconciliation(now, sibling)
 }
@@ -166,7 +179,7 @@ func (sibling *siblingState) stopPass(now clock.Instant) {
 // advanceReconciliation sends or repeats the next request of the pass.
 func (store *Store) advanceReconciliation(now clock.Instant, sibling *siblingState) {
 	if sibling.passStart == 0 {
-		sibling.passStart, sibling.isPassPartial = now, false
+		sibling.passStart, sibling.isPassPartial, sibling.isPassStale = now, false, false
 	}
 	sibling.requestID++
 	if sibling.isFetching {

@@ -68,6 +68,7 @@ func (store *Store) recoverMetadata(now clock.Instant, names []segment.FileName,
 		} else {
 			var ledger segment.Ledger
 			ledger, err = segment.ParseLedger(result.Data)
+			log.seal = sealState{Seal: ledger.Seal, isRestored: ledger.IsRestored}
 			log.expectChunks(ledger.Missing)
 			log.ledger.version1 = ledger.Version1
 			log.ledger.recovered, log.ledger.isStored, log.ledger.isFinal = ledger.Held, err == nil, ledger.IsFinal

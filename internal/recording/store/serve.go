@@ -15,9 +15,11 @@ const maxRepairCount = 32
 
 func (store *Store) answerListRequest(now clock.Instant, sibling int, request protocol.ListRequest) {
 	reply := protocol.ListReply{RequestID: request.RequestID, Meeting: store.current.id, IsPartial: store.countUnreadableSegments(nil) > 0}
+	reply.IsStale = store.isStale()
 	if index, isFound := store.findMeeting(request.Cursor.Meeting); index < len(store.meetings) {
 		log := store.meetings[index]
 		reply.Meeting, reply.HasMoreMeetings, reply.Chunks = log.id, index+1 < len(store.meetings), log.durable
+		reply.IsRestored = log.seal.isRestored
 		if isFound && request.Cursor != (protocol.Cursor{Meeting: log.id}) {
 			reply.Chunks = log.durable.GetRangesAfter(request.Cursor.Stream, request.Cursor.Counter)
 		} else {
@@ -27,13 +29,16 @@ func (store *Store) answerListRequest(now clock.Instant, sibling int, request pr
 	store.sendToSibling(now, sibling, reply)
 }
 
-// sendNotices passes on the tombstone and the overdue chunks of log. Every pass repeats them, which covers losses.
+// sendNotices passes on the tombstone, the seal and the overdue chunks of log. Every pass repeats them, which covers losses.
 func (store *Store) sendNotices(now clock.Instant, sibling int, log *meetingLog) {
 	if tombstone := log.tombstone; tombstone.Generation > 0 || len(tombstone.Chunks) > 0 {
 		for _, tombstone.Chunks = range protocol.SplitSet(log.tombstone.Chunks) {
 			store.sendToSibling(now, sibling, protocol.TombstoneNotice{Meeting: log.id, Tombstone: tombstone})
 			tombstone = segment.Tombstone{} // The generation goes only with the first part, whose history streams canFollowDeletion needs.
 		}
+	}
+	if log.seal.Generation > 0 || len(log.seal.Signers) > 0 { // Until then, the sibling's own ledger covers this region.
+		store.sendToSibling(now, sibling, store.createSealNotice(log))
 	}
 	if overdue := log.getLackedChunks(log.ledger.overdue); len(overdue) > 0 {
 		parts := protocol.SplitSet(overdue)

@@ -9,7 +9,8 @@
 // A store that replaces another in one process can take a Handover instead.
 //
 // Stored data is checked in the background (scrub.go). A chunk that is found damaged or absent is forgotten, so
-// reconciliation fetches it again, and stays in the meeting's ledger until then (ledger.go).
+// reconciliation fetches it again, and stays in the meeting's ledger until then (ledger.go). The ledger also holds
+// the meeting's seal, which tells an export what all regions have saved (seal.go).
 //
 // The caller's duties:
 //
@@ -44,6 +45,8 @@ type Config struct {
 	// SendToSibling delivers message to the sibling's Store.HandleSiblingMessage, or drops it if there
 	// is no session. It must not retain message.
 	SendToSibling func(now clock.Instant, sibling int, message []byte)
+	// SendToOtherRegions likewise delivers message to Store.HandleRegionMessage of one server in each other region. It may be nil.
+	SendToOtherRegions func(now clock.Instant, message []byte)
 }
 
 // Status is what the producer's console and the metrics show about one server's recording.
@@ -80,6 +83,7 @@ type meetingLog struct {
 	// firstNewSequence is that of the first segment of this start.
 	firstNewSequence uint32
 	ledger           ledgerState
+	seal             sealState
 	tombstone        segment.Tombstone
 	// isTombstoneDirty is true until the tombstone is submitted to the disk.
 	isTombstoneDirty bool
@@ -115,6 +119,8 @@ type Store struct {
 	deletions []pendingDeletion
 	recorder  *history.Recorder
 	isolation isolationState
+	// repeatedSealIndex is that of the meeting whose seal sendSeals has repeated last.
+	repeatedSealIndex int
 	// handover waits for the end of the recovery.
 	handover *Handover
 	// isListed is true once the file names are known, and isRecovered once their chunks are.
@@ -310,19 +316,22 @@ func (store *Store) GetDurableChunks(meeting string) ranges.Set {
 // Inventory is what a running server knows of one meeting.
 type Inventory struct {
 	// Acknowledged has the chunks that this server holds, and those that it knows to have been durable anywhere.
-	Acknowledged ranges.Set `json:"acknowledged"`
-	Deleted      ranges.Set `json:"deleted"`
-	// IsPartial is true while the server has segments whose chunks it does not know.
-	IsPartial bool `json:"is_partial"`
-	// IsFinal is that of the segment.Ledger.
-	IsFinal bool `json:"is_final"`
+	Acknowledged ranges.Set   `json:"acknowledged"`
+	Deleted      ranges.Set   `json:"deleted"`
+	Seal         segment.Seal `json:"seal"`
+	// IsRestored is that of the segment.Ledger.
+	IsRestored bool `json:"is_restored"`
+	// IsOver is true if the meeting has ended, or the server runs another.
+	IsOver bool `json:"is_over"`
 }
 
 // GetInventory returns what this server knows of a meeting. The result is a copy.
 func (store *Store) GetInventory(meeting string) Inventory {
 	log := store.peekMeeting(segment.GetMeetingID(meeting))
-	return Inventory{
+	inventory := Inventory{
 		Acknowledged: log.durable.GetUnion(log.getMissingChunks()), Deleted: slices.Clone(log.tombstone.Chunks),
-		IsPartial: !store.isRecovered || store.countUnreadableSegments(log) > 0, IsFinal: log.ledger.isFinal,
+		IsRestored: log.seal.isRestored, IsOver: store.isOver(log),
 	}
+	inventory.Seal.MergeSeal(log.seal.Seal)
+	return inventory
 }

@@ -126,6 +126,7 @@ func newCluster(t *testing.T, config clusterConfig) *cluster {
 		added.port = ingestPort
 		region, address := &result.deployment.Regions[hostConfig.Region], netip.AddrPortFrom(added.link.GetPublicAddress(), ingestPort)
 		result.servers = append(result.servers, &testServer{host: added, id: deployment.ServerID{Region: uint8(hostConfig.Region), Index: uint8(len(region.Servers))}})
+		region.Name = fmt.Sprintf("region-%d", hostConfig.Region)
 		region.Servers = append(region.Servers, deployment.Server{IngestAddress: address, CellAddresses: []netip.AddrPort{address}})
 	}
 	result.keys = auth.GenerateDeploymentKeys(standin.Suite{}, rand.NewChaCha8([32]byte{1}), result.deployment)

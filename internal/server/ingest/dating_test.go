@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
@@ -71,7 +72,7 @@ func TestMediaBeyondTheErrorBoundIsNamed(t *testing.T) {
 	backstageTime := cluster.command(1, moveBackstage, 3*time.Second)
 	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
 	result.checkAbsent(backstageTime, cluster.Now, everyKind...)
-	if result.IsComplete || len(result.Withheld) != 1 {
+	if result.Status != archive.Incomplete || len(result.Withheld) != 1 {
 		t.Errorf("the export withholds %+v with the problems %q, expected one part and an incomplete export", result.Withheld, result.Problems)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -81,7 +82,7 @@ func TestCommandDuringAnUndatedProgramWithholdsIt(t *testing.T) {
 
 func (result *exported) checkWithheldCount(expected int) {
 	result.cluster.t.Helper()
-	if result.IsComplete || len(result.Withheld) != expected {
+	if result.Status != archive.Incomplete || len(result.Withheld) != expected {
 		result.cluster.t.Errorf("the export withholds %+v with the problems %q, expected %d parts and an incomplete export", result.Withheld, result.Problems, expected)
 	}
 }

@@ -1,7 +1,6 @@
 package ingest_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -15,6 +14,8 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
+const missingAudioProblem = "of speaker 1's audio stream are missing"
+
 func (cluster *cluster) takeBackups() (backups []disk.Snapshot) {
 	for _, server := range cluster.servers {
 		backups = append(backups, server.disk.TakeSnapshot())
@@ -26,38 +27,20 @@ func (cluster *cluster) exportBackups(backups []disk.Snapshot) *exported {
 	cluster.t.Helper()
 	var sources []archive.Source
 	for _, files := range backups {
-		sources = append(sources, archive.DirectorySource{Files: files.GetFS(), IsPossibleBackup: true})
+		sources = append(sources, archive.DirectorySource{Files: files.GetFS()})
 	}
 	recording, err := archive.Open(cluster.t.Context(), meetingName, sources)
 	testutil.CheckNoError(cluster.t, err)
 	return cluster.selectFromArchive(recording, export.SelectionOptions{})
 }
 
-func TestExportReportsAnEpochThatOnlyAnotherRegionsHistoryNames(t *testing.T) {
+func TestExportReportsChunksThatOnlyAnotherRegionsSealLists(t *testing.T) {
 	cluster, _ := startShow(t, 2)
 	cluster.command(1, endMeeting, 3*time.Second)
 	backups := cluster.takeBackups()
-	if result := cluster.exportBackups(backups); !result.IsComplete {
-		t.Fatalf("the export of intact backups has the problems %q, expected none", result.Problems)
-	}
+	cluster.exportBackups(backups).checkStatus(archive.Complete, "")
 	removeRecordingFiles(backups[:cluster.config.serverCount])
-	result := cluster.exportBackups(backups)
-	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.Contains(text, "speaker 1") }) {
-		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names speaker 1", result.IsComplete, result.Problems)
-	}
-}
-
-func TestBackupFromBeforeAResendIsNotComplete(t *testing.T) {
-	cluster, _ := startShow(t, 1)
-	cluster.speakers[1].setOffline(true)
-	cluster.RunFor(3 * time.Second)
-	endTime := cluster.command(0, endMeeting, 3*time.Second)
-	backups := cluster.takeBackups()
-	cluster.speakers[1].setOffline(false)
-	cluster.RunFor(resendTime)
-	if result := cluster.exportBackups(backups); result.IsComplete {
-		result.checkFrames(result.speakers, "the complete export", endTime-2*time.Second, endTime-time.Second, media.Audio)
-	}
+	cluster.exportBackups(backups).checkStatus(archive.Incomplete, missingAudioProblem)
 }
 
 func TestBackupWhoseLedgerIsCopiedAfterItsSegmentsIsComplete(t *testing.T) {
@@ -69,9 +52,7 @@ func TestBackupWhoseLedgerIsCopiedAfterItsSegmentsIsComplete(t *testing.T) {
 	for index, later := range cluster.takeBackups() {
 		backups[index][ledgerName] = later[ledgerName]
 	}
-	if result := cluster.exportBackups(backups); !result.IsComplete {
-		t.Errorf("the export has the problems %q, expected none for chunks from after the meeting's end", result.Problems)
-	}
+	cluster.exportBackups(backups).checkStatus(archive.Complete, "")
 }
 
 func removeRecordingFiles(backups []disk.Snapshot) {
@@ -101,13 +82,9 @@ func TestExportReportsALostRegionWhoseSpeakerNoOtherRegionReceived(t *testing.T)
 	cluster.RunFor(3 * time.Second)
 	cluster.command(1, endMeeting, 3*time.Second)
 	backups := cluster.takeBackups()
-	if result := cluster.exportBackups(backups); !result.IsComplete {
-		t.Fatalf("the export of intact backups has the problems %q, expected none", result.Problems)
-	}
+	cluster.exportBackups(backups).checkStatus(archive.Complete, "")
 	removeRecordingFiles(backups[:config.serverCount])
-	if result := cluster.exportBackups(backups); result.IsComplete {
-		t.Errorf("the export is complete with %d chunks, expected a problem about the first region", result.ChunkCount)
-	}
+	cluster.exportBackups(backups).checkStatus(archive.Incomplete, missingAudioProblem)
 }
 
 func TestBackupIsCompleteOnceItsSpeakerCanResendNothing(t *testing.T) {
@@ -133,9 +110,7 @@ func TestBackupIsCompleteOnceItsSpeakerCanResendNothing(t *testing.T) {
 			cluster, _ := startShow(t, 1)
 			leaveStage(cluster, cluster.speakers[1])
 			cluster.command(0, endMeeting, 2*time.Second)
-			if result := cluster.exportBackups(cluster.takeBackups()); !result.IsComplete {
-				t.Errorf("the export has the problems %q, expected none", result.Problems)
-			}
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 		})
 	}
 }
@@ -146,10 +121,7 @@ func TestBackupNamesASpeakerWhoWentOfflineInASecondPeriodOnAir(t *testing.T) {
 	cluster.command(0, moveOnStage, time.Second)
 	cluster.speakers[1].setOffline(true)
 	cluster.command(0, endMeeting, 2*time.Second)
-	result := cluster.exportBackups(cluster.takeBackups())
-	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.HasPrefix(text, "speaker 1 in epoch") }) {
-		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names speaker 1", result.IsComplete, result.Problems)
-	}
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "speaker 1 in epoch")
 }
 
 func TestBackupWhoseSegmentsAreFromBeforeTheEndIsNotComplete(t *testing.T) {
@@ -166,9 +138,7 @@ func TestBackupWhoseSegmentsAreFromBeforeTheEndIsNotComplete(t *testing.T) {
 			}
 		}
 	}
-	if result := cluster.exportBackups(backups); result.IsComplete || len(result.Missing) == 0 {
-		t.Errorf("IsComplete is %t with the problems %q, expected missing chunks", result.IsComplete, result.Problems)
-	}
+	cluster.exportBackups(backups).checkStatus(archive.Incomplete, missingAudioProblem)
 }
 
 // runIsolatedStart restarts server for 15 s without a route to its siblings, and then ends the meeting.
@@ -188,56 +158,18 @@ func TestExportIsCompleteWithoutTheDiskOfOneIsolatedStart(t *testing.T) {
 	cluster, liveTime := startShow(t, 2)
 	endTime := cluster.runIsolatedStart(cluster.servers[5])
 	result := cluster.exportBackups(cluster.takeBackups()[:5])
-	if !result.IsComplete {
-		t.Errorf("the export has the problems %q, expected none", result.Problems)
-	}
+	result.checkStatus(archive.Complete, "")
 	result.checkFrames(result.speakers, "the export", liveTime+time.Second, endTime-time.Second, media.Audio)
 }
 
-func TestExportReportsAnIsolatedStartIfASiblingsNotesDoNotSpanIt(t *testing.T) {
-	cluster, _ := startShow(t, 2)
-	sibling := cluster.servers[4]
-	cluster.cutFromSiblings(sibling)
-	cluster.runIsolatedStart(cluster.servers[5])
-	// The third server has the sibling's notes from before the isolated start, and the empty disk gets notes from after it.
-	sibling.killProcess()
-	cluster.RunFor(time.Second)
-	sibling.disk.RestoreSnapshot(nil)
-	cluster.startServer(sibling)
-	cluster.RunFor(5 * time.Second)
-	problems := cluster.exportBackups(cluster.takeBackups()[:5]).Problems
-	if !slices.ContainsFunc(problems, func(text string) bool { return strings.HasPrefix(text, "region number 2 took part") }) {
-		t.Errorf("the export has the problems %q, expected one about region number 2", problems)
-	}
-}
-
-func TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown(t *testing.T) {
+func TestExportLacksNothingWithoutTheDiskOfAnIsolatedStartWhileASiblingWasDown(t *testing.T) {
 	cluster, _ := startShow(t, 2)
 	cluster.servers[4].killProcess()
 	cluster.runIsolatedStart(cluster.servers[5])
 	cluster.startServer(cluster.servers[4])
 	cluster.RunFor(10 * time.Second)
-	problems := cluster.exportBackups(cluster.takeBackups()[:5]).Problems
-	if slices.ContainsFunc(problems, func(text string) bool { return strings.HasPrefix(text, "region number 2 took part") }) {
-		t.Errorf("the export has the problems %q, expected no lost region after the loss of one disk", problems)
-	}
-}
-
-func TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete(t *testing.T) {
-	cluster, _ := startShow(t, 1)
-	publisher := cluster.speakers[1]
-	cluster.command(0, moveBackstage, time.Second) // The speaker's last report is off air.
-	publisher.restartOffline()
-	cluster.command(0, moveOnStage, 8*time.Second)
-	endTime := cluster.command(0, endMeeting, 3*time.Second)
-	backups := cluster.takeBackups()
-	publisher.setOffline(false)
-	cluster.RunFor(resendTime)
-	current := cluster.exportAll()
-	current.checkFrames(current.speakers, "the export of the servers", endTime-2*time.Second, endTime-time.Second, media.Audio)
-	if result := cluster.exportBackups(backups); result.IsComplete {
-		result.checkFrames(result.speakers, "the complete export of the backups", endTime-2*time.Second, endTime-time.Second, media.Audio)
-	}
+	// With one server gone and one stale, the second region cannot know what it has saved.
+	cluster.exportBackups(cluster.takeBackups()[:5]).checkStatus(archive.Unverified, "region region-1 has not sealed")
 }
 
 func TestOneLostDiskIsNoLostRegion(t *testing.T) {
@@ -267,41 +199,55 @@ func TestExportReportsTwoIsolatedStartsWhoseDisksAreLost(t *testing.T) {
 	cluster.cutFromSiblings(sibling)
 	cluster.startServer(sibling)
 	cluster.runIsolatedStart(cluster.servers[5])
-	problems := cluster.exportBackups(cluster.takeBackups()[:4]).Problems
-	if !slices.ContainsFunc(problems, func(text string) bool { return strings.HasPrefix(text, "region number 2 took part") }) {
-		t.Errorf("the export has the problems %q, expected one about region number 2", problems)
-	}
+	cluster.exportBackups(cluster.takeBackups()[:4]).checkStatus(archive.Incomplete, "region region-1 has not sealed")
 }
 
-func TestBackupNamesASpeakerOnStageWhoNeverReachedAServer(t *testing.T) {
-	cluster, _ := startShow(t, 1)
-	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "absent"}, time.Second)
-	cluster.command(0, endMeeting, 2*time.Second)
-	result := cluster.exportBackups(cluster.takeBackups())
-	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.Contains(text, `"absent"`) }) {
-		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names the subject", result.IsComplete, result.Problems)
-	}
+func TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartBesideIdleSiblings(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.RunFor(5 * time.Second)
+	sibling, isolated := cluster.servers[4], cluster.servers[5]
+	isolated.killProcess()
+	cluster.cutFromSiblings(isolated)
+	cluster.startServer(isolated)
+	cluster.RunFor(3 * time.Second)
+	cluster.command(0, moveBackstage, 8*time.Second)
+	sibling.killProcess()
+	cluster.RunFor(4 * time.Second)
+	cluster.command(0, endMeeting, 3*time.Second)
+	isolated.killProcess()
+	isolated.disk.RestoreSnapshot(nil)
+	cluster.startServer(isolated)
+	cluster.startServer(sibling)
+	cluster.RunFor(10 * time.Second)
 	cluster.exportAll()
-	cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "absent"}, 2*time.Second)
-	if result := cluster.exportBackups(cluster.takeBackups()); !result.IsComplete {
-		t.Errorf("the export has the problems %q after the speaker's removal, expected none", result.Problems)
-	}
 }
 
-func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {
-	for name, isOffline := range map[string]bool{"connected": false, "disconnected": true} {
+// No copy can know of a later resend. Any source from after it shows that the copy's seal is not the last one.
+func TestLateResendExtendsTheSeal(t *testing.T) {
+	for name, disconnectSpeaker := range map[string]func(cluster *cluster){
+		"before its first connection": func(cluster *cluster) { cluster.speakers[1].setOffline(true); cluster.startSpeakers() },
+		"on air":                      func(cluster *cluster) { cluster.startSpeakers(); cluster.speakers[1].setOffline(true) },
+		"at a restart":                func(cluster *cluster) { cluster.startSpeakers(); cluster.speakers[1].restartOffline() },
+	} {
 		t.Run(name, func(t *testing.T) {
-			cluster, _ := startShow(t, 2)
-			publisher := cluster.speakers[1]
-			cluster.command(1, moveBackstage, time.Second)
-			publisher.filterFrame = func(*media.Frame) bool { return false }
-			cluster.command(1, moveOnStage, 2*time.Second)
-			publisher.setOffline(isOffline)
-			cluster.RunFor(3 * time.Second)
-			cluster.command(1, endMeeting, 2*time.Second)
-			if result := cluster.exportBackups(cluster.takeBackups()); result.IsComplete == isOffline {
-				t.Errorf("IsComplete is %t with the problems %q, expected %t", result.IsComplete, result.Problems, !isOffline)
-			}
+			cluster := newCluster(t, getSingleSpeakerConfig())
+			cluster.RunFor(startupTime)
+			disconnectSpeaker(cluster)
+			cluster.RunFor(8 * time.Second)
+			endTime := cluster.command(0, endMeeting, 3*time.Second)
+			cluster.setPublishing(false)
+			backups := cluster.takeBackups()
+			cluster.restartFirstRegionInTurn()
+			cluster.speakers[1].setOffline(false)
+			cluster.RunFor(2 * resendTime)
+			cluster.speakers[1].cutPower()
+			current := cluster.exportAll()
+			current.checkFrames(current.speakers, "the export of the servers", endTime-2*time.Second, endTime-time.Second, media.Audio)
+			cluster.exportBackups(append(backups, cluster.takeBackups()[5])).checkStatus(archive.Incomplete, missingAudioProblem)
+			cluster.restoreFirstRegion(cluster.copyBackups(backups, true))
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Incomplete, missingAudioProblem)
 		})
 	}
 }

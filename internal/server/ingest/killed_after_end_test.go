@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestBackupIsCompleteIfASpeakerIsKilledSoonAfterTheEnd(t *testing.T) {
@@ -13,7 +13,6 @@ func TestBackupIsCompleteIfASpeakerIsKilledSoonAfterTheEnd(t *testing.T) {
 }
 
 func TestBackupIsCompleteIfASpeakerIsKilledBeforeItReportsTheEnd(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-archive9")
 	checkBackupAfterSpeakerKill(t, 10*time.Millisecond)
 }
 
@@ -24,7 +23,5 @@ func checkBackupAfterSpeakerKill(t *testing.T, delayAfterEnd time.Duration) {
 	cluster.RunFor(3 * time.Second)
 	result := cluster.exportBackups(cluster.takeBackups())
 	result.checkFrames(result.speakers, "the export of the backups", endTime-time.Second, endTime-100*time.Millisecond, media.Audio)
-	if !result.IsComplete {
-		t.Errorf("the export has the problems %q, expected a complete one", result.Problems)
-	}
+	result.checkStatus(archive.Complete, "")
 }

@@ -119,7 +119,10 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.replica = machine.newReplica(now)
 	machine.nextStartWarningTime = now.Add(startWarningInterval)
 	machine.keeper = regionclock.NewKeeper(now, env, config.ID.Index, config.Deployment.Regions[config.ID.Region].CountServers())
-	machine.recording = store.New(now, env, store.Config{Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, SendToSibling: machine.sendRecordingMessage})
+	machine.recording = store.New(now, env, store.Config{
+		Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting,
+		SendToSibling: machine.sendRecordingMessage, SendToOtherRegions: machine.broadcastRecordingMessage,
+	})
 	machine.recording.GetHistoryRecorder().SetServer(now, config.ID, machine.links.GetIncarnation())
 	machine.recording.GetHistoryRecorder().SetBootID(env.BootID)
 	machine.meetingBudget = egress.NewMeetingBudget(now, config.Settings.Egress.Cap, config.Deployment, config.ID)

@@ -14,7 +14,7 @@ import (
 const (
 	// controlType is a message of control.Replica.
 	controlType = backbone.FirstOwnerType + iota
-	// recordingType is a message of store.Store, between siblings.
+	// recordingType is a message of store.Store.
 	recordingType
 	// transferType is a message of egress.Pool, between siblings.
 	transferType
@@ -38,6 +38,9 @@ func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Pe
 		return err
 	case messageType == recordingType && peer.IsSibling:
 		machine.recording.HandleSiblingMessage(now, int(peer.ID.Index), reader.ReadRest())
+		return nil
+	case messageType == recordingType:
+		machine.recording.HandleRegionMessage(reader.ReadRest())
 		return nil
 	case messageType == assignmentType && peer.IsSibling:
 		return machine.assignments.HandleAnnouncement(now, int(peer.ID.Index), reader.ReadRest())
@@ -70,15 +73,23 @@ func (machine *Machine) sendRecordingMessage(_ clock.Instant, index int, message
 	}
 }
 
+func (machine *Machine) broadcastRecordingMessage(now clock.Instant, message []byte) {
+	machine.sendToOtherRegions(now, machine.buildMessage(recordingType, message))
+}
+
 // broadcastPresence sends one presence message to each other region and to the siblings.
 func (machine *Machine) broadcastPresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet) {
 	machine.notePresence(now, source, kinds)
 	machine.buffer = media.AppendStreamID(append(machine.buffer[:0], presenceType), source.Caches[media.Audio].GetStream())
 	machine.buffer = append(machine.buffer, source.Region, byte(kinds), byte(source.Warnings))
 	machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
+	machine.sendToOtherRegions(now, machine.buffer)
+}
+
+func (machine *Machine) sendToOtherRegions(now clock.Instant, message []byte) {
 	for region := range machine.config.Deployment.Regions {
 		if region != int(machine.config.ID.Region) {
-			machine.sendToRegion(now, uint8(region), machine.buffer)
+			machine.sendToRegion(now, uint8(region), message)
 		}
 	}
 }

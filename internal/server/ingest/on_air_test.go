@@ -75,14 +75,23 @@ func (cluster *cluster) selectFromArchive(recording *archive.Archive, options ex
 	return result
 }
 
-// exportAll expects the export from every server to be complete.
+// exportAll expects the export from every server to lack nothing, and to be sealed if the meeting has ended.
 func (cluster *cluster) exportAll() *exported {
 	cluster.t.Helper()
-	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
-	if !result.IsComplete || len(result.Withheld) > 0 {
-		cluster.t.Errorf("the export has the problems %q, expected a complete one", result.Problems)
+	result, expected := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...), archive.Unverified
+	if snapshot := cluster.servers[0].getStatus().Control; snapshot != nil && snapshot.Phase == control.Ended {
+		expected = archive.Complete
 	}
+	result.checkStatus(expected, "")
 	return result
+}
+
+// checkStatus also expects fragment in the problems.
+func (result *exported) checkStatus(expected archive.Status, fragment string) {
+	result.cluster.t.Helper()
+	if result.Status != expected || !strings.Contains(strings.Join(result.Problems, "\n"), fragment) {
+		result.cluster.t.Errorf("the export is %s with the problems %q, expected %s with %q", result.Status, result.Problems, expected, fragment)
+	}
 }
 
 // getSentFrames returns speaker 1's frames of kinds that were captured from start to end. There must be some.
@@ -475,7 +484,7 @@ func TestExportWithoutARegionsLogWithholdsWhatThatCanHaveTouched(t *testing.T) {
 	result := cluster.selectFrames(export.SelectionOptions{}, ownRegion...)
 	result.checkAbsent(backstageTime, cluster.Now, everyKind...)
 	result.checkWhole(liveTime+time.Second, partitionTime-11*time.Second)
-	if result.IsComplete || len(result.Withheld) != 1 || !strings.Contains(result.Withheld[0].Reason, "control log") {
+	if result.Status != archive.Incomplete || len(result.Withheld) != 1 || !strings.Contains(result.Withheld[0].Reason, "control log") {
 		t.Errorf("the export withholds %+v with the problems %q, expected one part, for a missing control log", result.Withheld, result.Problems)
 	}
 	cluster.selectFrames(export.SelectionOptions{IncludesWithheld: true}, ownRegion...).checkWhole(liveTime+time.Second, cluster.Now-time.Second)
@@ -486,7 +495,7 @@ func TestExportWithoutARegionsLogWithholdsWhatThatCanHaveTouched(t *testing.T) {
 		files[control.GetFileName(meetingName)] = []byte{}
 		server.disk.RestoreSnapshot(files)
 	}
-	if result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...); result.IsComplete {
+	if result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...); result.Status != archive.Incomplete {
 		t.Errorf("an export with two damaged logs of three has the problems %q, expected it to be incomplete", result.Problems)
 	}
 }
@@ -549,7 +558,7 @@ func TestRunWhoseHistoryIsGoneKeepsItsCommandsAndHasItsEpochWithheld(t *testing.
 	result.checkWhole(restartTime, cluster.Now-time.Second)
 	// The speaker has resent the last file of its spool.
 	result.checkAbsent(0, restartTime, everyKind...)
-	if result.IsComplete || len(result.Withheld) != 1 || result.Withheld[0].Epoch != cluster.frames[0].stream.Epoch {
+	if result.Status != archive.Incomplete || len(result.Withheld) != 1 || result.Withheld[0].Epoch != cluster.frames[0].stream.Epoch {
 		t.Errorf("the export withholds %+v with the problems %q, expected the first epoch", result.Withheld, result.Problems)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
@@ -67,7 +68,7 @@ func TestExportOfAReopenedMeetingStopsAtItsRecordedEnd(t *testing.T) {
 			result.checkAbsent(endTime, cluster.Now, everyKind...)
 			result.checkFrames(result.speakers, "the export", liveTime+time.Second, crashTime, media.Audio)
 			if !test.isEndDated {
-				if result.IsComplete || len(result.Withheld) != 1 {
+				if result.Status != archive.Incomplete || len(result.Withheld) != 1 {
 					t.Errorf("the export withholds %+v with the problems %q, expected one part and an incomplete export", result.Withheld, result.Problems)
 				}
 				return

@@ -1,14 +1,28 @@
 package ingest_test
 
 import (
-	"slices"
-	"strings"
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
+
+// copyBackups returns what `recording backup` or, with isRestore, `recording restore` makes of each of backups.
+func (cluster *cluster) copyBackups(backups []disk.Snapshot, isRestore bool) (copies []disk.Snapshot) {
+	for _, files := range backups {
+		copied := disk.Snapshot{}
+		_, err := archive.CopyDirectory(cluster.t.Context(), archive.CopyOptions{
+			Source: files.GetFS(), IsRestore: isRestore, WriteFile: func(path string, data []byte) error { copied[path] = data; return nil },
+		})
+		testutil.CheckNoError(cluster.t, err)
+		copies = append(copies, copied)
+	}
+	return copies
+}
 
 func (cluster *cluster) restoreFirstRegion(backups []disk.Snapshot) {
 	for index, server := range cluster.servers[:cluster.config.serverCount] {
@@ -28,10 +42,7 @@ func TestExportReportsMediaThatARestoredRegionLacks(t *testing.T) {
 	cluster.RunFor(time.Second)
 	cluster.exportAll()
 	cluster.restoreFirstRegion(backups)
-	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
-	if result.IsComplete || !slices.ContainsFunc(result.Problems, func(text string) bool { return strings.Contains(text, "relayed speaker 1") }) {
-		t.Errorf("IsComplete is %t with the problems %q, expected an incomplete export that names speaker 1", result.IsComplete, result.Problems)
-	}
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Incomplete, missingAudioProblem)
 }
 
 func TestBackupIsCompleteAfterAnOfflineStartAndACrash(t *testing.T) {
@@ -45,9 +56,7 @@ func TestBackupIsCompleteAfterAnOfflineStartAndACrash(t *testing.T) {
 	publisher.startProgram()
 	cluster.RunFor(startupTime)
 	cluster.command(0, endMeeting, 2*time.Second)
-	if result := cluster.exportBackups(cluster.takeBackups()); !result.IsComplete {
-		t.Errorf("the export has the problems %q, expected none", result.Problems)
-	}
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 }
 
 func TestExportReportsARestoredRegionWhoseLaterMediaWasNotRelayed(t *testing.T) {
@@ -63,7 +72,33 @@ func TestExportReportsARestoredRegionWhoseLaterMediaWasNotRelayed(t *testing.T) 
 	cluster.command(1, endMeeting, 3*time.Second)
 	cluster.exportAll()
 	cluster.restoreFirstRegion(backups)
-	if result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...); result.IsComplete {
-		t.Errorf("the export is complete with %d chunks, expected a problem about the first region", result.ChunkCount)
-	}
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Incomplete, missingAudioProblem)
+}
+
+func TestExportReportsARegionThatWasRestoredDuringAPartition(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.setPartitioned(true)
+	backups := cluster.takeBackups()
+	stageTime := cluster.command(0, moveOnStage, 3*time.Second)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.RunFor(2 * time.Second)
+	saved := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
+	saved.checkFrames(saved.speakers, "the export before the restore", stageTime+time.Second, stageTime+2*time.Second, media.Audio)
+	cluster.restoreFirstRegion(cluster.copyBackups(backups, true))
+	cluster.setPartitioned(false)
+	cluster.RunFor(startupTime)
+	cluster.command(1, endMeeting, 3*time.Second)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "region region-0 was restored")
+}
+
+func TestEmptyDisksDoNotSealWhatTheyCopyFromAnUnsealedRestore(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	backups := cluster.copyBackups(cluster.takeBackups()[:1], false)
+	cluster.RunFor(3 * time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.restoreFirstRegion(append(cluster.copyBackups(backups, true), nil, nil))
+	cluster.command(0, endMeeting, 3*time.Second)
+	cluster.exportBackups(cluster.takeBackups()[1:]).checkStatus(archive.Unverified, "region region-0 was restored")
 }

@@ -1,0 +1,65 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/daemon"
+)
+
+type recordingBackupCommand struct {
+	Config        string `type:"path" env:"MESHRELAY_SERVER_CONFIG" placeholder:"FILE" help:"The server.yaml of the server, which may be running."`
+	DataDirectory string `type:"path" env:"MESHRELAY_DATA_DIRECTORY" placeholder:"DIR" help:"Replaces the file's data_directory, or the file."`
+	Out           string `required:"" type:"path" placeholder:"DIR" help:"New or empty output directory."`
+}
+
+// Run copies the data directory, and then fails unless every recording in the copy is whole and sealed.
+func (command *recordingBackupCommand) Run(ctx context.Context) error {
+	if command.DataDirectory == "" {
+		if command.Config == "" {
+			return errors.New("the data directory is missing, expected --config or --data-directory")
+		}
+		loaded, err := config.LoadServer(command.Config)
+		if err != nil {
+			return err
+		}
+		command.DataDirectory = loaded.DataDirectory
+	}
+	verdict, err := daemon.BackUpDataDirectory(ctx, command.DataDirectory, command.Out)
+	if err != nil {
+		return err
+	}
+	return reportCopy(verdict, fmt.Sprintf("Backed up %s to %s.", command.DataDirectory, command.Out))
+}
+
+type recordingRestoreCommand struct {
+	Config        string `required:"" type:"path" env:"MESHRELAY_SERVER_CONFIG" placeholder:"FILE" help:"The server.yaml of the stopped server. Its data directory must be new or empty."`
+	DataDirectory string `type:"path" env:"MESHRELAY_DATA_DIRECTORY" placeholder:"DIR" help:"Replaces the file's data_directory."`
+	From          string `required:"" type:"existingdir" placeholder:"DIR" help:"A backup of this server, or of another in its region."`
+}
+
+// Run fills the data directory, and then fails unless every recording in it is whole and sealed.
+func (command *recordingRestoreCommand) Run(ctx context.Context) error {
+	loaded, err := config.LoadServer(command.Config)
+	if err != nil {
+		return err
+	}
+	loaded.DataDirectory = cmp.Or(command.DataDirectory, loaded.DataDirectory)
+	verdict, err := daemon.RestoreDataDirectory(ctx, loaded, command.From)
+	if err != nil {
+		return err
+	}
+	return reportCopy(verdict, fmt.Sprintf("Restored %s to %s. The server's account must own it. Start server %s, and repeat the deletions, "+
+		"erasures and revocations since the backup.", command.From, loaded.DataDirectory, loaded.Name))
+}
+
+func reportCopy(verdict archive.Verdict, result string) error {
+	printProblems(verdict)
+	fmt.Fprintln(os.Stderr, result)
+	return checkStatus(verdict.Status, "the copy")
+}

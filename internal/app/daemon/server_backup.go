@@ -1,0 +1,73 @@
+package daemon
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/driver/durable"
+	"example.com/meshrelay/internal/driver/native"
+)
+
+// recoveryDirectoryName is in the root of an empty ext4 file system.
+const recoveryDirectoryName = "lost+found"
+
+// BackUpDataDirectory copies dataDirectory, whose server may be running, to the new or empty outputDirectory. Both paths are absolute.
+func BackUpDataDirectory(ctx context.Context, dataDirectory, outputDirectory string) (archive.Verdict, error) {
+	identity, err := archive.ReadIdentity(os.DirFS(dataDirectory))
+	if err != nil {
+		return archive.Verdict{}, fmt.Errorf("%s has no valid identity, expected a server's data directory: %w", dataDirectory, err)
+	}
+	archive.WaitForSeals(ctx, os.DirFS(dataDirectory), identity.GetRegionName())
+	return copyDataDirectory(ctx, dataDirectory, outputDirectory, false)
+}
+
+// RestoreDataDirectory copies backupDirectory to the new or empty data directory of a stopped server. Both paths are absolute.
+func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, backupDirectory string) (archive.Verdict, error) {
+	identity, err := archive.ReadIdentity(os.DirFS(backupDirectory))
+	if err != nil {
+		return archive.Verdict{}, fmt.Errorf("%s has no valid identity, expected a backup that has finished: %w", backupDirectory, err)
+	}
+	if expected := loaded.Deployment.Regions[loaded.ID.Region].Name; identity.GetRegionName() != expected {
+		return archive.Verdict{}, fmt.Errorf("%s is a backup of server %s in region %s, expected one of region %s",
+			backupDirectory, identity.GetServerName(), identity.GetRegionName(), expected)
+	}
+	return copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, true)
+}
+
+func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory string, isRestore bool) (archive.Verdict, error) {
+	if relativePath, err := filepath.Rel(sourceDirectory, targetDirectory); err == nil && filepath.IsLocal(relativePath) {
+		return archive.Verdict{}, fmt.Errorf("%s is in %s, expected a directory outside it", targetDirectory, sourceDirectory)
+	}
+	lock, err := native.AcquireDirectoryLock(targetDirectory)
+	if err != nil {
+		return archive.Verdict{}, err
+	}
+	defer lock.Release()
+	entries, err := os.ReadDir(targetDirectory)
+	if err != nil {
+		return archive.Verdict{}, err
+	}
+	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != recoveryDirectoryName }) {
+		return archive.Verdict{}, fmt.Errorf("%s has %d entries, expected a new or empty directory; move them away first", targetDirectory, len(entries))
+	}
+	verdict, err := archive.CopyDirectory(ctx, archive.CopyOptions{
+		Source: os.DirFS(sourceDirectory), ExcludedDirectories: []string{rehearsalDirectoryName, recoveryDirectoryName}, IsRestore: isRestore,
+		WriteFile: func(path string, data []byte) error {
+			path = filepath.Join(targetDirectory, filepath.FromSlash(path))
+			if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+				return err
+			}
+			return durable.CreateFile(path, 0o600, data)
+		},
+	})
+	if err != nil {
+		return verdict, fmt.Errorf("the copy in %s is unfinished; empty it and repeat the command: %w", targetDirectory, err)
+	}
+	return verdict, nil
+}

@@ -1,0 +1,79 @@
+package segment
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"math"
+	"slices"
+
+	"example.com/meshrelay/internal/base/binenc"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+// EndedGeneration is the Seal.Generation of a meeting that has ended, and so cannot resume.
+const EndedGeneration = math.MaxUint32
+
+// SignerID names a region or one server in a Seal. Unlike an index, it survives the removal of another region.
+type SignerID uint32
+
+// GetSignerID returns the CRC-32 of name, which is a region's name, or for a server that name, a slash and its index.
+func GetSignerID(name string) SignerID { return SignerID(crc32.ChecksumIEEE([]byte(name))) }
+
+// Seal states what the regions have recorded of a meeting. The servers of all regions merge their copies, so it outlives
+// the disks of any one region.
+type Seal struct {
+	// Generation rises when a meeting resumes that was sealed without an end, which voids the earlier Signers.
+	Generation uint32 `json:"generation"`
+	// Signers has, in ascending order, the regions that have added all their saved chunks to Chunks after the meeting was over,
+	// and the servers that could add only their own.
+	Signers []SignerID `json:"regions"`
+	// Chunks has media of all regions. It grows during the meeting, and with each later resend.
+	Chunks ranges.Set `json:"chunks"`
+}
+
+// IsEmpty reports whether seal states nothing.
+func (seal Seal) IsEmpty() bool {
+	return seal.Generation == 0 && len(seal.Signers)+len(seal.Chunks) == 0
+}
+
+// HasRegion reports whether the region with name has sealed the meeting.
+func (seal Seal) HasRegion(name string) bool { return slices.Contains(seal.Signers, GetSignerID(name)) }
+
+// MergeSeal adds the statements of other, and reports whether seal has changed. It does not retain other's slices.
+func (seal *Seal) MergeSeal(other Seal) (hasChanged bool) {
+	if added := other.Chunks.GetDifference(seal.Chunks); len(added) > 0 {
+		seal.Chunks.AddSet(added)
+		hasChanged = true
+	}
+	if other.Generation > seal.Generation {
+		seal.Generation, seal.Signers, hasChanged = other.Generation, nil, true
+	}
+	for _, signer := range other.Signers {
+		if index, isFound := slices.BinarySearch(seal.Signers, signer); !isFound && other.Generation == seal.Generation {
+			seal.Signers, hasChanged = slices.Insert(seal.Signers, index, signer), true
+		}
+	}
+	return hasChanged
+}
+
+// ComputeDigest returns the CRC-32 of the encoding of Chunks.
+func (seal Seal) ComputeDigest() uint32 { return crc32.ChecksumIEEE(appendWholeSet(nil, seal.Chunks)) }
+
+// AppendSeal appends the encoding of seal to buffer.
+func AppendSeal(buffer []byte, seal Seal) []byte {
+	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, seal.Generation), uint64(len(seal.Signers)))
+	for _, signer := range seal.Signers {
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(signer))
+	}
+	return appendWholeSet(buffer, seal.Chunks)
+}
+
+// ReadSeal reads a field that AppendSeal wrote.
+func ReadSeal(reader *binenc.Reader) (seal Seal, err error) {
+	seal.Generation = reader.ReadUint32()
+	for count := reader.ReadUvarint(); count > 0 && reader.GetError() == nil; count-- {
+		seal.Signers = append(seal.Signers, SignerID(reader.ReadUint32()))
+	}
+	seal.Chunks, err = ranges.ReadSet(reader)
+	return seal, err
+}

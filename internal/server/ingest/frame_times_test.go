@@ -22,8 +22,8 @@ func TestFrameIsExportedOnlyIfOnAirAtEveryPossibleCaptureTime(t *testing.T) {
 			publisher.setOffline(false)
 			cluster.RunFor(8 * time.Second)
 			result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
-			if result.checkWithheldCount(2); len(result.Problems) != len(result.Withheld) {
-				t.Errorf("the export has the problems %q, expected only the withheld parts", result.Problems)
+			if result.checkWithheldCount(2); len(result.Problems) != len(result.Withheld)+1 {
+				t.Errorf("the export has the problems %q, expected only the withheld parts and the lack of a seal", result.Problems)
 			}
 			result.checkWhole(start, backstageTime-maxErrorBound)
 			result.checkAbsent(backstageTime, stageTime+span, everyKind...)

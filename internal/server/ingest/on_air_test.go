@@ -21,6 +21,8 @@ const (
 	maxErrorBound = 250 * time.Millisecond
 	// maxKeyFrameDelay is how long a picture that is not requested anew takes to resume.
 	maxKeyFrameDelay = 2200 * time.Millisecond
+	// sealTime is enough for servers that are not stale to store a seal.
+	sealTime = 1500 * time.Millisecond
 	// resendTime lets a speaker save the backlog of an outage.
 	resendTime = 20 * time.Second
 )
@@ -537,7 +539,7 @@ func TestEarlierRunOfAllNodesIsExportedAfterALaterEnd(t *testing.T) {
 		cluster.startServer(server)
 	}
 	cluster.RunFor(startupTime)
-	cluster.command(0, endMeeting, time.Second)
+	cluster.command(0, endMeeting, sealTime)
 	cluster.exportAll().checkWhole(liveTime+time.Second, stopTime)
 }
 

@@ -46,7 +46,7 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	}
 	state.nextSendTime = now.Add(epochLinkInterval)
 	groups := slices.Collect(slices.Chunk(state.log.GetLinks(), maxMessageLinkCount))
-	if speaker.spool.HasEarlierChunks(now) {
+	if speaker.spool.HasEarlierChunks(now, state.log.GetStartTime()) {
 		state.backlogCount = state.messageCount
 	}
 	if state.messageCount >= state.backlogCount+epochLinkRepeatCount*len(groups) {

@@ -44,7 +44,7 @@ type State struct {
 	ControlVersion uint64
 }
 
-// programStart is one run of the program, which lasted from startTime until endTime or later.
+// programStart is one run of the program or its offline part, which lasted from startTime until endTime or later.
 type programStart struct {
 	// epoch is its latest one.
 	epoch                          media.Epoch
@@ -123,6 +123,12 @@ func (log *Log) SetState(now clock.Instant, state State) {
 	if log.current.epoch == 0 {
 		log.current.wallOffset = time.Duration(log.env.GetWallTime().UnixNano()) - now.Sub(0)
 	}
+	if log.current.epoch != 0 && log.current.epoch.IsOffline() && state.Epoch != log.current.epoch {
+		// The only readings of the offline epoch's clock can be lost with a server's memory, so it gets a link like an earlier start.
+		log.current.endTime = now
+		log.earlier = log.listStarts()
+		log.current.startTime = now
+	}
 	log.current.epoch, log.current.originTime, log.current.endTime = state.Epoch, state.OriginTime, now
 	log.writtenState, log.isBusy = state, true
 	var payloads [][]byte
@@ -170,6 +176,9 @@ func (log *Log) GetLinks() (links []Link) {
 	}
 	return links
 }
+
+// GetStartTime returns when the program started, or left its offline epoch.
+func (log *Log) GetStartTime() clock.Instant { return log.current.startTime }
 
 // NeedsEpoch reports whether the previous start ended in an offline epoch, and the current one has no epoch to link it to.
 func (log *Log) NeedsEpoch() bool {

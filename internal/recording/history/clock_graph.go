@@ -122,11 +122,29 @@ func (orderings clockOrderings) addOrdering(first ClockID, firstTime clock.Insta
 	orderings.backward[reversed] = append(orderings.backward[reversed], ordering{-secondTime, -firstTime})
 }
 
+// addCausalOrder states that each entry was issued after its parents, which needs no note of either issuer.
+func (orderings clockOrderings) addCausalOrder(entries []control.Entry) {
+	stamps := map[control.EntryID]control.IssueStamp{}
+	for _, entry := range entries {
+		if !entry.IsVersion1 {
+			stamps[entry.ID] = entry.Stamp
+		}
+	}
+	for _, entry := range entries {
+		for _, id := range entry.GetParentIDs() {
+			if parent, isKnown := stamps[id]; isKnown && parent.Incarnation != entry.Stamp.Incarnation {
+				orderings.addOrdering(GetServerClock(parent.Incarnation), parent.Time, GetServerClock(entry.Stamp.Incarnation), entry.Stamp.Time)
+			}
+		}
+	}
+}
+
 func newClockGraph(observers []*observer, byEpoch observerMap, entries []control.Entry) clockGraph {
 	orderings := clockOrderings{forward: map[[2]ClockID][]ordering{}, backward: map[[2]ClockID][]ordering{}}
 	addOrdering := orderings.addOrdering
 	orderings.addEpochLinks(observers)
 	orderings.addServerBoots(observers)
+	orderings.addCausalOrder(entries)
 	for _, entry := range entries {
 		for _, bound := range entry.ClockBounds {
 			addOrdering(ClockID{Speaker: bound.Speaker, Epoch: bound.Epoch}, bound.Time, GetServerClock(entry.Stamp.Incarnation), entry.Stamp.Time)

@@ -72,15 +72,13 @@ func (orderings clockOrderings) addExactGap(first ClockID, endTime clock.Instant
 	}
 }
 
-// addEpochLinks adds the orderings of the links, and precedes all others. They bound only sources without a reading, so a
-// computer whose clock is inexact during sleep cannot contradict a measurement.
+// addEpochLinks adds the orderings of the links, and precedes all others. An exact gap bounds only sources without a reading,
+// so a computer whose clock is inexact during sleep cannot contradict a measurement. The order of two starts holds for all.
 func (orderings clockOrderings) addEpochLinks(observers []*observer) {
 	for _, link := range listEpochLinks(observers) {
 		earlier, later := ClockID(link.getEarlierSource()), ClockID(link.getLaterSource())
 		if link.IsExact {
 			orderings.addExactGap(earlier, link.EndTime, link.Gap, later, link.StartTime)
-		} else {
-			orderings.addOrdering(earlier, link.EndTime, later, link.StartTime)
 		}
 	}
 	hasReading := map[ClockID]bool{}
@@ -92,6 +90,9 @@ func (orderings clockOrderings) addEpochLinks(observers []*observer) {
 	hasMeasuredTarget := func(pair [2]ClockID, _ []ordering) bool { return hasReading[pair[1]] }
 	maps.DeleteFunc(orderings.forward, hasMeasuredTarget)
 	maps.DeleteFunc(orderings.backward, hasMeasuredTarget)
+	for _, link := range listEpochLinks(observers) {
+		orderings.addOrdering(ClockID(link.getEarlierSource()), link.EndTime, ClockID(link.getLaterSource()), link.StartTime)
+	}
 }
 
 // addServerBoots equates the clocks of consecutive starts of one server within one boot of its computer.

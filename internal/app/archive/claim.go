@@ -157,6 +157,21 @@ func (claim *Claim) askWitnesses(ctx context.Context) (confirmingCount, contradi
 	return confirmingCount, contradictingCount
 }
 
+// ListDeploymentIDs returns the deployments that have used the data directories of those of servers that answer.
+func ListDeploymentIDs(ctx context.Context, servers *deployment.Deployment, client *http.Client) []segment.DeploymentID {
+	sources := GetServerSources(servers, "", client)
+	ids := make([][]segment.DeploymentID, len(sources))
+	_ = callServers(sources, func(index int, server ServerSource) error {
+		var answer directoryDescription
+		err := server.sendRequest(ctx, identityTimeout, http.MethodGet, IdentityPath, nil, newJSONReader(&answer))
+		if slices.Contains(answer.Deployments, segment.ComputeDeploymentID(servers)) { // Otherwise the server has not accepted its directory.
+			ids[index] = answer.Deployments
+		}
+		return err
+	})
+	return slices.Concat(ids...)
+}
+
 // GetUnnamedChunks returns the current meeting's chunks if the directory names no deployment, and meeting is that one or empty.
 // Check must have been called.
 func (claim *Claim) GetUnnamedChunks(meeting string) ranges.Set {

@@ -67,6 +67,7 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	if err != nil {
 		return nil, err
 	}
+	adoptEarlierSpools(participant, spoolDirectory, logger)
 	watch := newDeploymentWatch(participant)
 	host, err := participant.openHost(spoolDirectory, watch.current.Load, logger)
 	if err != nil {

@@ -79,11 +79,16 @@ type Log struct {
 	isBusy        bool
 }
 
+// GetFileName returns the name of the log of the person and meeting in claims.
+func GetFileName(claims auth.Claims) string {
+	hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", claims.Meeting, claims.Speaker, claims.Subject))
+	return fmt.Sprintf("%s%x", FileNamePrefix, hash[:8])
+}
+
 // New returns the log of the program that starts at now, and begins to load the earlier starts from env.Disk.
 func New(now clock.Instant, env node.Environment, claims auth.Claims) *Log {
-	hash := sha256.Sum256(fmt.Appendf(nil, "%q %d %q", claims.Meeting, claims.Speaker, claims.Subject))
 	log := &Log{
-		env: env, fileName: fmt.Sprintf("%s%x", FileNamePrefix, hash[:8]), current: programStart{bootID: env.BootID, startTime: now},
+		env: env, fileName: GetFileName(claims), current: programStart{bootID: env.BootID, startTime: now},
 		nextWriteTime: clock.Never, isBusy: true,
 	}
 	if env.Disk != nil {

@@ -69,6 +69,8 @@ type Rule struct {
 	entries   []control.Entry
 	final     *control.Snapshot
 	graph     clockGraph
+	// followsEnd has the entries whose issuer knew of the meeting's end. They change nothing on air, so they need no date.
+	followsEnd map[control.EntryID]bool
 	// placements caches the position of each entry on every clock.
 	placements map[control.EntryID]event
 	// matches has, for each server, the times up to which its commands are in the log.
@@ -92,6 +94,7 @@ func (collector *Collector) NewRule(log ControlLog) *Rule {
 	rule.input.StartsLive = rule.log.ResolveStartLive(log.StartsLive)
 	rule.input.HasStartedLive = log.HasStartedLive || log.StartsLive || rule.log.HasStartedLive()
 	rule.entries, rule.final = rule.log.GetEntries(), rule.log.GetSnapshot("", log.StartsLive, nil)
+	rule.followsEnd = findEntriesAfterEnd(rule.entries)
 	latestMatches := map[ClockID]logMatch{}
 	for _, author := range observers {
 		for _, reading := range author.readings {
@@ -111,6 +114,17 @@ func (collector *Collector) NewRule(log ControlLog) *Rule {
 		rule.matches[match.server] = append(rule.matches[match.server], rule.graph.placeEvent(match.clock, match.time))
 	}
 	return rule
+}
+
+// findEntriesAfterEnd returns the descendants of the EndMeeting entries among entries, which are in causal order.
+func findEntriesAfterEnd(entries []control.Entry) map[control.EntryID]bool {
+	isEnd, followsEnd := map[control.EntryID]bool{}, map[control.EntryID]bool{}
+	for _, entry := range entries {
+		isEnd[entry.ID] = entry.Kind == control.EndMeeting
+		hasEndedParent := slices.ContainsFunc(entry.GetParentIDs(), func(id control.EntryID) bool { return isEnd[id] || followsEnd[id] })
+		followsEnd[entry.ID] = hasEndedParent && !isEnd[entry.ID] // A later end can stand for an earlier recorded one.
+	}
+	return followsEnd
 }
 
 func keepEarliest(timestamps map[Source]uint32, source Source, timestamp uint32) {
@@ -235,7 +249,7 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 	startsLive = startsLive || old == nil && rule.log.HasJoinedLive(person.Subject)
 	firstReturn := interval{farFuture, farFuture}
 	for index := range rule.entries {
-		if entry := &rule.entries[index]; entry.ConcernsSpeaker(person) || entry.Kind == control.ReturnToWaiting && old == nil {
+		if entry := &rule.entries[index]; entry.ConcernsSpeaker(person) && !rule.followsEnd[entry.ID] || entry.Kind == control.ReturnToWaiting && old == nil {
 			bounds := placeEntry(entry)
 			if entry.Kind == control.ReturnToWaiting {
 				firstReturn = interval{min(firstReturn.earliest, bounds.earliest), min(firstReturn.latest, bounds.latest)}

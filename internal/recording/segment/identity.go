@@ -54,6 +54,12 @@ func (identity Identity) computeChecksum() uint32 { return crc32.ChecksumIEEE(en
 // DeploymentID is the first 8 bytes of the SHA-256 digest of a deployment's authority key, in hexadecimal.
 type DeploymentID string
 
+// ComputeDeploymentID returns the ID of servers.
+func ComputeDeploymentID(servers *deployment.Deployment) DeploymentID {
+	digest := sha256.Sum256(servers.AuthorityKey)
+	return DeploymentID(hex.EncodeToString(digest[:8]))
+}
+
 // UnnamedDeployment stands for the deployment of a directory that was written before identities had Deployments.
 const UnnamedDeployment DeploymentID = "unnamed"
 
@@ -90,10 +96,9 @@ type RegionNames struct {
 
 // NewIdentity returns the identity of server id.
 func NewIdentity(servers *deployment.Deployment, id deployment.ServerID) Identity {
-	digest := sha256.Sum256(servers.AuthorityKey)
 	identity := Identity{
 		Version: IdentityVersion, Region: int(id.Region), Server: int(id.Index),
-		Deployments: []DeploymentID{DeploymentID(hex.EncodeToString(digest[:8]))}, URL: servers.GetServer(id).URL,
+		Deployments: []DeploymentID{ComputeDeploymentID(servers)}, URL: servers.GetServer(id).URL,
 	}
 	for _, region := range servers.Regions {
 		names := RegionNames{Name: region.Name}

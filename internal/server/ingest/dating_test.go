@@ -12,7 +12,6 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestMediaIsExportedAcrossTheEndOfTheTimestamps(t *testing.T) {
@@ -114,10 +113,77 @@ func (result *exported) checkEndsAt(backstageTime time.Duration) {
 	result.checkAbsent(backstageTime, result.cluster.Now, everyKind...)
 }
 
-func TestMediaBeforeAnUndatedCommandIsExported(t *testing.T) {
-	knownbug.ExpectFailure(t, "U1")
-	result, backstageTime := newCluster(t, getSingleSpeakerConfig()).exportAfterUndatedCommand((*testServer).cutPower)
-	result.checkWhole(startupTime, backstageTime-maxErrorBound)
+// Only wall clocks could tell this history from one in which the command preceded all media.
+func TestMediaBeforeAnUndatedCommandIsExportedOnRequest(t *testing.T) {
+	cluster := newCluster(t, getSingleSpeakerConfig())
+	result, backstageTime := cluster.exportAfterUndatedCommand((*testServer).cutPower)
+	result.checkStatus(archive.Incomplete, "cannot be dated closely enough")
+	cluster.selectFrames(export.SelectionOptions{IncludesWithheld: true}, cluster.servers...).checkWhole(startupTime, backstageTime-maxErrorBound)
+}
+
+// The full disks take no note of the processes that move the speaker backstage.
+func TestForcedStartOnFullDisksWithholdsNothingOfAnEndedMeeting(t *testing.T) {
+	cluster, liveTime := startShow(t, 1)
+	endTime := cluster.command(0, endMeeting, sealTime)
+	cluster.speakers[1].cutPower()
+	cluster.servers[2].killProcess()
+	cluster.config.startPolicy = control.ForceAfterTimeout
+	for _, server := range cluster.servers[:2] {
+		server.killProcess()
+		server.disk.IsFull = true
+		cluster.startServer(server)
+	}
+	cluster.RunFor(10 * time.Second)
+	sources := cluster.takeBackups()[:2]
+	for index, files := range sources { // A running server lists the log in its memory.
+		files[control.GetFileName(meetingName)] = control.EncodeFile(cluster.servers[index].machine.GetControlFile())
+	}
+	result := cluster.exportBackups(sources)
+	result.checkStatus(archive.Complete, "")
+	result.checkWhole(liveTime+time.Second, endTime-maxErrorBound)
+}
+
+func TestOfflineEpochIsDatedAfterItsClockReadingsAreLost(t *testing.T) {
+	cluster := newCluster(t, getSingleRegionConfig(1))
+	cluster.speakers[1].setOffline(true)
+	cluster.startSpeakers()
+	cluster.command(0, control.Action{Kind: control.MuteSpeaker, Subject: "other"}, 3*time.Second)
+	disks := cluster.takeBackups()
+	for _, server := range cluster.servers {
+		server.disk.IsFull = true
+	}
+	cluster.speakers[1].setOffline(false)
+	cluster.RunFor(10 * time.Second)
+	for index, server := range cluster.servers {
+		server.cutPower()
+		server.disk.RestoreSnapshot(disks[index]) // A full disk can still take a note into the last sector of a file.
+		server.disk.IsFull = false
+		cluster.startServer(server)
+	}
+	cluster.RunFor(2 * resendTime)
+	result := cluster.exportAll()
+	result.checkFrames(result.speakers, "the speaker's file", 0, cluster.Now-time.Second, media.Audio)
+}
+
+// The servers' last notes are of the command, and the speaker's program starts again before they do.
+func TestEarlierStartDatesACommandForTheFirstFramesOfTheNext(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.command(0, moveOnStage, 100*time.Millisecond)
+	for _, server := range cluster.servers {
+		server.cutPower()
+	}
+	cluster.RunFor(3 * time.Second)
+	restartTime := cluster.Now
+	cluster.speakers[1].killProcess()
+	cluster.speakers[1].startProgram()
+	cluster.RunFor(time.Second)
+	for _, server := range cluster.servers {
+		cluster.startServer(server)
+	}
+	cluster.RunFor(resendTime)
+	result := cluster.exportAll()
+	result.checkFrames(result.speakers, "the speaker's file", restartTime+time.Millisecond, cluster.Now-time.Second, media.Audio)
 }
 
 func TestBootClockDatesACommandAcrossARestart(t *testing.T) {

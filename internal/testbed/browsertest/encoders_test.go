@@ -2,6 +2,7 @@ package browsertest
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -89,13 +90,21 @@ func (meeting *encoderMeeting) exportFiles() []string {
 	return []string{filepath.Join(directory, "speakers", "Encoder.mkv"), filepath.Join(directory, "programme.mkv")}
 }
 
-// exportMeeting expects a complete export of the meeting of cluster, and returns its directory.
+// exportMeeting exports the live meeting of cluster, and returns the output directory.
 func exportMeeting(t *testing.T, cluster *localcluster.Cluster) string {
 	directory, link := filepath.Join(t.ArtifactDir(), "export"), issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
-	if output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", link, "--no-mp4", "--out", directory).CombinedOutput(); err != nil {
-		t.Fatalf("export: %v: %s", err, output)
-	}
+	output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", link, "--no-mp4", "--out", directory).CombinedOutput()
+	checkLiveExport(t, output, err)
 	return directory
+}
+
+// checkLiveExport takes the result of the export of a live meeting, and expects it to lack only the seal.
+func checkLiveExport(t *testing.T, output []byte, err error) {
+	t.Helper()
+	const unverifiedExitCode = 3
+	if exit, hasExited := errors.AsType[*exec.ExitError](err); !hasExited || exit.ExitCode() != unverifiedExitCode {
+		t.Fatalf("export: error is %v, expected exit status %d: %s", err, unverifiedExitCode, output)
+	}
 }
 
 // listRecordedAudioTimes returns the times of the audio packets that a speaker has sent, in the Matroska file at path.

@@ -182,9 +182,7 @@ func (meeting *wholeMeeting) exportRecording(flags ...string) (directory string,
 	testutil.CheckNoError(t, err)
 	link := issueLink(t, meeting.cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	output, err := exec.CommandContext(t.Context(), getProgram(t), append([]string{"recording", "export", link, "--out", directory}, flags...)...).CombinedOutput()
-	if err != nil {
-		t.Fatalf("export: %v: %s", err, output)
-	}
+	checkLiveExport(t, output, err)
 	t.Logf("the export with flags %q took %v", flags, time.Since(startTime))
 	return directory, time.Since(startTime)
 }

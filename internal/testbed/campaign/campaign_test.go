@@ -10,7 +10,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/campaign"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
@@ -82,12 +81,12 @@ func TestResumedAttendeePlaysNoLateAudioAfterARegionRestart(t *testing.T) {
 }
 
 func TestExportAfterPowerLossesOnSlowDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-campaign7")
+	t.Parallel()
 	checkSeedsPass(t, 3000145)
 }
 
 func TestExportAfterPowerLossesOnFullDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-campaign7")
+	t.Parallel()
 	checkSeedsPass(t, 3000715)
 }
 

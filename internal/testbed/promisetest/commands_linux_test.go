@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -302,9 +303,9 @@ func (run *commandRun) recordExports() {
 		}
 		run.record.fileSets = append(run.record.fileSets, readExportedFiles(run.t, outputDirectory))
 	}
-	run.recordExport()
+	run.recordExport(archive.Complete)
 	recordFiles()
 	run.killServers(1, 4)
-	run.recordExport()
+	run.recordExport(archive.Complete)
 	recordFiles("--no-mp4", "--region", "america")
 }

@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/base/clock"
@@ -250,9 +251,9 @@ func (run *meetingRun) finishMeeting() {
 	for region := range regionCount {
 		run.record.backboneBytes[region] = run.cluster.Backbone.GetWireBytes(region, 1-region)
 	}
-	run.recordExport()
+	run.recordExport(archive.Unverified)
 	run.killServers(1, 4)
-	run.recordExport()
+	run.recordExport(archive.Unverified)
 	run.killServers(2, 5)
 	if _, err := run.exportRecording(); err == nil || !strings.Contains(err.Error(), "exit status 1") || !strings.Contains(err.Error(), "europe") {
 		run.t.Errorf("error of the export from one server per region is %v, expected exit status 1 and the regions", err)

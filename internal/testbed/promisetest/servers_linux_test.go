@@ -6,8 +6,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -73,11 +75,11 @@ func (run *meetingRun) exportRecording() (outputDirectory string, err error) {
 	return outputDirectory, err
 }
 
-// recordExport adds the chunks of an export, which must succeed, to the record.
-func (run *meetingRun) recordExport() {
+// recordExport adds the chunks of an export, which must have the status expected, to the record.
+func (run *meetingRun) recordExport(expected archive.Status) {
 	outputDirectory, err := run.exportRecording()
-	if err != nil {
-		run.t.Errorf("export %d: %v", len(run.record.exports), err)
+	if (err == nil) != (expected == archive.Complete) || err != nil && !strings.Contains(err.Error(), "chunks is "+string(expected)) {
+		run.t.Errorf("export %d: error is %v, expected the status %s", len(run.record.exports), err, expected)
 	}
 	paths, err := filepath.Glob(filepath.Join(outputDirectory, export.ChunksDirectory, "*"))
 	testutil.CheckNoError(run.t, err)

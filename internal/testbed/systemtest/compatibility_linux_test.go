@@ -96,9 +96,9 @@ func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
 	}
 	// The meeting has not ended, and its speaker has more to resend, so the directories cannot prove that they are complete.
 	offlineExport := startProcess(t, nil, offline...)
-	offlineExport.expectExit(t, 1, "europe-1 is outdated, europe-2 is outdated, europe-3 is outdated")
-	if log := offlineExport.readLog(t); strings.Count(log, "Warning:") != 2 {
-		t.Errorf("the offline export printed %s, expected only the 2 warnings of outdated directories", log)
+	offlineExport.expectExit(t, unverifiedExitCode, "has not sealed the meeting")
+	if log := offlineExport.readLog(t); strings.Count(log, "Warning:") != 1 {
+		t.Errorf("the offline export printed %s, expected only the warning about the seal", log)
 	}
 
 	var servers []*process
@@ -148,7 +148,8 @@ func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
 	})
 	attendee := startProcess(t, nil, "attendee", "--listen-http=127.0.0.1:0", files.readText("attendee.link"))
 	testutil.WaitUntil(t, "the attendee has joined", func() bool { return attendee.readStatus(t).ServerBytes > 0 })
-	runCommand(t, "", executable, "recording", "export", "--no-mp4", "--out", files.getPath("online"), files.readText("operator.link"))
+	onlineExport := startProcess(t, nil, "recording", "export", "--no-mp4", "--out", files.getPath("online"), files.readText("operator.link"))
+	onlineExport.expectExit(t, unverifiedExitCode, "has not sealed the meeting")
 
 	for name, oldName := range map[string]string{"programme.mkv": "programme.mkv", "speakers/Test_speaker.mkv": "speakers/speaker-1.mkv"} {
 		for _, streamType := range []string{"v", "a"} {
@@ -180,9 +181,9 @@ func TestEndedMeetingOfTheReleasedProgramIsExportedWholeFromItsDirectories(t *te
 		arguments = append(arguments, "--data-directory", fmt.Sprint("testdata/version1-ended/europe-", index+1))
 	}
 	command := startProcess(t, nil, arguments...)
-	command.expectExit(t, 0, "Exported every saved chunk")
-	if log := command.readLog(t); strings.Contains(log, "Warning:") {
-		t.Errorf("the export printed %s, expected no warning", log)
+	command.expectExit(t, unverifiedExitCode, "has not sealed the meeting")
+	if log := command.readLog(t); strings.Count(log, "Warning:") != 1 {
+		t.Errorf("the export printed %s, expected only the warning about the seal", log)
 	}
 	for _, streamType := range []string{"v", "a"} {
 		expected := listPacketDigests(t, "testdata/version1-ended/programme.mkv", streamType)

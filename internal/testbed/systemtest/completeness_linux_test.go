@@ -3,7 +3,6 @@ package systemtest_test
 import (
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -11,9 +10,11 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
+
+// unverifiedExitCode is that of an export or a backup without a seal.
+const unverifiedExitCode = 3
 
 // startNamedServers starts the servers with names, and waits until each has fragment in its log.
 func (meeting *meeting) startNamedServers(t *testing.T, fragment string, names ...string) (servers []*process) {
@@ -45,20 +46,24 @@ func TestExportExitsWithZeroOnlyIfItsSourcesCoverTheWholeMeeting(t *testing.T) {
 		return !strings.Contains(log, "is not saved") && !strings.Contains(log, `"saved_chunk_count":0`)
 	})
 	killProcesses(t, servers...)
-	copyDirectories := func(names ...string) (flags []string) {
+	takeBackups := func(expectedCode int, names ...string) (flags []string) {
 		for _, name := range names {
 			path := t.TempDir()
-			testutil.CheckNoError(t, os.CopyFS(path, os.DirFS(meeting.getDataDirectory(name))))
+			startProcess(t, nil, "recording", "backup", "--config", config.GetServerConfigPath(meeting.directory, name), "--out", path).
+				expectExit(t, expectedCode, "Backed up")
 			flags = append(flags, "--data-directory", path)
 		}
 		return flags
+	}
+	restoreBackup := func(name string, flags []string) *process {
+		return startProcess(t, nil, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, name), "--from", flags[1])
 	}
 	checkExport := func(expectedCode int, fragment string, sources ...string) {
 		t.Helper()
 		arguments := slices.Concat([]string{"recording", "export", "--no-mp4", "--meeting=q1", "--out", t.TempDir()}, sources)
 		startProcess(t, nil, arguments...).expectExit(t, expectedCode, fragment)
 	}
-	checkExport(1, "can be a copy from before the last chunk was saved", copyDirectories(names...)...)
+	checkExport(unverifiedExitCode, "region far has not sealed", append(takeBackups(0, "lab-1"), takeBackups(unverifiedExitCode, "far-1")...)...)
 
 	servers = meeting.startNamedServers(t, reconciled, names...)
 	_, token, _ := strings.Cut(issueLink(t, meeting.directory, "producer", "producer"), "#token=")
@@ -66,19 +71,17 @@ func TestExportExitsWithZeroOnlyIfItsSourcesCoverTheWholeMeeting(t *testing.T) {
 	waitForReadiness(t, cluster, 0, http.StatusOK)
 	_, err := producer.SubmitCommand(t.Context(), control.Action{Kind: control.EndMeeting})
 	testutil.CheckNoError(t, err)
-	ledgerName := segment.FileName{Meeting: segment.GetMeetingID("q1"), Type: segment.LedgerFile}.String()
-	for _, name := range names {
-		testutil.WaitUntil(t, "the disk of "+name+" has the end", func() bool {
-			data, _ := os.ReadFile(filepath.Join(meeting.getDataDirectory(name), ledgerName))
-			ledger, _ := segment.ParseLedger(data)
-			data, _ = os.ReadFile(filepath.Join(meeting.getDataDirectory(name), control.GetFileName("q1")))
-			log, _ := control.ParseFile(data)
-			return ledger.IsFinal && slices.ContainsFunc(log.Entries, func(entry control.Entry) bool { return entry.Kind == control.EndMeeting })
-		})
-	}
+	checkExport(0, "Exported every saved chunk", issueLink(t, meeting.directory, "operator", "operator"))
+	labBackup, farBackup := takeBackups(0, "lab-1"), takeBackups(0, "far-2")
+	checkExport(0, "Exported every saved chunk", slices.Concat(labBackup, farBackup)...)
+	restoreBackup("far-1", farBackup).expectExit(t, 1, "open data directory")
 	killProcesses(t, servers...)
-	checkExport(0, "Exported every saved chunk", copyDirectories(names...)...)
-	checkExport(0, "Exported every saved chunk", copyDirectories("lab-1", "far-2")...)
+	restoreBackup("far-1", farBackup).expectExit(t, 1, "expected a new or empty directory")
+	for _, name := range []string{"far-1", "far-2"} {
+		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(name)))
+		restoreBackup(name, labBackup).expectExit(t, 1, "expected one of region far")
+		restoreBackup(name, farBackup).expectExit(t, 0, "Restored")
+	}
 
 	link := issueLink(t, meeting.directory, "operator", "operator")
 	cluster.Deployment.Regions = cluster.Deployment.Regions[:1]
@@ -87,5 +90,5 @@ func TestExportExitsWithZeroOnlyIfItsSourcesCoverTheWholeMeeting(t *testing.T) {
 	waitForReadiness(t, cluster, 0, http.StatusOK)
 	waitForReadiness(t, cluster, 1, http.StatusOK)
 	checkExport(1, "region number 2 took part in the meeting", link)
-	checkExport(0, "Exported every saved chunk", append(copyDirectories("far-1", "far-2"), link)...)
+	checkExport(0, "Exported every saved chunk", "--data-directory", meeting.getDataDirectory("far-1"), link)
 }

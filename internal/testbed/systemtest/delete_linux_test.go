@@ -50,7 +50,7 @@ func TestMeetingAfterADeletedSoundCheckIsRecordedAndReported(t *testing.T) {
 	if count := readStoredChunks(t, "q1", directory).GetCounterCount(); count < 100 {
 		t.Errorf("the server has %d chunks of the live meeting, expected at least 100", count)
 	}
-	startProcess(t, nil, "recording", "export", "--no-mp4", "--out", t.TempDir(), link).expectExit(t, 0, "Exported every saved chunk")
+	startProcess(t, nil, "recording", "export", "--no-mp4", "--out", t.TempDir(), link).expectExit(t, unverifiedExitCode, "has not sealed the meeting")
 	testutil.WaitUntil(t, "the report has the attendee", func() bool { return meeting.hasFileWithText("lab-2", "attendee-") })
 }
 

@@ -164,8 +164,8 @@ func TestDataDirectoriesOutliveAReplacementOfTheKeys(t *testing.T) {
 	testutil.WaitUntil(t, "the new disk has the earlier recording", func() bool {
 		return len(recorded.GetDifference(readStoredChunks(t, "q1", meeting.getDataDirectory("lab-3")))) == 0
 	})
-	runCommand(t, "", executable, "recording", "export", "--no-mp4", "--out", t.TempDir(),
-		issueLink(t, meeting.directory, "operator", "operator"))
+	startProcess(t, nil, "recording", "export", "--no-mp4", "--out", t.TempDir(),
+		issueLink(t, meeting.directory, "operator", "operator")).expectExit(t, unverifiedExitCode, "has not sealed the meeting")
 }
 
 func TestDirectoryOfTheReleasedProgramIsRefusedAlsoIfItsServerStartsFirst(t *testing.T) {

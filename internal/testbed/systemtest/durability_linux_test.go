@@ -65,7 +65,8 @@ func TestCommandsSyncTheirFilesBeforeTheyExit(t *testing.T) {
 	for _, path := range paths {
 		arguments = append(arguments, "--data-directory", path)
 	}
-	checkDurability(t, root, 1, arguments...) // The recorded meeting has not ended.
+	checkDurability(t, root, unverifiedExitCode, arguments...) // The recorded meeting has not ended.
+	checkDurability(t, root, unverifiedExitCode, "recording", "backup", "--data-directory", paths[0], "--out", filepath.Join(root, "backups", "first"))
 }
 
 func TestInitLeavesNothingAfterAFailedWrite(t *testing.T) {

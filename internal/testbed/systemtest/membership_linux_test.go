@@ -97,11 +97,11 @@ func checkReopening(t *testing.T, reloadTime time.Time, servers []*process) {
 	t.Logf("%d servers have reopened after %v", len(servers), time.Since(reloadTime).Round(time.Second/10))
 }
 
-// checkExport expects a complete export of the meeting with name.
-func checkExport(t *testing.T, meeting *meeting, name string) {
+// checkExport expects expectedCode from the export of the meeting with name.
+func checkExport(t *testing.T, meeting *meeting, name string, expectedCode int) {
 	t.Helper()
 	output := t.TempDir()
-	newCommandRunner(t, meeting, "recording")(0, "", "export", "--meeting", name, "--out", output, "--no-mp4", "--raw-chunks")
+	newCommandRunner(t, meeting, "recording")(expectedCode, "", "export", "--meeting", name, "--out", output, "--no-mp4", "--raw-chunks")
 	if paths, _ := filepath.Glob(filepath.Join(output, "chunks", "*")); len(paths) == 0 {
 		t.Errorf("the export of %s has no chunks, expected the speaker's", name)
 	}
@@ -153,7 +153,7 @@ func TestServersAreAddedRetiredAndRekeyedDuringAMeeting(t *testing.T) {
 	if log := speaker.readLog(t); strings.Contains(log, "is not saved") {
 		t.Errorf("the speaker's log is %q, expected that everything is saved", log)
 	}
-	checkExport(t, meeting, "q1")
+	checkExport(t, meeting, "q1", unverifiedExitCode)
 }
 
 func TestRecordingOutlivesAllOfItsServers(t *testing.T) {
@@ -178,7 +178,7 @@ func TestRecordingOutlivesAllOfItsServers(t *testing.T) {
 	edit(0, "Retired", "retire-server", meeting.directory, "lab-1")
 	edit(0, "Retired", "retire-server", meeting.directory, "lab-2")
 	reopenRegions(t, added)
-	checkExport(t, meeting, "q1")
+	checkExport(t, meeting, "q1", 0)
 	newCommandRunner(t, meeting, "meeting")(0, "q2    waiting (current)", "list")
 }
 

@@ -16,5 +16,5 @@ func TestMeetingThatStartsWithAServerDownExportsAsComplete(t *testing.T) {
 	waitForMeeting(t, meeting, cluster, 1)
 	holdMeeting(t, meeting, cluster)
 	run(0, "has ended", "end", "q2")
-	checkExport(t, meeting, "q2")
+	checkExport(t, meeting, "q2", 0)
 }

@@ -29,5 +29,5 @@ func TestRotatingTheAuthorityKeyDropsNobodyUntilTheOldOneIsRetired(t *testing.T)
 	agent, err := config.LoadAgent(filepath.Join(meeting.directory, config.AgentFileName))
 	testutil.CheckNoError(t, err)
 	startProcess(t, nil, "doctor", config.FormatLink(agent.Servers[0], agent.RehearsalToken)).expectExit(t, 1, config.RehearsalTokenMeeting)
-	runCommand(t, "", executable, "recording", "export", "--no-mp4", "--out", t.TempDir(), newLink)
+	startProcess(t, nil, "recording", "export", "--no-mp4", "--out", t.TempDir(), newLink).expectExit(t, unverifiedExitCode, "has not sealed the meeting")
 }

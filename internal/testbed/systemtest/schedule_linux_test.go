@@ -88,8 +88,8 @@ func TestTwoMeetingsInARowNeedNoRestart(t *testing.T) {
 	run(0, "q2    live (current)  "+year+"-03-01 15:00 UTC  -                     Q2 all-hands\nq1    ended", "list")
 	run(0, "has ended", "end", "q2")
 	newCommandRunner(t, meeting, "recording")(1, "--meeting is missing", "export", "--out", t.TempDir())
-	checkExport(t, meeting, "q1")
-	checkExport(t, meeting, "q2")
+	checkExport(t, meeting, "q1", 0)
+	checkExport(t, meeting, "q2", 0)
 
 	run(1, "nothing was deleted", "delete", "q1")
 	run(0, "Deleted meeting q1", "delete", "q1", "--yes")

@@ -7,13 +7,11 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func TestSpoolIsResentAfterAllKeysAreReplaced(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-rest1")
 	const resendTimeout = 10 * time.Second
 	original, cluster := writeLoopbackMeeting(t, 2)
 	spoolRoot, dataDirectory := t.TempDir(), original.getDataDirectory("lab-1")
@@ -34,6 +32,12 @@ func TestSpoolIsResentAfterAllKeysAreReplaced(t *testing.T) {
 		testutil.CheckNoError(t, os.Link(path, filepath.Join(segmentDirectory, name.String())))
 	}
 	spooledChunks := readStoredChunks(t, "q1", segmentDirectory)
+
+	other, otherCluster := writeLoopbackMeeting(t, 2)
+	startServers(t, other, otherCluster)
+	speaker = startSpeaker(other)
+	speaker.waitForLog(t, "has other keys, and is not resent")
+	killProcesses(t, speaker)
 
 	replaced, _ := replaceKeys(t, cluster)
 	for index, server := range cluster.Servers {

@@ -16,6 +16,9 @@ audio per fault is over 100 ms late. In Chromium and Firefox, 30 s of intermitte
 **Cost.** A reset drops the buffered audio of all three tracks. A page sees a frame only after the browser has played it, so the first 50 ms after a
 stall can be late. The browser still drains a delay below both limits by accelerating.
 
-**Open.** With a stall of 0.2 s every 3 s, a tester (a model) measured a median extra delay of 156 to 176 ms, which lasted up to 30 s after the last stall.
+**Short stalls.** With a stall of 0.2 s every 3 s, a tester (a model) measured a median extra delay of 156 to 176 ms, which lasted up to 30 s after the last stall.
 Limits of 100 and 140 ms were tried, once each on an overloaded machine. That median fell to 17 ms, but one stall still left 1.9 s of late audio, and with a stall of 150 ms every
-750 ms the viewer heard 93.8% instead of 98.2%, a loss that reports omit. They were not kept. `TestWHEPPageReplacesAnAudioBufferThatAShortStallHasEnlarged` is expected to fail.
+750 ms the viewer heard 93.8% instead of 98.2%, a loss that reports omit. They were not kept.
+
+**The agent's page** no longer plays by WHEP; see [one-player.md](../decisions/one-player.md). For a WHEP viewer the delay remains a condition,
+and the test that expected the rejected limits is deleted.

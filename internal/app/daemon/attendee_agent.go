@@ -56,14 +56,15 @@ type AttendeeOptions struct {
 // machine of the meeting that the page has joined. It implements web.AttendeeAgent.
 type AttendeeAgent struct {
 	// URL is the origin of the page and of the WHEP endpoint.
-	URL     string
-	agent   config.Agent
-	options AttendeeOptions
-	source  *deploymentSource
-	site    *agentSite
-	players []media.Player
-	speaker hostedSpeaker
-	logger  *slog.Logger
+	URL        string
+	agent      config.Agent
+	options    AttendeeOptions
+	source     *deploymentSource
+	site       *agentSite
+	sitePlayer web.AgentPlayer
+	players    []media.Player
+	speaker    hostedSpeaker
+	logger     *slog.Logger
 
 	// joinMutex serializes the replacement of current. It is taken before mutex.
 	joinMutex sync.Mutex
@@ -93,8 +94,8 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 	if err != nil {
 		return nil, err
 	}
-	fanout := &gateway.Fanout{}
-	agent := &AttendeeAgent{URL: site.getURL(), agent: agentConfig, options: options, source: source, site: site, players: []media.Player{fanout}, logger: logger, uploadLimit: agentConfig.UploadLimit}
+	agent := &AttendeeAgent{URL: site.getURL(), agent: agentConfig, options: options, source: source, site: site, logger: logger, uploadLimit: agentConfig.UploadLimit}
+	agent.players = []media.Player{&agent.sitePlayer}
 	if options.Player != nil {
 		agent.players = append(agent.players, options.Player)
 	}
@@ -108,13 +109,14 @@ func StartAttendeeAgent(ctx context.Context, agentConfig config.Agent, options A
 			return nil, err
 		}
 	}
-	site.startServing(passBearerToken(web.NewAttendeeSite(agent, site.gateway, fanout)))
+	site.startServing(passBearerToken(web.NewAttendeeSite(agent, site.gateway, &agent.sitePlayer)))
 	return agent, nil
 }
 
 // Stop closes the pages and leaves the meeting. It is idempotent.
 func (agent *AttendeeAgent) Stop() {
 	agent.site.closeSite()
+	agent.sitePlayer.CloseViewers()
 	agent.stopPolling()
 	agent.speaker.closeAgent()
 	agent.joinMutex.Lock()

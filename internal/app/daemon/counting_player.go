@@ -1,11 +1,15 @@
 package daemon
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/playout"
 )
 
-// countingPlayer counts the playout and passes it to several players.
+// countingPlayer counts the playout and passes it to several players. It is a playout.BufferingPlayer on behalf of the
+// first of them that is one.
 type countingPlayer struct {
 	players                 []media.Player
 	frameCounts, skipCounts [media.KindCount]int64
@@ -19,6 +23,27 @@ func (counter *countingPlayer) PlayFrame(now clock.Instant, frame *media.PlayedF
 	for _, player := range counter.players {
 		player.PlayFrame(now, frame)
 	}
+}
+
+func (counter *countingPlayer) findBufferingPlayer() playout.BufferingPlayer {
+	for _, player := range counter.players {
+		if buffering, isBuffering := player.(playout.BufferingPlayer); isBuffering {
+			return buffering
+		}
+	}
+	return nil
+}
+
+func (counter *countingPlayer) GetAudioLead() time.Duration {
+	if buffering := counter.findBufferingPlayer(); buffering != nil {
+		return buffering.GetAudioLead()
+	}
+	return 0
+}
+
+func (counter *countingPlayer) TakeLoss(kind media.Kind) bool {
+	buffering := counter.findBufferingPlayer()
+	return buffering != nil && buffering.TakeLoss(kind)
 }
 
 func (counter *countingPlayer) NoteAudioArrival(now clock.Instant, stream media.StreamID, chunkCounter uint32) {

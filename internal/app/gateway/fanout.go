@@ -52,6 +52,13 @@ func (fanout *Fanout) startViewer(viewer *Viewer, closeCount int) bool {
 	return true
 }
 
+// HasViewers reports whether a viewer is connected.
+func (fanout *Fanout) HasViewers() bool {
+	fanout.mutex.Lock()
+	defer fanout.mutex.Unlock()
+	return len(fanout.viewers) > 0
+}
+
 // CloseViewers ends the sessions of all viewers.
 func (fanout *Fanout) CloseViewers() {
 	fanout.mutex.Lock()

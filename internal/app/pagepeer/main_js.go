@@ -90,6 +90,10 @@ func startPeer(options js.Value) any {
 			}
 			return nil
 		}),
+		"reportLoss": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
+			started.feed.ReportLoss(arguments[0].Int(), arguments[1].Bool())
+			return nil
+		}),
 		"leave": js.FuncOf(func(js.Value, []js.Value) any {
 			started.host.Call(started.machine.Leave)
 			return nil
@@ -103,7 +107,7 @@ func (peer *peer) sendFrame(frame framefeed.Frame) {
 	// Positional arguments take one call into JavaScript, and an object would take one per property.
 	peer.options.Call("onFrame",
 		int(frame.Stream.Kind), int(frame.Stream.Speaker), int(frame.Channel), frame.Header.IsKey,
-		frame.IsHidden, frame.SkippedChunkCount, peer.host.Clock.ToPageTime(frame.CaptureTime), peer.machine.GetPlayoutDelay().Milliseconds(), data)
+		frame.IsHidden, frame.SkippedChunkCount, peer.host.Clock.ToPageTime(frame.CaptureTime), frame.PlayoutDelay.Milliseconds(), data)
 }
 
 func (peer *peer) sendStatus() {

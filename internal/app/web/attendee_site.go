@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/coder/websocket"
+
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/httpapi"
@@ -55,13 +57,13 @@ type agentEvent struct {
 
 type attendeeSite struct {
 	agent  AttendeeAgent
-	fanout *gateway.Fanout
+	player *AgentPlayer
 }
 
-// NewAttendeeSite returns the handler of the attendee agent's loopback address. fanout is the Player of
+// NewAttendeeSite returns the handler of the attendee agent's loopback address. player is the Player of
 // the agent's machine.
-func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, fanout *gateway.Fanout) http.Handler {
-	site := &attendeeSite{agent: agent, fanout: fanout}
+func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, player *AgentPlayer) http.Handler {
+	site := &attendeeSite{agent: agent, player: player}
 	mux := newAgentMux(site.getDeployment)
 	mux.HandleFunc("GET /{$}", site.servePage)
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
@@ -72,6 +74,7 @@ func NewAttendeeSite(agent AttendeeAgent, webRTC *gateway.Gateway, fanout *gatew
 	mux.Handle("POST /api/sharing", httpapi.HandlerFunc(site.serveSharing))
 	mux.Handle("GET /api/traffic", httpapi.HandlerFunc(site.serveTraffic))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
+	mux.Handle("GET /api/frames", httpapi.HandlerFunc(site.serveFrames))
 	webRTC.MountEgress(mux, "/whep", site.authorizeViewer)
 	return admitHostedSpeakerPage(restrictToLocalPages(mux))
 }
@@ -159,7 +162,7 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 		site.agent.SetUploadLimit(*body.UploadLimit)
 	}
 	if joinedToken == "" || (joinedToken != token && !body.IsReconnect) {
-		site.fanout.CloseViewers()
+		site.player.CloseViewers()
 		if err := site.agent.Join(request.Context(), token, body.Region); err != nil {
 			return newUnavailableProblem(err)
 		}
@@ -230,8 +233,24 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 	})
 }
 
+func (site *attendeeSite) serveFrames(writer http.ResponseWriter, request *http.Request) error {
+	// The subprotocol is the only header of a WebSocket request that a page can set.
+	token := request.Header.Get("Sec-WebSocket-Protocol")
+	request = request.Clone(request.Context())
+	request.Header.Set("Authorization", "Bearer "+token)
+	if err := site.authorizeJoined(request); err != nil {
+		return err
+	}
+	// After an error, Accept has written the response.
+	if socket, err := websocket.Accept(writer, request, &websocket.AcceptOptions{Subprotocols: []string{token}}); err == nil {
+		defer site.agent.HoldMeeting()()
+		site.player.pages.ServePage(request.Context(), socket)
+	}
+	return nil
+}
+
 func (site *attendeeSite) authorizeViewer(request *http.Request) (gateway.SubscribeFunc, error) {
 	return func(viewer *gateway.Viewer) (gateway.Subscription, error) {
-		return site.fanout.AddViewer(viewer).AddCleanup(site.agent.HoldMeeting()), nil
+		return site.player.AddViewer(viewer).AddCleanup(site.agent.HoldMeeting()), nil
 	}, site.authorizeJoined(request)
 }

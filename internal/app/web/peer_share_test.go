@@ -40,7 +40,7 @@ func TestShareFromColleaguesIsCurrent(t *testing.T) {
 	webRTC, err := gateway.Open(gateway.Config{IsLocalOnly: true, ReadClock: native.ReadClock, Logger: slog.New(slog.DiscardHandler)})
 	testutil.CheckNoError(t, err)
 	defer webRTC.Close()
-	server := httptest.NewServer(web.NewAttendeeSite(agent, webRTC, &gateway.Fanout{}))
+	server := httptest.NewServer(web.NewAttendeeSite(agent, webRTC, &web.AgentPlayer{}))
 	defer server.Close()
 	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, server.URL+"/api/events", nil)
 	request.Header.Set("Authorization", "Bearer "+token)

@@ -92,7 +92,7 @@ func newFixture(t *testing.T) *fixture {
 	})
 	test.sites = map[string]http.Handler{
 		"server":   serverMux,
-		"attendee": web.NewAttendeeSite(test, webRTC, &gateway.Fanout{}),
+		"attendee": web.NewAttendeeSite(test, webRTC, &web.AgentPlayer{}),
 		"speaker": web.NewSpeakerSite(web.SpeakerSiteConfig{
 			GetServerTime: test.GetServerTime,
 			Deployment:    test.cluster.Deployment, Speaker: 1, Gateway: webRTC, Monitor: &gateway.Fanout{}, ReadClock: native.ReadClock,

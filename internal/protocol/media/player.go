@@ -1,6 +1,10 @@
 package media
 
-import "example.com/meshrelay/internal/base/clock"
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
 
 // MaxThumbnailCount is the number of thumbnail channels.
 const MaxThumbnailCount = 6
@@ -32,6 +36,8 @@ type PlayedFrame struct {
 	Header Header
 	// CaptureTime is the estimated capture time on the receiver's local clock.
 	CaptureTime clock.Instant
+	// PlayoutDelay is the time from CaptureTime until the frame is due. It is 0 for a frame that has no schedule.
+	PlayoutDelay time.Duration
 	// Payloads holds each chunk's payload. The bytes are immutable and may be retained; the outer
 	// slice may not.
 	Payloads [][]byte

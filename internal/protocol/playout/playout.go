@@ -41,8 +41,11 @@ const (
 type BufferingPlayer interface {
 	media.Player
 	// GetAudioLead returns how much earlier the player gets an audio chunk whose predecessor it has. That is the
-	// longest stall of the caller of Advance that costs no audio.
+	// longest stall of the caller of Advance that costs no audio. Each Advance reads it.
 	GetAudioLead() time.Duration
+	// TakeLoss reports whether the reception must omit the audio chunk or picture of kind that was just handed over. The
+	// player learns of a loss only later, so each true result may stand for an earlier frame that it did not render.
+	TakeLoss(kind media.Kind) bool
 }
 
 // Counts holds totals since the last call of TakeCounts. Due chunks are the announced ones, played or skipped.
@@ -90,6 +93,8 @@ type Playout struct {
 
 	store  *store.Store
 	player media.Player
+	// bufferingPlayer is player if that implements the interface, or nil.
+	bufferingPlayer BufferingPlayer
 
 	region                  clock.Region
 	targetDelay             time.Duration
@@ -114,7 +119,7 @@ type Playout struct {
 func New(source *store.Store, player media.Player, delay time.Duration) *Playout {
 	playout := &Playout{store: source, player: player, targetDelay: delay, nextAudioTime: clock.Never}
 	if buffering, isBuffering := player.(BufferingPlayer); isBuffering {
-		playout.audioLead = buffering.GetAudioLead()
+		playout.bufferingPlayer, playout.audioLead = buffering, buffering.GetAudioLead()
 	}
 	return playout
 }
@@ -166,6 +171,9 @@ func (playout *Playout) Advance(now clock.Instant) {
 	scheduledTime := min(playout.nextAudioTime, now)
 	playout.nextAudioTime = clock.Never
 	playout.reception.noteAdvance(now)
+	if playout.bufferingPlayer != nil {
+		playout.audioLead = playout.bufferingPlayer.GetAudioLead()
+	}
 	for index := range playout.store.Tracks {
 		track := &playout.store.Tracks[index]
 		position := playout.getCursor(now, track)
@@ -294,7 +302,7 @@ func (playout *Playout) playFrame(now clock.Instant, position *cursor, channels 
 	for _, payload := range frame.Payloads {
 		payloadBytes += len(payload)
 	}
-	frame.Channels, playout.isFrameDiscarded = channels, false
+	frame.Channels, frame.PlayoutDelay, playout.isFrameDiscarded = channels, playout.audioDelay, false
 	playout.player.PlayFrame(now, frame)
 	return payloadBytes
 }

@@ -40,6 +40,22 @@ type bufferingPlayer struct{ *fixture }
 
 func (bufferingPlayer) GetAudioLead() time.Duration { return 100 * time.Millisecond }
 
+// TakeLoss reports every fifth frame as lost.
+func (player bufferingPlayer) TakeLoss(media.Kind) bool {
+	return len(player.played[audioStream])%5 == 0
+}
+
+func TestReceptionOmitsWhatABufferingPlayerHasLost(t *testing.T) {
+	f := newFixture(t, stripe.AudioLevel)
+	f.Playout = playout.New(&f.store, bufferingPlayer{f}, playoutDelay*time.Millisecond)
+	f.SetClock(region, time.Millisecond)
+	f.scheduleSource(source{stream: audioStream, frameCount: 250})
+	f.runUntil(5000)
+	if seconds := f.GetReception(getLocalTime(f.now)).Seconds; len(seconds) != 1 || seconds[0].AudioCount != 40 {
+		t.Errorf("the seconds are %+v, expected one with 40 of its 50 audio chunks", seconds)
+	}
+}
+
 func TestBufferingPlayerGetsAudioEarlyExceptAfterAGap(t *testing.T) {
 	f := newFixture(t, stripe.AudioLevel)
 	f.Playout = playout.New(&f.store, bufferingPlayer{f}, playoutDelay*time.Millisecond)

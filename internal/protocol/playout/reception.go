@@ -87,8 +87,9 @@ func (log *receptionLog) addFrame(kind media.Kind, captureTime clock.Instant) {
 
 // countReception counts playout.frame, which starts with entry and was played on time.
 func (playout *Playout) countReception(entry *store.Entry) {
-	if !playout.isFrameDiscarded {
-		playout.reception.addFrame(playout.frame.Stream.Kind, entry.CaptureTime)
+	kind := playout.frame.Stream.Kind
+	if !playout.isFrameDiscarded && (playout.bufferingPlayer == nil || !playout.bufferingPlayer.TakeLoss(kind)) {
+		playout.reception.addFrame(kind, entry.CaptureTime)
 	}
 }
 

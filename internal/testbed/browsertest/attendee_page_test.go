@@ -82,7 +82,7 @@ func TestAttendeePageWorksByKeyboardWhenAutoplayIsBlocked(t *testing.T) {
 	viewer.waitForTrue("document.querySelector('#start-sound').hidden")
 
 	viewer.run(chromedp.KeyEvent("m"))
-	viewer.waitForTrue("[...document.querySelectorAll('audio')].every((audio) => audio.muted) && document.querySelector('#mute').ariaPressed === 'true'")
+	viewer.waitForTrue("probe.output.node.gain.value === 0 && document.querySelector('#mute').ariaPressed === 'true'")
 	viewer.run(chromedp.KeyEvent("m"))
 	viewer.waitForSound()
 

@@ -14,7 +14,7 @@ func TestPictureOfASpeakerWhoLeftTheStageEndsBeforeThePlayersTimeout(t *testing.
 		Object.assign(window, {clockTime: 10_000, frameTime: 10_000});
 		performance.now = () => clockTime;
 		const getSources = () => ({pictures: [{speakerID: 1, ageMs: clockTime - frameTime}], talkingIDs: []});
-		window.testSource = {meeting: {phase: "live", speaker_names: {1: "Ann"}}, description: "", tiles: [new Tile()], player: {isConnected: true, setVolume() {}, getSources}};
+		window.testSource = {meeting: {phase: "live", speaker_names: {1: "Ann"}}, description: "", player: {tiles: [new Tile()], isConnected: true, setVolume() {}, getSources}};
 		new AttendeeView().selectSource(testSource);
 	})`)
 	viewer.waitForText("#stage", "Ann")

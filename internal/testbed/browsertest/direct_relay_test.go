@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/web"
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -21,8 +23,32 @@ import (
 	"example.com/meshrelay/internal/speaker"
 )
 
+// directPlayoutDelay covers the time from capture to a directRelay, and the lead with which an agent sends audio.
+const directPlayoutDelay = 200 * time.Millisecond
+
 // clipColors are the mean colors of the demo clips.
 var clipColors = [clip.Count]color{{52, 95, 180}, {160, 62, 50}, {26, 125, 82}, {125, 58, 172}}
+
+// directPlayer passes on only the selected channel of the active speaker's picture, as a playout does.
+type directPlayer struct {
+	web.AgentPlayer
+	isReduced atomic.Bool
+}
+
+func (player *directPlayer) SetReducedQuality(now clock.Instant, isReduced bool) {
+	player.isReduced.Store(isReduced)
+	player.AgentPlayer.SetReducedQuality(now, isReduced)
+}
+
+func (player *directPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
+	unselected := media.FallbackChannel
+	if player.isReduced.Load() {
+		unselected = media.MainChannel
+	}
+	if frame.Channels != unselected {
+		player.AgentPlayer.PlayFrame(now, frame)
+	}
+}
 
 // directRelay stands between a real speaker site and a real attendee site in place of the relay, so a
 // test can set every state that the pages show.
@@ -31,7 +57,7 @@ type directRelay struct {
 	speakerToken, attendeeToken string
 	speakerSite                 *web.SpeakerSite
 	deployment                  *config.Deployment
-	fanout                      gateway.Fanout
+	fanout                      directPlayer
 
 	mutex         sync.Mutex
 	attendeeState web.AttendeeState
@@ -78,7 +104,7 @@ func startDirectRelay(t *testing.T) *directRelay {
 			return status
 		},
 	})
-	speakerServer, attendeeServer := httptest.NewServer(relay.speakerSite), httptest.NewServer(web.NewAttendeeSite(relay, webRTC, &relay.fanout))
+	speakerServer, attendeeServer := httptest.NewServer(relay.speakerSite), httptest.NewServer(web.NewAttendeeSite(relay, webRTC, &relay.fanout.AgentPlayer))
 	relay.speakerURL, relay.attendeeURL = speakerServer.URL, attendeeServer.URL
 	for _, server := range []*httptest.Server{speakerServer, attendeeServer} {
 		t.Cleanup(server.Close)
@@ -129,7 +155,7 @@ func (relay *directRelay) playFrame(id media.SpeakerID, frame media.Frame) {
 	defer relay.mutex.Unlock()
 	played := media.PlayedFrame{
 		Stream: media.StreamID{Epoch: 1, Speaker: id, Kind: frame.Kind}, CaptureTime: frame.CaptureTime, Payloads: [][]byte{frame.Payload},
-		Header: media.Header{Count: 1, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level},
+		Header: media.Header{Count: 1, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level}, PlayoutDelay: directPlayoutDelay,
 	}
 	switch {
 	case frame.Kind == media.Audio && relay.observeAudio != nil:

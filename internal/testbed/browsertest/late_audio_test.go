@@ -7,7 +7,7 @@ func TestWHEPPageReplacesItsAudioBuffersAfterAnOutputStall(t *testing.T) {
 	runInParallel(t)
 	relay := startDirectRelay(t)
 	relay.playClips(t)
-	viewer := startBrowser(t).openPage(relay.getAttendeeLink(), `
+	viewer := startBrowser(t).openPage(relay.getAttendeeLink(), withoutWebCodecs, `
 		const {getContributingSources} = RTCRtpReceiver.prototype, {setRemoteDescription} = RTCPeerConnection.prototype;
 		let stallMs = 0;
 		RTCRtpReceiver.prototype.getContributingSources = function () {

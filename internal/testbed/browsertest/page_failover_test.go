@@ -24,7 +24,7 @@ const mockEndpoints = `
 			signal.addEventListener("abort", () => controller.error(signal.reason));
 		}})));
 	});
-	const {AgentSource, ServerSource} = await import("/assets/whep_source.js");`
+	const {AgentSource} = await import("/assets/agent_source.js"), {ServerSource} = await import("/assets/whep_source.js");`
 
 // openIdlePage returns an attendee page without a token, which has finished its requests.
 func openIdlePage(t *testing.T) *page {

@@ -3,8 +3,6 @@ package browsertest
 import (
 	"fmt"
 	"testing"
-
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // checkScriptResult runs body as an async function in the page at link, and checks that it returns expected.
@@ -33,23 +31,4 @@ func TestErrorStatusOfAReverseProxyIsNoAnswerToAPing(t *testing.T) {
 		const sendRequest = fetch, statuses = {"/stopped/api/ping": 502, "/running/api/ping": 204};
 		window.fetch = async (url, options) => (statuses[url] ? new Response(null, {status: statuses[url]}) : sendRequest(url, options));
 		return findAnsweringServer(["/stopped", "/running"]);`, "/running")
-}
-
-// The mock connection's jitter buffer has a delay of 40 ms for four reports, and then of 240 ms.
-func TestWHEPPageReplacesAnAudioBufferThatAShortStallHasEnlarged(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-browser4")
-	checkScriptResult(t, startDirectRelay(t).getSpeakerLink(), `
-		const {discardAudioBacklogs} = await import("/assets/audio_backlog.js");
-		const stream = {id: "audio", type: "inbound-rtp", kind: "audio", jitterBufferDelay: 0, jitterBufferEmittedCount: 0};
-		let reportCount = 0;
-		return new Promise((resolve, reject) => discardAudioBacklogs({
-			get signalingState() { return reportCount < 10 ? "stable" : "closed"; },
-			get remoteDescription() { resolve("a reset"); },
-			getReceivers: () => [],
-			async getStats() {
-				stream.jitterBufferEmittedCount += 9600;
-				stream.jitterBufferDelay += 9600 * (++reportCount > 4 ? 0.24 : 0.04);
-				return new Map([[stream.id, {...stream}]]);
-			},
-		}).then(() => resolve("no reset"), reject));`, "a reset")
 }

@@ -76,7 +76,7 @@ func TestWHEPPageReplacesAnAudioBufferWithABacklog(t *testing.T) {
 		};`
 	relay := startDirectRelay(t)
 	relay.playClips(t)
-	viewer := startBrowser(t).openPage(relay.getAttendeeLink(), reportBacklog, recordConnections)
+	viewer := startBrowser(t).openPage(relay.getAttendeeLink(), withoutWebCodecs, reportBacklog, recordConnections)
 	viewer.waitForTrue("sampleCount > 144_000")
 	viewer.execute("window.hasBacklog = true; window.expectedCount = connections.length")
 	viewer.waitForTrue("!hasBacklog")

@@ -5,16 +5,12 @@ import (
 	"testing"
 )
 
-func TestChromiumPlaysStereoAndOtherPlayersOffers(t *testing.T) {
-	t.Parallel()
-	requireWHIPMuxer(t)
-	relay := startDirectRelay(t)
-	viewer := startBrowser(t).openPage(relay.getAttendeeLink())
-	startEncoder(t, relay.getSpeakerLink(), "-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine=frequency=1000:sample_rate=48000 "+
-		"-af pan=stereo|c0=c0 -x264-params slices=4 "+ffmpegVideoOptions)
-	viewer.waitForTone(1000)
-	peaks := getValue[[]float64](viewer, `(async () => {
-		const track = document.querySelector("audio").srcObject.getAudioTracks()[0];
+// checkLeftTone checks that the MediaStream of streamExpression has a tone on its left channel only.
+func (page *page) checkLeftTone(streamExpression string) {
+	page.t.Helper()
+	page.waitForTone(1000)
+	peaks := getValue[[]float64](page, `(async () => {
+		const track = `+streamExpression+`.getAudioTracks()[0];
 		const reader = new MediaStreamTrackProcessor({ track }).readable.getReader();
 		const peaks = [0, 0];
 		for (let blockCount = 0; blockCount < 50; blockCount++) {
@@ -29,8 +25,20 @@ func TestChromiumPlaysStereoAndOtherPlayersOffers(t *testing.T) {
 		return peaks;
 	})()`)
 	if left, right := peaks[0], peaks[1]; left < 0.1 || right > 0.01 {
-		t.Errorf("the peaks are %.3f on the left and %.3f on the right, expected 0.125 and 0", left, right)
+		page.t.Errorf("the peaks are %.3f on the left and %.3f on the right, expected 0.125 and 0", left, right)
 	}
+}
+
+func TestChromiumPlaysStereoAndOtherPlayersOffers(t *testing.T) {
+	t.Parallel()
+	requireWHIPMuxer(t)
+	relay := startDirectRelay(t)
+	browser := startBrowser(t)
+	viewer := browser.openPage(relay.getAttendeeLink(), withoutWebCodecs)
+	startEncoder(t, relay.getSpeakerLink(), "-re -f lavfi -i testsrc2=s=320x180:r=30 -re -f lavfi -i sine=frequency=1000:sample_rate=48000 "+
+		"-af pan=stereo|c0=c0 -x264-params slices=4 "+ffmpegVideoOptions)
+	viewer.checkLeftTone(`document.querySelector("audio").srcObject`)
+	browser.openPage(relay.getAttendeeLink()).checkLeftTone("probe.output.tap.stream")
 
 	for index, edit := range []string{
 		`connection.createDataChannel("events"); await connection.setLocalDescription(); offer = connection.localDescription.sdp`,

@@ -13,8 +13,8 @@ import (
 const (
 	// keepAliveInterval is the least time between the empty frames that stand for skipped repetitions.
 	keepAliveInterval = 500 * time.Millisecond
-	// audioLead outlasts a garbage collection or a preemption of the worker.
-	audioLead = 120 * time.Millisecond
+	// AudioLead outlasts a garbage collection or a preemption of the worker.
+	AudioLead = 120 * time.Millisecond
 )
 
 // Frame is the input of one call of a decoder.
@@ -24,6 +24,8 @@ type Frame struct {
 	Channel     media.ChannelSet
 	Header      media.Header
 	CaptureTime clock.Instant
+	// PlayoutDelay is the time from CaptureTime until the frame is due.
+	PlayoutDelay time.Duration
 	// IsHidden is true for a frame that only restores a decoder's state.
 	IsHidden bool
 	// SkippedChunkCount is the number of audio chunks lost just before this one.
@@ -47,6 +49,9 @@ type Feed struct {
 	IsReducedQuality bool
 
 	channels [2 + media.MaxThumbnailCount]channelState
+	// lostAudioCount is the number of lost audio frames that TakeLoss has not returned yet.
+	lostAudioCount int
+	isPictureLost  bool
 }
 
 // PlayFrame implements media.Player. It drops synthetic media, which no decoder accepts.
@@ -54,7 +59,7 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 	if played.Header.Codec == media.Synthetic {
 		return
 	}
-	frame := Frame{Stream: played.Stream, Header: played.Header, CaptureTime: played.CaptureTime, Data: slices.Concat(played.Payloads...)}
+	frame := Frame{Stream: played.Stream, Header: played.Header, CaptureTime: played.CaptureTime, PlayoutDelay: played.PlayoutDelay, Data: slices.Concat(played.Payloads...)}
 	if played.Stream.Kind == media.Audio {
 		frame.SkippedChunkCount = played.Skip.GetChunkCount()
 		feed.HandleFrame(frame)
@@ -71,7 +76,7 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 		decodable := state.filter.AddFrame(frame, frame.Header, len(frame.Data), isContinuation)
 		if len(decodable) == 0 && state.filter.IsCurrent() && frame.CaptureTime.Sub(state.keepAliveTime) >= keepAliveInterval {
 			state.keepAliveTime = frame.CaptureTime
-			feed.HandleFrame(Frame{Stream: frame.Stream, Channel: frame.Channel, CaptureTime: frame.CaptureTime})
+			feed.HandleFrame(Frame{Stream: frame.Stream, Channel: frame.Channel, CaptureTime: frame.CaptureTime, PlayoutDelay: frame.PlayoutDelay})
 		}
 		for position, next := range decodable {
 			next.IsHidden = position < len(decodable)-1
@@ -81,7 +86,25 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 }
 
 // GetAudioLead implements playout.BufferingPlayer.
-func (feed *Feed) GetAudioLead() time.Duration { return audioLead }
+func (feed *Feed) GetAudioLead() time.Duration { return AudioLead }
+
+// ReportLoss notes how many audio frames the page has not rendered since its last report, and whether it is unable to
+// show the active speaker's picture.
+func (feed *Feed) ReportLoss(lostAudioCount int, isPictureLost bool) {
+	feed.lostAudioCount, feed.isPictureLost = feed.lostAudioCount+lostAudioCount, isPictureLost
+}
+
+// TakeLoss implements playout.BufferingPlayer.
+func (feed *Feed) TakeLoss(kind media.Kind) bool {
+	if kind != media.Audio {
+		return feed.isPictureLost
+	}
+	if feed.lostAudioCount == 0 {
+		return false
+	}
+	feed.lostAudioCount--
+	return true
+}
 
 // NoteAudioArrival implements media.Player.
 func (feed *Feed) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}

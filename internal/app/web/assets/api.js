@@ -1,5 +1,7 @@
 // The HTTP API's client: the token, problem details, event streams and retries.
 
+import { tabStorage } from "./storage.js";
+
 const requestTimeoutMs = 10_000;
 // Servers send a keep-alive every 4 s.
 const streamTimeoutMs = 10_000;
@@ -38,11 +40,11 @@ export class RequestError extends Error {
 function readLinkParameters() {
   const fromLink = [location.hash.slice(1), location.search.slice(1)].find((text) => new URLSearchParams(text).has("token"));
   if (fromLink) {
-    sessionStorage.clear();
-    sessionStorage.setItem("link", fromLink);
-    history.replaceState(null, "", location.pathname);
+    tabStorage.clear();
+    tabStorage.setItem("link", fromLink);
+    history.replaceState(history.state, "", location.pathname);
   }
-  return new URLSearchParams(sessionStorage.getItem("link") ?? "");
+  return new URLSearchParams(tabStorage.getItem("link") ?? "");
 }
 
 export const linkParameters = readLinkParameters();

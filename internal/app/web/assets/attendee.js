@@ -5,12 +5,14 @@ import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameter
 import { AttendeeView, showSlate } from "./attendee_view.js";
 import { watchMeeting } from "./backup.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
+import { findMissingFeature } from "./frame_player.js";
 import { findAgent, listAgentPages, navigateToAgent } from "./handoff.js";
-import { findMissingFeature, PeerSource } from "./peer_source.js";
+import { PeerSource } from "./peer_source.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
+import { tabStorage } from "./storage.js";
 import { describeVersionMismatch } from "./version.js";
-import { AgentSource, ServerSource } from "./whep_source.js";
+import { ServerSource } from "./whep_source.js";
 
 // A server has verified the token before this is shown, so it has no character that a shell interprets.
 const quotedLink = `"${location.origin}/#token=${token}"`;
@@ -33,7 +35,8 @@ const quotedLink = `"${location.origin}/#token=${token}"`;
 /** @typedef {(sharing?: SharingControl) => Promise<string>} AgentOpener Moves to the agent's page and returns "", or returns why it cannot. */
 
 /** @param {Meeting} meeting */
-function watchThroughAgent(meeting) {
+async function watchThroughAgent(meeting) {
+  const { AgentSource } = await import("./agent_source.js");
   const tileCount = 1 + meeting.thumbnail_count;
   const select = getElement("upload-limit", HTMLSelectElement);
   const agent = new AgentSource(tileCount, (limit) => {
@@ -74,7 +77,7 @@ function waitInLobby(meeting) {
  */
 async function watchInPage(meeting, region, openAgent) {
   const tileCount = 1 + meeting.thumbnail_count;
-  const missingFeature = findMissingFeature();
+  const missingFeature = findMissingFeature(["WebAssembly"]);
   const sharing = missingFeature ? undefined : new SharingControl(meeting.regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean), Boolean(meeting.is_server_only));
   bindButton("use-agent", async () => setText("agent-note", await openAgent(sharing)));
   const allowsPeers = () => sharing?.allowsPeers() ?? true;
@@ -83,12 +86,12 @@ async function watchInPage(meeting, region, openAgent) {
     if (sharing) peer?.setSharing(sharing.getUploadLimit(), sharing.allowsPeers());
     // The agent always connects to colleagues.
     setVisible("use-agent", !isPhone && allowsPeers());
-    setVisible("sharing-note", !missingFeature && allowsPeers() && !sessionStorage.getItem("joined"));
+    setVisible("sharing-note", !missingFeature && allowsPeers() && !tabStorage.getItem("joined"));
   };
   applyChoice();
   if (sharing) sharing.handleChange = applyChoice;
-  if (!sessionStorage.getItem("joined")) await waitInLobby(meeting);
-  sessionStorage.setItem("joined", "true");
+  if (!tabStorage.getItem("joined")) await waitInLobby(meeting);
+  tabStorage.setItem("joined", "true");
   const createServerSource = () => Object.assign(new ServerSource(tileCount, region), { reason: missingFeature });
   if (!peer) return watchMeeting(new AttendeeView(), createServerSource());
   peer.player.startSound();
@@ -173,6 +176,9 @@ async function startPage() {
   };
   return meeting.role === "speaker" ? showSpeakerInstructions(meeting, openAgent) : watchInPage(meeting, region, openAgent);
 }
+
+// A page that enters the back/forward cache has left the meeting.
+addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 startPage().catch(async (error) => {
   showSlate("You cannot join this meeting", formatError(error));

@@ -18,6 +18,11 @@ const departureDelayMs = 1000;
  */
 
 /**
+ * @typedef {Pick<import("./player.js").Player, "isConnected" | "isSoundBlocked" | "startSound" | "setVolume" | "getSources"> &
+ *   {tiles: import("./tile.js").Tile[], notice?: string}} SourcePlayer The first tile is the active speaker's.
+ */
+
+/**
  * @typedef {object} Source Where the meeting comes from: the core in this page, the agent or a server.
  * @property {MeetingView | undefined} meeting
  * @property {string} interruption Why nothing plays although the meeting may be live, or empty.
@@ -25,8 +30,7 @@ const departureDelayMs = 1000;
  * @property {string} description How the media arrives.
  * @property {number} backupTime The value of performance.now() from which a server should stand in.
  * @property {string} backupReason
- * @property {import("./tile.js").Tile[]} tiles The active speaker's, then the thumbnails'.
- * @property {Pick<import("./player.js").Player, "isConnected" | "isSoundBlocked" | "startSound" | "setVolume" | "getSources">} player
+ * @property {SourcePlayer} player A source may replace it.
  * @property {(signal: AbortSignal) => Promise<void>} watch Runs until signal aborts, and throws if the viewer is refused for good.
  */
 
@@ -46,6 +50,8 @@ export function showSlate(title, detail = "", isBusy = false) {
 export class AttendeeView {
   /** @type {Source | undefined} */
   #source;
+  /** @type {SourcePlayer | undefined} */
+  #player;
   #volume = 1;
   #timer;
   #lastPictureTime = performance.now();
@@ -65,11 +71,12 @@ export class AttendeeView {
    * @param {Source} source
    */
   selectSource(source) {
-    if (source === this.#source) return;
+    if (source.player === this.#player) return;
     this.#hideSource();
     this.#source = source;
+    this.#player = source.player;
     source.player.setVolume(this.#volume);
-    const [main, ...thumbnails] = source.tiles.map((tile) => tile.element);
+    const [main, ...thumbnails] = source.player.tiles.map((tile) => tile.element);
     if (!main.isConnected) {
       getElement("slate", HTMLElement).before(main);
       getElement("thumbnails", HTMLElement).append(...thumbnails);
@@ -78,8 +85,8 @@ export class AttendeeView {
   }
 
   #hideSource() {
-    this.#source?.player.setVolume(0);
-    for (const tile of this.#source?.tiles ?? []) tile.show("", false, false);
+    this.#player?.setVolume(0);
+    for (const tile of this.#player?.tiles ?? []) tile.show("", false, false);
   }
 
   /** Stops drawing and hides the media, so that a final message can stay. */
@@ -96,11 +103,11 @@ export class AttendeeView {
     const applyVolume = (isMuted) => {
       muteButton.ariaPressed = String(isMuted);
       this.#volume = isMuted ? 0 : slider.valueAsNumber;
-      this.#source?.player.setVolume(this.#volume);
+      this.#player?.setVolume(this.#volume);
     };
     slider.addEventListener("input", () => applyVolume(false));
     bindButton("mute", () => applyVolume(muteButton.ariaPressed !== "true"), "m");
-    bindButton("start-sound", () => this.#source?.player.startSound());
+    bindButton("start-sound", () => this.#player?.startSound());
     bindButton("fullscreen", () => (document.fullscreenElement ? document.exitFullscreen() : getElement("screen", HTMLElement).requestFullscreen()), "f");
     setVisible("fullscreen", document.fullscreenEnabled);
     setVisible("controls", true);
@@ -128,7 +135,7 @@ export class AttendeeView {
       showSlate(source.refusal ? "Waiting for capacity" : "Connecting", source.refusal, true);
     } else {
       setPill("phase", "Live", "live");
-      showSlate(hasSpeaker ? "" : "Waiting for a speaker");
+      showSlate(hasSpeaker ? "" : source.player.notice || "Waiting for a speaker");
     }
     const soundButton = getElement("start-sound", HTMLButtonElement);
     const isBlocked = source.player.isSoundBlocked && phase !== "ended";
@@ -160,7 +167,7 @@ export class AttendeeView {
       !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time);
     const stageID = main?.speakerID ?? (hasRecentTalker ? this.#lastTalker.speakerID : 0);
     const unseenIDs = new Set(talkingIDs);
-    source.tiles.forEach((tile, index) => {
+    source.player.tiles.forEach((tile, index) => {
       const picture = pictures[index];
       // After a switch, the tile that a speaker has left keeps its last frame for a moment.
       const isDuplicate = picture?.speakerID === main?.speakerID || pictures.some((other) => other?.speakerID === picture?.speakerID && Number(other?.ageMs) < Number(picture?.ageMs));
@@ -169,7 +176,7 @@ export class AttendeeView {
       tile.show(getSpeakerName(source.meeting?.speaker_names, speakerID), picture !== undefined, talkingIDs.includes(speakerID));
     });
     const isAudioOnly = stageID !== 0 && now - this.#lastPictureTime > pictureTimeoutMs;
-    const quality = main?.isThumbnail ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "";
+    const quality = source.player.notice || (main?.isThumbnail ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "");
     // The name outlasts the pauses between words, so that a screen reader announces it once.
     if (unseenIDs.size > 0) this.#unseenTalker = { speakerID: [...unseenIDs][0], time: now };
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;

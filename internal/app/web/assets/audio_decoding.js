@@ -7,6 +7,30 @@ const maxConcealedMs = 100;
 // A packet that is missing this long before its render time is concealed.
 const concealmentLeadMs = 12;
 const talkingAmplitude = 0.01;
+// A decoder with input and no output for this many calls of checkProgress has failed.
+const maxIdleCheckCount = 5;
+// A speaker's audio is failing after this many errors without a decoded packet, until failureTimeoutMs after the last.
+const maxErrorCount = 3;
+const failureTimeoutMs = 2000;
+const silentPacket = Uint8Array.of(0xf8, 0xff, 0xfe);
+
+/** Throws unless the browser decodes a valid packet within failureTimeoutMs. */
+export async function checkAudioDecoder() {
+  /** @type {AudioDecoder | undefined} */
+  let decoder;
+  try {
+    await new Promise((resolve, reject) => {
+      setTimeout(reject, failureTimeoutMs);
+      decoder = new AudioDecoder({ output: (audio) => resolve(audio.close()), error: reject });
+      decoder.configure(audioConfig);
+      decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: 0, data: silentPacket }));
+    });
+  } catch (cause) {
+    throw new Error("this browser's audio decoder fails", { cause });
+  } finally {
+    if (decoder?.state === "configured") decoder.close();
+  }
+}
 
 /**
  * Returns the duration of each frame of an Opus packet (RFC 6716, section 3.1).
@@ -28,11 +52,14 @@ export class SpeakerAudio {
   talkTime = -Infinity;
   #speakerID;
   #clock;
-  #mixerPort;
+  #handleBlock;
   /** @type {AudioDecoder | undefined} */
   #decoder;
-  /** @type {number[]} The capture times of the packets in the decoder. Browsers disagree on output timestamps. */
-  #pendingTimes = [];
+  /** @type {{captureTime: number, frameID: number}[]} The packets in the decoder. Browsers disagree on output timestamps. */
+  #pendingPackets = [];
+  #idleCheckCount = 0;
+  #errorCount = 0;
+  #errorTime = -Infinity;
   #lastTOC = 0;
   #nextCaptureTime = -Infinity;
   #concealedMs = maxConcealedMs;
@@ -41,17 +68,45 @@ export class SpeakerAudio {
   /**
    * @param {number} speakerID
    * @param {import("./playback_clock.js").PlaybackClock} clock
-   * @param {MessagePort} mixerPort
+   * @param {(block: import("./audio_mixer.js").AudioBlock) => void} handleBlock
    */
-  constructor(speakerID, clock, mixerPort) {
+  constructor(speakerID, clock, handleBlock) {
     this.#speakerID = speakerID;
     this.#clock = clock;
-    this.#mixerPort = mixerPort;
+    this.#handleBlock = handleBlock;
   }
 
-  /** @param {Pick<import("./peer_core.js").PeerFrame, "data" | "captureTime" | "skippedChunkCount">} frame */
-  addFrame({ data, captureTime, skippedChunkCount }) {
-    if (data.length === 0) return;
+  get isFailing() {
+    return this.#errorCount >= maxErrorCount && getPageTime() - this.#errorTime < failureTimeoutMs;
+  }
+
+  /** Replaces a decoder that hangs. Call it at regular intervals. */
+  checkProgress() {
+    if (this.#pendingPackets.length > 0 && ++this.#idleCheckCount >= maxIdleCheckCount) this.#handleError();
+  }
+
+  /** Discards the decoder. The next packet gets a new one. */
+  #handleError() {
+    if (this.#decoder?.state === "configured") this.#decoder.close();
+    this.#decoder = undefined;
+    this.#pendingPackets = [];
+    this.#idleCheckCount = 0;
+    this.#errorCount++;
+    this.#errorTime = getPageTime();
+  }
+
+  #createDecoder() {
+    /** @type {AudioDecoder} */
+    const decoder = new AudioDecoder({ output: (audio) => this.#sendBlock(audio), error: () => decoder === this.#decoder && this.#handleError() });
+    decoder.configure(audioConfig);
+    return decoder;
+  }
+
+  /**
+   * @param {Pick<import("./frame_playback.js").Frame, "data" | "captureTime" | "skippedChunkCount">} frame Its data is not empty.
+   * @param {number} frameID
+   */
+  addFrame({ data, captureTime, skippedChunkCount }, frameID) {
     const toleranceMs = getFrameDurationMs(this.#lastTOC) / 2;
     const isConcealed = this.#concealedMs > 0 && captureTime < this.#nextCaptureTime - toleranceMs;
     if (isConcealed) return;
@@ -60,28 +115,28 @@ export class SpeakerAudio {
     }
     this.#lastTOC = data[0];
     this.#concealedMs = 0;
-    this.#decodePacket(data, captureTime);
+    this.#decodePacket(data, captureTime, frameID);
   }
 
   /** A frame of length 0 makes the decoder extrapolate. An empty chunk would close it. */
   #concealFrame() {
     this.#concealedMs += getFrameDurationMs(this.#lastTOC);
-    this.#decodePacket(Uint8Array.of(this.#lastTOC & 0xfc), this.#nextCaptureTime);
+    this.#decodePacket(Uint8Array.of(this.#lastTOC & 0xfc), this.#nextCaptureTime, 0);
   }
 
   /**
    * @param {Uint8Array} packet
    * @param {number} captureTime
+   * @param {number} frameID
    */
-  #decodePacket(packet, captureTime) {
-    if (this.#decoder?.state !== "configured") {
-      // An invalid packet closes the decoder, and the next packet gets a new one.
-      this.#decoder = new AudioDecoder({ output: (audio) => this.#sendBlock(audio), error: () => {} });
-      this.#decoder.configure(audioConfig);
-      this.#pendingTimes = [];
+  #decodePacket(packet, captureTime, frameID) {
+    try {
+      this.#decoder ??= this.#createDecoder();
+      this.#pendingPackets.push({ captureTime, frameID });
+      this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(1000 * captureTime), data: packet }));
+    } catch {
+      this.#handleError();
     }
-    this.#pendingTimes.push(captureTime);
-    this.#decoder.decode(new EncodedAudioChunk({ type: "key", timestamp: Math.round(1000 * captureTime), data: packet }));
     this.#nextCaptureTime = captureTime + getPacketDurationMs(packet);
     clearTimeout(this.#concealmentTimer);
     if (this.#concealedMs >= maxConcealedMs) return;
@@ -97,13 +152,15 @@ export class SpeakerAudio {
       return samples;
     });
     audio.close();
-    const captureTime = this.#pendingTimes.shift();
-    if (captureTime === undefined) return;
+    const packet = this.#pendingPackets.shift();
+    if (!packet) return;
+    const { captureTime, frameID } = packet;
+    this.#idleCheckCount = 0;
+    if (frameID) this.#errorCount = 0;
     const isSilent = channels.every((samples) => samples.every((sample) => Math.abs(sample) < talkingAmplitude));
     const sendTime = getPageTime();
     if (!isSilent) this.talkTime = sendTime;
-    /** @type {import("./audio_mixer.js").AudioBlock} */
-    const block = { speakerID: this.#speakerID, channels, isSilent, renderTime: this.#clock.getRenderTime(captureTime), sendTime, wallTime: Date.now() };
-    this.#mixerPort.postMessage(block, channels.map((samples) => samples.buffer));
+    const renderTime = this.#clock.getRenderTime(captureTime);
+    this.#handleBlock({ speakerID: this.#speakerID, frameID, channels, isSilent, renderTime, sendTime, wallTime: Date.now() });
   }
 }

@@ -7,6 +7,7 @@
 /**
  * @typedef {object} AudioBlock Times are milliseconds on the page's clock.
  * @property {number} speakerID
+ * @property {number} frameID The mixer posts it back once it has rendered the middle of the block. 0 for a concealed block.
  * @property {Float32Array[]} channels The left and right samples, at the context's sample rate.
  * @property {boolean} isSilent
  * @property {number} renderTime
@@ -56,10 +57,15 @@ class AudioMixer extends scope.AudioWorkletProcessor {
   /** The wall time at which the output needs #nextFrame. */
   #nextFrameWallTime = Date.now();
   #isStalled = true;
+  /** @type {MessagePort | undefined} */
+  #workerPort;
+  /** @type {Map<number, number>} The middle frame of each block in the rings, by frameID. */
+  #middleFrames = new Map();
 
   constructor() {
     super();
     this.port.onmessage = (/** @type {MessageEvent<MessagePort>} */ { data: workerPort }) => {
+      this.#workerPort = workerPort;
       workerPort.onmessage = ({ data }) => this.#addBlock(data);
     };
   }
@@ -80,10 +86,20 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     for (const ring of this.#rings) ring.fill(0, startIndex, endIndex).fill(0, 0, Math.max(endIndex - ringFrameCount, 0));
     this.#nextFrame += frameCount;
     this.#nextFrameWallTime += frameCount / framesPerMs;
+    this.#releaseBlocks(false);
+  }
+
+  /** @param {boolean} isRendered Whether the blocks that #nextFrame has just passed were rendered or skipped. */
+  #releaseBlocks(isRendered) {
+    this.#middleFrames.forEach((middleFrame, frameID) => {
+      if (middleFrame >= this.#nextFrame) return;
+      this.#middleFrames.delete(frameID);
+      if (isRendered) this.#workerPort?.postMessage(frameID);
+    });
   }
 
   /** @param {AudioBlock} block */
-  #addBlock({ speakerID, channels, isSilent, renderTime, sendTime, wallTime }) {
+  #addBlock({ speakerID, frameID, channels, isSilent, renderTime, sendTime, wallTime }) {
     const now = Date.now();
     this.#skipStalledFrames(now);
     // A block that has waited in the port counts as sent now. Among few samples, even a short wait would decide the offset.
@@ -104,6 +120,7 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     // A block that is far ahead of its lead time has an offset from before a suspension.
     if (startFrame - this.#nextFrame > (renderTime - sendTime + 200) * framesPerMs) return;
     const firstIndex = Math.max(this.#nextFrame - startFrame, 0);
+    if (frameID && firstIndex <= frameCount / 2) this.#middleFrames.set(frameID, startFrame + frameCount / 2);
     const hasFade = !isContiguous || firstIndex > 0;
     channels.forEach((samples, channel) => {
       const ring = this.#rings[channel];

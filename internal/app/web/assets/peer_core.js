@@ -1,22 +1,8 @@
-// Runs the attendee core, which is a WebAssembly module, in a dedicated worker. The worker has loaded Go's wasm_exec.js.
+// Runs the attendee core, which is a WebAssembly module, in a dedicated worker.
 // Times are milliseconds on the clock `performance.timeOrigin + performance.now()`, which all threads of a page share.
 
+import { frameKinds } from "./frame_playback.js";
 import { connectChannels } from "./peer_channels.js";
-
-/**
- * @typedef {object} PeerFrame A complete and verified frame. Audio comes up to 120 ms before it is due.
- * @property {"audio" | "main" | "thumbnail"} kind
- * @property {number} speakerId
- * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bit 1 the active speaker's thumbnail at reduced
- *   quality, and bit 2 + n the thumbnail at index n. Each channel's frames are decodable in order.
- * @property {boolean} isKey
- * @property {boolean} isHidden The frame restores a still picture's decoder state: decode it, and do not show it.
- * @property {number} skippedChunkCount The chunks lost since this speaker's previous audio frame, which is one chunk. 0 for video.
- * @property {number} captureTime
- * @property {number} playoutDelayMs The time from captureTime until the frame is due.
- * @property {Uint8Array<ArrayBuffer>} data An Opus packet, or an H.264 access unit in Annex B. The receiver owns it.
- *   It is empty in a frame that only shows that a still picture is current.
- */
 
 /**
  * @typedef {object} PeerStatus
@@ -40,7 +26,7 @@ import { connectChannels } from "./peer_channels.js";
  * @property {string} token
  * @property {number} uploadLimit In bit/s: 0 for no limit, negative for no sharing.
  * @property {MessagePort} [linkPort] The result of `hostPeerLinks`. Without it, only servers feed the page.
- * @property {(frame: PeerFrame) => void} onFrame Must neither throw nor call the Peer.
+ * @property {(frame: import("./frame_playback.js").Frame) => void} onFrame Must neither throw nor call the Peer.
  * @property {(status: PeerStatus) => void} onStatus Called at most four times a second, after a change.
  */
 
@@ -48,10 +34,23 @@ import { connectChannels } from "./peer_channels.js";
  * @typedef {object} Peer
  * @property {(bitsPerSecond: number) => void} setUploadLimit
  * @property {(config: string) => void} setConfig Replaces the servers by those of a newer `PeerOptions.config`.
+ * @property {import("./frame_playback.js").LossHandler} reportLoss
  * @property {() => void} leave Hands this attendee's consumers over. The state is "left" within a second.
  */
 
-const KINDS = /** @type {const} */ (["audio", "main", "thumbnail"]);
+/**
+ * Downloads and compiles the module, and loads Go's runtime. It throws a TypeError if another attempt may succeed.
+ * @param {{moduleURL: string, runtimeURL: string}} urls
+ */
+export async function loadModule({ moduleURL, runtimeURL }) {
+  const [response] = await Promise.all([fetch(moduleURL), import(runtimeURL)]);
+  // Only the original response lets the browser cache the compiled code. A proxy may have changed its type.
+  const contentType = response.headers.get("Content-Type");
+  if (contentType === "application/wasm" || !response.ok) return WebAssembly.compileStreaming(response);
+  return WebAssembly.compile(await response.arrayBuffer()).catch((error) => {
+    throw contentType?.startsWith("text/html") ? new TypeError("the response is a proxy's page, expected the module") : error;
+  });
+}
 
 /**
  * Starts to join the meeting. It rejects if the module cannot be instantiated or `options.config` is invalid.
@@ -70,7 +69,7 @@ export async function startPeer(module, options) {
     connectChannels: linkPort && ((/** @type {import("./peer_channels.js").ChannelEvents} */ events) => connectChannels(linkPort, events)),
     onFrame: (/** @type {any[]} */ ...values) => {
       const [kind, speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data] = values;
-      options.onFrame({ kind: KINDS[kind], speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data });
+      options.onFrame({ kind: frameKinds[kind], speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data });
     },
     onStatus: (/** @type {string} */ text) => options.onStatus(JSON.parse(text)),
   });

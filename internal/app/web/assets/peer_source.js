@@ -2,27 +2,19 @@
 
 import { formatError, getJSON, getJSONWithFailover, isPermanentError, RequestError, retry, token } from "./api.js";
 import { getBackupTime } from "./backup.js";
+import { FramePlayer } from "./frame_player.js";
 import { hostPeerLinks } from "./peer_links.js";
-import { PeerPlayer } from "./peer_player.js";
 import { findAnsweringServer, shuffleServers } from "./regions.js";
 
 // This time spans a key frame interval.
 const trafficWindowMs = 3000;
 // The core has handed its consumers over after this time.
 const leaveTimeoutMs = 1000;
-const requiredFeatures = ["WebAssembly", "Worker", "AudioDecoder", "VideoDecoder", "AudioWorkletNode", "OffscreenCanvas"];
 /** @type {Record<string, string>} */
 const waitMessages = {
   queue: "Many are joining at once. This page starts playing by itself.",
   egress_cap: "No colleague can supply this page, and the server has no budget for it. It starts playing by itself.",
 };
-
-/** Returns why this page cannot run the core, or "". */
-export function findMissingFeature() {
-  if (!isSecureContext) return "The link does not use HTTPS.";
-  const missing = requiredFeatures.find((name) => !(name in globalThis));
-  return missing ? `This browser lacks ${missing}.` : "";
-}
 
 /** @param {string} regionName */
 const getPeerPath = (regionName) => `/api/peer?${new URLSearchParams({ region: regionName })}`;
@@ -70,9 +62,6 @@ export class PeerSource {
   #allowsPeers = false;
   #links = new AbortController();
   #unusedWorkers = [createWorker()];
-  #mixerChannel = new MessageChannel();
-  /** Whether the mixer's first download has succeeded. */
-  #hasMixer;
   /** @type {Worker | undefined} Exists while the core runs. */
   #worker;
   /** @type {{time: number, status: import("./peer_core.js").PeerStatus}[]} */
@@ -87,10 +76,8 @@ export class PeerSource {
    * @param {Promise<import("./regions.js").Region>} region
    */
   constructor(tileCount, region) {
-    this.player = new PeerPlayer(tileCount);
-    this.tiles = this.player.tiles;
+    this.player = new FramePlayer(tileCount);
     this.#region = region;
-    this.#hasMixer = this.player.startMixer(this.#mixerChannel.port1).then(() => true, () => false);
   }
 
   /**
@@ -133,24 +120,25 @@ export class PeerSource {
         if (data.failure !== undefined) this.#handleFailure(data.failure);
         if (data.status) this.#handleStatus(data.status);
         if (data.status?.state === "refused" && data.status.view.phase !== "ended") reject(new RequestError(403, data.status.refusal, 0));
-        if (!data.sources) return;
-        this.player.sources = data.sources;
-        this.#sendCommand({ outputLatencyMs: this.player.getOutputLatencyMs() });
       };
       const handleError = (/** @type {unknown} */ error) => (isPermanentError(error) && error.status !== 404 ? reject(error) : this.#handleFailure(error));
       this.#startWorker(handleEvent, signal).catch(handleError);
     });
-    const leave = () => this.#sendCommand({ shouldLeave: true });
-    addEventListener("pagehide", leave);
-    // Chromium's Energy Saver freezes a silent hidden tab unless it holds a lock.
-    navigator.locks?.request("meshrelay attendee", { mode: "shared" }, () => ended).catch(() => {});
+    addEventListener("pagehide", () => this.#sendCommand({ shouldLeave: true }));
     try {
       await ended;
     } finally {
-      leave();
-      this.player.close();
-      setTimeout(() => this.#worker?.terminate(), leaveTimeoutMs);
+      this.#stopWorker();
     }
+  }
+
+  /** Ends the playback, and lets the core hand its consumers over. */
+  #stopWorker() {
+    const worker = this.#worker;
+    this.#sendCommand({ shouldLeave: true });
+    this.#worker = undefined;
+    this.player.close();
+    setTimeout(() => worker?.terminate(), leaveTimeoutMs);
   }
 
   /**
@@ -159,26 +147,19 @@ export class PeerSource {
    * @param {AbortSignal} signal
    */
   async #startWorker(handleEvent, signal) {
-    const { port1: mixerInput, port2: mixerPort } = this.#mixerChannel;
     const region = await this.#region;
     this.#regionName = region.name;
     const noteFailure = () => (this.interruption = "The server does not answer. This page tries again by itself.");
-    const [{ response, worker, failure }] = await Promise.all([
-      retry(() => loadWorker(region, this.#unusedWorkers), noteFailure, signal),
-      this.#hasMixer.then((hasMixer) => (hasMixer ? undefined : retry(() => this.player.startMixer(mixerInput), noteFailure, signal))),
-    ]);
+    const { response, worker, failure } = await retry(() => loadWorker(region, this.#unusedWorkers), noteFailure, signal);
     this.#worker = worker;
     this.#serverURLs = JSON.parse(response.config).Region.Servers.map((/** @type {{URL: string}} */ server) => server.URL).filter(Boolean);
     if (failure !== undefined || signal.aborted) throw new Error(failure);
     worker.onerror = ({ message }) => handleEvent({ failure: message });
     worker.onmessage = ({ data }) => handleEvent(data);
-    const { videoTargets } = this.player;
     const linkPort = this.#replaceLinks();
     /** @type {import("./peer_worker.js").WorkerStart} */
-    const start = {
-      config: response.config, token, uploadLimit: this.#uploadLimit, mixerPort, linkPort, videoTargets,
-    };
-    worker.postMessage(start, [mixerPort, ...videoTargets, ...(linkPort ? [linkPort] : [])]);
+    const start = { config: response.config, token, uploadLimit: this.#uploadLimit, linkPort, playback: this.player.workerInput };
+    worker.postMessage(start, [...this.player.getTransferables(), ...(linkPort ? [linkPort] : [])]);
   }
 
   /** Gives the core the region's current servers. After a failure it asks again. */
@@ -192,10 +173,7 @@ export class PeerSource {
 
   /** @param {unknown} cause */
   #handleFailure(cause) {
-    this.#worker?.terminate();
-    this.#worker = undefined;
-    this.player.isConnected = false;
-    this.player.sources = { pictures: [], talkingIDs: [] };
+    this.#stopWorker();
     this.backupTime = -Infinity;
     this.backupReason = `This page cannot receive from colleagues. ${formatError(cause)}`;
     this.interruption = this.backupReason;

@@ -5,6 +5,7 @@ import { setText } from "./dom.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { selectRegion } from "./regions.js";
 import { getStoredSharing } from "./sharing.js";
+import { tabStorage } from "./storage.js";
 
 // The mean time between two requests for admission. It also bounds how long the page outlasts a rehearsal that is stopped early.
 const pollIntervalMs = 30_000;
@@ -59,8 +60,8 @@ async function startWorker(admission) {
 
 /** Returns the subject under which the report lists this tab. Many may open one link. */
 function getSubject() {
-  const subject = sessionStorage.getItem("subject") ?? `page-${Math.random().toString(36).slice(2, 10)}`;
-  sessionStorage.setItem("subject", subject);
+  const subject = tabStorage.getItem("subject") ?? `page-${Math.random().toString(36).slice(2, 10)}`;
+  tabStorage.setItem("subject", subject);
   return subject;
 }
 

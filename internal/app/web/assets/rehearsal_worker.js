@@ -1,10 +1,10 @@
 // The worker that runs the attendee core during a rehearsal. The media is synthetic, so nothing is decoded.
 
-import { startPeer } from "./peer_core.js";
+import { loadModule, startPeer } from "./peer_core.js";
 
 onmessage = async ({ data: { moduleURL, runtimeURL, ...options } }) => {
   try {
-    const [module] = await Promise.all([WebAssembly.compileStreaming(fetch(moduleURL)), import(runtimeURL)]);
+    const module = await loadModule({ moduleURL, runtimeURL });
     await startPeer(module, { ...options, onFrame: () => {}, onStatus: (status) => postMessage({ status }) });
   } catch (error) {
     postMessage({ failure: error instanceof Error ? error.message : String(error) });

@@ -2,6 +2,7 @@
 
 import { retry, sendRequest } from "./api.js";
 import { getElement } from "./dom.js";
+import { originStorage } from "./storage.js";
 
 const storageKey = "sharing";
 const serverOnlyValue = "server-only";
@@ -29,14 +30,14 @@ function getCommonDomain(url) {
  * @param {string[]} serverURLs
  */
 function storeChoice(choice, serverURLs) {
-  localStorage.setItem(storageKey, choice);
+  originStorage.setItem(storageKey, choice);
   const maxAge = choice === serverOnlyValue ? cookieLifetimeSeconds : 0;
   // The browser ignores a domain that is a public suffix or a part of an IP address.
   for (const domain of new Set(serverURLs.map(getCommonDomain))) document.cookie = `${serverOnlyCookie}; Domain=${domain}; Max-Age=${maxAge}; SameSite=Lax`;
 }
 
 function loadChoice() {
-  return document.cookie.split("; ").includes(serverOnlyCookie) ? serverOnlyValue : (localStorage.getItem(storageKey) ?? "unlimited");
+  return document.cookie.split("; ").includes(serverOnlyCookie) ? serverOnlyValue : (originStorage.getItem(storageKey) ?? "unlimited");
 }
 
 function isMetered() {

@@ -1,7 +1,6 @@
-// The sources that follow an event stream and play by WHEP: a server, and the agent on this computer.
+// The sources that follow the event stream of an endpoint, and the one of them that plays from a server by WHEP.
 
-import { formatError, isPermanentError, linkParameters, postJSON, RequestError, retry, sleep, streamState } from "./api.js";
-import { getBackupTime } from "./backup.js";
+import { formatError, isPermanentError, RequestError, retry, sleep, streamState } from "./api.js";
 import { OutageTimer } from "./outage_timer.js";
 import { PathLossMonitor } from "./path_loss.js";
 import { PingMonitor } from "./ping_monitor.js";
@@ -21,7 +20,6 @@ const agentPingTimeoutMs = 1500;
 const stallCheckIntervalMs = 100;
 // While its server is isolated or unresponsive, the page probes the others at this interval.
 const serverProbeIntervalMs = 1000;
-const uploadLimitKey = "upload_limit";
 
 /**
  * @typedef {object} StreamEvent An event of /api/events.
@@ -44,7 +42,17 @@ function findAvailableServer(urls) {
   return Promise.any(urls.map(probeServer)).catch(() => undefined);
 }
 
-class WhepSource {
+/**
+ * Returns a WHEP player with its tiles.
+ * @param {number} tileCount
+ */
+export function createWhepPlayer(tileCount) {
+  const tiles = Array.from({ length: tileCount }, () => new Tile());
+  return Object.assign(new Player(tiles.map((tile) => tile.video)), { tiles, path: "/whep" });
+}
+
+/** @template {Pick<ReturnType<typeof createWhepPlayer>, "path" | "play" | "getMediaAgeMs">} EndpointPlayer */
+export class EndpointSource {
   /** @type {import("./attendee_view.js").MeetingView | undefined} */
   meeting;
   interruption = "";
@@ -58,10 +66,9 @@ class WhepSource {
   /** Whether the current endpoint sends no media and answers no ping. */
   isUnresponsive = false;
 
-  /** @param {number} tileCount */
-  constructor(tileCount) {
-    this.tiles = Array.from({ length: tileCount }, () => new Tile());
-    this.player = new Player(this.tiles.map((tile) => tile.video));
+  /** @param {EndpointPlayer} player */
+  constructor(player) {
+    this.player = player;
   }
 
   /**
@@ -86,7 +93,7 @@ class WhepSource {
     };
     const play = async (/** @type {number} */ delayMs) => {
       await sleep(delayMs);
-      const playSession = () => this.player.play(`${baseURL}/whep${this.outageTimer?.getQuery() ?? ""}`, controller.signal, () => {
+      const playSession = () => this.player.play(`${baseURL}${this.player.path}${this.outageTimer?.getQuery() ?? ""}`, controller.signal, () => {
         this.interruption = this.#pathFailure = "";
         this.outageTimer?.noteConnected();
       });
@@ -145,7 +152,8 @@ class WhepSource {
   }
 }
 
-export class ServerSource extends WhepSource {
+/** @extends {EndpointSource<ReturnType<typeof createWhepPlayer>>} */
+export class ServerSource extends EndpointSource {
   /** Why the page plays from a server, as a sentence. */
   reason = "";
   #region;
@@ -165,7 +173,7 @@ export class ServerSource extends WhepSource {
    * @param {number} [agentProtocolVersion] The version of the agent that this source stands in for.
    */
   constructor(tileCount, region, agentProtocolVersion) {
-    super(tileCount);
+    super(createWhepPlayer(tileCount));
     this.#region = region;
     this.#protocolVersion = agentProtocolVersion;
   }
@@ -239,55 +247,5 @@ export class ServerSource extends WhepSource {
       clearInterval(probeTimer);
       abort();
     }
-  }
-}
-
-export class AgentSource extends WhepSource {
-  description = "";
-  #showUploadLimit;
-
-  /**
-   * @param {number} tileCount
-   * @param {(limit: string) => void} showUploadLimit
-   */
-  constructor(tileCount, showUploadLimit) {
-    super(tileCount);
-    this.#showUploadLimit = showUploadLimit;
-  }
-
-  /**
-   * Sets the agent's limit now, and again whenever this tab makes it join.
-   * @param {string} limit
-   */
-  setUploadLimit(limit) {
-    sessionStorage.setItem(uploadLimitKey, limit);
-    return postJSON("/api/sharing", { upload_limit: limit });
-  }
-
-  /** @param {AbortSignal} signal */
-  async watch(signal) {
-    let hasJoined = false;
-    let hasAnswered = false;
-    const handleEvent = (/** @type {StreamEvent} */ { agent }) => {
-      if (!agent) return;
-      this.description = agent.peer_share > 0 ? `${Math.round(100 * agent.peer_share)}% received from colleagues` : "Receiving from a server";
-      this.backupTime = agent.interruption ? Math.min(this.backupTime, getBackupTime()) : Infinity;
-      this.backupReason = "The meshrelay agent on this computer reaches no server.";
-      this.#showUploadLimit(agent.upload_limit);
-    };
-    const attempt = async () => {
-      const uploadLimit = sessionStorage.getItem(uploadLimitKey) ?? linkParameters.get(uploadLimitKey);
-      hasAnswered = false;
-      await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, upload_limit: uploadLimit });
-      hasJoined = hasAnswered = true;
-      await this.watchEndpoint("", handleEvent, signal);
-    };
-    const handleFailure = (/** @type {unknown} */ error) => {
-      const state = hasAnswered ? "is not delivering the meeting" : "is not answering";
-      this.interruption = error instanceof RequestError ? formatError(error) : `The meshrelay agent on this computer ${state}.`;
-      this.backupTime = 0;
-      this.backupReason = this.interruption;
-    };
-    await this.repeatAttempt(attempt, handleFailure, signal);
   }
 }

@@ -135,8 +135,8 @@ window.playback = {
     const [{ SpeakerAudio }, packets] = await Promise.all([import("/assets/audio_decoding.js"), encodeTone(20)]);
     const blocks = [];
     const startTime = Math.round(probe.getTime()) + 600_000;
-    const postMessage = ({ renderTime, isSilent }) => blocks.push(isSilent ? -1 : (renderTime - startTime) / 20);
-    const speaker = new SpeakerAudio(1, { getRenderTime: (captureTime) => captureTime }, { postMessage });
+    const handleBlock = ({ renderTime, isSilent }) => blocks.push(isSilent ? -1 : (renderTime - startTime) / 20);
+    const speaker = new SpeakerAudio(1, { getRenderTime: (captureTime) => captureTime }, handleBlock);
     for (const [index, data] of packets.entries()) {
       if (index === 10 || index === 11) continue;
       speaker.addFrame({ data, captureTime: startTime + 20 * index, skippedChunkCount: index === 12 ? 2 : 0 });
@@ -149,8 +149,8 @@ window.playback = {
     const [{ SpeakerAudio }, packets] = await Promise.all([import("/assets/audio_decoding.js"), encodeTone(10)]);
     const blocks = (playback.blocks = []);
     const startTime = Math.round(probe.getTime()) - 1000;
-    const postMessage = ({ renderTime }) => blocks.push((renderTime - startTime) / 20);
-    const speaker = new SpeakerAudio(1, { getRenderTime: (captureTime) => captureTime }, { postMessage });
+    const handleBlock = ({ renderTime }) => blocks.push((renderTime - startTime) / 20);
+    const speaker = new SpeakerAudio(1, { getRenderTime: (captureTime) => captureTime }, handleBlock);
     packets.forEach((data, index) => speaker.addFrame({ data, captureTime: startTime + 20 * index, skippedChunkCount: 0 }));
   },
 };

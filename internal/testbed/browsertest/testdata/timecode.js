@@ -48,6 +48,21 @@ function watchSound(track, getStartTime) {
   });
 }
 
+/** Returns one sweep as Opus packets of 20 ms, in base64. They are the second of three sweeps, so they can be repeated. */
+timecode.encodeSweep = async () => {
+  const [sampleRate, packets] = [48000, []];
+  const output = (chunk) => chunk.copyTo((packets[packets.length] = new Uint8Array(chunk.byteLength)));
+  const encoder = new AudioEncoder({ output, error: reportError });
+  encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, bitrate: 48000 });
+  const data = Float32Array.from({ length: 3 * sampleRate }, (_, index) => {
+    const seconds = (index / sampleRate) % 1;
+    return 0.3 * Math.sin(2 * Math.PI * seconds * (timecode.startHz + 500 * timecode.hzPerMs * seconds));
+  });
+  encoder.encode(new AudioData({ format: "f32", sampleRate, numberOfChannels: 1, numberOfFrames: data.length, timestamp: 0, data }));
+  await encoder.flush();
+  return packets.slice(50, 100).map((packet) => btoa(String.fromCharCode(...packet)));
+};
+
 /** Records the sound of a microphone's track. */
 timecode.watchMicrophone = (track) => {
   // A timestamp is the audio thread's time of delivery. The least delay to this thread gives the origin of its clock.

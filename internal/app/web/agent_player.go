@@ -1,0 +1,42 @@
+package web
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/app/gateway"
+	"example.com/meshrelay/internal/app/pagepeer/framefeed"
+	"example.com/meshrelay/internal/app/pagepeer/framesocket"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+// AgentPlayer is the playout.BufferingPlayer of an attendee agent. It copies the playout to the agent's pages and to its
+// WHEP viewers. The zero value is ready for use.
+type AgentPlayer struct {
+	gateway.Fanout
+	pages framesocket.Hub
+}
+
+// PlayFrame implements media.Player.
+func (player *AgentPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
+	player.pages.SendFrame(frame, native.ReadClock)
+	player.Fanout.PlayFrame(now, frame)
+}
+
+// GetAudioLead implements playout.BufferingPlayer. A WHEP viewer plays audio on arrival, so it permits no lead.
+func (player *AgentPlayer) GetAudioLead() time.Duration {
+	if player.HasViewers() || !player.pages.HasPages() {
+		return 0
+	}
+	return framefeed.AudioLead
+}
+
+// TakeLoss implements playout.BufferingPlayer.
+func (player *AgentPlayer) TakeLoss(kind media.Kind) bool { return player.pages.TakeLoss(kind) }
+
+// CloseViewers disconnects all pages and WHEP viewers.
+func (player *AgentPlayer) CloseViewers() {
+	player.pages.ClosePages()
+	player.Fanout.CloseViewers()
+}

@@ -1,0 +1,74 @@
+// The source that plays the mesh of the agent on this computer.
+
+import { AgentPlayer } from "./agent_player.js";
+import { formatError, linkParameters, postJSON, RequestError } from "./api.js";
+import { getBackupTime } from "./backup.js";
+import { findMissingFeature } from "./frame_player.js";
+import { tabStorage } from "./storage.js";
+import { createWhepPlayer, EndpointSource } from "./whep_source.js";
+
+const uploadLimitKey = "upload_limit";
+
+/** @extends {EndpointSource<AgentPlayer | ReturnType<typeof createWhepPlayer>>} */
+export class AgentSource extends EndpointSource {
+  #traffic = "";
+  /** Why the page does not decode the frames itself, or empty. */
+  #whepReason;
+  #showUploadLimit;
+
+  /**
+   * @param {number} tileCount
+   * @param {(limit: string) => void} showUploadLimit
+   */
+  constructor(tileCount, showUploadLimit) {
+    const fallBackToWhep = (/** @type {string} */ reason) => {
+      this.#whepReason = formatError(reason);
+      this.player = createWhepPlayer(tileCount);
+    };
+    const missingFeature = findMissingFeature();
+    super(missingFeature ? createWhepPlayer(tileCount) : new AgentPlayer(tileCount, fallBackToWhep));
+    this.#whepReason = missingFeature;
+    this.#showUploadLimit = showUploadLimit;
+  }
+
+  get description() {
+    return this.#traffic && this.#whepReason ? `${this.#traffic}, playing by WebRTC. ${this.#whepReason}` : this.#traffic;
+  }
+
+  /**
+   * Sets the agent's limit now, and again whenever this tab makes it join.
+   * @param {string} limit
+   */
+  setUploadLimit(limit) {
+    tabStorage.setItem(uploadLimitKey, limit);
+    return postJSON("/api/sharing", { upload_limit: limit });
+  }
+
+  /** @param {AbortSignal} signal */
+  async watch(signal) {
+    signal.addEventListener("abort", () => this.player instanceof AgentPlayer && this.player.close());
+    let hasJoined = false;
+    let hasAnswered = false;
+    const handleEvent = (/** @type {import("./whep_source.js").StreamEvent} */ { agent }) => {
+      if (!agent) return;
+      this.#traffic = agent.peer_share > 0 ? `${Math.round(100 * agent.peer_share)}% received from colleagues` : "Receiving from a server";
+      this.backupTime = agent.interruption ? Math.min(this.backupTime, getBackupTime()) : Infinity;
+      this.backupReason = "The meshrelay agent on this computer reaches no server.";
+      this.#showUploadLimit(agent.upload_limit);
+    };
+    const attempt = async () => {
+      const uploadLimit = tabStorage.getItem(uploadLimitKey) ?? linkParameters.get(uploadLimitKey);
+      hasAnswered = false;
+      await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, upload_limit: uploadLimit });
+      hasJoined = hasAnswered = true;
+      await this.watchEndpoint("", handleEvent, signal);
+    };
+    const handleFailure = (/** @type {unknown} */ error) => {
+      const state = hasAnswered ? "is not delivering the meeting" : "is not answering";
+      this.interruption = error instanceof RequestError ? formatError(error) : `The meshrelay agent on this computer ${state}.`;
+      this.backupTime = 0;
+      this.backupReason = this.interruption;
+    };
+    await this.repeatAttempt(attempt, handleFailure, signal);
+  }
+}

@@ -1,0 +1,123 @@
+// A worker's part of playback in the page. It decodes the frames of the page's core or of the agent, and reports which were not played.
+
+import { audioConfig, checkAudioDecoder, SpeakerAudio } from "./audio_decoding.js";
+import { MixerInput } from "./mixer_input.js";
+import { getPageTime, PlaybackClock } from "./playback_clock.js";
+import { TileVideo } from "./video_decoding.js";
+
+const reportIntervalMs = 200;
+const talkingTimeoutMs = 700;
+// An empty frame for a still picture comes at least every 2.5 s.
+const videoTimeoutMs = 4000;
+
+/** Indexed by media.Kind. */
+export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail"]);
+
+/**
+ * @typedef {object} Frame A complete and verified frame. Audio comes up to 120 ms before it is due.
+ * @property {"audio" | "main" | "thumbnail"} kind
+ * @property {number} speakerId
+ * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bit 1 the active speaker's thumbnail at reduced
+ *   quality, and bit 2 + n the thumbnail at index n. Each channel's frames are decodable in order.
+ * @property {boolean} isKey
+ * @property {boolean} isHidden The frame restores a still picture's decoder state: decode it, and do not show it.
+ * @property {number} skippedChunkCount The chunks lost since this speaker's previous audio frame, which is one chunk. 0 for video.
+ * @property {number} captureTime
+ * @property {number} playoutDelayMs The time from captureTime until the frame is due.
+ * @property {Uint8Array<ArrayBuffer>} data An Opus packet, or an H.264 access unit in Annex B. The receiver owns it.
+ *   It is empty in a frame that only shows that a still picture is current.
+ */
+
+/**
+ * @typedef {object} PlaybackInput What FramePlayer transfers to the worker.
+ * @property {import("./video_decoding.js").VideoTarget[]} videoTargets The active speaker's, then the thumbnails'.
+ * @property {MessagePort} port Carries OutputState to the worker, and PlaybackReport from it.
+ */
+
+/**
+ * @typedef {object} OutputState
+ * @property {number} latencyMs
+ * @property {boolean} isAwaitingGesture The user has not turned the sound on. Like muting, that is no loss.
+ * @property {MessagePort} [mixerPort] The input of a new mixer.
+ */
+
+/**
+ * @typedef {object} PlaybackReport
+ * @property {import("./player.js").Sources} sources
+ * @property {number} mediaAgeMs The time since the last frame of any kind.
+ * @property {string} notice Why sound or picture is missing, or empty.
+ */
+
+/** @typedef {(lostAudioCount: number, isPictureLost: boolean) => void} LossHandler The parameters are those of framefeed.Feed.ReportLoss. */
+
+/** Throws unless the browser has both decoders. */
+export async function checkCodecs() {
+  const results = await Promise.all([AudioDecoder.isConfigSupported(audioConfig), VideoDecoder.isConfigSupported({ codec: "avc1.42e01f" })]);
+  if (!results.every(({ supported }) => supported)) throw new Error("this browser's WebCodecs lacks Opus or H.264");
+}
+
+export class FramePlayback {
+  #clock = new PlaybackClock();
+  #mixerInput = new MixerInput();
+  #tiles;
+  /** @type {Map<number, SpeakerAudio>} */
+  #speakers = new Map();
+  #isAwaitingGesture = false;
+  #lastFrameTime = -Infinity;
+
+  /**
+   * @param {PlaybackInput} input
+   * @param {LossHandler} reportLoss
+   * @param {(error: Error) => void} reportFailure Called if the browser's audio decoder fails on valid input.
+   */
+  constructor({ videoTargets, port }, reportLoss, reportFailure) {
+    this.#tiles = videoTargets.map((target) => new TileVideo(target, this.#clock));
+    port.onmessage = (/** @type {MessageEvent<OutputState>} */ { data }) => {
+      this.#clock.outputLatencyMs = data.latencyMs;
+      this.#isAwaitingGesture = data.isAwaitingGesture;
+      if (data.mixerPort) this.#mixerInput.connectMixer(data.mixerPort);
+    };
+    /** @type {Promise<unknown> | undefined} */
+    let decoderCheck;
+    setInterval(() => {
+      const speakers = [...this.#speakers.values()];
+      for (const decoder of [...speakers, ...this.#tiles]) decoder.checkProgress();
+      const isAudioFailing = speakers.some((speaker) => speaker.isFailing);
+      // A speaker's invalid packets must not move the whole audience to the servers.
+      if (isAudioFailing) decoderCheck ??= checkAudioDecoder().then(() => (decoderCheck = undefined), reportFailure);
+      if (this.#isAwaitingGesture) this.#mixerInput.clearFrames();
+      reportLoss(this.#mixerInput.takeLostCount(), this.#tiles[0].isPictureLost);
+      port.postMessage(this.#buildReport(isAudioFailing));
+    }, reportIntervalMs);
+  }
+
+  /** @param {Frame} frame */
+  addFrame(frame) {
+    this.#lastFrameTime = getPageTime();
+    this.#clock.playoutDelayMs = frame.playoutDelayMs;
+    // The channels of bits 0 and 1 both show the active speaker.
+    if (frame.kind !== "audio") return this.#tiles[Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
+    if (frame.data.length === 0) return;
+    const speaker = this.#speakers.get(frame.speakerId) ?? new SpeakerAudio(frame.speakerId, this.#clock, (block) => this.#mixerInput.sendBlock(block));
+    this.#speakers.set(frame.speakerId, speaker);
+    speaker.addFrame(frame, this.#mixerInput.addFrame());
+  }
+
+  /**
+   * @param {boolean} isAudioFailing
+   * @returns {PlaybackReport}
+   */
+  #buildReport(isAudioFailing) {
+    const now = getPageTime();
+    const pictures = this.#tiles.map(({ picture }) => (picture && now - picture.time < videoTimeoutMs ? { ...picture, ageMs: now - picture.time } : undefined));
+    const talkers = [...this.#speakers].filter(([, { talkTime }]) => now - talkTime < talkingTimeoutMs);
+    talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
+    const isVideoFailing = this.#tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);
+    const failed = [isAudioFailing && "sound", isVideoFailing && "video"].filter(Boolean).join(" and ");
+    return {
+      sources: { pictures, talkingIDs: talkers.map(([speakerID]) => speakerID) },
+      mediaAgeMs: now - this.#lastFrameTime,
+      notice: failed && `This browser cannot decode a speaker's ${failed}`,
+    };
+  }
+}

@@ -1,0 +1,113 @@
+// The main thread's part of playback in the page: the audio output and the tiles' video targets. frame_playback.js is the worker's part.
+
+import { AudioOutput } from "./audio_output.js";
+import { createElement } from "./dom.js";
+import { Tile } from "./tile.js";
+
+/** @type {(new (options: {kind: string}) => MediaStreamTrack & {writable: WritableStream<VideoFrame>}) | undefined} */
+const TrackGenerator = /** @type {any} */ (globalThis).MediaStreamTrackGenerator;
+const requiredFeatures = ["Worker", "AudioDecoder", "VideoDecoder", "AudioWorkletNode", "OffscreenCanvas"];
+
+/**
+ * Returns why this page cannot play frames, or "".
+ * @param {string[]} [otherFeatures] Further globals that the caller needs.
+ */
+export function findMissingFeature(otherFeatures = []) {
+  if (!isSecureContext) return "The link does not use HTTPS.";
+  const missing = [...otherFeatures, ...requiredFeatures].find((name) => !(name in globalThis));
+  return missing ? `This browser lacks ${missing}.` : "";
+}
+
+/**
+ * Returns a tile and the target that the worker draws it on. In Chromium a canvas costs half as much again as a track. A thumbnail
+ * still gets one, for the reason in track_canvas.js.
+ * @param {boolean} isThumbnail
+ * @returns {{tile: Tile, target: import("./video_decoding.js").VideoTarget}}
+ */
+function createVideoOutput(isThumbnail) {
+  const tile = new Tile();
+  if (TrackGenerator && !isThumbnail) {
+    const track = new TrackGenerator({ kind: "video" });
+    Object.assign(tile.video, { muted: true, autoplay: true, playsInline: true, srcObject: new MediaStream([track]) });
+    return { tile, target: track.writable };
+  }
+  const canvas = createElement("canvas", "");
+  tile.video.replaceWith(canvas);
+  return { tile, target: canvas.transferControlToOffscreen() };
+}
+
+/** @type {import("./frame_playback.js").PlaybackReport} */
+const emptyReport = { sources: { pictures: [], talkingIDs: [] }, mediaAgeMs: Infinity, notice: "" };
+
+export class FramePlayer {
+  isConnected = false;
+  #channel = new MessageChannel();
+  #output = new AudioOutput((mixerPort) => this.#sendOutputState(mixerPort));
+  #report = emptyReport;
+  #reportTime = 0;
+  #releaseLock = () => {};
+
+  /** @param {number} tileCount */
+  constructor(tileCount) {
+    const outputs = Array.from({ length: tileCount }, (_, index) => createVideoOutput(index > 0));
+    this.tiles = outputs.map(({ tile }) => tile);
+    /** @type {import("./frame_playback.js").PlaybackInput} */
+    this.workerInput = { videoTargets: outputs.map(({ target }) => target), port: this.#channel.port2 };
+    const closed = new Promise((resolve) => (this.#releaseLock = () => resolve(undefined)));
+    this.#channel.port1.onmessage = ({ data }) => {
+      // Chromium's Energy Saver freezes a silent hidden tab unless it holds a lock.
+      if (this.#report === emptyReport) navigator.locks?.request("meshrelay attendee", { mode: "shared" }, () => closed).catch(() => {});
+      this.#report = data;
+      this.#reportTime = performance.now();
+      this.#sendOutputState();
+    };
+  }
+
+  /** Returns the transfer list of the message that carries workerInput. */
+  getTransferables() {
+    return [this.workerInput.port, ...this.workerInput.videoTargets];
+  }
+
+  /** @param {MessagePort} [mixerPort] */
+  #sendOutputState(mixerPort) {
+    /** @type {import("./frame_playback.js").OutputState} */
+    const state = { latencyMs: this.#output.getLatencyMs(), isAwaitingGesture: this.#output.isAwaitingGesture, mixerPort };
+    this.#channel.port1.postMessage(state, mixerPort ? [mixerPort] : []);
+  }
+
+  get isSoundBlocked() {
+    return this.#output.isBlocked;
+  }
+
+  /** Why sound or picture is missing although it arrives, or empty. */
+  get notice() {
+    return this.#output.isFailing ? "No sound: this browser's audio output has failed" : this.#report.notice;
+  }
+
+  /** Tries to start the sound. In a gesture's handler it succeeds. */
+  startSound() {
+    this.#output.startSound();
+  }
+
+  /** @param {number} volume 0 to 1. */
+  setVolume(volume) {
+    this.#output.setVolume(volume);
+  }
+
+  getSources() {
+    return this.#report.sources;
+  }
+
+  /** Returns the time since the last frame of any kind, or Infinity. */
+  getMediaAgeMs() {
+    return this.#report.mediaAgeMs + performance.now() - this.#reportTime;
+  }
+
+  close() {
+    this.isConnected = false;
+    this.#channel.port1.onmessage = null;
+    this.#report = emptyReport;
+    this.#output.close();
+    this.#releaseLock();
+  }
+}

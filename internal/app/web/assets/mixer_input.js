@@ -1,0 +1,46 @@
+// Sends blocks to the mixer, and counts the audio frames that it has not rendered, whether the decoder, the output or the deadline was the cause.
+
+// A frame is lost if the mixer has not confirmed it after this many calls of takeLostCount. Unlike a duration, that
+// count does not advance while the worker is stalled with confirmations in its port.
+const maxPollCount = 4;
+
+export class MixerInput {
+  /** @type {MessagePort | undefined} */
+  #mixerPort;
+  #lastFrameID = 0;
+  /** @type {Map<number, number>} The poll count of each unconfirmed frame, by ID. */
+  #pollCounts = new Map();
+
+  /** @param {MessagePort} port Replaces the previous mixer's. */
+  connectMixer(port) {
+    this.#mixerPort?.close();
+    this.#mixerPort = port;
+    port.onmessage = ({ data: frameID }) => this.#pollCounts.delete(frameID);
+  }
+
+  /** Notes a received frame, and returns its ID, which is positive. */
+  addFrame() {
+    this.#pollCounts.set(++this.#lastFrameID, 0);
+    return this.#lastFrameID;
+  }
+
+  /** @param {import("./audio_mixer.js").AudioBlock} block */
+  sendBlock(block) {
+    this.#mixerPort?.postMessage(block, block.channels.map((samples) => samples.buffer));
+  }
+
+  /** Exempts the unconfirmed frames from the count. */
+  clearFrames() {
+    this.#pollCounts.clear();
+  }
+
+  /** Returns the number of frames lost since the last call. */
+  takeLostCount() {
+    const previousSize = this.#pollCounts.size;
+    for (const [frameID, pollCount] of this.#pollCounts) {
+      if (pollCount + 1 < maxPollCount) this.#pollCounts.set(frameID, pollCount + 1);
+      else this.#pollCounts.delete(frameID);
+    }
+    return previousSize - this.#pollCounts.size;
+  }
+}

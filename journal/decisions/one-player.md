@@ -1,0 +1,41 @@
+# One player for the page's core and the agent
+
+## Problem
+
+An agent's page played by WHEP, so the browser's jitter buffer decided when sound played. A stall of 0.2 s every 3 s added 156 to 176 ms at the
+median (n-browser4). The page's own mixer already dropped late samples, but discarded the errors of its decoders and its output (L2).
+
+## Decisions
+
+**The agent sends frames on a loopback WebSocket.** Lower limits for resetting the jitter buffer had been tried, and lost more sound than they saved.
+
+**Capture times cross the socket on the wall clock.** An age alone would omit the time for which a message waits in a stalled browser. An offset
+estimated from arrivals would take the backlog of a long stall for fresh. The two programs share one machine, so the wall clock needs no state.
+
+**The audio lead depends on who is connected.** Without a lead, a stall of the worker of about 20 ms costs sound. A WHEP viewer plays audio on arrival and
+must get none. Holding audio for it would need a timer and a queue sorted by time, for the rare agent that has both kinds of client.
+
+**The mixer confirms each frame that it renders.** Counting errors would miss a hung decoder, a closed context and a late block. The playout
+omits one later frame from its reception for each unconfirmed one, so totals are right and under a second late. The picture is a state and no count,
+because a still picture's repetitions never reach the decoder.
+
+**A failing decoder is tested on a known packet before the page falls back.** Otherwise one speaker's invalid packets would move the whole
+audience to the servers. For the same reason failing video only gets a notice.
+
+**The worker keeps the frames since the last key frame.** That one store serves the change to a software decoder, a decoder that the browser has
+reclaimed, and the key frame that a decoder needs after `flush()`.
+
+## Measurements
+
+`TestAgentPagePlaysNoLateAudioAfterShortStalls` stops all of Chromium's processes for 0.2 s four times in 12 s, and reads time codes from the decoded sound.
+
+| Player | Played of 12 s | Over 600 ms after capture | Capture to sound, p50 and maximum |
+| --- | --- | --- | --- |
+| WHEP, one run, without the output's latency | 10.8 s | 7.7 s | 701 and 837 ms |
+| Mixer, with the output's latency | 10.8 s | None | 547 to 550, and 556 ms |
+
+The test's first version reported 10 ms of late sound in two of eight runs. Timing each block showed at most one such block for each pause: the
+one that the probe's track was collecting when the pause began. The test now judges runs of at least three blocks.
+
+The agent's playout delay stays 15 ms longer than a page's, so its sound is that much later. Failures of decoders and of the output were injected
+by script; no faulty hardware was tried.

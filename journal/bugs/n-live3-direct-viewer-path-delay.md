@@ -19,7 +19,19 @@ of the last 15, exceeds their minimum by a sixteenth. Any other path counts as s
 Replayed on round trips measured behind 1 to 8 CUBIC uploads with queues of 0.7 to 3 s, the rule skips a distant speaker for a session's first 3 to 6 s, and at most 0.3% later.
 A real viewer behind a UDP upload with a queue of 1.1 s got 83% of the audio of its seconds 12 to 32, against 99% before.
 
-**Limit.** Round trips do not tell which direction is slow. A varying queue of over 200 ms on the downlink, or the first 30 s after a route has grown to over 200 ms,
-gives the same samples as a queue on the uplink, and audio can then arrive late. Skipping there would silence every viewer behind a large upload.
+**Second fix.** Round trips do not tell which direction is slow, so a queue on the downlink still made audio late. The gateway now numbers five packets
+a second, and the viewer's transport-wide feedback gives their arrival times. The downlink's delay is half of the least round trip plus the growth of that
+transit time. Skipped audio appears in no loss report, so a large growth also lowers the viewer's level, or video could keep the queue full.
 
-**Test of the remainder.** `TestViewerWithAQueueOnItsDownlinkGetsNoLateAudio` and `TestViewerWithAConstantUplinkDelayGetsAllAudio` are expected to fail.
+Capture to sound in Chromium from 10 s after each step, with a speaker of the same region; one run each:
+
+| Added delay | Before | After |
+| --- | --- | --- |
+| 400 ms on the downlink | 714 ms | 529 to 541 ms |
+| 700 ms on the uplink | 164 ms, after 10 s at about 715 ms | 520 ms |
+| 250 ms each way | 597 ms | 531 to 538 ms |
+
+`TestGatewayTellsChromiumsDownlinkDelayFromItsUplinkDelay` and `TestTransitTimesShowWhichDirectionHasGrown` test it.
+
+**Conditions of WHEP.** Sound is late for up to 5 s after such a step. A delay that exists from the session's start, or for 5 minutes, counts as symmetric,
+since no two clocks can show otherwise; `TestVeryDistantViewerGetsNoLateAudio` holds that to skipping. A player without that feedback gets the first rule alone.

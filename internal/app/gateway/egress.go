@@ -31,7 +31,7 @@ type Subscription struct {
 	SetMaxLevel func(level stripe.Level)
 	// SpendBudget pays for the packets of a repetition just before they leave. It may be nil.
 	SpendBudget rtpoutput.SpendFunc
-	// SetPathDelay reports the one-way delay to the viewer, and whether that includes a queue. The goroutine that calls
+	// SetPathDelay reports the one-way delay to the viewer, and whether that may include a queue on its uplink. The goroutine that calls
 	// Start and Cancel calls it, first before Start. It may be nil.
 	SetPathDelay func(delay time.Duration, hasQueue bool)
 	// SetSilent reports that nothing arrives from the viewer, or that something does again. The same goroutine calls it,

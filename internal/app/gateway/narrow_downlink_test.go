@@ -84,6 +84,33 @@ func TestAudioIsSkippedAfterAPauseThatFollowsItsQueue(t *testing.T) {
 	}
 }
 
+func TestVideoFrameIsNotCompletedAfterAPauseInsideIt(t *testing.T) {
+	// The frame has 77 packets, each of which reads the clock.
+	const frameBytes, readCountBeforePause = 90_000, 40
+	var isArmed atomic.Bool
+	var readCount atomic.Int64
+	config := serverConfig
+	config.ReadClock = func() clock.Instant {
+		if isArmed.Load() && readCount.Add(1) == readCountBeforePause {
+			time.Sleep(1100 * time.Millisecond)
+		}
+		return native.ReadClock()
+	}
+	test := newFixture(t, config)
+	viewer := test.connectViewer(webrtc.NetworkTypeUDP4)
+	isArmed.Store(true)
+	test.playKeyFrame(media.MainVideo, newKeyFrame(frameBytes))
+	for {
+		packet := repeatUntilReceived(t, "video arrives", viewer.video, func() { test.playKeyFrame(media.MainVideo, newKeyFrame(10)) })
+		if bytes.Equal(packet.Payload, newKeyFrame(10)[4:]) {
+			return
+		}
+		if packet.Marker {
+			t.Fatal("the last packet of the frame from before the pause arrived, expected it to be skipped")
+		}
+	}
+}
+
 func TestKeyFramesArePacedSlowerAfterOneWasLost(t *testing.T) {
 	// At 6 Mbit/s, a frame of this size fits the 100 ms queue of a downlink of 4 Mbit/s.
 	const frameBytes, minDuration = 90_000, 100 * time.Millisecond

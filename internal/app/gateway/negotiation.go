@@ -59,6 +59,11 @@ func (session *session) buildAPI(settings webrtc.SettingEngine, isPublisher bool
 	if !session.isNACKOnly {
 		interceptors.Add(reports)
 	}
+	if !isPublisher {
+		if err := registerTransportFeedback(engine); err != nil {
+			return nil, err
+		}
+	}
 	for uri, kind := range extensions {
 		if err := engine.RegisterHeaderExtension(webrtc.RTPHeaderExtensionCapability{URI: uri}, kind); err != nil {
 			return nil, err
@@ -76,6 +81,17 @@ func (session *session) buildAPI(settings webrtc.SettingEngine, isPublisher bool
 		session.limitInboundState(&settings)
 	}
 	return webrtc.NewAPI(webrtc.WithMediaEngine(engine), webrtc.WithInterceptorRegistry(interceptors), webrtc.WithSettingEngine(settings)), nil
+}
+
+// registerTransportFeedback negotiates what a downlinkProbe needs, for the codecs that engine has.
+func registerTransportFeedback(engine *webrtc.MediaEngine) error {
+	for _, kind := range []webrtc.RTPCodecType{webrtc.RTPCodecTypeAudio, webrtc.RTPCodecTypeVideo} {
+		engine.RegisterFeedback(webrtc.RTCPFeedback{Type: webrtc.TypeRTCPFBTransportCC}, kind)
+		if err := engine.RegisterHeaderExtension(webrtc.RTPHeaderExtensionCapability{URI: sdp.TransportCCURI}, kind); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // createAnswer applies offer, calls addTracks unless it is nil, and returns the answer with all

@@ -39,14 +39,15 @@ type sentPacket struct {
 
 // outputTrack sends one track's packets and answers its NACK messages.
 type outputTrack struct {
-	local          *webrtc.TrackLocalStaticRTP
-	sender         *webrtc.RTPSender
-	ssrc           uint32
-	path           *viewerPath
-	playoutDelayID uint8
-	audioLevelID   uint8
-	playoutDelay   []byte
-	audioLoss      audioLossMeter
+	local               *webrtc.TrackLocalStaticRTP
+	sender              *webrtc.RTPSender
+	ssrc                uint32
+	path                *viewerPath
+	playoutDelayID      uint8
+	audioLevelID        uint8
+	transportSequenceID uint8
+	playoutDelay        []byte
+	audioLoss           audioLossMeter
 	// requestKeyFrame tells the writer that the viewer's decoder has lost its picture.
 	requestKeyFrame func()
 	// deadline is the clock.Instant at which the audio packet that is being written expires, or 0.
@@ -76,7 +77,7 @@ func (track *outputTrack) sendAudio(packet *rtp.Packet, level uint8, deadline cl
 	track.audioLoss.notePacket(packet.SequenceNumber)
 	track.deadline.Store(int64(deadline))
 	defer track.deadline.Store(0)
-	_ = track.local.WriteRTP(packet) // A failed connection closes the session.
+	track.writePacket(packet)
 }
 
 func (track *outputTrack) sendVideo(packet *rtp.Packet, pacingLevel uint8) {
@@ -90,6 +91,13 @@ func (track *outputTrack) sendVideo(packet *rtp.Packet, pacingLevel uint8) {
 		track.frameTime = time.Now()
 	}
 	track.mutex.Unlock()
+	track.writePacket(packet)
+}
+
+func (track *outputTrack) writePacket(packet *rtp.Packet) {
+	if track.transportSequenceID != 0 {
+		packet = track.path.probe.numberPacket(track.path.readClock(), packet, track.transportSequenceID)
+	}
 	_ = track.local.WriteRTP(packet) // A failed connection closes the session.
 }
 
@@ -158,6 +166,8 @@ func (track *outputTrack) readFeedback(session *session, detector *congestionDet
 				if feedback.MediaSSRC == ssrc && track.history != nil {
 					track.handlePictureLoss()
 				}
+			case *rtcp.TransportLayerCC:
+				track.path.probe.handleFeedback(feedback)
 			case *rtcp.ReceiverReport:
 				track.countAudioLoss(feedback)
 				if detector != nil {

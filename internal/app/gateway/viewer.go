@@ -98,13 +98,13 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 	case <-viewer.stopped:
 		return
 	}
+	path, limiter := &viewerPath{traffic: &viewer.traffic, readClock: viewer.readClock}, newLevelLimiter(subscription.SetMaxLevel)
 	monitor := pathDelayMonitor{setPathDelay: subscription.SetPathDelay}
-	monitor.sampleRoundTrip(session)
+	monitor.samplePath(session, &path.probe)
 	if !subscription.Start() {
 		return
 	}
 	go session.limitInboundRate()
-	path, limiter := &viewerPath{traffic: &viewer.traffic}, newLevelLimiter(subscription.SetMaxLevel)
 	if subscription.SetCongested != nil {
 		path.congestion.setCongested = func(isCongested bool) {
 			limiter.setCongested(isCongested)
@@ -113,6 +113,9 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 	}
 	for _, track := range slices.Concat(audioTracks, videoTracks) {
 		track.path, track.audioLoss.addLoss, track.audioLoss.limiter = path, subscription.AddAudioLoss, limiter
+		if subscription.SetPathDelay != nil {
+			track.transportSequenceID = findExtensionID(track.sender.GetParameters().RTPParameters, sdp.TransportCCURI)
+		}
 		session.gateway.tracks.tracks.Store(track.ssrc, track)
 		defer session.gateway.tracks.tracks.CompareAndDelete(track.ssrc, track)
 	}
@@ -125,7 +128,11 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 			silence.sampleInbound(session)
 			limiter.handleTick()
 		case <-ticks:
-			monitor.sampleRoundTrip(session)
+			// Audio that is skipped behind a queue appears in no report of loss, and the video may be what fills that queue.
+			if monitor.samplePath(session, &path.probe); monitor.hasDownlinkQueue {
+				path.congestion.updateState(true)
+				limiter.addAudioReport(time.Now().Add(-pathDelayInterval), minLossSampleCount, minLossSampleCount)
+			}
 		case <-session.closed:
 			return
 		case <-viewer.stopped:
@@ -154,10 +161,18 @@ func (viewer *Viewer) sendAudio(session *session, tracks []*outputTrack) {
 }
 
 func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *viewerPath, spendBudget rtpoutput.SpendFunc) {
-	var queueTime clock.Instant
+	// progressTime is when the current frame left the queue, or its last packet was sent.
+	var queueTime, progressTime clock.Instant
 	writer := rtpoutput.NewVideoWriter(len(tracks), func(index int, packet *rtp.Packet) {
-		viewer.traffic.payloadBytes.Add(int64(len(packet.Payload)))
-		tracks[index].sendVideo(packet, path.waitForVideo(session, queueTime, len(packet.Payload)))
+		pacingLevel := path.waitForVideo(session, queueTime, len(packet.Payload))
+		// Only TCP or a pause of this process holds a packet that long. After a pause, the rest of the frame is stale.
+		if now := viewer.readClock(); now.Sub(progressTime) <= videoQueueTimeout || path.connection.Load() != nil {
+			progressTime = now
+			viewer.traffic.payloadBytes.Add(int64(len(packet.Payload)))
+			tracks[index].sendVideo(packet, pacingLevel)
+		} else {
+			tracks[index].requestKeyFrame()
+		}
 	})
 	writer.SpendBudget = spendBudget
 	for index, track := range tracks {
@@ -174,9 +189,10 @@ func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *v
 		case <-session.closed:
 			return
 		case <-retry:
-			retry, queueTime = nil, viewer.readClock()
+			progressTime = viewer.readClock()
+			retry, queueTime = nil, progressTime
 		case frame := <-viewer.videoQueue:
-			if queueTime = frame.queueTime; viewer.readClock().Sub(queueTime) <= videoQueueTimeout {
+			if queueTime, progressTime = frame.queueTime, viewer.readClock(); progressTime.Sub(queueTime) <= videoQueueTimeout {
 				writer.WriteFrame(&frame.Frame)
 			}
 		}

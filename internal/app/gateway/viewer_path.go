@@ -45,6 +45,8 @@ type viewerPath struct {
 	connection atomic.Pointer[sharedConn]
 	congestion congestionDetector
 	traffic    *trafficCounter
+	probe      downlinkProbe
+	readClock  func() clock.Instant
 
 	// pacer and blockedDuration belong to the goroutine that sends video. The latter is its wait for TCP
 	// since the queue was last empty.

@@ -64,7 +64,7 @@ func (placement *placement) improveNode(own *node) {
 	if own.isOnServer() && own.lag > own.parent.getOutputLag()+own.member.accessDelay+lagTolerance {
 		own.updateLags() // The round trip at its attachment included a stall or a queue.
 	}
-	if own.quota > 0 && (own.remoteCount == 0 || placement.capacity.isNeedlessSeed(own)) || !own.isNeeded() {
+	if own.quota > 0 && (own.remoteCount == 0 || placement.capacity.isNeedlessSeed(own) || placement.isReplaceableSeed(own)) || !own.isNeeded() {
 		if placement.capacity.setQuota(own, 0); own.parent == nil {
 			return
 		}

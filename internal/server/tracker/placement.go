@@ -66,7 +66,7 @@ func (placement *placement) placeNode(own *node) bool {
 		return own.parent != nil
 	}
 	if own.quota == 0 && placement.capacity.isServerBusy() {
-		if placement.placeOnPeer(own, relaxedLimit) || placement.reclaimUpload(own) && placement.placeOnPeer(own, limit) {
+		if placement.placeOnPeer(own, relaxedLimit) {
 			return true
 		}
 		if own.weight == 1 && placement.topology.isNew(own) && own.announced == wire.NoSupplier {
@@ -93,6 +93,7 @@ func (placement *placement) placeOnPeer(own *node, limit time.Duration) bool {
 	if own.quota > 0 {
 		return placement.promoteStrongerRelay(own) && placement.placeUnderRelay(own, limit)
 	}
+	placement.reclaimUpload(own)
 	relay := placement.createRelay(own, limit, placement.pickSpareMember)
 	return relay == own || relay != nil && placement.placeUnderRelay(own, limit)
 }
@@ -274,27 +275,6 @@ func (placement *placement) promoteStrongerRelay(own *node) bool {
 	}
 	return strongest != nil && placement.server.placeOnServer(strongest, false)
 }
-
-// reclaimUpload frees the upload of a relay in a lower class than own.
-func (placement *placement) reclaimUpload(own *node) bool {
-	if !placement.server.canPreempt || placement.server.isRetrying {
-		return false
-	}
-	for index := len(placement.topology.trees) - 1; placement.topology.trees[index].class > own.tree.class; index-- {
-		var strongest *node
-		for candidate := range placement.topology.sampleNodes(placement.topology.trees[index].sets[relaySet]) {
-			if (strongest == nil || candidate.quota > strongest.quota) && own.member.canReach(candidate.member) {
-				strongest = candidate
-			}
-		}
-		if strongest != nil {
-			placement.capacity.setQuota(strongest, 0)
-			return true
-		}
-	}
-	return false
-}
-
 func (placement *placement) placeInSwarm(own *node) bool {
 	if !own.member.isSwarmSeed || !placement.server.placeOnServer(own, true) {
 		placement.topology.attachNode(own, &own.tree.swarm)

@@ -1,0 +1,64 @@
+package tracker
+
+import "example.com/meshrelay/internal/protocol/media/stripe"
+
+// The seeds that a tree needs fall with a power of its relays' fan-out, and seeds are what the server must pay for when
+// delivery stops. So the fastest uplinks belong to the lowest classes, whichever class booked them first.
+
+// minFanOutGain is the factor by which a relay's fan-out must grow to justify new links for other members.
+const minFanOutGain = 2
+
+// getFanOut returns the remote children that rate, in bytes per second of the member's upload, supplies in owner.
+func (capacity *uploadCapacity) getFanOut(member *Member, owner *tree, rate int) int {
+	return min(rate/owner.cost, capacity.getMaxQuota(member, owner))
+}
+
+// getAvailableRate returns the bytes per second that the member would have to spare without the node's quota.
+func (own *node) getAvailableRate() int { return own.member.spare + int(own.quota)*own.tree.cost }
+
+// getSpareFanOut returns the fan-out of the relay that own could recruit from spare upload.
+func (placement *placement) getSpareFanOut(own *node) int {
+	member := placement.pickSpareMember(own)
+	if member == nil {
+		return 0
+	}
+	return placement.capacity.getFanOut(member, own.tree, member.spare)
+}
+
+// reclaimUpload frees the upload of a relay in a higher class if that gives own a much larger relay than spare upload does.
+// Of those it takes the one with the fewest descendants for its quota.
+func (placement *placement) reclaimUpload(own *node) {
+	owner, trees := own.tree, placement.topology.trees
+	if !placement.server.canPreempt || placement.server.isRetrying || owner.index == stripe.SecondBase {
+		return
+	}
+	spareFanOut := placement.getSpareFanOut(own)
+	minFanOut := minFanOutGain * max(spareFanOut, 1)
+	if minFanOut > placement.topology.settings.MaxFanOut || owner.class > stripe.PictureLevel && spareFanOut >= EarningWeight {
+		return
+	}
+	for index := len(trees) - 1; trees[index].class > owner.class; index-- {
+		var best *node
+		for candidate := range placement.topology.sampleNodes(trees[index].sets[relaySet]) {
+			relay := &candidate.member.nodes[owner.index]
+			if relay.quota == 0 && placement.capacity.getFanOut(relay.member, owner, candidate.getAvailableRate()) >= minFanOut &&
+				(best == nil || int32(candidate.quota)*best.weight > int32(best.quota)*candidate.weight) && placement.canSupply(relay, own) {
+				best = candidate
+			}
+		}
+		if best != nil {
+			rate := best.getAvailableRate()
+			placement.capacity.setQuota(best, min((rate-placement.capacity.getFanOut(best.member, owner, rate)*owner.cost)/best.tree.cost, int(best.quota)))
+			return
+		}
+	}
+}
+
+// isReplaceableSeed reports whether own is one of several seeds, and one much larger relay could supply its whole subtree.
+func (placement *placement) isReplaceableSeed(own *node) bool {
+	if !own.isOnServer() || own.member.HasSiteNeighbor() || len(own.tree.sets[seedSet]) == 1 || placement.growth.joinBytes <= 0 {
+		return false
+	}
+	fanOut := max(placement.capacity.getFanOut(own.member, own.tree, own.getAvailableRate()), int(own.quota))
+	return placement.getSpareFanOut(own) >= max(minFanOutGain*fanOut, int(own.weight))
+}

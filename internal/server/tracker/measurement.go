@@ -15,8 +15,10 @@ const (
 	pageMeasurementBytes = 3500
 	// measurementsPerTick bounds the ingress of packet trains at about 500 Mbit/s.
 	measurementsPerTick = 60
-	// A slow uplink is measured again after measurementInterval while upload is short, and that of a waiting member sooner.
+	// measurementInterval is the least time between two measurements of an admitted member.
 	measurementInterval = 5 * time.Second
+	// sampleInterval separates a cell's repeated measurements until one of them finds a much faster uplink.
+	sampleInterval = 300 * time.Millisecond
 )
 
 // measurements decides when a member measures its uplink with packet trains.
@@ -32,6 +34,8 @@ type measurements struct {
 	meanPeakUplink int
 	// lastUplinkRise is when a member last reported well over twice its previous uplink.
 	lastUplinkRise clock.Instant
+	// nextSample is sampleInterval after an admitted member was last asked to repeat its measurement.
+	nextSample clock.Instant
 }
 
 func newMeasurements(topology *topology, budget *serverBudget, growth *growth, announcer *announcer) *measurements {
@@ -42,6 +46,9 @@ func newMeasurements(topology *topology, budget *serverBudget, growth *growth, a
 func (measurements *measurements) requestMeasurement(member *Member) {
 	if member.peakUplinkRate > 0 && 10*member.peakUplinkRate < 9*measurements.meanPeakUplink && measurements.growth.isGrowthStarved() {
 		return // It would not become a relay yet.
+	}
+	if member.uplinkRate > 0 && !member.isWaiting {
+		measurements.nextSample = measurements.topology.now.Add(sampleInterval)
 	}
 	member.lastMeasurement, member.isRefused = measurements.topology.now, false
 	if !member.isUnmeasured {
@@ -73,26 +80,39 @@ func (measurements *measurements) startMeasurements() {
 
 // needsMeasurement reports whether member should measure its uplink now.
 func (measurements *measurements) needsMeasurement(member *Member) bool {
-	interval := measurementInterval
+	topology, interval := measurements.topology, measurementInterval
 	if member.isWaiting {
 		interval /= 3
-	} else if member.spare < member.capacity && measurements.topology.now.Sub(measurements.lastUplinkRise) > measurementInterval {
-		interval *= 6 // A packet train delays the whole subtree of a relay, so a few stand for all.
 	}
-	isFirst := member.uplinkRate == 0 && (member.lastMeasurement == 0 || measurements.topology.now.Sub(member.lastMeasurement) >= interval) &&
-		(!member.isWaiting || member.isRefused)
-	isUseful := member.uplinkRate < maxUploadRate && member.profile.Reachability <= wire.Cone && measurements.isUploadShort()
-	if member.isWaiting {
-		isUseful = member.isRefused && member.profile.Reachability <= wire.Cone &&
-			member.uplinkRate < measurements.topology.getCost(measurements.topology.layout.GetLevelStripes(stripe.ThumbnailLevel))*3/4
+	switch {
+	case !member.canExport() || member.isWaiting && !member.isRefused:
+		return false
+	case member.lastMeasurement != 0 && topology.now.Sub(member.lastMeasurement) < interval:
+		return false
+	case member.uplinkRate == 0:
+		return true
+	case member.profile.Reachability > wire.Cone:
+		return false
+	case member.isWaiting:
+		return member.uplinkRate < topology.getCost(topology.layout.GetLevelStripes(stripe.ThumbnailLevel))*3/4
+	default:
+		return member.uplinkRate < maxUploadRate && measurements.isUploadShort() && measurements.canRepeatMeasurement(member)
 	}
-	if member.nodes[stripe.Base].weight >= EarningWeight && measurements.topology.getServerLoad() > busyShare*measurements.budget.limits.FeedRate {
-		isUseful = false // The limit of the whole meeting leaves no room for the rescues that a train causes in its subtree.
+}
+
+// canRepeatMeasurement limits what packet trains cost: they delay the member's subtree, and TCP acknowledges those of a page.
+func (measurements *measurements) canRepeatMeasurement(member *Member) bool {
+	topology := measurements.topology
+	switch {
+	case member.profile.IsPage && measurements.budget.isBeforeStart():
+		return false // The pace of promotions then limits the levels, and trains would slow it.
+	case member.GetWeight(stripe.Base) >= EarningWeight && topology.getServerLoad() > busyShare*measurements.budget.limits.FeedRate:
+		return false // The limit of the whole meeting leaves no room for the rescues in its subtree.
+	case topology.now.Sub(measurements.lastUplinkRise) <= measurementInterval:
+		return true
+	default:
+		return topology.now >= measurements.nextSample && max(member.GetWeight(stripe.Base), member.GetWeight(stripe.Fallback)) <= 1+topology.settings.MaxFanOut
 	}
-	if member.profile.IsPage && measurements.budget.isBeforeStart() {
-		isUseful = false // The pace of promotions then limits the levels, and trains would slow it.
-	}
-	return member.canExport() && (isFirst || isUseful && measurements.topology.now.Sub(member.lastMeasurement) >= interval)
 }
 
 // isUploadShort reports whether more upload would raise the level of many members.

@@ -39,6 +39,8 @@ type cell struct {
 	peers          []*peer
 	peerByID       map[wire.PeerID]*peer
 	directiveCount int
+	// measurementCount counts the directives with wire.MeasureAction.
+	measurementCount int
 	// hasPages makes addPeer add pages.
 	hasPages bool
 }
@@ -56,6 +58,9 @@ func (cell *cell) SendDirective(member *tracker.Member, directive wire.Directive
 		cell.t.Fatalf("one tick sent %d directives, expected at most %d", cell.directiveCount, maxDirectivesPerCall)
 	}
 	target := member.Owner.(*peer)
+	if directive.Action == wire.MeasureAction {
+		cell.measurementCount++
+	}
 	if directive.Action == wire.SetLevelAction {
 		target.level = directive.Level
 	}

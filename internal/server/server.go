@@ -23,6 +23,12 @@ import (
 // HandshakeRetryInterval is how long a driver waits before it repeats a refused ReserveHandshake.
 const HandshakeRetryInterval = 50 * time.Millisecond
 
+// HandshakeTimeout is how long a driver lets a handshake wait. It is the longest dial timeout of an attendee.
+const HandshakeTimeout = 15 * time.Second
+
+// HandshakeTicket is one connection's position in the queue of handshakes.
+type HandshakeTicket = egress.HandshakeTicket
+
 // Config is the input of New.
 type Config struct {
 	Deployment *deployment.Deployment
@@ -104,9 +110,9 @@ func (server *Server) Drain() {
 	server.postToCells((*cell.Cell).Drain)
 }
 
-// ReserveHandshake reports whether the driver may answer a TLS handshake now. Any goroutine may call it.
-func (server *Server) ReserveHandshake(now clock.Instant) bool {
-	return server.pool.ReserveHandshake(now, server.handshakeBytes)
+// ReserveHandshake reports whether the driver may answer the TLS handshake of ticket now. Any goroutine may call it.
+func (server *Server) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket) bool {
+	return server.pool.ReserveHandshake(now, ticket, server.handshakeBytes)
 }
 
 // SetSubnets replaces the subnet map, which may be nil. Any goroutine may call it.

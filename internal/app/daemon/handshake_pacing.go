@@ -2,7 +2,10 @@ package daemon
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
+	"net"
+	"os"
 	"slices"
 	"time"
 
@@ -11,34 +14,61 @@ import (
 	"example.com/meshrelay/internal/server"
 )
 
-// handshakeWaitTimeout is an attendee's dial timeout, after which an answer would be wasted.
-const handshakeWaitTimeout = 4 * time.Second
+// delegatedCredential (RFC 9345) is an extension that only Firefox sends.
+const delegatedCredential = 34
 
-// isBrowserExtension is true for GREASE (RFC 8701), which Chromium and Safari send, and for Firefox's delegated_credential (RFC 9345).
-func isBrowserExtension(extensionType uint16) bool {
-	const greaseMask, greaseBits, delegatedCredential = 0x0f0f, 0x0a0a, 34
-	return extensionType&greaseMask == greaseBits || extensionType == delegatedCredential
+var (
+	errClientLeft      = errors.New("the client did not wait for its TLS handshake")
+	errNoHandshakeRoom = fmt.Errorf("the egress budget had no room for a TLS handshake within %v", server.HandshakeTimeout)
+)
+
+type handshakeReserver func(now clock.Instant, ticket *server.HandshakeTicket) bool
+
+// isGrease is true for the extensions of RFC 8701, which Chromium and Safari send.
+func isGrease(extensionType uint16) bool {
+	const greaseMask, greaseBits = 0x0f0f, 0x0a0a
+	return extensionType&greaseMask == greaseBits
 }
 
-// isBrowserWebSocket is true for a browser that does not offer HTTP/2. ALPN alone would also match health checks and proxies.
-func isBrowserWebSocket(hello *tls.ClientHelloInfo) bool {
-	return !slices.Contains(hello.SupportedProtos, "h2") && slices.ContainsFunc(hello.Extensions, isBrowserExtension)
+// mayBeAttendeeStream reports whether hello may open an attendee's WebSocket. Firefox offers HTTP/2 for one, so its page loads
+// match too. ALPN alone would also match health checks and proxies.
+func mayBeAttendeeStream(hello *tls.ClientHelloInfo) bool {
+	return slices.Equal(hello.SupportedCurves, native.GetAttendeeCurves()) || slices.Contains(hello.Extensions, delegatedCredential) ||
+		!slices.Contains(hello.SupportedProtos, "h2") && slices.ContainsFunc(hello.Extensions, isGrease)
 }
 
-// paceHandshakes returns a copy of tlsConfig that answers the ClientHello of a page's WebSocket once reserveHandshake is true. It returns nil for nil.
-func paceHandshakes(tlsConfig *tls.Config, reserveHandshake func(now clock.Instant) bool) *tls.Config {
+// waitForReservation returns once reserveHandshake is true. A client sends nothing after its ClientHello, so a read ends early
+// only if it has closed connection.
+func waitForReservation(connection net.Conn, reserveHandshake handshakeReserver) error {
+	var ticket server.HandshakeTicket
+	for startTime := time.Now(); !reserveHandshake(native.ReadClock(), &ticket); {
+		_ = connection.SetReadDeadline(time.Now().Add(server.HandshakeRetryInterval)) // After an error, the read fails too.
+		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
+			return errClientLeft
+		}
+		_ = connection.SetDeadline(time.Now().Add(readHeaderTimeout)) // The wait is no part of the handshake's timeout.
+		if time.Since(startTime) >= server.HandshakeTimeout {
+			return errNoHandshakeRoom
+		}
+	}
+	return nil
+}
+
+// paceHandshakes returns a copy of tlsConfig that answers the ClientHello of an attendee's WebSocket once reserveHandshake is true.
+// It returns nil for nil.
+func paceHandshakes(tlsConfig *tls.Config, reserveHandshake handshakeReserver) *tls.Config {
 	if tlsConfig == nil {
 		return nil
 	}
 	paced := tlsConfig.Clone()
 	paced.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
-		startTime := time.Now()
-		for isBrowserWebSocket(hello) && !reserveHandshake(native.ReadClock()) {
-			if time.Sleep(server.HandshakeRetryInterval); time.Since(startTime) >= handshakeWaitTimeout {
-				return nil, fmt.Errorf("the egress budget had no room for a TLS handshake within %v", handshakeWaitTimeout)
-			}
+		if mayBeAttendeeStream(hello) {
+			err = waitForReservation(hello.Conn, reserveHandshake)
 		}
-		return unchanged, nil
+		if errors.Is(err, errNoHandshakeRoom) && slices.Contains(hello.SupportedProtos, "h2") {
+			err = nil // It may be a page load.
+		}
+		return unchanged, err
 	}
 	return paced
 }

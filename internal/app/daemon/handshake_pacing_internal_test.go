@@ -4,17 +4,23 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/pem"
+	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/coder/websocket"
 
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/server"
 )
 
 func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
@@ -22,7 +28,7 @@ func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 	var reservationCount atomic.Int32
 	listener := httptest.NewUnstartedServer(http.NotFoundHandler())
 	listener.EnableHTTP2, listener.TLS = true, paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"}},
-		func(clock.Instant) bool { return reservationCount.Add(1) >= expectedCount })
+		func(clock.Instant, *server.HandshakeTicket) bool { return reservationCount.Add(1) >= expectedCount })
 	listener.StartTLS()
 	defer listener.Close()
 	caFile := filepath.Join(t.TempDir(), "ca.pem")
@@ -48,10 +54,14 @@ func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 			t.Fatalf("the %s client caused %d reservations, expected 0", name, count)
 		}
 	}
+	accepted, _ := net.Pipe()
 	for browser, extensions := range map[string][]uint16{"Chromium": {0x3a3a, 0, 16, 43}, "Firefox": {0, 16, 34, 43}} {
 		for protocol, expected := range map[string]int32{"http/1.1": expectedCount, "h2": 0} {
+			if browser == "Firefox" {
+				expected = expectedCount
+			}
 			reservationCount.Store(0)
-			_, err := listener.TLS.GetConfigForClient(&tls.ClientHelloInfo{SupportedProtos: []string{protocol}, Extensions: extensions})
+			_, err := listener.TLS.GetConfigForClient(&tls.ClientHelloInfo{Conn: accepted, SupportedProtos: []string{protocol}, Extensions: extensions})
 			if count := reservationCount.Load(); err != nil || count != expected {
 				t.Errorf("%s with %s caused %d reservations and error %v, expected %d and nil", browser, protocol, count, err, expected)
 			}
@@ -67,7 +77,7 @@ func TestPacedWebSocketOpensAfterItsReservation(t *testing.T) {
 			_ = accepted.CloseNow()
 		}
 	}))
-	listener.TLS = paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12}, func(clock.Instant) bool { return reservationCount.Add(1) >= expectedCount })
+	listener.TLS = paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12}, func(clock.Instant, *server.HandshakeTicket) bool { return reservationCount.Add(1) >= expectedCount })
 	getPacedConfig := listener.TLS.GetConfigForClient
 	listener.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 		hello.Extensions = append(hello.Extensions, greaseExtension) // crypto/tls cannot send GREASE.
@@ -93,4 +103,32 @@ func newGetRequest(t *testing.T, url string) *http.Request {
 		t.Fatal(err)
 	}
 	return request
+}
+
+func TestClosedConnectionLeavesTheQueueOfHandshakes(t *testing.T) {
+	accepted, dialed := net.Pipe()
+	_ = dialed.Close()
+	if err := waitForReservation(accepted, func(clock.Instant, *server.HandshakeTicket) bool { return false }); !errors.Is(err, errClientLeft) {
+		t.Errorf("the error is %v, expected %v", err, errClientLeft)
+	}
+}
+
+func TestHandshakeOfAnAttendeesAgentIsPaced(t *testing.T) {
+	var isReserved atomic.Bool
+	listener := httptest.NewUnstartedServer(http.NotFoundHandler())
+	listener.TLS = paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12}, func(clock.Instant, *server.HandshakeTicket) bool {
+		isReserved.Store(true)
+		return true
+	})
+	listener.StartTLS()
+	defer listener.Close()
+	streams := native.NewStreams(native.StreamConfig{
+		GetURL: func(netip.AddrPort) (string, bool) { return listener.URL, true }, HTTPClient: listener.Client(), IsAttendee: true,
+	})
+	defer streams.Close()
+	streams.SendPacket(netip.MustParseAddrPort(listener.Listener.Addr().String()), []byte{1})
+	streams.Flush()
+	if waitUntil(10*time.Second, isReserved.Load); !isReserved.Load() {
+		t.Error("the agent's handshake caused no reservation, expected one")
+	}
 }

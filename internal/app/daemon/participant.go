@@ -153,7 +153,7 @@ func (participant *Participant) fetchAssignedRegion(ctx context.Context, serverU
 	return meeting.Region, err
 }
 
-// openHost opens the driver of an agent's machine. dataDirectory is empty for a machine without a disk. getDeployment
+// openHost opens the driver of an agent's machine. dataDirectory is empty for an attendee. getDeployment
 // returns the one that the machine uses.
 func (participant *Participant) openHost(dataDirectory string, getDeployment func() *config.Deployment, logger *slog.Logger) (*native.Host, error) {
 	servers := &participant.Deployment.Deployment
@@ -165,6 +165,7 @@ func (participant *Participant) openHost(dataDirectory string, getDeployment fun
 			return streamwire.GetStreamURL(&getDeployment().Deployment, address)
 		},
 		HTTPClient: participant.HTTPClient,
+		IsAttendee: dataDirectory == "",
 		Logger:     logger,
 	})
 }

@@ -40,7 +40,9 @@ type HostConfig struct {
 	// GetStreamURL and HTTPClient are StreamConfig.GetURL and StreamConfig.HTTPClient.
 	GetStreamURL func(address netip.AddrPort) (url string, isKnown bool)
 	HTTPClient   *http.Client
-	Logger       *slog.Logger
+	// IsAttendee is StreamConfig.IsAttendee.
+	IsAttendee bool
+	Logger     *slog.Logger
 }
 
 // Host drives one machine on a real socket, TCP fallback and disk. It implements node.Network.
@@ -71,7 +73,9 @@ func OpenHost(config HostConfig) (*Host, error) {
 		host.Socket.Flush()
 		host.Streams.Flush()
 	})
-	host.Streams = NewStreams(StreamConfig{HandlePackets: host.handleStreamPackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, Logger: config.Logger})
+	host.Streams = NewStreams(StreamConfig{
+		HandlePackets: host.handleStreamPackets, GetURL: config.GetStreamURL, HTTPClient: config.HTTPClient, IsAttendee: config.IsAttendee, Logger: config.Logger,
+	})
 	host.environment = NewEnvironment(host, host.Loop, config.Logger)
 	host.environment.TakeStreamOverhead, host.environment.GetStreamState = host.Streams.TakeOverhead, host.Streams.GetState
 	if config.ReadClock == nil {

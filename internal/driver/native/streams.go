@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"container/list"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -44,6 +45,8 @@ type StreamConfig struct {
 	// HTTPClient supplies the *http.Transport whose dialer, proxy and TLS settings open connections. If
 	// it is nil, http.DefaultClient does, which honors HTTPS_PROXY.
 	HTTPClient *http.Client
+	// IsAttendee makes each TLS handshake offer GetAttendeeCurves.
+	IsAttendee bool
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -239,7 +242,7 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 	opened := streams.addStream(address, nil)
 	go func() {
 		defer streams.removeStream(opened)
-		if webSocket, socket, err := dialWebSocket(opened.ctx, streams.config.HTTPClient, url); err == nil {
+		if webSocket, socket, err := dialWebSocket(opened.ctx, streams.config.HTTPClient, url, streams.config.IsAttendee); err == nil {
 			opened.serveConnection(webSocket, socket, newClientWriter(webSocket))
 		} else {
 			streams.config.Logger.Debug("TCP fallback failed to connect", "url", url, "error", err)
@@ -253,8 +256,14 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 	return opened
 }
 
+// GetAttendeeCurves returns the key exchanges that an attendee's agent offers. Other clients offer P-384 with P-521, so a server can
+// recognize and pace these handshakes. net/http removes every ALPN name from the handshake of a WebSocket.
+func GetAttendeeCurves() []tls.CurveID {
+	return []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP521}
+}
+
 // dialWebSocket connects with a copy of client's transport that puts a streamSocket beneath TLS.
-func dialWebSocket(ctx context.Context, client *http.Client, url string) (*websocket.Conn, *streamSocket, error) {
+func dialWebSocket(ctx context.Context, client *http.Client, url string, isAttendee bool) (*websocket.Conn, *streamSocket, error) {
 	transport, isCopyable := cmp.Or(cmp.Or(client, http.DefaultClient).Transport, http.DefaultTransport).(*http.Transport)
 	if !isCopyable {
 		return nil, nil, errors.New("the HTTP client's transport is not an *http.Transport")
@@ -264,6 +273,10 @@ func dialWebSocket(ctx context.Context, client *http.Client, url string) (*webso
 		dial = new(net.Dialer).DialContext
 	}
 	transport = transport.Clone()
+	if isAttendee {
+		transport.TLSClientConfig = cmp.Or(transport.TLSClientConfig, &tls.Config{MinVersion: tls.VersionTLS12})
+		transport.TLSClientConfig.CurvePreferences = GetAttendeeCurves()
+	}
 	defer transport.CloseIdleConnections()
 	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		connection, err := dial(ctx, network, address)

@@ -66,7 +66,7 @@ func (rescuer *rescuer) noteAudioRefusal(attendee *client) {
 // isAudioFeedUnpaid reports whether seeds of video yield to the audio of single members. They do unless that audio needs the
 // credit that their video earns.
 func (rescuer *rescuer) isAudioFeedUnpaid() bool {
-	return rescuer.now < rescuer.audioFeedShortageEnd && rescuer.planner.isAudioWithinFloor()
+	return rescuer.now < rescuer.audioFeedShortageEnd && rescuer.planner.isAudioWithinFloor() && !rescuer.planner.funding.isAwaitingCredit()
 }
 
 // needsBudgetForFailoverAudio reports whether video for the members of a failed server would take what their audio needs.

@@ -87,7 +87,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell.rescuer = &rescuer{cellState: shared, gate: cell.gate, planner: cell.planner}
 	cell.viewerSet = &viewerSet{cellState: shared, audience: cell.audience, gate: cell.gate, planner: cell.planner}
 	cell.feeder = &feeder{cellState: shared, gate: cell.gate, planner: cell.planner, rescuer: cell.rescuer, viewers: cell.viewerSet}
-	cell.planner.viewerLevelCounts = &cell.levelCounts
+	cell.planner.viewerLevelCounts, shared.handleResume = &cell.levelCounts, cell.resumeAfterFreeze
 	cell.tracker = tracker.New(config.Settings.Mesh, env.Random, cell.directives)
 	cell.tracker.HandleTick(now, cell.budget.GetRate())
 	cell.store.Reset(cell.tracker.GetLayout(), 0)
@@ -96,6 +96,18 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 		Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true, GetProbeHint: cell.assigner.getProbeHint,
 	})
 	return cell
+}
+
+// resumeAfterFreeze keeps the cell's own pause, which began at freezeTime, from counting against its members.
+func (cell *Cell) resumeAfterFreeze(freezeTime clock.Instant) {
+	for _, attendee := range cell.clients.list {
+		if attendee.isMoving(freezeTime) {
+			attendee.moveTime = cell.now
+		}
+		cell.noteVideoGap(attendee)
+	}
+	cell.gate.lastAudioSeedDrop = cell.now
+	cell.planner.updateFunding()
 }
 
 func (cell *Cell) finishEvent() {
@@ -136,6 +148,7 @@ func (cell *Cell) runTick() {
 	cell.tickCount++
 	cell.store.ExpireMedia(cell.region.ToRegionTime(cell.now))
 	cell.planner.deliveredRate, cell.planner.reportCount = cell.ledger.AdvanceSlot(cell.now)
+	cell.planner.updateFunding()
 	cell.publishUsage()
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.planner.updateForecast()

@@ -2,6 +2,8 @@ package cell
 
 import (
 	"errors"
+	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -45,6 +47,7 @@ type client struct {
 
 	presence                    presence
 	key                         [32]byte
+	firstIP                     netip.Addr
 	subject                     string
 	name                        string
 	index                       int
@@ -54,6 +57,8 @@ type client struct {
 	signalLimiter               ratelimit.Limiter
 	evidenceLimiter             ratelimit.Limiter
 	isRevoked                   bool
+	// wasToldShort is the IsShort of its last Status.
+	wasToldShort bool
 	// isServerFed is from its last Ping.
 	isServerFed bool
 	stream      streamState
@@ -85,7 +90,7 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
 	attendee := established.Owner.(*client)
-	attendee.establishTime, attendee.stream.endpoint = now, established.GetEndpoint()
+	attendee.establishTime, attendee.stream.endpoint, attendee.firstIP = now, established.GetEndpoint(), established.GetEndpoint().Address.Addr()
 	if sessions := handler.clients.bySubject[attendee.subject]; len(sessions) == 0 || now.Sub(sessions[len(sessions)-1].establishTime) >= minHandshakeInterval {
 		handler.gate.accountHandshake(established.GetEndpoint())
 	}
@@ -127,8 +132,16 @@ func (handler sessionHandler) HandleMessage(now clock.Instant, source *session.S
 	}
 }
 
+// isObsoleteAfterFreeze reports whether a message that has waited through a freeze is obsolete.
+func isObsoleteAfterFreeze(messageType wire.Type) bool {
+	return slices.Contains([]wire.Type{wire.ManifestRequestType, wire.ChunkRequestType, wire.ParityRequestType, wire.NackType, wire.FaultType}, messageType)
+}
+
 // handleMessage keeps a Join in join until the Report that follows it in the same packet.
 func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []byte, isNewest bool, join **wire.Join) error {
+	if cell.now < cell.resumeTime && isObsoleteAfterFreeze(messageType) {
+		return nil
+	}
 	switch messageType {
 	case wire.PingType:
 		return wire.Dispatch(body, wire.ParsePing, func(ping wire.Ping) { cell.sendStatus(attendee, ping) })
@@ -176,6 +189,9 @@ func (attendee *client) getMemberTimeout() time.Duration {
 }
 
 func (cell *Cell) sweepClients() {
+	if cell.now.Sub(cell.resumeTime) < presenceTimeout {
+		return // The silence was the cell's own.
+	}
 	for range (len(cell.clients.list) + ticksPerSweep - 1) / ticksPerSweep {
 		cell.sweepIndex = (cell.sweepIndex + len(cell.clients.list) - 1) % len(cell.clients.list)
 		attendee := cell.clients.list[cell.sweepIndex]

@@ -1,6 +1,9 @@
 package cell
 
-import "slices"
+import (
+	"net/netip"
+	"slices"
+)
 
 // clientSet indexes the clients of a cell.
 type clientSet struct {
@@ -8,13 +11,16 @@ type clientSet struct {
 	byKey map[[32]byte]*client
 	// bySubject lists each person's sessions from the oldest.
 	bySubject map[string][]*client
+	// countByIP counts the clients by the address of their handshake.
+	countByIP map[netip.Addr]int
 }
 
 func newClientSet() clientSet {
-	return clientSet{byKey: map[[32]byte]*client{}, bySubject: map[string][]*client{}}
+	return clientSet{byKey: map[[32]byte]*client{}, bySubject: map[string][]*client{}, countByIP: map[netip.Addr]int{}}
 }
 
 func (clients *clientSet) addClient(attendee *client) {
+	clients.countByIP[attendee.firstIP]++
 	attendee.index = len(clients.list)
 	clients.list, clients.byKey[attendee.key] = append(clients.list, attendee), attendee
 	clients.bySubject[attendee.subject] = append(clients.bySubject[attendee.subject], attendee)
@@ -26,6 +32,9 @@ func (clients *clientSet) removeClient(attendee *client) {
 	clients.list[attendee.index], last.index = last, attendee.index
 	clients.list[len(clients.list)-1] = nil
 	clients.list = clients.list[:len(clients.list)-1]
+	if clients.countByIP[attendee.firstIP]--; clients.countByIP[attendee.firstIP] == 0 {
+		delete(clients.countByIP, attendee.firstIP)
+	}
 	delete(clients.byKey, attendee.key)
 	if sessions := slices.DeleteFunc(clients.bySubject[attendee.subject], func(other *client) bool { return other == attendee }); len(sessions) > 0 {
 		clients.bySubject[attendee.subject] = sessions

@@ -85,7 +85,8 @@ func (feeder *feeder) updateExcerptSavings() {
 // video would take the budget of its audio.
 func (rescuer *rescuer) lacksAllVideo(attendee *client) bool {
 	if attendee.member != nil {
-		return attendee.member.GetReachability() == wire.Blocked && !attendee.member.HasSiteNeighbor() && attendee.height == 0 && rescuer.budget.IsVideoBlocked(rescuer.now)
+		return attendee.member.GetReachability() == wire.Blocked && !attendee.member.HasSiteNeighbor() && attendee.height == 0 &&
+			(rescuer.budget.IsVideoBlocked(rescuer.now) || rescuer.planner.funding.isAwaitingCredit())
 	}
 	return attendee.isServerFed && attendee.height == 0 && attendee.wasVideoLeaseRefused && attendee.granted&^stripe.Manifests == 0
 }

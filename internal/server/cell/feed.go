@@ -55,6 +55,8 @@ type subscription struct {
 	// isSuspended is true while the client is not fed because of cellState.resumeTime.
 	isSuspended  bool
 	demandExpiry clock.Instant
+	// videoGapEnd is the region time before which the client and its subtree lack all video.
+	videoGapEnd clock.Instant
 	// lastUnpaidTime is when the budget last failed to pay for a planned chunk.
 	lastUnpaidTime clock.Instant
 	videoPacer     peerlink.VideoPacer
@@ -80,7 +82,11 @@ type batchItem struct {
 func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 	cell.beginEvent(now)
 	cell.rescuer.backfillRefusedLeases()
+	wasIdle := cell.ledger.GetPublishedRate(stripe.FullLevel) == 0
 	record := cell.feeder.storeBatch(batch)
+	if wasIdle {
+		cell.planner.updateFunding()
+	}
 	cell.audience.owed.AddBatch(batch, cell.control)
 	cell.feeder.feedSubscribers(record, !batch.Manifest.IsIdle)
 	cell.finishEvent()
@@ -131,6 +137,9 @@ func (feeder *feeder) storeBatch(batch *manifest.Batch) *store.Record {
 
 func (feeder *feeder) countPublished(entry *store.Entry) {
 	header, payload, _ := media.ParseBody(entry.Body) // A malformed body has no payload and is never played.
+	if header.IsKey {
+		feeder.keyFrames.noteKeyFrame(entry)
+	}
 	if header.Index == 0 {
 		feeder.tracker.NoteFrame(entry.Channels, int(header.Count)*len(payload))
 	}
@@ -169,12 +178,15 @@ func (feeder *feeder) feedClient(attendee *client, record *store.Record, isActiv
 			attendee.backlog = append(attendee.backlog, item.key)
 		}
 	}
-	if isActive && attendee.granted != 0 && feeder.now.Sub(attendee.link.LastSend) >= attendee.getKeepaliveInterval() && feeder.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
+	if isActive && attendee.granted != 0 && feeder.now.Sub(attendee.link.LastSend) >= feeder.getKeepaliveInterval(attendee) && feeder.sender.GetFreeBytes(&attendee.link) == 0 && unsentBytes == 0 {
 		peerlink.Send(feeder.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
 	}
 }
 
-func (attendee *client) getKeepaliveInterval() time.Duration {
+func (feeder *feeder) getKeepaliveInterval(attendee *client) time.Duration {
+	if attendee.wasToldShort && feeder.planner.funding.isAwaitingCredit() {
+		return wire.ShortStatusInterval
+	}
 	if attendee.link.Session.GetEndpoint().IsStream {
 		return streamKeepaliveInterval
 	}
@@ -188,7 +200,7 @@ func (feeder *feeder) sendBacklog(attendee *client, unsentBytes int) int {
 	attendee.backlog = slices.DeleteFunc(attendee.backlog, func(key media.ChunkKey) bool {
 		entry := feeder.store.FindEntry(key)
 		if entry == nil || entry.CaptureTime.Add(feeder.store.GetChunkGrace(key)) < oldest {
-			if entry != nil && feeder.now.Sub(attendee.lastUnpaidTime) < tickInterval && attendee.member != nil {
+			if entry != nil && feeder.now.Sub(attendee.lastUnpaidTime) < tickInterval && attendee.member != nil && !feeder.planner.funding.isHoldingPlan() {
 				feeder.tracker.NoteUnpaidChunk(attendee.member, entry.Stripes)
 			}
 			return true
@@ -231,6 +243,9 @@ func (attendee *client) getCause(stripes stripe.Mask) wire.Cause {
 func (feeder *feeder) sendStandingChunk(attendee *client, key media.ChunkKey, stripes stripe.Mask, body []byte) (isDone bool) {
 	item, cause, priority := store.GetChunkItem(key), attendee.getCause(stripes&attendee.granted), egress.ControlPriority
 	if stripes &= attendee.granted; stripes == 0 {
+		return true
+	}
+	if feeder.planner.funding.isAwaitingCredit() && feeder.rescuer.isWithheld(attendee, feeder.store.FindEntry(key)) {
 		return true
 	}
 	if !attendee.videoPacer.CanSend(feeder.now) {

@@ -26,6 +26,8 @@ type egressGate struct {
 	isSendingEssential bool
 	// The budget last failed to pay for a seed at lastSeedDrop, and for a packet without media at lastControlDrop.
 	lastSeedDrop, lastControlDrop clock.Instant
+	// lastAudioSeedDrop is the last lastSeedDrop of audio, or the end of the last freeze.
+	lastAudioSeedDrop clock.Instant
 }
 
 func (gate *egressGate) SendPacket(destination node.Endpoint, packet []byte) {
@@ -37,7 +39,7 @@ func (gate *egressGate) SendPacket(destination node.Endpoint, packet []byte) {
 		wireBytes += extraIPv6Bytes
 	}
 	_, isTransport := session.PeekPlaintext(packet)
-	if !isTransport && !gate.admitSessionlessPacket(packet, wireBytes) {
+	if !isTransport && !gate.admitSessionlessPacket(destination, packet, wireBytes) {
 		gate.counters.DroppedPackets++
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/egress"
 	"example.com/meshrelay/internal/server/subnet"
@@ -68,6 +69,7 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 		attendee.hasSentJoin = true
 		if join.IsArrival {
 			members.arrivalCount++
+			attendee.videoGapEnd = members.region.ToRegionTime(members.now)
 		}
 	}
 	isRepeated := members.now.Sub(attendee.lastReport) < minReportInterval
@@ -171,9 +173,16 @@ func (members *memberRegistry) enforcePolicy(attendee *client) {
 }
 
 func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
+	isAudio, lastDrop := fault.Stripes.Contains(stripe.Base), members.gate.lastAudioSeedDrop
+	if !isAudio {
+		lastDrop = max(lastDrop, members.gate.lastSeedDrop)
+	}
+	if members.planner.isDeferringRequests() && fault.Reason != wire.CorruptFault && (!isAudio || members.gate.isShort()) {
+		return // The member repeats it.
+	}
 	isSupplierRunning := fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault ||
 		fault.Reason == wire.SilentFault && members.tracker.IsReporting(fault.Supplier)
-	if members.now.Sub(members.gate.lastSeedDrop) < seedDropMemory && isSupplierRunning {
+	if members.now.Sub(lastDrop) < seedDropMemory && isSupplierRunning {
 		return // Another supplier would starve too.
 	}
 	supplier := members.tracker.FindMember(fault.Supplier)

@@ -2,27 +2,22 @@ package cell
 
 import (
 	"slices"
-	"time"
 
-	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/server/egress"
 )
-
-// A cell has collapsed if for collapseDuration it drops control messages and its members play less than collapseShare
-// of their levels. A failover does neither for as long.
-const collapseDuration, collapseShare = 1500 * time.Millisecond, 0.3
 
 // The share of the allowance that is planned falls by backoffStep in each tick in which the budget cannot pay for audio,
 // seeds or control, to at least half. Otherwise it rises by a quarter of that.
 const backoffStep, maxBackoff = 0.03, 0.5
 
+// The admissions of one tick may cost joinBurstSeconds of the cell's income, so that its server's other cells have their part.
+const joinBurstSeconds = 0.3
+
 // overload is the reaction of the plan to what the budget has failed to pay for.
 type overload struct {
 	// backoff is the share of the allowance that is not planned. audioBackoff replaces it for audio, and ignores unpaid video.
 	backoff, audioBackoff float64
-	// lastHealthy is when the cell last showed no sign of a collapse.
-	lastHealthy clock.Instant
 	// expectedRates holds the delivery that the members' levels promised at each recent tick. Members report it within that time.
 	expectedRates [3 * ticksPerSecond]float64
 }
@@ -51,12 +46,10 @@ func (planner *loadPlanner) isInJoinBurst() bool {
 		planner.config.Settings.Egress.Cap*planner.deliveredRate < planner.budget.GetSpendingRate()
 }
 
-// superviseLoad lets the tracker admit members only while the budget pays for those that it has. If their mesh has
-// collapsed, their requests would keep the budget from the directives that repair it, so all return to waiting.
+// superviseLoad lets the tracker admit members only while the budget pays for those that it has.
 func (planner *loadPlanner) superviseLoad() {
-	// The cost of an admission shows only later, so admissions are paced, at 3/4 of the income.
 	state := &planner.overload
-	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AudioRescuePriority), planner.budget.GetRate()*tickInterval.Seconds()*3/4)
+	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds)
 	if planner.gate.isShort() {
 		joinBytes = 0
 	}
@@ -72,13 +65,9 @@ func (planner *loadPlanner) superviseLoad() {
 	} else {
 		state.backoff = max(state.backoff-backoffStep/4, 0)
 	}
+	if planner.funding.isAwaitingCredit() {
+		state.backoff, state.audioBackoff = 0, 0
+	}
 	state.expectedRates[planner.tickCount%len(state.expectedRates)] = min(planner.getExpectedDelivery(planner.meter.GetRate),
 		float64(planner.tracker.GetMemberCount())*planner.ledger.GetPublishedRate(stripe.FullLevel))
-	if !planner.gate.isShort() || planner.deliveredRate >= collapseShare*state.getSettledDelivery() {
-		state.lastHealthy = planner.now
-	} else if planner.now.Sub(state.lastHealthy) >= collapseDuration {
-		planner.env.Logger.Warn("the mesh has collapsed, and its members wait for admission", "member_count", planner.tracker.GetMemberCount())
-		state.lastHealthy, planner.efficiency, planner.peakDeliveredRate = planner.now, 1, 0
-		planner.tracker.EnqueueAllMembers(planner.now)
-	}
 }

@@ -3,6 +3,7 @@ package cell
 import (
 	"math"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/server/tracker"
 )
@@ -37,6 +38,9 @@ type loadPlanner struct {
 	controlRate  float64
 	controlBytes uint64
 	overload     overload
+	// lastIdle is the last tick at which nothing was published.
+	lastIdle clock.Instant
+	funding  funding
 }
 
 // updateLimits gives the tracker its limits for one tick.
@@ -44,6 +48,7 @@ func (planner *loadPlanner) updateLimits() {
 	planner.tracker.SetLimits(tracker.Limits{
 		AdmissionRate: planner.getAdmissionLimit(), FloorRate: planner.budget.GetFloorRate(), Backoff: planner.overload.backoff,
 		FeedRate: planner.getFeedLimit(), SeedOnlyRate: planner.getSeedOnlyRate(), AudioBackoff: planner.overload.audioBackoff,
+		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
 		Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff,
 	})
 	planner.superviseLoad()
@@ -69,7 +74,7 @@ func (planner *loadPlanner) updateForecast() {
 		return
 	}
 	planner.tracker.UpdateCosts(&planner.meter)
-	if expected := planner.overload.getSettledDelivery(); expected > 0 {
+	if expected := planner.overload.getSettledDelivery(); expected > 0 && !planner.funding.isHoldingPlan() {
 		planner.efficiency += efficiencyGain * (min(planner.deliveredRate/expected, 1.1) - planner.efficiency)
 	}
 }
@@ -107,7 +112,7 @@ func (planner *loadPlanner) getPlannedPart(allowance float64) float64 {
 
 // getSeedOnlyRate returns the part of the allowance that seedHeadroom adds to the limit of the whole meeting.
 func (planner *loadPlanner) getSeedOnlyRate() float64 {
-	if planner.isInJoinBurst() {
+	if planner.isInJoinBurst() || planner.funding.isHoldingPlan() {
 		return 0
 	}
 	return max(planner.getForecastAllowance()-max(planner.budget.GetMeetingLimit()-planner.controlRate, 0), 0)
@@ -115,5 +120,8 @@ func (planner *loadPlanner) getSeedOnlyRate() float64 {
 
 // getLimitedAllowance returns the egress that may be planned under the limit of the whole meeting.
 func (planner *loadPlanner) getLimitedAllowance() float64 {
+	if planner.funding.isHoldingPlan() {
+		return math.Inf(1)
+	}
 	return max(planner.budget.GetMeetingLimit()-planner.controlRate, seedHeadroom*planner.getLevelCost(stripe.FullLevel))
 }

@@ -109,6 +109,9 @@ func (rescuer *rescuer) sendManifest(attendee *client, record *store.Record, cau
 		}
 		if cause == wire.SeedCause {
 			rescuer.gate.lastSeedDrop = rescuer.now
+			if !isExtra {
+				rescuer.gate.lastAudioSeedDrop = rescuer.now
+			}
 		}
 		return false
 	}
@@ -177,7 +180,7 @@ func (rescuer *rescuer) rescueChunk(attendee *client, key media.ChunkKey, cause 
 	entry, reason := rescuer.store.FindEntry(key), wire.Unavailable
 	if entry != nil && entry.Stripes != 0 && entry.Body != nil {
 		item, isAdmitted := store.GetChunkItem(key), false
-		if reason = wire.OverBudget; rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) {
+		if reason = wire.OverBudget; !rescuer.isWithheld(attendee, entry) && rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) {
 			reason, isAdmitted = rescuer.admitRescue(attendee, entry.Stripes.GetFirst(), peerlink.GetWireBytes(item, entry.Body), false)
 		}
 		if isAdmitted {

@@ -21,9 +21,9 @@ const (
 
 // sessionlessLimiters bound the replies that any host can request without a token, which would otherwise
 // take the budget from the attendees' media.
-type sessionlessLimiters struct{ handshakes, probes, mtuProbes ratelimit.Limiter }
+type sessionlessLimiters struct{ handshakes, probes, linkProbes, mtuProbes ratelimit.Limiter }
 
-func (gate *egressGate) admitSessionlessPacket(packet []byte, wireBytes int) bool {
+func (gate *egressGate) admitSessionlessPacket(destination node.Endpoint, packet []byte, wireBytes int) bool {
 	priority := egress.ExcessPriority
 	if gate.tracker.GetWaitingCount() > 0 && wireBytes <= maxJoinReplyBytes {
 		priority = egress.JoinPriority // A dropped reply would send its attendee to TCP, at ten times the cost.
@@ -32,9 +32,12 @@ func (gate *egressGate) admitSessionlessPacket(packet []byte, wireBytes int) boo
 		return true
 	}
 	limiter, share := &gate.sessionless.handshakes, handshakeShare
-	if wireBytes > maxJoinReplyBytes {
+	switch {
+	case wireBytes > maxJoinReplyBytes:
 		limiter, share = &gate.sessionless.mtuProbes, mtuProbeShare
-	} else if session.IsProbeReply(packet) || stun.IsResponse(packet) {
+	case stun.IsResponse(packet) && gate.clients.countByIP[destination.Address.Addr()] > 0:
+		limiter, share = &gate.sessionless.linkProbes, probeShare // The links of members must not wait for the pages in the queue.
+	case session.IsProbeReply(packet) || stun.IsResponse(packet):
 		limiter, share = &gate.sessionless.probes, probeShare
 	}
 	return limiter.ConsumeTokens(gate.now, gate.getRefillTime(wireBytes, share), sessionlessBurst)

@@ -25,7 +25,9 @@ type cellState struct {
 	// resumeTime is socketDrainTime after the end of the last freeze. A client that has sent nothing since may have
 	// moved to its backup, and is not fed.
 	resumeTime clock.Instant
-	tickCount  int
+	// handleResume runs at the first event after a freeze that began at freezeTime.
+	handleResume func(freezeTime clock.Instant)
+	tickCount    int
 
 	region     clock.Region
 	control    *control.Snapshot
@@ -33,21 +35,23 @@ type cellState struct {
 	health     wire.Health
 	isDraining bool
 
-	clients  clientSet
-	sender   *peerlink.Sender
-	store    store.Store
-	excerpts excerpts
-	tracker  *tracker.Tracker
-	budget   *egress.Budget
-	ledger   egress.Ledger
-	counters Counters
+	clients   clientSet
+	sender    *peerlink.Sender
+	store     store.Store
+	excerpts  excerpts
+	keyFrames keyFrameTimes
+	tracker   *tracker.Tracker
+	budget    *egress.Budget
+	ledger    egress.Ledger
+	counters  Counters
 }
 
 func (shared *cellState) beginEvent(now clock.Instant) {
-	if now.Sub(shared.now) > minFreezeDuration {
+	previous := shared.now
+	if shared.now = now; now.Sub(previous) > minFreezeDuration {
 		shared.resumeTime = now.Add(socketDrainTime)
+		shared.handleResume(previous)
 	}
-	shared.now = now
 	shared.sender.BeginEvent(now)
 }
 

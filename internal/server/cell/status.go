@@ -23,7 +23,10 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 		status.IsSiteCongested = attendee.member.AreRescuesSuspended(cell.now)
 	}
 	status.IsShort, status.RedialSpread = cell.gate.isShort(), cell.streams.getRedialTime(cell.budget.GetFloorRate())
-	status.IsConserving, status.IsGrowing = cell.streams.updateConserving(attendee), cell.tracker.IsGrowthStarved()
+	status.IsConserving, status.IsGrowing = cell.streams.updateConserving(attendee), cell.tracker.IsDeferringRequests(attendee.member)
+	if cell.planner.isDeferringRequests() {
+		status.IsShort, status.IsGrowing = true, true
+	}
 	if ping.IsOptional && (status.IsConserving || status.IsGrowing) && status.Standing == wire.MemberStanding {
 		cell.assigner.sendAssignment(attendee, ping)
 		return
@@ -40,6 +43,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 		}
 	}
 	cell.assigner.sendAssignment(attendee, ping)
+	attendee.wasToldShort = status.IsShort
 	peerlink.Send(cell.sender, &attendee.link, status)
 	if cell.keyNotice != 0 {
 		peerlink.Send(cell.sender, &attendee.link, cell.keyNotice)

@@ -14,48 +14,7 @@ const (
 	grantShare    = 0.005
 	// videoBlockDuration is how long no video below AudioRescuePriority is sent after audio was refused.
 	videoBlockDuration = 150 * time.Millisecond
-	// The priorities from JoinPriority on also leave audioReserveDuration of the planned audio, up to maxAudioReserveShare of the
-	// pool's depth. That pays for a second speaker, and for what TCP has debited afterwards.
-	audioReserveDuration = 200 * time.Millisecond
-	maxAudioReserveShare = 0.15
 )
-
-// Priority orders the uses of the budget, from the highest.
-type Priority uint8
-
-// The priorities.
-const (
-	// EssentialPriority covers the audio that the mesh passes on, and the answers that show an attendee that
-	// its server is alive. The plan bounds the first and the floor pays for the second, so no flood can displace them.
-	EssentialPriority Priority = iota
-	// ControlPriority covers other packets without media, and the picture that the mesh passes on.
-	ControlPriority
-	// SeedPriority is other video for a seed whose subtree earns more than the seed costs. Audio alone earns too little
-	// to pay for the members that no peer supplies, so their audio depends on these seeds.
-	SeedPriority
-	// PlannedPriority is the audio of such a member.
-	PlannedPriority
-	// AudioRescuePriority is audio outside the plan.
-	AudioRescuePriority
-	// SubtreeRepairPriority is a chunk without which a large subtree loses its video, and the budget what that video earns.
-	SubtreeRepairPriority
-	// JoinPriority is the admission of an attendee, and video for any other seed.
-	JoinPriority
-	// RepairPriority is a lease that feeds descendants, or one of the few chunks that an attendee lacks. Either keeps many
-	// times its size decodable.
-	RepairPriority
-	// PicturePriority is the active speaker's thumbnail, the last picture of an attendee.
-	PicturePriority
-	// LeafPriority is other video for one attendee.
-	LeafPriority
-	// ExcessPriority is whatever a flood or a failover can request without bound.
-	ExcessPriority
-	priorityCount
-)
-
-// reserves is the share of the pool's depth that each priority leaves to the higher ones. The gap below
-// AudioRescuePriority pays for them from one income to the next.
-var reserves = [priorityCount]float64{0, 0.03, 0.06, 0.16, 0.18, 0.24, 0.28, 0.3, 0.42, 0.55, 0.75}
 
 // Budget is one cell's access to its server's Pool, in wire bytes.
 type Budget struct {
@@ -66,9 +25,8 @@ type Budget struct {
 	// grant may be used until grantExpiry.
 	grant       grant
 	grantExpiry clock.Instant
-	// attendeeCount and audioRate are those of the last CellUsage.
+	// attendeeCount is that of the last CellUsage.
 	attendeeCount int
-	audioRate     float64
 	// spending holds the cell's egress in each recent slot.
 	spending slotRing[float64]
 }
@@ -83,7 +41,6 @@ func NewBudget(pool *Pool, shard int) *Budget {
 // ReportUsage adds the cell's delivery to the income, and updates the rates. The owner calls it once in every SlotDuration.
 func (budget *Budget) ReportUsage(now clock.Instant, usage CellUsage) {
 	budget.rates, budget.attendeeCount = budget.pool.reportUsage(now, budget.shard, usage), usage.AttendeeCount
-	budget.audioRate = usage.AudioRate
 	budget.spending.advanceSlots(now, 0)
 	budget.limit.addTokens(budget.limit.rate * SlotDuration.Seconds())
 	budget.renewGrant(now, 0)
@@ -129,21 +86,15 @@ func (budget *Budget) GetSpareBytes(now clock.Instant, priority Priority) float6
 	if now >= budget.grantExpiry {
 		budget.renewGrant(now, grantShare*budget.grant.room.depthBytes)
 	}
-	room := &budget.grant.room
-	spareBytes, depthBytes := room.pacedBytes, min(room.depthBytes, budget.rates.reserveBytes)
-	switch {
-	case priority <= PlannedPriority:
-		spareBytes = room.capBytes
-	case priority == AudioRescuePriority:
-		// A refusal of audio also stops the leases of the seeds, so pacing refuses none while the cap leaves the whole depth.
-		spareBytes = max(spareBytes, room.capBytes-depthBytes)
-	case priority == ExcessPriority:
-		depthBytes = room.depthBytes
-	}
-	if priority >= JoinPriority {
-		spareBytes -= min(audioReserveDuration.Seconds()*budget.audioRate, maxAudioReserveShare*room.depthBytes)
-	}
-	return spareBytes + budget.grant.byteCount - reserves[priority]*depthBytes
+	return budget.rates.reserves.getSpareBytes(&budget.grant.room, priority) + budget.grant.byteCount
+}
+
+// IsOnFloor reports whether a window that starts now has only the floor, because the region's recent credit does not exceed it.
+func (budget *Budget) IsOnFloor() bool { return !budget.grant.room.hasCredit }
+
+// GetQueuedCount returns the cell's part of the connections that wait for a handshake. Nothing has authenticated them.
+func (budget *Budget) GetQueuedCount() int {
+	return int(budget.rates.share * float64(budget.rates.queuedCount))
 }
 
 // CanSpend reports whether byteCount can be sent at priority. It takes no tokens.

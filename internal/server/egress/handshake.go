@@ -1,32 +1,71 @@
 package egress
 
 import (
-	"time"
+	"slices"
 
 	"example.com/meshrelay/internal/base/clock"
 )
 
 const (
-	// A handshake's bytes are reserved for handshakeSlotCount slots, in which a client with a token has them debited.
-	// So clients without one can delay other handshakes, and take nothing from the media.
-	handshakeSlotCount = 4
-	// Handshakes may always take handshakeFloorShare of the server's part of the floor, since a failover cannot wait.
-	handshakeFloorShare = 0.4
+	// The handshakes of one slot may take handshakeSpareShare of what the admissions leave, since a join costs several times
+	// its handshake, over several slots. They are debited only once a client has proved its token. So clients without one can
+	// delay other handshakes, and take nothing from the media.
+	handshakeSpareShare = 0.08
+	// Up to failoverFloorShare of the server's part of the floor, they do not wait for the admissions.
+	failoverFloorShare = 0.2
+	// ticketTimeout spans several polls of a driver.
+	ticketTimeout = 3 * SlotDuration
 )
 
-// ReserveHandshake reports whether a TLS handshake of byteCount may be answered now.
-func (pool *Pool) ReserveHandshake(now clock.Instant, byteCount int) bool {
+// HandshakeTicket is one connection's position in the queue of handshakes. The zero value has none yet.
+type HandshakeTicket struct {
+	lastPoll            clock.Instant
+	isQueued, isGranted bool
+}
+
+// handshakeQueue grants handshakes first come, first served.
+type handshakeQueue struct {
+	tickets []*HandshakeTicket
+	// grantedBytes is the sum of the grants in the slot at slotIndex.
+	grantedBytes float64
+	slotIndex    int64
+}
+
+// expireTickets removes the tickets of closed connections, once in a slot.
+func (queue *handshakeQueue) expireTickets(now clock.Instant) {
+	if slotIndex := int64(now) / int64(SlotDuration); slotIndex > queue.slotIndex {
+		queue.slotIndex, queue.grantedBytes = slotIndex, 0
+		queue.tickets = slices.DeleteFunc(queue.tickets, func(ticket *HandshakeTicket) bool {
+			ticket.isQueued = now.Sub(ticket.lastPoll) < ticketTimeout
+			return !ticket.isQueued
+		})
+	}
+}
+
+// pollTicket queues ticket if it is new, and grants the oldest tickets byteCount each until the grants of this slot reach roomBytes.
+func (queue *handshakeQueue) pollTicket(now clock.Instant, ticket *HandshakeTicket, byteCount, roomBytes float64) bool {
+	ticket.lastPoll = now
+	queue.expireTickets(now)
+	if !ticket.isQueued && !ticket.isGranted {
+		ticket.isQueued, queue.tickets = true, append(queue.tickets, ticket)
+	}
+	for len(queue.tickets) > 0 && queue.grantedBytes < roomBytes {
+		queue.tickets[0].isGranted, queue.tickets = true, queue.tickets[1:]
+		queue.grantedBytes += byteCount
+	}
+	return ticket.isGranted
+}
+
+// ReserveHandshake reports whether the TLS handshake of ticket, which costs byteCount, may be answered now. The caller
+// repeats the call at least once in a SlotDuration until it may, or the ticket loses its position.
+func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, byteCount int) bool {
 	pool.lockAt(now)
 	defer pool.mutex.Unlock()
-	pool.handshakeBytes.advanceSlots(now, 0)
-	reservedBytes := float64(byteCount)
-	for age := range handshakeSlotCount {
-		reservedBytes += *pool.handshakeBytes.getSlot(age)
+	floorBytes := floorBytesPerSecond * SlotDuration.Seconds() / float64(pool.config.ServerCount)
+	spareBytes := pool.reserves.getSpareBytes(&pool.room, AdmissionPriority)
+	roomBytes := max(min(failoverFloorShare*floorBytes, spareBytes), (spareBytes-pool.backlogBytes)*handshakeSpareShare)
+	if pool.isYielding {
+		roomBytes = 0
 	}
-	floorBytes := floorBytesPerSecond * (time.Duration(handshakeSlotCount) * SlotDuration).Seconds() / float64(pool.config.ServerCount)
-	if reservedBytes > max(pool.room.capBytes, handshakeFloorShare*floorBytes) {
-		return false
-	}
-	*pool.handshakeBytes.getSlot(0) += float64(byteCount)
-	return true
+	return pool.handshakes.pollTicket(now, ticket, float64(byteCount), roomBytes)
 }

@@ -14,7 +14,7 @@ func (limit *meetingLimit) addTokens(byteCount float64) {
 }
 
 func (limit *meetingLimit) canSpend(priority Priority, byteCount int) bool {
-	return priority <= PlannedPriority || limit.tokens-float64(byteCount) >= reserves[priority]*limit.rate
+	return priority <= PlannedPriority || limit.tokens-float64(byteCount) >= reserveShares[priority]*limit.rate
 }
 
 // SetMeetingLimit takes the result of MeetingBudget.UpdateLimit.

@@ -44,6 +44,9 @@ type CellUsage struct {
 	PlannedRate, AudioRate, SeedRate float64
 	// QueuedBytes have been debited, and still wait in the queues of TCP connections.
 	QueuedBytes float64
+	// SeedReserveBytes are kept from the priorities below SeedPriority. BacklogBytes, the cost of the admissions that wait for
+	// the budget, are kept from handshakes.
+	SeedReserveBytes, BacklogBytes float64
 }
 
 // Pool is one server's account of income and egress, in wire bytes. Any of the server's machines may call it.
@@ -66,9 +69,13 @@ type Pool struct {
 	// siblingViewerWeight is the CellUsage.ViewerWeight of the siblings that share this server's income.
 	siblingViewerWeight float64
 	// audioRate is the highest CellUsage.AudioRate of any server, since this one may have to take that over.
-	audioRate float64
-	// handshakeBytes holds what ReserveHandshake has granted in each recent slot.
-	handshakeBytes slotRing[float64]
+	audioRate  float64
+	handshakes handshakeQueue
+	// isYielding is true while the server leaves its floor to a sibling; see yieldingRatio.
+	isYielding bool
+	// reserves and backlogBytes are from the last reports of the cells.
+	reserves     reserves
+	backlogBytes float64
 	// lastAudioRefusal is a clock.Instant. It is read without the mutex, since it takes effect between two grants.
 	lastAudioRefusal atomic.Int64
 }
@@ -100,6 +107,7 @@ func (pool *Pool) sumCells() (sum CellUsage) {
 	for _, usage := range pool.cells {
 		sum.AttendeeCount, sum.Weight = sum.AttendeeCount+usage.AttendeeCount, sum.Weight+usage.Weight
 		sum.AudioRate, sum.QueuedBytes = sum.AudioRate+usage.AudioRate, sum.QueuedBytes+usage.QueuedBytes
+		sum.SeedReserveBytes, sum.BacklogBytes = sum.SeedReserveBytes+usage.SeedReserveBytes, sum.BacklogBytes+usage.BacklogBytes
 		sum.ViewerWeight += usage.ViewerWeight
 		sum.PlannedRate, sum.SeedRate = sum.PlannedRate+usage.PlannedRate, sum.SeedRate+usage.SeedRate
 	}
@@ -118,8 +126,9 @@ type rates struct {
 	// income is the server's, and share the cell's part of it.
 	income             income
 	share, regionFloor float64
-	// reserveBytes is what the priorities divide, if the pool is as deep.
-	reserveBytes float64
+	reserves           reserves
+	// queuedCount is the number of handshakes that wait at the server.
+	queuedCount int
 }
 
 // reportUsage takes the usage of the cell at shard.
@@ -138,7 +147,13 @@ func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rat
 	pool.history.getSlot(0).queuedBytes = sum.QueuedBytes
 	result := rates{income: pool.history.getIncomeRate(), regionFloor: pool.history.getRegionFloorRate()}
 	result.share = (usage.Weight + idleWeight/float64(len(pool.cells))) / (sum.Weight + idleWeight)
-	result.reserveBytes = reserveDuration.Seconds() * max(sum.PlannedRate, result.income.getLimit(result.regionFloor)/3)
+	incomeRate := result.income.getLimit(result.regionFloor)
+	pool.backlogBytes, pool.reserves = sum.BacklogBytes, reserves{
+		depthBytes: reserveDuration.Seconds() * min(max(sum.PlannedRate, incomeRate/3), incomeRate), audioRate: sum.AudioRate, seedBytes: sum.SeedReserveBytes,
+	}
+	pool.handshakes.expireTickets(now)
+	result.reserves, result.queuedCount = pool.reserves, len(pool.handshakes.tickets)
+	result.reserves.audioRate = usage.AudioRate
 	return result
 }
 

@@ -22,7 +22,7 @@ func applyRandomFault(model *regionModel, isCut [][]bool) {
 		server.deliveredRate = float64(random.IntN(2) * random.IntN(10<<random.IntN(7)) * fullRate)
 	case 2:
 		server.weight, server.seedRate = float64(random.IntN(2)*random.IntN(1000)), float64(random.IntN(2)*random.IntN(10*fullRate))
-		server.audioRate = 4000 * server.weight
+		server.audioRate, server.seedReserveBytes = 4000*server.weight, server.seedRate
 	case 3:
 		server.isIdle = !server.isIdle
 	case 4:

@@ -37,9 +37,10 @@ type modelServer struct {
 	attendeeCount                              int
 	deliveredRate, weight, seedRate, audioRate float64
 	// delivered has the bytes played in each step, and unreportedBytes what reports have covered since the last slot.
-	delivered       []float64
-	unreportedBytes float64
-	isStopped       bool
+	delivered        []float64
+	unreportedBytes  float64
+	seedReserveBytes float64
+	isStopped        bool
 	// The cells send at priority unless isIdle.
 	isIdle   bool
 	priority egress.Priority
@@ -125,7 +126,7 @@ func (model *regionModel) runServer(index int) {
 		server.budgets[0].ReportUsage(now, egress.CellUsage{})
 		server.budgets[1].ReportUsage(now, egress.CellUsage{
 			DeliveredBytes: server.unreportedBytes, AttendeeCount: server.attendeeCount, Weight: server.weight, SeedRate: server.seedRate,
-			QueuedBytes: server.queuedBytes, AudioRate: server.audioRate,
+			QueuedBytes: server.queuedBytes, AudioRate: server.audioRate, SeedReserveBytes: server.seedReserveBytes,
 		})
 		server.unreportedBytes = 0
 		model.broadcastMessage(index, server.pool.DistributeIncome(now, nil))

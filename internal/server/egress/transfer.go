@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -13,7 +14,12 @@ import (
 const (
 	// maxTransferAge bounds the time from minting to receipt. It allows for one lost message. Older income is destroyed,
 	// and a sibling that cannot be heard within it is sent none.
-	maxTransferAge = 350 * time.Millisecond
+	maxTransferAge    = 350 * time.Millisecond
+	transferSlotCount = int(maxTransferAge/SlotDuration) + 1
+	// A server lends loanShare of its spare floor in each slot to a sibling that needs to start its delivery.
+	loanShare = 0.1
+	// It answers no handshake while that sibling has yieldingRatio times its weight: the floor pays for only one first cohort.
+	yieldingRatio = 8
 	// floorUsage of the floor is minted. The rest covers the income that is in transit when a window starts.
 	floorUsage = 0.95
 	// keptFloorShare of a server's part of the floor is never transferred. It answers probes and first handshakes.
@@ -37,7 +43,7 @@ func readStamp(reader *binenc.Reader) stamp {
 }
 
 // totals is the bytes that one process has transferred to a server since its start.
-type totals struct{ advancedFloor, floor, credit uint64 }
+type totals struct{ advancedFloor, floor, credit, loan uint64 }
 
 // getIncomeSince returns what has been transferred after previous.
 func (own totals) getIncomeSince(previous totals) income {
@@ -54,6 +60,8 @@ type transfer struct {
 	mintedCredit uint64
 	// debtBytes is what the sender has sent beyond the limits of its windows.
 	debtBytes float64
+	// isStarting is true while the sender has only the floor to start its delivery. With needsLoan, it also has room for more.
+	isStarting, needsLoan bool
 	// echo is the newest message of the receiver that the sender had, so this one is younger.
 	echo stamp
 	totals
@@ -90,8 +98,13 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	for _, value := range [...]float64{float64(own.AttendeeCount), own.Weight, own.ViewerWeight, own.AudioRate, own.SeedRate, room.debtBytes} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
+	pool.isYielding = slices.ContainsFunc(pool.siblings, func(other sibling) bool {
+		return other.isCurrent(now) && other.accepted.isStarting && other.accepted.usage.Weight > yieldingRatio*(own.Weight+idleWeight)
+	})
+	isStarting := !room.hasCredit && !pool.isYielding && own.SeedReserveBytes > 0
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && room.capBytes < room.newestBytes*(1-2*loanShare))
 
-	region := own
+	region, currentCount := own, 1
 	region.Weight, pool.siblingDebtBytes, pool.siblingViewerWeight = region.Weight+idleWeight, 0, 0
 	for index := range pool.siblings {
 		// A silent sibling may be serving its attendees behind a partition, or they are about to move here.
@@ -101,8 +114,10 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 			region.Weight, region.SeedRate = region.Weight+usage.Weight+idleWeight, region.SeedRate+usage.SeedRate
 			pool.siblingDebtBytes += pool.siblings[index].accepted.debtBytes
 			pool.siblingViewerWeight += usage.ViewerWeight
+			currentCount++
 		}
 	}
+	pool.history.getSlot(0).hasAllSiblings = currentCount == len(pool.siblings)
 	pool.history.getSlot(0).attendeeCount, pool.audioRate = region.AttendeeCount, region.AudioRate
 	// The open windows have counted some of the floor in advance, so it is transferred only as far as they have not spent it.
 	sharedFloor := min((1-keptFloorShare)*ownFloor, max(room.capBytes, 0))
@@ -113,6 +128,7 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		advancedRate += max(region.AudioRate-floorBytesPerSecond/2, 0)
 	}
 	advancedShare := min(advancedRate/floorBytesPerSecond, advancedFloorShare)
+	pool.room.capBytes -= sharedFloor // addIncome computes the room again.
 	kept := income{credit: credit, regionCredit: credit}
 	for index := range pool.siblings {
 		other := &pool.siblings[index]
@@ -122,14 +138,25 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 			other.sent.advancedFloor += uint64(share * sharedFloor * advancedShare)
 			other.sent.floor += uint64(share * sharedFloor * (1 - advancedShare))
 			other.sent.credit += uint64(share * credit)
+			if other.accepted.needsLoan && !isStarting {
+				other.sent.loan += pool.lendFloor()
+			}
 		}
 		kept, buffer = kept.addIncome(other.sent.getIncomeSince(previous), -1), other.newest.appendTo(buffer)
-		for _, total := range [...]uint64{other.sent.advancedFloor, other.sent.floor, other.sent.credit} {
+		for _, total := range [...]uint64{other.sent.advancedFloor, other.sent.floor, other.sent.credit, other.sent.loan} {
 			buffer = binary.AppendUvarint(buffer, total)
 		}
 	}
 	pool.addIncome(kept)
 	return buffer
+}
+
+// lendFloor debits and returns one slot's loan to a sibling.
+func (pool *Pool) lendFloor() uint64 {
+	byteCount := math.Floor(loanShare * max(pool.room.capBytes-2*pool.reserves.depthBytes, 0))
+	pool.history.getSlot(0).lentBytes += byteCount
+	pool.room.capBytes -= byteCount
+	return uint64(byteCount)
 }
 
 // mintFloor adds the floor of each slot that lacks it, and returns the fixed part of the current slot's.
@@ -185,6 +212,7 @@ func (pool *Pool) HandleTransfer(now clock.Instant, serverIndex int, message []b
 	if isSameProcess && other.isCurrent(now) {
 		added := received.getIncomeSince(previous.totals)
 		added.regionCredit = getIncrease(previous.mintedCredit, received.mintedCredit)
+		pool.history.getSlot(0).borrowedBytes += getIncrease(previous.loan, received.loan)
 		pool.addIncome(added)
 	}
 	other.accepted = received
@@ -198,9 +226,9 @@ func parseTransfer(message []byte, receiverIndex, serverCount int) (transfer, er
 	parsed := transfer{stamp: readStamp(&reader), mintedCredit: reader.ReadUvarint()}
 	readRate := func() float64 { return float64(reader.ReadUvarint()) }
 	parsed.usage = CellUsage{AttendeeCount: readAttendeeCount(&reader), Weight: readRate(), ViewerWeight: readRate(), AudioRate: readRate(), SeedRate: readRate()}
-	parsed.debtBytes = readRate()
+	parsed.debtBytes, parsed.isStarting, parsed.needsLoan = readRate(), reader.ReadBool(), reader.ReadBool()
 	for index := range serverCount {
-		echo, sent := readStamp(&reader), totals{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+		echo, sent := readStamp(&reader), totals{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
 		if index == receiverIndex {
 			parsed.echo, parsed.totals = echo, sent
 		}

@@ -43,8 +43,12 @@ type windowSlot struct {
 	income
 	// queuedBytes were debited in earlier slots, and may leave in the window that starts with this one.
 	sentBytes, queuedBytes float64
+	// borrowedBytes are unspent floor of the siblings, and lentBytes the same for them.
+	borrowedBytes, lentBytes float64
 	// attendeeCount is the region's.
 	attendeeCount int
+	// hasAllSiblings is true if every sibling was heard, so that regionCredit is complete.
+	hasAllSiblings bool
 }
 
 // headroom is what may be sent now.
@@ -56,6 +60,10 @@ type headroom struct {
 	pacedBytes, depthBytes float64
 	// debtBytes is what has been sent beyond the limit that a window is expected to reach.
 	debtBytes float64
+	// newestBytes is the limit of the window that starts now, and so the highest capBytes.
+	newestBytes float64
+	// hasCredit is true if credit counts in the window that starts now.
+	hasCredit bool
 }
 
 // windowHistory holds a server's recent income and egress.
@@ -68,6 +76,16 @@ func (history *windowHistory) getRegionFloorRate() float64 {
 		attendeeCount = max(attendeeCount, history.getSlot(age).attendeeCount)
 	}
 	return getFloorRate(float64(attendeeCount))
+}
+
+// knowsRegionCredit reports whether every sibling was heard in the slots that precede the oldest open windows.
+func (history *windowHistory) knowsRegionCredit() bool {
+	for age := windowSlotCount - creditLeadSlotCount - transferSlotCount; age <= windowSlotCount+creditLeadSlotCount; age++ {
+		if !history.getSlot(age).hasAllSiblings && !history.getSlot(age-1).hasAllSiblings {
+			return false
+		}
+	}
+	return true
 }
 
 // getIncomeRate returns the income of the last complete second.
@@ -107,8 +125,13 @@ func (history *windowHistory) computeHeadroom() headroom {
 		received = sums[age+1].addIncome(sums[max(age+1-windowSlotCount, 0)], -1)
 		return received, received.addIncome(rate, float64(max(windowSlotCount-age-1, 0))*SlotDuration.Seconds())
 	}
+	knowsRegion := history.knowsRegionCredit()
 	regionFloor := history.getRegionFloorRate() * float64(windowSlotCount) * SlotDuration.Seconds()
 	room, sentBytes := headroom{capBytes: math.Inf(1), pacedBytes: math.Inf(1)}, 0.0
+	// A loan counts for its lender in every window in which it may arrive.
+	for age := range transferSlotCount {
+		sentBytes += history.getSlot(age).lentBytes
+	}
 	for age := range windowSlotCount + 1 {
 		received, expected := getIncome(age + creditLeadSlotCount)
 		receivedAdvance, expectedAdvance := getIncome(age + floorLeadSlotCount)
@@ -116,15 +139,22 @@ func (history *windowHistory) computeHeadroom() headroom {
 		received.advancedFloor, received.floor = receivedAdvance.advancedFloor, receivedNow.floor
 		expected.advancedFloor, expected.floor = expectedAdvance.advancedFloor, expectedNow.floor
 		limit, remainingShare := received.getLimit(regionFloor), float64(windowSlotCount-age)/float64(windowSlotCount+1)
-		pacedLimit := min(limit, expected.getLimit(regionFloor)*(1-pacedShare*remainingShare))
-		sentBytes += history.getSlot(age).sentBytes
+		if age+creditLeadSlotCount >= windowSlotCount && knowsRegion {
+			// While delivery rises, the credit of the window's own slots is the higher. The siblings may have counted that of the
+			// slots before them instead, so all of that is deducted.
+			earlierCredit := sums[age+creditLeadSlotCount+1].regionCredit - sums[age+1].regionCredit
+			receivedNow.advancedFloor = received.advancedFloor
+			limit = max(limit, receivedNow.getLimit(regionFloor)-earlierCredit)
+		}
+		pacedLimit := min(limit, max(limit, expected.getLimit(regionFloor))*(1-pacedShare*remainingShare))
+		sentBytes += history.getSlot(age).sentBytes - history.getSlot(age).borrowedBytes + history.getSlot(age+transferSlotCount).lentBytes
 		// The income that a window has yet to receive covers the rest of its queue.
 		usedBytes := sentBytes + (1-remainingShare)*history.getSlot(age).queuedBytes
 		room.capBytes, room.pacedBytes = min(room.capBytes, limit-usedBytes), min(room.pacedBytes, pacedLimit-usedBytes)
 		expected.credit, expected.regionCredit = received.credit, received.regionCredit
 		room.debtBytes = max(room.debtBytes, usedBytes-max(limit, expected.getLimit(regionFloor)))
 		if age == 0 {
-			room.depthBytes = pacedLimit
+			room.depthBytes, room.newestBytes, room.hasCredit = pacedLimit, limit, received.regionCredit > regionFloor
 		}
 	}
 	return room

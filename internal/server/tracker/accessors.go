@@ -10,7 +10,7 @@ import (
 )
 
 // SetJoinBytes bounds the egress of the directives that admit members until the next call.
-func (tracker *Tracker) SetJoinBytes(byteCount float64) { tracker.growth.joinBytes = byteCount }
+func (tracker *Tracker) SetJoinBytes(byteCount float64) { tracker.growth.setJoinBytes(byteCount) }
 
 // GetWaitingCount returns the number of members that are not admitted.
 func (tracker *Tracker) GetWaitingCount() int { return tracker.topology.waitingCount }

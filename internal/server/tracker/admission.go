@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"cmp"
+	"math"
 	"math/bits"
 	"slices"
 
@@ -12,6 +13,9 @@ import (
 
 // maxFailedAdmissionCount bounds the work of one tick for members that cannot be admitted.
 const maxFailedAdmissionCount = 48
+
+// While many wait, pages measure until the known upload is measuredUploadRatio times the demand. A result takes measurementTickCount.
+const measuredUploadRatio, measurementTickCount = 1.5, 3
 
 // admission decides which members receive media. The others wait at no cost but an answer to each report.
 type admission struct {
@@ -55,10 +59,20 @@ func (tracker *Tracker) growMesh() {
 		}
 		tracker.placePendingNodes()
 	}
-	tracker.measurements.startMeasurements()
+	tracker.measurements.startMeasurements(tracker.countUsefulMeasurements())
 	tracker.admission.admitWaitingMembers(tracker.placePendingNodes)
 	tracker.levels.promoteMembers(tracker.placePendingNodes)
 	tracker.growth.finishTick()
+}
+
+// countUsefulMeasurements returns how many pages may measure their uplink in this tick. A measurement costs as much as half
+// an admission, so while many wait only as many measure as are needed to relay.
+func (tracker *Tracker) countUsefulMeasurements() int {
+	if !tracker.growth.hasBacklog() {
+		return measurementsPerTick
+	}
+	neededRate := measuredUploadRatio * float64((len(tracker.topology.members)+measurementsPerTick)*tracker.topology.getFullCost())
+	return int(math.Ceil((neededRate - float64(tracker.capacity.totalUplink)) / maxCountedRate / measurementTickCount))
 }
 
 // setWaiting moves member in or out of every count of admitted members.
@@ -111,7 +125,7 @@ func (admission *admission) admitMember(member *Member) bool {
 		}
 		return false
 	}
-	if member.waitStart < admission.topology.now {
+	if member.waitStart < admission.topology.now || admission.growth.budget.limits.QueuedCount > 0 {
 		admission.growth.noteGrowth(base)
 	}
 	member.admissionTime = admission.topology.now
@@ -133,7 +147,7 @@ func (member *Member) getRelayClass() int {
 	case member.peakUplinkRate == 0 && reachability == wire.Open:
 		return bits.Len(maxCountedRate) // Only its kind can supply everybody, so it is measured first.
 	default:
-		return bits.Len(uint(min(member.peakUplinkRate, member.uploadLimit, maxCountedRate)))
+		return bits.Len(uint(min(member.peakUplinkRate+1, member.uploadLimit, maxCountedRate)))
 	}
 }
 

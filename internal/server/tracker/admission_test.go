@@ -99,7 +99,6 @@ func TestPromotionsArePacedByJoinBytes(t *testing.T) {
 	setMaxLevel(stripe.PictureLevel)
 	meeting.runTicks(5)
 	meeting.tracker.SetJoinBytes(0)
-	meeting.tracker.EnqueueAllMembers(meeting.now)
 	setMaxLevel(stripe.FullLevel)
 	meeting.runTicks(5)
 	previousCount := 0

@@ -6,7 +6,7 @@ import (
 )
 
 // introductionBytes is the egress of the two directives that give a member a neighbor. A data channel adds signalingBytes.
-const introductionBytes, signalingBytes = 220, 800
+const introductionBytes, signalingBytes = 220, 1200
 
 // announcer turns the changes of the topology into directives.
 type announcer struct {
@@ -98,7 +98,7 @@ func (announcer *announcer) announceWait(member *Member) {
 func (announcer *announcer) introduceMembers(receiver, supplier *Member, pulled, allowed stripe.Mask) {
 	announcer.growth.joinBytes -= introductionBytes
 	if receiver.profile.IsPage || supplier.profile.IsPage {
-		announcer.growth.joinBytes -= signalingBytes
+		announcer.growth.commitBytes(signalingBytes)
 	}
 	announcer.outbox.SendDirective(supplier, receiver.newDirective(wire.ServeAction, allowed, supplier))
 	announcer.outbox.SendDirective(receiver, supplier.newDirective(wire.PullAction, pulled, receiver))

@@ -12,6 +12,11 @@ import (
 const (
 	// growthDuration is the time from a member's admission until its delivery has raised the allowance.
 	growthDuration = 3 * time.Second
+	// admissionBytes is the egress of the links of a page with all video.
+	admissionBytes = 4000
+	// commitmentDecay of the committed bytes are still to be sent after a tick.
+	commitmentDecay = 0.6
+	cohortSeedCount = 2
 	// siteAdmissionInterval separates the admissions of sites while their audio is costly.
 	siteAdmissionInterval = 2 * TickInterval
 )
@@ -23,8 +28,12 @@ type growth struct {
 
 	// joinBytes is what admissions may cost until the next tick.
 	joinBytes float64
-	// backlogCount is the number of waiting members at the last tick that a relay or a site could supply.
+	// committedBytes is the cost of recent links and measurements of pages that has yet to be sent.
+	committedBytes float64
+	// backlogCount is the number of waiting members at the last tick that a relay or a site could supply, and of queued connections.
 	backlogCount int
+	// reachableCount is the members among them that any relay could supply.
+	reachableCount int
 	// lastGrowth is when a member that had to wait was last admitted without a feed of its own from the server.
 	lastGrowth clock.Instant
 	// growthEnd is growthDuration after the last such growth at which many were left, and lastExhaustion when joinBytes last ran out.
@@ -80,9 +89,11 @@ func (growth *growth) finishTick() {
 // admits dozens of members to the mesh, and their delivery then pays for it.
 func (growth *growth) isDeferringFeed(own *node) bool {
 	isSingle := own.getExpectedWeight() == 1 || own.weight == 1 && own.tree.index == stripe.Base && growth.isDeferringSites()
-	canGrow := growth.hasBacklog() && (growth.isGrowing() || growth.topology.now.Sub(growth.lastEmptyBacklog) < growthDuration)
+	if own.tree.index == stripe.Base && own.member.profile.Reachability > wire.Cone && !growth.budget.limits.IsOnFloor {
+		return false // No growth of the mesh is likely to supply it.
+	}
 	isStarved := growth.isGrowing() && growth.topology.now.Sub(growth.lastExhaustion) <= 2*TickInterval
-	return (canGrow || isStarved) && own.quota == 0 && isSingle && own.announced == wire.NoSupplier &&
+	return (growth.canGrow() || isStarved) && own.quota == 0 && isSingle && own.announced == wire.NoSupplier &&
 		growth.topology.getServerLoad() > spareShare/2*growth.budget.getAdmissionAllowance()
 }
 
@@ -94,10 +105,74 @@ func (growth *growth) isDeferringSites() bool {
 }
 
 func (growth *growth) countBacklog() {
-	growth.backlogCount = 0
+	growth.backlogCount, growth.reachableCount = growth.budget.limits.QueuedCount, 0
 	for _, member := range growth.topology.members {
 		if member.isWaiting && (member.profile.Reachability <= wire.Cone || member.HasSiteNeighbor()) {
 			growth.backlogCount++
 		}
+		if member.isWaiting && member.profile.Reachability <= wire.Cone {
+			growth.reachableCount++
+		}
 	}
+}
+
+// canImproveTopology reports whether the budget pays for new links that nobody waits for.
+func (growth *growth) canImproveTopology() bool {
+	return !growth.isSavingSignals() && (growth.joinBytes > 0 || !growth.budget.limits.IsAwaitingCredit)
+}
+
+// GetBacklogBytes returns the cost of the admissions that wait only for the budget.
+func (tracker *Tracker) GetBacklogBytes() float64 {
+	if tracker.topology.now.Sub(tracker.growth.lastExhaustion) > 2*TickInterval && !tracker.growth.isPayingForQueue() {
+		return tracker.growth.committedBytes
+	}
+	return tracker.growth.committedBytes + float64(tracker.growth.reachableCount)*admissionBytes
+}
+
+// needsEarners reports whether a further member with all video would speed up the admission of the backlog. The first
+// cohort, which the floor pays for, gets it at once.
+func (growth *growth) needsEarners() bool {
+	limits := &growth.budget.limits
+	return limits.IsOnFloor && limits.QueuedCount > 0 || earnerDivisor*growth.topology.getLevelCount(stripe.FullLevel) <= len(growth.topology.members)+limits.QueuedCount
+}
+
+func (growth *growth) setJoinBytes(byteCount float64) {
+	growth.committedBytes *= commitmentDecay
+	growth.joinBytes = byteCount - growth.committedBytes
+}
+
+// commitBytes charges egress that follows within a few round trips.
+func (growth *growth) commitBytes(byteCount float64) {
+	growth.joinBytes, growth.committedBytes = growth.joinBytes-byteCount, growth.committedBytes+byteCount
+}
+
+// canGrow reports whether many wait, and the mesh has not failed to take them.
+func (growth *growth) canGrow() bool {
+	return growth.hasBacklog() && (growth.isGrowing() || growth.topology.now.Sub(growth.lastEmptyBacklog) < growthDuration)
+}
+
+// isPayingForQueue reports whether connections wait for the credit that the mesh is about to earn.
+func (growth *growth) isPayingForQueue() bool {
+	limits := &growth.budget.limits
+	return limits.QueuedCount > 0 && (growth.canGrow() || limits.IsAwaitingCredit) && !growth.budget.isBeforeStart()
+}
+
+// isDeferringCopy reports whether own, of a newcomer, gets no copy from the server while connections wait. The floor pays only
+// for cohortSeedCount strong seeds of each stripe, and credit for spareShare of the allowance.
+func (growth *growth) isDeferringCopy(own *node) bool {
+	isFirstSeed := own.quota >= EarningWeight && len(own.tree.sets[seedSet]) < cohortSeedCount && own.tree.index != stripe.SecondBase
+	return growth.isPayingForQueue() && growth.isNewcomer(own.member) && !isFirstSeed &&
+		(growth.budget.limits.IsOnFloor || growth.topology.getServerLoad() > spareShare*growth.budget.getAdmissionAllowance())
+}
+
+// isNewcomer reports whether member was not admitted before the present backlog began.
+func (growth *growth) isNewcomer(member *Member) bool {
+	return member.isWaiting || member.admissionTime > growth.lastEmptyBacklog
+}
+
+// IsDeferringRequests returns wire.Status.IsGrowing for member, which is nil for a standby client. Those that played before a
+// burst of joins keep their rescues.
+func (tracker *Tracker) IsDeferringRequests(member *Member) bool {
+	growth := tracker.growth
+	return (growth.isGrowthStarved() || growth.isPayingForQueue()) && (member == nil || growth.isNewcomer(member) || !growth.hasBacklog())
 }

@@ -210,7 +210,7 @@ func (levels *levels) placeLevel(member *Member, level stripe.Level) bool {
 func (levels *levels) isEarningFirst(member *Member) bool {
 	return levels.capacity.uploadLevel == stripe.FullLevel && (member.profile.Reachability <= wire.Cone || member.HasSiteNeighbor()) &&
 		float64(levels.topology.getFullCost()) < earningShare*max(levels.budget.limits.FloorRate, levels.budget.getAdmissionAllowance()) &&
-		earnerDivisor*levels.topology.getLevelCount(stripe.FullLevel) <= len(levels.topology.members)
+		levels.growth.needsEarners()
 }
 
 // promoteMembers raises the levels of as many members as joinBytes pays for.

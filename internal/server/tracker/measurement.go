@@ -56,19 +56,21 @@ func (measurements *measurements) requestMeasurement(member *Member) {
 	}
 }
 
-// startMeasurements sends the directives for measurementsPerTick members, the highest relay class first.
-func (measurements *measurements) startMeasurements() {
-	if len(measurements.unmeasured) > measurementsPerTick {
+// startMeasurements sends the directives for measurementsPerTick members, the highest relay class first. It stops
+// after maxPageCount pages.
+func (measurements *measurements) startMeasurements(maxPageCount int) {
+	if len(measurements.unmeasured) > min(measurementsPerTick, maxPageCount) {
 		slices.SortStableFunc(measurements.unmeasured, func(left, right *Member) int { return cmp.Compare(right.getRelayClass(), left.getRelayClass()) })
 	}
 	count := 0
 	for ; count < min(len(measurements.unmeasured), measurementsPerTick); count++ {
 		member := measurements.unmeasured[count]
 		if member.profile.IsPage && !member.isRemoved {
-			if measurements.growth.joinBytes <= 0 {
+			if measurements.growth.joinBytes <= 0 || maxPageCount <= 0 {
 				break
 			}
-			measurements.growth.joinBytes -= pageMeasurementBytes
+			measurements.growth.commitBytes(pageMeasurementBytes)
+			maxPageCount--
 		}
 		member.isUnmeasured = false
 		if !member.isRemoved {

@@ -108,6 +108,10 @@ type Limits struct {
 	Efficiency float64
 	// IsOverloaded is true while refusals continue although Backoff is at its greatest.
 	IsOverloaded bool
+	// IsOnFloor is true while the budget has no credit. IsAwaitingCredit is true if the plan is also about to earn it.
+	IsOnFloor, IsAwaitingCredit bool
+	// QueuedCount is the number of connections that wait for the budget to pay for their handshake.
+	QueuedCount int
 }
 
 func (budget *serverBudget) setLimits(limits Limits) {

@@ -117,7 +117,7 @@ func (server *serverPlan) isProtectedSeed(own *node) bool {
 
 // isDisplacingAudio reports whether own, on the server, would take what audio needs of the budget or of the site's link.
 func (server *serverPlan) isDisplacingAudio(own *node) bool {
-	return own.tree.index != stripe.Base && server.isSavingForAudio() || server.siteLoss.isSurplusCopy(own)
+	return own.tree.index != stripe.Base && server.isSavingForAudio() || server.siteLoss.isSurplusCopy(own) || server.growth.isDeferringCopy(own)
 }
 
 // placeOnServer attaches own to the server if the allowance has room, or if room can be made at the

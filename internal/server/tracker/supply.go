@@ -25,7 +25,7 @@ type supply struct {
 }
 
 func measureSupply(members []*Member) (measured supply) {
-	copyCount, knownCount := 0, 0
+	var exporterCounts, knownCounts [wire.Blocked]int
 	for _, member := range members {
 		reachability := member.profile.Reachability
 		if member.HasSiteNeighbor() {
@@ -40,16 +40,16 @@ func measureSupply(members []*Member) (measured supply) {
 		measured.uplinks[reachability] += float64(member.getCountedUplink())
 		if member.site == nil || member.siteIndex == 0 {
 			measured.copyCounts[reachability][member.maxLevel]++
-			copyCount++
-			if member.uplinkRate > 0 || !member.canExport() {
-				knownCount++
-			}
+		}
+		if member.canExport() {
+			exporterCounts[reachability]++
+			knownCounts[reachability] += min(member.uplinkRate, 1)
 		}
 	}
 	for reachability := range measured.uplinks {
-		measured.uplinks[reachability] *= float64(copyCount+1) / float64(knownCount+1)
+		measured.uplinks[reachability] *= float64(exporterCounts[reachability]+1) / float64(knownCounts[reachability]+1)
 	}
-	measured.isMeasured = knownCount > 0
+	measured.isMeasured = knownCounts != [wire.Blocked]int{} || exporterCounts == knownCounts && measured.copyCounts != [wire.Blocked][stripe.LevelCount]int{}
 	return measured
 }
 

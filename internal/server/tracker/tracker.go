@@ -97,7 +97,7 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	tracker.deferred = nil
 	tracker.placePendingNodes()
 	tracker.growMesh()
-	if !tracker.growth.isSavingSignals() {
+	if tracker.growth.canImproveTopology() {
 		tracker.visitMembers()
 	}
 	tracker.placePendingNodes()

@@ -38,7 +38,8 @@ const tlsStep = 1
 // HandshakePacer is a Receiver that may delay its answer to a ClientHello.
 type HandshakePacer interface {
 	// AdmitHandshake reports whether the answer to the host at peerIndex is sent now. If not, it calls retry later.
-	AdmitHandshake(now time.Duration, peerIndex int, retry func(now time.Duration)) bool
+	// state belongs to the pacer, and is nil at the first call for a connection.
+	AdmitHandshake(now time.Duration, peerIndex int, state *any, retry func(now time.Duration)) bool
 }
 
 // streamKey names a connection as the host's program does: port is the program's own UDP port.
@@ -49,6 +50,9 @@ type streamKey struct {
 
 // stream is one end of a TCP connection that carries one message per segment.
 type stream struct {
+	// pacerState is the state of HandshakePacer.AdmitHandshake.
+	pacerState any
+
 	host      *Host
 	key       streamKey
 	local     address
@@ -340,7 +344,7 @@ func (stream *stream) readSegments(now time.Duration) {
 
 func (stream *stream) admitHandshake(now time.Duration) bool {
 	pacer, isPaced := stream.host.receiver.(HandshakePacer)
-	return !isPaced || pacer.AdmitHandshake(now, int(stream.peerIndex), func(now time.Duration) {
+	return !isPaced || pacer.AdmitHandshake(now, int(stream.peerIndex), &stream.pacerState, func(now time.Duration) {
 		if stream.host.streams[stream.key] == stream {
 			stream.readSegments(now)
 		}

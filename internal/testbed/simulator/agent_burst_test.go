@@ -3,12 +3,10 @@ package simulator_test
 import (
 	"testing"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 func TestHandshakesOfABurstOfAgentsOnTCPKeepTheCap(t *testing.T) {
-	knownbug.ExpectFailure(t, "U10")
 	result := runSimulation(t, newOptions(loadScenario(t, "testdata/agent_burst.yaml", 1, simulator.Overrides{}))).Result
 	for _, example := range result.Examples["egress_cap"] {
 		if example.Node != "meeting" {

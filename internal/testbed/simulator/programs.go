@@ -63,13 +63,16 @@ type serverProgram struct {
 	simulation *Simulation
 }
 
-// AdmitHandshake implements link.HandshakePacer. Only pages wait.
-func (program *serverProgram) AdmitHandshake(now time.Duration, peerIndex int, retry func(now time.Duration)) bool {
-	if peer := program.simulation.GetNode(peerIndex); peer.role != link.Attendee || !program.simulation.options.Plan.Attendees[peer.index].IsPage {
+// AdmitHandshake implements link.HandshakePacer. Only attendees wait.
+func (program *serverProgram) AdmitHandshake(now time.Duration, peerIndex int, state *any, retry func(now time.Duration)) bool {
+	if program.simulation.GetNode(peerIndex).role != link.Attendee {
 		return true
 	}
+	if *state == nil {
+		*state = &server.HandshakeTicket{}
+	}
 	ingestMachine := program.machineSet[0]
-	isAdmitted := program.ReserveHandshake(ingestMachine.clock.ReadClock(now))
+	isAdmitted := program.ReserveHandshake(ingestMachine.clock.ReadClock(now), (*state).(*server.HandshakeTicket))
 	if !isAdmitted {
 		ingestMachine.shard.ScheduleTimer(now+server.HandshakeRetryInterval, engine.TimerFunc(retry))
 	}

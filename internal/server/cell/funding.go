@@ -1,0 +1,111 @@
+package cell
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/server/egress"
+)
+
+const (
+	// Delivery has stopped if members report less than stoppedShare of their levels.
+	stoppedShare = 0.5
+	// creditDelay spans a key frame interval, the playout delay and a report: the time from feeding a seed to its credit.
+	creditDelay = 3500 * time.Millisecond
+	// The seeds keep seedReserveSeconds of their load, which spans the playout delay and the first reports.
+	seedReserveSeconds = 1.2
+	// maxCreditWait is the time after which a plan that has earned nothing counts as wrong.
+	maxCreditWait = 3 * creditDelay
+)
+
+// fundingState tells whether the reported delivery pays for a cell's plan.
+type fundingState uint8
+
+const (
+	// funded is the normal state, also of a small meeting on its floor.
+	funded fundingState = iota
+	// awaitingCredit has only the floor for a plan that earns far more, as after a pause, a restart or the start of the media.
+	// Seeds are paid first, and the plan stays.
+	awaitingCredit
+	// settling has credit again. The plan stays until every member has had the time to report.
+	settling
+	// unfunded has awaited credit for maxCreditWait or cannot pay its seeds, and plans from the reported delivery again.
+	unfunded
+)
+
+// funding classifies a cell's income.
+type funding struct {
+	state fundingState
+	// waitStart is when the state last left funded, and lastShortfall the last time without credit.
+	waitStart, lastShortfall clock.Instant
+	// unpaidTickCount counts the ticks since waitStart in which the floor failed to pay for the seeds.
+	unpaidTickCount int
+}
+
+// updateState takes whether the cell has only its floor although its plan would earn far more, and whether
+// that floor fails to pay for the seeds.
+func (income *funding) updateState(now clock.Instant, lacksCredit, lacksFloor bool) {
+	if !lacksCredit {
+		if now.Sub(income.lastShortfall) >= creditDelay {
+			income.state = funded
+		} else if income.state == awaitingCredit {
+			income.state = settling
+		}
+		return
+	}
+	if income.state == funded {
+		income.waitStart, income.unpaidTickCount = now, 0
+	}
+	if lacksFloor {
+		income.unpaidTickCount++
+	}
+	hasFailed := income.state == unfunded || now.Sub(income.waitStart) >= maxCreditWait || income.unpaidTickCount >= ticksPerSecond
+	income.state, income.lastShortfall = awaitingCredit, now
+	if hasFailed {
+		income.state = unfunded
+	}
+}
+
+func (income *funding) isAwaitingCredit() bool { return income.state == awaitingCredit }
+
+// isHoldingPlan reports whether missing delivery and unpaid chunks are no evidence against the plan.
+func (income *funding) isHoldingPlan() bool {
+	return income.state == awaitingCredit || income.state == settling
+}
+
+// updateFunding runs in each tick, and when the media starts or the cell resumes.
+func (planner *loadPlanner) updateFunding() {
+	expectedRate, publishedRate := planner.getExpectedDelivery(planner.tracker.GetCost), planner.ledger.GetPublishedRate(stripe.FullLevel)
+	isResuming := planner.now < planner.resumeTime
+	if publishedRate == 0 && !isResuming {
+		planner.funding = funding{state: settling, waitStart: planner.now, lastShortfall: planner.now}
+		planner.lastIdle, planner.peakDeliveredRate = planner.now, planner.efficiency*expectedRate
+		return
+	}
+	if planner.now.Sub(max(planner.resumeTime, planner.lastIdle)) >= creditDelay {
+		expectedRate = min(expectedRate, float64(planner.tracker.GetMemberCount())*publishedRate)
+	}
+	canEarn := stoppedShare*planner.config.Settings.Egress.Cap*expectedRate > max(planner.budget.GetFloorRate(), planner.tracker.GetSeedLoad())
+	hasStopped := isResuming || planner.budget.IsOnFloor() && planner.deliveredRate < stoppedShare*expectedRate
+	lacksFloor := planner.tracker.GetSeedLoad() > planner.budget.GetFloorRate() && planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval
+	planner.funding.updateState(planner.now, canEarn && hasStopped, lacksFloor)
+	if planner.funding.state == unfunded && hasStopped && canEarn {
+		planner.efficiency, planner.peakDeliveredRate = min(planner.efficiency, planner.deliveredRate/expectedRate), planner.deliveredRate
+	}
+}
+
+// getSeedReserve returns egress.CellUsage.SeedReserveBytes.
+func (planner *loadPlanner) getSeedReserve() float64 {
+	if !planner.funding.isAwaitingCredit() {
+		return 0
+	}
+	return seedReserveSeconds * min(planner.tracker.GetSeedLoad(), planner.budget.GetFloorRate())
+}
+
+// isDeferringRequests reports whether the cell lacks credit and could not pay for a repair. A request then only costs
+// the seeds its acknowledgment.
+func (planner *loadPlanner) isDeferringRequests() bool {
+	lacksCredit := planner.funding.state == awaitingCredit || planner.funding.state == unfunded
+	return lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
+}

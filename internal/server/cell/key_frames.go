@@ -1,0 +1,41 @@
+package cell
+
+import (
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/store"
+)
+
+// keyFrameTimes holds the capture time of the newest key frame of each channel.
+type keyFrameTimes [8]clock.Instant
+
+func (times *keyFrameTimes) noteKeyFrame(entry *store.Entry) {
+	for channel := range times {
+		if entry.Channels>>channel&1 != 0 {
+			times[channel] = max(times[channel], entry.CaptureTime)
+		}
+	}
+}
+
+// isDecodable reports whether a receiver that lacks all video captured before gapEnd can decode the frame of entry.
+func (times *keyFrameTimes) isDecodable(entry *store.Entry, gapEnd clock.Instant) bool {
+	for channel, keyTime := range times {
+		if entry.Channels>>channel&1 != 0 && min(keyTime, entry.CaptureTime) >= gapEnd {
+			return true
+		}
+	}
+	return false
+}
+
+// noteVideoGap records that attendee has played no video that was captured earlier than a chunk that can still be on time.
+func (shared *cellState) noteVideoGap(attendee *client) {
+	attendee.videoGapEnd = shared.region.ToRegionTime(shared.now).Add(-maxBacklogAge)
+}
+
+// isWithheld reports whether entry is not sent to attendee, since the cell awaits credit and the chunk would earn none.
+func (rescuer *rescuer) isWithheld(attendee *client, entry *store.Entry) bool {
+	if !rescuer.planner.funding.isAwaitingCredit() {
+		return false
+	}
+	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.GetWeight(entry.Stripes.GetFirst()) == 1)
+	return isLeaf || !rescuer.keyFrames.isDecodable(entry, attendee.videoGapEnd)
+}

@@ -24,6 +24,8 @@ const (
 	// After suspicionDelay without any message from a server, this one is Isolated before its links time out, so that its
 	// attendees can move within the playout delay. That ends after suspicionDuration, when the links have the verdict.
 	suspicionDelay, suspicionDuration = 130 * time.Millisecond, 1500 * time.Millisecond
+	// A silence of suspicionDelay is forgotten within about half a minute.
+	usualSilenceDecayDivisor = 500
 )
 
 // Availability tells whether attendees should use a server.
@@ -56,10 +58,12 @@ type availabilityState struct {
 	// silence and siblingSilence are the times since a message from any server and from a sibling. They add up ticks, so a
 	// pause of this server does not count.
 	silence, siblingSilence time.Duration
+	// usualSilence is the decaying peak of the silences that a message has ended. Lossy links lengthen it, and with it suspicionDelay.
+	usualSilence time.Duration
 }
 
 func (state *availabilityState) noteMessage(peer *backbone.Peer) {
-	state.silence = 0
+	state.silence, state.usualSilence = 0, max(state.usualSilence, min(state.silence, suspicionDelay))
 	if peer.IsSibling {
 		state.siblingSilence = 0
 	}
@@ -71,7 +75,8 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 	// A region of one server that reaches no other region is a whole partitioned region, and goes on.
 	isIsolated := len(machine.links.GetSiblings()) > 0 && !slices.ContainsFunc(peers, func(peer *backbone.Peer) bool { return peer.IsReachable(now) })
 	state.silence, state.siblingSilence = state.silence+backbone.TickInterval, state.siblingSilence+backbone.TickInterval
-	isSuspected := len(machine.links.GetSiblings()) > 0 && state.silence > suspicionDelay && state.siblingSilence < suspicionDuration
+	state.usualSilence -= backbone.TickInterval / usualSilenceDecayDivisor
+	isSuspected := len(machine.links.GetSiblings()) > 0 && state.silence > max(suspicionDelay, 2*state.usualSilence) && state.siblingSilence < suspicionDuration
 	isBypassed, isForwarding := machine.links.IsBypassed(now), machine.isForwarding(now)
 	switch {
 	case !isIsolated && !isBypassed:

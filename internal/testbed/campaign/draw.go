@@ -69,6 +69,9 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	if seed >= FirstSourceFaultSeed {
 		drawer.addSourceFaults()
 	}
+	if seed >= FirstBackupSeed {
+		drawer.addBackups()
+	}
 	return &Trial{Meeting: meeting, Plan: run, Faults: drawer.faults}, nil
 }
 

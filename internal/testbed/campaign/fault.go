@@ -108,7 +108,7 @@ func describeHost(run *plan.Plan, host int) string {
 func (fault *Fault) describeFault(run *plan.Plan) string {
 	text := fmt.Sprintf("%6.3f s to %6.3f s: %s of %s", fault.Start.Seconds(), fault.End.Seconds(), fault.Kind, describeHost(run, fault.Host))
 	switch {
-	case fault.Kind == StartWaiting || fault.Kind == Delete:
+	case fault.Kind == StartWaiting || fault.Kind == Delete || fault.Kind == BackUp:
 		text = fmt.Sprintf("%6.3f s: %s", fault.Start.Seconds(), fault.Kind)
 	case fault.Kind.isCommand():
 		target := selectIf(fault.Kind.hasTarget(), " of "+describeHost(run, fault.Peer))
@@ -138,6 +138,12 @@ func (fault Fault) addToOptions(options *simulator.Options, index int) {
 		spareHost := options.Plan.GetHostCount() + len(options.SpareSpeakers)
 		options.SpareSpeakers = append(options.SpareSpeakers, fault.Host-options.Plan.GetSpeakerHost(0))
 		addAction(fault.Start, func(simulation *simulator.Simulation) { simulation.GetNode(spareHost).Start() })
+		return
+	case BackUp:
+		fault.addBackup(options)
+		return
+	case Restore:
+		fault.addRestore(options)
 		return
 	case OldDisk:
 		addAction(fault.Start/2, func(simulation *simulator.Simulation) { simulation.GetNode(fault.Host).SaveDisk(diskKey) })

@@ -144,6 +144,11 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 		fault.addToOptions(&options, index)
 	}
 	options.Faults = append(options.Faults, simulator.Fault{At: trial.Plan.End + checker.DrainTime - time.Microsecond, Apply: trial.cutAllPower})
+	options.Faults = append(options.Faults, simulator.Fault{At: trial.Plan.End, Apply: func(simulation *simulator.Simulation) {
+		if simulation.GetOperator().NoteSettled(); trial.hasFault(func(fault Fault) bool { return fault.Kind == BackUp }) {
+			simulation.GetOperator().BackUpServers()
+		}
+	}})
 	restorer := &stageRestorer{trial: trial}
 	if options.HasCommands {
 		options.Faults = append(options.Faults, simulator.Fault{At: faultTime, Apply: restorer.advance})

@@ -38,6 +38,16 @@ type Export struct {
 	Withheld map[media.StreamID]bool
 	// Problems has the export's own messages, which only serve to describe a violation.
 	Problems []string
+	// Time is when the sources were read. IsSettled is true if every fault had ended long enough before for all regions to seal.
+	Time      time.Duration
+	IsSettled bool
+	// IsComplete is true if the command would exit with 0.
+	IsComplete bool
+	// Sealed has the chunks in the seals of the sources.
+	Sealed ranges.Set
+	// Backups has the exports of the run's backups.
+	Backups  []*Export
+	Restores []Restore
 }
 
 // NoteExport reports the export of the run's recording. At most one shard calls it.
@@ -70,6 +80,10 @@ func (evaluation *evaluation) checkExport() {
 	evaluation.checkProgrammeTrack("audio", actual.voice, expected.voice, maxVoiceDistance)
 	evaluation.checkProgrammeTrack("picture", actual.picture, expected.picture, maxPictureDistance)
 	evaluation.checkProgrammeTurns()
+	evaluation.checkExportStatus(evaluation.summary.Export)
+	for _, backup := range evaluation.summary.Export.Backups {
+		evaluation.checkExportStatus(backup)
+	}
 }
 
 // canMisplacePrograms reports whether the export may have no true measure of when a speaker's program ran: one was never in

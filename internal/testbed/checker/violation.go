@@ -28,7 +28,8 @@ const (
 	RemovedAdmitted
 	CommandLost
 	WrongDeletion
-	ViolationCount = 16
+	WrongExportStatus
+	ViolationCount = 17
 )
 
 // String returns the violation's key in a report.
@@ -36,7 +37,7 @@ func (violation Violation) String() string {
 	return [ViolationCount]string{
 		"order", "wrong_chunk", "unreported_gap", "late_audio", "saved_chunk_lost", "egress_cap",
 		"rescue_priority", "backbone_duplicate", "cross_region_peer", "audio_stall", "off_air_played", "off_air_exported",
-		"on_air_not_exported", "removed_admitted", "command_lost", "wrong_deletion",
+		"on_air_not_exported", "removed_admitted", "command_lost", "wrong_deletion", "wrong_export_status",
 	}[violation]
 }
 

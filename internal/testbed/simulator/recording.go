@@ -2,6 +2,7 @@ package simulator
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"time"
@@ -32,8 +33,11 @@ func (simulation *Simulation) checkRecording(ctx context.Context) error {
 			directories, sources = append(directories, files), append(sources, archive.DirectorySource{Name: target.GetName(), Files: files})
 		}
 	}
-	simulation.shards[0].checker.NoteExport(selectExport(ctx, sources))
-	return simulation.noteRecordedChunks(ctx, directories)
+	exported, operator := selectExport(ctx, sources), &simulation.operator
+	exported.Time, exported.IsSettled = simulation.meeting.GetEndTime(), operator.isSettled
+	exported.Backups, exported.Restores = operator.exports, operator.restores
+	simulation.shards[0].checker.NoteExport(exported)
+	return errors.Join(operator.err, simulation.noteRecordedChunks(ctx, directories))
 }
 
 // selectExport runs the selection of `recording export` with its default options.
@@ -51,6 +55,11 @@ func selectExport(ctx context.Context, sources []archive.Source) *checker.Export
 		return &checker.Export{Problems: []string{err.Error()}}
 	}
 	exported.Problems, exported.Withheld = selection.Problems, map[media.StreamID]bool{}
+	exported.IsComplete = selection.Status == archive.Complete
+	for _, source := range sources {
+		listing, _ := source.ListFiles(ctx, provision.MeetingName) // Problems has the error.
+		exported.Sealed.AddSet(listing.Seal.Chunks)
+	}
 	for _, withheld := range selection.Withheld {
 		for kind := range media.Kind(media.KindCount) {
 			exported.Withheld[media.StreamID{Epoch: withheld.Epoch, Speaker: withheld.Speaker, Kind: kind}] = true

@@ -102,6 +102,7 @@ type Simulation struct {
 	// nodes is indexed by host.
 	nodes         []Node
 	producer      Producer
+	operator      Operator
 	startsWaiting bool
 }
 

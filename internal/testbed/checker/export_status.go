@@ -1,0 +1,99 @@
+package checker
+
+import (
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/plan"
+)
+
+// Restore is the replacement of all disks of Region by `recording restore`.
+type Restore struct {
+	Region           int
+	BackupTime, Time time.Duration
+}
+
+// checkExportStatus checks that a complete export lacks nothing, and that a whole export of a settled meeting is complete.
+func (evaluation *evaluation) checkExportStatus(export *Export) {
+	violations := &evaluation.summary.Violations
+	hasEnded := evaluation.hasCommand(control.EndMeeting, func(command *Command) bool {
+		return command.CompleteTime < export.Time && command.LostTime == plan.Never
+	})
+	switch {
+	case export.IsComplete && !evaluation.canHaveEnded(export.Time):
+		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "is complete before the meeting's end")
+	case export.IsComplete:
+		evaluation.checkCompleteExport(export)
+	case export.IsSettled && hasEnded && len(export.Withheld) == 0 && evaluation.hasEverySavedChunk(export) && !evaluation.canLackSeal():
+		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "has every saved chunk, and is not complete (problems: %q)", export.Problems)
+	}
+}
+
+func (evaluation *evaluation) checkCompleteExport(export *Export) {
+	for stream, log := range evaluation.summary.Sent {
+		region := evaluation.meeting.getSpeakerRegion(stream.Speaker)
+		for _, frame := range log.Frames {
+			captureTime := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
+			for index, chunk := range log.getChunks(frame) {
+				counter := frame.FirstCounter + uint32(index)
+				if chunk.IsMarked || export.Chunks.HasCounter(stream, counter) || evaluation.isDeletable(captureTime) {
+					continue
+				}
+				if export.Sealed.HasCounter(stream, counter) || chunk.IsSaved && chunk.SaveTime < export.Time && !evaluation.canVanish(region, captureTime, chunk.SaveTime) {
+					evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
+						"is complete without %v counter %d, which was saved at %v", stream, counter, chunk.SaveTime)
+				}
+			}
+		}
+	}
+}
+
+// canVanish reports whether no file need know of a lost chunk of region: two disks were lost other than in a Restore, or
+// the chunk was resent between a backup of the ended meeting and its Restore.
+func (evaluation *evaluation) canVanish(region int, captureTime, saveTime time.Duration) bool {
+	return evaluation.hasLostTwoDisks(region, captureTime) || slices.ContainsFunc(evaluation.summary.Export.Restores, func(restore Restore) bool {
+		return restore.Region == region && evaluation.canHaveEnded(restore.BackupTime) && saveTime > restore.BackupTime
+	})
+}
+
+// hasLostTwoDisks reports whether two servers of region have lost their disks at or after since, other than in a Restore.
+func (evaluation *evaluation) hasLostTwoDisks(region int, since time.Duration) bool {
+	isLost := map[uint8]bool{}
+	for _, outage := range evaluation.summary.ServerOutages {
+		isRestore := slices.ContainsFunc(evaluation.summary.Export.Restores, func(restore Restore) bool { return restore.Time == outage.Start })
+		if outage.LosesDisk && int(outage.Server.Region) == region && outage.Start >= since && !isRestore {
+			isLost[outage.Server.Index] = true
+		}
+	}
+	return len(isLost) > 1
+}
+
+// canLackSeal reports whether some region has lost two disks, unless it was restored from a backup whose export was complete.
+func (evaluation *evaluation) canLackSeal() bool {
+	final := evaluation.summary.Export
+	for region := range evaluation.meeting.slots {
+		if evaluation.hasLostTwoDisks(region, 0) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(final.Restores, func(restore Restore) bool {
+		return !slices.ContainsFunc(final.Backups, func(backup *Export) bool { return backup.Time == restore.BackupTime && backup.IsComplete })
+	})
+}
+
+// hasEverySavedChunk is false after the deletion of the ended meeting, which leaves no export.
+func (evaluation *evaluation) hasEverySavedChunk(export *Export) bool {
+	for stream, log := range evaluation.summary.Sent {
+		for counter, chunk := range log.Chunks {
+			if chunk.IsSaved && chunk.SaveTime < export.Time && !export.Chunks.HasCounter(stream, uint32(counter)) {
+				frame, _ := log.findFrame(uint32(counter))
+				captureTime := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
+				if isAfterEnd := chunk.IsMarked && evaluation.canHaveEnded(captureTime); !isAfterEnd && !evaluation.isDeletable(captureTime) {
+					return false
+				}
+			}
+		}
+	}
+	return !evaluation.isDeletable(plan.Never)
+}

@@ -29,4 +29,6 @@ are equal. Any meeting has such a second history, so the only answer that is nev
 also hide the detectable cases. A recording without reports is the same: a speaker who left and one who was cut off leave equal files.
 Exit code 0 therefore means that the files have every chunk that was saved when the copy was made, and the command says so.
 
-**Test of the remainder.** `TestBackupFromBeforeASpeakersFirstConnectionIsNotComplete` is expected to fail.
+**Closed by [the seal](../decisions/recording-seal.md),** which replaced these checks. A backup of a running meeting is unverified. The second history remains a limit: a backup is
+complete as of its seal, and any later source, region or connected speaker reveals a resend that it lacks. A speaker who vanished on air is now a warning.
+The tests are `TestLateResendExtendsTheSeal` and `TestSpeakerRevealsAResendThatARestoreUndid`.

@@ -6,8 +6,8 @@ Found by a tester (a model) of the operator's tools.
 
 **Cause.** `FindLostRegions` counted the server starts between the backup and the restore, which the other region had noted.
 
-**Open: the attempt in 95d4dc3 was undone.** It ignored a start that ran after the end, unless it named a speaker or a speaker was unfinished or absent.
+**The attempt in 95d4dc3 was undone.** It ignored a start that ran after the end, unless it named a speaker or a speaker was unfinished or absent.
 That hid a real loss ([n-deletion1](n-deletion1-restore-hides-resend.md)). The surviving files do not tell whether a speaker resent media to a lost start.
 
-**Test.** `TestExportIsCompleteWithoutTheStartsAfterTheEnd` is marked as expected to fail. The other tests of its file check lost starts that must count.
-`TestVersion1BackupExportsAfterAnUpgradeAndARestart` is marked too. On real processes, that export had all 251 chunks and exited with 1.
+**Closed by [the seal](../decisions/recording-seal.md),** which lists such a resend in the other regions. The test is `TestExportIsCompleteWithoutTheStartsAfterTheEnd`.
+Directories without a seal are unverified (`TestVersion1BackupExportsAfterAnUpgradeAndARestart`).

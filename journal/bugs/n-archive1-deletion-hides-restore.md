@@ -30,4 +30,5 @@ had started last, and had reached another region but no sibling. Its start count
 **Why the rest stays.** Let only a region that missed the deletion note the lost starts. A note names a start by a random incarnation, and a tombstone by an unrelated
 epoch. In one history those starts ran the sound check, and their notes were deleted. In the other they ran the later meeting, saved media behind a partition, and lost
 their disks. Only calendar clocks, which can be wrong, could link the two kinds of name, and only the first export is whole. Counting such notes was tried, and fails the test of the left-out region above.
-`TestExportOfAReusedNameReportsALostRegionThatOnlyALeftOutRegionNoted` is expected to fail.
+
+**Closed by [the seal](../decisions/recording-seal.md),** which replaced all these checks and lists chunks, so a deletion only subtracts from it. The tests of reused names went with name reuse.

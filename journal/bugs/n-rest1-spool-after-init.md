@@ -1,4 +1,4 @@
-# n-rest1: replacing all keys with `init` orphans unsent spools (open)
+# n-rest1: replacing all keys with `init` orphans unsent spools
 
 **Found by** a tester (a model), as a lead.
 
@@ -7,10 +7,12 @@ The export had 4,670 chunks and exited with 0. With the old keys it had 6,061. T
 
 **Cause.** `getSpoolDirectory` names the spool by the first four bytes of the authority key, so the speaker opens a new one. No server knows of the unsent chunks.
 
-**Why it is open.** By its link and the published deployment, a speaker cannot tell new keys from another installation with the same meeting name and speaker ID, which are
+**The difficulty.** By its link and the published deployment, a speaker cannot tell new keys from another installation with the same meeting name and speaker ID, which are
 `all-hands` and 1 by default. Adopting the old spool would then send one installation's media to another. The servers' identity lists their earlier deployments, but by a digest
-of the whole key, which the name of an existing spool does not give. A fix needs that digest in the spool, and was not attempted.
+of the whole key, which the name of an existing spool does not give.
 
-**Workaround.** Let all speakers finish saving first, or use `rotate-key` and `replace-key`, which keep the deployment's identity.
+**Fix.** A spool stores that digest. A start moves the same person's spool of the same meeting if a server lists its deployment.
 
-**Test.** `TestSpoolIsResentAfterAllKeysAreReplaced` is marked.
+**Limit.** A spool of an earlier release has no digest, and the speaker only warns of it. One of another speaker ID cannot be resent.
+
+**Test.** `TestSpoolIsResentAfterAllKeysAreReplaced`, in which another installation first leaves the spool alone.

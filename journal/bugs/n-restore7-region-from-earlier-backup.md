@@ -18,4 +18,5 @@ On real processes the export exits with 1 and names 15.2 s. With copies from aft
 The first leaves the files of a region whose disks were full from the copy on, and that restarted at the time of the restore.
 The second leaves those of a region whose disks were full while nobody spoke. Neither region saved anything more, and both of those exports are whole, so no exact check exists.
 
-**Test of the remainder.** `TestExportReportsARegionThatWasRestoredDuringAPartition` is expected to fail.
+**Closed by [the seal](../decisions/recording-seal.md).** `recording restore` records the fact that no file had, and such a region does not seal.
+The test is `TestExportReportsARegionThatWasRestoredDuringAPartition`. The limit remains for a restore with `cp`.

@@ -20,4 +20,4 @@ A first fix required notes of at least two siblings throughout, and so still fai
 a speaker's resend together with the lost server, and then got a copy of its disk from before. All surviving files are equal, and only the
 first export is whole. The same holds for a sibling that wrote no note at all and one that got an empty disk. The export exits with 1 for both.
 
-**Test of the remainder.** `TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartBesideIdleSiblings` is expected to fail.
+**Closed by [the seal](../decisions/recording-seal.md),** which replaced `FindLostRegions`. The test is `TestExportIsCompleteWithoutTheDiskOfAnIsolatedStartBesideIdleSiblings`.

@@ -19,6 +19,6 @@ and all that speech was backstage. Only trust in calendars separates the two run
 
 **Test.** `TestCommandsAreDatedWithoutClockReadings`, `TestDialDatesACommandAcrossAReboot`, `TestEntryDatesItselfWithoutNotes` and `TestBootClockDatesACommandAcrossARestart`.
 On real processes, the last case went from 0 to 238 of 238 audio frames. `TestMediaThatAnUndatedCommandCanHaveTouchedIsNamed` checks the remainder,
-for which `TestMediaBeforeAnUndatedCommandIsExported` is expected to fail.
+which is a condition of the promise. `TestMediaBeforeAnUndatedCommandIsExportedOnRequest` checks that no frame is lost.
 
 **Cost.** Up to 241 bytes in such an entry, 18 in a dial and 9 in a clock note.

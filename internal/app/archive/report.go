@@ -104,6 +104,8 @@ func listMissingChunks(missing ranges.Set) []MissingChunks {
 	return list
 }
 
+func isHistory(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
+
 func (archive *Archive) buildReport() Report {
 	report := Report{Verdict: Verdict{Status: Complete, Problems: []string{}}}
 	for _, state := range archive.sources {
@@ -113,15 +115,19 @@ func (archive *Archive) buildReport() Report {
 			}
 		}
 	}
-	absent, afterEnd := archive.getExpectedChunks().GetDifference(archive.visited), archive.extent.GetChunksAfterEnd()
-	if count := absent.GetIntersection(afterEnd).GetCounterCount(); count > 0 {
-		report.AddProblem(Complete, "the sources lack %d off-air chunks from after the meeting's end; no playable file needs them", count)
+	absent := archive.getExpectedChunks().GetDifference(archive.visited)
+	unneeded := absent.GetIntersection(archive.extent.GetChunksAfterEnd())
+	if !slices.ContainsFunc(archive.GetRegions(), func(region segment.RegionNames) bool { return !archive.seal.HasRegion(region.Name) }) {
+		unneeded.AddSet(slices.DeleteFunc(absent.GetDifference(archive.seal.Chunks), isHistory))
 	}
-	report.Missing = listMissingChunks(absent.GetDifference(afterEnd))
+	if len(unneeded) > 0 {
+		report.AddProblem(Complete, "the sources lack %d off-air chunks from after the meeting's end; no playable file needs them", unneeded.GetCounterCount())
+	}
+	report.Missing = listMissingChunks(absent.GetDifference(unneeded))
 	for _, missing := range report.Missing {
 		report.AddProblem(Incomplete, "%v", missing)
 	}
-	exported := slices.DeleteFunc(slices.Clone(archive.visited), func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) })
+	exported := slices.DeleteFunc(slices.Clone(archive.visited), isHistory)
 	report.ChunkCount = exported.GetCounterCount()
 	report.GapChunkCount = exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted).GetCounterCount()
 	archive.reportRegions(&report)

@@ -27,7 +27,7 @@ type Seal struct {
 	// Signers has, in ascending order, the regions that have added all their saved chunks to Chunks after the meeting was over,
 	// and the servers that could add only their own.
 	Signers []SignerID `json:"regions"`
-	// Chunks has media of all regions. It grows during the meeting, and with each later resend.
+	// Chunks has the on-air media of all regions, and can have off-air media. It grows during the meeting, and with each later resend.
 	Chunks ranges.Set `json:"chunks"`
 }
 

@@ -6,15 +6,21 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
-// extentState is the history.Extent of the notes that this start has written or read. The scrub reads every segment once.
+// extentState describes the chunks that this start has written or read. The scrub reads every segment once.
 type extentState struct {
 	extent history.Extent
 	notes  ranges.Set
+	// unmarked has the media that can have been on air.
+	unmarked ranges.Set
 }
 
-func (state *extentState) addNotes(chunks []media.Chunk) {
+func (state *extentState) addChunks(chunks []media.Chunk) {
 	for _, chunk := range chunks {
-		if history.IsHistoryStream(chunk.Stream) && !state.notes.HasCounter(chunk.Stream, chunk.Counter) {
+		if !history.IsHistoryStream(chunk.Stream) {
+			if header, _, _ := media.ParseBody(chunk.Body); header.Mark == media.OnAir {
+				state.unmarked.AddCounter(chunk.Stream, chunk.Counter)
+			}
+		} else if !state.notes.HasCounter(chunk.Stream, chunk.Counter) {
 			state.notes.AddCounter(chunk.Stream, chunk.Counter)
 			state.extent.AddNote(chunk)
 		}

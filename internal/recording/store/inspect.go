@@ -26,7 +26,7 @@ func (store *Store) readSegment(file *segmentFile, done func(now clock.Instant, 
 	request := node.DiskRequest{Operation: node.DiskRead, Name: file.name.String(), Length: min(file.durableBytes, segment.MaxFileBytes)}
 	store.env.Disk.Submit(request, func(now clock.Instant, result node.DiskResult) {
 		scanned, err := segment.ScanFile(result.Data)
-		file.log.ledger.extent.addNotes(scanned.Chunks)
+		file.log.ledger.extent.addChunks(scanned.Chunks)
 		done(now, segmentContents{Contents: scanned, data: result.Data, found: scanned.GetChunkSet()}, cmp.Or(result.Err, err))
 	})
 }

@@ -38,7 +38,13 @@ func (log *meetingLog) mergeSeal(other segment.Seal) {
 	}
 }
 
-// updateSeal adds the region's media to the seal of log, and signs it once the meeting is over.
+// sealSavedChunks adds the on-air chunks that a speaker counts as saved, which every disk of the region can have lost.
+func (log *meetingLog) sealSavedChunks(poll protocol.Poll) {
+	isFirstChunk := func(part ranges.Range) bool { return part.End == 1 } // A report has that chunk also if it was off air.
+	log.ledger.extent.unmarked.AddSet(slices.DeleteFunc(poll.Saved.GetIntersection(poll.OnAir.Chunks), isFirstChunk))
+}
+
+// updateSeal adds the region's on-air media to the seal of log, and signs it once the meeting is over.
 func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 	seal := &log.seal
 	if log.isDeleted() {
@@ -49,8 +55,7 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 	if len(known) == 0 && seal.IsEmpty() {
 		return
 	}
-	isNote := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
-	own := segment.Seal{Generation: seal.Generation, Chunks: log.ledger.extent.excludeChunksAfterEnd(slices.DeleteFunc(known, isNote))}
+	own := segment.Seal{Generation: seal.Generation, Chunks: log.ledger.extent.unmarked}
 	switch {
 	case store.isOver(log):
 		if seal.overTime == 0 {
@@ -65,6 +70,10 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 		}
 	case store.isPhaseKnown && len(seal.Signers) > 0 && seal.Generation != segment.EndedGeneration:
 		own.Generation++
+	}
+	if len(own.Signers) > 0 { // A signature also covers the chunks whose marks this process has not read.
+		isNote := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
+		own.Chunks = own.Chunks.GetUnion(log.ledger.extent.excludeChunksAfterEnd(slices.DeleteFunc(known, isNote)))
 	}
 	log.mergeSeal(own)
 }

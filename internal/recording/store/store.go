@@ -217,6 +217,7 @@ func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
 		return nil // recording.Deleted would make the speaker discard its spool.
 	}
 	store.current.expectChunks(poll.Saved)
+	store.current.sealSavedChunks(poll)
 	store.recorder.NoteOnAirReport(now, poll.OnAir)
 	store.buffer = protocol.Acknowledgment{
 		SendTime: poll.SendTime,

@@ -223,7 +223,7 @@ func (store *Store) clearWriteError() {
 // commitChunks marks the first endCount chunks of file, which end at endBytes, as durable.
 func (store *Store) commitChunks(file *segmentFile, endBytes, endCount int) {
 	writer := &store.writer
-	file.log.ledger.extent.addNotes(file.chunks[file.durableCount:endCount])
+	file.log.ledger.extent.addChunks(file.chunks[file.durableCount:endCount])
 	for _, chunk := range file.chunks[file.durableCount:endCount] {
 		file.durable.AddCounter(chunk.Stream, chunk.Counter)
 		if !file.log.tombstone.Chunks.HasCounter(chunk.Stream, chunk.Counter) {

@@ -10,3 +10,9 @@ func TestRepeatedRequestAfterBlockedOutputIsNoPriorityViolation(t *testing.T) {
 func TestMobileAttendeeKeepsThePictureAfterTheLastFault(t *testing.T) {
 	checkSeedsPass(t, 1502668)
 }
+
+// In these trials a restore loses only off-air media from after the end, or a sound check that is deleted later.
+func TestExportStatusIsTrueAfterRestores(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 4000002, 4000049, 4000059)
+}

@@ -13,6 +13,7 @@ import (
 	"sync"
 	"testing"
 
+	"example.com/meshrelay/internal/testbed/campaign"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -37,6 +38,16 @@ var plantedBugs = []plantedBug{
 		name: "counting one server twice", file: "recording/spool/spool.go", expectedProblem: "saved_chunk_lost",
 		original:    "unsaved.acknowledgmentTimes[server] = max(",
 		replacement: "if unsaved.isAcknowledged(now, server) { unsaved.acknowledgmentTimes[(server+1)%len(spool.servers)] = reply.SendTime }\nunsaved.acknowledgmentTimes[server] = max(",
+	},
+	{
+		name: "sealing a restored region", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",
+		original:    " && !seal.isRestored",
+		replacement: "",
+	},
+	{
+		name: "never sealing", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",
+		original:    "now >= savedTime",
+		replacement: "false",
 	},
 	{
 		name: "reusing an epoch", file: "speaker/publish.go", expectedProblem: "wrong_chunk",
@@ -167,12 +178,13 @@ func TestPlantedBugsMatchTheSource(t *testing.T) {
 // findProblem returns the report of the first trial of program that has a problem of kind, or "". It replays
 // each seed, because a campaign spends most of its time on the reduction of the failure.
 func findProblem(t *testing.T, program, kind string) string {
+	seedOffset := map[string]int{"wrong_export_status": campaign.FirstBackupSeed}[kind]
 	for firstSeed := 1; firstSeed <= plantedSeedCount; {
 		// Most bugs show within four seeds, so the batches start small.
 		reports := make([]string, min(max(2, firstSeed/2), runtime.GOMAXPROCS(0), plantedSeedCount+1-firstSeed))
 		var trials sync.WaitGroup
 		for index := range reports {
-			command := exec.CommandContext(t.Context(), program, "bench", "campaign", "--replay", strconv.Itoa(firstSeed+index), "--out", t.TempDir())
+			command := exec.CommandContext(t.Context(), program, "bench", "campaign", "--replay", strconv.Itoa(seedOffset+firstSeed+index), "--out", t.TempDir())
 			trials.Go(func() {
 				if output, err := command.Output(); err != nil && strings.Contains(string(output), "  "+kind+": ") {
 					reports[index] = string(output)

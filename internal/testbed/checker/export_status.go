@@ -14,6 +14,11 @@ type Restore struct {
 	BackupTime, Time time.Duration
 }
 
+// isRestoredAfter reports whether region was restored after instant, so that a deletion of earlier chunks must be repeated.
+func (evaluation *evaluation) isRestoredAfter(region int, instant time.Duration) bool {
+	return slices.ContainsFunc(evaluation.summary.Export.Restores, func(restore Restore) bool { return restore.Region == region && restore.Time > instant })
+}
+
 // checkExportStatus checks that a complete export lacks nothing, and that a whole export of a settled meeting is complete.
 func (evaluation *evaluation) checkExportStatus(export *Export) {
 	violations := &evaluation.summary.Violations

@@ -1,0 +1,34 @@
+# The seal
+
+## Problem
+
+The export inferred completeness from relayed frames, from which server starts other regions had seen, and from speakers' reports. Two histories
+often left the same files, so each fix traded a false exit status 0 (B21, n-restore7, n-archive1) for a false 1 (n-saved6, n-admin4, n-archive9).
+
+## Choice
+
+Servers state what they have recorded. A seal is a set of chunks, a set of signers and a generation, and copies merge by union.
+
+| Question | Rejected | Chosen |
+| --- | --- | --- |
+| Where it is stored | A digest in the control log. Only the current meeting's log is replicated, each resend would add an entry, and a digest cannot name what is missing. | In the ledger, and sent to one server of each other region every second. |
+| When it starts | After the end. A region that lost all disks in the meeting would seal the remainder. | The chunks are passed on from the start. Only the signature waits. |
+| A restore from before the end | Inferring it. | `recording restore` sets a flag, which siblings get with each listing. Such a region never signs. |
+| A meeting that is replaced and resumes | Sealing only ended meetings. | A server that runs it raises the generation, which voids the signers. |
+| What a backup reads | The servers' API, which lacks the reports and the installation's log. | One data directory: ledgers and indexes before segments, control logs after them, the identity last. |
+| Directories of earlier releases | Keeping the inference for them. | They are unverified until servers have run on them. |
+
+None of the rejected options was built.
+
+## What failed
+
+- At first only a server that was not stale could sign. With one link between siblings down after restarts, a region never sealed (three tests).
+  Such servers now sign for themselves, other regions carry those signatures, and all of them together count as the region's.
+- At first the seal had every chunk before the end that speakers had reported. Those reports include the first chunk of each stream and
+  all of an earlier start's spool, so a restore that lost only off-air media gave exit status 1 on 3 of 116 campaign seeds. The chunks' own marks now decide.
+
+## Limits
+
+- A backup cannot know of a resend after it. A speaker who was on air at the last contact used to give exit status 1, and now gives a warning.
+- If a region loses two disks other than by `recording restore`, and no other region or connected speaker knew of the chunks, it seals the remainder.
+  That includes the last second before the loss, and every loss from before this release.

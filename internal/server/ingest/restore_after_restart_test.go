@@ -3,6 +3,8 @@ package ingest_test
 import (
 	"testing"
 	"time"
+
+	"example.com/meshrelay/internal/app/archive"
 )
 
 func (cluster *cluster) restartFirstRegionInTurn() {

@@ -14,6 +14,7 @@ const (
 	Restore Kind = "restore"
 	// FirstBackupSeed is the first seed that draws BackUp and Restore. Lower seeds keep the trials that tests replay.
 	FirstBackupSeed = 4_000_000
+	maxRestoreDelay = 6 * time.Second
 )
 
 // addBackups ends the meeting in half the trials, and backs up, restores and deletes before or after that.
@@ -26,12 +27,28 @@ func (drawer *faultDrawer) addBackups() {
 	for range 1 + random.IntN(2) {
 		backupTime := max(firstCommandTime, drawElement(random, drawer.drawEventTime(), endTime+drawer.drawDuration(5*time.Second)))
 		drawer.appendFault(BackUp, 0, 0, backupTime, 0)
-		if restoreTime := backupTime + drawer.drawDuration(6*time.Second); random.IntN(2) == 0 {
+		if restoreTime := backupTime + drawer.drawDuration(maxRestoreDelay); random.IntN(2) == 0 {
 			drawer.appendFault(Restore, drawer.drawRole(link.Server), 0, restoreTime, restoreTime+drawer.drawDuration(3*time.Second))
 		}
 	}
 	if random.IntN(6) == 0 {
 		drawer.addDeletion(drawer.drawEventTime())
+	}
+	for _, fault := range drawer.faults {
+		if fault.Kind == Restore && random.IntN(2) == 0 {
+			drawer.hideRestore(fault)
+		}
+	}
+}
+
+// hideRestore restarts the region's speakers and partitions the region beforehand, so that neither they nor other regions
+// know what restore loses.
+func (drawer *faultDrawer) hideRestore(restore Fault) {
+	drawer.appendFault(Partition, restore.Host, restore.Host, restore.Start-maxRestoreDelay, restore.End)
+	for host, config := range drawer.hosts {
+		if config.Role == link.Speaker && config.Region == drawer.hosts[restore.Host].Region {
+			drawer.appendFault(Crash, host, host, restore.Start-time.Millisecond, restore.End)
+		}
 	}
 }
 

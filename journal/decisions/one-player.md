@@ -37,5 +37,8 @@ reclaimed, and the key frame that a decoder needs after `flush()`.
 The test's first version reported 10 ms of late sound in two of eight runs. Timing each block showed at most one such block for each pause: the
 one that the probe's track was collecting when the pause began. The test now judges runs of at least three blocks.
 
+The first version never sent the mixer's confirmations, and so reported no audio as played. Only tests of failing pages existed, and they passed. The stall
+test now also bounds the reported share from both sides.
+
 The agent's playout delay stays 15 ms longer than a page's, so its sound is that much later. Failures of decoders and of the output were injected
 by script; no faulty hardware was tried.

@@ -97,4 +97,9 @@ func TestAgentPagePlaysNoLateAudioAfterShortStalls(t *testing.T) {
 	if lateMilliseconds > 0 || playedMilliseconds < minPlayedShare*elapsedMilliseconds {
 		t.Errorf("expected no sound over %d ms after its capture, and a played share of at least %v", maxSoundDelayMilliseconds, minPlayedShare)
 	}
+	const maxReportedShare = 0.98
+	reported := waitForReport(t, newProducerClient(t, cluster), 0).Total.AudioOnTime
+	if t.Logf("the report has %v of the audio on time", *reported); *reported < minPlayedShare || *reported > maxReportedShare {
+		t.Errorf("expected a reported share of %v to %v, which omits the stalls", minPlayedShare, maxReportedShare)
+	}
 }

@@ -61,7 +61,12 @@ func (page *foreignPage) joinMeeting(sharing string) {
 
 func (page *foreignPage) clickJoin() {
 	page.t.Helper()
-	box, err := evaluateForeign[struct{ X, Y float64 }](page, `document.querySelector("#join").getBoundingClientRect()`)
+	page.click("#join")
+}
+
+func (page *foreignPage) click(selector string) {
+	page.t.Helper()
+	box, err := evaluateForeign[struct{ X, Y float64 }](page, `document.querySelector("`+selector+`").getBoundingClientRect()`)
 	testutil.CheckNoError(page.t, err)
 	testutil.CheckNoError(page.t, page.performActions(fmt.Appendf(nil, `[{"type": "pointer", "id": "mouse", "actions": [
 		{"type": "pointerMove", "x": %.0f, "y": %.0f}, {"type": "pointerDown", "button": 0}, {"type": "pointerUp", "button": 0}]}]`, box.X+10, box.Y+10)))
@@ -243,6 +248,19 @@ func TestFirefoxPlaysFromAChromiumPageAndSuppliesOne(t *testing.T) {
 
 	// Firefox has H.264 in WebRTC only after it has downloaded a plugin.
 	direct.waitForTrue(`/The media connection to port \d+ failed|does not support H.264/.test(document.querySelector("#slate").textContent)`)
+}
+
+func TestFirefoxDecodesTheFramesOfAnAgent(t *testing.T) {
+	runInParallel(t)
+	if !enterLAN(t) {
+		return
+	}
+	relay := startDirectRelay(t)
+	relay.playClips(t)
+	firefox := startFirefox(t)(relay.getAttendeeLink(), "delete window.RTCPeerConnection")
+	firefox.waitForTrue(`document.querySelector("#start-sound")?.hidden === false`)
+	firefox.click("#start-sound")
+	firefox.waitForMedia(picture{name: "Speaker One", width: clipMainWidth, color: clipColors[0]})
 }
 
 func TestWebKitPlays(t *testing.T) {

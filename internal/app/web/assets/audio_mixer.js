@@ -150,6 +150,7 @@ class AudioMixer extends scope.AudioWorkletProcessor {
       this.#rings[channel].fill(0, startIndex, endIndex);
     });
     this.#nextFrame += output[0].length;
+    this.#releaseBlocks(true);
     return true;
   }
 }

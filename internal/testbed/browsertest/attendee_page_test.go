@@ -3,13 +3,19 @@ package browsertest
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 const (
@@ -113,4 +119,51 @@ func TestAttendeePageExplainsRefusals(t *testing.T) {
 	relay.update(func() { relay.attendeeState.Refusal = "a producer has removed you" })
 	viewer.waitForText("#slate", "A producer has removed you.")
 	viewer.saveScreenshot("attendee-refused")
+}
+
+func TestAttendeePageKeepsItsMuteAndNamesAFinalStateAtOnce(t *testing.T) {
+	runInParallel(t)
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	producer, browser := newProducerClient(t, cluster), startBrowser(t)
+	otherToken, err := auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, auth.Claims{Meeting: "other", Subject: "viewer", Role: auth.Attendee, Expiry: time.Now().Add(time.Hour)})
+	testutil.CheckNoError(t, err)
+	browser.openPage(config.FormatLink(cluster.Deployment.GetServerURLs()[0], otherToken)).waitForText("#slate", "This link is for another meeting")
+
+	submitAction(t, producer, control.Action{Kind: control.SetBanner, Text: "Questions"})
+	for _, step := range []struct {
+		subject, expected string
+		action            control.Action
+	}{
+		{"removed", "removed", control.Action{Kind: control.RevokeSubject, Text: "removed"}},
+		{"viewer", "The meeting has ended", control.Action{Kind: control.EndMeeting}},
+	} {
+		link := issueLink(t, cluster, auth.Claims{Subject: step.subject, Role: auth.Attendee})
+		viewer := browser.openPage(link)
+		viewer.click("#join")
+		viewer.waitForText("#banner", "Questions")
+		viewer.run(chromedp.KeyEvent("m"), chromedp.Reload())
+		viewer.waitForText("#banner", "Questions")
+		viewer.waitForTrue(`document.querySelector("#mute").ariaPressed === "true" && probe.output.node.gain.value === 0`)
+		viewer.run(chromedp.KeyEvent("f"))
+		viewer.waitForTrue("document.fullscreenElement")
+		submitAction(t, producer, step.action)
+		viewer.waitForText("#slate", step.expected)
+		viewer.waitForTrue(`document.querySelector("#banner").hidden && !document.fullscreenElement`)
+		late := browser.openPage(link)
+		late.waitForText("#slate", step.expected)
+		late.checkTrue(`document.querySelector("#join").hidden`)
+	}
+}
+
+func TestPageWithoutAServerNamesTheCauseAndClaimsNoSource(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	viewer := startBrowser(t).openPage(issueLink(t, cluster, viewerClaims))
+	viewer.click("#join")
+	viewer.waitForText("#source", "Receiving from a server")
+	cluster.Processes[0].Kill()
+	viewer.waitForText("#slate", "No server in europe answers")
+	viewer.checkTrue(`document.querySelector("#source").hidden`)
+	viewer.execute(`Object.defineProperty(navigator, "onLine", {value: false})`)
+	viewer.waitForText("#slate", "This device has no network connection")
 }

@@ -11,6 +11,7 @@ const maxRetryDelayMs = 4000;
 
 /** @type {[RegExp, string][]} What users are told instead of the relay's and the browsers' messages. */
 const explanations = [
+  [/token is for (the )?meeting/, "This link is for another meeting than the current one. Open the link of your latest invitation, or ask the meeting's organizer for one."],
   [/token has expired/, "This link has expired. Ask the meeting's organizer for a new one."],
   [/token (is malformed|is truncated|is \d+ bytes|signature is invalid)/,
     "This link is incomplete or no longer valid. Copy the whole link from your invitation, or ask the meeting's organizer for a new one."],

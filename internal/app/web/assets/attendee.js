@@ -2,7 +2,7 @@
 // Where neither works, it plays from a server by WHEP.
 
 import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, RequestError, retry, token } from "./api.js";
-import { AttendeeView, showSlate } from "./attendee_view.js";
+import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { watchMeeting } from "./backup.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
@@ -30,6 +30,8 @@ const quotedLink = `"${location.origin}/#token=${token}"`;
  * @property {number} speaker_port
  * @property {number} protocol_version
  * @property {boolean} [is_server_only]
+ * @property {string} [refusal] Why the token is admitted nowhere else.
+ * @property {boolean} [has_ended]
  */
 
 /** @typedef {(sharing?: SharingControl) => Promise<string>} AgentOpener Moves to the agent's page and returns "", or returns why it cannot. */
@@ -157,12 +159,15 @@ async function startPage() {
   if (location.pathname === "/speak") return startSpeaking();
   /** @type {Meeting} */
   const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showDelay)).body;
+  if (meeting.refusal && meeting.role === "attendee") throw new Error(meeting.refusal);
   document.title = meeting.name;
   setText("title", meeting.name);
   if (meeting.is_agent) return watchThroughAgent(meeting);
   getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;
   setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");
   if (meeting.role === "operator") return showOperatorInstructions();
+  // A speaker may still have a recording to deliver.
+  if (meeting.has_ended && meeting.role !== "speaker") return showEnd();
   const region = selectRegion(meeting.regions, meeting.region);
   /** @type {AgentOpener} */
   const openAgent = async (sharing) => {

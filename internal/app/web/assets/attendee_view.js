@@ -1,8 +1,11 @@
 // Draws the attendee page and handles its controls.
 
 import { bindButton, getElement, setPill, setText, setVisible } from "./dom.js";
+import { tabStorage } from "./storage.js";
 import { getSpeakerName } from "./tile.js";
 
+const volumeKey = "volume";
+const mutedKey = "is_muted";
 const renderIntervalMs = 200;
 // A talking speaker's picture may lag by a key frame interval before it counts as missing.
 const pictureTimeoutMs = 4000;
@@ -45,6 +48,18 @@ export function showSlate(title, detail = "", isBusy = false) {
   setText("slate-title", title);
   setText("slate-detail", detail);
   setVisible("slate-spinner", isBusy);
+}
+
+/** Hides what belongs to a running meeting. That includes the control that leaves full screen. */
+function hideMeeting() {
+  for (const id of ["footer", "start-sound", "notice", "banner"]) setVisible(id, false);
+  if (document.fullscreenElement) document.exitFullscreen().catch(() => {}); // An earlier call is leaving it.
+}
+
+export function showEnd() {
+  hideMeeting();
+  setPill("phase", "Ended", "neutral");
+  showSlate("The meeting has ended", "Thank you for attending. You can close this page.");
 }
 
 export class AttendeeView {
@@ -93,7 +108,8 @@ export class AttendeeView {
   close() {
     clearInterval(this.#timer);
     this.#hideSource();
-    for (const id of ["footer", "start-sound", "notice", "phase"]) setVisible(id, false);
+    hideMeeting();
+    setVisible("phase", false);
   }
 
   #bindControls() {
@@ -101,11 +117,15 @@ export class AttendeeView {
     const muteButton = getElement("mute", HTMLButtonElement);
     /** @param {boolean} isMuted */
     const applyVolume = (isMuted) => {
+      if (muteButton.ariaPressed !== String(isMuted)) tabStorage.setItem(mutedKey, String(isMuted));
       muteButton.ariaPressed = String(isMuted);
       this.#volume = isMuted ? 0 : slider.valueAsNumber;
       this.#player?.setVolume(this.#volume);
     };
+    slider.value = tabStorage.getItem(volumeKey) ?? "1";
+    applyVolume(tabStorage.getItem(mutedKey) === "true");
     slider.addEventListener("input", () => applyVolume(false));
+    slider.addEventListener("change", () => tabStorage.setItem(volumeKey, slider.value));
     bindButton("mute", () => applyVolume(muteButton.ariaPressed !== "true"), "m");
     bindButton("start-sound", () => this.#player?.startSound());
     bindButton("fullscreen", () => (document.fullscreenElement ? document.exitFullscreen() : getElement("screen", HTMLElement).requestFullscreen()), "f");
@@ -119,14 +139,14 @@ export class AttendeeView {
     const hasSpeaker = this.#renderTiles(source, phase === "live");
     setText("banner", source.meeting?.banner ?? "");
     setText("source", source.description);
-    setVisible("footer", phase !== "ended");
+    setVisible("footer", true);
     if (phase === "ended") {
-      setPill("phase", "Ended", "neutral");
-      showSlate("The meeting has ended", "Thank you for attending. You can close this page.");
+      showEnd();
     } else if (source.interruption || !phase) {
       setPill("phase", phase ? "Reconnecting" : "Connecting", "warning");
+      const cause = navigator.onLine || !source.interruption ? source.interruption : "This device has no network connection.";
       // Media can outlast the event stream.
-      showSlate(hasSpeaker ? "" : phase ? "Reconnecting" : "Connecting", source.interruption, true);
+      showSlate(hasSpeaker ? "" : phase ? "Reconnecting" : "Connecting", cause, true);
     } else if (phase === "waiting") {
       setPill("phase", "Starting soon", "neutral");
       showSlate("The meeting will start soon", "Keep this page open. It starts playing by itself.");

@@ -12,7 +12,7 @@ const trafficWindowMs = 3000;
 const leaveTimeoutMs = 1000;
 /** @type {Record<string, string>} */
 const waitMessages = {
-  queue: "Many are joining at once. This page starts playing by itself.",
+  queue: "The server has not admitted this page yet. This page starts playing by itself.",
   egress_cap: "No colleague can supply this page, and the server has no budget for it. It starts playing by itself.",
 };
 
@@ -203,6 +203,7 @@ export class PeerSource {
     const earlier = this.#samples[0].status;
     const peerBytes = status.peer_bytes - earlier.peer_bytes;
     const percent = Math.round((100 * peerBytes) / Math.max(peerBytes + status.server_bytes - earlier.server_bytes, 1));
+    if (percent === 0 && status.state !== "joined") return "";
     const receiving = percent > 0 ? `${percent}% received from colleagues` : `Receiving from a server in ${this.#regionName}`;
     const count = status.consumer_count;
     return count > 0 ? `${receiving}, sharing with ${count} ${count === 1 ? "colleague" : "colleagues"}` : receiving;

@@ -18,5 +18,6 @@ reported with 58%, since the first 3 s of each session are not counted. Audio th
 
 **Cost.** One read of ICE statistics for each viewer and second. Time in which the previous server had no media can count as missed twice.
 
-**Open.** Lost video is not deducted, because receiver reports count packets and not undecodable frames. Another WHEP player sends no `outage_ms`,
-so `TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer` is expected to fail.
+**Second fix.** Lost video, discarded audio and another player's outage leave no evidence on a server, so no deduction could make these figures true. WHEP viewers, also
+those of an agent, now have their own shares, named as sent, and are no part of the on-time shares. Stored counts are a JSON array, so earlier reports open
+unchanged. The metrics keep the sum of both, so that their alert covers everybody. `TestWHEPViewersOfAServerAndOfAnAgentCountAsSentAndNotAsPlayed` tests it.

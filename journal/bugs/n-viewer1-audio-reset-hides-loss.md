@@ -13,4 +13,4 @@ or when the total falls by over 25 packets. It then counts from the new total.
 
 **Cost.** A lost report can resemble a restart, which counts up to one report interval's loss twice.
 
-**Open, under n-tools8.** No receiver report names the audio that a reset discards, or the packets lost between the last report and the reset.
+**Limit.** No receiver report names the audio that a reset discards, or the packets lost between the last report and the reset.

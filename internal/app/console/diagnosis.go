@@ -48,9 +48,13 @@ func (console *Console) diagnoseDevice(device *cell.Device) Diagnosis {
 	if device.WaitReason != wire.NotWaiting {
 		qualities[0] = "no media"
 	}
+	outcome := "on time"
+	if device.UsesWHEP {
+		outcome = "sent"
+	}
 	addShare := func(name string, onTime, owed uint64) {
 		if owed > 0 {
-			qualities = append(qualities, fmt.Sprintf("%s %d%% on time", name, 100*onTime/owed))
+			qualities = append(qualities, fmt.Sprintf("%s %d%% %s", name, 100*onTime/owed, outcome))
 		}
 	}
 	addShare("audio", recent.AudioOnTimeChunks, recent.AudioOwedChunks)
@@ -74,6 +78,8 @@ func (console *Console) findCause(device *cell.Device, isOnTime bool) string {
 		return "The device's own connection sustains only " + levelTexts[device.MaxLevel] + "."
 	case device.Recent.AudioOwedChunks == 0 && device.Recent.PictureOwedMilliseconds == 0:
 		return "Nothing has been on air lately."
+	case isOnTime && device.UsesWHEP:
+		return "The media is sent in time. A WebRTC player does not report what it plays, so check the device's connection and browser."
 	case isOnTime:
 		return "None in the relay. Check the device's browser, processor load and speakers."
 	}

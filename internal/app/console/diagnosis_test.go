@@ -32,6 +32,7 @@ func TestDiagnosisNamesTheLikelyCause(t *testing.T) {
 		"sustains only audio":      {},
 		"Nothing has been on air":  {Level: full, MaxLevel: full},
 		"None in the relay":        {Level: full, MaxLevel: full, Recent: whole, Site: "berlin"},
+		"does not report what":     {Level: full, MaxLevel: full, Recent: whole, UsesWHEP: true},
 		"Berlin is at the cap":     {Level: full, MaxLevel: full, Recent: lossy, Site: "berlin"},
 		"Packets are lost or late": {Level: full, MaxLevel: full, Recent: lossy, Site: "paris"},
 	} {

@@ -46,6 +46,11 @@ func (counter *countingPlayer) TakeLoss(kind media.Kind) bool {
 	return buffering != nil && buffering.TakeLoss(kind)
 }
 
+func (counter *countingPlayer) IsForwarding() bool {
+	forwarder, canForward := counter.findBufferingPlayer().(playout.ForwardingPlayer)
+	return canForward && forwarder.IsForwarding()
+}
+
 func (counter *countingPlayer) NoteAudioArrival(now clock.Instant, stream media.StreamID, chunkCounter uint32) {
 	for _, player := range counter.players {
 		player.NoteAudioArrival(now, stream, chunkCounter)

@@ -138,9 +138,9 @@ func collectAudience(sink metricSink, sites []cell.SiteStatistics) {
 	}
 	sink.putGauge("attendees_limited_by_cap", "Attendees that get less than their links sustain, since the cap has no room.", float64(total.CapLimitedCount))
 	sink.putCounter("delivered_bytes_total", "Payload that attendees report as played on time.", total.DeliveredBytes)
-	played := &total.Playout
+	played := total.SumDelivery()
 	sink.putCounters("due_chunks_total", "Chunks that attendees were owed.", "kind", map[string]uint64{"audio": played.AudioOwedChunks})
-	sink.putCounters("on_time_chunks_total", "Chunks that attendees played on time.", "kind", map[string]uint64{"audio": played.AudioOnTimeChunks})
+	sink.putCounters("on_time_chunks_total", "Chunks that attendees played on time, or were sent in time by WHEP.", "kind", map[string]uint64{"audio": played.AudioOnTimeChunks})
 	sink.putCounters("picture_seconds_total", "Time in which attendees were owed the picture, had it, and had it as main video.", "state",
 		map[string]uint64{
 			"owed": played.PictureOwedMilliseconds / 1000, "on_time": played.PictureOnTimeMilliseconds / 1000,

@@ -116,9 +116,10 @@ func findSiteProblems(first, last *mediaSample) (problems []Problem) {
 			problems = append(problems, newProblem(SitePeersBlocked, name,
 				"%s: %d of %d attendees reach no peer, %d of them for lack of UDP.", name, count, total, site.AttendeeCounts[cell.UDPBlocked]))
 		}
-		earlier := first.sites[key].Playout
-		owedTime := float64(site.Playout.PictureOwedMilliseconds - earlier.PictureOwedMilliseconds)
-		reducedShare := (owedTime - float64(site.Playout.MainOnTimeMilliseconds-earlier.MainOnTimeMilliseconds)) / max(owedTime, 1)
+		earlierSite := first.sites[key]
+		earlier, current := earlierSite.SumDelivery(), site.SumDelivery()
+		owedTime := float64(current.PictureOwedMilliseconds - earlier.PictureOwedMilliseconds)
+		reducedShare := (owedTime - float64(current.MainOnTimeMilliseconds-earlier.MainOnTimeMilliseconds)) / max(owedTime, 1)
 		if isAffected(reducedShare * float64(total)) {
 			problems = append(problems, newProblem(SiteVideoReduced, name, "%s: %d attendees lack main video %.0f%% of the time.", name, total, 100*reducedShare))
 		}

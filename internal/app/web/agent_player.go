@@ -35,6 +35,11 @@ func (player *AgentPlayer) GetAudioLead() time.Duration {
 // TakeLoss implements playout.BufferingPlayer.
 func (player *AgentPlayer) TakeLoss(kind media.Kind) bool { return player.pages.TakeLoss(kind) }
 
+// IsForwarding implements playout.ForwardingPlayer.
+func (player *AgentPlayer) IsForwarding() bool {
+	return player.HasViewers() && !player.pages.HasPages()
+}
+
 // CloseViewers disconnects all pages and WHEP viewers.
 func (player *AgentPlayer) CloseViewers() {
 	player.pages.ClosePages()

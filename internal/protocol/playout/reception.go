@@ -18,6 +18,12 @@ const (
 	suspendThreshold = 2 * time.Second
 )
 
+// ForwardingPlayer is a player that may only send the frames on, and then does not know whether they are played.
+type ForwardingPlayer interface {
+	media.Player
+	IsForwarding() bool
+}
+
 // receptionLog counts the frames played on time by the second of their capture, in region time. It does not
 // count misses: only a server knows what was owed in a second from which nothing arrived.
 type receptionLog struct {
@@ -108,7 +114,8 @@ func (playout *Playout) GetReception(now clock.Instant) wire.Reception {
 	for index := range seconds {
 		seconds[index].IsStarting = log.firstSecond+int64(index) < log.videoSecond
 	}
-	return wire.Reception{ClockID: log.region.ID, FirstSecond: log.firstSecond, Seconds: seconds}
+	forwarder, canForward := playout.player.(ForwardingPlayer)
+	return wire.Reception{ClockID: log.region.ID, FirstSecond: log.firstSecond, Seconds: seconds, IsForwarded: canForward && forwarder.IsForwarding()}
 }
 
 // ConfirmReception tells that a cell has received the result of the last GetReception, if that was called at reportTime.

@@ -39,10 +39,19 @@ type Reception struct {
 	FirstSecond int64
 	Seconds     []PlayedSecond
 	Peering     Peering
+	// IsForwarded is true if Seconds were sent on to a WHEP player, which does not say what it has played.
+	IsForwarded bool
 }
 
+// forwardedFlag is Reception.IsForwarded in the byte of Reception.Peering.
+const forwardedFlag = 0x80
+
 func appendReception(buffer []byte, reception *Reception) []byte {
-	buffer = append(buffer, byte(reception.Peering), byte(len(reception.Seconds)))
+	flags := byte(reception.Peering)
+	if reception.IsForwarded {
+		flags |= forwardedFlag
+	}
+	buffer = append(buffer, flags, byte(len(reception.Seconds)))
 	if len(reception.Seconds) == 0 {
 		return buffer
 	}
@@ -57,7 +66,8 @@ func appendReception(buffer []byte, reception *Reception) []byte {
 }
 
 func readReception(reader *binenc.Reader) Reception {
-	reception := Reception{Peering: min(Peering(reader.ReadUint8()), Unreachable)}
+	flags := reader.ReadUint8()
+	reception := Reception{Peering: min(Peering(flags&^forwardedFlag), Unreachable), IsForwarded: flags&forwardedFlag != 0}
 	secondCount := min(reader.ReadUint8(), MaxReceptionSeconds)
 	if secondCount == 0 {
 		return reception

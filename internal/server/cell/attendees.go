@@ -36,6 +36,8 @@ type presence struct {
 	cursor  owed.Cursor
 	recent  recentCounts
 	peering wire.Peering
+	// usesWHEP is the last wire.Reception.IsForwarded.
+	usesWHEP bool
 	// hasLeft is true from a Goodbye until the next Join.
 	hasLeft bool
 	// isPage and hidesAddress are from the last Join.
@@ -61,7 +63,14 @@ func (audience *audience) noteReport(attendee *client, join *wire.Join, report *
 	if attendee.site != nil {
 		attendee.presence.expiry, attendee.presence.peering = audience.now.Add(audienceTimeout), report.Reception.Peering
 		counts := audience.owed.CountReception(&attendee.presence.cursor, &report.Reception)
-		attendee.site.Playout.Add(counts)
+		if len(report.Reception.Seconds) > 0 {
+			attendee.presence.usesWHEP = report.Reception.IsForwarded
+		}
+		if attendee.presence.usesWHEP {
+			attendee.site.Sent.Add(counts)
+		} else {
+			attendee.site.Playout.Add(counts)
+		}
 		attendee.presence.recent.addCounts(audience.now, counts)
 	}
 }

@@ -45,6 +45,8 @@ type Device struct {
 	// Suppliers has the subjects of the attendees that feed the device.
 	Suppliers   []string
 	IsServerFed bool
+	// UsesWHEP is true if Recent counts what was sent to a WHEP player.
+	UsesWHEP bool
 }
 
 // IsLimitedByCap reports whether the device gets less than its link sustains, since neither peers nor the budget can supply more.
@@ -54,7 +56,7 @@ func (device *Device) IsLimitedByCap() bool {
 
 // getDevice omits Recent and the suppliers.
 func (audience *audience) getDevice(attendee *client) Device {
-	device := Device{Site: attendee.site.Name, Sharing: attendee.getSharing(), WaitReason: wire.QueueWait}
+	device := Device{Site: attendee.site.Name, Sharing: attendee.getSharing(), WaitReason: wire.QueueWait, UsesWHEP: attendee.presence.usesWHEP}
 	if member := attendee.member; member != nil {
 		device.Level, device.MaxLevel, device.WaitReason = member.GetLevel(), member.GetMaxLevel(), audience.tracker.GetWaitReason(member)
 	}
@@ -62,7 +64,7 @@ func (audience *audience) getDevice(attendee *client) Device {
 }
 
 func (viewer *Viewer) getDevice() Device {
-	return Device{Site: viewer.site.Name, Sharing: NoAgent, Level: viewer.level, MaxLevel: viewer.maxLevel, IsServerFed: true}
+	return Device{Site: viewer.site.Name, Sharing: NoAgent, Level: viewer.level, MaxLevel: viewer.maxLevel, IsServerFed: true, UsesWHEP: true}
 }
 
 // ListDevices returns the present devices of the person with subject.

@@ -67,6 +67,8 @@ type SiteStatistics struct {
 	// The other fields are totals since the cell's start. Attendees report what they have played.
 	DeliveredBytes, EgressBytes, Refusals uint64
 	Playout                               owed.Counts
+	// Sent takes the place of Playout for WHEP viewers. Its on-time counts are what was sent in time, and bound what was played.
+	Sent owed.Counts
 }
 
 // Add adds the figures of other to site.
@@ -79,6 +81,14 @@ func (site *SiteStatistics) Add(other *SiteStatistics) {
 	site.EgressBytes += other.EgressBytes
 	site.Refusals += other.Refusals
 	site.Playout.Add(other.Playout)
+	site.Sent.Add(other.Sent)
+}
+
+// SumDelivery returns the sum of Playout and Sent.
+func (site *SiteStatistics) SumDelivery() owed.Counts {
+	sum := site.Playout
+	sum.Add(site.Sent)
+	return sum
 }
 
 // GetAttendeeCount returns the sum of AttendeeCounts.

@@ -44,6 +44,6 @@ func (viewers *viewerSet) addViewerReception(viewer *Viewer, reception wire.Rece
 	counts := viewers.audience.owed.CountReception(&viewer.cursor, &reception)
 	lostCount := min(viewer.lostAudioCount, counts.AudioOnTimeChunks)
 	viewer.lostAudioCount, counts.AudioOnTimeChunks = viewer.lostAudioCount-lostCount, counts.AudioOnTimeChunks-lostCount
-	viewer.site.Playout.Add(counts)
+	viewer.site.Sent.Add(counts)
 	viewer.recent.addCounts(viewers.now, counts)
 }

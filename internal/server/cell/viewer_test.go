@@ -8,7 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/server/cell"
-	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/server/owed"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -25,7 +25,7 @@ func TestAudioFromBeforeAViewersAdmissionIsNotCountedAsMissed(t *testing.T) {
 		testutil.CheckNoError(t, err)
 	})
 	meeting.RunFor(6 * time.Second)
-	played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
+	played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Sent
 	if played.AudioOwedChunks == 0 || played.AudioOnTimeChunks != played.AudioOwedChunks {
 		t.Errorf("%d of %d due audio chunks were on time, expected all and more than 0", played.AudioOnTimeChunks, played.AudioOwedChunks)
 	}
@@ -48,15 +48,15 @@ func TestSilenceOfAViewerCountsAsMissedOnceItAnswers(t *testing.T) {
 			server.Cells[0].CountViewerOutage(meeting.Now, viewer)
 		}
 		viewer.SetSilent(meeting.Now, index%2 == 0)
-		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
+		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Sent
 		if missedSeconds := (played.AudioOwedChunks - played.AudioOnTimeChunks + 25) / 50; missedSeconds < expectedSeconds || missedSeconds > expectedSeconds*11/10 {
 			t.Errorf("after step %d, counts are %+v, expected %d s of missed audio", index, played, expectedSeconds)
 		}
 	}
 }
 
-func TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-tools8")
+// No server learns of this viewer's outage.
+func TestViewerThatReturnsToAnotherServerHasNothingCountedAsPlayed(t *testing.T) {
 	meeting, _ := startClients(t, 0)
 	for index, server := range meeting.Servers {
 		var viewer *cell.Viewer
@@ -72,13 +72,10 @@ func TestSilenceOfAViewerCountsAsMissedOnceItReturnsToAnotherServer(t *testing.T
 			server.Cells[0].RemoveViewer(meeting.Now, viewer)
 		}
 	}
-	var missedCount uint64
-	for _, server := range meeting.Servers {
-		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
-		missedCount += played.AudioOwedChunks - played.AudioOnTimeChunks
-	}
-	if missedCount < 450 {
-		t.Errorf("an outage of 10 s counts as %d missed audio chunks, expected at least 450", missedCount)
+	for index, server := range meeting.Servers {
+		if site := server.Cells[0].GetStatistics(meeting.Now).Sites[0]; site.Playout != (owed.Counts{}) || site.Sent.AudioOnTimeChunks == 0 {
+			t.Errorf("server %d counts %+v as played and %+v as sent, expected only sent media", index, site.Playout, site.Sent)
+		}
 	}
 }
 
@@ -96,7 +93,7 @@ func TestOutageAndLossThatAViewerReportsCountAsMissed(t *testing.T) {
 	})
 	countMissedChunks := func() uint64 {
 		meeting.RunFor(10 * time.Second)
-		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Playout
+		played := server.Cells[0].GetStatistics(meeting.Now).Sites[0].Sent
 		return played.AudioOwedChunks - played.AudioOnTimeChunks
 	}
 	outageCount := countMissedChunks()

@@ -65,6 +65,34 @@ func TestPersonWithoutTheAgentCountsOnceAndWhileWaiting(t *testing.T) {
 	}
 }
 
+func TestWHEPViewersOfAServerAndOfAnAgentCountAsSentAndNotAsPlayed(t *testing.T) {
+	runInParallel(t)
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	agent, link, err := cluster.StartAttendee(t.Context(), "attendee", 0, daemon.AttendeeOptions{}, quietLogger)
+	testutil.CheckNoError(t, err)
+	t.Cleanup(agent.Stop)
+	browser := startBrowser(t)
+	browser.openPage(link, withoutWebCodecs).waitForText("#phase", "Live")
+	direct := browser.openPage(issueLink(t, cluster, viewerClaims), withoutWebCodecs)
+	direct.click("#join")
+	direct.waitForText("#phase", "Live")
+	startClipSpeaker(t, cluster)
+	client := newProducerClient(t, cluster)
+	for _, query := range []string{"attendee", viewerClaims.Subject} {
+		waitUntil(t, func() error {
+			matches, err := client.FindParticipants(t.Context(), query)
+			if description := fmt.Sprintf("%+v", matches); err == nil && !strings.Contains(description, "% sent") {
+				err = fmt.Errorf("the matches of %q are %s, expected a share that was sent", query, description)
+			}
+			return err
+		})
+	}
+	browser.openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims))).waitForTrue(`/Audio on time\s+–\s+.*% sent/.test(document.querySelector("#tiles").innerText)`)
+	if total := waitForReport(t, client, 0).Total; total.AudioOnTime != nil || total.VideoOnTime != nil || total.WHEPAudioSent == nil {
+		t.Errorf("the report's total is %+v, expected a sent share and no on-time share", total)
+	}
+}
+
 func TestFFmpegSpeakersWhoTakeTurnsHaveAllAudioOnTime(t *testing.T) {
 	runInParallel(t)
 	requireWHIPMuxer(t)

@@ -28,6 +28,11 @@ const (
 	PictureOwed
 	PictureOnTime
 	MainOwedMilliseconds
+	// The WHEP counts are 0 in a Part that was stored without them. Its other counts then include those viewers.
+	WHEPAudioOwedChunks
+	WHEPAudioSentChunks
+	WHEPPictureOwedMilliseconds
+	WHEPPictureSentMilliseconds
 	countsLength
 )
 
@@ -46,6 +51,14 @@ func convertPlayout(played owed.Counts) Counts {
 		AudioOwedChunks: played.AudioOwedChunks, AudioOnTimeChunks: played.AudioOnTimeChunks,
 		PictureOwed: played.PictureOwedMilliseconds, PictureOnTime: played.PictureOnTimeMilliseconds,
 		MainOwedMilliseconds: played.PictureOwedMilliseconds, MainMissedMilliseconds: played.PictureOwedMilliseconds - played.MainOnTimeMilliseconds,
+	}
+}
+
+func convertSent(sent owed.Counts) Counts {
+	return Counts{
+		WHEPAudioOwedChunks: sent.AudioOwedChunks, WHEPAudioSentChunks: sent.AudioOnTimeChunks,
+		WHEPPictureOwedMilliseconds: sent.PictureOwedMilliseconds, WHEPPictureSentMilliseconds: sent.PictureOnTimeMilliseconds,
+		MainOwedMilliseconds: sent.PictureOwedMilliseconds, MainMissedMilliseconds: sent.PictureOwedMilliseconds - sent.MainOnTimeMilliseconds,
 	}
 }
 
@@ -69,6 +82,9 @@ type Figures struct {
 	// VideoOnTime is the share of the owed time with the active speaker's picture, and ReducedShare that without main video.
 	VideoOnTime  *float64 `json:"video_on_time"`
 	ReducedShare *float64 `json:"reduced_share"`
+	// AudioOnTime and VideoOnTime omit WHEP viewers, who do not report what they play. These are the shares that they were sent.
+	WHEPAudioSent *float64 `json:"whep_audio_sent"`
+	WHEPVideoSent *float64 `json:"whep_video_sent"`
 	// RefusalRate is per second.
 	RefusalRate float64 `json:"refusal_rate"`
 }
@@ -87,6 +103,7 @@ func (counts *Counts) GetFigures(seconds int64) Figures {
 		DeliveredRate: math.Round(getRate(8 * counts[DeliveredBytes])), EgressRate: math.Round(getRate(8 * counts[EgressBytes])),
 		EgressShare: getShare(EgressBytes, DeliveredBytes), ReducedShare: getShare(MainMissedMilliseconds, MainOwedMilliseconds),
 		AudioOnTime: getShare(AudioOnTimeChunks, AudioOwedChunks), VideoOnTime: getShare(PictureOnTime, PictureOwed),
+		WHEPAudioSent: getShare(WHEPAudioSentChunks, WHEPAudioOwedChunks), WHEPVideoSent: getShare(WHEPPictureSentMilliseconds, WHEPPictureOwedMilliseconds),
 	}
 }
 

@@ -41,7 +41,7 @@ func (report *Report) writeSitesCSV(output io.Writer) error {
 	for _, index := range reasonColumns {
 		header = append(header, report.Reasons[index].Key)
 	}
-	records := [][]string{append(header, "warnings")}
+	records := [][]string{append(header, "warnings", "whep_audio_sent", "whep_video_sent")}
 	for _, row := range append([]Row{report.Total}, report.Rows...) {
 		scope, site, warnings := "region", "", ""
 		if row.Site != nil {
@@ -57,7 +57,7 @@ func (report *Report) writeSitesCSV(output io.Writer) error {
 		for _, index := range reasonColumns {
 			record = append(record, formatCount(row.ReasonCounts[index]))
 		}
-		records = append(records, append(record, warnings))
+		records = append(records, append(record, warnings, formatShare(row.WHEPAudioSent), formatShare(row.WHEPVideoSent)))
 	}
 	return csvtable.Write(output, records)
 }

@@ -1,6 +1,8 @@
 package statistics_test
 
 import (
+	"encoding/json"
+	"slices"
 	"strings"
 	"testing"
 
@@ -77,10 +79,22 @@ func TestPageThatNoCellFeedsIsPresentAndMissesWhatIsOwed(t *testing.T) {
 		t.Errorf("live audience before the start is %v, expected 2 without the agent", windows.GetPeople().CountBySharing())
 	}
 	server.isLive = true
-	server.addSeconds(15, bob)
-	// Bob plays 9 of 10 chunks in 15 s. Carl misses 10 in each second after his first 5.
-	if total := buildReport(server).Total; total.PeakCount != 2 || *total.AudioOnTime != 135.0/250 {
-		t.Errorf("total has a peak of %d and %v of its audio, expected 2 and %v", total.PeakCount, *total.AudioOnTime, 135.0/250)
+	server.addSeconds(14, bob)
+	server.counters.Sites[0].Sent.AudioOwedChunks, server.counters.Sites[0].Sent.AudioOnTimeChunks = 300, 300
+	server.addSeconds(1, bob)
+	// Bob plays 9 of 10 chunks in 15 s. Carl misses 10 in each second after his first 5, and other WHEP viewers were sent 300.
+	if total := buildReport(server).Total; total.PeakCount != 2 || *total.AudioOnTime != 135.0/150 || *total.WHEPAudioSent != 300.0/400 {
+		t.Errorf("total has a peak of %d, %v of its audio on time and %v sent, expected 2, 0.9 and 0.75", total.PeakCount, *total.AudioOnTime, *total.WHEPAudioSent)
+	}
+}
+
+func TestCountsStoredWithoutTheWHEPCountsKeepTheirFigures(t *testing.T) {
+	var counts statistics.Counts
+	if err := json.Unmarshal([]byte("[5,0,1000,100,0,200,150,4000,2000,4000]"), &counts); err != nil {
+		t.Fatal(err)
+	}
+	if figures := counts.GetFigures(1); *figures.AudioOnTime != 0.75 || *figures.VideoOnTime != 0.5 || figures.WHEPAudioSent != nil {
+		t.Errorf("figures are %+v, expected 0.75 of the audio and 0.5 of the video on time, and no WHEP share", figures)
 	}
 }
 
@@ -93,9 +107,8 @@ func TestBothFilesNameAMissingRegion(t *testing.T) {
 	withoutAudience.addSeconds(2)
 	for name := range statistics.GetCSVWriters() {
 		records := readCSV(t, buildReport(server, withoutAudience), name)
-		last := len(records[0]) - 1
-		warnings := records[1][last]
-		if records[0][last] != "warnings" || !strings.Contains(warnings, "asia") || strings.Contains(warnings, "oceania") {
+		warnings := records[1][slices.Index(records[0], "warnings")]
+		if !strings.Contains(warnings, "asia") || strings.Contains(warnings, "oceania") {
 			t.Errorf("%s starts with %q, expected a warning about asia alone", name, records[:2])
 		}
 	}

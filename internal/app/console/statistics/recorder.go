@@ -112,6 +112,7 @@ func sumCells(cells []cell.Statistics) (sum Windows) {
 	for _, shard := range cells {
 		for _, site := range shard.Sites {
 			counts := convertPlayout(site.Playout)
+			counts.Add(convertSent(site.Sent))
 			counts[DeliveredBytes] = site.DeliveredBytes
 			sum.Total.Counts.Add(counts)
 			counts[EgressBytes], counts[Refusals] = site.EgressBytes, site.Refusals
@@ -159,7 +160,7 @@ func mergeDevices(sample *Sample) (people, unserved []cell.Attendee) {
 func (recorder *Recorder) addUnservedPages(sample *Sample, pages []cell.Attendee, growth *Windows) {
 	var missed Counts
 	if len(sample.Cells) > 0 {
-		total := convertPlayout(sample.Cells[0].OwedToEach)
+		total := convertSent(sample.Cells[0].OwedToEach)
 		missed, recorder.previousOwed = total.getGrowthSince(recorder.previousOwed), total
 	}
 	previous := recorder.unservedSeconds

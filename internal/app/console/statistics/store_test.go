@@ -80,7 +80,7 @@ func TestVersion1OpensWholeAndSurvivesACopy(t *testing.T) {
 	for _, store := range []*statistics.Store{original, copied} {
 		report := loadReport(store)
 		actual := readCSV(t, report, "sites.csv")[1]
-		if !slices.Equal(actual[:len(expected)], expected) || !strings.Contains(actual[len(actual)-1], "lacks the producers' actions") {
+		if !slices.Equal(actual[:len(expected)], expected) || !strings.Contains(actual[len(expected)+1], "lacks the producers' actions") {
 			t.Errorf("total is %q, expected %q and a warning about the actions", actual, expected)
 		}
 		if len(report.Attendees) != 2 || report.Attendees[0].Seconds != 3 || report.Attendees[1].SupplyingSeconds != 3 {

@@ -65,7 +65,7 @@ function listProblems(region) {
 
 /** @param {ScopeState} scope */
 function hasProblem(scope) {
-  return scope.refusal_rate > 0 || [figures.describeAudio, figures.describeVideo, figures.describeReduced].some((describe) => describe(scope).tone);
+  return scope.refusal_rate > 0 || [figures.describeAudio, figures.describeVideo, figures.describeSent, figures.describeReduced].some((describe) => describe(scope).tone);
 }
 
 /** The part of the page that shows the figures of the last seconds, and their history. */
@@ -138,8 +138,8 @@ export class StatisticsPanel {
     renderTiles([
       { title: "Audience", value: { text: formatCount(total.attendee_count) }, detail: `${formatCount(total.sharing_counts[0])} can share` },
       { title: "Server egress", value: { text: formatRate(total.egress_rate), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, this.control.session.cap_share) },
-      { title: "Audio on time", value: figures.describeAudio(total), detail: "Of what was owed in the last 5 s" },
-      { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video` },
+      { title: "Audio on time", value: figures.describeAudio(total), detail: `Of what was owed in the last 5 s${figures.formatSentDetail(total.whep_audio_sent)}` },
+      { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video${figures.formatSentDetail(total.whep_video_sent)}` },
       { title: "Refusals", value: { text: `${formatCount(total.refusal_rate)}/s`, tone: total.refusal_rate > 0 ? "warning" : "" }, detail: "Rescues and viewers not served" },
       { title: "Recording", value: recording, detail: `${servers.filter((server) => server.recording.health === "healthy").length} of ${servers.length} disks healthy` },
     ]);
@@ -220,6 +220,7 @@ export class StatisticsPanel {
 const qualityColumns = [
   { title: "Audio", getContent: figures.describeAudio },
   { title: "Video", getContent: figures.describeVideo },
+  { title: "WHEP sent", getContent: figures.describeSent },
   { title: "Reduced", getContent: figures.describeReduced },
   { title: "Refusals/s", getContent: (scope) => ({ text: formatCount(scope.refusal_rate), tone: scope.refusal_rate > 0 ? "warning" : "" }) },
 ];

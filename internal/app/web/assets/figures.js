@@ -9,6 +9,8 @@
  * @property {number | null} egress_share
  * @property {number | null} audio_on_time
  * @property {number | null} video_on_time
+ * @property {number | null} whep_audio_sent
+ * @property {number | null} whep_video_sent
  * @property {number | null} reduced_share
  * @property {number} refusal_rate
  *
@@ -69,6 +71,23 @@ export const describeAudio = (figures) => describeOnTime(figures.audio_on_time, 
 
 /** @param {Figures} figures */
 export const describeVideo = (figures) => describeOnTime(figures.video_on_time, 0.99, 0.95);
+
+/**
+ * Returns the shares of audio and video that were sent to WHEP viewers, with the worse of their tones.
+ * @param {Figures} figures
+ * @returns {Value}
+ */
+export function describeSent(figures) {
+  const values = [describeOnTime(figures.whep_audio_sent, 0.999, 0.99), describeOnTime(figures.whep_video_sent, 0.99, 0.95)];
+  const text = figures.whep_audio_sent === null && figures.whep_video_sent === null ? "–" : values.map((value) => value.text).join(", ");
+  return { text, tone: values.some(({ tone }) => tone === "bad") ? "bad" : values[0].tone || values[1].tone };
+}
+
+/**
+ * Returns the end of a tile's detail for a share that was sent to WHEP viewers.
+ * @param {number | null} share
+ */
+export const formatSentDetail = (share) => (share === null ? "" : `. WHEP viewers: ${formatShare(share, 2)} sent`);
 
 /**
  * @param {Figures} figures

@@ -28,8 +28,8 @@ function renderTotals({ total, cap_share, reasons }) {
   renderTiles([
     { title: "People", value: { text: formatCount(total.person_count) }, detail: `Peak audience ${formatCount(total.peak_count)}` },
     { title: "Server egress", value: { text: formatWithPrefix(total.egress_bytes, "B"), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, cap_share) },
-    { title: "Audio on time", value: figures.describeAudio(total), detail: `${formatWithPrefix(total.delivered_bytes, "B")} of media delivered` },
-    { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video` },
+    { title: "Audio on time", value: figures.describeAudio(total), detail: `${formatWithPrefix(total.delivered_bytes, "B")} of media delivered${figures.formatSentDetail(total.whep_audio_sent)}` },
+    { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video${figures.formatSentDetail(total.whep_video_sent)}` },
     { title: "Refusals", value: { text: formatCount(total.refusal_count) }, detail: "Rescues and viewers not served" },
     { title: "Recording disks", value: { text: hasFault ? "Faults" : "No faults", tone: hasFault ? "warning" : "good" }, detail: "Slow or full, while live" },
   ]);
@@ -52,6 +52,7 @@ function renderScopes({ rows, reasons }) {
     { title: "Of delivered", getContent: (row) => formatShare(row.egress_share) },
     { title: "Audio", getContent: figures.describeAudio },
     { title: "Video", getContent: figures.describeVideo },
+    { title: "WHEP sent", getContent: figures.describeSent },
     { title: "Reduced", getContent: figures.describeReduced },
     { title: "Refusals", getContent: (row) => formatCount(row.refusal_count) },
     { title: "Shared", getContent: (row) => formatCount(row.reason_counts[reasons.findIndex((reason) => reason.key === "shared")]) },

@@ -24,7 +24,7 @@ const (
 	// the server gives no late chunks, and lowers no level.
 	badSecondLimit  = 4
 	lateSecondLimit = 3
-	// For keyFrameWaitSeconds after a change of the level, its video may be waiting for a key frame.
+	// For keyFrameWaitSeconds after a change of the level or a gap at the source, video may be waiting for a key frame.
 	keyFrameWaitSeconds = 3
 	// The next level is tried after linkHold, and after linkHoldFactor times as long each time it fails again within
 	// qualityMemory. supplierHold applies instead, and doubles, if the attendee's own link was not the cause.
@@ -213,10 +213,10 @@ func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level
 		dueCount, onTimeCount, lateCount = counts.MainDueCount, counts.MainOnTimeCount, counts.MainLateCount
 	}
 	governor.levelSeconds++
-	if level != governor.level {
+	totals, downlink := governor.mesh.GetCounters(), governor.mesh.GetDownlink()
+	if level != governor.level || totals.SourceWaits != governor.totals.SourceWaits && !governor.mesh.IsProcessorOverloaded() {
 		governor.level, governor.levelSeconds = level, 0
 	}
-	totals, downlink := governor.mesh.GetCounters(), governor.mesh.GetDownlink()
 	isBad := float64(onTimeCount)+lateCredit*float64(lateCount) < goodVideoShare*float64(dueCount) && governor.levelSeconds >= keyFrameWaitSeconds
 	governor.badSeconds = shiftSeconds(governor.badSeconds, isBad)
 	governor.lateSeconds = shiftSeconds(governor.lateSeconds, totals.LateChunks != governor.totals.LateChunks)

@@ -86,7 +86,7 @@ func (suppliers *supplierSet) failStripes(supplier *Supplier, stripes stripe.Mas
 func (suppliers *supplierSet) reportFaults() {
 	for index := range suppliers.store.Layout.GetCount() {
 		first := &suppliers.table.states[index]
-		if !first.isFaulty || suppliers.now.Sub(first.faultTime) < faultRetryInterval {
+		if !first.isFaulty || first.faultTime != 0 && suppliers.isFaultPending(first.faultTime) {
 			continue
 		}
 		isServerHeard := suppliers.server != nil && suppliers.now.Sub(suppliers.server.Link.LastReceive) < silenceTimeout

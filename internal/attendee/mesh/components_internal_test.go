@@ -50,3 +50,18 @@ func TestUplinkBooksOnlyBytesThatLeaveByTheirDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestRequestWindowClosesAfterOneTimeoutWithoutAnAnswer(t *testing.T) {
+	const timeout, allStripes = 100 * time.Millisecond, ^stripe.Mask(0)
+	var window requestWindow
+	now, video := clock.Instant(time.Second), stripe.GetMask(stripe.Fallback)
+	for index, step := range []struct{ requested, expected stripe.Mask }{
+		{video, allStripes}, {video, stripe.Manifests}, {stripe.Manifests, stripe.Manifests}, {stripe.Manifests, 0},
+	} {
+		window.addRequest(now, step.requested)
+		now = now.Add(timeout / 2)
+		if open := window.getOpenStripes(now, timeout); open != step.expected {
+			t.Errorf("the open stripes are %b after request %d, expected %b", open, index, step.expected)
+		}
+	}
+}

@@ -59,8 +59,10 @@ type Consumer struct {
 	link peerlink.Link
 	// allowed comes from tickets. shed holds the stripes that this attendee has withdrawn.
 	granted, allowed, shed stripe.Mask
-	height                 uint8
-	needsMaps, isClosed    bool
+	// inherited is that of the last Offer.
+	inherited           stripe.Mask
+	height              uint8
+	needsMaps, isClosed bool
 	// isLocal is true for a neighbor in the same site.
 	isLocal      bool
 	train        peerlink.FlightReceiver
@@ -233,7 +235,7 @@ func (consumers *consumerSet) handleDemand(consumer *Consumer, demand wire.Deman
 		consumer.height = height
 		consumers.setGranted(consumer, granted)
 	}
-	if demand.NeedsOffer || granted != demand.Stripes {
+	if demand.NeedsOffer || granted != demand.Stripes || consumer.inherited != 0 {
 		consumers.sendOffer(consumer)
 	}
 	if added&stripe.Manifests != 0 {
@@ -250,9 +252,10 @@ func (consumers *consumerSet) handleDemand(consumer *Consumer, demand wire.Deman
 }
 
 func (consumers *consumerSet) sendOffer(consumer *Consumer) {
+	consumer.inherited = consumers.upstream.getInheritedStarvation() & consumer.granted
 	peerlink.Send(consumers.sender, &consumer.link, wire.Offer{
-		Granted: consumer.granted, Shed: consumer.shed, Starving: consumers.starving & consumer.granted,
-		Inherited: consumers.upstream.getInheritedStarvation() & consumer.granted, HopCount: uint8(min(consumers.upstream.getHopCount(consumer.granted)+1, 255)),
+		Granted: consumer.granted, Shed: consumer.shed, Starving: consumers.starving & consumer.granted, Inherited: consumer.inherited,
+		HopCount: uint8(min(consumers.upstream.getHopCount(consumer.granted)+1, 255)),
 	})
 }
 
@@ -290,13 +293,15 @@ func (consumers *consumerSet) getSubtreeAllowance(stripes stripe.Mask) time.Dura
 	return levelAllowance * time.Duration(consumers.getHeight(stripes))
 }
 
-// announceStarvation tells the site's consumers of a starving stripe. Their links usually carry other stripes too, and so no keepalives.
+// announceStarvation tells consumers of each change of their inherited starvation, and those in the site of any starving stripe.
+// Their links usually carry other stripes too, and so no keepalives.
 func (consumers *consumerSet) announceStarvation(wasStarving stripe.Mask) {
 	if wasStarving|consumers.starving == 0 {
 		return
 	}
+	inherited := consumers.upstream.getInheritedStarvation()
 	for _, consumer := range consumers.connected {
-		if consumer.isLocal && consumer.granted&(wasStarving|consumers.starving) != 0 {
+		if consumer.inherited != inherited&consumer.granted || consumer.isLocal && consumer.granted&(wasStarving|consumers.starving) != 0 {
 			consumers.sendOffer(consumer)
 		}
 	}

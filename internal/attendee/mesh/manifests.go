@@ -62,7 +62,7 @@ func (manifests *manifestRepairer) pullManifests(from *Supplier) {
 // repairManifests asks the server for the overdue intervals that no manifest covers.
 func (manifests *manifestRepairer) repairManifests() {
 	coverage, base := &manifests.store.Coverage, &manifests.table.states[stripe.Base]
-	if manifests.suppliers.isSparingServer(manifests.suppliers.server) || manifests.now < manifests.suppliers.retryTimes[stripe.AudioLevel] || !manifests.table.tracked.Contains(stripe.Base) {
+	if !manifests.suppliers.canRescue(stripe.Base) || manifests.now < manifests.suppliers.retryTimes[stripe.AudioLevel] || !manifests.table.tracked.Contains(stripe.Base) {
 		return
 	}
 	leadTime := manifests.consumers.getSubtreeAllowance(^stripe.Mask(0))
@@ -108,7 +108,7 @@ func (manifests *manifestRepairer) rescueManifests(start, end clock.Instant) {
 	if manifests.signer != manifests.suppliers.server.serverIndex {
 		start, end = start.Add(-signerMargin), end.Add(signerMargin)
 	}
-	manifests.suppliers.server.NoteRequest(manifests.now)
+	manifests.suppliers.server.addRequest(manifests.now, stripe.Manifests)
 	peerlink.Send(manifests.sender, &manifests.suppliers.server.Link, wire.ManifestRequest{Start: start, End: end})
 }
 

@@ -59,6 +59,8 @@ type Counters struct {
 	BytesFromPeers, BytesFromServers, UploadedBytes int64
 	// LateChunks counts needed video chunks that were announced in time and not received in time.
 	LateChunks int64
+	// SourceWaits counts the supervisions at which a stripe was missing because the servers sent nothing of it.
+	SourceWaits int64
 	// LossySeconds counts the seconds in which many packets from suppliers were lost.
 	LossySeconds                     int64
 	CorruptChunks, MalformedMessages int64

@@ -231,7 +231,7 @@ func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter 
 	if receiver.now.Sub(receiver.suppliers.lastReceive) > ownStallSilence {
 		receiver.suppliers.quietUntil = receiver.now.Add(stallRecovery)
 	}
-	receiver.suppliers.lastReceive, supplier.AwaitingSince = receiver.now, 0
+	receiver.suppliers.lastReceive, supplier.AwaitingSince, supplier.window = receiver.now, 0, requestWindow{}
 	if !supplier.isServer {
 		receiver.suppliers.unheardCount = 0
 	}

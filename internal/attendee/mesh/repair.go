@@ -100,7 +100,7 @@ func (chunks *chunkRepairer) noteLateChunk(entry *store.Entry) {
 	// A planned stripe that the server refuses to repair lacks budget, which the tracker answers.
 	index := entry.Stripes.GetFirst()
 	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second && chunks.table.states[index].planned != wire.SwarmSupplier
-	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused {
+	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused && !chunks.table.states[index].isWaitingForSource {
 		chunks.counters.LateChunks++
 	}
 }
@@ -154,7 +154,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 	}
 	isBackfilling := server != nil && server.demanded.Contains(index) && !server.granted.Contains(index)
 	isReleased := state.planned == wire.NoSupplier && !state.isLeased && state.previous == nil
-	if chunks.suppliers.isSparingServer(server) || isBackfilling || isReleased || chunks.now < chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)] {
+	if !chunks.suppliers.canRescue(index) || state.isWaitingForSource || isBackfilling || isReleased || chunks.now < chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)] {
 		return chunks.now
 	}
 	if chunks.isAheadOfStream(entry, state) || chunks.table.isStartingOnLAN(index) {
@@ -167,7 +167,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 		return chunks.now
 	}
 	missing.isRequested, chunks.suppliers.mapsNeededUntil = true, chunks.now.Add(mapInterest)
-	server.NoteRequest(chunks.now)
+	server.addRequest(chunks.now, entry.Stripes)
 	peerlink.Send(chunks.sender, &server.Link, wire.ChunkRequest{Key: key})
 	return chunks.now.Add(chunks.serverRoundTrip + requestSlack + chunks.suppliers.getDownlinkDelay())
 }

@@ -32,6 +32,11 @@ func (shared *sharedState) isDisabled(defence string) bool {
 	return shared.config.Settings.DisabledDefence == defence
 }
 
+// isAnswering reports whether supplier, which may be nil, has granted the stripe at index and is not silent.
+func (shared *sharedState) isAnswering(supplier *Supplier, index int) bool {
+	return supplier != nil && supplier.granted.Contains(index) && shared.getSilence(supplier) <= silenceTimeout
+}
+
 // isSupplierAccountable is false for a chunk that was late at the source, and during a very large frame.
 func (shared *sharedState) isSupplierAccountable(entry *store.Entry) bool {
 	return entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && shared.store.GetGrace() == 0

@@ -103,6 +103,10 @@ type stripeState struct {
 	faultReason               wire.FaultReason
 	assignTime, stallTime     clock.Instant
 	faultTime, leaseRetryTime clock.Instant
+	// isWaitingForSource is true while supplier answers and has nothing to pass on, because the servers send nothing of
+	// the stripe. It was last true at sourceWaitTime.
+	isWaitingForSource bool
+	sourceWaitTime     clock.Instant
 	// lackTime is when a chunk was last missing at its rescue time.
 	lackTime clock.Instant
 }
@@ -207,6 +211,12 @@ func (table *stripeTable) getDelay(state *stripeState) time.Duration {
 	return table.regionNow.Sub(state.waitingSince) - state.lag
 }
 
+// areManifestsOverdue reports whether no path has brought the next manifest within stallTimeout.
+func (table *stripeTable) areManifestsOverdue() bool {
+	lag := min(table.states[stripe.Base].lag, maxTrustedLag)
+	return table.tracked.Contains(stripe.Base) && table.regionNow.Sub(table.store.Coverage.NewestEnd) > lag+stallTimeout+table.manifestInterval
+}
+
 // releaseStripe stops receiving a stripe that is no longer planned.
 func (table *stripeTable) releaseStripe(index int) {
 	state, class := &table.states[index], table.store.Layout.GetClass(index)
@@ -229,9 +239,8 @@ func (table *stripeTable) releaseStripe(index int) {
 // No later frame can then show that it works, and it does not send the chunks that were canceled after a repair.
 func (table *stripeTable) reportStall(index int, reason wire.FaultReason) {
 	state := &table.states[index]
-	isHeard := state.supplier != nil && state.supplier.granted.Contains(index) && table.getSilence(state.supplier) <= silenceTimeout
 	switch {
-	case !isHeard || index <= stripe.SecondBase || state.hasMissedFrame || table.now.Sub(state.lastAnnouncement) < faultDelay:
+	case !table.isAnswering(state.supplier, index) || index <= stripe.SecondBase || state.hasMissedFrame || table.now.Sub(state.lastAnnouncement) < faultDelay:
 		table.markFaulty(index, reason)
 	case !table.hasMissingChunk(index):
 		state.waitingSince, state.stallTime, state.isLeased, state.hasMissedFrame = 0, 0, false, true

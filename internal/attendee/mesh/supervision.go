@@ -20,6 +20,8 @@ type stripeSupervisor struct {
 	manifests *manifestRepairer
 
 	backoff siteBackoff
+	// openStripes is the request window at the last supervision.
+	openStripes stripe.Mask
 }
 
 func (supervisor *stripeSupervisor) getHopCount(stripes stripe.Mask) int {
@@ -30,10 +32,12 @@ func (supervisor *stripeSupervisor) superviseStripes() {
 	isOwnStall := supervisor.now < supervisor.suppliers.quietUntil || supervisor.now.Sub(supervisor.suppliers.lastReceive) > ownStallSilence && supervisor.now.Sub(supervisor.suppliers.lastReceive) < ownStallAllowance
 	isOwnQueue := supervisor.suppliers.isBehindOwnQueue()
 	needsDemands, hasFault, wasStarving := supervisor.superviseSiteBackoff(), false, supervisor.consumers.starving
+	isSourceSilent := supervisor.isSourceSilent()
 	supervisor.consumers.starving = 0
 	for index := range supervisor.store.Layout.GetCount() {
 		state := &supervisor.table.states[index]
 		wasLeased, previous := state.isLeased, state.previous
+		state.isWaitingForSource = supervisor.isAnswering(state.supplier, index) && (isSourceSilent || supervisor.isSeedUnpaid(index))
 		switch {
 		case state.planned == wire.NoSupplier:
 			supervisor.table.releaseStripe(index)
@@ -41,6 +45,9 @@ func (supervisor *stripeSupervisor) superviseStripes() {
 			state.assignTime, state.waitingSince = supervisor.now, 0
 		case state.planned == wire.SwarmSupplier:
 			state.isLeased = state.isLeased && supervisor.now.Sub(state.assignTime) < startTimeout
+		case state.isWaitingForSource:
+			state.isLeased, state.isFaulty, state.stallTime, state.sourceWaitTime = false, false, 0, supervisor.now
+			supervisor.counters.SourceWaits++
 		case isOwnQueue:
 		case !state.hasDelivered:
 			supervisor.superviseStart(index)
@@ -57,6 +64,8 @@ func (supervisor *stripeSupervisor) superviseStripes() {
 		needsDemands, hasFault = needsDemands || state.isLeased != wasLeased || state.previous != previous, hasFault || state.isFaulty
 	}
 	supervisor.consumers.announceStarvation(wasStarving)
+	openStripes := supervisor.suppliers.getOpenStripes()
+	needsDemands, supervisor.openStripes = needsDemands || openStripes&^supervisor.openStripes != 0, openStripes
 	if needsDemands {
 		supervisor.suppliers.sendDemands()
 	}
@@ -65,13 +74,26 @@ func (supervisor *stripeSupervisor) superviseStripes() {
 	}
 }
 
+// isSourceSilent reports whether manifests are overdue, and the server has not been heard since they were due.
+func (supervisor *stripeSupervisor) isSourceSilent() bool {
+	server := supervisor.suppliers.server
+	return supervisor.table.areManifestsOverdue() && (server == nil || server.AwaitingSince != 0 &&
+		supervisor.region.ToRegionTime(server.Link.LastReceive).Sub(supervisor.store.Coverage.NewestEnd) < supervisor.manifestInterval+stallTimeout)
+}
+
+// isSeedUnpaid reports whether the supplier of the video stripe at index says that the cause of its starvation is further
+// upstream, while the server is unavailable. Another supplier would have no more, and requests would take the seeds' budget.
+func (supervisor *stripeSupervisor) isSeedUnpaid(index int) bool {
+	return index > stripe.SecondBase && supervisor.table.states[index].supplier.inherited.Contains(index) && supervisor.suppliers.isServerUnavailable()
+}
+
 // superviseStart watches a stripe whose planned supplier has not delivered yet.
 func (supervisor *stripeSupervisor) superviseStart(index int) {
 	state, source := &supervisor.table.states[index], supervisor.table.states[index].supplier
 	if state.planned == wire.ServerSupplier {
 		source = supervisor.suppliers.server
 	}
-	elapsed, isGranted := supervisor.now.Sub(state.assignTime), source != nil && source.granted.Contains(index)
+	elapsed, isGranted := supervisor.now.Sub(max(state.assignTime, state.sourceWaitTime)), source != nil && source.granted.Contains(index)
 	answerTime := elapsed
 	if source != nil && source.usesDataChannel {
 		answerTime -= dataChannelAllowance
@@ -104,7 +126,10 @@ func (supervisor *stripeSupervisor) superviseFlow(index int) {
 		if supplier.starving.Contains(index) {
 			timeout, reportDelay, reason = stallTimeout+starvingAllowance, starvingFaultDelay, wire.StarvedFault
 		}
-		delay := supervisor.table.getDelay(state)
+		if supplier.inherited.Contains(index) {
+			reportDelay = inheritedFaultDelay
+		}
+		delay := min(supervisor.table.getDelay(state), supervisor.now.Sub(state.sourceWaitTime))
 		isStalled = delay > timeout && delay-supervisor.suppliers.getDownlinkDelay() > timeout && !supervisor.isDisabled(settings.CascadeDefence)
 	} else if supplier != nil && supervisor.isDisabled(settings.StaleMapDefence) {
 		isStalled = false
@@ -146,11 +171,13 @@ func (supervisor *stripeSupervisor) reportSlowSuppliers() {
 }
 
 // getInheritedStarvation returns the starving stripes that this attendee's consumers should leave to others: its supplier
-// on the LAN is starving too, or has just been replaced, or it asks the server itself.
+// is starving too or is a server that cannot pay for it. On a LAN also: its supplier has just been replaced, or it asks the server itself.
 func (supervisor *stripeSupervisor) getInheritedStarvation() (stripes stripe.Mask) {
 	for index := range supervisor.consumers.starving.IterateIndices() {
-		if state := &supervisor.table.states[index]; supervisor.table.isRepairedOnLAN(state) && state.supplier.starving.Contains(index) || supervisor.table.isRestarting(state) ||
-			index == stripe.Base && supervisor.isAskingForConsumers() {
+		state := &supervisor.table.states[index]
+		isUpstream := supervisor.isAnswering(state.supplier, index) && state.supplier.starving.Contains(index) ||
+			state.planned == wire.ServerSupplier && index > stripe.SecondBase && supervisor.suppliers.server != nil && supervisor.suppliers.server.isGrowing
+		if isUpstream || supervisor.table.isRestarting(state) || index == stripe.Base && supervisor.isAskingForConsumers() {
 			stripes |= stripe.GetMask(index)
 		}
 	}

@@ -52,6 +52,7 @@ type Supplier struct {
 	Link peerlink.Link
 	// AwaitingSince is when a request was sent to a server that has been silent since, or 0.
 	AwaitingSince clock.Instant
+	window        requestWindow
 	path          congestion.Path
 	receivedBytes int
 	// lastLoss is the region time at which a packet from it was last found missing.
@@ -165,11 +166,13 @@ func (suppliers *supplierSet) closeSupplier(supplier *Supplier) {
 
 // getDemandedStripes returns what this attendee needs from supplier.
 func (suppliers *supplierSet) getDemandedStripes(supplier *Supplier) stripe.Mask {
-	var stripes stripe.Mask
-	canLease := !suppliers.isSparingServer(supplier)
+	var stripes, leasable stripe.Mask
+	if supplier.isServer && !suppliers.isSparingServer() {
+		leasable = supplier.demanded | suppliers.getOpenStripes()
+	}
 	for index := range suppliers.store.Layout.GetCount() {
 		state := &suppliers.table.states[index]
-		isFromServer := state.planned == wire.ServerSupplier || state.isLeased && canLease && suppliers.now >= state.leaseRetryTime
+		isFromServer := state.planned == wire.ServerSupplier || state.isLeased && leasable.Contains(index) && suppliers.now >= state.leaseRetryTime
 		if supplier.isServer && isFromServer || state.supplier == supplier || state.previous == supplier {
 			stripes |= stripe.GetMask(index)
 		}
@@ -215,9 +218,12 @@ func (suppliers *supplierSet) superviseSuppliers() {
 func (suppliers *supplierSet) renewDemand(supplier *Supplier) {
 	interval := renewalInterval
 	switch {
+	case supplier.isServer && supplier.demanded&^supplier.granted&suppliers.getOpenStripes() == 0:
+		if supplier.Link.LastReceive < supplier.lastDemand && supplier.isStream() {
+			return // The last Demand still waits.
+		}
 	case supplier.granted != supplier.demanded:
 		interval = max(demandRetryInterval, supplier.Link.Session.GetHandshakeRoundTrip()/2)
-	case supplier.isServer:
 	case suppliers.getSupplierQueue(supplier) > congestion.QueueThreshold:
 		interval = congestedFeedbackInterval
 	}
@@ -236,11 +242,11 @@ func (suppliers *supplierSet) sendDemand(supplier *Supplier, stripes stripe.Mask
 	}
 	supplier.demanded, supplier.granted, supplier.lastDemand = stripes, supplier.granted&stripes, suppliers.now
 	demand := wire.Demand{
-		Stripes: stripes, Height: suppliers.consumers.getHeight(stripes), NeedsOffer: supplier.granted != stripes,
+		Stripes: stripes, Height: suppliers.consumers.getHeight(stripes), NeedsOffer: supplier.granted != stripes || supplier.inherited != 0,
 		NeedsMaps:  supplier.isSwarmNeighbor || suppliers.now < suppliers.mapsNeededUntil,
 		QueueDelay: suppliers.getSupplierQueue(supplier), ReceiveRate: supplier.receiveRate,
 	}
-	if !supplier.Link.Session.GetEndpoint().IsStream {
+	if !supplier.isStream() {
 		demand.MaxVideoRate = suppliers.getVideoRateLimit(stripes) // TCP paces by itself, and its bursts show a wider link.
 	}
 	for index := range (stripes & suppliers.consumers.granted).IterateIndices() {
@@ -248,7 +254,7 @@ func (suppliers *supplierSet) sendDemand(supplier *Supplier, stripes stripe.Mask
 	}
 	if demand.NeedsOffer {
 		demand.Since = suppliers.table.getResumeTime(stripes &^ supplier.granted)
-		supplier.NoteRequest(suppliers.now)
+		supplier.addRequest(suppliers.now, stripes&^supplier.granted)
 	}
 	peerlink.Send(suppliers.sender, &supplier.Link, demand)
 }
@@ -271,8 +277,9 @@ func (suppliers *supplierSet) handleOffer(supplier *Supplier, offer wire.Offer) 
 	}
 }
 
-// isSparingServer reports whether the attendee requests no rescue and no lease from server, which may be nil. One second of
-// a lease costs as much as 50 admissions, so only those that supply a relay do while the mesh grows.
-func (suppliers *supplierSet) isSparingServer(server *Supplier) bool {
-	return server == nil || server.isGrowing && suppliers.consumers.getHeight(^stripe.Mask(0)) < 2
+func (supplier *Supplier) addRequest(now clock.Instant, stripes stripe.Mask) {
+	supplier.NoteRequest(now)
+	supplier.window.addRequest(now, stripes)
 }
+
+func (supplier *Supplier) isStream() bool { return supplier.Link.Session.GetEndpoint().IsStream }

@@ -59,7 +59,7 @@ type Offer struct {
 	Shed stripe.Mask
 	// Starving holds the granted stripes that the supplier is repairing itself.
 	Starving stripe.Mask
-	// Inherited is the part of Starving for which its own supplier on the same LAN is starving too.
+	// Inherited is the part of Starving whose cause is further upstream than its own link to its supplier.
 	Inherited stripe.Mask
 	// HopCount is the number of attendees on the path from the server, the supplier included.
 	HopCount uint8

@@ -51,7 +51,8 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 	if flags.Seed != nil {
 		source.Seed = *flags.Seed
 	}
-	// The number of thumbnails is a property of the meeting, which its operator would configure.
+	// The number of thumbnails and a raised bit rate are properties of the meeting, which its operator would configure.
+	relaySettings.Speaker.Bitrate = min(max(int(source.Media.Main.Bitrate), settings.DefaultBitrate), relaySettings.Speaker.MaxBitrate)
 	relaySettings.Layout.ThumbnailCount = source.Media.ThumbnailCount
 	if err := relaySettings.ApplyAssignments(flags.Set); err != nil {
 		return nil, relaySettings, err

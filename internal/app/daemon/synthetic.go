@@ -13,14 +13,16 @@ import (
 	"example.com/meshrelay/internal/speaker/synthetic"
 )
 
-// RunSyntheticSpeaker publishes pseudo-random frames at the default bit rates until ctx ends.
+// RunSyntheticSpeaker publishes pseudo-random frames at the deployment's bit rates until ctx ends.
 func RunSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, logger *slog.Logger) error {
 	return runSyntheticSpeaker(ctx, participant, dataDirectory, nil, logger)
 }
 
 // runSyntheticSpeaker takes isTalking for synthetic.EncoderConfig.
 func runSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, isTalking func(time.Duration) bool, logger *slog.Logger) (err error) {
-	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: synthetic.GetDefaultProfile(), Speaker: participant.Claims.Speaker, IsTalking: isTalking}, 0)
+	profile := synthetic.GetDefaultProfile()
+	profile.Main.Bitrate = int64(participant.Deployment.Settings.Speaker.Bitrate)
+	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: profile, Speaker: participant.Claims.Speaker, IsTalking: isTalking}, 0)
 	agent, err := StartSpeaker(participant, SpeakerOptions{
 		DataDirectory:   dataDirectory,
 		RequestKeyFrame: func(_ clock.Instant, kind media.Kind) { encoder.RequestKeyFrame(kind) },

@@ -29,6 +29,8 @@ type IngestConfig struct {
 	PublishFrame func(frame media.Frame)
 	// SetSourceConnected, unless it is nil, gets true before each session's first frame, and false after the last session's last.
 	SetSourceConnected func(isConnected bool)
+	// MainBitsPerSecond is that of rtpinput.Config.
+	MainBitsPerSecond int
 }
 
 // IngestStatus describes the current publisher.
@@ -81,6 +83,7 @@ func (gateway *Gateway) NewIngest(config IngestConfig) *Ingest {
 			default: // Every kind of feedback is repeated or expires.
 			}
 		},
+		MainBitsPerSecond: config.MainBitsPerSecond,
 	})
 	return ingest
 }

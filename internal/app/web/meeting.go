@@ -70,7 +70,7 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingR
 		response.Regions = append(response.Regions, entry)
 	}
 	if claims.Role == auth.Speaker {
-		response.Bitrates = map[string]int{"audio": rtpinput.AudioBitsPerSecond, "main": rtpinput.MainBitsPerSecond, "thumbnail": rtpinput.ThumbnailBitsPerSecond}
+		response.Bitrates = map[string]int{"audio": rtpinput.AudioBitsPerSecond, "main": current.Settings.Speaker.Bitrate, "thumbnail": rtpinput.ThumbnailBitsPerSecond}
 	}
 	return response
 }

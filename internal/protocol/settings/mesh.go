@@ -36,13 +36,21 @@ const (
 	StaleMapDefence = "stale-maps"
 )
 
+const (
+	// maxStripeBitrate is what one data channel carries on a long, lossy path, in bit/s.
+	maxStripeBitrate = 320_000
+	// Below minMainStripeCount, few uplinks could relay a stripe of a source that exceeds Speaker.Bitrate.
+	minMainStripeCount, maxMainStripeCount = 4, 8
+)
+
 // Mesh configures how attendees exchange chunks.
 type Mesh struct {
 	// Scheduler selects how attendees request chunks. PerChunkScheduler needs no uplink estimate and no
 	// trees, but spends the whole cap and still loses most main video, so it is only for comparisons
 	// (journal/decisions/pull-ahead.md).
 	Scheduler string `yaml:"scheduler"`
-	// MainStripeCount and ThumbnailStripeCount are the numbers of stripes of the two classes of video.
+	// MainStripeCount and ThumbnailStripeCount are the numbers of stripes of the two classes of video. With a
+	// MainStripeCount of 0, Settings.GetMainStripeCount follows Speaker.Bitrate.
 	MainStripeCount      int `yaml:"main_stripes"`
 	ThumbnailStripeCount int `yaml:"thumbnail_stripes"`
 	// SecondAudio selects who receives audio from two independent suppliers.
@@ -71,9 +79,17 @@ type Egress struct {
 
 func getDefaultMesh() Mesh {
 	return Mesh{
-		Scheduler: PullAheadScheduler, MainStripeCount: 4, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
+		Scheduler: PullAheadScheduler, ThumbnailStripeCount: 2, SecondAudio: SecondAudioRelays,
 		LagTarget: 110 * time.Millisecond, RescueMargin: 30 * time.Millisecond, MaxFanOut: 24, DisabledDefence: NoDefence,
 	}
+}
+
+// GetMainStripeCount returns the number of stripes into which main video is split.
+func (settings *Settings) GetMainStripeCount() int {
+	if count := settings.Mesh.MainStripeCount; count > 0 {
+		return count
+	}
+	return min(max((settings.Speaker.Bitrate+maxStripeBitrate-1)/maxStripeBitrate, minMainStripeCount), maxMainStripeCount)
 }
 
 func getDefaultEgress() Egress { return Egress{Cap: 0.25} }
@@ -82,7 +98,7 @@ func (settings *Settings) checkMesh() []error {
 	mesh := &settings.Mesh
 	return []error{
 		checkChoice("mesh.scheduler", mesh.Scheduler, PullAheadScheduler, PerChunkScheduler),
-		checkRange("mesh.main_stripes", mesh.MainStripeCount, 1, 8),
+		checkRange("mesh.main_stripes", mesh.MainStripeCount, 0, maxMainStripeCount),
 		checkRange("mesh.thumbnail_stripes", mesh.ThumbnailStripeCount, 1, 5),
 		checkChoice("mesh.second_audio", mesh.SecondAudio, SecondAudioAlways, SecondAudioRelays, SecondAudioStandby),
 		checkRange("mesh.lag_target", mesh.LagTarget, 10*time.Millisecond, 400*time.Millisecond),

@@ -19,7 +19,7 @@ func TestAssignmentsChangeOnlyTheirKeys(t *testing.T) {
 func TestInvalidAssignmentsNameTheirKey(t *testing.T) {
 	for _, assignment := range []string{
 		"playout.delay", "delay=1s", "playout.delay=", "playout.delay=501ms", "playout.delay=300", "playout.unknown=1", "unknown.delay=1",
-		"mesh.main_stripes=0", "mesh.main_stripes=2.5", "egress.cap=[", "mesh.main_stripes=9", "mesh.thumbnail_stripes=6", "mesh.scheduler=push", "egress.cap=.nan", "layout.thumbnail_count=7",
+		"speaker.bitrate=4000001", "mesh.main_stripes=-1", "mesh.main_stripes=2.5", "egress.cap=[", "mesh.main_stripes=9", "mesh.thumbnail_stripes=6", "mesh.scheduler=push", "egress.cap=.nan", "layout.thumbnail_count=7",
 	} {
 		actual := settings.GetDefaults()
 		key, _, _ := strings.Cut(assignment, "=")

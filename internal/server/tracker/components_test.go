@@ -13,7 +13,7 @@ import (
 )
 
 func newTestTopology() *topology {
-	created := newTopology(settings.GetDefaults().Mesh, rand.New(rand.NewPCG(1, 1)))
+	created := newTopology(settings.GetDefaults(), rand.New(rand.NewPCG(1, 1)))
 	created.now = clock.Instant(time.Hour)
 	return created
 }
@@ -112,5 +112,18 @@ func TestLevelsDemoteBelowAnAbandonedStripe(t *testing.T) {
 	levels.abandonNode(&member.nodes[len(member.nodes)-1])
 	if expected := levels.topology.layout.GetLevelStripes(stripe.ThumbnailLevel); member.neededStripes != expected || member.serverStripes&^expected != 0 {
 		t.Errorf("the member needs the stripes %b and has %b, expected at most %b", member.neededStripes, member.serverStripes, expected)
+	}
+}
+
+func TestInitialPlanFollowsTheSpeakerBitrate(t *testing.T) {
+	for _, test := range []struct{ bitrate, configuredCount, expectedCount, expectedCost int }{
+		{600_000, 0, 4, 20_000}, {1_200_000, 0, 4, 40_000}, {2_400_000, 0, 8, 40_000}, {3_600_000, 0, 8, 60_000}, {2_400_000, 2, 2, 160_000},
+	} {
+		config := settings.GetDefaults()
+		config.Speaker.Bitrate, config.Mesh.MainStripeCount = test.bitrate, test.configuredCount
+		topology := newTopology(config, nil)
+		if count, cost := int(topology.layout.MainCount), topology.trees[len(topology.trees)-1].cost; count != test.expectedCount || cost != test.expectedCost {
+			t.Errorf("main video has %d stripes of %d bytes/s, expected %+v", count, cost, test)
+		}
 	}
 }

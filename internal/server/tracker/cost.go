@@ -10,18 +10,18 @@ const (
 	// a still screen or a pause ends without notice.
 	costDecay = 0.98
 	minCost   = 4_000
-	// calibrationSeconds of media fill the meter's window. Its rates then replace the nominal costs.
+	// calibrationSeconds of media fill the meter's window. Its rates then replace the initial costs.
 	calibrationSeconds = 5
 )
 
-// getNominalCost returns the wire rate of a stripe in the reference meeting, which applies until
-// media is measured.
-func getNominalCost(index int, layout stripe.Layout) int {
+// getInitialCost returns the wire rate of the stripe at index until media is measured. mainBitrate is the payload of main video
+// in bit/s, to which headers add a fifteenth. The other classes have the rates that publishers are asked for.
+func getInitialCost(index int, layout stripe.Layout, mainBitrate int) int {
 	switch layout.GetClass(index) {
 	case stripe.ThumbnailLevel:
 		return 82_000 / int(layout.ThumbnailCount)
 	case stripe.FullLevel:
-		return 160_000 / int(layout.MainCount)
+		return mainBitrate / 8 * 16 / 15 / int(layout.MainCount)
 	default:
 		return 20_500
 	}

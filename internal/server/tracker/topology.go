@@ -36,13 +36,13 @@ type topology struct {
 	changed []*Member
 }
 
-func newTopology(config settings.Mesh, random *rand.Rand) *topology {
-	layout := stripe.Layout{ThumbnailCount: uint8(config.ThumbnailStripeCount), MainCount: uint8(config.MainStripeCount)}
+func newTopology(config settings.Settings, random *rand.Rand) *topology {
+	layout := stripe.Layout{ThumbnailCount: uint8(config.Mesh.ThumbnailStripeCount), MainCount: uint8(config.GetMainStripeCount())}
 	trees := make([]tree, layout.GetCount())
 	for index := range trees {
-		trees[index].initializeStripe(index, layout)
+		trees[index].initializeStripe(index, layout, config.Speaker.Bitrate)
 	}
-	return &topology{settings: config, random: random, layout: layout, trees: trees, memberByID: map[wire.PeerID]*Member{}}
+	return &topology{settings: config.Mesh, random: random, layout: layout, trees: trees, memberByID: map[wire.PeerID]*Member{}}
 }
 
 // canReceive reports whether the member's downlink has room for the stripe at index. Below the full level it has none

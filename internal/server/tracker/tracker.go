@@ -59,7 +59,7 @@ type Tracker struct {
 }
 
 // New returns a tracker without members.
-func New(config settings.Mesh, random *rand.Rand, outbox Outbox) *Tracker {
+func New(config settings.Settings, random *rand.Rand, outbox Outbox) *Tracker {
 	tracker := &Tracker{topology: newTopology(config, random)}
 	tracker.budget = newServerBudget(tracker.topology)
 	tracker.growth = newGrowth(tracker.topology, tracker.budget)

@@ -48,7 +48,7 @@ type cell struct {
 func newCell(t *testing.T, seed uint64, allowance float64) *cell {
 	t.Helper()
 	created := &cell{t: t, random: rand.New(rand.NewPCG(seed, 1)), now: clock.Instant(time.Hour), allowance: allowance, peerByID: map[wire.PeerID]*peer{}}
-	created.tracker = tracker.New(settings.GetDefaults().Mesh, created.random, created)
+	created.tracker = tracker.New(settings.GetDefaults(), created.random, created)
 	created.tracker.HandleTick(created.now, allowance)
 	return created
 }

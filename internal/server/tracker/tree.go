@@ -77,8 +77,8 @@ func newNode(member *Member, owner *tree) node {
 	return node{member: member, tree: owner, lag: detachedLag, weight: 1, setIndices: [setCount]int32{-1, -1, -1, -1, -1}}
 }
 
-func (owner *tree) initializeStripe(index int, layout stripe.Layout) {
-	owner.index, owner.class, owner.cost = index, layout.GetClass(index), getNominalCost(index, layout)
+func (owner *tree) initializeStripe(index int, layout stripe.Layout, mainBitrate int) {
+	owner.index, owner.class, owner.cost = index, layout.GetClass(index), getInitialCost(index, layout, mainBitrate)
 	owner.root, owner.swarm = newNode(nil, owner), newNode(nil, owner)
 	owner.root.lag, owner.swarm.lag = 0, 0
 }

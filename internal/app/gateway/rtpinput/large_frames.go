@@ -81,8 +81,8 @@ type rateSelector struct {
 
 // updateMainRate takes a frame of the main video, and has a lower rate sent at once.
 func (receiver *Receiver) updateMainRate(now clock.Instant, frame *media.Frame) {
-	previous := receiver.mainRate.getBitsPerSecond(now)
-	if receiver.mainRate.addFrame(now, frame); receiver.mainRate.getBitsPerSecond(now) < previous {
+	previous := receiver.getRequestedMainRate(now)
+	if receiver.mainRate.addFrame(now, frame); receiver.getRequestedMainRate(now) < previous {
 		receiver.nextEstimateTime = now
 		receiver.warnings.mainRate.windowBytes = 0 // The publisher was asked for those.
 	}
@@ -97,9 +97,10 @@ func (selector *rateSelector) addFrame(now clock.Instant, frame *media.Frame) {
 	}
 }
 
-func (selector *rateSelector) getBitsPerSecond(now clock.Instant) float32 {
-	if selector.hasLargeKeyFrame && now >= selector.motionEndTime {
-		return catchUpFactor * MainBitsPerSecond
+// getRequestedMainRate returns the rate that the publisher is asked for, in bit/s.
+func (receiver *Receiver) getRequestedMainRate(now clock.Instant) float32 {
+	if selector := &receiver.mainRate; selector.hasLargeKeyFrame && now >= selector.motionEndTime {
+		return float32(max(catchUpFactor*MainBitsPerSecond, receiver.config.MainBitsPerSecond))
 	}
-	return MainBitsPerSecond
+	return float32(receiver.config.MainBitsPerSecond)
 }

@@ -49,9 +49,12 @@ type fixture struct {
 	nextSSRC     uint32
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureAtRate(t, 0) }
+
+func newFixtureAtRate(t *testing.T, mainBitsPerSecond int) *fixture {
 	test := &fixture{t: t, now: startTime}
 	test.receiver = rtpinput.NewReceiver(rtpinput.Config{
+		MainBitsPerSecond: mainBitsPerSecond,
 		PublishFrame: func(frame media.Frame) {
 			previous := test.frames[frame.Kind]
 			if frame.CaptureTime > test.now || len(previous) > 0 && frame.CaptureTime <= previous[len(previous)-1].CaptureTime {

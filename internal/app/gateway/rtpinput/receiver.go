@@ -24,13 +24,14 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/settings"
 )
 
 const (
 	// TimeoutInterval is how often the caller calls HandleTimeout.
 	TimeoutInterval = 5 * time.Millisecond
-	// MainBitsPerSecond is the main video rate that publishers are asked for.
-	MainBitsPerSecond = 1_200_000
+	// MainBitsPerSecond is the default of Config.MainBitsPerSecond, and the rate by which frames count as large.
+	MainBitsPerSecond = settings.DefaultBitrate
 	// ThumbnailBitsPerSecond is the thumbnail rate that publishers are asked for.
 	ThumbnailBitsPerSecond = 150_000
 	// AudioBitsPerSecond is the Opus rate that publishers are asked for.
@@ -53,6 +54,8 @@ type Config struct {
 	SendFeedback func(packet rtcp.Packet)
 	// StartTime is the earliest time to which a publisher's first burst is backdated.
 	StartTime clock.Instant
+	// MainBitsPerSecond is the main video rate that publishers are asked for, or 0 for the default.
+	MainBitsPerSecond int
 }
 
 // Statistics counts events since the Receiver was created.
@@ -95,6 +98,7 @@ type Receiver struct {
 
 // NewReceiver returns a Receiver without tracks.
 func NewReceiver(config Config) *Receiver {
+	config.MainBitsPerSecond = cmp.Or(config.MainBitsPerSecond, MainBitsPerSecond)
 	receiver := &Receiver{config: config, pacer: pacer{publishFrame: config.PublishFrame, startTime: config.StartTime}}
 	receiver.main = newVideoOutput(&receiver.pacer, media.MainVideo, MainBitsPerSecond)
 	receiver.thumbnail = newVideoOutput(&receiver.pacer, media.ThumbnailVideo, maxThumbnailBitsPerSecond)
@@ -246,7 +250,7 @@ func (receiver *Receiver) HasHeldFrames() bool {
 // sendRateEstimate sends REMB, which covers all tracks and their packet headers.
 func (receiver *Receiver) sendRateEstimate(now clock.Instant) {
 	const headerAllowance = 1.15
-	estimate := &rtcp.ReceiverEstimatedMaximumBitrate{Bitrate: headerAllowance * (receiver.mainRate.getBitsPerSecond(now) + ThumbnailBitsPerSecond + AudioBitsPerSecond)}
+	estimate := &rtcp.ReceiverEstimatedMaximumBitrate{Bitrate: headerAllowance * (receiver.getRequestedMainRate(now) + ThumbnailBitsPerSecond + AudioBitsPerSecond)}
 	for _, layer := range receiver.layers {
 		estimate.SSRCs = append(estimate.SSRCs, layer.ssrc)
 	}

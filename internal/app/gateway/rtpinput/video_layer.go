@@ -173,7 +173,7 @@ func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, p
 
 func (receiver *Receiver) distributeFrame(now clock.Instant, layer *videoLayer, frame media.Frame) {
 	if layer == receiver.main.source {
-		receiver.warnings.mainRate.addFrame(now, &frame, maxMainBitsPerSecond)
+		receiver.warnings.mainRate.addFrame(now, &frame, float64(receiver.config.MainBitsPerSecond)*overshootPercent/100)
 		receiver.updateMainRate(now, &frame)
 		receiver.main.handleFrame(now, frame)
 	} else if layer == receiver.thumbnail.source && !receiver.thumbnail.isKeyFramesOnly {

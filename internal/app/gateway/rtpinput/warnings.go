@@ -10,10 +10,9 @@ import (
 )
 
 const (
-	// maxMainBitsPerSecond is the rate above which main video gets a warning, and maxThumbnailBitsPerSecond
-	// the limit of the thumbnail. Both leave room for an encoder's overshoot.
-	maxMainBitsPerSecond      = MainBitsPerSecond * 3 / 2
-	maxThumbnailBitsPerSecond = ThumbnailBitsPerSecond * 3 / 2
+	// An encoder may reach overshootPercent of the rate that it is asked for. Above that, main video gets a warning and the thumbnail is limited.
+	overshootPercent          = 150
+	maxThumbnailBitsPerSecond = ThumbnailBitsPerSecond * overshootPercent / 100
 	// rateWindow averages two key frames with their delta frames.
 	rateWindow = 4 * time.Second
 	// pictureTimeout is how long a key frame request may stay unanswered, or video undecodable, without a warning.
@@ -98,7 +97,7 @@ func (receiver *Receiver) ListWarnings(now clock.Instant) (warnings []Warning) {
 	if isRecent(state.mainRate.excessTime) {
 		warnings = append(warnings, Warning{media.HighBitrateWarning, fmt.Sprintf(
 			"the video has %.0f kbit/s, so attendees on slow connections get reduced quality: set its bit rate to %d kbit/s",
-			state.mainRate.excessBitsPerSecond/1000, MainBitsPerSecond/1000)})
+			state.mainRate.excessBitsPerSecond/1000, receiver.config.MainBitsPerSecond/1000)})
 	} else if isRecent(state.thumbnailRate.excessTime) {
 		warnings = append(warnings, Warning{media.HighBitrateWarning, fmt.Sprintf(
 			"the thumbnail layer exceeds %d kbit/s, so its frames are dropped: set its bit rate to %d kbit/s",

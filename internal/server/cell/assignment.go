@@ -2,6 +2,7 @@ package cell
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -172,4 +173,8 @@ func (assigner *assigner) publishCensus() {
 	census := assignment.NewCensus(siteCounts)
 	census.LossyPathCount, census.MeasuredPathCount = lossyPathCount, measuredPathCount
 	assigner.config.PublishCensus(census)
+}
+
+func (assigner *assigner) hasGroup() bool {
+	return assigner.table != nil && slices.ContainsFunc(assigner.table.Groups, func(group assignment.Placement) bool { return group.Primary == assigner.getID() })
 }

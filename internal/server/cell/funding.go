@@ -79,14 +79,16 @@ func (planner *loadPlanner) updateFunding() {
 	expectedRate, publishedRate := planner.getExpectedDelivery(planner.tracker.GetCost), planner.ledger.GetPublishedRate(stripe.FullLevel)
 	isResuming := planner.now < planner.resumeTime
 	if publishedRate == 0 && !isResuming {
-		planner.funding = funding{state: settling, waitStart: planner.now, lastShortfall: planner.now}
+		if planner.funding = (funding{}); planner.isEarningPlan(expectedRate) {
+			planner.funding = funding{state: settling, waitStart: planner.now, lastShortfall: planner.now}
+		}
 		planner.lastIdle, planner.peakDeliveredRate = planner.now, planner.efficiency*expectedRate
 		return
 	}
 	if planner.now.Sub(max(planner.resumeTime, planner.lastIdle)) >= creditDelay {
 		expectedRate = min(expectedRate, float64(planner.tracker.GetMemberCount())*publishedRate)
 	}
-	canEarn := stoppedShare*planner.config.Settings.Egress.Cap*expectedRate > max(planner.budget.GetFloorRate(), planner.tracker.GetSeedLoad())
+	canEarn := planner.isEarningPlan(expectedRate)
 	hasStopped := isResuming || planner.budget.IsOnFloor() && planner.deliveredRate < stoppedShare*expectedRate
 	lacksFloor := planner.tracker.GetSeedLoad() > planner.budget.GetFloorRate() && planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval
 	planner.funding.updateState(planner.now, canEarn && hasStopped, lacksFloor)
@@ -108,4 +110,20 @@ func (planner *loadPlanner) getSeedReserve() float64 {
 func (planner *loadPlanner) isDeferringRequests() bool {
 	lacksCredit := planner.funding.state == awaitingCredit || planner.funding.state == unfunded
 	return lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
+}
+
+// hasLostDelivery reports whether the cell lacks the credit of members that it has had for some time, and not only of newcomers.
+func (planner *loadPlanner) hasLostDelivery() bool {
+	return planner.now.Sub(max(planner.resumeTime, planner.lastIdle)) < creditDelay || planner.deliveredRate < stoppedShare*planner.overload.getSettledDelivery() && planner.funding.state != funded &&
+		planner.config.Settings.Egress.Cap*planner.overload.getSettledDelivery() > planner.budget.GetWindowFloor()
+}
+
+// isEarningPlan reports whether a delivery of expectedRate bytes per second is worth waiting for. Credit below the floor of a
+// window each second takes seconds to count, for which only newcomers wait.
+func (planner *loadPlanner) isEarningPlan(expectedRate float64) bool {
+	leastRate := planner.budget.GetWindowFloor()
+	if planner.tracker.HasBacklog() {
+		leastRate = planner.budget.GetFloorRate()
+	}
+	return stoppedShare*planner.config.Settings.Egress.Cap*expectedRate > max(leastRate, planner.tracker.GetSeedLoad())
 }

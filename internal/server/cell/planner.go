@@ -48,6 +48,7 @@ func (planner *loadPlanner) updateLimits() {
 	planner.tracker.SetLimits(tracker.Limits{
 		AdmissionRate: planner.getAdmissionLimit(), FloorRate: planner.budget.GetFloorRate(), Backoff: planner.overload.backoff,
 		FeedRate: planner.getFeedLimit(), SeedOnlyRate: planner.getSeedOnlyRate(), AudioBackoff: planner.overload.audioBackoff,
+		IsHoldingPlan:    planner.funding.isHoldingPlan() && planner.lastIdle < planner.now,
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
 		Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff,
 	})

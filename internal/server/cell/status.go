@@ -24,7 +24,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 	}
 	status.IsShort, status.RedialSpread = cell.gate.isShort(), cell.streams.getRedialTime(cell.budget.GetFloorRate())
 	status.IsConserving, status.IsGrowing = cell.streams.updateConserving(attendee), cell.tracker.IsDeferringRequests(attendee.member)
-	if cell.planner.isDeferringRequests() {
+	if cell.planner.isDeferringRequests() && (cell.planner.hasLostDelivery() || !cell.tracker.PrecedesBacklog(attendee.member)) {
 		status.IsShort, status.IsGrowing = true, true
 	}
 	if ping.IsOptional && (status.IsConserving || status.IsGrowing) && status.Standing == wire.MemberStanding {

@@ -56,7 +56,7 @@ func (cell *Cell) publishUsage() {
 		DeliveredBytes: cell.ledger.TakeFreshBytes() + raisedRate*tickInterval.Seconds(), Weight: cell.getWeight(),
 		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes),
 		SeedReserveBytes: cell.planner.getSeedReserve(), BacklogBytes: cell.tracker.GetBacklogBytes(),
-		ViewerWeight: cell.getViewerWeight(), HasMembers: cell.tracker.GetMemberCount() > 0,
+		ViewerWeight: cell.getViewerWeight(), HasGroup: cell.assigner.hasGroup(), HasMembers: cell.tracker.GetMemberCount() > 0,
 		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
 		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
 	})

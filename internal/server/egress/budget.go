@@ -12,6 +12,8 @@ const (
 	// Both bound the error of a cell's view of what the server's other cells have sent.
 	grantDuration = 5 * time.Millisecond
 	grantShare    = 0.005
+	// maxSendBatchBytes is what a driver holds at most before it sends.
+	maxSendBatchBytes = 256 * 1260
 	// videoBlockDuration is how long no video below AudioRescuePriority is sent after audio was refused.
 	videoBlockDuration = 150 * time.Millisecond
 )
@@ -25,6 +27,8 @@ type Budget struct {
 	// grant may be used until grantExpiry.
 	grant       grant
 	grantExpiry clock.Instant
+	// recentBytes have been spent since a grant last expired.
+	recentBytes float64
 	// attendeeCount is that of the last CellUsage.
 	attendeeCount int
 	// spending holds the cell's egress in each recent slot.
@@ -59,6 +63,12 @@ func (budget *Budget) GetFloorRate() float64 {
 	return budget.rates.share * (budget.rates.income.advancedFloor + budget.rates.income.floor)
 }
 
+// GetWindowFloor returns the cell's part of the floor of a window in bytes, which is at least that of an equal division.
+func (budget *Budget) GetWindowFloor() float64 {
+	equalRate := budget.rates.share * budget.rates.regionFloor / float64(budget.pool.config.ServerCount)
+	return max(budget.GetFloorRate(), equalRate) * float64(windowSlotCount) * SlotDuration.Seconds()
+}
+
 // GetAllowance returns the egress in bytes per second that can be sustained if the cell's delivery grows by addedRate.
 func (budget *Budget) GetAllowance(addedRate float64) float64 {
 	// The server's other cells are assumed to grow alike.
@@ -77,6 +87,13 @@ func (budget *Budget) GetSpendingRate() (rate float64) {
 
 // renewGrant exchanges the grant for one of byteCount.
 func (budget *Budget) renewGrant(now clock.Instant, byteCount float64) {
+	if now.Sub(budget.grantExpiry) > maxTransferAge {
+		// The cell has stalled, and its driver may send the last packets only now.
+		budget.pool.debitSentBytes(now, min(budget.recentBytes, maxSendBatchBytes))
+	}
+	if now >= budget.grantExpiry {
+		budget.recentBytes = 0
+	}
 	budget.grant = budget.pool.exchangeGrant(now, budget.grant, byteCount)
 	budget.grantExpiry = min(now.Add(grantDuration), clock.Instant((budget.grant.slotIndex+1)*int64(SlotDuration)))
 }
@@ -124,7 +141,7 @@ func (budget *Budget) SpendBytes(now clock.Instant, byteCount int) bool {
 	if budget.grant.byteCount < cost {
 		return false
 	}
-	budget.grant.byteCount -= cost
+	budget.grant.byteCount, budget.recentBytes = budget.grant.byteCount-cost, budget.recentBytes+cost
 	budget.countSpending(cost)
 	return true
 }

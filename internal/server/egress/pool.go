@@ -38,8 +38,8 @@ type CellUsage struct {
 	Weight float64
 	// ViewerWeight is the direct viewers' part of Weight.
 	ViewerWeight float64
-	// HasMembers is true if the cell tracks an attendee.
-	HasMembers bool
+	// HasMembers is true if the cell tracks an attendee, and HasGroup if attendees are assigned to it.
+	HasMembers, HasGroup bool
 	// PlannedRate is the planned egress in bytes per second. AudioRate and SeedRate are parts of it.
 	PlannedRate, AudioRate, SeedRate float64
 	// QueuedBytes have been debited, and still wait in the queues of TCP connections.

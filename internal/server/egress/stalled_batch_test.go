@@ -3,8 +3,6 @@ package egress_test
 import (
 	"testing"
 	"time"
-
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // checkCapAfterStall stalls three servers, each with a debited and unsent batch of the native driver in cellCount cells.
@@ -41,6 +39,5 @@ func TestCapHoldsIfOneCellOfEachServerStallsWithAFullSendBatch(t *testing.T) {
 }
 
 func TestCapHoldsIfTwoCellsOfEachServerStallWithFullSendBatches(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-relay2")
 	checkCapAfterStall(t, 2)
 }

@@ -18,7 +18,7 @@ const (
 	transferSlotCount = int(maxTransferAge/SlotDuration) + 1
 	// A server lends loanShare of its spare floor in each slot to a sibling that needs to start its delivery.
 	loanShare = 0.1
-	// It answers no handshake while that sibling has yieldingRatio times its weight: the floor pays for only one first cohort.
+	// Without a group, it answers no handshake while that sibling has yieldingRatio times its weight: the floor pays for only one first cohort.
 	yieldingRatio = 8
 	// floorUsage of the floor is minted. The rest covers the income that is in transit when a window starts.
 	floorUsage = 0.95
@@ -98,11 +98,11 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	for _, value := range [...]float64{float64(own.AttendeeCount), own.Weight, own.ViewerWeight, own.AudioRate, own.SeedRate, room.debtBytes} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
-	pool.isYielding = slices.ContainsFunc(pool.siblings, func(other sibling) bool {
+	pool.isYielding = !slices.ContainsFunc(pool.cells, func(usage CellUsage) bool { return usage.HasGroup }) && slices.ContainsFunc(pool.siblings, func(other sibling) bool {
 		return other.isCurrent(now) && other.accepted.isStarting && other.accepted.usage.Weight > yieldingRatio*(own.Weight+idleWeight)
 	})
-	isStarting := !room.hasCredit && !pool.isYielding && own.SeedReserveBytes > 0
-	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && room.capBytes < room.newestBytes*(1-2*loanShare))
+	isStarting := !room.hasCredit && !pool.isYielding && (own.SeedReserveBytes > 0 || len(pool.handshakes.tickets) > 0)
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && own.SeedReserveBytes > 0 && room.capBytes < room.newestBytes*(1-2*loanShare))
 
 	region, currentCount := own, 1
 	region.Weight, pool.siblingDebtBytes, pool.siblingViewerWeight = region.Weight+idleWeight, 0, 0

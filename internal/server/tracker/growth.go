@@ -176,3 +176,11 @@ func (tracker *Tracker) IsDeferringRequests(member *Member) bool {
 	growth := tracker.growth
 	return (growth.isGrowthStarved() || growth.isPayingForQueue()) && (member == nil || growth.isNewcomer(member) || !growth.hasBacklog())
 }
+
+// HasBacklog reports whether many members or connections wait.
+func (tracker *Tracker) HasBacklog() bool { return tracker.growth.hasBacklog() }
+
+// PrecedesBacklog reports whether many wait, and member played before they came.
+func (tracker *Tracker) PrecedesBacklog(member *Member) bool {
+	return member != nil && tracker.growth.hasBacklog() && !tracker.growth.isNewcomer(member)
+}

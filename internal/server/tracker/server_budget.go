@@ -110,6 +110,8 @@ type Limits struct {
 	IsOverloaded bool
 	// IsOnFloor is true while the budget has no credit. IsAwaitingCredit is true if the plan is also about to earn it.
 	IsOnFloor, IsAwaitingCredit bool
+	// IsHoldingPlan is true until the members have had the time to report after that. No load is shed meanwhile.
+	IsHoldingPlan bool
 	// QueuedCount is the number of connections that wait for the budget to pay for their handshake.
 	QueuedCount int
 }

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -216,7 +217,7 @@ func (server *serverPlan) freeServerCapacity(own *node) bool {
 		if own.tree.class <= stripe.PictureLevel && server.topology.getServerLoad()+float64(own.tree.cost) <= initialLoad {
 			break
 		}
-		if !server.canPreempt || server.isRetrying || victimCount == maxVictimCount {
+		if !server.canPreempt || server.isRetrying || victimCount == maxVictimCount || server.budget.limits.IsHoldingPlan && own.tree.index != stripe.Base {
 			return false
 		}
 		victim := server.findCheapestServerNode(own.tree.class > stripe.PictureLevel || own.quota == 0 && own.getExpectedWeight() == 1)
@@ -260,6 +261,9 @@ func (own *node) isCheaperThan(other *node) bool {
 func (server *serverPlan) shedServerLoad() {
 	server.shedServerOnlyMembers()
 	limit := sheddingShare * server.budget.allowance / (1 - server.budget.limits.Backoff)
+	if server.budget.limits.IsHoldingPlan {
+		limit = math.Inf(1)
+	}
 	if server.topology.getServerLoad() <= limit {
 		server.lastAffordableTime = server.topology.now
 	} else if server.canOverbook() {

@@ -99,6 +99,8 @@ type Attendee struct {
 	sender     *peerlink.Sender
 	connection connection
 	membership membership
+	outage     outage
+	timeline   timelineRelay
 	quality    qualityGovernor
 	refusal    string
 	leaveTime  clock.Instant
@@ -151,7 +153,7 @@ func (attendee *Attendee) beginEvent(now clock.Instant) {
 	}
 	if now.Sub(attendee.lastTick) > suspendThreshold && !attendee.isStopped() {
 		attendee.lastTick = now.Add(-maxTickInterval)
-		attendee.reconnectAfterOutage()
+		attendee.reconnectAlone()
 	}
 }
 
@@ -214,6 +216,7 @@ func (attendee *Attendee) runTick() {
 	} else {
 		attendee.quality.handleTick(attendee.now)
 		attendee.superviseConnection()
+		attendee.relayTimeline()
 	}
 	if !attendee.isStopped() && attendee.channels != nil {
 		attendee.superviseChannels()
@@ -263,9 +266,6 @@ func (attendee *Attendee) stopWithRefusal(reason string) {
 	attendee.refusal = reason
 	attendee.stopInState(Refused)
 }
-
-// GetPlayoutDelay returns the current time from capture to release, which allows for the error of the clock offset.
-func (attendee *Attendee) GetPlayoutDelay() time.Duration { return attendee.playout.GetDelay() }
 
 // GetStatus returns the attendee's state and counters.
 func (attendee *Attendee) GetStatus(clock.Instant) Status {

@@ -21,6 +21,12 @@ func (attendee *Attendee) superviseBackup() {
 	connection := &attendee.connection
 	backup := connection.backup
 	switch {
+	case attendee.isLeavingSearchToSeeds():
+		if backup.isEstablished() {
+			backup.supplier.AwaitingSince, backup.stallTime = 0, attendee.now
+		} else {
+			attendee.dropServer(backup)
+		}
 	case backup == nil:
 		if attendee.now >= connection.nextDial && attendee.canDialBackup() {
 			attendee.dialBackup()
@@ -67,6 +73,9 @@ func (attendee *Attendee) dialBackup() {
 // canDialBackup is false while the attendee waits for admission, unless a cheap handshake takes it to its assigned cell.
 func (attendee *Attendee) canDialBackup() bool {
 	connection := &attendee.connection
+	if attendee.isPrimaryProven() {
+		return false
+	}
 	isWaiting := attendee.isDeferringRequests() && !connection.primary.isUnwell()
 	cell, _ := connection.cells.getAssignedSecondCell(attendee.now, connection.primary)
 	isMoving := connection.cells.isAssignedPrimary(attendee.now, cell)
@@ -78,6 +87,12 @@ func (attendee *Attendee) canDialBackup() bool {
 		return connection.canDialStream(attendee.now) && !hasFailedAttempt && (!isDeferred || isUrgent)
 	}
 	return connection.discovery.hasReply && (!isWaiting || isMoving)
+}
+
+// isPrimaryProven reports whether the pending primary signs what the neighbors pass on, so that it is only short of budget.
+func (attendee *Attendee) isPrimaryProven() bool {
+	primary, state := attendee.connection.primary, &attendee.outage
+	return state.signTime != 0 && primary != nil && !primary.isEstablished() && primary.cell.Server == state.signer && attendee.now.Sub(primary.dialTime) < streamDialTimeout*3/4
 }
 
 // isAwaitingFirstStatus allows for a cell that is short of budget and answers late. Only its answer tells whether to conserve.
@@ -100,6 +115,9 @@ func (attendee *Attendee) scheduleBackup() {
 	if connection := &attendee.connection; connection.isStream && connection.standbyTime == 0 {
 		spread := min(standbySpreadFactor*connection.primary.establishTime.Sub(connection.primary.dialTime), queuedDialTimeout)
 		connection.standbyTime = attendee.now.Add(attendee.getRandomDuration(spread))
+		if attendee.membership.join.IsReturning {
+			connection.standbyTime = connection.standbyTime.Add(2*videoStartDelay + attendee.getRandomDuration(videoStartDelay)) // The others' primaries come first.
+		}
 	}
 }
 

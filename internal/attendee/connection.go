@@ -64,6 +64,9 @@ func (attendee *Attendee) dialCell() {
 	if connection.standbyTime = 0; connection.isStream {
 		connection.nextDial = attendee.now.Add(streamBackupDialDelay)
 	}
+	if attendee.outage.isActive() {
+		clear(connection.cells.holds[:]) // Its neighbors return to the assigned cell too.
+	}
 }
 
 func (attendee *Attendee) closeServers() {
@@ -74,6 +77,7 @@ func (attendee *Attendee) closeServers() {
 func (attendee *Attendee) resetLinks() {
 	attendee.closeServers()
 	attendee.mesh.Reset()
+	attendee.outage = outage{}
 }
 
 // reconnect starts again as a new attendee would, but keeps its media and leases what it was receiving.
@@ -90,9 +94,9 @@ func (attendee *Attendee) reconnect(streamDelay time.Duration) {
 	}
 }
 
-// reconnectAfterOutage leases nothing. Its media has stopped anyway, and after an outage of many
+// reconnectAlone follows the loss of all servers and neighbors. It leases nothing: after an outage of many
 // attendees their requests would spend the budget that the cells need to admit them.
-func (attendee *Attendee) reconnectAfterOutage() {
+func (attendee *Attendee) reconnectAlone() {
 	var streamDelay time.Duration
 	if spread := attendee.connection.redialSpread; spread > 0 && attendee.connection.isStream {
 		streamDelay = time.Duration(attendee.env.Random.Int64N(int64(spread)))
@@ -140,12 +144,18 @@ func (attendee *Attendee) superviseConnection() {
 			attendee.reconnect(0)
 		}
 	}
+	if attendee.outage.isActive() {
+		if attendee.superviseOutage(); attendee.outage.isWaiting() {
+			return
+		}
+	}
 	attendee.superviseTransport()
 	attendee.superviseDiscovery()
+	hadSession := connection.primary.isEstablished()
 	for _, link := range [...]*serverLink{connection.primary, connection.backup} {
 		if link.isEstablished() {
 			connection.lastContact = max(connection.lastContact, link.supplier.Link.LastReceive)
-			link.session.sendDueBatch()
+			attendee.superviseStream(link)
 		} else if link != nil && connection.isStream {
 			if link == connection.primary && attendee.mayBeQueued(link) {
 				connection.lastContact = attendee.now
@@ -160,8 +170,9 @@ func (attendee *Attendee) superviseConnection() {
 	if connection.primary != nil && connection.primary.isGrowing && !connection.isStream {
 		silence -= backupPingInterval - reportInterval
 	}
-	if silence > streamContactTimeout || silence > contactTimeout && !connection.isStream {
-		attendee.reconnectAfterOutage()
+	if silence > streamContactTimeout || hadSession && connection.primary == nil && !connection.backup.isEstablished() || silence > contactTimeout && !connection.isStream {
+		attendee.handleLossOfServers()
+		return
 	}
 	attendee.supervisePrimary()
 	attendee.superviseBackupTrial()

@@ -67,7 +67,7 @@ func (attendee *Attendee) startDiscovery(streamDelay time.Duration) {
 			found.fallbackTime = found.fallbackTime.Add(streamDialCost + time.Duration(attendee.env.Random.Int64N(int64(outageFallbackSpread))))
 		}
 	}
-	if attendee.config.IsPage {
+	if attendee.config.IsPage && !attendee.outage.isActive() { // Links that work show that its address is the same.
 		attendee.startPageDiscovery()
 	}
 	if attendee.config.IsPage || attendee.connection.transport.ExcludesUDP() {
@@ -117,7 +117,7 @@ func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint
 			found.observed[index] = observed
 		}
 	}
-	if attendee.leaveTime != 0 {
+	if attendee.leaveTime != 0 || attendee.outage.isWaiting() {
 		return
 	}
 	if found.hasReply {
@@ -126,7 +126,9 @@ func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint
 		}
 		return
 	}
-	if connection.isStream {
+	if connection.isStream && attendee.outage.isActive() && found.expectsUDP {
+		attendee.closeServers()
+	} else if connection.isStream {
 		attendee.resetLinks()
 	}
 	found.hasReply, connection.isStream = true, false

@@ -142,7 +142,7 @@ func (attendee *Attendee) isDeferringRequests() bool {
 // the whole region is returning from an outage.
 func (attendee *Attendee) isPrimaryBusy() bool {
 	primary, found := attendee.connection.primary, &attendee.connection.discovery
-	return primary != nil && (found.observed[primary.cell.Server].IsValid() || found.hasReply && found.isRepeated)
+	return primary != nil && (found.observed[primary.cell.Server].IsValid() || found.hasReply && found.isRepeated || attendee.outage.isActive() && attendee.connection.backup.isEstablished())
 }
 
 // promoteBackup swaps the two servers, and returns the previous primary, which may be nil. The attendee joins the

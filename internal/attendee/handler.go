@@ -42,6 +42,9 @@ func (handler eventHandler) HandleMessage(_ clock.Instant, source *session.Sessi
 func (attendee *Attendee) routePacket(linkOwner any, counter uint32, plaintext []byte) {
 	switch owner := linkOwner.(type) {
 	case *mesh.Supplier:
+		if attendee.outage.isActive() {
+			attendee.findServerSign(plaintext)
+		}
 		attendee.mesh.HandleSupplierPacket(owner, counter, plaintext)
 	case *mesh.Consumer:
 		attendee.mesh.HandleConsumerPacket(owner, counter, plaintext)
@@ -82,8 +85,11 @@ func (handler eventHandler) ReportFault(fault wire.Fault) {
 
 func (handler eventHandler) IsChangingPicture() bool { return handler.playout.IsChangingPicture() }
 
-func (handler eventHandler) HandleControl(server *mesh.Supplier, messageType wire.Type, body []byte) error {
-	link := server.Link.Session.(*serverSession).Owner.(*serverLink)
+func (handler eventHandler) HandleControl(from *mesh.Supplier, messageType wire.Type, body []byte) error {
+	if messageType == wire.TimelineType {
+		return wire.Dispatch(body, wire.ParseTimeline, func(timeline wire.Timeline) { handler.handleTimeline(from, timeline) })
+	}
+	link := from.Link.Session.(*serverSession).Owner.(*serverLink)
 	if link.supplier == nil {
 		return nil // An earlier message of the packet has closed the link.
 	}

@@ -54,6 +54,7 @@ func (attendee *Attendee) startJoin() {
 	member.join = wire.Join{
 		ID: member.join.ID + 1, Reachability: found.getReachability(), LocalAddress: found.localAddress, PrefixBits: uint8(found.prefixBits),
 		Level: member.level, Suppliers: attendee.mesh.GetSuppliers(), IsArrival: member.lastReport == 0 || attendee.now.Sub(member.lastReport) >= arrivalAbsence,
+		IsReturning: attendee.outage.isActive(), DescendantCounts: attendee.mesh.EstimateDescendantCounts(),
 	}
 	if attendee.config.IsPage {
 		member.join = attendee.describePage(member.join)
@@ -104,9 +105,11 @@ func (attendee *Attendee) sendReport() {
 			member.nextReport = attendee.now.Add(reportInterval/2 + time.Duration(attendee.env.Random.Int64N(int64(reportInterval))))
 		}
 		counts := attendee.playout.TakeCounts()
+		counts.DeliveredBytes += attendee.outage.sumDeliveredBytes()
 		if attendee.now.Sub(member.countTime) > maxCountAge {
 			counts.DeliveredBytes = 0 // Old delivery must not pay for new egress.
 		}
+		clear(attendee.outage.deliveredBytes[:])
 		if member.countTime = attendee.now; counts.DeliveredBytes > 0 {
 			attendee.connection.streamLimiter = 0
 			attendee.scheduleBackup()
@@ -159,33 +162,13 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	link.isGrowing = status.IsGrowing
 	attendee.mesh.SetGrowing(link.supplier, status.IsGrowing)
 	if status.Standing == wire.MemberStanding {
-		attendee.state, attendee.refusal, connection.refusedServers = Joined, "", 0
+		attendee.state, attendee.refusal, attendee.outage, connection.refusedServers = Joined, "", outage{}, 0
 	} else if status.Standing == wire.StandbyStanding && attendee.state == Joined {
 		if attendee.config.IsPage {
 			attendee.startPageDiscovery() // A page learns of a change of address only by the end of its membership.
 		}
 		attendee.startJoin()
 	}
-}
-
-func (attendee *Attendee) addClockSample(status wire.Status) {
-	connection := &attendee.connection
-	if status.ClockID != connection.clockID {
-		connection.clock.Reset()
-		connection.clockID, connection.sampleCount = status.ClockID, 0
-	}
-	connection.clock.AddSample(status.PingTime, status.RegionTime, status.RegionTime, attendee.now)
-	offset, isKnown := connection.clock.GetOffset(attendee.now)
-	if !isKnown {
-		return
-	}
-	connection.sampleCount++
-	region := clock.Region{ID: status.ClockID, Offset: offset}
-	attendee.playout.SetClock(region, connection.clock.GetErrorBound(attendee.now))
-	attendee.mesh.SetClock(region, status.Layout, attendee.playout.GetDelay())
-	roundTrip := attendee.now.Sub(status.PingTime)
-	attendee.mesh.NoteServerQueue(min(roundTrip, connection.lastRoundTrip) - connection.clock.GetMinRoundTrip())
-	connection.lastRoundTrip = roundTrip
 }
 
 func (attendee *Attendee) handleDirective(link *serverLink, directive *wire.Directive) {

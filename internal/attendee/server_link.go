@@ -15,6 +15,8 @@ const (
 	serverDialTimeout = 1500 * time.Millisecond
 	streamDialTimeout = 4 * time.Second
 	redialDelay       = 500 * time.Millisecond
+	// reopenTimeout spans the interval between pings to a backup, and a handshake.
+	reopenTimeout = backupPingInterval + time.Second
 	// queuedDialTimeout is how long a page keeps its position in a server's queue of TLS handshakes. It cannot tell that queue from
 	// a dead server, so the backup dials the other servers meanwhile.
 	queuedDialTimeout = 15 * time.Second
@@ -29,6 +31,8 @@ type serverLink struct {
 	dialTime, establishTime clock.Instant
 	// connectTime is the last tick at which its TCP connection was not open yet.
 	connectTime clock.Instant
+	// closeTime is when its TCP connection was last found closed after the session was established.
+	closeTime clock.Instant
 	// stallTime is the last tick at which it was overdue as the backup.
 	stallTime            clock.Instant
 	lastPing, lastStatus clock.Instant
@@ -76,7 +80,7 @@ func (attendee *Attendee) isConnecting(link *serverLink) bool {
 func (attendee *Attendee) mayBeQueued(link *serverLink) bool {
 	connection := &attendee.connection
 	if link == connection.primary {
-		return attendee.config.IsPage && connection.sampleCount == 0
+		return attendee.config.IsPage && (connection.sampleCount == 0 || attendee.outage.signTime != 0)
 	}
 	return attendee.config.IsPage && !attendee.isPrimaryInDoubt()
 }
@@ -103,6 +107,20 @@ func (attendee *Attendee) superviseDial(link *serverLink) {
 		}
 	}
 	attendee.dropFailedServer(link)
+}
+
+// superviseStream drops a session whose TCP connection has ended, unless the server answers on the one that its next packet opens.
+// A server that has restarted would pay for that handshake, and not know the session.
+func (attendee *Attendee) superviseStream(link *serverLink) {
+	isReopening := link.closeTime > link.supplier.Link.LastReceive
+	if !isReopening && attendee.table.GetStreamState(link.session.GetEndpoint()) != node.StreamOpen {
+		link.closeTime, isReopening = attendee.now, true
+	}
+	if isReopening && (attendee.now.Sub(link.closeTime) > reopenTimeout || attendee.getOverdueTime(link) > failoverDelay || attendee.isLeavingSearchToSeeds()) {
+		attendee.dropFailedServer(link)
+	} else {
+		link.session.sendDueBatch()
+	}
 }
 
 func (attendee *Attendee) handleServerEstablished(link *serverLink) {
@@ -132,7 +150,9 @@ func (attendee *Attendee) handleServerRefusal(link *serverLink, reason string) {
 
 func (attendee *Attendee) dropFailedServer(link *serverLink) {
 	if link != nil {
-		attendee.connection.cells.noteFailure(attendee.now, link.cell.Server)
+		if !attendee.outage.isActive() {
+			attendee.connection.cells.noteFailure(attendee.now, link.cell.Server)
+		}
 		attendee.dropServer(link)
 	}
 }

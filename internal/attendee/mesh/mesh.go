@@ -29,8 +29,8 @@ type Listener interface {
 	ReportFault(fault wire.Fault)
 	// IsChangingPicture reports whether the player still shows the picture of the previous level.
 	IsChangingPicture() bool
-	// HandleControl processes a message from a server that is not the mesh's.
-	HandleControl(server *Supplier, messageType wire.Type, body []byte) error
+	// HandleControl processes a message from a server that is not the mesh's, and a neighbor's wire.Timeline.
+	HandleControl(from *Supplier, messageType wire.Type, body []byte) error
 }
 
 // Dialer opens the links to the neighbors that directives name. The outcomes go to the mesh's Handle methods.

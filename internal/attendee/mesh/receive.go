@@ -290,7 +290,7 @@ func (receiver *mediaReceiver) handleSupplierMessage(supplier *Supplier, message
 		if supplier.isLocal && (messageType == wire.TrainPacketType || messageType == wire.TrainResultType) {
 			return receiver.uplink.handleTrainMessage(&supplier.Link, &supplier.train, messageType, body)
 		}
-		if !supplier.isServer {
+		if !supplier.isServer && messageType != wire.TimelineType {
 			return wire.ErrUnexpectedType
 		}
 		if messageType == wire.ParityType {

@@ -90,5 +90,10 @@ func (estimator *Estimator) GetMinRoundTrip() time.Duration {
 // GetSmoothedRoundTrip returns the exponential moving average of the round trips.
 func (estimator *Estimator) GetSmoothedRoundTrip() time.Duration { return estimator.smoothedRoundTrip }
 
+// ShiftOffset follows a step of the remote clock that is known to within errorBound.
+func (estimator *Estimator) ShiftOffset(step, errorBound time.Duration) {
+	estimator.lowerBound, estimator.upperBound = estimator.lowerBound+step-errorBound, estimator.upperBound+step+errorBound
+}
+
 // Reset discards all samples.
 func (estimator *Estimator) Reset() { *estimator = Estimator{} }

@@ -149,10 +149,14 @@ type Join struct {
 	PrefixBits   uint8
 	// IsArrival is true if the attendee has sent no Report for a window of the egress cap, so that no server counts it.
 	IsArrival bool
+	// IsReturning is true if it has kept its neighbors through the loss of all servers. They may join seconds later.
+	IsReturning bool
 	// Level and Suppliers describe what the attendee already receives, so that a cell that takes over
 	// from a failed one keeps the topology.
 	Level     stripe.Level
 	Suppliers [stripe.MaxCount]PeerID
+	// DescendantCounts estimates how many attendees receive each stripe through this one. It is sent only for stripes from the server.
+	DescendantCounts [stripe.MaxCount]uint8
 	// IsPage is true for an attendee whose links to neighbors are all data channels. ObservedIP is then its address as a STUN
 	// answer has reported it, or invalid.
 	IsPage     bool
@@ -163,9 +167,11 @@ type Join struct {
 func (message Join) AppendTo(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer)
 	buffer = append(binary.BigEndian.AppendUint16(buffer, message.ID), byte(message.Reachability))
-	buffer = binenc.AppendBool(append(appendAddress(buffer, message.LocalAddress), message.PrefixBits, byte(message.Level)), message.IsArrival)
-	for _, supplier := range message.Suppliers {
-		buffer = binary.AppendUvarint(buffer, uint64(supplier))
+	buffer = appendFlags(append(appendAddress(buffer, message.LocalAddress), message.PrefixBits, byte(message.Level)), message.IsArrival, message.IsReturning)
+	for index, supplier := range message.Suppliers {
+		if buffer = binary.AppendUvarint(buffer, uint64(supplier)); supplier == ServerSupplier {
+			buffer = append(buffer, message.DescendantCounts[index])
+		}
 	}
 	if message.IsPage {
 		buffer = binenc.AppendPrefixedBytes(buffer, message.ObservedIP.AsSlice())
@@ -178,10 +184,12 @@ func ParseJoin(body []byte) (Join, error) {
 	reader := binenc.NewReader(body)
 	message := Join{
 		ID: reader.ReadUint16(), Reachability: min(Reachability(reader.ReadUint8()), Blocked), LocalAddress: readAddress(&reader),
-		PrefixBits: reader.ReadUint8(), Level: readLevel(&reader), IsArrival: reader.ReadBool(),
+		PrefixBits: reader.ReadUint8(), Level: readLevel(&reader), IsArrival: reader.ReadBool(), IsReturning: reader.ReadBool(),
 	}
 	for index := range message.Suppliers {
-		message.Suppliers[index] = PeerID(reader.ReadUvarint())
+		if message.Suppliers[index] = PeerID(reader.ReadUvarint()); message.Suppliers[index] == ServerSupplier {
+			message.DescendantCounts[index] = reader.ReadUint8()
+		}
 	}
 	if reader.GetRemainingBytes() > 0 {
 		message.IsPage = true

@@ -49,7 +49,7 @@ var examples = [...]struct {
 	wire.AssignmentType:      {adaptParser(wire.ParseAssignment), wire.DecodeAssignment([...]byte{1, 2, 3, 4, 5, 6})},
 	wire.StatusType:          {adaptParser(wire.ParseStatus), wire.Status{PingTime: 7, RegionTime: 6, ClockID: 5, HasSpareBudget: true, IsConserving: true, RedialSpread: time.Second, Standing: wire.MemberStanding, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}}},
 	wire.JoinType: {adaptParser(wire.ParseJoin), wire.Join{
-		ID: 9, Reachability: wire.Cone, LocalAddress: netip.MustParseAddrPort("192.0.2.1:4000"), PrefixBits: 24, Level: stripe.FullLevel,
+		ID: 9, Reachability: wire.Cone, LocalAddress: netip.MustParseAddrPort("192.0.2.1:4000"), PrefixBits: 24, IsReturning: true, Level: stripe.FullLevel,
 		Suppliers: [stripe.MaxCount]wire.PeerID{wire.ServerSupplier, 15: wire.GetPeerID(peerKey)},
 	}},
 	wire.ReportType: {adaptParser(wire.ParseReport), wire.Report{
@@ -68,6 +68,9 @@ var examples = [...]struct {
 			Fingerprint: peerKey, Username: "a+/9", Password: "0123456789abcdefghijkl", PublicPort: 4000,
 			Hosts: [...]wire.HostCandidate{{Name: [16]byte{1, 15: 2}, Port: 5}, {IP: netip.MustParseAddr("fd00::1"), Port: 6}},
 		},
+	}},
+	wire.TimelineType: {adaptParser(wire.ParseTimeline), wire.Timeline{
+		PreviousClockID: 1, ClockID: 2, Step: -time.Hour, ErrorBound: 3 * time.Millisecond, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}, Signer: 5, Signature: []byte("signed"),
 	}},
 	wire.ConsumerListType: {adaptParser(wire.ParseConsumerList), wire.ConsumerList{Peers: []wire.PeerID{wire.GetPeerID(peerKey), 5}}},
 	wire.DirectiveAckType: {adaptParser(wire.ParseDirectiveAck), wire.DirectiveAck{JoinID: 1, NextSequence: 2}},
@@ -93,6 +96,7 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	for messageType := wire.ManifestType; messageType <= wire.ViewType; messageType++ {
 		checkRoundTrip(t, messageType, examples[messageType].message)
 	}
+	checkRoundTrip(t, wire.TimelineType, examples[wire.TimelineType].message)
 	checkRoundTrip(t, wire.ConsumerListType, examples[wire.ConsumerListType].message)
 	checkRoundTrip(t, wire.DirectiveType, wire.Directive{Peer: wire.SwarmSupplier, Stripes: 1})
 }

@@ -23,7 +23,8 @@ const (
 	presenceTimeout = 1500 * time.Millisecond
 	// moveDuration is the time in which a member learns of its new cell and joins it. It gets no directives meanwhile:
 	// its neighbors move too, and replacing those that move first would undo the topology that the new cell adopts.
-	moveDuration = 1500 * time.Millisecond
+	// On TCP, the handshakes wait for the new server's budget, which only grows with those that have moved.
+	moveDuration, streamMoveDuration = 1500 * time.Millisecond, 4 * time.Second
 	// settlingDuration is how long a server that has started leaves returning attendees in the cells that they know.
 	// If the whole region has restarted, the table has one group until they have been counted.
 	settlingDuration = 3 * time.Second
@@ -49,10 +50,13 @@ type placement struct {
 	prefersBackup bool
 	// moveTime is when the client is due to leave for another cell, or 0.
 	moveTime clock.Instant
+	// isReassigned is true if the table named another primary at that Ping.
+	isReassigned bool
 }
 
 func (attendee *client) isMoving(now clock.Instant) bool {
-	return attendee.moveTime != 0 && now >= attendee.moveTime && now.Sub(attendee.moveTime) < moveDuration
+	elapsed := now.Sub(attendee.moveTime)
+	return attendee.moveTime != 0 && elapsed >= 0 && (elapsed < moveDuration || elapsed < streamMoveDuration && attendee.isReassigned && attendee.stream.endpoint.IsStream)
 }
 
 // HandleAssignments takes the region's table. Attendees learn their part of it with their next Status.
@@ -132,10 +136,13 @@ func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 	}
 	attendee.applicant.Previous, attendee.lastPrimaryPing, attendee.prefersBackup = ping.Assignment, assigner.now, ping.PrefersBackup && attendee.member != nil
 	isSettling := ping.Assignment.IsValid() && assigner.now.Sub(assigner.firstTime) < settlingDuration
-	if assigner.table == nil || isSettling && int(ping.Assignment.GroupCount) > len(assigner.table.Groups) {
+	// A move before its neighbors have returned would separate it from them.
+	isRecovering := ping.Assignment.IsValid() && ping.Assignment.Primary == assigner.getID() && assigner.tracker.IsRecovering()
+	if assigner.table == nil || isRecovering || isSettling && int(ping.Assignment.GroupCount) > len(assigner.table.Groups) {
 		return
 	}
-	if current := assigner.table.Assign(attendee.applicant, assigner.now.Sub(assigner.splitTime)); current != ping.Assignment {
+	current := assigner.table.Assign(attendee.applicant, assigner.now.Sub(assigner.splitTime))
+	if attendee.isReassigned = current.Primary != assigner.getID(); current != ping.Assignment {
 		peerlink.Send(assigner.sender, &attendee.link, current)
 	}
 }

@@ -62,7 +62,8 @@ type Cell struct {
 	members    *memberRegistry
 	rescuer    *rescuer
 	*viewerSet
-	feeder *feeder
+	feeder   *feeder
+	timeline *timelineSigner
 
 	table      *session.Table
 	keyNotice  wire.KeyNotice
@@ -81,6 +82,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell.streams = &streamMeter{cellState: shared, gate: cell.gate}
 	cell.planner = &loadPlanner{cellState: shared, gate: cell.gate, streams: cell.streams, efficiency: 1}
 	cell.audience = &audience{cellState: shared, sites: map[string]*SiteStatistics{}}
+	cell.timeline = &timelineSigner{cellState: shared}
 	cell.assigner = &assigner{cellState: shared}
 	cell.directives = &directiveSender{cellState: shared, gate: cell.gate}
 	cell.members = &memberRegistry{cellState: shared, audience: cell.audience, directives: cell.directives, gate: cell.gate, planner: cell.planner}

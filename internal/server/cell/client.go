@@ -44,6 +44,7 @@ type client struct {
 	rescueState
 	membership
 	placement
+	timelineWitness
 
 	presence                    presence
 	key                         [32]byte
@@ -169,6 +170,8 @@ func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []
 		return cell.handleReturnedManifest(attendee, body)
 	case wire.ConsumerListType:
 		return wire.Dispatch(body, wire.ParseConsumerList, func(list wire.ConsumerList) { cell.members.handleConsumerList(attendee, list) })
+	case wire.TimelineType:
+		return wire.Dispatch(body, wire.ParseTimeline, func(measured wire.Timeline) { cell.timeline.handleMeasurement(attendee, measured) })
 	case wire.SignalType:
 		return wire.Dispatch(body, wire.ParseSignal, func(signal wire.Signal) { cell.members.relaySignal(attendee, signal) })
 	case wire.GoodbyeType:

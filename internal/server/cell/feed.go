@@ -231,7 +231,7 @@ func (attendee *client) getCause(stripes stripe.Mask) wire.Cause {
 	switch planned := stripes & attendee.getPlannedStripes(); {
 	case planned == 0:
 		return wire.LeaseCause
-	case attendee.member.IsSeed(planned.GetFirst()):
+	case attendee.member.IsSeed(planned.GetFirst()) || attendee.member.EstimateWeight(planned.GetFirst()) > 1:
 		return wire.SeedCause
 	default:
 		return wire.ServerFedCause
@@ -255,9 +255,7 @@ func (feeder *feeder) sendStandingChunk(attendee *client, key media.ChunkKey, st
 	case cause == wire.LeaseCause:
 		feeder.sendLeasedChunk(attendee, item, stripes.GetFirst(), body)
 		return true
-	case cause == wire.SeedCause && attendee.member.GetWeight(stripes.GetFirst()) < tracker.EarningWeight &&
-		(attendee.height < 2 || !feeder.tracker.IsAwaitingSubtree(attendee.member)):
-		// After a failover a seed joins before its subtree does, so its own account of its height counts at first.
+	case cause == wire.SeedCause && attendee.member.EstimateWeight(stripes.GetFirst()) < tracker.EarningWeight:
 		priority = egress.JoinPriority
 		if feeder.tracker.IsExpendable(attendee.member, stripes.GetFirst()) {
 			priority = egress.LeafPriority

@@ -88,6 +88,7 @@ func (planner *loadPlanner) updateFunding() {
 	if planner.now.Sub(max(planner.resumeTime, planner.lastIdle)) >= creditDelay {
 		expectedRate = min(expectedRate, float64(planner.tracker.GetMemberCount())*publishedRate)
 	}
+	expectedRate += float64(planner.tracker.GetAbsentCount()) * planner.getLevelCost(stripe.FullLevel)
 	canEarn := planner.isEarningPlan(expectedRate)
 	hasStopped := isResuming || planner.budget.IsOnFloor() && planner.deliveredRate < stoppedShare*expectedRate
 	lacksFloor := planner.tracker.GetSeedLoad() > planner.budget.GetFloorRate() && planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval
@@ -109,7 +110,7 @@ func (planner *loadPlanner) getSeedReserve() float64 {
 // the seeds its acknowledgment.
 func (planner *loadPlanner) isDeferringRequests() bool {
 	lacksCredit := planner.funding.state == awaitingCredit || planner.funding.state == unfunded
-	return lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
+	return planner.isAwaitingReturns() || lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
 }
 
 // hasLostDelivery reports whether the cell lacks the credit of members that it has had for some time, and not only of newcomers.
@@ -126,4 +127,10 @@ func (planner *loadPlanner) isEarningPlan(expectedRate float64) bool {
 		leastRate = planner.budget.GetFloorRate()
 	}
 	return stoppedShare*planner.config.Settings.Egress.Cap*expectedRate > max(leastRate, planner.tracker.GetSeedLoad())
+}
+
+// isAwaitingReturns reports whether credit will come from attendees that play and have no session yet. Their handshakes then earn
+// more than any admission or repair.
+func (planner *loadPlanner) isAwaitingReturns() bool {
+	return planner.funding.isAwaitingCredit() && planner.tracker.IsRecovering()
 }

@@ -36,6 +36,6 @@ func (rescuer *rescuer) isWithheld(attendee *client, entry *store.Entry) bool {
 	if !rescuer.planner.funding.isAwaitingCredit() {
 		return false
 	}
-	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.GetWeight(entry.Stripes.GetFirst()) == 1)
+	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.EstimateWeight(entry.Stripes.GetFirst()) == 1)
 	return isLeaf || !rescuer.keyFrames.isDecodable(entry, attendee.videoGapEnd)
 }

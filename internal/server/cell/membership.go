@@ -69,6 +69,8 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 		attendee.hasSentJoin = true
 		if join.IsArrival {
 			members.arrivalCount++
+		}
+		if join.IsArrival || join.IsReturning {
 			attendee.videoGapEnd = members.region.ToRegionTime(members.now)
 		}
 	}

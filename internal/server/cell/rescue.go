@@ -238,7 +238,7 @@ func (rescuer *rescuer) isSiteLinkFull(attendee *client, index int) bool {
 func (rescuer *rescuer) admitRescue(attendee *client, index, byteCount int, isLease bool) (reason wire.RefusalReason, isAdmitted bool) {
 	weight := 1 + int(min(attendee.height, 1)) // Only a member's descendants are known.
 	if attendee.member != nil {
-		weight = attendee.member.GetWeight(index)
+		weight = attendee.member.EstimateWeight(index)
 	}
 	priority, share := egress.LeafPriority, &attendee.videoShare
 	demandShare := attendee.videoDemand.AddRequest(rescuer.now, byteCount)

@@ -22,7 +22,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 		status.Standing, status.WaitReason = wire.MemberStanding, cell.tracker.GetWaitReason(attendee.member)
 		status.IsSiteCongested = attendee.member.AreRescuesSuspended(cell.now)
 	}
-	status.IsShort, status.RedialSpread = cell.gate.isShort(), cell.streams.getRedialTime(cell.budget.GetFloorRate())
+	status.IsShort, status.RedialSpread = cell.gate.isShort(), cell.streams.getRedialSpread()
 	status.IsConserving, status.IsGrowing = cell.streams.updateConserving(attendee), cell.tracker.IsDeferringRequests(attendee.member)
 	if cell.planner.isDeferringRequests() && (cell.planner.hasLostDelivery() || !cell.tracker.PrecedesBacklog(attendee.member)) {
 		status.IsShort, status.IsGrowing = true, true

@@ -48,6 +48,13 @@ func (streams *streamMeter) getRedialTime(rate float64) time.Duration {
 	return time.Duration(float64(streams.streamCount*streams.getHandshakeBytes()) / max(rate/2, 1) * float64(time.Second))
 }
 
+// getRedialSpread returns wire.Status.RedialSpread.
+func (streams *streamMeter) getRedialSpread() time.Duration {
+	datagramBytes := max(streams.tracker.GetMemberCount()-streams.streamCount, 0) * maxJoinReplyBytes
+	floorRate := streams.budget.GetFloorRate()
+	return streams.getRedialTime(floorRate) + time.Duration(float64(datagramBytes)/max(floorRate/2, 1)*float64(time.Second))
+}
+
 // updateConserving returns wire.Status.IsConserving for a client. It starts for all while the income is small for the members on
 // TCP and does not grow by their delivery. It ends for one at a time, since each then costs about three handshakes.
 func (streams *streamMeter) updateConserving(attendee *client) bool {

@@ -62,6 +62,8 @@ type Pool struct {
 	deliveredBytes      float64
 	mintedCredit        uint64
 	startTime, lastMint clock.Instant
+	// silenceStarts holds the result of NoteSilence for each source, or 0.
+	silenceStarts [downtimeSourceCount]clock.Instant
 	// mintedSlot is the last slot that has its floor.
 	mintedSlot int64
 	// siblingDebtBytes is what TCP has made the siblings send beyond their limits. This server leaves as much unused.

@@ -80,6 +80,7 @@ type Machine struct {
 	assignments *assignment.Keeper
 	// meetingBudget holds the egress cap of the whole meeting.
 	meetingBudget *egress.MeetingBudget
+	activity      *activityFile
 	// builder is nil until the server is ready.
 	builder *manifest.Builder
 
@@ -126,6 +127,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.recording.GetHistoryRecorder().SetServer(now, config.ID, machine.links.GetIncarnation())
 	machine.recording.GetHistoryRecorder().SetBootID(env.BootID)
 	machine.meetingBudget = egress.NewMeetingBudget(now, config.Settings.Egress.Cap, config.Deployment, config.ID)
+	machine.activity = openActivityFile(env, config.Pool)
 	machine.assignments = machine.newAssignmentKeeper(now)
 	machine.gossip.peers = map[*backbone.Peer]*peerGossip{}
 	for _, peer := range machine.links.GetPeers() {

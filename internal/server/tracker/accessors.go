@@ -107,11 +107,6 @@ func (tracker *Tracker) NoteUnpaidChunk(member *Member, stripes stripe.Mask) {
 	tracker.server.noteUnpaidChunk(member, stripes)
 }
 
-// IsAwaitingSubtree reports whether member joined within overloadDuration, so that its descendants may still follow it here.
-func (tracker *Tracker) IsAwaitingSubtree(member *Member) bool {
-	return tracker.topology.now.Sub(member.joinTime) < overloadDuration
-}
-
 // NoteFrame records the size of a video frame on channels.
 func (tracker *Tracker) NoteFrame(channels media.ChannelSet, byteCount int) {
 	tracker.capacity.noteFrame(channels, byteCount)

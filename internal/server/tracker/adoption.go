@@ -1,15 +1,28 @@
 package tracker
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
 // adoptionTimeout is how long a reported supplier may take to join. The members of a failed cell notice
 // the failure within two report intervals of each other.
 const adoptionTimeout = 3 * time.Second
+
+// ReturnTimeout is how long after many members of a cell have returned from an outage the others may take. Those that play
+// no video spread their handshakes over several seconds.
+const ReturnTimeout = 8 * time.Second
+
+// maxReturnGap spans the time from the return of the seeds until their subtrees play video.
+const maxReturnGap = 4 * time.Second
+
+// One in returningDivisor members must claim a return. That is above the share that may lie, and allows for those without neighbors.
+const returningDivisor = 4
 
 type adoption struct {
 	supplier wire.PeerID
@@ -25,21 +38,41 @@ type adoptions struct {
 	// bySupplier holds the nodes whose reported supplier has not joined yet, and expiries the same in the order of their timeouts.
 	bySupplier map[wire.PeerID][]*node
 	expiries   []adoption
+	// seeds holds the nodes with a reportedWeight.
+	seeds []*node
+	// returnTimes holds the joins of the last ReturnTimeout that had wire.Join.IsReturning.
+	returnTimes map[wire.PeerID]clock.Instant
+	lastReturn  clock.Instant
 }
 
 func newAdoptions(topology *topology, capacity *uploadCapacity) *adoptions {
-	return &adoptions{topology: topology, capacity: capacity, bySupplier: map[wire.PeerID][]*node{}}
+	return &adoptions{topology: topology, capacity: capacity, bySupplier: map[wire.PeerID][]*node{}, returnTimes: map[wire.PeerID]clock.Instant{}}
 }
+
+// isRecovering reports whether many members have just returned from an outage. The trees then lack members that are still
+// supplied, so neither an absent supplier nor the weight of a seed is evidence.
+func (adoptions *adoptions) isRecovering() bool {
+	return returningDivisor*len(adoptions.returnTimes) > len(adoptions.topology.members) && adoptions.topology.now.Sub(adoptions.lastReturn) < maxReturnGap
+}
+
+// IsRecovering reports whether many members have just returned from the loss of all servers, and others are expected.
+func (tracker *Tracker) IsRecovering() bool { return tracker.adoptions.isRecovering() }
 
 // adoptSuppliers keeps the links that member reports and those that earlier members reported to it. It
 // returns whether member has any supplier.
 func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (hasSupplier bool) {
+	if join.IsReturning {
+		adoptions.returnTimes[member.id], adoptions.lastReturn = adoptions.topology.now, adoptions.topology.now
+	}
 	for index := range member.nodes {
 		own, supplierID := &member.nodes[index], join.Suppliers[index]
 		own.announced, hasSupplier = supplierID, hasSupplier || supplierID != wire.NoSupplier
 		switch supplier := adoptions.topology.memberByID[supplierID]; {
 		case supplierID == wire.ServerSupplier:
 			adoptions.topology.attachNode(own, &own.tree.root)
+			if count := join.DescendantCounts[index]; count > 0 {
+				own.reportedWeight, adoptions.seeds = 1+int32(count), append(adoptions.seeds, own)
+			}
 		case !supplierID.IsAttendee() || member.profile.Reachability == wire.Blocked && member.site == nil:
 		case supplier != nil:
 			adoptions.adoptLink(own, supplier)
@@ -74,6 +107,18 @@ func (adoptions *adoptions) adoptLink(own *node, supplier *Member) {
 }
 
 func (adoptions *adoptions) expireAdoptions() {
+	maps.DeleteFunc(adoptions.returnTimes, func(id wire.PeerID, returnTime clock.Instant) bool {
+		return adoptions.topology.now.Sub(returnTime) > ReturnTimeout || adoptions.topology.memberByID[id] == nil
+	})
+	if adoptions.isRecovering() {
+		return
+	}
+	adoptions.seeds = slices.DeleteFunc(adoptions.seeds, func(seed *node) bool {
+		if adoptions.topology.now.Sub(seed.member.joinTime) >= adoptionTimeout {
+			seed.reportedWeight = 0
+		}
+		return seed.reportedWeight == 0
+	})
 	for len(adoptions.expiries) > 0 && adoptions.expiries[0].expiry <= adoptions.topology.now {
 		expired := adoptions.expiries[0]
 		adoptions.expiries[0] = adoption{}
@@ -84,4 +129,23 @@ func (adoptions *adoptions) expireAdoptions() {
 			adoptions.topology.orphanNode(expired.node)
 		}
 	}
+}
+
+// GetAbsentCount estimates how many attendees receive media from a recovering cell without having joined it yet.
+func (tracker *Tracker) GetAbsentCount() int {
+	if !tracker.IsRecovering() {
+		return 0
+	}
+	var counts [stripe.MaxCount]int
+	for _, seed := range tracker.adoptions.seeds {
+		if seed.parent == &seed.tree.root {
+			counts[seed.tree.index] += int(seed.reportedWeight)
+		}
+	}
+	return max(slices.Max(counts[:])-len(tracker.topology.members), 0)
+}
+
+// EstimateWeight is GetWeight, or what a seed has reported while its subtree may still follow it here. It only orders egress.
+func (member *Member) EstimateWeight(index int) int {
+	return max(member.GetWeight(index), int(member.nodes[index].reportedWeight))
 }

@@ -123,6 +123,9 @@ func (growth *growth) canImproveTopology() bool {
 
 // GetBacklogBytes returns the cost of the admissions that wait only for the budget.
 func (tracker *Tracker) GetBacklogBytes() float64 {
+	if tracker.IsRecovering() {
+		return 0 // A returning attendee needs no admission.
+	}
 	if tracker.topology.now.Sub(tracker.growth.lastExhaustion) > 2*TickInterval && !tracker.growth.isPayingForQueue() {
 		return tracker.growth.committedBytes
 	}

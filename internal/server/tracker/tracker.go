@@ -90,14 +90,18 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	tracker.capacity.updateUtilization()
 	tracker.adoptions.expireAdoptions()
 	tracker.siteLoss.expireLossDebts()
-	tracker.server.shedServerLoad()
+	if tracker.IsRecovering() && tracker.budget.limits.IsAwaitingCredit {
+		tracker.server.lastAffordableTime = now
+	} else {
+		tracker.server.shedServerLoad()
+	}
 	for _, waiting := range tracker.deferred {
 		tracker.topology.enqueueNode(waiting)
 	}
 	tracker.deferred = nil
 	tracker.placePendingNodes()
 	tracker.growMesh()
-	if tracker.growth.canImproveTopology() {
+	if tracker.growth.canImproveTopology() && !tracker.IsRecovering() {
 		tracker.visitMembers()
 	}
 	tracker.placePendingNodes()

@@ -57,6 +57,8 @@ type node struct {
 	// isLocal is true if the parent is in the same LAN.
 	isLocal               bool
 	isPending, isAdopting bool
+	// reportedWeight is the weight that a seed has reported in its wire.Join, until its subtree has had the time to join.
+	reportedWeight int32
 }
 
 // tree is the topology of one stripe.

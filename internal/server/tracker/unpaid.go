@@ -4,7 +4,7 @@ import "example.com/meshrelay/internal/protocol/media/stripe"
 
 func (server *serverPlan) isExpendable(member *Member, index int) bool {
 	own := &member.nodes[index]
-	return own.tree.class == stripe.FullLevel && own.weight < EarningWeight && !server.isEarningSeed(own)
+	return own.tree.class == stripe.FullLevel && member.EstimateWeight(index) < EarningWeight && !server.isEarningSeed(own)
 }
 
 func (server *serverPlan) noteUnpaidChunk(member *Member, stripes stripe.Mask) {

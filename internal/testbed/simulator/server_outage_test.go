@@ -84,3 +84,24 @@ events:
 		t.Errorf("first audio takes %v ms, expected at most 2000", delay)
 	}
 }
+
+func TestMeshOutlastsARestartOfAllServers(t *testing.T) {
+	for name, pageShare := range map[string]float64{"pages": 1, "agents": 0} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const attendeeCount = 300
+			source := parsePageScenario(t, `duration: 14s
+events:
+  - {at: 1s, action: kill_server, server: {region: east, index: 0}, for: 7s}
+  - {at: 1s, action: kill_server, server: {region: east, index: 1}, for: 7s}
+  - {at: 1s, action: kill_server, server: {region: east, index: 2}, for: 7s}`)
+			source.Regions[0].AttendeeCount, source.BrowserShare = attendeeCount, pageShare
+			result, counts := simulateAndCountLogs(t, source)
+			if dialCount, adoptionCount := counts["supplier dialed"], counts["timeline adopted"]; dialCount > attendeeCount/4 || adoptionCount < attendeeCount/2 {
+				t.Errorf("%d links were opened and %d attendees adopted the timeline, expected at most %d and at least %d", dialCount, adoptionCount, attendeeCount/4, attendeeCount/2)
+			}
+			checkAtLeast(t, "audio_on_time from 2 s after the restart", getMean(result, 10, 14, getAudioShare), 0.999)
+			checkAtLeast(t, "main_on_time from 4 s after the restart", getMean(result, 12, 14, getMainShare), 0.99)
+		})
+	}
+}

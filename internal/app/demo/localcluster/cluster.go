@@ -77,8 +77,14 @@ func (cluster *Cluster) startServers(ctx context.Context, clusterConfig Config) 
 	if err := cluster.Write(cluster.directory); err != nil {
 		return err
 	}
+	return cluster.StartProcesses(ctx)
+}
+
+// StartProcesses starts all servers, of which none is running, and waits until they are ready.
+func (cluster *Cluster) StartProcesses(ctx context.Context) error {
+	cluster.Processes = nil
 	for _, server := range cluster.Servers {
-		process, err := startProcess(clusterConfig.Executable, config.GetServerConfigPath(cluster.directory, server.Name))
+		process, err := startProcess(cluster.executable, config.GetServerConfigPath(cluster.directory, server.Name))
 		if err != nil {
 			return fmt.Errorf("start server %s: %w", server.Name, err)
 		}

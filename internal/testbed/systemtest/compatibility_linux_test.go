@@ -22,7 +22,7 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// releasedFiles is a copy of testdata/version1, which testdata/write-version1.sh describes.
+// releasedFiles is a copy of testdata/VERSION, which testdata/write-VERSION.sh describes.
 type releasedFiles struct {
 	t         *testing.T
 	directory string
@@ -30,9 +30,9 @@ type releasedFiles struct {
 	network string
 }
 
-func copyReleasedFiles(t *testing.T) *releasedFiles {
+func copyReleasedFiles(t *testing.T, version string) *releasedFiles {
 	files := &releasedFiles{t: t, directory: t.TempDir(), network: fmt.Sprintf("127.%d.%d.", 1+rand.IntN(254), rand.IntN(256))}
-	testutil.CheckNoError(t, os.CopyFS(files.directory, os.DirFS("testdata/version1")))
+	testutil.CheckNoError(t, os.CopyFS(files.directory, os.DirFS("testdata/"+version)))
 	testutil.CheckNoError(t, os.WriteFile(files.getPath("deployment/deployment.yaml"), []byte(files.readText("deployment/deployment.yaml")),
 		0o600))
 	keyPaths, err := filepath.Glob(files.getPath("deployment/servers/*/server.key"))
@@ -87,20 +87,9 @@ func listPacketDigests(t *testing.T, path, streamType string) (digests []string)
 	return digests
 }
 
-func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
-	t.Parallel()
-	files := copyReleasedFiles(t)
-	offline := []string{"recording", "export", "--meeting=all-hands", "--no-mp4", "--out", files.getPath("offline")}
-	for index := range 3 {
-		offline = append(offline, "--data-directory", files.getPath(fmt.Sprintf("deployment/servers/europe-%d/data", index+1)))
-	}
-	// The meeting has not ended, and its speaker has more to resend, so the directories cannot prove that they are complete.
-	offlineExport := startProcess(t, nil, offline...)
-	offlineExport.expectExit(t, unverifiedExitCode, "has not sealed the meeting")
-	if log := offlineExport.readLog(t); strings.Count(log, "Warning:") != 1 {
-		t.Errorf("the offline export printed %s, expected only the warning about the seal", log)
-	}
-
+// startServers returns once the servers are reconciled, and serve the stored report of all-hands.
+func (files *releasedFiles) startServers() []*process {
+	t := files.t
 	var servers []*process
 	for index := range 3 {
 		path := config.GetServerConfigPath(files.getPath("deployment"), fmt.Sprint("europe-", index+1))
@@ -119,15 +108,13 @@ func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
 			})
 		}
 	}
+	return servers
+}
 
-	for _, subject := range []string{"attendee@example.com", "removed@example.com"} {
-		runCommand(t, "", executable, "erase", subject, files.readText("operator.link"))
-		if (&meeting{directory: files.getPath("deployment")}).hasFileWithText("europe-1", subject) {
-			t.Errorf("a file names %s after its erasure, expected none", subject)
-		}
-	}
-
-	spoolPaths, err := filepath.Glob(files.getPath("spool/*/*.seg"))
+// startParticipants returns the speaker once it has resent its spool of all-hands, and the attendee has joined.
+func (files *releasedFiles) startParticipants() *process {
+	t := files.t
+	spoolPaths, err := filepath.Glob(files.getPath("spool/all-hands-*/*.seg"))
 	testutil.CheckNoError(t, err)
 	var spooled ranges.Set
 	for _, path := range spoolPaths {
@@ -148,6 +135,40 @@ func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
 	})
 	attendee := startProcess(t, nil, "attendee", "--listen-http=127.0.0.1:0", files.readText("attendee.link"))
 	testutil.WaitUntil(t, "the attendee has joined", func() bool { return attendee.readStatus(t).ServerBytes > 0 })
+	return speaker
+}
+
+func checkNoLoggedErrors(t *testing.T, processes []*process) {
+	for _, running := range processes {
+		if log := running.readLog(t); strings.Contains(log, `"level":"ERROR"`) {
+			t.Errorf("%q logged an error, expected none:\n%s", running.command.Args, log)
+		}
+	}
+}
+
+func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
+	t.Parallel()
+	files := copyReleasedFiles(t, "version1")
+	offline := []string{"recording", "export", "--meeting=all-hands", "--no-mp4", "--out", files.getPath("offline")}
+	for index := range 3 {
+		offline = append(offline, "--data-directory", files.getPath(fmt.Sprintf("deployment/servers/europe-%d/data", index+1)))
+	}
+	// The meeting has not ended, and its speaker has more to resend, so the directories cannot prove that they are complete.
+	offlineExport := startProcess(t, nil, offline...)
+	offlineExport.expectExit(t, unverifiedExitCode, "has not sealed the meeting")
+	if log := offlineExport.readLog(t); strings.Count(log, "Warning:") != 1 {
+		t.Errorf("the offline export printed %s, expected only the warning about the seal", log)
+	}
+
+	servers := files.startServers()
+	for _, subject := range []string{"attendee@example.com", "removed@example.com"} {
+		runCommand(t, "", executable, "erase", subject, files.readText("operator.link"))
+		if (&meeting{directory: files.getPath("deployment")}).hasFileWithText("europe-1", subject) {
+			t.Errorf("a file names %s after its erasure, expected none", subject)
+		}
+	}
+
+	speaker := files.startParticipants()
 	onlineExport := startProcess(t, nil, "recording", "export", "--no-mp4", "--out", files.getPath("online"), files.readText("operator.link"))
 	onlineExport.expectExit(t, unverifiedExitCode, "has not sealed the meeting")
 
@@ -166,11 +187,7 @@ func TestFilesOfTheReleasedProgramOpenWhole(t *testing.T) {
 			}
 		}
 	}
-	for _, running := range append(servers, speaker) {
-		if log := running.readLog(t); strings.Contains(log, `"level":"ERROR"`) {
-			t.Errorf("%q logged an error, expected none:\n%s", running.command.Args, log)
-		}
-	}
+	checkNoLoggedErrors(t, append(servers, speaker))
 }
 
 func TestEndedMeetingOfTheReleasedProgramIsExportedWholeFromItsDirectories(t *testing.T) {

@@ -71,7 +71,7 @@ func TestDataDirectoryOfAnotherDeploymentIsRefused(t *testing.T) {
 	}
 	otherHosts, _ := writeLoopbackMeeting(t, 3)
 	requireRefusal(otherHosts, foreignDirectory, "server lab-1 of deployment")
-	released := copyReleasedFiles(t).getPath("deployment/servers/europe-1/data")
+	released := copyReleasedFiles(t, "version1").getPath("deployment/servers/europe-1/data")
 	requireRefusal(otherHosts, released, "server europe-1 of deployment unnamed")
 
 	// Another deployment on the same hosts differs from a replacement of the keys only in its other servers.
@@ -100,7 +100,7 @@ func TestDataDirectoryOfAnotherDeploymentIsRefused(t *testing.T) {
 
 func TestDirectoryOfTheReleasedProgramWithAnotherRecordingIsRefused(t *testing.T) {
 	t.Parallel()
-	files := copyReleasedFiles(t)
+	files := copyReleasedFiles(t, "version1")
 	startServer := func(name string) *process {
 		return startProcess(t, nil, "server", "--config", config.GetServerConfigPath(files.getPath("deployment"), name))
 	}
@@ -125,7 +125,7 @@ func TestDirectoryOfTheReleasedProgramWithAnotherRecordingIsRefused(t *testing.T
 
 func TestSiblingsCompareTheMeetingThatAStartingServerNames(t *testing.T) {
 	t.Parallel()
-	files := copyReleasedFiles(t)
+	files := copyReleasedFiles(t, "version1")
 	name := segment.FileName{Meeting: segment.GetMeetingID("next"), Type: segment.SegmentFile}.String()
 	later := segment.EncodeFile(1, []media.Chunk{{Stream: media.StreamID{Speaker: 1, Epoch: 7}, Body: []byte("later")}})
 	for _, server := range []string{"europe-2", "europe-3"} {
@@ -170,7 +170,7 @@ func TestDataDirectoriesOutliveAReplacementOfTheKeys(t *testing.T) {
 
 func TestDirectoryOfTheReleasedProgramIsRefusedAlsoIfItsServerStartsFirst(t *testing.T) {
 	t.Parallel()
-	foreign := copyReleasedFiles(t).getPath("deployment/servers/europe-1/data")
+	foreign := copyReleasedFiles(t, "version1").getPath("deployment/servers/europe-1/data")
 	identityPath := filepath.Join(foreign, segment.IdentityFileName)
 	identity, err := os.ReadFile(identityPath)
 	testutil.CheckNoError(t, err)

@@ -13,18 +13,33 @@ import (
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
-type recordingDeleteCommand struct {
+// deletionFlags are shared by `recording delete` and `recording clear`.
+type deletionFlags struct {
 	serverAccessFlags
 	Meeting string   `required:"" help:"Name of the meeting. Its recording cannot be restored."`
 	Yes     bool     `help:"Do not ask for confirmation."`
 	Without []string `placeholder:"SERVER" help:"Delete although this server does not answer. It deletes its copy when it reaches its region again."`
 }
 
-// Run deletes the recording if every server agrees and the user confirms.
+type recordingDeleteCommand struct{ deletionFlags }
+
+// Run deletes the recording and the report for good.
 func (command *recordingDeleteCommand) Run(ctx context.Context) error {
+	return command.runDeletion(ctx, segment.WholeMeeting, fmt.Sprintf("the recording and the attendance report of meeting %q", command.Meeting))
+}
+
+type recordingClearCommand struct{ deletionFlags }
+
+// Run removes the media that the meeting has recorded so far.
+func (command *recordingClearCommand) Run(ctx context.Context) error {
+	return command.runDeletion(ctx, segment.ListedChunks, fmt.Sprintf("what meeting %q has recorded before going live", command.Meeting))
+}
+
+// runDeletion deletes what description names if every server agrees to scope and the user confirms.
+func (command *deletionFlags) runDeletion(ctx context.Context, scope segment.DeletionScope, description string) error {
 	servers, _, err := command.resolveSources(ctx)
 	if err != nil {
 		return err
@@ -43,8 +58,14 @@ func (command *recordingDeleteCommand) Run(ctx context.Context) error {
 	if errors.Is(err, archive.ErrUnreachable) {
 		return fmt.Errorf("%w\n--without SERVER leaves out a server that is down", err)
 	}
+	if err == nil {
+		err = archive.CheckScope(command.Meeting, deletion, scope)
+	}
+	if err == nil && scope == segment.WholeMeeting && !deletion.HasEnded {
+		fmt.Fprintf(os.Stderr, "The deletion also ends meeting %q, so its name and its links cannot be used again.\n", command.Meeting)
+	}
 	if err == nil && !command.Yes {
-		err = confirmDeletion(ctx, command.describeDeletion(deletion), command.Meeting)
+		err = confirmDeletion(ctx, description, command.Meeting)
 	}
 	if err != nil {
 		return err
@@ -52,18 +73,8 @@ func (command *recordingDeleteCommand) Run(ctx context.Context) error {
 	if err := archive.DeleteConfirmedRecording(ctx, command.Meeting, deletion, servers, command.Without...); err != nil {
 		return err
 	}
-	fmt.Fprintf(os.Stderr, "Deleted %s from %d servers.\n", command.describeDeletion(deletion), len(servers))
+	fmt.Fprintf(os.Stderr, "Deleted %s from %d servers.\n", description, len(servers))
 	return nil
-}
-
-func (command *recordingDeleteCommand) describeDeletion(deletion store.Deletion) string {
-	if deletion.IsSetAside {
-		return fmt.Sprintf("the recording, but not the attendance report, of meeting %q", command.Meeting)
-	}
-	if deletion.IsWaiting {
-		return fmt.Sprintf("what meeting %q has recorded before going live", command.Meeting)
-	}
-	return fmt.Sprintf("the recording and the attendance report of meeting %q", command.Meeting)
 }
 
 // confirmDeletion has the user type the name of meeting.

@@ -19,7 +19,6 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/recording/history"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/recordingtest"
@@ -60,6 +59,7 @@ func (run *meeting) serveRecordings(role auth.Role, tokenMeeting string) []archi
 		adapter, handler := httpServer{lock: &lock, region: run.Region, server: server}, http.NotFoundHandler()
 		if server.IsRunning() {
 			handler = archive.NewHandler(archive.HandlerConfig{
+				RecordEnd:     func(string, string) error { return nil },
 				DeleteReports: func() error { return nil }, ListReportKeys: func(string) []string { return nil },
 				Deployment: run.Deployment, Client: http.DefaultClient,
 				Identity:   segment.NewIdentity(run.Deployment, deployment.ServerID{Index: uint8(index)}),
@@ -152,20 +152,15 @@ func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
 	}
 }
 
-// readArchive expects each chunk once and unchanged. found omits the isolation notes, which servers write and no speaker publishes.
+// readArchive expects each chunk once and unchanged.
 func (run *meeting) readArchive(sources []archive.Source) (found ranges.Set, report archive.Report) {
 	recording, err := archive.Open(run.t.Context(), "all-hands", sources)
 	testutil.CheckNoError(run.t, err)
-	var notes ranges.Set
 	report, err = recording.ReadChunks(run.t.Context(), func(chunk media.Chunk) error {
-		chunks, expectedBody := &notes, new(history.Recorder).CreateIsolationNote(chunk.Counter).Body
-		if !history.IsIsolationStream(chunk.Stream) {
-			chunks, expectedBody = &found, run.bodies[chunk.Stream][chunk.Counter]
-		}
-		if chunks.HasCounter(chunk.Stream, chunk.Counter) || !slices.Equal(chunk.Body, expectedBody) {
+		if found.HasCounter(chunk.Stream, chunk.Counter) || !slices.Equal(chunk.Body, run.bodies[chunk.Stream][chunk.Counter]) {
 			run.t.Fatalf("chunk %d of %v is repeated or wrong, expected the published body once", chunk.Counter, chunk.Stream)
 		}
-		chunks.AddCounter(chunk.Stream, chunk.Counter)
+		found.AddCounter(chunk.Stream, chunk.Counter)
 		return nil
 	})
 	testutil.CheckNoError(run.t, err)

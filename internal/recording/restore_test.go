@@ -110,7 +110,7 @@ func TestDiskThatLostItsMetadataDeletesNothingOfALaterMeeting(t *testing.T) {
 	run := startMeeting(t, 50, 3, 1, 100)
 	run.SetPhase(control.Live)
 	server := run.Servers[0]
-	server.CallMachine(func() { server.Store.CommitDeletion("all-hands", store.Deletion{}, func(error) {}) })
+	server.CallMachine(func() { server.Store.CommitDeletion("all-hands", store.Deletion{IsSetAside: true}, func(error) {}) })
 	run.RunFor(2 * time.Second)
 	server.CallMachine(func() {
 		server.Store.NoteLiveChunk(run.Now, store.LiveChunk{Stream: media.StreamID{Speaker: 1}, CaptureTime: run.Now})

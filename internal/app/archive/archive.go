@@ -75,7 +75,7 @@ func Open(ctx context.Context, meeting string, sources []Source) (*Archive, erro
 		}
 		archive.deleted.AddSet(state.listing.Deleted)
 		hasFiles = hasFiles || len(state.listing.Segments) > 0 || len(state.listing.Acknowledged) > 0
-		isDeleted = isDeleted || state.listing.IsDeleted || len(state.listing.Deleted) > 0
+		isDeleted = isDeleted || state.listing.HasTombstone
 	}
 	switch {
 	case isDeleted && !hasMedia(archive.getExpectedChunks()):

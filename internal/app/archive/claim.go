@@ -144,7 +144,7 @@ func (claim *Claim) askWitnesses(ctx context.Context) (confirmingCount, contradi
 	})
 	ownDigests := getEpochDigests(claim.unnamedChunks)
 	hasRecording := len(ownDigests) > 0 ||
-		claim.Stored.GetDeploymentID() == segment.UnnamedDeployment && IsMeetingDeleted(claim.files, claim.meeting)
+		claim.Stored.GetDeploymentID() == segment.UnnamedDeployment && readTombstone(claim.files, claim.meeting).Scope != segment.NoDeletion
 	for _, answer := range answers {
 		hasOtherRecording := hasRecording && answer.Region == claim.Next.Region && len(answer.EpochDigests) > 0 &&
 			!slices.ContainsFunc(ownDigests, func(digest string) bool { return slices.Contains(answer.EpochDigests, digest) })

@@ -15,11 +15,17 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 )
 
-// deletionPath follows a meeting's path. GET prepares a deletion, and PUT commits it.
-const deletionPath = "/deletion"
+// These follow a meeting's path.
+const (
+	// deletionPath prepares a deletion with GET, and commits it with PUT.
+	deletionPath = "/deletion"
+	// soundCheckPath clears a sound check with DELETE.
+	soundCheckPath = "/sound-check"
+)
 
 // ErrNothingDeleted marks a failure that has left every server unchanged.
 var ErrNothingDeleted = errors.New("nothing was deleted")
@@ -47,6 +53,8 @@ type preparedDeletion struct {
 	store.Deletion
 	// Servers names every server of the deployment that this one runs.
 	Servers []string `json:"servers"`
+	// RegionServers names those of this server's region.
+	RegionServers []string `json:"region_servers"`
 }
 
 // PrepareDeletion returns what a deletion of meeting would remove. It changes nothing, and fails unless every one
@@ -80,8 +88,38 @@ func PrepareDeletion(ctx context.Context, meeting string, servers []ServerSource
 			"repeat the command once that server has caught up", ErrNothingDeleted, meeting, waiting)
 	case !deletion.HasFiles:
 		return store.Deletion{}, fmt.Errorf("%w: %w of meeting %q", ErrNothingDeleted, ErrNoRecording, meeting)
+	case deletion.GetScope() == segment.WholeMeeting && !deletion.HasEnded:
+		return deletion, checkExcludedServers(meeting, servers, answers)
 	}
 	return deletion, nil
+}
+
+// checkExcludedServers refuses if servers lacks two of a region that will get the tombstone. Those two could go live and save chunks
+// without knowing of the deletion.
+func checkExcludedServers(meeting string, servers []ServerSource, answers []preparedDeletion) error {
+	for _, answer := range answers {
+		excluded := slices.DeleteFunc(answer.RegionServers, func(name string) bool {
+			return slices.ContainsFunc(servers, func(server ServerSource) bool { return server.Name == name })
+		})
+		if len(excluded) > 1 {
+			return fmt.Errorf("%w: meeting %q has not ended and can be running on %s, expected at most one left-out server of a region",
+				ErrNothingDeleted, meeting, strings.Join(excluded, ", "))
+		}
+	}
+	return nil
+}
+
+// CheckScope returns an error that names the other operation unless deletion, a result of PrepareDeletion, has the scope expected.
+func CheckScope(meeting string, deletion store.Deletion, expected segment.DeletionScope) error {
+	switch deletion.GetScope() {
+	case expected:
+		return nil
+	case segment.ListedChunks:
+		return fmt.Errorf("%w: meeting %q has yet to go live; `meshrelay recording clear` removes its sound check", ErrNothingDeleted, meeting)
+	default:
+		return fmt.Errorf("%w: meeting %q has ended or was replaced, expected one that has yet to go live; "+
+			"`meshrelay recording delete` deletes it for good", ErrNothingDeleted, meeting)
+	}
 }
 
 // canHaveGoneLive reports whether one server's answer can cover more than a sound check.
@@ -108,7 +146,14 @@ func HasRecording(ctx context.Context, meeting string, servers []ServerSource) b
 // DeleteMeeting deletes a meeting's recording on every one of servers, or on none if one refuses or does not
 // answer. It returns what it deleted. excluded is that of PrepareDeletion.
 func DeleteMeeting(ctx context.Context, meeting string, servers []ServerSource, excluded ...string) (store.Deletion, error) {
+	return deleteWithScope(ctx, meeting, segment.WholeMeeting, servers, excluded...)
+}
+
+func deleteWithScope(ctx context.Context, meeting string, scope segment.DeletionScope, servers []ServerSource, excluded ...string) (store.Deletion, error) {
 	deletion, err := PrepareDeletion(ctx, meeting, servers, excluded...)
+	if err == nil {
+		err = CheckScope(meeting, deletion, scope)
+	}
 	if err != nil {
 		return deletion, err
 	}
@@ -138,17 +183,19 @@ func sendDeletion(ctx context.Context, meeting string, servers []ServerSource, d
 	return nil
 }
 
-// deleteMeeting coordinates a deletion on all servers, with the caller's token.
-func (api handler) deleteMeeting(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
-	servers := GetServerSources(api.Deployment, httpapi.GetBearerToken(request), api.Client)
-	switch _, err := DeleteMeeting(context.WithoutCancel(request.Context()), request.PathValue("meeting"), servers); {
-	case errors.Is(err, ErrNothingDeleted):
-		return httpapi.NewProblem(http.StatusConflict, "%v", err)
-	case err != nil:
-		return httpapi.NewProblem(http.StatusBadGateway, "%v", err)
-	}
-	writer.WriteHeader(http.StatusNoContent)
-	return nil
+// newDeletionHandler returns a handler that coordinates a deletion with scope on all servers, with the caller's token.
+func (api handler) newDeletionHandler(scope segment.DeletionScope) httpapi.HandlerFunc {
+	return api.requireAccess(func(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
+		servers := GetServerSources(api.Deployment, httpapi.GetBearerToken(request), api.Client)
+		switch _, err := deleteWithScope(context.WithoutCancel(request.Context()), request.PathValue("meeting"), scope, servers); {
+		case errors.Is(err, ErrNothingDeleted):
+			return httpapi.NewProblem(http.StatusConflict, "%v", err)
+		case err != nil:
+			return httpapi.NewProblem(http.StatusBadGateway, "%v", err)
+		}
+		writer.WriteHeader(http.StatusNoContent)
+		return nil
+	})
 }
 
 func (api handler) prepareDeletion(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
@@ -180,6 +227,12 @@ func (api handler) prepareDeletion(writer http.ResponseWriter, request *http.Req
 	for _, server := range GetServerSources(api.Deployment, "", nil) {
 		answer.Servers = append(answer.Servers, server.Name)
 	}
+	for _, server := range api.Deployment.Regions[api.Identity.Region].IterateServers() {
+		answer.RegionServers = append(answer.RegionServers, server.Name)
+	}
+	if api.IsRehearsing && !answer.HasEnded {
+		return httpapi.NewProblem(http.StatusConflict, "a rehearsal is running, and meeting %q has not ended; stop the rehearsal first", name)
+	}
 	httpapi.WriteJSON(writer, answer)
 	return nil
 }
@@ -189,6 +242,11 @@ func (api handler) commitDeletion(writer http.ResponseWriter, request *http.Requ
 	var deletion store.Deletion
 	if err := readLargeJSON(writer, request, &deletion); err != nil {
 		return err
+	}
+	if deletion.GetScope() == segment.WholeMeeting && !deletion.HasEnded {
+		if err := api.RecordEnd(claims.Subject, meeting); err != nil {
+			return fmt.Errorf("record the end of meeting %q: %w", meeting, err)
+		}
 	}
 	deleteError, waitError := awaitTask(request.Context(), api.Mailbox, func(_ clock.Instant, results chan<- error) {
 		api.Store.CommitDeletion(meeting, deletion, func(err error) { results <- err })

@@ -43,6 +43,10 @@ type HandlerConfig struct {
 	Mailbox node.Mailbox
 	// ListReportKeys returns this server's part of store.Deletion.ReportKeys.
 	ListReportKeys func(meeting string) []string
+	// RecordEnd adds the end of meeting to the installation's log, so that a deleted meeting cannot run again.
+	RecordEnd func(actor, meeting string) error
+	// IsRehearsing is true if GetControl and Store describe a rehearsal.
+	IsRehearsing bool
 	// DeleteReports is called once a meeting has its tombstone.
 	DeleteReports func() error
 	Logger        *slog.Logger
@@ -59,7 +63,8 @@ func NewHandler(config HandlerConfig) http.Handler {
 	mux.Handle("GET "+PathPrefix+"{meeting}/{name}", api.requireAccess(api.serveSegment))
 	mux.Handle("GET "+PathPrefix+"{meeting}"+deletionPath, api.requireDeletionAccess(api.prepareDeletion))
 	mux.Handle("PUT "+PathPrefix+"{meeting}"+deletionPath, api.requireDeletionAccess(api.commitDeletion))
-	mux.Handle("DELETE "+PathPrefix+"{meeting}", api.requireAccess(api.deleteMeeting))
+	mux.Handle("DELETE "+PathPrefix+"{meeting}", api.newDeletionHandler(segment.WholeMeeting))
+	mux.Handle("DELETE "+PathPrefix+"{meeting}"+soundCheckPath, api.newDeletionHandler(segment.ListedChunks))
 	return mux
 }
 

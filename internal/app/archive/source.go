@@ -18,8 +18,9 @@ type Listing struct {
 	// IsRunning is false for a directory. IsReconciled is true if the server is running and not stale.
 	IsRunning    bool `json:"is_running"`
 	IsReconciled bool `json:"is_reconciled"`
-	// IsDeleted is true if the meeting was deleted after it was over.
-	IsDeleted bool `json:"is_deleted"`
+	// IsDeleted is true if the meeting's tombstone is final, and HasTombstone if it has one of any scope.
+	IsDeleted    bool `json:"is_deleted"`
+	HasTombstone bool `json:"has_tombstone"`
 	// Inventory is that of a running server, or what a directory's ledger and tombstone say.
 	store.Inventory
 	// HasLedger is false for a directory without a valid ledger, whose segments alone tell what it should hold.
@@ -96,8 +97,8 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 		return Listing{}, fmt.Errorf("list recording files: %w", err)
 	}
 	tombstone := readTombstone(files, meeting)
-	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.IsClosed(),
-		Inventory: store.Inventory{Deleted: tombstone.Chunks}}
+	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
+		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}}
 	meetingID := segment.GetMeetingID(meeting)
 	var indexName segment.FileName
 	var indexData []byte
@@ -202,8 +203,7 @@ func readTombstone(files fs.FS, meeting string) segment.Tombstone {
 	return tombstone
 }
 
-// IsMeetingDeleted reports whether, according to the data directory files, meeting was deleted after it was over
-// and has not run since.
+// IsMeetingDeleted reports whether the data directory files has a final tombstone of meeting.
 func IsMeetingDeleted(files fs.FS, meeting string) bool {
-	return readTombstone(files, meeting).IsClosed()
+	return readTombstone(files, meeting).Scope == segment.WholeMeeting
 }

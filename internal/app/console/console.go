@@ -79,7 +79,7 @@ type Config struct {
 	ProcessState *ProcessState
 	// StopServer asks the owner to drain the server and exit. It must not block.
 	StopServer func(shouldRestart bool)
-	// IsMeetingDeleted reports whether this server has the tombstone of a meeting's recording.
+	// IsMeetingDeleted reports whether this server knows of the final deletion of a meeting.
 	IsMeetingDeleted func(meeting string) bool
 	// HasControlLog reports whether this server has ever run a meeting, also under an earlier deployment file.
 	HasControlLog func(meeting string) bool

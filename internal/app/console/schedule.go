@@ -54,7 +54,8 @@ func (console *Console) RunSchedule(ctx context.Context) {
 			empty = emptyPeriod{}
 			continue
 		}
-		err := errors.Join(console.recordEnd(status.Control), console.startDueMeeting(ctx, status.Control, &empty), console.deleteExpiredMeeting(ctx, status.Control))
+		err := errors.Join(console.endDeletedMeeting(status.Control), console.recordEnd(status.Control),
+			console.startDueMeeting(ctx, status.Control, &empty), console.deleteExpiredMeeting(ctx, status.Control))
 		if err == nil || ctx.Err() != nil {
 			lastFailure = ""
 			continue
@@ -65,6 +66,17 @@ func (console *Console) RunSchedule(ctx context.Context) {
 		}
 		timeutil.SleepUnlessDone(ctx, scheduleRetryDelay)
 	}
+}
+
+// endDeletedMeeting ends the current meeting if it has a final tombstone, since it would not be recorded. That needs a control log
+// that has lost the end which the deletion recorded.
+func (console *Console) endDeletedMeeting(snapshot *control.Snapshot) error {
+	if snapshot.Phase == control.Ended || !console.IsMeetingDeleted(snapshot.Meeting) {
+		return nil
+	}
+	console.Logger.Warn("the meeting ends, since it was deleted", "meeting", snapshot.Meeting)
+	_, err := console.Server.SubmitAction(scheduleActor, control.Action{Kind: control.EndMeeting})
+	return err
 }
 
 // FindDueMeeting returns the meeting that the schedule would start at now, if nobody is in the current one.

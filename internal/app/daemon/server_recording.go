@@ -3,6 +3,7 @@ package daemon
 import (
 	"cmp"
 	"context"
+	"errors"
 	"net/http"
 	"os"
 
@@ -31,7 +32,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 	recordings := archive.NewHandler(archive.HandlerConfig{
 		Deployment: &loaded.Deployment.Deployment, Identity: identity, Client: client, GetControl: process.getControl,
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger,
-		GetControlFile: process.Machines.Ingest.GetControlFile,
+		GetControlFile: process.Machines.Ingest.GetControlFile, RecordEnd: process.recordEnd, IsRehearsing: process.mode.rehearsal != nil,
 		ListReportKeys: func(meeting string) []string { return process.console.ListReportKeys(meeting) },
 		DeleteReports:  func() error { return process.console.RemoveDeletedReports() },
 	})
@@ -65,18 +66,24 @@ func (process *Server) storeEarlierLog(name string, file control.File) error {
 	return process.replaceDataFile(name, control.EncodeFile(file))
 }
 
-// isMeetingDeleted reports whether a meeting's report goes with its recording. The tombstone of the current meeting
-// counts only once that is known to have ended: otherwise the name is in use again, and the store is about to say so.
+func (process *Server) recordEnd(actor, meeting string) error {
+	if process.mode.rehearsal != nil {
+		return errors.New("a rehearsal is running")
+	}
+	_, err := consoleServer{process}.SubmitAction(actor, control.Action{Kind: control.RecordEnd, Meeting: meeting})
+	return err
+}
+
+// isMeetingDeleted reports whether a meeting's report goes with its recording.
 func (process *Server) isMeetingDeleted(meeting string) bool {
-	loaded := process.mode.meeting
-	isDeleted := archive.IsMeetingDeleted(os.DirFS(loaded.DataDirectory), meeting)
-	if snapshot := process.getMeetingControl(); snapshot != nil { // A meeting without media has a report and no tombstone.
-		state, _ := snapshot.Schedule.FindMeeting(meeting)
-		isDeleted = isDeleted || state.IsDeleted && state.HasRun()
+	if archive.IsMeetingDeleted(os.DirFS(process.mode.meeting.DataDirectory), meeting) {
+		return true
 	}
-	if !isDeleted || meeting != loaded.Deployment.Meeting {
-		return isDeleted
+	snapshot := process.getMeetingControl()
+	if snapshot == nil {
+		return false
 	}
-	status := process.GetIngestStatus()
-	return status.IsReady && status.Control.Phase == control.Ended
+	// A meeting without media has a report and no tombstone.
+	state, _ := snapshot.Schedule.FindMeeting(meeting)
+	return state.IsDeleted && state.HasRun() && (meeting != snapshot.Meeting || snapshot.Phase == control.Ended)
 }

@@ -36,7 +36,7 @@ const (
 	reportNote
 	// endNote is empty. The later notes of its stream are from after the meeting's end.
 	endNote
-	// isolationNote is empty, and has a stream of its own; see isolation.go.
+	// isolationNote is empty, and has a stream of its own. Only stored recordings have it.
 	isolationNote
 	noteTypeCount
 )

@@ -91,10 +91,11 @@ func ParseMessage(data []byte) (Message, error) {
 	case fetchReplyType:
 		message = FetchReply{RequestID: reader.ReadUint32(), HasChunks: reader.ReadBool()}
 	case tombstoneNoticeType:
-		message = TombstoneNotice{
+		notice := TombstoneNotice{
 			Meeting:   reader.readMeeting(),
-			Tombstone: segment.Tombstone{Generation: reader.ReadUint32(), Timing: segment.DeletionTiming(reader.ReadUint8()), Chunks: reader.readSet()},
+			Tombstone: segment.Tombstone{Scope: segment.DeletionScope(reader.ReadUint8()), Chunks: reader.readSet()},
 		}
+		message, reader.err = notice, cmp.Or(reader.err, notice.Tombstone.Scope.Validate())
 	case missingNoticeType:
 		message = MissingNotice{Meeting: reader.readMeeting(), Chunks: reader.readSet()}
 	case sealNoticeType:

@@ -170,7 +170,7 @@ func (message SealNotice) AppendEncoding(buffer []byte) []byte {
 // AppendEncoding implements Message.
 func (message TombstoneNotice) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, tombstoneNoticeType), uint64(message.Meeting))
-	buffer = append(binary.BigEndian.AppendUint32(buffer, message.Tombstone.Generation), byte(message.Tombstone.Timing))
+	buffer = append(buffer, byte(message.Tombstone.Scope))
 	buffer, _ = ranges.AppendSet(buffer, message.Tombstone.Chunks, maxSetBytes)
 	return buffer
 }

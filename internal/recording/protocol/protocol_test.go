@@ -28,7 +28,7 @@ func getExampleMessages(set ranges.Set) []protocol.Message {
 		protocol.FetchRequest{RequestID: 8, Meeting: 9, IsNewestFirst: true, Chunks: set},
 		protocol.Repair{Meeting: 10, Chunk: chunk},
 		protocol.FetchReply{RequestID: 11, HasChunks: true},
-		protocol.TombstoneNotice{Meeting: 12, Tombstone: segment.Tombstone{Generation: 13, Chunks: set}},
+		protocol.TombstoneNotice{Meeting: 12, Tombstone: segment.Tombstone{Scope: segment.WholeMeeting, Chunks: set}},
 		protocol.MissingNotice{Meeting: 14, Chunks: set},
 	}
 }

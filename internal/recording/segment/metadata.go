@@ -14,8 +14,9 @@ import (
 var (
 	indexFormat     = record.Format{Magic: "MRIX", Version: 1}
 	ledgerFormat    = record.Format{Magic: "MRLG", Version: 1}
-	tombstoneFormat = record.Format{Magic: "MRDL", Version: 2}
-	// A tombstone of version 1 has no content.
+	tombstoneFormat = record.Format{Magic: "MRDL", Version: 3}
+	// A tombstone of version 2 has a generation (4 bytes), the chunks and an optional byte. One of version 1 has no content.
+	version2TombstoneFormat = record.Format{Magic: "MRDL", Version: 2}
 	version1TombstoneFormat = record.Format{Magic: "MRDL", Version: 1}
 )
 
@@ -108,54 +109,53 @@ func ParseLedger(data []byte) (Ledger, error) {
 	return ledger, nil
 }
 
-// Tombstone is what has been deleted of a meeting. Two tombstones merge into the union of their chunks and the
-// higher generation. Only Chunks ever removes data, so a tombstone cannot affect what is recorded after it.
+// Tombstone is what has been deleted of a meeting. Two tombstones merge into the union of their chunks and the higher scope.
 type Tombstone struct {
-	// Generation is odd while the meeting is closed: it is over, and nothing more is recorded or reported.
-	// A server that runs the meeting again increments it.
-	Generation uint32
-	// Timing belongs to Generation. Of two tombstones of one generation, the higher value counts.
-	Timing DeletionTiming
+	Scope  DeletionScope
 	Chunks ranges.Set
 }
 
-// DeletionTiming tells whether a meeting had ended when its tombstone was closed.
-type DeletionTiming uint8
+// DeletionScope is how much a tombstone covers. Stored files hold the values.
+type DeletionScope uint8
 
-// The values of DeletionTiming. An open tombstone, and a file without that field, has UnknownTiming.
 const (
-	UnknownTiming DeletionTiming = iota
-	BeforeEnd
-	AfterEnd
+	// NoDeletion is the scope of a meeting without a tombstone.
+	NoDeletion DeletionScope = iota
+	// ListedChunks cannot affect what is recorded later. It is also the scope of every tombstone of version 1 or 2, since a
+	// later meeting can have had the same name.
+	ListedChunks
+	// WholeMeeting is final: it covers every chunk and the report, and nothing is recorded under the meeting's name again.
+	WholeMeeting
 )
-
-// IsClosed reports whether the meeting was deleted after it was over, and has not run since.
-func (tombstone Tombstone) IsClosed() bool { return tombstone.Generation%2 == 1 }
 
 // EncodeTombstone returns the contents of a TombstoneFile.
 func EncodeTombstone(tombstone Tombstone) []byte {
-	content := appendWholeSet(binary.BigEndian.AppendUint32(nil, tombstone.Generation), tombstone.Chunks)
-	if tombstone.Timing != UnknownTiming {
-		content = append(content, byte(tombstone.Timing))
-	}
-	return tombstoneFormat.AppendEnvelope(nil, content)
+	return tombstoneFormat.AppendEnvelope(nil, appendWholeSet([]byte{byte(tombstone.Scope)}, tombstone.Chunks))
 }
 
-// ParseTombstone decodes a TombstoneFile.
+// ParseTombstone decodes a TombstoneFile of any version.
 func ParseTombstone(data []byte) (Tombstone, error) {
 	if _, err := version1TombstoneFormat.ParseEnvelope(data); err == nil {
-		return Tombstone{Generation: 1}, nil
+		return Tombstone{Scope: ListedChunks}, nil
 	}
+	const generationBytes = 4
 	content, envelopeError := tombstoneFormat.ParseEnvelope(data)
+	if oldContent, err := version2TombstoneFormat.ParseEnvelope(data); err == nil && len(oldContent) >= generationBytes {
+		content, envelopeError = append([]byte{byte(ListedChunks)}, oldContent[generationBytes:]...), nil
+	}
 	reader := binenc.NewReader(content)
-	generation := reader.ReadUint32()
+	scope := DeletionScope(reader.ReadUint8())
 	chunks, err := ranges.ReadSet(&reader)
-	if envelopeError != nil || err != nil {
-		return Tombstone{}, fmt.Errorf("parse tombstone: %w", cmp.Or(envelopeError, err))
+	if err := cmp.Or(envelopeError, err, scope.Validate()); err != nil {
+		return Tombstone{}, fmt.Errorf("parse tombstone: %w", err)
 	}
-	tombstone := Tombstone{Generation: generation, Chunks: chunks}
-	if reader.GetRemainingBytes() > 0 {
-		tombstone.Timing = DeletionTiming(reader.ReadUint8())
+	return Tombstone{Scope: scope, Chunks: chunks}, nil
+}
+
+// Validate returns an error unless scope is that of a stored or sent tombstone.
+func (scope DeletionScope) Validate() error {
+	if scope != ListedChunks && scope != WholeMeeting {
+		return fmt.Errorf("deletion scope is %d, expected %d or %d", scope, ListedChunks, WholeMeeting)
 	}
-	return tombstone, nil
+	return nil
 }

@@ -67,7 +67,7 @@ func FuzzParseFiles(f *testing.F) {
 	example, _, _ := encodeExample()
 	f.Add(example)
 	f.Add(segment.EncodeLedger(segment.Ledger{Held: ranges.Set{{First: 1, End: 5}}}))
-	f.Add(segment.EncodeTombstone(segment.Tombstone{Generation: 1, Chunks: ranges.Set{{End: 5}}}))
+	f.Add(segment.EncodeTombstone(segment.Tombstone{Scope: segment.WholeMeeting, Chunks: ranges.Set{{End: 5}}}))
 	f.Add(segment.EncodeIndex(segment.Index{SizeBytes: 9, Chunks: ranges.Set{{First: 1, End: 5}}}))
 	f.Add([]byte(`{"version":1,"regions":[{"servers":["a"]}]}`))
 	f.Add([]byte(segment.FileName{Meeting: 1, Type: segment.IndexFile}.String()))

@@ -17,7 +17,7 @@ import (
 
 // A deletion has two phases. The coordinator calls PrepareDeletion on every server, which changes nothing. Only
 // if all of them agree does it pass the MergeDeletions of their answers to every server's CommitDeletion, which
-// never refuses. A deletion names its chunks, so it cannot touch what is recorded after it was prepared.
+// never refuses. That of a sound check names its chunks, so it cannot touch what is recorded after it was prepared.
 
 // minIdleBeforeDeletion keeps a deletion from interrupting a sound check, or the resends after a meeting's end.
 const minIdleBeforeDeletion = 5 * time.Second
@@ -29,8 +29,6 @@ var errForeignSegments = errors.New("segments were copied into the data director
 
 // Deletion is what one or more servers have agreed to delete of a meeting.
 type Deletion struct {
-	// Generation is the highest of their tombstones'.
-	Generation uint32 `json:"generation"`
 	// IsWaiting is true if the meeting has yet to go live. Then only its media so far is deleted.
 	IsWaiting bool `json:"is_waiting"`
 	// IsSetAside is true if the servers have left the meeting without an end, and can run it again. It has the effect of IsWaiting.
@@ -48,7 +46,6 @@ type Deletion struct {
 func MergeDeletions(prepared []Deletion) (merged Deletion) {
 	merged.IsSetAside = len(prepared) > 0
 	for _, part := range prepared {
-		merged.Generation = max(merged.Generation, part.Generation)
 		merged.IsWaiting, merged.HasFiles = merged.IsWaiting || part.IsWaiting, merged.HasFiles || part.HasFiles
 		merged.IsSetAside = merged.IsSetAside && part.IsSetAside // Another server can know of the meeting's end.
 		merged.HasEnded = merged.HasEnded || part.HasEnded
@@ -60,21 +57,22 @@ func MergeDeletions(prepared []Deletion) (merged Deletion) {
 	return merged
 }
 
+// GetScope returns segment.ListedChunks for a sound check, and otherwise segment.WholeMeeting.
+func (deletion Deletion) GetScope() segment.DeletionScope {
+	if deletion.IsWaiting || deletion.IsSetAside {
+		return segment.ListedChunks
+	}
+	return segment.WholeMeeting
+}
+
 // GetTombstone returns the tombstone that the deletion leaves.
 func (deletion Deletion) GetTombstone() segment.Tombstone {
-	if !deletion.IsWaiting && !deletion.IsSetAside {
-		timing := segment.BeforeEnd
-		if deletion.HasEnded {
-			timing = segment.AfterEnd
-		}
-		return segment.Tombstone{Generation: deletion.Generation | 1, Timing: timing, Chunks: deletion.Chunks}
-	}
-	if deletion.IsSetAside {
-		deletion.Generation |= 1 // A generation above 0 also applies to a restored disk of version 1.
+	if deletion.GetScope() == segment.WholeMeeting {
+		return segment.Tombstone{Scope: segment.WholeMeeting, Chunks: deletion.Chunks}
 	}
 	// The history holds no media, and the export of the later meeting needs it.
 	isHistory := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
-	return segment.Tombstone{Generation: (deletion.Generation + 1) &^ 1, Chunks: slices.DeleteFunc(slices.Clone(deletion.Chunks), isHistory)}
+	return segment.Tombstone{Scope: segment.ListedChunks, Chunks: slices.DeleteFunc(slices.Clone(deletion.Chunks), isHistory)}
 }
 
 // PrepareDeletion returns what this server would delete of a meeting, or an error that wraps ErrDeletionRefused.
@@ -95,11 +93,11 @@ func (store *Store) PrepareDeletion(now clock.Instant, meeting string) (Deletion
 		return Deletion{}, fmt.Errorf("%w: the meeting is still being recorded; its last chunk arrived %v ago, expected at least %v",
 			ErrDeletionRefused, idleTime.Round(time.Millisecond), minIdleBeforeDeletion)
 	}
-	chunks := log.accepted.GetUnion(log.ledger.expected).GetPrefixes()
+	chunks := log.accepted.GetUnion(log.ledger.expected).GetUnion(log.seal.Chunks).GetPrefixes()
 	return Deletion{
-		Generation: log.tombstone.Generation, IsWaiting: log == store.current && store.phase == control.Waiting,
-		HasEnded: log == store.current && store.phase == control.Ended,
-		HasFiles: len(chunks) > 0 || len(log.segments) > 0 || log.isDeleted(), Chunks: chunks,
+		IsWaiting: log == store.current && store.phase == control.Waiting,
+		HasEnded:  log == store.current && store.phase == control.Ended,
+		HasFiles:  len(chunks) > 0 || len(log.segments) > 0 || log.tombstone.Scope != segment.NoDeletion, Chunks: chunks,
 	}, nil
 }
 
@@ -123,27 +121,24 @@ func (store *Store) CommitDeletion(meeting string, deletion Deletion, done func(
 
 // mergeTombstone applies tombstone, and stores the result if it is new.
 func (store *Store) mergeTombstone(log *meetingLog, tombstone segment.Tombstone) {
-	if compareGenerations(tombstone, log.tombstone) > 0 && canFollowDeletion(log.accepted.GetDifference(log.tombstone.Chunks), tombstone) {
-		tombstone = segment.Tombstone{Chunks: tombstone.Chunks} // Its holder reopens it after listing this server's chunks.
-	}
-	if compareGenerations(tombstone, log.tombstone) <= 0 && len(tombstone.Chunks.GetDifference(log.tombstone.Chunks)) == 0 {
+	if tombstone.Scope <= log.tombstone.Scope && len(tombstone.Chunks.GetDifference(log.tombstone.Chunks)) == 0 {
 		return
 	}
 	store.applyTombstone(log, tombstone)
-	store.reopenCurrentMeeting()
 	// The tombstone precedes the removals, so that the next start completes them. A full disk refuses it, and
 	// takes it afterwards.
 	store.writeTombstone(log, func(error) {})
 }
 
-func compareGenerations(left, right segment.Tombstone) int {
-	return cmp.Or(cmp.Compare(left.Generation, right.Generation), cmp.Compare(left.Timing, right.Timing))
+// deleteUnlistedChunks adds to a final tombstone the chunks that this server had while it was left out, or has from a restored disk.
+func (store *Store) deleteUnlistedChunks(log *meetingLog) {
+	if log.isDeleted() {
+		store.mergeTombstone(log, segment.Tombstone{Chunks: log.accepted.GetUnion(log.ledger.expected).GetPrefixes()})
+	}
 }
 
 func (store *Store) applyTombstone(log *meetingLog, tombstone segment.Tombstone) {
-	if compareGenerations(tombstone, log.tombstone) > 0 {
-		log.tombstone.Generation, log.tombstone.Timing = tombstone.Generation, tombstone.Timing
-	}
+	log.tombstone.Scope = max(log.tombstone.Scope, tombstone.Scope)
 	log.tombstone.Chunks.AddSet(tombstone.Chunks)
 	log.accepted.AddSet(tombstone.Chunks)
 	log.durable = log.durable.GetDifference(tombstone.Chunks)
@@ -177,7 +172,6 @@ func (store *Store) NotePhase(phase control.Phase) {
 		store.recorder.NoteMeetingEnd()
 	}
 	store.phase, store.isPhaseKnown = phase, true
-	store.reopenCurrentMeeting()
 }
 
 func (store *Store) writeTombstone(log *meetingLog, done func(err error)) {

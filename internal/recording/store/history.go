@@ -21,7 +21,6 @@ func (store *Store) GetHistoryRecorder() *history.Recorder { return store.record
 func (store *Store) writeHistory(now clock.Instant) {
 	log := store.current
 	store.recorder.FlushNotes(now, store.env.GetWallTime(), log.durable, func(note media.Chunk) { store.appendChunk(now, log, note) })
-	store.noteIsolation(now)
 	if log.isDeleted() {
 		store.recorder.DiscardNotes()
 	}

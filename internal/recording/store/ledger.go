@@ -66,6 +66,7 @@ func (store *Store) maintainLedgers(now clock.Instant) {
 		}
 		store.updateFinalFlag(log)
 		store.deleteVersion1Chunks(log)
+		store.deleteUnlistedChunks(log)
 		store.updateSeal(now, log)
 		if log.isTombstoneDirty {
 			store.writeTombstone(log, func(error) {})

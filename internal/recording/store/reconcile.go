@@ -118,9 +118,6 @@ func (store *Store) handleListReply(now clock.Instant, sibling *siblingState, pa
 	if page.IsRestored && !log.seal.isRestored {
 		log.seal.isRestored, log.ledger.isDirty = true, true
 	}
-	if canFollowDeletion(page.Chunks, log.tombstone) {
-		store.reopenMeeting(log)
-	}
 	if lacked := log.getLackedChunks(page.Chunks); len(lacked) > 0 && !log.isDeleted() {
 		log.expectChunks(store.excludeUncopiedNotes(sibling, log, lacked))
 		if len(sibling.listing) == 0 || sibling.listing[len(sibling.listing)-1].log != log {

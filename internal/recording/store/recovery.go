@@ -105,7 +105,6 @@ func (store *Store) recoverSegments(now clock.Instant, stored []*segmentFile) {
 func (store *Store) finishRecovery(now clock.Instant) {
 	store.isRecovered, store.scrub.deadline, store.ledgerTime = true, now, now
 	store.scrub.listTime = now.Add(minListInterval)
-	store.reopenCurrentMeeting()
 	for _, log := range store.meetings {
 		lost := log.getLackedChunks(log.ledger.recovered)
 		if count := log.ledger.extent.excludeChunksAfterEnd(lost).GetDifference(log.ledger.overdue).GetCounterCount(); count > 0 && store.countUnreadableSegments(log) == 0 {
@@ -115,9 +114,6 @@ func (store *Store) finishRecovery(now clock.Instant) {
 		log.ledger.isDirty = len(lost) > 0 || log.ledger.isDirty && !slices.Equal(log.ledger.recovered, log.durable)
 		log.ledger.recovered = nil
 		store.identifyVersion1Chunks(log)
-		if !log.ledger.isFinal {
-			log.version1Chunks = slices.Clone(log.durable)
-		}
 	}
 	for _, sibling := range store.siblings {
 		sibling.deadline = now

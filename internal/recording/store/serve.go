@@ -31,10 +31,9 @@ func (store *Store) answerListRequest(now clock.Instant, sibling int, request pr
 
 // sendNotices passes on the tombstone, the seal and the overdue chunks of log. Every pass repeats them, which covers losses.
 func (store *Store) sendNotices(now clock.Instant, sibling int, log *meetingLog) {
-	if tombstone := log.tombstone; tombstone.Generation > 0 || len(tombstone.Chunks) > 0 {
+	if tombstone := log.tombstone; tombstone.Scope != segment.NoDeletion {
 		for _, tombstone.Chunks = range protocol.SplitSet(log.tombstone.Chunks) {
 			store.sendToSibling(now, sibling, protocol.TombstoneNotice{Meeting: log.id, Tombstone: tombstone})
-			tombstone = segment.Tombstone{} // The generation goes only with the first part, whose history streams canFollowDeletion needs.
 		}
 	}
 	if log.seal.Generation > 0 || len(log.seal.Signers) > 0 { // Until then, the sibling's own ledger covers this region.

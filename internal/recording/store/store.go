@@ -90,12 +90,10 @@ type meetingLog struct {
 	// hasForeignSegments is true if the directory has segments that appeared after the start, and are not in segments.
 	hasForeignSegments bool
 	// hasMetadata is true if the directory had a ledger or a tombstone at the start.
-	// version1Chunks is what it held then, unless its ledger was final.
-	hasMetadata    bool
-	version1Chunks ranges.Set
+	hasMetadata bool
 }
 
-func (log *meetingLog) isDeleted() bool { return log.tombstone.IsClosed() }
+func (log *meetingLog) isDeleted() bool { return log.tombstone.Scope == segment.WholeMeeting }
 
 // Store records the chunks of a region's speakers on one server.
 type Store struct {
@@ -118,7 +116,6 @@ type Store struct {
 	// deletions wait for the removal of their chunks.
 	deletions []pendingDeletion
 	recorder  *history.Recorder
-	isolation isolationState
 	// repeatedSealIndex is that of the meeting whose seal sendSeals has repeated last.
 	repeatedSealIndex int
 	// handover waits for the end of the recovery.
@@ -136,7 +133,7 @@ type Store struct {
 // New returns a store, and starts recovering its index from env.Disk.
 func New(now clock.Instant, env node.Environment, config Config) *Store {
 	store := &Store{
-		env: env, config: config, ledgerTime: clock.Never, isolation: isolationState{startTime: now},
+		env: env, config: config, ledgerTime: clock.Never,
 		writer: writerState{flushTime: clock.Never}, scrub: scrubState{deadline: clock.Never},
 	}
 	store.current = store.getMeeting(segment.GetMeetingID(config.Meeting))
@@ -189,7 +186,6 @@ func (store *Store) AddChunk(now clock.Instant, chunk media.Chunk) {
 	}
 	store.lastChunkTime = now
 	store.appendChunk(now, store.current, chunk)
-	store.noteIsolation(now)
 }
 
 // HandleSpeakerMessage processes a message of the authenticated speaker's Spool. It returns the
@@ -213,9 +209,6 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 }
 
 func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
-	if store.isDeletionUnconfirmed() {
-		return nil // recording.Deleted would make the speaker discard its spool.
-	}
 	store.current.expectChunks(poll.Saved)
 	store.current.sealSavedChunks(poll)
 	store.recorder.NoteOnAirReport(now, poll.OnAir)
@@ -239,7 +232,6 @@ func (store *Store) HandleTimeout(now clock.Instant) {
 	if now >= store.ledgerTime {
 		store.maintainLedgers(now)
 		store.probeDisk(now)
-		store.noteIdleIsolation(now)
 	}
 	if now >= store.recorder.GetNextDeadline() {
 		store.writeHistory(now)

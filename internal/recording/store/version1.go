@@ -46,17 +46,10 @@ func (store *Store) identifyVersion1Chunks(log *meetingLog) {
 // restored, and later deletions list its chunks.
 func (store *Store) deleteVersion1Chunks(log *meetingLog) {
 	if ledger := &log.ledger; len(ledger.version1) > 0 {
-		if log.tombstone.Generation > 0 {
+		if log.tombstone.Scope != segment.NoDeletion {
 			store.mergeTombstone(log, segment.Tombstone{Chunks: ledger.version1})
 		} else if !store.isStale() {
 			ledger.version1, ledger.isDirty = nil, true
 		}
-	}
-	// Chunks that identifyVersion1Chunks could not date wait until the ledger is final, so that no sibling knows of a later use of
-	// the meeting's name. If their disk has metadata, only a tombstone of version 1 applies to them.
-	isVersion1Tombstone := log.tombstone.Generation == 1 && len(log.tombstone.Chunks) == 0
-	if log.isDeleted() && (!log.hasMetadata || isVersion1Tombstone) && log.ledger.isFinal && len(log.version1Chunks) > 0 {
-		store.mergeTombstone(log, segment.Tombstone{Chunks: log.version1Chunks.GetPrefixes()})
-		log.version1Chunks = nil
 	}
 }

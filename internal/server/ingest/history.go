@@ -3,7 +3,6 @@ package ingest
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -68,9 +67,6 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 func (machine *Machine) updateHistory(now clock.Instant) {
 	if machine.isReady() {
 		machine.recording.NotePhase(machine.snapshot.Phase)
-		if slices.ContainsFunc(machine.history.attendeeCounts, func(count int) bool { return count > 0 }) {
-			machine.recording.NoteAudience(now)
-		}
 	}
 	state, recorder := &machine.history, machine.recording.GetHistoryRecorder()
 	entries := machine.replica.GetEntriesFrom(state.entryCount)

@@ -88,7 +88,7 @@ func (run *commandRun) deleteSoundCheck() {
 	run.speakers[0].agent.Stop()
 	run.record.deletedSpeaker, run.record.speakers = run.record.speakers[0], nil
 	time.Sleep(idleDuration)
-	_, err := run.runRecordingCommand("delete", "--meeting", meetingName, "--yes")
+	_, err := run.runRecordingCommand("clear", "--meeting", meetingName, "--yes")
 	testutil.CheckNoError(run.t, err)
 }
 

@@ -44,7 +44,7 @@ func waitUntilDeletable(t *testing.T, meeting *meeting, cluster *config.Cluster)
 
 func TestConfirmationDoesNotDeleteAMeetingHeldAfterThePrompt(t *testing.T) {
 	t.Parallel()
-	for _, command := range []string{"recording delete --meeting q1", "meeting delete q1"} {
+	for _, command := range []string{"recording clear --meeting q1", "meeting delete q1"} {
 		t.Run(command, func(t *testing.T) {
 			t.Parallel()
 			meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer)

@@ -28,7 +28,7 @@ func TestMeetingAfterADeletedSoundCheckIsRecordedAndReported(t *testing.T) {
 	link, serverURL := issueLink(t, meeting.directory, "producer", "producer"), cluster.Deployment.Regions[0].Servers[0].URL
 	_, token, _ := strings.Cut(link, "#token=")
 	deleteMeeting := func() error {
-		response, err := httpapi.SendRequest(t.Context(), http.DefaultClient, http.MethodDelete, serverURL+archive.PathPrefix+"q1", token, nil)
+		response, err := httpapi.SendRequest(t.Context(), http.DefaultClient, http.MethodDelete, serverURL+archive.PathPrefix+"q1/sound-check", token, nil)
 		if err != nil {
 			return err
 		}

@@ -82,16 +82,17 @@ func TestDeletionOfASoundCheckThatWasSetAsideKeepsTheMeetingOpen(t *testing.T) {
 	waitForMeeting(t, meeting, cluster, 0)
 	waitForMeeting(t, meeting, cluster, 1)
 
-	newCommandRunner(t, meeting, "recording")(0, "Deleted", "delete", "--meeting", "q1", "--yes")
+	runRecording := newCommandRunner(t, meeting, "recording")
+	runRecording(1, "`meshrelay recording clear` removes its sound check", "delete", "--meeting", "q1", "--yes")
+	runRecording(0, "Deleted", "clear", "--meeting", "q1", "--yes")
 	if chunks := readStoredChunks(t, "q1", directory); len(chunks) > 0 {
 		t.Errorf("the server still has %v, expected no media", chunks)
 	}
-	// A server that missed the next use of q1 would spread a closed tombstone after its end.
 	if archive.IsMeetingDeleted(os.DirFS(directory), "q1") {
-		t.Error("the tombstone is closed after recording delete, expected an open one")
+		t.Error("IsMeetingDeleted is true after recording clear, expected false")
 	}
 	run(0, "Deleted", "delete", "q1", "--yes")
 	if !archive.IsMeetingDeleted(os.DirFS(directory), "q1") {
-		t.Error("the tombstone is open after meeting delete, expected a closed one")
+		t.Error("IsMeetingDeleted is false after meeting delete, expected true")
 	}
 }

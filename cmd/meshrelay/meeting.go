@@ -146,7 +146,8 @@ type meetingCreateCommand struct{ meetingChangeFlags }
 // Run creates the meeting, and says how to issue its links.
 func (command *meetingCreateCommand) Run(ctx context.Context) error {
 	change, note := command.getChange()
-	result := fmt.Sprintf("Created meeting %s.%s Issue its links with:\n  meshrelay token DIR --meeting %[1]s --csv FILE", command.Name, note)
+	result := fmt.Sprintf("Created meeting %s.%s Issue its links with:\n  meshrelay token DIR --meeting %[1]s --csv FILE\n"+
+		"With sign-in, send everyone SERVER_URL/sign-in?meeting=%[1]s", command.Name, note)
 	return command.giveCommand(ctx, result, func(client console.Client) (console.CommandOutcome, error) {
 		return client.CreateMeeting(ctx, command.Name, change)
 	})

@@ -1,4 +1,4 @@
-# n-rest2: an early sign-in issued a link for the previous meeting (partly open)
+# n-rest2: an early sign-in issued a link for the previous meeting
 
 **Found by** a tester (a model), as a lead.
 
@@ -10,13 +10,12 @@ which never admits to the scheduled one.
 **Fix.** If that has ended, an attendee gets the next meeting that is scheduled to start within `token_lifetime`. Speakers and producers keep the ended one,
 since they resend and read its recording.
 
-**Test.** `TestSignInAfterAnEndGivesAttendeesTheNextMeeting`. It has not run on separate processes.
+**Test.** `TestSignInSelectsTheMeeting`. It has not run on separate processes.
 
 **Cost.** An attendee who signs in too late for a meeting can see the next one's start instead of the end.
 
-**Open.** If the current meeting has not gone live, the link is still for that one. By reading, whoever joins with it also delays the scheduled opening, which waits until
-that meeting is empty. A sound check that is over has the same state as a meeting that is about to go live, so selecting the scheduled meeting would lock attendees out of the
-latter. A fix needs a sign-in URL that names its meeting. `meeting start` before the sign-ins avoids it. `TestSignInDuringAnUnusedMeetingGivesAttendeesTheNextMeeting` is marked.
+**Later.** That left a current meeting that has not gone live. A sound check that is over has the same state as a meeting that is about to go live, so no rule can select
+between them. The sign-in URL now names its meeting. One without a name still means the current meeting.
 
 **A related lead is no bug.** Starting another meeting after a scheduled opening cancels that opening on purpose, since the schedule would otherwise undo the operator's command.
 `TestFindDueMeeting` covers it, and `docs/meetings.md` states it.

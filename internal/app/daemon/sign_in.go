@@ -20,7 +20,7 @@ func (process *Server) mountSignInRoutes() error {
 	process.AddCleanup(client.CloseIdleConnections)
 	handler, err := signin.New(signin.Config{
 		SignIn: loaded.SignIn, Deployment: loaded.Deployment, ServerURL: loaded.Deployment.GetServer(loaded.ID).URL, HTTPClient: client, Logger: process.Logger,
-		Secrets: process.mode.credentials.signInSecrets, GetControl: process.getControl,
+		Secrets: process.mode.credentials.signInSecrets, GetControl: process.getMeetingControl,
 	})
 	if err != nil {
 		return err

@@ -2,6 +2,7 @@ package signin
 
 import (
 	"net/http"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -13,17 +14,28 @@ import (
 const attemptLifetimeSeconds = 15 * 60
 
 // attempt is a sign-in in progress. Its cookie is not signed: the browser that owns it may choose
-// any value, since role is only a request and the other fields protect that browser.
+// any value, since role and meeting are only requests and the other fields protect that browser.
 type attempt struct {
 	state, nonce, verifier string
 	role                   auth.Role
+	// meeting is empty if the sign-in URL names none.
+	meeting string
 	// isRetry is set after the provider was unavailable. The authorization code may have expired since.
 	// A retry without a verifier has no code that can be sent again.
 	isRetry bool
 }
 
 func (pending attempt) encode() string {
-	return strings.Join([]string{pending.nonce, pending.verifier, pending.role.String(), strconv.FormatBool(pending.isRetry)}, ".")
+	return strings.Join([]string{pending.nonce, pending.verifier, pending.role.String(), strconv.FormatBool(pending.isRetry), pending.meeting}, ".")
+}
+
+// getStartQuery returns the query of StartPath that requests the same role and meeting.
+func (pending attempt) getStartQuery() string {
+	query := url.Values{"role": {pending.role.String()}}
+	if pending.meeting != "" {
+		query.Set("meeting", pending.meeting)
+	}
+	return query.Encode()
 }
 
 // buildCookie names the cookie after state, so that sign-ins in several tabs do not conflict. The
@@ -45,11 +57,11 @@ func (handler *Handler) takeAttempt(writer http.ResponseWriter, request *http.Re
 	deletion := handler.buildCookie(state, "", -1)
 	if cookie, err := request.Cookie(deletion.Name); err == nil {
 		http.SetCookie(writer, deletion)
-		if fields := strings.Split(cookie.Value, "."); len(fields) == 4 && fields[0] != "" {
+		if fields := strings.SplitN(cookie.Value, ".", 5); len(fields) == 5 && fields[0] != "" {
 			if role, err := auth.ParseRole(fields[2]); err == nil {
-				return attempt{state: state, nonce: fields[0], verifier: fields[1], role: role, isRetry: fields[3] == "true"}, nil
+				return attempt{state: state, nonce: fields[0], verifier: fields[1], role: role, isRetry: fields[3] == "true", meeting: fields[4]}, nil
 			}
 		}
 	}
-	return attempt{}, httpapi.NewProblem(http.StatusBadRequest, "this sign-in has expired, is already complete or was started in another browser; start again at %s%s with cookies enabled", handler.config.ServerURL, StartPath)
+	return attempt{}, httpapi.NewProblem(http.StatusBadRequest, "this sign-in has expired, is already complete or was started in another browser; open your sign-in link again with cookies enabled")
 }

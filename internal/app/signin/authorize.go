@@ -11,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/signin/roster"
 	"example.com/meshrelay/internal/protocol/auth"
-	"example.com/meshrelay/internal/protocol/control"
 )
 
 func (handler *Handler) getGrants(role auth.Role) []config.Grant {
@@ -89,9 +88,6 @@ func (handler *Handler) authorizePerson(person identity, role auth.Role) (auth.C
 	if !handler.hasRequiredClaims(person, role) {
 		return auth.Claims{}, handler.explainRefusal(person, claims.Subject, role)
 	}
-	if role == auth.Attendee { // The other roles still use an ended meeting, to resend or read its recording.
-		claims.Meeting = handler.selectAttendeeMeeting(claims.Expiry)
-	}
 	if role == auth.Speaker {
 		// Servers share no counter, and a hash of the subject could give two speakers one ID.
 		ids, err := roster.LoadSpeakerIDs(settings.SpeakersFile)
@@ -103,21 +99,6 @@ func (handler *Handler) authorizePerson(person identity, role auth.Role) (auth.C
 		}
 	}
 	return claims, nil
-}
-
-// selectAttendeeMeeting returns the current meeting or, if that has ended, the next one that is scheduled to start before expiry.
-func (handler *Handler) selectAttendeeMeeting(expiry time.Time) string {
-	name, snapshot := handler.config.Deployment.Meeting, handler.config.GetControl()
-	if snapshot == nil || snapshot.Phase != control.Ended {
-		return name
-	}
-	now, earliestStartTime := time.Now(), expiry
-	for _, meeting := range snapshot.Schedule.Meetings {
-		if !meeting.IsDeleted && !meeting.HasEnded() && meeting.StartTime.After(now) && meeting.StartTime.Before(earliestStartTime) {
-			name, earliestStartTime = meeting.Name, meeting.StartTime
-		}
-	}
-	return name
 }
 
 // explainRefusal names the reason why no rule gives role to person.

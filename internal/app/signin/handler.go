@@ -29,7 +29,7 @@ import (
 )
 
 const (
-	// StartPath begins a sign-in. Its query parameter "role" defaults to attendee.
+	// StartPath begins a sign-in. Its query parameter "role" defaults to attendee, and "meeting" names the link's meeting.
 	StartPath = "/sign-in"
 	// CallbackPath is the redirect URI's path.
 	CallbackPath = "/sign-in/callback"
@@ -139,7 +139,12 @@ func (handler *Handler) discoverProvider(ctx context.Context) (*discoveredProvid
 // startSignIn returns the provider's authorization URL.
 func (handler *Handler) startSignIn(ctx context.Context, writer http.ResponseWriter, request *http.Request) (location string, err error) {
 	query := request.URL.Query()
-	pending := attempt{state: rand.Text(), nonce: rand.Text(), verifier: oauth2.GenerateVerifier(), role: auth.Attendee}
+	pending := attempt{state: rand.Text(), nonce: rand.Text(), verifier: oauth2.GenerateVerifier(), role: auth.Attendee, meeting: query.Get("meeting")}
+	if query.Has("meeting") {
+		if err := config.CheckName("meeting", pending.meeting); err != nil {
+			return "", httpapi.NewProblem(http.StatusBadRequest, "%v", err)
+		}
+	}
 	if query.Has("role") {
 		if pending.role, err = auth.ParseRole(query.Get("role")); err != nil {
 			return "", httpapi.NewProblem(http.StatusBadRequest, "%v", err)
@@ -148,7 +153,7 @@ func (handler *Handler) startSignIn(ctx context.Context, writer http.ResponseWri
 	// Under another host name, such as a load balancer's, the cookie would not reach the callback. The
 	// parameter ends the redirects behind a proxy that rewrites the Host header.
 	if !strings.EqualFold(request.Host, handler.serverURL.Host) && !query.Has("redirected") {
-		return handler.config.ServerURL + StartPath + "?redirected&role=" + pending.role.String(), nil
+		return handler.config.ServerURL + StartPath + "?redirected&" + pending.getStartQuery(), nil
 	}
 	startTime := time.Now()
 	provider, err := handler.discoverProvider(ctx)
@@ -171,12 +176,15 @@ func (handler *Handler) finishSignIn(ctx context.Context, writer http.ResponseWr
 		http.SetCookie(writer, handler.buildCookie(pending.state, pending.encode(), attemptLifetimeSeconds))
 	} else if err != nil && pending.isRetry {
 		// The new attempt is not a retry, so a permanent failure is reported there.
-		return handler.config.ServerURL + StartPath + "?role=" + pending.role.String(), nil
+		return handler.config.ServerURL + StartPath + "?" + pending.getStartQuery(), nil
 	}
 	if err != nil {
 		return "", err
 	}
 	claims, err := handler.authorizePerson(person, pending.role)
+	if err == nil {
+		err = handler.assignMeeting(&claims, pending.meeting)
+	}
 	if err != nil {
 		return "", err
 	}
@@ -184,7 +192,7 @@ func (handler *Handler) finishSignIn(ctx context.Context, writer http.ResponseWr
 	if err != nil {
 		return "", httpapi.NewProblem(http.StatusForbidden, "%v", err)
 	}
-	handler.config.Logger.Info("signed in", "subject", claims.Subject, "role", claims.Role, "expiry", claims.Expiry)
+	handler.config.Logger.Info("signed in", "subject", claims.Subject, "role", claims.Role, "meeting", claims.Meeting, "expiry", claims.Expiry)
 	return config.FormatLink(cmp.Or(handler.config.Deployment.LinkURL, handler.config.ServerURL), token), nil
 }
 

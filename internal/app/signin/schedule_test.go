@@ -1,19 +1,21 @@
 package signin_test
 
 import (
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/signin"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// checkIssuedMeeting signs in with role while all-hands is in phase, and "next" is scheduled to start after startDelay.
-func checkIssuedMeeting(t *testing.T, phase control.Phase, role auth.Role, startDelay time.Duration, expectedMeeting string) {
+// signInWithQuery returns the link's meeting or the refusal while all-hands is in phase, and "next" is scheduled to start after startDelay.
+func signInWithQuery(t *testing.T, phase control.Phase, query string, startDelay time.Duration) string {
 	t.Helper()
 	setup, now := newFixture(t), time.Now()
 	setup.snapshot.Store(&control.Snapshot{Meeting: "all-hands", Phase: phase, Schedule: control.Schedule{Meetings: []control.MeetingState{
@@ -21,26 +23,59 @@ func checkIssuedMeeting(t *testing.T, phase control.Phase, role auth.Role, start
 		{Name: "ended", StartTime: now.Add(time.Minute), EndTime: now},
 		{Name: "next", StartTime: now.Add(startDelay)},
 		{Name: "later", StartTime: now.Add(2 * startDelay)},
-		{Name: "unscheduled"},
+		{Name: "q3.unscheduled"},
 	}}})
 	browser, user := setup.newBrowser(), providerUser{idToken: buildGroupClaims("zoe@example.com", []any{"panel", "events"})}
-	link, err := config.ParseLink(fetchPage(t, browser, setup.authorizeUser(t, browser, role, user)))
+	setup.provider.QueueUser(user)
+	result := fetchPage(t, browser, fetchPage(t, browser, fetchPage(t, browser, setup.server.URL+signin.StartPath+"?"+query)))
+	if !strings.HasPrefix(result, "http") {
+		return result
+	}
+	link, err := config.ParseLink(result)
 	testutil.CheckNoError(t, err)
 	claims, err := auth.VerifyToken(suite.Standard{}, setup.deployment.GetTokenKeys(), link.Token, now)
-	if err != nil || claims.Meeting != expectedMeeting {
-		t.Errorf("the link is for meeting %q with error %v, expected %q", claims.Meeting, err, expectedMeeting)
+	testutil.CheckNoError(t, err)
+	return claims.Meeting
+}
+
+func TestSignInSelectsTheMeeting(t *testing.T) {
+	for _, test := range []struct {
+		phase      control.Phase
+		query      string
+		startDelay time.Duration
+		expected   string
+	}{
+		{control.Ended, "", time.Hour, "next"},
+		{control.Ended, "", 13 * time.Hour, "all-hands"},
+		{control.Ended, "role=speaker", time.Hour, "all-hands"},
+		{control.Ended, "role=producer", time.Hour, "all-hands"},
+		{control.Live, "", time.Hour, "all-hands"},
+		{control.Waiting, "meeting=next", time.Hour, "next"},
+		{control.Waiting, "meeting=NEXT&role=speaker", time.Hour, "next"},
+		{control.Live, "meeting=q3.unscheduled&role=producer", time.Hour, "q3.unscheduled"},
+		{control.Ended, "meeting=all-hands", time.Hour, "all-hands"},
+		{control.Waiting, "meeting=next", 13 * time.Hour, "409"},
+		{control.Waiting, "meeting=nxet", time.Hour, "404"},
+		{control.Waiting, "meeting=deleted", time.Hour, "404"},
+	} {
+		if actual := signInWithQuery(t, test.phase, test.query, test.startDelay); !strings.HasPrefix(actual, test.expected) {
+			t.Errorf("%+v: the result is %q, expected %q", test, actual, test.expected)
+		}
 	}
 }
 
-func TestSignInAfterAnEndGivesAttendeesTheNextMeeting(t *testing.T) {
-	checkIssuedMeeting(t, control.Ended, auth.Attendee, time.Hour, "next")
-	checkIssuedMeeting(t, control.Ended, auth.Attendee, 13*time.Hour, "all-hands")
-	checkIssuedMeeting(t, control.Ended, auth.Speaker, time.Hour, "all-hands")
-	checkIssuedMeeting(t, control.Ended, auth.Producer, time.Hour, "all-hands")
-	checkIssuedMeeting(t, control.Live, auth.Attendee, time.Hour, "all-hands")
-}
-
-func TestSignInDuringAnUnusedMeetingGivesAttendeesTheNextMeeting(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-rest2")
-	checkIssuedMeeting(t, control.Waiting, auth.Attendee, time.Hour, "next")
+func TestStartChecksTheMeetingAndKeepsItInARedirect(t *testing.T) {
+	setup := newFixture(t)
+	if result := fetchPage(t, setup.newBrowser(), setup.server.URL+signin.StartPath+"?meeting=a%20b"); !strings.HasPrefix(result, "400") {
+		t.Errorf("the result for an invalid name is %q, expected 400", result)
+	}
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, setup.server.URL+signin.StartPath+"?meeting=next", http.NoBody)
+	testutil.CheckNoError(t, err)
+	request.Host = "localhost"
+	response, err := setup.newBrowser().Do(request)
+	testutil.CheckNoError(t, err)
+	testutil.CheckNoError(t, response.Body.Close())
+	if actual, expected := response.Header.Get("Location"), setup.server.URL+"/sign-in?redirected&meeting=next&role=attendee"; actual != expected {
+		t.Errorf("Location is %q, expected %q", actual, expected)
+	}
 }

@@ -1,0 +1,55 @@
+package signin
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+)
+
+// assignMeeting replaces the current meeting in claims by the one with name, which may be empty. It returns a *httpapi.Problem
+// instead of claims that could never admit to that meeting.
+func (handler *Handler) assignMeeting(claims *auth.Claims, name string) error {
+	snapshot := handler.config.GetControl()
+	switch {
+	case name == "" && claims.Role == auth.Attendee: // The other roles still use an ended meeting, to resend or read its recording.
+		claims.Meeting = handler.selectAttendeeMeeting(claims.Expiry)
+		return nil
+	case name == "" || strings.EqualFold(name, claims.Meeting):
+		return nil
+	case snapshot == nil:
+		return httpapi.ErrUnavailable
+	}
+	index := slices.IndexFunc(snapshot.Schedule.Meetings, func(meeting control.MeetingState) bool {
+		return strings.EqualFold(meeting.Name, name) && !meeting.IsDeleted
+	})
+	if index < 0 {
+		return httpapi.NewProblem(http.StatusNotFound, "there is no meeting named %q; check the link in your invitation", name)
+	}
+	meeting := snapshot.Schedule.Meetings[index]
+	if claims.Role != auth.Operator && meeting.StartTime.After(claims.Expiry) {
+		return httpapi.NewProblem(http.StatusConflict, "meeting %q starts at %s, and a sign-in lasts only until %s; open this link again nearer the start",
+			meeting.Name, httpapi.FormatTime(meeting.StartTime), httpapi.FormatTime(claims.Expiry))
+	}
+	claims.Meeting = meeting.Name
+	return nil
+}
+
+// selectAttendeeMeeting returns the current meeting or, if that has ended, the next one that is scheduled to start before expiry.
+func (handler *Handler) selectAttendeeMeeting(expiry time.Time) string {
+	name, snapshot := handler.config.Deployment.Meeting, handler.config.GetControl()
+	if snapshot == nil || snapshot.Phase != control.Ended {
+		return name
+	}
+	now, earliestStartTime := time.Now(), expiry
+	for _, meeting := range snapshot.Schedule.Meetings {
+		if !meeting.IsDeleted && !meeting.HasEnded() && meeting.StartTime.After(now) && meeting.StartTime.Before(earliestStartTime) {
+			name, earliestStartTime = meeting.Name, meeting.StartTime
+		}
+	}
+	return name
+}

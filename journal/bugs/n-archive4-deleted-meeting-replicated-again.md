@@ -14,4 +14,6 @@ Found by a tester (a model) of the fixes to stores and exports. The fix of n-fau
 
 **Limit.** A start that never reached a sibling leaves the same chunks before a deletion as after it. No message passes between it and the holders in either order, so their files are equal too. Only calendar clocks could order the two, and a wrong one
 would delete a later meeting's report. So it reopens the tombstone, and the deletion has to be repeated.
-`TestDeletionAppliesToAServerThatRestartedWithoutItsSiblings` is marked for that.
+
+**Closed.** A [deletion is now final](../decisions/recording-deletion.md), so the order does not matter. The returning server also deletes what only it had.
+The test is `TestDeletionAppliesToAServerThatRestartedWithoutItsSiblings`.

@@ -27,4 +27,7 @@ That left a meeting of under 6 s, whose report a server saves when it stops. A l
 
 **Limit.** If an earlier build also recorded the later meeting, it left no notes. Its files are then those of a server that recorded before the
 deletion, to which the deletion must apply. A left-out server can have recorded, gone live and ended the meeting in either order with the deletion, and
-a tombstone has no time. So any rule that keeps the later meeting also keeps a deleted one. `TestTombstoneSparesALaterMeetingOfAnEarlierBuild` is expected to fail.
+a tombstone has no time. So any rule that keeps the later meeting also keeps a deleted one.
+
+**Closed.** A [deletion is now final](../decisions/recording-deletion.md), so no later meeting has the name, and the notes and their tests are gone. A tombstone of an earlier build covers
+only its listed chunks. The tests are `TestDeletedMeetingCannotRunAgain` and `old_tombstone_test.go`.

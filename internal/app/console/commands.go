@@ -90,7 +90,7 @@ func (console *Console) submitCommand(writer http.ResponseWriter, request *http.
 	var wasConnected *bool
 	if action.Kind == control.RevokeSubject {
 		wasConnected = new(console.isConnected(request.Context(), action.Text))
-		if !*wasConnected && strings.Contains(action.Text, "@") && strings.ContainsAny(action.Text, " ,;<>") {
+		if action.IsBlock = !*wasConnected; action.IsBlock && strings.Contains(action.Text, "@") && strings.ContainsAny(action.Text, " ,;<>") {
 			return httpapi.NewProblem(http.StatusBadRequest, "text is %q, expected one address or the subject of a connected participant", action.Text)
 		}
 	}

@@ -125,5 +125,8 @@ func TestRemovalReportsAConnectedSubjectWithCapitalLetters(t *testing.T) {
 		if *outcome.WasConnected != expected {
 			t.Errorf("was_connected of %s is %t, expected %t", subject, *outcome.WasConnected, expected)
 		}
+		if outcome.IsBlock == expected {
+			t.Errorf("is_block of the entry for %s is %t, expected %t", subject, outcome.IsBlock, !expected)
+		}
 	}
 }

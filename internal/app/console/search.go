@@ -63,21 +63,21 @@ func (console *Console) searchParticipants(query string) ([]Participant, error) 
 	return matches, nil
 }
 
-// removeAccents returns text without its combining marks.
-func removeAccents(text string) string {
+// foldText returns text in lower case and in compatibility form, without accents, spaces and invisible characters.
+func foldText(text string) string {
 	return strings.Map(func(character rune) rune {
-		if character > unicode.MaxASCII && unicode.Is(unicode.Mn, character) {
+		if unicode.IsSpace(character) || character > unicode.MaxASCII && unicode.In(character, unicode.Mn, unicode.Cf) {
 			return -1
 		}
-		return character
-	}, norm.NFD.String(text))
+		return unicode.ToLower(character)
+	}, norm.NFKD.String(text))
 }
 
-// getRank returns a lower number for a better match of query in any letter case and with any accents, and -1 for no match.
+// getRank returns a lower number for a better match of query under foldText, and -1 for no match.
 func (candidate Participant) getRank(query string) int {
 	subject := strings.ToLower(candidate.Subject)
 	isExact := subject == query
-	subject, name, query := removeAccents(subject), removeAccents(strings.ToLower(candidate.Name)), removeAccents(query)
+	subject, name, query := foldText(subject), foldText(candidate.Name), foldText(query)
 	return slices.Index([]bool{
 		isExact, subject == query, name == query && name != "", strings.HasPrefix(subject, query), strings.HasPrefix(name, query),
 		strings.Contains(subject, query) || strings.Contains(name, query),

@@ -10,3 +10,15 @@ func TestSearchIgnoresAccents(t *testing.T) {
 		}
 	}
 }
+
+func TestSearchIgnoresWidthAndSpaces(t *testing.T) {
+	candidates := []Participant{{Subject: "a@example.com", Name: "山田 太郎"}, {Subject: "b@example.com", Name: "サトウ\u3000ケン"}, {Subject: "E12", Name: "Ann Lee"}}
+	for query, expected := range map[string]string{
+		"山田\u3000太郎": "a@example.com", "山田太郎": "a@example.com", "ｻﾄｳ ｹﾝ": "b@example.com", "ｂ＠example.com": "b@example.com",
+		"Ａｎｎ\u3000Ｌｅｅ": "E12", "ann\u00a0 \u200blee": "E12", "Ｅ１２": "E12",
+	} {
+		if matches := selectBestMatches(candidates, normalizeQuery(query)); len(matches) != 1 || matches[0].Subject != expected {
+			t.Errorf("the matches of %q are %+v, expected only %s", query, matches, expected)
+		}
+	}
+}

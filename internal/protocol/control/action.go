@@ -147,6 +147,8 @@ type Action struct {
 	Meeting string          `json:"meeting,omitempty"`
 	// StartTime is a Unix time in seconds.
 	StartTime int64 `json:"start_time,omitempty"`
+	// IsBlock marks a RevokeSubject whose issuer found nobody connected with that subject. It changes only the description.
+	IsBlock bool `json:"is_block,omitempty"`
 }
 
 // Normalize returns action with its subjects in normal form, and without the fields that its kind does not use.
@@ -167,7 +169,7 @@ func (action Action) Normalize() Action {
 	case ScheduleMeeting:
 		normal.StartTime = action.StartTime
 	case RevokeSubject, RevokeOperator:
-		normal.Text = auth.NormalizeSubject(action.Text)
+		normal.Text, normal.IsBlock = auth.NormalizeSubject(action.Text), action.IsBlock && action.Kind == RevokeSubject
 	}
 	return normal
 }

@@ -20,6 +20,8 @@ const (
 	maxParentCount = 48
 	// maxEntryBytes lets an entry fit one datagram.
 	maxEntryBytes = 1100
+	// blockFlag encodes Action.IsBlock in the byte of the start mode.
+	blockFlag byte = 0x40
 )
 
 // EntryID is the start of the SHA-256 hash of an entry's encoding. A removal is hashed as it is after an erasure.
@@ -125,10 +127,14 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.IsVersion1 {
 		return append(buffer, version1Marker)
 	}
+	marker := byte(entry.startMode)
+	if entry.IsBlock {
+		marker |= blockFlag
+	}
 	if len(entry.ClockBounds) > 0 {
-		buffer = appendClockBounds(append(buffer, byte(entry.startMode)|clockBoundsFlag), entry.ClockBounds)
+		buffer = appendClockBounds(append(buffer, marker|clockBoundsFlag), entry.ClockBounds)
 	} else {
-		buffer = append(buffer, byte(entry.startMode))
+		buffer = append(buffer, marker)
 	}
 	buffer = binary.AppendUvarint(binenc.AppendPrefixedBytes(buffer, []byte(entry.Subject)), uint64(entry.Epoch))
 	buffer = binary.BigEndian.AppendUint64(append(buffer, entry.Stamp.Server.Region, entry.Stamp.Server.Index), entry.Stamp.Incarnation)
@@ -149,6 +155,9 @@ func readVersion1Fields(reader *binenc.Reader) *Entry {
 func readEntry(reader *binenc.Reader) (*Entry, error) {
 	entry := readVersion1Fields(reader)
 	marker := reader.ReadUint8()
+	if marker&blockFlag != 0 && marker != version1Marker|blockFlag {
+		marker, entry.IsBlock = marker&^blockFlag, true
+	}
 	if marker&clockBoundsFlag != 0 && marker != version1Marker|clockBoundsFlag {
 		marker, entry.ClockBounds = marker&^clockBoundsFlag, readClockBounds(reader)
 	}

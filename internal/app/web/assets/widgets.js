@@ -88,7 +88,7 @@ export function renderAlerts(alerts) {
   syncChildren(getElement("alerts", HTMLElement), alerts, (text) => text, (text) => createElement("li", "", text), () => {});
 }
 
-/** @typedef {{id: string, kind: string, subject?: string, speaker?: number, text?: string, actor: string, time: string}} LogEntry */
+/** @typedef {{id: string, kind: string, subject?: string, speaker?: number, text?: string, is_block?: boolean, actor: string, time: string}} LogEntry */
 
 /**
  * Lists the producers' actions in #log, the latest first.
@@ -97,7 +97,7 @@ export function renderAlerts(alerts) {
  * @param {{id: string, is_in_effect: boolean}[]} [pending] The entries that are not complete.
  */
 export function renderLog(entries, speakers, pending = []) {
-  const describeAction = (/** @type {LogEntry} */ { kind, subject, speaker: id, text }) => {
+  const describeAction = (/** @type {LogEntry} */ { kind, subject, speaker: id, text, is_block }) => {
     const speaker = speakers.find((candidate) => (subject ? candidate.subject === subject : candidate.id === id))?.name || subject || `speaker ${id}`;
     return {
       go_live: "went live",
@@ -111,7 +111,7 @@ export function renderLog(entries, speakers, pending = []) {
       set_banner: text ? `posted the banner “${text}”` : "removed the banner",
       disable_peering: `turned off peering in ${text}`,
       enable_peering: `turned on peering in ${text}`,
-      revoke_subject: `removed ${text}`,
+      revoke_subject: is_block ? `blocked links for “${text}”; nobody was found connected with one` : `removed ${text}`,
       set_egress_cap: text ? `raised the egress cap to ${text}` : "restored the configured egress cap",
       force_start: `of ${text}: earlier commands may be missing`,
     }[kind] ?? kind;

@@ -12,12 +12,15 @@ import (
 	"time"
 )
 
+// defaultRetryDelay is the smallest delay above 0 that Retry-After can express.
+const defaultRetryDelay = time.Second
+
 // Problem is an error that an endpoint reports to its client.
 type Problem struct {
 	Status int
 	// Detail is shown to the user.
 	Detail string
-	// RetryAfter is sent as the Retry-After header unless it is 0.
+	// RetryAfter is sent as the Retry-After header. If it is 0, only the status 503 has that header, with defaultRetryDelay.
 	RetryAfter time.Duration
 	// Extensions are further members of the body.
 	Extensions map[string]any
@@ -46,8 +49,12 @@ func (handle HandlerFunc) ServeHTTP(writer http.ResponseWriter, request *http.Re
 	if !isProblem {
 		problem = &Problem{Status: http.StatusInternalServerError, Detail: err.Error()}
 	}
-	if problem.RetryAfter > 0 {
-		writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(problem.RetryAfter.Seconds()))))
+	retryDelay := problem.RetryAfter
+	if retryDelay == 0 && problem.Status == http.StatusServiceUnavailable {
+		retryDelay = defaultRetryDelay
+	}
+	if retryDelay > 0 {
+		writer.Header().Set("Retry-After", strconv.Itoa(int(math.Ceil(retryDelay.Seconds()))))
 	}
 	if problem.Status == http.StatusUnauthorized {
 		writer.Header().Set("WWW-Authenticate", "Bearer")

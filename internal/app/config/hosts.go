@@ -67,7 +67,8 @@ func NewClusterForHosts(ctx context.Context, hosts HostList) (*Cluster, error) {
 	}
 	for index := range cluster.Servers {
 		server := &cluster.Servers[index]
-		server.applyHostDefaults(cluster.Deployment.GetServer(server.ID).URL, ordinals[index])
+		advertised := cluster.Deployment.GetServer(server.ID)
+		server.applyHostDefaults(advertised.URL, advertised.IngestAddress.Addr(), ordinals[index])
 	}
 	return cluster, nil
 }
@@ -79,9 +80,13 @@ func (hosts *HostList) checkCellCount() error {
 	return nil
 }
 
-// applyHostDefaults configures the server with serverURL, at position ordinal among those of its host.
-func (server *Server) applyHostDefaults(serverURL string, ordinal int) {
-	server.Listen.Metrics = "127.0.0.1:" + strconv.Itoa(defaultMetricsPort+ordinal)
+// applyHostDefaults configures the server with serverURL, at position ordinal among those at ip.
+func (server *Server) applyHostDefaults(serverURL string, ip netip.Addr, ordinal int) {
+	metricsHost := "127.0.0.1"
+	if ip.IsLoopback() { // Servers at different loopback addresses share a machine.
+		metricsHost = ip.String()
+	}
+	server.Listen.Metrics = net.JoinHostPort(metricsHost, strconv.Itoa(defaultMetricsPort+ordinal))
 	if strings.HasPrefix(serverURL, "https:") {
 		server.TLS.CertificateFile, server.TLS.KeyFile = "tls.crt", "tls.key"
 	}

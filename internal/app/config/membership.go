@@ -55,7 +55,7 @@ func (directory *Directory) AddServer(ctx context.Context, regionName, host, nam
 	region.Servers[index] = deployment.Server{Name: name, URL: spec.URL, IngestAddress: spec.IngestAddress, CellAddresses: spec.CellAddresses}
 	added := ClusterServer{Server: directory.copySiblingConfig(region), ID: deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}}
 	added.Name, added.Secrets = name, auth.GenerateServerKeys(suite.Standard{}, rand.Reader, &region.Servers[index])
-	added.applyHostDefaults(spec.URL, ordinal)
+	added.applyHostDefaults(spec.URL, spec.IngestAddress.Addr(), ordinal)
 	if err := directory.Deployment.convertToFile().validate(); err != nil {
 		return ClusterServer{}, err
 	}

@@ -26,6 +26,7 @@ None of the rejected options was built.
   Such servers now sign for themselves, other regions carry those signatures, and all of them together count as the region's.
 - At first the seal had every chunk before the end that speakers had reported. Those reports include the first chunk of each stream and
   all of an earlier start's spool, so a restore that lost only off-air media gave exit status 1 on 3 of 116 campaign seeds. The chunks' own marks now decide.
+- A lost note of a server that was cut off also gave exit status 1 (seed 4100531). Under a seal it is a warning: what only that note could date is withheld anyway.
 
 ## Limits
 

@@ -118,10 +118,10 @@ func (archive *Archive) buildReport() Report {
 	absent := archive.getExpectedChunks().GetDifference(archive.visited)
 	unneeded := absent.GetIntersection(archive.extent.GetChunksAfterEnd())
 	if !slices.ContainsFunc(archive.GetRegions(), func(region segment.RegionNames) bool { return !archive.seal.HasRegion(region.Name) }) {
-		unneeded.AddSet(slices.DeleteFunc(absent.GetDifference(archive.seal.Chunks), isHistory))
+		unneeded.AddSet(absent.GetDifference(archive.seal.Chunks))
 	}
 	if len(unneeded) > 0 {
-		report.AddProblem(Complete, "the sources lack %d off-air chunks from after the meeting's end; no playable file needs them", unneeded.GetCounterCount())
+		report.AddProblem(Complete, "the sources lack %d off-air chunks or notes of the servers; no on-air media is among them", unneeded.GetCounterCount())
 	}
 	report.Missing = listMissingChunks(absent.GetDifference(unneeded))
 	for _, missing := range report.Missing {

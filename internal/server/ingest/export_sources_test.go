@@ -251,3 +251,18 @@ func TestLateResendExtendsTheSeal(t *testing.T) {
 		})
 	}
 }
+
+func TestSealedExportIsCompleteWithoutTheOnlyCopyOfANote(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	cluster.command(0, moveBackstage, time.Second)
+	cluster.cutFromSiblings(cluster.servers[5])
+	earlier := cluster.takeBackups()[5]
+	cluster.command(0, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	for name := range earlier {
+		if strings.HasSuffix(name, ".seg") {
+			backups[5][name] = earlier[name]
+		}
+	}
+	cluster.exportBackups(backups).checkStatus(archive.Complete, "notes of the servers")
+}

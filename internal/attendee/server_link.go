@@ -17,7 +17,7 @@ const (
 	redialDelay       = 500 * time.Millisecond
 	// reopenTimeout spans the interval between pings to a backup, and a handshake.
 	reopenTimeout = backupPingInterval + time.Second
-	// queuedDialTimeout is how long a page keeps its position in a server's queue of TLS handshakes. It cannot tell that queue from
+	// queuedDialTimeout is how long an attendee keeps its position in a server's queue of TLS handshakes. It cannot tell that queue from
 	// a dead server, so the backup dials the other servers meanwhile.
 	queuedDialTimeout = 15 * time.Second
 )
@@ -80,9 +80,9 @@ func (attendee *Attendee) isConnecting(link *serverLink) bool {
 func (attendee *Attendee) mayBeQueued(link *serverLink) bool {
 	connection := &attendee.connection
 	if link == connection.primary {
-		return attendee.config.IsPage && (connection.sampleCount == 0 || attendee.outage.signTime != 0)
+		return !connection.discovery.expectsUDP && (connection.sampleCount == 0 || attendee.outage.signTime != 0)
 	}
-	return attendee.config.IsPage && !attendee.isPrimaryInDoubt()
+	return !connection.discovery.expectsUDP && !attendee.isPrimaryInDoubt()
 }
 
 // superviseDial ends a pending dial on TCP whose connection has been refused or has timed out.

@@ -77,9 +77,7 @@ func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (has
 		case supplier != nil:
 			adoptions.adoptLink(own, supplier)
 		default:
-			own.isAdopting = true
-			adoptions.bySupplier[supplierID] = append(adoptions.bySupplier[supplierID], own)
-			adoptions.expiries = append(adoptions.expiries, adoption{supplier: supplierID, node: own, expiry: adoptions.topology.now.Add(adoptionTimeout)})
+			adoptions.awaitSupplier(own, supplierID)
 		}
 	}
 	for _, child := range adoptions.bySupplier[member.id] {
@@ -89,6 +87,28 @@ func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (has
 	}
 	delete(adoptions.bySupplier, member.id)
 	return hasSupplier
+}
+
+func (adoptions *adoptions) awaitSupplier(own *node, supplierID wire.PeerID) {
+	own.isAdopting = true
+	adoptions.bySupplier[supplierID] = append(adoptions.bySupplier[supplierID], own)
+	adoptions.expiries = append(adoptions.expiries, adoption{supplier: supplierID, node: own, expiry: adoptions.topology.now.Add(adoptionTimeout)})
+}
+
+// keepReturnedChildren precedes the removal of member. After an outage it is probably about to join again, and if it has
+// left instead, its children report that.
+func (adoptions *adoptions) keepReturnedChildren(member *Member) {
+	if len(adoptions.returnTimes) == 0 {
+		return
+	}
+	for index := range member.nodes {
+		for _, child := range slices.Clone(member.nodes[index].children) {
+			if adoptions.returnTimes[child.member.id] != 0 && child.announced == member.id {
+				adoptions.topology.detachNode(child)
+				adoptions.awaitSupplier(child, member.id)
+			}
+		}
+	}
 }
 
 func (adoptions *adoptions) adoptLink(own *node, supplier *Member) {

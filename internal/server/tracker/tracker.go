@@ -185,6 +185,8 @@ func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpell
 	tracker.topology.now, member.isRemoved, member.neededStripes = now, true, 0
 	if isExpelled {
 		tracker.announcer.disconnectNeighbors(member)
+	} else {
+		tracker.adoptions.keepReturnedChildren(member)
 	}
 	tracker.topology.countLevel(member, -1)
 	for index := range member.nodes {

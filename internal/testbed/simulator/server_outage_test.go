@@ -105,3 +105,17 @@ events:
 		})
 	}
 }
+
+// The cell still has the memberships that the pages have given up.
+func TestLinksOutlastALongPauseOfAllServers(t *testing.T) {
+	t.Parallel()
+	result, counts := simulateAndCountLogs(t, parsePageScenario(t, `duration: 12s
+events:
+  - {at: 1s, action: pause_server, server: {region: east, index: 0}, for: 7s}
+  - {at: 1s, action: pause_server, server: {region: east, index: 1}, for: 7s}
+  - {at: 1s, action: pause_server, server: {region: east, index: 2}, for: 7s}`))
+	if count := counts["supplier dialed"]; count > outagePageCount {
+		t.Errorf("%d links were opened, expected at most %d", count, outagePageCount)
+	}
+	checkAtLeast(t, "main_on_time from 3 s after the pause", getMean(result, 11, 12, getMainShare), 0.99)
+}

@@ -12,7 +12,7 @@ func TestConsoleShowsWhatACommandStillLacks(t *testing.T) {
 	page.waitForText("#confirmation", "Nobody is connected as")
 	page.pressButton("#confirm")
 	page.waitForText("#participants", "Blocked")
-	page.waitForTrue(`/removed eve.adams@example.com$/.test(document.querySelector("#log").innerText.trim())`)
+	page.waitForTrue(`/blocked links for “eve.adams@example.com”; nobody was found connected with one$/.test(document.querySelector("#log").innerText.trim())`)
 
 	cluster.Processes[2].Kill()
 	page.submitText("banner-text", "Welcome")

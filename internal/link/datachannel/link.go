@@ -1,6 +1,7 @@
 package datachannel
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math/bits"
 	"net/netip"
@@ -28,10 +29,14 @@ const (
 	// other packet is dropped above maxBacklogBytes. The receiver then has the time to get it elsewhere.
 	maxVideoBacklogBytes = 12_000
 	maxBacklogBytes      = 24_000
+	// On a LAN the receiver has no other source, and SCTP's least window passes maxLANVideoBacklogBytes in about 150 ms.
+	maxLANVideoBacklogBytes = 60_000
 	// A link on a LAN has lanVideoAssociationCount for video, so that one that waits for a retransmission timeout stops none.
 	lanVideoAssociationCount = 2
 
 	pingInterval = 100 * time.Millisecond
+	// The jitter of Wi-Fi can double a round trip, so a link that narrowly misses a LAN's takes up to maxSampleCount.
+	maxSampleCount = 6
 	// maxPongCount bounds the packets that a neighbor can request past the pacer.
 	maxPongCount = 64
 	// defaultRoundTrip applies until the first ping is answered.
@@ -73,8 +78,9 @@ type Link struct {
 	associations [wire.MaxAssociationCount]*association
 	// videoIndex is the association of the last video packet.
 	videoIndex int
-	// roundTrip is 0 until measured.
+	// roundTrip is the least measured one, or 0.
 	roundTrip                           time.Duration
+	sampleCount                         int
 	nextPing                            clock.Instant
 	isConsumer, isEstablished, isClosed bool
 }
@@ -152,9 +158,8 @@ func (link *Link) Close() {
 	link.table.links = slices.DeleteFunc(link.table.links, func(other *Link) bool { return other == link })
 }
 
-func (link *Link) isOnLAN() bool {
-	return link.isLocal && link.GetHandshakeRoundTrip() <= wire.MaxLANRoundTrip
-}
+// isOnLAN is true for a link within a site until a longer round trip has been measured.
+func (link *Link) isOnLAN() bool { return link.isLocal && link.roundTrip <= wire.MaxLANRoundTrip }
 
 // getAssociationCount returns how many associations the link's stripes need. On a LAN, the video stripes share two.
 func (link *Link) getAssociationCount() int {
@@ -172,13 +177,17 @@ func (link *Link) getVideoBacklogLimit(selected *association) int {
 	if selected.index == 0 && link.stripes&stripe.Manifests != 0 {
 		return maxVideoBacklogBytes // More would delay the manifests, and then have them dropped.
 	}
-	return maxVideoBacklogBytes * max(link.getStripeCount(), 1) / max(link.getAssociationCount(), 1)
+	stripeBytes := maxVideoBacklogBytes
+	if link.isOnLAN() {
+		stripeBytes = maxLANVideoBacklogBytes
+	}
+	return stripeBytes * max(link.getStripeCount(), 1) / max(link.getAssociationCount(), 1)
 }
 
-func (link *Link) sendPing() {
+func (link *Link) sendPing(through *association) {
 	now := link.table.now
 	link.nextPing = now.Add(pingInterval)
-	link.table.sendMessage(link.associations[0], pingKind, getPingValue(now), nil)
+	link.table.sendMessage(through, pingKind, getPingValue(now), nil)
 }
 
 func getPingValue(now clock.Instant) uint32 {
@@ -205,13 +214,30 @@ func (table *Table) HandleAssociationOpen(id AssociationID) {
 		return
 	}
 	opened.state = openState
+	link := opened.link
+	if opened.index == 0 || link.isLocal {
+		link.sendPing(opened)
+	}
 	if opened.index > 0 {
 		opened.deadline = clock.Never
-		return
+	} else if !link.isLocal {
+		link.establishLink()
 	}
-	opened.link.sendPing()
-	if !opened.link.isLocal {
-		opened.link.establishLink()
+}
+
+// handlePong takes a sample of the round trip. A consumer waits for all associations of its dial, or for superviseLink,
+// since the supplier answers its first request with more video than the association of the manifests holds.
+func (link *Link) handlePong(value uint32) {
+	sample := time.Duration((getPingValue(link.table.now)-value)&sequenceMask) * wire.TimestampUnit
+	link.roundTrip = min(max(sample, wire.TimestampUnit), cmp.Or(link.roundTrip, DialTimeout))
+	isOpening := func(member *association) bool { return member != nil && member.state < openState }
+	link.sampleCount++
+	switch {
+	case link.associations[0].state != openState:
+	case link.isLocal && !link.isOnLAN() && link.roundTrip < 2*wire.MaxLANRoundTrip && link.sampleCount < maxSampleCount:
+		link.sendPing(link.associations[0])
+	case !link.isConsumer || !slices.ContainsFunc(link.associations[:], isOpening):
+		link.establishLink()
 	}
 }
 
@@ -223,15 +249,16 @@ func (table *Table) HandleAssociationMessage(id AssociationID, message []byte) {
 		return
 	}
 	link, value := source.link, binary.BigEndian.Uint32(message)&sequenceMask
+	if message[0] == dataKind && !link.isConsumer && link.roundTrip != 0 && source.index == 0 {
+		link.establishLink() // The consumer has finished its own samples.
+	}
 	switch kind := message[0]; {
 	case kind == dataKind && link.isEstablished:
 		table.config.Handler.HandleLinkMessage(link, uint32(source.index)<<sequenceBits|value, message[HeaderBytes:])
 	case kind == pingKind && source.pongCount < maxPongCount:
 		source.pongCount++
 		table.sendMessage(source, pongKind, value, nil)
-	case kind == pongKind && link.roundTrip == 0 && source.index == 0:
-		elapsed := time.Duration((getPingValue(table.now)-value)&sequenceMask) * wire.TimestampUnit
-		link.roundTrip = min(max(elapsed, wire.TimestampUnit), DialTimeout)
-		link.establishLink()
+	case kind == pongKind:
+		link.handlePong(value)
 	}
 }

@@ -113,13 +113,16 @@ func (table *Table) ExpectLink(id wire.PeerID) {
 	}
 }
 
-// Dial starts to open a link to the supplier that directive names.
+// Dial starts to open a link to the supplier that directive names. Within a site, it opens all associations together.
 func (table *Table) Dial(directive *wire.Directive, owner any) *Link {
 	table.lastLinkID++
 	link := &Link{Owner: owner, table: table, id: table.lastLinkID, isConsumer: true}
 	link.addDirective(directive)
 	table.links = append(table.links, link)
 	link.addAssociation(0, nil)
+	for index := 1; link.isLocal && index < link.getAssociationCount(); index++ {
+		link.addAssociation(index, nil)
+	}
 	return link
 }
 
@@ -185,8 +188,11 @@ func (link *Link) superviseLink(isConserving bool) {
 			table.HandleAssociationClosed(member.id)
 		case member.state == signallingState:
 			table.advanceSignalling(member)
-		case index == 0 && member.state == openState && link.roundTrip == 0 && table.now >= link.nextPing:
-			link.sendPing()
+		case index > 0 || member.state != openState || table.now < link.nextPing:
+		case link.roundTrip == 0:
+			link.sendPing(member)
+		default:
+			link.establishLink()
 		}
 	}
 }

@@ -119,8 +119,8 @@ func (outbox *directiveSender) resendDirectives() (overloaded []*client) {
 				attendee.lateTime = outbox.now
 			}
 			outbox.sendDirectives(attendee)
-			if attendee.sentCount > 0 && !outbox.gate.isShort() {
-				outbox.noteSiteLoss(attendee)
+			if attendee.sentCount > 0 && !outbox.gate.isShort() && !attendee.link.Session.GetEndpoint().IsStream {
+				outbox.noteSiteLoss(attendee) // TCP loses no message, so there the acknowledgment is only late.
 			}
 		}
 		return !attendee.isListed

@@ -41,29 +41,42 @@ func (placement *placement) placeOnLAN(own *node) bool {
 	if own.tree.index == stripe.SecondBase && standby != nil {
 		return placement.placeSecondBase(own, standby)
 	}
-	parent := placement.findLocalParent(own)
-	if parent == nil && standby != nil && standby != member && standby.isAvailable(placement.topology.now) {
+	search := placement.findLocalPosition(own)
+	if search.best == nil && standby != nil && standby != member && standby.isAvailable(placement.topology.now) {
 		if next := &standby.nodes[own.tree.index]; next.lag >= detachedLag && next.parent == nil && next.isNeeded() && placement.placeNode(next) {
-			parent = placement.findLocalParent(own)
+			search = placement.findLocalPosition(own)
 		}
 	}
-	if parent != nil {
-		placement.topology.attachNode(own, parent)
-	}
-	return parent != nil
+	return search.isTooDeep() && placement.addCopy(own) || placement.takeLocalPosition(&search)
 }
 
-// findLocalParent returns the node in the LAN of own with the least lag and room for a child, or nil. The member's supplier
-// of audio comes first: all trees of a LAN are then alike, and a member costs the server three directives.
-func (placement *placement) findLocalParent(own *node) *node {
-	if placement.topology.settings.MaxFanOut == 0 {
-		return nil
+// takeLocalPosition attaches the node where search has found a position. A child that it replaces moves with all its stripes.
+func (placement *placement) takeLocalPosition(search *localSearch) bool {
+	if search.best == nil {
+		return false
 	}
-	search := localSearch{own: own, bestCost: detachedLag, burstUtilization: placement.capacity.getBurstUtilization(), fullCost: placement.topology.getFullCost()}
+	if search.victim != nil {
+		for index := range search.victim.member.nodes {
+			if moved := &search.victim.member.nodes[index]; moved.isLocal && moved.parent.member == search.best.member {
+				placement.topology.orphanNode(moved)
+			}
+		}
+	}
+	placement.topology.attachNode(search.own, search.best)
+	return true
+}
+
+// findLocalPosition returns the position in the LAN of own with the least lag, if any. The member's supplier
+// of audio comes first: all trees of a LAN are then alike, and a member costs the server three directives.
+func (placement *placement) findLocalPosition(own *node) localSearch {
+	if placement.topology.settings.MaxFanOut == 0 {
+		return localSearch{}
+	}
+	search := localSearch{parentSearch: parentSearch{own: own, bestCost: detachedLag}, burstUtilization: placement.capacity.getBurstUtilization(), fullCost: placement.topology.getFullCost()}
 	if base := &own.member.nodes[stripe.Base]; base.isLocal && base != own {
 		placement.considerLocalParent(&search, base.parent.member)
 		if search.bestCost < starvedPenalty {
-			return search.best
+			return search
 		}
 	}
 	members, start := own.member.site.members, 0
@@ -75,13 +88,12 @@ func (placement *placement) findLocalParent(own *node) *node {
 	for offset := 0; offset < len(members) && (offset < localSampleCount || search.best == nil && hasEntered); offset++ {
 		placement.considerLocalParent(&search, members[(start+offset)%len(members)])
 	}
-	return search.best
+	return search
 }
 
 // localSearch is the best position on its LAN found so far for own.
 type localSearch struct {
-	own, best        *node
-	bestCost         time.Duration
+	parentSearch
 	burstUtilization float64
 	fullCost         int
 }
@@ -89,7 +101,7 @@ type localSearch struct {
 func (placement *placement) considerLocalParent(search *localSearch, member *Member) {
 	own := search.own
 	candidate := &member.nodes[own.tree.index]
-	if candidate.lag >= search.bestCost || candidate == own.parent {
+	if candidate.lag >= search.bestCost || candidate == own.parent || !own.member.canPairWith(member) {
 		return
 	}
 	// Each child may come to need all stripes.
@@ -99,7 +111,11 @@ func (placement *placement) considerLocalParent(search *localSearch, member *Mem
 	// A stripe that has entered the site is always passed on once.
 	hasRoom := childCount < maxChildCount && rate <= capacity || childCount == 0 && candidate.isEntry() && rate <= member.uploadLimit
 	cost := candidate.lag + localHopLag*time.Duration(childCount)/time.Duration(maxChildCount)
-	if !hasRoom || cost >= search.bestCost || !member.isAvailable(placement.topology.now) || candidate.isInSubtree(own) {
+	var victim *node
+	if !hasRoom && cost < search.bestCost {
+		victim, cost = placement.findLocalVictim(candidate, own), candidate.lag+localHopLag+evictionPenalty
+	}
+	if !hasRoom && victim == nil || cost >= search.bestCost || !member.isAvailable(placement.topology.now) || candidate.isInSubtree(own) {
 		return
 	}
 	if avoided := own.member.reputation.findAvoided(placement.topology.now, member.id); avoided != nil {
@@ -108,7 +124,7 @@ func (placement *placement) considerLocalParent(search *localSearch, member *Mem
 			return
 		}
 	}
-	search.best, search.bestCost = candidate, cost
+	search.best, search.victim, search.bestCost = candidate, victim, cost
 }
 
 // improveLocalNode moves own to a local parent if it has a remote one, or one with much more lag.
@@ -122,7 +138,8 @@ func (placement *placement) improveLocalNode(own *node) bool {
 	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || own.member.IsSiteCongested(placement.topology.now)) {
 		return false
 	}
-	parent := placement.findLocalParent(own)
+	search := placement.findLocalPosition(own)
+	parent := search.best
 	if parent == nil {
 		return false
 	}
@@ -132,13 +149,13 @@ func (placement *placement) improveLocalNode(own *node) bool {
 		maxLag = own.parent.lag + localHopLag
 	case own.isLocal:
 		maxLag = own.parent.lag - minLocalGain
+	case own.weight >= minCopyWeight && search.isTooDeep() &&
+		!placement.siteLoss.isSiteLinkFull(placement.topology.now, own.member.profile.PublicAddress.Addr(), own.member, own.tree.index):
+		return false
 	case own.member.IsSiteCongested(placement.topology.now):
 		maxLag = detachedLag // The link has no room for a second copy.
 	}
-	if parent.lag <= maxLag {
-		placement.topology.attachNode(own, parent)
-	}
-	return parent.lag <= maxLag
+	return parent.lag <= maxLag && placement.takeLocalPosition(&search)
 }
 
 // getLocalRate returns what the member uploads within its LAN, in bytes per second.
@@ -154,6 +171,9 @@ func (placement *placement) getLocalRate(member *Member) int {
 // getLocalCapacity is lower for large frames, as long as a site can still supply itself.
 func (member *Member) getLocalCapacity(burstUtilization float64, fullCost int) int {
 	rate := float64(member.getSiteRate())
+	if member.subnet.pagePairing == failedPairing && !member.profile.IsPage {
+		return min(int(scarceUtilization*rate), member.uploadLimit) // Only agents can supply the pages.
+	}
 	burstCapacity := max(int(burstUtilization*rate), minLANCopyCount*fullCost)
 	return min(int(localUtilization*rate), burstCapacity, maxUploadRate, member.uploadLimit)
 }

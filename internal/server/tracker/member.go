@@ -28,6 +28,8 @@ type Profile struct {
 	Reachability                wire.Reachability
 	// Site is equal for attendees that may share a LAN, and empty for one that has none.
 	Site string
+	// PrivatePrefix tells the LANs behind one public address apart. A page has none, and a site of the subnet map needs none.
+	PrivatePrefix netip.Prefix
 	// IsReceiveOnly keeps the attendee from supplying anybody.
 	IsReceiveOnly bool
 	// IsPage makes all links of the attendee data channels.
@@ -117,7 +119,7 @@ func (member *Member) isAvailable(now clock.Instant) bool {
 // canReach reports whether the member can be a remote child of supplier. A member of a meshed site supplies only that site.
 func (member *Member) canReach(supplier *Member) bool {
 	if supplier.isInMeshedSite() {
-		return member.sharesSite(supplier)
+		return member.sharesSite(supplier) && member.canPairWith(supplier)
 	}
 	return !member.sharesSite(supplier) && canDial(member.profile.Reachability, supplier.profile.Reachability)
 }

@@ -65,6 +65,11 @@ func newReachabilityProber(topology *topology, announcer *announcer, capacity *u
 // its probes showed, or a firewall.
 func (prober *reachabilityProber) noteUnreachable(member, supplier *Member) {
 	isLocal := member.sharesSite(supplier)
+	if isLocal && prober.sites.noteFailedPagePair(member, supplier) {
+		member.forgetFailures()
+		supplier.forgetFailures()
+		return
+	}
 	if isLocal && member.pathKind == unmeasuredPath {
 		prober.sites.isolateNewMember(member)
 		return
@@ -128,9 +133,13 @@ func (prober *reachabilityProber) probeVerdicts(member *Member) {
 		isCandidate := func(other *Member) bool { return other.site != own && prober.canBeProbed(other) }
 		failed := prober.topology.memberByID[member.probedPeer]
 		target = cmp.Or(
+			prober.findAgentForPage(member),
 			prober.sites.findSubnetMember(member.subnet, func(other *Member) bool { return isCandidate(other) && (failed == nil || !other.sharesSite(failed)) }),
 			prober.sites.findSubnetMember(member.subnet, isCandidate),
 		)
+	case own != nil && !member.canPairWith(member) && prober.topology.now >= member.subnet.pairingProbeTimer.next:
+		member.subnet.pairingProbeTimer.restartTimer(prober.topology.now)
+		target = prober.sites.findSubnetMember(member.subnet, func(other *Member) bool { return other != member && other.profile.IsPage && prober.canBeProbed(other) })
 	case prober.topology.hasSeenPage && member.needsOpenPage():
 		target = prober.takeUntestedPage(member)
 	}
@@ -153,6 +162,19 @@ func (prober *reachabilityProber) canBeProbed(member *Member) bool {
 	return member.isWillingToSupply() && prober.topology.now.Sub(member.lastReport) < reportTimeout
 }
 
+// findAgentForPage returns an agent in another site of the subnet if member is a page that reaches no other page, or nil.
+func (prober *reachabilityProber) findAgentForPage(member *Member) *Member {
+	if member.canPairWith(member) {
+		return nil
+	}
+	for _, other := range member.subnet.members {
+		if !other.profile.IsPage && other.site != member.site && other.id != member.probedPeer && prober.canBeProbed(other) {
+			return other
+		}
+	}
+	return nil
+}
+
 // findRemoteProbeTarget returns a member outside the subnet that only the lowered reachability keeps member from, or nil.
 func (prober *reachabilityProber) findRemoteProbeTarget(member *Member) *Member {
 	start := prober.topology.random.IntN(len(prober.topology.members))
@@ -173,6 +195,9 @@ func (prober *reachabilityProber) handleReachedPeer(member *Member, id wire.Peer
 		return
 	}
 	member.probedPeer = wire.NoSupplier
+	if member.sharesSubnet(target) && member.profile.IsPage && target.profile.IsPage {
+		member.subnet.pagePairing = workingPairing
+	}
 	switch {
 	case member.sharesSite(target):
 		return

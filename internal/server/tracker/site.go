@@ -1,6 +1,8 @@
 package tracker
 
 import (
+	"cmp"
+	"net/netip"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -24,6 +26,18 @@ type subnet struct {
 	members []*Member
 	// symmetricCount is the number of members that joined from behind a symmetric NAT, which the others share.
 	symmetricCount int
+	key            subnetKey
+	// agentPrefix is the Profile.PrivatePrefix of its agents.
+	agentPrefix netip.Prefix
+	// pairingProbeTimer tests the verdict failedPairing.
+	pagePairing       pagePairing
+	pairingProbeTimer probeTimer
+}
+
+// subnetKey has no prefix for the first private subnet behind a public address. That one also holds the pages, whose prefix is hidden.
+type subnetKey struct {
+	site   string
+	prefix netip.Prefix
 }
 
 // site is the members of a subnet that reach each other at their private addresses. They share its link to the internet.
@@ -77,9 +91,10 @@ func (member *Member) HasSiteNeighbor() bool {
 	return member.site != nil && len(member.site.members) > 1
 }
 
-// IsAloneInOffice reports whether the member reaches nobody in a subnet that is too large for a home.
+// IsAloneInOffice reports whether the member reaches no supplier in a subnet that is too large for a home.
 func (member *Member) IsAloneInOffice() bool {
-	return member.subnet != nil && len(member.subnet.members) >= minOfficeSize && !member.HasSiteNeighbor()
+	return member.subnet != nil && len(member.subnet.members) >= minOfficeSize &&
+		(!member.HasSiteNeighbor() || !member.canPairWith(member) && member.nodes[stripe.Base].isEntry())
 }
 
 func (member *Member) hasLANNeighbor() bool { return member.HasSiteNeighbor() && !member.site.isMeshed }
@@ -115,11 +130,11 @@ type siteRegistry struct {
 	topology *topology
 	capacity *uploadCapacity
 
-	subnets map[string]*subnet
+	subnets map[subnetKey]*subnet
 }
 
 func newSiteRegistry(topology *topology, capacity *uploadCapacity) *siteRegistry {
-	return &siteRegistry{topology: topology, capacity: capacity, subnets: map[string]*subnet{}}
+	return &siteRegistry{topology: topology, capacity: capacity, subnets: map[subnetKey]*subnet{}}
 }
 
 // joinSubnet puts the member into the site that holds most of its subnet. Without one, it stays alone until a probe succeeds.
@@ -127,10 +142,10 @@ func (sites *siteRegistry) joinSubnet(member *Member) {
 	if member.profile.Site == "" || !member.profile.LocalAddress.IsValid() {
 		return
 	}
-	own := sites.subnets[member.profile.Site]
-	if own == nil {
-		own = &subnet{}
-		sites.subnets[member.profile.Site] = own
+	prefix := member.profile.PrivatePrefix
+	own := sites.getOrCreateSubnet(subnetKey{site: member.profile.Site})
+	if own.agentPrefix = cmp.Or(own.agentPrefix, prefix); prefix.IsValid() && prefix != own.agentPrefix {
+		own = sites.getOrCreateSubnet(subnetKey{site: member.profile.Site, prefix: prefix})
 	}
 	if member.joinReachability == wire.Symmetric {
 		own.symmetricCount++
@@ -142,6 +157,13 @@ func (sites *siteRegistry) joinSubnet(member *Member) {
 	} else {
 		member.enterSite(&site{})
 	}
+}
+
+func (sites *siteRegistry) getOrCreateSubnet(key subnetKey) *subnet {
+	if sites.subnets[key] == nil {
+		sites.subnets[key] = &subnet{key: key}
+	}
+	return sites.subnets[key]
 }
 
 // findSubnetMember returns the first of a few random members for which isSelected is true, or nil.
@@ -169,7 +191,7 @@ func (sites *siteRegistry) leaveSubnet(member *Member) {
 	own.members[len(own.members)-1] = nil
 	own.members, member.subnet = own.members[:len(own.members)-1], nil
 	if len(own.members) == 0 {
-		delete(sites.subnets, member.profile.Site)
+		delete(sites.subnets, own.key)
 	}
 }
 
@@ -258,6 +280,7 @@ func (sites *siteRegistry) applySitePath(member *Member, report *wire.Report) {
 		member.pathKind = lanPath
 	}
 	own.pathCounts[member.pathKind]++
+	sites.confirmPagePairing(member)
 	lanCount, meshCount := own.pathCounts[lanPath], own.pathCounts[meshPath]
 	if own.isMeshed && lanCount > 2*meshCount || !own.isMeshed && meshCount > 2*lanCount {
 		sites.setMeshed(own, !own.isMeshed)

@@ -40,5 +40,17 @@ one that the probe's track was collecting when the pause began. The test now jud
 The first version never sent the mixer's confirmations, and so reported no audio as played. Only tests of failing pages existed, and they passed. The stall
 test now also bounds the reported share from both sides.
 
+On a busy machine the test then found 0.8 s of sound at up to 609 ms. The mixer took a stall under 60 ms for jitter, and its offset needs most of a second
+to follow. Twelve pauses of 40 to 95 ms in 19 s reproduced it:
+
+| Mixer | Runs | Over 600 ms after capture | Maximum |
+| --- | --- | --- | --- |
+| Unchanged | 2 | 1.3 and 2.3 s | 628 ms |
+| A stall counts from 30 ms | 2 | None and 1.0 s | 664 ms |
+| Each block's lateness is measured as it is rendered (chosen) | 5 | None | 582 ms |
+
+The first form of the last row skipped constantly on a simulated device with a buffer of 100 ms, so its bound now includes the measured buffer.
+It has no visible cost: side by side at a load of about 100 on 32 cores, four pages reported 97.9% to 100% of their audio with it, and four 99.0% to 99.2% without.
+
 The agent's playout delay stays 15 ms longer than a page's, so its sound is that much later. Failures of decoders and of the output were injected
 by script; no faulty hardware was tried.

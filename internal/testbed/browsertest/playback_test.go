@@ -50,7 +50,12 @@ func TestMixerPlaysNoLateAudioAfterAStall(t *testing.T) {
 			}
 		}
 	}
-	if count := getValue[int](tester, "playback.renderInBursts()"); count != 0 {
-		t.Errorf("%d samples differ on a device with a large buffer, expected 0", count)
+	if latenessMs := getValue[float64](tester, "playback.accumulateShortStalls()"); latenessMs > 40 {
+		t.Errorf("after four stalls of 20 ms, audio played %v ms late, expected at most 40 ms", latenessMs)
+	}
+	for _, bufferMs := range []int{100, 200} {
+		if count := getValue[int](tester, fmt.Sprintf("playback.renderInBursts(%d)", bufferMs)); count != 0 {
+			t.Errorf("%d samples differ on a device with a buffer of %d ms, expected 0", count, bufferMs)
+		}
 	}
 }

@@ -32,6 +32,11 @@ const fadeFrameCount = 2 * framesPerMs;
 const quantumFrameCount = 128;
 // A shorter delay of the output or of a block counts as jitter.
 const minStallMs = 60;
+// Shorter stalls add up faster than the offset follows. This bound on their sum exceeds maxAudibleErrorMs.
+const maxLatenessMs = 35;
+// A device with a large buffer takes a frame up to one buffer late. The peak of its estimate halves in about 2 s of quanta.
+const bufferLatenessFactor = 1.25;
+const peakDecayFactor = 0.999;
 // The output's buffer is estimated from the rendered frames. These bounds keep a fast audio clock and a step of the wall clock from inflating it.
 const bufferedShare = 0.98;
 const maxBufferedMs = 500;
@@ -56,11 +61,12 @@ class AudioMixer extends scope.AudioWorkletProcessor {
   #nextFrame = 0;
   /** The wall time at which the output needs #nextFrame. */
   #nextFrameWallTime = Date.now();
+  #peakBufferedMs = 0;
   #isStalled = true;
   /** @type {MessagePort | undefined} */
   #workerPort;
-  /** @type {Map<number, number>} The middle frame of each block in the rings, by frameID. */
-  #middleFrames = new Map();
+  /** @type {Map<number, {middleFrame: number, dueWallTime: number}>} The blocks in the rings, by frameID. */
+  #pendingBlocks = new Map();
 
   constructor() {
     super();
@@ -80,20 +86,40 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     // If the wall clock has stepped instead, the skip invalidates the offset.
     if (stallMs > minStallMs) this.#offsetSamples = [];
     this.#isStalled = true;
-    const frameCount = Math.floor((stallMs * framesPerMs) / quantumFrameCount) * quantumFrameCount;
+    this.#nextFrameWallTime += this.#skipFrames(stallMs * framesPerMs) / framesPerMs;
+  }
+
+  /**
+   * Returns to the schedule if a block is overdue by more than maxLatenessMs and the device's buffer.
+   * @param {number} now The wall time.
+   */
+  #skipLateFrames(now) {
+    for (const { middleFrame, dueWallTime } of this.#pendingBlocks.values()) {
+      if (now - dueWallTime <= Math.max(maxLatenessMs, bufferLatenessFactor * this.#peakBufferedMs)) continue;
+      this.#skipFrames(middleFrame - this.#nextFrame + (now - dueWallTime) * framesPerMs);
+      this.#offsetSamples = [];
+    }
+  }
+
+  /**
+   * Drops the whole quanta of the next maxFrameCount frames, and returns their frame count.
+   * @param {number} maxFrameCount
+   */
+  #skipFrames(maxFrameCount) {
+    const frameCount = Math.floor(maxFrameCount / quantumFrameCount) * quantumFrameCount;
     const startIndex = this.#nextFrame % ringFrameCount;
     const endIndex = startIndex + frameCount;
     for (const ring of this.#rings) ring.fill(0, startIndex, endIndex).fill(0, 0, Math.max(endIndex - ringFrameCount, 0));
     this.#nextFrame += frameCount;
-    this.#nextFrameWallTime += frameCount / framesPerMs;
     this.#releaseBlocks(false);
+    return frameCount;
   }
 
   /** @param {boolean} isRendered Whether the blocks that #nextFrame has just passed were rendered or skipped. */
   #releaseBlocks(isRendered) {
-    this.#middleFrames.forEach((middleFrame, frameID) => {
+    this.#pendingBlocks.forEach(({ middleFrame }, frameID) => {
       if (middleFrame >= this.#nextFrame) return;
-      this.#middleFrames.delete(frameID);
+      this.#pendingBlocks.delete(frameID);
       if (isRendered) this.#workerPort?.postMessage(frameID);
     });
   }
@@ -102,6 +128,7 @@ class AudioMixer extends scope.AudioWorkletProcessor {
   #addBlock({ speakerID, frameID, channels, isSilent, renderTime, sendTime, wallTime }) {
     const now = Date.now();
     this.#skipStalledFrames(now);
+    const renderWallTime = wallTime + renderTime - sendTime;
     // A block that has waited in the port counts as sent now. Among few samples, even a short wait would decide the offset.
     const ageMs = Math.max(now - wallTime, 0);
     if (ageMs > minStallMs || this.#offsetSamples.length < minOffsetSampleCount) sendTime += ageMs;
@@ -120,7 +147,8 @@ class AudioMixer extends scope.AudioWorkletProcessor {
     // A block that is far ahead of its lead time has an offset from before a suspension.
     if (startFrame - this.#nextFrame > (renderTime - sendTime + 200) * framesPerMs) return;
     const firstIndex = Math.max(this.#nextFrame - startFrame, 0);
-    if (frameID && firstIndex <= frameCount / 2) this.#middleFrames.set(frameID, startFrame + frameCount / 2);
+    const dueWallTime = renderWallTime + frameCount / 2 / framesPerMs;
+    if (frameID && firstIndex <= frameCount / 2) this.#pendingBlocks.set(frameID, { middleFrame: startFrame + frameCount / 2, dueWallTime });
     const hasFade = !isContiguous || firstIndex > 0;
     channels.forEach((samples, channel) => {
       const ring = this.#rings[channel];
@@ -140,9 +168,11 @@ class AudioMixer extends scope.AudioWorkletProcessor {
   process(_inputs, [output]) {
     const now = Date.now();
     this.#skipStalledFrames(now);
+    this.#skipLateFrames(now);
     this.#isStalled = false;
     const bufferedMs = Math.max(this.#nextFrameWallTime - now, 0) + (bufferedShare * output[0].length) / framesPerMs;
     this.#nextFrameWallTime = now + Math.min(bufferedMs, maxBufferedMs);
+    this.#peakBufferedMs = Math.max(this.#nextFrameWallTime - now, peakDecayFactor * this.#peakBufferedMs);
     const startIndex = this.#nextFrame % ringFrameCount;
     const endIndex = startIndex + output[0].length; // The render quantum divides ringFrameCount.
     output.forEach((samples, channel) => {

@@ -5,7 +5,8 @@ const blockFrameCount = 960;
 /** Returns the mixer with the worklet's scope replaced. render(ms) returns the left channel's next samples, and advances the wall clock. */
 async function createMixer() {
   const port = {};
-  const workerPort = {};
+  const workerPort = { postMessage() {} };
+  let frameCount = 0;
   Object.assign(window, { sampleRate: 48000, AudioWorkletProcessor: class { port = port; } });
   const Mixer = await new Promise((resolve) => {
     window.registerProcessor = (_, type) => resolve(type);
@@ -19,7 +20,7 @@ async function createMixer() {
     advanceWallClock: (durationMs) => (wallTime += durationMs),
     addBlock(speakerID, value, sendTime, renderTime, ageMs = 0) {
       const channels = [0, 1].map(() => new Float32Array(blockFrameCount).fill(value));
-      workerPort.onmessage({ data: { speakerID, channels, isSilent: false, sendTime, renderTime, wallTime: Date.now() - ageMs } });
+      workerPort.onmessage({ data: { speakerID, frameID: ++frameCount, channels, isSilent: false, sendTime, renderTime, wallTime: Date.now() - ageMs } });
     },
     render(durationMs, isBurst = false) {
       return Array.from({ length: (durationMs * 48) / 64 }, () => {
@@ -118,13 +119,25 @@ window.playback = {
     return [maxLatenessMs, silentMs];
   },
 
-  /** Plays 5 s on a device that takes 100 ms at once. Returns the count of samples of the last 2 s that differ from the input. */
-  async renderInBursts() {
+  /** Plays 2 s of blocks whose value is their render time, with an output that loses 20 ms four times. Returns the greatest lateness. */
+  async accumulateShortStalls() {
+    const mixer = await createMixer();
+    let maxLatenessMs = 0;
+    for (let time = 0; time < 2000; time += 20) {
+      mixer.addBlock(1, time + 140, time, time + 140);
+      if ([1100, 1200, 1300, 1400].includes(time)) mixer.advanceWallClock(20);
+      else maxLatenessMs = Math.max(maxLatenessMs, time - (mixer.render(20)[blockFrameCount / 2] || time));
+    }
+    return maxLatenessMs;
+  },
+
+  /** Plays 5 s on a device that takes bufferMs at once. Returns the count of samples of the last 2 s that differ from the input. */
+  async renderInBursts(bufferMs) {
     const mixer = await createMixer();
     const samples = [];
     for (let time = 0; time < 5000; time += 20) {
-      mixer.addBlock(1, 0.25, time, time + 140);
-      if (time % 100 === 0) samples.push(...mixer.render(100, true));
+      mixer.addBlock(1, 0.25, time, time + bufferMs + 40);
+      if (time % bufferMs === 0) samples.push(...mixer.render(bufferMs, true));
       mixer.advanceWallClock(20);
     }
     return samples.slice(-48 * 2000).filter((sample) => sample !== 0.25).length;

@@ -14,7 +14,8 @@ import (
 )
 
 // maxCensusWithWaiting bounds the count up to which waiting members are in a census. They then keep their group from merging
-// but do not split it, which would multiply the seeds while the region has only its floor.
+// but do not split it, which would multiply the seeds while the region has only its floor. The pages of a burst count
+// like them, since a move costs a handshake.
 const maxCensusWithWaiting = 1000
 
 const (
@@ -162,7 +163,7 @@ func (assigner *assigner) publishCensus() {
 		if attendee.lastPrimaryPing <= assigner.resumeTime || assigner.now.Sub(attendee.lastPrimaryPing) >= presenceTimeout {
 			continue
 		}
-		if attendee.member != nil && attendee.member.IsWaiting() && isPublishing {
+		if attendee.member != nil && (attendee.member.IsWaiting() || attendee.isPage && assigner.tracker.IsDeferringRequests(attendee.member)) && isPublishing {
 			waitingLimit--
 			// One that waits in another cell than its own would add to a group that has reached the limit there.
 			if waitingLimit < 0 || attendee.applicant.Previous.Primary != assigner.getID() {
@@ -184,4 +185,8 @@ func (assigner *assigner) publishCensus() {
 
 func (assigner *assigner) hasGroup() bool {
 	return assigner.table != nil && slices.ContainsFunc(assigner.table.Groups, func(group assignment.Placement) bool { return group.Primary == assigner.getID() })
+}
+
+func (assigner *assigner) isAssignedElsewhere(address netip.AddrPort) bool {
+	return assigner.table != nil && assigner.table.Assign(assigner.newApplicant(address), 0).Primary != assigner.getID()
 }

@@ -85,7 +85,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell.timeline = &timelineSigner{cellState: shared}
 	cell.assigner = &assigner{cellState: shared}
 	cell.directives = &directiveSender{cellState: shared, gate: cell.gate}
-	cell.members = &memberRegistry{cellState: shared, audience: cell.audience, directives: cell.directives, gate: cell.gate, planner: cell.planner}
+	cell.members = &memberRegistry{cellState: shared, assigner: cell.assigner, audience: cell.audience, directives: cell.directives, gate: cell.gate, planner: cell.planner}
 	cell.rescuer = &rescuer{cellState: shared, gate: cell.gate, planner: cell.planner}
 	cell.viewerSet = &viewerSet{cellState: shared, audience: cell.audience, gate: cell.gate, planner: cell.planner}
 	cell.feeder = &feeder{cellState: shared, gate: cell.gate, planner: cell.planner, rescuer: cell.rescuer, viewers: cell.viewerSet}

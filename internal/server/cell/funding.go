@@ -15,6 +15,10 @@ const (
 	creditDelay = 3500 * time.Millisecond
 	// The seeds keep seedReserveSeconds of their load, which spans the playout delay and the first reports.
 	seedReserveSeconds = 1.2
+	// maxSeedDeficit is the time of the floor that the seeds may lack before a plan counts as too large.
+	maxSeedDeficit = 300 * time.Millisecond
+	// So does any plan whose delivery has stopped while control messages are dropped for maxShortage. A failover is shorter.
+	maxShortage = 1500 * time.Millisecond
 	// maxCreditWait is the time after which a plan that has earned nothing counts as wrong.
 	maxCreditWait = 3 * creditDelay
 )
@@ -39,13 +43,13 @@ type funding struct {
 	state fundingState
 	// waitStart is when the state last left funded, and lastShortfall the last time without credit.
 	waitStart, lastShortfall clock.Instant
-	// unpaidTickCount counts the ticks since waitStart in which the floor failed to pay for the seeds.
-	unpaidTickCount int
+	// deficit is the sum since waitStart.
+	deficit time.Duration
 }
 
-// updateState takes whether the cell has only its floor although its plan would earn far more, and whether
-// that floor fails to pay for the seeds.
-func (income *funding) updateState(now clock.Instant, lacksCredit, lacksFloor bool) {
+// updateState takes whether the cell has only its floor although its plan would earn far more, and the time
+// of that floor that the seeds have lacked in this tick.
+func (income *funding) updateState(now clock.Instant, lacksCredit bool, deficit time.Duration) {
 	if !lacksCredit {
 		if now.Sub(income.lastShortfall) >= creditDelay {
 			income.state = funded
@@ -55,12 +59,10 @@ func (income *funding) updateState(now clock.Instant, lacksCredit, lacksFloor bo
 		return
 	}
 	if income.state == funded {
-		income.waitStart, income.unpaidTickCount = now, 0
+		income.waitStart, income.deficit = now, 0
 	}
-	if lacksFloor {
-		income.unpaidTickCount++
-	}
-	hasFailed := income.state == unfunded || now.Sub(income.waitStart) >= maxCreditWait || income.unpaidTickCount >= ticksPerSecond
+	income.deficit += deficit
+	hasFailed := income.state == unfunded || now.Sub(income.waitStart) >= maxCreditWait || income.deficit >= maxSeedDeficit
 	income.state, income.lastShortfall = awaitingCredit, now
 	if hasFailed {
 		income.state = unfunded
@@ -91,8 +93,17 @@ func (planner *loadPlanner) updateFunding() {
 	expectedRate += float64(planner.tracker.GetAbsentCount()) * planner.getLevelCost(stripe.FullLevel)
 	canEarn := planner.isEarningPlan(expectedRate)
 	hasStopped := isResuming || planner.budget.IsOnFloor() && planner.deliveredRate < stoppedShare*expectedRate
-	lacksFloor := planner.tracker.GetSeedLoad() > planner.budget.GetFloorRate() && planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval
-	planner.funding.updateState(planner.now, canEarn && hasStopped, lacksFloor)
+	var deficit time.Duration
+	if planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval {
+		deficit = time.Duration(max(planner.tracker.GetSeedLoad()/planner.budget.GetFairFloorRate()-1, 0) * float64(tickInterval))
+	}
+	if !hasStopped || !planner.gate.isShort() {
+		planner.lastHealthy = planner.now
+	}
+	if planner.now.Sub(max(planner.lastHealthy, planner.resumeTime)) >= maxShortage {
+		deficit = maxSeedDeficit
+	}
+	planner.funding.updateState(planner.now, hasStopped && (canEarn || deficit >= maxSeedDeficit || planner.funding.state == unfunded), deficit)
 	if planner.funding.state == unfunded && hasStopped && canEarn {
 		planner.efficiency, planner.peakDeliveredRate = min(planner.efficiency, planner.deliveredRate/expectedRate), planner.deliveredRate
 	}
@@ -113,16 +124,15 @@ func (planner *loadPlanner) isDeferringRequests() bool {
 	return planner.isAwaitingReturns() || lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
 }
 
-// hasLostDelivery reports whether the cell lacks the credit of members that it has had for some time, and not only of newcomers.
+// hasLostDelivery reports whether the cell lacks the credit of all members, and not only that of newcomers.
 func (planner *loadPlanner) hasLostDelivery() bool {
-	return planner.now.Sub(max(planner.resumeTime, planner.lastIdle)) < creditDelay || planner.deliveredRate < stoppedShare*planner.overload.getSettledDelivery() && planner.funding.state != funded &&
-		planner.config.Settings.Egress.Cap*planner.overload.getSettledDelivery() > planner.budget.GetWindowFloor()
+	return planner.funding.state == unfunded || planner.now.Sub(max(planner.resumeTime, planner.lastIdle)) < creditDelay
 }
 
 // isEarningPlan reports whether a delivery of expectedRate bytes per second is worth waiting for. Credit below the floor of a
 // window each second takes seconds to count, for which only newcomers wait.
 func (planner *loadPlanner) isEarningPlan(expectedRate float64) bool {
-	leastRate := planner.budget.GetWindowFloor()
+	leastRate := egress.WindowDuration.Seconds() * planner.budget.GetFairFloorRate()
 	if planner.tracker.HasBacklog() {
 		leastRate = planner.budget.GetFloorRate()
 	}

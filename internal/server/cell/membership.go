@@ -30,6 +30,7 @@ const (
 // memberRegistry turns clients into members of the tracker, and passes on their reports, faults and signals.
 type memberRegistry struct {
 	*cellState
+	assigner   *assigner
 	audience   *audience
 	directives *directiveSender
 	gate       *egressGate
@@ -133,6 +134,9 @@ func (members *memberRegistry) addMember(attendee *client, join *wire.Join, repo
 	if attendee.lastReport == 0 {
 		attendee.account = members.ledger.OpenAccount()
 	}
+	if join.IsPage && join.IsArrival && profile.Reachability != wire.Blocked && members.assigner.isAssignedElsewhere(endpoint.Address) {
+		profile.AdmissionDelay = moveDuration
+	}
 	attendee.member = members.tracker.AddMember(members.now, attendee, profile, join, report)
 	attendee.auditedRemovalCount, attendee.firstAuditTime = 0, members.now.Add(joinAuditDelay)
 	members.counters.Joins++
@@ -196,6 +200,9 @@ func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
 	}
 	if fault.Reason == wire.SilentFault && isSupplierRunning && supplier.IsSiteCongested(members.now) && supplier.Owner.(*client).wasDirectiveLate(members.now) {
 		fault.Reason = wire.ShedFault // It may lack the ticket too. Its suspension would send directives to all its children.
+	}
+	if fault.Reason == wire.UnreachableFault && attendee.presence.isPage && supplier == nil {
+		fault.Reason = wire.ShedFault // Signals pass only between the members of one cell.
 	}
 	const burst = faultBurst * faultInterval
 	if attendee.member != nil && !members.isDraining && attendee.faultLimiter.HasTokens(members.now, burst) && members.tracker.HandleFault(members.now, attendee.member, fault) {

@@ -38,6 +38,8 @@ type loadPlanner struct {
 	controlRate  float64
 	controlBytes uint64
 	overload     overload
+	// lastHealthy is the last tick with delivery, or without dropped control messages.
+	lastHealthy clock.Instant
 	// lastIdle is the last tick at which nothing was published.
 	lastIdle clock.Instant
 	funding  funding
@@ -48,7 +50,7 @@ func (planner *loadPlanner) updateLimits() {
 	planner.tracker.SetLimits(tracker.Limits{
 		AdmissionRate: planner.getAdmissionLimit(), FloorRate: planner.budget.GetFloorRate(), Backoff: planner.overload.backoff,
 		FeedRate: planner.getFeedLimit(), SeedOnlyRate: planner.getSeedOnlyRate(), AudioBackoff: planner.overload.audioBackoff,
-		IsHoldingPlan:    planner.funding.isHoldingPlan() && planner.lastIdle < planner.now,
+		IsUnfunded: planner.funding.state == unfunded && planner.budget.IsOnFloor(), IsHoldingPlan: planner.funding.isHoldingPlan() && planner.lastIdle < planner.now,
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
 		Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff,
 	})

@@ -25,7 +25,7 @@ type sessionlessLimiters struct{ handshakes, probes, linkProbes, mtuProbes ratel
 
 func (gate *egressGate) admitSessionlessPacket(destination node.Endpoint, packet []byte, wireBytes int) bool {
 	priority := egress.ExcessPriority
-	if gate.tracker.GetWaitingCount() > 0 && wireBytes <= maxJoinReplyBytes {
+	if gate.tracker.GetWaitingCount()+gate.budget.GetQueuedCount() > 0 && wireBytes <= maxJoinReplyBytes {
 		priority = egress.JoinPriority // A dropped reply would send its attendee to TCP, at ten times the cost.
 	}
 	if gate.budget.GetSpareBytes(gate.now, priority) >= float64(wireBytes) {
@@ -37,6 +37,8 @@ func (gate *egressGate) admitSessionlessPacket(destination node.Endpoint, packet
 		limiter, share = &gate.sessionless.mtuProbes, mtuProbeShare
 	case stun.IsResponse(packet) && gate.clients.countByIP[destination.Address.Addr()] > 0:
 		limiter, share = &gate.sessionless.linkProbes, probeShare // The links of members must not wait for the pages in the queue.
+	case stun.IsResponse(packet) && gate.tracker.GetMemberCount() == 0:
+		limiter, share = &gate.sessionless.probes, 1-handshakeShare // A page needs this second answer to recognize a symmetric NAT.
 	case session.IsProbeReply(packet) || stun.IsResponse(packet):
 		limiter, share = &gate.sessionless.probes, probeShare
 	}

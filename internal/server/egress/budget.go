@@ -63,10 +63,10 @@ func (budget *Budget) GetFloorRate() float64 {
 	return budget.rates.share * (budget.rates.income.advancedFloor + budget.rates.income.floor)
 }
 
-// GetWindowFloor returns the cell's part of the floor of a window in bytes, which is at least that of an equal division.
-func (budget *Budget) GetWindowFloor() float64 {
+// GetFairFloorRate is GetFloorRate, or more if the server has received less than an equal part.
+func (budget *Budget) GetFairFloorRate() float64 {
 	equalRate := budget.rates.share * budget.rates.regionFloor / float64(budget.pool.config.ServerCount)
-	return max(budget.GetFloorRate(), equalRate) * float64(windowSlotCount) * SlotDuration.Seconds()
+	return max(budget.GetFloorRate(), equalRate)
 }
 
 // GetAllowance returns the egress in bytes per second that can be sustained if the cell's delivery grows by addedRate.

@@ -69,3 +69,16 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 	}
 	return pool.handshakes.pollTicket(now, ticket, float64(byteCount), roomBytes)
 }
+
+// getQueueWeight returns the claim of the waiting connections to the region's income. They may be a group that moves here, but
+// nothing has authenticated them, so it is at most maxQueueWeightShare of the siblings' weight.
+func (pool *Pool) getQueueWeight() (weight float64) {
+	const maxQueueWeightShare = 0.1
+	for index := range pool.siblings {
+		weight += maxQueueWeightShare * pool.siblings[index].accepted.usage.Weight
+	}
+	if pool.isYielding {
+		weight *= maxQueueWeightShare // It pays only for the answers to STUN.
+	}
+	return min(weight, float64(len(pool.handshakes.tickets)))
+}

@@ -110,7 +110,7 @@ func (pool *Pool) sumCells() (sum CellUsage) {
 		sum.AttendeeCount, sum.Weight = sum.AttendeeCount+usage.AttendeeCount, sum.Weight+usage.Weight
 		sum.AudioRate, sum.QueuedBytes = sum.AudioRate+usage.AudioRate, sum.QueuedBytes+usage.QueuedBytes
 		sum.SeedReserveBytes, sum.BacklogBytes = sum.SeedReserveBytes+usage.SeedReserveBytes, sum.BacklogBytes+usage.BacklogBytes
-		sum.ViewerWeight += usage.ViewerWeight
+		sum.ViewerWeight, sum.HasGroup = sum.ViewerWeight+usage.ViewerWeight, sum.HasGroup || usage.HasGroup
 		sum.PlannedRate, sum.SeedRate = sum.PlannedRate+usage.PlannedRate, sum.SeedRate+usage.SeedRate
 	}
 	return sum

@@ -60,7 +60,7 @@ type transfer struct {
 	mintedCredit uint64
 	// debtBytes is what the sender has sent beyond the limits of its windows.
 	debtBytes float64
-	// isStarting is true while the sender has only the floor to start its delivery. With needsLoan, it also has room for more.
+	// isStarting is true while the sender awaits credit or has a queue of handshakes. With needsLoan, it has room for more of the floor.
 	isStarting, needsLoan bool
 	// echo is the newest message of the receiver that the sender had, so this one is younger.
 	echo stamp
@@ -93,16 +93,19 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	}
 	pool.lastMint, pool.deliveredBytes, pool.mintedCredit = now, 0, pool.mintedCredit+uint64(credit)
 	room := pool.history.computeHeadroom()
+	if room.hasCredit {
+		own.Weight += pool.getQueueWeight()
+	}
 	buffer = stamp{pool.config.ProcessID, now}.appendTo(buffer)
 	buffer = binary.AppendUvarint(buffer, pool.mintedCredit)
 	for _, value := range [...]float64{float64(own.AttendeeCount), own.Weight, own.ViewerWeight, own.AudioRate, own.SeedRate, room.debtBytes} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
-	pool.isYielding = !slices.ContainsFunc(pool.cells, func(usage CellUsage) bool { return usage.HasGroup }) && slices.ContainsFunc(pool.siblings, func(other sibling) bool {
+	pool.isYielding = !own.HasGroup && slices.ContainsFunc(pool.siblings, func(other sibling) bool {
 		return other.isCurrent(now) && other.accepted.isStarting && other.accepted.usage.Weight > yieldingRatio*(own.Weight+idleWeight)
 	})
-	isStarting := !room.hasCredit && !pool.isYielding && (own.SeedReserveBytes > 0 || len(pool.handshakes.tickets) > 0)
-	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && own.SeedReserveBytes > 0 && room.capBytes < room.newestBytes*(1-2*loanShare))
+	isStarting := !pool.isYielding && (own.SeedReserveBytes > 0 || len(pool.handshakes.tickets) > 0)
+	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && !room.hasCredit && own.SeedReserveBytes > 0 && room.capBytes < room.newestBytes*(1-2*loanShare))
 
 	region, currentCount := own, 1
 	region.Weight, pool.siblingDebtBytes, pool.siblingViewerWeight = region.Weight+idleWeight, 0, 0

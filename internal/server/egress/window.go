@@ -6,8 +6,10 @@ import (
 )
 
 const (
+	// WindowDuration is the window of the cap.
+	WindowDuration = 5 * time.Second
 	// windowSlotCount spans the window of the cap. A window of egress has one more slot, since the cap's may start anywhere.
-	windowSlotCount = int(5 * time.Second / SlotDuration)
+	windowSlotCount = int(WindowDuration / SlotDuration)
 	// A window is paid by the credit of the 5 s that begin creditLeadSlotCount earlier. With the age of a report, that
 	// stays under the 2 s that the cap allows.
 	creditLeadSlotCount = 8

@@ -167,7 +167,7 @@ func (admission *admission) admitWaitingMembers(applyChanges func()) {
 	failedCount, index := 0, 0
 	for ; index < len(admission.queue) && admission.growth.joinBytes > 0 && failedCount < maxFailedAdmissionCount; index++ {
 		member := admission.queue[index]
-		if !member.isWaiting || admission.topology.now.Sub(member.lastReport) >= reportTimeout {
+		if !member.isWaiting || admission.topology.now.Sub(member.lastReport) >= reportTimeout || admission.topology.now.Sub(member.joinTime) < member.profile.AdmissionDelay {
 			continue
 		}
 		if !admission.admitMember(member) {

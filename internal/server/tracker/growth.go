@@ -17,6 +17,8 @@ const (
 	// commitmentDecay of the committed bytes are still to be sent after a tick.
 	commitmentDecay = 0.6
 	cohortSeedCount = 2
+	// The first cohort delivers cohortFloorRatio times the floor, so that a second of its credit exceeds two windows of the floor.
+	cohortFloorRatio = 64
 	// siteAdmissionInterval separates the admissions of sites while their audio is costly.
 	siteAdmissionInterval = 2 * TickInterval
 )
@@ -107,6 +109,9 @@ func (growth *growth) isDeferringSites() bool {
 func (growth *growth) countBacklog() {
 	growth.backlogCount, growth.reachableCount = growth.budget.limits.QueuedCount, 0
 	for _, member := range growth.topology.members {
+		if growth.topology.now.Sub(member.joinTime) < member.profile.AdmissionDelay {
+			continue
+		}
 		if member.isWaiting && (member.profile.Reachability <= wire.Cone || member.HasSiteNeighbor()) {
 			growth.backlogCount++
 		}
@@ -136,7 +141,9 @@ func (tracker *Tracker) GetBacklogBytes() float64 {
 // cohort, which the floor pays for, gets it at once.
 func (growth *growth) needsEarners() bool {
 	limits := &growth.budget.limits
-	return limits.IsOnFloor && limits.QueuedCount > 0 || earnerDivisor*growth.topology.getLevelCount(stripe.FullLevel) <= len(growth.topology.members)+limits.QueuedCount
+	fullCount := growth.topology.getLevelCount(stripe.FullLevel)
+	isCohortSmall := float64(fullCount*growth.topology.getFullCost()) < cohortFloorRatio*limits.FloorRate
+	return limits.QueuedCount > 0 && isCohortSmall || earnerDivisor*fullCount <= len(growth.topology.members)
 }
 
 func (growth *growth) setJoinBytes(byteCount float64) {

@@ -36,6 +36,8 @@ type Profile struct {
 	IsPage bool
 	// IsStream is true if the attendee reaches the server by TCP.
 	IsStream bool
+	// AdmissionDelay is the time in which a newcomer is expected to move to another cell. Links from this one would be wasted.
+	AdmissionDelay time.Duration
 }
 
 // Member is a tracked attendee.

@@ -11,8 +11,9 @@ const (
 
 func (capacity *uploadCapacity) updateOpenCeiling() {
 	openCount, symmetricCount := 0, 0
-	capacity.utilization.isOpenShort = false
+	capacity.utilization.isOpenShort, capacity.utilization.lacksOpenMembers = false, false
 	for _, member := range capacity.topology.members {
+		capacity.utilization.lacksOpenMembers = capacity.utilization.lacksOpenMembers || member.lacksOpenSupplier()
 		switch {
 		case member.HasSiteNeighbor():
 		case member.profile.Reachability == wire.Symmetric:

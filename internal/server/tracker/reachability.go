@@ -123,6 +123,7 @@ func (prober *reachabilityProber) probeVerdicts(member *Member) {
 	if prober.topology.now.Sub(member.lastProbe) < minProbeInterval {
 		return
 	}
+	prober.learnOpenSuppliers(member)
 	var target *Member
 	switch own := member.site; {
 	case member.profile.Reachability > member.getBestReachability() && prober.topology.now >= member.probeTimer.next:
@@ -140,7 +141,7 @@ func (prober *reachabilityProber) probeVerdicts(member *Member) {
 	case own != nil && !member.canPairWith(member) && prober.topology.now >= member.subnet.pairingProbeTimer.next:
 		member.subnet.pairingProbeTimer.restartTimer(prober.topology.now)
 		target = prober.sites.findSubnetMember(member.subnet, func(other *Member) bool { return other != member && other.profile.IsPage && prober.canBeProbed(other) })
-	case prober.topology.hasSeenPage && member.needsOpenPage():
+	case prober.topology.hasSeenPage && prober.needsOpenPage(member):
 		target = prober.takeUntestedPage(member)
 	}
 	if target != nil {

@@ -112,6 +112,8 @@ type Limits struct {
 	IsOnFloor, IsAwaitingCredit bool
 	// IsHoldingPlan is true until the members have had the time to report after that. No load is shed meanwhile.
 	IsHoldingPlan bool
+	// IsUnfunded is true once the plan has failed to earn it. No overload is tolerated then.
+	IsUnfunded bool
 	// QueuedCount is the number of connections that wait for the budget to pay for their handshake.
 	QueuedCount int
 }

@@ -1,7 +1,6 @@
 package tracker
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -172,7 +171,7 @@ func (server *serverPlan) getLeastOverload() float64 {
 }
 
 func (server *serverPlan) canOverbook() bool {
-	return server.topology.now.Sub(server.lastAffordableTime) < overloadDuration
+	return server.topology.now.Sub(server.lastAffordableTime) < overloadDuration && !server.budget.limits.IsUnfunded
 }
 
 // getServerShare is higher for audio and the picture where little of the media passes remote relays, and so can need a rescue.
@@ -262,7 +261,8 @@ func (server *serverPlan) shedServerLoad() {
 	server.shedServerOnlyMembers()
 	limit := sheddingShare * server.budget.allowance / (1 - server.budget.limits.Backoff)
 	if server.budget.limits.IsHoldingPlan {
-		limit = math.Inf(1)
+		server.lastAffordableTime = server.topology.now
+		return
 	}
 	if server.topology.getServerLoad() <= limit {
 		server.lastAffordableTime = server.topology.now

@@ -168,7 +168,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 	default:
 		member.isWaitAnnounced = join.IsArrival // It has nothing to withdraw.
 		tracker.admission.enqueueMember(member)
-		if tracker.growth.joinBytes > 0 {
+		if tracker.growth.joinBytes > 0 && profile.AdmissionDelay == 0 {
 			tracker.admission.admitMember(member)
 		}
 	}

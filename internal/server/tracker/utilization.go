@@ -37,6 +37,8 @@ const (
 
 // utilization is the share of an uplink that is booked.
 type utilization struct {
+	// lacksOpenMembers is true while a member behind a symmetric NAT waits or is fed by the server.
+	lacksOpenMembers bool
 	// ceiling bounds current. It falls while the members of a busy cell play too little, since full uplinks delay key frames.
 	current, ceiling float64
 	// boost is the headroom that shortages have added to supplyHeadroom.

@@ -103,6 +103,10 @@ func (planner *loadPlanner) updateFunding() {
 	if planner.now.Sub(max(planner.lastHealthy, planner.resumeTime)) >= maxShortage {
 		deficit = maxSeedDeficit
 	}
+	if planner.funding.state == unfunded && !hasStopped && planner.now.Sub(planner.funding.lastShortfall) < 2*tickInterval {
+		planner.efficiency = 1
+		planner.tracker.ForgetOutage()
+	}
 	planner.funding.updateState(planner.now, hasStopped && (canEarn || deficit >= maxSeedDeficit || planner.funding.state == unfunded), deficit)
 	if planner.funding.state == unfunded && hasStopped && canEarn {
 		planner.efficiency, planner.peakDeliveredRate = min(planner.efficiency, planner.deliveredRate/expectedRate), planner.deliveredRate

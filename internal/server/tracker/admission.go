@@ -6,7 +6,6 @@ import (
 	"math/bits"
 	"slices"
 
-	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -98,17 +97,13 @@ func (admission *admission) enqueueMember(member *Member) {
 	}
 }
 
-// EnqueueAllMembers returns every member to waiting. They are admitted again in the order of their joins.
-func (tracker *Tracker) EnqueueAllMembers(now clock.Instant) {
-	tracker.topology.now = now
+// ForgetOutage ends the suspensions and holds of all members, except those for corruption. The owner calls it when delivery
+// returns after an outage that they all shared.
+func (tracker *Tracker) ForgetOutage() {
 	for _, member := range tracker.topology.members {
 		member.reputation.forgetOutage()
 		member.forgetFailures()
-		if !member.isWaiting {
-			tracker.admission.enqueueMember(member)
-		}
 	}
-	tracker.placePendingNodes()
 }
 
 // admitMember gives a waiting member the highest level that is due, if its audio finds a supplier.

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"cmp"
 	"net/netip"
 	"time"
 
@@ -113,7 +112,9 @@ func (members *memberRegistry) addMember(attendee *client, join *wire.Join, repo
 	}
 	entry := members.subnets.findMemberSubnet(join.LocalAddress.Addr(), endpoint.Address.Addr(), join.IsPage)
 	attendee.localIP, attendee.isPage, attendee.peering = join.LocalAddress.Addr(), join.IsPage, entry.Peering
-	profile.Site = cmp.Or(entry.Site, getSubnetName(join, endpoint.Address.Addr()))
+	if profile.Site = entry.Site; entry.Site == "" {
+		profile.Site, profile.PrivatePrefix = getSubnet(join, endpoint.Address.Addr())
+	}
 	profile.IsStream = endpoint.IsStream
 	hasUDP := !endpoint.IsStream
 	if join.IsPage {
@@ -145,18 +146,18 @@ func (members *memberRegistry) addMember(attendee *client, join *wire.Join, repo
 	}
 }
 
-// getSubnetName is equal for the attendees in one subnet behind one public address, or in one public subnet. It is empty
+// getSubnet returns a name that is equal for the attendees behind one public address, or in one public subnet. It is empty
 // for an attendee without a subnet.
-func getSubnetName(join *wire.Join, public netip.Addr) string {
+func getSubnet(join *wire.Join, public netip.Addr) (name string, privatePrefix netip.Prefix) {
 	local := join.LocalAddress.Addr()
 	prefix, err := local.Prefix(int(join.PrefixBits))
 	switch {
 	case err != nil || !prefix.IsValid() || local == public && prefix.IsSingleIP():
-		return ""
+		return "", netip.Prefix{}
 	case local == public:
-		return prefix.String()
+		return prefix.String(), netip.Prefix{}
 	default:
-		return public.String() + " " + prefix.String()
+		return public.String(), prefix
 	}
 }
 

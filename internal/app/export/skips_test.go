@@ -34,7 +34,7 @@ func selectQueuedFrames(t *testing.T, getQueueDelay func(mediaTime time.Duration
 			publishedCounts[frame.Kind]++
 		}
 	}})
-	receiver.StartSession(startTime, nil)
+	receiver.StartSession(startTime, rtpinput.Publisher{})
 	receiver.AddAudioTrack(1, 1)
 	testutil.CheckNoError(t, receiver.AddVideoTrack(2))
 	audio, video := rtp.Header{SSRC: 1}, rtp.Header{SSRC: 2}

@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -126,6 +128,11 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	if err := ingest.config.Authorize(request); err != nil {
 		return nil, nil, err
 	}
+	isFile, err := parseSourceParameter(request)
+	if err != nil {
+		ingest.noteRefusal(err)
+		return nil, nil, err
+	}
 	offer, err := readOffer(writer, request, offerRules{maxAudioCount: 1, maxVideoCount: 1, isPublisher: true})
 	if err != nil {
 		ingest.noteRefusal(err)
@@ -135,8 +142,9 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return nil, nil, err
 	}
+	publisher := rtpinput.Publisher{ParameterSets: offer.parameterSets, IsFile: isFile}
 	session.connection.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
-		ingest.replaceSession(session, offer) // A track can overtake the report of the connection.
+		ingest.replaceSession(session, publisher) // A track can overtake the report of the connection.
 		ingest.readTrack(session, track, receiver)
 	})
 	answer, err := session.createAnswer(request.Context(), offer, nil)
@@ -146,8 +154,20 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 		return nil, nil, err
 	}
 	ingest.drainPageSession()
-	ingest.addSession(session, offer)
+	ingest.addSession(session, publisher)
 	return session, answer, nil
+}
+
+// parseSourceParameter reports whether the URL of request declares a file.
+func parseSourceParameter(request *http.Request) (isFile bool, err error) {
+	switch source := request.URL.Query().Get("source"); strings.ToLower(source) {
+	case "", "live":
+		return false, nil
+	case "file":
+		return true, nil
+	default:
+		return false, httpapi.NewProblem(http.StatusBadRequest, `the URL parameter source is %.40q, expected "live" or "file"`, source)
+	}
 }
 
 // drainPageSession gives the session that a page has left during a stall of this process the time to read its backlog.
@@ -163,7 +183,7 @@ func (ingest *Ingest) drainPageSession() {
 	}
 }
 
-func (ingest *Ingest) addSession(session *session, offer *offer) {
+func (ingest *Ingest) addSession(session *session, publisher rtpinput.Publisher) {
 	ingest.mutex.Lock()
 	abandoned := ingest.pending
 	ingest.pending = session
@@ -173,20 +193,20 @@ func (ingest *Ingest) addSession(session *session, offer *offer) {
 		abandoned.close()
 	}
 	if !isOccupied {
-		ingest.replaceSession(session, offer)
+		ingest.replaceSession(session, publisher)
 		return
 	}
 	go func() {
 		select {
 		case <-session.connected:
-			ingest.replaceSession(session, offer)
+			ingest.replaceSession(session, publisher)
 		case <-session.closed:
 		}
 	}()
 }
 
 // replaceSession makes session the current one if it is pending.
-func (ingest *Ingest) replaceSession(session *session, offer *offer) {
+func (ingest *Ingest) replaceSession(session *session, publisher rtpinput.Publisher) {
 	feedback := make(chan rtcp.Packet, feedbackQueueLength)
 	ingest.mutex.Lock()
 	if ingest.pending != session {
@@ -196,7 +216,7 @@ func (ingest *Ingest) replaceSession(session *session, offer *offer) {
 	ingest.pending = nil
 	previous := ingest.session
 	ingest.session, ingest.feedback, ingest.refusal = session, feedback, ""
-	ingest.receiver.StartSession(ingest.gateway.config.ReadClock(), offer.parameterSets)
+	ingest.receiver.StartSession(ingest.gateway.config.ReadClock(), publisher)
 	ingest.setSourceConnected(true)
 	ingest.mutex.Unlock()
 	if previous != nil {

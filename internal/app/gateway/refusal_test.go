@@ -28,3 +28,13 @@ func TestRefusalOutlastsOnlyAPublisherThatWasSilentSince(t *testing.T) {
 		}
 	}
 }
+
+func TestSourceParameterIsLiveOrFile(t *testing.T) {
+	for source, expected := range map[string]int{"live": http.StatusCreated, "File": http.StatusCreated, "movie": http.StatusBadRequest} {
+		test := newFixture(t, gateway.Config{IsLocalOnly: true})
+		offer := createOffer(test.newPublisher(webrtc.MimeTypeOpus).PeerConnection)
+		if actual := test.sendRequest(http.MethodPost, "/whip?source="+source, validToken, "application/sdp", offer).Code; actual != expected {
+			t.Errorf("the status for source %q is %d, expected %d", source, actual, expected)
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/knownbug"
 )
@@ -131,7 +132,7 @@ func TestVideoBeforeALateAudioTrackKeepsItsDurationAndLipSync(t *testing.T) {
 		test := newFixture(t)
 		test.sendFrames(previousCount, test.addSender(media.MainVideo, 0, 0))
 		test.advanceTime(time.Second)
-		test.receiver.StartSession(test.now, nil)
+		test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
 		video := test.addSender(media.MainVideo, 0, 0)
 		test.sendBacklog(5*time.Second, video)
 		audio := test.addVoiceSender()
@@ -151,6 +152,7 @@ func TestVideoBeforeALateAudioTrackKeepsItsDurationAndLipSync(t *testing.T) {
 func checkTrackOffset(t *testing.T, videoOffset time.Duration) *fixture {
 	t.Helper()
 	test := newFixture(t)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
 	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
 	test.sendBacklog(480*time.Millisecond+max(videoOffset, 0), audio)
 	test.sendBacklog(480*time.Millisecond+max(-videoOffset, 0), video)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -75,7 +76,7 @@ func TestFirstBurstOfVideoWithoutAudioIsLiveWholeAndBackdated(t *testing.T) {
 func TestFirstBurstKeepsItsDurationDirectlyAfterAnotherPublisher(t *testing.T) {
 	test := newFixture(t)
 	test.sendFrames(50, test.addSender(media.MainVideo, 0, 0))
-	test.receiver.StartSession(test.now, nil)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{})
 	video := test.addSender(media.MainVideo, 0, 0)
 	test.sendBacklog(2*time.Second, video)
 	test.sendFrames(350, video)

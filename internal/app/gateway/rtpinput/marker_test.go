@@ -9,6 +9,7 @@ import (
 
 	"github.com/pion/rtp"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -72,7 +73,7 @@ func splitKeyFrame() (parameterSets [][]byte, rest []byte) {
 func TestParameterSetsMayComeFromTheOffer(t *testing.T) {
 	parameterSets, picture := splitKeyFrame()
 	test := newFixture(t)
-	test.receiver.StartSession(test.now, parameterSets)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{ParameterSets: parameterSets})
 	test.deliverPackets(test.addSender(media.MainVideo, 0, 0).packetize(picture)...)
 	test.advanceTime(100 * time.Millisecond)
 	test.checkPayloads(media.MainVideo, 0, mainPayloads[:1])

@@ -46,6 +46,8 @@ type pacer struct {
 	burstDelayEnd clock.Instant
 	// slideDelay is the longest total delay that bursts with a low video frame rate have needed, or 0.
 	slideDelay time.Duration
+	// isFile is Publisher.IsFile.
+	isFile bool
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
 	standing   standingDelay
@@ -53,6 +55,15 @@ type pacer struct {
 	skip delaySkip
 	// publishedTimes has the capture time of the last published frame of each kind.
 	publishedTimes [media.KindCount]clock.Instant
+}
+
+// startPublisher skips the previous publisher's lead for a live source. A file follows that lead instead.
+func (pacer *pacer) startPublisher(now clock.Instant, isFile bool) {
+	if pacer.finishFirstBurst(now); !isFile {
+		pacer.skipDelay(now, min(pacer.delay, pacer.lastTimes[media.Audio].Add(pacer.lastAudioDuration).Sub(now)))
+	}
+	pacer.resetPublisher(now)
+	pacer.isFile, pacer.standing.previousEnd = isFile, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
 }
 
 // resetPublisher forgets the publisher's timing, and discards its frames that are ahead of the clock beyond maxBacklog.

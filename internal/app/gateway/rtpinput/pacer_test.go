@@ -134,6 +134,7 @@ func TestBurstsOfAPublisherThatWasNeverSteadyAreDelayedFromTheThird(t *testing.T
 // ffmpeg starts with 0.5 s at once, and makes up for a stall at 1.05 times real time.
 func TestAudioAheadOfTheClockKeepsItsDurationUntilAPause(t *testing.T) {
 	test := newFixture(t)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
 	audio, video := test.addSender(media.Audio, 0, 0), test.addSender(media.MainVideo, 0, 0)
 	test.sendBurst(520*time.Millisecond, audio, video)
 	audio.interval = 19 * time.Millisecond
@@ -159,7 +160,7 @@ func TestLongBurstIsPublishedWholeUnlessANewPublisherReplacesIt(t *testing.T) {
 	test.checkAudioSpacing(1000)
 
 	test.sendBurst(20*time.Second, audio, video)
-	test.receiver.StartSession(test.now, nil)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{})
 	test.sendFrames(10, test.addSender(media.Audio, 0, 0))
 	test.advanceTime(1100 * time.Millisecond)
 	if test.receiver.HasHeldFrames() {

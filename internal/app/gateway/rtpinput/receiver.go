@@ -105,14 +105,21 @@ func NewReceiver(config Config) *Receiver {
 	return receiver
 }
 
-// StartSession discards the tracks of the previous publisher. parameterSets are the H.264 NAL units that
-// the new one has sent in its offer.
-func (receiver *Receiver) StartSession(now clock.Instant, parameterSets [][]byte) {
+// Publisher is what a publisher declares when it creates its session.
+type Publisher struct {
+	// ParameterSets are the H.264 NAL units in its offer.
+	ParameterSets [][]byte
+	// IsFile keeps media that is ahead of the clock as a delay, so that the live path skips none of it.
+	IsFile bool
+}
+
+// StartSession discards the tracks of the previous publisher.
+func (receiver *Receiver) StartSession(now clock.Instant, publisher Publisher) {
 	receiver.PublishHeldFrames(now)
 	receiver.audio, receiver.layers, receiver.senderClock, receiver.warnings = nil, nil, minimumFilter{}, warningState{}
-	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = parameterSets, 0, 0
+	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = publisher.ParameterSets, 0, 0
 	receiver.sessionStartTime = now
-	receiver.pacer.resetPublisher(now)
+	receiver.pacer.startPublisher(now, publisher.IsFile)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)
 }

@@ -6,25 +6,26 @@ import (
 
 	"github.com/pion/rtp"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// No gap precedes an inherited delay, so the export would shift all earlier media by the duration of its skip.
-func TestDelayInheritedFromAReplacedFileIsNotSkipped(t *testing.T) {
+// The export would shift the first publisher's media by the duration of a skip.
+func TestLeadThatFollowsNoGapIsNotSkipped(t *testing.T) {
 	test := newFixture(t)
+	test.runQueue(3*time.Second, 0, 0, test.startLiveSession())
 	file := test.startLiveSession()
 	test.sendBurst(800*time.Millisecond, file[0].sender, file[1].sender)
 	test.runQueue(8*time.Second, 0, 0, test.startLiveSession())
 	test.checkSkippedAudio(0)
 }
 
-func TestQueueOfUnderTwoPacketsLeavesNoStandingDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-input3")
+// The export recognizes a skip by two packets within it, and would drop the audio of a shorter one.
+func TestDelayOfUnderTwoPacketsIsNotSkipped(t *testing.T) {
 	const packetCount, packetDuration, queueDelay = 200, 120 * time.Millisecond, 230 * time.Millisecond
 	test := newFixture(t)
-	test.receiver.StartSession(test.now, nil)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{})
 	test.receiver.AddAudioTrack(1, 1)
 	header, startTime := rtp.Header{SSRC: 1}, test.now
 	testutil.CheckNoError(t, header.SetExtension(1, []byte{20}))
@@ -38,6 +39,7 @@ func TestQueueOfUnderTwoPacketsLeavesNoStandingDelay(t *testing.T) {
 		testutil.CheckNoError(t, test.receiver.HandlePacket(test.now, &rtp.Packet{Header: header, Payload: []byte{0xfb, 6, 1, 1, 1, 1, 1, 1}}))
 		header.SequenceNumber, header.Timestamp = header.SequenceNumber+1, header.Timestamp+5760
 	}
-	test.advanceTime(packetDuration)
+	test.advanceTime(2 * packetDuration)
+	test.checkSkippedAudio(0)
 	test.checkCount(media.Audio, packetCount)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -144,7 +145,7 @@ func TestLateAudioIsPublishedWhenItsSessionEnds(t *testing.T) {
 		test.advanceTime(time.Second)
 		test.sendFrames(3, audio)
 		if isReplaced {
-			test.receiver.StartSession(test.now, nil)
+			test.receiver.StartSession(test.now, rtpinput.Publisher{})
 		} else if test.receiver.HasHeldFrames() {
 			test.receiver.PublishHeldFrames(test.now)
 		}

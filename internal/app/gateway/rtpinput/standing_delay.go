@@ -7,30 +7,23 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 )
 
-// Audio that was dated by a late arrival makes later audio seem ahead of the clock. The pacer removes that delay with a skip.
+// A backlog, or audio that was dated by a late arrival, makes later audio seem ahead of the clock. The pacer removes that delay with
+// a skip, unless the publisher has declared a file (journal/decisions/live-or-file.md).
 const (
 	// standingWindow is for how long a delay must be unnecessary before it is removed.
 	standingWindow = 2 * time.Second
-	// maxInitialQueueDelay is how late the first packet of a publisher that starts without a lead can have arrived.
+	// maxInitialQueueDelay is how long before its arrival on this machine a publisher's first packet can have been captured.
 	maxInitialQueueDelay = 2 * time.Second
-	// A publisher that starts at least minInitialLead ahead of the clock can be a file.
-	minInitialLead = 2 * maxSlewDelay
-	// maxLeadGrowth exceeds what a file's lead gains in a standingWindow while ffmpeg makes up for a stall at 1.05 times real time.
-	maxLeadGrowth = 150 * time.Millisecond
 )
 
-// standingDelay tells which part of the pacer's delay is no lead of a file.
+// standingDelay measures which part of the pacer's delay can be skipped.
 type standingDelay struct {
-	// maxDatingError is how late the audio can have been dated: the wait of its first packet plus the gaps in its capture times.
-	maxDatingError time.Duration
-	// firstCaptureTime is that of the publisher's first packet, or 0. initialDelay is what this process and the previous publisher added to it.
-	firstCaptureTime clock.Instant
-	initialDelay     time.Duration
-	// inheritedDelay is the previous publisher's part of initialDelay.
-	inheritedDelay time.Duration
-	// fileLead is the part of the delay that is kept. It is 0 unless hasInitialLead.
-	fileLead       time.Duration
-	hasInitialLead bool
+	// gapDuration is the time without audio, before and between this publisher's packets, into which the export can expand a skip.
+	// A longer skip would shift the media of earlier publishers.
+	gapDuration time.Duration
+	// previousEnd is the end of the earlier publishers' media.
+	previousEnd clock.Instant
+	hasAudio    bool
 	// minExcess is the least delay that no burst has needed since windowStart.
 	minExcess   time.Duration
 	windowStart clock.Instant
@@ -45,24 +38,16 @@ type delaySkip struct {
 // noteAudioTime takes the delayed captureTime of the next packet, which has waited up to processDelay for this process.
 func (pacer *pacer) noteAudioTime(captureTime clock.Instant, processDelay time.Duration) {
 	standing := &pacer.standing
-	if standing.firstCaptureTime == 0 {
-		*standing = standingDelay{maxDatingError: processDelay, firstCaptureTime: captureTime, initialDelay: processDelay + pacer.delay, inheritedDelay: pacer.delay}
-		return
+	if standing.hasAudio {
+		standing.gapDuration += captureTime.Sub(pacer.lastTimes[media.Audio]) - pacer.lastAudioDuration
+	} else {
+		standing.gapDuration = min(captureTime.Sub(standing.previousEnd), maxInitialQueueDelay+processDelay)
 	}
-	standing.maxDatingError = max(standing.maxDatingError+captureTime.Sub(pacer.lastTimes[media.Audio])-pacer.lastAudioDuration, 0)
+	standing.gapDuration, standing.hasAudio = max(standing.gapDuration, 0), true
 }
 
 // noteSteadyAudio records that the publisher sends in real time.
-func (pacer *pacer) noteSteadyAudio() {
-	if standing := &pacer.standing; !pacer.isRealTime {
-		if lead := pacer.delay - standing.initialDelay; lead >= minInitialLead {
-			standing.fileLead, standing.hasInitialLead = lead, true
-		} else if standing.inheritedDelay <= maxSlewDelay { // An inherited delay follows no gap into which the export could expand a skip.
-			standing.maxDatingError += min(maxInitialQueueDelay, standing.firstCaptureTime.Sub(pacer.startTime))
-		}
-	}
-	pacer.isRealTime, pacer.burstRun = true, burstRun{}
-}
+func (pacer *pacer) noteSteadyAudio() { pacer.isRealTime, pacer.burstRun = true, burstRun{} }
 
 // getNeededDelay returns the delay that the publisher's next burst can need.
 func (pacer *pacer) getNeededDelay(now clock.Instant) time.Duration {
@@ -78,35 +63,21 @@ func (pacer *pacer) getNeededDelay(now clock.Instant) time.Duration {
 	return needed
 }
 
-// updateFileLead keeps a delay that has grown slowly to excess. A slow handshake makes a file gain even its initial lead that way.
-func (standing *standingDelay) updateFileLead(now clock.Instant, excess time.Duration) {
-	if max(standing.minExcess-standing.fileLead, excess-standing.minExcess) > maxLeadGrowth {
-		return
-	}
-	if now.Sub(standing.firstCaptureTime) < 2*standingWindow && excess-standing.minExcess > maxSlewDelay {
-		standing.hasInitialLead = true
-	}
-	if standing.hasInitialLead {
-		standing.fileLead = max(standing.fileLead, standing.minExcess)
-	}
-}
-
 // removeStandingDelay runs after each audio packet, and skips the delay that a whole standingWindow has not needed.
 func (pacer *pacer) removeStandingDelay(now clock.Instant) {
 	standing := &pacer.standing
 	excess := pacer.delay - pacer.getNeededDelay(now)
-	standing.minExcess, standing.fileLead = min(standing.minExcess, excess), min(standing.fileLead, pacer.delay)
-	if now.Sub(standing.windowStart) >= standingWindow {
-		standing.updateFileLead(now, excess)
+	standing.minExcess = min(standing.minExcess, excess)
+	if !pacer.isFile && now.Sub(standing.windowStart) >= standingWindow {
 		previousDelay := pacer.delay
-		pacer.skipDelay(now, standing.minExcess-standing.fileLead)
+		pacer.skipDelay(now, standing.minExcess)
 		standing.windowStart, standing.minExcess = now, excess-(previousDelay-pacer.delay)
 	}
 }
 
 // skipDelay reduces the delay of all held and later frames by up to maxDuration.
 func (pacer *pacer) skipDelay(now clock.Instant, maxDuration time.Duration) {
-	duration := min(maxDuration, pacer.standing.maxDatingError)
+	duration := min(maxDuration, pacer.standing.gapDuration)
 	// The export recognizes a skip by the distance of two packets within it.
 	if duration <= max(maxSlewDelay, 2*pacer.lastAudioDuration) || now < pacer.skip.endTime || pacer.firstBurst.isHeld() {
 		return
@@ -114,7 +85,7 @@ func (pacer *pacer) skipDelay(now clock.Instant, maxDuration time.Duration) {
 	pacer.publishDueFrames(now)
 	pacer.skip = delaySkip{endTime: now.Add(duration / (media.SkipCompression - 1)), duration: duration}
 	pacer.delay -= duration
-	pacer.standing.maxDatingError -= duration
+	pacer.standing.gapDuration -= duration
 	pacer.skipEnd = max(pacer.skipEnd, pacer.skip.endTime.Add(pacer.lastAudioDuration))
 	for kind, queue := range pacer.queues {
 		pacer.lastTimes[kind] = pacer.lastTimes[kind].Add(-duration)

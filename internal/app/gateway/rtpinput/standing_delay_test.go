@@ -6,13 +6,15 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-func (test *fixture) startLiveSession() []*liveSource {
-	test.receiver.StartSession(test.now, nil)
+func (test *fixture) startLiveSession() []*liveSource { return test.startSession(rtpinput.Publisher{}) }
+
+func (test *fixture) startSession(publisher rtpinput.Publisher) []*liveSource {
+	test.receiver.StartSession(test.now, publisher)
 	return []*liveSource{{sender: test.addVoiceSender()}, {sender: test.addSender(media.MainVideo, 0, 0)}}
 }
 
@@ -101,7 +103,7 @@ func TestProcessStallBeforeTheFirstPacketLeavesNoStandingDelay(t *testing.T) {
 
 func TestSocketDelayOfTheFirstPacketLeavesNoStandingDelay(t *testing.T) {
 	test := newFixture(t)
-	test.receiver.StartSession(test.now, nil)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{})
 	audio := test.addVoiceSender()
 	for socketDelay := time.Second; socketDelay > 0; socketDelay -= audioInterval {
 		testutil.CheckNoError(t, test.receiver.HandleQueuedPacket(test.now, audio.packetizeNext()[0], socketDelay))
@@ -123,19 +125,20 @@ func TestReconnectionKeepsTheBacklogOfAStallBeforeTheFirstPacket(t *testing.T) {
 }
 
 func TestLeadOfAReplacedFileLeavesNoStandingDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-inherited1")
-	test := newFixture(t)
-	file := test.startLiveSession()
-	test.sendBurst(800*time.Millisecond, file[0].sender, file[1].sender)
-	sources := test.startLiveSession()
-	test.runQueue(5*time.Second, 0, 0, sources)
-	test.checkCount(media.Audio, file[0].frameIndex+sources[0].frameIndex)
+	for _, isFile := range []bool{false, true} {
+		test := newFixture(t)
+		file := test.startSession(rtpinput.Publisher{IsFile: isFile})
+		test.sendBurst(800*time.Millisecond, file[0].sender, file[1].sender)
+		sources := test.startLiveSession()
+		test.runQueue(5*time.Second, 0, 0, sources)
+		test.checkCount(media.Audio, file[0].frameIndex+sources[0].frameIndex)
+	}
 }
 
 func TestConsecutiveFilesAheadOfTheClockAreNotSkipped(t *testing.T) {
 	test := newFixture(t)
 	for range 2 {
-		file := test.startLiveSession()
+		file := test.startSession(rtpinput.Publisher{IsFile: true})
 		test.sendBurst(480*time.Millisecond, file[0].sender, file[1].sender)
 		file[0].interval = 19 * time.Millisecond
 		test.sendFrames(400, file[0].sender)
@@ -146,6 +149,7 @@ func TestConsecutiveFilesAheadOfTheClockAreNotSkipped(t *testing.T) {
 func TestFileThatMakesUpForAStallIsNotSkipped(t *testing.T) {
 	for _, initialLead := range []time.Duration{0, 120 * time.Millisecond} {
 		test := newFixture(t)
+		test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
 		audio := test.addVoiceSender()
 		test.sendBacklog(initialLead, audio)
 		audio.interval = 19 * time.Millisecond // ffmpeg makes up for its handshake in the same way.
@@ -170,7 +174,6 @@ func TestDrainedQueueLeavesAtMostTheInitialLead(t *testing.T) {
 }
 
 func TestInitialBacklogOfALiveEncoderLeavesNoStandingDelay(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-audit1")
 	test := newFixture(t)
 	sources := test.startLiveSession()
 	test.runQueue(time.Second, time.Second, time.Second, sources)

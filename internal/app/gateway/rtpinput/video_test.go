@@ -137,7 +137,7 @@ func TestRestartedEncoderContinuesFromItsFirstKeyFrame(t *testing.T) {
 	test := newFixture(t)
 	old := test.addSender(media.MainVideo, 5000, 900_000)
 	test.sendFrames(10, old)
-	test.receiver.StartSession(test.now, nil)
+	test.receiver.StartSession(test.now, rtpinput.Publisher{})
 	restarted := test.addSender(media.MainVideo, 77, 12)
 	restarted.frameIndex = keyFrameDistance - 3
 	test.sendFrames(8, restarted, old)

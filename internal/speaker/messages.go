@@ -53,7 +53,7 @@ func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messa
 	case messageType == speakerwire.ViewType:
 		digest, view, err := speakerwire.ParseView(body)
 		if err == nil {
-			speaker.viewDigest, speaker.status.View = digest, view
+			speaker.viewDigest, speaker.status.View, speaker.hasView = digest, view, true
 		}
 		return err
 	case messageType == speakerwire.ChunkType:

@@ -79,6 +79,7 @@ type Speaker struct {
 	feedback speakerwire.Feedback
 	// viewDigest identifies status.View.
 	viewDigest uint64
+	hasView    bool
 	stage      stage
 	sender     sender
 	monitor    monitor

@@ -152,3 +152,12 @@ func TestFramesAboveTheRateLimitAreNumberedAndNotSentLive(t *testing.T) {
 			len(fixture.numbered), limitedCount, liveCount, status.Recording.UnsavedBytes, frameCount)
 	}
 }
+
+// The stub servers send no view.
+func TestConnectedSpeakerHasTheTruePhaseBeforeItsFirstView(t *testing.T) {
+	fixture := newFixture(t, onAir)
+	fixture.RunFor(settleTime)
+	if status := fixture.speaker.GetStatus(fixture.Now); !status.IsLive || status.View.Phase != control.Live {
+		t.Errorf("IsLive is %t and View.Phase is %v, expected true and %v", status.IsLive, status.View.Phase, control.Live)
+	}
+}

@@ -65,6 +65,8 @@ type Status struct {
 	IsPictureWithheld bool
 	// IsCongested is true if the uplink could not carry the live video in the last 5 s.
 	IsCongested bool
+	// DeclinesVideo is true while the downlink carries only the other speakers' audio, because their video has congested it.
+	DeclinesVideo bool
 	// LimitedFrameCount counts the frames that the rate limit kept from the live path.
 	LimitedFrameCount uint64
 	// KeyFrameRequestCounts counts the requests to the encoder of each kind.
@@ -157,10 +159,13 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status, stage := speaker.status, speaker.stage.state
 	status.State, status.RefusalReason, status.Epoch = speaker.getState(), speaker.refusalReason, speaker.epoch
 	status.Phase, status.IsOnStage, status.IsMuted, status.ActiveSpeaker = stage.Phase, stage.IsOnStage, stage.IsMuted, speaker.feedback.ActiveSpeaker
+	if !speaker.hasView {
+		status.View.Phase = stage.Phase // The first view can follow the feedback that makes the state Connected.
+	}
 	status.IsLive = status.State == Connected && status.IsOnStage && status.Phase == control.Live
 	status.MaxBitrates = speaker.config.Settings.Speaker.GetMaxBitrates()
 	status.IsRateLimited, status.IsPictureWithheld = speaker.isRateLimited(now), speaker.isPictureWithheld(now)
-	status.IsCongested = speaker.isCongested(now, media.MainVideo)
+	status.IsCongested, status.DeclinesVideo = speaker.isCongested(now, media.MainVideo), speaker.downlink.isCongested(now)
 	status.Recording = speaker.getRecordingStatus(now)
 	for _, link := range speaker.links {
 		if link.isResponsive(now) {

@@ -205,6 +205,9 @@ func getSpeakerWarnings(status *speaker.Status, isPage bool) []string {
 	if status.IsCongested {
 		warnings = append(warnings, "your connection is too slow for the video, so attendees miss frames")
 	}
+	if status.DeclinesVideo {
+		warnings = append(warnings, "your connection is too slow for the other speakers' video, so you receive only their sound")
+	}
 	if status.IsRateLimited {
 		warnings = append(warnings, "the encoder's bit rate is above the meeting's limit, so attendees miss frames; the recording has them")
 	}

@@ -42,3 +42,26 @@ func TestSpeakerWithANarrowDownlinkHearsOneTalkerAmongTwelveMicrophones(t *testi
 		})
 	}
 }
+
+func TestSpeakerWithANarrowDownlinkHearsTheActiveSpeakersSteadySound(t *testing.T) {
+	const activeID, listenerID, noisyID = 1, 2, 3
+	cluster := startMeeting(t, getSingleRegionConfig(noisyID))
+	cluster.pinSpeaker(activeID)
+	for id, level := range map[int]uint8{activeID: 50, noisyID: 20} {
+		cluster.speakers[id].isTalking, cluster.speakers[id].filterFrame = true, func(frame *media.Frame) bool {
+			if frame.Kind == media.Audio {
+				frame.Level = level
+			}
+			return true
+		}
+	}
+	access := speakerAccess
+	access.Downlink, access.Queue = 1e6, 700*time.Millisecond
+	cluster.speakers[listenerID].link.SetAccess(cluster.Now, access)
+	startTime := cluster.Now + 10*time.Second
+	cluster.RunFor(40 * time.Second)
+	playedCount, sentCount := cluster.countPlayedFrames(listenerID, activeID, media.Audio, startTime, 300*time.Millisecond)
+	if sentCount == 0 || playedCount < sentCount*95/100 {
+		t.Errorf("speaker %d played %d of %d audio frames within 300ms, expected 95%%", listenerID, playedCount, sentCount)
+	}
+}

@@ -90,6 +90,9 @@ func TestSpeakerWithANarrowDownlinkHearsAndIsHeard(t *testing.T) {
 			if playedCount, sentCount := cluster.countPlayedFrames(2, 1, media.Audio, start, 300*time.Millisecond); playedCount < sentCount*95/100 {
 				t.Errorf("speaker 2 played %d of %d audio frames within 300ms, expected 95%%", playedCount, sentCount)
 			}
+			if !panelist.getStatus().DeclinesVideo {
+				t.Error("DeclinesVideo is false, expected true")
+			}
 			cluster.checkDelivery(cluster.servers, expectation{speaker: 2, channels: audioChannel, start: start})
 			panelist.link.SetAccess(cluster.Now, speakerAccess)
 			cluster.RunFor(20 * time.Second)

@@ -24,12 +24,12 @@ func (layout *Layout) getReturnPriority(speaker *speakerState) int {
 
 // AdmitReturnAudio reports whether feed carries the audio chunk of id that AddChunk has just received. It admits the
 // maxQuietStreamCount streams of the highest priority, and voice up to maxVoiceStreamCount. If isCongested is true,
-// voice has the lower limit, and a steady stream is admitted only if no other has its priority.
+// voice has the lower limit, and a steady stream is admitted only if it is the active speaker's or no other has its priority.
 func (layout *Layout) AdmitReturnAudio(now clock.Instant, feed *ReturnFeed, id media.SpeakerID, isCongested bool) bool {
 	speaker, freeCount := layout.getSpeaker(id), maxQuietStreamCount
 	if now < speaker.voice.hangoverEnd && !isCongested {
 		freeCount = maxVoiceStreamCount
-	} else if isCongested && speaker.voice.isSteady() {
+	} else if isCongested && speaker.voice.isSteady() && id != layout.GetActiveSpeaker() {
 		freeCount = 1
 	}
 	priority := layout.getReturnPriority(speaker)

@@ -10,7 +10,6 @@ import (
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const (
@@ -38,7 +37,6 @@ func (page *page) waitForSilence() {
 }
 
 func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-camera1")
 	runInParallel(t)
 	const frequency = 1000
 	cameraColor := color{200, 40, 160}

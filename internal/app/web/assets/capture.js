@@ -1,6 +1,7 @@
 // The speaker's microphone, camera and screen.
 
 import { getInitials } from "./dom.js";
+import { originStorage } from "./storage.js";
 
 const frameRate = 30;
 const cameraConstraints = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: frameRate, max: frameRate } };
@@ -35,7 +36,7 @@ function createNameCard(name) {
 
 /** @typedef {"microphone" | "camera" | "screen"} Source */
 
-/** The sources whose device and off state are kept in localStorage, for reloads and other tabs. */
+/** The sources whose device and off state are kept in originStorage, for reloads and other tabs. */
 export const deviceSources = /** @type {const} */ (["microphone", "camera"]);
 
 /** @param {Source} source */
@@ -69,7 +70,7 @@ function describeOpenError(source, error) {
  */
 export class Capture extends EventTarget {
   /** @type {Record<Source, boolean>} */
-  isOn = { microphone: !localStorage.getItem(getOffKey("microphone")), camera: !localStorage.getItem(getOffKey("camera")), screen: false };
+  isOn = { microphone: !originStorage.getItem(getOffKey("microphone")), camera: !originStorage.getItem(getOffKey("camera")), screen: false };
   /** @type {Partial<Record<Source, MediaStreamTrack>>} A microphone that is off stays open, with its track disabled. */
   tracks = {};
   /** @type {Partial<Record<Source, string>>} */
@@ -95,7 +96,7 @@ export class Capture extends EventTarget {
 
   /** @param {Source} source */
   getDeviceID(source) {
-    return this.tracks[source]?.getSettings().deviceId ?? localStorage.getItem(source);
+    return this.tracks[source]?.getSettings().deviceId ?? originStorage.getItem(source);
   }
 
   /** Opens the microphone, and then the camera unless it is off. */
@@ -110,7 +111,7 @@ export class Capture extends EventTarget {
    * @param {string} deviceID
    */
   selectDevice(source, deviceID) {
-    localStorage.setItem(source, deviceID);
+    originStorage.setItem(source, deviceID);
     if (this.isOn[source] || source === "microphone") void this.#openSource(source, { exact: deviceID });
   }
 
@@ -121,7 +122,7 @@ export class Capture extends EventTarget {
   setOn(source, isOn) {
     if (this.isClosed) return;
     // Other tabs get an event only for a value that differs from the previous one.
-    if (source !== "screen") localStorage.setItem(getOffKey(source), isOn ? "" : crypto.randomUUID());
+    if (source !== "screen") originStorage.setItem(getOffKey(source), isOn ? "" : crypto.randomUUID());
     if (!isOn) return this.#turnOff(source);
     this.isOn[source] = true;
     if (this.#isIdle(source)) void this.#openSource(source);
@@ -145,7 +146,7 @@ export class Capture extends EventTarget {
    * @param {ConstrainDOMString} [deviceId]
    * @param {string} [notice] Why deviceId is not the device that the user selected.
    */
-  async #openSource(source, deviceId = localStorage.getItem(source) ?? undefined, notice = "") {
+  async #openSource(source, deviceId = originStorage.getItem(source) ?? undefined, notice = "") {
     if (this.isClosed) return;
     const request = Symbol(source);
     this.#requests[source] = request;
@@ -161,7 +162,7 @@ export class Capture extends EventTarget {
     } catch (error) {
       if (this.#requests[source] !== request) return;
       if (!previousID) return this.#closeSource(source, describeOpenError(source, error));
-      localStorage.setItem(source, previousID);
+      originStorage.setItem(source, previousID);
       await this.#openSource(source, { exact: previousID }, `That ${source} does not start, so the previous one stays in use.`);
     }
   }

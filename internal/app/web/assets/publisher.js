@@ -50,9 +50,10 @@ function getThumbnailScale(track) {
  * @param {import("./capture.js").Capture} capture
  * @param {Bitrates} bitrates
  * @param {AbortSignal} signal
+ * @param {(sessionID: string) => void} handleCreated
  * @param {(sessionID: string) => void} handleConnected
  */
-export async function publishCapture(capture, bitrates, signal, handleConnected) {
+export async function publishCapture(capture, bitrates, signal, handleCreated, handleConnected) {
   if (loopbackProbe) await Promise.race([loopbackProbe, sleep(probeTimeoutMs)]);
   signal.throwIfAborted();
   const connection = createConnection();
@@ -90,7 +91,7 @@ export async function publishCapture(capture, bitrates, signal, handleConnected)
     await runSession(connection, usesLoopback ? "/whip?transport=loopback" : "/whip", signal, (sessionID) => {
       handleChange();
       handleConnected(sessionID);
-    }, frameSocket);
+    }, frameSocket, handleCreated);
   } catch (error) {
     if (error instanceof MediaPathError) usesLoopback = canUseLoopback && !usesLoopback;
     throw error;

@@ -6,6 +6,7 @@ import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, 
 import { Player } from "./player.js";
 import { probeLoopback, publishCapture } from "./publisher.js";
 import { LevelMeter, renderControls, renderDevices, renderState } from "./speaker_view.js";
+import { originStorage } from "./storage.js";
 import { getSpeakerName, Tile } from "./tile.js";
 
 const renderIntervalMs = 100;
@@ -13,6 +14,8 @@ const renderIntervalMs = 100;
 const maxInterruptionMs = 30_000;
 // ICE reports a lost path about 7 s after its last packet.
 const maxDetectionDelayMs = 8000;
+// The key of the last WHIP session of an unloaded page. It sends nothing, although the program can still report it.
+const closedSessionKey = "closed-session";
 
 /**
  * @typedef {object} Meeting The response of /api/meeting.
@@ -27,7 +30,7 @@ class SpeakerPage {
   #state;
   /** @type {import("./speaker_view.js").SpeakerState} The latest state, also while the agent does not answer. */
   #lastState;
-  /** @type {Set<string>} The WHIP sessions that this page has connected. */
+  /** @type {Set<string>} The WHIP sessions that this page has created. */
   #ownSessionIDs = new Set();
   /** @type {AbortController | undefined} Set while the user has joined. */
   #publishing;
@@ -56,6 +59,10 @@ class SpeakerPage {
     this.#bindControls();
     this.#handleState(state);
     this.#showCapture();
+    addEventListener("pagehide", () => {
+      const sessionID = [...this.#ownSessionIDs].at(-1);
+      if (sessionID) originStorage.setItem(closedSessionKey, sessionID);
+    });
     setInterval(() => {
       this.#leaveAfterSleep();
       this.#render();
@@ -120,7 +127,7 @@ class SpeakerPage {
     if (view.phase === "ended" || state === "refused") return false;
     // While this page joins, a session that is not connected yet is its own.
     const isOwnSession = this.#ownSessionIDs.has(sessionID) || (this.#publishing !== undefined && !isConnected);
-    return state === "superseded" || (sessionID !== "" && !isOwnSession);
+    return state === "superseded" || (sessionID !== "" && !isOwnSession && sessionID !== originStorage.getItem(closedSessionKey));
   }
 
   #endCapture() {
@@ -147,9 +154,8 @@ class SpeakerPage {
       const currentID = this.#lastState.session_id;
       if (ownSessionID && currentID && currentID !== ownSessionID) return "Another page or encoder has taken over. Join again to replace it";
       ownSessionID = "";
-      await publishCapture(this.#capture, this.#meeting.bitrates, controller.signal, (sessionID) => {
+      await publishCapture(this.#capture, this.#meeting.bitrates, controller.signal, (sessionID) => this.#ownSessionIDs.add(sessionID), (sessionID) => {
         ownSessionID = sessionID;
-        this.#ownSessionIDs.add(sessionID);
         const period = [interruptionTime - maxDetectionDelayMs, Date.now()].map((time) => new Date(time).toLocaleTimeString());
         if (hasConnected) this.#interruptions.push(period.join(" to "));
         hasConnected = true;

@@ -60,9 +60,10 @@ export function getNewestSource(receiver) {
  * @param {AbortSignal} signal Ends the session.
  * @param {(sessionID: string) => void} handleConnected
  * @param {import("./frame_socket.js").FrameSocket} [frameSocket] Continues the session after it has lost its path.
+ * @param {(sessionID: string) => void} [handleCreated] Runs before either end can report the session as connected.
  * @returns {Promise<never>}
  */
-export async function runSession(connection, endpointURL, signal, handleConnected, frameSocket) {
+export async function runSession(connection, endpointURL, signal, handleConnected, frameSocket, handleCreated) {
   let sessionURL = "";
   const deleteSession = () => {
     if (sessionURL) sendRequest(sessionURL, { method: "DELETE", keepalive: true }).catch(() => {});
@@ -72,8 +73,10 @@ export async function runSession(connection, endpointURL, signal, handleConnecte
     await applyOffer(connection);
     const response = await sendRequest(endpointURL, { method: "POST", headers: { "Content-Type": "application/sdp" }, body: connection.localDescription?.sdp });
     sessionURL = new URL(response.headers.get("Location") ?? "", response.url).href;
+    const sessionID = sessionURL.split("/").pop() ?? "";
+    handleCreated?.(sessionID);
     await connection.setRemoteDescription({ type: "answer", sdp: await response.text() });
-    return await waitForEnd(connection, signal, () => handleConnected(sessionURL.split("/").pop() ?? "")).catch(async (error) => {
+    return await waitForEnd(connection, signal, () => handleConnected(sessionID)).catch(async (error) => {
       if (frameSocket && !signal.aborted && !(error instanceof MediaPathError) && ["disconnected", "failed"].includes(connection.connectionState)) {
         await Promise.race([frameSocket.continueSession(sessionURL), new Promise((resolve) => signal.addEventListener("abort", resolve))]);
       }

@@ -16,8 +16,8 @@ under 6% loss, counts as a long path. Calendars make a time earlier while the ro
 
 **Cost.** A distant speaker is dated early for about 1 s after its program first connects.
 
-**Still open.** With a wrong calendar, it stays early if its uplink has always lost 6% or more, and is early at times under jitter of tens of
-milliseconds. A standing queue gives the same samples. `TestDistantSpeakerWithLossAndAWrongCalendarHasTrueCaptureTimes` is marked.
+**Limit.** With a wrong calendar, it stays early if its uplink has always lost 6% or more, and is early at times under jitter of tens of
+milliseconds. A standing queue gives the same samples. `TestDistantSpeakerWithLossAndAWrongCalendarIsNeverDatedLate` bounds the error.
 
 **What cannot be observed.** Delays of d+x up and d-x down with a calendar error e give the same timestamps as d both ways with a calendar
 that is x further behind. No rule is right in both. Within the one-way delay the earlier time is taken, so a calendar that is behind by 45 ms

@@ -17,7 +17,5 @@ no frame is late, and the export is within 12 ms.
 
 **Cost.** That of n-delivery1.
 
-**Open.** A backlog that the encoder itself, or its network, delivers at once as a session's first packets has the same arrivals as a file's lead.
-It stays a delay that shrinks only in silence.
-In both cases 1 s of media arrives at once and the rest in real time, and the packets have no time of the receiver's clock. A rule that skips the backlog would therefore
-also cut the lead out of every file on the live path. `TestInitialBacklogOfALiveEncoderLeavesNoStandingDelay` is marked: after 10 s of speech, 0.9 s of a backlog of 1 s remain.
+**Second fix.** A backlog that the encoder itself delivers as a session's first packets has the same arrivals as a file's lead. A file now [declares itself](../decisions/live-or-file.md).
+The test is `TestInitialBacklogOfALiveEncoderLeavesNoStandingDelay`.

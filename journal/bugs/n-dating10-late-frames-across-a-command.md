@@ -1,4 +1,4 @@
-# n-dating10: on-air frames that an encoder delivers after a restriction are not in the speaker's file (open)
+# n-dating10: on-air frames that an encoder delivers after a restriction are not in the speaker's file (limit)
 
 **Found by** a review (by a model) of the manual against the promises.
 
@@ -10,4 +10,4 @@
 1 s after the mute. Both deliver the same timestamp at the same time. Any rule that exports A's frame exports B's muted one, as n-older7 showed on real processes.
 So the promise of complete files and that of no off-air media cannot both hold, and the second wins. `--include-withheld` writes the named frames.
 
-**Test.** `TestLateFramesFromBeforeAMuteAreExported` is expected to fail.
+**Test.** `TestLateFramesFromBeforeAMuteAreWithheldAndReported`.

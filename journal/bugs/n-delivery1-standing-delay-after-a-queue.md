@@ -24,5 +24,5 @@ The tester's script: median 463 ms, 0 of 1,982 frames late. With six mutes and m
 **Cost.** Audio is still late during the queue and for 2 to 4 s after it. Attendees then skip the delay, and above 600 ms wait for a key frame.
 An earlier build's export omits the skipped audio. An ffmpeg that stalled every 2 s and caught up was skipped by 0.5 s every 20 s.
 
-**Limit.** ffmpeg makes up for a stall of a file at 1.05 times real time, and a first version then skipped 100 ms every 2 s. So a publisher that starts 80 ms
-or more ahead, or gains 40 ms in its first 2 s, keeps what it gains at under 1.075 times (`TestFileThatMakesUpForAStallIsNotSkipped`), also if it is live.
+**Limit.** ffmpeg makes up for a stall of a file at 1.05 times real time, and a first version then skipped 100 ms every 2 s. So nothing is skipped for a
+[declared file](../decisions/live-or-file.md) (`TestFileThatMakesUpForAStallIsNotSkipped`).

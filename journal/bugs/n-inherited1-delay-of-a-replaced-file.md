@@ -1,4 +1,4 @@
-# n-inherited1 (open): an encoder that replaces a running file inherits its lead as a delay
+# n-inherited1: an encoder that replaces a running file inherits its lead as a delay
 
 **Found by** a tester (a model) of encoder input, in the build before the fix of n-audit1.
 
@@ -8,4 +8,8 @@
 
 **Attempt.** The fix of n-audit1 skipped the delay. That shifted all earlier media in the export (n-input1), and was reverted.
 
-**Test.** `TestLeadOfAReplacedFileLeavesNoStandingDelay`, marked as an expected failure.
+**Fix.** A live source skips the replaced publisher's lead into the gap before that publisher; see [live-or-file.md](../decisions/live-or-file.md).
+
+**Limit.** A file that itself followed another publisher without a gap still passes its lead on: there is more audio than time.
+
+**Test.** `TestLeadOfAReplacedFileLeavesNoStandingDelay`, `TestLeadThatFollowsNoGapIsNotSkipped`.

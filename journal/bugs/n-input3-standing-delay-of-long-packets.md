@@ -1,4 +1,4 @@
-# n-input3 (open): a standing delay of at most two audio packets is not skipped
+# n-input3 (limit): a standing delay of at most two audio packets is not skipped
 
 **Found by** a tester (a model) of encoder input. It predates the fix of n-delivery1.
 
@@ -8,4 +8,4 @@
 
 **Fix.** None was attempted. A shorter skip need not contain two packets, so with a lower threshold the export could drop its audio as an overlap.
 
-**Test.** `TestQueueOfUnderTwoPacketsLeavesNoStandingDelay`, marked as an expected failure. It passes with a queue of 400 ms.
+**Test.** `TestDelayOfUnderTwoPacketsIsNotSkipped` checks that the delay stays within two packets and no audio is lost.

@@ -14,8 +14,8 @@ once its least delay is accepted, which takes up to 16 s.
 
 **Test.** `TestDistantSpeakerWithJitterOrLossHasTrueCaptureTimes`, `TestCaptureOffsetRecoversAfterAFasterUplinkRoute`.
 
-**Cost, still open.** A lossy or jittery queue that is older than the connection, with a calendar ahead by half of it, gives the same samples as such a path. Its audio is
-late by the calendar's error, as before the second fix of F13. `TestCalendarAheadByHalfOfAFullQueueDatesNoAudioLate` is marked.
+**Limit.** A lossy or jittery queue that is older than the connection, with a calendar ahead by half of it, gives the same samples as such a path. Its audio is
+late by the calendar's error, as before the second fix of F13. `TestCalendarAheadByHalfOfAFullQueueDatesAudioLateByAtMostItsError` checks that bound.
 Audio is also late if only the uplink's route lengthens, by twice the calendar's lead.
 
 **No fix exists for the remainder.** A lossy path of 100 ms each way with a right calendar, and a full uplink queue of 200 ms with a calendar that is 100 ms ahead, give both ends

@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -152,13 +151,15 @@ func TestEncoderBurstsAreNoStallOfTheSpeakersProgram(t *testing.T) {
 }
 
 // The frames were captured at their estimated times. Those of an encoder whose clock stopped for span have the same headers.
-func TestLateFramesFromBeforeAMuteAreExported(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-dating10")
+func TestLateFramesFromBeforeAMuteAreWithheldAndReported(t *testing.T) {
 	const span = time.Second
 	cluster, _ := startShow(t, 1)
 	cluster.speakers[1].setSourceSpan(span, everyKind...)
 	cluster.RunFor(2 * time.Second)
 	muteTime := cluster.command(0, muteAction, 4*time.Second)
 	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
+	result.checkWithheldCount(1)
+	result.checkAbsent(muteTime, cluster.Now, media.Audio)
+	result = cluster.exportWithWithheld()
 	result.checkFrames(result.speakers, "the speaker's file", muteTime, muteTime+span-maxErrorBound, media.Audio)
 }

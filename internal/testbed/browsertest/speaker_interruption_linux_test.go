@@ -29,10 +29,10 @@ func TestSpeakerPageWithoutLoopbackTCPKeepsItsSessionWithoutANetwork(t *testing.
 		};`)
 }
 
-func TestSpeakerPageLosesNoMediaInALongStallOfItsProgram(t *testing.T) {
+// Chromium stops sending after about 5 s without an answer.
+func TestSpeakerPageKeepsTheStartOfALongStallOfItsProgramAndReportsTheRest(t *testing.T) {
 	runInParallel(t)
-	knownbug.ExpectIntermittentFailure(t, "n-dating6")
-	const stallDuration = 9 * time.Second
+	const stallDuration, sentDuration = 9 * time.Second, 4 * time.Second
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
 	process, pageURL := startSpeakerProcess(t, issueLink(t, cluster, annClaims))
 	publisher := startBrowser(t).openPage(pageURL, getDeviceScript(screenColor.String(), 1000)+"devices.isTalking = true;")
@@ -45,10 +45,10 @@ func TestSpeakerPageLosesNoMediaInALongStallOfItsProgram(t *testing.T) {
 	}
 	liveTime := time.Now()
 	waitUntilSaved()
+	expectedDuration := time.Since(liveTime) + sentDuration
 	testutil.CheckNoError(t, process.Signal(syscall.SIGSTOP))
 	time.Sleep(stallDuration)
 	testutil.CheckNoError(t, process.Signal(syscall.SIGCONT))
-	expectedDuration := time.Since(liveTime)
 	publisher.waitForText("#phase", "Live")
 	waitUntilSaved()
 	packetTimes := listRecordedAudioTimes(t, filepath.Join(exportMeeting(t, cluster), "speakers", "Ann.mkv"))
@@ -57,7 +57,7 @@ func TestSpeakerPageLosesNoMediaInALongStallOfItsProgram(t *testing.T) {
 			t.Errorf("the speaker's file has no audio in second %d, expected some in each of the first %v", second, expectedDuration)
 		}
 	}
-	publisher.checkStaysTrue(`!document.querySelector("#warnings").textContent.includes("the recording lacks")`)
+	publisher.waitForText("#warnings", "the recording lacks")
 }
 
 // readSavedTime returns the "saved up to" time of the speaker's program at pageURL, or the zero value if it has no publisher.

@@ -1,9 +1,15 @@
-# n-camera1: a browser speaker's camera picture did not return (open)
+# n-camera1: a browser speaker's camera picture did not return
 
-**Found by** `TestSpeakerPageControlsWhatIsPublished`, in one of two full runs of 1f46cc6.
+**Found by** `TestSpeakerPageControlsWhatIsPublished`, which failed in 3 of 12 runs.
 
-**Symptom.** The viewer kept a dark picture for 90 s, while the speaker's page offered "Camera off".
+**Symptom.** After a reload, a click on Camera off left the camera off, and viewers kept the name card.
 
-**Cause.** Not isolated. It can be in the page, the gateway or the test, and can be a regression. No fix was tried.
+**Cause.** While another publisher has the link, the page shows Mute and Camera off as released, and a click turns the source off. The page took two of its own
+sessions for another's: that of the unloaded page, until the program saw its end, and a new one that the program reported as connected before the browser did.
+A trace of the button showed that state after 27 of 32 reloads, mostly for under 0.2 s, and one click within it. The rule dates from 3e9d211.
 
-**Test.** The same, unchanged, and marked as intermittent.
+**Wrong guess.** That the button moved under the pointer. Reloads directly after joining showed no lost click in 74 tries.
+
+**Fix.** A session is the page's own from the response to its offer on. An unloading page stores its session's ID for the next page.
+
+**Test.** `TestSpeakerPageDoesNotTakeItsOwnSessionForAnotherPublisher` holds both states.

@@ -13,11 +13,11 @@ ffmpeg 9 published 10 s files of noise without pauses to real processes. The fig
 
 | Publisher | Before | After |
 | --- | --- | --- |
-| `-re` | 302 ms | 25 ms |
-| First burst of 1.5 s | 1,299 ms | 25 ms |
-| The same with `source=file` | 1,268 ms | 1,311 ms |
+| `-re` | 285 to 302 ms | 20 to 25 ms |
+| First burst of 1.5 s | 1,281 to 1,302 ms | 17 to 30 ms |
+| The same with `source=file` | 1,268 to 1,317 ms | 1,285 to 1,321 ms |
 
-Both exports had every audio packet and video frame.
+In three runs of each build, all exports had every audio packet and video frame.
 
 | Rejected, not built | Why |
 | --- | --- |

@@ -16,5 +16,7 @@ alone. Its run ends 1 s after the media starts, so its total is a case of [U11](
 **Cost.** 8,000 pages that arrive in 1 s at two idle servers are connected after 9 s instead of 3 s, and their admission starts 3 to 4 s
 later.
 
-**Open. What was tried.** Agents on TCP are not paced, nor is the first handshake of Firefox, which offers `h2`. Pacing every client without `h2`
-[closed health checks](n-rescue2-paced-health-checks.md), which is worse. `TestHandshakesOfABurstOfAgentsOnTCPKeepTheCap` is marked as expected to fail.
+**Agents and Firefox.** Pacing every client without `h2` [closed health checks](n-rescue2-paced-health-checks.md). An ALPN name for agents failed too:
+net/http removes ALPN from a WebSocket's handshake. An attendee's agent now offers a set of key exchanges by which the server knows it. All handshakes of Firefox
+are paced, and one that offers `h2` is answered after its timeout. `TestHandshakesOfABurstOfAgentsOnTCPKeepTheCap` and `TestHandshakeOfAnAttendeesAgentIsPaced` cover that.
+[Paying for what earns](../decisions/paying-for-what-earns.md) has since replaced the 40% with a queue.

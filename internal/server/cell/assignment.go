@@ -138,7 +138,8 @@ func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 	attendee.applicant.Previous, attendee.lastPrimaryPing, attendee.prefersBackup = ping.Assignment, assigner.now, ping.PrefersBackup && attendee.member != nil
 	isSettling := ping.Assignment.IsValid() && assigner.now.Sub(assigner.firstTime) < settlingDuration
 	// A move before its neighbors have returned would separate it from them.
-	isRecovering := ping.Assignment.IsValid() && ping.Assignment.Primary == assigner.getID() && assigner.tracker.IsRecovering()
+	isRecovering := ping.Assignment.IsValid() && ping.Assignment.Primary == assigner.getID() && assigner.tracker.IsRecovering() &&
+		(ping.Assignment.GroupCount > 1 || assigner.tracker.GetAbsentCount() > 0)
 	if assigner.table == nil || isRecovering || isSettling && int(ping.Assignment.GroupCount) > len(assigner.table.Groups) {
 		return
 	}

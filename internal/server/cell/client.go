@@ -97,6 +97,9 @@ func (handler sessionHandler) HandleEstablished(now clock.Instant, established *
 	}
 	if previous := handler.clients.byKey[established.GetRemoteKey()]; previous != nil {
 		attendee.rescueState = previous.rescueState // A new session does not renew the fair share.
+		if previous.member != nil && previous.firstIP == attendee.firstIP {
+			handler.tracker.ExpectRejoin(now, previous.member)
+		}
 		handler.removeClient(previous, previous.link.Session.GetEndpoint() != established.GetEndpoint())
 	}
 	if sessions := handler.clients.bySubject[attendee.subject]; len(sessions) == maxSubjectSessionCount {

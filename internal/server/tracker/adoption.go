@@ -95,20 +95,30 @@ func (adoptions *adoptions) awaitSupplier(own *node, supplierID wire.PeerID) {
 	adoptions.expiries = append(adoptions.expiries, adoption{supplier: supplierID, node: own, expiry: adoptions.topology.now.Add(adoptionTimeout)})
 }
 
-// keepReturnedChildren precedes the removal of member. After an outage it is probably about to join again, and if it has
-// left instead, its children report that.
-func (adoptions *adoptions) keepReturnedChildren(member *Member) {
-	if len(adoptions.returnTimes) == 0 {
-		return
-	}
+// keepChildren lets the selected children of member, which is about to be removed, wait for its next join. If it has
+// left instead, they report that.
+func (adoptions *adoptions) keepChildren(member *Member, isSelected func(child *Member) bool) {
 	for index := range member.nodes {
 		for _, child := range slices.Clone(member.nodes[index].children) {
-			if adoptions.returnTimes[child.member.id] != 0 && child.announced == member.id {
+			if child.announced == member.id && isSelected(child.member) {
 				adoptions.topology.detachNode(child)
 				adoptions.awaitSupplier(child, member.id)
 			}
 		}
 	}
+}
+
+// keepReturnedChildren precedes each removal. The membership may be from before the outage that they have returned from.
+func (adoptions *adoptions) keepReturnedChildren(member *Member) {
+	if len(adoptions.returnTimes) > 0 {
+		adoptions.keepChildren(member, func(child *Member) bool { return adoptions.returnTimes[child.id] != 0 })
+	}
+}
+
+// ExpectRejoin precedes the removal of a member that has opened a new session.
+func (tracker *Tracker) ExpectRejoin(now clock.Instant, member *Member) {
+	tracker.topology.now = now
+	tracker.adoptions.keepChildren(member, func(*Member) bool { return true })
 }
 
 func (adoptions *adoptions) adoptLink(own *node, supplier *Member) {

@@ -10,6 +10,7 @@ import (
 
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator"
 )
 
 // logCounter counts the log records from startTime on by their message.
@@ -118,4 +119,19 @@ events:
 		t.Errorf("%d links were opened, expected at most %d", count, outagePageCount)
 	}
 	checkAtLeast(t, "main_on_time from 3 s after the pause", getMean(result, 11, 12, getMainShare), 0.99)
+}
+
+// The seed gives up its session after 5 s, and the members of its LAN keep theirs.
+func TestLinksOutlastTheNewSessionOfASeed(t *testing.T) {
+	t.Parallel()
+	source := parsePageScenario(t, `duration: 9s
+events:
+  - {at: 1s, action: pause_server, server: {region: east, index: 0}, for: 5500ms}
+  - {at: 1s, action: pause_server, server: {region: east, index: 1}, for: 5500ms}
+  - {at: 1s, action: pause_server, server: {region: east, index: 2}, for: 5500ms}`)
+	source.Regions[0].AttendeeCount, source.AccessClasses = 8, loadScenario(t, "testdata/pages.yaml", 1, simulator.Overrides{}).AccessClasses[:1]
+	source.AccessClasses[0].Share = 1
+	if _, counts := simulateAndCountLogs(t, source); counts["supplier dialed"] > 0 {
+		t.Errorf("%d links were opened, expected none", counts["supplier dialed"])
+	}
 }

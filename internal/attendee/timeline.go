@@ -44,6 +44,9 @@ func (attendee *Attendee) addClockSample(status wire.Status) {
 	}
 	connection.sampleCount++
 	attendee.applyClock(status.Layout)
+	if previousID != status.ClockID && attendee.outage.isActive() {
+		attendee.skipEarlierManifests()
+	}
 	roundTrip := attendee.now.Sub(status.PingTime)
 	attendee.mesh.NoteServerQueue(min(roundTrip, connection.lastRoundTrip) - connection.clock.GetMinRoundTrip())
 	connection.lastRoundTrip = roundTrip
@@ -55,6 +58,12 @@ func (attendee *Attendee) applyClock(layout stripe.Layout) {
 	region := clock.Region{ID: connection.clockID, Offset: offset}
 	attendee.playout.SetClock(region, connection.clock.GetErrorBound(attendee.now))
 	attendee.mesh.SetClock(region, layout, attendee.playout.GetDelay())
+}
+
+// skipEarlierManifests gives up the backfill that a new timeline starts with. A whole region would request it from the floor.
+func (attendee *Attendee) skipEarlierManifests() {
+	offset, _ := attendee.connection.clock.GetOffset(attendee.now)
+	attendee.store.Coverage.DropBefore(attendee.now.Add(offset))
 }
 
 // handleTimeline takes a signed step from a server or a neighbor. A server's Status overrides it, so a neighbor that
@@ -72,6 +81,7 @@ func (attendee *Attendee) handleTimeline(from *mesh.Supplier, timeline wire.Time
 		connection.clock.ShiftOffset(timeline.Step, timeline.ErrorBound)
 		attendee.mesh.ForgetRegionTimes()
 		attendee.applyClock(timeline.Layout)
+		attendee.skipEarlierManifests()
 		attendee.noteServerRestart(timeline.Signer)
 	}
 	timeline.Signature = bytes.Clone(timeline.Signature)

@@ -34,15 +34,25 @@ type levels struct {
 
 	// promotionIndex is the index of the member that was last considered for a promotion.
 	promotionIndex int
+	// isMainWithheld keeps the members outside sites below stripe.FullLevel during a stepDown.
+	isMainWithheld bool
 }
 
 func newLevels(topology *topology, budget *serverBudget, growth *growth, capacity *uploadCapacity, siteLoss *siteLoss, server *serverPlan, placement *placement) *levels {
 	return &levels{topology: topology, budget: budget, growth: growth, capacity: capacity, siteLoss: siteLoss, server: server, placement: placement}
 }
 
-// getLevelCeiling returns the highest level that member may take while others of its reachability wait
-// for a lower one.
+// getLevelCeiling returns the highest level that member may be given now.
 func (levels *levels) getLevelCeiling(member *Member) stripe.Level {
+	if levels.isMainWithheld && !member.HasSiteNeighbor() {
+		return min(levels.getFairLevel(member), stripe.ThumbnailLevel)
+	}
+	return levels.getFairLevel(member)
+}
+
+// getFairLevel returns the highest level that member may take while others of its reachability wait
+// for a lower one.
+func (levels *levels) getFairLevel(member *Member) stripe.Level {
 	if levels.growth.hasBacklog() && !levels.isEarningFirst(member) {
 		if levels.capacity.uploadLevel == stripe.FullLevel || member.HasSiteNeighbor() {
 			return stripe.PictureLevel // It needs few seeds here, and earns three times as much as audio alone.

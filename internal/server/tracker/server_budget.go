@@ -26,7 +26,8 @@ type serverBudget struct {
 
 	// allowance is the egress in bytes per second that the budget is expected to give.
 	allowance float64
-	limits    Limits
+	// limits starts each tick as ownerLimits. A stepDown then replaces some of them, and allowance.
+	limits, ownerLimits Limits
 	// wasMeetingLimited is true once Limits.FeedRate has been finite, so the meeting is too large to rely on the floor.
 	wasMeetingLimited bool
 	// peakFloorRate is the highest recent Limits.FloorRate.
@@ -36,7 +37,8 @@ type serverBudget struct {
 }
 
 func newServerBudget(topology *topology) *serverBudget {
-	return &serverBudget{topology: topology, limits: Limits{Efficiency: 1, AdmissionRate: math.Inf(1), FeedRate: math.Inf(1)}, reserveScale: 1}
+	limits := Limits{Efficiency: 1, AdmissionRate: math.Inf(1), FeedRate: math.Inf(1)}
+	return &serverBudget{topology: topology, limits: limits, ownerLimits: limits, reserveScale: 1}
 }
 
 // isBeforeStart reports whether nothing is published.
@@ -119,7 +121,8 @@ type Limits struct {
 }
 
 func (budget *serverBudget) setLimits(limits Limits) {
-	budget.limits, budget.wasMeetingLimited = limits, budget.wasMeetingLimited || !math.IsInf(limits.FeedRate, 1)
+	budget.limits, budget.ownerLimits = limits, limits
+	budget.wasMeetingLimited = budget.wasMeetingLimited || !math.IsInf(limits.FeedRate, 1)
 }
 
 // getAdmissionAllowance returns the allowance for added load.
@@ -129,7 +132,7 @@ func (budget *serverBudget) getAdmissionAllowance() float64 {
 
 // setAllowance starts a tick with allowance, in bytes per second.
 func (budget *serverBudget) setAllowance(allowance float64) {
-	budget.allowance = allowance
+	budget.allowance, budget.limits = allowance, budget.ownerLimits
 	budget.peakFloorRate = max(budget.peakFloorRate*peakFloorDecay, budget.limits.FloorRate)
 	budget.updateReserveScale()
 }

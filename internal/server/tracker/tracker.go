@@ -43,6 +43,7 @@ type Tracker struct {
 	server       *serverPlan
 	placement    *placement
 	levels       *levels
+	stepDown     *stepDown
 	measurements *measurements
 	admission    *admission
 	adoptions    *adoptions
@@ -70,6 +71,7 @@ func New(config settings.Settings, random *rand.Rand, outbox Outbox) *Tracker {
 	tracker.server = newServerPlan(tracker.topology, tracker.budget, tracker.growth, tracker.capacity, tracker.siteLoss)
 	tracker.placement = newPlacement(tracker.topology, tracker.budget, tracker.growth, tracker.capacity, tracker.siteLoss, tracker.server)
 	tracker.levels = newLevels(tracker.topology, tracker.budget, tracker.growth, tracker.capacity, tracker.siteLoss, tracker.server, tracker.placement)
+	tracker.stepDown = newStepDown(tracker.topology, tracker.budget, tracker.capacity, tracker.server, tracker.levels)
 	tracker.measurements = newMeasurements(tracker.topology, tracker.budget, tracker.growth, tracker.announcer)
 	tracker.admission = newAdmission(tracker.topology, tracker.growth, tracker.capacity, tracker.placement, tracker.levels, tracker.measurements)
 	tracker.adoptions = newAdoptions(tracker.topology, tracker.capacity)
@@ -83,11 +85,14 @@ func New(config settings.Settings, random *rand.Rand, outbox Outbox) *Tracker {
 func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	tracker.topology.now = now
 	tracker.budget.setAllowance(allowance)
+	tracker.stepDown.handleTick()
 	tracker.topology.updateExcerptSavings()
 	tracker.growth.countBacklog()
 	tracker.measurements.updateMeanUplink()
 	tracker.capacity.updateScarcity()
-	tracker.capacity.updateUtilization()
+	if !tracker.levels.isMainWithheld { // The withheld level would count as a lack of upload.
+		tracker.capacity.updateUtilization()
+	}
 	tracker.adoptions.expireAdoptions()
 	tracker.siteLoss.expireLossDebts()
 	if tracker.IsRecovering() && tracker.budget.limits.IsAwaitingCredit {
@@ -145,6 +150,7 @@ func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
 func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
 	tracker.topology.now = now
 	if isCurrent = tracker.faults.handleFault(now, member, fault); isCurrent {
+		tracker.stepDown.noteFault()
 		tracker.placePendingNodes()
 	}
 	return isCurrent

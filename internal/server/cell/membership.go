@@ -187,10 +187,8 @@ func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
 	if members.planner.isDeferringRequests() && fault.Reason != wire.CorruptFault && (!isAudio || members.gate.isShort()) {
 		return // The member repeats it.
 	}
-	isSupplierRunning := fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault ||
-		fault.Reason == wire.SilentFault && members.tracker.IsReporting(fault.Supplier)
-	if members.now.Sub(lastDrop) < seedDropMemory && isSupplierRunning {
-		return // Another supplier would starve too.
+	if members.now.Sub(lastDrop) < seedDropMemory && (fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault) {
+		return // Another supplier would starve too. One that starves says so, and is not reported as silent.
 	}
 	supplier := members.tracker.FindMember(fault.Supplier)
 	if fault.Reason == wire.UnreachableFault && supplier != nil && (supplier.Owner.(*client).wasDirectiveLate(members.now) || attendee.wasDirectiveLate(members.now)) {
@@ -199,7 +197,7 @@ func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
 	if fault.Reason == wire.UnreachableFault && attendee.presence.isPage && members.now.Sub(members.gate.lastControlDrop) < lateDirectiveMemory {
 		fault.Reason = wire.ShedFault // The budget may have dropped a signal.
 	}
-	if fault.Reason == wire.SilentFault && isSupplierRunning && supplier.IsSiteCongested(members.now) && supplier.Owner.(*client).wasDirectiveLate(members.now) {
+	if fault.Reason == wire.SilentFault && members.tracker.IsReporting(fault.Supplier) && supplier.IsSiteCongested(members.now) && supplier.Owner.(*client).wasDirectiveLate(members.now) {
 		fault.Reason = wire.ShedFault // It may lack the ticket too. Its suspension would send directives to all its children.
 	}
 	if fault.Reason == wire.UnreachableFault && attendee.presence.isPage && supplier == nil {

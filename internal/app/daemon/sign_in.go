@@ -21,6 +21,7 @@ func (process *Server) mountSignInRoutes() error {
 	handler, err := signin.New(signin.Config{
 		SignIn: loaded.SignIn, Deployment: loaded.Deployment, ServerURL: loaded.Deployment.GetServer(loaded.ID).URL, HTTPClient: client, Logger: process.Logger,
 		Secrets: process.mode.credentials.signInSecrets, GetControl: process.getMeetingControl,
+		ReachesMajority: cacheResult(func() bool { return len(process.console.ListAlternativeServerURLs()) == 0 }),
 	})
 	if err != nil {
 		return err

@@ -45,9 +45,11 @@ type Config struct {
 	ServerURL string
 	// GetControl returns nil while the server starts.
 	GetControl func() *control.Snapshot
-	// HTTPClient reaches the provider.
+	// ReachesMajority is false while the schedule can be outdated, because the server reaches at most half of the servers.
+	ReachesMajority func() bool
 	// Secrets, if it is nil, is loaded from the files that SignIn names.
-	Secrets    *Secrets
+	Secrets *Secrets
+	// HTTPClient reaches the provider.
 	HTTPClient *http.Client
 	Logger     *slog.Logger
 }

@@ -28,15 +28,24 @@ func (handler *Handler) assignMeeting(claims *auth.Claims, name string) error {
 		return strings.EqualFold(meeting.Name, name) && !meeting.IsDeleted
 	})
 	if index < 0 {
-		return httpapi.NewProblem(http.StatusNotFound, "there is no meeting named %q; check the link in your invitation", name)
+		return handler.createScheduleProblem(http.StatusNotFound, "there is no meeting named %q; check the link in your invitation", name)
 	}
 	meeting := snapshot.Schedule.Meetings[index]
 	if claims.Role != auth.Operator && meeting.StartTime.After(claims.Expiry) {
-		return httpapi.NewProblem(http.StatusConflict, "meeting %q starts at %s, and a sign-in lasts only until %s; open this link again nearer the start",
+		return handler.createScheduleProblem(http.StatusConflict,
+			"meeting %q starts at %s, and a sign-in lasts only until %s; open this link again nearer the start",
 			meeting.Name, httpapi.FormatTime(meeting.StartTime), httpapi.FormatTime(claims.Expiry))
 	}
 	claims.Meeting = meeting.Name
 	return nil
+}
+
+// createScheduleProblem returns a refusal with status, or a temporary failure if the schedule that it rests on can be outdated.
+func (handler *Handler) createScheduleProblem(status int, format string, arguments ...any) *httpapi.Problem {
+	if !handler.config.ReachesMajority() {
+		return httpapi.NewProblem(http.StatusServiceUnavailable, "this server reaches too few others to look up the meeting; open your sign-in link again later")
+	}
+	return httpapi.NewProblem(status, format, arguments...)
 }
 
 // selectAttendeeMeeting returns the current meeting or, if that has ended, the next one that is scheduled to start before expiry.

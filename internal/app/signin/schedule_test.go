@@ -15,9 +15,9 @@ import (
 )
 
 // signInWithQuery returns the link's meeting or the refusal while all-hands is in phase, and "next" is scheduled to start after startDelay.
-func signInWithQuery(t *testing.T, phase control.Phase, query string, startDelay time.Duration) string {
+func (setup *fixture) signInWithQuery(t *testing.T, phase control.Phase, query string, startDelay time.Duration) string {
 	t.Helper()
-	setup, now := newFixture(t), time.Now()
+	now := time.Now()
 	setup.snapshot.Store(&control.Snapshot{Meeting: "all-hands", Phase: phase, Schedule: control.Schedule{Meetings: []control.MeetingState{
 		{Name: "deleted", StartTime: now.Add(time.Minute), IsDeleted: true},
 		{Name: "ended", StartTime: now.Add(time.Minute), EndTime: now},
@@ -58,8 +58,18 @@ func TestSignInSelectsTheMeeting(t *testing.T) {
 		{control.Waiting, "meeting=nxet", time.Hour, "404"},
 		{control.Waiting, "meeting=deleted", time.Hour, "404"},
 	} {
-		if actual := signInWithQuery(t, test.phase, test.query, test.startDelay); !strings.HasPrefix(actual, test.expected) {
+		if actual := newFixture(t).signInWithQuery(t, test.phase, test.query, test.startDelay); !strings.HasPrefix(actual, test.expected) {
 			t.Errorf("%+v: the result is %q, expected %q", test, actual, test.expected)
+		}
+	}
+}
+
+func TestIsolatedServerRefusesNoMeetingPermanently(t *testing.T) {
+	setup := newFixture(t)
+	setup.isIsolated.Store(true)
+	for name, expected := range map[string]string{"unknown": "503", "later": "503", "next": "next", "all-hands": "all-hands"} {
+		if actual := setup.signInWithQuery(t, control.Waiting, "meeting="+name, 7*time.Hour); !strings.HasPrefix(actual, expected) {
+			t.Errorf("the result for meeting %q is %q, expected %q", name, actual, expected)
 		}
 	}
 }

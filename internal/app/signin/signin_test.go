@@ -70,6 +70,7 @@ type fixture struct {
 	// limitedPath holds the path at which the provider answers 429.
 	limitedPath *atomic.Value
 	snapshot    *atomic.Pointer[control.Snapshot]
+	isIsolated  *atomic.Bool
 }
 
 func newFixture(t testing.TB, changes ...func(*config.SignIn)) *fixture {
@@ -113,14 +114,15 @@ func newFixture(t testing.TB, changes ...func(*config.SignIn)) *fixture {
 	for _, change := range changes {
 		change(&loaded.SignIn)
 	}
-	snapshot := &atomic.Pointer[control.Snapshot]{}
+	snapshot, isIsolated := &atomic.Pointer[control.Snapshot]{}, &atomic.Bool{}
 	handler, err := signin.New(signin.Config{
 		SignIn: loaded.SignIn, Deployment: loaded.Deployment, ServerURL: server.URL, GetControl: snapshot.Load, HTTPClient: &http.Client{}, Logger: slog.New(slog.DiscardHandler),
+		ReachesMajority: func() bool { return !isIsolated.Load() },
 	})
 	testutil.CheckNoError(t, err)
 	mux.Handle(signin.StartPath, handler)
 	mux.Handle(signin.CallbackPath, handler)
-	return &fixture{provider: provider, server: server, deployment: loaded.Deployment, limitedPath: limitedPath, snapshot: snapshot}
+	return &fixture{provider: provider, server: server, deployment: loaded.Deployment, limitedPath: limitedPath, snapshot: snapshot, isIsolated: isIsolated}
 }
 
 func (setup *fixture) newBrowser() *http.Client {

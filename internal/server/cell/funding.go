@@ -118,7 +118,12 @@ func (planner *loadPlanner) getSeedReserve() float64 {
 	if !planner.funding.isAwaitingCredit() {
 		return 0
 	}
-	return seedReserveSeconds * min(planner.tracker.GetSeedLoad(), planner.budget.GetFloorRate())
+	seconds := seedReserveSeconds
+	creditRate := stoppedShare * planner.config.Settings.Egress.Cap * planner.getExpectedDelivery(planner.tracker.GetCost)
+	if planner.tracker.IsRecovering() && creditRate > egress.WindowDuration.Seconds()*planner.budget.GetFairFloorRate() {
+		seconds = creditDelay.Seconds() // Those that have returned can earn the credit, so further handshakes wait for it.
+	}
+	return seconds * min(planner.tracker.GetSeedLoad(), planner.budget.GetFloorRate())
 }
 
 // isDeferringRequests reports whether the cell lacks credit and could not pay for a repair. A request then only costs

@@ -93,16 +93,7 @@ func (planner *loadPlanner) updateFunding() {
 	expectedRate += float64(planner.tracker.GetAbsentCount()) * planner.getLevelCost(stripe.FullLevel)
 	canEarn := planner.isEarningPlan(expectedRate)
 	hasStopped := isResuming || planner.budget.IsOnFloor() && planner.deliveredRate < stoppedShare*expectedRate
-	var deficit time.Duration
-	if planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval {
-		deficit = time.Duration(max(planner.tracker.GetSeedLoad()/planner.budget.GetFairFloorRate()-1, 0) * float64(tickInterval))
-	}
-	if !hasStopped || !planner.gate.isShort() {
-		planner.lastHealthy = planner.now
-	}
-	if planner.now.Sub(max(planner.lastHealthy, planner.resumeTime)) >= maxShortage {
-		deficit = maxSeedDeficit
-	}
+	deficit := planner.measureDeficit(hasStopped)
 	if planner.funding.state == unfunded && !hasStopped && planner.now.Sub(planner.funding.lastShortfall) < 2*tickInterval {
 		planner.efficiency = 1
 		planner.tracker.ForgetOutage()
@@ -110,6 +101,21 @@ func (planner *loadPlanner) updateFunding() {
 	planner.funding.updateState(planner.now, hasStopped && (canEarn || deficit >= maxSeedDeficit || planner.funding.state == unfunded), deficit)
 	if planner.funding.state == unfunded && hasStopped && canEarn {
 		planner.efficiency, planner.peakDeliveredRate = min(planner.efficiency, planner.deliveredRate/expectedRate), planner.deliveredRate
+	}
+}
+
+// measureDeficit returns the time of the floor that the seeds have lacked in this tick, or maxSeedDeficit after maxShortage.
+func (planner *loadPlanner) measureDeficit(hasStopped bool) time.Duration {
+	if !hasStopped || !planner.gate.isShort() {
+		planner.lastHealthy = planner.now
+	}
+	switch {
+	case planner.now.Sub(max(planner.lastHealthy, planner.resumeTime)) >= maxShortage:
+		return maxSeedDeficit
+	case planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval:
+		return time.Duration(max(planner.tracker.GetSeedLoad()/planner.budget.GetFairFloorRate()-1, 0) * float64(tickInterval))
+	default:
+		return 0
 	}
 }
 

@@ -30,7 +30,7 @@ func (command *recordingBackupCommand) Run(ctx context.Context) error {
 		}
 		command.DataDirectory = loaded.DataDirectory
 	}
-	verdict, err := daemon.BackUpDataDirectory(ctx, command.DataDirectory, command.Out)
+	verdict, err := daemon.BackUpDataDirectory(ctx, command.DataDirectory, command.Out, printSealedMeeting)
 	if err != nil {
 		return err
 	}
@@ -50,7 +50,7 @@ func (command *recordingRestoreCommand) Run(ctx context.Context) error {
 		return err
 	}
 	loaded.DataDirectory = cmp.Or(command.DataDirectory, loaded.DataDirectory)
-	verdict, err := daemon.RestoreDataDirectory(ctx, loaded, command.From)
+	verdict, err := daemon.RestoreDataDirectory(ctx, loaded, command.From, printSealedMeeting)
 	if err != nil {
 		return err
 	}
@@ -62,4 +62,8 @@ func reportCopy(verdict archive.Verdict, result string) error {
 	printProblems(verdict)
 	fmt.Fprintln(os.Stderr, result)
 	return checkStatus(verdict.Status, "the copy")
+}
+
+func printSealedMeeting(name string) {
+	fmt.Fprintf(os.Stderr, "Meeting %s is whole and sealed.\n", name)
 }

@@ -87,7 +87,7 @@ func TestOldDirectoryDoesNotHideAnAddedRegion(t *testing.T) {
 		sources = append(sources, archive.DirectorySource{Files: files.GetFS()})
 	}
 	_, report := run.readArchive(sources)
-	if report.Status == archive.Complete || !slices.ContainsFunc(report.Problems, func(text string) bool { return strings.HasPrefix(text, "region added") }) {
+	if report.Status != archive.Unverified || !slices.ContainsFunc(report.Problems, func(text string) bool { return strings.HasPrefix(text, "region added") }) {
 		t.Errorf("report is %+v, expected an incomplete one that names the region added", report)
 	}
 }

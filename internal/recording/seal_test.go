@@ -147,7 +147,7 @@ func TestInterruptedBackupIsNoSource(t *testing.T) {
 func TestSealOfSeveralNoticesCountsOnlyWithAllItsChunks(t *testing.T) {
 	run := startMeeting(t, 63, 2, 0, 100)
 	run.RunFor(time.Second)
-	var seal segment.Seal
+	seal := segment.Seal{Origins: []segment.Origin{{Epoch: 1, Region: 2}}}
 	for index := range uint32(math.MaxUint8) { // This is the most regions of a deployment.
 		seal.Signers = append(seal.Signers, segment.SignerID(index))
 		seal.Chunks.AddCounter(media.StreamID{Speaker: 1, Epoch: 1}, 2*index)

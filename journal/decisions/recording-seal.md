@@ -27,9 +27,11 @@ None of the rejected options was built.
 - At first the seal had every chunk before the end that speakers had reported. Those reports include the first chunk of each stream and
   all of an earlier start's spool, so a restore that lost only off-air media gave exit status 1 on 3 of 116 campaign seeds. The chunks' own marks now decide.
 - A lost note of a server that was cut off also gave exit status 1 (seed 4100531). Under a seal it is a warning: what only that note could date is withheld anyway.
+- The seal did not say whose chunks it listed, so the backup of a region that had lost them exited with 0. A tester (a model) found that. It now has each epoch's region.
 
 ## Limits
 
 - A backup cannot know of a resend after it. A speaker who was on air at the last contact used to give exit status 1, and now gives a warning.
 - If a region loses two disks other than by `recording restore`, and no other region or connected speaker knew of the chunks, it seals the remainder.
   That includes the last second before the loss, and every loss from before this release.
+- A backup knows only its own disk. If that missed a whole meeting, the command exits with 0 and does not list the meeting.

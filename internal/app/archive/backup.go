@@ -28,13 +28,16 @@ type CopyOptions struct {
 	IsRestore bool
 	// WriteFile durably creates the copy of the file at path.
 	WriteFile func(path string, data []byte) error
+	// ReportMeeting gets the name of each meeting whose copy is whole and sealed. It may be nil.
+	ReportMeeting func(name string)
 }
 
 // copiedMeeting is what a copy holds of one meeting.
 type copiedMeeting struct {
-	ledger          segment.Ledger
-	control         ListedControl
-	chunks, deleted ranges.Set
+	ledger    segment.Ledger
+	control   ListedControl
+	chunks    ranges.Set
+	tombstone segment.Tombstone
 }
 
 type directoryCopy struct {
@@ -129,9 +132,7 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	case name.Type == segment.LedgerFile:
 		job.getMeeting(name.Meeting).ledger, err = segment.ParseLedger(data)
 	case name.Type == segment.TombstoneFile:
-		var tombstone segment.Tombstone
-		tombstone, err = segment.ParseTombstone(data)
-		job.getMeeting(name.Meeting).deleted = tombstone.Chunks
+		job.getMeeting(name.Meeting).tombstone, err = segment.ParseTombstone(data)
 	case control.IsFileName(path):
 		_, _ = fmt.Sscanf(path, "control-%x", &name.Meeting) // IsFileName admits only valid numbers.
 		job.getMeeting(name.Meeting).control.File = data
@@ -147,16 +148,27 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	file, _ := control.ParseFile(meeting.control.File) // readFile has reported damage.
 	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, fmt.Sprintf("%016x", uint64(id)))
 	expected, isSealed := ledger.Held, ledger.Seal.HasRegion(job.region)
-	if isSealed {
-		expected = expected.GetUnion(ledger.Missing.GetIntersection(ledger.Seal.Chunks))
+	if isSealed || ledger.Seal.Generation == segment.EndedGeneration {
+		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region))
 	}
-	if count := expected.GetDifference(meeting.chunks).GetDifference(meeting.deleted).GetCounterCount(); count > 0 {
-		job.verdict.AddProblem(Incomplete, "meeting %s lacks %d acknowledged chunks; another server of region %s can have them", name, count, job.region)
-	}
-	if !isSealed && hasMedia(meeting.chunks.GetDifference(meeting.deleted)) {
+	missingCount := expected.GetDifference(meeting.chunks).GetDifference(meeting.tombstone.Chunks).GetCounterCount()
+	undeleted := meeting.chunks.GetUnion(expected).GetUnion(ledger.Seal.Chunks).GetDifference(meeting.tombstone.Chunks)
+	hasRun := file.StartsLive || hasMedia(undeleted) ||
+		slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
+	switch {
+	case meeting.tombstone.Scope == segment.WholeMeeting, meeting.tombstone.Scope == segment.ListedChunks && len(undeleted) == 0:
+		return
+	case missingCount > 0:
+		job.verdict.AddProblem(Incomplete, "meeting %s lacks %d acknowledged chunks; another server of region %s can have them", name, missingCount, job.region)
+	case !isSealed && hasRun:
 		job.verdict.AddProblem(Unverified, "region %s had not sealed meeting %s at the time of the backup, and can have saved more since", job.region, name)
-	} else if !isSealed && job.IsRestore && meeting.canHaveContinued(job.region) {
-		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, so its exports stay unverified; hold the event as a new meeting", name)
+	case !isSealed:
+		job.verdict.AddProblem(Complete, "the copy has no recording of meeting %s; if that has been held, use another server of region %s", name, job.region)
+	case job.ReportMeeting != nil:
+		job.ReportMeeting(name)
+	}
+	if job.IsRestore && meeting.canHaveContinued(job.region) && !meeting.control.hasEnded() {
+		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, and stays unverified if it goes on; hold the event as a new meeting", name)
 	}
 }
 

@@ -17,7 +17,7 @@ type Status string
 const (
 	// Complete means that every region has sealed the meeting, and nothing is missing.
 	Complete Status = "complete"
-	// Unverified means that nothing is known to be missing, and some region has not sealed the meeting.
+	// Unverified means that nothing is known to be missing, and the sources do not prove that.
 	Unverified Status = "unverified"
 	// Incomplete means that something is missing or withheld.
 	Incomplete Status = "incomplete"

@@ -12,23 +12,24 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 // recoveryDirectoryName is in the root of an empty ext4 file system.
 const recoveryDirectoryName = "lost+found"
 
 // BackUpDataDirectory copies dataDirectory, whose server may be running, to the new or empty outputDirectory. Both paths are absolute.
-func BackUpDataDirectory(ctx context.Context, dataDirectory, outputDirectory string) (archive.Verdict, error) {
+func BackUpDataDirectory(ctx context.Context, dataDirectory, outputDirectory string, reportMeeting func(name string)) (archive.Verdict, error) {
 	identity, err := archive.ReadIdentity(os.DirFS(dataDirectory))
 	if err != nil {
 		return archive.Verdict{}, fmt.Errorf("%s has no valid identity, expected a server's data directory: %w", dataDirectory, err)
 	}
 	archive.WaitForSeals(ctx, os.DirFS(dataDirectory), identity.GetRegionName())
-	return copyDataDirectory(ctx, dataDirectory, outputDirectory, false)
+	return copyDataDirectory(ctx, dataDirectory, outputDirectory, false, reportMeeting)
 }
 
 // RestoreDataDirectory copies backupDirectory to the new or empty data directory of a stopped server. Both paths are absolute.
-func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, backupDirectory string) (archive.Verdict, error) {
+func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, backupDirectory string, reportMeeting func(name string)) (archive.Verdict, error) {
 	identity, err := archive.ReadIdentity(os.DirFS(backupDirectory))
 	if err != nil {
 		return archive.Verdict{}, fmt.Errorf("%s has no valid identity, expected a backup that has finished: %w", backupDirectory, err)
@@ -37,10 +38,14 @@ func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, back
 		return archive.Verdict{}, fmt.Errorf("%s is a backup of server %s in region %s, expected one of region %s",
 			backupDirectory, identity.GetServerName(), identity.GetRegionName(), expected)
 	}
-	return copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, true)
+	verdict, err := copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, true, reportMeeting)
+	if identity.GetDeploymentID() != segment.ComputeDeploymentID(&loaded.Deployment.Deployment) {
+		verdict.AddProblem(archive.Complete, "the backup has other keys than the deployment, so the server can refuse it; %s", adoptionHint)
+	}
+	return verdict, err
 }
 
-func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory string, isRestore bool) (archive.Verdict, error) {
+func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory string, isRestore bool, reportMeeting func(name string)) (archive.Verdict, error) {
 	if relativePath, err := filepath.Rel(sourceDirectory, targetDirectory); err == nil && filepath.IsLocal(relativePath) {
 		return archive.Verdict{}, fmt.Errorf("%s is in %s, expected a directory outside it", targetDirectory, sourceDirectory)
 	}
@@ -58,6 +63,7 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 	}
 	verdict, err := archive.CopyDirectory(ctx, archive.CopyOptions{
 		Source: os.DirFS(sourceDirectory), ExcludedDirectories: []string{rehearsalDirectoryName, recoveryDirectoryName}, IsRestore: isRestore,
+		ReportMeeting: reportMeeting,
 		WriteFile: func(path string, data []byte) error {
 			path = filepath.Join(targetDirectory, filepath.FromSlash(path))
 			if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {

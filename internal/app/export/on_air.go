@@ -65,8 +65,12 @@ func (selection *Selection) readControlLog(ctx context.Context, recording *archi
 	if !log.StartsLive && !hasKind(control.GoLive) && !hasKind(control.EndMeeting) { // Servers also seal a meeting that they have set aside.
 		selection.AddProblem(archive.Unverified, "the meeting has not gone live in any source, and can have done so later")
 	}
+	status := archive.Incomplete
+	if selection.Status == archive.Complete { // Every sealed chunk is present, and withheld media is reported by itself.
+		status = archive.Unverified
+	}
 	for _, region := range log.GetMissingRegions() {
-		selection.addProblem("region %s can have commands that were not read; expected the control log of all its servers but one, "+
+		selection.AddProblem(status, "region %s can have commands that were not read; expected the control log of all its servers but one, "+
 			"and of at least one", regions[region].Name)
 	}
 	return log

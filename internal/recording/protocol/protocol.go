@@ -9,6 +9,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -27,7 +28,7 @@ const AcknowledgmentLifetime = 2 * time.Second
 const maxSetBytes = recording.MaxMessageBytes - 20
 
 // maxSignerCount exceeds the most regions of a deployment, and leaves room for a range in a SealNotice.
-const maxSignerCount = 280
+const maxSignerCount = 270
 
 const (
 	pollType = iota + 1
@@ -143,7 +144,12 @@ type SealNotice struct {
 func SplitSeal(meeting segment.MeetingID, seal segment.Seal) (notices []SealNotice) {
 	seal.Signers = seal.Signers[:min(len(seal.Signers), maxSignerCount)]
 	notice := SealNotice{Meeting: meeting, Digest: seal.ComputeDigest(), Seal: seal}
-	for _, notice.Seal.Chunks = range splitSet(seal.Chunks, maxSetBytes-binary.Size(seal.Signers)) {
+	maxPartBytes := (maxSetBytes - binary.Size(seal.Signers)) / 2 // A stream's ranges take at least the bytes of its origin.
+	for _, notice.Seal.Chunks = range splitSet(seal.Chunks, maxPartBytes) {
+		origins := slices.DeleteFunc(slices.Clone(seal.Origins), func(origin segment.Origin) bool {
+			return !slices.ContainsFunc(notice.Seal.Chunks, func(part ranges.Range) bool { return part.Stream.Epoch == origin.Epoch })
+		})
+		notice.Seal.Origins = origins[:min(len(origins), maxPartBytes/binary.Size(segment.Origin{}))]
 		notices = append(notices, notice)
 	}
 	return notices

@@ -1,12 +1,14 @@
 package segment
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math"
 	"slices"
 
 	"example.com/meshrelay/internal/base/binenc"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
@@ -29,6 +31,23 @@ type Seal struct {
 	Signers []SignerID `json:"regions"`
 	// Chunks has the on-air media of all regions, and can have off-air media. It grows during the meeting, and with each later resend.
 	Chunks ranges.Set `json:"chunks"`
+	// Origins tells which regions have recorded each epoch of Chunks.
+	Origins []Origin `json:"-"`
+}
+
+// Origin states that Region has recorded chunks of Epoch.
+type Origin struct {
+	Epoch  media.Epoch
+	Region SignerID
+}
+
+// GetRegionChunks returns the chunks that only the region with name has recorded.
+func (seal Seal) GetRegionChunks(name string) ranges.Set {
+	region := GetSignerID(name)
+	return slices.DeleteFunc(slices.Clone(seal.Chunks), func(part ranges.Range) bool {
+		isOtherOrigin := func(origin Origin) bool { return origin.Epoch == part.Stream.Epoch && origin.Region != region }
+		return !slices.Contains(seal.Origins, Origin{part.Stream.Epoch, region}) || slices.ContainsFunc(seal.Origins, isOtherOrigin)
+	})
 }
 
 // IsEmpty reports whether seal states nothing.
@@ -44,6 +63,11 @@ func (seal *Seal) MergeSeal(other Seal) (hasChanged bool) {
 	if added := other.Chunks.GetDifference(seal.Chunks); len(added) > 0 {
 		seal.Chunks.AddSet(added)
 		hasChanged = true
+	}
+	for _, origin := range other.Origins {
+		if !slices.Contains(seal.Origins, origin) {
+			seal.Origins, hasChanged = append(seal.Origins, origin), true
+		}
 	}
 	if other.Generation > seal.Generation {
 		seal.Generation, seal.Signers, hasChanged = other.Generation, nil, true
@@ -65,15 +89,22 @@ func AppendSeal(buffer []byte, seal Seal) []byte {
 	for _, signer := range seal.Signers {
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(signer))
 	}
-	return appendWholeSet(buffer, seal.Chunks)
+	buffer = appendWholeSet(buffer, seal.Chunks)
+	for _, origin := range seal.Origins {
+		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(origin.Epoch)), uint32(origin.Region))
+	}
+	return buffer
 }
 
-// ReadSeal reads a field that AppendSeal wrote.
+// ReadSeal reads the rest of reader, which AppendSeal wrote.
 func ReadSeal(reader *binenc.Reader) (seal Seal, err error) {
 	seal.Generation = reader.ReadUint32()
 	for count := reader.ReadUvarint(); count > 0 && reader.GetError() == nil; count-- {
 		seal.Signers = append(seal.Signers, SignerID(reader.ReadUint32()))
 	}
 	seal.Chunks, err = ranges.ReadSet(reader)
-	return seal, err
+	for reader.GetRemainingBytes() > 0 && reader.GetError() == nil {
+		seal.Origins = append(seal.Origins, Origin{Epoch: media.Epoch(reader.ReadUint64()), Region: SignerID(reader.ReadUint32())})
+	}
+	return seal, cmp.Or(err, reader.GetError())
 }

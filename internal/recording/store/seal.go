@@ -75,6 +75,10 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 		isNote := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
 		own.Chunks = own.Chunks.GetUnion(log.ledger.extent.excludeChunksAfterEnd(slices.DeleteFunc(known, isNote)))
 	}
+	region := segment.GetSignerID(store.config.Deployment.Regions[store.config.ID.Region].Name)
+	for _, part := range own.Chunks {
+		own.Origins = append(own.Origins, segment.Origin{Epoch: part.Stream.Epoch, Region: region})
+	}
 	log.mergeSeal(own)
 }
 

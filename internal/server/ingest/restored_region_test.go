@@ -102,3 +102,28 @@ func TestEmptyDisksDoNotSealWhatTheyCopyFromAnUnsealedRestore(t *testing.T) {
 	cluster.command(0, endMeeting, 3*time.Second)
 	cluster.exportBackups(cluster.takeBackups()[1:]).checkStatus(archive.Unverified, "region region-0 was restored")
 }
+
+func TestBackupOfARegionThatLostSealedChunksIsIncomplete(t *testing.T) {
+	cluster, _ := startShow(t, 2)
+	backups := cluster.takeBackups()
+	cluster.RunFor(3 * time.Second)
+	cluster.command(1, endMeeting, 3*time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.restoreFirstRegion(cluster.copyBackups(backups, true))
+	for index, expected := range map[int]archive.Status{0: archive.Incomplete, 3: archive.Complete} {
+		verdict, err := archive.CopyDirectory(t.Context(), archive.CopyOptions{
+			Source: cluster.takeBackups()[index].GetFS(), WriteFile: func(string, []byte) error { return nil },
+		})
+		if err != nil || verdict.Status != expected {
+			t.Errorf("the backup of server %d is %+v with the error %v, expected the status %s", index, verdict, err, expected)
+		}
+	}
+}
+
+func TestOneSealedDirectoryOfThreeIsUnverified(t *testing.T) {
+	cluster, liveTime := startShow(t, 1)
+	endTime := cluster.command(0, endMeeting, 3*time.Second)
+	result := cluster.exportBackups(cluster.takeBackups()[:1])
+	result.checkStatus(archive.Unverified, "commands that were not read")
+	result.checkWhole(liveTime+time.Second, endTime-maxErrorBound)
+}

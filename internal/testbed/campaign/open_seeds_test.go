@@ -1,6 +1,10 @@
 package campaign_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
+)
 
 // In this trial a server answers a request for audio while its outgoing packets are dropped.
 func TestRepeatedRequestAfterBlockedOutputIsNoPriorityViolation(t *testing.T) {
@@ -15,4 +19,9 @@ func TestMobileAttendeeKeepsThePictureAfterTheLastFault(t *testing.T) {
 func TestExportStatusIsTrueAfterRestores(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 4000002, 4000049, 4000059)
+}
+
+func TestProgrammeKeepsAKeyFrameBeforeASwitchToACongestedSpeaker(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-campaign8")
+	checkSeedsPass(t, 4200284)
 }

@@ -63,7 +63,7 @@ func TestExportExitsWithZeroOnlyIfItsSourcesCoverTheWholeMeeting(t *testing.T) {
 		arguments := slices.Concat([]string{"recording", "export", "--no-mp4", "--meeting=q1", "--out", t.TempDir()}, sources)
 		startProcess(t, nil, arguments...).expectExit(t, expectedCode, fragment)
 	}
-	checkExport(unverifiedExitCode, "region far has not sealed", append(takeBackups(0, "lab-1"), takeBackups(unverifiedExitCode, "far-1")...)...)
+	checkExport(unverifiedExitCode, "region far has not sealed", takeBackups(unverifiedExitCode, names...)...)
 
 	servers = meeting.startNamedServers(t, reconciled, names...)
 	_, token, _ := strings.Cut(issueLink(t, meeting.directory, "producer", "producer"), "#token=")

@@ -52,5 +52,10 @@ to follow. Twelve pauses of 40 to 95 ms in 19 s reproduced it:
 The first form of the last row skipped constantly on a simulated device with a buffer of 100 ms, so its bound now includes the measured buffer.
 It has no visible cost: side by side at a load of about 100 on 32 cores, four pages reported 97.9% to 100% of their audio with it, and four 99.0% to 99.2% without.
 
+Firefox once stayed silent for 90 s at a load of about 100. On starved cores its worker ran seconds behind, so the mixer dropped everything. Canvases now get two
+frames a second after late audio: side by side on such cores, 20 of 21 pages had sound within 15 s, against 16 of 21. With a slow drawing injected, that signal
+alone still lost 9% to 99% of the audio, since the throttle expired and the backlog returned, so a slow drawing starts it too.
+The loss was then 0 to 55% at a load of up to 170, against all audio without a throttle. A worker for audio alone would remove the conflict.
+
 The agent's playout delay stays 15 ms longer than a page's, so its sound is that much later. Failures of decoders and of the output were injected
 by script; no faulty hardware was tried.

@@ -98,6 +98,8 @@ export class FramePlayback {
     // The channels of bits 0 and 1 both show the active speaker.
     if (frame.kind !== "audio") return this.#tiles[Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
     if (frame.data.length === 0) return;
+    // The playout hands over no audio this late, so the worker is behind.
+    if (this.#lastFrameTime > this.#clock.getRenderTime(frame.captureTime)) for (const tile of this.#tiles) tile.throttleDrawing();
     const speaker = this.#speakers.get(frame.speakerId) ?? new SpeakerAudio(frame.speakerId, this.#clock, (block) => this.#mixerInput.sendBlock(block));
     this.#speakers.set(frame.speakerId, speaker);
     speaker.addFrame(frame, this.#mixerInput.addFrame());

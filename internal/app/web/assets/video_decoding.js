@@ -6,6 +6,11 @@ import { RecoveringVideoDecoder } from "./recovering_decoder.js";
 
 // A frame that arrives this long after its time is part of a stall's backlog, of which only the last frame is shown.
 const maxLatenessMs = 320;
+// For throttleDurationMs after a call of throttleDrawing, a canvas gets one frame per throttledIntervalMs.
+const throttleDurationMs = 2000;
+const throttledIntervalMs = 500;
+// A longer drawing exceeds the interval between two frames.
+const maxDrawDurationMs = 40;
 
 /** @typedef {WritableStream<VideoFrame> | OffscreenCanvas} VideoTarget A track generator's input, or a canvas. */
 
@@ -36,6 +41,11 @@ export class TileVideo {
   #lateFrames = new WeakSet();
   #shownTimestamp = 0;
   #hasRenderError = false;
+  #isCanvas;
+  #showTime = -Infinity;
+  #throttleEndTime = -Infinity;
+  /** @type {{decoded: VideoFrame, timer: number} | undefined} The due frame that the throttle holds. */
+  #waiting;
 
   /**
    * @param {VideoTarget} target
@@ -43,7 +53,13 @@ export class TileVideo {
    */
   constructor(target, clock) {
     this.#renderFrame = createRenderer(target);
+    this.#isCanvas = !(target instanceof WritableStream);
     this.#clock = clock;
+  }
+
+  /** Leaves the worker's time to audio. Only drawing on a canvas takes much of it. */
+  throttleDrawing() {
+    if (this.#isCanvas) this.#throttleEndTime = getPageTime() + throttleDurationMs;
   }
 
   /** Whether an error keeps the last frame from being shown. */
@@ -79,18 +95,41 @@ export class TileVideo {
    */
   #scheduleFrame(decoded, frame) {
     if (this.#lateFrames.has(frame) && this.#decoder.hasPendingFrames) return decoded.close();
-    const showFrame = async () => {
-      if (decoded.timestamp < this.#shownTimestamp) return decoded.close();
-      this.#shownTimestamp = decoded.timestamp;
-      try {
-        await this.#renderFrame(decoded);
-        this.#hasRenderError = false;
-        this.picture = { speakerID: frame.speakerId, isThumbnail: frame.kind === "thumbnail", time: getPageTime() };
-      } catch {
-        this.#hasRenderError = true;
-        decoded.close();
-      }
-    };
-    setTimeout(showFrame, this.#clock.getSubmitTime(frame.captureTime) - getPageTime());
+    setTimeout(() => this.#offerFrame(decoded, frame), this.#clock.getSubmitTime(frame.captureTime) - getPageTime());
+  }
+
+  /**
+   * Makes decoded the next frame to show, in place of an earlier one that still waits.
+   * @param {VideoFrame} decoded
+   * @param {import("./frame_playback.js").Frame} frame
+   */
+  #offerFrame(decoded, frame) {
+    if (decoded.timestamp < this.#shownTimestamp) return decoded.close();
+    this.#shownTimestamp = decoded.timestamp;
+    clearTimeout(this.#waiting?.timer);
+    this.#waiting?.decoded.close();
+    const now = getPageTime();
+    const waitMs = Math.min(this.#showTime + throttledIntervalMs, this.#throttleEndTime) - now;
+    if (waitMs > 0) this.#waiting = { decoded, timer: setTimeout(() => this.#showFrame(decoded, frame), waitMs) };
+    else this.#showFrame(decoded, frame);
+  }
+
+  /**
+   * @param {VideoFrame} decoded
+   * @param {import("./frame_playback.js").Frame} frame
+   */
+  async #showFrame(decoded, frame) {
+    this.#waiting = undefined;
+    const startTime = getPageTime();
+    try {
+      await this.#renderFrame(decoded);
+      this.#hasRenderError = false;
+      this.#showTime = getPageTime();
+      if (this.#showTime - startTime > maxDrawDurationMs) this.throttleDrawing();
+      this.picture = { speakerID: frame.speakerId, isThumbnail: frame.kind === "thumbnail", time: this.#showTime };
+    } catch {
+      this.#hasRenderError = true;
+      decoded.close();
+    }
   }
 }

@@ -126,6 +126,7 @@ func TestBlockedMediaPortIsNamedOrNotNeeded(t *testing.T) {
 	peer.waitForSound()
 	peer.closePage()
 	direct.waitForText("#slate", fmt.Sprintf("The media connection to port %d failed", port))
+	direct.checkTrue(`!document.querySelector("#source").textContent.includes("Playing")`)
 }
 
 func TestPageGoesOnWithoutItsAgentAndNamesAVersionMismatch(t *testing.T) {

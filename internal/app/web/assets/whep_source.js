@@ -179,7 +179,9 @@ export class ServerSource extends EndpointSource {
   }
 
   get description() {
-    return this.#regionName && `Playing from a server in ${this.#regionName}. ${this.#versionMismatch || this.reason}`;
+    const reason = this.#versionMismatch || this.reason;
+    if (this.interruption && !this.player.isConnected) return reason;
+    return this.#regionName && `Playing from a server in ${this.#regionName}. ${reason}`;
   }
 
   /** @param {AbortSignal} signal */

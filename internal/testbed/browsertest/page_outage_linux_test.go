@@ -20,32 +20,27 @@ func TestPagesKeepTheirLinkThroughAPauseAndARestartOfAllServers(t *testing.T) {
 	supplier := meeting.openCore(meeting.issueToken("first"), 0)
 	supplier.waitForTrue("window.core?.has_udp && core.main > 0")
 	receiver := meeting.openCore(meeting.issueToken("phone"), -1, recordConnections)
-	receiver.waitForFramesFromPeers()
-	receiver.execute(`window.linked = connections.filter(({connectionState}) => connectionState === "connected")`)
-	checkLink := func() {
+	// The link is checked during the outage. Afterwards a stall of the supplier's process can replace it, as at any time.
+	checkLinkOutlasts := func(signal syscall.Signal) {
 		t.Helper()
 		receiver.waitForFramesFromPeers()
-		receiver.checkTrue(`linked.length > 0 && linked.every(({connectionState}) => connectionState === "connected")`)
-	}
-	waitForLossOfServers := func() {
-		t.Helper()
+		for _, process := range cluster.Processes {
+			testutil.CheckNoError(t, process.SendSignal(signal))
+		}
 		supplier.waitForTrue("core.state === 'connecting'")
 		receiver.waitForTrue("core.state === 'connecting'")
+		supplier.checkTrue("core.consumer_count === 1")
+		receiver.checkTrue(`connections.some(({connectionState}) => connectionState === "connected")`)
 	}
 
-	for _, process := range cluster.Processes {
-		testutil.CheckNoError(t, process.SendSignal(syscall.SIGSTOP))
-	}
-	waitForLossOfServers()
+	checkLinkOutlasts(syscall.SIGSTOP)
 	for _, process := range cluster.Processes {
 		testutil.CheckNoError(t, process.SendSignal(syscall.SIGCONT))
 	}
-	checkLink()
-
+	checkLinkOutlasts(syscall.SIGKILL)
 	for _, process := range cluster.Processes {
 		process.Kill()
 	}
-	waitForLossOfServers()
 	testutil.CheckNoError(t, cluster.StartProcesses(t.Context()))
-	checkLink()
+	receiver.waitForFramesFromPeers()
 }

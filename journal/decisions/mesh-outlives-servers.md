@@ -29,10 +29,15 @@ Later changes, each alone:
 | No failover after a silence that the backup shared | Pause of 1.5 s, 100 pages | 200 failovers | 0 |
 | A member on TCP gets no directives for 4 s of a move, instead of 1.5 s | Failback of 230 pages | 874 new links | 215 |
 
-At full size (81f9873, seed 101, 45 s of warmup) there was no violation. Audio was at 95% from 11 s, 99.4% from 17 s and 99.9% only at 23 s. Main video was at 99% from
-20 s, with 97% at 23 s. So the target of 99.9% audio from 16 s was missed. The missing 5% match the class without UDP, which waits for credit. Video started at 12 s
-and stopped again, probably because handshakes had taken the seeds' room. The two changes for that, no backfill and a reserve of 3.5 s once enough members are back, were
-not run at full size.
+With 7,000 pages and a shortened warmup, neither run had a violation. Both miss the target of 99.9% audio from 16 s.
+
+| Version | Seed, warmup | Audio | Main video |
+| --- | --- | --- | --- |
+| 81f9873 | 101, 45 s | 95% from 11 s, 99.4% at 17 s, 99.9% at 23 s | 48% at 12 s, 9% at 13 s, 99% from 20 s, but 97% at 23 s |
+| With no backfill, a seed reserve of 3.5 s once enough members are back, and other changes of the budget | 105, 38 s | 95% from 11 s, 99.4% at 16 s, 100% from 17 s | 93% at 13 s, 1% at 15 s, 99.9% from 19 s |
+
+The missing 5% of audio match the class without UDP, which waits for credit. Video starts and stops again, probably because the floor ends before the credit
+counts; that was not traced. The reserve's own gain was not measured, and none shows with 2,100 pages.
 
 ## Rejected
 

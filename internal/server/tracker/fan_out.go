@@ -62,3 +62,15 @@ func (placement *placement) isReplaceableSeed(own *node) bool {
 	fanOut := max(placement.capacity.getFanOut(own.member, own.tree, own.getAvailableRate()), int(own.quota))
 	return placement.getSpareFanOut(own) >= max(minFanOutGain*fanOut, int(own.weight))
 }
+
+// findLowestDelay returns the member with the least access delay among a sample of those with minSpare bytes per second, of which
+// the pool's first is one. With a small fan-out, the delay of a hop decides how many members one seed reaches within the lag target.
+func (pool *relayPool) findLowestDelay(minSpare int) *Member {
+	best := (*pool)[0]
+	for _, member := range (*pool)[:min(len(*pool), sampleCount)] {
+		if member.spare >= minSpare && member.accessDelay < best.accessDelay {
+			best = member
+		}
+	}
+	return best
+}

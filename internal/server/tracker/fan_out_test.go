@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"testing"
+	"time"
 
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -40,5 +41,17 @@ func TestSmallSeedIsReplacedOnceAFastUplinkIsSpare(t *testing.T) {
 		if placement.improveNode(seed); (seed.quota == 0) != (uplinkRate == fastUplinkRate) {
 			t.Errorf("the seed's quota is %d beside a spare uplink of %d bytes/s, expected 0 only beside the fast one", seed.quota, uplinkRate)
 		}
+	}
+}
+
+func TestSlowUplinkWithTheLowestDelayRelaysFirst(t *testing.T) {
+	placement := newTestPlacement(10e6)
+	for index, delay := range []time.Duration{30, 25, 10, 20} {
+		member := addTestMember(placement.topology, wire.Cone, slowUplinkRate-100*index)
+		member.accessDelay = delay * time.Millisecond
+		placement.capacity.updateCapacity(member)
+	}
+	if picked := placement.pickSpareMember(&placement.topology.members[0].nodes[stripe.Fallback]); picked.accessDelay != 10*time.Millisecond {
+		t.Errorf("the relay has an access delay of %v, expected 10ms", picked.accessDelay)
 	}
 }

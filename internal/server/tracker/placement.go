@@ -249,6 +249,9 @@ func (placement *placement) pickSpareMember(own *node) *Member {
 	if quota := best.nodes[own.tree.index].quota; quota == 0 && best.spare < 2*own.tree.cost {
 		return nil
 	}
+	if own.tree.class <= stripe.PictureLevel && best.spare < EarningWeight*own.tree.cost {
+		return best.pool.findLowestDelay(best.spare - best.spare%own.tree.cost)
+	}
 	return best
 }
 

@@ -17,8 +17,8 @@ const (
 	lossDecay = 0.95
 	// incomeGapDuration is the time from a loss until the members report the video from the next key frame.
 	incomeGapDuration = 4 * time.Second
-	// maxStepDownDuration is the time after which the remaining supply counts as permanent.
-	maxStepDownDuration = 15 * time.Second
+	// After maxStepDownDuration main video returns if the remaining uplinks can carry it to all, and after maxShortageDuration in any case.
+	maxStepDownDuration, maxShortageDuration = 15 * time.Second, time.Minute
 )
 
 // stepDownPhase is a stage of the recovery from a loss of supply.
@@ -119,11 +119,12 @@ func (step *stepDown) planForFloor() {
 // handleTick follows serverBudget.setAllowance.
 func (step *stepDown) handleTick() {
 	step.lostRate *= lossDecay
+	needed := step.capacity.getNeededUtilization(stripe.FullLevel)
 	switch elapsed := step.topology.now.Sub(step.start); {
 	case step.phase == normalPhase:
 	case step.phase == floorPhase && (elapsed < incomeGapDuration || step.budget.limits.IsOnFloor && elapsed < maxStepDownDuration):
 		step.planForFloor()
-	case elapsed < maxStepDownDuration && step.capacity.getNeededUtilization(stripe.FullLevel) > scarceUtilization:
+	case elapsed < maxStepDownDuration && needed > scarceUtilization, elapsed < maxShortageDuration && supplyHeadroom*needed > maxUtilization:
 		step.phase = thumbnailPhase
 	default:
 		step.phase, step.levels.isMainWithheld = normalPhase, false

@@ -200,7 +200,12 @@ func (governor *qualityGovernor) raiseLevel(now clock.Instant, level stripe.Leve
 	governor.isEarlyRise = now < governor.retryTime
 	governor.maxLevel, governor.fittingLevel, governor.isLossy = level, max(governor.fittingLevel, level), false
 	governor.retryTime, governor.riseTime, governor.badSeconds, governor.lateSeconds = now.Add(stepInterval), now, 0, 0
-	governor.mesh.LimitDownlink(governor.fittingLevel, 0)
+	// A level that fits the known capacity stays paced, since its key frames would overflow the link.
+	limit := governor.mesh.GetDownlink().GetCapacity()
+	if level == stripe.FullLevel || 100*governor.mesh.GetLevelCost(level) > tightPercent*limit {
+		limit = 0
+	}
+	governor.mesh.LimitDownlink(governor.fittingLevel, limit)
 	if level == stripe.FullLevel {
 		governor.mesh.GetDownlink().ForgetCapacity() // Below that, the traffic of the new level can show a wider link.
 	}

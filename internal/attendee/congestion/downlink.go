@@ -75,6 +75,8 @@ type busySum struct {
 type Downlink struct {
 	// DelayAllowance is the least delay at which a growing queue is an overload; see Processor.GetDelayAllowance.
 	DelayAllowance time.Duration
+	// UnobservedRate bounds the traffic that is not passed to AddPacket. The capacity excludes it, and a burst may use its share.
+	UnobservedRate int
 
 	// paths have had packets since windowStart.
 	paths                    []*Path
@@ -205,7 +207,7 @@ func (current *run) isOverload(delay, allowance time.Duration) bool {
 func (downlink *Downlink) checkBurst(now clock.Instant, delay time.Duration, wireBytes int) {
 	// The packet enters the modeled link when it would have arrived without delay, so jitter makes no burst.
 	backlog := downlink.widerLink.GetBacklog(now)
-	downlink.widerLink.AddBytes(now.Add(-delay), wireBytes, downlink.capacity*widerPercent/100)
+	downlink.widerLink.AddBytes(now.Add(-delay), wireBytes, (downlink.capacity+downlink.UnobservedRate)*widerPercent/100)
 	if backlog < burstTolerance || now.Sub(downlink.lastBurst) < burstSpacing {
 		return
 	}
@@ -265,5 +267,5 @@ func (downlink *Downlink) HasUnconfirmedBurst(now clock.Instant) bool {
 
 // GetProbeBytes returns the length of a burst that shows whether the link has become wider.
 func (downlink *Downlink) GetProbeBytes() int {
-	return int(time.Duration(downlink.capacity) * probeDuration / time.Second)
+	return int(time.Duration(downlink.capacity+downlink.UnobservedRate) * probeDuration / time.Second)
 }

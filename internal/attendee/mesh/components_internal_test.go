@@ -6,7 +6,11 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 func TestConsumerSetSendsToRelaysFirst(t *testing.T) {
@@ -63,5 +67,45 @@ func TestRequestWindowClosesAfterOneTimeoutWithoutAnAnswer(t *testing.T) {
 		if open := window.getOpenStripes(now, timeout); open != step.expected {
 			t.Errorf("the open stripes are %b after request %d, expected %b", open, index, step.expected)
 		}
+	}
+}
+
+type streamSession struct{ peerlink.Session }
+
+func (streamSession) GetEndpoint() node.Endpoint { return node.Endpoint{IsStream: true} }
+
+func TestNoVideoIsRequestedOnTCPWhileAudioIsLate(t *testing.T) {
+	shared := &sharedState{store: &store.Store{}}
+	suppliers := supplierSet{sharedState: shared, table: &stripeTable{sharedState: shared, tracked: stripe.Manifests}, server: NewServerSupplier(0, streamSession{}, 0)}
+	for manifestAge, expected := range map[time.Duration]stripe.Mask{20 * time.Millisecond: ^stripe.Mask(0), 300 * time.Millisecond: stripe.Manifests} {
+		shared.regionNow = clock.Instant(manifestAge)
+		if open := suppliers.getOpenStripes(); open != expected {
+			t.Errorf("the open stripes are %b with a manifest of age %v, expected %b", open, manifestAge, expected)
+		}
+	}
+}
+
+func TestResentLossExplainsNoMissingChunk(t *testing.T) {
+	supplier, entry := Supplier{lastLoss: 2, unresentCount: 1}, &store.Entry{AnnounceTime: 1}
+	for _, cause := range []wire.Cause{wire.StandingCause, wire.ResendCause} {
+		supplier.countResend(cause)
+		if mayHaveLost := supplier.mayHaveLost(entry); mayHaveLost != (cause == wire.StandingCause) {
+			t.Errorf("mayHaveLost is %t after one loss and a chunk of cause %d, expected %t", mayHaveLost, cause, !mayHaveLost)
+		}
+	}
+}
+
+func TestBatchQueuesEachConsumersManifestsTogether(t *testing.T) {
+	first, second := &Consumer{granted: stripe.Manifests}, &Consumer{granted: stripe.Manifests}
+	consumers := consumerSet{sharedState: &sharedState{}, upload: &uploader{}, connected: []*Consumer{first, second}, batch: manifestBatch{isEnabled: true}}
+	for serial := range uint32(batchManifestCount + 1) {
+		consumers.forwardManifest((&store.Record{Serial: serial}).GetItem())
+	}
+	var order []*Consumer
+	for _, queued := range consumers.upload.queues[manifestQueue].items {
+		order = append(order, queued.consumer)
+	}
+	if expected := []*Consumer{first, first, first, second, second, second}; !slices.Equal(order, expected) {
+		t.Errorf("the queue holds manifests for %v, expected %v", order, expected)
 	}
 }

@@ -38,6 +38,7 @@ type consumerSet struct {
 	upload   *uploader
 
 	upstream upstreamStatus
+	batch    manifestBatch
 	// granted is the union of the consumers' stripes, and starving the stripes that are behind.
 	granted, starving stripe.Mask
 	heights           [stripe.MaxCount]uint8
@@ -272,6 +273,7 @@ func (consumers *consumerSet) superviseConsumers() {
 			if consumers.activeSince != 0 && consumers.upload.getBacklog(consumer) < maxRequestBacklog && consumers.now.Sub(consumer.lastMap) >= consumers.getSwarmMapInterval() || consumers.now.Sub(consumer.lastMap) >= mapLifetime {
 				consumers.upload.sendMap(consumer)
 			}
+		case len(consumers.batch.items) > 0 && consumer.granted&stripe.Manifests != 0:
 		case consumer.granted != 0 && consumers.now.Sub(consumer.link.LastSend) >= consumers.getKeepaliveInterval():
 			consumers.sendOffer(consumer)
 		}
@@ -281,6 +283,9 @@ func (consumers *consumerSet) superviseConsumers() {
 func (consumers *consumerSet) getKeepaliveInterval() time.Duration {
 	if consumers.activeSince == 0 {
 		return renewalInterval
+	}
+	if consumers.batch.isEnabled {
+		return 2 * peerlink.KeepaliveInterval
 	}
 	return peerlink.KeepaliveInterval
 }
@@ -301,7 +306,7 @@ func (consumers *consumerSet) announceStarvation(wasStarving stripe.Mask) {
 	}
 	inherited := consumers.upstream.getInheritedStarvation()
 	for _, consumer := range consumers.connected {
-		if consumer.inherited != inherited&consumer.granted || consumer.isLocal && consumer.granted&(wasStarving|consumers.starving) != 0 {
+		if consumer.inherited != inherited&consumer.granted || consumer.isLocal && !consumers.batch.isEnabled && consumer.granted&(wasStarving|consumers.starving) != 0 {
 			consumers.sendOffer(consumer)
 		}
 	}

@@ -169,6 +169,7 @@ func (mesh *Mesh) HandleTick() {
 	mesh.chunks.repairChunks()
 	mesh.upload.promoteDelayedChunks()
 	mesh.consumers.superviseConsumers()
+	mesh.consumers.superviseBatch()
 	mesh.runProber()
 	mesh.runSiteProber()
 	if mesh.now >= mesh.nextSecond {

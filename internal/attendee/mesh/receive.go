@@ -49,6 +49,7 @@ type earlyChunk struct {
 }
 
 func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Manifest) {
+	from.countResend(message.Cause)
 	parsed := &receiver.parsed
 	encoded := receiver.env.RetainBytes(message.Encoded)
 	if manifest.Parse(encoded, parsed) != nil || int(parsed.Signer) >= len(receiver.config.Servers) || parsed.IsExcerpt && !from.isServer {
@@ -96,7 +97,7 @@ func (receiver *mediaReceiver) acceptManifest(from *Supplier, parsed *manifest.M
 	}
 	receiver.checkEpochs(parsed, encoded)
 	receiver.countReceived(from, encoded)
-	receiver.consumers.forwardItem(record.GetItem(), stripe.Manifests)
+	receiver.consumers.forwardManifest(record.GetItem())
 	receiver.consumers.forecastManifest(peerlink.GetWireBytes(record.GetItem(), encoded))
 	receiver.verifyEarlyChunks()
 	if receiver.table.states[stripe.Base].planned == wire.SwarmSupplier {
@@ -125,6 +126,7 @@ func (receiver *mediaReceiver) noteAnnouncement(track *store.Track, counter uint
 }
 
 func (receiver *mediaReceiver) receiveChunk(from *Supplier, chunk wire.Chunk) {
+	from.countResend(chunk.Cause)
 	entry := receiver.store.FindEntry(chunk.Key)
 	if entry != nil {
 		receiver.verifyChunk(from, chunk, entry, false)
@@ -242,7 +244,10 @@ func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter 
 	receiver.downlink.lastDelay = supplier.path.GetLastDelay()
 	supplier.receivedBytes += wireBytes
 	if nack.Count > 0 {
-		supplier.lastLoss = receiver.regionNow
+		if receiver.regionNow.Sub(supplier.lastLoss) > receiver.playoutDelay {
+			supplier.unresentCount = 0
+		}
+		supplier.lastLoss, supplier.unresentCount = receiver.regionNow, supplier.unresentCount+int(nack.Count)
 	}
 	hasRescues := supplier.isServer && receiver.now < receiver.suppliers.mapsNeededUntil
 	if nack.Count > 0 && (supplier.demanded != 0 || hasRescues && receiver.hasSpareBudget) && receiver.downlink.canResend(supplier, int(nack.Count)) {

@@ -49,6 +49,8 @@ type missingChunk struct {
 	isDelayed, isRequested bool
 	// isOverdue is true once the chunk has been counted against a supplier on the LAN.
 	isOverdue bool
+	// isAbsentAtSupplier is true once a neighbor has answered that it lacks the chunk. A supplier forwards it unasked later.
+	isAbsentAtSupplier bool
 }
 
 // chunkRepairer requests missing chunks from neighbors and from the server.
@@ -143,7 +145,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 	}
 	if chunks.now < rescueTime && !missing.isDelayed {
 		holder := chunks.findHolder(key)
-		if holder == nil {
+		if holder == nil && !missing.isAbsentAtSupplier {
 			holder = chunks.findLossySupplier(entry)
 		}
 		if holder != nil && chunks.downlink.reserveRepair(defaultChunkBytes) {
@@ -177,7 +179,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 func (chunks *chunkRepairer) findLossySupplier(entry *store.Entry) *Supplier {
 	state := &chunks.table.states[(entry.Stripes & chunks.table.tracked).GetFirst()]
 	supplier := state.supplier
-	if supplier == nil || supplier.lastLoss < entry.AnnounceTime || state.newestAnnounce <= entry.AnnounceTime || chunks.now < supplier.busyUntil {
+	if supplier == nil || !supplier.mayHaveLost(entry) || state.newestAnnounce <= entry.AnnounceTime || chunks.now < supplier.busyUntil {
 		return nil
 	}
 	return supplier
@@ -204,7 +206,7 @@ func (chunks *chunkRepairer) handleRefusal(from *Supplier, refusal wire.Refusal)
 		from.busyUntil = retryTime
 		for index := range chunks.table.missing {
 			if missing := &chunks.table.missing[index]; missing.key == refusal.Key {
-				missing.nextAttempt = chunks.now
+				missing.nextAttempt, missing.isAbsentAtSupplier = chunks.now, refusal.Reason == wire.Unavailable
 			}
 		}
 		return
@@ -281,7 +283,7 @@ func (chunks *chunkRepairer) repairOnLAN(missing *missingChunk, entry *store.Ent
 			state.delayedCount++
 		}
 	}
-	if supplier.lastLoss < entry.AnnounceTime || chunks.now < supplier.busyUntil {
+	if missing.isAbsentAtSupplier || !supplier.mayHaveLost(entry) || chunks.now < supplier.busyUntil {
 		return chunks.now
 	}
 	peerlink.Send(chunks.sender, &supplier.Link, wire.ChunkRequest{Key: missing.key})

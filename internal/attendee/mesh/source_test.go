@@ -9,7 +9,7 @@ import (
 )
 
 func TestPauseOfAllServersIsNoFaultOfANeighbor(t *testing.T) {
-	const pauseDuration = 1400 * time.Millisecond
+	const pauseDuration = 4 * time.Second
 	meeting, attendees := servertest.StartMesh(t, 1)
 	for _, server := range meeting.Servers {
 		server.CellHost.PauseFor(pauseDuration)

@@ -217,6 +217,12 @@ func (table *stripeTable) areManifestsOverdue() bool {
 	return table.tracked.Contains(stripe.Base) && table.regionNow.Sub(table.store.Coverage.NewestEnd) > lag+stallTimeout+table.manifestInterval
 }
 
+// isAudioLate reports whether any manifest is starvingThreshold behind its usual lag.
+func (table *stripeTable) isAudioLate() bool {
+	lag := min(table.states[stripe.Base].lag, maxTrustedLag)
+	return table.tracked.Contains(stripe.Base) && table.regionNow.Sub(table.store.Coverage.GetContiguousEnd()) > lag+starvingThreshold+table.manifestInterval
+}
+
 // releaseStripe stops receiving a stripe that is no longer planned.
 func (table *stripeTable) releaseStripe(index int) {
 	state, class := &table.states[index], table.store.Layout.GetClass(index)

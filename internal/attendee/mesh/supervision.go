@@ -20,8 +20,8 @@ type stripeSupervisor struct {
 	manifests *manifestRepairer
 
 	backoff siteBackoff
-	// openStripes is the request window at the last supervision.
-	openStripes stripe.Mask
+	// leasable is the result of getLeasableStripes at the last supervision.
+	leasable stripe.Mask
 }
 
 func (supervisor *stripeSupervisor) getHopCount(stripes stripe.Mask) int {
@@ -48,6 +48,8 @@ func (supervisor *stripeSupervisor) superviseStripes() {
 		case state.isWaitingForSource:
 			state.isLeased, state.isFaulty, state.stallTime, state.sourceWaitTime = false, false, 0, supervisor.now
 			supervisor.counters.SourceWaits++
+		case supervisor.isCongestionShared(index):
+			state.isLeased, state.isFaulty, state.stallTime = false, false, 0
 		case isOwnQueue:
 		case !state.hasDelivered:
 			supervisor.superviseStart(index)
@@ -64,8 +66,8 @@ func (supervisor *stripeSupervisor) superviseStripes() {
 		needsDemands, hasFault = needsDemands || state.isLeased != wasLeased || state.previous != previous, hasFault || state.isFaulty
 	}
 	supervisor.consumers.announceStarvation(wasStarving)
-	openStripes := supervisor.suppliers.getOpenStripes()
-	needsDemands, supervisor.openStripes = needsDemands || openStripes&^supervisor.openStripes != 0, openStripes
+	leasable := supervisor.suppliers.getLeasableStripes()
+	needsDemands, supervisor.leasable = needsDemands || leasable&^supervisor.leasable != 0, leasable
 	if needsDemands {
 		supervisor.suppliers.sendDemands()
 	}
@@ -85,6 +87,14 @@ func (supervisor *stripeSupervisor) isSourceSilent() bool {
 // upstream, while the server is unavailable. Another supplier would have no more, and requests would take the seeds' budget.
 func (supervisor *stripeSupervisor) isSeedUnpaid(index int) bool {
 	return index > stripe.SecondBase && supervisor.table.states[index].supplier.inherited.Contains(index) && supervisor.suppliers.isServerUnavailable()
+}
+
+// isCongestionShared reports whether a page lacks audio on a narrow downlink, and still hears the supplier of the stripe at index.
+// A lease or the handshakes of a new link would only add to the load of that downlink.
+func (supervisor *stripeSupervisor) isCongestionShared(index int) bool {
+	supplier := supervisor.table.states[index].supplier
+	return supervisor.config.IsPage && supervisor.downlink.limit > 0 && supervisor.table.isAudioLate() &&
+		supplier != nil && supplier.granted.Contains(index) && supervisor.getSilence(supplier) < grantTimeout
 }
 
 // superviseStart watches a stripe whose planned supplier has not delivered yet.

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -57,6 +58,8 @@ type Supplier struct {
 	receivedBytes int
 	// lastLoss is the region time at which a packet from it was last found missing.
 	lastLoss clock.Instant
+	// unresentCount is the number of its recently lost packets that no resend has followed.
+	unresentCount int
 
 	// demanded is the last Demand sent. granted, starving and inherited come from the last Offer.
 	demanded, granted, starving, inherited stripe.Mask
@@ -167,8 +170,8 @@ func (suppliers *supplierSet) closeSupplier(supplier *Supplier) {
 // getDemandedStripes returns what this attendee needs from supplier.
 func (suppliers *supplierSet) getDemandedStripes(supplier *Supplier) stripe.Mask {
 	var stripes, leasable stripe.Mask
-	if supplier.isServer && !suppliers.isSparingServer() {
-		leasable = supplier.demanded | suppliers.getOpenStripes()
+	if supplier.isServer {
+		leasable = suppliers.getLeasableStripes()
 	}
 	for index := range suppliers.store.Layout.GetCount() {
 		state := &suppliers.table.states[index]
@@ -280,6 +283,17 @@ func (suppliers *supplierSet) handleOffer(supplier *Supplier, offer wire.Offer) 
 func (supplier *Supplier) addRequest(now clock.Instant, stripes stripe.Mask) {
 	supplier.NoteRequest(now)
 	supplier.window.addRequest(now, stripes)
+}
+
+func (supplier *Supplier) countResend(cause wire.Cause) {
+	if cause == wire.ResendCause && supplier.unresentCount > 0 {
+		supplier.unresentCount--
+	}
+}
+
+// mayHaveLost reports whether entry may have been in a lost packet whose Nack or resend was lost too.
+func (supplier *Supplier) mayHaveLost(entry *store.Entry) bool {
+	return supplier.lastLoss >= entry.AnnounceTime && supplier.unresentCount > 0 && supplier.starving&entry.Stripes == 0
 }
 
 func (supplier *Supplier) isStream() bool { return supplier.Link.Session.GetEndpoint().IsStream }

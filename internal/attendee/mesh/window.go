@@ -36,16 +36,27 @@ func (window *requestWindow) getOpenStripes(now clock.Instant, timeout time.Dura
 }
 
 // getOpenStripes returns the stripes that may be requested from the server now. TCP loses no request, and the server pays
-// for the acknowledgment of each. On UDP a request may be lost, and an ignored one costs no egress.
+// for the acknowledgment of each. No video is requested while audio is late: the downlink may be the cause, and the server
+// cannot stop the retransmissions of what it has written. On UDP a request may be lost, and an ignored one costs no egress.
 func (suppliers *supplierSet) getOpenStripes() stripe.Mask {
 	switch server := suppliers.server; {
 	case server == nil:
 		return 0
-	case server.window.firstRequest != 0 && server.isStream():
-		return server.window.getOpenStripes(suppliers.now, suppliers.serverRoundTrip+requestSlack)
-	default:
+	case !server.isStream():
 		return ^stripe.Mask(0)
+	case suppliers.table.isAudioLate():
+		return server.window.getOpenStripes(suppliers.now, suppliers.serverRoundTrip+requestSlack) & stripe.Manifests
+	default:
+		return server.window.getOpenStripes(suppliers.now, suppliers.serverRoundTrip+requestSlack)
 	}
+}
+
+// getLeasableStripes returns the stripes whose leases may start or continue.
+func (suppliers *supplierSet) getLeasableStripes() stripe.Mask {
+	if suppliers.isSparingServer() {
+		return 0
+	}
+	return suppliers.getOpenStripes() | suppliers.server.demanded
 }
 
 // isSparingServer reports whether the attendee requests no rescue and no lease. One second of a lease costs as much as

@@ -31,3 +31,5 @@ The backoff looked like the cause and was not. Among equal uplinks the tracker h
 Agents gain from the sampling too: `one-megabit`, seed 31, went from 15.3% egress and 99.84% picture to 11.8% and 99.99%.
 
 A third of the uplinks stay idle. Two stripes for the picture would use them, double the fan-out and halve a key frame's burst. That was not tried.
+
+Two new seeds, over the whole scenario: seed 23 meets the target with 99.999% and 97.7%, and **seed 22 does not, with 96.1% and 51%**.

@@ -19,6 +19,7 @@ A trace of each cell, twice a second, showed this chain.
 - **The fastest uplinks go to the lowest classes** (`fan_out.go`). A class reclaims an uplink that doubles its fan-out, and a small seed is replaced once a large relay is spare.
 - **A cell steps down together** (`step_down.go`) when faults have orphaned a quarter of what its members receive. That is known 1 s after the failure, while credit still pays for new links.
   Main video ends, and the server is planned for the floor until the income is back. Main video returns then if upload is ample, and otherwise after 15 s.
+  If the uplinks cannot carry it to all, it stays off for up to a minute. That raised the picture over 60 s of seed 21 from 83% to 85%.
 - **A silent supplier is replaced although seeds are unpaid.** One that only starves says so.
 
 ## Options
@@ -57,6 +58,9 @@ which is what the code plans, is about 1.5 floors here. No step down occurred in
 
 ## What remains
 
+Over the whole 60 s of seed 21, audio is 99.46%, the picture 85% and egress 17%, without a violation. The targets are 99.9% and 95%.
+
+- While main video returns to uplinks that barely carry it, the picture is 75% to 95% for about 20 s.
 - A congested page loses about 3 s of its own audio, and lowers its upload only after 2 s. With 14% of the audience that alone is 0.7% of a minute.
   Its acknowledgments probably wait behind its upload. The backlog of its data channels would show the congestion sooner.
 - Each failure costs the picture about 3 s: 1 s to detect it, and then the wait for a key frame. Two of them are 10% of a minute, and the target allows 5%.

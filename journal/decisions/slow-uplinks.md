@@ -33,3 +33,4 @@ Agents gain from the sampling too: `one-megabit`, seed 31, went from 15.3% egres
 A third of the uplinks stay idle. Two stripes for the picture would use them, double the fan-out and halve a key frame's burst. That was not tried.
 
 Two new seeds, over the whole scenario: seed 23 meets the target with 99.999% and 97.7%, and **seed 22 does not, with 96.1% and 51%**.
+There the picture was near 96% until a third of the members moved to a second cell and back within 25 s. Why they moved is not known.

@@ -98,7 +98,7 @@ func (planner *loadPlanner) updateFunding() {
 		planner.efficiency = 1
 		planner.tracker.ForgetOutage()
 	}
-	planner.funding.updateState(planner.now, hasStopped && (canEarn || deficit >= maxSeedDeficit || planner.funding.state == unfunded), deficit)
+	planner.funding.updateState(planner.now, hasStopped && (canEarn || deficit > 0 || planner.funding.state == unfunded), deficit)
 	if planner.funding.state == unfunded && hasStopped && canEarn {
 		planner.efficiency, planner.peakDeliveredRate = min(planner.efficiency, planner.deliveredRate/expectedRate), planner.deliveredRate
 	}

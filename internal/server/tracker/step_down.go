@@ -71,6 +71,9 @@ func (step *stepDown) noteFault() {
 	if step.lostRate <= max(maxLeasedShare*float64(totalRate), step.budget.allowance, toleratedRelayCount*maxUploadRate) {
 		return
 	}
+	if step.phase == normalPhase && float64(step.topology.getLevelCount(stripe.FullLevel)) < maxLeasedShare*float64(len(step.topology.members)) {
+		return // No upload would become free, so the floor could not pay for the seeds without a backoff.
+	}
 	step.phase, step.start, step.lostRate, step.fixedLoad = floorPhase, step.topology.now, 0, step.getFixedLoad()
 	step.withdrawMainVideo()
 	step.planForFloor()

@@ -7,7 +7,7 @@ kernel's receive time for UDP, with the same limits. TCP is dated as before. Sev
 The earlier method was up to 7 points of the floor higher in the same second. By the kernel's times no window exceeded 89%, also with servers stopped
 repeatedly for up to 0.6 s. `TestStallOfTheRecorderMovesNoEgress` fails with the earlier method.
 
-**The sender, open.** A cell debits a packet before the driver sends its batch of up to 256. If the thread stalls in between, those bytes leave in a window that has not paid
+**The sender, fixed.** A cell debits a packet before the driver sends its batch of up to 256. If the thread stalls in between, those bytes leave in a window that has not paid
 for them. In the model of three servers that spend all that they may, a full batch on each gives 97.2% of the floor. With full batches in two cells of each it is 100.7%.
 On default settings a server uses a second cell only above 7,500 attendees in a region of three. This has not been seen on real processes.
 
@@ -15,4 +15,6 @@ On default settings a server uses a second cell only above 7,500 attendees in a 
 After a pause of all servers of 1,200 simulated attendees, audio in the second to fifth second was 8%, 47%, 54% and 83% instead of 40%, 83%, 92% and 99%.
 A clock reading before the system call would narrow the interval but not close it, as in n-promises1.
 
-**Tests.** `TestCapHoldsIfOneCellOfEachServerStallsWithAFullSendBatch`. `TestCapHoldsIfTwoCellsOfEachServerStallWithFullSendBatches` is expected to fail.
+**Fix.** After a stall, a cell debits again only what it spent in its last grant of 5 ms, up to one batch. A pause of all servers of 800 pages has the same audio with and without that.
+
+**Tests.** `TestCapHoldsIfOneCellOfEachServerStallsWithAFullSendBatch`. `TestCapHoldsIfTwoCellsOfEachServerStallWithFullSendBatches`.

@@ -41,6 +41,9 @@ The last row was chosen, without the reserve, which touches every scenario and w
 chunk requests. Suppressing failovers, and falling to audio instead of the picture, gained nothing. The ban on video requests costs nothing in
 `home-day-browsers` with 600 pages: 99.79% of main video with and without it.
 
+As committed, seed 101 gives 96% and 99% in those two seconds and no `audio_stall`, but 64% of the audio of 22 s. With 600 agents and that seed, against
+1afd69d, audio is 98.4% instead of 98.6% in `downlink-outage`, and 82.3% instead of 84.8% in `uplink-outage`. That difference includes the changes to cells and trackers.
+
 Audio during the throttle needs a fan-out of about five before it begins, or links for video that stay open while it lasts, so that the budget is left for moving audio.
 
 ## Stale requests

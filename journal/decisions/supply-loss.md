@@ -64,3 +64,16 @@ Over the whole 60 s of seed 21, audio is 99.46%, the picture 85% and egress 17%,
 - A congested page loses about 3 s of its own audio, and lowers its upload only after 2 s. With 14% of the audience that alone is 0.7% of a minute.
   Its acknowledgments probably wait behind its upload. The backlog of its data channels would show the congestion sooner.
 - Each failure costs the picture about 3 s: 1 s to detect it, and then the wait for a key frame. Two of them are 10% of a minute, and the target allows 5%.
+
+## No step down where upload is ample
+
+The first rule ignored how much upload remained. On real processes, a third of 220 agents then lost their peers, and all 220 had no main video for the
+remaining 12 s. The floor could not pay for the audio of that third and for the seeds, so the cell stayed on it.
+
+| Simulated, seeds 1 to 3, from 4 to 14 s after the fault | Main | Picture |
+| --- | --- | --- |
+| 1afd69d | 55% to 60% | 99.6% or more |
+| The step down | 0% | 69% to 73% |
+| Without it | 54% to 59% | 99.3% or more |
+
+A cell now steps down only if half of its upload could not carry main video to all.

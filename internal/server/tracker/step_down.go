@@ -74,6 +74,9 @@ func (step *stepDown) noteFault() {
 	if step.phase == normalPhase && float64(step.topology.getLevelCount(stripe.FullLevel)) < maxLeasedShare*float64(len(step.topology.members)) {
 		return // No upload would become free, so the floor could not pay for the seeds without a backoff.
 	}
+	if step.phase == normalPhase && step.capacity.getNeededUtilization(stripe.FullLevel) < scarceUtilization/2 {
+		return // Half of the upload still carries main video to all, so idle uplinks take over sooner than the floor rebuilds the trees.
+	}
 	step.phase, step.start, step.lostRate, step.fixedLoad = floorPhase, step.topology.now, 0, step.getFixedLoad()
 	step.withdrawMainVideo()
 	step.planForFloor()

@@ -39,7 +39,7 @@ func TestCellStepsDownWhenMoreRelaysFailThanLeasesReplace(t *testing.T) {
 		hasMainVideo [3]bool
 	}{
 		{"few relays", 30e6, 8, [3]bool{true, true, true}},
-		{"many relays and ample upload", 30e6, 50, [3]bool{false, true, true}},
+		{"many relays and ample upload", 30e6, 50, [3]bool{true, true, true}},
 		{"many relays and scarce upload", 4.5e6, 120, [3]bool{false, false, true}},
 		{"too little upload for main video", 4.5e6, 220, [3]bool{false, false, false}},
 	} {

@@ -62,6 +62,19 @@ linters:
             - {pkg: example.com/meshrelay/internal/attendee, desc: shared packages import no role}
             - {pkg: example.com/meshrelay/internal/speaker, desc: shared packages import no role}
             - {pkg: example.com/meshrelay/internal/server, desc: shared packages import no role}
+        protocol:
+          files:
+            - "**/internal/protocol/**"
+            - "!$test"
+          deny:
+            - {pkg: example.com/meshrelay/internal/link, desc: connections are built on the protocol}
+        product:
+          files:
+            - "**/internal/app/**"
+            - "**/internal/driver/**"
+            - "!$test"
+          deny:
+            - {pkg: example.com/meshrelay/internal/testbed, desc: the product does not import the testbed}
         attendee:
           files:
             - "**/internal/attendee/**"

@@ -7,8 +7,8 @@ import (
 	"os"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo"
 	"example.com/meshrelay/internal/protocol/settings"
+	"example.com/meshrelay/internal/testbed/demo"
 )
 
 type demoCommand struct {

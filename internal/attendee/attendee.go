@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/attendee/mesh"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/datachannel"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
@@ -115,7 +116,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Attendee {
 	attendee := &Attendee{env: env, config: config, lastTick: now}
 	attendee.connection.cells = newCellSelector(&config.Deployment.Regions[config.Region])
 	handler := eventHandler{attendee}
-	attendee.table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: handler, HandleProbeReply: attendee.handleProbeReply})
+	attendee.table = session.NewTable(env, session.Config{Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: handler, HandleProbeReply: attendee.handleProbeReply})
 	if config.DataChannels != nil {
 		attendee.channels = datachannel.NewTable(datachannel.Config{Driver: config.DataChannels, Handler: channelHandler{attendee}})
 	}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/deployment"
@@ -145,7 +146,7 @@ func newFixture(t *testing.T, stage livechunk.StageState) *fixture {
 	for index, described := range servers.Regions[0].Servers {
 		server := &stubServer{address: described.IngestAddress, stage: stage, clockEpochs: map[media.Epoch]bool{}}
 		server.table = session.NewTable(getEnvironment(server.address), session.Config{
-			Keypair: session.DeriveKeypair(standin.Suite{}, keys.Servers[0][index].StaticKey), Handler: server, IsServer: true,
+			Keypair: suite.DeriveKeypair(standin.Suite{}, keys.Servers[0][index].StaticKey), Handler: server, IsServer: true,
 		})
 		result.servers = append(result.servers, server)
 	}

@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/base/ratelimit"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/deployment"
@@ -123,7 +124,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
 	speaker.isIdle = config.IsIdle
 	speaker.table = session.NewTable(env, session.Config{
-		Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: (*sessionHandler)(speaker), HandleProbeReply: speaker.handleProbeReply,
+		Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: (*sessionHandler)(speaker), HandleProbeReply: speaker.handleProbeReply,
 	})
 	speaker.addLinks()
 	for kind, bitrate := range config.Settings.Speaker.GetMaxBitrates() {

@@ -8,7 +8,6 @@ import (
 	"runtime"
 
 	"example.com/meshrelay/internal/base/suite"
-	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
@@ -65,7 +64,7 @@ func loadServerSecrets(path string, server *deployment.Server) (secrets deployme
 	err = loadSecretFile(path, &file, func() error {
 		secrets = deployment.ServerSecrets{StaticKey: file.StaticKey, SigningKey: ed25519.NewKeyFromSeed(file.SigningKey[:])}
 		const cause = "does not belong to the public key of server %q in the deployment file, expected both files from one run of `meshrelay init`"
-		if session.DeriveKeypair(suite.Standard{}, secrets.StaticKey).Public != server.StaticKey {
+		if suite.DeriveKeypair(suite.Standard{}, secrets.StaticKey).Public != server.StaticKey {
 			return newKeyError("static_private_key", cause, server.Name)
 		}
 		if !server.SigningKey.Equal(secrets.SigningKey.Public()) {

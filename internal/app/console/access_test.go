@@ -14,11 +14,11 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/console/consoletest"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/server/subnet"
+	"example.com/meshrelay/internal/testbed/consoletest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

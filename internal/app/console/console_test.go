@@ -10,9 +10,9 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/console/consoletest"
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/testbed/consoletest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

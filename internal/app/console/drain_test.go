@@ -6,11 +6,11 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/console/consoletest"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/testbed/consoletest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

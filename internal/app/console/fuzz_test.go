@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/console/consoletest"
+	"example.com/meshrelay/internal/testbed/consoletest"
 )
 
 // FuzzRequest sends any query, body and credential to the console's endpoints. A panic in a handler

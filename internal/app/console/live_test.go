@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/console/consoletest"
 	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/testbed/consoletest"
 )
 
 func TestLiveStateNamesWhyAServerIsNotReady(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/meshrelay/internal/app/console/consoletest"
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/consoletest"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -9,12 +9,12 @@ import (
 	"github.com/pion/rtp"
 	"github.com/pion/rtp/codecs"
 
-	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
+	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -10,9 +10,9 @@ import (
 	"github.com/pion/rtp/codecs"
 	"github.com/pion/webrtc/v4"
 
-	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

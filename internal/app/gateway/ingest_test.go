@@ -14,9 +14,9 @@ import (
 	"github.com/pion/webrtc/v4"
 	pionmedia "github.com/pion/webrtc/v4/pkg/media"
 
-	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

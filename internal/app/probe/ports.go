@@ -10,6 +10,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/driver/streamwire"
 	"example.com/meshrelay/internal/link/session"
@@ -70,7 +71,7 @@ func (prober *Prober) ProbeServers(ctx context.Context, servers []deployment.Ser
 	var sendTime clock.Instant
 	env := host.GetEnvironment()
 	table := session.NewTable(env, session.Config{
-		Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: refusingHandler{},
+		Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: refusingHandler{},
 		HandleProbeReply: func(now clock.Instant, server node.Endpoint, observed netip.AddrPort, _ session.ProbeHint) {
 			if index := slices.Index(pending, server.Address); index >= 0 {
 				prober.Replies[server.Address] = Reply{Observed: observed, RoundTrip: now.Sub(sendTime)}

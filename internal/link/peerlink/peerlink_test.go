@@ -60,7 +60,7 @@ func (loop *loopback) deliverPackets() []receivedPacket {
 
 func newLoopback() *loopback {
 	loop, entropy := &loopback{}, rand.NewChaCha8([32]byte{1})
-	keypair := session.GenerateKeypair(suite.Standard{}, entropy)
+	keypair := suite.GenerateKeypair(suite.Standard{}, entropy)
 	loop.table = session.NewTable(node.Environment{Network: loop, Suite: suite.Standard{}, Entropy: entropy, Random: rand.New(entropy)}, session.Config{Keypair: keypair, Handler: loop})
 	loop.link = &peerlink.Link{Session: loop.table.Dial(sendTime, session.DialRequest{RemoteKey: keypair.Public, Endpoints: []node.Endpoint{endpoint}})}
 	loop.sender = peerlink.NewSender()

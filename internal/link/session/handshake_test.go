@@ -27,7 +27,7 @@ func TestHandshakeAuthenticatesBothSides(t *testing.T) {
 			assertEqual(t, "credentials", fmt.Sprint(server.credentials), "[token]")
 			assertEqual(t, "owner", responder.Owner, any("owner"))
 			assertEqual(t, "remote key", responder.GetRemoteKey(), client.keypair.Public)
-			assertEqual(t, "derived keypair", session.DeriveKeypair(primitives, client.keypair.Private), client.keypair)
+			assertEqual(t, "derived keypair", suite.DeriveKeypair(primitives, client.keypair.Private), client.keypair)
 			assertEqual(t, "responder round trip", responder.GetHandshakeRoundTrip(), 2*network.delay)
 			longest := strings.Repeat("x", session.MaxPlaintextBytes)
 			server.table.Send(responder, []byte(longest))

@@ -38,7 +38,7 @@ type testHost struct {
 	node.Network
 	network  *testNetwork
 	endpoint node.Endpoint
-	keypair  session.Keypair
+	keypair  suite.Keypair
 	table    *session.Table
 
 	refusal                  error
@@ -72,7 +72,7 @@ func (network *testNetwork) addHost(address string, isServer bool) *testHost {
 	host := &testHost{network: network, endpoint: parseEndpoint(address)}
 	network.hosts = append(network.hosts, host)
 	seed := byte(len(network.hosts))
-	host.keypair = session.GenerateKeypair(network.primitives, rand.NewChaCha8([32]byte{0, seed}))
+	host.keypair = suite.GenerateKeypair(network.primitives, rand.NewChaCha8([32]byte{0, seed}))
 	host.startTable(seed, isServer)
 	return host
 }

@@ -15,11 +15,12 @@ import (
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 )
 
 // Config is the identity and the callbacks of a Table.
 type Config struct {
-	Keypair Keypair
+	Keypair suite.Keypair
 	Handler Handler
 	// IsServer makes the table answer probes, and raises its handshake rate limits.
 	IsServer bool

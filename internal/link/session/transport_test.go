@@ -123,7 +123,7 @@ func newTransfer(tb testing.TB, primitives suite.Suite) func() {
 	tb.Helper()
 	link, endpoint := &directLink{}, parseEndpoint("192.0.2.1:1")
 	env := newEnvironment(link, primitives, 1)
-	keypair := session.GenerateKeypair(primitives, env.Entropy)
+	keypair := suite.GenerateKeypair(primitives, env.Entropy)
 	table := session.NewTable(env, session.Config{Keypair: keypair, Handler: link})
 	initiator := table.Dial(1, session.DialRequest{RemoteKey: keypair.Public, Endpoints: []node.Endpoint{endpoint}})
 	for range 3 {

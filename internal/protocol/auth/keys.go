@@ -6,7 +6,6 @@ import (
 	"io"
 
 	"example.com/meshrelay/internal/base/suite"
-	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
@@ -34,7 +33,7 @@ func GenerateDeploymentKeys(primitives suite.Suite, entropy io.Reader, target *d
 
 // GenerateServerKeys draws one server's keys from entropy, and stores their public halves in target.
 func GenerateServerKeys(primitives suite.Suite, entropy io.Reader, target *deployment.Server) (secrets deployment.ServerSecrets) {
-	keypair := session.GenerateKeypair(primitives, entropy)
+	keypair := suite.GenerateKeypair(primitives, entropy)
 	target.StaticKey, secrets.StaticKey = keypair.Public, keypair.Private
 	target.SigningKey, secrets.SigningKey = generateSigningKey(entropy)
 	return secrets

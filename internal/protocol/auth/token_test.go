@@ -87,7 +87,7 @@ func TestGeneratedServerKeysMatch(t *testing.T) {
 		public, keys := generateDeployment(primitives, 1)
 		for index, server := range public.Regions[0].Servers {
 			secrets := keys.Servers[0][index]
-			if session.DeriveKeypair(primitives, secrets.StaticKey).Public != server.StaticKey || !server.SigningKey.Equal(secrets.SigningKey.Public()) {
+			if suite.DeriveKeypair(primitives, secrets.StaticKey).Public != server.StaticKey || !server.SigningKey.Equal(secrets.SigningKey.Public()) {
 				t.Errorf("%T: public keys of server %d do not match its secrets", primitives, index)
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/deployment"
@@ -109,7 +110,7 @@ func startNetwork(t *testing.T, regionCount int, delay time.Duration) *network {
 			Network: server, Suite: standin.Suite{}, Entropy: rand.NewChaCha8([32]byte{2, byte(index)}), Random: result.random,
 			Logger: slog.New(slog.NewTextHandler(&server.log, nil)), GetWallTime: func() time.Time { return time.Unix(1e9, int64(result.Now)) },
 		}
-		keypair := session.DeriveKeypair(env.Suite, keys.Servers[server.id.Region][server.id.Index].StaticKey)
+		keypair := suite.DeriveKeypair(env.Suite, keys.Servers[server.id.Region][server.id.Index].StaticKey)
 		server.table = session.NewTable(env, session.Config{Keypair: keypair, Handler: server, IsServer: true})
 		server.links = backbone.NewLinks(env, backbone.LinksConfig{
 			Deployment: servers, ID: server.id, Table: server.table, AppendPayload: server.appendPayload, HandlePayload: server.handlePayload,

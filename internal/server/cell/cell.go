@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/link/stun"
@@ -95,7 +96,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell.store.Reset(cell.tracker.GetLayout(), 0)
 	env.Network = cell.gate
 	cell.table = session.NewTable(env, session.Config{
-		Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true, GetProbeHint: cell.assigner.getProbeHint,
+		Keypair: suite.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: sessionHandler{cell}, IsServer: true, GetProbeHint: cell.assigner.getProbeHint,
 	})
 	return cell
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
@@ -109,7 +110,7 @@ type Machine struct {
 // New returns a machine that starts to connect to the other servers.
 func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine := &Machine{env: env, config: config, startTime: now, eventTime: now, nextTickTime: now, keyFrames: map[media.StreamID]*keyFrameState{}}
-	machine.table = session.NewTable(env, session.Config{Keypair: session.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: (*sessionHandler)(machine), IsServer: true})
+	machine.table = session.NewTable(env, session.Config{Keypair: suite.DeriveKeypair(env.Suite, config.Secrets.StaticKey), Handler: (*sessionHandler)(machine), IsServer: true})
 	machine.links = backbone.NewLinks(env, backbone.LinksConfig{
 		Deployment: config.Deployment, ID: config.ID, Meeting: config.Meeting, Table: machine.table,
 		AppendPayload: machine.appendGossip, HandlePayload: machine.handleGossip,

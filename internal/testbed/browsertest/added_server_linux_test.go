@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

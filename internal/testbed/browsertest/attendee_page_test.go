@@ -9,12 +9,12 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

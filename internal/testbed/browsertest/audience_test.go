@@ -12,15 +12,16 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -90,7 +91,7 @@ func startReportingHost(t *testing.T, cluster *localcluster.Cluster, address net
 	testutil.CheckNoError(t, err)
 	t.Cleanup(driver.Close)
 	env, host := driver.GetEnvironment(), &reportingHost{}
-	host.Table = session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: host})
+	host.Table = session.NewTable(env, session.Config{Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: host})
 	host.sender = peerlink.NewSender()
 	driver.Start(host)
 	for number := firstNumber; number < endNumber; number++ {

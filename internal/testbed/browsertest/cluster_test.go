@@ -13,11 +13,11 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/clip"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/clip"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

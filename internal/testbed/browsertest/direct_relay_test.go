@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/clock"
@@ -21,6 +20,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/speaker"
+	"example.com/meshrelay/internal/testbed/demo/clip"
 )
 
 // directPlayoutDelay covers the time from capture to a directRelay, and the lead with which an agent sends audio.

@@ -14,9 +14,9 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

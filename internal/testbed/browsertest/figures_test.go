@@ -9,14 +9,14 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/console/consoletest"
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/monitor"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/consoletest"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -16,12 +16,12 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/audit"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/audit"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

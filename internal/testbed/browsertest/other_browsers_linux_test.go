@@ -18,8 +18,8 @@ import (
 	"github.com/coder/websocket"
 	"github.com/coder/websocket/wsjson"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

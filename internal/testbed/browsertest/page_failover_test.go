@@ -3,7 +3,7 @@ package browsertest
 import (
 	"testing"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
 // mockEndpoints replaces fetch by endpoints whose event stream sends one event. Those in pausedHosts never answer.

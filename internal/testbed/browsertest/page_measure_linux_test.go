@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
 // recordConnections is a script that lists a page's peer connections in window.connections.

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -13,8 +13,8 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )

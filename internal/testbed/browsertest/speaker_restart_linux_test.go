@@ -8,9 +8,9 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -3,11 +3,11 @@ package browsertest
 import (
 	"testing"
 
-	"example.com/meshrelay/internal/app/demo/clip"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/clip"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/clip"
 )
 
 func TestThumbnailOfKeyFramesChangesItsPictureWithItsName(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
 const (

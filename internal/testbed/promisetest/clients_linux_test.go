@@ -17,6 +17,7 @@ import (
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/driver/streamwire"
 	"example.com/meshrelay/internal/link/session"
@@ -212,7 +213,7 @@ func (run *meetingRun) startProber(region int) {
 	testutil.CheckNoError(run.t, err)
 	run.t.Cleanup(host.Close)
 	env := host.GetEnvironment()
-	table := session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy)})
+	table := session.NewTable(env, session.Config{Keypair: suite.GenerateKeypair(env.Suite, env.Entropy)})
 	record := &attendeeRecord{Machine: table, messageRecord: newMessageRecord(env.Network), region: region, address: host.Socket.GetAddress(), serverRegions: run.serverRegions}
 	record.startOnHost(run.t, host)
 	run.probers, run.record.attendees = append(run.probers, host), append(run.record.attendees, record)

@@ -14,10 +14,10 @@ import (
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -16,10 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo/clip"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

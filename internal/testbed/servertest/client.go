@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -28,7 +29,7 @@ func (meeting *Meeting) StartClient() *Client {
 func (meeting *Meeting) StartClientWithKey(privateKey [32]byte) *Client {
 	client := &Client{Host: meeting.addHost(true)}
 	env := client.newEnvironment()
-	keypair := session.DeriveKeypair(env.Suite, privateKey)
+	keypair := suite.DeriveKeypair(env.Suite, privateKey)
 	client.ID, client.Table = wire.GetPeerID(keypair.Public), session.NewTable(env, session.Config{Keypair: keypair, Handler: client})
 	client.startMachine(client.Table)
 	return client

@@ -50,7 +50,7 @@ func isSessionAdmitted(t *testing.T, cluster *config.Cluster, endpoint node.Endp
 	testutil.CheckNoError(t, err)
 	defer host.Close()
 	env, results := host.GetEnvironment(), make(dialResults, 1)
-	table := session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy), Handler: results})
+	table := session.NewTable(env, session.Config{Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: results})
 	host.Start(table)
 	host.Post(func(now clock.Instant) {
 		table.Dial(now, session.DialRequest{RemoteKey: servers.Regions[0].Servers[0].StaticKey, Endpoints: []node.Endpoint{endpoint}, Credential: []byte(token), Timeout: testutil.Timeout / 2})

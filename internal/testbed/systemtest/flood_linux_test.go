@@ -18,6 +18,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/deployment"
@@ -39,7 +40,7 @@ func (list *packetList) SendPacket(_ node.Endpoint, packet []byte) {
 func buildFloodPackets(server deployment.Server, token string) [][]byte {
 	list, target := &packetList{}, node.Endpoint{Address: server.CellAddresses[0]}
 	env := native.NewEnvironment(list, nil, nil)
-	table := session.NewTable(env, session.Config{Keypair: session.GenerateKeypair(env.Suite, env.Entropy)})
+	table := session.NewTable(env, session.Config{Keypair: suite.GenerateKeypair(env.Suite, env.Entropy)})
 	for index := range 3000 {
 		table.Dial(0, session.DialRequest{RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{target}, Credential: []byte(token[:len(token)-index%2])})
 		malformed := append(bytes.Clone(list.packets[len(list.packets)-1]), make([]byte, 9000)...)

@@ -11,9 +11,9 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

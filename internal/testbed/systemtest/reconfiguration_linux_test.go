@@ -13,8 +13,8 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

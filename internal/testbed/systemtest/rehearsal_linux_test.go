@@ -22,9 +22,9 @@ import (
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -8,6 +8,7 @@ import (
 	"github.com/coder/websocket"
 
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/driver/streamwire"
 	"example.com/meshrelay/internal/link/session"
@@ -30,7 +31,7 @@ func (network webSocketNetwork) SendPacket(_ node.Endpoint, packet []byte) {
 func startWebSocketSession(t *testing.T, webSocket *websocket.Conn, serverKey [32]byte, token string) {
 	t.Helper()
 	env, client := native.NewEnvironment(webSocketNetwork{webSocket: webSocket}, nil, nil), &servertest.Client{}
-	table := session.NewTable(env, session.Config{Keypair: session.DeriveKeypair(env.Suite, [32]byte{1, 2}), Handler: client})
+	table := session.NewTable(env, session.Config{Keypair: suite.DeriveKeypair(env.Suite, [32]byte{1, 2}), Handler: client})
 	server := node.Endpoint{IsStream: true}
 	table.Dial(native.ReadClock(), session.DialRequest{RemoteKey: serverKey, Endpoints: []node.Endpoint{server}, Credential: []byte(token), Timeout: testutil.Timeout})
 	messages, confirmations := make(chan []byte, 1000), make(chan struct{}, 1)

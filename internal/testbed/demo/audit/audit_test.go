@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/app/demo/audit"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/demo/audit"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/audit"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/demo/audit"
 )
 
 // Traffic tells where attendees' bytes came from.

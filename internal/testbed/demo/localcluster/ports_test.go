@@ -4,7 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
-	"example.com/meshrelay/internal/app/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 

@@ -1,18 +1,16 @@
-package session
+package suite
 
 import (
 	"bytes"
 	"fmt"
 	"io"
-
-	"example.com/meshrelay/internal/base/suite"
 )
 
 // Keypair is a node's static Diffie-Hellman key.
 type Keypair struct{ Private, Public [32]byte }
 
 // GenerateKeypair draws a key from entropy. It panics if entropy fails.
-func GenerateKeypair(primitives suite.Suite, entropy io.Reader) Keypair {
+func GenerateKeypair(primitives Suite, entropy io.Reader) Keypair {
 	key, err := primitives.GetNoiseSuite().GenerateKeypair(entropy)
 	if err != nil {
 		panic(fmt.Errorf("generate keypair: %w", err))
@@ -21,13 +19,6 @@ func GenerateKeypair(primitives suite.Suite, entropy io.Reader) Keypair {
 }
 
 // DeriveKeypair computes the public half of private, such as deployment.ServerSecrets.StaticKey.
-func DeriveKeypair(primitives suite.Suite, private [32]byte) Keypair {
+func DeriveKeypair(primitives Suite, private [32]byte) Keypair {
 	return GenerateKeypair(primitives, bytes.NewReader(private[:]))
-}
-
-func readSecret(entropy io.Reader) (secret [32]byte) {
-	if _, err := io.ReadFull(entropy, secret[:]); err != nil {
-		panic(fmt.Errorf("read %d bytes of entropy: %w", len(secret), err))
-	}
-	return secret
 }

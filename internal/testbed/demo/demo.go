@@ -15,12 +15,12 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
-	"example.com/meshrelay/internal/app/demo/audit"
-	"example.com/meshrelay/internal/app/demo/clip"
-	"example.com/meshrelay/internal/app/demo/localcluster"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/settings"
+	"example.com/meshrelay/internal/testbed/demo/audit"
+	"example.com/meshrelay/internal/testbed/demo/clip"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
 const (

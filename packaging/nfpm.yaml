@@ -36,9 +36,9 @@ contents:
   - src: packaging/monitoring/*
     dst: /usr/share/meshrelay/monitoring/
     file_info: {mode: 0644}
-  - src: docs/*.md
+  - src: docs/
     dst: /usr/share/doc/meshrelay/
-    file_info: {mode: 0644}
+    type: tree
   - dst: /etc/meshrelay
     type: dir
     file_info: {mode: 0755}

@@ -11,4 +11,4 @@
 **Test.** `TestListOfOperatorsIsNotRevokedAsOneSubject`, `TestRevokedOperatorIsRefusedByEveryAPI`.
 
 **Not changed.** A `group:` rule trusts an `email` without `email_verified`. It is the documented setup for providers that omit that
-claim, and the threat model requires the claim where users can edit their address. docs/sign-in.md now says so too.
+claim, and the threat model requires the claim where users can edit their address. docs/operations/sign-in.md now says so too.

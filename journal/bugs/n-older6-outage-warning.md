@@ -7,7 +7,7 @@ out.
 
 **Cause.** The warning did not follow the rule that counts a region's outage as owed.
 
-**Fix.** The warning and docs/producing.md say that the time counts as missed for agents that reconnected.
+**Fix.** The warning and docs/guides/producing.md say that the time counts as missed for agents that reconnected.
 
 **Test.** `TestOutageOfAllServersIsAGapAndAWarning`.
 

@@ -18,4 +18,4 @@ since they resend and read its recording.
 between them. The sign-in URL now names its meeting. One without a name still means the current meeting.
 
 **A related lead is no bug.** Starting another meeting after a scheduled opening cancels that opening on purpose, since the schedule would otherwise undo the operator's command.
-`TestFindDueMeeting` covers it, and `docs/meetings.md` states it.
+`TestFindDueMeeting` covers it, and `docs/operations/meetings.md` states it.

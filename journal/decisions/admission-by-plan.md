@@ -10,7 +10,7 @@ rescues, the rescues starved the seeds, and nothing was delivered that could rai
 ## The design
 
 The tracker admits a member only if the plan has a supplier for its audio. The others wait in order, request nothing, and are told why.
-[docs/protocol.md](../../docs/protocol.md#admission) has the rules.
+[docs/design/protocol.md](../../docs/design/protocol.md#admission) has the rules.
 
 ## Figures
 

@@ -56,7 +56,7 @@ Forty pages need 20 to 25 of 32 virtual cores, and other work shared the machine
 With noise in the picture, 42 pages never all had main video at once, in three attempts. Whether that is only the machine is not established. With 22 pages at 1.3 Mbit/s and nine faults in
 100 s, audio was 98.9%, main video 97.8%, and p99 574 ms. Nearly half of that lost audio was at steps of the audio clock. Single pages also had gaps of 100 to 800 ms, whose cause is not isolated.
 
-So the one full run used a picture without noise, 185 kbit/s in all. It missed all four limits; docs/browsers.md has its totals. By minute, from the saved records:
+So the one full run used a picture without noise, 185 kbit/s in all. It missed all four limits; docs/reference/browsers.md has its totals. By minute, from the saved records:
 
 | Minutes | Audio | Capture to sound, p99 | The machine |
 | --- | --- | --- | --- |

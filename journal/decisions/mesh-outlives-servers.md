@@ -10,7 +10,7 @@ used unfinished versions of the budget's order and of the mesh's request rules, 
 
 ## Choice
 
-[The protocol](../../docs/protocol.md#losing-all-servers) describes it. Each step was added to those above it, with 700 pages in one cell:
+[The protocol](../../docs/design/protocol.md#losing-all-servers) describes it. Each step was added to those above it, with 700 pages in one cell:
 
 | Step | Audio at 95% from | Main video at 89% from | What was left |
 | --- | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Only delivery earns egress above the floor. A page's join costs about 11 kB, and each of its requests an acknowledgment. So when delivery stopped or had not
 begun, handshakes and requests spent the floor, the seeds starved, and the cell sent all members back to waiting. A pause of 1.5 s left 2,000 pages under 10% of their audio
-from the third second to the end of the run. [The protocol](../../docs/protocol.md#admission) describes the design. All figures are simulated, one run each.
+from the third second to the end of the run. [The protocol](../../docs/design/protocol.md#admission) describes the design. All figures are simulated, one run each.
 
 ## Each change by itself
 

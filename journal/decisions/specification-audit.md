@@ -35,7 +35,7 @@ for audio. Giving padded probes no share fixed that, but would have made `doctor
 
 ## What remains
 
-[threat-model.md](../../docs/threat-model.md#attacks) lists these.
+[threat-model.md](../../docs/operations/threat-model.md#attacks) lists these.
 
 - Connections without a token are not limited per address. One host can hold a cell's 16,384 fallback connections.
 - ICE lite verified no address after the DTLS handshake. It was later reproduced and fixed; see [design-audit.md](design-audit.md#faults).

@@ -1,5 +1,5 @@
 # Prometheus alert rules for meshrelay servers. They expect the job name "meshrelay" and a scrape interval of at most 15 s.
-# docs/runbooks.md has a section for each alert.
+# docs/operations/runbooks.md has a section for each alert.
 groups:
   # A server confirms each problem over three rounds of its checks, so these rules do not wait again.
   - name: meshrelay-problems

@@ -111,13 +111,13 @@ func TestManualListsEverySettingWithItsDefault(t *testing.T) {
 	encoded, err := newCluster(t).Deployment.Encode()
 	testutil.CheckNoError(t, err)
 	_, defaults, _ := strings.Cut(string(encoded), "\n#settings:\n")
-	manual, section := readText(t, "../../../docs/configuration.md"), ""
+	manual, section := readText(t, "../../../docs/reference/configuration.md"), ""
 	for line := range strings.SplitSeq(strings.TrimSpace(defaults), "\n") {
 		name, value, _ := strings.Cut(strings.TrimLeft(line, "# "), ":")
 		if value == "" {
 			section = name
 		} else if row := fmt.Sprintf("| `%s.%s` |%s |", section, name, value); !strings.Contains(manual, row) {
-			t.Errorf("docs/configuration.md has no row that starts with %q", row)
+			t.Errorf("docs/reference/configuration.md has no row that starts with %q", row)
 		}
 	}
 	if section == "" {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// SignIn configures OpenID Connect. See docs/sign-in.md.
+// SignIn configures OpenID Connect. See docs/operations/sign-in.md.
 type SignIn struct {
 	Issuer           string        `yaml:"issuer" comment:"Issuer URL of the identity provider. Empty turns sign-in off."`
 	ClientID         string        `yaml:"client_id" comment:"Register the redirect URI SERVER_URL/sign-in/callback for this client."`

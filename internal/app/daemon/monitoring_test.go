@@ -58,7 +58,7 @@ func TestPromtoolAcceptsTheRulesAndTheDashboardQueries(t *testing.T) {
 
 func TestEveryProblemHasAnAlertAndEveryAlertARunbookAndATest(t *testing.T) {
 	t.Parallel()
-	rules, runbooks := readText(t, monitoringDirectory+"alerts.yaml"), readText(t, "../../../docs/runbooks.md")
+	rules, runbooks := readText(t, monitoringDirectory+"alerts.yaml"), readText(t, "../../../docs/operations/runbooks.md")
 	kinds := findAll(t, `Kind = ("\w+")`, readText(t, "../monitor/monitor.go"))
 	for _, kind := range kinds {
 		if !strings.Contains(rules, "meshrelay_problem{kind="+kind[1]+"}") {
@@ -70,7 +70,7 @@ func TestEveryProblemHasAnAlertAndEveryAlertARunbookAndATest(t *testing.T) {
 	}
 	for _, alert := range findAll(t, `- alert: (\w+)`, rules) {
 		if !strings.Contains(runbooks, "### "+alert[1]+"\n") || !strings.Contains(rules, "runbooks.md#"+strings.ToLower(alert[1])+"\n") {
-			t.Errorf("alert %s has no section in docs/runbooks.md, or no link to it", alert[1])
+			t.Errorf("alert %s has no section in docs/operations/runbooks.md, or no link to it", alert[1])
 		}
 		if !strings.Contains(readText(t, monitoringDirectory+"alerts_test.yaml"), "alertname: "+alert[1]+"\n") {
 			t.Errorf("alerts_test.yaml omits %s", alert[1])
@@ -118,10 +118,10 @@ func TestAnExpiredCertificateIsNamedAndEveryQueriedMetricIsExported(t *testing.T
 			}
 		}
 	}
-	manual := readText(t, "../../../docs/operations.md")
+	manual := readText(t, "../../../docs/operations/operations.md")
 	for _, match := range findAll(t, `(?m)^# TYPE meshrelay_(\w+)`, exposition) {
 		if !strings.Contains(manual, "`"+match[1]+"`") {
-			t.Errorf("docs/operations.md omits the metric %s", match[1])
+			t.Errorf("docs/operations/operations.md omits the metric %s", match[1])
 		}
 	}
 }

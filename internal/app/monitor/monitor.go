@@ -20,7 +20,7 @@ import (
 	"example.com/meshrelay/internal/server/ingest"
 )
 
-// Kind is a class of faults. Each has an alert and a section in docs/runbooks.md.
+// Kind is a class of faults. Each has an alert and a section in docs/operations/runbooks.md.
 type Kind string
 
 // The values of Kind. The comment of each names its Problem.Subject.

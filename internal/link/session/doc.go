@@ -1,6 +1,6 @@
 // Package session provides encrypted, mutually authenticated datagram sessions: a Noise IK handshake,
 // replay protection, address validation, hole punching and address probes. It performs no I/O and
-// retransmits only its own handshake packets. docs/sessions.md specifies the packet formats.
+// retransmits only its own handshake packets. docs/design/sessions.md specifies the packet formats.
 //
 // A Session has these states:
 //

@@ -2,7 +2,7 @@
 //
 // The plaintext of a packet is the sender's 2-byte timestamp followed by messages. A message is a
 // 2-byte header, with the type in 5 bits and the body length in 11, followed by the body. Parsed
-// slices alias the packet. docs/protocol.md describes the exchanges.
+// slices alias the packet. docs/design/protocol.md describes the exchanges.
 package wire
 
 import (

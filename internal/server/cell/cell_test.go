@@ -19,7 +19,7 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// The limits of docs/promises.md.
+// The limits of docs/reference/promises.md.
 const (
 	minRetryHint          = 20 * time.Millisecond
 	capWindow             = 5 * time.Second

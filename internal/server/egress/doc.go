@@ -19,5 +19,5 @@
 // together exceed the cap of a large meeting. A Share bounds what one attendee may draw.
 //
 // The duties of a server: its ingest machine calls Pool.DistributeIncome once in every SlotDuration and passes the result
-// to Pool.HandleTransfer of the siblings, and each cell calls Budget.ReportUsage as often. docs/promises.md states the cap.
+// to Pool.HandleTransfer of the siblings, and each cell calls Budget.ReportUsage as often. docs/reference/promises.md states the cap.
 package egress

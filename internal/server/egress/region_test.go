@@ -11,7 +11,7 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// The limits of docs/promises.md, in bytes per second, and the payload of one attendee of the reference meeting.
+// The limits of docs/reference/promises.md, in bytes per second, and the payload of one attendee of the reference meeting.
 const (
 	regionFloor, attendeeFloor = 16_000_000 / 8, 2_000 / 8
 	capShare                   = 0.25

@@ -266,7 +266,7 @@ func TestFirefoxDecodesTheFramesOfAnAgent(t *testing.T) {
 func TestWebKitPlays(t *testing.T) {
 	runInParallel(t)
 	if _, err := exec.LookPath("WebKitWebDriver"); err != nil {
-		t.Skip("needs WebKitWebDriver; docs/browsers.md lists the packages")
+		t.Skip("needs WebKitWebDriver; docs/reference/browsers.md lists the packages")
 	}
 	if !enterLAN(t) {
 		return

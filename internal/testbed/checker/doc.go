@@ -1,6 +1,6 @@
 // Package checker judges a run: it counts violations of the promises and computes the figures. It
 // uses the testbed's clock, the bytes at the emulated links and the payloads at the players, and
-// never a counter of the relay. docs/testbed.md has the definitions.
+// never a counter of the relay. docs/testing/testbed.md has the definitions.
 //
 // Every time is a time.Duration on the testbed's clock, where 0 is the start of the warmup. The
 // driver's duties, in order:

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// commandBound is the error bound of docs/promises.md, within which an export may leave frames out.
+	// commandBound is the error bound of docs/reference/promises.md, within which an export may leave frames out.
 	commandBound = 250 * time.Millisecond
 	// maxLearningDelay is the time in which a connected speaker must show a complete command.
 	maxLearningDelay = time.Second

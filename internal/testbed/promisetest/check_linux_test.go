@@ -12,7 +12,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 )
 
-// The limits of docs/promises.md.
+// The limits of docs/reference/promises.md.
 const (
 	playDeadline = 540 * time.Millisecond
 	joinDuration = 2 * time.Second

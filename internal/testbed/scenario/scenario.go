@@ -1,7 +1,7 @@
 // Package scenario reads the YAML files that describe a meeting, its network and its faults.
 //
 // Load returns a validated Scenario in which every name is resolved to an index. A Scenario is
-// immutable afterwards. docs/scenarios.md describes the format.
+// immutable afterwards. docs/testing/scenarios.md describes the format.
 package scenario
 
 import "time"

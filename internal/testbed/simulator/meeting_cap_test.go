@@ -42,7 +42,7 @@ func loadLargePageBurst(t *testing.T) *scenario.Scenario {
 	return source
 }
 
-// checkWindowsHold is for a meeting whose total no relay can keep under the cap; docs/promises.md has the conditions.
+// checkWindowsHold is for a meeting whose total no relay can keep under the cap; docs/reference/promises.md has the conditions.
 func checkWindowsHold(t *testing.T, source *scenario.Scenario) *checker.Result {
 	t.Helper()
 	result := runSimulation(t, newOptions(source)).Result

@@ -95,7 +95,7 @@ func issueTokens(t *testing.T, cluster *config.Cluster) map[string]string {
 	return tokens
 }
 
-// The table of roles in docs/threat-model.md, on the ports of a server process.
+// The table of roles in docs/operations/threat-model.md, on the ports of a server process.
 func TestEveryPortAdmitsOnlyItsRoles(t *testing.T) {
 	meeting, cluster := writeLoopbackMeeting(t, 2)
 	startServers(t, meeting, cluster)

@@ -10,7 +10,7 @@
 //   - a clock that follows worker 0's.
 //
 // Emulated addresses appear in packet contents only. Real sockets send to the listed workers and to
-// 127.0.0.0/8. docs/bench.md describes the design.
+// 127.0.0.0/8. docs/testing/bench.md describes the design.
 package worker
 
 import (

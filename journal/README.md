@@ -1,0 +1,73 @@
+# Journal
+
+Each file of `decisions/` gives one problem, the options that were tried with their numbers, and the choice. [bugs/](bugs) has one file for each bug, named after its ID.
+
+- [Admission by plan](decisions/admission-by-plan.md)
+- [Admitting a join burst](decisions/admission.md)
+- [When an attendee asks its server](decisions/asking-servers.md)
+- [Narrow and missing links between regions](decisions/backbone-congestion.md)
+- [Backbone: parity, resends and failover](decisions/backbone-parity.md)
+- [The baseline: one request per chunk](decisions/baseline.md)
+- [The fault campaign](decisions/campaign.md)
+- [Who assigns attendees to cells](decisions/cell-assignment.md)
+- [The checker](decisions/checker.md)
+- [Counting what was owed in the console](decisions/console-figures.md)
+- [The console's figures, and the rehearsal](decisions/console-reports-rehearsal.md)
+- [The control log](decisions/control-log.md)
+- [Links to pages](decisions/data-channels.md)
+- [Showing each defence at work](decisions/defences.md)
+- [A design audit](decisions/design-audit.md)
+- [The egress cap by conservation](decisions/egress-conservation.md)
+- [Holding the cap in every window](decisions/egress-window.md)
+- [Ordinary encoders and players](decisions/encoders.md)
+- [Offices without outside UDP](decisions/firewalled-offices.md)
+- [Small regions: lending the floor between cells](decisions/floor-lending.md)
+- [How fast a region grows from its floor](decisions/growth-after-an-outage.md)
+- [Connections, addresses and clocks at the HTTP and socket layer](decisions/http-limits.md)
+- [An independent check of the promises](decisions/independent-check.md)
+- [Key frames that the mesh cannot pass on in time](decisions/key-frames.md)
+- [Agreeing on the layout](decisions/layout.md)
+- [A publisher is live unless it declares a file](decisions/live-or-file.md)
+- [A subnet is a hint](decisions/measured-sites.md)
+- [The cap of the whole meeting](decisions/meeting-cap.md)
+- [A meeting of real pages](decisions/meeting-of-pages.md)
+- [Meetings without restarts](decisions/meetings.md)
+- [The mesh outlives its servers](decisions/mesh-outlives-servers.md)
+- [Parity in the mesh, or repair alone](decisions/mesh-parity.md)
+- [Narrow downlinks](decisions/narrow-downlinks.md)
+- [What was on air](decisions/on-air-rule.md)
+- [What the person on call sees](decisions/on-call.md)
+- [One player for the page's core and the agent](decisions/one-player.md)
+- [Outages: the budget when attendees move between cells](decisions/outages.md)
+- [The simulator's model of a page](decisions/page-model.md)
+- [Playback in the page](decisions/page-playback.md)
+- [Pages at scale](decisions/pages-at-scale.md)
+- [The budget pays first for what earns](decisions/paying-for-what-earns.md)
+- [Subjects, lists of people and verified addresses](decisions/people-lists.md)
+- [The bit rate that the mesh is planned for](decisions/planned-bitrate.md)
+- [Networks that police UDP](decisions/policed-udp.md)
+- [Pulling ahead, and who decides the topology](decisions/pull-ahead.md)
+- [What a raised cap counts on](decisions/raising-the-cap.md)
+- [Deleting a recording](decisions/recording-deletion.md)
+- [Exporting the programme](decisions/recording-export.md)
+- [Checking stored data, and refilling a disk](decisions/recording-integrity.md)
+- [Saving chunks: acknowledgments, replication and resends](decisions/recording-replication.md)
+- [The seal](decisions/recording-seal.md)
+- [Recovering from storms, large frames and outages](decisions/recovery.md)
+- [What a server costs, and against what](decisions/server-cost.md)
+- [Adding and retiring servers](decisions/server-membership.md)
+- [Sessions](decisions/sessions.md)
+- [The simulator's engine](decisions/simulator-engine.md)
+- [One shallow mesh for the pages and agents of a site](decisions/sites-of-pages.md)
+- [The picture on uplinks of 1 Mbit/s](decisions/slow-uplinks.md)
+- [The testbed on real sockets](decisions/socket-testbed.md)
+- [The sockets driver](decisions/sockets-driver.md)
+- [Speaker IDs](decisions/speaker-ids.md)
+- [Off stays off on the speaker page](decisions/speaker-page-controls.md)
+- [The speaker's uplink](decisions/speaker-uplink.md)
+- [An audit against the specifications](decisions/specification-audit.md)
+- [When most relays fail at once](decisions/supply-loss.md)
+- [TCP: which algorithm, and how to model it](decisions/tcp-model.md)
+- [What TCP sends on its own](decisions/tcp-overhead.md)
+- [The WebRTC gateway](decisions/webrtc-gateway.md)
+- [Random workloads](decisions/workloads.md)

@@ -127,8 +127,10 @@ func readSite(source field) Site {
 
 func (reader *reader) readRegions(source field) {
 	speakerCount := 0
+	var fallbackFields []field
 	for _, item := range source.readList(1, maxRegionCount) {
-		fields := item.readMapping("name", "attendees", "planned_attendees", "speakers", "servers", "diameter", "class_shares")
+		fields := item.readMapping("name", "attendees", "planned_attendees", "speakers", "servers", "diameter", "class_shares", "fallback_region")
+		fallbackFields = append(fallbackFields, fields.getField("fallback_region"))
 		region := Region{
 			Name:          readNewName(fields.getField("name"), &reader.regionNames),
 			AttendeeCount: fields.getField("attendees").readInteger(0, maxAttendeeCount),
@@ -142,6 +144,15 @@ func (reader *reader) readRegions(source field) {
 		}
 		speakerCount += region.SpeakerCount
 		reader.scenario.Regions = append(reader.scenario.Regions, region)
+	}
+	for index, fallback := range fallbackFields {
+		reader.scenario.Regions[index].FallbackRegion = readPointer(fallback, func(name field) int {
+			fallbackIndex := name.readIndex(reader.regionNames)
+			if fallbackIndex == index {
+				name.rejectValue("the name of another region")
+			}
+			return fallbackIndex
+		})
 	}
 	if speakerCount < 1 || speakerCount > maxSpeakerCount {
 		source.reportError("regions have %d speakers in total, expected 1 to %d", speakerCount, maxSpeakerCount)

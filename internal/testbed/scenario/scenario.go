@@ -46,6 +46,8 @@ type Region struct {
 	Diameter time.Duration
 	// ClassShares has this region's share of each access class. It is always set.
 	ClassShares []float64
+	// FallbackRegion is the index of the region whose servers are used while none of this region's answers, or nil.
+	FallbackRegion *int
 }
 
 // Link is a backbone link. Every figure applies to each direction.

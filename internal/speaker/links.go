@@ -95,7 +95,7 @@ func (speaker *Speaker) dialServer(now clock.Instant, link *serverLink) {
 	endpoints := []node.Endpoint{{Address: server.IngestAddress}}
 	if speaker.transport.selector.ExcludesUDP() {
 		endpoints = []node.Endpoint{speaker.getStreamEndpoint(link)}
-	} else if link.triesStream {
+	} else if link.triesStream || speaker.config.LacksUDP {
 		endpoints = append(endpoints, speaker.getStreamEndpoint(link))
 	}
 	if endpoints[len(endpoints)-1].IsStream {

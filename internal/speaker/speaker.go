@@ -61,6 +61,8 @@ type Config struct {
 	Player media.Player
 	// IsIdle starts the speaker without a source. The owner then calls SetSourceConnected.
 	IsIdle bool
+	// LacksUDP is true in a page. Every dial then includes the TCP fallback.
+	LacksUDP bool
 }
 
 // Speaker is a node.Machine. Its Disk holds the spool.

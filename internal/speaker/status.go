@@ -57,6 +57,8 @@ type Status struct {
 	IsLive, IsOnStage, IsMuted bool
 	// ActiveSpeaker is 0 if no speaker has main video.
 	ActiveSpeaker media.SpeakerID
+	// IsActive is true if that is this speaker. IsActiveHeld and HasThumbnail are those of speakerwire.Feedback.
+	IsActive, IsActiveHeld, HasThumbnail bool
 	// MaxBitrates has the limit of each kind in bit/s. An encoder should stay below it.
 	MaxBitrates [media.KindCount]int
 	// IsRateLimited is true if a frame above MaxBitrates went only to the recording in the last 5 s.
@@ -159,6 +161,7 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 	status, stage := speaker.status, speaker.stage.state
 	status.State, status.RefusalReason, status.Epoch = speaker.getState(), speaker.refusalReason, speaker.epoch
 	status.Phase, status.IsOnStage, status.IsMuted, status.ActiveSpeaker = stage.Phase, stage.IsOnStage, stage.IsMuted, speaker.feedback.ActiveSpeaker
+	status.IsActive, status.IsActiveHeld, status.HasThumbnail = status.ActiveSpeaker == speaker.id, speaker.feedback.IsActiveHeld, speaker.feedback.HasThumbnail
 	if !speaker.hasView {
 		status.View.Phase = stage.Phase // The first view can follow the feedback that makes the state Connected.
 	}

@@ -3,9 +3,7 @@ package web
 import (
 	"context"
 	"crypto/ed25519"
-	"fmt"
 	"net/http"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -14,11 +12,10 @@ import (
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/app/pagespeaker/speakerstate"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/speaker"
 )
 
@@ -62,21 +59,6 @@ type SpeakerSite struct {
 	// pageCount is the number of open event streams.
 	pageCount  atomic.Int64
 	isStopping atomic.Bool
-}
-
-type speakerEvent struct {
-	State        speaker.State `json:"state"`
-	View         control.View  `json:"view"`
-	IsOnStage    bool          `json:"is_on_stage"`
-	IsMuted      bool          `json:"is_muted"`
-	IsActive     bool          `json:"is_active"`
-	SessionID    string        `json:"session_id"`
-	IsPublishing bool          `json:"is_publishing"`
-	IsStopping   bool          `json:"is_stopping"`
-	// SavedUntil is Unix time in milliseconds, or 0. Both durations are whole seconds.
-	SavedUntil int64    `json:"saved_until_ms"`
-	SavedLag   int64    `json:"saved_lag_ms"`
-	Warnings   []string `json:"warnings"`
 }
 
 // NewSpeakerSite returns the speaker page with its WHIP endpoint, and a WHEP endpoint that plays the
@@ -181,56 +163,21 @@ func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.R
 	return httpapi.StreamState(writer, request, agentStateInterval, func() (any, error) { return site.buildEvent(), nil })
 }
 
-func (site *SpeakerSite) buildEvent() speakerEvent {
+func (site *SpeakerSite) buildEvent() speakerstate.State {
 	// Frames pass from the gateway to the speaker, so in this order at least one status counts each.
 	ingest, status := site.Ingest.GetStatus(), site.config.GetStatus()
-	warnings := slices.Concat(getSpeakerWarnings(&status, ingest.IsPage), []string{ingest.Refusal}, ingest.Warnings)
-	if site.config.HasEarlierLoss != nil && site.config.HasEarlierLoss() {
-		warnings = append(warnings, "this computer could not store unsaved media before the speaker's last restart, so part of it may be missing from the recording")
-	}
-	event := speakerEvent{
-		State: status.State, View: status.View, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted,
-		IsActive: status.ActiveSpeaker == site.config.Speaker, SessionID: ingest.SessionID, IsPublishing: ingest.IsConnected || !ingest.IsDrained,
-		SavedLag: status.Recording.Lag.Truncate(time.Second).Milliseconds(), IsStopping: site.isStopping.Load(),
-		Warnings: slices.DeleteFunc(warnings, func(text string) bool { return text == "" }),
-	}
-	if savedUpTo := status.Recording.SavedUpTo; savedUpTo != 0 && status.Recording.SavedChunkCount > 0 {
-		event.SavedUntil = time.Now().Add(min(savedUpTo, ingest.OldestHeldTime).Sub(site.config.ReadClock())).Truncate(time.Second).UnixMilli()
-	}
-	return event
-}
-
-func getSpeakerWarnings(status *speaker.Status, isPage bool) []string {
-	warnings := []string{status.RefusalReason}
-	if status.IsCongested {
-		warnings = append(warnings, "your connection is too slow for the video, so attendees miss frames")
-	}
-	if status.DeclinesVideo {
-		warnings = append(warnings, "your connection is too slow for the other speakers' video, so you receive only their sound")
-	}
-	if status.IsRateLimited {
-		warnings = append(warnings, "the encoder's bit rate is above the meeting's limit, so attendees miss frames; the recording has them")
-	}
+	state := speakerstate.Describe(site.config.ReadClock(), &status, ingest.OldestHeldTime)
+	state.SessionID, state.IsPublishing, state.IsStopping = ingest.SessionID, ingest.IsConnected || !ingest.IsDrained, site.isStopping.Load()
 	if status.IsPictureWithheld {
-		warnings = append(warnings, rtpinput.Warning{Text: "attendees see no picture, because the encoder has sent no key frame since you went on air: " +
-			"set the key frame interval to 2 s and send a constant frame rate"}.GetText(isPage))
+		state.Warnings = append(state.Warnings, rtpinput.Warning{Text: "attendees see no picture, because the encoder has sent no key frame since you went on air: " +
+			"set the key frame interval to 2 s and send a constant frame rate"}.GetText(ingest.IsPage))
 	}
-	if status.Recording.DiskError != "" {
-		warnings = append(warnings, "this computer cannot store unsaved media: "+status.Recording.DiskError)
+	if ingest.Refusal != "" {
+		state.Warnings = append(state.Warnings, ingest.Refusal)
 	}
-	if count := status.Recording.DiscardedChunkCount; count > 0 {
-		warnings = append(warnings, fmt.Sprintf("%d chunks could not be kept and are missing from the recording", count))
+	state.Warnings = append(state.Warnings, ingest.Warnings...)
+	if site.config.HasEarlierLoss != nil && site.config.HasEarlierLoss() {
+		state.Warnings = append(state.Warnings, "this computer could not store unsaved media before the speaker's last restart, so part of it may be missing from the recording")
 	}
-	if status.Recording.DamagedFileCount > 0 {
-		warnings = append(warnings, "unsaved media on this computer was damaged, so part of it may be missing from the recording")
-	}
-	for index, health := range status.Recording.Servers {
-		if health != recording.Healthy && health != recording.Unreachable {
-			warnings = append(warnings, fmt.Sprintf("recording server %d reports: %v", index+1, health))
-		}
-	}
-	if status.State == speaker.Connected && status.ConnectedServerCount < 2 {
-		warnings = append(warnings, "only one server is reachable: you are heard, but nothing counts as saved until a second one returns")
-	}
-	return warnings
+	return state
 }

@@ -47,3 +47,8 @@ func (pageClock *Clock) addSuspendedTime() {
 func (pageClock *Clock) ToPageTime(instant clock.Instant) float64 {
 	return pageClock.originMilliseconds + float64(instant.Add(-pageClock.offset))/float64(time.Millisecond)
 }
+
+// FromPageTime is the inverse of ToPageTime.
+func (pageClock *Clock) FromPageTime(milliseconds float64) clock.Instant {
+	return clock.Instant((milliseconds - pageClock.originMilliseconds) * float64(time.Millisecond)).Add(pageClock.offset)
+}

@@ -23,6 +23,8 @@ type Host struct {
 	machine node.Machine
 	streams map[netip.AddrPort]*stream
 	tasks   []func(now clock.Instant)
+	// isStopped makes Call do nothing.
+	isStopped bool
 
 	// timer is the ID of the pending timeout, which fires at timerDeadline.
 	timer         js.Value
@@ -65,12 +67,23 @@ func (host *Host) Start(machine node.Machine) {
 	host.Call(func(clock.Instant) {})
 }
 
+// Stop closes the connections. The machine gets no further call.
+func (host *Host) Stop() {
+	host.isStopped = true
+	for address := range host.streams {
+		host.CloseStream(node.Endpoint{Address: address, IsStream: true})
+	}
+}
+
 // Post implements node.Mailbox for the machine itself.
 func (host *Host) Post(task func(now clock.Instant)) { host.tasks = append(host.tasks, task) }
 
 // Call runs task in the machine's context, then the machine's expired timers, and sends the output.
 // It must not be called from that context.
 func (host *Host) Call(task func(now clock.Instant)) {
+	if host.isStopped {
+		return
+	}
 	now := host.Clock.Read()
 	clear(host.backlogs)
 	task(now)

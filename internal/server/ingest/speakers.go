@@ -235,6 +235,7 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 		Receipts: speaker.receipts, SendTime: now, UnixNanoseconds: machine.env.GetWallTime().UnixNano(), ActiveSpeaker: machine.layout.GetActiveSpeaker(),
 		ReachableRegionCount: uint8(machine.links.GetReachableRegionCount(now)), IsDraining: machine.isDraining,
 		Stage: machine.getConnectionState(speaker), ControlVersion: machine.snapshot.Version,
+		IsActiveHeld: machine.layout.IsActiveHeld(), HasThumbnail: machine.layout.HasThumbnail(id),
 	}
 	machine.describeRestriction(speaker, &feedback)
 	if source := machine.relay.GetSource(id); source != nil {

@@ -10,6 +10,17 @@ import (
 // GetActiveSpeaker returns the speaker that the main channel shows or awaits, or 0.
 func (layout *Layout) GetActiveSpeaker() media.SpeakerID { return layout.selection[mainIndex] }
 
+// IsActiveHeld reports whether the active speaker keeps the main channel whoever talks.
+func (layout *Layout) IsActiveHeld() bool {
+	active := layout.GetActiveSpeaker()
+	return active != 0 && active == layout.control.PinnedSpeaker
+}
+
+// HasThumbnail reports whether a thumbnail channel shows or awaits id.
+func (layout *Layout) HasThumbnail(id media.SpeakerID) bool {
+	return slices.Contains(layout.selection[firstThumbnailIndex:], id)
+}
+
 // GetThumbnailSpeakers returns the speaker that each thumbnail channel shows or awaits, or 0.
 func (layout *Layout) GetThumbnailSpeakers() []media.SpeakerID {
 	return slices.Clone(layout.selection[firstThumbnailIndex:])

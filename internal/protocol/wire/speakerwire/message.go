@@ -75,11 +75,23 @@ type Ping struct {
 	DeclinesVideo bool
 }
 
-// The bits of a ping's last flags.
-const (
-	hasPlayerFlag = 1 << iota
-	declinesVideoFlag
-)
+// appendFlags appends one byte whose bit n is flags[n].
+func appendFlags(buffer []byte, flags ...bool) []byte {
+	var bits byte
+	for index, isSet := range flags {
+		if isSet {
+			bits |= 1 << index
+		}
+	}
+	return append(buffer, bits)
+}
+
+func readFlags(reader *binenc.Reader, flags ...*bool) {
+	bits := reader.ReadUint8()
+	for index, flag := range flags {
+		*flag = bits&(1<<index) != 0
+	}
+}
 
 // AppendPing appends the type and the encoding of ping.
 func AppendPing(buffer []byte, ping Ping) []byte {
@@ -88,14 +100,7 @@ func AppendPing(buffer []byte, ping Ping) []byte {
 	for _, field := range [...]uint64{ping.ControlVersion, uint64(ping.Clock.EpochTime), uint64(ping.Clock.ServerTime), uint64(ping.Clock.ErrorBound)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	var flags byte
-	if ping.HasPlayer {
-		flags |= hasPlayerFlag
-	}
-	if ping.DeclinesVideo {
-		flags |= declinesVideoFlag
-	}
-	buffer = append(binenc.AppendBool(buffer, ping.IsForwarder), flags)
+	buffer = appendFlags(binenc.AppendBool(buffer, ping.IsForwarder), ping.HasPlayer, ping.DeclinesVideo)
 	if ping.RestrictionID == 0 {
 		return buffer
 	}
@@ -110,8 +115,7 @@ func ParsePing(body []byte) (Ping, error) {
 	ping.ControlVersion, ping.Clock.EpochTime = reader.ReadUvarint(), time.Duration(reader.ReadUvarint())
 	ping.Clock.ServerTime, ping.Clock.ErrorBound = clock.Instant(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
 	ping.IsForwarder = reader.ReadBool()
-	flags := reader.ReadUint8()
-	ping.HasPlayer, ping.DeclinesVideo = flags&hasPlayerFlag != 0, flags&declinesVideoFlag != 0
+	readFlags(&reader, &ping.HasPlayer, &ping.DeclinesVideo)
 	if reader.GetRemainingBytes() > 0 {
 		ping.RestrictionID = control.EntryID(reader.ReadUint64())
 	}
@@ -172,6 +176,8 @@ type Feedback struct {
 	// IsHighestEpochRunning is false if the program of HighestEpoch has gone silent.
 	IsHighestEpochRunning bool
 	ActiveSpeaker         media.SpeakerID
+	// IsActiveHeld is true if ActiveSpeaker keeps the main picture whoever talks. HasThumbnail is true if a thumbnail channel has this speaker.
+	IsActiveHeld, HasThumbnail bool
 	// Stage is the speaker's state in the server's control log, whose control.Snapshot.Version is ControlVersion.
 	Stage          livechunk.StageState
 	ControlVersion uint64
@@ -198,7 +204,7 @@ func AppendFeedback(buffer []byte, feedback *Feedback) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
 	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(buffer, feedback.MinGeneration), uint16(feedback.ActiveSpeaker))
-	buffer = binenc.AppendBool(append(buffer, byte(feedback.Stage.Phase), feedback.ReachableRegionCount), feedback.IsDraining)
+	buffer = appendFlags(append(buffer, byte(feedback.Stage.Phase), feedback.ReachableRegionCount), feedback.IsDraining, feedback.IsActiveHeld, feedback.HasThumbnail)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, feedback.Stage.IsOnStage), feedback.Stage.IsMuted)
 	buffer = binary.AppendUvarint(binenc.AppendBool(buffer, feedback.IsHighestEpochRunning), feedback.ControlVersion)
 	countAndFlag := feedback.BackstageCount << 1
@@ -224,7 +230,8 @@ func ParseFeedback(body []byte) (Feedback, error) {
 		MinGeneration: reader.ReadUint32(), ActiveSpeaker: media.SpeakerID(reader.ReadUint16()),
 	}
 	feedback.Stage.Phase, feedback.ReachableRegionCount = control.Phase(reader.ReadUint8()), reader.ReadUint8()
-	feedback.IsDraining, feedback.Stage.IsOnStage, feedback.Stage.IsMuted = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	readFlags(&reader, &feedback.IsDraining, &feedback.IsActiveHeld, &feedback.HasThumbnail)
+	feedback.Stage.IsOnStage, feedback.Stage.IsMuted = reader.ReadBool(), reader.ReadBool()
 	feedback.IsHighestEpochRunning, feedback.ControlVersion = reader.ReadBool(), reader.ReadUvarint()
 	countAndFlag := reader.ReadUvarint()
 	feedback.BackstageCount, feedback.CanLiftRestriction = countAndFlag>>1, countAndFlag&1 != 0

@@ -1,0 +1,63 @@
+package encoding_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/pagespeaker/encoding"
+	"example.com/meshrelay/internal/base/clock"
+)
+
+const startTime = clock.Instant(time.Hour)
+
+func TestSchedulerHoldsAnyEncoderToTheRate(t *testing.T) {
+	const bitsPerSecond, duration, frameInterval = 1_200_000, time.Minute, 50 * time.Millisecond
+	for _, test := range []struct {
+		name                     string
+		keyBytes, deltaBytes     int
+		maxPause, maxKeyInterval time.Duration
+	}{
+		{"camera", 30_000, 6000, frameInterval, 2 * time.Second},
+		{"noisy camera", 60_000, 30_000, 500 * time.Millisecond, 2500 * time.Millisecond},
+		{"typing in dense text", 330_000, 500, frameInterval, 4 * time.Second},
+		{"scrolling dense text", 300_000, 36_000, 2100 * time.Millisecond, 4500 * time.Millisecond},
+	} {
+		scheduler, totalBytes := encoding.NewScheduler(startTime, bitsPerSecond), 0
+		var frameTime, keyTime, pause, keyInterval time.Duration
+		for elapsed := time.Duration(0); elapsed < duration; elapsed += frameInterval {
+			if elapsed%(2*time.Second) == 0 {
+				scheduler.RequestKeyFrame()
+			}
+			pause, keyInterval = max(pause, elapsed-frameTime), max(keyInterval, elapsed-keyTime)
+			action, frameBytes := scheduler.SelectAction(startTime.Add(elapsed)), test.deltaBytes
+			if action == encoding.SkipFrame {
+				continue
+			}
+			if action == encoding.EncodeKeyFrame {
+				frameBytes, keyTime = test.keyBytes, elapsed
+			}
+			scheduler.AddFrame(startTime.Add(elapsed), frameBytes, action == encoding.EncodeKeyFrame)
+			totalBytes, frameTime = totalBytes+frameBytes, elapsed
+		}
+		if rate := 8 * float64(totalBytes) / duration.Seconds(); rate > 1.1*bitsPerSecond || pause > test.maxPause || keyInterval > test.maxKeyInterval {
+			t.Errorf("%+v: rate is %.0f bit/s, pause %v and key frame interval %v, expected about %d bit/s at most", test, rate, pause, keyInterval, bitsPerSecond)
+		}
+	}
+}
+
+func TestAudioClockFollowsBurstsDriftAndGaps(t *testing.T) {
+	const blockDuration, bufferDuration, tolerance = 20 * time.Millisecond, 85 * time.Millisecond, 6 * time.Millisecond
+	for _, test := range []struct{ driftPerBlock, gap time.Duration }{{}, {driftPerBlock: 10 * time.Microsecond}, {driftPerBlock: -10 * time.Microsecond}, {gap: 50 * time.Millisecond}, {gap: time.Minute}} {
+		var audioClock encoding.AudioClock
+		var previousTime clock.Instant
+		for index := range time.Duration(2000) {
+			expected := index*(blockDuration+test.driftPerBlock) + index/1000*test.gap
+			actual := audioClock.GetCaptureTime(index*blockDuration, startTime.Add((expected + bufferDuration - 1).Truncate(bufferDuration)))
+			hasSettled := index%1000 > 60
+			if actual <= previousTime || hasSettled && (actual.Sub(startTime)-expected).Abs() > tolerance {
+				t.Fatalf("%+v: block %d has time %v after %v, expected %v", test, index, actual.Sub(startTime), previousTime.Sub(startTime), expected)
+			}
+			previousTime = actual
+		}
+	}
+}

@@ -1,0 +1,137 @@
+// Command pagespeaker is the WebAssembly module that runs a speaker in a page's worker. It defines the global function
+// startMeshrelaySpeaker, whose interface internal/app/web/assets/speaker_core.js describes.
+package main
+
+import (
+	"encoding/json"
+	"syscall/js"
+	"time"
+
+	"example.com/meshrelay/internal/app/pagepeer/framefeed"
+	"example.com/meshrelay/internal/app/pagepeer/pageconfig"
+	"example.com/meshrelay/internal/app/pagespeaker/encoding"
+	"example.com/meshrelay/internal/app/pagespeaker/speakerstate"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/driver/browser"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/speaker"
+)
+
+// core connects one speaker to the page's encoders, decoders and storage.
+type core struct {
+	host    *browser.Host
+	servers *deployment.Deployment
+	machine *speaker.Speaker
+	// schedulers has an element for each kind that the page has encoded.
+	schedulers map[media.Kind]*encoding.Scheduler
+	audioClock encoding.AudioClock
+}
+
+func main() {
+	js.Global().Set("startMeshrelaySpeaker", js.FuncOf(func(_ js.Value, arguments []js.Value) any { return startCore(arguments[0]) }))
+	select {}
+}
+
+// startCore returns a SpeakerCore or an Error.
+func startCore(options js.Value) any {
+	config, err := pageconfig.Parse(options.Get("config").String())
+	if err != nil {
+		return js.Global().Get("Error").New(err.Error())
+	}
+	servers := &deployment.Deployment{Regions: []deployment.Region{config.Region}}
+	host, handleFrame := browser.NewHost(servers), options.Get("onFrame")
+	started := &core{host: host, servers: servers, schedulers: map[media.Kind]*encoding.Scheduler{}}
+	env := host.GetEnvironment()
+	env.Disk = &browser.Disk{Host: host, Directory: options.Get("directory")}
+	var jitterBuffer framefeed.JitterBuffer
+	feed := &framefeed.Feed{HandleFrame: func(frame framefeed.Frame) {
+		frame.SendToPage(handleFrame, host.Clock.ToPageTime(jitterBuffer.ScheduleFrame(host.Clock.Read(), &frame)))
+	}}
+	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
+		Deployment: servers, Token: options.Get("token").String(), Settings: config.Settings,
+		RequestKeyFrame: started.requestKeyFrame, Player: feed, IsIdle: true, LacksUDP: true,
+	})
+	host.Start(started.machine)
+	return map[string]any{
+		"setConfig": started.exportMethod(started.setConfig), "setSourceConnected": started.exportMethod(started.setSourceConnected),
+		"selectAction": started.exportMethod(started.selectAction), "publishVideo": started.exportMethod(started.publishVideo),
+		"getAudioTime": started.exportMethod(started.getAudioTime), "publishAudio": started.exportMethod(started.publishAudio),
+		"getStatus": started.exportMethod(started.getStatus),
+		"stopCore": js.FuncOf(func(js.Value, []js.Value) any {
+			host.Stop()
+			return nil
+		}),
+	}
+}
+
+// exportMethod returns a function that runs method in the machine's context.
+func (core *core) exportMethod(method func(now clock.Instant, arguments []js.Value) any) js.Func {
+	return js.FuncOf(func(_ js.Value, arguments []js.Value) (result any) {
+		core.host.Call(func(now clock.Instant) { result = method(now, arguments) })
+		return result
+	})
+}
+
+func (core *core) setConfig(now clock.Instant, arguments []js.Value) any {
+	if next, err := pageconfig.Parse(arguments[0].String()); err == nil { // The page repeats the call.
+		core.servers.Regions = []deployment.Region{next.Region}
+		core.machine.SetDeployment(now, core.servers)
+	}
+	return nil
+}
+
+func (core *core) setSourceConnected(now clock.Instant, arguments []js.Value) any {
+	core.machine.SetSourceConnected(now, arguments[0].Bool())
+	return nil
+}
+
+func (core *core) requestKeyFrame(_ clock.Instant, kind media.Kind) {
+	if scheduler := core.schedulers[kind]; scheduler != nil {
+		scheduler.RequestKeyFrame()
+	}
+}
+
+func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
+	kind := media.Kind(arguments[0].Int())
+	if core.schedulers[kind] == nil {
+		core.schedulers[kind] = encoding.NewScheduler(now, arguments[1].Int())
+	}
+	return int(core.schedulers[kind].SelectAction(now))
+}
+
+func (core *core) publishVideo(now clock.Instant, arguments []js.Value) any {
+	frame := media.Frame{Kind: media.Kind(arguments[2].Int()), Codec: media.H264, IsKey: arguments[3].Bool()}
+	core.schedulers[frame.Kind].AddFrame(now, arguments[0].Length(), frame.IsKey)
+	core.publishFrame(now, frame, arguments[0], arguments[1])
+	return nil
+}
+
+func (core *core) getAudioTime(_ clock.Instant, arguments []js.Value) any {
+	position, pageClock := time.Duration(arguments[0].Int())*time.Millisecond, core.host.Clock
+	return pageClock.ToPageTime(core.audioClock.GetCaptureTime(position, pageClock.FromPageTime(arguments[1].Float())))
+}
+
+func (core *core) publishAudio(now clock.Instant, arguments []js.Value) any {
+	core.publishFrame(now, media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: uint8(arguments[2].Int())}, arguments[0], arguments[1])
+	return nil
+}
+
+func (core *core) publishFrame(now clock.Instant, frame media.Frame, data, captureTime js.Value) {
+	frame.CaptureTime, frame.Payload = core.host.Clock.FromPageTime(captureTime.Float()), make([]byte, data.Length())
+	js.CopyBytesToGo(frame.Payload, data)
+	_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
+}
+
+func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
+	status := core.machine.GetStatus(now)
+	encoded, err := json.Marshal(map[string]any{
+		"state":           speakerstate.Describe(now, &status, clock.Never),
+		"unwritten_bytes": status.Recording.MaxUnwrittenBytes,
+		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[0].CountServers(),
+	})
+	if err != nil {
+		panic(err) // control.ParseView has validated the phase.
+	}
+	return string(encoded)
+}

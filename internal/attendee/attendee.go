@@ -74,6 +74,8 @@ type Status struct {
 	// WaitReason tells why a joined attendee receives no media.
 	WaitReason wire.WaitReason
 	View       control.View
+	// AreServersSilent is true if a joined attendee's servers have stopped answering, before it gives up its sessions.
+	AreServersSilent bool
 	// IsStream is true if the attendee uses the TCP fallback.
 	IsStream bool
 	// Reachability is that of the last Join.
@@ -272,7 +274,7 @@ func (attendee *Attendee) stopWithRefusal(reason string) {
 func (attendee *Attendee) GetStatus(clock.Instant) Status {
 	return Status{
 		State: attendee.state, Refusal: attendee.refusal, WaitReason: attendee.membership.waitReason, View: attendee.view, IsStream: attendee.connection.isStream,
-		Reachability: attendee.membership.join.Reachability,
-		Counters:     attendee.mesh.GetCounters(), HopCount: attendee.mesh.GetHopCount(^stripe.Mask(0)), ConsumerCount: attendee.mesh.GetConsumerCount(),
+		Reachability: attendee.membership.join.Reachability, AreServersSilent: attendee.areServersSilent(),
+		Counters: attendee.mesh.GetCounters(), HopCount: attendee.mesh.GetHopCount(^stripe.Mask(0)), ConsumerCount: attendee.mesh.GetConsumerCount(),
 	}
 }

@@ -170,3 +170,10 @@ func (attendee *Attendee) isLeavingSearchToSeeds() bool {
 	return connection.isStream && (connection.suspectSince != 0 || connection.primary == nil) && !attendee.outage.isActive() &&
 		attendee.mesh.GetManifestAge() > attendee.playout.GetDelay() && attendee.mesh.GetServerNeed() == mesh.NoNeed
 }
+
+// areServersSilent reports whether no server has answered for twice as long as a failover takes.
+func (attendee *Attendee) areServersSilent() bool {
+	connection := &attendee.connection
+	isAnswerOverdue := connection.suspectSince != 0 || !connection.primary.isEstablished()
+	return attendee.state == Joined && isAnswerOverdue && attendee.now.Sub(max(connection.suspectSince, connection.lastContact)) > 2*failoverDelay
+}

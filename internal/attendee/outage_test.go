@@ -94,3 +94,24 @@ func TestRemovedAttendeeWithoutServersIsCutOff(t *testing.T) {
 		t.Errorf("the share of audio played 3 s after the removal is %v, expected 0", share)
 	}
 }
+
+func TestStatusShowsSilentServersWithinSeconds(t *testing.T) {
+	t.Parallel()
+	meeting, attendees := servertest.StartMesh(t, 3)
+	meeting.Servers[0].CellHost.Isolate()
+	for range 30 {
+		meeting.RunFor(100 * time.Millisecond)
+		for index, member := range attendees {
+			if member.GetStatus().AreServersSilent {
+				t.Fatalf("attendee %d reports silent servers after the loss of one, expected a failover", index)
+			}
+		}
+	}
+	meeting.Servers[1].CellHost.Isolate()
+	meeting.RunFor(1500 * time.Millisecond)
+	for index, member := range attendees {
+		if status := member.GetStatus(); status.State == attendee.Joined && !status.AreServersSilent {
+			t.Errorf("attendee %d is joined 1.5 s after the loss of all servers, expected AreServersSilent", index)
+		}
+	}
+}

@@ -336,6 +336,8 @@ func (agent *AttendeeAgent) GetState() web.AttendeeState {
 	state.PeerBytes, state.ServerBytes = uint64(status.BytesFromPeers), uint64(status.BytesFromServers)
 	if status.State == attendee.Connecting {
 		state.Interruption = "no server of region " + current.Participant.getRegionName() + " has answered yet"
+	} else if status.AreServersSilent {
+		state.Interruption = "no server of region " + current.Participant.getRegionName() + " answers"
 	}
 	if status.State == attendee.Joined || status.View.Phase != control.Waiting {
 		state.View = &status.View

@@ -26,6 +26,7 @@ type status struct {
 	WaitReason         string       `json:"wait_reason"`
 	View               control.View `json:"view"`
 	IsReducedQuality   bool         `json:"is_reduced_quality"`
+	AreServersSilent   bool         `json:"are_servers_silent"`
 	HasUDP             bool         `json:"has_udp"`
 	PeerBytes          int64        `json:"peer_bytes"`
 	ServerBytes        int64        `json:"server_bytes"`
@@ -117,7 +118,7 @@ func (peer *peer) sendStatus() {
 	current := peer.machine.GetStatus(peer.host.Clock.Read())
 	encoded, err := json.Marshal(status{
 		State: current.State.String(), Refusal: current.Refusal, WaitReason: current.WaitReason.String(),
-		View: current.View, IsReducedQuality: peer.feed.IsReducedQuality,
+		View: current.View, IsReducedQuality: peer.feed.IsReducedQuality, AreServersSilent: current.AreServersSilent,
 		PeerBytes: current.BytesFromPeers, ServerBytes: current.BytesFromServers, UploadedBytes: current.UploadedBytes,
 		HopCount: current.HopCount, ConsumerCount: current.ConsumerCount, HasUDP: current.Reachability != wire.Blocked,
 		ConfigRequestCount: peer.configRequestCount,

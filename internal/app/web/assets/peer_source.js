@@ -187,7 +187,7 @@ export class PeerSource {
     if (isJoined || status.view.phase === "ended") this.meeting = /** @type {import("./attendee_view.js").MeetingView} */ (status.view);
     this.backupTime = isJoined ? Infinity : Math.min(this.backupTime, getBackupTime());
     this.backupReason = "This page cannot open a WebSocket to the servers.";
-    this.interruption = isJoined || !this.meeting ? "" : `No server in ${this.#regionName} answers. This page tries again by itself.`;
+    this.interruption = (isJoined && !status.are_servers_silent) || !this.meeting ? "" : `No server in ${this.#regionName} answers. This page tries again by itself.`;
     this.refusal = waitMessages[status.wait_reason] ?? "";
     this.player.isConnected = this.meeting !== undefined && this.refusal === "";
     this.description = this.#describeTraffic(status);
@@ -203,7 +203,7 @@ export class PeerSource {
     const earlier = this.#samples[0].status;
     const peerBytes = status.peer_bytes - earlier.peer_bytes;
     const percent = Math.round((100 * peerBytes) / Math.max(peerBytes + status.server_bytes - earlier.server_bytes, 1));
-    if (percent === 0 && status.state !== "joined") return "";
+    if (percent === 0 && (status.state !== "joined" || status.are_servers_silent)) return "";
     const receiving = percent > 0 ? `${percent}% received from colleagues` : `Receiving from a server in ${this.#regionName}`;
     const count = status.consumer_count;
     return count > 0 ? `${receiving}, sharing with ${count} ${count === 1 ? "colleague" : "colleagues"}` : receiving;

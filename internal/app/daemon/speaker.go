@@ -89,10 +89,8 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	return agent, nil
 }
 
-// getSpoolDirectory keeps apart the spools of deployments, meetings and speakers, so that no chunk is
-// resent into another recording.
 func getSpoolDirectory(participant *Participant, root string) (string, error) {
-	name := fmt.Sprintf("%s-%x-speaker-%d", participant.Deployment.Meeting, participant.Deployment.AuthorityKey[:4], participant.Claims.Speaker)
+	name := participant.Deployment.GetSpoolName(participant.Claims.Speaker)
 	if root == "" {
 		return selectDefaultSpoolDirectory(name)
 	}

@@ -42,6 +42,7 @@ type peer struct {
 	machine            *attendee.Attendee
 	feed               framefeed.Feed
 	options            js.Value
+	handleFrame        js.Value
 	lastStatus         string
 	configRequestCount int
 }
@@ -59,7 +60,7 @@ func startPeer(options js.Value) any {
 	}
 	config.Settings.Playout.Delay = pageconfig.GetPlayoutDelay(config.Settings)
 	servers := &deployment.Deployment{Regions: []deployment.Region{config.Region}}
-	started := &peer{host: browser.NewHost(servers), options: options}
+	started := &peer{host: browser.NewHost(servers), options: options, handleFrame: options.Get("onFrame")}
 	started.feed.HandleFrame = started.sendFrame
 	attendeeConfig := attendee.Config{
 		Deployment: servers, Token: options.Get("token").String(), Settings: config.Settings, Player: &started.feed,
@@ -103,12 +104,7 @@ func startPeer(options js.Value) any {
 }
 
 func (peer *peer) sendFrame(frame framefeed.Frame) {
-	data := js.Global().Get("Uint8Array").New(len(frame.Data))
-	js.CopyBytesToJS(data, frame.Data)
-	// Positional arguments take one call into JavaScript, and an object would take one per property.
-	peer.options.Call("onFrame",
-		int(frame.Stream.Kind), int(frame.Stream.Speaker), int(frame.Channel), frame.Header.IsKey,
-		frame.IsHidden, frame.SkippedChunkCount, peer.host.Clock.ToPageTime(frame.CaptureTime), frame.PlayoutDelay.Milliseconds(), data)
+	frame.SendToPage(peer.handleFrame, peer.host.Clock.ToPageTime(frame.CaptureTime))
 }
 
 func (peer *peer) sendStatus() {

@@ -26,6 +26,7 @@ type core struct {
 	// schedulers has an element for each kind that the page has encoded.
 	schedulers map[media.Kind]*encoding.Scheduler
 	audioClock encoding.AudioClock
+	silence    encoding.SilenceFilter
 }
 
 func main() {
@@ -56,8 +57,7 @@ func startCore(options js.Value) any {
 	return map[string]any{
 		"setConfig": started.exportMethod(started.setConfig), "setSourceConnected": started.exportMethod(started.setSourceConnected),
 		"selectAction": started.exportMethod(started.selectAction), "publishVideo": started.exportMethod(started.publishVideo),
-		"getAudioTime": started.exportMethod(started.getAudioTime), "publishAudio": started.exportMethod(started.publishAudio),
-		"getStatus": started.exportMethod(started.getStatus),
+		"publishAudio": started.exportMethod(started.publishAudio), "getStatus": started.exportMethod(started.getStatus),
 		"stopCore": js.FuncOf(func(js.Value, []js.Value) any {
 			host.Stop()
 			return nil
@@ -101,24 +101,23 @@ func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
 }
 
 func (core *core) publishVideo(now clock.Instant, arguments []js.Value) any {
-	frame := media.Frame{Kind: media.Kind(arguments[2].Int()), Codec: media.H264, IsKey: arguments[3].Bool()}
+	frame := media.Frame{Kind: media.Kind(arguments[2].Int()), Codec: media.H264, IsKey: arguments[3].Bool(), CaptureTime: core.host.Clock.FromPageTime(arguments[1].Float())}
 	core.schedulers[frame.Kind].AddFrame(now, arguments[0].Length(), frame.IsKey)
-	core.publishFrame(now, frame, arguments[0], arguments[1])
+	core.publishFrame(now, frame, arguments[0])
 	return nil
-}
-
-func (core *core) getAudioTime(_ clock.Instant, arguments []js.Value) any {
-	position, pageClock := time.Duration(arguments[0].Int())*time.Millisecond, core.host.Clock
-	return pageClock.ToPageTime(core.audioClock.GetCaptureTime(position, pageClock.FromPageTime(arguments[1].Float())))
 }
 
 func (core *core) publishAudio(now clock.Instant, arguments []js.Value) any {
-	core.publishFrame(now, media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: uint8(arguments[2].Int())}, arguments[0], arguments[1])
+	latestTime, position := core.host.Clock.FromPageTime(arguments[1].Float()), time.Duration(arguments[2].Int())*time.Millisecond
+	frame := media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: uint8(arguments[3].Int()), CaptureTime: core.audioClock.GetCaptureTime(position, latestTime)}
+	if core.silence.AdmitPacket(frame.CaptureTime, frame.Level) {
+		core.publishFrame(now, frame, arguments[0])
+	}
 	return nil
 }
 
-func (core *core) publishFrame(now clock.Instant, frame media.Frame, data, captureTime js.Value) {
-	frame.CaptureTime, frame.Payload = core.host.Clock.FromPageTime(captureTime.Float()), make([]byte, data.Length())
+func (core *core) publishFrame(now clock.Instant, frame media.Frame, data js.Value) {
+	frame.Payload = make([]byte, data.Length())
 	js.CopyBytesToGo(frame.Payload, data)
 	_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
 }

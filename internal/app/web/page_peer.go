@@ -8,18 +8,22 @@ import (
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/pagepeer/bundle"
 	"example.com/meshrelay/internal/app/pagepeer/pageconfig"
+	"example.com/meshrelay/internal/protocol/auth"
 )
 
-// peerResponse is what a page needs to run the attendee core. It is the body of /api/peer.
+// peerResponse is what a page needs to run the core of its token's role. It is the body of /api/peer.
 type peerResponse struct {
 	ModuleURL  string `json:"module_url"`
 	RuntimeURL string `json:"runtime_url"`
 	// Config is the text of a pageconfig.Config. JavaScript would round its 64-bit numbers.
 	Config string `json:"config"`
+	// SpoolName names a speaker's directory in the browser's storage.
+	SpoolName string `json:"spool_name,omitempty"`
 }
 
 func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Request) error {
-	if _, err := site.authenticateRequest(request, viewerRoles...); err != nil {
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Producer, auth.Speaker)
+	if err != nil {
 		return err
 	}
 	index, err := site.Deployment.FindRegion(request.URL.Query().Get("region"))
@@ -30,8 +34,10 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return fmt.Errorf("encode page configuration: %w", err)
 	}
-	httpapi.WriteJSON(writer, peerResponse{
-		ModuleURL: bundle.GetModulePath(), RuntimeURL: bundle.GetRuntimePath(), Config: string(encoded),
-	})
+	response := peerResponse{ModuleURL: bundle.GetModulePath(), RuntimeURL: bundle.GetRuntimePath(), Config: string(encoded)}
+	if claims.Role == auth.Speaker {
+		response.ModuleURL, response.SpoolName = bundle.GetSpeakerModulePath(), site.Deployment.GetSpoolName(claims.Speaker)
+	}
+	httpapi.WriteJSON(writer, response)
 	return nil
 }

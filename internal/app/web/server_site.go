@@ -62,6 +62,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	MountAssets(mux)
 	bundle.Mount(mux)
 	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
+	mux.Handle("GET /speaker", ServePage("speaker.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET "+config.RehearsalPagePath, ServePage("rehearsal.html", site.Deployment.GetServerURLs()))
 	mux.Handle("OPTIONS /api/meeting", httpapi.NoContentHandler)
 	mux.Handle("GET /api/meeting", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveMeeting)))

@@ -35,7 +35,7 @@ var (
 			return path, nil
 		}
 		replacements := map[string]string{}
-		for _, name := range []string{"peer.wasm.br", "wasm_exec.js"} {
+		for _, name := range []string{"peer.wasm.br", "speaker.wasm.br", "wasm_exec.js"} {
 			replacements[filepath.Join("../../app/pagepeer/bundle", name)] = filepath.Join(*buildDirectory, name)
 		}
 		overlay, _ := json.Marshal(map[string]any{"Replace": replacements}) // Strings always encode.

@@ -93,7 +93,7 @@ func TestPublicLinkLeadsToTheAgents(t *testing.T) {
 	testutil.CheckNoError(t, err)
 	t.Cleanup(speakerAgent.Stop)
 	publisher := browser.openPage(strings.Replace(speakerLink, speakerAgent.URL, cluster.Deployment.Regions[0].Servers[0].URL, 1) + getPortParameter("speaker", speakerAgent.URL) + noAgentParameter)
-	publisher.waitForText("#slate", "You are a speaker")
+	publisher.waitForText("#open-speaker", "Use the agent")
 	publisher.saveScreenshot("link-speaker")
 	publisher.joinThroughAgent("#open-speaker", "#open-speaker", speakerAgent.URL)
 	publisher.waitForText("#phase", "Not joined")
@@ -109,14 +109,14 @@ func TestSpeakerLinkNeedsOnlyTheManagedAgent(t *testing.T) {
 	link := issueLink(t, cluster, auth.Claims{Subject: "ann", Name: "Ann Lee", Role: auth.Speaker, Speaker: 1}) + noSpeakerParameter
 	pageWithoutAgent := browser.openPage(link + noAgentParameter)
 	pageWithoutAgent.click("#open-speaker")
-	pageWithoutAgent.waitForText("#slate", "No meshrelay agent runs")
+	pageWithoutAgent.waitForText("#agent-note", "No meshrelay agent runs")
 	pageWithoutAgent.waitForText("#copy-command", "Copy the command")
 	pageWithoutAgent.closePage()
 
 	expected := picture{name: "Ann Lee", width: deviceMainWidth, color: color{200, 40, 160}}
 	publisher := browser.openPage(link+getPortParameter("agent", agent.URL), getDeviceScript(expected.color.String(), 1000))
-	publisher.waitForText("#slate", "You are joining as Ann Lee")
-	publisher.clickUntil("#open-speaker", "#open-speaker", `document.querySelector("#studio")`)
+	publisher.waitForText("#preview-stage", "Ann Lee (you)")
+	publisher.clickUntil("#open-speaker", "#open-speaker", `document.querySelector("#whip-details")?.checkVisibility()`)
 	publisher.execute("devices.isTalking = true")
 	publisher.click("#join")
 	publisher.waitForText("#saved", "Saved up to")

@@ -91,7 +91,7 @@ func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
 
 	// A reload is an encoder restart: new SSRCs, sequence numbers and timestamps.
 	publisher.run(chromedp.Reload())
-	publisher.click("#join")
+	publisher.waitForText("#join", "Leave")
 	publisher.click("#camera-off")
 	viewer.waitForPicture("#stage", camera)
 	publisher.execute("devices.isTalking = true")

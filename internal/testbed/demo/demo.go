@@ -1,5 +1,5 @@
 // Package demo runs a whole meeting on this machine: three regions of three server processes, four
-// speakers that play clips, a speaker agent for the user, and attendee agents. It audits the promises.
+// speakers that play clips, and attendee agents. It audits the promises.
 //
 // The caller calls Start, then Meeting.Run, and always Meeting.Close.
 package demo
@@ -65,7 +65,6 @@ type Meeting struct {
 	startTime time.Time
 	audit     *audit.Audit
 	cluster   *localcluster.Cluster
-	user      *daemon.SpeakerAgent
 	speakers  []*daemon.SpeakerAgent
 	// attendees is indexed by region. viewer is the one behind Links.WatchWithAgent.
 	attendees [][]*daemon.AttendeeAgent
@@ -104,22 +103,21 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	return meeting, nil
 }
 
-func (meeting *Meeting) startSpeakers(ctx context.Context) (err error) {
-	start := func(name string, region int) (*daemon.SpeakerAgent, string, error) {
-		agent, link, err := meeting.cluster.StartSpeaker(ctx, name, region, meeting.audit.NewSpeaker(region), meeting.config.Logger)
-		if err == nil {
-			meeting.speakers = append(meeting.speakers, agent)
-		}
-		return agent, link, err
-	}
-	if meeting.user, meeting.Links.Speak, err = start("Presenter", speakRegion); err != nil {
+func (meeting *Meeting) startSpeakers(ctx context.Context) error {
+	user := meeting.cluster.AddSpeaker("Presenter", speakRegion)
+	token, err := meeting.cluster.IssueToken(user)
+	if err != nil {
 		return err
 	}
+	meeting.Links.Speak = config.FormatLink(meeting.cluster.Deployment.Regions[speakRegion].Servers[0].URL, token)
+	meeting.audit.SetPageSpeaker(user.Speaker, speakRegion)
 	for index := range clip.Count {
-		agent, _, err := start(fmt.Sprintf("Speaker %c", 'A'+index), index%pageRegion)
+		region := index % pageRegion
+		agent, _, err := meeting.cluster.StartSpeaker(ctx, fmt.Sprintf("Speaker %c", 'A'+index), region, meeting.audit.NewSpeaker(region), meeting.config.Logger)
 		if err != nil {
 			return err
 		}
+		meeting.speakers = append(meeting.speakers, agent)
 		meeting.clips.Go(func() { meeting.playClip(ctx, index, agent) })
 	}
 	return nil

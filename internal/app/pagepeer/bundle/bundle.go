@@ -1,5 +1,5 @@
-// Package bundle embeds the attendee core's WebAssembly module and the Go runtime's script, and serves them under
-// their content hash. Both are committed, because `go install` runs no generator. `make module` rebuilds them.
+// Package bundle embeds the attendee's and the speaker's WebAssembly modules and the Go runtime's script, and serves them under
+// their content hash. All are committed, because `go install` runs no generator. `make module` rebuilds them.
 package bundle
 
 import (
@@ -20,24 +20,17 @@ import (
 
 var (
 	//go:embed peer.wasm.br
-	brotliModule []byte
+	attendeeModule []byte
+	//go:embed speaker.wasm.br
+	speakerModule []byte
 	//go:embed wasm_exec.js
 	runtimeScript []byte
 
 	getPathPrefix = sync.OnceValue(func() string {
-		hash := sha256.Sum256(slices.Concat(brotliModule, runtimeScript))
+		hash := sha256.Sum256(slices.Concat(attendeeModule, speakerModule, runtimeScript))
 		return fmt.Sprintf("/module/%x/", hash[:12])
 	})
-	// getGzipModule is for clients behind a proxy that removes "br" from Accept-Encoding.
-	getGzipModule  = sync.OnceValue(func() []byte { return compressGzip(getPlainModule()) })
 	getGzipRuntime = sync.OnceValue(func() []byte { return compressGzip(runtimeScript) })
-	getPlainModule = sync.OnceValue(func() []byte {
-		plain, err := io.ReadAll(brotli.NewReader(bytes.NewReader(brotliModule)))
-		if err != nil {
-			panic(fmt.Errorf("decompress the embedded module: %w", err))
-		}
-		return plain
-	})
 )
 
 func compressGzip(plain []byte) []byte {
@@ -48,16 +41,19 @@ func compressGzip(plain []byte) []byte {
 	return compressed.Bytes()
 }
 
-// GetModulePath returns the URL path of the module.
+// GetModulePath returns the URL path of the attendee's module.
 func GetModulePath() string { return getPathPrefix() + "peer.wasm" }
+
+// GetSpeakerModulePath returns the URL path of the speaker's module.
+func GetSpeakerModulePath() string { return getPathPrefix() + "speaker.wasm" }
 
 // GetRuntimePath returns the URL path of the script that the module needs.
 func GetRuntimePath() string { return getPathPrefix() + "wasm_exec.js" }
 
-// GetDownloadBytes returns the length of both bodies for a browser that accepts Brotli and gzip.
-func GetDownloadBytes() int { return len(brotliModule) + len(getGzipRuntime()) }
+// GetDownloadBytes returns the length of an attendee's two bodies for a browser that accepts Brotli and gzip.
+func GetDownloadBytes() int { return len(attendeeModule) + len(getGzipRuntime()) }
 
-// Mount serves both paths. Another build's paths are not found, so a cached module never meets another build's configuration.
+// Mount serves those paths. Another build's paths are not found, so a cached module never meets another build's configuration.
 func Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+GetRuntimePath(), func(writer http.ResponseWriter, request *http.Request) {
 		body := runtimeScript
@@ -67,7 +63,21 @@ func Mount(mux *http.ServeMux) {
 		}
 		serveImmutable(writer, request, "text/javascript; charset=utf-8", body)
 	})
-	mux.HandleFunc("GET "+GetModulePath(), func(writer http.ResponseWriter, request *http.Request) {
+	mux.Handle("GET "+GetModulePath(), newModuleHandler(attendeeModule))
+	mux.Handle("GET "+GetSpeakerModulePath(), newModuleHandler(speakerModule))
+}
+
+func newModuleHandler(brotliModule []byte) http.Handler {
+	getPlainModule := sync.OnceValue(func() []byte {
+		plain, err := io.ReadAll(brotli.NewReader(bytes.NewReader(brotliModule)))
+		if err != nil {
+			panic(fmt.Errorf("decompress the embedded module: %w", err))
+		}
+		return plain
+	})
+	// getGzipModule is for clients behind a proxy that removes "br" from Accept-Encoding.
+	getGzipModule := sync.OnceValue(func() []byte { return compressGzip(getPlainModule()) })
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		var body []byte
 		switch accepted := request.Header.Get("Accept-Encoding"); {
 		case strings.Contains(accepted, "br"):

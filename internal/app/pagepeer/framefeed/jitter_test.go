@@ -12,7 +12,7 @@ import (
 func TestJitterBufferFollowsEachSpeakersAudio(t *testing.T) {
 	var buffer framefeed.JitterBuffer
 	for _, step := range []struct {
-		arrivalMs, ageMs, expectedDelayMs time.Duration
+		arrivalMs, ageMs, expectedDelayMs int64
 		stream                            media.StreamID
 	}{
 		{1000, 200, 200, media.StreamID{Speaker: 1}},
@@ -22,9 +22,9 @@ func TestJitterBufferFollowsEachSpeakersAudio(t *testing.T) {
 		{3000, 30, 200, media.StreamID{Speaker: 1}},
 		{5000, 20, 30, media.StreamID{Speaker: 1}},
 	} {
-		now := clock.Instant(step.arrivalMs * time.Millisecond)
-		frame := framefeed.Frame{Stream: step.stream, CaptureTime: now.Add(-step.ageMs * time.Millisecond)}
-		if actual := buffer.ScheduleFrame(now, &frame).Sub(frame.CaptureTime); actual != step.expectedDelayMs*time.Millisecond {
+		now := clock.Instant(time.Duration(step.arrivalMs) * time.Millisecond)
+		frame := framefeed.Frame{Stream: step.stream, CaptureTime: now.Add(-time.Duration(step.ageMs) * time.Millisecond)}
+		if actual := buffer.ScheduleFrame(now, &frame).Sub(frame.CaptureTime); actual.Milliseconds() != step.expectedDelayMs {
 			t.Errorf("delay at %d ms is %v, expected %d ms", step.arrivalMs, actual, step.expectedDelayMs)
 		}
 	}

@@ -61,3 +61,21 @@ func TestAudioClockFollowsBurstsDriftAndGaps(t *testing.T) {
 		}
 	}
 }
+
+func TestSilenceFilterKeepsQuietSpeechAndThinsSilence(t *testing.T) {
+	var filter encoding.SilenceFilter
+	for second, test := range []struct {
+		level         uint8
+		expectedCount int
+	}{{60, 50}, {80, 21}, {127, 3}, {20, 50}} {
+		count := 0
+		for index := range 50 {
+			if filter.AdmitPacket(startTime.Add(time.Duration(50*second+index)*20*time.Millisecond), test.level) {
+				count++
+			}
+		}
+		if count != test.expectedCount {
+			t.Errorf("second %d at -%d dBov has %d packets, expected %d", second, test.level, count, test.expectedCount)
+		}
+	}
+}

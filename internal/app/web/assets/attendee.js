@@ -6,16 +6,12 @@ import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { watchMeeting } from "./backup.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
-import { findAgent, listAgentPages, navigateToAgent } from "./handoff.js";
+import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
 import { PeerSource } from "./peer_source.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
 import { tabStorage } from "./storage.js";
-import { describeVersionMismatch } from "./version.js";
 import { ServerSource } from "./whep_source.js";
-
-// A server has verified the token before this is shown, so it has no character that a shell interprets.
-const quotedLink = `"${location.origin}/#token=${token}"`;
 
 /**
  * @typedef {object} Meeting The response of /api/meeting.
@@ -33,8 +29,6 @@ const quotedLink = `"${location.origin}/#token=${token}"`;
  * @property {string} [refusal] Why the token is admitted nowhere else.
  * @property {boolean} [has_ended]
  */
-
-/** @typedef {(sharing?: SharingControl) => Promise<string>} AgentOpener Moves to the agent's page and returns "", or returns why it cannot. */
 
 /** @param {Meeting} meeting */
 async function watchThroughAgent(meeting) {
@@ -75,13 +69,12 @@ function waitInLobby(meeting) {
 /**
  * @param {Meeting} meeting
  * @param {Promise<import("./regions.js").Region>} region
- * @param {AgentOpener} openAgent
  */
-async function watchInPage(meeting, region, openAgent) {
+async function watchInPage(meeting, region) {
   const tileCount = 1 + meeting.thumbnail_count;
   const missingFeature = findMissingFeature(["WebAssembly"]);
   const sharing = missingFeature ? undefined : new SharingControl(meeting.regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean), Boolean(meeting.is_server_only));
-  bindButton("use-agent", async () => setText("agent-note", await openAgent(sharing)));
+  bindButton("use-agent", async () => setText("agent-note", await openAgent(meeting, region, sharing)));
   const allowsPeers = () => sharing?.allowsPeers() ?? true;
   const peer = sharing && new PeerSource(tileCount, region);
   const applyChoice = () => {
@@ -101,29 +94,6 @@ async function watchInPage(meeting, region, openAgent) {
   return watchMeeting(new AttendeeView(), peer, createServerSource);
 }
 
-/**
- * @param {Meeting} meeting
- * @param {AgentOpener} openAgent
- */
-function showSpeakerInstructions(meeting, openAgent) {
-  showSlate("You are a speaker", `You are joining as ${meeting.participant_name}. On the speaker page you check your camera and microphone before anything is sent.`);
-  const button = getElement("open-speaker", HTMLButtonElement);
-  bindCopyButton("copy-command", () => `meshrelay speaker ${quotedLink}`);
-  bindButton("open-speaker", async () => {
-    setText("slate-detail", "Looking for the meshrelay agent on this computer.");
-    button.disabled = true;
-    const failure = await openAgent();
-    if (!failure) return;
-    button.disabled = false;
-    button.focus();
-    setText("slate-detail", `${failure} Install meshrelay, run the command in a terminal, and try again.`);
-    setVisible("copy-command", true);
-  });
-  setVisible("copy-command", false);
-  setVisible("command-actions", true);
-  button.focus();
-}
-
 /** Has the attendee agent start the speaker program, and moves to its page. */
 async function startSpeaking() {
   const region = linkParameters.get("region") ?? "";
@@ -134,7 +104,6 @@ async function startSpeaking() {
 function showOperatorInstructions() {
   showSlate("You are an operator", "An operator's link does not play the meeting. It opens the console, and from a terminal it exports recordings and drains servers.");
   bindCopyButton("copy-command", () => `meshrelay recording export ${quotedLink} --out recording`);
-  setVisible("open-speaker", false);
   setVisible("command-actions", true);
 }
 
@@ -166,20 +135,10 @@ async function startPage() {
   getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;
   setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");
   if (meeting.role === "operator") return showOperatorInstructions();
-  // A speaker may still have a recording to deliver.
-  if (meeting.has_ended && meeting.role !== "speaker") return showEnd();
-  const region = selectRegion(meeting.regions, meeting.region);
-  /** @type {AgentOpener} */
-  const openAgent = async (sharing) => {
-    const agent = await findAgent(listAgentPages(meeting));
-    if (!agent) return "No meshrelay agent runs on this computer.";
-    const mismatch = describeVersionMismatch(agent.protocolVersion, meeting.protocol_version);
-    const { name } = await region;
-    // The choice can change during the search.
-    if (!mismatch && (!sharing || sharing.allowsPeers())) navigateToAgent(agent.pageURL, name, sharing?.getChoice());
-    return mismatch;
-  };
-  return meeting.role === "speaker" ? showSpeakerInstructions(meeting, openAgent) : watchInPage(meeting, region, openAgent);
+  // A speaker may still have a recording to deliver after the end.
+  if (meeting.role === "speaker") return location.replace(`/speaker#${linkParameters}`);
+  if (meeting.has_ended) return showEnd();
+  return watchInPage(meeting, selectRegion(meeting.regions, meeting.region));
 }
 
 // A page that enters the back/forward cache has left the meeting.

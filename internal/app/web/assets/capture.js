@@ -4,6 +4,7 @@ import { getInitials } from "./dom.js";
 import { originStorage } from "./storage.js";
 
 const frameRate = 30;
+const soundStartTimeoutMs = 1000;
 const cameraConstraints = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: frameRate, max: frameRate } };
 // H.264 level 3.1 would allow only 720p, but every WebRTC decoder accepts 1080p, which keeps text legible.
 const screenConstraints = { width: { max: 1920 }, height: { max: 1080 }, frameRate: { max: 15 } };
@@ -65,8 +66,8 @@ function describeOpenError(source, error) {
 }
 
 /**
- * Keeps the tracks in line with isOn, which changes at once, however long a device takes to open. Only setOn
- * turns a source on. It dispatches "change" whenever isOn, a track or an error changes.
+ * Keeps the tracks in line with isOn, which changes at once, however long a device takes to open. Only setOn and the
+ * replacement of a failed device turn a source on. It dispatches "change" whenever isOn, a track or an error changes.
  */
 export class Capture extends EventTarget {
   /** @type {Record<Source, boolean>} */
@@ -76,6 +77,12 @@ export class Capture extends EventTarget {
   /** @type {Partial<Record<Source, string>>} */
   errors = {};
   isClosed = false;
+  #audioContext = new AudioContext({ sampleRate: 48_000 });
+  /** Carries the sound that is sent. */
+  sound = new GainNode(this.#audioContext);
+  /** @type {Partial<Record<Source, MediaStreamAudioSourceNode>>} */
+  #soundInputs = {};
+  #soundStartTime = 0;
   /** @type {Partial<Record<Source, symbol>>} The only pending request of each source whose track will be used. */
   #requests = {};
   #nameCard;
@@ -99,6 +106,11 @@ export class Capture extends EventTarget {
     return this.tracks[source]?.getSettings().deviceId ?? originStorage.getItem(source);
   }
 
+  /** @param {Source} source */
+  hasFailed(source) {
+    return Boolean(this.errors[source]) && this.#isIdle(source);
+  }
+
   /** Opens the microphone, and then the camera unless it is off. */
   async openDevices() {
     await this.#openSource("microphone");
@@ -106,12 +118,13 @@ export class Capture extends EventTarget {
   }
 
   /**
-   * Remembers the device of source, and changes to it. A source that is off stays off.
+   * Remembers the device of source, and changes to it. A source that the user has turned off stays off.
    * @param {"microphone" | "camera"} source
    * @param {string} deviceID
    */
   selectDevice(source, deviceID) {
     originStorage.setItem(source, deviceID);
+    this.isOn[source] ||= this.hasFailed(source) && !originStorage.getItem(getOffKey(source));
     if (this.isOn[source] || source === "microphone") void this.#openSource(source, { exact: deviceID });
   }
 
@@ -127,6 +140,17 @@ export class Capture extends EventTarget {
     this.isOn[source] = true;
     if (this.#isIdle(source)) void this.#openSource(source);
     this.#applyState();
+  }
+
+  /** Whether the autoplay policy keeps the microphone from reaching sound. */
+  get isSoundBlocked() {
+    return this.#audioContext.state !== "running" && this.tracks.microphone !== undefined && performance.now() - this.#soundStartTime > soundStartTimeoutMs;
+  }
+
+  /** Succeeds in a gesture's handler, and usually in a page that captures. */
+  startSound() {
+    this.#soundStartTime = performance.now();
+    void this.#audioContext.resume();
   }
 
   /** Releases every device for good. */
@@ -191,6 +215,10 @@ export class Capture extends EventTarget {
   #setTrack(source, track, error) {
     this.tracks[source]?.stop();
     this.tracks[source] = track;
+    this.#soundInputs[source]?.disconnect();
+    this.#soundInputs[source] = track?.kind === "audio" ? this.#audioContext.createMediaStreamSource(new MediaStream([track])) : undefined;
+    this.#soundInputs[source]?.connect(this.sound);
+    this.startSound();
     this.errors[source] = error;
     delete this.#requests[source];
     this.#applyState();

@@ -5,8 +5,12 @@
 // agent's hello page in a small window, which answers with a message if the agent runs.
 
 import { linkParameters, token } from "./api.js";
+import { describeVersionMismatch } from "./version.js";
 
 const helloTimeoutMs = 2000;
+
+/** A server has verified the token before this is shown, so it has no character that a shell interprets. */
+export const quotedLink = `"${location.origin}/#token=${token}"`;
 
 /**
  * Returns the pages that can take over from a server's, the preferred first. A speaker uses the speaker
@@ -14,7 +18,7 @@ const helloTimeoutMs = 2000;
  * speaker override the ports.
  * @param {{role: string, agent_port: number, speaker_port: number}} meeting
  */
-export function listAgentPages(meeting) {
+function listAgentPages(meeting) {
   const getOrigin = (/** @type {string} */ parameter, /** @type {number} */ port) => `http://127.0.0.1:${Number(linkParameters.get(parameter)) || port}`;
   const agentOrigin = getOrigin("agent", meeting.agent_port);
   return meeting.role === "speaker" ? [`${getOrigin("speaker", meeting.speaker_port)}/`, `${agentOrigin}/speak`] : [`${agentOrigin}/`];
@@ -39,7 +43,7 @@ function waitForHello(popup, origin) {
  * or undefined. Call it in a gesture's handler, which may open only one window.
  * @param {string[]} pageURLs
  */
-export async function findAgent(pageURLs) {
+async function findAgent(pageURLs) {
   /** @type {Window | null} */
   let popup = null;
   try {
@@ -65,4 +69,20 @@ export function navigateToAgent(pageURL, regionName, uploadLimit = "unlimited") 
   const parameters = new URLSearchParams({ token, region: regionName });
   if (uploadLimit !== "unlimited") parameters.set("upload_limit", uploadLimit);
   location.replace(`${pageURL}#${parameters}`);
+}
+
+/**
+ * Moves to the agent's page and returns "", or returns why it cannot. Call it in a gesture's handler.
+ * @param {import("./attendee.js").Meeting} meeting
+ * @param {Promise<import("./regions.js").Region>} region
+ * @param {import("./sharing.js").SharingControl} [sharing]
+ */
+export async function openAgent(meeting, region, sharing) {
+  const agent = await findAgent(listAgentPages(meeting));
+  if (!agent) return "No meshrelay agent runs on this computer.";
+  const mismatch = describeVersionMismatch(agent.protocolVersion, meeting.protocol_version);
+  const { name } = await region;
+  // The choice can change during the search.
+  if (!mismatch && (!sharing || sharing.allowsPeers())) navigateToAgent(agent.pageURL, name, sharing?.getChoice());
+  return mismatch;
 }

@@ -54,6 +54,26 @@ export async function loadModule({ moduleURL, runtimeURL }) {
 }
 
 /**
+ * Runs the module's main function, which defines its global start function before it yields.
+ * @param {WebAssembly.Module} module
+ */
+export async function runModule(module) {
+  const runtime = new /** @type {any} */ (globalThis).Go();
+  runtime.run(await WebAssembly.instantiate(module, runtime.importObject));
+}
+
+/**
+ * Returns the function that `framefeed.Frame.SendToPage` calls.
+ * @param {(frame: import("./frame_playback.js").Frame) => void} handleFrame
+ */
+export function wrapFrameHandler(handleFrame) {
+  return (/** @type {any[]} */ ...values) => {
+    const [kind, speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data] = values;
+    handleFrame({ kind: frameKinds[kind], speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data });
+  };
+}
+
+/**
  * Starts to join the meeting. It rejects if the module cannot be instantiated or `options.config` is invalid.
  * @param {WebAssembly.Module} module
  * @param {PeerOptions} options
@@ -62,16 +82,11 @@ export async function loadModule({ moduleURL, runtimeURL }) {
 export async function startPeer(module, options) {
   const scope = /** @type {any} */ (globalThis);
   const { linkPort } = options;
-  const runtime = new scope.Go();
-  // The module's main function defines startMeshrelayPeer before run yields.
-  runtime.run(await WebAssembly.instantiate(module, runtime.importObject));
+  await runModule(module);
   const peer = scope.startMeshrelayPeer({
     ...options,
     connectChannels: linkPort && ((/** @type {import("./peer_channels.js").ChannelEvents} */ events) => connectChannels(linkPort, events)),
-    onFrame: (/** @type {any[]} */ ...values) => {
-      const [kind, speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data] = values;
-      options.onFrame({ kind: frameKinds[kind], speakerId, channels, isKey, isHidden, skippedChunkCount, captureTime, playoutDelayMs, data });
-    },
+    onFrame: wrapFrameHandler(options.onFrame),
     onStatus: (/** @type {string} */ text) => options.onStatus(JSON.parse(text)),
   });
   if (peer instanceof Error) throw peer;

@@ -1,11 +1,12 @@
 // The source that makes this page an attendee of the mesh. The core runs in peer_worker.js.
 
-import { formatError, getJSON, getJSONWithFailover, isPermanentError, RequestError, retry, token } from "./api.js";
+import { formatError, getJSON, isPermanentError, RequestError, retry, token } from "./api.js";
 import { getBackupTime } from "./backup.js";
+import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
 import { hostPeerLinks } from "./peer_links.js";
-import { findAnsweringServer, shuffleServers } from "./regions.js";
 
+const workerPath = "/assets/peer_worker.js";
 // This time spans a key frame interval.
 const trafficWindowMs = 3000;
 // The core has handed its consumers over after this time.
@@ -15,38 +16,6 @@ const waitMessages = {
   queue: "The server has not admitted this page yet. This page starts playing by itself.",
   egress_cap: "No colleague can supply this page, and the server has no budget for it. It starts playing by itself.",
 };
-
-/** @param {string} regionName */
-const getPeerPath = (regionName) => `/api/peer?${new URLSearchParams({ region: regionName })}`;
-
-/** Starts to download the worker's scripts, which only this page's origin can supply. */
-function createWorker() {
-  const worker = new Worker("/assets/peer_worker.js", { type: "module" });
-  /** @type {Promise<import("./peer_worker.js").WorkerEvent>} */
-  const firstEvent = new Promise((resolve) => {
-    // The event has no message if the worker's script has not arrived.
-    worker.onerror = ({ message }) => resolve({ failure: message, isDownloadFailure: !message });
-    worker.onmessage = ({ data }) => data.hasScripts || resolve(data);
-  });
-  return { worker, firstEvent };
-}
-
-/**
- * Returns a worker that has compiled the module, with the response of /api/peer. It throws if a download fails. A failure
- * that another attempt would repeat is part of the result.
- * @param {import("./regions.js").Region} region
- * @param {ReturnType<typeof createWorker>[]} unusedWorkers One of them is taken before another is created.
- */
-async function loadWorker(region, unusedWorkers) {
-  const answeringURL = await findAnsweringServer([...new Set([location.origin, ...shuffleServers(region)])]);
-  const { serverURL, body: response } = await getJSONWithFailover(answeringURL, getPeerPath(region.name));
-  const { worker, firstEvent } = unusedWorkers.pop() ?? createWorker();
-  worker.postMessage({ moduleURL: serverURL + response.module_url, runtimeURL: serverURL + response.runtime_url });
-  const { failure, isDownloadFailure } = await firstEvent;
-  if (!isDownloadFailure) return { response, worker, failure };
-  worker.terminate();
-  throw new Error(failure);
-}
 
 export class PeerSource {
   /** @type {import("./attendee_view.js").MeetingView | undefined} */
@@ -61,7 +30,7 @@ export class PeerSource {
   #uploadLimit = -1;
   #allowsPeers = false;
   #links = new AbortController();
-  #unusedWorkers = [createWorker()];
+  #unusedWorkers = [createWorker(workerPath)];
   /** @type {Worker | undefined} Exists while the core runs. */
   #worker;
   /** @type {{time: number, status: import("./peer_core.js").PeerStatus}[]} */
@@ -150,7 +119,7 @@ export class PeerSource {
     const region = await this.#region;
     this.#regionName = region.name;
     const noteFailure = () => (this.interruption = "The server does not answer. This page tries again by itself.");
-    const { response, worker, failure } = await retry(() => loadWorker(region, this.#unusedWorkers), noteFailure, signal);
+    const { response, worker, failure } = await retry(() => loadWorker(region, () => this.#unusedWorkers.pop() ?? createWorker(workerPath)), noteFailure, signal);
     this.#worker = worker;
     this.#serverURLs = JSON.parse(response.config).Region.Servers.map((/** @type {{URL: string}} */ server) => server.URL).filter(Boolean);
     if (failure !== undefined || signal.aborted) throw new Error(failure);

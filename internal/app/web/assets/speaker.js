@@ -1,92 +1,82 @@
-// The speaker page, which the speaker agent serves.
+// The speaker page. From a server it runs the speaker program itself, and from the agent it uses the agent's.
 
-import { formatError, getJSON, linkParameters, postJSON, retry, streamState, token } from "./api.js";
+import { formatError, getJSONWithFailover, retry, token } from "./api.js";
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
-import { Player } from "./player.js";
-import { probeLoopback, publishCapture } from "./publisher.js";
+import { findMissingFeature } from "./frame_player.js";
+import { openAgent, quotedLink } from "./handoff.js";
+import { selectRegion } from "./regions.js";
+import { isReloadWhileJoined, maxInterruptionMs, rememberJoined } from "./speaker_return.js";
 import { LevelMeter, renderControls, renderDevices, renderState } from "./speaker_view.js";
-import { originStorage } from "./storage.js";
 import { getSpeakerName, Tile } from "./tile.js";
 
 const renderIntervalMs = 100;
-// After a longer interruption the user may have walked away, so only a click puts them on air again.
-const maxInterruptionMs = 30_000;
-// ICE reports a lost path about 7 s after its last packet.
-const maxDetectionDelayMs = 8000;
-// The key of the last WHIP session of an unloaded page. It sends nothing, although the program can still report it.
-const closedSessionKey = "closed-session";
 
 /**
- * @typedef {object} Meeting The response of /api/meeting.
- * @property {string} name
- * @property {string} participant_name
- * @property {import("./publisher.js").Bitrates} bitrates
- * @property {string} [host_url] The origin of the attendee agent that runs the program.
+ * @typedef {import("./attendee.js").Meeting & {bitrates: import("./publisher.js").Bitrates, host_url?: string}} Meeting The response of
+ *   /api/meeting. host_url is the origin of the attendee agent that runs the program.
+ */
+
+/** @typedef {import("./speaker_view.js").SpeakerState} SpeakerState */
+
+/**
+ * @typedef {object} Program What sends the speaker's media to the servers, and receives the other speakers'.
+ * @property {Tile[]} tiles
+ * @property {import("./player.js").Player | import("./frame_player.js").FramePlayer} player
+ * @property {(capture: Capture, handleState: (state: SpeakerState | undefined) => void) => Promise<void>} runProgram Runs until it
+ *   throws. The state is undefined while the program does not answer.
+ * @property {(capture: Capture, signal: AbortSignal) => Promise<string>} publishCapture Publishes until signal aborts, or returns why it has ended.
+ * @property {(state: SpeakerState, isJoined: boolean) => boolean} hasOtherSession Reports whether another source publishes through the program.
+ * @property {() => string[]} listWarnings
  */
 
 class SpeakerPage {
-  /** @type {import("./speaker_view.js").SpeakerState | undefined} */
+  /** @type {SpeakerState | undefined} */
   #state;
-  /** @type {import("./speaker_view.js").SpeakerState} The latest state, also while the agent does not answer. */
+  /** @type {SpeakerState | undefined} The latest state, also while the program does not answer. */
   #lastState;
-  /** @type {Set<string>} The WHIP sessions that this page has created. */
-  #ownSessionIDs = new Set();
   /** @type {AbortController | undefined} Set while the user has joined. */
   #publishing;
   #publishError = "";
-  /** @type {string[]} The periods in which the user had joined and the program received nothing. */
-  #interruptions = [];
   #lastTickTime = Date.now();
   #meeting;
+  #program;
   #capture;
   #preview = new Tile();
-  #monitor = new Tile();
-  #player = new Player([this.#monitor.video]);
-  #meter = new LevelMeter();
+  #meter;
 
   /**
    * @param {Meeting} meeting
-   * @param {import("./speaker_view.js").SpeakerState} state
+   * @param {Program} program
    */
-  constructor(meeting, state) {
+  constructor(meeting, program) {
     this.#meeting = meeting;
-    this.#lastState = state;
+    this.#program = program;
     this.#capture = new Capture(meeting.participant_name);
+    this.#meter = new LevelMeter(this.#capture.sound);
     Object.assign(this.#preview.video, { muted: true, autoplay: true, playsInline: true, id: "preview" });
     getElement("preview-stage", HTMLElement).prepend(this.#preview.element);
-    getElement("monitor-stage", HTMLElement).prepend(this.#monitor.element);
+    getElement("monitor-stage", HTMLElement).prepend(program.tiles[0].element);
+  }
+
+  /** Runs until the program fails. */
+  async run() {
+    await this.#program.runProgram(this.#capture, (state) => this.#handleState(state)).finally(() => this.#endCapture());
+  }
+
+  /** Follows the first state, which can forbid any capture. */
+  #openStudio() {
+    setVisible("loading", false);
+    setVisible("studio", true);
     this.#bindControls();
-    this.#handleState(state);
+    addEventListener("pagehide", () => this.#publishing?.abort());
     this.#showCapture();
-    addEventListener("pagehide", () => {
-      const sessionID = [...this.#ownSessionIDs].at(-1);
-      if (sessionID) originStorage.setItem(closedSessionKey, sessionID);
-    });
     setInterval(() => {
       this.#leaveAfterSleep();
       this.#render();
     }, renderIntervalMs);
-  }
-
-  /** Runs until the agent refuses the token. */
-  async run() {
     void this.#capture.openDevices();
-    probeLoopback();
-    await Promise.all([
-      retry(() => this.#player.play("/whep", new AbortController().signal), () => {}),
-      retry(() => streamState("/api/events", (state) => this.#handleState(state)), () => {
-        // The program exits after a refusal, whose reason stays on the page.
-        if (this.#lastState.state !== "refused") this.#state = undefined;
-        if (!this.#capture.isClosed) this.#restartHostedProgram();
-      }),
-    ]).finally(() => this.#endCapture());
-  }
-
-  #restartHostedProgram() {
-    const { host_url: hostURL } = this.#meeting;
-    // The next failure of the event stream repeats a failed request.
-    if (hostURL) postJSON(`${hostURL}/api/speak`, { region: linkParameters.get("region") ?? "" }).catch(() => {});
+    if (isReloadWhileJoined && !this.#capture.isClosed) void this.#join();
   }
 
   #bindControls() {
@@ -104,30 +94,36 @@ class SpeakerPage {
     bindButton("share", () => capture.setOn("screen", !capture.isOn.screen), "s");
     ignoreRepeatedClicks((button) => button.matches(".is-off-switch[aria-pressed=false]"));
     bindButton("join", () => (this.#publishing ? this.#leave() : this.#join()));
-    bindButton("start-sound", () => this.#player.startSound());
-    setText("whip-url", `${location.origin}/whip`);
-    bindCopyButton("copy-token", () => token);
+    bindButton("start-sound", () => this.#startSound());
   }
 
-  /** @param {import("./speaker_view.js").SpeakerState} state */
+  #startSound() {
+    this.#program.player.startSound();
+    this.#capture.startSound();
+  }
+
+  /** @param {SpeakerState | undefined} state */
   #handleState(state) {
+    const previous = this.#lastState;
+    // The agent exits after a refusal, whose reason stays on the page.
+    if (state || previous?.state !== "refused") this.#state = state;
+    if (!state) return;
+    this.#leaveAfterSleep();
+    this.#lastState = state;
     // Only a click may take the link back, so this page must not reconnect by itself. A program that has just started
     // has no session, and can mistake its own previous start for another.
-    if (state.state === "superseded" && this.#lastState.state !== "superseded" && state.session_id) this.#leave();
+    if (state.state === "superseded" && previous?.state !== "superseded" && state.session_id) this.#leave();
     if (state.is_stopping) this.#leave();
-    this.#state = state;
-    this.#lastState = state;
     if (state.view.phase === "ended" || state.state === "refused") this.#endCapture();
+    if (!previous) this.#openStudio();
     renderControls(this.#capture, this.#hasOtherPublisher());
   }
 
   /** Reports whether another page, an encoder or another computer publishes for this speaker. */
   #hasOtherPublisher() {
-    const { state, view, session_id: sessionID, is_publishing: isConnected } = this.#lastState;
-    if (view.phase === "ended" || state === "refused") return false;
-    // While this page joins, a session that is not connected yet is its own.
-    const isOwnSession = this.#ownSessionIDs.has(sessionID) || (this.#publishing !== undefined && !isConnected);
-    return state === "superseded" || (sessionID !== "" && !isOwnSession && sessionID !== originStorage.getItem(closedSessionKey));
+    const state = this.#lastState;
+    if (!state || state.view.phase === "ended" || state.state === "refused") return false;
+    return state.state === "superseded" || this.#program.hasOtherSession(state, this.#publishing !== undefined);
   }
 
   #endCapture() {
@@ -139,37 +135,14 @@ class SpeakerPage {
     const controller = (this.#publishing = new AbortController());
     this.#publishError = "";
     this.#lastTickTime = Date.now();
-    this.#player.startSound();
-    let ownSessionID = "";
-    // interruptionTime is 0 while a session is connected. Unlike performance.now, it includes a laptop's sleep.
-    let interruptionTime = Date.now();
-    let hasConnected = false;
-    const publish = async () => {
-      // The page shows the state before it sends, since the event stream may reconnect later.
-      this.#handleState(await getJSON("/api/state"));
-      controller.signal.throwIfAborted();
-      if (Date.now() - interruptionTime > maxInterruptionMs) return "You left the meeting, because the speaker program was unreachable. Join again";
-      if (hasConnected && this.#lastState.state === "superseded") throw new Error("the link is in use in another place");
-      // Two publishers that both reconnect would replace each other forever.
-      const currentID = this.#lastState.session_id;
-      if (ownSessionID && currentID && currentID !== ownSessionID) return "Another page or encoder has taken over. Join again to replace it";
-      ownSessionID = "";
-      await publishCapture(this.#capture, this.#meeting.bitrates, controller.signal, (sessionID) => this.#ownSessionIDs.add(sessionID), (sessionID) => {
-        ownSessionID = sessionID;
-        const period = [interruptionTime - maxDetectionDelayMs, Date.now()].map((time) => new Date(time).toLocaleTimeString());
-        if (hasConnected) this.#interruptions.push(period.join(" to "));
-        hasConnected = true;
-        interruptionTime = 0;
-      });
-      return "";
-    };
-    const error = await retry(publish, () => (interruptionTime ||= Date.now()), controller.signal).catch(formatError);
+    this.#startSound();
+    const error = await this.#program.publishCapture(this.#capture, controller.signal).catch(formatError);
     if (controller.signal.aborted) return;
     this.#publishError = error;
     this.#leave();
   }
 
-  /** A session can survive a sleep, or fail only after it. Browsers run the timers of a page with a live WebRTC track at least once a second. */
+  /** A session can survive a sleep, or fail only after it. In a hidden tab, a WebRTC track keeps timers running and a worker sends states. */
   #leaveAfterSleep() {
     const now = Date.now();
     if (this.#publishing && now - this.#lastTickTime > maxInterruptionMs) {
@@ -183,6 +156,7 @@ class SpeakerPage {
     if (!this.#publishing) return;
     this.#publishing.abort();
     this.#publishing = undefined;
+    rememberJoined(false);
     this.#capture.setOn("screen", false);
   }
 
@@ -191,7 +165,6 @@ class SpeakerPage {
     const { video } = this.#preview;
     if (!(video.srcObject instanceof MediaStream && video.srcObject.getTracks().includes(track))) video.srcObject = new MediaStream([track]);
     video.classList.toggle("is-mirrored", track === this.#capture.tracks.camera);
-    this.#meter.setTrack(this.#capture.tracks.microphone);
     void renderDevices(this.#capture);
     this.#render();
   }
@@ -201,36 +174,67 @@ class SpeakerPage {
     renderControls(this.#capture, hasOtherPublisher);
     const previewName = this.#capture.tracks.screen ? "Your screen" : `${this.#meeting.participant_name} (you)`;
     this.#preview.show(hasOtherPublisher ? "Preview, not what is sent" : previewName, true, false);
-    const gapWarning = this.#interruptions.length > 0 ? `This page was disconnected, so the recording lacks all or part of ${this.#interruptions.join(", ")}` : "";
-    const warnings = [this.#publishError, gapWarning, ...Object.values(this.#capture.errors)];
+    rememberJoined(this.#publishing !== undefined);
+    const warnings = [this.#publishError, ...this.#program.listWarnings(), ...Object.values(this.#capture.errors)];
+    if (this.#publishing && this.#capture.isSoundBlocked) warnings.push("Select Turn on sound, so that the others can hear you");
     renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings);
     this.#meter.render();
     const joinButton = getElement("join", HTMLButtonElement);
     setText("join", this.#publishing ? "Leave" : "Join the meeting");
     joinButton.classList.toggle("is-primary", !this.#publishing);
     joinButton.disabled = this.#capture.isClosed;
-    const { pictures: [picture], talkingIDs } = this.#player.getSources();
+    const { pictures: [picture], talkingIDs } = this.#program.player.getSources();
     const names = this.#state?.view.speaker_names;
     const shownID = this.#state?.is_active ? undefined : picture?.speakerID;
-    this.#monitor.show(getSpeakerName(names, shownID), true, talkingIDs.includes(shownID ?? 0));
+    this.#program.tiles[0].show(getSpeakerName(names, shownID), true, talkingIDs.includes(shownID ?? 0));
     setText("monitor-empty", shownID ? "" : this.#state?.is_active ? "You are the active speaker" : "No other speaker is on screen");
     setText("talking", talkingIDs.length > 0 ? `Talking: ${talkingIDs.map((id) => getSpeakerName(names, id)).sort().join(", ")}` : "Nobody else is talking");
-    setVisible("start-sound", this.#player.isSoundBlocked);
+    setVisible("start-sound", this.#program.player.isSoundBlocked || this.#capture.isSoundBlocked);
   }
+}
+
+/**
+ * Shows how an encoder publishes: the agent's WHIP address, or on a server's page the way to the agent.
+ * @param {Meeting} meeting
+ * @param {Promise<import("./regions.js").Region> | undefined} region Undefined on the agent's page.
+ */
+function offerEncoder(meeting, region) {
+  setVisible(region ? "agent-offer" : "whip-details", true);
+  setText("whip-url", `${location.origin}/whip`);
+  bindCopyButton("copy-token", () => token);
+  if (!region) return;
+  bindCopyButton("copy-command", () => `meshrelay speaker ${quotedLink}`);
+  bindButton("open-speaker", async () => {
+    const button = Object.assign(getElement("open-speaker", HTMLButtonElement), { disabled: true });
+    setText("agent-note", "Looking for the meshrelay agent on this computer.");
+    const failure = await openAgent(meeting, region);
+    if (!failure) return;
+    Object.assign(button, { disabled: false }).focus();
+    setText("agent-note", `${failure} Install meshrelay, run the command in a terminal, and try again.`);
+    setVisible("copy-command", true);
+  });
 }
 
 async function startPage() {
   if (!token) throw new Error("open the speaker link from your invitation");
   /** @type {Meeting} */
-  const meeting = await retry(() => getJSON("/api/meeting"), () => {});
-  const state = await retry(() => getJSON("/api/state"), () => {});
+  const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), (error) => setText("loading", formatError(error)))).body;
   document.title = `Speaking in ${meeting.name}`;
   setText("title", meeting.name);
-  setVisible("studio", true);
-  await new SpeakerPage(meeting, state).run();
+  const region = meeting.is_agent ? undefined : selectRegion(meeting.regions, meeting.region);
+  offerEncoder(meeting, region);
+  const missingFeature = region && findMissingFeature(["WebAssembly", "AudioEncoder", "VideoEncoder"]);
+  if (missingFeature) throw new Error(missingFeature);
+  const program = region ? new (await import("./page_program.js")).PageProgram(meeting, await region) : new (await import("./agent_program.js")).AgentProgram(meeting);
+  await new SpeakerPage(meeting, program).run();
 }
 
+// A page that enters the back/forward cache has left the meeting.
+addEventListener("pageshow", ({ persisted }) => persisted && location.replace(location.href));
+
 startPage().catch((error) => {
+  setVisible("loading", false);
   setVisible("studio", false);
   setText("failure", formatError(error));
+  getElement("failure", HTMLElement).after(getElement("agent-offer", HTMLElement));
 });

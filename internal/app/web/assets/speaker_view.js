@@ -2,18 +2,21 @@
 
 import { formatError } from "./api.js";
 import { createElement, getElement, setPill, setText, setVisible } from "./dom.js";
+import { getSpeakerName } from "./tile.js";
 
 // The recording normally trails by less than a second.
 const savedLagWarningMs = 5000;
 
 /**
- * @typedef {object} SpeakerState An event of the speaker agent.
+ * @typedef {object} SpeakerState A `speakerstate.State`.
  * @property {"connecting" | "connected" | "reconnecting" | "refused" | "superseded"} state
  * @property {import("./attendee_view.js").MeetingView} view
  * @property {boolean} is_on_stage
  * @property {boolean} is_muted Muted by a producer.
  * @property {boolean} is_active
- * @property {string} session_id The WHIP session, or empty.
+ * @property {boolean} [has_thumbnail]
+ * @property {number} [held_speaker] Who keeps the main picture whoever talks, or 0.
+ * @property {string} session_id The source's session, or empty.
  * @property {boolean} is_publishing
  * @property {boolean} is_stopping The user is stopping the program.
  * @property {number} saved_until_ms Unix time, or 0 if unknown.
@@ -36,12 +39,16 @@ function describeState(state, isMicrophoneOn, isJoined) {
   if (state.state === "reconnecting") return ["Reconnecting", "warning", "Nobody receives you now. What you send is kept for the recording."];
   // Media can be published before the event that reports it arrives.
   if (!state.is_publishing && (isJoined || state.session_id)) return ["Joining", "warning", "Your sound and picture are connecting. Others may already see and hear you."];
-  if (!state.is_publishing) return ["Not joined", "neutral", "Nobody sees or hears you until you join."];
+  const joinEffect = state.is_on_stage && state.view.phase === "live" ? "The meeting is live, and joining puts you on air at once." : "You then start off air.";
+  if (!state.is_publishing) return ["Not joined", "neutral", `Nobody sees or hears you until you join. ${joinEffect}`];
   if (!state.is_on_stage) return ["Backstage", "good", "Only other speakers receive you. A producer brings you on stage."];
   if (state.view.phase === "waiting") return ["On stage, not live yet", "good", "Attendees see a waiting slate until the producer goes live."];
   if (state.is_muted) return ["Live", "live", "Attendees do not hear you, because a producer has muted you. They may see you."];
   if (!isMicrophoneOn) return ["Live", "live", "Attendees do not hear you, because your microphone is off. They may see you."];
-  return ["Live", "live", state.is_active ? "You are on the attendees' main screen." : "Attendees hear you, and see you on the main screen when you talk."];
+  if (state.is_active) return ["Live", "live", "You are on the attendees' main screen."];
+  if (!state.held_speaker) return ["Live", "live", "Attendees hear you, and see you on the main screen when you talk."];
+  const heldName = getSpeakerName(state.view.speaker_names, state.held_speaker);
+  return ["Live", "live", `Attendees hear you, and ${state.has_thumbnail ? "see you in a small picture" : "do not see you"}. ${heldName} stays on their main screen.`];
 }
 
 /**
@@ -79,6 +86,7 @@ export function renderControls(capture, hasOtherPublisher) {
   for (const [id, isPressed] of Object.entries(pressedStates)) {
     Object.assign(getElement(id, HTMLButtonElement), { ariaPressed: String(isPressed), disabled: capture.isClosed });
   }
+  setText("share-label", capture.isOn.screen ? "Stop sharing" : "Share screen");
   setVisible("other-publisher", hasOtherPublisher);
 }
 
@@ -90,24 +98,22 @@ export async function renderDevices(capture) {
     const currentID = capture.getDeviceID(id) ?? select.value;
     const options = devices.filter((device) => device.kind === kind && device.deviceId).map(({ label, deviceId }) => new Option(label || id, deviceId, false, deviceId === currentID));
     select.replaceChildren(...(options.length > 0 ? options : [new Option("None available", "")]));
+    // The only remaining device must be selectable too.
+    if (options.length > 0 && capture.hasFailed(id)) select.prepend(Object.assign(new Option(`Select a ${id}`, "", true, true), { disabled: true }));
+    if (capture.hasFailed(id)) select.selectedIndex = 0;
     select.disabled = options.length === 0 || capture.isClosed;
   }
 }
 
 /** Shows the microphone's level. */
 export class LevelMeter {
-  #context = new AudioContext();
-  #analyser = new AnalyserNode(this.#context, { fftSize: 2048 });
-  #samples = new Float32Array(this.#analyser.fftSize);
-  /** @type {AudioNode | undefined} */
-  #source;
+  #analyser;
+  #samples = new Float32Array(2048);
 
-  /** @param {MediaStreamTrack | undefined} track */
-  setTrack(track) {
-    this.#source?.disconnect();
-    this.#source = track && this.#context.createMediaStreamSource(new MediaStream([track]));
-    this.#source?.connect(this.#analyser);
-    void this.#context.resume();
+  /** @param {AudioNode} sound */
+  constructor(sound) {
+    this.#analyser = new AnalyserNode(sound.context, { fftSize: this.#samples.length });
+    sound.connect(this.#analyser);
   }
 
   render() {

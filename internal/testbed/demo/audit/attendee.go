@@ -60,6 +60,10 @@ func (attendee *Attendee) PlayFrame(now clock.Instant, frame *media.PlayedFrame)
 	audit.report.PlayedFrameCounts[frame.Stream.Kind]++
 	attendee.hasAudio = attendee.hasAudio || frame.Stream.Kind == media.Audio
 	attendee.hasPicture = attendee.hasPicture || frame.Channels&(media.MainChannel|media.FallbackChannel) != 0
+	if frame.Stream.Speaker == audit.page.id {
+		audit.page.playTime = now
+		return
+	}
 	for index, payload := range frame.Payloads {
 		counter := frame.FirstCounter + uint32(index)
 		sent := audit.findChunk(frame.Stream, counter)

@@ -61,6 +61,7 @@ type Audit struct {
 	attendees []*Attendee
 	egress    map[int][]egressSample
 	report    Report
+	page      pageSpeaker
 }
 
 // New returns an empty history.

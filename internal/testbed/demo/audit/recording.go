@@ -98,6 +98,9 @@ func (audit *Audit) CheckRecording(ctx context.Context, meeting string, director
 }
 
 func (audit *Audit) noteStoredChunk(server deployment.ServerID, chunk media.Chunk) {
+	if chunk.Stream.Speaker == audit.page.id {
+		audit.adoptStoredChunk(chunk)
+	}
 	sent := audit.findChunk(chunk.Stream, chunk.Counter)
 	if _, payload, err := media.ParseBody(chunk.Body); err != nil || sent == nil || sent.payloadHash != audit.hashPayload(payload) {
 		audit.addViolation(checker.WrongChunk, "the recording holds a payload that was not sent as %v counter %d", chunk.Stream, chunk.Counter)

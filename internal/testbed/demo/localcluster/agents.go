@@ -12,11 +12,16 @@ import (
 	"example.com/meshrelay/internal/speaker"
 )
 
+// AddSpeaker returns the claims of a speaker with the next speaker ID.
+func (cluster *Cluster) AddSpeaker(name string, region int) auth.Claims {
+	cluster.speakerCount++
+	return auth.Claims{Subject: name, Name: name, Role: auth.Speaker, Speaker: cluster.speakerCount, Region: cluster.Deployment.Regions[region].Name}
+}
+
 // StartSpeaker starts a speaker agent in this process, with the next speaker ID, and returns it with the
 // link of its page. observer may be nil. The caller calls the agent's Stop.
 func (cluster *Cluster) StartSpeaker(ctx context.Context, name string, region int, observer speaker.Observer, logger *slog.Logger) (*daemon.SpeakerAgent, string, error) {
-	cluster.speakerCount++
-	token, err := cluster.IssueToken(auth.Claims{Subject: name, Name: name, Role: auth.Speaker, Speaker: cluster.speakerCount, Region: cluster.Deployment.Regions[region].Name})
+	token, err := cluster.IssueToken(cluster.AddSpeaker(name, region))
 	if err != nil {
 		return nil, "", err
 	}

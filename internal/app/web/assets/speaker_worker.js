@@ -1,0 +1,143 @@
+// The worker that runs the speaker core with its encoders, decoders and spool. None depends on the main thread's timers.
+
+import { checkCodecs, FramePlayback } from "./frame_playback.js";
+import { loadModule } from "./peer_core.js";
+import { AudioPublisher, getAudioEncoderConfig } from "./speaker_audio.js";
+import { instantiateSpeakerModule } from "./speaker_core.js";
+import { getVideoEncoderConfig, VideoPublisher } from "./speaker_video.js";
+import { SpoolDirectory } from "./spool_directory.js";
+import { SpoolLock } from "./spool_lock.js";
+
+const statusIntervalMs = 100;
+
+/**
+ * @typedef {object} SpeakerStart The second message to the worker. The first is as for peer_worker.js.
+ * @property {string} config
+ * @property {string} token
+ * @property {string} spoolName
+ * @property {import("./publisher.js").Bitrates} bitrates
+ * @property {MessagePort} audioPort Carries each CapturedBlock.
+ * @property {import("./frame_playback.js").PlaybackInput} playback
+ */
+
+/**
+ * @typedef {object} SpeakerCommand A later message to the worker.
+ * @property {string} [sessionID] Starts to publish, or stops if it is empty.
+ * @property {import("./speaker_video.js").VideoInput} [video]
+ * @property {string} [config]
+ */
+
+/** @typedef {import("./peer_worker.js").WorkerEvent & {speakerStatus?: import("./speaker_core.js").SpeakerCoreStatus}} SpeakerEvent */
+
+/** @type {import("./speaker_view.js").SpeakerState} The state while another tab has the spool. */
+const standbyState = {
+  state: "superseded", view: { phase: "waiting", banner: "", speaker_names: null }, is_on_stage: false, is_muted: false, is_active: false, session_id: "",
+  is_publishing: false, is_stopping: false, saved_until_ms: 0, saved_lag_ms: 0, warnings: null,
+};
+
+class SpeakerWorker {
+  #start;
+  #startCore;
+  #playback;
+  #lock;
+  /** @type {import("./speaker_core.js").SpeakerCore | undefined} Exists while this tab has the spool. */
+  #core;
+  /** @type {{audio: AudioPublisher, video: VideoPublisher} | undefined} */
+  #publishers;
+  #sessionID = "";
+  /** @type {import("./speaker_video.js").VideoInput | undefined} It waits for #publishers. */
+  #pendingVideo;
+
+  /**
+   * @param {Awaited<ReturnType<typeof instantiateSpeakerModule>>} startCore
+   * @param {SpeakerStart} start
+   */
+  constructor(startCore, start) {
+    this.#start = start;
+    this.#startCore = startCore;
+    this.#playback = new FramePlayback(start.playback, () => {}, () => {}); // Its notice reports a failing decoder.
+    this.#lock = new SpoolLock(start.spoolName, (handover, loss) => this.#runCore(handover, loss));
+    start.audioPort.onmessage = ({ data }) => this.#publishers?.audio.addBlock(data);
+    setInterval(() => this.#postStatus(), statusIntervalMs);
+  }
+
+  /** @param {SpeakerCommand} command */
+  handleCommand({ sessionID, video, config }) {
+    if (config !== undefined) this.#core?.setConfig(config);
+    this.#start.config = config ?? this.#start.config;
+    if (sessionID !== undefined) {
+      this.#stopPublishing();
+      this.#sessionID = sessionID;
+      if (sessionID) this.#lock.takeOver();
+    }
+    this.#pendingVideo = video ?? this.#pendingVideo;
+    this.#updatePublishers();
+  }
+
+  /**
+   * @param {AbortSignal} handover
+   * @param {AbortSignal} loss
+   */
+  async #runCore(handover, loss) {
+    const { config, token, spoolName } = this.#start;
+    const core = (this.#core = this.#startCore({ config, token, directory: new SpoolDirectory(spoolName), onFrame: (frame) => this.#playback.addFrame(frame) }));
+    loss.addEventListener("abort", () => core.stopCore());
+    this.#updatePublishers();
+    await new Promise((resolve) => handover.addEventListener("abort", resolve));
+    postMessage({ speakerStatus: { state: { ...standbyState, session_id: this.#sessionID } } });
+    this.#stopPublishing();
+    this.#core = undefined;
+    while (!loss.aborted && JSON.parse(core.getStatus()).unwritten_bytes > 0) await new Promise((resolve) => setTimeout(resolve, statusIntervalMs));
+    core.stopCore();
+  }
+
+  #updatePublishers() {
+    if (!this.#core || !this.#sessionID) return;
+    if (!this.#publishers) {
+      const { bitrates } = this.#start;
+      this.#core.setSourceConnected(true);
+      this.#publishers = { audio: new AudioPublisher(this.#core, bitrates.audio), video: new VideoPublisher(this.#core, bitrates) };
+    }
+    if (this.#pendingVideo) this.#publishers.video.setInput(this.#pendingVideo);
+    this.#pendingVideo = undefined;
+  }
+
+  #stopPublishing() {
+    for (const publisher of Object.values(this.#publishers ?? {})) publisher.close();
+    this.#core?.setSourceConnected(false);
+    [this.#publishers, this.#pendingVideo, this.#sessionID] = [undefined, undefined, ""];
+  }
+
+  async #postStatus() {
+    if (!this.#core) {
+      if ((await this.#lock.isHeldElsewhere()) && !this.#core) postMessage({ speakerStatus: { state: standbyState } });
+      return;
+    }
+    /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
+    const status = JSON.parse(this.#core.getStatus());
+    const failures = Object.entries(this.#publishers ?? {}).filter(([, { isFailing }]) => isFailing);
+    const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
+    Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });
+    postMessage({ speakerStatus: status });
+  }
+}
+
+/** Throws unless the browser has both encoders. */
+async function checkEncoders() {
+  const results = await Promise.all([AudioEncoder.isConfigSupported(getAudioEncoderConfig(32_000)), VideoEncoder.isConfigSupported(getVideoEncoderConfig(1280, 720))]);
+  if (!results.every(({ supported }) => supported)) throw new Error("this browser cannot encode Opus or H.264");
+}
+
+onmessage = async ({ data: urls }) => {
+  try {
+    await Promise.all([checkCodecs(), checkEncoders()]);
+    const startCore = await instantiateSpeakerModule(await loadModule(urls));
+    onmessage = ({ data: start }) => {
+      const worker = new SpeakerWorker(startCore, start);
+      onmessage = ({ data: command }) => worker.handleCommand(command);
+    };
+    postMessage({});
+  } catch (error) {
+    postMessage({ failure: error instanceof Error ? error.message : String(error), isDownloadFailure: error instanceof TypeError });
+  }
+};

@@ -1,0 +1,24 @@
+# The speaker's core runs in the page
+
+**Problem.** A speaker's link led to an instruction to install a program.
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where are chunks numbered? | WHIP to a server loses what that server has not shared when it crashes, and everything during an outage. The core in the page keeps the meaning of "saved", but has only TCP. | The core, as a second module. The agent remains for encoders and lossy uplinks. |
+| Where is the spool? | The origin's file system has no atomic replacement. IndexedDB has transactions. | IndexedDB, one record for each write, with strict durability. |
+| Two tabs | A directory for each tab needs the adoption of orphans and a merge of epoch logs. | One Web Lock. Joining asks the owner to finish its writes. Other tabs wait in the lock's queue, so one of them sends what a killed tab leaves. |
+| Return after a reload | Always joining would put a duplicated or restored tab on air. | Only a navigation of type `reload`, within 30 s of being joined. |
+
+## What the browsers' encoders do
+
+Measured in Chromium 156 and Firefox 153 on Linux, in software.
+
+- **Neither keeps its bit rate.** Set to 1.2 Mbit/s at 10 frames a second, Chromium made 36 kB for each frame of scrolling 1080p text (2.9 Mbit/s),
+  and 175 kB without `contentHint: "detail"`. `bitrateMode` changed nothing. So `encoding.Scheduler` skips pictures before the encoder.
+- **Firefox's libx264 held 41 to 44 frames** in `latencyMode: "realtime"`. `scalabilityMode` is refused, and `prefer-software` changes nothing.
+  A flush after every 3 frames gave 40 to 170 ms at 640x360 and 60 to 250 ms at 720p, each time with a key frame. The page detects such an
+  encoder by its behavior, flushes it, and reduces a camera to 640x360.
+- **Opus DTX failed.** The first version dated packets by their output timestamps. Chromium leaves omitted packets out of those (block 36 came out as
+  block 11), so audio was dated earlier with each pause and soon missed its deadline. Now every block is encoded, and `SilenceFilter` omits silence.
+- **A wrong guess:** that a capturing page may always start an `AudioContext`. In the test's Firefox it stayed suspended, and the speaker was silent.
+  Join now resumes it, and the page says when it is blocked.

@@ -3,16 +3,29 @@ package workload
 import (
 	"fmt"
 	"math/rand/v2"
+
+	"example.com/meshrelay/internal/testbed/scenario"
 )
 
-// Draw returns the workload of seed: that of DrawWithAgents, with a share of pages and in every second seed a fault of the whole region.
+// Draw returns the workload of seed: that of DrawWithAgents, with a share of pages, in every second seed a fault of the whole region,
+// and in every third a class that cannot upload.
 func Draw(seed uint64) *Workload {
 	workload, random := DrawWithAgents(seed), generator{rand.New(rand.NewPCG(seed, 0x7061676573))}
 	workload.PagePercent = drawChoice(random, 0, 50, 90, 100, 100)
 	if random.IntN(2) == 0 {
 		workload.Events = append(workload.Events, random.drawRegionFault(workload)...)
 	}
+	if random.IntN(3) == 0 {
+		workload.Classes = append(workload.Classes, random.drawReceiveOnlyClass(workload))
+	}
 	return workload
+}
+
+// drawReceiveOnlyClass returns homes without upload that are about a tenth or a quarter of the audience, as phones are.
+func (random generator) drawReceiveOnlyClass(workload *Workload) Class {
+	class := drawChoice(random, workload.Classes...)
+	class.Weight, class.Site, class.IsReceiveOnly = max(workload.sumWeights()/drawChoice(random, 3, 9), 1), scenario.Site{}, true
+	return class
 }
 
 // drawRegionFault returns a stall of all servers, a restart of all servers, or a mass reload.

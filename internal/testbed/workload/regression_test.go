@@ -48,3 +48,15 @@ func TestReducedWorkloadsReachTheDueQuality(t *testing.T) {
 		})
 	}
 }
+
+func TestPagesReachTheDueQualityIfAQuarterCannotUpload(t *testing.T) {
+	t.Parallel()
+	phones := newHomes(1, "cone", 20e6)
+	phones.IsReceiveOnly = true
+	meeting := newSmallWorkload(120, newHomes(3, "cone", 8e6), phones)
+	meeting.PagePercent = 100
+	problems, err := meeting.Simulate(t.Context(), simulator.Options{Settings: settings.GetDefaults(), WorkerCount: 1})
+	if err != nil || len(problems) > 0 {
+		t.Errorf("the error is %v and the problems are %v, expected none:\n%s", err, problems, meeting.FormatScenario())
+	}
+}

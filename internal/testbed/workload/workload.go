@@ -32,6 +32,8 @@ type Class struct {
 	NAT              string
 	// Site has Size 0 for homes.
 	Site scenario.Site
+	// IsReceiveOnly is true if the class's attendees have turned sharing off.
+	IsReceiveOnly bool
 }
 
 // Media is what the speakers publish.
@@ -78,13 +80,16 @@ func (workload *Workload) GetDurationSeconds() int {
 	return workload.GetFirstJudgedSecond() + judgedSeconds
 }
 
+func (workload *Workload) sumWeights() (totalWeight int) {
+	for _, class := range workload.Classes {
+		totalWeight += class.Weight
+	}
+	return totalWeight
+}
+
 // GetShare returns the share of class in the form of a scenario file.
 func (workload *Workload) GetShare(class Class) string {
-	totalWeight := 0
-	for _, other := range workload.Classes {
-		totalWeight += other.Weight
-	}
-	return fmt.Sprintf("%.3f%%", 100*float64(class.Weight)/float64(totalWeight))
+	return fmt.Sprintf("%.3f%%", 100*float64(class.Weight)/float64(workload.sumWeights()))
 }
 
 // FormatScenario returns the workload as a scenario file.

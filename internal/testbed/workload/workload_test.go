@@ -57,6 +57,24 @@ func TestDrawnWorkloadsHavePagesUnderEachFaultOfAWholeRegion(t *testing.T) {
 	}
 }
 
+func TestDrawnWorkloadsHaveAQuarterThatCannotUpload(t *testing.T) {
+	var shares []float64
+	for seed := range uint64(100) {
+		parsed, err := scenario.Parse("workload.yaml", []byte(workload.Draw(seed).FormatScenario()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, class := range parsed.AccessClasses {
+			if class.IsReceiveOnly {
+				shares = append(shares, class.Share)
+			}
+		}
+	}
+	if len(shares) < 20 || slices.Max(shares) < 0.24 {
+		t.Errorf("100 workloads have classes without upload with the shares %v, expected at least 20 and one of 25%%", shares)
+	}
+}
+
 // Links that take longer than the deadline fail whatever the audience and the faults are.
 func TestFailingWorkloadShrinksToItsCause(t *testing.T) {
 	t.Parallel()

@@ -9,7 +9,6 @@ import (
 )
 
 func TestRestartDuringALastingOneWayDelayKeepsTheRegionClock(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-review1")
 	cluster, access := newCluster(t, getSingleRegionConfig(1)), link.GetServerAccess()
 	access.Uplink, access.CrossTraffic, access.Queue = 20e6, 22e6, 200*time.Millisecond
 	cluster.RunFor(startupTime)

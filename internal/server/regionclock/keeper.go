@@ -4,6 +4,7 @@
 // timelines the earlier founded one wins, so servers converge after a partition. Within a timeline, a
 // server slews toward the reachable sibling with the lowest index below its own. Region time never
 // steps under one ID: a server that is too far off founds a winning timeline, which all adopt.
+// A server that has adopted its offset over a slow path ranks after all others until it has slewed to theirs.
 //
 // The owner puts GetAnnouncement into its heartbeats to siblings, passes theirs to
 // HandleAnnouncement, calls HandleTick regularly, and compares GetRegion with its previous value.
@@ -39,6 +40,17 @@ type Announcement struct {
 	Region clock.Region
 	// rank is the founder's calendar time in milliseconds. The lower rank wins.
 	rank int64
+	// adoptionError bounds the error of an offset that was adopted with an error bound above maxSlewError. It is 0 for any other
+	// offset, and once a faster path has confirmed it.
+	adoptionError time.Duration
+}
+
+// getReferenceOrder returns the position of the server at index among the references of its timeline. The lowest is followed.
+func (announcement Announcement) getReferenceOrder(index uint8) int {
+	if announcement.adoptionError > 0 {
+		return deployment.MaxServersPerRegion + int(index)
+	}
+	return int(index)
 }
 
 func (announcement Announcement) isPreferredTo(other Announcement) bool {
@@ -48,12 +60,14 @@ func (announcement Announcement) isPreferredTo(other Announcement) bool {
 // AppendAnnouncement appends the encoding of announcement.
 func AppendAnnouncement(buffer []byte, announcement Announcement) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, announcement.Region.ID)
-	return binary.AppendVarint(binary.AppendVarint(buffer, int64(announcement.Region.Offset)), announcement.rank)
+	buffer = binary.AppendVarint(binary.AppendVarint(buffer, int64(announcement.Region.Offset)), announcement.rank)
+	return binary.AppendVarint(buffer, int64(announcement.adoptionError))
 }
 
 // ReadAnnouncement reads a field that AppendAnnouncement wrote. The caller checks reader.GetError.
 func ReadAnnouncement(reader *binenc.Reader) Announcement {
-	return Announcement{Region: clock.Region{ID: reader.ReadUint16(), Offset: time.Duration(reader.ReadVarint())}, rank: reader.ReadVarint()}
+	region := clock.Region{ID: reader.ReadUint16(), Offset: time.Duration(reader.ReadVarint())}
+	return Announcement{Region: region, rank: reader.ReadVarint(), adoptionError: time.Duration(reader.ReadVarint())}
 }
 
 // Sibling describes the sender of an Announcement.
@@ -75,7 +89,7 @@ type Keeper struct {
 	pendingSince, pendingUntil clock.Instant
 	// creationTime is when to found a timeline if none is adopted by then.
 	creationTime                clock.Instant
-	referenceIndex              uint8
+	referenceOrder              int
 	referenceTime, nextSlewTime clock.Instant
 }
 
@@ -117,9 +131,12 @@ func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, ann
 	case announcement.Region.ID == 0:
 	case ownID == announcement.Region.ID:
 		keeper.current.rank = min(keeper.current.rank, announcement.rank)
-		keeper.followSibling(now, sibling, announcement.Region.Offset)
+		keeper.followSibling(now, sibling, announcement)
 	case ownID != 0 && !announcement.isPreferredTo(keeper.current):
 	case isConfirmed || (keeper.IsAdoptionPending(now) && now.Sub(keeper.pendingSince) >= adoptionTimeout):
+		if sibling.ErrorBound > maxSlewError {
+			announcement.adoptionError += sibling.ErrorBound
+		}
 		keeper.current, keeper.pendingUntil = announcement, 0
 	default:
 		if keeper.pendingUntil == 0 || now.Sub(keeper.pendingUntil) >= adoptionTimeout {
@@ -132,16 +149,21 @@ func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, ann
 // IsAdoptionPending reports whether a sibling has a winning timeline, whose offset is not confirmed yet.
 func (keeper *Keeper) IsAdoptionPending(now clock.Instant) bool { return now < keeper.pendingUntil }
 
-func (keeper *Keeper) followSibling(now clock.Instant, sibling Sibling, offset time.Duration) {
+func (keeper *Keeper) followSibling(now clock.Instant, sibling Sibling, announcement Announcement) {
+	offset, order := announcement.Region.Offset, announcement.getReferenceOrder(sibling.Index)
 	hasReference := keeper.referenceTime != 0 && now.Sub(keeper.referenceTime) < referenceTimeout
-	if sibling.Index > keeper.index || (hasReference && sibling.Index > keeper.referenceIndex) {
+	if order > keeper.current.getReferenceOrder(keeper.index) || (hasReference && order > keeper.referenceOrder) {
 		return
 	}
-	keeper.referenceIndex, keeper.referenceTime = sibling.Index, now
+	keeper.referenceOrder, keeper.referenceTime = order, now
 	switch difference := offset - keeper.current.Region.Offset; {
-	case difference.Abs() > maxSlewError+sibling.ErrorBound:
+	case difference.Abs() > maxSlewError+sibling.ErrorBound+keeper.current.adoptionError+announcement.adoptionError:
 		keeper.foundTimeline(offset, keeper.current.rank-1)
-	case difference.Abs() > max(tolerance, sibling.ErrorBound-maxAdoptionError) && now >= keeper.nextSlewTime:
+	case difference.Abs() <= max(tolerance, sibling.ErrorBound-maxAdoptionError):
+		if sibling.ErrorBound <= maxSlewError && announcement.adoptionError == 0 {
+			keeper.current.adoptionError = 0
+		}
+	case now >= keeper.nextSlewTime:
 		keeper.current.Region.Offset += min(max(difference, -slewStep), slewStep)
 		keeper.nextSlewTime = now.Add(slewInterval)
 	}

@@ -114,9 +114,16 @@ func TestClosedConnectionLeavesTheQueueOfHandshakes(t *testing.T) {
 }
 
 func TestHandshakeOfAnAttendeesAgentIsPaced(t *testing.T) {
-	var isReserved atomic.Bool
-	listener := httptest.NewUnstartedServer(http.NotFoundHandler())
-	listener.TLS = paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12}, func(clock.Instant, *server.HandshakeTicket) bool {
+	for _, curve := range []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP384} {
+		t.Run(curve.String(), func(t *testing.T) { checkAgentHandshake(t, curve) })
+	}
+}
+
+// checkAgentHandshake connects an attendee's agent to a server that accepts only curve.
+func checkAgentHandshake(t *testing.T, curve tls.CurveID) {
+	var isReserved, hasRequest atomic.Bool
+	listener := httptest.NewUnstartedServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { hasRequest.Store(true) }))
+	listener.TLS = paceHandshakes(&tls.Config{MinVersion: tls.VersionTLS12, CurvePreferences: []tls.CurveID{curve}}, func(clock.Instant, *server.HandshakeTicket) bool {
 		isReserved.Store(true)
 		return true
 	})
@@ -128,7 +135,7 @@ func TestHandshakeOfAnAttendeesAgentIsPaced(t *testing.T) {
 	defer streams.Close()
 	streams.SendPacket(netip.MustParseAddrPort(listener.Listener.Addr().String()), []byte{1})
 	streams.Flush()
-	if waitUntil(10*time.Second, isReserved.Load); !isReserved.Load() {
-		t.Error("the agent's handshake caused no reservation, expected one")
+	if waitUntil(10*time.Second, hasRequest.Load); !isReserved.Load() || !hasRequest.Load() {
+		t.Errorf("isReserved is %t and hasRequest is %t, expected both true", isReserved.Load(), hasRequest.Load())
 	}
 }

@@ -256,10 +256,10 @@ func (streams *Streams) openStream(address netip.AddrPort) *stream {
 	return opened
 }
 
-// GetAttendeeCurves returns the key exchanges that an attendee's agent offers. Other clients offer P-384 with P-521, so a server can
-// recognize and pace these handshakes. net/http removes every ALPN name from the handshake of a WebSocket.
+// GetAttendeeCurves returns the key exchanges that an attendee's agent offers: all of crypto/tls but SecP384r1MLKEM1024. By that
+// list a server recognizes and paces these handshakes. net/http removes every ALPN name from the handshake of a WebSocket.
 func GetAttendeeCurves() []tls.CurveID {
-	return []tls.CurveID{tls.X25519, tls.CurveP256, tls.CurveP521}
+	return []tls.CurveID{tls.X25519MLKEM768, tls.SecP256r1MLKEM768, tls.X25519, tls.CurveP256, tls.CurveP384, tls.CurveP521}
 }
 
 // dialWebSocket connects with a copy of client's transport that puts a streamSocket beneath TLS.

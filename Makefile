@@ -44,7 +44,7 @@ lint-web:
 
 # The attendee's core must also build for browsers.
 cross-build:
-	GOOS=js GOARCH=wasm go vet ./internal/app/pagepeer ./internal/driver/browser
+	GOOS=js GOARCH=wasm go vet ./internal/app/pagepeer ./internal/app/pagespeaker ./internal/driver/browser
 	GOOS=windows GOARCH=amd64 go build -o bin/windows-amd64/ ./cmd/meshrelay
 	GOOS=darwin GOARCH=arm64 go build -o bin/darwin-arm64/ ./cmd/meshrelay
 

@@ -134,3 +134,6 @@ AudioNode.prototype.connect = function (destination, ...rest) {
   }
   return connect.call(this, destination, ...rest);
 };
+
+// Tests read the attendee page's connection details.
+addEventListener("DOMContentLoaded", () => document.querySelector("#connection summary")?.click());

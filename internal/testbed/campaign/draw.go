@@ -72,6 +72,9 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	if seed >= FirstBackupSeed {
 		drawer.addBackups()
 	}
+	if seed >= FirstPageSeed {
+		drawer.addRegionFault()
+	}
 	return &Trial{Meeting: meeting, Plan: run, Faults: drawer.faults}, nil
 }
 

@@ -42,6 +42,8 @@ type Meeting struct {
 	Cells settings.Cells
 	// MainBitrate is in kbit/s.
 	MainBitrate, FrameRate, DriftPPM int
+	// PagePercent is the share of the attendees that run in a page.
+	PagePercent int
 }
 
 func drawMeeting(seed uint64, random *rand.Rand) Meeting {
@@ -72,6 +74,9 @@ func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 	// They split further, into two for each server. In an overloaded meeting, one copy for each would exceed every region's floor.
 	if seed%5 == 2 && !meeting.Regions[0].IsOverloaded {
 		meeting.Cells.MaxGroupSize = 3
+	}
+	if seed >= FirstPageSeed {
+		meeting.PagePercent = drawElement(random, 0, 50, 90, 100)
 	}
 	return meeting
 }

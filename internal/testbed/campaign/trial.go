@@ -100,8 +100,8 @@ func (trial *Trial) SelectFaults(indexes []int) (*Trial, error) {
 func (trial *Trial) String() string {
 	var text strings.Builder
 	meeting := &trial.Meeting
-	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s, cells %+v\n  turns:",
-		meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate, meeting.Cells)
+	fmt.Fprintf(&text, "  meeting: regions %+v, backbone %v, main %d kbit/s, %d%% pages, cells %+v\n  turns:",
+		meeting.Regions, meeting.BackboneDelay, meeting.MainBitrate, meeting.PagePercent, meeting.Cells)
 	for _, turn := range trial.Plan.Turns {
 		if turn.Start < trial.Plan.End {
 			fmt.Fprintf(&text, " %.1f s speaker-%d,", turn.Start.Seconds(), turn.Speaker)

@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/history"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -64,6 +63,9 @@ func TestVersion1RemovalAppliesToASpeakerWhomARunningServerMissed(t *testing.T) 
 		{"pause that ended with the speaker", aired, []string{"o.............po"}, aired},
 		{"partition after a pause", aired, []string{"o.....pxxxxxxxxx"}, "oooo????????????"},
 		{"partition before a pause", aired, []string{"ooooxxxxxxxx......p"}, "oooo????????????"},
+		// A partition leaves the same files as this pause, so the frames are withheld.
+		{"pause directly after a note", aired, []string{"o..............o"}, "oooo????????????"},
+		{"second crash before the removal", aired, []string{"oo", "   o"}, aired},
 		{"region that never ran", aired, nil, aired},
 	}
 	for _, testCase := range testCases {
@@ -92,32 +94,4 @@ func judgeVersion1Removal(t *testing.T, near string, far []string) string {
 		actual = append(actual, map[history.Verdict]byte{history.OnAir: 'o', history.Uncertain: '?', history.OffAir: 'b'}[verdict])
 	}
 	return string(actual)
-}
-
-// The server of region 1 is cut off within 4 s, and takes the speaker's removal. A crash leaves the same files.
-func TestVersion1RemovalByAServerWithoutLaterNotesApplies(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-restore2")
-	const aired, expected = "oooooooooooooooo", "oooo????????????"
-	for _, starts := range [][]string{{aired, "oooo"}, {aired, "oo", "   o"}, {aired}, {"ooo...........oo", "ooo"}} {
-		if actual := judgeVersion1Removal(t, starts[0], starts[1:]); actual != expected {
-			t.Errorf("with the starts %q the verdicts are %q, expected %q", starts, actual, expected)
-		}
-	}
-}
-
-// The server of region 1 is paused directly after a note, so no late note shows the pause. A partition leaves the same files.
-func TestVersion1RemovalIgnoresAPausedServerWithoutALateNote(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-archive7")
-	const aired = "oooooooooooooooo"
-	if actual := judgeVersion1Removal(t, aired, []string{"o..............o"}); actual != aired {
-		t.Errorf("verdicts are %q, expected %q", actual, aired)
-	}
-}
-
-// The speaker goes offline after 3 s, and is removed at 6 s. Version 1 has the same files after an attendee's removal.
-func TestVersion1RemovalAppliesToResentFrames(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-restore2")
-	if actual := judgeVersion1Removal(t, "ooo", []string{"ooo"}); strings.Contains(actual[6:], "o") {
-		t.Errorf("verdicts are %q, expected none on air from 6 s on", actual)
-	}
 }

@@ -42,7 +42,7 @@ func checkStatus(status archive.Status, subject string) error {
 	case archive.Complete:
 		return nil
 	case archive.Unverified:
-		return unverifiedError{fmt.Errorf("%s is unverified: nothing is known to be missing, but its sources do not prove that", subject)}
+		return unverifiedError{fmt.Errorf("%s is unverified: no saved chunk is known to be missing, but its sources do not prove that it is complete", subject)}
 	default:
 		return fmt.Errorf("%s is incomplete; the warnings name what it lacks", subject)
 	}

@@ -106,31 +106,31 @@ func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
 		server.StartProcess()
 	}
 	testCases := []struct {
-		name               string
-		getSources         func(run *meeting) []archive.Source
-		expectedStates     string
-		expectedIsComplete bool
+		name           string
+		getSources     func(run *meeting) []archive.Source
+		expectedStates string
+		expectedStatus archive.Status
 	}{
-		{"all running", getServers, "reconciled reconciled reconciled", true},
+		{"all running", getServers, "reconciled reconciled reconciled", archive.Complete},
 		{"one gone", func(run *meeting) []archive.Source {
 			run.Servers[0].KillProcess()
 			return getServers(run)
-		}, "missing reconciled reconciled", true},
+		}, "missing reconciled reconciled", archive.Complete},
 		{"one stale", func(run *meeting) []archive.Source {
 			emptyDisk(run.Servers[0])
 			return getServers(run)
-		}, "unconfirmed reconciled reconciled", true},
+		}, "unconfirmed reconciled reconciled", archive.Complete},
 		{"one gone and one stale", func(run *meeting) []archive.Source {
 			run.Servers[0].KillProcess()
 			emptyDisk(run.Servers[1])
 			run.RunFor(5 * time.Second)
 			return getServers(run)
-		}, "missing unconfirmed reconciled", false},
+		}, "missing unconfirmed reconciled", archive.Unverified},
 		{"all directories", func(run *meeting) []archive.Source {
 			run.endMeeting()
 			return run.getDirectorySources(0, 1, 2)
-		}, "unconfirmed unconfirmed unconfirmed", true},
-		{"directories from before the end", func(run *meeting) []archive.Source { return run.getDirectorySources(1, 1, 2) }, "missing unconfirmed unconfirmed", false},
+		}, "unconfirmed unconfirmed unconfirmed", archive.Complete},
+		{"directories from before the end", func(run *meeting) []archive.Source { return run.getDirectorySources(1, 1, 2) }, "missing unconfirmed unconfirmed", archive.Unverified},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {
@@ -145,8 +145,8 @@ func TestArchiveClaimsCompletenessOnlyWithProof(t *testing.T) {
 			for _, server := range report.Servers {
 				states = append(states, string(server.State))
 			}
-			if strings.Join(states, " ") != testCase.expectedStates || (report.Status == archive.Complete) != testCase.expectedIsComplete || report.GapChunkCount != 0 {
-				t.Errorf("report is %+v, expected states %q, IsComplete %t and no gaps", report, testCase.expectedStates, testCase.expectedIsComplete)
+			if strings.Join(states, " ") != testCase.expectedStates || report.Status != testCase.expectedStatus || report.GapChunkCount != 0 {
+				t.Errorf("report is %+v, expected states %q, the status %s and no gaps", report, testCase.expectedStates, testCase.expectedStatus)
 			}
 		})
 	}
@@ -179,9 +179,9 @@ func TestArchiveReplacesCorruptRecordsFromAnotherServer(t *testing.T) {
 		clear(snapshot[name][50_000:60_000])
 		server.ReplaceDisk(snapshot)
 		found, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
-		hasIntactCopy := index == 0
-		if slices.Equal(found, run.published) != hasIntactCopy || (report.Status == archive.Complete) != hasIntactCopy {
-			t.Errorf("with %d of 2 copies corrupt the report is %+v, expected IsComplete %t", index+1, report, hasIntactCopy)
+		hasIntactCopy, expected := index == 0, []archive.Status{archive.Complete, archive.Incomplete}[index]
+		if slices.Equal(found, run.published) != hasIntactCopy || report.Status != expected {
+			t.Errorf("with %d of 2 copies corrupt the report is %+v, expected the status %s", index+1, report, expected)
 		}
 	}
 }

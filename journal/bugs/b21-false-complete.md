@@ -32,3 +32,4 @@ Exit code 0 therefore means that the files have every chunk that was saved when 
 **Closed by [the seal](../decisions/recording-seal.md),** which replaced these checks. A backup of a running meeting is unverified. The second history remains a limit: a backup is
 complete as of its seal, and any later source, region or connected speaker reveals a resend that it lacks. A speaker who vanished on air is now a warning.
 The tests are `TestLateResendExtendsTheSeal` and `TestSpeakerRevealsAResendThatARestoreUndid`.
+That warning has since become exit status 3; see the seal's entry.

@@ -12,3 +12,4 @@ Only the speaker knows how late its frames are, so frames up to the end do not p
 The running servers export with 0, and so does a copy from after the speaker's next start on that computer.
 
 **Closed by [the seal](../decisions/recording-seal.md).** The status speaks of saved chunks, and the report gives only a warning. The test is `TestBackupIsCompleteIfASpeakerIsKilledBeforeItReportsTheEnd`.
+The status has since become `unverified`, which is true of both histories, and the test is named so.

@@ -29,9 +29,32 @@ None of the rejected options was built.
 - A lost note of a server that was cut off also gave exit status 1 (seed 4100531). Under a seal it is a warning: what only that note could date is withheld anyway.
 - The seal did not say whose chunks it listed, so the backup of a region that had lost them exited with 0. A tester (a model) found that. It now has each epoch's region.
 
+## Speakers that have not finished
+
+A speaker who was on air at the last contact gave exit status 1 before the seal, and then 0 with a warning (B21). Both were wrong: the speaker's own reports,
+which servers record, say that the epoch is open. It is now `unverified`, for exports and backups, until a report of that program or a later start closes the epoch,
+or a producer removes the speaker. The warning also skipped meetings that were sealed without an end.
+
+- Raising the warning as it was gave a false 3 on 4 of 150 campaign seeds: a restore had lost reported off-air chunks. Chunks in a ledger or seal now count as received.
+- 2 more seeds had lost the speaker's spool. There 3 is true, so the checker accepts it only after such a loss, and only with a whole seal.
+- The checker now fails a complete export whose period on air a later resend continues.
+- A speaker that is killed within about 100 ms of the end gives 3 until its next start (n-archive9).
+
+## Backups
+
+| Wrong status | Cause | Fix |
+| --- | --- | --- |
+| 0 for a disk that was full for a whole meeting (n-backup1) | Its files equal those from before the meeting. | The server renames an empty marker file, which needs no space. Status 3 for every waiting meeting was rejected: nearly every backup has one. |
+| 3 for every backup after a restore (n-backup2) | A restored region never signed. | It signs under another name. That suffices for a backup, and not for an export. |
+
+## The checker's exception for restores
+
+`wrong_deletion` excused every chunk that was saved before any restore of its region, also if the deletion followed the restore or preceded the backup.
+It now excuses a deletion only if it overlaps the time from the backup to the restore.
+
 ## Limits
 
-- A backup cannot know of a resend after it. A speaker who was on air at the last contact used to give exit status 1, and now gives a warning.
+- No file can know of a speaker who begins to publish while offline.
 - If a region loses two disks other than by `recording restore`, and no other region or connected speaker knew of the chunks, it seals the remainder.
   That includes the last second before the loss, and every loss from before this release.
-- A backup knows only its own disk. If that missed a whole meeting, the command exits with 0 and does not list the meeting.
+- A backup knows only its own disk. If its server was stopped for a whole meeting, or its file system refuses a rename too, the command exits with 0 and does not list the meeting.

@@ -38,6 +38,7 @@ type copiedMeeting struct {
 	control   ListedControl
 	chunks    ranges.Set
 	tombstone segment.Tombstone
+	extent    history.Extent
 }
 
 type directoryCopy struct {
@@ -120,6 +121,11 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 		data, err = DirectorySource{Files: job.Source}.ReadSegment(ctx, "", path)
 		contents, scanError := segment.ScanFile(data)
 		job.getMeeting(name.Meeting).chunks.AddSet(contents.GetChunkSet())
+		for _, chunk := range contents.Chunks {
+			if history.IsHistoryStream(chunk.Stream) {
+				job.getMeeting(name.Meeting).extent.AddNote(chunk)
+			}
+		}
 		if contents.HasInteriorDamage {
 			scanError = contents.Damage
 		}
@@ -147,7 +153,7 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	meeting := job.meetings[id]
 	file, _ := control.ParseFile(meeting.control.File) // readFile has reported damage.
 	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, fmt.Sprintf("%016x", uint64(id)))
-	expected, isSealed := ledger.Held, ledger.Seal.HasRegion(job.region)
+	expected, isSealed := ledger.Held, hasSignature(ledger.Seal, job.region)
 	if isSealed || ledger.Seal.Generation == segment.EndedGeneration {
 		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region))
 	}
@@ -155,6 +161,7 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	undeleted := meeting.chunks.GetUnion(expected).GetUnion(ledger.Seal.Chunks).GetDifference(meeting.tombstone.Chunks)
 	hasRun := file.StartsLive || hasMedia(undeleted) ||
 		slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
+	problemCount := len(job.verdict.Problems)
 	switch {
 	case meeting.tombstone.Scope == segment.WholeMeeting, meeting.tombstone.Scope == segment.ListedChunks && len(undeleted) == 0:
 		return
@@ -164,12 +171,22 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		job.verdict.AddProblem(Unverified, "region %s had not sealed meeting %s at the time of the backup, and can have saved more since", job.region, name)
 	case !isSealed:
 		job.verdict.AddProblem(Complete, "the copy has no recording of meeting %s; if that has been held, use another server of region %s", name, job.region)
-	case job.ReportMeeting != nil:
+	case !ledger.Seal.HasRegion(job.region):
+		job.verdict.AddProblem(Complete, "the copy has all that region %s has of meeting %s, whose export is unverified since a restore", job.region, name)
+	default:
+		job.verdict.addUnfinishedSources(name, file.Entries, meeting.extent.FindUnfinishedSources(undeleted.GetUnion(meeting.tombstone.Chunks)))
+	}
+	if job.ReportMeeting != nil && len(job.verdict.Problems) == problemCount {
 		job.ReportMeeting(name)
 	}
 	if job.IsRestore && meeting.canHaveContinued(job.region) && !meeting.control.hasEnded() {
 		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, and stays unverified if it goes on; hold the event as a new meeting", name)
 	}
+}
+
+// hasSignature reports whether seal lists all chunks that the servers of region hold.
+func hasSignature(seal segment.Seal, region string) bool {
+	return seal.HasRegion(region) || seal.HasRegion(segment.GetRestoredName(region))
 }
 
 func hasMedia(chunks ranges.Set) bool {
@@ -200,7 +217,7 @@ func WaitForSeals(ctx context.Context, files fs.FS, region string) {
 		data, _ := fs.ReadFile(files, name) // CopyDirectory reports a failure.
 		ledger, _ := segment.ParseLedger(data)
 		hasEnded := ledger.Seal.Generation == segment.EndedGeneration
-		return hasEnded && !ledger.IsRestored && !ledger.Seal.HasRegion(region)
+		return hasEnded && !hasSignature(ledger.Seal, region)
 	}
 	names, _ := fs.Glob(files, "rec-*."+string(segment.LedgerFile)) // The pattern is valid.
 	for deadline := time.Now().Add(sealTimeout); slices.ContainsFunc(names, isPending) && time.Now().Before(deadline) && ctx.Err() == nil; {

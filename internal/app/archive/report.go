@@ -15,9 +15,9 @@ import (
 type Status string
 
 const (
-	// Complete means that every region has sealed the meeting, and nothing is missing.
+	// Complete means that every region has sealed the meeting, every speaker has closed its epochs, and nothing is missing.
 	Complete Status = "complete"
-	// Unverified means that nothing is known to be missing, and the sources do not prove that.
+	// Unverified means that no saved chunk is known to be missing, and the sources do not prove completeness.
 	Unverified Status = "unverified"
 	// Incomplete means that something is missing or withheld.
 	Incomplete Status = "incomplete"
@@ -67,6 +67,8 @@ type Report struct {
 	GapChunkCount uint64 `json:"gap_chunk_count"`
 	// Missing has the chunks that were sealed or acknowledged, and that no source could supply.
 	Missing []MissingChunks `json:"missing"`
+	// HasWholeSeal is true if every region has sealed the meeting, and no sealed chunk is missing.
+	HasWholeSeal bool `json:"-"`
 }
 
 // MissingChunks is the missing part of one stream. Speaker 0 is a server's history of the programme.
@@ -131,6 +133,7 @@ func (archive *Archive) buildReport() Report {
 	report.ChunkCount = exported.GetCounterCount()
 	report.GapChunkCount = exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted).GetCounterCount()
 	archive.reportRegions(&report)
+	report.HasWholeSeal = report.Status == Complete
 	archive.reportUnfinishedSpeakers(&report)
 	return report
 }
@@ -160,18 +163,28 @@ func (archive *Archive) reportRegions(report *Report) {
 	}
 }
 
-// reportUnfinishedSpeakers warns of each epoch of an ended meeting whose speaker can have on-air chunks that were never saved.
-// The servers take none from a speaker whom a producer has removed.
+// reportUnfinishedSpeakers omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
 func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
 	var entries []control.Entry
+	isOver := report.HasWholeSeal
 	for _, state := range archive.sources {
-		entries = append(entries, state.listing.Control.getEntries()...)
+		entries, isOver = append(entries, state.listing.Control.getEntries()...), isOver || state.listing.Control.hasEnded()
 	}
-	snapshot := control.NewLog(entries...).GetSnapshot(archive.meeting, false, nil)
-	for _, source := range archive.extent.FindUnfinishedSources(archive.visited.GetUnion(archive.deleted)) {
-		if snapshot.Phase == control.Ended && !snapshot.IsRevoked(snapshot.GetSpeakerAt(source.Speaker, source.Epoch).Subject) {
-			report.AddProblem(Complete, "speaker %d in epoch %016x was on air or had unsent media at its last contact; "+
-				"if that computer connects again, it resends what it has, so export and back up again afterwards", source.Speaker, uint64(source.Epoch))
+	if isOver {
+		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
+		report.addUnfinishedSources(archive.meeting, entries, archive.extent.FindUnfinishedSources(received))
+	}
+}
+
+// addUnfinishedSources makes verdict Unverified for each of sources, unless entries has the removal of its speaker, from whom
+// servers accept no resend.
+func (verdict *Verdict) addUnfinishedSources(meeting string, entries []control.Entry, sources []history.Source) {
+	snapshot := control.NewLog(entries...).GetSnapshot(meeting, false, nil)
+	for _, source := range sources {
+		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRevoked(speaker.Subject) {
+			verdict.AddProblem(Unverified, "speaker %d in epoch %016x of meeting %s was on air or had unsent media at its last contact; "+
+				"reconnect the computer of %q, which resends it, or remove that speaker, and then repeat the command",
+				source.Speaker, uint64(source.Epoch), meeting, speaker.Name)
 		}
 	}
 }

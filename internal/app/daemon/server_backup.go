@@ -61,6 +61,7 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 	if slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() != recoveryDirectoryName }) {
 		return archive.Verdict{}, fmt.Errorf("%s has %d entries, expected a new or empty directory; move them away first", targetDirectory, len(entries))
 	}
+	isOutdated := hasFile(filepath.Join(sourceDirectory, outdatedMarkerName))
 	verdict, err := archive.CopyDirectory(ctx, archive.CopyOptions{
 		Source: os.DirFS(sourceDirectory), ExcludedDirectories: []string{rehearsalDirectoryName, recoveryDirectoryName}, IsRestore: isRestore,
 		ReportMeeting: reportMeeting,
@@ -74,6 +75,9 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 	})
 	if err != nil {
 		return verdict, fmt.Errorf("the copy in %s is unfinished; empty it and repeat the command: %w", targetDirectory, err)
+	}
+	if isOutdated {
+		verdict.AddProblem(archive.Unverified, "the server's disk was full or failing, so the copy can lack whole meetings; use another server of its region")
 	}
 	return verdict, nil
 }

@@ -205,6 +205,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	defer process.Close()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { process.runSyntheticSpeakers(serveCtx) })
+	tasks.Go(func() { process.maintainDiskMarker(serveCtx) })
 	tasks.Go(func() {
 		next = process.awaitNextMode(serveCtx, next, options.Reloads)
 		stopServing()

@@ -62,11 +62,12 @@ func (selection *Selection) readControlLog(ctx context.Context, recording *archi
 		return slices.ContainsFunc(log.Entries, func(entry control.Entry) bool { return entry.Kind == kind })
 	}
 	log.StartsLive = log.StartsLive || (collector.HasVersion1Programme() && !hasKind(control.GoLive))
-	if !log.StartsLive && !hasKind(control.GoLive) && !hasKind(control.EndMeeting) { // Servers also seal a meeting that they have set aside.
+	hasStarted := log.StartsLive || hasKind(control.GoLive) || hasKind(control.EndMeeting)
+	if !hasStarted { // Servers also seal a meeting that they have set aside.
 		selection.AddProblem(archive.Unverified, "the meeting has not gone live in any source, and can have done so later")
 	}
 	status := archive.Incomplete
-	if selection.Status == archive.Complete { // Every sealed chunk is present, and withheld media is reported by itself.
+	if selection.HasWholeSeal && hasStarted { // Every sealed chunk is present, and withheld media is reported by itself.
 		status = archive.Unverified
 	}
 	for _, region := range log.GetMissingRegions() {

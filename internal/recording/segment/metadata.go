@@ -62,7 +62,7 @@ type Ledger struct {
 	// Seal is empty in the files of releases without seals.
 	Seal Seal
 	// IsRestored is true if a disk of the region was restored from a backup that the region had not sealed. The region then cannot
-	// know what it has saved, and does not seal the meeting.
+	// know what it has saved, and signs only as GetRestoredName.
 	IsRestored bool
 }
 

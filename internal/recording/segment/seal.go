@@ -21,6 +21,10 @@ type SignerID uint32
 // GetSignerID returns the CRC-32 of name, which is a region's name, or for a server that name, a slash and its index.
 func GetSignerID(name string) SignerID { return SignerID(crc32.ChecksumIEEE([]byte(name))) }
 
+// GetRestoredName returns the name under which region signs if Ledger.IsRestored is set. That signature covers the chunks that its
+// servers hold, and not those that the restore can have lost.
+func GetRestoredName(region string) string { return region + "/restored" }
+
 // Seal states what the regions have recorded of a meeting. The servers of all regions merge their copies, so it outlives
 // the disks of any one region.
 type Seal struct {

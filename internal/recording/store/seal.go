@@ -65,7 +65,7 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 			own.Generation = segment.EndedGeneration
 			log.mergeSeal(own)
 		}
-		if savedTime := seal.overTime.Add(sealDelay); now >= savedTime && !seal.isRestored {
+		if savedTime := seal.overTime.Add(sealDelay); now >= savedTime {
 			own.Signers = store.selectSigners(log, savedTime)
 		}
 	case store.isPhaseKnown && len(seal.Signers) > 0 && seal.Generation != segment.EndedGeneration:
@@ -86,6 +86,9 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 // this server. Such a chunk was on two servers, so that needs the lists of all servers, or of all but one if none of those is stale.
 func (store *Store) selectSigners(log *meetingLog, savedTime clock.Instant) []segment.SignerID {
 	region := store.config.Deployment.Regions[store.config.ID.Region].Name
+	if log.seal.isRestored {
+		region = segment.GetRestoredName(region)
+	}
 	getServerSigner := func(index int) segment.SignerID { return segment.GetSignerID(region + "/" + strconv.Itoa(index)) }
 	unlistedCount, haveAllSigned := 0, true
 	for _, sibling := range store.siblings {

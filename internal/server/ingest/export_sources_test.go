@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -121,7 +122,46 @@ func TestBackupNamesASpeakerWhoWentOfflineInASecondPeriodOnAir(t *testing.T) {
 	cluster.command(0, moveOnStage, time.Second)
 	cluster.speakers[1].setOffline(true)
 	cluster.command(0, endMeeting, 2*time.Second)
-	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "speaker 1 in epoch")
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "speaker 1 in epoch")
+}
+
+func TestExportAndBackupAreUnverifiedUntilAnOfflineSpeakerHasClosedItsEpoch(t *testing.T) {
+	for name, closeEpoch := range map[string]func(cluster *cluster){
+		"reconnection": func(cluster *cluster) { cluster.speakers[1].setOffline(false) },
+		"restart":      func(cluster *cluster) { cluster.speakers[1].restartOffline(); cluster.speakers[1].setOffline(false) },
+		"removal": func(cluster *cluster) {
+			subject := cluster.getServer(0, 0).getStatus().Control.GetSpeaker(1).Subject
+			cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: subject}, time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			cluster.speakers[1].setOffline(true)
+			cluster.RunFor(2 * time.Second)
+			cluster.command(0, endMeeting, 3*time.Second)
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "speaker 1 in epoch")
+			cluster.exportBackups(cluster.takeBackups()[:1]).checkStatus(archive.Unverified, "commands that were not read")
+			cluster.checkBackupStatus(0, archive.Unverified)
+			closeEpoch(cluster)
+			cluster.RunFor(2 * resendTime)
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+			cluster.checkBackupStatus(0, archive.Complete)
+		})
+	}
+}
+
+func TestOneBackupOfEachRegionWithholdsNothing(t *testing.T) {
+	for step := range 10 {
+		t.Run(strconv.Itoa(step), func(t *testing.T) {
+			cluster, _ := startShow(t, 2)
+			cluster.RunFor(time.Duration(step) * 11 * time.Millisecond) // The steps span the interval of the servers' heartbeats.
+			cluster.command(step%2, endMeeting, 3*time.Second)
+			backups, serverCount := cluster.takeBackups(), cluster.config.serverCount
+			for index := range serverCount {
+				cluster.exportBackups([]disk.Snapshot{backups[index], backups[serverCount+index]}).checkStatus(archive.Unverified, "commands that were not read")
+			}
+		})
+	}
 }
 
 func TestBackupWhoseSegmentsAreFromBeforeTheEndIsNotComplete(t *testing.T) {

@@ -540,7 +540,9 @@ func TestEarlierRunOfAllNodesIsExportedAfterALaterEnd(t *testing.T) {
 	}
 	cluster.RunFor(startupTime)
 	cluster.command(0, endMeeting, sealTime)
-	cluster.exportAll().checkWhole(liveTime+time.Second, stopTime)
+	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
+	result.checkStatus(archive.Unverified, "speaker 1 in epoch")
+	result.checkWhole(liveTime+time.Second, stopTime)
 }
 
 func TestRunWhoseHistoryIsGoneKeepsItsCommandsAndHasItsEpochWithheld(t *testing.T) {

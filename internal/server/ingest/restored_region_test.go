@@ -70,7 +70,7 @@ func TestExportReportsARestoredRegionWhoseLaterMediaWasNotRelayed(t *testing.T) 
 	cluster.setPartitioned(false)
 	cluster.RunFor(startupTime)
 	cluster.command(1, endMeeting, 3*time.Second)
-	cluster.exportAll()
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "speaker 1 in epoch")
 	cluster.restoreFirstRegion(backups)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Incomplete, missingAudioProblem)
 }
@@ -110,14 +110,30 @@ func TestBackupOfARegionThatLostSealedChunksIsIncomplete(t *testing.T) {
 	cluster.command(1, endMeeting, 3*time.Second)
 	cluster.speakers[1].cutPower()
 	cluster.restoreFirstRegion(cluster.copyBackups(backups, true))
-	for index, expected := range map[int]archive.Status{0: archive.Incomplete, 3: archive.Complete} {
-		verdict, err := archive.CopyDirectory(t.Context(), archive.CopyOptions{
-			Source: cluster.takeBackups()[index].GetFS(), WriteFile: func(string, []byte) error { return nil },
-		})
-		if err != nil || verdict.Status != expected {
-			t.Errorf("the backup of server %d is %+v with the error %v, expected the status %s", index, verdict, err, expected)
-		}
+	cluster.checkBackupStatus(0, archive.Incomplete)
+	cluster.checkBackupStatus(3, archive.Complete)
+}
+
+func (cluster *cluster) checkBackupStatus(serverIndex int, expected archive.Status) {
+	cluster.t.Helper()
+	verdict, err := archive.CopyDirectory(cluster.t.Context(), archive.CopyOptions{
+		Source: cluster.takeBackups()[serverIndex].GetFS(), WriteFile: func(string, []byte) error { return nil },
+	})
+	if err != nil || verdict.Status != expected {
+		cluster.t.Errorf("the backup of server %d is %+v with the error %v, expected the status %s", serverIndex, verdict, err, expected)
 	}
+}
+
+func TestBackupOfARestoredRegionIsCompleteAfterTheEnd(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, moveBackstage, 3*time.Second)
+	cluster.speakers[1].cutPower()
+	cluster.RunFor(3 * time.Second)
+	cluster.restoreFirstRegion(cluster.copyBackups(cluster.takeBackups(), true))
+	cluster.checkBackupStatus(0, archive.Unverified)
+	cluster.command(0, endMeeting, 3*time.Second)
+	cluster.checkBackupStatus(0, archive.Complete)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, "region region-0 was restored")
 }
 
 func TestOneSealedDirectoryOfThreeIsUnverified(t *testing.T) {

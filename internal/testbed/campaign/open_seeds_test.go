@@ -1,10 +1,6 @@
 package campaign_test
 
-import (
-	"testing"
-
-	"example.com/meshrelay/internal/testbed/knownbug"
-)
+import "testing"
 
 // In this trial a server answers a request for audio while its outgoing packets are dropped.
 func TestRepeatedRequestAfterBlockedOutputIsNoPriorityViolation(t *testing.T) {
@@ -21,7 +17,13 @@ func TestExportStatusIsTrueAfterRestores(t *testing.T) {
 	checkSeedsPass(t, 4000002, 4000049, 4000059)
 }
 
-func TestProgrammeKeepsAKeyFrameBeforeASwitchToACongestedSpeaker(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-campaign8")
+func TestSwitchToACongestedSpeakerIsNoViolation(t *testing.T) {
+	t.Parallel()
 	checkSeedsPass(t, 4200284)
+}
+
+// In these trials, which have pages, a restore loses off-air chunks that a speaker has reported and saved.
+func TestRestoreDoesNotReopenAClosedEpoch(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 5000032, 5000090)
 }

@@ -41,8 +41,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "sealing a restored region", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",
-		original:    " && !seal.isRestored",
-		replacement: "",
+		original:    "if log.seal.isRestored {",
+		replacement: "if false {",
 	},
 	{
 		name: "never sealing", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",

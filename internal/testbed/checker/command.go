@@ -7,7 +7,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/recording/protocol"
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
@@ -196,7 +195,7 @@ func (evaluation *evaluation) checkDeletions() {
 		for stream, log := range summary.Sent {
 			for counter, chunk := range log.Chunks {
 				if chunk.IsSaved && chunk.SaveTime < deletion.PrepareTime && summary.Export.Chunks.HasCounter(stream, uint32(counter)) &&
-					!evaluation.isRestoredAfter(meeting.getSpeakerRegion(stream.Speaker), chunk.SaveTime-protocol.AcknowledgmentLifetime) {
+					!evaluation.isUndone(deletion, meeting.getSpeakerRegion(stream.Speaker)) {
 					summary.Violations.addViolation(WrongDeletion, deletion.CompleteTime, recordingLabel,
 						"holds %v counter %d, which was saved before a complete deletion", stream, counter)
 				}

@@ -99,6 +99,13 @@ func (h *commandHistory) evaluateCommands() *checker.Result {
 	return h.evaluateRun()
 }
 
+func addDeletionAndRestore(backupTime, restoreTime time.Duration) func(h *commandHistory) {
+	return func(h *commandHistory) {
+		h.deletions = []checker.Deletion{{PrepareTime: goLiveTime / 2, CompleteTime: goLiveTime}}
+		h.export.Restores = []checker.Restore{{Region: 0, BackupTime: backupTime, Time: restoreTime}, {Region: 1, BackupTime: backupTime, Time: restoreTime}}
+	}
+}
+
 func TestCommandViolations(t *testing.T) {
 	const backstageTime = offAirTime + time.Second
 	never := []time.Duration{plan.Never, plan.Never}
@@ -180,6 +187,9 @@ func TestCommandViolations(t *testing.T) {
 		{"a complete deletion leaves chunks", func(h *commandHistory) {
 			h.deletions = []checker.Deletion{{PrepareTime: goLiveTime / 2, CompleteTime: goLiveTime}}
 		}, []checker.Violation{checker.WrongDeletion}},
+		{"a restore undoes a deletion", addDeletionAndRestore(goLiveTime/4, goLiveTime+time.Second), nil},
+		{"a deletion after a restore leaves chunks", addDeletionAndRestore(goLiveTime/4, goLiveTime/2-step), []checker.Violation{checker.WrongDeletion}},
+		{"a backup from after a deletion has its chunks", addDeletionAndRestore(goLiveTime+step, goLiveTime+time.Second), []checker.Violation{checker.WrongDeletion}},
 	}
 	for _, testCase := range testCases {
 		t.Run(testCase.name, func(t *testing.T) {

@@ -41,8 +41,8 @@ type Export struct {
 	// Time is when the sources were read. IsSettled is true if every fault had ended long enough before for all regions to seal.
 	Time      time.Duration
 	IsSettled bool
-	// IsComplete is true if the command would exit with 0.
-	IsComplete bool
+	// IsComplete is true if the command would exit with 0. HasWholeSeal is that of archive.Report.
+	IsComplete, HasWholeSeal bool
 	// Sealed has the chunks in the seals of the sources.
 	Sealed ranges.Set
 	// Backups has the exports of the run's backups.

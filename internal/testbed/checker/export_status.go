@@ -14,9 +14,11 @@ type Restore struct {
 	BackupTime, Time time.Duration
 }
 
-// isRestoredAfter reports whether region was restored after instant, so that a deletion of earlier chunks must be repeated.
-func (evaluation *evaluation) isRestoredAfter(region int, instant time.Duration) bool {
-	return slices.ContainsFunc(evaluation.summary.Export.Restores, func(restore Restore) bool { return restore.Region == region && restore.Time > instant })
+// isUndone reports whether a restore of region replaced disks that can have had the tombstone of deletion by a backup that can lack it.
+func (evaluation *evaluation) isUndone(deletion Deletion, region int) bool {
+	return slices.ContainsFunc(evaluation.summary.Export.Restores, func(restore Restore) bool {
+		return restore.Region == region && restore.BackupTime <= deletion.CompleteTime && restore.Time >= deletion.PrepareTime
+	})
 }
 
 // checkExportStatus checks that a complete export lacks nothing, and that a whole export of a settled meeting is complete.
@@ -30,6 +32,8 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "is complete before the meeting's end")
 	case export.IsComplete:
 		evaluation.checkCompleteExport(export)
+		evaluation.checkLaterResends(export)
+	case export.HasWholeSeal && evaluation.summary.HasSpoolLoss:
 	case export.IsSettled && hasEnded && len(export.Withheld) == 0 && evaluation.hasEverySavedChunk(export) && !evaluation.canLackSeal():
 		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "has every saved chunk, and is not complete (problems: %q)", export.Problems)
 	}
@@ -49,6 +53,24 @@ func (evaluation *evaluation) checkCompleteExport(export *Export) {
 					evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
 						"is complete without %v counter %d, which was saved at %v", stream, counter, chunk.SaveTime)
 				}
+			}
+		}
+	}
+}
+
+// checkLaterResends checks that no period on air of which export has contactDuration was continued by a later resend.
+func (evaluation *evaluation) checkLaterResends(export *Export) {
+	for stream, log := range evaluation.summary.Sent {
+		var exportedDuration time.Duration
+		for _, frame := range log.Frames {
+			switch chunk := log.getChunks(frame)[0]; {
+			case chunk.IsMarked:
+				exportedDuration = 0
+			case export.Chunks.HasCounter(stream, frame.FirstCounter):
+				exportedDuration += evaluation.meeting.intervals[stream.Kind]
+			case exportedDuration >= contactDuration && chunk.IsSaved && chunk.SaveTime >= export.Time:
+				evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
+					"is complete without %v counter %d, which its speaker resent at %v", stream, frame.FirstCounter, chunk.SaveTime)
 			}
 		}
 	}

@@ -76,7 +76,8 @@ func (evaluation *evaluation) canLoseTurnNotes(captureTime time.Duration) bool {
 }
 
 // hasCompetingPicture reports whether, within maxSwitchOverlap of the slot at index, the first region can have seen another stream than shown.
-// That includes a turn whose older key frame was still in transit, if attendees at reduced quality then had its thumbnail as the picture.
+// That includes a turn whose older key frame was still in transit, if attendees at reduced quality then had its thumbnail as the picture,
+// or nobody saw shown any longer.
 func (evaluation *evaluation) hasCompetingPicture(shown media.StreamID, index int) bool {
 	distance := int(maxSwitchOverlap / evaluation.meeting.intervals[media.MainVideo])
 	for stream, log := range evaluation.summary.Sent {
@@ -84,7 +85,8 @@ func (evaluation *evaluation) hasCompetingPicture(shown media.StreamID, index in
 		if stream != shown && stream.Kind == media.MainVideo && slices.ContainsFunc(log.Frames, func(frame numberedFrame) bool {
 			other := int(frame.Index)
 			if frame.IsKey && other <= index && other >= index-distance/2 && evaluation.summary.Export.Programme.HasCounter(stream, frame.FirstCounter) &&
-				evaluation.hasFallbackPicture(stream, evaluation.meeting.getCaptureTime(shown.Speaker, shown.Kind, uint32(index))) {
+				(evaluation.hasFallbackPicture(stream, evaluation.meeting.getCaptureTime(shown.Speaker, shown.Kind, uint32(index))) ||
+					!evaluation.wasAired(shown, other+distance/2, other+2*distance)) {
 				return true
 			}
 			return other >= index-distance && other <= index+distance && other < 64*len(aired) && aired.hasSlot(other)
@@ -103,4 +105,15 @@ func (evaluation *evaluation) hasFallbackPicture(stream media.StreamID, start ti
 		return (Period{start, start + maxSwitchOverlap/2}).containsTime(evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)) &&
 			int(frame.Index) < 64*len(aired) && aired.hasSlot(int(frame.Index))
 	})
+}
+
+// wasAired reports whether the first region saw a slot of stream from firstIndex up to endIndex.
+func (evaluation *evaluation) wasAired(stream media.StreamID, firstIndex, endIndex int) bool {
+	aired := evaluation.summary.Aired[airedKey{Speaker: stream.Speaker, Kind: stream.Kind}]
+	for index := firstIndex; index < min(endIndex, 64*len(aired)); index++ {
+		if aired.hasSlot(index) {
+			return true
+		}
+	}
+	return false
 }

@@ -140,8 +140,10 @@ type Summary struct {
 	ServerOutages []ServerOutage
 	// HasServerClockStep is true if a server's calendar time was stepped.
 	HasServerClockStep bool
-	ServerUsages       []serverUsage
-	EmulatorLag        histogram
+	// HasSpoolLoss is true after Shard.NoteSpoolLoss. That speaker can be unable to close an epoch.
+	HasSpoolLoss bool
+	ServerUsages []serverUsage
+	EmulatorLag  histogram
 }
 
 // NewSummary returns a summary of nothing, into which others can be merged.
@@ -193,6 +195,7 @@ func (summary *Summary) Merge(other *Summary) {
 	summary.UnservedAudio = append(summary.UnservedAudio, other.UnservedAudio...)
 	summary.ServerOutages = append(summary.ServerOutages, other.ServerOutages...)
 	summary.HasServerClockStep = summary.HasServerClockStep || other.HasServerClockStep
+	summary.HasSpoolLoss = summary.HasSpoolLoss || other.HasSpoolLoss
 	summary.ServerUsages = append(summary.ServerUsages, other.ServerUsages...)
 	summary.EmulatorLag = addSlices(summary.EmulatorLag, other.EmulatorLag)
 }

@@ -138,6 +138,9 @@ func (target *Node) Kill() {
 		machine.handler, machine.tasks = nil, nil
 	}
 	target.machines, target.attendee, target.rewriter = nil, nil, nil
+	if target.disk != nil && target.disk.IsFull {
+		target.noteSpoolLoss()
+	}
 	target.host.Detach()
 	target.beginOutage(stoppedCause)
 }
@@ -219,6 +222,13 @@ func (target *Node) replaceDisk(snapshot disk.Snapshot) {
 	if outage := target.outages[stoppedCause]; outage != nil && target.disk != nil {
 		target.disk.RestoreSnapshot(snapshot)
 		outage.LosesDisk = true
+		target.noteSpoolLoss()
+	}
+}
+
+func (target *Node) noteSpoolLoss() {
+	if target.role == link.Speaker {
+		target.shard.checker.NoteSpoolLoss()
 	}
 }
 
@@ -226,6 +236,7 @@ func (target *Node) replaceDisk(snapshot disk.Snapshot) {
 func (target *Node) DamageDisk(damage disk.Damage, seed uint64) {
 	name := target.disk.DamageFile(damage, rand.New(rand.NewPCG(seed, 0)))
 	target.newLogger().Info("the testbed has damaged a file", "file", name)
+	target.noteSpoolLoss()
 	if now := target.shard.GetTime(); target.role == link.Server {
 		server := target.simulation.options.Plan.Servers[target.index]
 		target.shard.checker.NoteDiskDamage(server, now)

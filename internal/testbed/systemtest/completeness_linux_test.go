@@ -3,9 +3,12 @@ package systemtest_test
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+
+	"golang.org/x/sys/unix"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
@@ -91,4 +94,35 @@ func TestExportExitsWithZeroOnlyIfItsSourcesCoverTheWholeMeeting(t *testing.T) {
 	waitForReadiness(t, cluster, 1, http.StatusOK)
 	checkExport(1, "region number 2 took part in the meeting", link)
 	checkExport(0, "Exported every saved chunk", "--data-directory", meeting.getDataDirectory("far-1"), link)
+}
+
+func TestBackupOfADiskThatWasFullForAWholeMeetingIsUnverified(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 3, requireProducer)
+	server := startServers(t, meeting, cluster)[2]
+	startBackup := func() *process {
+		return startProcess(t, nil, "recording", "backup", "--data-directory", meeting.getDataDirectory("lab-3"), "--out", t.TempDir())
+	}
+	server.setFileSizeLimit(t, 0)
+	holdMeeting(t, meeting, cluster).sendTermination(t)
+	newCommandRunner(t, meeting, "meeting")(0, "has ended", "end", "q1")
+	testutil.WaitUntil(t, "lab-3 has marked its disk", func() bool {
+		_, err := os.Stat(filepath.Join(meeting.getDataDirectory("lab-3"), "disk-outdated"))
+		return err == nil
+	})
+	startBackup().expectExit(t, unverifiedExitCode, "disk was full or failing")
+	server.setFileSizeLimit(t, unix.RLIM_INFINITY)
+	testutil.WaitUntil(t, "lab-3 has stored the meeting", func() bool {
+		backup := startBackup()
+		if testutil.Receive(t, "the backup to exit", backup.exited); !backup.command.ProcessState.Success() {
+			return false
+		}
+		backup.expectExit(t, 0, "q1 is whole")
+		return true
+	})
+}
+
+func (running *process) setFileSizeLimit(t *testing.T, limitBytes uint64) {
+	t.Helper()
+	testutil.CheckNoError(t, unix.Prlimit(running.command.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: unix.RLIM_INFINITY}, nil))
 }

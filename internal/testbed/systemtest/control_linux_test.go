@@ -109,7 +109,7 @@ func TestCommandIsPendingWhileDisksAreFull(t *testing.T) {
 	servers, producer := startServers(t, meeting, cluster), newConsoleClient(t, meeting, cluster, 0, "producer", "ann")
 	setFileSizeLimit := func(limitBytes uint64) {
 		for _, server := range servers {
-			testutil.CheckNoError(t, unix.Prlimit(server.command.Process.Pid, unix.RLIMIT_FSIZE, &unix.Rlimit{Cur: limitBytes, Max: unix.RLIM_INFINITY}, nil))
+			server.setFileSizeLimit(t, limitBytes)
 		}
 	}
 	setFileSizeLimit(0)

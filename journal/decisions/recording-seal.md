@@ -36,7 +36,9 @@ which servers record, say that the epoch is open. It is now `unverified`, for ex
 or a producer removes the speaker. The warning also skipped meetings that were sealed without an end.
 
 - Raising the warning as it was gave a false 3 on 4 of 150 campaign seeds: a restore had lost reported off-air chunks. Chunks in a ledger or seal now count as received.
-- 2 more seeds had lost the speaker's spool. There 3 is true, so the checker accepts it only after such a loss, and only with a whole seal.
+- 5 of the next 500 seeds still gave a false 3. A later start's report was noted like a pause, so it could not be told from an older one, and it included off-air chunks
+  from after the end. It now has its own state, which records that the epoch is closed.
+- 2 seeds had lost the speaker's spool. There 3 is true, so the checker accepts it only after such a loss, and only with a whole seal.
 - The checker now fails a complete export whose period on air a later resend continues.
 - A speaker that is killed within about 100 ms of the end gives 3 until its next start (n-archive9).
 
@@ -45,6 +47,7 @@ or a producer removes the speaker. The warning also skipped meetings that were s
 | Wrong status | Cause | Fix |
 | --- | --- | --- |
 | 0 for a disk that was full for a whole meeting (n-backup1) | Its files equal those from before the meeting. | The server renames an empty marker file, which needs no space. Status 3 for every waiting meeting was rejected: nearly every backup has one. |
+| 1 for one backup of each region, with 80 to 400 ms withheld (n-backup2) | The seal reached the disk 100 ms before the note that the log had the siblings' last commands. 200 trials that copied all disks at once missed that. | That note is written 500 ms after the end. |
 | 3 for every backup after a restore (n-backup2) | A restored region never signed. | It signs under another name. That suffices for a backup, and not for an export. |
 
 ## The checker's exception for restores

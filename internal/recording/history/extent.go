@@ -15,8 +15,11 @@ import (
 // endNoteDelay lets the last on-air frames of all regions arrive before the endNote.
 const endNoteDelay = 500 * time.Millisecond
 
+// airClosed is the state in the note of recording.OnAirReport.EarlierChunks. Those epochs can resend nothing else.
+const airClosed = recording.AirStateCount
+
 // reportedChunks has, by state, the union of the speakers' recording.OnAirReport values.
-type reportedChunks [recording.AirStateCount]ranges.Set
+type reportedChunks [airClosed + 1]ranges.Set
 
 // getOpenChunks returns the chunks of open that no report of another state covers.
 func (reported *reportedChunks) getOpenChunks(open ranges.Set) ranges.Set {
@@ -35,7 +38,7 @@ type extentRecorder struct {
 // NoteOnAirReport records report unless earlier notes imply it. Of the reports of one period on air, it keeps the first.
 func (recorder *Recorder) NoteOnAirReport(now clock.Instant, report recording.OnAirReport) {
 	if len(report.EarlierChunks) > 0 {
-		recorder.NoteOnAirReport(now, recording.OnAirReport{State: recording.AirPaused, Chunks: report.EarlierChunks})
+		recorder.NoteOnAirReport(now, recording.OnAirReport{State: airClosed, Chunks: report.EarlierChunks})
 	}
 	noted := &recorder.extent.noted
 	added := report.Chunks.GetDifference(noted[report.State])
@@ -67,6 +70,8 @@ func (recorder *Recorder) addEndNote(now clock.Instant) {
 	case !extent.hasEnded:
 	case extent.endNoteTime == 0:
 		extent.endNoteTime = now.Add(endNoteDelay)
+		// A sealed disk must show that its control log had the commands of its siblings up to the last on-air frame.
+		recorder.clocks.scheduleNote(now, endNoteDelay)
 	case now >= extent.endNoteTime:
 		extent.endNoteTime = clock.Never
 		recorder.addNote([]byte{noteVersion, byte(endNote)})
@@ -90,7 +95,7 @@ func (extent *Extent) AddNote(note media.Chunk) {
 		extent.reported[recording.AirEnded].AddRange(ranges.Range{Stream: note.Stream, End: note.Counter + 1})
 	case reportNote:
 		state := recording.AirState(reader.ReadUint8())
-		if chunks, err := ranges.ReadSet(&reader); err == nil && state < recording.AirStateCount {
+		if chunks, err := ranges.ReadSet(&reader); err == nil && state <= airClosed {
 			extent.reported[state].AddSet(chunks)
 			if state == recording.AirOpen {
 				extent.openReports = append(extent.openReports, chunks)
@@ -109,8 +114,10 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 
 // FindUnfinishedSources returns the sources that were on air at their last report, or have reported a chunk that held lacks.
 func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) {
-	unfinished := extent.getReportedChunks().GetDifference(held)
-	closed := extent.reported[recording.AirPaused].GetUnion(extent.reported[recording.AirEnded])
+	// A crash can lose reported chunks, and a later start also reports the off-air chunks after the meeting's end.
+	closed, ended := extent.reported[airClosed], extent.reported[recording.AirEnded]
+	unfinished := limitSources(limitSources(extent.getReportedChunks(), closed), ended).GetDifference(held)
+	paused := extent.reported[recording.AirPaused].GetUnion(ended)
 	for _, open := range extent.openReports {
 		// Any further chunk of a source shows that its report is the later one. That of a restarted program lacks the streams that its spool lacked.
 		// It closes all epochs of the program, since those that a spool lacks were saved.
@@ -119,8 +126,8 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 		}
 		// The reports of one program only grow, also when it changes its epoch.
 		isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
-		if !slices.ContainsFunc(closed.GetDifference(open), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
-			unfinished.AddSet(open.GetDifference(closed))
+		if !slices.ContainsFunc(paused.GetDifference(open).GetUnion(closed), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
+			unfinished.AddSet(open.GetDifference(paused))
 		}
 	}
 	for _, part := range unfinished {
@@ -130,6 +137,13 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 	}
 	slices.SortFunc(sources, compareSources)
 	return slices.Compact(sources)
+}
+
+// limitSources returns chunks without those that limit lacks although it has their source.
+func limitSources(chunks, limit ranges.Set) ranges.Set {
+	return slices.DeleteFunc(slices.Clone(chunks), func(part ranges.Range) bool {
+		return slices.ContainsFunc(limit, func(other ranges.Range) bool { return GetSource(other.Stream) == GetSource(part.Stream) })
+	}).GetUnion(chunks.GetIntersection(limit))
 }
 
 // GetChunksAfterEnd returns the counters that follow the programme in each stream whose author knew of the meeting's end.

@@ -150,13 +150,28 @@ func TestExportAndBackupAreUnverifiedUntilAnOfflineSpeakerHasClosedItsEpoch(t *t
 	}
 }
 
+// takeSealedBackups copies each disk as soon as it has its region's seal, as `recording backup` does.
+func (cluster *cluster) takeSealedBackups() []disk.Snapshot {
+	ledgerName := segment.FileName{Meeting: segment.GetMeetingID(meetingName), Type: segment.LedgerFile}.String()
+	backups := make([]disk.Snapshot, len(cluster.servers))
+	for deadline := cluster.Now + 2*time.Second; cluster.Now < deadline; cluster.RunFor(10 * time.Millisecond) {
+		for index, files := range cluster.takeBackups() {
+			ledger, _ := segment.ParseLedger(files[ledgerName]) // A missing ledger has no seal.
+			if backups[index] == nil && ledger.Seal.HasRegion("region-"+strconv.Itoa(index/cluster.config.serverCount)) {
+				backups[index] = files
+			}
+		}
+	}
+	return backups
+}
+
 func TestOneBackupOfEachRegionWithholdsNothing(t *testing.T) {
-	for step := range 10 {
+	for step := range 5 {
 		t.Run(strconv.Itoa(step), func(t *testing.T) {
 			cluster, _ := startShow(t, 2)
-			cluster.RunFor(time.Duration(step) * 11 * time.Millisecond) // The steps span the interval of the servers' heartbeats.
-			cluster.command(step%2, endMeeting, 3*time.Second)
-			backups, serverCount := cluster.takeBackups(), cluster.config.serverCount
+			cluster.RunFor(time.Duration(step) * 210 * time.Millisecond) // The steps span the interval at which servers write the seal.
+			cluster.command(step%2, endMeeting, time.Second/2)
+			backups, serverCount := cluster.takeSealedBackups(), cluster.config.serverCount
 			for index := range serverCount {
 				cluster.exportBackups([]disk.Snapshot{backups[index], backups[serverCount+index]}).checkStatus(archive.Unverified, "commands that were not read")
 			}

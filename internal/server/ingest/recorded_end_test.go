@@ -87,6 +87,7 @@ func TestReopeningAfterRebootsWithholdsNothingThatWasRelayed(t *testing.T) {
 	cluster.reopenAfterRecordedEnd(
 		func(server *testServer) { server.cutPower(); cluster.setPartitioned(false) },
 		func(server *testServer) { server.cutPower(); cluster.setPartitioned(true) })
-	result := cluster.exportAll()
+	result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
+	result.checkStatus(archive.Unverified, "speaker 1 in epoch")
 	result.checkFrames(result.speakers, "the export", liveTime+time.Second, crashTime-spoolLossTime, media.Audio)
 }

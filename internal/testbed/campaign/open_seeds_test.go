@@ -27,3 +27,9 @@ func TestRestoreDoesNotReopenAClosedEpoch(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 5000032, 5000090)
 }
+
+// In this trial a speaker crashes after it has reported chunks that had not reached its spool.
+func TestRestartClosesAnEpochWhoseSpoolLacksReportedChunks(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 5000313)
+}

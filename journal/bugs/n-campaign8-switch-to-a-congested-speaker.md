@@ -11,3 +11,6 @@ and every switch omits such frames. The checker recognized a switch only by the 
 keeping the old speaker would replace recorded frames of the turn's owner.
 
 **Tests.** `TestProgrammeKeepsAKeyFrameBeforeASwitchToACongestedSpeaker`, now `TestSwitchToACongestedSpeakerIsNoViolation`. `TestProgrammeWithAnotherSpeakersPictureIsAViolation` still detects a wrong cut.
+
+**Open.** In seed 5000142 the picture switches as the meeting goes live. The programme starts with the new speaker's second key frame, since the first is within the
+command's error bound, and omits 126 ms of the old speaker so that it does not flash. `TestProgrammeKeepsAKeyFrameBeforeItsFirstTurn` is marked.

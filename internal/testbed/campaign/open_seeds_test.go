@@ -1,6 +1,10 @@
 package campaign_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
+)
 
 // In this trial a server answers a request for audio while its outgoing packets are dropped.
 func TestRepeatedRequestAfterBlockedOutputIsNoPriorityViolation(t *testing.T) {
@@ -32,4 +36,9 @@ func TestRestoreDoesNotReopenAClosedEpoch(t *testing.T) {
 func TestRestartClosesAnEpochWhoseSpoolLacksReportedChunks(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 5000313)
+}
+
+func TestProgrammeKeepsAKeyFrameBeforeItsFirstTurn(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-campaign8")
+	checkSeedsPass(t, 5000142)
 }

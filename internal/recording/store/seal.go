@@ -71,7 +71,8 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 	case store.isPhaseKnown && len(seal.Signers) > 0 && seal.Generation != segment.EndedGeneration:
 		own.Generation++
 	}
-	if len(own.Signers) > 0 { // A signature also covers the chunks whose marks this process has not read.
+	// A signature also covers the chunks whose marks this process has not read. A restored region cannot read those that it has lost.
+	if len(own.Signers) > 0 && !seal.isRestored {
 		isNote := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
 		own.Chunks = own.Chunks.GetUnion(log.ledger.extent.excludeChunksAfterEnd(slices.DeleteFunc(known, isNote)))
 	}

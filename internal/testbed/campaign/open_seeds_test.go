@@ -29,7 +29,7 @@ func TestSwitchToACongestedSpeakerIsNoViolation(t *testing.T) {
 // In these trials, which have pages, a restore loses off-air chunks that a speaker has reported and saved.
 func TestRestoreDoesNotReopenAClosedEpoch(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(t, 5000032, 5000090)
+	checkSeedsPass(t, 5000032, 5000090, 5002067)
 }
 
 // In this trial a speaker crashes after it has reported chunks that had not reached its spool.

@@ -80,7 +80,7 @@ func (command *replaceKeyCommand) Run() error {
 	}
 	path, err := directory.ReplaceServerKey(command.Name)
 	if err == nil {
-		fmt.Printf("Replaced the keys of server %s.\n1. Copy %s to its host.\n2. %s\n", command.Name, path, reloadStep)
+		fmt.Printf("Replaced the keys of server %s.\n1. Copy %s to its host.\n2. %s\nA live meeting keeps the old keys until its end.\n", command.Name, path, reloadStep)
 	}
 	return err
 }

@@ -104,8 +104,6 @@ func (handler eventHandler) HandleControl(from *mesh.Supplier, messageType wire.
 		})
 	case wire.HealthType:
 		return wire.Dispatch(body, wire.ParseHealth, func(health wire.Health) { link.health = health })
-	case wire.KeyNoticeType:
-		return wire.Dispatch(body, wire.ParseKeyNotice, func(notice wire.KeyNotice) { link.keyNotice = notice })
 	case wire.DirectiveType:
 		return wire.Dispatch(body, wire.ParseDirective, func(directive wire.Directive) { handler.handleDirective(link, &directive) })
 	case wire.TrainResultType:

@@ -41,8 +41,6 @@ type serverLink struct {
 	isDraining         bool
 	health             wire.Health
 	path               pathLoss
-	// keyNotice is 0 until the server sends one.
-	keyNotice wire.KeyNotice
 }
 
 func (link *serverLink) isEstablished() bool { return link != nil && link.supplier != nil }

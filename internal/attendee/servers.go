@@ -24,7 +24,7 @@ type refreshState struct {
 // been added or changed. The owner calls it a few times a second.
 func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 	cells := &attendee.connection.cells
-	if attendee.isStopped() || attendee.isFollowingAssignment() && !attendee.needsNewKeys() {
+	if attendee.isStopped() || attendee.isFollowingAssignment() {
 		cells.refresh = refreshState{}
 		return false
 	}
@@ -34,13 +34,6 @@ func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 		cells.refresh = refreshState{dueTime: now.Add(delay + time.Duration(attendee.env.Random.Int64N(int64(delay)))), delay: delay}
 	}
 	return isDue
-}
-
-// needsNewKeys reports whether the attendee lacks keys that its primary has announced.
-func (attendee *Attendee) needsNewKeys() bool {
-	connection := &attendee.connection
-	primary := connection.primary
-	return primary != nil && primary.keyNotice != 0 && uint32(primary.keyNotice) != connection.cells.region.GetKeyDigest()
 }
 
 // isFollowingAssignment reports whether the attendee knows its assigned servers, and has the sessions that it should have.

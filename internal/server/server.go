@@ -120,11 +120,6 @@ func (server *Server) SetSubnets(subnets *subnet.Map) {
 	server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSubnets(now, subnets) })
 }
 
-// SetKeyNotice makes the cells send notice, or none if it is 0. Any goroutine may call it.
-func (server *Server) SetKeyNotice(notice wire.KeyNotice) {
-	server.postToCells(func(target *cell.Cell, _ clock.Instant) { target.SetKeyNotice(notice) })
-}
-
 func (server *Server) postToCells(task func(target *cell.Cell, now clock.Instant)) {
 	for shard, mailbox := range server.cellMailboxes {
 		mailbox.Post(func(now clock.Instant) { task(server.Cells[shard], now) })

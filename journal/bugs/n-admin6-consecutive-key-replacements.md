@@ -25,3 +25,5 @@ The test of n-routes7 covers neither, since it restarts a server. `TestKeyReplac
 
 The first needs key changes without a reopening, since reopening both servers at once would interrupt the audio. The second needs the order in `deployment.yaml`, which is the same
 file for either order of two replacements. Neither was attempted.
+
+**Closed:** [new keys now wait for the meeting's end](../decisions/key-replacement.md), and the steps and their tests are gone.

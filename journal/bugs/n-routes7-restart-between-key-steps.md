@@ -26,3 +26,5 @@ In six runs with three servers no agent lost audio, and video gaps lasted up to 
 **Open in a region of two.** The same restart costs 2.2 to 3.4 s of audio there instead of 20 s, and up to 0.8 s at the next step. The restarted server admits nobody before its control log has caught up, which needs the sibling to reopen with the new key.
 Admitting earlier could air a removed speaker, so a fix needs key changes without a reopening, which was not attempted. `TestRestartWithANewKeyInARegionOfTwoCostsNoAudio` is marked.
 A server without `key-step.yaml` and with one running sibling has no second confirmation, and publishes the keys of its file.
+
+**Closed:** [new keys now wait for the meeting's end](../decisions/key-replacement.md), and the steps and their tests are gone.

@@ -51,3 +51,24 @@ func (source *Deployment) CheckSuccessor(next *Deployment) error {
 	}
 	return nil
 }
+
+// KeepServerKeys returns next, a result of MergeReload, if it replaces no server's keys. Otherwise it returns a copy with the keys of loaded.
+func (loaded *LoadedServer) KeepServerKeys(next *LoadedServer) *LoadedServer {
+	kept := new(*next)
+	kept.Deployment, kept.Secrets = new(*next.Deployment), loaded.Secrets
+	kept.Deployment.Regions = slices.Clone(next.Deployment.Regions)
+	for index := range kept.Deployment.Regions {
+		region := &kept.Deployment.Regions[index]
+		region.Servers = slices.Clone(region.Servers)
+		for _, server := range region.IterateServers() {
+			if id, isListed := loaded.Deployment.FindServer(server.Name); isListed {
+				current := loaded.Deployment.GetServer(id)
+				server.StaticKey, server.SigningKey = current.StaticKey, current.SigningKey
+			}
+		}
+	}
+	if reflect.DeepEqual(kept.Deployment, next.Deployment) {
+		return next
+	}
+	return kept
+}

@@ -72,8 +72,6 @@ type Server struct {
 	isLastToLeave atomic.Bool
 	// earlierLogMutex serializes the writes of the logs of other meetings.
 	earlierLogMutex sync.Mutex
-	// nextDeployment is nil unless the server publishes new keys of siblings before it reopens with them.
-	nextDeployment atomic.Pointer[config.Deployment]
 	// claimsLock is true from the server's claim to its region's lock on reopening.
 	claimsLock atomic.Bool
 	openTime   time.Time

@@ -37,10 +37,6 @@ type serverMode struct {
 	credentials         *serverCredentials
 	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
 	pendingReload *config.LoadedServer
-	// keyOrder has the changes of keys in the order of the reloads, so that all servers take the same steps.
-	keyOrder []config.KeyChange
-	// beforeKeyStep is the deployment before the last change of keys until the next step is due, and otherwise nil.
-	beforeKeyStep *config.Deployment
 	// siblingKeys, directoryLock and processState are the same in all modes of a process.
 	siblingKeys   *siblingKeyWatch
 	directoryLock *native.DirectoryLock
@@ -58,6 +54,8 @@ type serverMode struct {
 	recordingHandover *store.Handover
 	// isReopened is true if the previous Server ran the same meeting with another configuration, and wasCaughtUp if it had also caught up.
 	isReopened, wasCaughtUp bool
+	// hasNewKeys is true if the previous Server had other keys for some server.
+	hasNewKeys bool
 }
 
 func (mode serverMode) getRehearsalDirectory() string {
@@ -179,14 +177,14 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
 		identity: mode.identity, selection: mode.selection, handover: mode.handover, recordingHandover: mode.recordingHandover,
-		pendingReload: mode.pendingReload, keyOrder: mode.keyOrder, beforeKeyStep: mode.beforeKeyStep, siblingKeys: mode.siblingKeys,
+		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {
 		return next, fmt.Errorf("%w: %w", errNotOpened, err)
 	}
 	if mode.isReopened {
-		mode.storeKeyStep(mode.configured.Deployment, process.Logger)
+		mode.storeRunningKeys(process.Logger)
 	}
 	removeRehearsalFiles := func() {
 		if err := os.RemoveAll(mode.getRehearsalDirectory()); err != nil {
@@ -215,9 +213,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	options.isServing.Store(false)
 	stopServing()
 	tasks.Wait()
-	if len(mode.configured.Deployment.ListRekeyedServers(next.configured.Deployment)) > 0 {
-		next.beforeKeyStep = mode.configured.Deployment
-	}
+	next.hasNewKeys = mode.configured.KeepServerKeys(next.configured) != next.configured
 	status := process.GetIngestStatus()
 	if process.IngestHost.Close(); mode.rehearsal == nil {
 		next.meetingControl, next.meetingRecording = status.Control, status.Recording
@@ -235,15 +231,9 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 	var reopening <-chan struct{}
 	stopWaiting := func() {}
 	defer func() { stopWaiting() }()
-	keyStep, stopKeyStep := process.startAwaitingKeyStep(ctx)
-	defer stopKeyStep()
-	handleReload := func(reloaded *config.LoadedServer) {
-		maxRekeyedCount := 1
-		if keyStep != nil { // The other servers may not have completed the previous step.
-			maxRekeyedCount = 0
-		}
+	handleReload := func(reloaded *config.LoadedServer, canChangeKeys bool) {
 		switch {
-		case !process.applyReload(&next, reloaded, maxRekeyedCount):
+		case !process.applyReload(&next, reloaded, canChangeKeys):
 		case process.mode.rehearsal != nil: // Its end opens the new configuration, which may retire a stolen key.
 			process.console.EndRehearsal(ctx, "the configuration has changed")
 		default:
@@ -256,6 +246,10 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 		case <-ctx.Done():
 			return next
 		case <-ticker.C:
+			if pending := next.pendingReload; pending != nil && process.canChangeKeys() {
+				next.pendingReload = nil
+				handleReload(pending, true)
+			}
 			if selection := process.getSelection(); selection.Supersedes(next.selection) {
 				next.selection = selection
 			}
@@ -268,11 +262,7 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 				return next
 			}
 		case reloaded := <-reloads:
-			handleReload(reloaded)
-		case <-keyStep:
-			if keyStep, next.beforeKeyStep = nil, nil; next.pendingReload != nil {
-				handleReload(next.pendingReload)
-			}
+			handleReload(reloaded, process.canChangeKeys())
 		case <-reopening:
 			next.isReopened = true
 			return next

@@ -26,6 +26,8 @@ const (
 	minLockDuration, maxLockDuration = 4 * time.Second, 30 * time.Second
 	// departureTimeout is how long a server waits for one that the new deployment excludes to leave by itself.
 	departureTimeout = 30 * time.Second
+	// keyChangeDelay lets all servers learn of the meeting's end, and seal it, while they still have links.
+	keyChangeDelay = 3 * time.Second
 )
 
 // GetSubnets returns the subnet map in effect, or nil.
@@ -33,15 +35,15 @@ func (process *Server) GetSubnets() *subnet.Map { return process.subnets.Load() 
 
 // applyReload puts the subnet map of reloaded into effect, and updates the configuration and credentials of mode, which the next
 // Server runs. needsReopening is true if the configuration differs in more than the map, or a secret of sign-in has changed.
-// At most maxRekeyedCount servers get other keys than the running configuration has.
-func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServer, maxRekeyedCount int) (needsReopening bool) {
+// Without canChangeKeys, all servers keep their keys, and mode.pendingReload gets the new ones.
+func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServer, canChangeKeys bool) (needsReopening bool) {
 	credentials := mode.credentials
 	merged, deferredKeys, err := mode.configured.MergeReload(reloaded)
-	var next *config.LoadedServer
-	var keyOrder []config.KeyChange
+	next := merged
 	if err == nil {
-		keyOrder = process.mode.configured.QueueKeyChanges(merged, mode.keyOrder)
-		next = process.mode.configured.LimitKeyChanges(merged, keyOrder, maxRekeyedCount)
+		if !canChangeKeys {
+			next = mode.configured.KeepServerKeys(merged)
+		}
 		compared := *mode.configured
 		compared.Subnets, compared.SubnetMapFile = next.Subnets, next.SubnetMapFile
 		if needsReopening = !reflect.DeepEqual(&compared, next) || credentials.hasOutdatedSecrets(next, process.Logger); needsReopening {
@@ -52,12 +54,11 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 		process.Logger.Error("configuration was not reloaded; the server keeps the previous one", "error", err)
 		return false
 	}
-	mode.configured, mode.credentials, mode.pendingReload, mode.keyOrder = next, credentials, nil, keyOrder
+	mode.configured, mode.credentials, mode.pendingReload = next, credentials, nil
 	if next != merged {
 		mode.pendingReload = merged
-		mode.storeKeyStep(process.mode.configured.Deployment, process.Logger)
-		process.Logger.Warn("several servers have new keys, which take effect one server at a time",
-			"remaining_server_count", len(next.Deployment.ListRekeyedServers(merged.Deployment)))
+		mode.storeRunningKeys(process.Logger)
+		process.Logger.Warn("new server keys take effect once the meeting is not live; to exclude a stolen server now, retire it")
 	}
 	process.subnets.Store(next.Subnets)
 	process.Machines.SetSubnets(process.mode.applyDisabledSites(next.Subnets))
@@ -71,9 +72,8 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 // holdsReopeningLock reports whether the siblings must not drain now.
 func (process *Server) holdsReopeningLock(isReady bool) bool {
 	uptime := time.Since(process.openTime)
-	// A server with a new key becomes ready only after a sibling has reopened, which needs the lock.
-	hasNewKey := slices.Contains(process.mode.listLastRekeyedServers(), process.Config.ID)
-	isSettling := process.mode.isReopened && (uptime < minLockDuration || !isReady && !hasNewKey && uptime < maxLockDuration)
+	// After a change of keys, readiness can depend on the reopening of a sibling, which needs the lock.
+	isSettling := process.mode.isReopened && (uptime < minLockDuration || !isReady && !process.mode.hasNewKeys && uptime < maxLockDuration)
 	return isSettling || process.claimsLock.Load() || process.isDraining.Load() || process.mode.processState.MayDrain()
 }
 
@@ -91,8 +91,9 @@ func (process *Server) startAwaitingReopening(ctx context.Context, next *config.
 // a time, by Burns's algorithm: a claim yields to one with a lower index, and then waits out those with a higher one.
 func (process *Server) awaitReopening(ctx context.Context, next *config.LoadedServer) bool {
 	process.claimsLock.Store(false)
-	if process.awaitDepartures(ctx, next.Deployment); ctx.Err() == nil {
-		process.announceNextKeys(next)
+	process.awaitDepartures(ctx, next.Deployment)
+	if process.mode.configured.KeepServerKeys(next) != next {
+		timeutil.SleepUnlessDone(ctx, keyChangeDelay)
 	}
 	servers, ownIndex := next.Deployment.Regions[next.ID.Region].Servers, next.ID.Index
 	for ; ctx.Err() == nil; timeutil.SleepUnlessDone(ctx, lockPollInterval) {
@@ -112,7 +113,7 @@ func (process *Server) awaitReopening(ctx context.Context, next *config.LoadedSe
 	return ctx.Err() == nil
 }
 
-// awaitDepartures waits for the servers whose keys next lacks to stop. Their attendees would lose the media without a drain.
+// awaitDepartures waits for the servers that next lacks to stop. Their attendees would lose the media without a drain.
 func (process *Server) awaitDepartures(ctx context.Context, next *config.Deployment) {
 	ctx, cancel := context.WithTimeout(ctx, departureTimeout)
 	defer cancel()
@@ -120,12 +121,12 @@ func (process *Server) awaitDepartures(ctx context.Context, next *config.Deploym
 		var names []string
 		for _, peer := range process.GetIngestStatus().Peers {
 			server := process.Config.Deployment.GetServer(peer.ID)
-			if id, isListed := next.FindServer(server.Name); peer.IsReachable && (!isListed || next.GetServer(id).StaticKey != server.StaticKey) {
+			if _, isListed := next.FindServer(server.Name); peer.IsReachable && !isListed {
 				names = append(names, server.Name)
 			}
 		}
 		if len(names) > 0 && !hasLogged {
-			process.Logger.Warn("waiting for servers that are retired or have a new key to stop", "peers", names, "timeout", departureTimeout)
+			process.Logger.Warn("waiting for retired servers to stop", "peers", names, "timeout", departureTimeout)
 		}
 		if len(names) == 0 || !timeutil.SleepUnlessDone(ctx, lockPollInterval) {
 			return

@@ -15,37 +15,38 @@ import (
 )
 
 const (
-	// siblingKeyPollInterval is well below the delay after which an attendee answers a wire.KeyNotice.
-	siblingKeyPollInterval = 250 * time.Millisecond
+	siblingKeyPollInterval = time.Second
+	// siblingKeyWatchTimeout exceeds the length of a meeting. It bounds how long two stolen servers can confirm each other's keys.
+	siblingKeyWatchTimeout = 12 * time.Hour
 	// firstKeyPollTimeout bounds how long an unresponsive sibling delays the start of a server.
 	firstKeyPollTimeout = 250 * time.Millisecond
 )
 
 // siblingKeyWatch tracks the keys that the siblings of a newly started server use. During a key replacement its files have
-// the keys of all steps, with which participants could not connect to the siblings whose steps are pending.
+// the new keys, with which participants could not connect to the siblings before the meeting's end.
 type siblingKeyWatch struct {
 	loaded *config.LoadedServer
 	client *http.Client
 	// responses has the region's servers as each sibling last published them. An entry outlasts that sibling's reopening.
-	// This server's own entry is from keyStepFileName.
+	// This server's own entry is from runningKeysFileName.
 	responses [][]deployment.Server
 	// overrides maps the index of a sibling to its confirmed entry, if that has other keys than loaded.
 	overrides atomic.Pointer[map[int]deployment.Server]
 }
 
-// startSiblingKeyWatch polls until no sibling publishes other keys than loaded, and at most for one step per server.
+// startSiblingKeyWatch polls until no sibling publishes other keys than loaded, and at most for siblingKeyWatchTimeout.
 func startSiblingKeyWatch(ctx context.Context, mode serverMode, logger *slog.Logger) (watch *siblingKeyWatch, stop func()) {
 	loaded, client := mode.configured, mode.credentials.peerTrust.NewClient()
 	watch = &siblingKeyWatch{loaded: loaded, client: client}
 	watch.responses = make([][]deployment.Server, len(watch.getConfiguredServers()))
 	watch.overrides.Store(new(map[int]deployment.Server))
-	if stored, err := config.LoadDeployment(mode.getKeyStepPath()); err == nil {
+	if stored, err := config.LoadDeployment(mode.getRunningKeysPath()); err == nil {
 		watch.setResponse(int(loaded.ID.Index), stored)
 	}
 	firstPoll, finishFirstPoll := context.WithTimeout(ctx, firstKeyPollTimeout)
 	defer finishFirstPoll()
 	stop = startTask(ctx, func(taskCtx context.Context) {
-		ctx, cancel := context.WithTimeout(taskCtx, time.Duration(len(loaded.Deployment.GetServerURLs()))*(keyStepTimeout+keyStepDelay))
+		ctx, cancel := context.WithTimeout(taskCtx, siblingKeyWatchTimeout)
 		defer cancel()
 		defer watch.overrides.Store(new(map[int]deployment.Server))
 		defer client.CloseIdleConnections()
@@ -57,7 +58,7 @@ func startSiblingKeyWatch(ctx context.Context, mode serverMode, logger *slog.Log
 			hasOtherKeys = watch.pollSiblings(ctx)
 		}
 		if taskCtx.Err() == nil && watch.responses[loaded.ID.Index] != nil {
-			mode.removeKeyStep(logger)
+			mode.removeRunningKeys(logger)
 		}
 	})
 	<-firstPoll.Done()

@@ -3,7 +3,6 @@ package deployment
 
 import (
 	"crypto/ed25519"
-	"hash/crc32"
 	"iter"
 	"net/netip"
 	"slices"
@@ -40,14 +39,6 @@ type Region struct {
 	Name string
 	// Servers is indexed by ServerID.Index. Its last element is not vacant.
 	Servers []Server
-}
-
-// GetKeyDigest returns a nonzero checksum of the servers' static keys.
-func (region *Region) GetKeyDigest() (digest uint32) {
-	for _, server := range region.IterateServers() {
-		digest = crc32.Update(digest, crc32.IEEETable, server.StaticKey[:])
-	}
-	return max(digest, 1)
 }
 
 // IterateServers yields the index and the value of each server that is not vacant.

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"encoding/binary"
-
 	"example.com/meshrelay/internal/base/binenc"
 )
 
@@ -42,23 +40,6 @@ func ParseHealth(body []byte) (Health, error) {
 }
 
 func readHealth(reader *binenc.Reader) Health { return min(Health(reader.ReadUint8()), CutOff) }
-
-// KeyNotice follows each Status while a server publishes new keys of its siblings, and is about to reopen with them.
-// It is the published deployment.Region.GetKeyDigest.
-type KeyNotice uint32
-
-// AppendTo implements Message.
-func (message KeyNotice) AppendTo(buffer []byte) []byte {
-	buffer, start := beginMessage(buffer)
-	return finishMessage(binary.BigEndian.AppendUint32(buffer, uint32(message)), start, KeyNoticeType)
-}
-
-// ParseKeyNotice decodes the body of a KeyNotice.
-func ParseKeyNotice(body []byte) (KeyNotice, error) {
-	reader := binenc.NewReader(body)
-	message := KeyNotice(reader.ReadUint32())
-	return message, checkReader("key notice", &reader)
-}
 
 // AssignmentBytes is the length of an encoded Assignment.
 const AssignmentBytes = 6

@@ -49,7 +49,6 @@ const (
 	HealthType
 	SignalType
 	ConsumerListType
-	KeyNoticeType
 	TimelineType
 )
 

@@ -44,7 +44,6 @@ var examples = [...]struct {
 	wire.AvailabilityType:    {parseAvailability, &wire.Availability{ManifestEnd: 1, StreamCount: 2, Streams: [wire.MaxMapStreamCount]wire.StreamMap{{Newest: 3, Held: 1 << 63}, {Newest: 4, Held: 5}}}},
 	wire.GoodbyeType:         {func([]byte) (wire.Message, error) { return wire.Goodbye{}, nil }, wire.Goodbye{}},
 	wire.PingType:            {adaptParser(wire.ParsePing), wire.Ping{SendTime: 1 << 50, IsToPrimary: true, PrefersBackup: true, Assignment: wire.Assignment{GroupCount: 1}}},
-	wire.KeyNoticeType:       {adaptParser(wire.ParseKeyNotice), wire.KeyNotice(0x01020304)},
 	wire.HealthType:          {adaptParser(wire.ParseHealth), wire.CutOff},
 	wire.AssignmentType:      {adaptParser(wire.ParseAssignment), wire.DecodeAssignment([...]byte{1, 2, 3, 4, 5, 6})},
 	wire.StatusType:          {adaptParser(wire.ParseStatus), wire.Status{PingTime: 7, RegionTime: 6, ClockID: 5, HasSpareBudget: true, IsConserving: true, RedialSpread: time.Second, Standing: wire.MemberStanding, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}}},

@@ -13,7 +13,6 @@ import (
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/settings"
-	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/assignment"
 	"example.com/meshrelay/internal/server/egress"
 	"example.com/meshrelay/internal/server/subnet"
@@ -67,7 +66,6 @@ type Cell struct {
 	timeline *timelineSigner
 
 	table      *session.Table
-	keyNotice  wire.KeyNotice
 	sweepIndex int
 	nextTick   clock.Instant
 }
@@ -187,9 +185,6 @@ func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
 	cell.enforceViewerPolicy()
 	cell.finishEvent()
 }
-
-// SetKeyNotice adds notice to the answers to pings, unless it is 0.
-func (cell *Cell) SetKeyNotice(notice wire.KeyNotice) { cell.keyNotice = notice }
 
 // Drain tells every client to move to another server. The cell serves each one until it has moved.
 func (cell *Cell) Drain(now clock.Instant) {

@@ -45,9 +45,6 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 	cell.assigner.sendAssignment(attendee, ping)
 	attendee.wasToldShort = status.IsShort
 	peerlink.Send(cell.sender, &attendee.link, status)
-	if cell.keyNotice != 0 {
-		peerlink.Send(cell.sender, &attendee.link, cell.keyNotice)
-	}
 	cell.members.requestConsumerList(attendee)
 	if isEssential {
 		cell.sender.Flush()

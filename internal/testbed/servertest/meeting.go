@@ -115,9 +115,6 @@ func (meeting *Meeting) ReplaceTokenKey() {
 	meeting.deployment.TokenKeys = other.GetTokenKeys()
 }
 
-// GetKeyDigest returns the digest of the servers' keys.
-func (meeting *Meeting) GetKeyDigest() uint32 { return meeting.deployment.Regions[0].GetKeyDigest() }
-
 func (meeting *Meeting) startSpeaker() {
 	host := meeting.addHost(false)
 	program := speaker.New(meeting.Now, host.newEnvironment(), speaker.Config{

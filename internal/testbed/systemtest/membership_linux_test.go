@@ -139,6 +139,7 @@ func TestServersAreAddedRetiredAndRekeyedDuringAMeeting(t *testing.T) {
 	run(0, "Retired server lab-1", "retire-server", meeting.directory, "lab-1")
 	run(0, "Replaced the keys of server lab-2", "replace-key", meeting.directory, "lab-2")
 	reopenRegions(t, servers[1:], farServers)
+	servers[1].waitForLog(t, pendingKeysMessage)
 	meeting.startAttendee(t, nil).waitForPlayout(t)
 	speaker.waitForLog(t, `"server_count":3`)
 

@@ -7,7 +7,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/app/config"
@@ -86,35 +85,4 @@ func TestRunningAgentsFollowAKeyRotation(t *testing.T) {
 	reloadServers(t, "configuration reloaded", servers...)
 	oldSpeaker.ServerURL = speaker.URL
 	waitForInvalidToken(t, oldSpeaker, "meeting")
-}
-
-func TestReplacingAllKeysInOneReloadCostsNoAudio(t *testing.T) {
-	t.Parallel()
-	hasStalled := testutil.WatchForStall(t)
-	meeting, cluster := writeLoopbackMeeting(t, 3)
-	servers := startServers(t, meeting, cluster)
-	meeting.startSpeaker(t, nil)
-	attendee := meeting.startAttendee(t, nil)
-	attendee.waitForPlayout(t)
-	for _, server := range cluster.Servers {
-		runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, server.Name)
-	}
-	expected, err := config.FetchDeployment(t.Context(), http.DefaultClient, filepath.Join(meeting.directory, config.DeploymentFileName))
-	testutil.CheckNoError(t, err)
-	reopenRegions(t, servers)
-	servers[0].waitForLog(t, "take effect one server at a time")
-	for maxOldKeyCount := len(servers) - 1; maxOldKeyCount >= 0; maxOldKeyCount-- {
-		for _, serverURL := range expected.GetServerURLs() {
-			testutil.WaitUntil(t, serverURL+" has a further new key", func() bool {
-				published, err := config.FetchDeployment(t.Context(), http.DefaultClient, serverURL)
-				return err == nil && len(expected.ListRekeyedServers(published)) <= maxOldKeyCount
-			})
-		}
-	}
-	for _, server := range servers { // A server publishes a sibling's key before it reopens.
-		testutil.WaitUntil(t, "the server has reopened for each key", func() bool { return strings.Count(server.readLog(t), "server started") > len(servers) })
-	}
-	playedCount := attendee.readStatus(t).AudioFrames
-	testutil.WaitUntil(t, "the attendee plays on", func() bool { return attendee.readStatus(t).AudioFrames > playedCount+100 })
-	attendee.checkNoAudioLoss(t, hasStalled)
 }

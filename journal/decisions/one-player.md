@@ -55,7 +55,11 @@ It has no visible cost: side by side at a load of about 100 on 32 cores, four pa
 Firefox once stayed silent for 90 s at a load of about 100. On starved cores its worker ran seconds behind, so the mixer dropped everything. Canvases now get two
 frames a second after late audio: side by side on such cores, 20 of 21 pages had sound within 15 s, against 16 of 21. With a slow drawing injected, that signal
 alone still lost 9% to 99% of the audio, since the throttle expired and the backlog returned, so a slow drawing starts it too.
-The loss was then 0 to 55% at a load of up to 170, against all audio without a throttle. A worker for audio alone would remove the conflict.
+The loss was then 0 to 55% at a load of up to 170, against all audio without a throttle.
+
+Video now has a worker of its own, so a drawing that blocks for 20 s costs no sound, and no relaying either. The throttle stays, because both workers share a starved processor.
+The first attempt started that worker from the core's, and passed the tiles' targets on. Chromium then warned of unclosed frames, probably because only the first
+transfer of a track's stream is optimized, and Firefox's canvas stayed black in 1 of 2 runs. With both workers started by the main thread, Firefox passed 20 of 20 runs at a load of 100 to 200.
 
 The agent's playout delay stays 15 ms longer than a page's, so its sound is that much later. Failures of decoders and of the output were injected
 by script; no faulty hardware was tried.

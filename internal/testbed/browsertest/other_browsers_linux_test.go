@@ -180,10 +180,10 @@ func postCommand[T any](t *testing.T, path string, command map[string]any) (valu
 	return value, cmp.Or(err, json.Unmarshal(body, &struct{ Value *T }{&value}))
 }
 
-// openWebKitPage opens url in WebKitGTK's MiniBrowser. The probe starts after the page has loaded.
+// openWebKitPage opens url in WebKitGTK's MiniBrowser.
 func openWebKitPage(t *testing.T, url string) *foreignPage {
 	t.Helper()
-	startProgram(t, startSoundServer(t), "xvfb-run", "--auto-servernum", "WebKitWebDriver", "--port="+driverPort)
+	startProgram(t, startSoundServer(t), "xvfb-run", "--auto-servernum", testutil.FindProgram(t, "WebKitWebDriver"), "--port="+driverPort)
 	var sessionPath string
 	waitUntil(t, func() error {
 		session, err := postCommand[struct{ SessionID string }](t, "/session", map[string]any{"capabilities": struct{}{}})
@@ -201,8 +201,6 @@ func openWebKitPage(t *testing.T, url string) *foreignPage {
 		},
 	}
 	_, err := postCommand[any](t, sessionPath+"/url", map[string]any{"url": url})
-	testutil.CheckNoError(t, err)
-	_, err = opened.evaluateText("(() => {" + probeScript + "; return ''})()")
 	testutil.CheckNoError(t, err)
 	return opened
 }
@@ -265,13 +263,11 @@ func TestFirefoxDecodesTheFramesOfAnAgent(t *testing.T) {
 
 func TestWebKitPlays(t *testing.T) {
 	runInParallel(t)
-	if _, err := exec.LookPath("WebKitWebDriver"); err != nil {
-		t.Skip("needs WebKitWebDriver; docs/reference/browsers.md lists the packages")
-	}
 	if !enterLAN(t) {
 		return
 	}
-	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1})
+	// Classic WebDriver cannot run a script before the page's own, and the probe must see the audio output connect.
+	cluster := startClusterBehindProxy(t, func(upstreamURL string) string { return startScriptProxy(t, upstreamURL, "dom.js", probeScript) })
 	expected := startClipSpeaker(t, cluster)
 	webKit := openWebKitPage(t, issueLink(t, cluster, viewerClaims))
 	webKit.joinMeeting("unlimited")

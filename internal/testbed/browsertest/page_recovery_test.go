@@ -17,13 +17,13 @@ func TestOpenPageJoinsAndChangesSharingWithoutItsLinksServer(t *testing.T) {
 	startClipSpeaker(t, cluster)
 	viewer := startBrowser(t).openPage(issueLink(t, cluster, viewerClaims), `window.Worker = class extends Worker {
 		constructor(url, options) {
-			window.coreWorker = super(url, options);
-			this.addEventListener("message", () => (window.hasWorkerScripts = true));
+			super(url, options);
+			this.addEventListener("message", () => (window[url.includes("video") ? "videoWorker" : "coreWorker"] = this));
 		}
 	};
 	window.AudioWorkletNode = class extends AudioWorkletNode { constructor(...values) { super(...values); window.hasMixer = true; } }`)
 	viewer.waitForText("#join", "Join the meeting")
-	viewer.waitForTrue("window.hasWorkerScripts && window.hasMixer")
+	viewer.waitForTrue("window.coreWorker && window.videoWorker && window.hasMixer")
 	cluster.Processes[0].Kill()
 	viewer.click("#join")
 	viewer.waitForText("#source", "Receiving from a server in europe")

@@ -54,11 +54,17 @@ func startModifyingProxy(t *testing.T, upstreamURL string, modify func(response 
 	return proxy.URL
 }
 
-// startWorkerProxy returns the URL of a proxy for upstreamURL whose pages run script first in their decoding worker.
+// startWorkerProxy returns the URL of a proxy for upstreamURL whose pages run script first in their decoding workers.
 func startWorkerProxy(t *testing.T, upstreamURL, script string) string {
 	t.Helper()
+	return startScriptProxy(t, upstreamURL, "playback_clock.js", script)
+}
+
+// startScriptProxy returns the URL of a proxy for upstreamURL that puts script before the asset assetName.
+func startScriptProxy(t *testing.T, upstreamURL, assetName, script string) string {
+	t.Helper()
 	return startModifyingProxy(t, upstreamURL, func(response *http.Response) {
-		if path.Base(response.Request.URL.Path) == "playback_clock.js" && response.StatusCode == http.StatusOK {
+		if path.Base(response.Request.URL.Path) == assetName && response.StatusCode == http.StatusOK {
 			response.Header.Del("Content-Length")
 			response.Body = struct {
 				io.Reader
@@ -217,25 +223,4 @@ func TestFailedAudioOutputIsReplacedOrNamed(t *testing.T) {
 	viewer.execute("window.AudioContext = WorkingContext")
 	viewer.waitForSound()
 	viewer.waitForTrue(`document.querySelector("#notice").hidden`)
-}
-
-// Drawing every frame would take the worker twice the real time, and all audio would be late.
-func TestSlowDrawingLeavesTheWorkerTimeForAudio(t *testing.T) {
-	runInParallel(t)
-	const drawSlowly = `const {drawImage} = OffscreenCanvasRenderingContext2D.prototype, channel = new BroadcastChannel("drawn");
-		OffscreenCanvasRenderingContext2D.prototype.drawImage = function (frame, x, y) {
-			drawImage.call(this, frame, x, y);
-			if (frame.displayWidth <= 320) return;
-			channel.postMessage(performance.now());
-			for (const endTime = performance.now() + 80; performance.now() < endTime; );
-		};`
-	relay := startDirectRelay(t)
-	relay.playClips(t)
-	viewer := startBrowser(t).openPage(config.FormatLink(startWorkerProxy(t, relay.attendeeURL, drawSlowly), relay.attendeeToken), `delete window.MediaStreamTrackGenerator;
-		window.drawTimes = [];
-		(window.channel = new BroadcastChannel("drawn")).onmessage = ({data}) => drawTimes.push(data)`)
-	viewer.waitForTrue("drawTimes.length > 5")
-	if share := getValue[float64](viewer, "5 * 80 / (drawTimes[5] - drawTimes[0])"); share > 0.2 {
-		t.Errorf("drawing took %.2f of the worker's time, expected at most 0.2", share)
-	}
 }

@@ -1,14 +1,15 @@
-// A worker's part of playback in the page. It decodes the frames of the page's core or of the agent, and reports which were not played.
+// A worker's part of playback in the page. It decodes the audio of the page's core or of the agent, passes the video on, and reports what was not played.
 
 import { audioConfig, checkAudioDecoder, SpeakerAudio } from "./audio_decoding.js";
 import { MixerInput } from "./mixer_input.js";
 import { getPageTime, PlaybackClock } from "./playback_clock.js";
-import { TileVideo } from "./video_decoding.js";
+import { VideoPlayback } from "./video_playback.js";
 
 const reportIntervalMs = 200;
 const talkingTimeoutMs = 700;
 // An empty frame for a still picture comes at least every 2.5 s.
 const videoTimeoutMs = 4000;
+const overloadNotice = "This device is too busy to play all of the sound. Close other programs.";
 
 /** Indexed by media.Kind. */
 export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail"]);
@@ -30,7 +31,7 @@ export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail"]);
 
 /**
  * @typedef {object} PlaybackInput What FramePlayer transfers to the worker.
- * @property {import("./video_decoding.js").VideoTarget[]} videoTargets The active speaker's, then the thumbnails'.
+ * @property {MessagePort} videoPort Leads to video_worker.js.
  * @property {MessagePort} port Carries OutputState to the worker, and PlaybackReport from it.
  */
 
@@ -59,19 +60,20 @@ export async function checkCodecs() {
 export class FramePlayback {
   #clock = new PlaybackClock();
   #mixerInput = new MixerInput();
-  #tiles;
+  #video;
   /** @type {Map<number, SpeakerAudio>} */
   #speakers = new Map();
   #isAwaitingGesture = false;
+  #isAudioLate = false;
   #lastFrameTime = -Infinity;
 
   /**
    * @param {PlaybackInput} input
    * @param {LossHandler} reportLoss
-   * @param {(error: Error) => void} reportFailure Called if the browser's audio decoder fails on valid input.
+   * @param {(error: Error) => void} reportFailure Called if the browser's audio decoder fails on valid input, or the video worker hangs.
    */
-  constructor({ videoTargets, port }, reportLoss, reportFailure) {
-    this.#tiles = videoTargets.map((target) => new TileVideo(target, this.#clock));
+  constructor({ videoPort, port }, reportLoss, reportFailure) {
+    this.#video = new VideoPlayback(videoPort, reportFailure);
     port.onmessage = (/** @type {MessageEvent<OutputState>} */ { data }) => {
       this.#clock.outputLatencyMs = data.latencyMs;
       this.#isAwaitingGesture = data.isAwaitingGesture;
@@ -81,13 +83,15 @@ export class FramePlayback {
     let decoderCheck;
     setInterval(() => {
       const speakers = [...this.#speakers.values()];
-      for (const decoder of [...speakers, ...this.#tiles]) decoder.checkProgress();
+      for (const speaker of speakers) speaker.checkProgress();
       const isAudioFailing = speakers.some((speaker) => speaker.isFailing);
       // A speaker's invalid packets must not move the whole audience to the servers.
       if (isAudioFailing) decoderCheck ??= checkAudioDecoder().then(() => (decoderCheck = undefined), reportFailure);
       if (this.#isAwaitingGesture) this.#mixerInput.clearFrames();
-      reportLoss(this.#mixerInput.takeLostCount(), this.#tiles[0].isPictureLost);
+      reportLoss(this.#mixerInput.takeLostCount(), this.#video.isPictureLost);
       port.postMessage(this.#buildReport(isAudioFailing));
+      this.#video.pollTiles({ outputLatencyMs: this.#clock.outputLatencyMs, isAudioLate: this.#isAudioLate });
+      this.#isAudioLate = false;
     }, reportIntervalMs);
   }
 
@@ -95,11 +99,10 @@ export class FramePlayback {
   addFrame(frame) {
     this.#lastFrameTime = getPageTime();
     this.#clock.playoutDelayMs = frame.playoutDelayMs;
-    // The channels of bits 0 and 1 both show the active speaker.
-    if (frame.kind !== "audio") return this.#tiles[Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
+    if (frame.kind !== "audio") return this.#video.addFrame(frame);
     if (frame.data.length === 0) return;
-    // The playout hands over no audio this late, so the worker is behind.
-    if (this.#lastFrameTime > this.#clock.getRenderTime(frame.captureTime)) for (const tile of this.#tiles) tile.throttleDrawing();
+    // The playout hands over no audio this late, so the worker lacks processor time.
+    this.#isAudioLate ||= this.#lastFrameTime > this.#clock.getRenderTime(frame.captureTime);
     const speaker = this.#speakers.get(frame.speakerId) ?? new SpeakerAudio(frame.speakerId, this.#clock, (block) => this.#mixerInput.sendBlock(block));
     this.#speakers.set(frame.speakerId, speaker);
     speaker.addFrame(frame, this.#mixerInput.addFrame());
@@ -111,15 +114,15 @@ export class FramePlayback {
    */
   #buildReport(isAudioFailing) {
     const now = getPageTime();
-    const pictures = this.#tiles.map(({ picture }) => (picture && now - picture.time < videoTimeoutMs ? { ...picture, ageMs: now - picture.time } : undefined));
+    const pictures = this.#video.tiles.map(({ picture }) => (picture && now - picture.time < videoTimeoutMs ? { ...picture, ageMs: now - picture.time } : undefined));
     const talkers = [...this.#speakers].filter(([, { talkTime }]) => now - talkTime < talkingTimeoutMs);
     talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
-    const isVideoFailing = this.#tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);
+    const isVideoFailing = this.#video.tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);
     const failed = [isAudioFailing && "sound", isVideoFailing && "video"].filter(Boolean).join(" and ");
     return {
       sources: { pictures, talkingIDs: talkers.map(([speakerID]) => speakerID) },
       mediaAgeMs: now - this.#lastFrameTime,
-      notice: failed && `This browser cannot decode a speaker's ${failed}`,
+      notice: failed ? `This browser cannot decode a speaker's ${failed}` : this.#mixerInput.isLosingFrames ? overloadNotice : "",
     };
   }
 }

@@ -1,5 +1,6 @@
-// The main thread's part of playback in the page: the audio output and the tiles' video targets. frame_playback.js is the worker's part.
+// The main thread's part of playback in the page: the audio output and the tiles' video targets. frame_playback.js and video_worker.js are the workers' parts.
 
+import { retry } from "./api.js";
 import { AudioOutput } from "./audio_output.js";
 import { createElement } from "./dom.js";
 import { Tile } from "./tile.js";
@@ -36,6 +37,20 @@ function createVideoOutput(isThumbnail) {
   return { tile, target: canvas.transferControlToOffscreen() };
 }
 
+/**
+ * Returns a worker whose scripts have loaded, and which runs until signal aborts.
+ * @param {AbortSignal} signal
+ * @returns {Promise<Worker>}
+ */
+function startVideoWorker(signal) {
+  return new Promise((resolve, reject) => {
+    const worker = new Worker("/assets/video_worker.js", { type: "module" });
+    signal.addEventListener("abort", () => worker.terminate());
+    worker.onmessage = () => resolve(worker);
+    worker.onerror = reject;
+  });
+}
+
 /** @type {import("./frame_playback.js").PlaybackReport} */
 const emptyReport = { sources: { pictures: [], talkingIDs: [] }, mediaAgeMs: Infinity, notice: "" };
 
@@ -45,15 +60,21 @@ export class FramePlayer {
   #output = new AudioOutput((mixerPort) => this.#sendOutputState(mixerPort));
   #report = emptyReport;
   #reportTime = 0;
-  #releaseLock = () => {};
+  #lifetime = new AbortController();
 
   /** @param {number} tileCount */
   constructor(tileCount) {
     const outputs = Array.from({ length: tileCount }, (_, index) => createVideoOutput(index > 0));
     this.tiles = outputs.map(({ tile }) => tile);
+    const { signal } = this.#lifetime;
+    const { port1: videoPort, port2: port } = new MessageChannel();
+    const videoTargets = outputs.map(({ target }) => target);
+    // The targets go directly to their worker. After a second transfer, Chromium copies each frame through a track's stream.
+    const sendTargets = (/** @type {Worker} */ worker) => worker.postMessage({ videoTargets, port }, [port, ...videoTargets]);
+    retry(() => startVideoWorker(signal), () => {}, signal).then(sendTargets, () => {}); // The player is closed.
     /** @type {import("./frame_playback.js").PlaybackInput} */
-    this.workerInput = { videoTargets: outputs.map(({ target }) => target), port: this.#channel.port2 };
-    const closed = new Promise((resolve) => (this.#releaseLock = () => resolve(undefined)));
+    this.workerInput = { videoPort, port: this.#channel.port2 };
+    const closed = new Promise((resolve) => signal.addEventListener("abort", resolve));
     this.#channel.port1.onmessage = ({ data }) => {
       // Chromium's Energy Saver freezes a silent hidden tab unless it holds a lock.
       if (this.#report === emptyReport) navigator.locks?.request("meshrelay attendee", { mode: "shared" }, () => closed).catch(() => {});
@@ -65,7 +86,7 @@ export class FramePlayer {
 
   /** Returns the transfer list of the message that carries workerInput. */
   getTransferables() {
-    return [this.workerInput.port, ...this.workerInput.videoTargets];
+    return [this.workerInput.port, this.workerInput.videoPort];
   }
 
   /** @param {MessagePort} [mixerPort] */
@@ -108,6 +129,6 @@ export class FramePlayer {
     this.#channel.port1.onmessage = null;
     this.#report = emptyReport;
     this.#output.close();
-    this.#releaseLock();
+    this.#lifetime.abort();
   }
 }

@@ -3,6 +3,8 @@
 // A frame is lost if the mixer has not confirmed it after this many calls of takeLostCount. Unlike a duration, that
 // count does not advance while the worker is stalled with confirmations in its port.
 const maxPollCount = 4;
+// A loss is continuous if half of this many calls of takeLostCount have one. The frames of one stall expire together.
+const lossHistoryLength = 16;
 
 export class MixerInput {
   /** @type {MessagePort | undefined} */
@@ -10,6 +12,12 @@ export class MixerInput {
   #lastFrameID = 0;
   /** @type {Map<number, number>} The poll count of each unconfirmed frame, by ID. */
   #pollCounts = new Map();
+  /** @type {boolean[]} Whether each recent call of takeLostCount had a loss. */
+  #lossHistory = [];
+
+  get isLosingFrames() {
+    return this.#lossHistory.filter(Boolean).length >= lossHistoryLength / 2;
+  }
 
   /** @param {MessagePort} port Replaces the previous mixer's. */
   connectMixer(port) {
@@ -41,6 +49,8 @@ export class MixerInput {
       if (pollCount + 1 < maxPollCount) this.#pollCounts.set(frameID, pollCount + 1);
       else this.#pollCounts.delete(frameID);
     }
-    return previousSize - this.#pollCounts.size;
+    const lostCount = previousSize - this.#pollCounts.size;
+    this.#lossHistory = [...this.#lossHistory, lostCount > 0].slice(-lossHistoryLength);
+    return lostCount;
   }
 }

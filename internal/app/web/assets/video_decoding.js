@@ -57,7 +57,7 @@ export class TileVideo {
     this.#clock = clock;
   }
 
-  /** Leaves the worker's time to audio. Only drawing on a canvas takes much of it. */
+  /** Leaves processor time to audio. Only drawing on a canvas takes much of it. */
   throttleDrawing() {
     if (this.#isCanvas) this.#throttleEndTime = getPageTime() + throttleDurationMs;
   }

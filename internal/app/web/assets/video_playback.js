@@ -1,0 +1,45 @@
+// Passes video frames to video_worker.js, and polls the state of its tiles.
+
+// These count the polls that the worker has not answered. The failure bounds its queue of frames.
+const stalledPollCount = 5;
+const failedPollCount = 300;
+
+export class VideoPlayback {
+  /** @type {import("./video_worker.js").TileState[]} As of the last answered poll. */
+  tiles = [];
+  #port;
+  #reportFailure;
+  #unansweredPollCount = 0;
+
+  /**
+   * @param {MessagePort} port
+   * @param {(error: Error) => void} reportFailure
+   */
+  constructor(port, reportFailure) {
+    this.#port = port;
+    this.#reportFailure = reportFailure;
+    port.onmessage = ({ data: tiles }) => {
+      this.tiles = tiles;
+      this.#unansweredPollCount--;
+    };
+  }
+
+  /** Whether the active speaker's picture cannot be shown. */
+  get isPictureLost() {
+    return Boolean(this.tiles[0]?.isPictureLost) || this.#unansweredPollCount >= stalledPollCount;
+  }
+
+  /** @param {import("./frame_playback.js").Frame} frame */
+  addFrame(frame) {
+    this.#port.postMessage({ frame }, [frame.data.buffer]);
+  }
+
+  /**
+   * Call it at regular intervals.
+   * @param {import("./video_worker.js").VideoCommand["poll"]} poll
+   */
+  pollTiles(poll) {
+    this.#port.postMessage({ poll });
+    if (++this.#unansweredPollCount === failedPollCount) this.#reportFailure(new Error("this browser's video output does not answer"));
+  }
+}

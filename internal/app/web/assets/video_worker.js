@@ -1,0 +1,33 @@
+// The worker that decodes and draws the tiles. Drawing can block for longer than the audio's margin, so it has a thread of its own.
+
+import { PlaybackClock } from "./playback_clock.js";
+import { TileVideo } from "./video_decoding.js";
+
+/**
+ * @typedef {object} VideoCommand A message on the port.
+ * @property {import("./frame_playback.js").Frame} [frame]
+ * @property {{outputLatencyMs: number, isAudioLate: boolean}} [poll] Is answered with a TileState for each target.
+ */
+
+/** @typedef {Pick<TileVideo, "picture" | "inputTime" | "isFailing" | "isPictureLost">} TileState */
+
+/** @param {MessageEvent<{videoTargets: import("./video_decoding.js").VideoTarget[], port: MessagePort}>} event The active speaker's target is first. */
+onmessage = ({ data: { videoTargets, port } }) => {
+  const clock = new PlaybackClock();
+  const tiles = videoTargets.map((target) => new TileVideo(target, clock));
+  port.onmessage = (/** @type {MessageEvent<VideoCommand>} */ { data: { frame, poll } }) => {
+    if (frame) {
+      clock.playoutDelayMs = frame.playoutDelayMs;
+      // The channels of bits 0 and 1 both show the active speaker.
+      tiles[Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
+    }
+    if (!poll) return;
+    clock.outputLatencyMs = poll.outputLatencyMs;
+    for (const tile of tiles) {
+      tile.checkProgress();
+      if (poll.isAudioLate) tile.throttleDrawing();
+    }
+    port.postMessage(tiles.map(({ picture, inputTime, isFailing, isPictureLost }) => ({ picture, inputTime, isFailing, isPictureLost })));
+  };
+};
+postMessage({ hasScripts: true });

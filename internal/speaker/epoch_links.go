@@ -40,7 +40,9 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 		state.standbyEpoch = speaker.createOfflineEpoch()
 	}
 	epoch := cmp.Or(speaker.epoch, speaker.offlineEpoch, state.standbyEpoch)
-	state.log.SetState(now, epochlog.State{Epoch: epoch, OriginTime: speaker.originTime, ControlVersion: speaker.stage.version})
+	state.log.SetState(now, epochlog.State{
+		Epoch: epoch, OriginTime: speaker.originTime, ControlVersion: speaker.stage.version, IsUnannounced: speaker.isAnnounced && speaker.epoch > speaker.highestEpoch,
+	})
 	if now < state.nextSendTime || speaker.forwarder == nil {
 		return
 	}

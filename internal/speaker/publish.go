@@ -40,7 +40,12 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 	if age := now.Sub(speaker.originTime); age > maxEpochDuration || (age > maxEpochDuration-epochKeyFrameTimeout && frame.Kind == media.MainVideo && frame.IsKey) {
 		speaker.restartTimestamps(now)
 	}
-	frame.CaptureTime = min(frame.CaptureTime, now)
+	if frame.StartsEpoch {
+		speaker.endEpoch(now)
+	}
+	if !frame.IsRecordingOnly { // A replaced source's last frames are ahead of the clock.
+		frame.CaptureTime = min(frame.CaptureTime, now)
+	}
 	frame.LiveDelay = min(frame.LiveDelay, maxFrameDelay)
 	speaker.recordStall(now, &frame)
 	bodies, err := media.SplitFrame(frame, uint32(max(frame.CaptureTime.Sub(speaker.originTime), 0)/media.TimestampUnit))
@@ -91,10 +96,17 @@ func (speaker *Speaker) recordStall(now clock.Instant, frame *media.Frame) {
 
 // restartTimestamps moves the timestamps' origin, which needs a new epoch.
 func (speaker *Speaker) restartTimestamps(now clock.Instant) {
+	speaker.endEpoch(now)
+	speaker.originTime = now.Add(-maxCaptureAge)
+}
+
+// endEpoch makes the next frame the first of another epoch.
+func (speaker *Speaker) endEpoch(now clock.Instant) {
 	if len(speaker.heldFrames) > 0 {
 		speaker.spoolHeldFrames(now)
 	}
-	speaker.originTime, speaker.offlineEpoch = now.Add(-maxCaptureAge), 0
+	speaker.updateEpochLinks(now) // No tick may have stored the ending epoch.
+	speaker.offlineEpoch = 0
 	if speaker.epoch != 0 {
 		speaker.minGeneration = max(speaker.minGeneration, speaker.epoch.GetGeneration()+1)
 		speaker.startEpoch(now)

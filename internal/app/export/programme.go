@@ -253,8 +253,10 @@ func (selector *pictureSelector) isCutNeeded(candidate cut) bool {
 	current := selector.cuts[len(selector.cuts)-1].picture
 	isCurrentAlive := current.isDecodable(now, now+maxHoldDuration)
 	switch {
-	case candidate.picture == current:
+	case candidate.picture == current, selector.isReplacing(current, candidate.picture, now):
 		return false
+	case candidate.index == 0 && selector.isReplacing(candidate.picture, current, now):
+		return true
 	case shot != nil && shot.Stream == candidate.picture.id && (shot.Start <= now || !isCurrentAlive):
 		return true
 	case shot != nil && shot.Start <= now && shot.Stream != current.id && history.GetSource(shot.Stream) == history.GetSource(current.id):
@@ -271,6 +273,14 @@ func (selector *pictureSelector) isCutNeeded(candidate cut) bool {
 	// The current picture has just ended. Another that soon ends too, or is soon replaced, would only flash.
 	isSoonReplaced := isShotNear && shot.hasEntry && shot.Start > now
 	return !isSoonReplaced && candidate.picture.isDecodable(now+maxHoldDuration, now+lookahead)
+}
+
+// isReplacing reports whether later is a later epoch of earlier's speaker, whose shot starts within lookahead after programmeTime.
+// The expansion of a skip moves that epoch's first key frame before its shot.
+func (selector *pictureSelector) isReplacing(later, earlier *picture, programmeTime time.Duration) bool {
+	return later.id.Speaker == earlier.id.Speaker && later.id.Epoch > earlier.id.Epoch && slices.ContainsFunc(selector.shots, func(next shot) bool {
+		return next.Stream == later.id && next.Start > programmeTime && next.Start < programmeTime+lookahead
+	})
 }
 
 // isTalking reports whether the candidate's source is the programme's voice for most of the time that follows it.

@@ -3,7 +3,6 @@ package gateway_test
 import (
 	"bytes"
 	"net"
-	"net/http"
 	"sync"
 	"testing"
 	"time"
@@ -12,8 +11,6 @@ import (
 	"github.com/pion/webrtc/v4"
 
 	"example.com/meshrelay/internal/app/gateway"
-	"example.com/meshrelay/internal/testbed/knownbug"
-	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 // slowHandshakeSocket is a client's socket that drops the first ClientHello, as ffmpeg does, and delays the gateway's last flight.
@@ -58,7 +55,7 @@ func TestSlowPublisherReceivesNoEarlyHandshakeRetransmission(t *testing.T) {
 	for name, config := range map[string]gateway.Config{"session socket": {}, "shared socket": serverConfig} {
 		t.Run(name, func(t *testing.T) {
 			test := newFixture(t, config)
-			client, socket := test.newSlowPublisher(300*time.Millisecond, true)
+			client, socket := test.newSlowPublisher(300 * time.Millisecond)
 			test.connectClient(client, "/whip")
 
 			socket.mutex.Lock()
@@ -79,7 +76,7 @@ func TestLostClientHelloNeedsNoRetransmissionTimeout(t *testing.T) {
 	for name, config := range map[string]gateway.Config{"session socket": {}, "shared socket": serverConfig} {
 		t.Run(name, func(t *testing.T) {
 			test := newFixture(t, config)
-			client, socket := test.newSlowPublisher(0, true)
+			client, socket := test.newSlowPublisher(0)
 			socket.mutex.Lock()
 			socket.lostHelloCount = 1
 			socket.mutex.Unlock()
@@ -95,49 +92,14 @@ func TestLostClientHelloNeedsNoRetransmissionTimeout(t *testing.T) {
 	}
 }
 
-func (test *fixture) newSlowPublisher(lastFlightDelay time.Duration, requestsCertificate bool) (*webrtc.PeerConnection, *slowHandshakeSocket) {
+func (test *fixture) newSlowPublisher(lastFlightDelay time.Duration) (*webrtc.PeerConnection, *slowHandshakeSocket) {
 	socket := &slowHandshakeSocket{lastFlightDelay: lastFlightDelay, PacketConn: getResult(net.ListenUDP("udp4", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}))}
 	mux := ice.NewUDPMuxDefault(ice.UDPMuxParams{UDPConn: socket})
 	test.t.Cleanup(func() { _ = mux.Close() })
 	client := test.newClient(webrtc.NetworkTypeUDP4, func(settings *webrtc.SettingEngine) {
 		settings.SetICEUDPMux(mux)
 		settings.SetDTLSInsecureSkipHelloVerify(true)
-		if !requestsCertificate {
-			const noClientCertificate = 0
-			settings.SetDTLSClientAuth(noClientCertificate)
-			settings.DisableCertificateFingerprintVerification(true)
-		}
 	})
 	getResult(client.AddTransceiverFromKind(webrtc.RTPCodecTypeAudio, webrtc.RTPTransceiverInit{Direction: webrtc.RTPTransceiverDirectionSendonly}))
 	return client, socket
-}
-
-func checkStalledPublisherReceivesOneLastFlight(t *testing.T, config gateway.Config) {
-	test := newFixture(t, config)
-	client, socket := test.newSlowPublisher(1500*time.Millisecond, false)
-	// Without the gateway's certificate, the client never reports a connection.
-	response := test.sendRequest(http.MethodPost, "/whip", validToken, "application/sdp", createOffer(client))
-	testutil.CheckNoError(t, client.SetRemoteDescription(webrtc.SessionDescription{Type: webrtc.SDPTypeAnswer, SDP: response.Body.String()}))
-	testutil.WaitUntil(t, "the last flight has arrived", func() bool {
-		socket.mutex.Lock()
-		defer socket.mutex.Unlock()
-		return len(socket.lastFlightTimes) > 0
-	})
-	time.Sleep(socket.lastFlightDelay + 200*time.Millisecond) // The client reads the rest of its receive buffer.
-	socket.mutex.Lock()
-	defer socket.mutex.Unlock()
-	if count := len(socket.lastFlightTimes); count != 1 {
-		t.Errorf("the last flight arrived %d times, expected once", count)
-	}
-}
-
-func TestStalledLocalPublisherReceivesOneLastFlight(t *testing.T) {
-	t.Parallel()
-	checkStalledPublisherReceivesOneLastFlight(t, gateway.Config{})
-}
-
-func TestStalledPublisherOnTheSharedSocketReceivesOneLastFlight(t *testing.T) {
-	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "n-flaky4") // A stall of the test's process can cancel the retransmission.
-	checkStalledPublisherReceivesOneLastFlight(t, serverConfig)
 }

@@ -142,7 +142,7 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return nil, nil, err
 	}
-	publisher := rtpinput.Publisher{ParameterSets: offer.parameterSets, IsFile: isFile}
+	publisher := rtpinput.Publisher{ParameterSets: offer.parameterSets, IsFile: isFile, IsPage: session.isSameOrigin}
 	session.connection.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		ingest.replaceSession(session, publisher) // A track can overtake the report of the connection.
 		ingest.readTrack(session, track, receiver)
@@ -215,6 +215,7 @@ func (ingest *Ingest) replaceSession(session *session, publisher rtpinput.Publis
 	}
 	ingest.pending = nil
 	previous := ingest.session
+	publisher.IsReplacement = previous != nil && !isChannelClosed(previous.closed)
 	ingest.session, ingest.feedback, ingest.refusal = session, feedback, ""
 	ingest.receiver.StartSession(ingest.gateway.config.ReadClock(), publisher)
 	ingest.setSourceConnected(true)
@@ -266,6 +267,9 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 		case packet := <-feedback:
 			session.sendFeedback(packet)
 		case <-ticker.C:
+			if !session.isSameOrigin && session.acknowledger.takeDueReport() {
+				_ = session.connection.WriteRTCP([]rtcp.Packet{&rtcp.ReceiverReport{}}) // It fails only once the session has ended.
+			}
 			ingest.callReceiver(session, func(now clock.Instant) error {
 				for kind := range ingest.keyFrameRequests {
 					if ingest.keyFrameRequests[kind].Swap(false) {
@@ -325,6 +329,9 @@ func (ingest *Ingest) readTrack(session *session, track *webrtc.TrackRemote, rec
 	for {
 		packet, _, err := track.ReadRTP()
 		if err == nil {
+			if packet.Marker || track.Kind() == webrtc.RTPCodecTypeAudio {
+				session.acknowledger.noteFrameEnd()
+			}
 			ingest.callReceiver(session, func(now clock.Instant) error {
 				if session.frameSocket.Load() != nil {
 					return nil

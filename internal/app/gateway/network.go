@@ -32,9 +32,6 @@ func (network sessionNetwork) ListenUDP(protocol string, address *net.UDPAddr) (
 	}
 	_ = socket.SetReadBuffer(socketBufferBytes) // Retransmissions make up for a smaller one.
 	batching := batchingSocket{UDPConn: socket, writer: native.NewPacketWriter(socket), tracks: &network.session.gateway.tracks}
-	if network.session.isPublisher {
-		batching.flightFilter = &lastFlightFilter{}
-	}
 	if network.session.isPublisher && enableTimestamps(socket) {
 		return timestampingSocket{batching, network.session}, nil
 	}
@@ -46,14 +43,9 @@ type batchingSocket struct {
 	piontransport.UDPConn
 	writer *native.PacketWriter
 	tracks *trackRegistry
-	// flightFilter is nil for a viewer. A redundant flight slows ffmpeg for its whole session.
-	flightFilter *lastFlightFilter
 }
 
 func (socket batchingSocket) WriteTo(packet []byte, destination net.Addr) (int, error) {
-	if socket.flightFilter != nil && socket.flightFilter.isRedundant(packet, destination) {
-		return len(packet), nil
-	}
 	deadline := socket.tracks.notePacket(packet, nil)
 	for range getExtraCopyCount(packet) {
 		_, _ = socket.writer.WriteBefore(packet, destination, deadline) // The next call reports an error.

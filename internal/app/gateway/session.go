@@ -28,6 +28,7 @@ type session struct {
 	connection   *webrtc.PeerConnection
 	claim        addressClaim
 	receiveTimes receiveTimes
+	acknowledger frameAcknowledger
 	// isSameOrigin is true if a page of this program has created the session.
 	isSameOrigin bool
 	// isNACKOnly is that of the offer.
@@ -55,7 +56,7 @@ func (gateway *Gateway) openSession(request *http.Request, offer *offer, isPubli
 		return nil, fmt.Errorf("create peer connection: %w", err)
 	}
 	opened.connection = connection
-	connectTimer := time.AfterFunc(connectTimeout, opened.close)
+	openTime, connectTimer := time.Now(), time.AfterFunc(connectTimeout, opened.close)
 	connection.OnConnectionStateChange(func(state webrtc.PeerConnectionState) {
 		if opened.frameSocket.Load() != nil {
 			return
@@ -66,7 +67,10 @@ func (gateway *Gateway) openSession(request *http.Request, offer *offer, isPubli
 			opened.close()
 		} else if state == webrtc.PeerConnectionStateConnected {
 			connectTimer.Stop()
-			opened.connectOnce.Do(func() { close(opened.connected) })
+			opened.connectOnce.Do(func() {
+				opened.acknowledger.noteHandshake(time.Since(openTime))
+				close(opened.connected)
+			})
 		}
 	})
 	gateway.mutex.Lock()

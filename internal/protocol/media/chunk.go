@@ -66,7 +66,9 @@ type Frame struct {
 	Repeat           Repeat
 	// IsRecordingOnly is true for a frame that the live path skips to reduce a delay.
 	IsRecordingOnly bool
-	Payload         []byte
+	// StartsEpoch is true for the first frame of a source whose capture times may overlap those of the previous source.
+	StartsEpoch bool
+	Payload     []byte
 }
 
 // GetLiveTime returns the time from which the frame's playout deadline counts.

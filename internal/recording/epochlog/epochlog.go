@@ -42,6 +42,8 @@ type State struct {
 	OriginTime clock.Instant
 	// ControlVersion changes with each command that the program learns of.
 	ControlVersion uint64
+	// IsUnannounced is true while no server has confirmed an Epoch that is not offline.
+	IsUnannounced bool
 }
 
 // programStart is one run of the program or its offline part, which lasted from startTime until endTime or later.
@@ -128,8 +130,9 @@ func (log *Log) SetState(now clock.Instant, state State) {
 	if log.current.epoch == 0 {
 		log.current.wallOffset = time.Duration(log.env.GetWallTime().UnixNano()) - now.Sub(0)
 	}
-	if log.current.epoch != 0 && log.current.epoch.IsOffline() && state.Epoch != log.current.epoch {
+	if (log.current.epoch.IsOffline() || log.writtenState.IsUnannounced) && state.Epoch != log.current.epoch {
 		// The only readings of the offline epoch's clock can be lost with a server's memory, so it gets a link like an earlier start.
+		// An unannounced epoch has no reading.
 		log.current.endTime = now
 		log.earlier = log.listStarts()
 		log.current.startTime = now

@@ -66,11 +66,7 @@ func getToneInput(seconds int) string {
 
 func requireWHIPMuxer(t *testing.T) {
 	t.Helper()
-	muxers, err := exec.CommandContext(t.Context(), testutil.FindProgram(t, "ffmpeg"), "-muxers").Output()
-	testutil.CheckNoError(t, err)
-	if !bytes.Contains(muxers, []byte(" whip ")) {
-		testutil.SkipOutsideCI(t, "ffmpeg 8 or later, which has the WHIP muxer; set MESHRELAY_FFMPEG to one")
-	}
+	testutil.FindWHIPEncoder(t)
 }
 
 func TestFFmpegPublishesAndRestarts(t *testing.T) {

@@ -59,6 +59,9 @@ type captureClock struct {
 	hasExplicitSteps bool
 	// lead is how much further the media time has advanced than the capture time.
 	lead time.Duration
+	// The last sender report has senderTime at senderTimestamp. senderTime is 0 before the first, which can precede the first frame.
+	senderTime      clock.Instant
+	senderTimestamp uint32
 }
 
 func (capture *captureClock) convertTicks(tickCount int64) time.Duration {
@@ -66,11 +69,18 @@ func (capture *captureClock) convertTicks(tickCount int64) time.Duration {
 	return time.Duration(seconds)*time.Second + time.Duration(remainder*int64(time.Second)/capture.ticksPerSecond)
 }
 
-func (capture *captureClock) setReference(timestamp uint32, captureTime clock.Instant) {
+func (capture *captureClock) setReference(timestamp uint32, senderTime, captureTime clock.Instant) {
+	capture.senderTime, capture.senderTimestamp = senderTime, timestamp
 	if capture.isStarted {
 		mediaTime := capture.convertTicks(capture.tickCount + int64(int32(timestamp-capture.lastTimestamp)))
 		capture.reportedOffset, capture.hasReport = time.Duration(captureTime)-mediaTime, true
 	}
+}
+
+// getSenderOffset returns the capture time of the last frame minus its time on the publisher's clock.
+func (capture *captureClock) getSenderOffset() (offset time.Duration, isKnown bool) {
+	mediaTime := capture.convertTicks(capture.tickCount + int64(int32(capture.senderTimestamp-capture.lastTimestamp)))
+	return mediaTime + capture.offset - time.Duration(capture.senderTime), capture.isStarted && capture.senderTime != 0
 }
 
 // getLateness returns by how much latest follows the capture time that timestamp has at the current offset. It is 0

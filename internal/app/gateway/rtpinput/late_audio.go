@@ -179,6 +179,7 @@ func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clo
 		if track.getLateness(&track.previous) >= stepThreshold {
 			frame.SourceTime = frame.SourceTime.Add(-totalStep) // A packet between two pauses can also precede the first.
 		}
+		receiver.updateTrackSkew()
 		err = receiver.pacer.addAudio(now, frame, packet.duration, max(packet.socketDelay, receiver.getProcessStall(now)))
 	}
 	track.held = slices.Delete(track.held, 0, count)

@@ -30,9 +30,10 @@ var errAheadOfClock = fmt.Errorf("the encoder is more than %v ahead of the clock
 // applyVideoLead covers the cases in which the pacer's delay, which follows the audio, does not show how far layer is ahead.
 func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, frame *media.Frame) error {
 	if receiver.audio == nil && layer.clock.lead > maxDelay {
-		receiver.pacer.resetPublisher(now)
+		receiver.pacer.refusePublisher(now)
 		return errAheadOfClock
 	}
+	receiver.updateTrackSkew()
 	isFirstBurst := len(receiver.layers) == 1 && (now.Sub(receiver.firstPacketTime) < firstBurstDuration || receiver.pacer.firstBurst.isHeld())
 	if receiver.audio == nil && layer == receiver.layers[0] {
 		receiver.pacer.applyFileLead(now, frame.CaptureTime, layer.clock.lead)
@@ -40,15 +41,39 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 		burst.lead = layer.clock.lead
 		burst.extendHold(now)
 	} else if isFirstBurst && burst.startTime == 0 && receiver.pacer.delay > maxSlewDelay {
-		*burst = firstBurst{startTime: now, firstCaptureTime: frame.CaptureTime, hasAudio: true}
+		*burst = firstBurst{startTime: now, lead: layer.clock.lead, firstCaptureTime: frame.CaptureTime, hasAudio: true}
 		burst.previousEnd = max(receiver.pacer.lastTimes[media.MainVideo], receiver.pacer.lastTimes[media.ThumbnailVideo], receiver.pacer.startTime)
 		burst.extendHold(now)
 	}
 	// The tracks of the first burst are read in any order.
-	if isFirstBurst {
+	isFileStart := receiver.pacer.isFile && now.Sub(receiver.firstPacketTime) < maxFirstBurstHold // A stall can prolong its burst.
+	if skew := receiver.pacer.skew; (isFirstBurst || isFileStart) && skew.isKnown && !receiver.pacer.firstBurst.isHeld() {
+		frame.CaptureTime = frame.CaptureTime.Add(-skew.duration)
+	} else if isFirstBurst {
 		frame.CaptureTime = frame.CaptureTime.Add(max(layer.clock.lead-receiver.pacer.firstBurst.shift, 0) - receiver.pacer.delay)
 	}
 	return nil
+}
+
+// trackSkew is by how much the video's capture clock is later than the audio's, according to the sender reports. In a first
+// burst, it is how much less of the video has been read.
+type trackSkew struct {
+	duration time.Duration
+	isKnown  bool
+}
+
+// updateTrackSkew must follow each change of a capture clock. It ignores a live source without a lead, whose arrival times align its
+// tracks, and reports that are further apart than a first burst lasts.
+func (receiver *Receiver) updateTrackSkew() {
+	if receiver.audio == nil || len(receiver.layers) != 1 {
+		receiver.pacer.skew = trackSkew{}
+		return
+	}
+	audio, video := &receiver.audio.clock, &receiver.layers[0].clock
+	audioOffset, hasAudioOffset := audio.getSenderOffset()
+	videoOffset, hasVideoOffset := video.getSenderOffset()
+	skew, canLead := videoOffset-audioOffset, receiver.pacer.isFile || max(audio.lead, video.lead) > maxSlewDelay
+	receiver.pacer.skew = trackSkew{skew, hasAudioOffset && hasVideoOffset && canLead && skew.Abs() < maxFirstBurstHold}
 }
 
 // firstBurst is the start of video without audio that arrives faster than real time. It is a file's lead or the backlog
@@ -79,8 +104,8 @@ func (burst *firstBurst) extendHold(now clock.Instant) {
 }
 
 // noteAudio shortens the hold to the time in which the audio shows its own lead.
-func (burst *firstBurst) noteAudio(now clock.Instant) {
-	if !burst.isHeld() || burst.lead == 0 {
+func (burst *firstBurst) noteAudio(now clock.Instant, isFile bool) {
+	if !burst.isHeld() || (burst.lead == 0 && !burst.hasAudio && !isFile) {
 		burst.cancelHold()
 	} else if !burst.hasAudio {
 		burst.hasAudio, burst.holdEnd = true, now.Add(maxBriefHold)
@@ -93,6 +118,9 @@ func (pacer *pacer) applyFileLead(now, captureTime clock.Instant, lead time.Dura
 	if burst.startTime == 0 {
 		*burst = firstBurst{startTime: now, growthTime: now, holdEnd: now.Add(maxBacklogGap)}
 		burst.firstCaptureTime, burst.previousEnd = captureTime, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
+		if pacer.isFile { // Its burst can start slowly on a busy computer.
+			burst.holdEnd = now.Add(backlogTimeout)
+		}
 		return
 	}
 	isGrowing := lead >= burst.lead+minBurstLead && now.Sub(burst.growthTime) < firstBurstDuration
@@ -101,7 +129,7 @@ func (pacer *pacer) applyFileLead(now, captureTime clock.Instant, lead time.Dura
 	}
 	remainingLead := max(lead-burst.shift, 0)
 	switch {
-	case burst.isHeld() && burst.lead == 0:
+	case burst.isHeld() && burst.lead == 0 && !pacer.isFile:
 		burst.cancelHold()
 	case burst.isHeld():
 		pacer.delay, burst.holdEnd = lead, min(burst.growthTime.Add(backlogTimeout), burst.startTime.Add(maxFirstBurstHold))
@@ -132,7 +160,9 @@ func (pacer *pacer) finishFirstBurst(now clock.Instant) {
 	if burst.hasAudio {
 		lead = burst.lead - pacer.delay // It is negative for video that starts after the audio, which is then postponed.
 	}
-	if burst.holdEnd = 0; burst.lead == 0 || (burst.hasAudio && lead < minFileLead && -lead < minVideoOffset) {
+	if burst.holdEnd = 0; burst.hasAudio && pacer.skew.isKnown {
+		lead += pacer.skew.duration
+	} else if burst.lead == 0 || (burst.hasAudio && lead < minFileLead && -lead < minVideoOffset) {
 		return
 	}
 	burst.shift = min(lead, max(burst.firstCaptureTime.Sub(burst.previousEnd)-media.TimestampUnit, 0))

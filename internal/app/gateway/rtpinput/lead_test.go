@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtcp"
+
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/knownbug"
@@ -149,11 +151,16 @@ func TestVideoBeforeALateAudioTrackKeepsItsDurationAndLipSync(t *testing.T) {
 }
 
 // checkTrackOffset sends a file whose video starts videoOffset after its audio. The first burst's audio is read first.
-func checkTrackOffset(t *testing.T, videoOffset time.Duration) *fixture {
+func checkTrackOffset(t *testing.T, videoOffset time.Duration, hasSenderReports bool) *fixture {
 	t.Helper()
 	test := newFixture(t)
 	test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
 	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+	if hasSenderReports {
+		const ntpTime = 1000 << 32
+		test.receiver.HandleSenderReport(test.now, &rtcp.SenderReport{SSRC: audio.header.SSRC, NTPTime: ntpTime})
+		test.receiver.HandleSenderReport(test.now, &rtcp.SenderReport{SSRC: video.header.SSRC, NTPTime: ntpTime, RTPTime: uint32(-videoOffset.Milliseconds() * 90)})
+	}
 	test.sendBacklog(480*time.Millisecond+max(videoOffset, 0), audio)
 	test.sendBacklog(480*time.Millisecond+max(-videoOffset, 0), video)
 	test.sendInterleaved(10*time.Second, audio, video)
@@ -167,14 +174,15 @@ func checkTrackOffset(t *testing.T, videoOffset time.Duration) *fixture {
 }
 
 func TestTrackOffsetKeepsLipSyncIfAudioIsReadFirst(t *testing.T) {
-	checkTrackOffset(t, 2*time.Second)
-	checkTrackOffset(t, -2*time.Second)
+	checkTrackOffset(t, 2*time.Second, false)
+	checkTrackOffset(t, -2*time.Second, false)
 }
 
 func TestSmallTrackOffsetKeepsLipSync(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-dating9")
-	checkTrackOffset(t, 280*time.Millisecond)
-	checkTrackOffset(t, -280*time.Millisecond)
+	for _, offset := range []time.Duration{80 * time.Millisecond, 280 * time.Millisecond, 2 * time.Second} {
+		checkTrackOffset(t, offset, true)
+		checkTrackOffset(t, -offset, true)
+	}
 }
 
 // A crash of the speaker's program loses every frame that is not published, since only those reach the spool.
@@ -189,7 +197,7 @@ func TestMediaAheadOfTheClockIsPublishedWithin150Milliseconds(t *testing.T) {
 }
 
 func TestFirstBurstHasNoSourceTimeBeforeItsSession(t *testing.T) {
-	for index, frame := range checkTrackOffset(t, 0).frames[media.MainVideo] {
+	for index, frame := range checkTrackOffset(t, 0, false).frames[media.MainVideo] {
 		if offset := frame.GetSourceTime().Sub(startTime); offset < 0 {
 			t.Fatalf("video frame %d has a source time of %v in its session, expected at least 0s", index, offset)
 		}

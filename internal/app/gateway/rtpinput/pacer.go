@@ -15,8 +15,6 @@ const (
 	warningDelay = 2 * time.Second
 	// maxDelay exceeds the 16 s for which ffmpeg's decoder threads hold back a file of one frame a second.
 	maxDelay = time.Minute
-	// maxBacklog is how much of a replaced or refused publisher's held media is still published.
-	maxBacklog = time.Second
 )
 
 // pacer is the jitter buffer for encoders that do not send in real time. It holds each frame until its time has come,
@@ -35,6 +33,7 @@ type pacer struct {
 	// skipEnd is the capture time up to which frames overlap those from before the last reduction of a delay.
 	skipEnd    clock.Instant
 	firstBurst firstBurst
+	skew       trackSkew
 	queues     [media.KindCount][]media.Frame
 	// lastTimes has the capture time of the last frame of each kind, with its delay.
 	lastTimes         [media.KindCount]clock.Instant
@@ -55,31 +54,8 @@ type pacer struct {
 	skip delaySkip
 	// publishedTimes has the capture time of the last published frame of each kind.
 	publishedTimes [media.KindCount]clock.Instant
-}
-
-// startPublisher skips the previous publisher's lead for a live source. A file follows that lead instead.
-func (pacer *pacer) startPublisher(now clock.Instant, isFile bool) {
-	if pacer.finishFirstBurst(now); !isFile {
-		pacer.skipDelay(now, min(pacer.delay, pacer.lastTimes[media.Audio].Add(pacer.lastAudioDuration).Sub(now)))
-	}
-	pacer.resetPublisher(now)
-	pacer.isFile, pacer.standing.previousEnd = isFile, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
-}
-
-// resetPublisher forgets the publisher's timing, and discards its frames that are ahead of the clock beyond maxBacklog.
-func (pacer *pacer) resetPublisher(now clock.Instant) {
-	pacer.finishFirstBurst(now)
-	if pacer.delay > maxBacklog {
-		pacer.skipDelay(now, pacer.delay)
-	}
-	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd, pacer.standing = 0, 0, 0, standingDelay{}
-	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
-	endTime := now.Add(maxBacklog)
-	for kind, queue := range pacer.queues {
-		pacer.queues[kind] = slices.DeleteFunc(queue, func(frame media.Frame) bool { return frame.CaptureTime > endTime })
-		pacer.lastTimes[kind] = min(pacer.lastTimes[kind], endTime)
-		pacer.lastLiveTimes[kind] = min(pacer.lastLiveTimes[kind], now) // The speaker skips the delayed frames of a replaced source.
-	}
+	// startsEpoch is media.Frame.StartsEpoch of the next frame.
+	startsEpoch bool
 }
 
 func (pacer *pacer) getTotalDelay() time.Duration { return pacer.delay + pacer.liveDelay }
@@ -92,13 +68,13 @@ func (pacer *pacer) addAudio(now clock.Instant, frame media.Frame, duration, pro
 	} else if pacer.delay <= maxSlewDelay {
 		spacing -= spacing / slewDivisor
 	}
-	pacer.firstBurst.noteAudio(now)
+	pacer.firstBurst.noteAudio(now, pacer.isFile)
 	pacer.expireBurstDelay(now, frame.Level >= media.PauseLevel)
 	previousDelay := pacer.delay
 	burstDelay := min(pacer.getBurstDuration(now), pacer.delay)
 	pacer.delay = max(pacer.lastTimes[media.Audio].Add(spacing).Sub(frame.CaptureTime), burstDelay)
 	if pacer.delay > maxDelay {
-		pacer.resetPublisher(now)
+		pacer.refusePublisher(now)
 		return errAheadOfClock
 	}
 	if pacer.firstBurst.isHeld() && pacer.delay >= previousDelay+minBurstLead {
@@ -127,19 +103,25 @@ func (pacer *pacer) publishDueFrames(now clock.Instant) {
 	if pacer.updateFirstBurst(now); pacer.firstBurst.isHeld() {
 		return
 	}
+	pacer.publishFramesUntil(now, false)
+	pacer.hasDelayedFrames = slices.Max(pacer.lastLiveTimes[:]) > now
+}
+
+func (pacer *pacer) publishFramesUntil(endTime clock.Instant, isRecordingOnly bool) {
 	for kind, queue := range pacer.queues {
 		dueCount := 0
-		for ; dueCount < len(queue) && pacer.skip.compressTime(queue[dueCount].CaptureTime) <= now && pacer.publishedTimes[kind] < now; dueCount++ {
+		for ; dueCount < len(queue) && pacer.skip.compressTime(queue[dueCount].CaptureTime) <= endTime && pacer.publishedTimes[kind] < endTime; dueCount++ {
 			frame := &queue[dueCount]
 			pacer.skip.compressFrame(frame)
-			frame.CaptureTime = min(max(frame.CaptureTime, pacer.publishedTimes[kind].Add(media.TimestampUnit)), now)
+			frame.CaptureTime = min(max(frame.CaptureTime, pacer.publishedTimes[kind].Add(media.TimestampUnit)), endTime)
 			pacer.publishedTimes[kind] = frame.CaptureTime
+			frame.IsRecordingOnly = frame.IsRecordingOnly || isRecordingOnly
+			frame.StartsEpoch, pacer.startsEpoch = pacer.startsEpoch, false
 			pacer.applyLiveDelay(frame)
 			pacer.publishFrame(*frame)
 		}
 		pacer.queues[kind] = slices.Delete(queue, 0, dueCount)
 	}
-	pacer.hasDelayedFrames = slices.Max(pacer.lastLiveTimes[:]) > now
 }
 
 func (pacer *pacer) hasKeyFrame(kind media.Kind) bool {

@@ -47,6 +47,9 @@ type fixture struct {
 	nacks        []uint16
 	estimate     float32
 	nextSSRC     uint32
+	// lastCaptureTimes covers the current epoch.
+	lastCaptureTimes [media.KindCount]clock.Instant
+	epochChangeCount int
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureAtRate(t, 0) }
@@ -56,10 +59,15 @@ func newFixtureAtRate(t *testing.T, mainBitsPerSecond int) *fixture {
 	test.receiver = rtpinput.NewReceiver(rtpinput.Config{
 		MainBitsPerSecond: mainBitsPerSecond,
 		PublishFrame: func(frame media.Frame) {
+			if frame.StartsEpoch {
+				clear(test.lastCaptureTimes[:])
+				test.epochChangeCount++
+			}
 			previous := test.frames[frame.Kind]
-			if frame.CaptureTime > test.now || len(previous) > 0 && frame.CaptureTime <= previous[len(previous)-1].CaptureTime {
+			if frame.CaptureTime > test.now && !frame.IsRecordingOnly || frame.CaptureTime <= test.lastCaptureTimes[frame.Kind] {
 				t.Errorf("%v frame %d has capture time %d at %d, expected one after the previous frame's and not in the future", frame.Kind, len(previous), frame.CaptureTime, test.now)
 			}
+			test.lastCaptureTimes[frame.Kind] = frame.CaptureTime
 			test.frames[frame.Kind] = append(previous, publishedFrame{frame, test.now})
 		},
 		SendFeedback: func(packet rtcp.Packet) {

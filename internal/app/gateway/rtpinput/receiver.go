@@ -9,8 +9,8 @@
 //  4. End the publisher's session when a method returns an error. Its text names the encoder setting.
 //  5. After a session has ended, go on calling PublishHeldFrames while HasHeldFrames returns true.
 //
-// Capture times increase strictly per kind, also across sessions, so an encoder restart continues
-// the same streams.
+// Capture times increase strictly per kind, also across sessions, except at a frame with
+// StartsEpoch.
 package rtpinput
 
 import (
@@ -49,6 +49,7 @@ const (
 // Config connects a Receiver to its caller. Neither function may block or call the Receiver.
 type Config struct {
 	// PublishFrame receives each frame from its capture time on, and applies its LiveDelay. The payload is immutable.
+	// Only the last frames of an epoch come earlier, with IsRecordingOnly.
 	PublishFrame func(frame media.Frame)
 	// SendFeedback sends an RTCP packet to the publisher.
 	SendFeedback func(packet rtcp.Packet)
@@ -111,6 +112,10 @@ type Publisher struct {
 	ParameterSets [][]byte
 	// IsFile keeps media that is ahead of the clock as a delay, so that the live path skips none of it.
 	IsFile bool
+	// IsPage is true for the speaker page, which starts without a lead.
+	IsPage bool
+	// IsReplacement is true if the previous publisher has not ended its session.
+	IsReplacement bool
 }
 
 // StartSession discards the tracks of the previous publisher.
@@ -119,7 +124,7 @@ func (receiver *Receiver) StartSession(now clock.Instant, publisher Publisher) {
 	receiver.audio, receiver.layers, receiver.senderClock, receiver.warnings = nil, nil, minimumFilter{}, warningState{}
 	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = publisher.ParameterSets, 0, 0
 	receiver.sessionStartTime = now
-	receiver.pacer.startPublisher(now, publisher.IsFile)
+	receiver.pacer.startPublisher(now, publisher)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)
 }
@@ -175,10 +180,11 @@ func (receiver *Receiver) HandleSenderReport(now clock.Instant, report *rtcp.Sen
 	senderTime := convertNTPTime(report.NTPTime)
 	captureTime := senderTime.Add(receiver.senderClock.addSample(now, now.Sub(senderTime), senderClockWindow))
 	if audio := receiver.audio; audio != nil && audio.ssrc == report.SSRC {
-		audio.clock.setReference(report.RTPTime, captureTime)
+		audio.clock.setReference(report.RTPTime, senderTime, captureTime)
 	} else if layer := receiver.findLayer(report.SSRC); layer != nil {
-		layer.clock.setReference(report.RTPTime, captureTime)
+		layer.clock.setReference(report.RTPTime, senderTime, captureTime)
 	}
+	receiver.updateTrackSkew()
 }
 
 // RequestKeyFrame asks the publisher for a key frame of kind, and repeats the request at a bounded

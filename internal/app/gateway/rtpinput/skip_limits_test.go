@@ -11,16 +11,6 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// The export would shift the first publisher's media by the duration of a skip.
-func TestLeadThatFollowsNoGapIsNotSkipped(t *testing.T) {
-	test := newFixture(t)
-	test.runQueue(3*time.Second, 0, 0, test.startLiveSession())
-	file := test.startLiveSession()
-	test.sendBurst(800*time.Millisecond, file[0].sender, file[1].sender)
-	test.runQueue(8*time.Second, 0, 0, test.startLiveSession())
-	test.checkSkippedAudio(0)
-}
-
 // The export recognizes a skip by two packets within it, and would drop the audio of a shorter one.
 func TestDelayOfUnderTwoPacketsIsNotSkipped(t *testing.T) {
 	const packetCount, packetDuration, queueDelay = 200, 120 * time.Millisecond, 230 * time.Millisecond

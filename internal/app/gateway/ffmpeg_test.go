@@ -1,0 +1,125 @@
+package gateway_test
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+const (
+	pictureInput = "-f lavfi -i testsrc2=s=320x180:r=25:d=30"
+	toneInput    = "-f lavfi -i sine=frequency=1000:sample_rate=48000:duration=30"
+)
+
+// startFFmpeg publishes inputs to handler as a declared file, until the test ends.
+func startFFmpeg(t *testing.T, handler http.Handler, inputs string) {
+	t.Helper()
+	server := httptest.NewServer(handler)
+	t.Cleanup(server.Close)
+	arguments := fmt.Sprintf("-loglevel warning %s -c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -g 50 "+
+		"-c:a libopus -ac 2 -b:a 48k -f whip -handshake_timeout 60000 -authorization %s %s/whip?source=file", inputs, validToken, server.URL)
+	command := exec.CommandContext(t.Context(), testutil.FindWHIPEncoder(t), strings.Fields(arguments)...)
+	var output bytes.Buffer
+	command.Stderr = &output
+	testutil.CheckNoError(t, command.Start())
+	t.Cleanup(func() {
+		if err := command.Wait(); t.Failed() {
+			t.Logf("ffmpeg ended with %v: %s", err, &output)
+		}
+	})
+}
+
+// receiveFrames returns the published original frames by kind, once audioCount of them are audio.
+func (test *fixture) receiveFrames(audioCount int) (frames [media.KindCount][]media.Frame) {
+	for len(frames[media.Audio]) < audioCount {
+		if frame := testutil.Receive(test.t, "a frame", test.frames); frame.Repeat == media.Original {
+			frames[frame.Kind] = append(frames[frame.Kind], frame)
+		}
+	}
+	return frames
+}
+
+// relayWithStall relays between one client and gatewayAddress. It stalls for 1.5 s before the gateway's last DTLS flight.
+func relayWithStall(socket *net.UDPConn, gatewayAddress netip.AddrPort) {
+	const handshakeRecord, messageTypeOffset, clientHello = 22, 13, 1
+	var clientAddress netip.AddrPort
+	for buffer, hasStalled := make([]byte, 2048), false; ; {
+		length, source, err := socket.ReadFromUDPAddrPort(buffer)
+		if err != nil {
+			return
+		}
+		destination := clientAddress
+		if source != gatewayAddress {
+			clientAddress, destination = source, gatewayAddress
+		} else if !hasStalled && buffer[0] == handshakeRecord && buffer[messageTypeOffset] != clientHello {
+			hasStalled = true
+			time.Sleep(1500 * time.Millisecond)
+		}
+		_, _ = socket.WriteToUDPAddrPort(buffer[:length], destination)
+	}
+}
+
+func TestFFmpegSendsInRealTimeAfterARetransmittedFlight(t *testing.T) {
+	t.Parallel()
+	test := newFixture(t, serverConfig)
+	socket := getResult(net.ListenUDP("udp4", &net.UDPAddr{IP: loopback.AsSlice()}))
+	t.Cleanup(func() { _ = socket.Close() })
+	candidatePattern := regexp.MustCompile(`(udp \d+ 127\.0\.0\.1) (\d+)`)
+	startFFmpeg(t, http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		response := httptest.NewRecorder()
+		test.mux.ServeHTTP(response, request)
+		if match := candidatePattern.FindStringSubmatch(response.Body.String()); match != nil {
+			go relayWithStall(socket, netip.MustParseAddrPort("127.0.0.1:"+match[2]))
+		}
+		answer := candidatePattern.ReplaceAll(response.Body.Bytes(), fmt.Append(nil, "$1 ", netip.MustParseAddrPort(socket.LocalAddr().String()).Port()))
+		maps.Copy(writer.Header(), response.Header())
+		writer.Header().Set("Content-Length", fmt.Sprint(len(answer)))
+		writer.WriteHeader(response.Code)
+		_, _ = writer.Write(answer)
+	}), "-re "+pictureInput+" -re "+toneInput)
+	test.receiveFrames(1)
+	startTime, getStallDuration := time.Now(), testutil.MeasureStalls(t)
+	test.receiveFrames(150)
+	if elapsed := time.Since(startTime) - getStallDuration(); elapsed > 6*time.Second {
+		t.Errorf("3s of audio arrived in %v, expected at most 6s", elapsed)
+	}
+}
+
+func TestFFmpegKeepsLipSyncOfAFileWithASmallTrackOffset(t *testing.T) {
+	t.Parallel()
+	for videoOffset, inputs := range map[time.Duration]string{
+		0:                       pictureInput + " " + toneInput,
+		280 * time.Millisecond:  "-itsoffset 0.28 " + pictureInput + " " + toneInput,
+		-280 * time.Millisecond: pictureInput + " -itsoffset 0.28 " + toneInput,
+	} {
+		t.Run(videoOffset.String(), func(t *testing.T) {
+			t.Parallel()
+			path := filepath.Join(t.TempDir(), "offset.mkv")
+			arguments := strings.Fields(inputs + " -t 4 -fps_mode passthrough -c:v libx264 -preset ultrafast -c:a pcm_s16le " + path)
+			testutil.CheckNoError(t, exec.CommandContext(t.Context(), testutil.FindWHIPEncoder(t), arguments...).Run())
+			test := newFixture(t, serverConfig)
+			startFFmpeg(t, test.mux, "-re -i "+path+" -fps_mode passthrough")
+			frames := test.receiveFrames(125)
+			for index, picture := range frames[media.MainVideo][:40] {
+				audioTime := time.Duration(index)*40*time.Millisecond + videoOffset
+				expectedTime := frames[media.Audio][max(audioTime, 0)/(20*time.Millisecond)].CaptureTime.Add(min(audioTime, 0))
+				if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {
+					t.Fatalf("video frame %d is %v from its audio, expected at most 50ms", index, offset)
+				}
+			}
+		})
+	}
+}

@@ -179,6 +179,7 @@ func (attendee *Attendee) HandlePacket(now clock.Instant, source node.Endpoint, 
 		return
 	}
 	attendee.beginEvent(now)
+	attendee.noteDatagram(source, len(packet))
 	attendee.table.HandlePacket(now, source, packet)
 	attendee.finishEvent()
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/attendee/mesh"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/link/fallback"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -21,9 +22,11 @@ func (dialer peerDialer) DialSupplier(directive *wire.Directive, owner *mesh.Sup
 	if directive.UsesDataChannel && dialer.channels != nil {
 		return dialer.channels.Dial(directive, owner)
 	}
-	return dialer.table.Dial(dialer.now, session.DialRequest{
-		RemoteKey: directive.Key, Endpoints: []node.Endpoint{{Address: directive.Address}}, Timeout: peerDialTimeout, Owner: owner,
-	})
+	request := session.DialRequest{RemoteKey: directive.Key, Endpoints: []node.Endpoint{{Address: directive.Address}}, Timeout: peerDialTimeout, Owner: owner}
+	if dialer.connection.transport.ExcludesUDP() {
+		request.PaddedBytes = fallback.ProbeBytes // A limit on the size of datagrams can apply on the LAN too.
+	}
+	return dialer.table.Dial(dialer.now, request)
 }
 
 func (dialer peerDialer) ExpectConsumer(directive *wire.Directive) {

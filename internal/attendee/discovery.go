@@ -108,8 +108,7 @@ func (attendee *Attendee) superviseDiscovery() {
 func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint, observed netip.AddrPort, hint session.ProbeHint) {
 	connection := &attendee.connection
 	found := &connection.discovery
-	if connection.transport.ExcludesUDP() {
-		connection.transport.NoteProbeReply()
+	if connection.transport.NoteProbeReply(); connection.transport.ExcludesUDP() {
 		return
 	}
 	for index, candidate := range attendee.getServers() {

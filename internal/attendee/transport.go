@@ -1,11 +1,13 @@
 package attendee
 
 import (
+	"slices"
+
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/fallback"
 )
 
-// superviseTransport moves to TCP on a network whose UDP answers and is too slow for audio, and back.
+// superviseTransport moves to TCP on a network whose UDP answers and cannot carry audio, and back.
 func (attendee *Attendee) superviseTransport() {
 	if attendee.config.IsPage {
 		return
@@ -15,10 +17,43 @@ func (attendee *Attendee) superviseTransport() {
 	if attendee.quality.takeStarvation() || isUnserved && connection.transport.ExcludesUDP() {
 		connection.transport.NoteStarvation(attendee.now)
 	}
+	connection.transport.CheckDatagramSize(attendee.now, connection.getPathState(), attendee.sendSizeProbe)
 	if connection.transport.Update(attendee.now, attendee.env.Random, attendee.sendTestProbe) {
 		attendee.env.Logger.Info("transport changed", "is_stream", connection.transport.IsStream())
 		attendee.quality.resetLevel()
 		attendee.reconnect(0)
+	}
+}
+
+func (connection *connection) getPathState() fallback.PathState {
+	switch {
+	case connection.isStream || !connection.discovery.hasReply:
+		return fallback.Unknown
+	case !connection.primary.isEstablished():
+		return fallback.Dialing
+	case connection.primary.path.isLossy:
+		return fallback.Lossy
+	default:
+		return fallback.Established
+	}
+}
+
+// noteDatagram passes a server's large datagram to the size check. A neighbor's may not have crossed the network's boundary.
+func (attendee *Attendee) noteDatagram(source node.Endpoint, length int) {
+	transport := &attendee.connection.transport
+	if length < fallback.ProbeBytes || source.IsStream || !transport.IsCheckingSize() {
+		return
+	}
+	for _, server := range attendee.getServers() {
+		if slices.Contains(server.CellAddresses, source.Address) {
+			transport.NoteLargeDatagram()
+		}
+	}
+}
+
+func (attendee *Attendee) sendSizeProbe(length int) {
+	if primary := attendee.connection.primary; primary != nil {
+		attendee.table.SendPaddedProbe(node.Endpoint{Address: attendee.getServers()[primary.cell.Server].CellAddresses[0]}, length)
 	}
 }
 

@@ -2,7 +2,8 @@
 //
 // Some networks police UDP to a rate that carries handshakes and no audio. The owner calls NoteStarvation while its audio
 // does not fit the transport in use. That moves a Selector to TCP. There it tests UDP with a train of padded probes
-// above the rate of audio, and returns once a train passes or TCP has proved no better.
+// above the rate of audio, and returns once a train passes or TCP has proved no better. CheckDatagramSize finds a network
+// that carries only small datagrams.
 //
 // The owner calls Update at least every 25 ms, and passes every probe reply to NoteProbeReply.
 package fallback
@@ -48,6 +49,7 @@ type Selector struct {
 	udpHold, streamHold   time.Duration
 	testInterval          time.Duration
 	sentCount, replyCount int
+	size                  sizeCheck
 }
 
 // IsStream reports whether the owner is on TCP.
@@ -75,6 +77,7 @@ func (selector *Selector) NoteSilentUDP(now clock.Instant) {
 // NoteProbeReply counts the reply to a probe.
 func (selector *Selector) NoteProbeReply() {
 	selector.replyCount = min(selector.replyCount+1, selector.sentCount)
+	selector.size.replyCount++
 }
 
 // Update calls sendProbe for each probe of ProbeBytes that is due. It reports whether the owner has to connect again.
@@ -84,7 +87,7 @@ func (selector *Selector) Update(now clock.Instant, random *rand.Rand, sendProbe
 		starvation = 0
 	}
 	switch {
-	case !selector.isStream && starvation >= udpTimeout && now >= selector.holdEnd:
+	case !selector.isStream && (starvation >= udpTimeout || selector.size.failedRoundCount >= minFailedRoundCount) && now >= selector.holdEnd:
 		selector.selectStream(now)
 	case selector.ExcludesUDP() && starvation >= streamTimeout:
 		selector.streamHold = min(max(2*selector.streamHold, streamHoldFactor*minHold), maxHold)

@@ -111,6 +111,9 @@ func (table *Table) buildResponse(now clock.Instant, request *initiation) *respo
 		}
 		table.slots.addSession(answer.session, table.env.Random)
 		payload = appendHeader(nil, statusAccepted, answer.session.localIndex)
+		if requestBytes := initiationHeaderBytes + len(request.message); !table.config.IsServer && requestBytes > minInitiationBytes {
+			payload = append(payload, make([]byte, requestBytes-responseOverheadBytes+1-len(payload))...)
+		}
 	}
 	message, receive, send, err := handshake.WriteMessage(nil, payload)
 	if err != nil {

@@ -41,6 +41,9 @@ type DialRequest struct {
 	// Credential is passed to the responder's AcceptSession. It has at most MaxCredentialBytes.
 	Credential []byte
 	Timeout    time.Duration
+	// PaddedBytes is the least length of the initiation, and of the response of a peer that is no server. So a path that
+	// drops such packets gets no session. It is at most node.MaxPacketBytes.
+	PaddedBytes int
 	// Owner becomes Session.Owner.
 	Owner any
 }
@@ -103,7 +106,7 @@ func (table *Table) startDial(now clock.Instant, session *Session, request DialR
 		endTime:      now.Add(cmp.Or(request.Timeout, DefaultDialTimeout)),
 		punchID:      computePunchID(table.config.Keypair.Public, request.RemoteKey),
 		ephemeralKey: readSecret(table.env.Entropy),
-		payload:      append(payload, make([]byte, max(0, minInitiationBytes-initiationOverheadBytes-len(payload)))...),
+		payload:      append(payload, make([]byte, max(0, max(minInitiationBytes, request.PaddedBytes)-initiationOverheadBytes-len(payload)))...),
 	}
 	for _, endpoint := range request.Endpoints {
 		if attempt.findCandidate(endpoint) < 0 {
@@ -265,8 +268,9 @@ func (table *Table) readResponse(now clock.Instant, attempt *dial, message []byt
 		return false
 	}
 	session.remoteIndex = reader.ReadUint32() | indexFlag
+	reader.ReadRest() // Padding.
 	if !table.checkFullyRead(&reader) {
-		table.closeWithError(now, session, fmt.Errorf("read handshake response: payload is %d bytes, expected 5", len(payload)))
+		table.closeWithError(now, session, fmt.Errorf("read handshake response: payload is %d bytes, expected at least 5", len(payload)))
 		return false
 	}
 	table.installKeys(session, send, receive)

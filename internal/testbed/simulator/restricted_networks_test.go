@@ -30,12 +30,10 @@ func checkAudioWithMTU(t *testing.T, mtu int) {
 }
 
 func TestAttendeeLeavesUDPThatCarriesOnlySmallDatagrams(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-case1")
 	checkAudioWithMTU(t, 320)
 }
 
 func TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-case1")
 	checkAudioWithMTU(t, 220)
 }
 

@@ -1,6 +1,6 @@
 # n-case1: an agent stays on UDP that carries only small datagrams
 
-Open. Such a path is below the documented MTU of 1,280, and `doctor` names it.
+Such a path is below the documented MTU of 1,280, and `doctor` names it.
 
 **Found by** a tester (a model), in a rehearsal.
 
@@ -21,4 +21,13 @@ In the first row all moved to TCP, but at 300 bytes three were then fed by peers
 large datagram ended the check. Ignoring the LAN's datagrams would make every member of a congested office probe. A server limits its replies to one
 network, so that office could move to TCP. The attempt was not kept.
 
-**Tests.** `TestAttendeeLeavesUDPThatCarriesOnlySmallDatagrams` and `TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake` are expected to fail.
+**Fix.** An agent with a lossy path from its primary, or without a handshake for 3 s, sends one probe of 464 bytes. Any large datagram from a server ends the check.
+Otherwise each further round adds eight small probes, whose replies have more bytes than the large one. A limit on bytes that passes all eight had room for it,
+so neither a congested office nor a server's limit counts. Four such rounds move the agent to TCP. It then pads its handshakes with neighbors, who pad their answers.
+
+| Rejected | Why |
+| --- | --- |
+| Pad every probe or handshake with a server | 430 more bytes for each of 2,200 joins a second are half of the floor. Not built. |
+| Pad every handshake between agents | A restart of all servers opened 160 links where its test allows 75, and an office's failover stalled. The cause was not traced. |
+
+**Tests.** `TestAttendeeLeavesUDPThatCarriesOnlySmallDatagrams`, `TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake` and `TestOnlyASizeLimitEndsUDP`. The four real agents were not run again.

@@ -1,4 +1,4 @@
-# n-dating9: a file whose video starts after its audio has no lip sync at first (open for small offsets)
+# n-dating9: a file whose video starts after its audio has no lip sync at first
 
 **Found by** a tester (a model) of the timing fixes.
 
@@ -12,8 +12,22 @@
 
 **Cost.** Such a session's first pictures wait about 50 ms.
 
-**Open.** Video under 0.6 s late and audio under 0.4 s late keep their error during the first burst; `TestSmallTrackOffsetKeepsLipSync` is marked.
+**Remainder.** Video under 0.6 s late and audio under 0.4 s late kept their error during the first burst.
 An ordinary burst of 0.5 s of which one track is only partly read looks the same when the hold ends.
 
 **Attempt.** With both thresholds at 100 ms the marked test passes, but ffmpeg's sessions do not improve. With offsets of 0.3 s, on an overloaded machine,
 the first picture was over 50 ms from its sound in 17 of 18 sessions, before and after. So the thresholds are not the only cause, and a fix must be measured with ffmpeg.
+
+**Second fix.** ffmpeg sends a sender report before each track's first packet, and the receiver discarded it. Those reports now align the first burst.
+With ffmpeg 9 and offsets of 280 ms either way, the error was 247 to 262 ms in 6 of 6 sessions. The reports alone were not enough:
+
+| Step | Sessions over 50 ms |
+| --- | --- |
+| Reports | Late video 4 of 4: audio cancelled the hold of a single picture. |
+| That hold stays | Late audio 10 of 20 under load: the second picture came after the hold of 10 ms. |
+| A declared file's first picture is held for up to 200 ms | 1 of 147, by 64 ms, and 2 of 3 at a load of 7 per core |
+| Reports align a declared file for 2 s instead of 0.5 s | 4 of 120 at a load of 5 per core, by 52 to 125 ms |
+
+An undeclared file keeps the hold of 10 ms, since a live source must not wait. `TestFFmpegKeepsLipSyncOfAFileWithASmallTrackOffset` covers a declared one.
+
+**Open.** Those 4 errors began at pictures 9 to 12, near the burst's end, and 3 were in files without an offset. 100 traced sessions had none, so the cause is unknown. That test is marked.

@@ -21,5 +21,8 @@ A first guess was that ffmpeg's two `-re` inputs throttle each other. Without WH
 if the publisher requested no certificate, as ffmpeg does. `TestStalledLocalPublisherReceivesOneLastFlight` fails without that. With ffmpeg's last flight delayed by 1.5 s,
 3 of 3 real encoders were slowed before and 0 of 3 after. If a local firewall or proxy drops that flight or its answer, the handshake now times out.
 
-**Open.** With `--listen-whip`, all publishers use the shared socket, which still retransmits. Across a network, a stall cannot be told from a loss.
-`TestStalledPublisherOnTheSharedSocketReceivesOneLastFlight` is expected to fail.
+**Third fix, which replaces the second.** Across a network a stall cannot be told from a loss, so `--listen-whip` had to retransmit. The gateway now
+removes the effect instead: after a handshake of 1 s or more, it answers each tick in which a frame ended with an empty receiver report. Behind a relay that stalls for 1.5 s,
+3 s of audio took 32 s before. `TestFFmpegSendsInRealTimeAfterARetransmittedFlight` replaces the tests of the filter.
+
+**Cost.** Such a session gets about 60 more small packets a second.

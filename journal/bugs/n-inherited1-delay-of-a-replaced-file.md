@@ -8,8 +8,8 @@
 
 **Attempt.** The fix of n-audit1 skipped the delay. That shifted all earlier media in the export (n-input1), and was reverted.
 
-**Fix.** A live source skips the replaced publisher's lead into the gap before that publisher; see [live-or-file.md](../decisions/live-or-file.md).
+**First fix.** A live source skipped the replaced publisher's lead into the gap before that publisher. The second replacement found no gap.
 
-**Limit.** A file that itself followed another publisher without a gap still passes its lead on: there is more audio than time.
+**Fix.** The successor gets its own epoch; see [publisher-epochs.md](../decisions/publisher-epochs.md).
 
-**Test.** `TestLeadOfAReplacedFileLeavesNoStandingDelay`, `TestLeadThatFollowsNoGapIsNotSkipped`.
+**Test.** `TestReplacingPublisherInheritsNoDelay`, and `TestReplacingEncoderInheritsNoDelay` with ffmpeg.

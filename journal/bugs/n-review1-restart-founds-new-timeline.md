@@ -23,4 +23,6 @@ wait, the region still replaces its clock when it ends. Stepping only that serve
 
 The wait of 30 s was later limited to 4 s; see n-dating4.
 
-**Test of the remainder.** `TestRestartDuringALastingOneWayDelayKeepsTheRegionClock` is expected to fail.
+**Fix of the remainder.** The offset cannot be measured, but its error bound can be recorded. A server announces the bound with which it adopted, ranks after all
+accurate siblings, and slews through that error at 5 ms a second instead of founding a timeline. Its clock is off by half the excess delay while that lasts, as before.
+`TestRestartDuringALastingOneWayDelayKeepsTheRegionClock` covers it. Attendees' audio during the slew was not measured.

@@ -20,3 +20,7 @@ later.
 net/http removes ALPN from a WebSocket's handshake. An attendee's agent now offers a set of key exchanges by which the server knows it. All handshakes of Firefox
 are paced, and one that offers `h2` is answered after its timeout. `TestHandshakesOfABurstOfAgentsOnTCPKeepTheCap` and `TestHandshakeOfAnAttendeesAgentIsPaced` cover that.
 [Paying for what earns](../decisions/paying-for-what-earns.md) has since replaced the 40% with a queue.
+
+**Review (by a model).** The agent's list lacked ML-KEM, and also P-384, so it failed at a proxy that accepts only that curve. It now lacks only SecP384r1MLKEM1024.
+Firefox's wait stays. It costs each new connection up to 15 s while the budget is spent, also a producer's. The server must answer before it sees the request, and exempting
+those handshakes would let a burst of Firefox pages exceed the cap. A separate host name or port for attendees' WebSockets would end it.

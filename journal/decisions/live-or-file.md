@@ -27,5 +27,5 @@ In three runs of each build, all exports had every audio packet and video frame.
 
 **Cost.** Attendees miss an undeclared file's lead once, and about 100 ms every 2 s while its ffmpeg makes up for a stall. A declared file keeps the delay of a drained queue until its pauses.
 
-**Limit.** A lead directly after another publisher has no gap, and shrinks only in pauses. An epoch for each publisher would end that, since the export writes overlapping epochs to separate files.
+**Limit, until [publisher-epochs.md](publisher-epochs.md).** A lead directly after another publisher has no gap, and shrinks only in pauses. An epoch for each publisher would end that, since the export writes overlapping epochs to separate files.
 The declaration does not align the tracks of a first burst (n-dating9), and does not let the export recognize a shorter skip (n-input3).

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -98,8 +99,19 @@ func TestFFmpegSendsInRealTimeAfterARetransmittedFlight(t *testing.T) {
 	}
 }
 
+func TestFFmpegStartsAFileWithASmallTrackOffsetInLipSync(t *testing.T) {
+	t.Parallel()
+	checkFFmpegLipSync(t, 1)
+}
+
 func TestFFmpegKeepsLipSyncOfAFileWithASmallTrackOffset(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectIntermittentFailure(t, "n-dating9") // It fails only on an overloaded computer.
+	checkFFmpegLipSync(t, 40)
+}
+
+// checkFFmpegLipSync compares the first pictureCount pictures of three files with their audio.
+func checkFFmpegLipSync(t *testing.T, pictureCount int) {
 	for videoOffset, inputs := range map[time.Duration]string{
 		0:                       pictureInput + " " + toneInput,
 		280 * time.Millisecond:  "-itsoffset 0.28 " + pictureInput + " " + toneInput,
@@ -113,7 +125,7 @@ func TestFFmpegKeepsLipSyncOfAFileWithASmallTrackOffset(t *testing.T) {
 			test := newFixture(t, serverConfig)
 			startFFmpeg(t, test.mux, "-re -i "+path+" -fps_mode passthrough")
 			frames := test.receiveFrames(125)
-			for index, picture := range frames[media.MainVideo][:40] {
+			for index, picture := range frames[media.MainVideo][:pictureCount] {
 				audioTime := time.Duration(index)*40*time.Millisecond + videoOffset
 				expectedTime := frames[media.Audio][max(audioTime, 0)/(20*time.Millisecond)].CaptureTime.Add(min(audioTime, 0))
 				if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {

@@ -11,6 +11,7 @@ import (
 type initCommand struct {
 	Directory string   `arg:"" type:"path" help:"Directory that receives the files."`
 	Region    []string `required:"" sep:"none" placeholder:"NAME=HOST,HOST,HOST" help:"A region and its servers; repeat the flag for each region. A HOST is a DNS name, an IP address or NAME@IP."`
+	Fallback  []string `placeholder:"REGION=FALLBACK" help:"A region on the same continent whose servers REGION uses while none of its own answers; repeat the flag for each region."`
 	Meeting   string   `default:"all-hands" help:"Name of the first meeting."`
 	Title     string   `help:"What the pages call the meeting. The default is its name."`
 	portFlags
@@ -38,6 +39,9 @@ func (command *initCommand) Run(ctx context.Context) error {
 		return err
 	}
 	cluster.Deployment.Title = command.Title
+	if err := cluster.Deployment.SetFallbackRegions(command.Fallback); err != nil {
+		return err
+	}
 	if err := cluster.Deployment.Settings.ApplyAssignments(command.Set); err != nil {
 		return err
 	}

@@ -31,11 +31,11 @@ type serverHold struct {
 type cellSelector struct {
 	region     *deployment.Region
 	assignment wire.Assignment
-	holds      [deployment.MaxServersPerRegion]serverHold
+	holds      []serverHold
 	// lastServer is the index of the last server dialed.
 	lastServer uint8
 	// unansweredServers is the set of servers dialed on TCP since the attendee last had a session.
-	unansweredServers  uint8
+	unansweredServers  deployment.ServerSet
 	groupChangeLimiter ratelimit.Limiter
 	// latest differs from assignment if it names a cell that region lacks.
 	latest  wire.Assignment
@@ -46,7 +46,7 @@ type cellSelector struct {
 // newCellSelector has no valid assignment, and until then the region's first cell as its primary.
 func newCellSelector(region *deployment.Region) cellSelector {
 	first := slices.IndexFunc(region.Servers, func(server deployment.Server) bool { return !server.IsVacant })
-	return cellSelector{region: region, assignment: wire.Assignment{Primary: wire.CellID{Server: uint8(first)}}}
+	return cellSelector{region: region, holds: make([]serverHold, len(region.Servers)), assignment: wire.Assignment{Primary: wire.CellID{Server: uint8(first)}}}
 }
 
 func (selector *cellSelector) setAssignment(assignment wire.Assignment) {
@@ -109,16 +109,16 @@ func (selector *cellSelector) getAssignedSecondCell(now clock.Instant, primary *
 
 // getNextCell returns a cell of the server after the last one dialed, so that the attendees of a cell choose alike.
 func (selector *cellSelector) getNextCell(primary *serverLink) (cell wire.CellID, isFound bool) {
-	var excludedServers uint8
+	var excludedServers deployment.ServerSet
 	if primary != nil {
-		excludedServers = 1 << primary.cell.Server
+		excludedServers.Add(primary.cell.Server)
 	}
 	return selector.findNextCell(selector.lastServer, excludedServers)
 }
 
 // skipUnansweredServers returns preferred, or another cell if the server of preferred has not answered and one has not been dialed yet.
 func (selector *cellSelector) skipUnansweredServers(preferred wire.CellID) wire.CellID {
-	if selector.unansweredServers&(1<<preferred.Server) == 0 {
+	if !selector.unansweredServers.Contains(preferred.Server) {
 		return preferred
 	}
 	if cell, isFound := selector.findNextCell(selector.lastServer, selector.unansweredServers); isFound {
@@ -128,11 +128,11 @@ func (selector *cellSelector) skipUnansweredServers(preferred wire.CellID) wire.
 	return preferred
 }
 
-func (selector *cellSelector) findNextCell(previousServer, excludedServers uint8) (cell wire.CellID, isFound bool) {
+func (selector *cellSelector) findNextCell(previousServer uint8, excludedServers deployment.ServerSet) (cell wire.CellID, isFound bool) {
 	serverCount := len(selector.region.Servers)
 	for offset := 1; offset <= serverCount; offset++ {
 		server := uint8((int(previousServer) + offset) % serverCount)
-		if !selector.region.Servers[server].IsVacant && excludedServers&(1<<server) == 0 {
+		if selector.isCandidate(server) && !excludedServers.Contains(server) {
 			shard := int(selector.assignment.Primary.Shard) % len(selector.region.Servers[server].CellAddresses)
 			return wire.CellID{Server: server, Shard: uint8(shard)}, true
 		}

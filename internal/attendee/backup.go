@@ -3,6 +3,7 @@ package attendee
 import (
 	"time"
 
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -92,7 +93,7 @@ func (attendee *Attendee) canDialBackup() bool {
 // isPrimaryProven reports whether the pending primary signs what the neighbors pass on, so that it is only short of budget.
 func (attendee *Attendee) isPrimaryProven() bool {
 	primary, state := attendee.connection.primary, &attendee.outage
-	return state.signTime != 0 && primary != nil && !primary.isEstablished() && primary.cell.Server == state.signer && attendee.now.Sub(primary.dialTime) < streamDialTimeout*3/4
+	return state.signTime != 0 && primary != nil && !primary.isEstablished() && primary.cell.Server%deployment.FirstFallbackIndex == state.signer%deployment.FirstFallbackIndex && attendee.now.Sub(primary.dialTime) < streamDialTimeout*3/4
 }
 
 // isAwaitingFirstStatus allows for a cell that is short of budget and answers late. Only its answer tells whether to conserve.

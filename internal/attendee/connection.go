@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/link/clocksync"
 	"example.com/meshrelay/internal/link/fallback"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -49,7 +50,8 @@ type connection struct {
 	isConserving bool
 	redialSpread time.Duration
 	// refusedServers is the set of servers that have rejected the token.
-	refusedServers uint8
+	refusedServers deployment.ServerSet
+	search         regionSearch
 }
 
 func (connection *connection) canDialStream(now clock.Instant) bool {
@@ -65,7 +67,7 @@ func (attendee *Attendee) dialCell() {
 		connection.nextDial = attendee.now.Add(streamBackupDialDelay)
 	}
 	if attendee.outage.isActive() {
-		clear(connection.cells.holds[:]) // Its neighbors return to the assigned cell too.
+		clear(connection.cells.holds) // Its neighbors return to the assigned cell too.
 	}
 }
 
@@ -144,6 +146,7 @@ func (attendee *Attendee) superviseConnection() {
 			attendee.reconnect(0)
 		}
 	}
+	attendee.superviseRegion()
 	if attendee.outage.isActive() {
 		if attendee.superviseOutage(); attendee.outage.isWaiting() {
 			return

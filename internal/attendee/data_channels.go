@@ -40,8 +40,8 @@ func (handler channelHandler) GetSTUNServer() netip.AddrPort {
 // startPageDiscovery replaces the probes, which a page cannot send, with STUN.
 func (attendee *Attendee) startPageDiscovery() {
 	var addresses []netip.AddrPort
-	for _, server := range attendee.connection.cells.region.IterateServers() {
-		addresses = append(addresses, server.CellAddresses[0])
+	for _, index := range attendee.connection.cells.listCandidates() {
+		addresses = append(addresses, attendee.getServers()[index].CellAddresses[0])
 	}
 	attendee.channels.StartDiscovery(addresses)
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -178,7 +179,7 @@ func (attendee *Attendee) superviseBackupTrial() {
 	if !isBackupLossy || !isReplaceable || cells.trial.end != 0 && attendee.now.Sub(cells.trial.end) < backupTrialBackoff {
 		return
 	}
-	if cell, isFound := cells.findNextCell(cells.trial.cell.Server, 1<<connection.primary.cell.Server|1<<backup.cell.Server); isFound {
+	if cell, isFound := cells.findNextCell(cells.trial.cell.Server, deployment.NewServerSet(connection.primary.cell.Server, backup.cell.Server)); isFound {
 		cells.trial = backupTrial{cell: cell, end: attendee.now.Add(backupTrialDuration)}
 		attendee.dropServer(backup)
 		connection.backup = attendee.dialServer(cell)

@@ -59,7 +59,7 @@ func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 	attendee.env.Logger.Debug("server dialed", "cell", cell, "is_stream", connection.isStream)
 	connection.cells.lastServer = cell.Server
 	if connection.isStream && !connection.primary.isEstablished() {
-		connection.cells.unansweredServers |= 1 << cell.Server
+		connection.cells.unansweredServers.Add(cell.Server)
 	}
 	link.session.attendee = attendee
 	link.session.Session = attendee.table.Dial(attendee.now, session.DialRequest{
@@ -138,10 +138,10 @@ func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 // handleServerRefusal is final once two servers agree, because one server's wall clock can be wrong.
 func (attendee *Attendee) handleServerRefusal(link *serverLink, reason string) {
 	connection := &attendee.connection
-	connection.refusedServers |= 1 << link.cell.Server
+	connection.refusedServers.Add(link.cell.Server)
 	attendee.refusal = reason
 	attendee.dropFailedServer(link)
-	if hasTwo := connection.refusedServers&(connection.refusedServers-1) != 0; (hasTwo || connection.cells.region.CountServers() == 1) && !connection.primary.isEstablished() {
+	if connection.refusedServers.CountServers() >= min(2, len(connection.cells.listCandidates())) && !connection.primary.isEstablished() {
 		attendee.stopWithRefusal(reason)
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
-	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -58,43 +57,31 @@ type Server struct {
 	Ingest *ingest.Machine
 	Cells  []*cell.Cell
 
-	ingestMailbox  node.Mailbox
-	cellMailboxes  []node.Mailbox
-	pool           *egress.Pool
+	ingestMailbox node.Mailbox
+	// groups has the cells of the server's own region, and then those of each guest region.
+	groups         []*cellGroup
 	handshakeBytes int
 }
 
 // New returns a server with one cell for each element of cellEnvs.
 func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs []node.Environment) *Server {
-	pool := egress.NewPool(now, egress.PoolConfig{
-		CapShare: config.Settings.Egress.Cap, ServerIndex: int(config.ID.Index), ServerCount: len(config.Deployment.Regions[config.ID.Region].Servers),
-		CellCount: len(cellEnvs), ProcessID: ingestEnv.Random.Uint32() | 1,
-	})
-	server := &Server{ingestMailbox: ingestEnv.Mailbox, pool: pool, handshakeBytes: cell.GetHandshakeBytes(config.CertificateBytes)}
-	for shard, env := range cellEnvs {
-		server.cellMailboxes = append(server.cellMailboxes, env.Mailbox)
-		server.Cells = append(server.Cells, cell.New(now, env, cell.Config{
-			Deployment: config.Deployment, Server: config.ID, Shard: shard, Secrets: config.Secrets, Settings: config.Settings, Subnets: config.Subnets,
-			PublishCensus: func(census assignment.Census) {
-				server.ingestMailbox.Post(func(clock.Instant) { server.Ingest.HandleCellCensus(shard, census) })
-			},
-			PublishEndedEpoch: func(stream media.StreamID) {
-				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleEndedEpoch(now, stream) })
-			},
-			CertificateBytes: config.CertificateBytes, Pool: pool,
-			PublishUsage: func(usage egress.Usage, published egress.PublishedRates) {
-				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, shard, usage, published) })
-			},
-		}))
+	server := &Server{ingestMailbox: ingestEnv.Mailbox, handshakeBytes: cell.GetHandshakeBytes(config.CertificateBytes)}
+	own := server.addCellGroup(now, config, int(config.ID.Region), ingestEnv, cellEnvs)
+	own.isOpen.Store(true)
+	var guests []ingest.GuestConfig
+	for _, region := range config.Deployment.ListGuestRegions(int(config.ID.Region)) {
+		group := server.addCellGroup(now, config, region, ingestEnv, cellEnvs)
+		guests = append(guests, ingest.GuestConfig{Region: uint8(region), Pool: group.pool, PublishAssignments: group.publishAssignments})
+		group.publishHealth(group.health)
 	}
 	server.Ingest = ingest.New(now, ingestEnv, ingest.Config{
 		Deployment: config.Deployment, ID: config.ID, Secrets: config.Secrets, Settings: config.Settings,
 		Meeting: config.Meeting, StartLive: config.StartLive, StartPolicy: config.StartPolicy, Selection: config.Selection, Handover: config.Handover,
-		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: pool,
+		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: own.pool, Guests: guests,
 		PublishAvailability: func(availability ingest.Availability) {
-			server.postToCells(func(target *cell.Cell, now clock.Instant) {
-				target.HandleHealth(now, healthByAvailability[availability])
-			})
+			for _, group := range server.groups {
+				group.publishHealth(healthByAvailability[availability])
+			}
 		},
 		PublishSources: func(sources owed.Sources) {
 			server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSources(now, sources) })
@@ -112,7 +99,7 @@ func (server *Server) Drain() {
 
 // ReserveHandshake reports whether the driver may answer the TLS handshake of ticket now. Any goroutine may call it.
 func (server *Server) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket) bool {
-	return server.pool.ReserveHandshake(now, ticket, server.handshakeBytes)
+	return server.selectHandshakePool().ReserveHandshake(now, ticket, server.handshakeBytes)
 }
 
 // SetSubnets replaces the subnet map, which may be nil. Any goroutine may call it.
@@ -121,8 +108,8 @@ func (server *Server) SetSubnets(subnets *subnet.Map) {
 }
 
 func (server *Server) postToCells(task func(target *cell.Cell, now clock.Instant)) {
-	for shard, mailbox := range server.cellMailboxes {
-		mailbox.Post(func(now clock.Instant) { task(server.Cells[shard], now) })
+	for _, group := range server.groups {
+		group.postToCells(task)
 	}
 }
 
@@ -142,7 +129,7 @@ func (publisher *cellPublisher) PublishBatch(batch *manifest.Batch) {
 }
 
 func (publisher *cellPublisher) PublishAssignments(table *assignment.Table) {
-	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleAssignments(now, table) })
+	publisher.groups[0].publishAssignments(table)
 }
 
 func (publisher *cellPublisher) PublishMeetingLimit(ratePerAttendee float64) {

@@ -69,11 +69,12 @@ func (speaker *Speaker) getRoundTrip() time.Duration {
 
 // updateLinks dials, pings and selects servers.
 func (speaker *Speaker) updateLinks(now clock.Instant) {
+	speaker.updateRegion(now)
 	speaker.updateTransport(now)
 	for _, link := range speaker.links {
 		speaker.expirePackets(now, link)
 		speaker.retryUDP(now, link)
-		if link.dialing == nil && now >= link.nextDialTime && speaker.hasServer(link) {
+		if link.dialing == nil && now >= link.nextDialTime && speaker.shouldDial(now, link) {
 			speaker.dialServer(now, link)
 		}
 	}
@@ -122,8 +123,10 @@ func (speaker *Speaker) selectServers(now clock.Instant) {
 			return 1
 		case link.feedback.IsDraining:
 			return 2
+		case speaker.isFallback(link):
+			return 3 + 2*int(link.feedback.ReachableRegionCount)
 		default:
-			return 3 + int(link.feedback.ReachableRegionCount)
+			return 4 + 2*int(link.feedback.ReachableRegionCount)
 		}
 	}
 	isBetter := func(link, other *serverLink) bool {
@@ -132,11 +135,15 @@ func (speaker *Speaker) selectServers(now clock.Instant) {
 	}
 	// Starting at the speaker's ID spreads a region's speakers over its servers.
 	selectBest := func(best, excluded *serverLink) *serverLink {
-		if best == excluded || getScore(best) == 0 {
+		// A route names the forwarder and the backup by their indices in one region.
+		isExcluded := func(link *serverLink) bool {
+			return excluded != nil && (link == excluded || link.id.Region != excluded.id.Region)
+		}
+		if getScore(best) == 0 || isExcluded(best) {
 			best = nil
 		}
 		for offset := range speaker.links {
-			if link := speaker.links[(int(speaker.id)+offset)%len(speaker.links)]; link != excluded && isBetter(link, best) {
+			if link := speaker.links[(int(speaker.id)+offset)%len(speaker.links)]; !isExcluded(link) && isBetter(link, best) {
 				best = link
 			}
 		}

@@ -2,6 +2,7 @@ package speaker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -47,7 +48,7 @@ func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messa
 	case messageType == speakerwire.FeedbackType:
 		return speaker.handleFeedback(now, link, body)
 	case messageType == speakerwire.RecordingType:
-		speaker.spool.HandleMessage(now, int(link.id.Index), body)
+		speaker.spool.HandleMessage(now, slices.Index(speaker.links, link), body)
 	case messageType == speakerwire.KeyFrameRequestType && len(body) == 1 && body[0] < media.KindCount:
 		speaker.handleKeyFrameRequest(now, media.Kind(body[0]))
 	case messageType == speakerwire.ViewType:

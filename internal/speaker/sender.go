@@ -126,11 +126,14 @@ func (speaker *Speaker) dropLateChunks(now clock.Instant, kind media.Kind) {
 func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk) {
 	if chunk.hasRoute {
 		speaker.status.RetransmittedChunkCount++
+		if chunk.Route.Region != speaker.forwarder.id.Region {
+			chunk.Route.Forwarder = livechunk.NoForwarder // The server with that index here would send a second first copy.
+		}
 		if chunk.Stream.Kind == media.Audio {
 			speaker.sender.videoPauseEnd = now.Add(speaker.forwarder.clock.GetMinRoundTrip())
 		}
 	} else {
-		chunk.hasRoute, chunk.Route = true, livechunk.Route{Forwarder: speaker.forwarder.id.Index, Backup: speaker.backup.id.Index}
+		chunk.hasRoute, chunk.Route = true, livechunk.Route{Region: speaker.forwarder.id.Region, Forwarder: speaker.forwarder.id.Index, Backup: speaker.backup.id.Index}
 	}
 	speaker.sendChunk(now, speaker.forwarder, chunk)
 	switch {

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
@@ -12,23 +13,78 @@ import (
 func (speaker *Speaker) SetDeployment(_ clock.Instant, servers *deployment.Deployment) {
 	updated := *servers
 	updated.Regions = slices.Clone(servers.Regions)
-	// A session to a retired server may outlast its entry, so the list never gets shorter.
-	region := &updated.Regions[speaker.config.Region]
-	for region.Servers = slices.Clip(region.Servers); len(region.Servers) < len(speaker.links); {
-		region.Servers = append(region.Servers, deployment.Server{IsVacant: true})
+	// A session to a retired server may outlast its entry, so no list gets shorter.
+	for _, link := range speaker.links {
+		region := &updated.Regions[link.id.Region]
+		for region.Servers = slices.Clip(region.Servers); len(region.Servers) <= int(link.id.Index); {
+			region.Servers = append(region.Servers, deployment.Server{IsVacant: true})
+		}
 	}
 	speaker.config.Deployment = &updated
 	speaker.addLinks()
-	speaker.spool.GrowServers(len(speaker.links))
 }
 
-// addLinks gives each index of the region's servers a link.
+// addLinks gives each index of the servers of the region and of its fallback region a link, and tells the spool.
 func (speaker *Speaker) addLinks() {
-	for index := len(speaker.links); index < len(speaker.config.Deployment.Regions[speaker.config.Region].Servers); index++ {
-		speaker.links = append(speaker.links, &serverLink{id: deployment.ServerID{Region: uint8(speaker.config.Region), Index: uint8(index)}})
+	regions := []int{speaker.config.Region}
+	if fallback, isFound := speaker.config.Deployment.FindFallbackRegion(speaker.config.Region); isFound {
+		// The spool tells two regions apart, so another fallback region applies from the next start.
+		if !slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return speaker.isFallback(link) && int(link.id.Region) != fallback }) {
+			regions = append(regions, fallback)
+		}
 	}
+	for _, region := range regions {
+		for index := range speaker.config.Deployment.Regions[region].Servers {
+			id := deployment.ServerID{Region: uint8(region), Index: uint8(index)}
+			if !slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return link.id == id }) {
+				speaker.links = append(speaker.links, &serverLink{id: id})
+			}
+		}
+	}
+	var fallbackServers deployment.ServerSet
+	for index, link := range speaker.links {
+		if speaker.isFallback(link) {
+			fallbackServers.Add(uint8(index))
+		}
+	}
+	speaker.spool.GrowServers(len(speaker.links))
+	speaker.spool.SetFallbackServers(fallbackServers)
 }
 
-func (speaker *Speaker) hasServer(link *serverLink) bool {
-	return !speaker.config.Deployment.GetServer(link.id).IsVacant
+func (speaker *Speaker) isFallback(link *serverLink) bool {
+	return int(link.id.Region) != speaker.config.Region
+}
+
+// shouldDial reports whether the speaker needs a session to the server of link.
+func (speaker *Speaker) shouldDial(now clock.Instant, link *serverLink) bool {
+	return !speaker.config.Deployment.GetServer(link.id).IsVacant && (!speaker.isFallback(link) || now >= speaker.regionLossTime)
+}
+
+// updateRegion closes the sessions to the fallback region once the speaker's own forwards again, and can save.
+func (speaker *Speaker) updateRegion(now clock.Instant) {
+	var responsiveCount int
+	var lastFeedback clock.Instant
+	for _, link := range speaker.links {
+		if !speaker.isFallback(link) && link.isResponsive(now) {
+			responsiveCount++
+			lastFeedback = max(lastFeedback, link.feedbackTime)
+			speaker.regionLossTime = lastFeedback.Add(speaker.getPingInterval() + 2*maxLag)
+		}
+	}
+	if now >= speaker.regionLossTime || responsiveCount < min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers()) {
+		return
+	}
+	for _, link := range speaker.links {
+		isOpen := link.session != nil || link.dialing != nil
+		if !speaker.isFallback(link) || !isOpen || link == speaker.forwarder || link == speaker.backup || link.inFlightBytes > 0 {
+			continue
+		}
+		for _, open := range [...]*session.Session{link.session, link.dialing} {
+			if open != nil {
+				speaker.table.Close(open)
+			}
+		}
+		speaker.env.Network.CloseStream(speaker.getStreamEndpoint(link))
+		*link = serverLink{id: link.id}
+	}
 }

@@ -74,8 +74,10 @@ type Speaker struct {
 	table      *session.Table
 	spool      *spool.Spool
 	epochLinks epochLinks
-	// links has one element for each server of the region.
+	// links has one element for each server of the region and of its fallback region.
 	links []*serverLink
+	// regionLossTime is when the fallback region is dialed, unless a server of the speaker's own responds before.
+	regionLossTime clock.Instant
 	// forwarder is nil while no server responds. backup equals it while only one does.
 	forwarder, backup *serverLink
 	// feedback is the forwarder's latest.
@@ -128,7 +130,6 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	speaker.table = session.NewTable(env, session.Config{
 		Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: (*sessionHandler)(speaker), HandleProbeReply: speaker.handleProbeReply,
 	})
-	speaker.addLinks()
 	for kind, bitrate := range config.Settings.Speaker.GetMaxBitrates() {
 		burstBytes := bitrate / 8
 		if media.Kind(kind) == media.MainVideo {
@@ -136,7 +137,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		}
 		speaker.streams[kind].limit = ratelimit.New(now, bitrate, burstBytes, burstBytes)
 	}
-	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, ServerCount: len(speaker.links), Send: speaker.sendRecordingMessage}
+	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, Send: speaker.sendRecordingMessage}
 	spoolConfig.IsUplinkNarrow, spoolConfig.GetAirState = speaker.uplink.isNarrow, speaker.getAirState
 	spoolConfig.IsLiveWaiting = func() bool {
 		// Only live chunks update the window's loss share, so it is out of date once video has stopped.
@@ -150,6 +151,8 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		}
 	}
 	speaker.spool = spool.New(now, env, spoolConfig)
+	speaker.addLinks()
+	speaker.regionLossTime = now.Add(dialTimeout + minConnectTimeout) // UDP is tried first, and then TCP.
 	speaker.epochLinks.log = epochlog.New(now, env, claims)
 	return speaker
 }

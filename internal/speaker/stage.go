@@ -116,7 +116,7 @@ func (speaker *Speaker) canLackCommand(now clock.Instant, feedback *speakerwire.
 	compareMarks := func(kind media.Kind) int { return cmp.Compare(offered.GetMark(kind), held.GetMark(kind)) }
 	lowersMark := cmp.Or(compareMarks(media.MainVideo), compareMarks(media.Audio)) < 0
 	return lowersMark && speaker.stage.restrictionID != 0 && !feedback.CanLiftRestriction &&
-		slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return speaker.hasServer(link) && !link.isResponsive(now) })
+		slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return speaker.shouldDial(now, link) && !link.isResponsive(now) })
 }
 
 func takesPrecedence(candidate, other *speakerwire.Feedback) bool {

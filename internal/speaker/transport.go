@@ -64,6 +64,9 @@ func (speaker *Speaker) updateTransport(now clock.Instant) {
 	}
 	speaker.env.Logger.Info("transport changed", "is_stream", selector.IsStream())
 	for _, link := range speaker.links {
+		if !speaker.shouldDial(now, link) {
+			continue
+		}
 		if link.dialing != nil {
 			speaker.table.Close(link.dialing)
 		}

@@ -44,7 +44,8 @@ type deploymentFile struct {
 }
 
 type regionEntry struct {
-	Name string `yaml:"name"`
+	Name           string `yaml:"name"`
+	FallbackRegion string `yaml:"fallback_region,omitempty" comment:"Region on the same continent whose servers are used while none of this one answers."`
 	// ExpectedAttendees is in files of version 1. It is dropped on loading, since the servers count the audience.
 	ExpectedAttendees int           `yaml:"expected_attendees,omitempty"`
 	Servers           []serverEntry `yaml:"servers" comment:"A chunk is saved once two servers of the speaker's region hold it. Three keep saving while one is down."`
@@ -52,7 +53,7 @@ type regionEntry struct {
 
 type serverEntry struct {
 	Name          string    `yaml:"name"`
-	ID            int       `yaml:"id" comment:"Number from 1 to 8 that identifies the server in its region. Never change it."`
+	ID            int       `yaml:"id" comment:"Number from 1 to 32 that identifies the server in its region. Never change it."`
 	URL           string    `yaml:"url" comment:"Base URL of the server's pages and TCP fallback."`
 	IngestAddress address   `yaml:"ingest_address" comment:"UDP address at which speakers and other servers reach the server."`
 	CellAddresses []address `yaml:"cell_addresses,flow" comment:"UDP addresses at which attendees reach the server. Each is one cell. The server uses as many as its audience needs and its cores allow."`
@@ -113,7 +114,7 @@ func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
 				servers[index].CellAddresses = append(servers[index].CellAddresses, cell.AddrPort)
 			}
 		}
-		decoded.Regions = append(decoded.Regions, deployment.Region{Name: region.Name, Servers: servers})
+		decoded.Regions = append(decoded.Regions, deployment.Region{Name: region.Name, FallbackRegion: region.FallbackRegion, Servers: servers})
 	}
 	return decoded, nil
 }
@@ -146,7 +147,7 @@ func (source *Deployment) convertToFile() *deploymentFile {
 			}
 			entries = append(entries, entry)
 		}
-		file.Regions = append(file.Regions, regionEntry{Name: region.Name, Servers: entries})
+		file.Regions = append(file.Regions, regionEntry{Name: region.Name, FallbackRegion: region.FallbackRegion, Servers: entries})
 	}
 	return file
 }
@@ -235,7 +236,7 @@ func (file *deploymentFile) validate() error {
 			}
 		}
 	}
-	return file.Settings.validate()
+	return cmp.Or(file.resolveFallbackRegions(), file.Settings.validate())
 }
 
 func (entry *serverEntry) validate(keyPath string, firstUses firstUseMap) error {

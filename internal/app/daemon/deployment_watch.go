@@ -66,7 +66,7 @@ func (watch *deploymentWatch) startWatching(host *native.Host, logger *slog.Logg
 			if err != nil || current.CheckSuccessor(fetched) != nil {
 				continue
 			}
-			if watch.current.Store(fetched); reflect.DeepEqual(current.Regions[region], fetched.Regions[region]) {
+			if watch.current.Store(fetched); reflect.DeepEqual(current.GetAttendeeRegion(region), fetched.GetAttendeeRegion(region)) {
 				continue
 			}
 			host.Call(func(now clock.Instant) { watch.apply(now, &fetched.Deployment) })

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -28,6 +29,7 @@ func (process *Server) mountPages() error {
 	}
 	process.AddCleanup(webRTC.Close)
 	process.webRTCPort = webRTC.GetSharedPort()
+	getPeers := cacheResult(func() []ingest.PeerStatus { return process.GetIngestStatus().Peers })
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
 		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
@@ -35,6 +37,11 @@ func (process *Server) mountPages() error {
 		IsResuming:                process.newResumeCache(),
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
+		IsRegionLost: func(region int) bool {
+			reachable := slices.DeleteFunc(slices.Clone(getPeers()), func(peer ingest.PeerStatus) bool { return !peer.IsReachable })
+			isInRegion := func(peer ingest.PeerStatus) bool { return int(peer.ID.Region) == region }
+			return region != int(loaded.ID.Region) && len(reachable) > 0 && !slices.ContainsFunc(reachable, isInRegion)
+		},
 		// The choices outlast a rehearsal, whose directory is removed.
 		ServerOnlyDirectory: filepath.Join(process.mode.meeting.DataDirectory, "server-only"),
 	})

@@ -45,7 +45,7 @@ func newFinding(severity Severity, check, remedy, format string, arguments ...an
 // Config selects what RunChecks examines.
 type Config struct {
 	Deployment *config.Deployment
-	// Region limits the checks to the servers of the region with this name. Empty selects all.
+	// Region limits the checks to the servers of the region with this name, and of its fallback region. Empty selects all.
 	Region     string
 	HTTPClient *http.Client
 	// Server adds the checks of a server's host. It is nil on an attendee's or speaker's machine.
@@ -70,8 +70,12 @@ func (checkConfig *Config) getDeploymentView() *deployment.Deployment {
 // The error is for a check that cannot run.
 func RunChecks(ctx context.Context, checkConfig Config) ([]Finding, error) {
 	var servers []deployment.Server
+	var fallbackName string
+	if index, err := checkConfig.Deployment.FindRegion(checkConfig.Region); err == nil {
+		fallbackName = checkConfig.Deployment.Regions[index].FallbackRegion
+	}
 	for _, region := range checkConfig.getDeploymentView().Regions {
-		if checkConfig.Region == "" || strings.EqualFold(checkConfig.Region, region.Name) {
+		if checkConfig.Region == "" || strings.EqualFold(checkConfig.Region, region.Name) || region.Name == fallbackName {
 			servers = append(servers, region.ListServers()...)
 		}
 	}

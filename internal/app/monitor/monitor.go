@@ -33,6 +33,7 @@ const (
 	LinkDown             Kind = "link_down"             // The other server.
 	LinkLoss             Kind = "link_loss"             // The other server.
 	NoAudience           Kind = "no_audience"           // The meeting.
+	RegionLost           Kind = "region_lost"           // The region.
 	PortBlocked          Kind = "port_blocked"          // Another server and its port.
 	URLFailing           Kind = "url_failing"           // Another server.
 	ConfigurationDiffers Kind = "configuration_differs" // A key.

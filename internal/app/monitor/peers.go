@@ -50,6 +50,10 @@ func (check *peerCheck) findProblems(ctx context.Context) (problems []Problem) {
 	check.SiblingClient.CloseIdleConnections()
 	hasAudience := check.hasAudience.Load() || slices.ContainsFunc(slices.Collect(maps.Values(answers)), func(answer Description) bool { return answer.HasAudience })
 	check.hadAudience = status.Control != nil && status.Control.Phase == control.Live && (check.hadAudience || hasAudience)
+	for _, name := range status.LostGuestRegions {
+		problems = append(problems, newProblem(RegionLost, name, "No server of region %s answers. Its attendees and speakers use its fallback region %s.",
+			name, check.Server.Deployment.Regions[check.Server.ID.Region].Name))
+	}
 	// A server that does not answer may have the audience, unless it is down.
 	if check.hadAudience && !hasAudience && 2*len(answers) >= len(status.Peers) {
 		problems = append(problems, newProblem(NoAudience, status.Control.Meeting, "The meeting %s is live, and its audience has fallen to zero.", status.Control.Meeting))

@@ -59,11 +59,12 @@ func startPeer(options js.Value) any {
 		return js.Global().Get("Error").New(err.Error())
 	}
 	config.Settings.Playout.Delay = pageconfig.GetPlayoutDelay(config.Settings)
-	servers := &deployment.Deployment{Regions: []deployment.Region{config.Region}}
+	servers := &deployment.Deployment{Regions: config.Regions}
 	started := &peer{host: browser.NewHost(servers), options: options, handleFrame: options.Get("onFrame")}
 	started.feed.HandleFrame = started.sendFrame
 	attendeeConfig := attendee.Config{
-		Deployment: servers, Token: options.Get("token").String(), Settings: config.Settings, Player: &started.feed,
+		Deployment: servers, Region: config.Region,
+		Token: options.Get("token").String(), Settings: config.Settings, Player: &started.feed,
 		UploadLimit: int64(options.Get("uploadLimit").Float()),
 	}
 	var channels *browser.Channels
@@ -87,7 +88,7 @@ func startPeer(options js.Value) any {
 		}),
 		"setConfig": js.FuncOf(func(_ js.Value, arguments []js.Value) any {
 			if next, err := pageconfig.Parse(arguments[0].String()); err == nil { // The core asks again if it needs to.
-				servers.Regions = []deployment.Region{next.Region}
+				servers.Regions = next.Regions
 				started.host.Call(func(now clock.Instant) { started.machine.SetDeployment(now, servers) })
 			}
 			return nil

@@ -22,6 +22,7 @@ import (
 type core struct {
 	host    *browser.Host
 	servers *deployment.Deployment
+	region  int
 	machine *speaker.Speaker
 	// schedulers has an element for each kind that the page has encoded.
 	schedulers map[media.Kind]*encoding.Scheduler
@@ -40,9 +41,9 @@ func startCore(options js.Value) any {
 	if err != nil {
 		return js.Global().Get("Error").New(err.Error())
 	}
-	servers := &deployment.Deployment{Regions: []deployment.Region{config.Region}}
+	servers := &deployment.Deployment{Regions: config.Regions}
 	host, handleFrame := browser.NewHost(servers), options.Get("onFrame")
-	started := &core{host: host, servers: servers, schedulers: map[media.Kind]*encoding.Scheduler{}}
+	started := &core{host: host, servers: servers, region: config.Region, schedulers: map[media.Kind]*encoding.Scheduler{}}
 	env := host.GetEnvironment()
 	env.Disk = &browser.Disk{Host: host, Directory: options.Get("directory")}
 	var jitterBuffer framefeed.JitterBuffer
@@ -50,7 +51,7 @@ func startCore(options js.Value) any {
 		frame.SendToPage(handleFrame, host.Clock.ToPageTime(jitterBuffer.ScheduleFrame(host.Clock.Read(), &frame)))
 	}}
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
-		Deployment: servers, Token: options.Get("token").String(), Settings: config.Settings,
+		Deployment: servers, Region: config.Region, Token: options.Get("token").String(), Settings: config.Settings,
 		RequestKeyFrame: started.requestKeyFrame, Player: feed, IsIdle: true, LacksUDP: true,
 	})
 	host.Start(started.machine)
@@ -75,7 +76,7 @@ func (core *core) exportMethod(method func(now clock.Instant, arguments []js.Val
 
 func (core *core) setConfig(now clock.Instant, arguments []js.Value) any {
 	if next, err := pageconfig.Parse(arguments[0].String()); err == nil { // The page repeats the call.
-		core.servers.Regions = []deployment.Region{next.Region}
+		core.servers.Regions = next.Regions
 		core.machine.SetDeployment(now, core.servers)
 	}
 	return nil
@@ -127,7 +128,7 @@ func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
 	encoded, err := json.Marshal(map[string]any{
 		"state":           speakerstate.Describe(now, &status, clock.Never),
 		"unwritten_bytes": status.Recording.MaxUnwrittenBytes,
-		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[0].CountServers(),
+		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[core.region].CountServers(),
 	})
 	if err != nil {
 		panic(err) // control.ParseView has validated the phase.

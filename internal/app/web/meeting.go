@@ -41,8 +41,9 @@ type meetingResponse struct {
 }
 
 type regionResponse struct {
-	Name       string   `json:"name"`
-	ServerURLs []string `json:"server_urls"`
+	Name               string   `json:"name"`
+	ServerURLs         []string `json:"server_urls"`
+	FallbackServerURLs []string `json:"fallback_server_urls,omitempty"`
 }
 
 // viewerEvent is an event of an attendee page's /api/events.
@@ -68,6 +69,11 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingR
 			entry.ServerURLs = append(entry.ServerURLs, server.URL)
 		}
 		response.Regions = append(response.Regions, entry)
+	}
+	for index := range response.Regions {
+		if fallback, isFound := current.FindFallbackRegion(index); isFound {
+			response.Regions[index].FallbackServerURLs = response.Regions[fallback].ServerURLs
+		}
 	}
 	if claims.Role == auth.Speaker {
 		response.Bitrates = map[string]int{"audio": rtpinput.AudioBitsPerSecond, "main": current.Settings.Speaker.Bitrate, "thumbnail": rtpinput.ThumbnailBitsPerSecond}

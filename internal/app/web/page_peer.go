@@ -30,7 +30,8 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
 	}
-	encoded, err := json.Marshal(pageconfig.Config{Region: site.GetRegions()[index], Settings: site.Deployment.Settings})
+	isRegionLost := site.IsRegionLost != nil && site.IsRegionLost(index)
+	encoded, err := json.Marshal(pageconfig.Config{Regions: site.GetRegions(), Region: index, IsRegionLost: isRegionLost, Settings: site.Deployment.Settings})
 	if err != nil {
 		return fmt.Errorf("encode page configuration: %w", err)
 	}

@@ -69,6 +69,9 @@ func serveFile(writer http.ResponseWriter, request *http.Request, name string) {
 	header.Set("ETag", file.entityTag)
 	header.Set("Cache-Control", "no-cache")
 	header.Set("X-Content-Type-Options", "nosniff")
+	// link_worker.js fetches these public files for the pages of other servers.
+	header.Set("Access-Control-Allow-Origin", "*")
+	header.Set("Access-Control-Expose-Headers", "Content-Security-Policy, Referrer-Policy, X-Content-Type-Options")
 	http.ServeContent(writer, request, name, time.Time{}, bytes.NewReader(body))
 }
 

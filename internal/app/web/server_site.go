@@ -35,6 +35,8 @@ type ServerSiteConfig struct {
 	GetControl func() *control.Snapshot
 	// IsIsolated reports whether the server may lack commands and media that other servers have. It must be cheap.
 	IsIsolated func() bool
+	// IsRegionLost returns pageconfig.Config.IsRegionLost for the index region. It may be nil.
+	IsRegionLost func(region int) bool
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
 	IsResuming func() bool
 	// ListAlternativeServerURLs is the argument of httpapi.AddAlternativeServers. It must be cheap.
@@ -61,6 +63,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	site := &serverSite{ServerSiteConfig: siteConfig, serverOnly: serverOnlyStore{siteConfig.ServerOnlyDirectory}}
 	MountAssets(mux)
 	bundle.Mount(mux)
+	mountLinkWorker(mux, site.Deployment.GetServerURLs())
 	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET /speaker", ServePage("speaker.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET "+config.RehearsalPagePath, ServePage("rehearsal.html", site.Deployment.GetServerURLs()))

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -39,6 +40,8 @@ type mediaReceiver struct {
 	parities []wire.Parity
 	epochs   []highestEpoch
 	parsed   manifest.Manifest
+	// signerBase is deployment.FirstFallbackIndex if the last manifest was of the fallback region, and otherwise 0.
+	signerBase uint8
 }
 
 // earlyChunk is a chunk that cannot be verified yet.
@@ -60,7 +63,9 @@ func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Mani
 		return
 	}
 	if !receiver.store.HasManifest(parsed.Signer, parsed.End) {
-		if !parsed.IsExcerpt && !receiver.hasValidSignature(parsed.Signer, encoded) {
+		if parsed.IsExcerpt {
+			receiver.signerBase = from.serverIndex & deployment.FirstFallbackIndex
+		} else if !receiver.hasValidSignature(parsed.Signer, encoded) {
 			receiver.rejectCorruption(from)
 			return
 		}
@@ -75,14 +80,18 @@ func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Mani
 
 func (receiver *mediaReceiver) hasValidSignature(signer uint8, encoded []byte) bool {
 	signed, signature := manifest.SplitSignature(encoded)
-	return receiver.env.Suite.VerifySignature(receiver.config.Servers[signer].SigningKey, signed, signature)
+	index, isValid := deployment.FindSigner(receiver.env.Suite.VerifySignature, receiver.config.Servers, receiver.signerBase+signer, signed, signature)
+	if isValid {
+		receiver.signerBase = index - signer
+	}
+	return isValid
 }
 
 func (receiver *mediaReceiver) acceptManifest(from *Supplier, parsed *manifest.Manifest, encoded []byte) {
 	receiver.downlink.costs.addManifest(receiver.regionNow, parsed, len(encoded)+peerlink.PacketOverheadBytes)
 	record, isUseful := receiver.store.AddManifest(receiver.regionNow, parsed, encoded, receiver.noteAnnouncement)
 	if parsed.End == receiver.store.Coverage.NewestEnd {
-		receiver.manifestInterval, receiver.signer = parsed.GetNextInterval(), parsed.Signer
+		receiver.manifestInterval, receiver.signer = parsed.GetNextInterval(), receiver.signerBase+parsed.Signer
 		if parsed.IsIdle {
 			receiver.activeSince = 0
 		} else if receiver.activeSince == 0 {

@@ -36,3 +36,19 @@ func (mesh *Mesh) SetServer(server *Supplier, roundTrip time.Duration) {
 		mesh.suppliers.sendDemands()
 	}
 }
+
+// GetSigner returns the index in Config.Servers of the newest manifest's signer.
+func (mesh *Mesh) GetSigner() uint8 { return mesh.signer }
+
+// GetLastNeighborContact returns when a packet of a neighbor last arrived, or 0 without neighbors.
+func (mesh *Mesh) GetLastNeighborContact() (last clock.Instant) {
+	for _, supplier := range mesh.suppliers.neighbors {
+		if supplier.isEstablished {
+			last = max(last, supplier.Link.LastReceive)
+		}
+	}
+	for _, consumer := range mesh.consumers.connected {
+		last = max(last, consumer.link.LastReceive)
+	}
+	return last
+}

@@ -31,9 +31,10 @@ type association struct {
 	id    AssociationID
 	state associationState
 	// link is nil while the association only gathers candidates. index is its position in link.associations.
-	link  *Link
-	index int
-	local Gathering
+	link        *Link
+	index       int
+	local       Gathering
+	stunServers []netip.AddrPort
 	// hasRemote is true once the other end's Signal has arrived. nextSignal is 0 until this end has sent one.
 	hasRemote                       bool
 	startTime, deadline, nextSignal clock.Instant
@@ -43,7 +44,7 @@ type association struct {
 
 func (table *Table) openAssociation(isOfferer bool, stunServers ...netip.AddrPort) *association {
 	table.lastAssociationID++
-	opened := &association{id: table.lastAssociationID, startTime: table.now}
+	opened := &association{id: table.lastAssociationID, startTime: table.now, stunServers: stunServers}
 	table.associations[opened.id] = opened
 	table.config.Driver.OpenAssociation(opened.id, isOfferer, stunServers)
 	return opened

@@ -197,6 +197,20 @@ func (link *Link) superviseLink(isConserving bool) {
 	}
 }
 
+// CloseLinkWithSTUNServer ends one link that has gathered candidates at a selected STUN server, if there is any. A browser sends
+// keepalives to that server for as long as the link lasts.
+func (table *Table) CloseLinkWithSTUNServer(isSelected func(server netip.AddrPort) bool) (isFound bool) {
+	index := slices.IndexFunc(table.links, func(link *Link) bool {
+		return slices.ContainsFunc(link.associations[:], func(member *association) bool {
+			return member != nil && member.state != closedState && slices.ContainsFunc(member.stunServers, isSelected)
+		})
+	})
+	if index >= 0 {
+		table.HandleAssociationClosed(table.links[index].associations[0].id)
+	}
+	return index >= 0
+}
+
 // Close releases every association. It calls no handler.
 func (table *Table) Close() {
 	for len(table.links) > 0 {

@@ -35,9 +35,8 @@ type logProgress struct {
 }
 
 type regionProgress struct {
-	hasAcknowledged bool
-	// committedServers has the bit of each server's index.
-	committedServers uint8
+	hasAcknowledged  bool
+	committedServers deployment.ServerSet
 }
 
 // appendProgress appends this replica's progressMessage.
@@ -48,13 +47,13 @@ func (replica *Replica) appendProgress(buffer []byte) []byte {
 			buffer = appendIDs(buffer, set.getHeads(maxProgressHeadCount))
 		}
 		for region, servers := range log.remote[:min(len(log.remote), maxRelayedRegionCount)] {
-			var committedServers uint8
+			var committedServers deployment.ServerSet
 			for index, server := range servers {
 				if server != nil && log.isWhole(server.committed) {
-					committedServers |= 1 << index
+					committedServers.Add(uint8(index))
 				}
 			}
-			buffer = append(binenc.AppendBool(buffer, log.isWhole(log.acknowledged[region])), committedServers)
+			buffer = binary.AppendUvarint(binenc.AppendBool(buffer, log.isWhole(log.acknowledged[region])), uint64(committedServers))
 		}
 	}
 	return buffer
@@ -66,7 +65,7 @@ func parseProgress(body []byte, regionCount int) (*progressMessage, error) {
 	for index := range message.logs {
 		log := logProgress{received: readIDs(&reader), stored: readIDs(&reader), committed: readIDs(&reader), acknowledged: readIDs(&reader)}
 		for range min(regionCount, maxRelayedRegionCount) {
-			log.regions = append(log.regions, regionProgress{hasAcknowledged: reader.ReadBool(), committedServers: reader.ReadUint8()})
+			log.regions = append(log.regions, regionProgress{hasAcknowledged: reader.ReadBool(), committedServers: deployment.ServerSet(reader.ReadUvarint())})
 		}
 		message.logs[index] = log
 	}
@@ -139,7 +138,7 @@ func (replica *Replica) applyProgress(other *peer) {
 				log.acknowledged[region].addClosure(message.received...)
 			}
 			for index, third := range log.remote[region] {
-				if third != nil && relayed.committedServers&(1<<index) != 0 {
+				if third != nil && relayed.committedServers.Contains(uint8(index)) {
 					third.received.addClosure(message.received...)
 					third.committed.addClosure(message.received...)
 				}

@@ -8,8 +8,8 @@ import (
 	"slices"
 )
 
-// MaxServersPerRegion bounds the servers of a region, so that a set of them fits one byte.
-const MaxServersPerRegion = 8
+// MaxServersPerRegion bounds the servers of a region, so that an index fits the five bits that a manifest has for its signer.
+const MaxServersPerRegion = 32
 
 // ServerID locates a server in a Deployment.
 type ServerID struct {
@@ -39,6 +39,8 @@ type Region struct {
 	Name string
 	// Servers is indexed by ServerID.Index. Its last element is not vacant.
 	Servers []Server
+	// FallbackRegion names the region whose servers are used while none of Servers answers. It may be empty.
+	FallbackRegion string
 }
 
 // IterateServers yields the index and the value of each server that is not vacant.

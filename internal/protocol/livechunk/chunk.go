@@ -18,6 +18,8 @@ const (
 	maxAudioAge = 500 * time.Millisecond
 	// maxVideoAge adds the 300 ms for which late video still keeps later frames decodable.
 	maxVideoAge = 800 * time.Millisecond
+	// markBits leaves the rest of its byte to the index of a server.
+	markBits = 3
 )
 
 // GetMaxAge returns the time after capture from which a chunk of kind is useless to a player.
@@ -31,11 +33,14 @@ func GetMaxAge(kind media.Kind) time.Duration {
 // Route names the servers that send a chunk to the other regions. The speaker fixes it when it first
 // sends the chunk, so that no failure makes two servers send a first copy.
 type Route struct {
-	// Region is the speaker's region.
+	// Region is the speaker's region, or its fallback region.
 	Region uint8
 	// Forwarder sends the first copy and Backup the audio parity. Both are indexes in Region.
 	Forwarder, Backup uint8
 }
+
+// NoForwarder is a Route.Forwarder that names no server.
+const NoForwarder = 0xff
 
 // Chunk is a chunk on the live path.
 type Chunk struct {
@@ -86,7 +91,7 @@ func (chunk *Chunk) DecodeHeader() error {
 func AppendChunk(buffer []byte, chunk *Chunk, clockOffset time.Duration) []byte {
 	buffer = binary.BigEndian.AppendUint32(media.AppendStreamID(buffer, chunk.Stream), chunk.Counter)
 	buffer = binary.BigEndian.AppendUint64(buffer, uint64(chunk.CaptureTime.Add(clockOffset)))
-	buffer = append(buffer, chunk.Route.Region, chunk.Route.Forwarder<<4|chunk.Route.Backup, byte(chunk.Mark))
+	buffer = append(buffer, chunk.Route.Region, chunk.Route.Forwarder, chunk.Route.Backup<<markBits|byte(chunk.Mark))
 	return append(buffer, chunk.Body...)
 }
 
@@ -98,9 +103,9 @@ func ParseChunk(data []byte) (Chunk, error) {
 		return Chunk{}, fmt.Errorf("parse live chunk: %w", err)
 	}
 	chunk := Chunk{Chunk: media.Chunk{Stream: stream, Counter: reader.ReadUint32()}, CaptureTime: clock.Instant(reader.ReadUint64())}
-	region, servers := reader.ReadUint8(), reader.ReadUint8()
-	chunk.Mark = min(media.Mark(reader.ReadUint8()), media.MarkCount-1)
-	chunk.Route, chunk.Body = Route{Region: region, Forwarder: servers >> 4, Backup: servers & 0xf}, reader.ReadRest()
+	region, forwarder, backupAndMark := reader.ReadUint8(), reader.ReadUint8(), reader.ReadUint8()
+	chunk.Mark = min(media.Mark(backupAndMark%(1<<markBits)), media.MarkCount-1)
+	chunk.Route, chunk.Body = Route{Region: region, Forwarder: forwarder, Backup: backupAndMark >> markBits}, reader.ReadRest()
 	if err := chunk.DecodeHeader(); err != nil { // A truncated message leaves Body empty.
 		return Chunk{}, fmt.Errorf("parse live chunk: %w", err)
 	}

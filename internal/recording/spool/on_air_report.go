@@ -1,11 +1,11 @@
 package spool
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/protocol"
@@ -25,9 +25,9 @@ type airReporter struct {
 	chunks ranges.Set
 	// The state stays recording.AirOpen until delayedFrameDeadline.
 	changeTime, delayedFrameDeadline clock.Instant
-	// isPending is true from changeTime until requiredCopyCount servers have stored the state. durableServers has a bit for each.
+	// isPending is true from changeTime until requiredCopyCount servers have stored the state. durableServers has each.
 	isPending      bool
-	durableServers uint8
+	durableServers deployment.ServerSet
 }
 
 func (air *airReporter) setState(now clock.Instant, state recording.AirState) {
@@ -38,8 +38,8 @@ func (air *airReporter) setState(now clock.Instant, state recording.AirState) {
 
 func (spool *Spool) markReportDurable(server int, reply protocol.Acknowledgment) {
 	if air := &spool.air; air.isPending && reply.IsReportDurable && reply.SendTime > air.changeTime {
-		air.durableServers |= 1 << server
-		air.isPending = bits.OnesCount8(air.durableServers) < min(requiredCopyCount, len(spool.servers))
+		air.durableServers.Add(uint8(server))
+		air.isPending = (air.durableServers & spool.getRegionServers(server)).CountServers() < min(requiredCopyCount, spool.countOwnServers())
 	}
 }
 

@@ -43,6 +43,8 @@ type resendPacer struct {
 	// unsentBytes counts the new chunks of this interval that only resends carry. unsentRate is their smoothed rate.
 	unsentBytes int
 	unsentRate  float64
+	// isFallback is true if the round trips are those to the fallback region.
+	isFallback bool
 }
 
 func (pacer *resendPacer) getBaseline() time.Duration {

@@ -2,11 +2,11 @@ package spool
 
 import (
 	"iter"
-	"math/bits"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/protocol"
 )
@@ -22,27 +22,36 @@ const (
 func (spool *Spool) markMissing(now clock.Instant, server int, reply protocol.Acknowledgment) {
 	for stream, counter := range reply.Missing.IterateCounters() {
 		unsaved := spool.files.entries[chunkID{stream, counter}]
-		if unsaved == nil || reply.SendTime < unsaved.acknowledgmentTimes[server] {
+		if unsaved == nil || reply.SendTime < unsaved.getAcknowledgmentTime(server) {
 			continue
 		}
-		unsaved.acknowledgmentTimes[server] = 0
+		unsaved.setAcknowledgmentTime(server, 0)
 		if reply.SendTime.Sub(unsaved.lastSendTime) >= reorderTolerance {
-			unsaved.missingServers |= 1 << server
+			unsaved.missingServers.Add(uint8(server))
 			spool.resendTime = min(spool.resendTime, now.Add(resendInterval))
 		}
 	}
 }
 
-// getWritableServers returns a bit for each server that should get resends. Servers with a slow disk
+// getWritableServers returns the servers that should get resends. They are of the fallback region if that can store more copies.
+func (spool *Spool) getWritableServers(now clock.Instant) deployment.ServerSet {
+	own, fallback := spool.selectWritableServers(now, ^spool.fallbackServers), spool.selectWritableServers(now, spool.fallbackServers)
+	if own.CountServers() < min(fallback.CountServers(), requiredCopyCount) {
+		return fallback
+	}
+	return own
+}
+
+// selectWritableServers returns those of candidates that take chunks. Servers with a slow disk
 // are included only if too few others are healthy.
-func (spool *Spool) getWritableServers(now clock.Instant) uint8 {
-	var byHealth [recording.HealthCount]uint8
+func (spool *Spool) selectWritableServers(now clock.Instant, candidates deployment.ServerSet) deployment.ServerSet {
+	var byHealth [recording.HealthCount]deployment.ServerSet
 	for server, state := range spool.servers {
-		if spool.isReachable(now, server) {
-			byHealth[state.health] |= 1 << server
+		if spool.isReachable(now, server) && candidates.Contains(uint8(server)) {
+			byHealth[state.health].Add(uint8(server))
 		}
 	}
-	if healthy := byHealth[recording.Healthy]; bits.OnesCount8(healthy) >= requiredCopyCount {
+	if healthy := byHealth[recording.Healthy]; healthy.CountServers() >= requiredCopyCount {
 		return healthy
 	}
 	return byHealth[recording.Healthy] | byHealth[recording.DiskSlow]
@@ -57,13 +66,13 @@ func (spool *Spool) resendChunks(now clock.Instant) {
 	for _, window := range [...]iter.Seq2[int, *entry]{slices.Backward(spool.live), slices.All(spool.backlog)} {
 		for _, unsaved := range window {
 			for !unsaved.isSaved && writable&unsaved.missingServers != 0 &&
-				bits.OnesCount8(writable&^unsaved.missingServers) < requiredCopyCount {
+				(writable&^unsaved.missingServers).CountServers() < requiredCopyCount {
 				if !spool.pacer.consumeTokens(len(unsaved.chunk.Body)) {
 					spool.resendTime = now.Add(resendInterval)
 					return
 				}
-				server := bits.TrailingZeros8(writable & unsaved.missingServers)
-				unsaved.missingServers &^= 1 << server
+				server := int((writable & unsaved.missingServers).GetFirst())
+				unsaved.missingServers.Remove(uint8(server))
 				unsaved.lastSendTime = now
 				spool.status.ResentChunkCount++
 				spool.buffer = protocol.Resend{Chunk: unsaved.chunk}.AppendEncoding(spool.buffer[:0])

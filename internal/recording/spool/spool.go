@@ -1,6 +1,6 @@
 // Package spool is the speaker's half of the recording. It performs no I/O.
 //
-// A chunk is unsaved from AddChunk until two distinct servers have acknowledged it within
+// A chunk is unsaved from AddChunk until two servers of one region have acknowledged it within
 // protocol.AcknowledgmentLifetime. Meanwhile it is written to the speaker's disk, and resent to servers
 // that report it missing. Chunks of the last liveWindow come first; older ones are the backlog, of which
 // only the oldest files are in memory.
@@ -13,7 +13,6 @@
 package spool
 
 import (
-	"math/bits"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -44,7 +43,7 @@ const (
 	maxWindowChunkCount = 2048
 )
 
-// Config connects a Spool to its speaker. Servers are named by their index in the speaker's region.
+// Config connects a Spool to its speaker. Servers are named by an index below ServerCount.
 type Config struct {
 	Meeting     string
 	Speaker     media.SpeakerID
@@ -85,7 +84,7 @@ type Status struct {
 	DamagedFileCount int
 	// IsAirStatePending is true until two servers have stored the current result of Config.GetAirState.
 	IsAirStatePending bool
-	// Servers has the health of each server of the region.
+	// Servers has the health of each server of the region that takes the chunks.
 	Servers []recording.Health
 	// DiskError is the last failure of the speaker's own disk, or empty.
 	DiskError string
@@ -114,9 +113,9 @@ type entry struct {
 	// addTime and captureTime are 0 for a chunk that was read from the disk.
 	addTime, captureTime, lastSendTime clock.Instant
 	// acknowledgmentTimes has, per server, the send time of the latest poll that found the chunk durable.
-	acknowledgmentTimes [deployment.MaxServersPerRegion]clock.Instant
-	// missingServers has a bit for each server that reported the chunk missing since it was last sent there.
-	missingServers     uint8
+	acknowledgmentTimes []clock.Instant
+	// missingServers has each server that reported the chunk missing since it was last sent there.
+	missingServers     deployment.ServerSet
 	isWritten, isSaved bool
 	// isDeferred is true if the only server that takes chunks has this one, so that the backlog goes on with later ones.
 	isDeferred bool
@@ -140,8 +139,9 @@ type Spool struct {
 	status                                    Status
 	buffer                                    []byte
 	// writableServers is getWritableServers at the latest poll. needsRecheck is true if it has changed since chunks were deferred.
-	writableServers uint8
+	writableServers deployment.ServerSet
 	needsRecheck    bool
+	fallbackServers deployment.ServerSet
 }
 
 // New returns a spool, and starts loading the unsaved chunks of earlier starts from env.Disk. Without a
@@ -155,6 +155,22 @@ func New(now clock.Instant, env node.Environment, config Config) *Spool {
 // GrowServers raises Config.ServerCount to serverCount.
 func (spool *Spool) GrowServers(serverCount int) {
 	spool.servers = append(spool.servers, make([]serverState, max(serverCount-len(spool.servers), 0))...)
+}
+
+// SetFallbackServers names the servers that belong to the speaker's fallback region.
+func (spool *Spool) SetFallbackServers(servers deployment.ServerSet) { spool.fallbackServers = servers }
+
+func (spool *Spool) countOwnServers() int {
+	return len(spool.servers) - spool.fallbackServers.CountServers()
+}
+
+// getRegionServers returns a set that has the servers of the region of server and no other. Both copies of a chunk must be in one
+// region, because each region repairs and seals its recording alone.
+func (spool *Spool) getRegionServers(server int) deployment.ServerSet {
+	if spool.fallbackServers.Contains(uint8(server)) {
+		return spool.fallbackServers
+	}
+	return ^spool.fallbackServers
 }
 
 // AddChunk tracks a chunk that the caller sends live. The spool retains chunk.Body.
@@ -195,6 +211,9 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 		return
 	}
 	spool.servers[server] = serverState{health: reply.Health, replyTime: now}
+	if isFallback := spool.fallbackServers.Contains(uint8(server)); isFallback != spool.pacer.isFallback && reply.SendTime > spool.pacer.latestSendTime {
+		spool.pacer = resendPacer{isFallback: isFallback} // The longer route is no queue.
+	}
 	spool.pacer.addReply(now, reply.SendTime)
 	spool.markReportDurable(server, reply)
 	if reply.Health == recording.Deleted {
@@ -218,7 +237,7 @@ func (spool *Spool) discardIfDeleted(now clock.Instant) {
 			return
 		}
 	}
-	if deletedCount >= min(requiredCopyCount, len(spool.servers)) {
+	if deletedCount >= min(requiredCopyCount, spool.countOwnServers()) {
 		spool.files.discardAll()
 	}
 }
@@ -230,12 +249,12 @@ func (spool *Spool) markDurable(now clock.Instant, server int, reply protocol.Ac
 		if unsaved == nil {
 			continue
 		}
-		unsaved.acknowledgmentTimes[server] = max(unsaved.acknowledgmentTimes[server], reply.SendTime)
-		unsaved.missingServers &^= 1 << server
-		unsaved.isDeferred = unsaved.isDeferred || spool.writableServers == 1<<server
+		unsaved.setAcknowledgmentTime(server, max(unsaved.getAcknowledgmentTime(server), reply.SendTime))
+		unsaved.missingServers.Remove(uint8(server))
+		unsaved.isDeferred = unsaved.isDeferred || spool.writableServers == deployment.NewServerSet(uint8(server))
 		copyCount := 0
 		for index := range spool.servers {
-			if unsaved.isAcknowledged(now, index) {
+			if unsaved.isAcknowledged(now, index) && spool.getRegionServers(server).Contains(uint8(index)) {
 				copyCount++
 			}
 		}
@@ -257,8 +276,20 @@ func (spool *Spool) markDurable(now clock.Instant, server int, reply protocol.Ac
 	}
 }
 
+func (unsaved *entry) getAcknowledgmentTime(server int) clock.Instant {
+	if server >= len(unsaved.acknowledgmentTimes) {
+		return 0
+	}
+	return unsaved.acknowledgmentTimes[server]
+}
+
+func (unsaved *entry) setAcknowledgmentTime(server int, sendTime clock.Instant) {
+	unsaved.acknowledgmentTimes = append(unsaved.acknowledgmentTimes, make([]clock.Instant, max(server+1-len(unsaved.acknowledgmentTimes), 0))...)
+	unsaved.acknowledgmentTimes[server] = sendTime
+}
+
 func (unsaved *entry) isAcknowledged(now clock.Instant, server int) bool {
-	sendTime := unsaved.acknowledgmentTimes[server]
+	sendTime := unsaved.getAcknowledgmentTime(server)
 	return sendTime != 0 && now.Sub(sendTime) <= protocol.AcknowledgmentLifetime
 }
 
@@ -283,9 +314,9 @@ func (spool *Spool) HandleTimeout(now clock.Instant) {
 // unreachable or is another, it may lack them, and they follow the rest of the backlog.
 func (spool *Spool) recheckDeferredChunks(now clock.Instant) {
 	writable := spool.getWritableServers(now)
-	spool.needsRecheck = spool.needsRecheck || writable != spool.writableServers && bits.OnesCount8(spool.writableServers) == 1
+	spool.needsRecheck = spool.needsRecheck || writable != spool.writableServers && spool.writableServers.CountServers() == 1
 	spool.writableServers = writable
-	if spool.needsRecheck && (bits.OnesCount8(writable) >= requiredCopyCount || writable != 0 && !spool.files.hasBacklog(now)) {
+	if spool.needsRecheck && (writable.CountServers() >= requiredCopyCount || writable != 0 && !spool.files.hasBacklog(now)) {
 		spool.needsRecheck = false
 		spool.files.resumeDeferredChunks()
 	}
@@ -332,10 +363,13 @@ func (spool *Spool) GetStatus(now clock.Instant) Status {
 	if !isOfEarlierStart && status.DiscardedChunkCount == 0 && status.DamagedFileCount == 0 {
 		status.SavedUpTo = oldestTime
 	}
-	status.Servers = make([]recording.Health, len(spool.servers))
+	isOnFallback := spool.getWritableServers(now)&spool.fallbackServers != 0
 	for server, state := range spool.servers {
-		if spool.isReachable(now, server) {
-			status.Servers[server] = state.health
+		if !spool.isReachable(now, server) {
+			state = serverState{}
+		}
+		if spool.fallbackServers.Contains(uint8(server)) == isOnFallback {
+			status.Servers = append(status.Servers, state.health)
 		}
 	}
 	return status

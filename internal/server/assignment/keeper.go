@@ -30,6 +30,9 @@ type Config struct {
 	CoreCount int
 	// BroadcastAnnouncement passes message to HandleAnnouncement of the region's other servers. It must not retain it.
 	BroadcastAnnouncement func(message []byte)
+	// SendToPartner passes the coordinator's message to the keepers that assign the same attendees in
+	// another region. It may be nil, and must not retain message.
+	SendToPartner func(message []byte)
 	// PublishTable is called with each new table.
 	PublishTable func(table *Table)
 	Logger       *slog.Logger
@@ -107,6 +110,18 @@ func (keeper *Keeper) HandleTick(now clock.Instant, isAvailable bool) {
 	}
 	keeper.buffer = own.appendTo(keeper.buffer[:0])
 	keeper.config.BroadcastAnnouncement(keeper.buffer)
+	if keeper.config.SendToPartner != nil && keeper.findCoordinator() == keeper.config.ServerIndex {
+		keeper.config.SendToPartner(keeper.buffer)
+	}
+}
+
+// HandleFallbackAnnouncement takes a message of the GuestKeeper at index of fallback.
+func (keeper *Keeper) HandleFallbackAnnouncement(now clock.Instant, fallback *deployment.Region, index int, message []byte) error {
+	state, err := parseAnnouncement(message, fallback, index)
+	if err == nil && state.table != nil {
+		keeper.planner.setPartnerTable(now, state.table)
+	}
+	return err
 }
 
 // isAlone reports whether the server has siblings and hears none. Its table may then be wrong about all of them.

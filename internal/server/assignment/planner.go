@@ -20,6 +20,9 @@ const (
 // planner is the coordinator's part of a Keeper.
 type planner struct {
 	settings settings.Cells
+	// partnerGroupCount is the number of groups that the same attendees have in another region. It applies until partnerExpiry.
+	partnerGroupCount int
+	partnerExpiry     clock.Instant
 	// changeTime is when the table last changed, and smallSince since when the audience has allowed a merge, or 0.
 	changeTime, smallSince clock.Instant
 }
@@ -44,6 +47,11 @@ func (planner *planner) planTable(now clock.Instant, previous *Table, servers []
 	return plan.Table
 }
 
+// setPartnerTable provides for the groups of table, so that each arrives whole and keeps its links.
+func (planner *planner) setPartnerTable(now clock.Instant, table *Table) {
+	planner.partnerGroupCount, planner.partnerExpiry = len(table.Groups), now.Add(partnerTimeout)
+}
+
 // selectGroupCount returns a member of the series 1, the number of servers, and its doublings.
 func (planner *planner) selectGroupCount(now clock.Instant, currentCount, attendeeCount int, servers []announcement) int {
 	shardCount := 0
@@ -58,6 +66,9 @@ func (planner *planner) selectGroupCount(now clock.Instant, currentCount, attend
 		}
 		for attendeeCount > threshold && nextCount <= min(shardCount, maxGroupCount) {
 			count, nextCount, threshold = nextCount, 2*nextCount, nextCount*maxGroupSize
+		}
+		if now < planner.partnerExpiry {
+			return max(count, planner.partnerGroupCount)
 		}
 		return count
 	}

@@ -83,7 +83,7 @@ func (relay *Relay) admitRepair(now clock.Instant, region uint8, kind media.Kind
 // countCutOffSiblings counts the unreachable siblings that region still uses. Each spends from a replica of its own.
 func (links *Links) countCutOffSiblings(now clock.Instant, region uint8) (count int) {
 	for _, sibling := range links.GetSiblings() {
-		isUsedBy := func(peer *Peer) bool { return peer.IsReachable(now) && peer.receivers&(1<<sibling.ID.Index) != 0 }
+		isUsedBy := func(peer *Peer) bool { return peer.IsReachable(now) && peer.receivers.Contains(sibling.ID.Index) }
 		// The other region's reports lag by up to redialDelay behind a sibling's failure.
 		if now.Sub(sibling.reachableUntil) > redialDelay && slices.ContainsFunc(links.regions[region], isUsedBy) {
 			count++

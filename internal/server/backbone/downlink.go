@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 )
 
 const (
@@ -74,13 +75,13 @@ func (links *Links) NotePromptMedia() { links.downlink.queueDuration = 0 }
 func IsPrompt(age time.Duration) bool { return age >= 0 && age <= maxDownlinkQueue }
 
 // getQueuedSiblings returns a bit for each sibling whose heartbeats queue while another server's do not.
-func (links *Links) getQueuedSiblings(now clock.Instant) (queuedSiblings uint8) {
+func (links *Links) getQueuedSiblings(now clock.Instant) (queuedSiblings deployment.ServerSet) {
 	if now.Sub(links.downlink.promptTime) >= siblingTimeout {
 		return 0
 	}
 	for _, sibling := range links.GetSiblings() {
 		if queue := sibling.path.inbound; queue.delayedTime > queue.promptTime && now.Sub(queue.delayedTime) < queueSampleLifetime {
-			queuedSiblings |= 1 << sibling.ID.Index
+			queuedSiblings.Add(sibling.ID.Index)
 		}
 	}
 	return queuedSiblings
@@ -89,7 +90,7 @@ func (links *Links) getQueuedSiblings(now clock.Instant) (queuedSiblings uint8) 
 // hasUplinkQueue reports whether another sibling sees a queue in the uplink of peer.
 func (links *Links) hasUplinkQueue(now clock.Instant, peer *Peer) bool {
 	return peer.IsSibling && slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool {
-		return sibling.queuedSiblings&(1<<peer.ID.Index) != 0 && now.Sub(sibling.heartbeatTime) < queueSampleLifetime
+		return sibling.queuedSiblings.Contains(peer.ID.Index) && now.Sub(sibling.heartbeatTime) < queueSampleLifetime
 	})
 }
 

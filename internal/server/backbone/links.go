@@ -62,7 +62,7 @@ type Links struct {
 	regions    [][]*Peer
 	peersByKey map[[32]byte]*Peer
 	// availableServers is the value that the last heartbeats reported.
-	availableServers                uint8
+	availableServers                deployment.ServerSet
 	reachableRegions, narrowRegions regionSet
 	// controllers has the congestion controller of each region.
 	controllers []congestionController
@@ -117,6 +117,9 @@ func (links *Links) GetIncarnation() uint64 { return links.incarnation }
 
 // GetSiblings returns the other servers of this region. The caller must not modify the slice.
 func (links *Links) GetSiblings() []*Peer { return links.regions[links.config.ID.Region] }
+
+// GetRegionPeers returns the servers of region, except this one. The caller must not modify the slice.
+func (links *Links) GetRegionPeers(region uint8) []*Peer { return links.regions[region] }
 
 // IsServerKey reports whether remoteKey belongs to another server.
 func (links *Links) IsServerKey(remoteKey [32]byte) bool { return links.peersByKey[remoteKey] != nil }
@@ -269,13 +272,13 @@ func (links *Links) Drain() { links.isDraining = true }
 func (links *Links) HandleTick(now clock.Instant) {
 	links.updateDownlink(now)
 	links.updateUplinkLoss(now)
-	var available uint8
+	var available deployment.ServerSet
 	if links.isAvailable(now) {
-		available = 1 << links.config.ID.Index
+		available.Add(links.config.ID.Index)
 	}
 	for _, sibling := range links.GetSiblings() {
 		if sibling.isAvailable(now) {
-			available |= 1 << sibling.ID.Index
+			available.Add(sibling.ID.Index)
 		}
 	}
 	hasChanged := available != links.availableServers

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -34,13 +35,13 @@ type heartbeat struct {
 	// echoTime is the sendTime of the receiver's last heartbeat, or 0. It arrived echoDelay ago.
 	echoTime  clock.Instant
 	echoDelay time.Duration
-	// availableServers has a bit for each server of the sender's region that it reaches, itself
+	// availableServers has each server of the sender's region that it reaches, itself
 	// included, and that is neither draining nor congested.
-	availableServers uint8
-	// receivers has a bit for each server of the receiver's region to which the sender gives first copies.
-	receivers uint8
-	// queuedSiblings replaces receivers between siblings. It has a bit for each server in whose uplink the sender sees a queue.
-	queuedSiblings uint8
+	availableServers deployment.ServerSet
+	// receivers has each server of the receiver's region to which the sender gives first copies.
+	receivers deployment.ServerSet
+	// queuedSiblings replaces receivers between siblings. It has each server in whose uplink the sender sees a queue.
+	queuedSiblings deployment.ServerSet
 	// echoCount is the number of messages that had arrived from the receiver with the echoed heartbeat, modulo 2^16.
 	echoCount uint16
 	// reachableRegions and narrowRegions are empty except between siblings. The sender sheds shown video to narrowRegions.
@@ -58,7 +59,8 @@ type heartbeat struct {
 func appendHeartbeat(buffer []byte, message heartbeat) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, heartbeatType), uint64(message.sendTime))
 	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint64(buffer, uint64(message.echoTime)), uint64(message.echoDelay))
-	buffer = binary.BigEndian.AppendUint16(append(buffer, message.availableServers, message.receivers|message.queuedSiblings), message.echoCount)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(message.availableServers)), uint64(message.receivers|message.queuedSiblings))
+	buffer = binary.BigEndian.AppendUint16(buffer, message.echoCount)
 	buffer = binenc.AppendPrefixedBytes(binenc.AppendPrefixedBytes(buffer, message.reachableRegions), message.narrowRegions)
 	if len(message.reachableRegions) > 0 {
 		buffer = binenc.AppendPrefixedBytes(buffer, message.lossPercents)
@@ -71,7 +73,7 @@ func parseHeartbeat(body []byte) (heartbeat, error) {
 	reader := binenc.NewReader(body)
 	message := heartbeat{
 		sendTime: clock.Instant(reader.ReadUint64()), echoTime: clock.Instant(reader.ReadUint64()), echoDelay: time.Duration(reader.ReadUvarint()),
-		availableServers: reader.ReadUint8(), receivers: reader.ReadUint8(), echoCount: reader.ReadUint16(),
+		availableServers: deployment.ServerSet(reader.ReadUvarint()), receivers: deployment.ServerSet(reader.ReadUvarint()), echoCount: reader.ReadUint16(),
 		reachableRegions: reader.ReadPrefixedBytes(), narrowRegions: reader.ReadPrefixedBytes(),
 	}
 	if len(message.reachableRegions) > 0 {

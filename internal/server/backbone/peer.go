@@ -33,11 +33,11 @@ type Peer struct {
 	echoedTime clock.Instant
 	// reachableUntil is when the last proof that both directions work expires.
 	reachableUntil   clock.Instant
-	availableServers uint8
-	// receivers has the bit of each server of this region to which the peer sends first copies.
-	receivers uint8
+	availableServers deployment.ServerSet
+	// receivers has each server of this region to which the peer sends first copies.
+	receivers deployment.ServerSet
 	// queuedSiblings, lossPercents, reachableRegions and narrowRegions are what a sibling last reported.
-	queuedSiblings                  uint8
+	queuedSiblings                  deployment.ServerSet
 	lossPercents                    []uint8
 	reachableRegions, narrowRegions regionSet
 	path                            pathMonitor
@@ -60,7 +60,7 @@ func (peer *Peer) GetEchoedTime() clock.Instant { return peer.echoedTime }
 
 // isAvailable reports whether the peer is reachable, and neither draining nor congested.
 func (peer *Peer) isAvailable(now clock.Instant) bool {
-	return peer.IsReachable(now) && peer.availableServers&(1<<peer.ID.Index) != 0
+	return peer.IsReachable(now) && peer.availableServers.Contains(peer.ID.Index)
 }
 
 // addHeartbeat returns false for a heartbeat that a later one has overtaken.

@@ -193,6 +193,7 @@ func (relay *Relay) addChunk(now clock.Instant, chunk *livechunk.Chunk, mustShar
 		}
 		return
 	}
+	source.NoteRegion(chunk.CaptureTime, chunk.Route.Region)
 	source.referenceTimestamp, source.referenceCaptureTime = stored.Header.GetLiveTimestamp(), stored.CaptureTime
 	relay.sink.HandleChunk(now, source, stored)
 	relay.restoreChunks(now, source)

@@ -56,7 +56,7 @@ func (relay *Relay) handleRequest(now clock.Instant, peer *Peer, body []byte) er
 		return nil
 	}
 	// The video that a lossy server lacks would take the budget of its healthy siblings, which can supply it.
-	isAvoided := peer.path.isLossy(now) && relay.links.getReceivers(now, peer.ID.Region)&(1<<peer.ID.Index) == 0
+	isAvoided := peer.path.isLossy(now) && !relay.links.getReceivers(now, peer.ID.Region).Contains(peer.ID.Index)
 	arrivalTime := now.Add(peer.Clock.GetMinRoundTrip() / 2)
 	for chunk := range cache.GetChunks(gaps.FirstCounter, gaps.FirstCounter+uint32(gaps.Count)) {
 		switch {

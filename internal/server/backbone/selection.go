@@ -57,13 +57,13 @@ func (links *Links) selectStandby(now clock.Instant, region uint8) *Peer {
 }
 
 // getReceivers returns the bit of each reachable server of another region that SelectPeer can return.
-func (links *Links) getReceivers(now clock.Instant, region uint8) (receivers uint8) {
+func (links *Links) getReceivers(now clock.Instant, region uint8) (receivers deployment.ServerSet) {
 	if region == links.config.ID.Region {
 		return 0
 	}
 	for _, peer := range links.findCandidates(now, region) {
 		if peer.IsReachable(now) {
-			receivers |= 1 << peer.ID.Index
+			receivers.Add(peer.ID.Index)
 		}
 	}
 	return receivers
@@ -71,7 +71,7 @@ func (links *Links) getReceivers(now clock.Instant, region uint8) (receivers uin
 
 // IsBypassed reports whether this server reaches no sibling, while the other regions send their chunks only to its siblings.
 func (links *Links) IsBypassed(now clock.Instant) bool {
-	var receivers uint8
+	var receivers deployment.ServerSet
 	for _, peer := range links.peers {
 		switch {
 		case !peer.IsReachable(now):
@@ -81,7 +81,7 @@ func (links *Links) IsBypassed(now clock.Instant) bool {
 			receivers |= peer.receivers
 		}
 	}
-	return receivers != 0 && receivers&(1<<links.config.ID.Index) == 0
+	return receivers != 0 && !receivers.Contains(links.config.ID.Index)
 }
 
 // findCandidates returns the best servers of region, in a slice that the next call reuses.
@@ -112,7 +112,7 @@ func getScore(now clock.Instant, peer *Peer, reporters []*Peer) int {
 	}
 	for _, reporter := range reporters {
 		switch {
-		case !reporter.IsReachable(now) || reporter.availableServers&(1<<peer.ID.Index) == 0:
+		case !reporter.IsReachable(now) || !reporter.availableServers.Contains(peer.ID.Index):
 		case reporter.path.isLossy(now) || isPresumedFailed(now, reporter, reporters):
 			score++
 		default:
@@ -127,7 +127,7 @@ func getScore(now clock.Instant, peer *Peer, reporters []*Peer) int {
 func isPresumedFailed(now clock.Instant, peer *Peer, reporters []*Peer) bool {
 	isOverdue := now.Sub(peer.heartbeatTime) > peer.heartbeatInterval+2*TickInterval
 	return slices.ContainsFunc(reporters, func(reporter *Peer) bool {
-		return reporter.path.isLossy(now) && reporter.IsReachable(now) && reporter.availableServers&(1<<peer.ID.Index) == 0 &&
+		return reporter.path.isLossy(now) && reporter.IsReachable(now) && !reporter.availableServers.Contains(peer.ID.Index) &&
 			(isOverdue || reporter.path.lossShare < maxExcessLoss)
 	})
 }

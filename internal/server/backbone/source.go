@@ -12,8 +12,9 @@ import (
 type Source struct {
 	Speaker media.SpeakerID
 	Epoch   media.Epoch
-	// Region is the index of the speaker's region.
-	Region uint8
+	// Region is the index of the region that forwarded the speaker at regionTime: the speaker's, or its fallback region.
+	Region     uint8
+	regionTime clock.Instant
 	// CreationTime is when this server learned of Epoch.
 	CreationTime clock.Instant
 	Caches       [media.KindCount]*livechunk.Cache
@@ -50,4 +51,11 @@ func newSource(now clock.Instant, speaker media.SpeakerID, epoch media.Epoch, re
 
 func (source *Source) estimateCaptureTime(timestamp uint32) clock.Instant {
 	return source.referenceCaptureTime.Add(time.Duration(int32(timestamp-source.referenceTimestamp)) * media.TimestampUnit)
+}
+
+// NoteRegion records that region forwarded the speaker at instant, unless a later instant is known.
+func (source *Source) NoteRegion(instant clock.Instant, region uint8) {
+	if instant > source.regionTime {
+		source.Region, source.regionTime = region, instant
+	}
 }

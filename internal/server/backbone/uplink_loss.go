@@ -86,7 +86,7 @@ func (links *Links) updateUplinkLoss(now clock.Instant) {
 			if sibling.isAvailable(now) && region < len(sibling.lossPercents) && sibling.lossPercents[region] != unusableLink {
 				percentSum, siblingCount = percentSum+int(sibling.lossPercents[region]), siblingCount+1
 				// The loss that a sibling reports from behind a queue is out of date.
-				if int(ownPercent) > 2*int(sibling.lossPercents[region])+maxExcessLossPercent && queuedSiblings&(1<<sibling.ID.Index) == 0 {
+				if int(ownPercent) > 2*int(sibling.lossPercents[region])+maxExcessLossPercent && !queuedSiblings.Contains(sibling.ID.Index) {
 					betterSiblingCount++
 				}
 			}

@@ -31,10 +31,11 @@ const (
 // Config identifies a cell.
 type Config struct {
 	Deployment *deployment.Deployment
-	Server     deployment.ServerID
-	Shard      int
-	Secrets    deployment.ServerSecrets
-	Settings   settings.Settings
+	// Server has the attendees' region, and the server's index in Deployment.GetAttendeeRegion.
+	Server   deployment.ServerID
+	Shard    int
+	Secrets  deployment.ServerSecrets
+	Settings settings.Settings
 	// Subnets may be nil.
 	Subnets *subnet.Map
 	// CertificateBytes is the length of the certificate chain in the TLS handshake of the TCP fallback.
@@ -76,6 +77,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 		env: env, config: config, now: now, subnets: subnetResolver{config.Subnets}, clients: newClientSet(),
 		sender: peerlink.NewSender(), budget: egress.NewBudget(config.Pool, config.Shard),
 	}
+	shared.servers = config.Deployment.GetAttendeeRegion(int(config.Server.Region)).Servers
 	cell := &Cell{cellState: shared, nextTick: now.Add(tickInterval)}
 	cell.gate = &egressGate{cellState: shared, Network: env.Network}
 	cell.streams = &streamMeter{cellState: shared, gate: cell.gate}

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -27,7 +28,7 @@ func (cell *Cell) handleReturnedManifest(attendee *client, body []byte) error {
 	if err != nil {
 		return err
 	}
-	servers := cell.config.Deployment.Regions[cell.config.Server.Region].Servers
+	servers := cell.servers
 	if int(parsed.Signer) >= len(servers) {
 		return fmt.Errorf("returned manifest has signer %d, expected below %d", parsed.Signer, len(servers))
 	}
@@ -41,7 +42,7 @@ func (cell *Cell) handleReturnedManifest(attendee *client, body []byte) error {
 		return nil
 	}
 	signed, signature := manifest.SplitSignature(message.Encoded)
-	if !cell.env.Suite.VerifySignature(servers[parsed.Signer].SigningKey, signed, signature) {
+	if _, isValid := deployment.FindSigner(cell.env.Suite.VerifySignature, servers, parsed.Signer, signed, signature); !isValid {
 		return errForgedManifest
 	}
 	for index := range parsed.Runs {

@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -21,7 +22,9 @@ import (
 type cellState struct {
 	env    node.Environment
 	config Config
-	now    clock.Instant
+	// servers are those that the attendees of this cell use.
+	servers []deployment.Server
+	now     clock.Instant
 	// resumeTime is socketDrainTime after the end of the last freeze. A client that has sent nothing since may have
 	// moved to its backup, and is not fed.
 	resumeTime clock.Instant
@@ -88,7 +91,7 @@ func (shared *cellState) noteSiteLoss(attendee *client) {
 // getRefillTime returns the time in which share of the cell's income pays for byteCount. Probes reach cells without
 // attendees too, so each cell counts at least an equal part of its server's.
 func (shared *cellState) getRefillTime(byteCount int, share float64) time.Duration {
-	cellCount := len(shared.config.Deployment.GetServer(shared.config.Server).CellAddresses)
+	cellCount := len(shared.servers[shared.config.Server.Index].CellAddresses)
 	rate := max(shared.budget.GetRate(), shared.budget.GetServerRate()/float64(cellCount))
 	return time.Duration(min(float64(byteCount)/(share*rate), sessionlessBurst.Seconds()) * float64(time.Second))
 }

@@ -147,7 +147,7 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		}
 		kept, buffer = kept.addIncome(other.sent.getIncomeSince(previous), -1), other.newest.appendTo(buffer)
 		for _, total := range [...]uint64{other.sent.advancedFloor, other.sent.floor, other.sent.credit, other.sent.loan} {
-			buffer = binary.AppendUvarint(buffer, total)
+			buffer = binary.BigEndian.AppendUint32(buffer, uint32(total))
 		}
 	}
 	pool.addIncome(kept)
@@ -222,7 +222,8 @@ func (pool *Pool) HandleTransfer(now clock.Instant, serverIndex int, message []b
 	return nil
 }
 
-func getIncrease(previous, current uint64) float64 { return float64(max(current, previous) - previous) }
+// getIncrease compares totals modulo 2^32. A message has no more of them, so that the entries of the largest region fit one packet.
+func getIncrease(previous, current uint64) float64 { return float64(max(int32(current-previous), 0)) }
 
 func parseTransfer(message []byte, receiverIndex, serverCount int) (transfer, error) {
 	reader := binenc.NewReader(message)
@@ -230,8 +231,9 @@ func parseTransfer(message []byte, receiverIndex, serverCount int) (transfer, er
 	readRate := func() float64 { return float64(reader.ReadUvarint()) }
 	parsed.usage = CellUsage{AttendeeCount: readAttendeeCount(&reader), Weight: readRate(), ViewerWeight: readRate(), AudioRate: readRate(), SeedRate: readRate()}
 	parsed.debtBytes, parsed.isStarting, parsed.needsLoan = readRate(), reader.ReadBool(), reader.ReadBool()
+	readTotal := func() uint64 { return uint64(reader.ReadUint32()) }
 	for index := range serverCount {
-		echo, sent := readStamp(&reader), totals{reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint(), reader.ReadUvarint()}
+		echo, sent := readStamp(&reader), totals{readTotal(), readTotal(), readTotal(), readTotal()}
 		if index == receiverIndex {
 			parsed.echo, parsed.totals = echo, sent
 		}

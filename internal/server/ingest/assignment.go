@@ -8,15 +8,19 @@ import (
 func (machine *Machine) newAssignmentKeeper(now clock.Instant) *assignment.Keeper {
 	config := &machine.config
 	return assignment.NewKeeper(now, assignment.Config{
-		Region: &config.Deployment.Regions[config.ID.Region], ServerIndex: int(config.ID.Index), CoreCount: config.CoreCount,
-		Settings: config.Settings.Cells, PublishTable: config.Cells.PublishAssignments, Logger: machine.env.Logger,
+		Region: config.Deployment.GetAttendeeRegion(int(config.ID.Region)), ServerIndex: int(config.ID.Index), CoreCount: config.CoreCount,
+		Settings: config.Settings.Cells, PublishTable: config.Cells.PublishAssignments, Logger: machine.env.Logger, SendToPartner: machine.sendToFallbackRegion,
 		BroadcastAnnouncement: func(message []byte) {
 			machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buildMessage(assignmentType, message))
 		},
 	})
 }
 
-// HandleCellCensus takes the census of this server's cell at shard.
-func (machine *Machine) HandleCellCensus(shard int, census assignment.Census) {
-	machine.assignments.SetCensus(shard, census)
+// HandleCellCensus takes the census of this server's cell at shard among those for the attendees of region.
+func (machine *Machine) HandleCellCensus(region uint8, shard int, census assignment.Census) {
+	if guest := machine.findGuestRegion(region); guest != nil {
+		guest.assignments.SetCensus(shard, census)
+	} else {
+		machine.assignments.SetCensus(shard, census)
+	}
 }

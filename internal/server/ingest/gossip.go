@@ -24,6 +24,8 @@ const (
 // peerGossip is what a peer's heartbeats have told.
 type peerGossip struct {
 	layoutStartMs int64
+	// sharesClock is true if the peer keeps the same region clock.
+	sharesClock bool
 }
 
 type gossipState struct {
@@ -61,10 +63,13 @@ func (machine *Machine) isJoining(now clock.Instant, leader *backbone.Peer) bool
 func (machine *Machine) appendGossip(now clock.Instant, peer *backbone.Peer, buffer []byte) []byte {
 	buffer = layout.AppendClaim(machine.replica.AppendReport(now, peer.ID, buffer), machine.layout.GetClaim())
 	buffer = machine.meetingBudget.AppendReport(now, buffer)
+	if machine.gossip.peers[peer].sharesClock {
+		buffer = regionclock.AppendAnnouncement(buffer, machine.keeper.GetAnnouncement())
+	}
 	if !peer.IsSibling {
 		return buffer
 	}
-	buffer = binary.AppendVarint(regionclock.AppendAnnouncement(buffer, machine.keeper.GetAnnouncement()), machine.gossip.layoutStartMs)
+	buffer = binary.AppendVarint(buffer, machine.gossip.layoutStartMs)
 	return machine.relay.AppendBudgetReport(now, machine.layout.AppendState(buffer))
 }
 
@@ -81,20 +86,28 @@ func (machine *Machine) handleGossip(now clock.Instant, peer *backbone.Peer, pay
 		machine.requestAwaitedKeyFrames(now)
 	}
 	machine.replica.HandleReport(now, peer.ID, report)
+	if reader.GetRemainingBytes() > 0 {
+		machine.readClockAnnouncement(now, peer, &reader)
+	}
 	if !peer.IsSibling {
 		return nil
 	}
-	announcement, layoutStartMs, state := regionclock.ReadAnnouncement(&reader), reader.ReadVarint(), layout.ReadState(&reader)
+	layoutStartMs, state := reader.ReadVarint(), layout.ReadState(&reader)
 	if err := machine.relay.ReadBudgetReport(now, peer, &reader); err != nil {
 		return fmt.Errorf("parse gossip: %w", err)
-	}
-	if offset, isKnown := peer.Clock.GetOffset(now); isKnown {
-		machine.keeper.HandleAnnouncement(now, regionclock.Sibling{
-			Index: peer.ID.Index, Offset: offset, ErrorBound: peer.Clock.GetErrorBound(now), IsAsymmetric: machine.links.IsPathAsymmetric(now, peer),
-		}, announcement)
 	}
 	if machine.gossip.peers[peer].layoutStartMs = layoutStartMs; machine.findLayoutLeader(now) == peer {
 		machine.layout.AdoptState(now, state, machine.isJoining(now, peer))
 	}
 	return nil
+}
+
+func (machine *Machine) readClockAnnouncement(now clock.Instant, peer *backbone.Peer, reader *binenc.Reader) {
+	announcement := regionclock.ReadAnnouncement(reader)
+	if offset, isKnown := peer.Clock.GetOffset(now); isKnown && reader.GetError() == nil && machine.gossip.peers[peer].sharesClock {
+		machine.keeper.HandleAnnouncement(now, regionclock.Sibling{
+			RegionDistance: int(machine.config.ID.Region) - int(peer.ID.Region), Index: peer.ID.Index,
+			Offset: offset, ErrorBound: peer.Clock.GetErrorBound(now), IsAsymmetric: machine.links.IsPathAsymmetric(now, peer),
+		}, announcement)
+	}
 }

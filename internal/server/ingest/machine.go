@@ -63,7 +63,8 @@ type Config struct {
 	// PublishSources passes each change to the cells. It may be nil.
 	PublishSources func(sources owed.Sources)
 	// Pool is the egress account that the cells draw from.
-	Pool *egress.Pool
+	Pool   *egress.Pool
+	Guests []GuestConfig
 }
 
 // Machine is a node.Machine. Goroutines call its methods through the Mailbox of its environment.
@@ -79,6 +80,7 @@ type Machine struct {
 	keeper      *regionclock.Keeper
 	recording   *store.Store
 	assignments *assignment.Keeper
+	guests      []guestRegion
 	// meetingBudget holds the egress cap of the whole meeting.
 	meetingBudget *egress.MeetingBudget
 	activity      *activityFile
@@ -130,9 +132,12 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 	machine.meetingBudget = egress.NewMeetingBudget(now, config.Settings.Egress.Cap, config.Deployment, config.ID)
 	machine.activity = openActivityFile(env, config.Pool)
 	machine.assignments = machine.newAssignmentKeeper(now)
+	for _, guest := range config.Guests {
+		machine.guests = append(machine.guests, machine.newGuestRegion(now, guest))
+	}
 	machine.gossip.peers = map[*backbone.Peer]*peerGossip{}
 	for _, peer := range machine.links.GetPeers() {
-		machine.gossip.peers[peer] = &peerGossip{}
+		machine.gossip.peers[peer] = &peerGossip{sharesClock: config.Deployment.SharesClock(int(config.ID.Region), int(peer.ID.Region))}
 	}
 	machine.resetLayoutStart(now)
 	machine.applyControl(now)
@@ -213,7 +218,11 @@ func (machine *Machine) handleTick(now clock.Instant) {
 	machine.updateSources(now)
 	machine.updateAvailability(now)
 	machine.reportSlowStart(now)
-	machine.assignments.HandleTick(now, machine.availability.value != Unavailable && !machine.isDraining)
+	isAvailable := machine.availability.value != Unavailable && !machine.isDraining
+	machine.assignments.HandleTick(now, isAvailable)
+	for _, guest := range machine.guests {
+		guest.assignments.HandleTick(now, isAvailable)
+	}
 	machine.updateEgress(now)
 }
 

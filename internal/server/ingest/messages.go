@@ -27,6 +27,8 @@ const (
 	endedEpochType
 	// assignmentType is a message of assignment.Keeper, between siblings.
 	assignmentType
+	// guestType is a region's index, and an assignmentType or transferType message about its attendees in its fallback region.
+	guestType
 )
 
 func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Peer, message []byte) error {
@@ -46,6 +48,8 @@ func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Pe
 		return machine.assignments.HandleAnnouncement(now, int(peer.ID.Index), reader.ReadRest())
 	case messageType == transferType && peer.IsSibling:
 		return machine.config.Pool.HandleTransfer(now, int(peer.ID.Index), reader.ReadRest())
+	case messageType == guestType:
+		return machine.handleGuestMessage(now, peer, &reader)
 	case messageType == presenceType:
 		return machine.handlePresence(now, peer, message)
 	case messageType == keyFrameRequestType:
@@ -120,6 +124,7 @@ func (machine *Machine) handlePresence(now clock.Instant, peer *backbone.Peer, m
 	}
 	if source := machine.relay.NoteEpoch(now, stream.Speaker, stream.Epoch, region); source != nil {
 		source.Warnings, source.WarningTime = warnings, now
+		source.NoteRegion(now, region)
 		machine.notePresence(now, source, kinds)
 	}
 	return nil

@@ -202,6 +202,7 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 		}
 		return nil
 	}
+	source.NoteRegion(now, machine.config.ID.Region)
 	isIdle := ping.Kinds == 0 || ping.Kinds == speakerwire.NoSource
 	for kind, cache := range source.Caches {
 		isIdle = isIdle || (ping.Kinds.HasKind(media.Kind(kind)) && now.Sub(cache.GetArrivalTime()) > presenceInterval)

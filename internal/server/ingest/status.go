@@ -85,6 +85,8 @@ type Status struct {
 	Peers     []PeerStatus
 	Counters  Counters
 	Recording store.Status
+	// LostGuestRegions names the regions whose attendees this server takes because they have no available server.
+	LostGuestRegions []string
 }
 
 // GetStatus returns a copy of the current state.
@@ -94,6 +96,7 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 		IsDraining: machine.isDraining, Clock: machine.region, Counters: machine.counters,
 		ActiveSpeaker: machine.layout.GetActiveSpeaker(), ThumbnailSpeakers: machine.layout.GetThumbnailSpeakers(), Recording: machine.recording.GetStatus(now),
 	}
+	status.LostGuestRegions = machine.listServedGuestRegions()
 	status.IsReady = status.UnreadyReason == ""
 	if machine.isReady() {
 		status.Control, status.ControlHeads = machine.snapshot, machine.replica.GetHeads()

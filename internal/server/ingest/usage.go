@@ -22,6 +22,10 @@ func (machine *Machine) updateEgress(now clock.Instant) {
 	machine.nextLimitTime = now.Add(egress.SlotDuration - time.Duration(now)%egress.SlotDuration + time.Millisecond)
 	machine.buffer = machine.config.Pool.DistributeIncome(now, append(machine.buffer[:0], transferType))
 	machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
+	for _, guest := range machine.guests {
+		machine.buffer = guest.Pool.DistributeIncome(now, append(machine.buffer[:0], guestType, guest.Region, transferType))
+		machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
+	}
 	machine.activity.renewFile(now)
 	if machine.builder != nil {
 		machine.builder.SetBatching(machine.config.Pool.IsAudioCostly(now))

@@ -72,20 +72,26 @@ func ReadAnnouncement(reader *binenc.Reader) Announcement {
 
 // Sibling describes the sender of an Announcement.
 type Sibling struct {
-	Index uint8
+	// RegionDistance is the index of this server's region minus that of the sender's, which may be another that shares the clock.
+	RegionDistance int
+	Index          uint8
 	// Offset is the sibling's local time minus this server's. It is wrong by at most ErrorBound.
 	Offset, ErrorBound time.Duration
 	// IsAsymmetric is true if the calendars give another offset within ErrorBound.
 	IsAsymmetric bool
 }
 
+type senderID struct {
+	regionDistance int
+	index          uint8
+}
+
 // Keeper is one server's view of the region clock.
 type Keeper struct {
-	env     node.Environment
-	index   uint8
-	current Announcement
-	// offsets is indexed by sibling.
-	offsets                    []stableOffset
+	env                        node.Environment
+	index                      uint8
+	current                    Announcement
+	offsets                    map[senderID]*stableOffset
 	pendingSince, pendingUntil clock.Instant
 	// creationTime is when to found a timeline if none is adopted by then.
 	creationTime                clock.Instant
@@ -95,7 +101,7 @@ type Keeper struct {
 
 // NewKeeper returns the keeper of the server at index among serverCount servers.
 func NewKeeper(now clock.Instant, env node.Environment, index uint8, serverCount int) *Keeper {
-	keeper := &Keeper{env: env, index: index, offsets: make([]stableOffset, deployment.MaxServersPerRegion), creationTime: now}
+	keeper := &Keeper{env: env, index: index, offsets: map[senderID]*stableOffset{}, creationTime: now}
 	if serverCount > 1 {
 		keeper.creationTime = now.Add(creationDelay + time.Duration(index)*creationStagger)
 	}
@@ -126,7 +132,11 @@ func (keeper *Keeper) foundTimeline(offset time.Duration, rank int64) {
 // HandleAnnouncement adopts or follows the timeline of sibling.
 func (keeper *Keeper) HandleAnnouncement(now clock.Instant, sibling Sibling, announcement Announcement) {
 	announcement.Region.Offset += sibling.Offset
-	isConfirmed := keeper.offsets[sibling.Index].confirmOffset(now, sibling)
+	sender := senderID{sibling.RegionDistance, sibling.Index}
+	if keeper.offsets[sender] == nil {
+		keeper.offsets[sender] = &stableOffset{}
+	}
+	isConfirmed := keeper.offsets[sender].confirmOffset(now, sibling)
 	switch ownID := keeper.current.Region.ID; {
 	case announcement.Region.ID == 0:
 	case ownID == announcement.Region.ID:
@@ -152,7 +162,13 @@ func (keeper *Keeper) IsAdoptionPending(now clock.Instant) bool { return now < k
 func (keeper *Keeper) followSibling(now clock.Instant, sibling Sibling, announcement Announcement) {
 	offset, order := announcement.Region.Offset, announcement.getReferenceOrder(sibling.Index)
 	hasReference := keeper.referenceTime != 0 && now.Sub(keeper.referenceTime) < referenceTimeout
-	if order > keeper.current.getReferenceOrder(keeper.index) || (hasReference && order > keeper.referenceOrder) {
+	if sibling.RegionDistance < 0 || sibling.RegionDistance == 0 && order > keeper.current.getReferenceOrder(keeper.index) {
+		return
+	}
+	if sibling.RegionDistance > 0 { // Siblings come first, since their offsets are more exact, and then the lowest region.
+		order += (math.MaxUint8 + 1 - sibling.RegionDistance) << 16
+	}
+	if hasReference && order > keeper.referenceOrder {
 		return
 	}
 	keeper.referenceOrder, keeper.referenceTime = order, now

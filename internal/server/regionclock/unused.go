@@ -1,7 +1,6 @@
 package regionclock
 
 import (
-	"slices"
 	"time"
 )
 
@@ -12,7 +11,7 @@ const maxUnusedAge = 5 * time.Second
 // that siblings have founded since, whose replacement would cost their attendees audio.
 func (keeper *Keeper) NoteUnused() {
 	rank := keeper.env.GetWallTime().UnixMilli()
-	hasHeardSibling := slices.ContainsFunc(keeper.offsets, func(stable stableOffset) bool { return stable.startTime != 0 })
+	hasHeardSibling := len(keeper.offsets) > 0
 	if keeper.current.Region.ID != 0 && !hasHeardSibling && rank-keeper.current.rank > maxUnusedAge.Milliseconds() {
 		keeper.current.rank = rank
 	}

@@ -68,7 +68,7 @@ func (meeting *coreMeeting) issueToken(subject string) string {
 func (meeting *coreMeeting) openCore(token string, uploadLimit int, scripts ...string) *page {
 	t, current := meeting.t, meeting.cluster.Deployment
 	t.Helper()
-	config, err := json.Marshal(pageconfig.Config{Region: current.Regions[0], Settings: current.Settings})
+	config, err := json.Marshal(pageconfig.Config{Regions: current.Regions, Settings: current.Settings})
 	testutil.CheckNoError(t, err)
 	if meeting.browser == nil {
 		meeting.browser = startBrowser(t, withoutCapturePermission)

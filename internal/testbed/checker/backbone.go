@@ -104,6 +104,9 @@ func (evaluation *evaluation) checkBackbone() []BackboneTraffic {
 	publishedBytes := make([]int64, len(meeting.slots))
 	for stream, log := range summary.Sent {
 		publishedBytes[meeting.getSpeakerRegion(stream.Speaker)] += log.PayloadBytes
+		if fallback := meeting.scenario.Regions[meeting.getSpeakerRegion(stream.Speaker)].FallbackRegion; fallback != nil {
+			publishedBytes[*fallback] += log.estimateFallbackBytes()
+		}
 	}
 	directions := slices.SortedFunc(maps.Keys(summary.Backbone), func(left, right direction) int {
 		return cmp.Or(cmp.Compare(left.From, right.From), cmp.Compare(left.To, right.To))
@@ -132,13 +135,15 @@ func (evaluation *evaluation) checkBackbone() []BackboneTraffic {
 
 func (evaluation *evaluation) checkCrossings(key direction, stream media.StreamID, crossings []crossing, traffic *BackboneTraffic) {
 	meeting, summary := evaluation.meeting, evaluation.summary
-	var freeCount uint16 // Only the speaker's region sends a copy that nobody asked for.
-	if meeting.getSpeakerRegion(stream.Speaker) == int(key.From) {
-		freeCount = 1
-	}
+	region := meeting.getSpeakerRegion(stream.Speaker)
+	isFallbackCopy := evaluation.newFallbackCopyTest(key, stream)
 	for counter, chunk := range crossings {
 		if chunk.CopyCount == 0 {
 			continue
+		}
+		var freeCount uint16 // Only the speaker's region, or its fallback region instead, sends a copy that nobody asked for.
+		if region == int(key.From) || isFallbackCopy(counter) {
+			freeCount = 1
 		}
 		traffic.FirstCopyBytes += int64(chunk.PayloadBytes)
 		traffic.ResentBytes += int64(chunk.PayloadBytes) * int64(chunk.CopyCount-1)

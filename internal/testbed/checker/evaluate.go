@@ -48,6 +48,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 	evaluation.checkRemovals()
 	evaluation.checkExport()
 	evaluation.checkRescuePriority()
+	evaluation.checkFallbackPackets()
 	evaluation.settleArrivals()
 	for _, record := range summary.Attendees {
 		evaluation.settleStartupMain(record)

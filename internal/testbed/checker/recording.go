@@ -2,10 +2,10 @@ package checker
 
 import (
 	"hash/crc32"
-	"math/bits"
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/speaker/synthetic"
 	"example.com/meshrelay/internal/testbed/scenario"
@@ -79,11 +79,11 @@ func (evaluation *evaluation) checkRecording() {
 	}
 }
 
-// findLostDisks returns one bit for each server of region that has lost its disk at or after since.
-func (evaluation *evaluation) findLostDisks(region int, since time.Duration) (servers uint8) {
+// findLostDisks returns each server of region or its fallback region that has lost its disk at or after since.
+func (evaluation *evaluation) findLostDisks(region int, since time.Duration) (servers deployment.ServerSet) {
 	for _, outage := range evaluation.summary.ServerOutages {
-		if outage.LosesDisk && int(outage.Server.Region) == region && outage.Start >= since {
-			servers |= 1 << outage.Server.Index
+		if index, isUsable := evaluation.meeting.findServerIndex(region, outage.Server); isUsable && outage.LosesDisk && outage.Start >= since {
+			servers.Add(index)
 		}
 	}
 	return servers
@@ -170,11 +170,18 @@ func (evaluation *evaluation) canSave(speaker media.SpeakerID, instant time.Dura
 		return false
 	}
 	region := meeting.getSpeakerRegion(speaker)
-	reachable := uint(1)<<meeting.scenario.Regions[region].ServerCount - 1
+	if fallback := meeting.scenario.Regions[region].FallbackRegion; fallback != nil && evaluation.countWorkingServers(region, instant) == 0 {
+		region = *fallback
+	}
+	return evaluation.countWorkingServers(region, instant) >= savedCopyCount
+}
+
+func (evaluation *evaluation) countWorkingServers(region int, instant time.Duration) int {
+	var failed deployment.ServerSet
 	for _, outage := range evaluation.summary.ServerOutages {
 		if int(outage.Server.Region) == region && (Period{outage.Start, outage.End}).containsTime(instant) {
-			reachable &^= 1 << outage.Server.Index
+			failed.Add(outage.Server.Index)
 		}
 	}
-	return bits.OnesCount(reachable) >= savedCopyCount
+	return evaluation.meeting.scenario.Regions[region].ServerCount - failed.CountServers()
 }

@@ -90,7 +90,7 @@ func (shard *Shard) NotePacketSent(from, to Host, wireBytes int, packet []byte) 
 		shard.summary.SpeakerBytes += int64(wireBytes)
 	}
 	if from.Region != to.Region && (from.Role == RoleAttendee || to.Role == RoleAttendee) {
-		shard.summary.Violations.addViolation(CrossRegionPeer, now, from, "sent %d bytes to %v", wireBytes, to)
+		shard.noteCrossRegionPacket(now, from, to, wireBytes)
 	}
 	if shard.decoder != nil {
 		shard.decoder.decodeSentPacket(from, to, wireBytes, packet)

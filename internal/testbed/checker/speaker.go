@@ -2,7 +2,6 @@ package checker
 
 import (
 	"hash/crc32"
-	"math/bits"
 	"sort"
 	"time"
 
@@ -23,8 +22,8 @@ type sentChunk struct {
 	// SaveTime is set if IsSaved is true.
 	SaveTime time.Duration
 	Checksum uint32
-	// AcknowledgedBy has one bit for each server of the speaker's region.
-	AcknowledgedBy uint8
+	// AcknowledgedBy has the indices that Meeting.findServerIndex returns.
+	AcknowledgedBy deployment.ServerSet
 	// IsMarked is true if the speaker marked the chunk as off air.
 	IsSaved, IsMarked bool
 }
@@ -97,11 +96,12 @@ func (speaker *Speaker) NoteFrameSent(_ clock.Instant, stream media.StreamID, fi
 // NoteAcknowledgment logs that server acknowledged the chunks from firstCounter up to endCounter.
 func (speaker *Speaker) NoteAcknowledgment(_ clock.Instant, server deployment.ServerID, stream media.StreamID, firstCounter, endCounter uint32) {
 	log := speaker.shard.summary.Sent[stream]
-	if log == nil || server.Region != speaker.host.Region {
+	index, isUsable := speaker.shard.meeting.findServerIndex(int(speaker.host.Region), server)
+	if log == nil || !isUsable {
 		return
 	}
 	for counter := int(firstCounter); counter < min(int(endCounter), len(log.Chunks)); counter++ {
-		log.Chunks[counter].AcknowledgedBy |= 1 << server.Index
+		log.Chunks[counter].AcknowledgedBy.Add(index)
 	}
 }
 
@@ -117,7 +117,7 @@ func (speaker *Speaker) NoteChunksSaved(_ clock.Instant, stream media.StreamID, 
 		if chunk.IsSaved {
 			continue
 		}
-		if serverCount := bits.OnesCount8(chunk.AcknowledgedBy); serverCount < savedCopyCount {
+		if serverCount := max((chunk.AcknowledgedBy & ownServers).CountServers(), (chunk.AcknowledgedBy &^ ownServers).CountServers()); serverCount < savedCopyCount {
 			speaker.addViolation(SavedChunkLost, "counted %v counter %d as saved with acknowledgments from %d servers of its region, expected %d", stream, counter, serverCount, savedCopyCount)
 		}
 		chunk.IsSaved, chunk.SaveTime = true, now

@@ -14,7 +14,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 4
+const summaryVersion = 5
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -75,7 +75,9 @@ type groupKey struct {
 type group struct {
 	Seconds                     []counters
 	EgressTicks, DeliveredTicks []int64
-	Histograms                  [histogramCount]histogram
+	// FallbackTicks counts the packets to and from servers of the fallback region. It ends at the last one.
+	FallbackTicks []int64
+	Histograms    [histogramCount]histogram
 }
 
 func (meeting *Meeting) newGroup() *group {
@@ -89,6 +91,7 @@ func (sums *group) mergeGroup(other *group) {
 		sums.Seconds[second].addCounters(&other.Seconds[second])
 	}
 	sums.EgressTicks, sums.DeliveredTicks = addSlices(sums.EgressTicks, other.EgressTicks), addSlices(sums.DeliveredTicks, other.DeliveredTicks)
+	sums.FallbackTicks = addSlices(sums.FallbackTicks, other.FallbackTicks)
 	for index := range sums.Histograms {
 		sums.Histograms[index] = addSlices(sums.Histograms[index], other.Histograms[index])
 	}

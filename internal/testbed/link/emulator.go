@@ -171,6 +171,8 @@ func (emulator *Emulator) enterCore(departure time.Duration, host *Host, packet 
 		// Only servers share the backbone's queue. Other hosts may be on other goroutines.
 		if host.info.Role == Server {
 			departure, _, result = backbone.channel.transmit(departure, int(packet.wireBytes), backbone.random)
+		} else {
+			departure, result = host.crossBackbone(departure, &backbone.channel)
 		}
 		if backbone.isPartitioned {
 			result = unreachable

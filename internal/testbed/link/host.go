@@ -37,8 +37,10 @@ type Host struct {
 	isCutFromServers, isPoliced      bool
 	randomSource                     rand.PCG
 	random                           rand.Rand
-	uplink, downlink                 channel
-	uploadedBytes                    int64
+	// backbonePath is nil until a host that is no server sends to another region.
+	backbonePath     *channel
+	uplink, downlink channel
+	uploadedBytes    int64
 
 	network                        *Network
 	access                         Access
@@ -186,4 +188,14 @@ func (host *Host) SendDatagram(now time.Duration, port uint16, destination netip
 	}
 	host.emulator.noteMessageWritten(now, host, packet)
 	host.emulator.enterUplink(now, host, packet)
+}
+
+// crossBackbone applies the loss and the jitter of backbone, without its queue, to a packet of a host that is no server.
+func (host *Host) crossBackbone(now time.Duration, backbone *channel) (departure time.Duration, result outcome) {
+	if host.backbonePath == nil {
+		host.backbonePath = &channel{}
+	}
+	host.backbonePath.lossChance, host.backbonePath.jitter, host.backbonePath.busyUntil = backbone.lossChance, backbone.jitter, 0
+	departure, _, result = host.backbonePath.transmit(now, 0, &host.random)
+	return departure, result
 }

@@ -1,6 +1,9 @@
 package plan
 
 import (
+	"math"
+	"time"
+
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
@@ -42,7 +45,8 @@ func (plan *Plan) GetLinkConfig() link.Config {
 	source := plan.Scenario
 	config := link.Config{Seed: source.Seed, Hosts: make([]link.HostConfig, 0, plan.GetHostCount())}
 	for _, server := range plan.Servers {
-		config.Hosts = append(config.Hosts, link.HostConfig{Role: link.Server, Region: int(server.Region), Site: link.NoSite})
+		position := getDataCentrePosition(int(server.Index), source.Regions[server.Region].DataCentreDelay)
+		config.Hosts = append(config.Hosts, link.HostConfig{Role: link.Server, Region: int(server.Region), Site: link.NoSite, Position: position})
 	}
 	for _, speaker := range plan.Speakers {
 		config.Hosts = append(config.Hosts, link.HostConfig{
@@ -93,4 +97,11 @@ func ConvertBackbone(backbone scenario.Link) link.Backbone {
 		Delay: backbone.Delay, Jitter: backbone.Jitter, Loss: backbone.Loss, LossBurst: backbone.LossBurst,
 		Bandwidth: link.Rate(backbone.Bandwidth),
 	}
+}
+
+// getDataCentrePosition returns a corner of the triangle around a region's centre whose sides have the length delay.
+func getDataCentrePosition(serverIndex int, delay time.Duration) link.Position {
+	radius := float64(delay) / math.Sqrt(3)
+	sine, cosine := math.Sincos(2 * math.Pi * float64(serverIndex%3) / 3)
+	return link.Position{X: time.Duration(radius * cosine), Y: time.Duration(radius * sine)}
 }

@@ -45,7 +45,13 @@ func New(run *plan.Plan, network *link.Network, primitives suite.Suite, startTim
 	servers := &deployment.Deployment{}
 	for regionIndex, region := range run.Scenario.Regions {
 		servers.Regions = append(servers.Regions, deployment.Region{Name: region.Name})
+		if region.FallbackRegion != nil {
+			servers.Regions[regionIndex].FallbackRegion = run.Scenario.Regions[*region.FallbackRegion].Name
+		}
+	}
+	for regionIndex, region := range run.Scenario.Regions {
 		cellCount := min(run.GetServerCoreCount(regionIndex)-1, maxCellCount) // A server would leave further cells idle.
+		cellCount *= 1 + len(servers.ListGuestRegions(regionIndex))
 		for index := range region.ServerCount {
 			address := network.GetHost(run.GetServerHost(regionIndex, index)).GetPublicAddress()
 			server := deployment.Server{Name: fmt.Sprintf("region-%d-server-%d", regionIndex, index), IngestAddress: netip.AddrPortFrom(address, IngestPort)}

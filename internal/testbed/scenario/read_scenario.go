@@ -129,15 +129,16 @@ func (reader *reader) readRegions(source field) {
 	speakerCount := 0
 	var fallbackFields []field
 	for _, item := range source.readList(1, maxRegionCount) {
-		fields := item.readMapping("name", "attendees", "planned_attendees", "speakers", "servers", "diameter", "class_shares", "fallback_region")
+		fields := item.readMapping("name", "attendees", "planned_attendees", "speakers", "servers", "diameter", "class_shares", "fallback_region", "data_centre_delay")
 		fallbackFields = append(fallbackFields, fields.getField("fallback_region"))
 		region := Region{
-			Name:          readNewName(fields.getField("name"), &reader.regionNames),
-			AttendeeCount: fields.getField("attendees").readInteger(0, maxAttendeeCount),
-			SpeakerCount:  readOptional(fields.getField("speakers"), 0, func(count field) int { return count.readInteger(0, maxSpeakerCount) }),
-			ServerCount:   fields.getField("servers").readInteger(1, deployment.MaxServersPerRegion),
-			Diameter:      readDelay(fields.getField("diameter")),
-			ClassShares:   readOptional(fields.getField("class_shares"), reader.getDefaultShares(), reader.readClassShares),
+			Name:            readNewName(fields.getField("name"), &reader.regionNames),
+			AttendeeCount:   fields.getField("attendees").readInteger(0, maxAttendeeCount),
+			SpeakerCount:    readOptional(fields.getField("speakers"), 0, func(count field) int { return count.readInteger(0, maxSpeakerCount) }),
+			ServerCount:     fields.getField("servers").readInteger(1, deployment.MaxServersPerRegion),
+			Diameter:        readDelay(fields.getField("diameter")),
+			DataCentreDelay: readOptional(fields.getField("data_centre_delay"), 0, readDelay),
+			ClassShares:     readOptional(fields.getField("class_shares"), reader.getDefaultShares(), reader.readClassShares),
 		}
 		if planned := fields.getField("planned_attendees"); planned.isSet() {
 			region.PlannedAttendeeCount = planned.readInteger(1, maxAttendeeCount)

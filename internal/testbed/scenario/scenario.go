@@ -44,6 +44,8 @@ type Region struct {
 	PlannedAttendeeCount int
 	// Diameter is the core delay across the disc.
 	Diameter time.Duration
+	// DataCentreDelay is the core delay between three data centres, in which the servers stand in turn. It is 0 for one data centre.
+	DataCentreDelay time.Duration
 	// ClassShares has this region's share of each access class. It is always set.
 	ClassShares []float64
 	// FallbackRegion is the index of the region whose servers are used while none of this region's answers, or nil.

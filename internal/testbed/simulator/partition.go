@@ -60,7 +60,7 @@ func groupHosts(source *scenario.Scenario, hosts []link.HostConfig, region int) 
 			continue
 		}
 		// The link model rounds positions, which can shorten a distance by a few nanoseconds.
-		serverDistance := plan.Position(host.Position).GetDelay(plan.Position{}) + link.GetServerAccess().Delay - time.Microsecond
+		serverDistance := max(plan.Position(host.Position).GetDelay(plan.Position{})-source.Regions[region].DataCentreDelay, 0) + link.GetServerAccess().Delay - time.Microsecond
 		delay, group := min(host.Access.Delay, leastEventDelay), &speakers
 		if host.Role == link.Attendee {
 			if _, isKnown := networkBySite[host.Site]; !isKnown || host.Site == link.NoSite {

@@ -20,8 +20,11 @@ func GetPlayoutDelay(deployed settings.Settings) time.Duration {
 
 // Config is encoded with encoding/json. A module and its configuration come from one build, so the encoding has no version.
 type Config struct {
-	Region   deployment.Region
-	Settings settings.Settings
+	Regions []deployment.Region
+	// Region is the index of the page's region. IsRegionLost is true if the server reaches other servers, and none of that region.
+	Region       int
+	IsRegionLost bool
+	Settings     settings.Settings
 }
 
 // Parse decodes and validates a Config.
@@ -30,12 +33,17 @@ func Parse(text string) (*Config, error) {
 	if err := json.Unmarshal([]byte(text), &config); err != nil {
 		return nil, fmt.Errorf("parse page configuration: %w", err)
 	}
-	if count := len(config.Region.Servers); config.Region.CountServers() == 0 || count > deployment.MaxServersPerRegion {
-		return nil, fmt.Errorf("parse page configuration: server count is %d, expected 1 to %d", count, deployment.MaxServersPerRegion)
+	if uint(config.Region) >= uint(len(config.Regions)) {
+		return nil, fmt.Errorf("parse page configuration: region is %d, expected below %d", config.Region, len(config.Regions))
 	}
-	for _, server := range config.Region.IterateServers() {
-		if len(server.CellAddresses) == 0 {
-			return nil, fmt.Errorf("parse page configuration: server %q has no cell address, expected at least 1", server.Name)
+	for _, region := range config.Regions {
+		if count := len(region.Servers); region.CountServers() == 0 || count > deployment.MaxServersPerRegion {
+			return nil, fmt.Errorf("parse page configuration: server count is %d, expected 1 to %d", count, deployment.MaxServersPerRegion)
+		}
+		for _, server := range region.IterateServers() {
+			if len(server.CellAddresses) == 0 {
+				return nil, fmt.Errorf("parse page configuration: server %q has no cell address, expected at least 1", server.Name)
+			}
 		}
 	}
 	if err := config.Settings.Validate(); err != nil {

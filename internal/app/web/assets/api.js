@@ -215,3 +215,8 @@ export function formatError(error) {
   const message = explanations.find(([pattern]) => pattern.test(cause))?.[1] ?? cause;
   return message && message.charAt(0).toUpperCase() + message.slice(1) + (message.endsWith(".") ? "" : ".");
 }
+
+/** Lets this origin's links open while its server is down. Browsers refuse that without HTTPS, and some in a private window. */
+export function registerLinkWorker() {
+  navigator.serviceWorker?.register("/link_worker.js").catch(() => {});
+}

@@ -1,7 +1,7 @@
 // The attendee page. From a server it runs the attendee core itself, and from the agent it plays the agent's mesh.
 // Where neither works, it plays from a server by WHEP.
 
-import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, RequestError, retry, token } from "./api.js";
+import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, token } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { watchMeeting } from "./backup.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
@@ -132,6 +132,7 @@ async function startPage() {
   document.title = meeting.name;
   setText("title", meeting.name);
   if (meeting.is_agent) return watchThroughAgent(meeting);
+  registerLinkWorker();
   getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;
   setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");
   if (meeting.role === "operator") return showOperatorInstructions();

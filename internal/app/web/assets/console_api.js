@@ -1,6 +1,6 @@
 // The console's connection, which moves to another server when the current one fails.
 
-import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, retry, sendRequest, sleep, streamState, token } from "./api.js";
+import { findAlternativeResponse, formatError, getJSON, getJSONWithFailover, isPermanentError, registerLinkWorker, retry, sendRequest, sleep, streamState, token } from "./api.js";
 import { announceTab, reopenDelayMs, watchOtherTabs } from "./console_tabs.js";
 import { setText, setVisible } from "./dom.js";
 
@@ -156,6 +156,7 @@ export async function startPage(runPage) {
     const session = await retry(openSession, (error) => setText("failure", `${formatError(error)} Trying again.`));
     setText("failure", "");
     serverURLs = session.server_urls;
+    registerLinkWorker();
     await runPage(session);
   } catch (error) {
     for (const id of ["content", "commands", "alerts"]) setVisible(id, false);

@@ -5,6 +5,7 @@ import { getBackupTime } from "./backup.js";
 import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
 import { hostPeerLinks } from "./peer_links.js";
+import { shuffleServers } from "./regions.js";
 
 const workerPath = "/assets/peer_worker.js";
 // This time spans a key frame interval.
@@ -121,7 +122,7 @@ export class PeerSource {
     const noteFailure = () => (this.interruption = "The server does not answer. This page tries again by itself.");
     const { response, worker, failure } = await retry(() => loadWorker(region, () => this.#unusedWorkers.pop() ?? createWorker(workerPath)), noteFailure, signal);
     this.#worker = worker;
-    this.#serverURLs = JSON.parse(response.config).Region.Servers.map((/** @type {{URL: string}} */ server) => server.URL).filter(Boolean);
+    this.#serverURLs = shuffleServers(region).filter(Boolean);
     if (failure !== undefined || signal.aborted) throw new Error(failure);
     worker.onerror = ({ message }) => handleEvent({ failure: message });
     worker.onmessage = ({ data }) => handleEvent(data);
@@ -133,8 +134,7 @@ export class PeerSource {
 
   /** Gives the core the region's current servers. After a failure it asks again. */
   async #refreshConfig() {
-    const firstIndex = Math.floor(Math.random() * this.#serverURLs.length);
-    for (const serverURL of [...this.#serverURLs.slice(firstIndex), ...this.#serverURLs.slice(0, firstIndex), ""]) {
+    for (const serverURL of [...this.#serverURLs, ""]) {
       const response = await getJSON(serverURL + getPeerPath(this.#regionName)).catch(() => undefined);
       if (response) return this.#sendCommand({ config: response.config });
     }

@@ -12,15 +12,18 @@ const probeStaggerMs = 500;
  * @typedef {object} Region
  * @property {string} name
  * @property {string[]} server_urls
+ * @property {string[]} [fallback_server_urls]
  */
 
 /**
- * Returns the servers of region from a random one on, which spreads viewers evenly.
+ * Returns the servers of region from a random one on, which spreads viewers evenly, and then those of its fallback region.
  * @param {Region} region
  */
-export function shuffleServers({ server_urls: urls }) {
-  const startIndex = Math.floor(Math.random() * urls.length);
-  return [...urls.slice(startIndex), ...urls.slice(0, startIndex)];
+export function shuffleServers(region) {
+  return [region.server_urls, region.fallback_server_urls ?? []].flatMap((urls) => {
+    const startIndex = Math.floor(Math.random() * urls.length);
+    return [...urls.slice(startIndex), ...urls.slice(0, startIndex)];
+  });
 }
 
 /**
@@ -54,7 +57,7 @@ export async function findAnsweringServer(urls) {
  * @param {Region} region
  */
 async function measureRoundTripMs(region) {
-  for (const url of shuffleServers(region)) {
+  for (const url of shuffleServers({ ...region, fallback_server_urls: [] })) {
     try {
       let leastMs = Infinity;
       for (let index = 0; index < probeCount; index++) {

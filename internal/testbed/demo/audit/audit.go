@@ -18,6 +18,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/checker"
 )
@@ -41,8 +42,8 @@ type Report struct {
 type sentChunk struct {
 	payloadHash uint64
 	captureTime clock.Instant
-	// acknowledgedBy and storedBy have one bit for each server of the speaker's region.
-	acknowledgedBy, storedBy uint8
+	// acknowledgedBy and storedBy are servers of the speaker's region.
+	acknowledgedBy, storedBy deployment.ServerSet
 	isSaved                  bool
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io/fs"
-	"math/bits"
 	"os"
 
 	"example.com/meshrelay/internal/app/archive"
@@ -53,7 +52,7 @@ func (speaker *Speaker) NoteAcknowledgment(_ clock.Instant, server deployment.Se
 	defer speaker.audit.mutex.Unlock()
 	for counter := firstCounter; counter < endCounter && int(server.Region) == speaker.region; counter++ {
 		if chunk := speaker.audit.findChunk(stream, counter); chunk != nil {
-			chunk.acknowledgedBy |= 1 << server.Index
+			chunk.acknowledgedBy.Add(server.Index)
 		}
 	}
 }
@@ -65,7 +64,7 @@ func (speaker *Speaker) NoteChunksSaved(_ clock.Instant, stream media.StreamID, 
 	defer audit.mutex.Unlock()
 	for counter := firstCounter; counter < endCounter; counter++ {
 		chunk := audit.findChunk(stream, counter)
-		if chunk == nil || bits.OnesCount8(chunk.acknowledgedBy) < savedCopyCount {
+		if chunk == nil || chunk.acknowledgedBy.CountServers() < savedCopyCount {
 			audit.addViolation(checker.SavedChunkLost, "%v counter %d was counted as saved, expected acknowledgments from %d servers of its region first", stream, counter, savedCopyCount)
 		} else if !chunk.isSaved {
 			chunk.isSaved = true
@@ -89,7 +88,7 @@ func (audit *Audit) CheckRecording(ctx context.Context, meeting string, director
 	}
 	for stream, sent := range audit.streams {
 		for counter, chunk := range sent.chunks {
-			if count := bits.OnesCount8(chunk.storedBy); chunk.isSaved && count < savedCopyCount {
+			if count := chunk.storedBy.CountServers(); chunk.isSaved && count < savedCopyCount {
 				audit.addViolation(checker.SavedChunkLost, "%v counter %d is on %d disks of its region, expected %d", stream, counter, count, savedCopyCount)
 			}
 		}
@@ -105,6 +104,6 @@ func (audit *Audit) noteStoredChunk(server deployment.ServerID, chunk media.Chun
 	if _, payload, err := media.ParseBody(chunk.Body); err != nil || sent == nil || sent.payloadHash != audit.hashPayload(payload) {
 		audit.addViolation(checker.WrongChunk, "the recording holds a payload that was not sent as %v counter %d", chunk.Stream, chunk.Counter)
 	} else if int(server.Region) == audit.streams[chunk.Stream].region {
-		sent.storedBy |= 1 << server.Index
+		sent.storedBy.Add(server.Index)
 	}
 }

@@ -32,6 +32,8 @@ type Config struct {
 	// BackboneDelay is the one-way delay between regions, and BackboneLoss the share of packets lost.
 	BackboneDelay time.Duration
 	BackboneLoss  float64
+	// FallbackRegions has entries of the form REGION=FALLBACK.
+	FallbackRegions []string
 	// EditCluster may change the configuration before it is written. It may be nil.
 	EditCluster func(cluster *config.Cluster)
 }
@@ -54,6 +56,9 @@ func Start(ctx context.Context, clusterConfig Config) (*Cluster, error) {
 	}
 	files, err := config.NewCluster(spec)
 	if err != nil {
+		return nil, err
+	}
+	if err := files.Deployment.SetFallbackRegions(clusterConfig.FallbackRegions); err != nil {
 		return nil, err
 	}
 	cluster := &Cluster{Cluster: files, directory: clusterConfig.Directory, executable: clusterConfig.Executable, Backbone: newBackbone(clusterConfig)}

@@ -41,8 +41,15 @@ func BuildSpec(clusterConfig Config) (config.ClusterSpec, error) {
 			if err != nil {
 				return spec, err
 			}
-			cell := netip.AddrPortFrom(loopback, ingest.Port()+1)
-			region.Servers = append(region.Servers, config.ServerSpec{URL: "http://" + ingest.String(), IngestAddress: ingest, CellAddresses: []netip.AddrPort{cell}})
+			cells := []netip.AddrPort{netip.AddrPortFrom(loopback, ingest.Port()+1)}
+			for range clusterConfig.FallbackRegions {
+				guestCell, err := processPorts.allocateAddress()
+				if err != nil {
+					return spec, err
+				}
+				cells = append(cells, guestCell)
+			}
+			region.Servers = append(region.Servers, config.ServerSpec{URL: "http://" + ingest.String(), IngestAddress: ingest, CellAddresses: cells})
 		}
 		spec.Regions = append(spec.Regions, region)
 	}

@@ -1,0 +1,177 @@
+package attendee
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/attendee/mesh"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/wire"
+)
+
+// After the return from the fallback region, the links that send STUN keepalives to it are replaced one by one. That starts
+// once the neighbors have moved too, and at a random part of linkRenewalSpread, so that the trees stay whole.
+const linkRenewalDelay, linkRenewalSpread = 4 * time.Second, 6 * time.Second
+
+// regionSearch tests whether any server answers in the region that the attendee uses: its own, or the fallback region.
+type regionSearch struct {
+	// contactTime is the last packet from a server, or the last change of the region.
+	contactTime clock.Instant
+	// startTime is 0 without a search.
+	startTime, nextProbe clock.Instant
+	// wasAlone is true if the attendee had a server and no neighbor before the search.
+	wasAlone bool
+	// hasSwitched is true from a change of the region until the next membership. A whole audience then waits for its handshakes.
+	hasSwitched bool
+	endpoints   []node.Endpoint
+	// renewalTime is when the next link is replaced. It is clock.Never in the fallback region, and 0 after the last link.
+	renewalTime clock.Instant
+}
+
+func (selector *cellSelector) hasFallbackRegion() bool {
+	return len(selector.region.Servers) > deployment.FirstFallbackIndex
+}
+
+// isCandidate reports whether server exists, and is in the region of the assigned primary.
+func (selector *cellSelector) isCandidate(server uint8) bool {
+	return !selector.region.Servers[server].IsVacant && deployment.IsFallbackServer(server) == deployment.IsFallbackServer(selector.assignment.Primary.Server)
+}
+
+func (selector *cellSelector) listCandidates() (servers []uint8) {
+	for index := range selector.region.Servers {
+		if selector.isCandidate(uint8(index)) {
+			servers = append(servers, uint8(index))
+		}
+	}
+	return servers
+}
+
+// switchRegion assigns cells of the other region. They depend only on the group, so that neighbors meet in one cell.
+func (selector *cellSelector) switchRegion() {
+	assignment := &selector.assignment
+	assignment.Primary.Server ^= deployment.FirstFallbackIndex
+	servers := selector.listCandidates()
+	for offset, cell := range [...]*wire.CellID{&assignment.Primary, &assignment.Backup} {
+		cell.Server = servers[(int(assignment.Group)+offset)%len(servers)]
+		cell.Shard = uint8(int(assignment.Group) / len(servers) % len(selector.region.Servers[cell.Server].CellAddresses))
+	}
+	selector.latest, selector.unansweredServers = *assignment, 0
+	clear(selector.holds)
+}
+
+// superviseRegion changes between the attendee's region and its fallback region when no server answers. The return from
+// a fallback region that works is an ordinary move, which its cells assign.
+func (attendee *Attendee) superviseRegion() {
+	connection := &attendee.connection
+	search, cells := &connection.search, &connection.cells
+	if !cells.hasFallbackRegion() {
+		return
+	}
+	for _, link := range [...]*serverLink{connection.primary, connection.backup} {
+		if link.isEstablished() {
+			search.contactTime = max(search.contactTime, link.supplier.Link.LastReceive)
+		}
+	}
+	if search.contactTime == 0 {
+		search.contactTime = attendee.now
+	}
+	search.hasSwitched = search.hasSwitched && attendee.state != Joined
+	attendee.renewLinks()
+	hasMedia := connection.sampleCount > 0 && attendee.mesh.GetManifestAge() < failoverDelay
+	switch {
+	case attendee.now.Sub(search.contactTime) < failoverDelay || connection.primary.isEstablished() && connection.suspectSince == 0:
+		attendee.endRegionSearch()
+	case hasMedia && deployment.IsFallbackServer(attendee.mesh.GetSigner()) != deployment.IsFallbackServer(cells.assignment.Primary.Server):
+		attendee.switchRegion()
+	case hasMedia:
+		attendee.endRegionSearch()
+	case search.startTime != 0:
+		attendee.continueRegionSearch()
+	case attendee.isConnecting(connection.primary) && (search.hasSwitched || connection.sampleCount == 0) && attendee.now.Sub(search.contactTime) < streamDialTimeout:
+		// Further connections would lengthen the queue in which this one may be.
+	case attendee.mesh.GetServerNeed() != mesh.NoNeed || attendee.outage.isActive() && !attendee.outage.isWaiting():
+		attendee.startRegionSearch()
+	}
+}
+
+func (attendee *Attendee) startRegionSearch() {
+	connection := &attendee.connection
+	search := &connection.search
+	search.startTime, search.nextProbe = attendee.now, attendee.now
+	search.wasAlone = attendee.now.Sub(attendee.membership.lastReport) < contactTimeout && connection.sampleCount > 0 && attendee.mesh.GetLastNeighborContact() == 0
+	for _, index := range connection.cells.listCandidates() {
+		search.endpoints = append(search.endpoints, node.Endpoint{Address: attendee.getServers()[index].CellAddresses[0], IsStream: connection.isStream || attendee.config.IsPage})
+	}
+	attendee.continueRegionSearch()
+}
+
+func (attendee *Attendee) continueRegionSearch() {
+	search := &attendee.connection.search
+	if attendee.now >= search.nextProbe {
+		if search.nextProbe = attendee.now.Add(max(probeInterval, attendee.now.Sub(search.startTime)/2)); search.endpoints[0].IsStream {
+			search.nextProbe = clock.Never
+		}
+		for _, endpoint := range search.endpoints {
+			attendee.table.SendProbe(endpoint)
+		}
+	}
+	isRefused := !slices.ContainsFunc(search.endpoints, func(endpoint node.Endpoint) bool {
+		return !endpoint.IsStream || attendee.table.GetStreamState(endpoint) != node.StreamClosed
+	})
+	// Without other evidence, silence may be a queue of TLS handshakes or a failure of the attendee's own link.
+	timeout := queuedDialTimeout
+	if isRefused {
+		timeout = probeInterval
+	} else if !search.hasSwitched && (search.wasAlone || attendee.mesh.GetLastNeighborContact() > search.startTime) {
+		timeout = max(minSearchInterval, (handshakeRoundTripCount+1)*attendee.getRoundTrip())
+	}
+	if attendee.now.Sub(search.startTime) >= timeout {
+		attendee.switchRegion()
+	}
+}
+
+// endRegionSearch closes the TCP connections that only the probes have used.
+func (attendee *Attendee) endRegionSearch() {
+	connection := &attendee.connection
+	for _, endpoint := range connection.search.endpoints {
+		isInUse := func(link *serverLink) bool { return link != nil && link.session.GetEndpoint() == endpoint }
+		if endpoint.IsStream && !isInUse(connection.primary) && !isInUse(connection.backup) {
+			attendee.env.Network.CloseStream(endpoint)
+		}
+	}
+	connection.search.startTime, connection.search.endpoints = 0, nil
+}
+
+func (attendee *Attendee) switchRegion() {
+	connection := &attendee.connection
+	attendee.closeServers()
+	attendee.endRegionSearch()
+	connection.cells.switchRegion()
+	attendee.env.Logger.Debug("region changed", "cell", connection.cells.assignment.Primary)
+	connection.search.contactTime, connection.search.hasSwitched = attendee.now, true
+	attendee.handleLossOfServers()
+}
+
+func (attendee *Attendee) renewLinks() {
+	search, primary := &attendee.connection.search, attendee.connection.primary
+	isFallbackCell := func(address netip.AddrPort) bool {
+		return slices.ContainsFunc(attendee.getServers()[deployment.FirstFallbackIndex:], func(server deployment.Server) bool {
+			return slices.Contains(server.CellAddresses, address)
+		})
+	}
+	switch {
+	case attendee.state != Joined || primary == nil:
+	case deployment.IsFallbackServer(primary.cell.Server):
+		search.renewalTime = clock.Never
+	case search.renewalTime == clock.Never:
+		search.renewalTime = attendee.now.Add(linkRenewalDelay + attendee.getRandomDuration(linkRenewalSpread))
+	case search.renewalTime == 0 || attendee.now < search.renewalTime:
+	case attendee.channels != nil && attendee.channels.CloseLinkWithSTUNServer(isFallbackCell):
+		search.renewalTime = attendee.now.Add(probeInterval)
+	default:
+		search.renewalTime = 0
+	}
+}

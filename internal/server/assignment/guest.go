@@ -1,0 +1,102 @@
+package assignment
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/deployment"
+)
+
+// partnerTimeout is the silence of another region's coordinator after which that region has none. It spans a change of the coordinator.
+const partnerTimeout = 2 * silenceTimeout
+
+// returnDuration is the time that attendees have for the move back to their own region, before their cells here close.
+// The groups start it in turn over returnSpread.
+const returnDuration, returnSpread = 10 * time.Second, 5 * time.Second
+
+// GuestKeeper is the Keeper of a guest region's cells on a server of its fallback region. It publishes tables in the indices of
+// deployment.GetAttendeeRegion: none while the guest region has a coordinator, its own after the loss of that region,
+// and that region's once it has been back for stableDuration.
+type GuestKeeper struct {
+	*Keeper
+	home         *deployment.Region
+	publishTable func(table *Table)
+	// homeTable is the last table of the guest region's coordinator, which arrived at homeTime.
+	homeTable, localTable, publishedTable *Table
+	// lossTime is the last tick at which the guest region had no coordinator, or 0.
+	homeTime, lossTime clock.Instant
+}
+
+// NewGuestKeeper returns the keeper for the attendees of home. config.PublishTable receives nil when the cells must close.
+func NewGuestKeeper(now clock.Instant, config Config, home *deployment.Region) *GuestKeeper {
+	guest := &GuestKeeper{home: home, publishTable: config.PublishTable, homeTime: now}
+	config.PublishTable = func(table *Table) {
+		guest.localTable = table.clone()
+		for index := range guest.localTable.Groups {
+			group := &guest.localTable.Groups[index]
+			group.Primary.Server += deployment.FirstFallbackIndex
+			group.Backup.Server += deployment.FirstFallbackIndex
+		}
+	}
+	sendToHome := config.SendToPartner
+	config.SendToPartner = func(message []byte) {
+		if guest.publishedTable != nil {
+			sendToHome(message)
+		}
+	}
+	guest.Keeper = NewKeeper(now, config)
+	return guest
+}
+
+// HandlePartnerAnnouncement takes a message of the guest region's coordinator at index.
+func (guest *GuestKeeper) HandlePartnerAnnouncement(now clock.Instant, index int, message []byte) error {
+	state, err := parseAnnouncement(message, guest.home, index)
+	if err == nil && state.table != nil {
+		guest.homeTable, guest.homeTime = state.table, now
+		guest.planner.setPartnerTable(now, state.table)
+	}
+	return err
+}
+
+// IsServing reports whether the guest region has no coordinator, and its cells here are open.
+func (guest *GuestKeeper) IsServing() bool {
+	return guest.publishedTable != nil && guest.lossTime > guest.homeTime
+}
+
+// HandleTick is Keeper.HandleTick, and selects the table to publish.
+func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable bool) {
+	guest.Keeper.HandleTick(now, isAvailable)
+	if now.Sub(guest.homeTime) > partnerTimeout {
+		guest.lossTime = now
+	}
+	var table *Table
+	switch sinceLoss := now.Sub(guest.lossTime); {
+	case guest.lossTime == 0:
+	case sinceLoss < partnerTimeout || guest.localTable == nil:
+		table = guest.localTable
+	case sinceLoss < stableDuration+returnDuration:
+		table = guest.planReturn(sinceLoss - stableDuration)
+	}
+	if table != guest.publishedTable && (table == nil || !table.isEqual(guest.publishedTable)) {
+		guest.publishedTable = table
+		guest.publishTable(table)
+	}
+}
+
+// planReturn returns the table at elapsed after the first group's move. Until its own move a group has its next primary as the backup,
+// so that the guest region's floor pays for the handshakes in advance.
+func (guest *GuestKeeper) planReturn(elapsed time.Duration) *Table {
+	if elapsed >= returnSpread {
+		return guest.homeTable
+	}
+	table := guest.localTable.clone()
+	for index := range table.Groups {
+		home := guest.homeTable.Groups[index%len(guest.homeTable.Groups)]
+		if elapsed >= returnSpread*time.Duration(index)/time.Duration(len(table.Groups)) {
+			table.Groups[index] = Placement{Primary: home.Primary, Backup: table.Groups[index].Primary}
+		} else {
+			table.Groups[index].Backup = home.Primary
+		}
+	}
+	return table
+}

@@ -1,0 +1,88 @@
+package server
+
+import (
+	"sync/atomic"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/assignment"
+	"example.com/meshrelay/internal/server/cell"
+	"example.com/meshrelay/internal/server/egress"
+)
+
+// cellGroup is the cells of a server that track the attendees of one region, and their egress account.
+type cellGroup struct {
+	cells     []*cell.Cell
+	mailboxes []node.Mailbox
+	pool      *egress.Pool
+	// health is the server's. It belongs to the ingest machine's context.
+	health wire.Health
+	// isOpen is false for a guest region whose own servers track its attendees.
+	isOpen atomic.Bool
+}
+
+// addCellGroup creates the cells for the attendees of region.
+func (server *Server) addCellGroup(now clock.Instant, config Config, region int, ingestEnv node.Environment, cellEnvs []node.Environment) *cellGroup {
+	firstShard, endShard := config.Deployment.GetShardRange(config.ID, region)
+	group := &cellGroup{pool: egress.NewPool(now, egress.PoolConfig{
+		CapShare: config.Settings.Egress.Cap, ServerIndex: int(config.ID.Index), ServerCount: len(config.Deployment.Regions[config.ID.Region].Servers),
+		CellCount: endShard - firstShard, ProcessID: ingestEnv.Random.Uint32() | 1,
+	})}
+	id := config.ID
+	if region != int(id.Region) {
+		id = deployment.ServerID{Region: uint8(region), Index: deployment.FirstFallbackIndex + id.Index}
+	}
+	for shard, env := range cellEnvs[firstShard:endShard] {
+		group.mailboxes = append(group.mailboxes, env.Mailbox)
+		group.cells = append(group.cells, cell.New(now, env, cell.Config{
+			Deployment: config.Deployment, Server: id, Shard: shard, Secrets: config.Secrets, Settings: config.Settings, Subnets: config.Subnets,
+			PublishCensus: func(census assignment.Census) {
+				server.ingestMailbox.Post(func(clock.Instant) { server.Ingest.HandleCellCensus(id.Region, shard, census) })
+			},
+			PublishEndedEpoch: func(stream media.StreamID) {
+				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleEndedEpoch(now, stream) })
+			},
+			CertificateBytes: config.CertificateBytes, Pool: group.pool,
+			PublishUsage: func(usage egress.Usage, published egress.PublishedRates) {
+				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, firstShard+shard, usage, published) })
+			},
+		}))
+	}
+	server.groups, server.Cells = append(server.groups, group), append(server.Cells, group.cells...)
+	return group
+}
+
+// selectHandshakePool returns the account that paces TLS handshakes. A handshake does not tell its region, and during the loss of a
+// guest region nearly all are of that one. The cell that accepts the session pays for it.
+func (server *Server) selectHandshakePool() *egress.Pool {
+	for _, group := range server.groups[1:] {
+		if group.isOpen.Load() {
+			return group.pool
+		}
+	}
+	return server.groups[0].pool
+}
+
+func (group *cellGroup) postToCells(task func(target *cell.Cell, now clock.Instant)) {
+	for shard, mailbox := range group.mailboxes {
+		mailbox.Post(func(now clock.Instant) { task(group.cells[shard], now) })
+	}
+}
+
+func (group *cellGroup) publishHealth(health wire.Health) {
+	if group.health = health; !group.isOpen.Load() {
+		health = wire.CutOff
+	}
+	group.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleHealth(now, health) })
+}
+
+// publishAssignments closes the cells if table is nil, and opens them otherwise.
+func (group *cellGroup) publishAssignments(table *assignment.Table) {
+	group.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleAssignments(now, table) })
+	if isOpen := table != nil; group.isOpen.Swap(isOpen) != isOpen {
+		group.publishHealth(group.health)
+	}
+}

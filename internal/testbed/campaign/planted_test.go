@@ -45,6 +45,11 @@ var plantedBugs = []plantedBug{
 		replacement: "if false {",
 	},
 	{
+		name: "ignoring a speaker's unsent media", file: "app/archive/report.go", expectedProblem: "wrong_export_status",
+		original:    "if isOver {",
+		replacement: "if isOver && false {",
+	},
+	{
 		name: "never sealing", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",
 		original:    "now >= savedTime",
 		replacement: "false",

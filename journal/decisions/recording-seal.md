@@ -61,3 +61,5 @@ It now excuses a deletion only if it overlaps the time from the backup to the re
 - If a region loses two disks other than by `recording restore`, and no other region or connected speaker knew of the chunks, it seals the remainder.
   That includes the last second before the loss, and every loss from before this release.
 - A backup knows only its own disk. If its server was stopped for a whole meeting, or its file system refuses a rename too, the command exits with 0 and does not list the meeting.
+- Of seeds 5,002,000 to 5,003,999, none gave a false 0. One gave a false 1, since a restored region's signature listed lost off-air chunks; that is fixed.
+  Three give a false 3 (n-backup3): a restore loses a start from after the end with its final report, and the next start reports those chunks.

@@ -53,3 +53,8 @@ func TestPageOnTCPRecoversFromAStalledReadAndServerRestarts(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "n-campaign9")
 	checkSeedsPass(t, 5002389)
 }
+
+func TestPageOnTCPRegainsThePictureAtTheCapAfterServerStalls(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-campaign9")
+	checkSeedsPass(t, 5003058)
+}

@@ -328,3 +328,9 @@ These caveats stay, since each fix would be worse:
 | `programme.mkv` has one voice at a time. | It is not transcoded. The MP4 and the speakers' files have all. |
 | Audio that never reached a server is counted when its speaker is heard again. | Until then it cannot be told from a stopped program. |
 | A command is complete only when every server has applied it. | A server that is cut off may still be airing. |
+
+### Why the larger cap has under 100 windows near it
+
+Replies to probes have the lowest priority, which leaves 75% of the pool's depth. So the flood reaches 77% of the limit, barely over the guard's 70%, and each
+server fault stops it for seconds. One run had 61 such windows, with 99.43% of the audio on time. With a reserve of 40%, one run had 137 windows, up to 84.5% of the limit,
+and 99.01%. Another was starved of processor time. The reserve protects audio, so it stays; the test needs demand of a higher priority.

@@ -40,9 +40,13 @@ var plantedBugs = []plantedBug{
 		replacement: "if unsaved.isAcknowledged(now, server) { unsaved.acknowledgmentTimes[(server+1)%len(spool.servers)] = reply.SendTime }\nunsaved.acknowledgmentTimes[server] = max(",
 	},
 	{
-		name: "sealing a restored region", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",
-		original:    "if log.seal.isRestored {",
-		replacement: "if false {",
+		// A speaker's reports also reveal what a restore has lost, so the bug overrides both checks.
+		name: "sealing a restored region", file: "app/archive/report.go", expectedProblem: "wrong_export_status",
+		original: "archive.reportUnfinishedSpeakers(&report)",
+		replacement: "if report.Status == Unverified && !slices.ContainsFunc(archive.GetRegions(), " +
+			"func(region segment.RegionNames) bool { return !hasSignature(archive.seal, region.Name) }) && " +
+			"slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsRestored }) " +
+			"{ report.Status = Complete } else { archive.reportUnfinishedSpeakers(&report) }",
 	},
 	{
 		name: "ignoring a speaker's unsent media", file: "app/archive/report.go", expectedProblem: "wrong_export_status",

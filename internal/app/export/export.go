@@ -148,7 +148,7 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 	}
 	var mixError error
 	if programme := results[0]; programme != nil && job.options.FFmpegPath != "" {
-		mixError = job.writeMixedFile(programme, voices)
+		mixError = job.writeMixedFile(programme, voices, listInsets(selection.Files, results))
 		if mixError == nil {
 			summary.Files = append(summary.Files, MediaFile{Path: MixedFileName, HasAudio: len(voices) > 0, VideoFrameCount: programme.VideoFrameCount})
 			job.reportProgress(MixingStage, 1, 1)

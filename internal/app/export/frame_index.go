@@ -15,7 +15,7 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
-// Frame describes a complete frame in 28 bytes, since an hour of 12 speakers has four million.
+// Frame describes a complete frame in 32 bytes, since an hour of 12 speakers has four million.
 type Frame struct {
 	FirstCounter uint32
 	// Timestamp is the frame's media.Header.Timestamp.
@@ -28,10 +28,10 @@ type Frame struct {
 	milliseconds uint32
 	ChunkCount   uint16
 	// durationMilliseconds is 0 for video.
-	durationMilliseconds, level uint8
-	IsKey                       bool
-	mark                        media.Mark
-	repeat                      media.Repeat
+	durationMilliseconds, level    uint8
+	IsKey, isPresenting, isPartial bool
+	mark                           media.Mark
+	repeat                         media.Repeat
 }
 
 // GetTime returns the frame's time in every file.
@@ -76,11 +76,11 @@ func (stream *indexedStream) addDecodableFrames(track *Track, first, end int) (s
 	var filter media.DecodeFilter[int]
 	for index := first; index < end; index++ {
 		next := stream.frames[index]
-		decodable := filter.AddFrame(index, media.Header{IsKey: next.IsKey, Repeat: next.repeat}, 0, stream.isContinuation(index))
+		decodable := filter.AddFrame(index, media.Header{IsKey: next.IsKey, Repeat: next.repeat, IsPartial: next.isPartial}, 0, stream.isContinuation(index))
 		for _, decodableIndex := range decodable {
 			track.addFrame(stream, decodableIndex)
 		}
-		if len(decodable) == 0 && next.repeat == media.Original {
+		if len(decodable) == 0 && next.repeat == media.Original && !next.isPartial {
 			skippedCount++
 		}
 	}
@@ -128,7 +128,7 @@ func (index frameIndex) addChunk(chunk media.Chunk) {
 	added := Frame{
 		FirstCounter: chunk.Counter, Timestamp: header.Timestamp, ChunkCount: header.Count,
 		sourceTimestamp: header.GetSourceTimestamp(), sourceSpan: header.SourceSpan,
-		level: header.Level, IsKey: header.IsKey, mark: header.Mark, repeat: header.Repeat,
+		level: header.Level, IsKey: header.IsKey, mark: header.Mark, repeat: header.Repeat, isPresenting: header.IsPresenting, isPartial: header.IsPartial,
 	}
 	if chunk.Stream.Kind == media.Audio {
 		duration := silenceDuration

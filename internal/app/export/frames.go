@@ -53,12 +53,20 @@ func (job *exportJob) readTrack(track Track) iter.Seq[packet] {
 				defer stopPull()
 				readers[clip.Stream] = next
 			}
+			var parts packet
 			for index, selected := range clip.Frames {
 				payload, codec, err := readPayload(readers[clip.Stream], selected)
 				if err != nil {
 					job.fail(fmt.Errorf("read frame %d of %v: %w", selected.FirstCounter, clip.Stream, err))
 				}
 				next := packet{isKey: selected.IsKey, time: getDisplayTime(clip.Frames[index:]), payload: payload}
+				if parts.payload != nil {
+					next.isKey, next.payload = parts.isKey, append(parts.payload, payload...)
+				}
+				if parts = (packet{}); selected.isPartial && err == nil {
+					parts = next
+					continue
+				}
 				if job.ctx.Err() != nil || (codec == getPlayableCodec(clip.Stream.Kind) && !yield(next)) {
 					return
 				}

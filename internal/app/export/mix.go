@@ -15,9 +15,9 @@ import (
 const MixedFileName = "programme.mp4"
 
 // getMixArguments returns ffmpeg's arguments, with paths relative to the output directory. The picture is
-// copied if it has one size. Many MP4 players expect that, so any other is transcoded unless
+// copied if it has one size and no insets. Many MP4 players expect that, so any other is transcoded unless
 // isTranscodingDisabled. ffmpeg takes the title and the chapters from the programme.
-func getMixArguments(programme *MediaFile, voices []*MediaFile, isTranscodingDisabled bool) []string {
+func getMixArguments(programme *MediaFile, voices []*MediaFile, insets []inset, isTranscodingDisabled bool) []string {
 	arguments := []string{"-nostdin", "-loglevel", "error", "-progress", "pipe:1", "-i", programme.Path}
 	var inputLabels strings.Builder
 	var names []string
@@ -28,6 +28,9 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, isTranscodingDis
 			names = append(names, voice.SpeakerName)
 		}
 	}
+	for _, camera := range insets {
+		arguments = append(arguments, "-i", camera.path)
+	}
 	arguments = append(arguments, "-metadata", "artist="+strings.Join(names, ", "))
 	if len(voices) > 0 {
 		mix := fmt.Sprintf("%samix=inputs=%d:normalize=0,alimiter=level=0:latency=1[mix]", inputLabels.String(), len(voices))
@@ -35,22 +38,21 @@ func getMixArguments(programme *MediaFile, voices []*MediaFile, isTranscodingDis
 	}
 	switch video := programme.video; {
 	case video.frameCount == 0:
-	case video.isUniform:
+	case video.isUniform && len(insets) == 0:
 		arguments = append(arguments, "-map", "0:v", "-c:v", "copy")
-	case video.hasOneSize || isTranscodingDisabled:
+	case video.hasOneSize && len(insets) == 0 || isTranscodingDisabled:
 		arguments = append(arguments, "-map", "0:v", "-c:v", "copy", "-tag:v", "avc3") // Parameter sets are in the samples.
 	default:
-		size := fmt.Sprintf("%d:%d", (video.largest.Width+1)&^1, (video.largest.Height+1)&^1)
-		fit := fmt.Sprintf("scale=%s:force_original_aspect_ratio=decrease:force_divisible_by=2,pad=%s:-1:-1,setsar=1", size, size)
-		arguments = append(arguments, "-map", "0:v", "-vf", fit, "-fps_mode", "vfr", "-enc_time_base:v", "1:1000",
+		filter := buildPictureFilter((video.largest.Width+1)&^1, (video.largest.Height+1)&^1, insets, 1+len(voices))
+		arguments = append(arguments, "-filter_complex", filter, "-map", "[picture]", "-fps_mode", "vfr", "-enc_time_base:v", "1:1000",
 			"-c:v", "libx264", "-preset", "veryfast", "-pix_fmt", "yuv420p", "-force_key_frames", "source")
 	}
 	return append(arguments, "-movflags", "+faststart", workDirectory+"/"+MixedFileName)
 }
 
 // writeMixedFile runs ffmpeg.
-func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile) error {
-	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices, job.options.IsTranscodingDisabled)...)
+func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile, insets []inset) error {
+	command := exec.CommandContext(job.ctx, job.options.FFmpegPath, getMixArguments(programme, voices, insets, job.options.IsTranscodingDisabled)...)
 	command.Dir = job.options.OutputDirectory
 	var errorOutput bytes.Buffer
 	command.Stderr = &errorOutput

@@ -28,6 +28,7 @@ type core struct {
 	schedulers map[media.Kind]*encoding.Scheduler
 	audioClock encoding.AudioClock
 	silence    encoding.SilenceFilter
+	quality    encoding.Quality
 }
 
 func main() {
@@ -94,17 +95,19 @@ func (core *core) requestKeyFrame(_ clock.Instant, kind media.Kind) {
 }
 
 func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
-	kind := media.Kind(arguments[0].Int())
-	if core.schedulers[kind] == nil {
-		core.schedulers[kind] = encoding.NewScheduler(now, arguments[1].Int())
+	kind, bitsPerSecond := media.Kind(arguments[0].Int()), arguments[1].Int()
+	if core.schedulers[kind] == nil || core.schedulers[kind].GetBitrate() != bitsPerSecond {
+		core.schedulers[kind] = encoding.NewScheduler(now, bitsPerSecond)
 	}
 	return int(core.schedulers[kind].SelectAction(now))
 }
 
 func (core *core) publishVideo(now clock.Instant, arguments []js.Value) any {
 	frame := media.Frame{Kind: media.Kind(arguments[2].Int()), Codec: media.H264, IsKey: arguments[3].Bool(), CaptureTime: core.host.Clock.FromPageTime(arguments[1].Float())}
-	core.schedulers[frame.Kind].AddFrame(now, arguments[0].Length(), frame.IsKey)
-	core.publishFrame(now, frame, arguments[0])
+	frame.IsPresenting, frame.Payload = arguments[4].Bool(), copyBytes(arguments[0])
+	for _, part := range core.schedulers[frame.Kind].ScheduleFrame(now, frame) {
+		_ = core.machine.PublishFrame(now, part) // The status tells the page why frames are dropped.
+	}
 	return nil
 }
 
@@ -112,15 +115,16 @@ func (core *core) publishAudio(now clock.Instant, arguments []js.Value) any {
 	latestTime, position := core.host.Clock.FromPageTime(arguments[1].Float()), time.Duration(arguments[2].Int())*time.Millisecond
 	frame := media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: uint8(arguments[3].Int()), CaptureTime: core.audioClock.GetCaptureTime(position, latestTime)}
 	if core.silence.AdmitPacket(frame.CaptureTime, frame.Level) {
-		core.publishFrame(now, frame, arguments[0])
+		frame.Payload = copyBytes(arguments[0])
+		_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
 	}
 	return nil
 }
 
-func (core *core) publishFrame(now clock.Instant, frame media.Frame, data js.Value) {
-	frame.Payload = make([]byte, data.Length())
-	js.CopyBytesToGo(frame.Payload, data)
-	_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
+func copyBytes(array js.Value) []byte {
+	data := make([]byte, array.Length())
+	js.CopyBytesToGo(data, array)
+	return data
 }
 
 func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
@@ -129,6 +133,7 @@ func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
 		"state":           speakerstate.Describe(now, &status, clock.Never),
 		"unwritten_bytes": status.Recording.MaxUnwrittenBytes,
 		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[core.region].CountServers(),
+		"quality_share":   core.quality.UpdateShare(now, status.IsCongested),
 	})
 	if err != nil {
 		panic(err) // control.ParseView has validated the phase.

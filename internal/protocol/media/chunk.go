@@ -20,7 +20,7 @@ const (
 	MaxAudioPayloadBytes = 960
 	// MaxFrameChunkCount bounds a video frame at about 2.3 MB.
 	MaxFrameChunkCount = 2048
-	// MaxTimingBytes is the most that Header.SourceSpan and Header.LiveDelay take from a chunk's payload.
+	// MaxTimingBytes is the most that Header.SourceSpan, Header.LiveDelay and the flags in the count take from a chunk's payload.
 	MaxTimingBytes = 7
 	// minSourceSpan is the least time from a frame's capture to its arrival. A lower Header.SourceSpan is not encoded.
 	minSourceSpan = 5 * time.Millisecond
@@ -68,7 +68,11 @@ type Frame struct {
 	IsRecordingOnly bool
 	// StartsEpoch is true for the first frame of a source whose capture times may overlap those of the previous source.
 	StartsEpoch bool
-	Payload     []byte
+	// IsPresenting is true for all video of a speaker whose main video is a shared screen. The thumbnail is then their camera.
+	IsPresenting bool
+	// IsPartial is true if the next frame continues this one's payload, so that a large picture can be paced. Only the first part can be a key frame.
+	IsPartial bool
+	Payload   []byte
 }
 
 // GetLiveTime returns the time from which the frame's playout deadline counts.
@@ -99,6 +103,8 @@ type Header struct {
 	// Mark is what the speaker knew of the producers' commands when it numbered the frame.
 	Mark   Mark
 	Repeat Repeat
+	// IsPresenting and IsPartial are those of Frame.
+	IsPresenting, IsPartial bool
 }
 
 // GetLiveTimestamp returns the timestamp of Frame.GetLiveTime.
@@ -128,6 +134,7 @@ const (
 	sourceAgeFlag, sourceAgeBits = 2 * MaxFrameChunkCount, 20
 	// sourceSpanFlag and liveDelayFlag each announce three further bytes of that form.
 	sourceSpanFlag, liveDelayFlag = 2 * sourceAgeFlag, 4 * sourceAgeFlag
+	presentingFlag, partialFlag   = 8 * sourceAgeFlag, 16 * sourceAgeFlag
 )
 
 func appendSourceAge(buffer []byte, age uint32) []byte {
@@ -158,6 +165,12 @@ func AppendBody(buffer []byte, header Header, payload []byte) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, header.Timestamp)
 	buffer = binary.AppendUvarint(buffer, uint64(header.Index))
 	count, durations := uint64(header.Count), make([]byte, 0, 9)
+	if header.IsPresenting {
+		count |= presentingFlag
+	}
+	if header.IsPartial {
+		count |= partialFlag
+	}
 	for index, duration := range [...]uint32{header.SourceAge, header.SourceSpan, header.LiveDelay} {
 		if duration != 0 {
 			count, durations = count|sourceAgeFlag<<index, appendSourceAge(durations, duration)
@@ -177,6 +190,7 @@ func ParseBody(body []byte) (Header, []byte, error) {
 	}
 	header.Timestamp = reader.ReadUint32()
 	index, count := reader.ReadUvarint(), reader.ReadUvarint()
+	count, header.IsPresenting, header.IsPartial = count&^(presentingFlag|partialFlag), count&presentingFlag != 0, count&partialFlag != 0
 	if count&sourceAgeFlag != 0 {
 		count, header.SourceAge = count&^sourceAgeFlag, readSourceAge(&reader)
 	}
@@ -205,7 +219,7 @@ func convertDuration(duration time.Duration) uint32 {
 
 // createHeader returns the fields that all chunks of frame share, except Count.
 func createHeader(frame *Frame, timestamp uint32) Header {
-	header := Header{Timestamp: timestamp, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level, Repeat: frame.Repeat}
+	header := Header{Timestamp: timestamp, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level, Repeat: frame.Repeat, IsPresenting: frame.IsPresenting, IsPartial: frame.IsPartial}
 	header.SourceAge, header.LiveDelay = convertDuration(frame.GetLiveTime().Sub(frame.GetSourceTime())), convertDuration(frame.LiveDelay)
 	if span := frame.LatestSourceTime.Sub(frame.GetSourceTime()); frame.LatestSourceTime != 0 && span >= minSourceSpan {
 		header.SourceSpan = convertDuration(span)
@@ -217,7 +231,7 @@ func createHeader(frame *Frame, timestamp uint32) Header {
 // that stripes carry equal rates and one system call can send them all (UDP segmentation offload).
 func SplitFrame(frame Frame, timestamp uint32) ([][]byte, error) {
 	header, maxChunkBytes := createHeader(&frame, timestamp), MaxPayloadBytes
-	if header.SourceSpan != 0 || header.LiveDelay != 0 {
+	if header.SourceSpan != 0 || header.LiveDelay != 0 || header.IsPresenting || header.IsPartial {
 		maxChunkBytes -= MaxTimingBytes
 	}
 	limit := MaxFrameChunkCount * maxChunkBytes

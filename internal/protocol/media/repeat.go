@@ -31,12 +31,13 @@ const (
 type DecodeFilter[T any] struct {
 	// isCurrent is true while the decoder has every original frame since a key frame.
 	isCurrent bool
-	// pending holds the repetition that is being collected, and pendingBytes the size of its payloads.
+	// pending holds the repetition or, while isCurrent, the partial frames that are being collected, and pendingBytes the size of its payloads.
 	pending      []T
 	pendingBytes int
 }
 
-// AddFrame returns the frames to decode now, in order. Of several, only the last should be shown.
+// AddFrame returns the frames to decode now, in order. Of several, only the last should be shown, or if the first
+// has Header.IsPartial, their payloads together are one picture.
 // isContinuation tells whether frame directly follows the previous call's frame in the same stream.
 func (filter *DecodeFilter[T]) AddFrame(frame T, header Header, payloadBytes int, isContinuation bool) []T {
 	if !isContinuation {
@@ -44,11 +45,7 @@ func (filter *DecodeFilter[T]) AddFrame(frame T, header Header, payloadBytes int
 	}
 	switch {
 	case header.Repeat == Original:
-		*filter = DecodeFilter[T]{isCurrent: filter.isCurrent || header.IsKey}
-		if filter.isCurrent {
-			return []T{frame}
-		}
-		return nil
+		return filter.addOriginal(frame, header, payloadBytes)
 	case filter.isCurrent:
 		return nil
 	case header.IsKey:
@@ -66,6 +63,21 @@ func (filter *DecodeFilter[T]) AddFrame(frame T, header Header, payloadBytes int
 		return frames
 	}
 	return nil
+}
+
+func (filter *DecodeFilter[T]) addOriginal(frame T, header Header, payloadBytes int) []T {
+	if header.IsKey || !filter.isCurrent || filter.pendingBytes > MaxRepeatBytes || len(filter.pending) > MaxRepeatFrameCount {
+		*filter = DecodeFilter[T]{isCurrent: header.IsKey}
+	}
+	if !filter.isCurrent {
+		return nil
+	}
+	if filter.pending, filter.pendingBytes = append(filter.pending, frame), filter.pendingBytes+payloadBytes; header.IsPartial {
+		return nil
+	}
+	parts := filter.pending
+	*filter = DecodeFilter[T]{isCurrent: true}
+	return parts
 }
 
 // IsCurrent reports whether the decoder has the stream's current picture.

@@ -1,6 +1,6 @@
 // Package layout decides which speakers attendees see and hear.
 //
-// The active speaker is the holder of the latest Claim. The server that forwards a speaker's audio
+// Unless one is pinned or shares a screen, the active speaker is the holder of the latest Claim. The server that forwards a speaker's audio
 // issues a claim from the audio levels, and every server of every region merges it. Each region
 // selects its own thumbnails: its servers apply the same rules to the same chunks, and copy the State
 // of the longest-running sibling where their histories differ.

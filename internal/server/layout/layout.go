@@ -40,6 +40,7 @@ type speakerState struct {
 	claimCounter uint64
 	voice        voice
 	shedding     shedDetector
+	presentation presentation
 }
 
 func (speaker *speakerState) getStream(kind media.Kind) media.StreamID {
@@ -114,7 +115,7 @@ func (layout *Layout) NotePresence(now clock.Instant, id media.SpeakerID, epoch 
 	hasChanged := speaker.epoch != epoch
 	if hasChanged {
 		speaker.epoch, speaker.publishedEnds, speaker.shedding = epoch, [media.KindCount]uint32{}, shedDetector{}
-		speaker.SpeakerState = layout.control.GetSpeakerAt(id, epoch)
+		speaker.SpeakerState, speaker.presentation = layout.control.GetSpeakerAt(id, epoch), presentation{}
 	}
 	speaker.presenceTime = now
 	for kind := range media.Kind(media.KindCount) {
@@ -147,6 +148,8 @@ func (layout *Layout) AddChunk(now clock.Instant, chunk *livechunk.Chunk) (chann
 	speaker := layout.getSpeaker(stream.Speaker)
 	if stream.Kind == media.Audio {
 		speaker.voice.addChunk(now, chunk, layout.claim.Speaker == stream.Speaker)
+	} else if speaker.presentation.addChunk(chunk) {
+		layout.HandleTick(now)
 	}
 	switch {
 	case chunk.Mark >= media.Backstage:

@@ -13,7 +13,7 @@ func (layout *Layout) GetActiveSpeaker() media.SpeakerID { return layout.selecti
 // IsActiveHeld reports whether the active speaker keeps the main channel whoever talks.
 func (layout *Layout) IsActiveHeld() bool {
 	active := layout.GetActiveSpeaker()
-	return active != 0 && active == layout.control.PinnedSpeaker
+	return active != 0 && (active == layout.control.PinnedSpeaker || layout.findSpeaker(active).presentation.startTime != 0)
 }
 
 // HasThumbnail reports whether a thumbnail channel shows or awaits id.
@@ -30,17 +30,7 @@ func (layout *Layout) GetThumbnailSpeakers() []media.SpeakerID {
 func (layout *Layout) HandleTick(now clock.Instant) {
 	active := layout.selectActive(now, layout.GetActiveSpeaker())
 	layout.selection[mainIndex], layout.selection[fallbackIndex] = active, active
-	thumbnails := layout.selection[firstThumbnailIndex:]
-	for index, id := range thumbnails {
-		if id == active || !layout.findSpeaker(id).canShow(now, media.ThumbnailVideo) {
-			thumbnails[index] = 0
-		}
-	}
-	for index, id := range thumbnails {
-		if id == 0 {
-			thumbnails[index] = layout.findCandidate(now, media.ThumbnailVideo, layout.selection)
-		}
-	}
+	layout.selectThumbnails(now, active)
 	for _, speaker := range layout.speakers {
 		layout.updateShedding(now, speaker)
 	}
@@ -54,6 +44,47 @@ func (layout *Layout) HandleTick(now clock.Instant) {
 	}
 }
 
+func (layout *Layout) selectThumbnails(now clock.Instant, active media.SpeakerID) {
+	isPresenting := layout.findSpeaker(active).isPresenting(now)
+	thumbnails := layout.selection[firstThumbnailIndex:]
+	for index, id := range thumbnails {
+		if id == active && !isPresenting || !layout.findSpeaker(id).canShow(now, media.ThumbnailVideo) {
+			thumbnails[index] = 0
+		}
+	}
+	for index, id := range thumbnails {
+		if id == 0 {
+			thumbnails[index] = layout.findCandidate(now, media.ThumbnailVideo, layout.selection)
+		}
+	}
+	if isPresenting {
+		layout.insertThumbnail(now, active)
+	}
+	if layout.claim.Speaker != active && layout.IsActiveHeld() {
+		layout.insertThumbnail(now, layout.claim.Speaker)
+	}
+}
+
+// insertThumbnail gives id an empty thumbnail channel, or that of the speaker who held the turn longest ago, except the active speaker's.
+func (layout *Layout) insertThumbnail(now clock.Instant, id media.SpeakerID) {
+	if layout.HasThumbnail(id) || !layout.findSpeaker(id).canShow(now, media.ThumbnailVideo) {
+		return
+	}
+	thumbnails, oldestIndex := layout.selection[firstThumbnailIndex:], -1
+	for index, shown := range thumbnails {
+		if shown == 0 {
+			oldestIndex = index
+			break
+		}
+		if shown != layout.GetActiveSpeaker() && (oldestIndex < 0 || layout.findSpeaker(shown).claimCounter < layout.findSpeaker(thumbnails[oldestIndex]).claimCounter) {
+			oldestIndex = index
+		}
+	}
+	if oldestIndex >= 0 {
+		thumbnails[oldestIndex] = id
+	}
+}
+
 // getChannelKind returns the stream of speaker, who may be nil, that belongs on the channel at index.
 func getChannelKind(now clock.Instant, index int, speaker *speakerState) media.Kind {
 	if index == mainIndex && (!speaker.canShow(now, media.ThumbnailVideo) || !speaker.shedding.isShed) {
@@ -62,9 +93,9 @@ func getChannelKind(now clock.Instant, index int, speaker *speakerState) media.K
 	return media.ThumbnailVideo
 }
 
-// selectActive prefers the pinned speaker, then the holder of the turn, then current.
+// selectActive prefers the pinned speaker, then a presenter, then the holder of the turn, then current.
 func (layout *Layout) selectActive(now clock.Instant, current media.SpeakerID) media.SpeakerID {
-	for _, id := range [...]media.SpeakerID{layout.control.PinnedSpeaker, layout.claim.Speaker, current} {
+	for _, id := range [...]media.SpeakerID{layout.control.PinnedSpeaker, layout.findPresenter(now, current), layout.claim.Speaker, current} {
 		if layout.findSpeaker(id).canShow(now, media.MainVideo) {
 			return id
 		}

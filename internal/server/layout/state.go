@@ -60,12 +60,16 @@ func (layout *Layout) isValidSelection(now clock.Instant, selection []media.Spea
 	if len(selection) != len(layout.selection) || selection[mainIndex] != layout.selectActive(now, selection[mainIndex]) {
 		return false
 	}
+	firstDistinctIndex := mainIndex
+	if layout.findSpeaker(selection[mainIndex]).isPresenting(now) {
+		firstDistinctIndex = firstThumbnailIndex
+	}
 	for index := firstThumbnailIndex; index < len(selection); index++ {
 		id := selection[index]
 		if id == 0 && layout.findCandidate(now, media.ThumbnailVideo, selection) != 0 {
 			return false
 		}
-		if id != 0 && (slices.Contains(selection[:index], id) || !layout.findSpeaker(id).canShow(now, media.ThumbnailVideo)) {
+		if id != 0 && (slices.Contains(selection[firstDistinctIndex:index], id) || !layout.findSpeaker(id).canShow(now, media.ThumbnailVideo)) {
 			return false
 		}
 	}

@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -10,6 +11,7 @@ import (
 	"github.com/chromedp/cdproto/systeminfo"
 	"github.com/chromedp/chromedp"
 
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -111,6 +113,14 @@ func TestSecondTabOfASpeakerPublishesOnlyAfterItsJoin(t *testing.T) {
 	first.click("#join")
 	viewer.waitForPicture("#stage", annCamera)
 	first.waitForText("#saved", "Saved up to")
+
+	first.closePage()
+	viewer.waitForText("#slate", "Waiting for a speaker")
+	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
+	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
+	if output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", operatorLink, "--no-mp4", "--out", t.TempDir()).CombinedOutput(); err != nil {
+		t.Errorf("the export after two tabs were closed on air ended with %v, expected it to be complete: %s", err, output)
+	}
 }
 
 func TestSpeakerPageDescribesAPinAndReplacesAnUnpluggedCamera(t *testing.T) {

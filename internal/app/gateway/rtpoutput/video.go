@@ -71,7 +71,7 @@ func (writer *VideoWriter) WriteFrame(frame *Frame) {
 		}
 		track.stream, track.nextCounter = frame.Stream, frame.FirstCounter+uint32(len(frame.Payloads))
 		if decodable := track.filter.AddFrame(frame, frame.Header, payloadBytes, canContinue); len(decodable) > 0 {
-			writer.sendFrames(index, decodable)
+			writer.sendFrames(index, joinParts(decodable))
 		} else if track.filter.IsCurrent() && len(track.backlog.packets) == 0 && frame.CaptureTime.Sub(track.keepAliveTime) >= keepAliveInterval {
 			track.keepAliveTime = frame.CaptureTime
 			packet := track.buildPacket(nil, false)
@@ -79,6 +79,19 @@ func (writer *VideoWriter) WriteFrame(frame *Frame) {
 			writer.send(index, packet)
 		}
 	}
+}
+
+// joinParts replaces the parts of a picture by one frame at the time of the last.
+func joinParts(frames []*Frame) []*Frame {
+	if !frames[0].Header.IsPartial {
+		return frames
+	}
+	joined := *frames[len(frames)-1]
+	joined.Header.IsKey, joined.Payloads = frames[0].Header.IsKey, nil
+	for _, part := range frames {
+		joined.Payloads = append(joined.Payloads, part.Payloads...)
+	}
+	return []*Frame{&joined}
 }
 
 // sendFrames gives the frames of a repetition consecutive timestamps, so that a player shows only the last.

@@ -78,11 +78,24 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 			state.keepAliveTime = frame.CaptureTime
 			feed.HandleFrame(Frame{Stream: frame.Stream, Channel: frame.Channel, CaptureTime: frame.CaptureTime, PlayoutDelay: frame.PlayoutDelay})
 		}
+		if len(decodable) > 0 && decodable[0].Header.IsPartial {
+			decodable = []Frame{joinParts(decodable)}
+		}
 		for position, next := range decodable {
 			next.IsHidden = position < len(decodable)-1
 			feed.HandleFrame(next)
 		}
 	}
+}
+
+// joinParts returns the whole picture at the time of its last part.
+func joinParts(parts []Frame) Frame {
+	joined := parts[len(parts)-1]
+	joined.Header.IsKey, joined.Data = parts[0].Header.IsKey, nil
+	for _, part := range parts {
+		joined.Data = append(joined.Data, part.Data...)
+	}
+	return joined
 }
 
 // GetAudioLead implements playout.BufferingPlayer.

@@ -1,11 +1,13 @@
 package encoding_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/app/pagespeaker/encoding"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 const startTime = clock.Instant(time.Hour)
@@ -19,10 +21,12 @@ func TestSchedulerHoldsAnyEncoderToTheRate(t *testing.T) {
 	}{
 		{"camera", 30_000, 6000, frameInterval, 2 * time.Second},
 		{"noisy camera", 60_000, 30_000, 500 * time.Millisecond, 2500 * time.Millisecond},
-		{"typing in dense text", 330_000, 500, frameInterval, 4 * time.Second},
+		{"typing in dense text", 330_000, 500, 1500 * time.Millisecond, 4500 * time.Millisecond},
 		{"scrolling dense text", 300_000, 36_000, 2100 * time.Millisecond, 4500 * time.Millisecond},
 	} {
 		scheduler, totalBytes := encoding.NewScheduler(startTime, bitsPerSecond), 0
+		const maxWindowBytes = 40_000
+		windowBytes := map[time.Duration]int{}
 		var frameTime, keyTime, pause, keyInterval time.Duration
 		for elapsed := time.Duration(0); elapsed < duration; elapsed += frameInterval {
 			if elapsed%(2*time.Second) == 0 {
@@ -36,7 +40,14 @@ func TestSchedulerHoldsAnyEncoderToTheRate(t *testing.T) {
 			if action == encoding.EncodeKeyFrame {
 				frameBytes, keyTime = test.keyBytes, elapsed
 			}
-			scheduler.AddFrame(startTime.Add(elapsed), frameBytes, action == encoding.EncodeKeyFrame)
+			frame := media.Frame{Kind: media.MainVideo, IsKey: action == encoding.EncodeKeyFrame, CaptureTime: startTime.Add(elapsed), Payload: make([]byte, frameBytes)}
+			frame.IsPresenting = strings.Contains(test.name, "text")
+			for _, part := range scheduler.ScheduleFrame(frame.CaptureTime, frame) {
+				windowIndex := part.GetLiveTime().Sub(0) / (100 * time.Millisecond)
+				if windowBytes[windowIndex] += len(part.Payload); frame.IsPresenting && windowBytes[windowIndex] > maxWindowBytes {
+					t.Fatalf("%s: %d bytes are due within 100 ms, expected at most %d", test.name, windowBytes[windowIndex], maxWindowBytes)
+				}
+			}
 			totalBytes, frameTime = totalBytes+frameBytes, elapsed
 		}
 		if rate := 8 * float64(totalBytes) / duration.Seconds(); rate > 1.1*bitsPerSecond || pause > test.maxPause || keyInterval > test.maxKeyInterval {
@@ -76,6 +87,23 @@ func TestSilenceFilterKeepsQuietSpeechAndThinsSilence(t *testing.T) {
 		}
 		if count != test.expectedCount {
 			t.Errorf("second %d at -%d dBov has %d packets, expected %d", second, test.level, count, test.expectedCount)
+		}
+	}
+}
+
+func TestQualityFallsOnlyInLastingCongestionAndReturns(t *testing.T) {
+	quality, now := encoding.Quality{}, startTime
+	for index, step := range []struct {
+		duration    time.Duration
+		isCongested bool
+		expected    float64
+	}{{6 * time.Second, true, 1}, {time.Second, false, 1}, {8 * time.Second, true, 0.5}, {time.Minute, true, 0.25}, {time.Minute, false, 0.25}, {4 * time.Minute, false, 1}} {
+		var actual float64
+		for endTime := now.Add(step.duration); now < endTime; now = now.Add(time.Second / 2) {
+			actual = quality.UpdateShare(now, step.isCongested)
+		}
+		if actual != step.expected {
+			t.Errorf("share after step %d is %v, expected %v", index, actual, step.expected)
 		}
 	}
 }

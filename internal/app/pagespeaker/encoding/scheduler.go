@@ -2,17 +2,21 @@
 package encoding
 
 import (
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/ratelimit"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 const (
 	// burstDuration at the layer's rate is the most unused credit, and the most debt beyond the last key frame.
 	burstDuration = 500 * time.Millisecond
 	// maxKeyFramePercent is the share of the rate that requested key frames may take. A screen full of text takes 2 s of it for each.
-	maxKeyFramePercent = 60
+	maxKeyFramePercent = 50
+	// A screen's picture is sent at peakRatePercent of the rate, in parts of 1/partsPerSecond of the rate.
+	peakRatePercent, partsPerSecond = 150, 10
 )
 
 // Action is what the page does with a captured picture.
@@ -33,6 +37,8 @@ type Scheduler struct {
 	needsKeyFrame             bool
 	keyFrameBytes             int
 	nextKeyFrameTime          clock.Instant
+	// lastPartTime is the live time of a screen's latest part, and nextPartTime the earliest one of the next.
+	lastPartTime, nextPartTime clock.Instant
 }
 
 // NewScheduler returns a scheduler for a positive bitsPerSecond.
@@ -41,13 +47,16 @@ func NewScheduler(now clock.Instant, bitsPerSecond int) *Scheduler {
 	return &Scheduler{bitsPerSecond: bitsPerSecond, burstBytes: burstBytes, credit: ratelimit.New(now, bitsPerSecond, burstBytes, burstBytes)}
 }
 
+// GetBitrate returns the layer's rate in bit/s.
+func (scheduler *Scheduler) GetBitrate() int { return scheduler.bitsPerSecond }
+
 // RequestKeyFrame makes a key frame of the next picture that maxKeyFramePercent permits.
 func (scheduler *Scheduler) RequestKeyFrame() { scheduler.needsKeyFrame = true }
 
 // SelectAction decides on the picture that is captured at now. The caller must carry the action out.
 func (scheduler *Scheduler) SelectAction(now clock.Instant) Action {
 	switch {
-	case scheduler.credit.GetBalance(now) < -scheduler.burstBytes-scheduler.keyFrameBytes:
+	case now < scheduler.lastPartTime, scheduler.credit.GetBalance(now) < -scheduler.burstBytes-scheduler.keyFrameBytes:
 		return SkipFrame
 	case scheduler.needsKeyFrame && now >= scheduler.nextKeyFrameTime:
 		scheduler.needsKeyFrame = false
@@ -56,11 +65,27 @@ func (scheduler *Scheduler) SelectAction(now clock.Instant) Action {
 	return EncodeDeltaFrame
 }
 
-// AddFrame debits an output of the encoder.
-func (scheduler *Scheduler) AddFrame(now clock.Instant, payloadBytes int, isKey bool) {
-	scheduler.credit.AddBytes(now, -payloadBytes)
-	if isKey {
-		scheduler.keyFrameBytes = payloadBytes
-		scheduler.nextKeyFrameTime = now.Add(time.Duration(8*payloadBytes) * time.Second / time.Duration(scheduler.bitsPerSecond) * 100 / maxKeyFramePercent)
+// ScheduleFrame debits a non-empty output of the encoder, and returns the frames to publish. A screen needs no lip sync, so its
+// pictures are divided and delayed until no burst exceeds that of a camera. The mesh delivers a larger burst too late.
+func (scheduler *Scheduler) ScheduleFrame(now clock.Instant, frame media.Frame) (parts []media.Frame) {
+	scheduler.credit.AddBytes(now, -len(frame.Payload))
+	if frame.IsKey {
+		scheduler.keyFrameBytes, scheduler.nextKeyFrameTime = len(frame.Payload), now.Add(scheduler.getDuration(len(frame.Payload), maxKeyFramePercent))
 	}
+	if isScreen := frame.IsPresenting && frame.Kind != media.ThumbnailVideo; !isScreen && frame.CaptureTime >= scheduler.lastPartTime {
+		return []media.Frame{frame}
+	}
+	for payload := range slices.Chunk(frame.Payload, scheduler.bitsPerSecond/8/partsPerSecond) {
+		part := frame
+		scheduler.lastPartTime = max(now, scheduler.nextPartTime)
+		scheduler.nextPartTime = scheduler.lastPartTime.Add(scheduler.getDuration(len(payload), peakRatePercent))
+		part.Payload, part.IsKey, part.IsPartial, part.LiveDelay = payload, frame.IsKey && parts == nil, true, max(scheduler.lastPartTime.Sub(frame.CaptureTime), 0)
+		parts = append(parts, part)
+	}
+	parts[len(parts)-1].IsPartial = false
+	return parts
+}
+
+func (scheduler *Scheduler) getDuration(byteCount, ratePercent int) time.Duration {
+	return time.Duration(8*byteCount) * time.Second / time.Duration(scheduler.bitsPerSecond/100*ratePercent)
 }

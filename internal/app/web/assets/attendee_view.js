@@ -6,6 +6,10 @@ import { getSpeakerName } from "./tile.js";
 
 const volumeKey = "volume";
 const mutedKey = "is_muted";
+// A thumbnail can go on for this long after its speaker has taken the stage.
+const switchOverlapMs = 1000;
+// This exceeds the wait for a key frame after a loss.
+const presenterTimeoutMs = 2500;
 const renderIntervalMs = 200;
 // A talking speaker's picture may lag by a key frame interval before it counts as missing.
 const pictureTimeoutMs = 4000;
@@ -70,6 +74,8 @@ export class AttendeeView {
   #volume = 1;
   #timer;
   #lastPictureTime = performance.now();
+  /** Since when the stage has shown its speaker. */
+  #stageSpeaker = { speakerID: 0, time: -Infinity };
   #lastTalker = { speakerID: 0, time: -Infinity };
   /** @type {Map<number, number>} When the meeting last named each speaker as on stage. */
   #stageTimes = new Map();
@@ -186,11 +192,13 @@ export class AttendeeView {
     const hasRecentTalker = isLive && source.player.isConnected && now - this.#lastTalker.time < pictureTimeoutMs &&
       !hasDeparted(this.#lastTalker.speakerID, this.#lastTalker.time);
     const stageID = main?.speakerID ?? (hasRecentTalker ? this.#lastTalker.speakerID : 0);
+    if (stageID !== this.#stageSpeaker.speakerID) this.#stageSpeaker = { speakerID: stageID, time: now };
     const unseenIDs = new Set(talkingIDs);
     source.player.tiles.forEach((tile, index) => {
       const picture = pictures[index];
-      // After a switch, the tile that a speaker has left keeps its last frame for a moment.
-      const isDuplicate = picture?.speakerID === main?.speakerID || pictures.some((other) => other?.speakerID === picture?.speakerID && Number(other?.ageMs) < Number(picture?.ageMs));
+      // After a switch, the tile that a speaker has left keeps its last frame for a moment. A presenter's camera goes on beside their screen.
+      const isPresenter = !main?.isThumbnail && Number(picture?.ageMs) < Math.min(now - this.#stageSpeaker.time - switchOverlapMs, presenterTimeoutMs);
+      const isDuplicate = (picture?.speakerID === main?.speakerID && !isPresenter) || pictures.slice(1).some((other) => other?.speakerID === picture?.speakerID && Number(other?.ageMs) < Number(picture?.ageMs));
       const speakerID = index === 0 ? stageID : isDuplicate ? 0 : (picture?.speakerID ?? 0);
       unseenIDs.delete(speakerID);
       tile.show(getSpeakerName(source.meeting?.speaker_names, speakerID), picture !== undefined, talkingIDs.includes(speakerID));

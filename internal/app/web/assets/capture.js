@@ -8,6 +8,13 @@ const soundStartTimeoutMs = 1000;
 const cameraConstraints = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: frameRate, max: frameRate } };
 // H.264 level 3.1 would allow only 720p, but every WebRTC decoder accepts 1080p, which keeps text legible.
 const screenConstraints = { width: { max: 1920 }, height: { max: 1080 }, frameRate: { max: 15 } };
+// The system's sound includes this page's, which has backstage voices. It is shared only where the browser can leave those out.
+const screenOptions = {
+  video: screenConstraints,
+  audio: { restrictOwnAudio: true, echoCancellation: false, noiseSuppression: false, autoGainControl: false },
+  systemAudio: "restrictOwnAudio" in (navigator.mediaDevices?.getSupportedConstraints() ?? {}) ? "include" : "exclude",
+  selfBrowserSurface: "exclude",
+};
 // Echo cancellation removes the other speakers' voices, which this page plays, from the microphone.
 const microphoneConstraints = { echoCancellation: true, noiseSuppression: true, autoGainControl: true, channelCount: 1 };
 
@@ -46,10 +53,11 @@ const getOffKey = (source) => `${source}-off`;
 /**
  * @param {Source} source
  * @param {ConstrainDOMString | undefined} deviceId
+ * @param {boolean} canPresent
  */
-function requestStream(source, deviceId) {
+function requestStream(source, deviceId, canPresent) {
   const { mediaDevices } = navigator;
-  if (source === "screen") return mediaDevices.getDisplayMedia({ video: screenConstraints });
+  if (source === "screen") return mediaDevices.getDisplayMedia({ ...screenOptions, audio: canPresent && screenOptions.audio });
   if (source === "camera") return mediaDevices.getUserMedia({ video: { ...cameraConstraints, deviceId } });
   return mediaDevices.getUserMedia({ audio: { ...microphoneConstraints, deviceId } });
 }
@@ -86,10 +94,15 @@ export class Capture extends EventTarget {
   /** @type {Partial<Record<Source, symbol>>} The only pending request of each source whose track will be used. */
   #requests = {};
   #nameCard;
+  #canPresent;
 
-  /** @param {string} name */
-  constructor(name) {
+  /**
+   * @param {string} name
+   * @param {boolean} canPresent Whether a screen is sent beside the camera and with its sound, and not in place of the camera.
+   */
+  constructor(name, canPresent) {
     super();
+    this.#canPresent = canPresent;
     this.#nameCard = createNameCard(name);
     // Another tab can turn a source off in this one, and never on.
     addEventListener("storage", ({ key, newValue }) => {
@@ -97,8 +110,16 @@ export class Capture extends EventTarget {
     });
   }
 
+  get isPresenting() {
+    return this.#canPresent && this.tracks.screen !== undefined;
+  }
+
   getVideoTrack() {
-    return this.tracks.screen ?? this.tracks.camera ?? this.#nameCard;
+    return this.tracks.screen ?? this.getCameraTrack();
+  }
+
+  getCameraTrack() {
+    return this.tracks.camera ?? this.#nameCard;
   }
 
   /** @param {Source} source */
@@ -178,11 +199,15 @@ export class Capture extends EventTarget {
     // Some systems cannot open a second camera or microphone while the first is open.
     this.tracks[source]?.stop();
     try {
-      const [track] = (await requestStream(source, deviceId)).getTracks();
-      if (this.#requests[source] !== request) return track.stop();
+      const stream = await requestStream(source, deviceId, this.#canPresent);
+      if (this.#requests[source] !== request) return stream.getTracks().forEach((track) => track.stop());
+      const [soundTrack] = stream.getAudioTracks();
+      const [track = soundTrack] = stream.getVideoTracks();
       if (source === "screen") track.contentHint = "detail";
       track.addEventListener("ended", () => this.#closeSource(source, source === "screen" ? "" : `The ${source} was disconnected.`));
-      this.#setTrack(source, track, notice);
+      const hasOwnSound = source === "screen" && soundTrack && track.getSettings().displaySurface !== "browser" && !(/** @type {any} */ (soundTrack.getSettings()).restrictOwnAudio);
+      if (hasOwnSound) soundTrack.stop();
+      this.#setTrack(source, track, hasOwnSound ? "This screen's sound is not shared. Share a browser tab to include sound." : notice, hasOwnSound ? undefined : soundTrack);
     } catch (error) {
       if (this.#requests[source] !== request) return;
       if (!previousID) return this.#closeSource(source, describeOpenError(source, error));
@@ -211,12 +236,14 @@ export class Capture extends EventTarget {
    * @param {Source} source
    * @param {MediaStreamTrack | undefined} track
    * @param {string} error
+   * @param {MediaStreamTrack} [soundTrack]
    */
-  #setTrack(source, track, error) {
+  #setTrack(source, track, error, soundTrack) {
     this.tracks[source]?.stop();
     this.tracks[source] = track;
     this.#soundInputs[source]?.disconnect();
-    this.#soundInputs[source] = track?.kind === "audio" ? this.#audioContext.createMediaStreamSource(new MediaStream([track])) : undefined;
+    this.#soundInputs[source]?.mediaStream.getTracks()[0].stop();
+    this.#soundInputs[source] = soundTrack && this.#audioContext.createMediaStreamSource(new MediaStream([soundTrack]));
     this.#soundInputs[source]?.connect(this.sound);
     this.startSound();
     this.errors[source] = error;

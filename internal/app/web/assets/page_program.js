@@ -8,12 +8,14 @@ import { FramePlayer } from "./frame_player.js";
 // Saving needs two known servers, so the page asks for the region's servers more often while it lacks one.
 const refreshIntervalMs = 10_000;
 const urgentRefreshIntervalMs = 2000;
+// In this time the core saves its last media, and reports that no more follows. An export is unverified without that report.
+const leaveDurationMs = 400;
 
 /** @type {(new (options: {track: MediaStreamTrack}) => {readable: ReadableStream<VideoFrame>}) | undefined} */
 const TrackProcessor = /** @type {any} */ (globalThis).MediaStreamTrackProcessor;
 
 /**
- * Returns the frames of a VideoInput. The worker times the requests to a port, since a hidden tab's own timers are slow.
+ * Returns a VideoInput. The worker times the requests to a port, since a hidden tab's own timers are slow.
  * @param {MediaStreamTrack} track
  */
 function openFrames(track) {
@@ -43,6 +45,7 @@ export class PageProgram {
   /** @type {import("./speaker_core.js").SpeakerCoreStatus | undefined} */
   #status;
   #sessionCount = 0;
+  #leaveTime = -Infinity;
 
   /**
    * @param {import("./speaker.js").Meeting} meeting
@@ -70,6 +73,9 @@ export class PageProgram {
     this.#worker = worker;
     this.player.startSound();
     addEventListener("beforeunload", (event) => this.#status?.state.saved_lag_ms && event.preventDefault());
+    addEventListener("pagehide", () => {
+      while (performance.now() < this.#leaveTime + leaveDurationMs); // The worker ends when this handler returns.
+    });
     void this.#refreshConfig();
     await new Promise((_, reject) => {
       worker.onerror = (event) => {
@@ -102,23 +108,27 @@ export class PageProgram {
 
   /** @param {import("./speaker_worker.js").SpeakerCommand} command */
   #sendCommand(command) {
-    this.#worker?.postMessage(command, command.video ? [command.video.frames] : []);
+    this.#worker?.postMessage(command, Object.values(command.video ?? {}).filter((input) => input !== null));
   }
 
   /** @type {import("./speaker.js").Program["publishCapture"]} */
   async publishCapture(capture, signal) {
-    /** @type {MediaStreamTrack | undefined} */
-    let sentTrack;
-    const sendTrack = () => {
-      const track = capture.getVideoTrack();
-      if (track === sentTrack || track.readyState === "ended") return;
-      sentTrack = track;
-      this.#sendCommand({ video: { frames: openFrames(track), isScreen: track === capture.tracks.screen } });
+    /** @type {Record<string, MediaStreamTrack | undefined>} */
+    const sentTracks = {};
+    const sendTracks = () => {
+      for (const [name, track] of Object.entries({ camera: capture.getCameraTrack(), screen: capture.tracks.screen })) {
+        if (track === sentTracks[name] || track?.readyState === "ended") continue;
+        sentTracks[name] = track;
+        this.#sendCommand({ video: { [name]: track ? openFrames(track) : null } });
+      }
     };
     this.#sendCommand({ sessionID: String(++this.#sessionCount) });
-    signal.addEventListener("abort", () => this.#sendCommand({ sessionID: "" }));
-    capture.addEventListener("change", sendTrack, { signal });
-    sendTrack();
+    signal.addEventListener("abort", () => {
+      this.#sendCommand({ sessionID: "" });
+      this.#leaveTime = performance.now();
+    });
+    capture.addEventListener("change", sendTracks, { signal });
+    sendTracks();
     await new Promise((resolve) => signal.addEventListener("abort", resolve));
     return "";
   }

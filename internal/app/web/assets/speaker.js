@@ -43,6 +43,8 @@ class SpeakerPage {
   #program;
   #capture;
   #preview = new Tile();
+  /** The camera beside a shared screen. */
+  #inset = new Tile();
   #meter;
 
   /**
@@ -52,10 +54,13 @@ class SpeakerPage {
   constructor(meeting, program) {
     this.#meeting = meeting;
     this.#program = program;
-    this.#capture = new Capture(meeting.participant_name);
+    addEventListener("pagehide", () => this.#publishing?.abort());
+    this.#capture = new Capture(meeting.participant_name, !meeting.is_agent);
     this.#meter = new LevelMeter(this.#capture.sound);
     Object.assign(this.#preview.video, { muted: true, autoplay: true, playsInline: true, id: "preview" });
-    getElement("preview-stage", HTMLElement).prepend(this.#preview.element);
+    Object.assign(this.#inset.video, { muted: true, autoplay: true, playsInline: true });
+    this.#inset.element.classList.add("is-inset");
+    getElement("preview-stage", HTMLElement).prepend(this.#preview.element, this.#inset.element);
     getElement("monitor-stage", HTMLElement).prepend(program.tiles[0].element);
   }
 
@@ -69,7 +74,6 @@ class SpeakerPage {
     setVisible("loading", false);
     setVisible("studio", true);
     this.#bindControls();
-    addEventListener("pagehide", () => this.#publishing?.abort());
     this.#showCapture();
     setInterval(() => {
       this.#leaveAfterSleep();
@@ -161,10 +165,12 @@ class SpeakerPage {
   }
 
   #showCapture() {
-    const track = this.#capture.getVideoTrack();
-    const { video } = this.#preview;
-    if (!(video.srcObject instanceof MediaStream && video.srcObject.getTracks().includes(track))) video.srcObject = new MediaStream([track]);
-    video.classList.toggle("is-mirrored", track === this.#capture.tracks.camera);
+    const capture = this.#capture;
+    for (const [{ video }, track] of new Map([[this.#preview, capture.getVideoTrack()], [this.#inset, capture.isPresenting ? capture.getCameraTrack() : undefined]])) {
+      const shownTrack = video.srcObject instanceof MediaStream ? video.srcObject.getTracks()[0] : undefined;
+      if (shownTrack !== track) video.srcObject = track ? new MediaStream([track]) : null;
+      video.classList.toggle("is-mirrored", track === capture.tracks.camera);
+    }
     void renderDevices(this.#capture);
     this.#render();
   }
@@ -174,10 +180,11 @@ class SpeakerPage {
     renderControls(this.#capture, hasOtherPublisher);
     const previewName = this.#capture.tracks.screen ? "Your screen" : `${this.#meeting.participant_name} (you)`;
     this.#preview.show(hasOtherPublisher ? "Preview, not what is sent" : previewName, true, false);
+    this.#inset.show(this.#capture.isPresenting ? "You" : "", true, false);
     rememberJoined(this.#publishing !== undefined);
     const warnings = [this.#publishError, ...this.#program.listWarnings(), ...Object.values(this.#capture.errors)];
     if (this.#publishing && this.#capture.isSoundBlocked) warnings.push("Select Turn on sound, so that the others can hear you");
-    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings);
+    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings, this.#capture.isPresenting);
     this.#meter.render();
     const joinButton = getElement("join", HTMLButtonElement);
     setText("join", this.#publishing ? "Leave" : "Join the meeting");

@@ -14,6 +14,7 @@ import { runModule, wrapFrameHandler } from "./peer_core.js";
  * @typedef {object} SpeakerCoreStatus
  * @property {import("./speaker_view.js").SpeakerState} state Without the fields that describe the source.
  * @property {number} unwritten_bytes The unsaved media that is only in memory.
+ * @property {number} quality_share The result of `encoding.Quality.UpdateShare`.
  * @property {boolean} lacks_server The owner then calls `setConfig` more often.
  */
 
@@ -22,7 +23,7 @@ import { runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {(config: string) => void} setConfig
  * @property {(isConnected: boolean) => void} setSourceConnected
  * @property {(kind: number, bitsPerSecond: number) => number} selectAction Returns the `encoding.Action` for a picture of a `media.Kind`.
- * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean) => void} publishVideo
+ * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean, isPresenting: boolean) => void} publishVideo
  * @property {(data: Uint8Array, latestTime: number, positionMs: number, level: number) => void} publishAudio The times are those of
  *   `encoding.AudioClock.GetCaptureTime`, and the level is in -dBov.
  * @property {() => string} getStatus Returns the JSON text of a SpeakerCoreStatus.

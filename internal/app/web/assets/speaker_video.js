@@ -43,14 +43,16 @@ class LayerEncoder {
   /** @type {VideoEncoder | undefined} */
   #encoder;
   #configText = "";
-  /** @type {number[]} The capture times of the frames in #encoder. */
-  #heldTimes = [];
+  /** @type {{timestamp: number, captureTime: number, isPresenting: boolean}[]} The frames in #encoder. */
+  #heldFrames = [];
   #hasOutput = false;
   #isFlushing = false;
   #nextFrameTime = 0;
   #encodeTime = 0;
   /** Whether the encoder has failed since its last output. */
   isFailing = false;
+  /** The share of the full bit rate and pixel count to use. */
+  qualityShare = 1;
 
   /**
    * @param {import("./speaker_core.js").SpeakerCore} core
@@ -64,15 +66,24 @@ class LayerEncoder {
   }
 
   /**
-   * Encodes picture as captured now, unless the frame rate, the bit rate or the encoder's speed forbids it.
-   * @param {VideoFrame} picture
-   * @param {boolean} isScreen
+   * Returns the source that this layer shows. The thumbnail keeps a presenter visible.
+   * @param {Sources} sources
    */
-  offerPicture(picture, isScreen) {
-    const now = getPageTime();
-    const config = this.#selectConfig(picture, isScreen);
+  selectSource({ camera, screen }) {
+    return this.#format.kind === "thumbnail" ? camera : (screen ?? camera);
+  }
+
+  /**
+   * Encodes the latest picture as captured now, unless the frame rate, the bit rate or the encoder's speed forbids it.
+   * @param {Sources} sources
+   */
+  offerPicture(sources) {
+    const [now, source] = [getPageTime(), this.selectSource(sources)];
+    const picture = source?.picture;
+    if (!picture) return;
+    const config = this.#selectConfig(picture, source === sources.screen);
     const isBusy = this.#isFlushing || (this.#encoder?.encodeQueueSize ?? 0) >= maxQueuedFrameCount;
-    const action = now < this.#nextFrameTime || isBusy ? skipFrame : this.#core.selectAction(frameKinds.indexOf(this.#format.kind), this.#bitrate);
+    const action = now < this.#nextFrameTime || isBusy ? skipFrame : this.#core.selectAction(frameKinds.indexOf(this.#format.kind), config.bitrate);
     if (action === skipFrame) return;
     // Half an interval of tolerance keeps a source's jitter from costing frames.
     this.#nextFrameTime = Math.max(this.#nextFrameTime + 1000 / config.framerate, now + 500 / config.framerate);
@@ -80,22 +91,19 @@ class LayerEncoder {
     const frame = new VideoFrame(picture, { timestamp: Math.round(1000 * (now - performance.timeOrigin)), duration: Math.round(1e6 / config.framerate), alpha: "discard" });
     try {
       this.#getEncoder(config).encode(frame, { keyFrame: action === encodeKeyFrame });
-      this.#heldTimes.push(now);
+      this.#heldFrames.push({ timestamp: frame.timestamp, captureTime: now, isPresenting: sources.screen !== undefined });
     } catch {
       this.isFailing = true;
     }
     frame.close();
-    needsFlush ||= !this.#hasOutput && this.#heldTimes.length >= maxHeldFrameCount;
+    needsFlush ||= !this.#hasOutput && this.#heldFrames.length >= maxHeldFrameCount;
   }
 
-  /**
-   * @param {VideoFrame | undefined} picture The source's latest.
-   * @param {boolean} isScreen
-   */
-  handleTick(picture, isScreen) {
+  /** @param {Sources} sources */
+  handleTick(sources) {
     const now = getPageTime();
-    if (picture && now - this.#encodeTime >= repeatIntervalMs) this.offerPicture(picture, isScreen);
-    if (!needsFlush || this.#isFlushing || this.#encoder?.state !== "configured" || now - (this.#heldTimes[0] ?? now) < flushDelayMs) return;
+    if (now - this.#encodeTime >= repeatIntervalMs) this.offerPicture(sources);
+    if (!needsFlush || this.#isFlushing || this.#encoder?.state !== "configured" || now - (this.#heldFrames[0]?.captureTime ?? now) < flushDelayMs) return;
     this.#isFlushing = true;
     this.#encoder.flush().catch(() => {}).finally(() => (this.#isFlushing = false)); // The error callback reports a failure.
   }
@@ -105,12 +113,13 @@ class LayerEncoder {
    * @param {boolean} isScreen
    */
   #selectConfig({ displayWidth, displayHeight }, isScreen) {
-    const { maxPixelCount, frameRate } = this.#format;
-    const pixelCount = Math.min(maxPixelCount, needsFlush && !isScreen ? maxFlushedPixelCount : Infinity);
-    const scale = Math.min(Math.sqrt(pixelCount / (displayWidth * displayHeight)), 1);
+    const { kind, maxPixelCount, frameRate } = this.#format;
+    const share = kind === "thumbnail" ? 1 : this.qualityShare;
+    const pixelCount = share * Math.min(displayWidth * displayHeight, maxPixelCount, needsFlush && !isScreen ? maxFlushedPixelCount : Infinity);
+    const scale = Math.sqrt(pixelCount / (displayWidth * displayHeight));
     const [width, height] = [displayWidth, displayHeight].map((length) => Math.max(2 * Math.floor(Math.round(length * scale) / 2), 16));
     const framerate = Math.min(frameRate, isScreen ? screenFrameRate : Infinity);
-    return { ...getVideoEncoderConfig(width, height), bitrate: this.#bitrate, framerate, contentHint: isScreen ? "detail" : "motion" };
+    return { ...getVideoEncoderConfig(width, height), bitrate: Math.round(share * this.#bitrate), framerate, contentHint: isScreen ? "detail" : "motion" };
   }
 
   /** @param {VideoEncoderConfig} config */
@@ -120,16 +129,17 @@ class LayerEncoder {
     this.close();
     this.#encoder = new VideoEncoder({ output: (chunk) => this.#publishChunk(chunk), error: () => (this.isFailing = true) });
     this.#encoder.configure({ ...config, hardwareAcceleration: this.isFailing ? "prefer-software" : "no-preference" });
-    [this.#configText, this.#heldTimes, this.#hasOutput] = [configText, [], false];
+    [this.#configText, this.#heldFrames, this.#hasOutput] = [configText, [], false];
     return this.#encoder;
   }
 
   /** @param {EncodedVideoChunk} chunk */
   #publishChunk(chunk) {
-    const captureTime = performance.timeOrigin + chunk.timestamp / 1000;
-    this.#heldTimes = this.#heldTimes.filter((time) => time > captureTime + 1);
-    [this.isFailing, this.#hasOutput] = [false, true];
-    if (chunk.byteLength > 0) this.#core.publishVideo(copyChunk(chunk), captureTime, frameKinds.indexOf(this.#format.kind), chunk.type === "key");
+    const { captureTime, isPresenting = false } = this.#heldFrames.find(({ timestamp }) => timestamp === chunk.timestamp) ?? {};
+    // An encoder may drop frames.
+    this.#heldFrames = this.#heldFrames.filter(({ timestamp }) => timestamp > chunk.timestamp);
+    [this.isFailing, this.#hasOutput] = [!captureTime, true];
+    if (captureTime && chunk.byteLength > 0) this.#core.publishVideo(copyChunk(chunk), captureTime, frameKinds.indexOf(this.#format.kind), chunk.type === "key", isPresenting);
   }
 
   close() {
@@ -137,11 +147,9 @@ class LayerEncoder {
   }
 }
 
-/**
- * @typedef {object} VideoInput A track, as the main thread transfers it.
- * @property {ReadableStream<VideoFrame> | MessagePort} frames A port answers each message with the current picture, or with null.
- * @property {boolean} isScreen
- */
+/** @typedef {ReadableStream<VideoFrame> | MessagePort} VideoInput A track. A port answers each message with the current picture, or with null. */
+/** @typedef {{camera?: VideoInput | null, screen?: VideoInput | null}} VideoChange Each property replaces a source, or with null removes it. */
+/** @typedef {{camera?: PictureReader, screen?: PictureReader}} Sources */
 
 /** Keeps the latest picture of a VideoInput. */
 class PictureReader {
@@ -152,11 +160,11 @@ class PictureReader {
   #handlePicture;
 
   /**
-   * @param {VideoInput} input
-   * @param {(picture: VideoFrame) => void} handlePicture
+   * @param {VideoInput} frames
+   * @param {boolean} isScreen
+   * @param {() => void} handlePicture
    */
-  constructor({ frames, isScreen }, handlePicture) {
-    this.isScreen = isScreen;
+  constructor(frames, isScreen, handlePicture) {
     this.#handlePicture = handlePicture;
     if (frames instanceof MessagePort) {
       let isWaiting = false;
@@ -181,7 +189,7 @@ class PictureReader {
     if (this.#isClosed) return picture.close();
     this.picture?.close();
     this.picture = picture;
-    this.#handlePicture(picture);
+    this.#handlePicture();
   }
 
   close() {
@@ -193,11 +201,11 @@ class PictureReader {
 
 export class VideoPublisher {
   #layers;
-  /** @type {PictureReader | undefined} */
-  #reader;
+  /** @type {Sources} */
+  #sources = {};
   #tickTime = getPageTime();
   #timer = setInterval(() => {
-    if (!this.#isStalled()) for (const layer of this.#layers) layer.handleTick(this.#reader?.picture, Boolean(this.#reader?.isScreen));
+    if (!this.#isStalled()) for (const layer of this.#layers) layer.handleTick(this.#sources);
     this.#tickTime = getPageTime();
   }, tickIntervalMs);
 
@@ -217,17 +225,30 @@ export class VideoPublisher {
     return getPageTime() - this.#tickTime > maxStallMs;
   }
 
-  /** @param {VideoInput} input */
-  setInput(input) {
-    this.#reader?.close();
-    this.#reader = new PictureReader(input, (picture) => {
-      if (!this.#isStalled()) for (const layer of this.#layers) layer.offerPicture(picture, input.isScreen);
-    });
+  /** @param {number} share */
+  setQualityShare(share) {
+    for (const layer of this.#layers) layer.qualityShare = share;
+  }
+
+  /** @param {VideoChange} change */
+  changeSources(change) {
+    for (const name of /** @type {const} */ (["camera", "screen"])) {
+      const input = change[name];
+      if (input === undefined) continue;
+      this.#sources[name]?.close();
+      this.#sources[name] = input ? new PictureReader(input, name === "screen", () => this.#handlePicture(this.#sources[name])) : undefined;
+    }
+  }
+
+  /** @param {PictureReader | undefined} source */
+  #handlePicture(source) {
+    if (this.#isStalled()) return;
+    for (const layer of this.#layers) if (layer.selectSource(this.#sources) === source) layer.offerPicture(this.#sources);
   }
 
   close() {
     clearInterval(this.#timer);
-    this.#reader?.close();
+    this.changeSources({ camera: null, screen: null });
     for (const layer of this.#layers) layer.close();
   }
 }

@@ -56,11 +56,13 @@ function describeState(state, isMicrophoneOn, isJoined) {
  * @param {boolean} isMicrophoneOn
  * @param {boolean} isJoined This page publishes, or reconnects without a click.
  * @param {string[]} pageWarnings
+ * @param {boolean} [isPresenting]
  */
-export function renderState(state, isMicrophoneOn, isJoined, pageWarnings) {
+export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPresenting) {
   const [text, tone, explanation] = describeState(state, isMicrophoneOn, isJoined);
   setPill("phase", text, tone);
-  setText("explanation", explanation);
+  const screenNote = state?.is_active ? " They see your screen, whoever talks." : " Your screen is still shared, and can be shown at any time.";
+  setText("explanation", explanation + (isPresenting && tone === "live" ? screenNote : ""));
   setText("banner", state?.view.banner ?? "");
   setVisible("producer-mute", state?.state === "connected" && state.is_muted && state.is_on_stage);
   if (state?.saved_until_ms) {

@@ -23,7 +23,7 @@ const statusIntervalMs = 100;
 /**
  * @typedef {object} SpeakerCommand A later message to the worker.
  * @property {string} [sessionID] Starts to publish, or stops if it is empty.
- * @property {import("./speaker_video.js").VideoInput} [video]
+ * @property {import("./speaker_video.js").VideoChange} [video]
  * @property {string} [config]
  */
 
@@ -45,8 +45,8 @@ class SpeakerWorker {
   /** @type {{audio: AudioPublisher, video: VideoPublisher} | undefined} */
   #publishers;
   #sessionID = "";
-  /** @type {import("./speaker_video.js").VideoInput | undefined} It waits for #publishers. */
-  #pendingVideo;
+  /** @type {import("./speaker_video.js").VideoChange} It waits for #publishers. */
+  #pendingVideo = {};
 
   /**
    * @param {Awaited<ReturnType<typeof instantiateSpeakerModule>>} startCore
@@ -70,7 +70,7 @@ class SpeakerWorker {
       this.#sessionID = sessionID;
       if (sessionID) this.#lock.takeOver();
     }
-    this.#pendingVideo = video ?? this.#pendingVideo;
+    Object.assign(this.#pendingVideo, video);
     this.#updatePublishers();
   }
 
@@ -98,14 +98,14 @@ class SpeakerWorker {
       this.#core.setSourceConnected(true);
       this.#publishers = { audio: new AudioPublisher(this.#core, bitrates.audio), video: new VideoPublisher(this.#core, bitrates) };
     }
-    if (this.#pendingVideo) this.#publishers.video.setInput(this.#pendingVideo);
-    this.#pendingVideo = undefined;
+    this.#publishers.video.changeSources(this.#pendingVideo);
+    this.#pendingVideo = {};
   }
 
   #stopPublishing() {
     for (const publisher of Object.values(this.#publishers ?? {})) publisher.close();
     this.#core?.setSourceConnected(false);
-    [this.#publishers, this.#pendingVideo, this.#sessionID] = [undefined, undefined, ""];
+    [this.#publishers, this.#pendingVideo, this.#sessionID] = [undefined, {}, ""];
   }
 
   async #postStatus() {
@@ -115,6 +115,7 @@ class SpeakerWorker {
     }
     /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
     const status = JSON.parse(this.#core.getStatus());
+    this.#publishers?.video.setQualityShare(status.quality_share);
     const failures = Object.entries(this.#publishers ?? {}).filter(([, { isFailing }]) => isFailing);
     const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
     Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });

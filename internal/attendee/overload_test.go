@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/servertest"
 )
 
@@ -90,8 +89,8 @@ func TestServerFedVideoReturnsAfterPacketDelaysBetweenStalls(t *testing.T) {
 		host.PauseFor(200 * time.Millisecond)
 		meeting.RunFor(5 * time.Second)
 		delayInboundPackets(meeting, host)
-		meeting.RunFor(2 * time.Second)
-		if share := meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo]; share > 0 {
+		meeting.RunFor(time.Second)
+		if share := meeting.MeasurePlayedShares(attendees, time.Second/2)[media.MainVideo]; share > 0 {
 			t.Fatalf("after episode %d the share of main video is %v, expected a lowered level", episode, share)
 		}
 		meeting.RunFor(recoveryDuration)
@@ -103,7 +102,6 @@ func TestServerFedVideoReturnsAfterPacketDelaysBetweenStalls(t *testing.T) {
 
 func TestServerFedVideoReturnsSoonAfterALongOverloadWithPacketDelays(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-flaky6")
 	const recoveryDuration = 25 * time.Second
 	for _, overloadDuration := range []time.Duration{80 * time.Second, 3 * time.Minute} {
 		meeting := servertest.StartMeeting(t, 1)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/attendee/mesh"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/pathrate"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/playout"
 )
@@ -26,27 +27,16 @@ const (
 	lateSecondLimit = 3
 	// For keyFrameWaitSeconds after a change of the level or a gap at the source, video may be waiting for a key frame.
 	keyFrameWaitSeconds = 3
-	// The next level is tried after linkHold, and after linkHoldFactor times as long each time it fails again within
-	// qualityMemory. supplierHold applies instead, and doubles, if the attendee's own link was not the cause.
-	linkHold       = 8 * time.Second
-	linkHoldFactor = 8
-	supplierHold   = 4 * time.Second
-	maxHold        = 2 * time.Minute
-	qualityMemory  = time.Minute
-	// For processorMemory after an overload of the processor, linkHold only doubles too. The stalls of other local processes,
-	// such as a browser's network process, delay packets as a narrow link does, and make no timer of this attendee late.
-	processorMemory = 15 * time.Second
-	// stepInterval separates the later steps of one rise.
-	stepInterval = 3 * time.Second
-	// A link that has lost packets has recovered after cleanSecondLimit seconds without.
-	cleanSecondLimit = 3
-	// trialDuration is how long after a rise a fall shows that the evidence for the rise was wrong.
-	trialDuration = 10 * time.Second
+	// After maxRefusedCount tests in a row for which no supplier had padding, the level rises untested.
+	maxRefusedCount = 8
+	// A fall that padding does not explain delays the next rise by minBackoff. That triples, up to maxBackoff, with each
+	// such fall within relapseDuration of a rise.
+	minBackoff, maxBackoff = 4 * time.Second, 2 * time.Minute
+	relapseDuration        = 30 * time.Second
 )
 
 // qualityGovernor is the only owner of the highest level that this attendee accepts. The level falls when the downlink
-// is overloaded, or when video keeps being lost or late. It rises as soon as the link or the processor is seen to have recovered, and
-// otherwise after a hold.
+// is overloaded, or when video keeps being lost or late. It rises when padding at a higher level's rate has passed.
 type qualityGovernor struct {
 	mesh *mesh.Mesh
 	// fittingLevel is the highest level that fits the downlink. maxLevel is at most that.
@@ -55,31 +45,23 @@ type qualityGovernor struct {
 	level        stripe.Level
 	levelSeconds int
 	// Bit n of each set of seconds describes the second n seconds ago.
-	badSeconds, lateSeconds, lossySeconds uint16
-	totals                                mesh.Counters
-	overloadCount                         int
-	overloadTime                          clock.Instant
-	// hold is the wait before retryTime, at which the next level is tried. The last rise was at riseTime.
-	hold                time.Duration
-	retryTime, riseTime clock.Instant
-	// isLinkFault is true if the last fall was due to the attendee's own link.
-	isLinkFault bool
+	badSeconds, lateSeconds uint16
+	totals                  mesh.Counters
+	overloadCount           int
+	overloadTime            clock.Instant
 	// isStarved is true after an overload that left no room for audio.
 	isStarved bool
-	// isLossy is true if packets were still being lost after the last fall.
-	isLossy bool
-	// isEarlyRise is true if the last rise came before its retryTime. Evidence of a recovery is ignored until evidenceTime
-	// after such a rise has failed.
-	isEarlyRise  bool
-	evidenceTime clock.Instant
-	evidenceHold time.Duration
-	// isProcessorFault is true if the processor was overloaded at the last fall. The end of that overload raises the level,
-	// but not before processorRetryTime, which is processorHold after the fall. isProcessorRise is true after such a rise.
-	isProcessorFault, isProcessorRise bool
-	processorRetryTime                clock.Instant
-	processorHold                     time.Duration
-	// processorMemoryEnd is processorMemory after the processor was last overloaded.
-	processorMemoryEnd clock.Instant
+	// probeLevel is tested from probeTime on.
+	probeLevel   stripe.Level
+	probeTime    clock.Instant
+	refusedCount int
+	// No rise comes within backoff after fallTime. It is 0 unless the video itself may cause the falls, as when it overloads the processor.
+	fallTime, riseTime clock.Instant
+	backoff            time.Duration
+	// hasFailedProbe is true if padding has met a narrow link since the fall. The end of that ends the backoff.
+	hasFailedProbe bool
+	// isProcessorBusy is true if the processor has stayed overloaded without the video. The end of that ends the backoff too.
+	isProcessorBusy bool
 }
 
 func newQualityGovernor(owner *mesh.Mesh) qualityGovernor {
@@ -91,8 +73,12 @@ func (governor *qualityGovernor) resetLevel() {
 	downlink := governor.mesh.GetDownlink()
 	*governor = newQualityGovernor(governor.mesh)
 	governor.overloadCount, governor.totals = downlink.GetOverloadCount(), governor.mesh.GetCounters()
-	downlink.ForgetCapacity()
-	governor.mesh.LimitDownlink(stripe.FullLevel, 0)
+	governor.setCapacity(0)
+}
+
+func (governor *qualityGovernor) setCapacity(capacity int) {
+	governor.mesh.GetDownlink().SetCapacity(capacity)
+	governor.mesh.LimitDownlink(governor.fittingLevel, capacity)
 }
 
 // takeStarvation reports whether an overload since the last call has left no room for audio.
@@ -101,37 +87,72 @@ func (governor *qualityGovernor) takeStarvation() (isStarved bool) {
 	return isStarved
 }
 
-// handleTick applies the measurements of the downlink and the holds.
+// handleTick applies the measurements of the downlink, and tests a limited one.
 func (governor *qualityGovernor) handleTick(now clock.Instant) {
 	if governor.mesh.IsProcessorOverloaded() {
-		governor.processorMemoryEnd = now.Add(processorMemory)
+		governor.isProcessorBusy = governor.isProcessorBusy || governor.isLevelSettled(now)
+	} else if governor.isProcessorBusy {
+		governor.isProcessorBusy, governor.backoff, governor.probeTime = false, 0, now
 	}
 	downlink := governor.mesh.GetDownlink()
-	hasRecovered := downlink.IsWider() || governor.isLossy && governor.lossySeconds&(1<<cleanSecondLimit-1) == 0
-	switch {
-	case downlink.GetOverloadCount() != governor.overloadCount:
+	if downlink.GetOverloadCount() != governor.overloadCount {
 		governor.overloadCount = downlink.GetOverloadCount()
 		governor.fitLevel(now, downlink.GetCapacity())
-	case governor.maxLevel == stripe.FullLevel:
-		if downlink.GetCapacity() > 0 && (downlink.IsWider() || now >= governor.retryTime) {
-			downlink.ForgetCapacity()
-			governor.mesh.LimitDownlink(stripe.FullLevel, 0)
-		}
-	case governor.isProcessorFault && !governor.mesh.IsProcessorOverloaded() && now >= governor.processorRetryTime:
-		governor.isProcessorRise = true
-		governor.raiseLevel(now, stripe.FullLevel)
-	case hasRecovered && now >= governor.evidenceTime:
-		governor.raiseLevel(now, stripe.FullLevel)
-	case now >= governor.retryTime && !governor.isTrialFutile(now):
-		governor.raiseLevel(now, governor.maxLevel+1)
+	} else if (governor.maxLevel < stripe.FullLevel || downlink.GetCapacity() > 0) && now >= governor.probeTime {
+		governor.probeDownlink(now)
 	}
 }
 
-// isTrialFutile reports whether the downlink has just shown that it is still too narrow for the next level.
-func (governor *qualityGovernor) isTrialFutile(now clock.Instant) bool {
-	downlink := governor.mesh.GetDownlink()
-	return now.Sub(downlink.GetConfirmationTime()) < stepInterval && now.Sub(governor.retryTime) < maxHold &&
-		100*governor.mesh.GetLevelCost(governor.maxLevel+1) > tightPercent*downlink.GetCapacity()
+// isLevelSettled reports whether the level has been low for so long that the dropped video can cause no overload.
+func (governor *qualityGovernor) isLevelSettled(now clock.Instant) bool {
+	return governor.maxLevel < stripe.FullLevel && now.Sub(max(governor.fallTime, governor.riseTime)) > 2*minBackoff
+}
+
+func (governor *qualityGovernor) getRequiredRate(level stripe.Level) int {
+	return pathrate.AddHeadroom(governor.mesh.GetLevelCost(level))
+}
+
+// probeDownlink tests for a link that needs no limit, which a narrow one fails within a few packets. If those packets have
+// arrived fast enough for the next level, it tests that level.
+func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
+	downlink, level := governor.mesh.GetDownlink(), governor.probeLevel
+	targetRate := governor.getRequiredRate(level)
+	limit := max(targetRate, downlink.GetCapacity())
+	if level <= governor.maxLevel {
+		level, targetRate, limit = stripe.FullLevel, max(governor.getRequiredRate(stripe.FullLevel), 2*downlink.GetCapacity()), 0
+	}
+	verdict := governor.mesh.ProbeDownlink(targetRate)
+	if verdict == pathrate.NoVerdict {
+		return
+	}
+	governor.probeLevel, governor.probeTime = stripe.AudioLevel, now.Add(pathrate.RampInterval)
+	if governor.refusedCount++; verdict != pathrate.Refused {
+		governor.refusedCount = 0
+	}
+	switch measuredRate := downlink.Queue.TakeRate(); {
+	case verdict == pathrate.TooNarrow && downlink.GetCapacity() > 0:
+		governor.hasFailedProbe = true
+		isWidening := 2*measuredRate > 3*downlink.GetCapacity()
+		if measuredRate > 0 {
+			governor.setCapacity(max((downlink.GetCapacity()+measuredRate)/2, min(downlink.GetCapacity(), governor.getRequiredRate(governor.maxLevel))))
+		}
+		if next := governor.maxLevel + 1; isWidening {
+			governor.probeTime = now
+		} else if limit == 0 && next <= stripe.FullLevel && measuredRate >= governor.getRequiredRate(next) {
+			governor.probeLevel, governor.probeTime = next, now.Add(pathrate.RampInterval/4)
+		}
+	case verdict == pathrate.TooNarrow:
+		governor.setCapacity(max(measuredRate, governor.getRequiredRate(governor.maxLevel)))
+	case verdict == pathrate.Refused && governor.refusedCount < maxRefusedCount:
+		governor.probeTime = now.Add(pathrate.RampInterval / 2)
+	case now.Sub(governor.fallTime) < governor.backoff && !governor.hasFailedProbe:
+		governor.probeTime = governor.fallTime.Add(governor.backoff)
+	case now.Sub(governor.fallTime) < governor.backoff && limit > 0:
+	default:
+		governor.maxLevel, governor.fittingLevel = level, max(governor.fittingLevel, level)
+		governor.riseTime, governor.badSeconds, governor.lateSeconds = now, 0, 0
+		governor.setCapacity(limit)
+	}
 }
 
 // fitLevel lowers the level to one that fits capacity, in bytes per second.
@@ -147,68 +168,28 @@ func (governor *qualityGovernor) fitLevel(now clock.Instant, capacity int) {
 		level--
 	}
 	governor.overloadTime, governor.isStarved = now, 100*capacity < starvedPercent*governor.mesh.GetLevelCost(stripe.AudioLevel)
-	governor.fittingLevel = level
+	governor.fittingLevel, governor.probeLevel, governor.probeTime = level, stripe.AudioLevel, max(governor.probeTime, now.Add(pathrate.RampInterval))
 	governor.mesh.LimitDownlink(level, capacity)
+	if governor.isLevelSettled(now) {
+		governor.backoff, governor.probeTime = 0, now.Add(pathrate.RampInterval) // The overloads continue without the video.
+	}
+	if level < governor.maxLevel {
+		governor.lowerLevel(now, level)
+	}
+}
+
+func (governor *qualityGovernor) lowerLevel(now clock.Instant, level stripe.Level) {
 	switch {
-	case level < governor.maxLevel:
-		governor.lowerLevel(now, level, true)
-	case governor.maxLevel == stripe.FullLevel:
-		governor.retryTime = now.Add(qualityMemory) // Until then, suppliers pace their bursts.
+	case governor.riseTime <= governor.fallTime: // The first fall, or one in several steps.
+	case now.Sub(governor.riseTime) < relapseDuration:
+		governor.backoff = min(max(3*governor.backoff, minBackoff), maxBackoff)
 	default:
-		governor.retryTime = max(governor.retryTime, now.Add(stepInterval))
+		governor.backoff = 0
 	}
-}
-
-func (governor *qualityGovernor) lowerLevel(now clock.Instant, level stripe.Level, isLinkFault bool) {
-	sinceRise := now.Sub(governor.riseTime)
-	isRepeated := governor.riseTime != 0 && sinceRise < qualityMemory && isLinkFault == governor.isLinkFault
-	switch {
-	case governor.maxLevel < stripe.FullLevel && governor.riseTime == 0: // One fall in several steps.
-	case governor.isEarlyRise && sinceRise > trialDuration || !isRepeated:
-		governor.hold, governor.evidenceHold = 0, 0
-	case governor.isEarlyRise:
-		governor.evidenceHold = min(max(linkHoldFactor*governor.evidenceHold, stepInterval), maxHold)
-		governor.evidenceTime = now.Add(governor.evidenceHold)
-	case isLinkFault && now >= governor.processorMemoryEnd:
-		governor.hold *= linkHoldFactor
-	default:
-		governor.hold *= 2
-	}
-	leastHold := supplierHold
-	if isLinkFault {
-		leastHold = linkHold
-	}
-	governor.updateProcessorHold(now)
-	governor.hold = min(max(governor.hold, leastHold, governor.processorHold), maxHold)
-	governor.maxLevel, governor.retryTime, governor.riseTime = level, now.Add(governor.hold), 0
-	governor.badSeconds, governor.lateSeconds, governor.isLossy, governor.isLinkFault = 0, 0, false, isLinkFault
-}
-
-// updateProcessorHold starts the processorHold of a fall. If the video itself overloads the processor, each fall ends
-// the overload, so the hold must grow.
-func (governor *qualityGovernor) updateProcessorHold(now clock.Instant) {
-	if governor.riseTime != 0 && now.Sub(governor.riseTime) >= qualityMemory {
-		governor.processorHold = 0
-	} else if governor.isProcessorRise {
-		governor.processorHold = min(max(2*governor.processorHold, supplierHold), maxHold)
-	}
-	governor.isProcessorFault, governor.isProcessorRise = governor.mesh.IsProcessorOverloaded(), false
-	governor.processorRetryTime = now.Add(governor.processorHold)
-}
-
-func (governor *qualityGovernor) raiseLevel(now clock.Instant, level stripe.Level) {
-	governor.isEarlyRise = now < governor.retryTime
-	governor.maxLevel, governor.fittingLevel, governor.isLossy = level, max(governor.fittingLevel, level), false
-	governor.retryTime, governor.riseTime, governor.badSeconds, governor.lateSeconds = now.Add(stepInterval), now, 0, 0
-	// A level that fits the known capacity stays paced, since its key frames would overflow the link.
-	limit := governor.mesh.GetDownlink().GetCapacity()
-	if level == stripe.FullLevel || 100*governor.mesh.GetLevelCost(level) > tightPercent*limit {
-		limit = 0
-	}
-	governor.mesh.LimitDownlink(governor.fittingLevel, limit)
-	if level == stripe.FullLevel {
-		governor.mesh.GetDownlink().ForgetCapacity() // Below that, the traffic of the new level can show a wider link.
-	}
+	governor.maxLevel, governor.fallTime, governor.badSeconds, governor.lateSeconds = level, now, 0, 0
+	queue := &governor.mesh.GetDownlink().Queue
+	governor.hasFailedProbe, governor.probeTime = false, now.Add(queue.GetDelay()+pathrate.RampInterval)
+	queue.TakeRate() // It is that of the link before the fall.
 }
 
 // addSecond takes one second of playout at level.
@@ -218,22 +199,18 @@ func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level
 		dueCount, onTimeCount, lateCount = counts.MainDueCount, counts.MainOnTimeCount, counts.MainLateCount
 	}
 	governor.levelSeconds++
-	totals, downlink := governor.mesh.GetCounters(), governor.mesh.GetDownlink()
+	totals := governor.mesh.GetCounters()
 	if level != governor.level || totals.SourceWaits != governor.totals.SourceWaits && !governor.mesh.IsProcessorOverloaded() {
 		governor.level, governor.levelSeconds = level, 0
 	}
 	isBad := float64(onTimeCount)+lateCredit*float64(lateCount) < goodVideoShare*float64(dueCount) && governor.levelSeconds >= keyFrameWaitSeconds
 	governor.badSeconds = shiftSeconds(governor.badSeconds, isBad)
 	governor.lateSeconds = shiftSeconds(governor.lateSeconds, totals.LateChunks != governor.totals.LateChunks)
-	governor.lossySeconds = shiftSeconds(governor.lossySeconds, totals.LossySeconds != governor.totals.LossySeconds)
 	governor.totals = totals
-	isLossy := governor.lossySeconds&1 != 0
 	isFailing := bits.OnesCount16(governor.badSeconds) >= badSecondLimit && bits.OnesCount16(governor.lateSeconds) >= lateSecondLimit
-	switch {
-	case isBad && isFailing && level > stripe.PictureLevel && level <= governor.maxLevel:
-		governor.lowerLevel(now, level-1, isLossy || downlink.GetCapacity() > 0)
-	case isLossy && level == governor.maxLevel && level < stripe.FullLevel && downlink.GetCapacity() == 0:
-		governor.isLossy = true
+	if isBad && isFailing && level > stripe.PictureLevel && level <= governor.maxLevel {
+		governor.lowerLevel(now, level-1)
+		governor.backoff = max(governor.backoff, minBackoff)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/pathrate"
 )
 
 const (
@@ -30,18 +31,6 @@ const (
 	capacityMemory = 2 * time.Second
 	// suspicionDuration is how long after the start of a run, or after an overload, suppliers are not blamed.
 	suspicionDuration = 450 * time.Millisecond
-	// The link has become wider if, twice within burstMemory, a packet arrives burstTolerance earlier than it could
-	// have over a link of widerPercent of the measured capacity.
-	widerPercent   = 135
-	burstTolerance = 12 * time.Millisecond
-	burstSpacing   = 200 * time.Millisecond
-	burstMemory    = 2500 * time.Millisecond
-	// The link is as narrow as before if packets that met confirmationDelay arrive at about the capacity for
-	// confirmationBusyTime within burstMemory.
-	confirmationDelay    = 20 * time.Millisecond
-	confirmationBusyTime = 50 * time.Millisecond
-	// probeDuration is the length of a burst, at the measured capacity, that shows a wider link.
-	probeDuration = 45 * time.Millisecond
 )
 
 // Path is the state of the packets from one sender. The zero value is ready for use.
@@ -75,8 +64,11 @@ type busySum struct {
 type Downlink struct {
 	// DelayAllowance is the least delay at which a growing queue is an overload; see Processor.GetDelayAllowance.
 	DelayAllowance time.Duration
-	// UnobservedRate bounds the traffic that is not passed to AddPacket. The capacity excludes it, and a burst may use its share.
+	// UnobservedRate bounds the traffic that is not passed to AddPacket. The capacity excludes it.
 	UnobservedRate int
+	// MediaRate is the mean rate of the stripes that the owner receives.
+	MediaRate int
+	Queue     pathrate.Queue
 
 	// paths have had packets since windowStart.
 	paths                    []*Path
@@ -90,14 +82,9 @@ type Downlink struct {
 	referenceTime  clock.Instant
 	suspicionEnd   clock.Instant
 	capacity       int
-	widerLink      Pacer
-	lastBurst      clock.Instant
 	overloadCount  int
-	isWider        bool
 	isRunSuspected bool
-	// queued sums the delayed packets since queuedStart. They last confirmed the capacity at confirmationTime.
-	queued                        busySum
-	queuedStart, confirmationTime clock.Instant
+	pause          videoPause
 	// queueDepth is the longest standing delay since the capacity was first measured.
 	queueDepth time.Duration
 }
@@ -105,8 +92,9 @@ type Downlink struct {
 // AddPacket records a packet of wireBytes with the sender's timestamp, before which lostCount packets were lost.
 func (downlink *Downlink) AddPacket(now clock.Instant, path *Path, timestamp uint16, wireBytes, lostCount int) {
 	path.AddSample(now, timestamp)
+	downlink.checkSurge(now, path, wireBytes, lostCount)
 	gap := now.Sub(downlink.lastArrival)
-	if gap > maxWindowGap || now < downlink.drainTime {
+	if gap > maxWindowGap || now < downlink.drainTime || downlink.pause.isOverload && now < downlink.pause.end {
 		downlink.startWindow(now)
 		downlink.run, downlink.isRunSuspected, downlink.lastArrival = run{}, false, now
 		return
@@ -121,12 +109,6 @@ func (downlink *Downlink) AddPacket(now clock.Instant, path *Path, timestamp uin
 	downlink.byteCount, downlink.packetCount = downlink.byteCount+wireBytes, downlink.packetCount+1
 	if gap <= path.GetLastDelay() {
 		downlink.busy = busySum{downlink.busy.byteCount + wireBytes, downlink.busy.duration + gap}
-	}
-	if downlink.capacity > 0 {
-		downlink.checkBurst(now, path.GetLastDelay(), wireBytes)
-		if path.GetLastDelay() >= max(gap, confirmationDelay) {
-			downlink.confirmCapacity(now, gap, wireBytes)
-		}
 	}
 	if now.Sub(downlink.windowStart) >= standingWindow && downlink.packetCount >= minWindowPacketCount {
 		downlink.closeWindow(now)
@@ -180,13 +162,16 @@ func (downlink *Downlink) closeWindow(now clock.Instant) {
 	current.leastDelay, current.peakDelay = min(current.leastDelay, delay), max(current.peakDelay, delay)
 	current.busy = busySum{current.busy.byteCount + downlink.busy.byteCount, current.busy.duration + downlink.busy.duration}
 	if current.windowCount >= minRunLength && hasReference && current.isOverload(delay, downlink.DelayAllowance) {
-		if rate := current.getRate(now); rate >= downlink.capacity || now.Sub(downlink.capacityTime) > capacityMemory {
-			downlink.capacity, downlink.capacityTime = rate, now
-		}
-		downlink.queueDepth = max(downlink.queueDepth, current.peakDelay)
-		downlink.overloadCount, downlink.suspicionEnd = downlink.overloadCount+1, now.Add(suspicionDuration)
-		downlink.run, downlink.widerLink, downlink.lastBurst, downlink.isWider = run{}, Pacer{}, 0, false
+		downlink.noteOverload(now, current.getRate(now), current.peakDelay)
 	}
+}
+
+func (downlink *Downlink) noteOverload(now clock.Instant, rate int, queueDelay time.Duration) {
+	if rate >= downlink.capacity || now.Sub(downlink.capacityTime) > capacityMemory {
+		downlink.capacity, downlink.capacityTime = rate, now
+	}
+	downlink.queueDepth, downlink.run = max(downlink.queueDepth, queueDelay), run{}
+	downlink.overloadCount, downlink.suspicionEnd = downlink.overloadCount+1, now.Add(suspicionDuration)
 }
 
 func (current *run) getRate(now clock.Instant) int {
@@ -204,35 +189,6 @@ func (current *run) isOverload(delay, allowance time.Duration) bool {
 		lossPercent >= policedLossPercent && current.gapCount >= minPolicedGapCount
 }
 
-func (downlink *Downlink) checkBurst(now clock.Instant, delay time.Duration, wireBytes int) {
-	// The packet enters the modeled link when it would have arrived without delay, so jitter makes no burst.
-	backlog := downlink.widerLink.GetBacklog(now)
-	downlink.widerLink.AddBytes(now.Add(-delay), wireBytes, (downlink.capacity+downlink.UnobservedRate)*widerPercent/100)
-	if backlog < burstTolerance || now.Sub(downlink.lastBurst) < burstSpacing {
-		return
-	}
-	downlink.isWider = downlink.isWider || downlink.lastBurst != 0 && now.Sub(downlink.lastBurst) < burstMemory
-	downlink.lastBurst, downlink.widerLink = now, Pacer{}
-}
-
-func (downlink *Downlink) confirmCapacity(now clock.Instant, gap time.Duration, wireBytes int) {
-	if now.Sub(downlink.queuedStart) > burstMemory {
-		downlink.queued, downlink.queuedStart = busySum{}, now
-	}
-	downlink.queued = busySum{downlink.queued.byteCount + wireBytes, downlink.queued.duration + gap}
-	if downlink.queued.duration < confirmationBusyTime {
-		return
-	}
-	percent := 100 * int(time.Duration(downlink.queued.byteCount)*time.Second/downlink.queued.duration) / downlink.capacity
-	if percent <= widerPercent && percent >= 200-widerPercent {
-		downlink.confirmationTime = now
-	}
-	downlink.queuedStart = 0
-}
-
-// GetConfirmationTime returns when the link last showed the measured capacity without an overload.
-func (downlink *Downlink) GetConfirmationTime() clock.Instant { return downlink.confirmationTime }
-
 // GetQueueDepth returns the longest standing delay that the overloads have shown.
 func (downlink *Downlink) GetQueueDepth() time.Duration { return downlink.queueDepth }
 
@@ -248,24 +204,14 @@ func (downlink *Downlink) WaitForDrain(drainTime clock.Instant) {
 	downlink.drainTime, downlink.suspicionEnd = drainTime, max(downlink.suspicionEnd, drainTime)
 }
 
-// ForgetCapacity ends the verdict of the last overload.
-func (downlink *Downlink) ForgetCapacity() {
-	downlink.capacity, downlink.isWider, downlink.queueDepth, downlink.confirmationTime = 0, false, 0, 0
+// SetCapacity replaces the capacity with a later measurement. 0 ends the verdict of the last overload.
+func (downlink *Downlink) SetCapacity(capacity int) {
+	if downlink.capacity = capacity; capacity == 0 {
+		downlink.queueDepth = 0
+	}
 }
 
 // IsSuspected reports whether missing packets are probably this link's fault.
-func (downlink *Downlink) IsSuspected(now clock.Instant) bool { return now < downlink.suspicionEnd }
-
-// IsWider reports whether packets have arrived clearly faster than the capacity since the last overload.
-func (downlink *Downlink) IsWider() bool { return downlink.isWider }
-
-// HasUnconfirmedBurst reports whether one more burst would make IsWider true.
-func (downlink *Downlink) HasUnconfirmedBurst(now clock.Instant) bool {
-	elapsed := now.Sub(downlink.lastBurst)
-	return downlink.lastBurst != 0 && elapsed >= burstSpacing && elapsed < burstMemory
-}
-
-// GetProbeBytes returns the length of a burst that shows whether the link has become wider.
-func (downlink *Downlink) GetProbeBytes() int {
-	return int(time.Duration(downlink.capacity+downlink.UnobservedRate) * probeDuration / time.Second)
+func (downlink *Downlink) IsSuspected(now clock.Instant) bool {
+	return now < downlink.suspicionEnd || now < downlink.pause.end && downlink.pause.hasSurge
 }

@@ -39,12 +39,12 @@ func newDownlinkModel() *downlinkModel {
 		jitter: 2 * time.Millisecond, getDelay: func(int) time.Duration { return 0 },
 	}
 	model.paths[0].IsReference = true
-	model.sendFor(2*time.Second, offeredRate)
+	model.sendFor(2*time.Second)
 	return model
 }
 
-func (model *downlinkModel) sendFor(duration time.Duration, rate int) {
-	for end := model.now.Add(duration); model.now < end; model.now = model.now.Add(downlinkPacketBytes * time.Second / time.Duration(rate)) {
+func (model *downlinkModel) sendFor(duration time.Duration) {
+	for end := model.now.Add(duration); model.now < end; model.now = model.now.Add(downlinkPacketBytes * time.Second / offeredRate) {
 		index := model.random.IntN(len(model.paths))
 		if model.busyUntil.Sub(model.now) > model.queue || model.random.Float64() < model.loss {
 			model.lostCounts[index]++
@@ -63,7 +63,7 @@ func TestDownlinkMeasuresAnOverloadWithinASecond(t *testing.T) {
 		for _, queue := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond} {
 			model := newDownlinkModel()
 			model.rate, model.queue = rate, queue
-			model.sendFor(time.Second, offeredRate)
+			model.sendFor(time.Second)
 			if capacity := model.GetCapacity(); capacity < rate*9/10 || capacity > rate*11/10 {
 				t.Errorf("with a queue of %v the capacity is %d, expected within 10%% of %d", queue, capacity, rate)
 			}
@@ -83,7 +83,7 @@ func TestDownlinkBlamesItselfForNoOtherFault(t *testing.T) {
 	} {
 		model := newDownlinkModel()
 		change(model)
-		model.sendFor(20*time.Second, offeredRate)
+		model.sendFor(20*time.Second)
 		if count := model.GetOverloadCount(); count != 0 {
 			t.Errorf("%s: the overload count is %d, expected 0", name, count)
 		}
@@ -108,27 +108,5 @@ func TestDownlinkDistinguishesLossBurstsFromAPolicer(t *testing.T) {
 		if count := downlink.GetOverloadCount(); (count > 0) != testCase.isOverload {
 			t.Errorf("%s: the overload count is %d, expected an overload: %t", name, count, testCase.isOverload)
 		}
-	}
-}
-
-func TestOnlyAWiderDownlinkPassesAProbe(t *testing.T) {
-	const narrowRate = offeredRate / 4
-	model := newDownlinkModel()
-	sendProbes := func(count int) {
-		for range count {
-			model.sendFor(time.Second, narrowRate/2)
-			model.sendFor(time.Duration(model.GetProbeBytes()+downlinkPacketBytes)*time.Second/wideRate, wideRate)
-		}
-	}
-	model.rate, model.jitter = narrowRate, 8*time.Millisecond
-	model.sendFor(time.Second, offeredRate)
-	sendProbes(100)
-	if age := model.now.Sub(model.GetConfirmationTime()); model.IsWider() || age > 10*time.Second {
-		t.Fatalf("IsWider is %t and the confirmation is %v old, expected false and at most 10s", model.IsWider(), age)
-	}
-	model.rate = wideRate
-	sendProbes(3)
-	if !model.IsWider() {
-		t.Error("IsWider is false after 3 probes of a wide link, expected true")
 	}
 }

@@ -37,7 +37,7 @@ func TestStallsHideNoNarrowDownlink(t *testing.T) {
 	for _, queue := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second} {
 		model := newDownlinkModel()
 		model.rate, model.queue, model.DelayAllowance = offeredRate*3/4, queue, processor.GetDelayAllowance()
-		model.sendFor(2*time.Second, offeredRate)
+		model.sendFor(2*time.Second)
 		if capacity := model.GetCapacity(); capacity < model.rate*9/10 || capacity > model.rate*11/10 {
 			t.Errorf("with a queue of %v the capacity is %d, expected within 10%% of %d", queue, capacity, model.rate)
 		}
@@ -51,7 +51,7 @@ func TestDelayThatStallsExplainIsNoOverloadOfTheDownlink(t *testing.T) {
 		model := newDownlinkModel()
 		start := model.now
 		model.DelayAllowance, model.getDelay = processor.GetDelayAllowance(), func(int) time.Duration { return model.now.Sub(start) / 5 }
-		if model.sendFor(time.Second, offeredRate); (model.GetOverloadCount() > 0) != expected {
+		if model.sendFor(time.Second); (model.GetOverloadCount() > 0) != expected {
 			t.Errorf("with timers late by %v the overload count is %d, expected an overload: %t", lateness, model.GetOverloadCount(), expected)
 		}
 	}
@@ -59,11 +59,11 @@ func TestDelayThatStallsExplainIsNoOverloadOfTheDownlink(t *testing.T) {
 
 func TestQueueThatGrowsAboveTheDelayAllowanceIsAnOverload(t *testing.T) {
 	model := newDownlinkModel()
-	model.sendFor(time.Second, offeredRate)
+	model.sendFor(time.Second)
 	start := model.now
 	model.DelayAllowance = 250 * time.Millisecond
 	model.getDelay = func(int) time.Duration { return 200*time.Millisecond + model.now.Sub(start)/5 }
-	if model.sendFor(time.Second, offeredRate); model.GetOverloadCount() == 0 {
+	if model.sendFor(time.Second); model.GetOverloadCount() == 0 {
 		t.Error("the overload count is 0 after a delay of 200 to 400 ms, expected at least 1")
 	}
 }

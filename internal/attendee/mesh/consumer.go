@@ -201,6 +201,8 @@ func (consumers *consumerSet) handleConsumerMessage(consumer *Consumer, messageT
 		})
 	case wire.ChunkRequestType:
 		return wire.Dispatch(body, wire.ParseChunkRequest, func(request wire.ChunkRequest) { consumers.upload.handleChunkRequest(consumer, request) })
+	case wire.PaddingType:
+		return wire.Dispatch(body, wire.ParsePadding, func(request wire.Padding) { consumers.upload.sendPadding(consumer, request) })
 	case wire.CancelType:
 		return wire.Dispatch(body, wire.ParseCancel, func(cancel wire.Cancel) { consumer.canceled.addKey(cancel.Key) })
 	case wire.ManifestRequestType:

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	// A second is lossy if over 1/lossyDivisor of the packets from all suppliers were lost.
-	lossyDivisor = 16
 	// costMemory is the announced time after which the sums of a costMeter are halved.
 	costMemory = 4 * time.Second
 	// maxMeteredAge is the age above which a manifest may no longer announce all its chunks.
@@ -26,9 +24,6 @@ const (
 	// 1/minRepairDivisor of it, in bursts of repairBurst.
 	minRepairDivisor = 16
 	repairBurst      = time.Second
-	// A narrow downlink is probed every probeInterval, and after confirmationInterval if it seemed wider.
-	probeInterval        = time.Second
-	confirmationInterval = 250 * time.Millisecond
 	// Video is paced so that it leaves audioReservePercent of the audio's rate free, which covers two speakers at once.
 	// It always gets 1/minSpareDivisor more than its mean rate.
 	audioReservePercent = 140
@@ -39,8 +34,6 @@ const (
 	deepQueueFactor = 2
 	// drainMargin is added to the time until the last packets of an excluded stripe arrive.
 	drainMargin = 100 * time.Millisecond
-	// maxProbeAge is the age of the oldest manifest in a probe.
-	maxProbeAge = 650 * time.Millisecond
 )
 
 // costMeter measures the wire rate of every stripe from the manifests, whether or not the stripe is received.
@@ -94,11 +87,15 @@ type downlinkState struct {
 	// limit is the rate in bytes per second that suppliers and repairs must stay under, or 0.
 	limit       int
 	repairPacer congestion.Pacer
-	lastProbe   clock.Instant
+	probe       paddingProbe
+	// isVideoPaused is what the suppliers were last told.
+	isVideoPaused bool
 	// lastDelay is the queueing delay of the last packet.
 	lastDelay time.Duration
 	// receivedCount and lostCount cover the current second.
 	receivedCount, lostCount int32
+	// lossPercent is that of the last second.
+	lossPercent int
 }
 
 func (downlink *downlinkState) getChunkBytes(index int) int {
@@ -120,8 +117,8 @@ func (downlink *downlinkState) getLevelCost(level stripe.Level) int {
 
 // reserveRepair reports whether the downlink has room for byteCount of repaired video, and then counts the bytes.
 func (downlink *downlinkState) reserveRepair(byteCount int) bool {
-	if downlink.limit == 0 {
-		return true
+	if downlink.limit == 0 || downlink.isVideoPaused {
+		return !downlink.isVideoPaused
 	}
 	if downlink.repairPacer.GetBacklog(downlink.now) > repairBurst {
 		return false
@@ -148,8 +145,6 @@ func (downlink *downlinkState) countAnnouncement(regionNow clock.Instant, entry 
 
 // checkLoss ends the second.
 func (downlink *downlinkState) checkLoss() {
-	if lossyDivisor*downlink.lostCount > downlink.receivedCount {
-		downlink.counters.LossySeconds++
-	}
+	downlink.lossPercent = int(100 * downlink.lostCount / max(downlink.lostCount+downlink.receivedCount, 1))
 	downlink.receivedCount, downlink.lostCount = 0, 0
 }

@@ -30,6 +30,7 @@ func (mesh *Mesh) SetSpareBudget(hasSpareBudget bool) { mesh.hasSpareBudget = ha
 // stripe.FullLevel excludes nothing. Suppliers and repairs keep under limit bytes per second, unless that is 0.
 func (mesh *Mesh) LimitDownlink(level stripe.Level, limit int) {
 	mesh.downlink.level, mesh.downlink.limit = level, limit
+	mesh.downlink.probe.Stop()
 	var excluded stripe.Mask
 	if level < stripe.FullLevel {
 		excluded = ^mesh.store.Layout.GetLevelStripes(level)

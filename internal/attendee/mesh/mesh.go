@@ -60,9 +60,7 @@ type Counters struct {
 	// LateChunks counts needed video chunks that were announced in time and not received in time.
 	LateChunks int64
 	// SourceWaits counts the supervisions at which a stripe was missing because the servers sent nothing of it.
-	SourceWaits int64
-	// LossySeconds counts the seconds in which many packets from suppliers were lost.
-	LossySeconds                     int64
+	SourceWaits                      int64
 	CorruptChunks, MalformedMessages int64
 }
 
@@ -161,10 +159,11 @@ func (mesh *Mesh) HandleTick() {
 		mesh.store.ExpireMedia(mesh.regionNow)
 	case 3:
 		mesh.suppliers.superviseSuppliers()
-		mesh.suppliers.probeDownlink()
+		mesh.downlink.MediaRate = mesh.downlink.costs.getRate(mesh.table.tracked)
 	default:
 		mesh.supervisor.superviseStripes()
 	}
+	mesh.suppliers.announceVideoPause()
 	mesh.manifests.repairManifests()
 	mesh.chunks.repairChunks()
 	mesh.upload.promoteDelayedChunks()

@@ -252,6 +252,7 @@ func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter 
 	receiver.downlink.receivedCount, receiver.downlink.lostCount = receiver.downlink.receivedCount+1, receiver.downlink.lostCount+int32(nack.Count)
 	receiver.downlink.lastDelay = supplier.path.GetLastDelay()
 	supplier.receivedBytes += wireBytes
+	receiver.suppliers.announceVideoPause()
 	if nack.Count > 0 {
 		if receiver.regionNow.Sub(supplier.lastLoss) > receiver.playoutDelay {
 			supplier.unresentCount = 0
@@ -297,6 +298,10 @@ func (receiver *mediaReceiver) handleSupplierMessage(supplier *Supplier, message
 		return wire.Dispatch(body, wire.ParseRefusal, func(refusal wire.Refusal) { receiver.chunks.handleRefusal(supplier, refusal) })
 	case wire.DelayNoticeType:
 		return wire.Dispatch(body, wire.ParseDelayNotice, func(notice wire.DelayNotice) { receiver.chunks.handleDelayNotice(supplier, notice) })
+	case wire.PaddingType:
+		return wire.Dispatch(body, wire.ParsePadding, func(padding wire.Padding) {
+			receiver.downlink.probe.handlePadding(supplier, padding, &receiver.downlink.Queue)
+		})
 	case wire.GoodbyeType:
 		receiver.suppliers.dropSupplier(supplier, wire.ShedFault)
 		return nil

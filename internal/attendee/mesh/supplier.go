@@ -248,9 +248,7 @@ func (suppliers *supplierSet) sendDemand(supplier *Supplier, stripes stripe.Mask
 		Stripes: stripes, Height: suppliers.consumers.getHeight(stripes), NeedsOffer: supplier.granted != stripes || supplier.inherited != 0,
 		NeedsMaps:  supplier.isSwarmNeighbor || suppliers.now < suppliers.mapsNeededUntil,
 		QueueDelay: suppliers.getSupplierQueue(supplier), ReceiveRate: supplier.receiveRate,
-	}
-	if !supplier.isStream() {
-		demand.MaxVideoRate = suppliers.getVideoRateLimit(stripes) // TCP paces by itself, and its bursts show a wider link.
+		MaxVideoRate: suppliers.getVideoRateLimit(supplier, stripes),
 	}
 	for index := range (stripes & suppliers.consumers.granted).IterateIndices() {
 		demand.IsSeed = demand.IsSeed || supplier.isServer && suppliers.table.states[index].planned == wire.ServerSupplier

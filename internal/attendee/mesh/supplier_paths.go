@@ -5,7 +5,6 @@ import (
 
 	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/base/clock"
-	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/playout"
 	"example.com/meshrelay/internal/protocol/store"
@@ -59,8 +58,11 @@ func (suppliers *supplierSet) isQueuedAtDownlink(entry *store.Entry) bool {
 	return isPaced || suppliers.regionNow.Sub(entry.AnnounceTime) < min(state.lag, maxTrustedLag)+suppliers.getDownlinkDelay()
 }
 
-// getVideoRateLimit returns the most that one supplier of stripes may send of video in bytes per second, or 0.
-func (suppliers *supplierSet) getVideoRateLimit(stripes stripe.Mask) int {
+// getVideoRateLimit returns the most that supplier may send of the video of stripes in bytes per second, or 0.
+func (suppliers *supplierSet) getVideoRateLimit(supplier *Supplier, stripes stripe.Mask) int {
+	if suppliers.downlink.isVideoPaused && stripes&^stripe.Manifests != 0 {
+		return wire.PausedVideoRate
+	}
 	if suppliers.downlink.limit == 0 || stripes&^stripe.Manifests == 0 {
 		return 0
 	}
@@ -82,31 +84,27 @@ func (suppliers *supplierSet) getVideoRateLimit(stripes stripe.Mask) int {
 	}
 	// A large thumbnail frame overflows the queue of a link that is too narrow for main video.
 	canBurst := level == stripe.FullLevel || suppliers.consumers.granted&stripe.Manifests == 0 && !suppliers.store.HasLargeThumbnail(suppliers.regionNow)
-	if suppliers.downlink.GetQueueDepth() >= deepQueueDelay && canBurst {
+	if suppliers.downlink.GetQueueDepth() >= deepQueueDelay && canBurst && !supplier.isStream() {
 		return deepQueueFactor * (ownCost + extraRate)
 	}
 	return ownCost + extraRate
 }
 
-// probeDownlink asks a neighbor for recent manifests again, which it sends in one burst.
-func (suppliers *supplierSet) probeDownlink() {
-	downlink, interval := suppliers.downlink, probeInterval
-	if downlink.HasUnconfirmedBurst(suppliers.now) {
-		interval = confirmationInterval
+// announceVideoPause tells the suppliers of video when the downlink's queue needs a pause, and when that has ended.
+func (suppliers *supplierSet) announceVideoPause() {
+	downlink := suppliers.downlink
+	if server := suppliers.server; server != nil && server.granted&^stripe.Manifests != 0 && suppliers.activeSince != 0 && server.isStream() {
+		downlink.CheckStreamSilence(suppliers.now)
 	}
-	if downlink.excluded == 0 || downlink.limit == 0 || downlink.IsWider() || downlink.IsSuspected(suppliers.now) ||
-		suppliers.now.Sub(downlink.lastProbe) < interval || len(suppliers.neighbors) == 0 {
+	if downlink.isVideoPaused == downlink.NeedsVideoPause(suppliers.now) {
 		return
 	}
-	supplier := suppliers.neighbors[suppliers.env.Random.IntN(len(suppliers.neighbors))]
-	if supplier.granted == 0 {
-		return
+	downlink.isVideoPaused = !downlink.isVideoPaused
+	for _, supplier := range append([]*Supplier{suppliers.server}, suppliers.neighbors...) {
+		if supplier != nil && supplier.demanded&^stripe.Manifests != 0 {
+			suppliers.sendDemand(supplier, supplier.demanded)
+		}
 	}
-	byteCount := downlink.GetProbeBytes() + defaultChunkBytes
-	span := min(time.Duration(byteCount)*time.Second/time.Duration(max(suppliers.downlink.getLevelCost(stripe.AudioLevel), 1)), maxProbeAge)
-	downlink.lastProbe = suppliers.now
-	end := suppliers.store.Coverage.NewestEnd
-	peerlink.Send(suppliers.sender, &supplier.Link, wire.ManifestRequest{Start: end.Add(-span), End: end})
 }
 
 // getUsefulAge returns the age up to which a chunk shows that its supplier works. Without a queue on the

@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 // pacingBurst is how far a supplier may be ahead of the rate. It spans the supplier's timer.
@@ -30,7 +31,7 @@ func (pacer *VideoPacer) IsLimited() bool { return pacer.rate > 0 }
 
 // CanSend reports whether the limit allows another chunk.
 func (pacer *VideoPacer) CanSend(now clock.Instant) bool {
-	return pacer.limiter.HasTokens(now, pacingBurst)
+	return pacer.rate != wire.PausedVideoRate && pacer.limiter.HasTokens(now, pacingBurst)
 }
 
 // AddItem counts an item with data that is being sent. Manifests are free.

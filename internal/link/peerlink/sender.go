@@ -21,8 +21,8 @@ type Sender struct {
 	// maxBytes and overheadBytes are the packet format of link.
 	maxBytes, overheadBytes int
 	items                   []store.Item
-	// hasParity is true if the open packet carries a Parity.
-	hasParity bool
+	// These are true if the open packet carries a Parity, or the filler of a Padding.
+	hasParity, hasFiller bool
 	// SentBytes counts every packet with its headers.
 	SentBytes int64
 }
@@ -111,10 +111,10 @@ func (sender *Sender) Flush() {
 	}
 	sender.link, link.LastSend = nil, sender.now
 	sender.SentBytes += int64(len(sender.buffer) + sender.overheadBytes)
-	isVideo := len(sender.items) > 0 && !slices.ContainsFunc(sender.items, store.Item.IsManifest)
+	isVideo := (len(sender.items) > 0 || sender.hasFiller) && !slices.ContainsFunc(sender.items, store.Item.IsManifest)
 	counter := link.Session.Send(sender.buffer, isVideo)
 	for _, item := range sender.items {
 		link.recordItem(counter, item)
 	}
-	sender.items, sender.hasParity = sender.items[:0], false
+	sender.items, sender.hasParity, sender.hasFiller = sender.items[:0], false, false
 }

@@ -50,6 +50,7 @@ const (
 	SignalType
 	ConsumerListType
 	TimelineType
+	PaddingType
 )
 
 const (

@@ -9,6 +9,9 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
+// PausedVideoRate is the Demand.MaxVideoRate at which the supplier holds all video back.
+const PausedVideoRate = 1
+
 // Demand is a receiver's standing request for the future chunks of stripes. It replaces the previous
 // Demand on the link, renews the lease, and carries congestion feedback.
 type Demand struct {

@@ -74,6 +74,7 @@ var examples = [...]struct {
 	wire.ConsumerListType: {adaptParser(wire.ParseConsumerList), wire.ConsumerList{Peers: []wire.PeerID{wire.GetPeerID(peerKey), 5}}},
 	wire.DirectiveAckType: {adaptParser(wire.ParseDirectiveAck), wire.DirectiveAck{JoinID: 1, NextSequence: 2}},
 	wire.FaultType:        {adaptParser(wire.ParseFault), wire.Fault{Supplier: wire.GetPeerID(peerKey), Stripes: 2, Reason: wire.CorruptFault}},
+	wire.PaddingType:      {adaptParser(wire.ParsePadding), wire.Padding{TrainID: 1}},
 	wire.TrainPacketType:  {adaptParser(wire.ParseTrainPacket), wire.TrainPacket{TrainID: 1, Index: 2, Count: 3}},
 	wire.TrainResultType:  {adaptParser(wire.ParseTrainResult), wire.TrainResult{TrainID: 1, ReceivedCount: 2, Span: 345 * time.Microsecond}},
 	wire.ViewType:         {adaptParser(wire.ParseView), wire.View{Version: 300, Data: []byte("view")}},

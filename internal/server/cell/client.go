@@ -159,6 +159,8 @@ func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []
 		return wire.Dispatch(body, wire.ParseFault, func(fault wire.Fault) { cell.members.handleFault(attendee, fault) })
 	case wire.TrainPacketType:
 		return wire.Dispatch(body, wire.ParseTrainPacket, func(train wire.TrainPacket) { cell.members.handleTrainPacket(attendee, train) })
+	case wire.PaddingType:
+		return wire.Dispatch(body, wire.ParsePadding, func(request wire.Padding) { cell.rescuer.sendPadding(attendee, request) })
 	case wire.DemandType:
 		return wire.Dispatch(body, wire.ParseDemand, func(demand wire.Demand) { cell.feeder.handleDemand(attendee, demand, isNewest) })
 	case wire.NackType:

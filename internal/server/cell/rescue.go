@@ -50,7 +50,7 @@ type rescuer struct {
 type rescueState struct {
 	// Each class has its own share, so that rescues of main video cannot cost a client its last picture
 	// or its audio.
-	manifestShare, pictureShare, videoShare egress.Share
+	manifestShare, pictureShare, videoShare, paddingShare egress.Share
 	// videoDemand counts all video requested, granted or not.
 	videoDemand egress.Share
 	hasSentJoin bool

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
@@ -39,7 +38,6 @@ func TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake(t *testing.T) {
 
 // On UDP, both links have all audio on time.
 func TestNarrowDownlinkOnTCPKeepsAudio(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-delivery9")
 	for _, rate := range []string{"600kbps", "1Mbps"} {
 		result := simulateLinks(t, "", "attendees: 24, speakers: 2", "attendees: 4, speakers: 1", "duration: 20s", "duration: 180s",
 			"keyframe_ratio: 8", "keyframe_ratio: 20", "downlink: 50Mbps", "downlink: "+rate,

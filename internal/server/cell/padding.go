@@ -1,0 +1,22 @@
+package cell
+
+import (
+	"example.com/meshrelay/internal/link/pathrate"
+	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/server/egress"
+)
+
+// sendPadding answers a member's test of its downlink. Padding ranks below all media, and has a fair share of its own.
+func (rescuer *rescuer) sendPadding(attendee *client, request wire.Padding) {
+	refusal := rescuer.sender.SendPadding(&attendee.link, request, func() bool {
+		return attendee.member != nil && !rescuer.budget.IsVideoBlocked(rescuer.now) && !rescuer.isSiteLinkFull(attendee, stripe.Fallback) &&
+			rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) &&
+			rescuer.budget.CanSpend(rescuer.now, egress.ExcessPriority, pathrate.PaddingPacketBytes) &&
+			attendee.paddingShare.SpendBytes(rescuer.now, pathrate.PaddingPacketBytes, 1)
+	})
+	if refusal.Count > 0 && attendee.admitReply(rescuer.now) {
+		peerlink.Send(rescuer.sender, &attendee.link, refusal)
+	}
+}

@@ -1,0 +1,25 @@
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+)
+
+// The meeting lasts 14 s, so 200 ms are 1.4% of the audio.
+func TestDownlinkThatNarrowsKeepsAudioAndRegainsFullQuality(t *testing.T) {
+	for _, browserShare := range []string{"0%", "100%"} {
+		for _, nat := range []string{"cone", "udp_blocked"} {
+			for seed := 1; seed <= 2; seed++ {
+				t.Run(fmt.Sprintf("%s pages, %s, seed %d", browserShare, nat, seed), func(t *testing.T) {
+					t.Parallel()
+					result := simulateLinks(t, "{at: 1s, action: degrade, select: {class: subject}, for: 5s, downlink: 600kbps}",
+						"seed: 1", fmt.Sprintf("seed: %d\nbrowser_share: %s", seed, browserShare), "warmup: 10s", "warmup: 5s", "duration: 20s", "duration: 14s",
+						"attendees: 24, speakers: 2", "attendees: 4, speakers: 5", "count: 1", "count: 4",
+						"loss: 0.2%, queue: 60ms, nat: cone", "loss: 0.2%, queue: 400ms, nat: "+nat)
+					checkAtLeast(t, "audio_on_time", result.Classes["subject"].AudioOnTime, 0.986)
+					checkAtLeast(t, "main_on_time from 12 s on", getMean(result, 12, 14, getMainShare), 0.99)
+				})
+			}
+		}
+	}
+}

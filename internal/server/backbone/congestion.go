@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/pathrate"
 )
 
 // trafficClass is the priority of a message to another region. Audio, its repair and control messages have none, and are never shed.
@@ -45,7 +46,7 @@ const (
 	// minDrainRate is the fall of the queueing delay, per unit of time, at which a further decrease is needless.
 	minDrainRate = 0.05
 	// maxLossShare is the loss at which unshownClass yields, for a link that polices its rate without a queue. Other classes
-	// ignore loss, which may be random. It is measured over at least minLossSampleCount messages.
+	// yield only to an overflow. It is measured over at least minLossSampleCount messages.
 	maxLossShare, minLossSampleCount = 0.05, 200
 	// A limit grows only after holdDuration without a queue above its class's delay. That exceeds the interval of key frames, so a
 	// link that their bursts fill gets no lower class.
@@ -75,6 +76,8 @@ type congestionController struct {
 	// queueDelay is the estimate at decisionTime. A decision follows the previous one by the time that its effect takes to be reported.
 	queueDelay               time.Duration
 	decisionTime, sampleTime clock.Instant
+	// hasOverflowed is true while mainClass has a limit that an overflow has caused.
+	hasOverflowed bool
 }
 
 type delaySample struct {
@@ -156,6 +159,20 @@ func (controller *congestionController) addSample(now clock.Instant, sample path
 	elapsed := now.Sub(controller.decisionTime)
 	if elapsed >= roundTrip+controller.queueDelay+2*sampleWindow || (isOnset && elapsed >= sampleWindow) {
 		controller.decreaseLimits(now, queueDelay)
+	}
+}
+
+// checkOverflow stops main video that overflows a queue too short for its maxQueueDelay. The growing limit then ramps up with
+// parts of that video, and returns to 0 when the loss rises.
+func (controller *congestionController) checkOverflow(now clock.Instant, detector *pathrate.OverflowDetector) {
+	limit := &controller.limits[mainClass]
+	controller.hasOverflowed = controller.hasOverflowed && limit.isActive
+	switch {
+	case limit.isActive && limit.rate == 0:
+		detector.ResetBaseLoss()
+	case detector.IsOverflowing() || controller.hasOverflowed && detector.HasLossRisen():
+		limit.decreaseRate(now, max(now.Sub(controller.decisionTime), sampleWindow), 0)
+		controller.hasOverflowed = true
 	}
 }
 

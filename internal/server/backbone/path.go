@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/pathrate"
 )
 
 const (
@@ -35,6 +36,7 @@ type pathMonitor struct {
 	// lossShare is averaged over time and not over messages, so that the burst of one key frame weighs little.
 	lossShare  float64
 	lossyUntil clock.Instant
+	overflow   pathrate.OverflowDetector
 	// inbound measures the opposite direction.
 	inbound inboundQueue
 }
@@ -99,6 +101,8 @@ func (links *Links) measurePath(now clock.Instant, peer *Peer, message heartbeat
 	controller := &links.controllers[peer.ID.Region]
 	wasLimiting := controller.isLimiting(unshownClass)
 	controller.addSample(now, sample, peer.Clock.GetMinRoundTrip())
+	peer.path.overflow.AddSample(sample.duration, sample.sentCount, sample.lostCount)
+	controller.checkOverflow(now, &peer.path.overflow)
 	links.narrowRegions.setRegion(peer.ID.Region, controller.isLimiting(mainClass))
 	if name := links.config.Deployment.Regions[peer.ID.Region].Name; controller.isLimiting(unshownClass) && !wasLimiting {
 		links.env.Logger.Warn("link to a region is congested; shedding video", "region", name, "queue_delay", sample.queueDelay)

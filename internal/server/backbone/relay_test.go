@@ -130,7 +130,6 @@ func checkAudioBehindShortQueue(t *testing.T, delay time.Duration, link bottlene
 }
 
 func TestNarrowLinkWithAShortQueueKeepsAudioAndThumbnails(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-delivery6")
 	for _, delay := range []time.Duration{40 * time.Millisecond, longDelay} {
 		for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 150 * time.Millisecond}, {bitrate: 1.6e6, maxQueueDelay: 50 * time.Millisecond}} {
 			t.Run(fmt.Sprint(delay, " ", link.bitrate), func(t *testing.T) { checkAudioBehindShortQueue(t, delay, link) })

@@ -50,7 +50,7 @@ func (consumers *consumerSet) superviseBatch() {
 func (consumers *consumerSet) forwardManifest(item store.Item) {
 	batch := &consumers.batch
 	if !batch.isEnabled {
-		consumers.forwardItem(item, stripe.Manifests)
+		consumers.forwardItem(item, stripe.Manifests, wire.StandingCause)
 		return
 	}
 	if len(batch.items) == 0 {

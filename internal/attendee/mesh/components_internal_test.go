@@ -10,7 +10,6 @@ import (
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
-	"example.com/meshrelay/internal/protocol/wire"
 )
 
 func TestConsumerSetSendsToRelaysFirst(t *testing.T) {
@@ -81,16 +80,6 @@ func TestNoVideoIsRequestedOnTCPWhileAudioIsLate(t *testing.T) {
 		shared.regionNow = clock.Instant(manifestAge)
 		if open := suppliers.getOpenStripes(); open != expected {
 			t.Errorf("the open stripes are %b with a manifest of age %v, expected %b", open, manifestAge, expected)
-		}
-	}
-}
-
-func TestResentLossExplainsNoMissingChunk(t *testing.T) {
-	supplier, entry := Supplier{lastLoss: 2, unresentCount: 1}, &store.Entry{AnnounceTime: 1}
-	for _, cause := range []wire.Cause{wire.StandingCause, wire.ResendCause} {
-		supplier.countResend(cause)
-		if mayHaveLost := supplier.mayHaveLost(entry); mayHaveLost != (cause == wire.StandingCause) {
-			t.Errorf("mayHaveLost is %t after one loss and a chunk of cause %d, expected %t", mayHaveLost, cause, !mayHaveLost)
 		}
 	}
 }

@@ -315,7 +315,7 @@ func (consumers *consumerSet) announceStarvation(wasStarving stripe.Mask) {
 }
 
 // forwardItem queues a verified item once for each consumer of stripes.
-func (consumers *consumerSet) forwardItem(item store.Item, stripes stripe.Mask) {
+func (consumers *consumerSet) forwardItem(item store.Item, stripes stripe.Mask, cause wire.Cause) {
 	var served stripe.Mask
 	for index := range (stripes & consumers.granted).IterateIndices() {
 		queueIndex := consumers.upload.getQueueIndex(stripe.GetMask(index))
@@ -323,9 +323,9 @@ func (consumers *consumerSet) forwardItem(item store.Item, stripes stripe.Mask) 
 			switch {
 			case consumer.granted&served != 0:
 			case !item.IsManifest() && consumer.delayed.takeKey(item.GetKey()):
-				consumers.upload.queueItem(delayedQueue, consumer, item, wire.StandingCause)
+				consumers.upload.queueItem(delayedQueue, consumer, item, cause)
 			default:
-				consumers.upload.queueItem(queueIndex, consumer, item, wire.StandingCause)
+				consumers.upload.queueItem(queueIndex, consumer, item, cause)
 			}
 		}
 		served |= stripe.GetMask(index)

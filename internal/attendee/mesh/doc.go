@@ -5,7 +5,7 @@
 // tracker. A chunk is obtained, in the order of preference, by:
 //
 //  1. a standing request for its stripe, and a Nack if the packet is lost;
-//  2. a request to a neighbor whose availability map lists it, once it is overdue;
+//  2. a request to a neighbor that has shown that it holds the chunk, by a later chunk or by its availability map;
 //  3. a lease of the stripe from the server, if the supplier stalls;
 //  4. a rescue from the server, when its time left nears the server round trip.
 //

@@ -52,7 +52,6 @@ type earlyChunk struct {
 }
 
 func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Manifest) {
-	from.countResend(message.Cause)
 	parsed := &receiver.parsed
 	encoded := receiver.env.RetainBytes(message.Encoded)
 	if manifest.Parse(encoded, parsed) != nil || int(parsed.Signer) >= len(receiver.config.Servers) || parsed.IsExcerpt && !from.isServer {
@@ -135,7 +134,6 @@ func (receiver *mediaReceiver) noteAnnouncement(track *store.Track, counter uint
 }
 
 func (receiver *mediaReceiver) receiveChunk(from *Supplier, chunk wire.Chunk) {
-	from.countResend(chunk.Cause)
 	entry := receiver.store.FindEntry(chunk.Key)
 	if entry != nil {
 		receiver.verifyChunk(from, chunk, entry, false)
@@ -180,7 +178,10 @@ func (receiver *mediaReceiver) verifyChunk(from *Supplier, chunk wire.Chunk, ent
 		}
 		item := store.GetChunkItem(chunk.Key)
 		receiver.countReceived(from, entry.Body)
-		receiver.consumers.forwardItem(item, entry.Stripes)
+		receiver.table.removeMissingChunk(chunk.Key)
+		if entry.Stripes&receiver.consumers.granted != 0 {
+			receiver.consumers.forwardItem(item, entry.Stripes, receiver.table.getForwardingCause(entry))
+		}
 		for index := range entry.Stripes.IterateIndices() {
 			receiver.downlink.addChunkBytes(index, peerlink.GetWireBytes(item, entry.Body))
 		}
@@ -189,8 +190,11 @@ func (receiver *mediaReceiver) verifyChunk(from *Supplier, chunk wire.Chunk, ent
 			receiver.chunks.cancelChunk(from, chunk.Key, entry)
 		}
 	}
-	if chunk.Cause == wire.StandingCause && chunk.Key.GetKind() == media.MainVideo {
+	if chunk.Cause.IsStanding() && chunk.Key.GetKind() == media.MainVideo {
 		receiver.table.states[entry.Stripes.GetFirst()].burst.noteArrival(receiver.now, chunk.Key, entry)
+	}
+	if chunk.IsContiguous {
+		receiver.chunks.noteContiguousChunk(from, entry)
 	}
 	if chunk.Cause != wire.RequestCause {
 		for index := range (entry.Stripes & from.demanded).IterateIndices() {
@@ -254,10 +258,7 @@ func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter 
 	supplier.receivedBytes += wireBytes
 	receiver.suppliers.announceVideoPause()
 	if nack.Count > 0 {
-		if receiver.regionNow.Sub(supplier.lastLoss) > receiver.playoutDelay {
-			supplier.unresentCount = 0
-		}
-		supplier.lastLoss, supplier.unresentCount = receiver.regionNow, supplier.unresentCount+int(nack.Count)
+		supplier.lastLoss = receiver.regionNow
 	}
 	hasRescues := supplier.isServer && receiver.now < receiver.suppliers.mapsNeededUntil
 	if nack.Count > 0 && (supplier.demanded != 0 || hasRescues && receiver.hasSpareBudget) && receiver.downlink.canResend(supplier, int(nack.Count)) {

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -38,9 +39,15 @@ const (
 	sourceLateAge = 280 * time.Millisecond
 )
 
-// missingChunk is an announced chunk of a tracked stripe that has not been seen to arrive.
+// missingChunk is an announced chunk of a tracked stripe that has not arrived.
 type missingChunk struct {
 	key media.ChunkKey
+	// stripes and announceTime are those of its store.Entry.
+	stripes      stripe.Mask
+	announceTime clock.Instant
+	// holder is the supplier that has passed over the chunk although it holds it, or nil. It is asked from holderTime on.
+	holder     *Supplier
+	holderTime clock.Instant
 	// nextAttempt is the local time before which nothing is done about it.
 	nextAttempt clock.Instant
 	// isCovered is true once a parity of the chunk has been requested.
@@ -49,8 +56,11 @@ type missingChunk struct {
 	isDelayed, isRequested bool
 	// isOverdue is true once the chunk has been counted against a supplier on the LAN.
 	isOverdue bool
-	// isAbsentAtSupplier is true once a neighbor has answered that it lacks the chunk. A supplier forwards it unasked later.
-	isAbsentAtSupplier bool
+}
+
+// precedesEntry reports whether an earlier manifest than that of entry announced the chunk on one of its stripes.
+func (missing *missingChunk) precedesEntry(entry *store.Entry) bool {
+	return missing.announceTime < entry.AnnounceTime && missing.stripes&entry.Stripes != 0
 }
 
 // chunkRepairer requests missing chunks from neighbors and from the server.
@@ -67,7 +77,7 @@ type chunkRepairer struct {
 }
 
 func (chunks *chunkRepairer) addMissingChunk(key media.ChunkKey, entry *store.Entry) {
-	missing := missingChunk{key: key}
+	missing := missingChunk{key: key, stripes: entry.Stripes, announceTime: entry.AnnounceTime}
 	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; supplier != nil && supplier.earlyNotices.takeKey(key) {
 		chunks.markDelayed(&missing, entry)
 	} else {
@@ -144,9 +154,9 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 		return chunks.now
 	}
 	if chunks.now < rescueTime && !missing.isDelayed {
-		holder := chunks.findHolder(key)
-		if holder == nil && !missing.isAbsentAtSupplier {
-			holder = chunks.findLossySupplier(entry)
+		holder := chunks.getDueHolder(missing)
+		if chunks.now >= chunks.getPullTime(entry) {
+			holder = cmp.Or(chunks.findHolder(key), holder)
 		}
 		if holder != nil && chunks.downlink.reserveRepair(defaultChunkBytes) {
 			peerlink.Send(chunks.sender, &holder.Link, wire.ChunkRequest{Key: key})
@@ -174,15 +184,25 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 	return chunks.now.Add(chunks.serverRoundTrip + requestSlack + chunks.suppliers.getDownlinkDelay())
 }
 
-// findLossySupplier returns the neighbor that has passed over entry and lost a packet since its announcement, or nil.
-// The Nack or the resend was then lost too.
-func (chunks *chunkRepairer) findLossySupplier(entry *store.Entry) *Supplier {
-	state := &chunks.table.states[(entry.Stripes & chunks.table.tracked).GetFirst()]
-	supplier := state.supplier
-	if supplier == nil || !supplier.mayHaveLost(entry) || state.newestAnnounce <= entry.AnnounceTime || chunks.now < supplier.busyUntil {
-		return nil
+// noteContiguousChunk records that from holds the missing chunks before entry. They get the time for one Nack, and for
+// reordering between the associations of a link.
+func (chunks *chunkRepairer) noteContiguousChunk(from *Supplier, entry *store.Entry) {
+	for index := range chunks.table.missing {
+		if missing := &chunks.table.missing[index]; missing.precedesEntry(entry) && missing.holderTime == 0 && missing.stripes&entry.Stripes&from.granted != 0 {
+			missing.holder, missing.holderTime = from, chunks.now.Add(from.Link.Session.GetHandshakeRoundTrip()+requestSlack)
+			if !missing.isRequested {
+				missing.nextAttempt = min(missing.nextAttempt, missing.holderTime)
+			}
+		}
 	}
-	return supplier
+}
+
+// getDueHolder returns missing.holder if it may be asked now, and otherwise nil.
+func (chunks *chunkRepairer) getDueHolder(missing *missingChunk) *Supplier {
+	if holder := missing.holder; holder != nil && !holder.isClosed && chunks.now >= max(missing.holderTime, holder.busyUntil) {
+		return holder
+	}
+	return nil
 }
 
 // findHolder returns a random neighbor whose current map lists key.
@@ -206,7 +226,9 @@ func (chunks *chunkRepairer) handleRefusal(from *Supplier, refusal wire.Refusal)
 		from.busyUntil = retryTime
 		for index := range chunks.table.missing {
 			if missing := &chunks.table.missing[index]; missing.key == refusal.Key {
-				missing.nextAttempt, missing.isAbsentAtSupplier = chunks.now, refusal.Reason == wire.Unavailable
+				if missing.nextAttempt = chunks.now; refusal.Reason == wire.Unavailable && missing.holder == from {
+					missing.holder = nil
+				}
 			}
 		}
 		return
@@ -274,7 +296,7 @@ func (chunks *chunkRepairer) cancelChunk(from *Supplier, key media.ChunkKey, ent
 	}
 }
 
-// repairOnLAN asks the supplier for a chunk that may have been lost on the way from it, and returns when to look at it again.
+// repairOnLAN asks the supplier for a chunk that was lost on the way from it, and returns when to look at it again.
 func (chunks *chunkRepairer) repairOnLAN(missing *missingChunk, entry *store.Entry, state *stripeState) (nextAttempt clock.Instant) {
 	supplier := state.supplier
 	if chunks.now >= chunks.getDeadline(entry) && !missing.isOverdue {
@@ -283,7 +305,7 @@ func (chunks *chunkRepairer) repairOnLAN(missing *missingChunk, entry *store.Ent
 			state.delayedCount++
 		}
 	}
-	if missing.isAbsentAtSupplier || !supplier.mayHaveLost(entry) || chunks.now < supplier.busyUntil {
+	if chunks.getDueHolder(missing) != supplier {
 		return chunks.now
 	}
 	peerlink.Send(chunks.sender, &supplier.Link, wire.ChunkRequest{Key: missing.key})

@@ -203,6 +203,22 @@ func (table *stripeTable) hasMissingChunk(index int) bool {
 	})
 }
 
+// getForwardingCause returns wire.ContiguousCause if no chunk of the stripes of entry is missing from an earlier manifest.
+func (table *stripeTable) getForwardingCause(entry *store.Entry) wire.Cause {
+	hasGap := entry.Stripes&table.tracked == 0 || table.store.Coverage.GetContiguousEnd() < entry.AnnounceTime ||
+		slices.ContainsFunc(table.missing, func(missing missingChunk) bool { return missing.precedesEntry(entry) })
+	if hasGap {
+		return wire.StandingCause
+	}
+	return wire.ContiguousCause
+}
+
+func (table *stripeTable) removeMissingChunk(key media.ChunkKey) {
+	if index := slices.IndexFunc(table.missing, func(missing missingChunk) bool { return missing.key == key }); index >= 0 {
+		table.missing = slices.Delete(table.missing, index, index+1)
+	}
+}
+
 // getDelay returns how far the stripe is behind its usual lag.
 func (table *stripeTable) getDelay(state *stripeState) time.Duration {
 	if state.waitingSince == 0 {

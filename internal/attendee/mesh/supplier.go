@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/media/stripe"
-	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -58,8 +57,6 @@ type Supplier struct {
 	receivedBytes int
 	// lastLoss is the region time at which a packet from it was last found missing.
 	lastLoss clock.Instant
-	// unresentCount is the number of its recently lost packets that no resend has followed.
-	unresentCount int
 
 	// demanded is the last Demand sent. granted, starving and inherited come from the last Offer.
 	demanded, granted, starving, inherited stripe.Mask
@@ -281,17 +278,6 @@ func (suppliers *supplierSet) handleOffer(supplier *Supplier, offer wire.Offer) 
 func (supplier *Supplier) addRequest(now clock.Instant, stripes stripe.Mask) {
 	supplier.NoteRequest(now)
 	supplier.window.addRequest(now, stripes)
-}
-
-func (supplier *Supplier) countResend(cause wire.Cause) {
-	if cause == wire.ResendCause && supplier.unresentCount > 0 {
-		supplier.unresentCount--
-	}
-}
-
-// mayHaveLost reports whether entry may have been in a lost packet whose Nack or resend was lost too.
-func (supplier *Supplier) mayHaveLost(entry *store.Entry) bool {
-	return supplier.lastLoss >= entry.AnnounceTime && supplier.unresentCount > 0 && supplier.starving&entry.Stripes == 0
 }
 
 func (supplier *Supplier) isStream() bool { return supplier.Link.Session.GetEndpoint().IsStream }

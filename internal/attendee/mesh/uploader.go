@@ -136,7 +136,7 @@ func (upload *uploader) findSendableData(queued queuedItem) (data []byte) {
 	} else if record := upload.store.FindRecord(queued.item); record != nil && upload.regionNow.Sub(record.End) < maxSendAge {
 		data = record.Encoded
 	}
-	if consumer.isClosed || queued.cause == wire.StandingCause && consumer.granted&stripes == 0 {
+	if consumer.isClosed || queued.cause.IsStanding() && consumer.granted&stripes == 0 {
 		return nil
 	}
 	return data
@@ -147,7 +147,7 @@ func (upload *uploader) sendQueuedItem(queued queuedItem) {
 	if data == nil {
 		return
 	}
-	if queued.cause == wire.StandingCause {
+	if queued.cause.IsStanding() {
 		if !queued.item.IsManifest() && consumer.canceled.takeKey(queued.item.GetKey()) {
 			return
 		}

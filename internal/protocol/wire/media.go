@@ -27,6 +27,9 @@ const (
 	CauseCount = 6
 )
 
+// ContiguousCause is the encoding of StandingCause with Chunk.IsContiguous. ParseChunk never returns it.
+const ContiguousCause = StandingCause | 0x80
+
 func (cause Cause) String() string {
 	if cause >= CauseCount {
 		return "unknown"
@@ -58,10 +61,16 @@ type Chunk struct {
 	Cause Cause
 	Key   media.ChunkKey
 	Body  []byte
+	// IsContiguous is an availability map of one bit: the sender holds every chunk of this one's stripes from earlier
+	// manifests. It requires StandingCause.
+	IsContiguous bool
 }
 
 // AppendTo implements Message.
 func (message Chunk) AppendTo(buffer []byte) []byte {
+	if message.IsContiguous {
+		message.Cause = ContiguousCause
+	}
 	buffer, start := beginMessage(buffer)
 	buffer = binary.BigEndian.AppendUint32(append(buffer, byte(message.Cause)), uint32(message.Key))
 	return finishMessage(append(buffer, message.Body...), start, ChunkType)
@@ -71,5 +80,11 @@ func (message Chunk) AppendTo(buffer []byte) []byte {
 func ParseChunk(body []byte) (Chunk, error) {
 	reader := binenc.NewReader(body)
 	message := Chunk{Cause: Cause(reader.ReadUint8()), Key: media.ChunkKey(reader.ReadUint32()), Body: reader.ReadRest()}
+	if message.Cause == ContiguousCause {
+		message.Cause, message.IsContiguous = StandingCause, true
+	}
 	return message, checkReader("chunk", &reader)
 }
+
+// IsStanding reports whether a neighbor sends the media under a standing request.
+func (cause Cause) IsStanding() bool { return cause == StandingCause || cause == ContiguousCause }

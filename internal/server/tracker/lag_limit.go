@@ -23,6 +23,9 @@ const (
 // the last picture take much of the allowance, those trees grow deeper instead of adding seeds. The other
 // trees do so when the server has no room for more seeds.
 func (placement *placement) getLagLimit(owner *tree) time.Duration {
+	if owner.index == stripe.SecondBase {
+		return 0 // Only seeds supply it: a relay forwards no chunk before its manifest.
+	}
 	if owner.class > stripe.PictureLevel {
 		return placement.deepenLagTarget(getPressure(placement.topology.getServerLoad()/max(placement.budget.getAdmissionAllowance(), 1), busyShare, fullShare))
 	}

@@ -76,6 +76,9 @@ func (placement *placement) improveNode(own *node) {
 		placement.topology.getAvoidableServerLoad() > 0 {
 		placement.capacity.setQuota(own, peerCount) // The cell cannot fill the rest, and another stripe needs that upload.
 	}
+	if own.isSecondBaseOfSeed() && (own.isOnServer() || placement.server.placeOnServer(own, false)) {
+		return
+	}
 	if placement.improveLocalNode(own) || own.isLocal {
 		return
 	}

@@ -58,6 +58,8 @@ func (placement *placement) placeNode(own *node) bool {
 		return true
 	case own.tree.index != stripe.Base && member.isCutOff(placement.topology.now):
 		return own.tree.index != stripe.SecondBase && placement.server.placeOnServer(own, true)
+	case own.isSecondBaseOfSeed() && placement.server.placeOnServer(own, false):
+		return true
 	}
 	if placement.placeOnLAN(own) || placement.siteLoss.isSurplusCopy(own) {
 		return own.parent != nil
@@ -172,6 +174,21 @@ func (placement *placement) canSupply(candidate, own *node) bool {
 	}
 	return candidate != own.parent && member.canReach(supplier) && supplier.isAvailable(placement.topology.now) &&
 		!member.reputation.isAvoiding(placement.topology.now, supplier.id) && !candidate.isInSubtree(own)
+}
+
+// isSecondBaseOfSeed reports whether the node brings the manifests to a seed of video. Through a neighbor they would arrive
+// after the chunks, and delay the whole subtree.
+func (own *node) isSecondBaseOfSeed() bool {
+	member := own.member
+	if own.tree.index != stripe.SecondBase || member.site != nil && member.site.standby != nil {
+		return false
+	}
+	for index := range (member.serverStripes &^ stripe.Manifests).IterateIndices() {
+		if member.nodes[index].weight >= EarningWeight {
+			return true
+		}
+	}
+	return false
 }
 
 func (member *Member) hasSupplier(supplier *Member) bool {

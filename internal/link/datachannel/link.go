@@ -33,6 +33,9 @@ const (
 	maxLANVideoBacklogBytes = 60_000
 	// A link on a LAN has lanVideoAssociationCount for video, so that one that waits for a retransmission timeout stops none.
 	lanVideoAssociationCount = 2
+	// After a loss, SCTP sends four packets per round trip. Above longRoundTrip that is under twice a stripe's rate, too little
+	// for a key frame, so each video stripe gets two associations.
+	longRoundTrip = 60 * time.Millisecond
 
 	pingInterval = 100 * time.Millisecond
 	// The jitter of Wi-Fi can double a round trip, so a link that narrowly misses a LAN's takes up to maxSampleCount.
@@ -163,7 +166,7 @@ func (link *Link) isOnLAN() bool { return link.isLocal && link.roundTrip <= wire
 
 // getAssociationCount returns how many associations the link's stripes need. On a LAN, the video stripes share two.
 func (link *Link) getAssociationCount() int {
-	count := min(link.getStripeCount(), wire.MaxAssociationCount)
+	count := link.countAssociations(link.roundTrip)
 	if !link.isOnLAN() {
 		return count
 	}
@@ -171,6 +174,15 @@ func (link *Link) getAssociationCount() int {
 		return min(count, lanVideoAssociationCount)
 	}
 	return min(count, 1+lanVideoAssociationCount)
+}
+
+// countAssociations returns how many associations the link's stripes need at roundTrip outside a LAN.
+func (link *Link) countAssociations(roundTrip time.Duration) int {
+	count := link.getStripeCount()
+	if roundTrip > longRoundTrip {
+		count += bits.OnesCount16(uint16(link.stripes &^ stripe.Manifests))
+	}
+	return min(count, wire.MaxAssociationCount)
 }
 
 func (link *Link) getVideoBacklogLimit(selected *association) int {
@@ -181,7 +193,7 @@ func (link *Link) getVideoBacklogLimit(selected *association) int {
 	if link.isOnLAN() {
 		stripeBytes = maxLANVideoBacklogBytes
 	}
-	return stripeBytes * max(link.getStripeCount(), 1) / max(link.getAssociationCount(), 1)
+	return max(stripeBytes, stripeBytes*link.getStripeCount()/max(link.getAssociationCount(), 1))
 }
 
 func (link *Link) sendPing(through *association) {

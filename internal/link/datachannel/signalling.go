@@ -94,7 +94,8 @@ func (table *Table) HandleSignal(signal *wire.Signal) {
 	if link == nil {
 		return
 	}
-	if link.associations[index] == nil && !link.isConsumer && index < link.getStripeCount() {
+	// The consumer may have measured a longer round trip.
+	if link.associations[index] == nil && !link.isConsumer && index < link.countAssociations(2*link.GetHandshakeRoundTrip()) {
 		link.addAssociation(index, nil)
 	}
 	switch target := link.associations[index]; {

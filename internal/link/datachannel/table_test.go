@@ -223,6 +223,18 @@ func TestLinkGetsAnAssociationPerStripeOutsideALAN(t *testing.T) {
 	}
 }
 
+func TestLongPathGetsTwoAssociationsPerVideoStripe(t *testing.T) {
+	network := newNetwork()
+	network.dialWithTicket(stripe.GetMask(stripe.Base)|videoStripes, false)
+	for range 100 {
+		network.now = network.now.Add(40 * time.Millisecond)
+		network.advance(stepDuration)
+	}
+	if count := len(network.consumer.remotes); count != 7 || len(network.supplier.remotes) != count {
+		t.Errorf("%d and %d associations at a round trip of 90 ms, expected 7", count, len(network.supplier.remotes))
+	}
+}
+
 func TestConservingLinkGetsFurtherAssociationsOnlyOnALAN(t *testing.T) {
 	for isLocal, expectedCount := range map[bool]int{false: 1, true: 3} {
 		network := newNetwork()

@@ -100,3 +100,12 @@ func (prober *Prober) HandleResult(now clock.Instant, result wire.TrainResult) (
 	}
 	return prober.bestCapacity
 }
+
+// ApplyCapacity passes a result of HandleResult to controller. With IsWindowLimited it is only a lower bound: a loss or an idle
+// period has shrunk the window since the first measurement, and the link is no slower.
+func (prober *Prober) ApplyCapacity(now clock.Instant, controller *Controller, capacity int) {
+	if prober.IsWindowLimited {
+		capacity = max(capacity, controller.GetMeasuredRate())
+	}
+	controller.SetCapacity(now, capacity)
+}

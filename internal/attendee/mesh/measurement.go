@@ -139,6 +139,6 @@ func (mesh *Mesh) runProber() {
 // HandleTrainResult applies a cell's answer to a packet train.
 func (mesh *Mesh) HandleTrainResult(result wire.TrainResult) {
 	if capacity := mesh.uplink.prober.HandleResult(mesh.now, result); capacity > 0 {
-		mesh.uplink.controller.SetCapacity(mesh.now, capacity)
+		mesh.uplink.prober.ApplyCapacity(mesh.now, &mesh.uplink.controller, capacity)
 	}
 }

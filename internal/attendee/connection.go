@@ -106,6 +106,7 @@ func (attendee *Attendee) reconnectAlone() {
 	attendee.reconnect(streamDelay)
 	if attendee.leaveTime == 0 {
 		attendee.mesh.ReleaseStripes()
+		attendee.quality.levelSeconds = 0 // Its video waits for a key frame again.
 	}
 }
 

@@ -18,7 +18,7 @@ func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
 	}
 	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], speakerwire.Ping{
 		Epoch: speaker.selectPingEpoch(now, link), ViewDigest: speaker.viewDigest,
-		Kinds: kinds, Warnings: speaker.getWarnings(now),
+		Kinds: kinds, Warnings: speaker.getWarnings(now), ThumbnailCount: speaker.getThumbnailCount(now),
 		ControlVersion: speaker.stage.version, RestrictionID: speaker.stage.restrictionID, Clock: speaker.readClock(now, link),
 		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil, DeclinesVideo: speaker.downlink.isCongested(now),
 	})
@@ -28,8 +28,16 @@ func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
 	}
 }
 
+// getThumbnailCount lets the thumbnails return one hold after the main video, so that a downlink for only that has it half of the time.
+func (speaker *Speaker) getThumbnailCount(now clock.Instant) uint8 {
+	if now < speaker.downlink.holdEnd.Add(speaker.downlink.hold) {
+		return 0
+	}
+	return uint8(len(speaker.thumbnails))
+}
+
 func (speaker *Speaker) sendRecordingMessage(now clock.Instant, server int, message []byte) {
-	if speaker.getStreamBacklog(now, speaker.links[server]) > maxRecordingBacklog {
+	if speaker.isMonitor || speaker.getStreamBacklog(now, speaker.links[server]) > maxRecordingBacklog {
 		return
 	}
 	speaker.buffer = append(append(speaker.buffer[:0], speakerwire.RecordingType), message...)
@@ -58,18 +66,45 @@ func (speaker *Speaker) handleMessage(now clock.Instant, link *serverLink, messa
 		}
 		return err
 	case messageType == speakerwire.ChunkType:
-		chunk, err := livechunk.ParseChunk(body)
-		if offset, isKnown := link.clock.GetOffset(now); err == nil && isKnown {
-			chunk.CaptureTime = chunk.CaptureTime.Add(-offset)
-			if chunk.Stream.Kind != media.Audio && speaker.downlink.isCongested(now) {
-				speaker.downlink.restartBaseline(now) // Video is still leaving the queue.
-			}
-			speaker.monitor.addChunk(now, &chunk)
-		}
+		return speaker.handleChunk(now, link, &speaker.monitor, body)
+	case messageType == speakerwire.ThumbnailType && len(body) > 0 && int(body[0]) < len(speaker.thumbnails):
+		return speaker.handleChunk(now, link, &speaker.thumbnails[body[0]], body[1:])
+	case messageType == speakerwire.CueType:
+		return speaker.handleCue(now, link, body)
+	case messageType == speakerwire.LevelsType:
+		levels, err := speakerwire.ParseLevels(body)
+		speaker.status.Levels = levels
 		return err
 	default:
 		return fmt.Errorf("message has type %d and a body of %d bytes, expected feedback, a view, a chunk, a key frame request or a recording message", messageType, len(body))
 	}
+	return nil
+}
+
+func (speaker *Speaker) handleChunk(now clock.Instant, link *serverLink, target *monitor, body []byte) error {
+	chunk, err := livechunk.ParseChunk(body)
+	if offset, isKnown := link.clock.GetOffset(now); err == nil && isKnown {
+		chunk.CaptureTime = chunk.CaptureTime.Add(-offset)
+		if chunk.Stream.Kind != media.Audio && speaker.downlink.isCongested(now) {
+			speaker.downlink.restartBaseline(now) // Video is still leaving the queue.
+		}
+		target.addChunk(now, &chunk)
+	}
+	return err
+}
+
+// handleCue keeps a cue once, although every server sends it.
+func (speaker *Speaker) handleCue(now clock.Instant, link *serverLink, body []byte) error {
+	const maxCueCount = 8
+	cue, err := speakerwire.ParseCue(body)
+	if err != nil {
+		return err
+	}
+	if cues := speaker.status.Cues; !slices.Contains(cues, cue) {
+		speaker.status.Cues = slices.Concat(cues[max(len(cues)+1-maxCueCount, 0):], []speakerwire.Cue{cue})
+	}
+	speaker.buffer = speakerwire.AppendCue(speaker.buffer[:0], speakerwire.Cue{ID: cue.ID})
+	speaker.sendPacket(now, link, speaker.buffer, nil)
 	return nil
 }
 

@@ -36,5 +36,5 @@ func (speaker *Speaker) SetSourceConnected(now clock.Instant, isConnected bool) 
 // isStandingBy is true for a program that has had no source, and whose speaker ID another program has used. It takes no
 // epoch, since that would end the other's.
 func (speaker *Speaker) isStandingBy() bool {
-	return speaker.isIdle && speaker.epoch == 0 && speaker.highestEpoch != 0
+	return speaker.isMonitor || speaker.isIdle && speaker.epoch == 0 && speaker.highestEpoch != 0
 }

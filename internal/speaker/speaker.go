@@ -59,6 +59,8 @@ type Config struct {
 	Observer Observer
 	// Player receives the other speakers' audio and the active speaker's main video. It may be nil.
 	Player media.Player
+	// ThumbnailPlayers, beside Player, each receive one other speaker's thumbnail at a time, also from backstage, on media.MainChannel.
+	ThumbnailPlayers []media.Player
 	// IsIdle starts the speaker without a source. The owner then calls SetSourceConnected.
 	IsIdle bool
 	// LacksUDP is true in a page. Every dial then includes the TCP fallback.
@@ -91,6 +93,10 @@ type Speaker struct {
 	transport  transport
 	uplink     narrowUplink
 	downlink   downlinkMonitor
+	// thumbnails has a monitor for each of Config.ThumbnailPlayers.
+	thumbnails []monitor
+	// isMonitor is true for a producer's token, with which the program only receives.
+	isMonitor bool
 
 	// epoch is 0 until epochTime, which the first feedback sets. originTime has the timestamp 0.
 	epoch                 media.Epoch
@@ -126,7 +132,10 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	// The servers refuse an unreadable token with a reason, which the status then shows.
 	claims, _ := auth.ReadClaims(config.Token)
 	speaker := &Speaker{env: env, config: config, id: claims.Speaker, originTime: now.Add(-maxCaptureAge), nextTickTime: now, sender: newSender(now), monitor: monitor{player: config.Player}}
-	speaker.isIdle = config.IsIdle
+	speaker.isIdle, speaker.isMonitor = config.IsIdle, claims.Role == auth.Producer
+	for _, player := range config.ThumbnailPlayers {
+		speaker.thumbnails = append(speaker.thumbnails, monitor{player: player})
+	}
 	speaker.table = session.NewTable(env, session.Config{
 		Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: (*sessionHandler)(speaker), HandleProbeReply: speaker.handleProbeReply,
 	})
@@ -179,6 +188,9 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		}
 		speaker.requestKeyFrames(now)
 		speaker.monitor.repairGaps(now, speaker.getRoundTrip(), speaker.requestChunks)
+		for index := range speaker.thumbnails {
+			speaker.thumbnails[index].repairGaps(now, speaker.getRoundTrip(), speaker.requestChunks)
+		}
 	}
 	speaker.sendQueuedChunks(now)
 	if now >= speaker.spool.GetNextDeadline() {

@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording/spool"
 )
 
@@ -77,6 +78,9 @@ type Status struct {
 	RetransmittedChunkCount uint64
 	// MalformedMessageCount counts authenticated messages that could not be parsed.
 	MalformedMessageCount uint64
+	// Cues has the producers' latest private messages, oldest first. Levels has, for a producer, the speakers who are not silent.
+	Cues   []speakerwire.Cue
+	Levels []speakerwire.SpeakerLevel
 	// Recording tells how much is saved.
 	Recording spool.Status
 }

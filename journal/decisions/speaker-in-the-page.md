@@ -22,3 +22,13 @@ Measured in Chromium 156 and Firefox 153 on Linux, in software.
   block 11), so audio was dated earlier with each pause and soon missed its deadline. Now every block is encoded, and `SilenceFilter` omits silence.
 - **A wrong guess:** that a capturing page may always start an `AudioContext`. In the test's Firefox it stayed suspended, and the speaker was silent.
   Join now resumes it, and the page says when it is blocked.
+
+## Result
+
+A Chromium speaker, 169 ms from a Chromium attendee, with time codes in sound and picture. One run, 12 s for each row.
+
+| Period | Audio intact | Frames on time | Capture to sound, p99 | Picture behind sound, median |
+| --- | --- | --- | --- | --- |
+| Steady | 100% | 100% | 559 ms | -5 ms |
+| One of the speaker's three servers is killed | 100% | 100% | 558 ms | -4 ms |
+| The speaker's window is minimized | 100% | 100% | 558 ms | -4 ms |

@@ -25,6 +25,7 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/server/cell"
 	"example.com/meshrelay/internal/server/ingest"
@@ -43,6 +44,8 @@ type Server interface {
 	// IsReopening reports whether the server drains, or is about to after a reload.
 	IsReopening() bool
 	GetSpeakerClaims() []auth.Claims
+	// DeliverCue reports whether a speaker program of subject has confirmed cue.
+	DeliverCue(subject string, cue speakerwire.Cue) bool
 	GetProblems() []monitor.Problem
 	// RedactControlLogs returns nil once no stored log has a removal that names an erased person.
 	RedactControlLogs(erasures control.Erasures) error
@@ -98,6 +101,7 @@ type Console struct {
 	latest  atomic.Pointer[localState]
 	live    liveCache
 	pages   pageSet
+	cues    cueLimit
 	erasure erasureState
 	// stopRequestCount is the number of running requests that stop the rehearsal.
 	stopRequestCount atomic.Int32

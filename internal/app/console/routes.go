@@ -53,6 +53,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 		{http.MethodGet, "report/{file}", readers, console.serveReportFile},
 		{http.MethodPost, "rehearsal", readers, console.startRehearsal},
 		{http.MethodDelete, "rehearsal", readers, console.stopRehearsal},
+		{http.MethodPost, "cues", []auth.Role{auth.Producer}, console.sendCue},
 		{http.MethodPost, "drain", []auth.Role{auth.Operator}, console.startDrain},
 		{http.MethodPost, "erasure", []auth.Role{auth.Operator}, console.erasePerson},
 	} {
@@ -64,6 +65,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	headersProcedure.mountHandler(console, mux)
 	partProcedure.mountHandler(console, mux)
 	erasureProcedure.mountHandler(console, mux)
+	cueProcedure.mountHandler(console, mux)
 	searchProcedure.mountHandler(console, mux)
 	conflictProcedure.mountHandler(console, mux)
 	switchProcedure.mountHandler(console, mux)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
@@ -12,8 +13,10 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/server/cell"
+	"example.com/meshrelay/internal/server/ingest"
 )
 
 // reportDirectoryName is the subdirectory of the data directory that holds the reports.
@@ -78,6 +81,22 @@ func (process consoleServer) ListDevices(subjects []string) [][]cell.Device {
 func (process consoleServer) GetSpeakerClaims() (claims []auth.Claims) {
 	process.IngestHost.Call(func(clock.Instant) { claims = process.Machines.Ingest.GetSpeakerClaims() })
 	return claims
+}
+
+func (process consoleServer) DeliverCue(subject string, cue speakerwire.Cue) bool {
+	receipt, isConnected := make(chan struct{}), false
+	process.IngestHost.Call(func(now clock.Instant) {
+		isConnected = process.Machines.Ingest.SendCue(now, subject, cue, sync.OnceFunc(func() { close(receipt) }))
+	})
+	if !isConnected {
+		return false
+	}
+	select {
+	case <-receipt:
+		return true
+	case <-time.After(ingest.CueTimeout):
+		return false
+	}
 }
 
 // GetEarlierLogDigests returns nil for a frozen disk, which must not prevent a drain.

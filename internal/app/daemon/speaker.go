@@ -37,7 +37,8 @@ type SpeakerOptions struct {
 	ListenWHIP      netip.AddrPort
 	WHIPCertificate config.TLS
 	// isIdle is true for a speaker whose source connects later, and can take the link back from another program.
-	isIdle bool
+	isIdle           bool
+	thumbnailPlayers []media.Player
 	// hostURL is the origin of the attendee agent that runs this speaker, or empty.
 	hostURL string
 }
@@ -76,6 +77,7 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	machine := speaker.New(native.ReadClock(), host.GetEnvironment(), speaker.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token, Settings: participant.Deployment.Settings,
 		RequestKeyFrame: options.RequestKeyFrame, RestartRepetition: options.RestartRepetition, Observer: options.Observer, Player: options.Player, IsIdle: options.isIdle,
+		ThumbnailPlayers: options.thumbnailPlayers,
 	})
 	host.Start(machine)
 	logger.Info("speaker started", "meeting", participant.Deployment.Meeting, "region", participant.getRegionName(), "speaker", participant.Claims.Speaker, "spool_directory", spoolDirectory)

@@ -57,6 +57,9 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 	})
 	agent.Ingest, agent.pages = pages.Ingest, pages
 	options.Player, options.isIdle = monitor, true
+	for index := range media.MaxThumbnailCount {
+		options.thumbnailPlayers = append(options.thumbnailPlayers, channelPlayer{monitor, media.GetThumbnailChannel(index)})
+	}
 	options.RequestKeyFrame = func(_ clock.Instant, kind media.Kind) { pages.Ingest.RequestKeyFrame(kind) }
 	options.RestartRepetition = pages.Ingest.RestartRepetition
 	if agent.Speaker, err = StartSpeaker(participant, options, logger); err != nil {
@@ -72,6 +75,18 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 	return agent, nil
 }
 
+// channelPlayer moves every frame to one channel of its Player.
+type channelPlayer struct {
+	media.Player
+	channel media.ChannelSet
+}
+
+func (player channelPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
+	moved := *frame
+	moved.Channels = player.channel
+	player.Player.PlayFrame(now, &moved)
+}
+
 // WaitForEnd returns nil when ctx ends, or an error once the speaker is refused and an open page has had time to show that.
 func (agent *SpeakerAgent) WaitForEnd(ctx context.Context) error {
 	err := agent.Speaker.WaitForEnd(ctx)
@@ -84,7 +99,7 @@ func (agent *SpeakerAgent) WaitForEnd(ctx context.Context) error {
 // reportWarnings passes the encoder's problems to the speaker, which tells the producers.
 func (agent *SpeakerAgent) reportWarnings(ctx context.Context) {
 	_ = pollUntilError(ctx, func() error { // It returns no error.
-		warnings := agent.Ingest.GetStatus().WarningSet
+		warnings := agent.pages.GetSourceWarnings()
 		agent.Host.Post(func(clock.Instant) { agent.Machine.SetEncoderWarnings(warnings) })
 		return nil
 	})

@@ -43,23 +43,30 @@ func startCore(options js.Value) any {
 		return js.Global().Get("Error").New(err.Error())
 	}
 	servers := &deployment.Deployment{Regions: config.Regions}
-	host, handleFrame := browser.NewHost(servers), options.Get("onFrame")
+	host, frameHandlers := browser.NewHost(servers), options.Get("frameHandlers")
 	started := &core{host: host, servers: servers, region: config.Region, schedulers: map[media.Kind]*encoding.Scheduler{}}
 	env := host.GetEnvironment()
-	env.Disk = &browser.Disk{Host: host, Directory: options.Get("directory")}
+	if directory := options.Get("directory"); directory.Truthy() {
+		env.Disk = &browser.Disk{Host: host, Directory: directory}
+	}
 	var jitterBuffer framefeed.JitterBuffer
-	feed := &framefeed.Feed{HandleFrame: func(frame framefeed.Frame) {
-		frame.SendToPage(handleFrame, host.Clock.ToPageTime(jitterBuffer.ScheduleFrame(host.Clock.Read(), &frame)))
-	}}
+	players := make([]media.Player, frameHandlers.Length())
+	for index := range players {
+		handleFrame := frameHandlers.Index(index)
+		players[index] = &framefeed.Feed{HandleFrame: func(frame framefeed.Frame) {
+			frame.SendToPage(handleFrame, host.Clock.ToPageTime(jitterBuffer.ScheduleFrame(host.Clock.Read(), &frame)))
+		}}
+	}
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
 		Deployment: servers, Region: config.Region, Token: options.Get("token").String(), Settings: config.Settings,
-		RequestKeyFrame: started.requestKeyFrame, Player: feed, IsIdle: true, LacksUDP: true,
+		RequestKeyFrame: started.requestKeyFrame, Player: players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true,
 	})
 	host.Start(started.machine)
 	return map[string]any{
 		"setConfig": started.exportMethod(started.setConfig), "setSourceConnected": started.exportMethod(started.setSourceConnected),
 		"selectAction": started.exportMethod(started.selectAction), "publishVideo": started.exportMethod(started.publishVideo),
 		"publishAudio": started.exportMethod(started.publishAudio), "getStatus": started.exportMethod(started.getStatus),
+		"setMicrophoneOff": started.exportMethod(started.setMicrophoneOff),
 		"stopCore": js.FuncOf(func(js.Value, []js.Value) any {
 			host.Stop()
 			return nil
@@ -85,6 +92,15 @@ func (core *core) setConfig(now clock.Instant, arguments []js.Value) any {
 
 func (core *core) setSourceConnected(now clock.Instant, arguments []js.Value) any {
 	core.machine.SetSourceConnected(now, arguments[0].Bool())
+	return nil
+}
+
+func (core *core) setMicrophoneOff(_ clock.Instant, arguments []js.Value) any {
+	var warnings media.Warnings
+	if arguments[0].Bool() {
+		warnings = media.MicrophoneOff
+	}
+	core.machine.SetEncoderWarnings(warnings)
 	return nil
 }
 
@@ -132,6 +148,7 @@ func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
 	encoded, err := json.Marshal(map[string]any{
 		"state":           speakerstate.Describe(now, &status, clock.Never),
 		"unwritten_bytes": status.Recording.MaxUnwrittenBytes,
+		"levels":          status.Levels,
 		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[core.region].CountServers(),
 		"quality_share":   core.quality.UpdateShare(now, status.IsCongested),
 	})

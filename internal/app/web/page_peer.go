@@ -36,7 +36,7 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 		return fmt.Errorf("encode page configuration: %w", err)
 	}
 	response := peerResponse{ModuleURL: bundle.GetModulePath(), RuntimeURL: bundle.GetRuntimePath(), Config: string(encoded)}
-	if claims.Role == auth.Speaker {
+	if claims.Role == auth.Speaker || request.URL.Query().Has("monitor") {
 		response.ModuleURL, response.SpoolName = bundle.GetSpeakerModulePath(), site.Deployment.GetSpoolName(claims.Speaker)
 	}
 	httpapi.WriteJSON(writer, response)

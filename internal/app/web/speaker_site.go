@@ -59,6 +59,8 @@ type SpeakerSite struct {
 	// pageCount is the number of open event streams.
 	pageCount  atomic.Int64
 	isStopping atomic.Bool
+	// mutedSessionID is the string that a page has last posted to /api/microphone.
+	mutedSessionID atomic.Value
 }
 
 // NewSpeakerSite returns the speaker page with its WHIP endpoint, and a WHEP endpoint that plays the
@@ -69,6 +71,7 @@ func NewSpeakerSite(siteConfig SpeakerSiteConfig) *SpeakerSite {
 	mux.Handle("GET /{$}", ServePage("speaker.html", strings.Fields(siteConfig.HostURL)))
 	mux.Handle("GET /api/meeting", httpapi.HandlerFunc(site.serveMeeting))
 	mux.Handle("GET /api/state", httpapi.HandlerFunc(site.serveState))
+	mux.Handle("POST /api/microphone", httpapi.HandlerFunc(site.serveMicrophone))
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
 	site.Ingest = siteConfig.Gateway.NewIngest(gateway.IngestConfig{
 		Authorize: site.authorizeSpeaker, PublishFrame: siteConfig.PublishFrame, SetSourceConnected: siteConfig.SetSourceConnected,
@@ -138,7 +141,7 @@ func (site *SpeakerSite) serveMeeting(writer http.ResponseWriter, request *http.
 		return err
 	}
 	response := newMeetingResponse(site.config.Deployment, claims)
-	response.IsAgent, response.HostURL = true, site.config.HostURL
+	response.IsAgent, response.HostURL, response.ThumbnailCount = true, site.config.HostURL, media.MaxThumbnailCount
 	httpapi.WriteJSON(writer, response)
 	return nil
 }
@@ -149,6 +152,30 @@ func (site *SpeakerSite) serveState(writer http.ResponseWriter, request *http.Re
 	}
 	httpapi.WriteJSON(writer, site.buildEvent())
 	return nil
+}
+
+func (site *SpeakerSite) serveMicrophone(writer http.ResponseWriter, request *http.Request) error {
+	if err := site.authorizeSpeaker(request); err != nil {
+		return err
+	}
+	var body struct {
+		MutedSessionID string `json:"muted_session_id"`
+	}
+	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
+		return err
+	}
+	site.mutedSessionID.Store(body.MutedSessionID)
+	httpapi.WriteJSON(writer, body)
+	return nil
+}
+
+// GetSourceWarnings returns what producers are told about the page or encoder.
+func (site *SpeakerSite) GetSourceWarnings() media.Warnings {
+	ingest := site.Ingest.GetStatus()
+	if ingest.SessionID != "" && site.mutedSessionID.Load() == ingest.SessionID {
+		return ingest.WarningSet | media.MicrophoneOff
+	}
+	return ingest.WarningSet
 }
 
 func (site *SpeakerSite) serveEvents(writer http.ResponseWriter, request *http.Request) error {

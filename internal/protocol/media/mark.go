@@ -8,7 +8,7 @@ const (
 	OnAir Mark = iota
 	// NotLive is the mark of an on-stage speaker before and after the programme. Other speakers hear and see it.
 	NotLive
-	// Backstage is heard by other speakers, and seen by nobody.
+	// Backstage reaches only other speakers and producers, as audio and a thumbnail.
 	Backstage
 	// Muted is the audio of a muted speaker on stage, which nobody hears.
 	Muted

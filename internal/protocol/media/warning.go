@@ -19,6 +19,8 @@ const (
 	RefusalWarning
 	// CongestionWarning means that the speaker's uplink cannot carry the video.
 	CongestionWarning
+	// MicrophoneOff means that the speaker has muted their page. It is no problem, and has no text.
+	MicrophoneOff
 )
 
 // warningTexts has the text of each element, in the order of the bits.

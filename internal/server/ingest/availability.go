@@ -125,7 +125,7 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 
 func (machine *Machine) isForwarding(now clock.Instant) bool {
 	return slices.ContainsFunc(machine.connections, func(speaker *connection) bool {
-		return speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout
+		return !speaker.isMonitor() && speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout
 	})
 }
 

@@ -53,6 +53,11 @@ func (sink *relaySink) HandleChunk(now clock.Instant, source *backbone.Source, c
 	if channels := machine.layout.AddChunk(now, chunk); channels == 0 {
 		machine.noteLiveChunk(now, chunk, 0)
 	}
+	if chunk.Stream.Kind == media.ThumbnailVideo {
+		for _, speaker := range machine.connections {
+			machine.sendThumbnail(now, speaker, chunk)
+		}
+	}
 	if chunk.Stream.Kind != media.Audio {
 		if chunk.Header.IsKey && chunk.Header.Index == 0 {
 			machine.getKeyFrameState(chunk.Stream).arrivalTime = now

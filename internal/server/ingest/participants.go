@@ -3,10 +3,11 @@ package ingest
 import "example.com/meshrelay/internal/protocol/auth"
 
 // GetSpeakerClaims returns the token claims of each speaker session on this server.
-func (machine *Machine) GetSpeakerClaims() []auth.Claims {
-	claims := make([]auth.Claims, len(machine.connections))
-	for index, speaker := range machine.connections {
-		claims[index] = speaker.claims
+func (machine *Machine) GetSpeakerClaims() (claims []auth.Claims) {
+	for _, speaker := range machine.connections {
+		if !speaker.isMonitor() {
+			claims = append(claims, speaker.claims)
+		}
 	}
 	return claims
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/ratelimit"
 	"example.com/meshrelay/internal/link/session"
@@ -38,7 +37,7 @@ const (
 	limitBurstBytes = media.MaxFrameChunkCount * media.MaxBodyBytes
 )
 
-// connection is the session of one speaker program.
+// connection is the session of one speaker program, or of a producer's monitor.
 type connection struct {
 	claims auth.Claims
 	link   *session.Session
@@ -64,6 +63,7 @@ type connection struct {
 	// gate follows the state of the token's person.
 	gate               livechunk.Gate
 	nextEpochCheckTime clock.Instant
+	cues               []pendingCue
 }
 
 func (machine *Machine) acceptSpeaker(token string) (any, error) {
@@ -73,8 +73,8 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, session.ErrIgnore
 	case err != nil:
 		return nil, err
-	case claims.Role != auth.Speaker:
-		return nil, fmt.Errorf("token role is %v, expected %v", claims.Role, auth.Speaker)
+	case claims.Role != auth.Speaker && claims.Role != auth.Producer:
+		return nil, fmt.Errorf("token role is %v, expected %v or %v", claims.Role, auth.Speaker, auth.Producer)
 	case claims.Meeting != machine.config.Meeting && !machine.replica.IsSelectionConfirmed(machine.eventTime):
 		return nil, session.ErrIgnore // A refusal ends the speaker's program.
 	case claims.Meeting != machine.config.Meeting:
@@ -83,6 +83,8 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, session.ErrIgnore
 	case machine.snapshot.IsRevoked(claims.Subject):
 		return nil, fmt.Errorf("a producer has removed %q from the meeting", claims.Subject)
+	case claims.Role == auth.Producer:
+		claims.Speaker = 0
 	}
 	return &connection{claims: claims}, nil
 }
@@ -99,7 +101,7 @@ func (machine *Machine) addConnection(now clock.Instant, speaker *connection, li
 	}
 	count := 1
 	for _, other := range slices.Backward(machine.connections) {
-		if other.claims.Speaker == speaker.claims.Speaker {
+		if other.claims.Speaker == speaker.claims.Speaker && (!speaker.isMonitor() || other.claims.Subject == speaker.claims.Subject) {
 			if count++; count > maxConnectionsPerSpeaker {
 				machine.table.Close(other.link)
 			}
@@ -131,7 +133,12 @@ func (machine *Machine) handleSpeakerMessage(now clock.Instant, speaker *connect
 	speaker.messageTime = now
 	speaker.unreportedPacketCount++
 	speaker.receivedPacketCount++
+	if speaker.isMonitor() && message[0] != speakerwire.PingType && message[0] != speakerwire.RequestType {
+		return fmt.Errorf("message type from a producer is %d, expected a ping or a request", message[0])
+	}
 	switch body := message[1:]; message[0] {
+	case speakerwire.CueType:
+		err = speaker.handleCueReceipt(body)
 	case speakerwire.ChunkType:
 		err = machine.handleSpeakerChunk(now, speaker, body)
 	case speakerwire.PingType:
@@ -180,6 +187,11 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	if err != nil {
 		return err
 	}
+	if speaker.isMonitor() {
+		ping.Epoch, ping.Kinds = 0, speakerwire.NoSource
+		machine.sendLevels(now, speaker)
+	}
+	machine.sendCues(now, speaker)
 	if ping.Kinds == speakerwire.NoSource && speaker.ping.Kinds != ping.Kinds && now.Sub(speaker.sourceEndTime) >= presenceInterval {
 		speaker.nextPresenceTime, speaker.sourceEndTime = now, now // The program may be about to exit.
 	}
@@ -253,44 +265,4 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 	speaker.unreportedPacketCount = 0
 	machine.buffer = speakerwire.AppendFeedback(machine.buffer[:0], &feedback)
 	machine.table.Send(speaker.link, machine.buffer)
-}
-
-// sendToSpeakers sends chunk to the other speakers for whom this server is the forwarder.
-func (machine *Machine) sendToSpeakers(now clock.Instant, chunk *livechunk.Chunk, captureTime clock.Instant) {
-	for _, speaker := range machine.connections {
-		if speaker.ping.HasPlayer && speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout {
-			machine.sendToSpeaker(now, speaker, chunk, captureTime)
-		}
-	}
-}
-
-func (machine *Machine) sendToSpeaker(now clock.Instant, speaker *connection, chunk *livechunk.Chunk, captureTime clock.Instant) {
-	if speaker.claims.Speaker == chunk.Stream.Speaker {
-		return
-	}
-	isAdmitted := !speaker.ping.DeclinesVideo
-	if chunk.Stream.Kind == media.Audio {
-		isAdmitted = machine.layout.AdmitReturnAudio(now, &speaker.returnFeed, chunk.Stream.Speaker, speaker.ping.DeclinesVideo)
-	}
-	if isAdmitted {
-		machine.buffer = livechunk.AppendChunk(append(machine.buffer[:0], speakerwire.ChunkType), chunk, captureTime.Sub(chunk.CaptureTime))
-		machine.table.Send(speaker.link, machine.buffer)
-	}
-}
-
-// handleSpeakerRequest resends shown video. The answers count against the speaker's own rate limit.
-func (machine *Machine) handleSpeakerRequest(now clock.Instant, speaker *connection, body []byte) error {
-	reader := binenc.NewReader(body)
-	gaps, err := livechunk.ReadRange(&reader)
-	if err != nil {
-		return err
-	}
-	if cache := machine.relay.GetCache(gaps.Stream); cache != nil && machine.layout.IsStreamShown(gaps.Stream) {
-		for chunk := range cache.GetChunks(gaps.FirstCounter, gaps.FirstCounter+uint32(gaps.Count)) {
-			if !chunk.IsExpired(now) && speaker.limits[media.MainVideo].ConsumeBytes(now, len(chunk.Body)) {
-				machine.sendToSpeaker(now, speaker, chunk, chunk.CaptureTime)
-			}
-		}
-	}
-	return nil
 }

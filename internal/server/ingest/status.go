@@ -22,6 +22,8 @@ type SpeakerStatus struct {
 	// IsPresent is true while the speaker's program runs and its region is reachable.
 	IsPresent bool `json:"is_present"`
 	IsTalking bool `json:"is_talking"`
+	// IsMicrophoneOff is true if the speaker has muted their own page.
+	IsMicrophoneOff bool `json:"is_microphone_off"`
 	// HasAudio, HasMainVideo and HasThumbnail tell which streams the speaker publishes.
 	HasAudio     bool `json:"has_audio"`
 	HasMainVideo bool `json:"has_main_video"`
@@ -111,7 +113,8 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 			speaker.Region, speaker.IsPresent, speaker.IsTalking = int(source.Region), activity.IsPresent, activity.IsTalking
 			speaker.HasAudio, speaker.HasMainVideo, speaker.HasThumbnail = activity.HasAudio, activity.HasMainVideo, activity.HasThumbnail
 			if now.Sub(source.WarningTime) < warningTimeout {
-				speaker.Warnings, speaker.WarningFlags = source.Warnings.ListTexts(), source.Warnings
+				speaker.Warnings, speaker.WarningFlags = source.Warnings.ListTexts(), source.Warnings&^media.MicrophoneOff
+				speaker.IsMicrophoneOff = source.Warnings&media.MicrophoneOff != 0
 			}
 			speaker.IsLate = source.ExpiredArrivalTime != 0 && now.Sub(source.ExpiredArrivalTime) < warningTimeout
 		}

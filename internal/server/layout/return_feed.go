@@ -1,6 +1,8 @@
 package layout
 
 import (
+	"slices"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -8,11 +10,13 @@ import (
 // steadyPenalty, in dB, lets speech displace steady noise of a similar level from a ReturnFeed.
 const steadyPenalty = 3 * displacementMargin
 
-// ReturnFeed is the set of audio streams that one speaker receives. Unlike the programme, it includes backstage
+// ReturnFeed is the set of audio streams and thumbnails that one speaker receives. Unlike the programme, it includes backstage
 // speakers and excludes the listener. The zero value is ready for use.
 type ReturnFeed struct {
 	// audibleUntil is until when each stream counts as forwarded.
 	audibleUntil map[media.SpeakerID]clock.Instant
+	// thumbnails has the speaker at each index.
+	thumbnails []media.SpeakerID
 }
 
 func (layout *Layout) getReturnPriority(speaker *speakerState) int {
@@ -50,4 +54,21 @@ func (layout *Layout) AdmitReturnAudio(now clock.Instant, feed *ReturnFeed, id m
 	}
 	feed.audibleUntil[id] = now.Add(audibleTimeout)
 	return true
+}
+
+// AdmitReturnThumbnail returns the index, below maxCount, at which feed carries the thumbnail of id. A speaker keeps it while present.
+func (layout *Layout) AdmitReturnThumbnail(now clock.Instant, feed *ReturnFeed, id media.SpeakerID, maxCount int) (index int, isAdmitted bool) {
+	if index = slices.Index(feed.thumbnails, id); index < 0 {
+		index = slices.IndexFunc(feed.thumbnails, func(shown media.SpeakerID) bool {
+			return !layout.getSpeaker(shown).hasStream(now, media.ThumbnailVideo)
+		})
+	}
+	if index < 0 && len(feed.thumbnails) < maxCount {
+		index, feed.thumbnails = len(feed.thumbnails), append(feed.thumbnails, id)
+	}
+	if index < 0 || index >= maxCount {
+		return 0, false
+	}
+	feed.thumbnails[index] = id
+	return index, true
 }

@@ -68,6 +68,8 @@ type voice struct {
 	// audibleUntil is until when the stream counts as forwarded.
 	audibleUntil clock.Instant
 	meter        media.LevelMeter
+	// level is that of the latest chunk.
+	level uint8
 }
 
 // isSteady reports whether no level has had contrast for longer than a pause between words.
@@ -77,7 +79,7 @@ func (voice *voice) isSteady() bool {
 
 func (voice *voice) addChunk(now clock.Instant, chunk *livechunk.Chunk, isHolder bool) {
 	interval := chunk.CaptureTime.Sub(voice.captureTime)
-	voice.captureTime = max(voice.captureTime, chunk.CaptureTime)
+	voice.captureTime, voice.level = max(voice.captureTime, chunk.CaptureTime), chunk.Header.Level
 	hasContrast := voice.meter.AddLevel(chunk.CaptureTime, int(chunk.Header.Level))
 	if interval <= 0 || !IsVoice(chunk.Header.Level) {
 		return
@@ -135,6 +137,14 @@ func (layout *Layout) admitAudio(now clock.Instant, speaker *speakerState, chunk
 		speaker.voice.audibleUntil = now.Add(audibleTimeout)
 	}
 	return isAdmitted
+}
+
+// GetLevel returns the current audio level of id in -dBov, whether or not anybody hears it.
+func (layout *Layout) GetLevel(now clock.Instant, id media.SpeakerID) uint8 {
+	if speaker := layout.findSpeaker(id); speaker != nil && speaker.hasStream(now, media.Audio) && speaker.voice.captureTime != 0 {
+		return speaker.voice.level
+	}
+	return media.SilentLevel
 }
 
 // GetClaim returns the latest claim.

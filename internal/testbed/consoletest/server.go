@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/store"
 	"example.com/meshrelay/internal/server/cell"
@@ -220,3 +221,6 @@ func (server *Server) GetOutcomes(ids ...control.EntryID) (outcomes []control.Ou
 	}
 	return outcomes
 }
+
+// DeliverCue implements console.Server. No speaker program is connected.
+func (*Server) DeliverCue(string, speakerwire.Cue) bool { return false }

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/speaker"
 )
@@ -26,9 +27,10 @@ type State struct {
 	IsPublishing bool            `json:"is_publishing"`
 	IsStopping   bool            `json:"is_stopping"`
 	// SavedUntil is Unix time in milliseconds, or 0. Both durations are whole seconds.
-	SavedUntil int64    `json:"saved_until_ms"`
-	SavedLag   int64    `json:"saved_lag_ms"`
-	Warnings   []string `json:"warnings"`
+	SavedUntil int64             `json:"saved_until_ms"`
+	SavedLag   int64             `json:"saved_lag_ms"`
+	Warnings   []string          `json:"warnings"`
+	Cues       []speakerwire.Cue `json:"cues"`
 }
 
 // Describe leaves SessionID, IsPublishing and IsStopping to the caller. oldestHeldTime is the capture time of the oldest
@@ -36,7 +38,7 @@ type State struct {
 func Describe(now clock.Instant, status *speaker.Status, oldestHeldTime clock.Instant) State {
 	state := State{
 		State: status.State, View: status.View, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted, IsActive: status.IsActive, HasThumbnail: status.HasThumbnail,
-		SavedLag: status.Recording.Lag.Truncate(time.Second).Milliseconds(), Warnings: listWarnings(status),
+		SavedLag: status.Recording.Lag.Truncate(time.Second).Milliseconds(), Warnings: listWarnings(status), Cues: status.Cues,
 	}
 	if status.IsActiveHeld {
 		state.HeldSpeaker = status.ActiveSpeaker

@@ -13,8 +13,6 @@ const maxDetectionDelayMs = 8000;
 const closedSessionKey = "closed-session";
 
 export class AgentProgram {
-  tiles = [new Tile()];
-  player = new Player(this.tiles.map(({ video }) => video));
   #meeting;
   /** @type {Set<string>} The WHIP sessions that this page has created. */
   #ownSessionIDs = new Set();
@@ -26,6 +24,8 @@ export class AgentProgram {
   /** @param {import("./speaker.js").Meeting} meeting */
   constructor(meeting) {
     this.#meeting = meeting;
+    this.tiles = Array.from({ length: 1 + meeting.thumbnail_count }, () => new Tile());
+    this.player = new Player(this.tiles.map(({ video }) => video));
     addEventListener("pagehide", () => {
       const sessionID = [...this.#ownSessionIDs].at(-1);
       if (sessionID) originStorage.setItem(closedSessionKey, sessionID);
@@ -57,6 +57,12 @@ export class AgentProgram {
     // interruptionTime is 0 while a session is connected. Unlike performance.now, it includes a laptop's sleep.
     let interruptionTime = Date.now();
     let hasConnected = false;
+    // Reports go in order. The next session repeats one that fails.
+    let lastReport = Promise.resolve();
+    const reportMicrophone = () => {
+      lastReport = lastReport.then(() => postJSON("/api/microphone", { muted_session_id: capture.isOn.microphone ? "" : ownSessionID })).catch(() => {});
+    };
+    capture.addEventListener("change", reportMicrophone, { signal });
     const runSession = async () => {
       // The page shows the state before it sends, since the event stream may reconnect later.
       const state = await getJSON("/api/state");
@@ -69,6 +75,7 @@ export class AgentProgram {
       ownSessionID = "";
       await publishCapture(capture, this.#meeting.bitrates, signal, (sessionID) => this.#ownSessionIDs.add(sessionID), (sessionID) => {
         ownSessionID = sessionID;
+        reportMicrophone();
         const period = [interruptionTime - maxDetectionDelayMs, Date.now()].map((time) => new Date(time).toLocaleTimeString());
         if (hasConnected) this.#interruptions.push(period.join(" to "));
         hasConnected = true;

@@ -52,7 +52,7 @@ function roundUp(value) {
 function drawPlot(plot, points, [start, end], width) {
   const series = plot.lines.map(([, getValue]) => points.map(getValue));
   const values = series.flat().filter((value) => value !== null);
-  const [low, high] = plot.isShare ? [1 - roundUp(Math.max(0.01, 1 - Math.min(...values))), 1] : [0, roundUp(Math.max(2, ...values))];
+  const [low, high] = plot.isShare ? [1 - roundUp(Math.max(0.01, 1 - Math.min(...values))), 1] : [0, 2 * Math.ceil(roundUp(Math.max(2, ...values)) / 2)];
   const getX = (/** @type {number} */ time) => margin.left + ((time - start) / Math.max(end - start, 1)) * (width - margin.left - margin.right);
   const getY = (/** @type {number} */ value) => margin.top + ((high - value) / (high - low)) * (height - margin.top - margin.bottom);
   const latest = plot.lines.flatMap(([name], index) => series[index].slice(-1).flatMap((value) => (value === null ? [] : `${name} ${plot.format(value)}`)));

@@ -3,7 +3,9 @@
 import { guardButtons } from "./click_guard.js";
 import { followStreams, getPageURL, showError, startPage } from "./console_api.js";
 import { ControlPanel } from "./console_control.js";
+import { bindCueForm, renderCueForm } from "./console_cues.js";
 import { MeetingsPanel } from "./console_meetings.js";
+import { MonitorPanel } from "./console_monitor.js";
 import { StatisticsPanel } from "./console_statistics.js";
 import { getElement, ignoreRepeatedClicks, setPill, setText, setVisible } from "./dom.js";
 
@@ -16,6 +18,8 @@ await startPage(async (session) => {
   const content = getElement("content", HTMLElement);
   const control = new ControlPanel(session);
   const statistics = new StatisticsPanel(control);
+  const monitor = new MonitorPanel();
+  bindCueForm();
   const showConnected = () => {
     content.hidden = false;
     content.classList.remove("is-stale");
@@ -29,6 +33,9 @@ await startPage(async (session) => {
     "control/events": (/** @type {import("./console_control.js").ControlState} */ state) => {
       if (state.meeting !== session.meeting) return location.assign(getPageURL("/console"));
       control.render(state);
+      const speakers = (control.canModerate() && state.phase !== "ended" && state.speakers) || [];
+      monitor.setState(speakers.length > 0 ? state : undefined);
+      renderCueForm(speakers);
       showConnected();
       statistics.renderSites();
     },
@@ -45,6 +52,7 @@ await startPage(async (session) => {
       setPill("connection", "Reconnecting", "warning");
     });
   } finally {
+    monitor.setState(undefined);
     for (const id of ["connection", "phase", "notice"]) setVisible(id, false);
   }
 });

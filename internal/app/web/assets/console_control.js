@@ -11,7 +11,7 @@ const notConnectedText = "Not connected";
 
 /**
  * @typedef {{id: string, is_in_effect: boolean, lacking_regions: string[], unapplied_servers: string[]}} Outcome
- * @typedef {{id: number, subject: string, name: string, region: number, is_on_stage: boolean, is_muted: boolean, is_present: boolean, is_talking: boolean, has_audio: boolean, has_main_video: boolean, warnings?: string[]}} Speaker
+ * @typedef {{id: number, subject: string, name: string, region: number, is_on_stage: boolean, is_muted: boolean, is_present: boolean, is_talking: boolean, is_microphone_off: boolean, has_audio: boolean, has_main_video: boolean, warnings?: string[]}} Speaker
  * @typedef {{subject: string, name: string, region: string, site: string, is_speaker: boolean, devices?: Device[]}} Participant
  * @typedef {{server: string, transport: string, quality: string, suppliers: string[], cause: string}} Device
  * @typedef {object} ControlState
@@ -78,6 +78,21 @@ function describePending(pending) {
   ].filter(Boolean).join(" ");
 }
 
+/**
+ * Shows the limit in characters like the last one typed, and keeps a longer banner from being posted.
+ * @param {HTMLInputElement} input
+ * @param {number} maxBytes
+ */
+function renderBannerLimit(input, maxBytes) {
+  const [encoder, text] = [new TextEncoder(), input.value.trim()];
+  const { read, written } = encoder.encodeInto(text, new Uint8Array(maxBytes));
+  const excessCount = [...text.slice(read)].length;
+  const count = excessCount || Math.floor((maxBytes - written) / encoder.encode([...text].at(-1)).length);
+  const description = `${count} ${count === 1 ? "character" : "characters"} ${excessCount > 0 ? "too many" : "left"}`;
+  input.setCustomValidity(excessCount > 0 ? description : "");
+  setText("banner-limit", text && description);
+}
+
 function createPerson() {
   const name = createElement("bdi", "");
   return createElement("div", "person", name, createElement("span", "muted"));
@@ -115,12 +130,13 @@ export class ControlPanel {
     this.#bindPhaseButtons();
     this.#bindRehearsalButtons();
     const banner = getElement("banner-text", HTMLInputElement);
-    banner.maxLength = session.max_banner_bytes;
+    banner.addEventListener("input", () => renderBannerLimit(banner, session.max_banner_bytes));
     getElement("banner-form", HTMLFormElement).addEventListener("submit", async (event) => {
       event.preventDefault();
       const text = banner.value.trim();
       // An empty text would remove the current banner.
       if (text && (await applyAction({ kind: "set_banner", text }))) banner.value = "";
+      renderBannerLimit(banner, session.max_banner_bytes);
     });
     this.#bindCapForm();
     bindButton("clear-banner", () => applyAction({ kind: "set_banner" }));
@@ -222,7 +238,7 @@ export class ControlPanel {
     const name = speaker.name || `Speaker ${speaker.id}`;
     const isPinned = state.pinned_speaker === speaker.id;
     const isActive = state.active_speaker === speaker.id && state.phase === "live";
-    const details = [this.session.region_names[speaker.region], speaker.is_talking && "Talking", speaker.is_muted && "Muted", isPinned && "Pinned", !speaker.has_main_video && (speaker.has_audio ? "No video" : "Not joined")];
+    const details = [this.session.region_names[speaker.region], speaker.is_talking && "Talking", speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off", isPinned && "Pinned", !speaker.has_main_video && (speaker.has_audio ? "No video" : "Not joined")];
     details.push(...(speaker.warnings ?? []).map((warning) => `⚠ ${warning}`));
     updatePerson(person, name, speaker.is_present ? details : ["Not connected"]);
     setContent(pill, speaker.is_on_stage ? { text: isActive ? "Main picture" : "On stage", tone: speaker.is_present ? "good" : "warning" } : { text: "Backstage" });
@@ -262,7 +278,7 @@ export class ControlPanel {
     setVisible("go-live", this.canModerate() && state.phase === "waiting");
     setVisible("end-meeting", this.canModerate() && state.phase === "live");
     setVisible("rehearse", state.can_rehearse);
-    setVisible("banner-form", this.canModerate());
+    setVisible("banner-form", this.canModerate() && state.phase !== "ended");
     setVisible("cap-form", this.session.role === "operator" && !isRehearsal && state.phase !== "ended");
     setVisible("search-form", this.canModerate() || this.session.role === "operator");
     setText("banner", state.banner);

@@ -26,10 +26,11 @@ export function createWorker(scriptPath) {
  * that another attempt would repeat is part of the result.
  * @param {import("./regions.js").Region} region
  * @param {() => ReturnType<typeof createWorker>} takeWorker
+ * @param {string} [extraQuery]
  */
-export async function loadWorker(region, takeWorker) {
+export async function loadWorker(region, takeWorker, extraQuery = "") {
   const answeringURL = await findAnsweringServer([...new Set([location.origin, ...shuffleServers(region)])]);
-  const { serverURL, body: response } = await getJSONWithFailover(answeringURL, getPeerPath(region.name));
+  const { serverURL, body: response } = await getJSONWithFailover(answeringURL, getPeerPath(region.name) + extraQuery);
   const { worker, firstEvent } = takeWorker();
   worker.postMessage({ moduleURL: serverURL + response.module_url, runtimeURL: serverURL + response.runtime_url });
   const { failure, isDownloadFailure } = await firstEvent;

@@ -20,6 +20,7 @@ export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail"]);
  * @property {number} speakerId
  * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bit 1 the active speaker's thumbnail at reduced
  *   quality, and bit 2 + n the thumbnail at index n. Each channel's frames are decodable in order.
+ * @property {number} [tileIndex] Overrides the tile of channels.
  * @property {boolean} isKey
  * @property {boolean} isHidden The frame restores a still picture's decoder state: decode it, and do not show it.
  * @property {number} skippedChunkCount The chunks lost since this speaker's previous audio frame, which is one chunk. 0 for video.

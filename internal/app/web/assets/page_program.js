@@ -1,13 +1,9 @@
 // The speaker program that runs in this page. The core is in speaker_worker.js.
 
-import { findAlternativeResponse, retry, sleep, token } from "./api.js";
-import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
+import { retry } from "./api.js";
 import { createElement } from "./dom.js";
-import { FramePlayer } from "./frame_player.js";
+import { SpeakerLink } from "./speaker_link.js";
 
-// Saving needs two known servers, so the page asks for the region's servers more often while it lacks one.
-const refreshIntervalMs = 10_000;
-const urgentRefreshIntervalMs = 2000;
 // In this time the core saves its last media, and reports that no more follows. An export is unverified without that report.
 const leaveDurationMs = 400;
 
@@ -35,15 +31,12 @@ function openFrames(track) {
 }
 
 export class PageProgram {
-  player = new FramePlayer(1);
+  #link = new SpeakerLink();
+  player = this.#link.player;
   tiles = this.player.tiles;
   #meeting;
   #region;
   #audioChannel = new MessageChannel();
-  /** @type {Worker | undefined} */
-  #worker;
-  /** @type {import("./speaker_core.js").SpeakerCoreStatus | undefined} */
-  #status;
   #sessionCount = 0;
   #leaveTime = -Infinity;
 
@@ -60,32 +53,14 @@ export class PageProgram {
 
   /** @type {import("./speaker.js").Program["runProgram"]} */
   async runProgram(capture, handleState) {
-    const scriptPath = "/assets/speaker_worker.js";
-    const [{ response, worker, failure }] = await Promise.all([
-      retry(() => loadWorker(this.#region, () => createWorker(scriptPath)), () => {}),
-      retry(() => this.#connectAudio(capture.sound), () => {}),
-    ]);
-    if (failure !== undefined) throw new Error(failure);
-    const audioPort = this.#audioChannel.port2;
-    /** @type {import("./speaker_worker.js").SpeakerStart} */
-    const start = { config: response.config, token, spoolName: response.spool_name, bitrates: this.#meeting.bitrates, audioPort, playback: this.player.workerInput };
-    worker.postMessage(start, [audioPort, ...this.player.getTransferables()]);
-    this.#worker = worker;
+    await retry(() => this.#connectAudio(capture.sound), () => {});
     this.player.startSound();
-    addEventListener("beforeunload", (event) => this.#status?.state.saved_lag_ms && event.preventDefault());
+    addEventListener("beforeunload", (event) => this.#link.status?.state.saved_lag_ms && event.preventDefault());
     addEventListener("pagehide", () => {
       while (performance.now() < this.#leaveTime + leaveDurationMs); // The worker ends when this handler returns.
     });
-    void this.#refreshConfig();
-    await new Promise((_, reject) => {
-      worker.onerror = (event) => {
-        event.preventDefault();
-        reject(new Error(event.message.replace(/^(Uncaught )?\w*Error: /, "")));
-      };
-      worker.onmessage = (/** @type {MessageEvent<import("./speaker_worker.js").SpeakerEvent>} */ { data }) => {
-        if (data.speakerStatus) handleState((this.#status = data.speakerStatus).state);
-      };
-    }).finally(() => worker.terminate());
+    const source = { bitrates: this.#meeting.bitrates, audioPort: this.#audioChannel.port2 };
+    await this.#link.runWorker("/assets/speaker_worker.js", this.#region, ({ state }) => handleState(state), source);
   }
 
   /** @param {AudioNode} sound */
@@ -96,19 +71,9 @@ export class PageProgram {
     sound.connect(node);
   }
 
-  async #refreshConfig() {
-    for (let waitedMs = urgentRefreshIntervalMs; ; waitedMs += urgentRefreshIntervalMs) {
-      await sleep(urgentRefreshIntervalMs);
-      if (!this.#status?.lacks_server && waitedMs < refreshIntervalMs) continue;
-      waitedMs = 0;
-      const response = await findAlternativeResponse(this.#region.server_urls.filter(Boolean), getPeerPath(this.#region.name));
-      if (response) this.#sendCommand({ config: response.body.config });
-    }
-  }
-
   /** @param {import("./speaker_worker.js").SpeakerCommand} command */
   #sendCommand(command) {
-    this.#worker?.postMessage(command, Object.values(command.video ?? {}).filter((input) => input !== null));
+    this.#link.worker?.postMessage(command, Object.values(command.video ?? {}).filter((input) => input !== null));
   }
 
   /** @type {import("./speaker.js").Program["publishCapture"]} */
@@ -116,6 +81,7 @@ export class PageProgram {
     /** @type {Record<string, MediaStreamTrack | undefined>} */
     const sentTracks = {};
     const sendTracks = () => {
+      this.#sendCommand({ isMicrophoneOff: !capture.isOn.microphone });
       for (const [name, track] of Object.entries({ camera: capture.getCameraTrack(), screen: capture.tracks.screen })) {
         if (track === sentTracks[name] || track?.readyState === "ended") continue;
         sentTracks[name] = track;

@@ -4,11 +4,12 @@ import { formatError, getJSONWithFailover, retry, token } from "./api.js";
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
+import { GreenRoom } from "./green_room.js";
 import { openAgent, quotedLink } from "./handoff.js";
 import { selectRegion } from "./regions.js";
 import { isReloadWhileJoined, maxInterruptionMs, rememberJoined } from "./speaker_return.js";
 import { LevelMeter, renderControls, renderDevices, renderState } from "./speaker_view.js";
-import { getSpeakerName, Tile } from "./tile.js";
+import { Tile } from "./tile.js";
 
 const renderIntervalMs = 100;
 
@@ -46,6 +47,7 @@ class SpeakerPage {
   /** The camera beside a shared screen. */
   #inset = new Tile();
   #meter;
+  #greenRoom;
 
   /**
    * @param {Meeting} meeting
@@ -61,7 +63,7 @@ class SpeakerPage {
     Object.assign(this.#inset.video, { muted: true, autoplay: true, playsInline: true });
     this.#inset.element.classList.add("is-inset");
     getElement("preview-stage", HTMLElement).prepend(this.#preview.element, this.#inset.element);
-    getElement("monitor-stage", HTMLElement).prepend(program.tiles[0].element);
+    this.#greenRoom = new GreenRoom(program);
   }
 
   /** Runs until the program fails. */
@@ -190,12 +192,7 @@ class SpeakerPage {
     setText("join", this.#publishing ? "Leave" : "Join the meeting");
     joinButton.classList.toggle("is-primary", !this.#publishing);
     joinButton.disabled = this.#capture.isClosed;
-    const { pictures: [picture], talkingIDs } = this.#program.player.getSources();
-    const names = this.#state?.view.speaker_names;
-    const shownID = this.#state?.is_active ? undefined : picture?.speakerID;
-    this.#program.tiles[0].show(getSpeakerName(names, shownID), true, talkingIDs.includes(shownID ?? 0));
-    setText("monitor-empty", shownID ? "" : this.#state?.is_active ? "You are the active speaker" : "No other speaker is on screen");
-    setText("talking", talkingIDs.length > 0 ? `Talking: ${talkingIDs.map((id) => getSpeakerName(names, id)).sort().join(", ")}` : "Nobody else is talking");
+    this.#greenRoom.render(this.#state, this.#capture);
     setVisible("start-sound", this.#program.player.isSoundBlocked || this.#capture.isSoundBlocked);
   }
 }

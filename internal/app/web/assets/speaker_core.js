@@ -1,12 +1,14 @@
 // Runs the speaker core, which is a WebAssembly module, in a dedicated worker. Times are those of getPageTime.
 
-import { runModule, wrapFrameHandler } from "./peer_core.js";
+import { checkCodecs } from "./frame_playback.js";
+import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
 
 /**
  * @typedef {object} SpeakerCoreOptions
  * @property {string} config The JSON text of a `pageconfig.Config`.
  * @property {string} token
- * @property {import("./spool_directory.js").SpoolDirectory} directory
+ * @property {import("./spool_directory.js").SpoolDirectory} [directory] A producer's monitor has none.
+ * @property {number} tileCount The main picture and the thumbnails.
  * @property {(frame: import("./frame_playback.js").Frame) => void} onFrame Receives the other speakers. Must neither throw nor call the core.
  */
 
@@ -15,6 +17,7 @@ import { runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {import("./speaker_view.js").SpeakerState} state Without the fields that describe the source.
  * @property {number} unwritten_bytes The unsaved media that is only in memory.
  * @property {number} quality_share The result of `encoding.Quality.UpdateShare`.
+ * @property {{speaker: number, level: number}[] | null} levels For a producer, in -dBov.
  * @property {boolean} lacks_server The owner then calls `setConfig` more often.
  */
 
@@ -26,21 +29,41 @@ import { runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean, isPresenting: boolean) => void} publishVideo
  * @property {(data: Uint8Array, latestTime: number, positionMs: number, level: number) => void} publishAudio The times are those of
  *   `encoding.AudioClock.GetCaptureTime`, and the level is in -dBov.
+ * @property {(isOff: boolean) => void} setMicrophoneOff Tells the producers.
  * @property {() => string} getStatus Returns the JSON text of a SpeakerCoreStatus.
  * @property {() => void} stopCore Later calls have no effect and return nothing.
  */
 
 /**
- * Returns a function that starts a core without a source.
- * @param {WebAssembly.Module} module
- * @returns {Promise<(options: SpeakerCoreOptions) => SpeakerCore>}
+ * Starts a core without a source.
+ * @param {SpeakerCoreOptions} options
+ * @returns {SpeakerCore}
  */
-export async function instantiateSpeakerModule(module) {
-  await runModule(module);
-  return (options) => {
-    const core = /** @type {any} */ (globalThis).startMeshrelaySpeaker({ ...options, onFrame: wrapFrameHandler(options.onFrame) });
-    if (core instanceof Error) throw core;
-    return core;
+export function startSpeakerCore(options) {
+  const frameHandlers = Array.from({ length: options.tileCount }, (_, tileIndex) => wrapFrameHandler((frame) => options.onFrame({ ...frame, tileIndex })));
+  const core = /** @type {any} */ (globalThis).startMeshrelaySpeaker({ ...options, frameHandlers });
+  if (core instanceof Error) throw core;
+  return core;
+}
+
+/**
+ * Answers the worker's first message as peer_worker.js does. It passes the second to handleStart, and later ones to that call's result.
+ * @param {(start: any) => (command: any) => void} handleStart May call startSpeakerCore.
+ * @param {() => Promise<void>} [checkBrowser] Throws if a further feature is missing.
+ */
+export function runSpeakerWorker(handleStart, checkBrowser) {
+  onmessage = async ({ data: urls }) => {
+    try {
+      await Promise.all([checkCodecs(), checkBrowser?.()]);
+      await runModule(await loadModule(urls));
+      onmessage = ({ data: start }) => {
+        const handleCommand = handleStart(start);
+        onmessage = ({ data: command }) => handleCommand(command);
+      };
+      postMessage({});
+    } catch (error) {
+      postMessage({ failure: error instanceof Error ? error.message : String(error), isDownloadFailure: error instanceof TypeError });
+    }
   };
 }
 

@@ -22,6 +22,7 @@ const savedLagWarningMs = 5000;
  * @property {number} saved_until_ms Unix time, or 0 if unknown.
  * @property {number} saved_lag_ms
  * @property {string[] | null} warnings
+ * @property {{id: number, text: string}[] | null} [cues]
  */
 
 /**
@@ -41,7 +42,7 @@ function describeState(state, isMicrophoneOn, isJoined) {
   if (!state.is_publishing && (isJoined || state.session_id)) return ["Joining", "warning", "Your sound and picture are connecting. Others may already see and hear you."];
   const joinEffect = state.is_on_stage && state.view.phase === "live" ? "The meeting is live, and joining puts you on air at once." : "You then start off air.";
   if (!state.is_publishing) return ["Not joined", "neutral", `Nobody sees or hears you until you join. ${joinEffect}`];
-  if (!state.is_on_stage) return ["Backstage", "good", "Only other speakers receive you. A producer brings you on stage."];
+  if (!state.is_on_stage) return ["Backstage", "good", "Only other speakers and producers see and hear you. A producer brings you on stage."];
   if (state.view.phase === "waiting") return ["On stage, not live yet", "good", "Attendees see a waiting slate until the producer goes live."];
   if (state.is_muted) return ["Live", "live", "Attendees do not hear you, because a producer has muted you. They may see you."];
   if (!isMicrophoneOn) return ["Live", "live", "Attendees do not hear you, because your microphone is off. They may see you."];

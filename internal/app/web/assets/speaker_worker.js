@@ -1,9 +1,8 @@
 // The worker that runs the speaker core with its encoders, decoders and spool. None depends on the main thread's timers.
 
-import { checkCodecs, FramePlayback } from "./frame_playback.js";
-import { loadModule } from "./peer_core.js";
+import { FramePlayback } from "./frame_playback.js";
 import { AudioPublisher, getAudioEncoderConfig } from "./speaker_audio.js";
-import { instantiateSpeakerModule } from "./speaker_core.js";
+import { runSpeakerWorker, startSpeakerCore } from "./speaker_core.js";
 import { getVideoEncoderConfig, VideoPublisher } from "./speaker_video.js";
 import { SpoolDirectory } from "./spool_directory.js";
 import { SpoolLock } from "./spool_lock.js";
@@ -15,6 +14,7 @@ const statusIntervalMs = 100;
  * @property {string} config
  * @property {string} token
  * @property {string} spoolName
+ * @property {number} tileCount
  * @property {import("./publisher.js").Bitrates} bitrates
  * @property {MessagePort} audioPort Carries each CapturedBlock.
  * @property {import("./frame_playback.js").PlaybackInput} playback
@@ -25,6 +25,7 @@ const statusIntervalMs = 100;
  * @property {string} [sessionID] Starts to publish, or stops if it is empty.
  * @property {import("./speaker_video.js").VideoChange} [video]
  * @property {string} [config]
+ * @property {boolean} [isMicrophoneOff]
  */
 
 /** @typedef {import("./peer_worker.js").WorkerEvent & {speakerStatus?: import("./speaker_core.js").SpeakerCoreStatus}} SpeakerEvent */
@@ -37,7 +38,6 @@ const standbyState = {
 
 class SpeakerWorker {
   #start;
-  #startCore;
   #playback;
   #lock;
   /** @type {import("./speaker_core.js").SpeakerCore | undefined} Exists while this tab has the spool. */
@@ -45,16 +45,13 @@ class SpeakerWorker {
   /** @type {{audio: AudioPublisher, video: VideoPublisher} | undefined} */
   #publishers;
   #sessionID = "";
+  #isMicrophoneOff = false;
   /** @type {import("./speaker_video.js").VideoChange} It waits for #publishers. */
   #pendingVideo = {};
 
-  /**
-   * @param {Awaited<ReturnType<typeof instantiateSpeakerModule>>} startCore
-   * @param {SpeakerStart} start
-   */
-  constructor(startCore, start) {
+  /** @param {SpeakerStart} start */
+  constructor(start) {
     this.#start = start;
-    this.#startCore = startCore;
     this.#playback = new FramePlayback(start.playback, () => {}, () => {}); // Its notice reports a failing decoder.
     this.#lock = new SpoolLock(start.spoolName, (handover, loss) => this.#runCore(handover, loss));
     start.audioPort.onmessage = ({ data }) => this.#publishers?.audio.addBlock(data);
@@ -62,7 +59,8 @@ class SpeakerWorker {
   }
 
   /** @param {SpeakerCommand} command */
-  handleCommand({ sessionID, video, config }) {
+  handleCommand({ sessionID, video, config, isMicrophoneOff }) {
+    this.#isMicrophoneOff = isMicrophoneOff ?? this.#isMicrophoneOff;
     if (config !== undefined) this.#core?.setConfig(config);
     this.#start.config = config ?? this.#start.config;
     if (sessionID !== undefined) {
@@ -79,8 +77,9 @@ class SpeakerWorker {
    * @param {AbortSignal} loss
    */
   async #runCore(handover, loss) {
-    const { config, token, spoolName } = this.#start;
-    const core = (this.#core = this.#startCore({ config, token, directory: new SpoolDirectory(spoolName), onFrame: (frame) => this.#playback.addFrame(frame) }));
+    const { config, token, spoolName, tileCount } = this.#start;
+    const directory = new SpoolDirectory(spoolName);
+    const core = (this.#core = startSpeakerCore({ config, token, directory, tileCount, onFrame: (frame) => this.#playback.addFrame(frame) }));
     loss.addEventListener("abort", () => core.stopCore());
     this.#updatePublishers();
     await new Promise((resolve) => handover.addEventListener("abort", resolve));
@@ -116,6 +115,7 @@ class SpeakerWorker {
     /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
     const status = JSON.parse(this.#core.getStatus());
     this.#publishers?.video.setQualityShare(status.quality_share);
+    this.#core.setMicrophoneOff(this.#isMicrophoneOff && this.#publishers !== undefined);
     const failures = Object.entries(this.#publishers ?? {}).filter(([, { isFailing }]) => isFailing);
     const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
     Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });
@@ -129,16 +129,7 @@ async function checkEncoders() {
   if (!results.every(({ supported }) => supported)) throw new Error("this browser cannot encode Opus or H.264");
 }
 
-onmessage = async ({ data: urls }) => {
-  try {
-    await Promise.all([checkCodecs(), checkEncoders()]);
-    const startCore = await instantiateSpeakerModule(await loadModule(urls));
-    onmessage = ({ data: start }) => {
-      const worker = new SpeakerWorker(startCore, start);
-      onmessage = ({ data: command }) => worker.handleCommand(command);
-    };
-    postMessage({});
-  } catch (error) {
-    postMessage({ failure: error instanceof Error ? error.message : String(error), isDownloadFailure: error instanceof TypeError });
-  }
-};
+runSpeakerWorker((start) => {
+  const worker = new SpeakerWorker(start);
+  return (command) => worker.handleCommand(command);
+}, checkEncoders);

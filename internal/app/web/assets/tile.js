@@ -38,3 +38,12 @@ export class Tile {
 export function getSpeakerName(speakerNames, speakerID) {
   return speakerID ? (speakerNames?.[speakerID] ?? `Speaker ${speakerID}`) : "";
 }
+
+/**
+ * Returns the index of the thumbnail with the newest picture of each speaker.
+ * @param {(import("./player.js").Picture | undefined)[]} pictures The first is the main picture.
+ */
+export function findThumbnailIndexes(pictures) {
+  const thumbnails = pictures.flatMap((picture, index) => (picture && index > 0 ? { ...picture, index } : []));
+  return new Map(thumbnails.sort((left, right) => right.ageMs - left.ageMs).map(({ speakerID, index }) => [speakerID, index]));
+}

@@ -19,7 +19,7 @@ onmessage = ({ data: { videoTargets, port } }) => {
     if (frame) {
       clock.playoutDelayMs = frame.playoutDelayMs;
       // The channels of bits 0 and 1 both show the active speaker.
-      tiles[Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
+      tiles[frame.tileIndex ?? Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
     }
     if (!poll) return;
     clock.outputLatencyMs = poll.outputLatencyMs;

@@ -33,6 +33,12 @@ const (
 	ViewType
 	// EpochLinksType is a sequence of epochlog.Link values to a server.
 	EpochLinksType
+	// ThumbnailType is an index below Ping.ThumbnailCount and a livechunk.Chunk of another speaker's thumbnail, from the forwarder.
+	ThumbnailType
+	// CueType is a Cue from a server, or the same without its text as the speaker's receipt.
+	CueType
+	// LevelsType is a sequence of SpeakerLevel values from the forwarder of a producer's monitor.
+	LevelsType
 )
 
 // KindSet has bit k set for media.Kind k.
@@ -73,6 +79,8 @@ type Ping struct {
 	HasPlayer bool
 	// DeclinesVideo restricts that media to audio.
 	DeclinesVideo bool
+	// ThumbnailCount is how many other speakers' thumbnails that media includes, also from backstage.
+	ThumbnailCount uint8
 }
 
 // appendFlags appends one byte whose bit n is flags[n].
@@ -100,7 +108,7 @@ func AppendPing(buffer []byte, ping Ping) []byte {
 	for _, field := range [...]uint64{ping.ControlVersion, uint64(ping.Clock.EpochTime), uint64(ping.Clock.ServerTime), uint64(ping.Clock.ErrorBound)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	buffer = appendFlags(binenc.AppendBool(buffer, ping.IsForwarder), ping.HasPlayer, ping.DeclinesVideo)
+	buffer = appendFlags(append(buffer, ping.ThumbnailCount), ping.IsForwarder, ping.HasPlayer, ping.DeclinesVideo)
 	if ping.RestrictionID == 0 {
 		return buffer
 	}
@@ -114,8 +122,8 @@ func ParsePing(body []byte) (Ping, error) {
 	ping.Warnings = media.Warnings(reader.ReadUint8())
 	ping.ControlVersion, ping.Clock.EpochTime = reader.ReadUvarint(), time.Duration(reader.ReadUvarint())
 	ping.Clock.ServerTime, ping.Clock.ErrorBound = clock.Instant(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
-	ping.IsForwarder = reader.ReadBool()
-	readFlags(&reader, &ping.HasPlayer, &ping.DeclinesVideo)
+	ping.ThumbnailCount = reader.ReadUint8()
+	readFlags(&reader, &ping.IsForwarder, &ping.HasPlayer, &ping.DeclinesVideo)
 	if reader.GetRemainingBytes() > 0 {
 		ping.RestrictionID = control.EntryID(reader.ReadUint64())
 	}

@@ -1,0 +1,89 @@
+// The console's monitor: the programme, and each speaker's picture and sound level.
+
+import { formatError, getJSONWithFailover, retry } from "./api.js";
+import { createElement, getElement, setText, setVisible } from "./dom.js";
+import { findMissingFeature } from "./frame_player.js";
+import { selectRegion } from "./regions.js";
+import { SpeakerLink } from "./speaker_link.js";
+import { findThumbnailIndexes, getSpeakerName } from "./tile.js";
+import { setContent, syncChildren } from "./widgets.js";
+
+const meterRangeDecibels = 60;
+
+export class MonitorPanel {
+  #mode = getElement("monitor-mode", HTMLSelectElement);
+  /** @type {import("./console_control.js").ControlState | undefined} */
+  #state;
+  /** @type {SpeakerLink | undefined} */
+  #link;
+
+  constructor() {
+    this.#mode.addEventListener("change", () => {
+      this.setState(this.#state);
+      this.#link?.player.startSound();
+    });
+  }
+
+  /** @param {import("./console_control.js").ControlState | undefined} state Undefined stops and hides the monitor. */
+  setState(state) {
+    this.#state = state;
+    const missingFeature = findMissingFeature(["WebAssembly"]);
+    const isOn = state !== undefined && this.#mode.value !== "off" && !missingFeature;
+    setVisible("monitor", state !== undefined);
+    if (isOn && !this.#link) void this.#runLink((this.#link = new SpeakerLink()));
+    if (isOn) return;
+    this.#link?.close();
+    this.#link = undefined;
+    this.#showOnlyNote(missingFeature);
+  }
+
+  /** @param {string} note */
+  #showOnlyNote(note) {
+    setText("monitor-note", note);
+    setVisible("monitor-pictures", false);
+    for (const tile of document.querySelectorAll("#monitor .tile")) tile.remove();
+  }
+
+  /** @param {SpeakerLink} link */
+  async #runLink(link) {
+    this.#showOnlyNote("Connecting");
+    try {
+      /** @type {import("./attendee.js").Meeting} */
+      const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), () => {})).body;
+      await link.runWorker("/assets/monitor_worker.js", await selectRegion(meeting.regions, meeting.region, true), (status) => this.#render(link, status));
+    } catch (error) {
+      if (link === this.#link) this.#showOnlyNote(formatError(error));
+    }
+  }
+
+  /**
+   * @param {SpeakerLink} link
+   * @param {import("./speaker_core.js").SpeakerCoreStatus} status
+   */
+  #render({ player, worker }, { state: { state, view }, levels }) {
+    const speakers = this.#state?.speakers?.filter((speaker) => speaker.is_present) ?? [];
+    const audible = speakers.filter((speaker) => this.#mode.value === "all" || (this.#mode.value === "programme" && speaker.is_on_stage));
+    worker?.postMessage({ audibleIDs: audible.map(({ id }) => id) });
+    setVisible("monitor-pictures", state === "connected");
+    setText("monitor-note", state !== "connected" ? "Connecting" : player.notice || (view.phase === "live" ? "" : "Attendees see none of this yet."));
+    const { pictures } = player.getSources();
+    const indexes = findThumbnailIndexes(pictures);
+    const showTile = (/** @type {Element} */ container, /** @type {number} */ index) => {
+      const [tile, previous] = [player.tiles[index], container.querySelector(".tile")];
+      if (previous !== tile?.element) previous?.remove();
+      if (tile && previous !== tile.element) container.append(tile.element);
+      tile?.show(getSpeakerName(view.speaker_names, pictures[index]?.speakerID), true, false);
+    };
+    showTile(getElement("programme", HTMLElement), 0);
+    const createItem = () => createElement("li", "", createElement("div", "monitor-picture", createElement("p", "")), createElement("meter", ""), createElement("span", "muted"));
+    syncChildren(getElement("monitor-speakers", HTMLElement), speakers, ({ id }) => String(id), createItem, ({ children: [picture, meter, caption] }, speaker) => {
+      const name = getSpeakerName(view.speaker_names, speaker.id);
+      setContent(picture.children[0], { text: name });
+      showTile(picture, indexes.get(speaker.id) ?? -1);
+      const level = levels?.find((entry) => entry.speaker === speaker.id)?.level ?? meterRangeDecibels;
+      Object.assign(meter, { value: 1 - level / meterRangeDecibels, ariaLabel: `Sound level of ${name}` });
+      const details = [speaker.is_on_stage ? "On stage" : "Backstage", speaker.is_on_stage && speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off"];
+      setContent(caption, { text: details.filter(Boolean).join(" · "), tone: speaker.is_on_stage ? "good" : undefined });
+    });
+  }
+}

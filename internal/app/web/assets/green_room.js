@@ -1,0 +1,60 @@
+// The private part of the speaker page: the other speakers, and the producers' cues.
+
+import { bindButton, createElement, getElement, setText, setVisible } from "./dom.js";
+import { tabStorage } from "./storage.js";
+import { findThumbnailIndexes, getSpeakerName } from "./tile.js";
+
+const dismissedKey = "dismissed-cue";
+
+export class GreenRoom {
+  #program;
+  /** @type {{id: number, text: string}[]} */
+  #cues = [];
+  /** @type {MediaStreamTrack | undefined} A shared screen or window, which can include this page. */
+  #screen;
+  /** @type {MediaStreamTrack | undefined} The #screen of which the user has said that it does not. */
+  #safeScreen;
+
+  /** @param {import("./speaker.js").Program} program */
+  constructor(program) {
+    this.#program = program;
+    const [main, ...thumbnails] = program.tiles.map(({ element }) => element);
+    getElement("monitor-stage", HTMLElement).prepend(main);
+    getElement("green-room", HTMLElement).append(...thumbnails);
+    bindButton("dismiss-cues", () => tabStorage.setItem(dismissedKey, String(this.#cues.at(-1)?.id)));
+    bindButton("show-private", () => (this.#safeScreen = this.#screen));
+  }
+
+  /**
+   * @param {import("./speaker_view.js").SpeakerState | undefined} state
+   * @param {import("./capture.js").Capture} capture
+   */
+  render(state, { isOn, tracks: { screen } }) {
+    this.#screen = screen?.getSettings().displaySurface === "browser" ? undefined : screen;
+    // The first picture is captured before the browser's dialog returns.
+    const isHidden = (isOn.screen && !screen) || (this.#screen !== undefined && this.#screen !== this.#safeScreen);
+    const cues = state?.cues ?? [];
+    this.#cues = cues.slice(cues.findIndex(({ id }) => String(id) === tabStorage.getItem(dismissedKey)) + 1);
+    const [list, texts] = [getElement("cues", HTMLElement), isHidden ? [] : this.#cues.map(({ text }) => text)];
+    setVisible("cue-panel", texts.length > 0);
+    if (list.textContent !== texts.join("")) list.replaceChildren(...texts.map((text) => Object.assign(createElement("p", "", text), { dir: "auto" })));
+    setVisible("green-room", !isHidden);
+    setVisible("privacy-panel", isHidden);
+    setText("privacy-note", `${this.#cues.length > 0 ? "You have a cue. " : ""}Cues and backstage pictures are hidden, because your shared screen could show them.`);
+    this.#renderSpeakers(state);
+  }
+
+  /** @param {import("./speaker_view.js").SpeakerState | undefined} state */
+  #renderSpeakers(state) {
+    const { pictures, talkingIDs } = this.#program.player.getSources();
+    const [names, indexes] = [state?.view.speaker_names, findThumbnailIndexes(pictures)];
+    this.#program.tiles.forEach((tile, index) => {
+      const speakerID = pictures[index]?.speakerID ?? 0;
+      const isShown = index === 0 ? !state?.is_active : indexes.get(speakerID) === index;
+      tile.show(isShown ? getSpeakerName(names, speakerID) : "", true, talkingIDs.includes(speakerID));
+      tile.element.style.order = index === 0 ? "" : String(speakerID);
+    });
+    setText("monitor-empty", state?.is_active ? "You are the active speaker" : pictures[0] ? "" : "No other speaker is on screen");
+    setText("talking", talkingIDs.length > 0 ? `Talking: ${talkingIDs.map((id) => getSpeakerName(names, id)).sort().join(", ")}` : "Nobody else is talking");
+  }
+}

@@ -1,0 +1,64 @@
+// The main thread's end of a worker with the speaker core, for a speaker's page or a producer's monitor.
+
+import { findAlternativeResponse, retry, sleep, token } from "./api.js";
+import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
+import { FramePlayer } from "./frame_player.js";
+
+// speakerwire.MaxThumbnailCount.
+const thumbnailCount = 24;
+// Saving needs two known servers, so the page asks for the region's servers more often while it lacks one.
+const refreshIntervalMs = 10_000;
+const urgentRefreshIntervalMs = 2000;
+
+export class SpeakerLink {
+  player = new FramePlayer(1 + thumbnailCount);
+  /** @type {Worker | undefined} Exists while the core runs. */
+  worker;
+  /** @type {import("./speaker_core.js").SpeakerCoreStatus | undefined} */
+  status;
+  #isClosed = false;
+
+  /**
+   * Runs the worker until it fails.
+   * @param {string} scriptPath
+   * @param {import("./regions.js").Region} region
+   * @param {(status: import("./speaker_core.js").SpeakerCoreStatus) => void} handleStatus
+   * @param {Pick<import("./speaker_worker.js").SpeakerStart, "bitrates" | "audioPort">} [source] A monitor has none.
+   */
+  async runWorker(scriptPath, region, handleStatus, source) {
+    const { response, worker, failure } = await retry(() => loadWorker(region, () => createWorker(scriptPath), source ? "" : "&monitor"), () => {});
+    if (this.#isClosed) return worker.terminate();
+    this.worker = worker;
+    await new Promise((_, reject) => {
+      if (failure !== undefined) throw new Error(failure);
+      const start = { ...source, config: response.config, token, spoolName: response.spool_name, tileCount: 1 + thumbnailCount, playback: this.player.workerInput };
+      worker.postMessage(start, [...this.player.getTransferables(), ...(source ? [source.audioPort] : [])]);
+      worker.onerror = (event) => {
+        event.preventDefault();
+        reject(new Error(event.message.replace(/^(Uncaught )?\w*Error: /, "")));
+      };
+      worker.onmessage = (/** @type {MessageEvent<import("./speaker_worker.js").SpeakerEvent>} */ { data }) => {
+        if (data.speakerStatus) handleStatus((this.status = data.speakerStatus));
+      };
+      void this.#refreshConfig(region);
+    }).finally(() => this.close());
+  }
+
+  /** @param {import("./regions.js").Region} region */
+  async #refreshConfig(region) {
+    for (let waitedMs = urgentRefreshIntervalMs; this.worker; waitedMs += urgentRefreshIntervalMs) {
+      await sleep(urgentRefreshIntervalMs);
+      if (!this.status?.lacks_server && waitedMs < refreshIntervalMs) continue;
+      waitedMs = 0;
+      const response = await findAlternativeResponse(region.server_urls.filter(Boolean), getPeerPath(region.name));
+      if (response) this.worker?.postMessage({ config: response.body.config });
+    }
+  }
+
+  close() {
+    this.#isClosed = true;
+    this.worker?.terminate();
+    this.worker = undefined;
+    this.player.close();
+  }
+}

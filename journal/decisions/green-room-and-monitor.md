@@ -13,3 +13,7 @@ A speaker who shares a whole screen would show the green room and cues to everyb
 the moment the browser's dialog opens, unless the share is a tab or the speaker asks for them.
 
 A banner's limit (E24) stays in bytes, because a fixed count of characters that fits the datagram would be 100. The console counts characters as wide as the last one typed.
+
+**Sound between speakers.** The first jitter buffer followed the peak delay of the last seconds in both directions, and each fall was a step in speech. It now falls
+by resampling, or in a pause. With 12 speakers and 80 ms between the regions, intact audio went from 98.1% to 99.87%, and capture to sound at p99 from 312 to 262 ms
+(one run of 12 s each, on a busy machine).

@@ -20,8 +20,8 @@ Measured in Chromium 156 and Firefox 153 on Linux, in software.
   encoder by its behavior, flushes it, and reduces a camera to 640x360.
 - **Opus DTX failed.** The first version dated packets by their output timestamps. Chromium leaves omitted packets out of those (block 36 came out as
   block 11), so audio was dated earlier with each pause and soon missed its deadline. Now every block is encoded, and `SilenceFilter` omits silence.
-- **A wrong guess:** that a capturing page may always start an `AudioContext`. In the test's Firefox it stayed suspended, and the speaker was silent.
-  Join now resumes it, and the page says when it is blocked.
+- **Firefox's `AudioContext` stayed suspended,** and the speaker was silent. Its fake devices count as a capture only with `media.navigator.permission.fake`.
+  Join now resumes the context in any case, and the page says when it is blocked.
 
 ## Result
 

@@ -114,7 +114,9 @@ func startSoundServer(t *testing.T) (homeDirectory string) {
 func startFirefox(t *testing.T) (openPage func(url, script string) *foreignPage) {
 	t.Helper()
 	homeDirectory := startSoundServer(t)
-	const fakeDevicePreferences = `user_pref("media.navigator.streams.fake", true); user_pref("media.navigator.permission.disabled", true);`
+	// The last preference makes a fake device count as a capture, as a real one does for the autoplay policy.
+	const fakeDevicePreferences = `user_pref("media.navigator.streams.fake", true); user_pref("media.navigator.permission.disabled", true);
+		user_pref("media.navigator.permission.fake", true);`
 	testutil.CheckNoError(t, os.WriteFile(filepath.Join(homeDirectory, "user.js"), []byte(fakeDevicePreferences), 0o600))
 	startProgram(t, homeDirectory, "firefox-esr", "--headless", "--profile", homeDirectory, "--remote-debugging-port", driverPort)
 	var socket *websocket.Conn

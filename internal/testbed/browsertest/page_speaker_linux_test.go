@@ -115,8 +115,11 @@ func TestSecondTabOfASpeakerPublishesOnlyAfterItsJoin(t *testing.T) {
 	first.waitForText("#saved", "Saved up to")
 
 	first.closePage()
-	viewer.waitForText("#slate", "Waiting for a speaker")
+	browser.openPage(link, getTalkingScript(annCamera.color)).waitForText("#phase", "Not joined")
+	standby := browser.openPage(link, getTalkingScript(annCamera.color))
+	standby.waitForText("#phase", "Joined elsewhere")
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
+	standby.waitForText("#phase", "Ended")
 	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	if output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", operatorLink, "--no-mp4", "--out", t.TempDir()).CombinedOutput(); err != nil {
 		t.Errorf("the export after two tabs were closed on air ended with %v, expected it to be complete: %s", err, output)
@@ -159,4 +162,8 @@ func TestFirefoxSpeaksWithoutAnAgent(t *testing.T) {
 	viewer.waitForPicture("#stage", annCamera)
 	viewer.waitForTone(annFrequency)
 	publisher.waitForTrue(`document.querySelector("#saved").textContent.includes("Saved up to")`)
+
+	publisher.waitForTrue("(window.isFirstLoad = setTimeout(() => location.reload(), 100))")
+	publisher.waitForTrue(`!window.isFirstLoad && document.querySelector("#saved")?.textContent.includes("Saved up to") && document.querySelector("#level").value > 0`)
+	viewer.waitForTone(annFrequency)
 }

@@ -87,7 +87,10 @@ class SpeakerPage {
 
   #bindControls() {
     const capture = this.#capture;
-    capture.addEventListener("change", () => this.#showCapture());
+    capture.addEventListener("change", () => {
+      this.#program.player.startSound(); // A page that captures may play without a click.
+      this.#showCapture();
+    });
     navigator.mediaDevices.addEventListener("devicechange", () => renderDevices(capture));
     for (const source of deviceSources) {
       const select = getElement(source, HTMLSelectElement);

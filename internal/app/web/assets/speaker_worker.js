@@ -40,6 +40,9 @@ class SpeakerWorker {
   #start;
   #playback;
   #lock;
+  /** Carries the owner's state to the other tabs, which must release their devices when the meeting ends. */
+  #stateChannel;
+  #standbyState = standbyState;
   /** @type {import("./speaker_core.js").SpeakerCore | undefined} Exists while this tab has the spool. */
   #core;
   /** @type {{audio: AudioPublisher, video: VideoPublisher} | undefined} */
@@ -54,6 +57,8 @@ class SpeakerWorker {
     this.#start = start;
     this.#playback = new FramePlayback(start.playback, () => {}, () => {}); // Its notice reports a failing decoder.
     this.#lock = new SpoolLock(start.spoolName, (handover, loss) => this.#runCore(handover, loss));
+    this.#stateChannel = new BroadcastChannel(`meshrelay speaker ${start.spoolName}`);
+    this.#stateChannel.onmessage = ({ data }) => (this.#standbyState = { ...standbyState, view: data.view, state: data.state === "refused" && data.token === start.token ? "refused" : "superseded" });
     start.audioPort.onmessage = ({ data }) => this.#publishers?.audio.addBlock(data);
     setInterval(() => this.#postStatus(), statusIntervalMs);
   }
@@ -109,7 +114,7 @@ class SpeakerWorker {
 
   async #postStatus() {
     if (!this.#core) {
-      if ((await this.#lock.isHeldElsewhere()) && !this.#core) postMessage({ speakerStatus: { state: standbyState } });
+      if ((await this.#lock.isHeldElsewhere()) && !this.#core) postMessage({ speakerStatus: { state: this.#standbyState } });
       return;
     }
     /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
@@ -120,6 +125,7 @@ class SpeakerWorker {
     const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
     Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });
     postMessage({ speakerStatus: status });
+    this.#stateChannel.postMessage({ ...status.state, token: this.#start.token });
   }
 }
 

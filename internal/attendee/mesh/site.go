@@ -101,7 +101,8 @@ func (table *stripeTable) isStartingOnLAN(index int) bool {
 	if table.isRepairedOnLAN(state) && state.supplier.granted.Contains(index) {
 		return index > stripe.SecondBase || state.supplier.inherited.Contains(index)
 	}
-	return index > stripe.SecondBase && table.now.Sub(state.assignTime) < lanStartTimeout
+	isDialing := state.supplier.usesDataChannel && !state.supplier.isEstablished // That takes longer than a chunk can wait.
+	return index > stripe.SecondBase && !isDialing && table.now.Sub(state.assignTime) < lanStartTimeout
 }
 
 func isDataChannel(link *peerlink.Link) bool {

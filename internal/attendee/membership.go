@@ -120,10 +120,6 @@ func (attendee *Attendee) sendReport() {
 	report.Reception = attendee.playout.GetReception(attendee.now)
 	report.Reception.Peering = member.peering.updatePeering(attendee.now, attendee.mesh.GetCounters())
 	report.MaxLevel, member.reportedLevel = attendee.quality.maxLevel, attendee.quality.maxLevel
-	if attendee.config.IsPage && attendee.mesh.IsAudioLate() {
-		// A lower level moves its consumers of video. If their downlinks are as narrow, the handshakes would displace the audio.
-		report.MaxLevel = max(report.MaxLevel, member.level)
-	}
 	report.UplinkRate, report.UploadLimit = attendee.mesh.GetUplink()
 	member.lastReport, member.reportedUplink, member.reportedLimit = attendee.now, report.UplinkRate, report.UploadLimit
 	report.SiteRate, report.SiteRoundTrip = attendee.mesh.GetSitePath()

@@ -39,7 +39,7 @@ func newDownlinkModel() *downlinkModel {
 		jitter: 2 * time.Millisecond, getDelay: func(int) time.Duration { return 0 },
 	}
 	model.paths[0].IsReference = true
-	model.sendFor(2*time.Second)
+	model.sendFor(2 * time.Second)
 	return model
 }
 
@@ -83,7 +83,7 @@ func TestDownlinkBlamesItselfForNoOtherFault(t *testing.T) {
 	} {
 		model := newDownlinkModel()
 		change(model)
-		model.sendFor(20*time.Second)
+		model.sendFor(20 * time.Second)
 		if count := model.GetOverloadCount(); count != 0 {
 			t.Errorf("%s: the overload count is %d, expected 0", name, count)
 		}

@@ -37,7 +37,7 @@ func TestStallsHideNoNarrowDownlink(t *testing.T) {
 	for _, queue := range []time.Duration{50 * time.Millisecond, 400 * time.Millisecond, 5 * time.Second} {
 		model := newDownlinkModel()
 		model.rate, model.queue, model.DelayAllowance = offeredRate*3/4, queue, processor.GetDelayAllowance()
-		model.sendFor(2*time.Second)
+		model.sendFor(2 * time.Second)
 		if capacity := model.GetCapacity(); capacity < model.rate*9/10 || capacity > model.rate*11/10 {
 			t.Errorf("with a queue of %v the capacity is %d, expected within 10%% of %d", queue, capacity, model.rate)
 		}

@@ -13,9 +13,9 @@ import (
 const (
 	// SCTP answers each packet of a data channel with acknowledgmentBytes, which cross the sender's downlink unobserved.
 	acknowledgmentBytes = 78
-	// batchManifestCount manifests fill a packet. The first waits for the others until maxBatchDelay.
-	batchManifestCount = 3
-	maxBatchDelay      = (batchManifestCount - 1) * manifest.ActiveInterval
+	// The manifests of batchInterval fill a packet. Batches end at its multiples in region time, so a batch that arrives is
+	// complete, and only the first relay of a path adds delay.
+	batchInterval = 60 * time.Millisecond
 )
 
 // manifestBatch holds the manifests that wait to share one packet, and so one acknowledgment, for each consumer.
@@ -47,16 +47,16 @@ func (consumers *consumerSet) superviseBatch() {
 	}
 }
 
-func (consumers *consumerSet) forwardManifest(item store.Item) {
-	batch := &consumers.batch
+func (consumers *consumerSet) forwardManifest(record *store.Record) {
+	batch, item := &consumers.batch, record.GetItem()
 	if !batch.isEnabled {
 		consumers.forwardItem(item, stripe.Manifests, wire.StandingCause)
 		return
 	}
 	if len(batch.items) == 0 {
-		batch.deadline = consumers.now.Add(maxBatchDelay)
+		batch.deadline = consumers.now.Add(batchInterval)
 	}
-	if batch.items = append(batch.items, item); len(batch.items) == batchManifestCount {
+	if batch.items = append(batch.items, item); record.Start/clock.Instant(batchInterval) != record.End/clock.Instant(batchInterval) {
 		consumers.sendBatch()
 	}
 }

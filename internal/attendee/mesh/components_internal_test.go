@@ -87,14 +87,16 @@ func TestNoVideoIsRequestedOnTCPWhileAudioIsLate(t *testing.T) {
 func TestBatchQueuesEachConsumersManifestsTogether(t *testing.T) {
 	first, second := &Consumer{granted: stripe.Manifests}, &Consumer{granted: stripe.Manifests}
 	consumers := consumerSet{sharedState: &sharedState{}, upload: &uploader{}, connected: []*Consumer{first, second}, batch: manifestBatch{isEnabled: true}}
-	for serial := range uint32(batchManifestCount + 1) {
-		consumers.forwardManifest((&store.Record{Serial: serial}).GetItem())
+	// The first batch is the last third of an interval, as after a change of supplier.
+	for serial := range uint32(5) {
+		start := clock.Instant(time.Duration(serial+2) * batchInterval / 3)
+		consumers.forwardManifest(&store.Record{Serial: serial, Start: start, End: start.Add(batchInterval / 3)})
 	}
 	var order []*Consumer
 	for _, queued := range consumers.upload.queues[manifestQueue].items {
 		order = append(order, queued.consumer)
 	}
-	if expected := []*Consumer{first, first, first, second, second, second}; !slices.Equal(order, expected) {
+	if expected := []*Consumer{first, second, first, first, first, second, second, second}; !slices.Equal(order, expected) {
 		t.Errorf("the queue holds manifests for %v, expected %v", order, expected)
 	}
 }

@@ -21,9 +21,6 @@ const (
 	trainSpread = 200 * time.Millisecond
 )
 
-// IsAudioLate reports whether any manifest is behind its usual lag.
-func (mesh *Mesh) IsAudioLate() bool { return mesh.table.isAudioLate() }
-
 // GetDownlink returns the measurement of this attendee's own link.
 func (mesh *Mesh) GetDownlink() *congestion.Downlink { return &mesh.downlink.Downlink }
 

@@ -105,7 +105,7 @@ func (receiver *mediaReceiver) acceptManifest(from *Supplier, parsed *manifest.M
 	}
 	receiver.checkEpochs(parsed, encoded)
 	receiver.countReceived(from, encoded)
-	receiver.consumers.forwardManifest(record.GetItem())
+	receiver.consumers.forwardManifest(record)
 	receiver.consumers.forecastManifest(peerlink.GetWireBytes(record.GetItem(), encoded))
 	receiver.verifyEarlyChunks()
 	if receiver.table.states[stripe.Base].planned == wire.SwarmSupplier {

@@ -44,11 +44,20 @@ func (suppliers *supplierSet) getOpenStripes() stripe.Mask {
 		return 0
 	case !server.isStream():
 		return ^stripe.Mask(0)
+	case suppliers.isDownlinkFull():
+		return 0
 	case suppliers.table.isAudioLate():
 		return server.window.getOpenStripes(suppliers.now, suppliers.serverRoundTrip+requestSlack) & stripe.Manifests
 	default:
 		return server.window.getOpenStripes(suppliers.now, suppliers.serverRoundTrip+requestSlack)
 	}
+}
+
+// isDownlinkFull reports whether a page's downlink has no room for a second copy of the audio that a neighbor sends.
+func (suppliers *supplierSet) isDownlinkFull() bool {
+	downlink, supplier := suppliers.downlink, suppliers.table.states[stripe.Base].supplier
+	isHeard := supplier != nil && suppliers.now.Sub(supplier.Link.LastReceive) < renewalInterval
+	return suppliers.config.IsPage && (suppliers.isBehindOwnQueue() || downlink.limit > 0 && downlink.level <= stripe.PictureLevel && isHeard)
 }
 
 // getLeasableStripes returns the stripes whose leases may start or continue.

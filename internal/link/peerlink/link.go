@@ -33,6 +33,8 @@ type Link struct {
 	Session Session
 	// LastSend and LastReceive are the local times of the latest packets.
 	LastSend, LastReceive clock.Instant
+	// SentBytes counts the plaintext of all packets sent.
+	SentBytes int64
 
 	// nextSequence is the number that the next packet should have. A Multipath uses pathSequences instead.
 	nextSequence uint32

@@ -111,6 +111,7 @@ func (sender *Sender) Flush() {
 	}
 	sender.link, link.LastSend = nil, sender.now
 	sender.SentBytes += int64(len(sender.buffer) + sender.overheadBytes)
+	link.SentBytes += int64(len(sender.buffer))
 	isVideo := (len(sender.items) > 0 || sender.hasFiller) && !slices.ContainsFunc(sender.items, store.Item.IsManifest)
 	counter := link.Session.Send(sender.buffer, isVideo)
 	for _, item := range sender.items {

@@ -21,6 +21,8 @@ const (
 	maxUnsentVideoBytes = 16_000
 	maxUnsentFrameBytes = 80_000
 	maxUnsentBytes      = 160_000
+	// Audio behind a TCP send queue of maxQueueAge would be late, and on a narrow link would keep all later audio late.
+	maxQueueAge = 300 * time.Millisecond
 	// A chunk waits in a client's backlog until maxBacklogAge after capture, when it can just be on time.
 	// maxBacklogCount chunks hold a frame of 500 kB.
 	maxBacklogAge   = 500 * time.Millisecond
@@ -156,11 +158,12 @@ func (feeder *feeder) feedClient(attendee *client, record *store.Record, isActiv
 		return
 	}
 	unsentBytes, lacksDigests := feeder.getUnsentBytes(attendee), feeder.rescuer.lacksAllVideo(attendee)
+	hasRoom := attendee.stream.measureQueueAge(feeder.now, attendee.link.SentBytes, unsentBytes) < maxQueueAge && unsentBytes < maxUnsentBytes
 	stripes := attendee.granted & stripe.Manifests
 	if attendee.isSecondBaseWithdrawn {
 		stripes &= stripe.GetMask(stripe.Base)
 	}
-	if stripes != 0 && unsentBytes < maxUnsentBytes && !feeder.coalesceManifests(attendee, record, attendee.getCause(stripes), wasSuspended) {
+	if stripes != 0 && hasRoom && !feeder.coalesceManifests(attendee, record, attendee.getCause(stripes), wasSuspended) {
 		cause := attendee.getCause(stripes)
 		switch isSent := feeder.rescuer.sendManifest(attendee, record, cause, false); {
 		case !isSent && cause == wire.LeaseCause:

@@ -22,6 +22,17 @@ type streamState struct {
 	closeTime clock.Instant
 	// isConserving is that of the last wire.Status.
 	isConserving bool
+	// markedBytes had been written at markTime, and have not all left the send queue yet.
+	markedBytes int64
+	markTime    clock.Instant
+}
+
+// measureQueueAge returns a lower bound of the time for which the oldest of unsentBytes has waited, of writtenBytes in total.
+func (state *streamState) measureQueueAge(now clock.Instant, writtenBytes int64, unsentBytes int) time.Duration {
+	if unsentBytes == 0 || writtenBytes-int64(unsentBytes) >= state.markedBytes {
+		state.markedBytes, state.markTime = writtenBytes, now
+	}
+	return now.Sub(state.markTime)
 }
 
 // streamMeter accounts for the TCP connections of a cell.
@@ -32,6 +43,8 @@ type streamMeter struct {
 	streamCount int
 	// serverFedCount is the number of clients on TCP that only servers can supply, the standby clients included.
 	serverFedCount int
+	// lastOverheadBytes is what TCP sent on its own in the last tick.
+	lastOverheadBytes int
 	// releaseLimiter paces the end of wire.Status.IsConserving.
 	releaseLimiter ratelimit.Limiter
 }
@@ -84,6 +97,14 @@ func (shared *cellState) hasRoomForVideo(attendee *client, unsentBytes int) bool
 	return unsentBytes < maxUnsentVideoBytes || unsentBytes < maxUnsentFrameBytes && shared.store.GetGrace() > 0
 }
 
+// getEssentialRate returns egress.CellUsage.EssentialRate. Without congestion, that reserve would only slow admissions.
+func (streams *streamMeter) getEssentialRate() float64 {
+	if !streams.tracker.IsCellCongested() {
+		return 0
+	}
+	return float64(streams.lastOverheadBytes*ticksPerSecond) + streams.tracker.GetAudioSeedLoad()
+}
+
 // takeStreamOverhead returns the bytes of the acknowledgments and retransmissions to a client since its last call.
 func (streams *streamMeter) takeStreamOverhead(attendee *client) int {
 	if streams.env.TakeStreamOverhead == nil {
@@ -92,10 +113,10 @@ func (streams *streamMeter) takeStreamOverhead(attendee *client) int {
 	return streams.env.TakeStreamOverhead(attendee.link.Session.GetEndpoint())
 }
 
-// accountStreams debits what TCP has sent on its own, and returns the bytes that its connections have yet to send.
+// accountStreams debits what TCP has sent on its own, and returns the fields of egress.CellUsage for all connections.
 // Only closing a connection stops those bytes. So it closes those that cause many while the budget is overdrawn, and
 // any that causes more than a slow link explains.
-func (streams *streamMeter) accountStreams() (queuedBytes int) {
+func (streams *streamMeter) accountStreams() (queuedBytes, overheadBytes int) {
 	isOverdrawn, totalBytes := streams.budget.GetSpareBytes(streams.now, egress.EssentialPriority) < 0, 0
 	streams.streamCount, streams.serverFedCount = 0, 0
 	for _, attendee := range streams.clients.list {
@@ -113,7 +134,7 @@ func (streams *streamMeter) accountStreams() (queuedBytes int) {
 			streams.env.Network.CloseStream(endpoint)
 			attendee.stream.overheadBytes, attendee.stream.closeTime, attendee.granted = 0, streams.now, 0
 		}
-		queuedBytes += streams.getUnsentBytes(attendee) + attendee.stream.overheadBytes
+		queuedBytes, overheadBytes = queuedBytes+streams.getUnsentBytes(attendee), overheadBytes+attendee.stream.overheadBytes
 		if attendee.member != nil {
 			streams.streamCount++
 		}
@@ -122,5 +143,6 @@ func (streams *streamMeter) accountStreams() (queuedBytes int) {
 		}
 	}
 	streams.gate.debitSentBytes(totalBytes)
-	return queuedBytes
+	streams.lastOverheadBytes = totalBytes
+	return queuedBytes, overheadBytes
 }

@@ -51,11 +51,12 @@ func (cell *Cell) getWeight() float64 {
 
 // publishUsage reports to the server's egress.Pool and egress.MeetingBudget.
 func (cell *Cell) publishUsage() {
-	raisedRate, queuedBytes := cell.planner.getRaisedDeliveryRate(), cell.streams.accountStreams()
+	raisedRate := cell.planner.getRaisedDeliveryRate()
+	queuedBytes, overheadBytes := cell.streams.accountStreams()
 	cell.budget.ReportUsage(cell.now, egress.CellUsage{
 		DeliveredBytes: cell.ledger.TakeFreshBytes() + raisedRate*tickInterval.Seconds(), Weight: cell.getWeight(),
-		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes),
-		SeedReserveBytes: cell.planner.getSeedReserve(), BacklogBytes: cell.tracker.GetBacklogBytes(),
+		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes), OverheadBytes: float64(overheadBytes),
+		EssentialRate: cell.streams.getEssentialRate(), SeedReserveBytes: cell.planner.getSeedReserve(), BacklogBytes: cell.tracker.GetBacklogBytes(),
 		ViewerWeight: cell.getViewerWeight(), HasGroup: cell.assigner.hasGroup(), HasMembers: cell.tracker.GetMemberCount() > 0,
 		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
 		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),

@@ -44,6 +44,10 @@ type CellUsage struct {
 	PlannedRate, AudioRate, SeedRate float64
 	// QueuedBytes have been debited, and still wait in the queues of TCP connections.
 	QueuedBytes float64
+	// OverheadBytes forecasts the acknowledgments and retransmissions of those connections, which are debited once they are sent.
+	OverheadBytes float64
+	// EssentialRate is the seeds' audio and the TCP overhead that is debited ahead of it, in bytes per second.
+	EssentialRate float64
 	// SeedReserveBytes are kept from the priorities below SeedPriority. BacklogBytes, the cost of the admissions that wait for
 	// the budget, are kept from handshakes.
 	SeedReserveBytes, BacklogBytes float64
@@ -109,6 +113,7 @@ func (pool *Pool) sumCells() (sum CellUsage) {
 	for _, usage := range pool.cells {
 		sum.AttendeeCount, sum.Weight = sum.AttendeeCount+usage.AttendeeCount, sum.Weight+usage.Weight
 		sum.AudioRate, sum.QueuedBytes = sum.AudioRate+usage.AudioRate, sum.QueuedBytes+usage.QueuedBytes
+		sum.OverheadBytes, sum.EssentialRate = sum.OverheadBytes+usage.OverheadBytes, sum.EssentialRate+usage.EssentialRate
 		sum.SeedReserveBytes, sum.BacklogBytes = sum.SeedReserveBytes+usage.SeedReserveBytes, sum.BacklogBytes+usage.BacklogBytes
 		sum.ViewerWeight, sum.HasGroup = sum.ViewerWeight+usage.ViewerWeight, sum.HasGroup || usage.HasGroup
 		sum.PlannedRate, sum.SeedRate = sum.PlannedRate+usage.PlannedRate, sum.SeedRate+usage.SeedRate
@@ -146,7 +151,8 @@ func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rat
 		pool.history.getSlot(age).floor += getAttendeeFloor(usage.ArrivalCount)
 	}
 	sum := pool.sumCells()
-	pool.history.getSlot(0).queuedBytes = sum.QueuedBytes
+	pool.history.getSlot(0).queuedBytes, pool.history.getSlot(0).overheadBytes = sum.QueuedBytes, sum.OverheadBytes
+	pool.history.essentialRate = sum.EssentialRate
 	result := rates{income: pool.history.getIncomeRate(), regionFloor: pool.history.getRegionFloorRate()}
 	result.share = (usage.Weight + idleWeight/float64(len(pool.cells))) / (sum.Weight + idleWeight)
 	incomeRate := result.income.getLimit(result.regionFloor)

@@ -77,5 +77,8 @@ func (held *reserves) getSpareBytes(room *headroom, priority Priority) float64 {
 	if priority >= JoinPriority || priority == AdmissionPriority {
 		spareBytes -= min(audioReserveDuration.Seconds()*held.audioRate, maxAudioReserveShare*room.depthBytes)
 	}
+	if priority > EssentialPriority {
+		spareBytes = min(spareBytes, room.capBytes-room.essentialBytes)
+	}
 	return spareBytes - reserveShares[priority]*depthBytes
 }

@@ -50,6 +50,8 @@ type modelServer struct {
 	// The first cell also sends essentialRate, and counts in unpaidBytes what the pool refuses of it.
 	essentialRate, unpaidBytes float64
 	sent                       []float64
+	// declaredRate and forecastBytes are reported as EssentialRate and OverheadBytes.
+	declaredRate, forecastBytes float64
 }
 
 type modelMessage struct {
@@ -127,6 +129,7 @@ func (model *regionModel) runServer(index int) {
 		server.budgets[1].ReportUsage(now, egress.CellUsage{
 			DeliveredBytes: server.unreportedBytes, AttendeeCount: server.attendeeCount, Weight: server.weight, SeedRate: server.seedRate,
 			QueuedBytes: server.queuedBytes, AudioRate: server.audioRate, SeedReserveBytes: server.seedReserveBytes,
+			OverheadBytes: server.forecastBytes, EssentialRate: server.declaredRate,
 		})
 		server.unreportedBytes = 0
 		model.broadcastMessage(index, server.pool.DistributeIncome(now, nil))

@@ -18,6 +18,8 @@ const (
 	advancedFloorShare, floorLeadSlotCount = 0.6, 40
 	// pacedShare of a window's limit is released evenly, so that a burst at its start leaves no silence at its end.
 	pacedShare = 0.85
+	// essentialMargin of the essential rate is always kept, since TCP overhead is debited late and in steps.
+	essentialMargin = 3 * SlotDuration
 )
 
 // income is bytes that may pay for egress.
@@ -45,6 +47,8 @@ type windowSlot struct {
 	income
 	// queuedBytes were debited in earlier slots, and may leave in the window that starts with this one.
 	sentBytes, queuedBytes float64
+	// overheadBytes is the sum of CellUsage.OverheadBytes.
+	overheadBytes float64
 	// borrowedBytes are unspent floor of the siblings, and lentBytes the same for them.
 	borrowedBytes, lentBytes float64
 	// attendeeCount is the region's.
@@ -57,6 +61,8 @@ type windowSlot struct {
 type headroom struct {
 	// capBytes keeps every open window under its limit, even if no more income arrives.
 	capBytes float64
+	// essentialBytes of capBytes are needed for the queues and the essential rate until the end of each window, beside its floor to come.
+	essentialBytes float64
 	// pacedBytes also leaves pacedShare of the expected limits for the rest of each window. It is depthBytes after a
 	// time without egress.
 	pacedBytes, depthBytes float64
@@ -69,7 +75,11 @@ type headroom struct {
 }
 
 // windowHistory holds a server's recent income and egress.
-type windowHistory struct{ slotRing[windowSlot] }
+type windowHistory struct {
+	slotRing[windowSlot]
+	// essentialRate is the sum of CellUsage.EssentialRate.
+	essentialRate float64
+}
 
 // getRegionFloorRate returns the floor for the largest audience of any open window, in bytes per second.
 func (history *windowHistory) getRegionFloorRate() float64 {
@@ -130,6 +140,8 @@ func (history *windowHistory) computeHeadroom() headroom {
 	knowsRegion := history.knowsRegionCredit()
 	regionFloor := history.getRegionFloorRate() * float64(windowSlotCount) * SlotDuration.Seconds()
 	room, sentBytes := headroom{capBytes: math.Inf(1), pacedBytes: math.Inf(1)}, 0.0
+	overheadBytes := max(history.getSlot(0).overheadBytes, history.getSlot(1).overheadBytes)
+	optionalBytes, essentialRate := math.Inf(1), min(history.essentialRate, (rate.floor+rate.advancedFloor)/2) // A higher one is a burst.
 	// A loan counts for its lender in every window in which it may arrive.
 	for age := range transferSlotCount {
 		sentBytes += history.getSlot(age).lentBytes
@@ -150,14 +162,18 @@ func (history *windowHistory) computeHeadroom() headroom {
 		}
 		pacedLimit := min(limit, max(limit, expected.getLimit(regionFloor))*(1-pacedShare*remainingShare))
 		sentBytes += history.getSlot(age).sentBytes - history.getSlot(age).borrowedBytes + history.getSlot(age+transferSlotCount).lentBytes
-		// The income that a window has yet to receive covers the rest of its queue.
-		usedBytes := sentBytes + (1-remainingShare)*history.getSlot(age).queuedBytes
+		// The income that a window has yet to receive covers the rest of its queue. What an earlier forecast had beyond the
+		// present one is in sentBytes by now.
+		usedBytes := sentBytes + (1-remainingShare)*(history.getSlot(age).queuedBytes+min(history.getSlot(age).overheadBytes, overheadBytes))
 		room.capBytes, room.pacedBytes = min(room.capBytes, limit-usedBytes), min(room.pacedBytes, pacedLimit-usedBytes)
+		neededBytes := remainingShare * (history.getSlot(age).queuedBytes + essentialRate*WindowDuration.Seconds())
+		optionalBytes = min(optionalBytes, limit-usedBytes-max(neededBytes-max(expected.floor-received.floor, 0), essentialRate*essentialMargin.Seconds()))
 		expected.credit, expected.regionCredit = received.credit, received.regionCredit
 		room.debtBytes = max(room.debtBytes, usedBytes-max(limit, expected.getLimit(regionFloor)))
 		if age == 0 {
 			room.depthBytes, room.newestBytes, room.hasCredit = pacedLimit, limit, received.regionCredit > regionFloor
 		}
 	}
+	room.essentialBytes = room.capBytes - optionalBytes
 	return room
 }

@@ -42,16 +42,21 @@ type growth struct {
 	growthEnd, lastExhaustion clock.Instant
 	// lastEmptyBacklog is the last tick without a backlog.
 	lastEmptyBacklog clock.Instant
+	congestion       sharedCongestion
 }
 
 func newGrowth(topology *topology, budget *serverBudget) *growth {
 	return &growth{topology: topology, budget: budget, joinBytes: math.Inf(1)}
 }
 
-// isSavingSignals reports whether new links for video wait for the next tick's joinBytes. That loses nothing before the start,
-// while a link whose signals the budget drops fails, and costs another.
+// isSavingSignals reports whether new links for video wait for a later tick. That loses nothing before the start or in shared
+// congestion, while a link whose signals the budget drops fails, and costs another.
 func (growth *growth) isSavingSignals() bool {
-	return growth.joinBytes <= 0 && growth.topology.hasSeenPage && growth.budget.isBeforeStart()
+	return growth.isCongestionSpreading() || growth.joinBytes <= 0 && growth.topology.hasSeenPage && growth.budget.isBeforeStart()
+}
+
+func (growth *growth) isCongestionSpreading() bool {
+	return growth.congestion.isSpreading(len(growth.topology.members))
 }
 
 // hasBacklog reports whether many members wait that any relay could supply.
@@ -123,7 +128,7 @@ func (growth *growth) countBacklog() {
 
 // canImproveTopology reports whether the budget pays for new links that nobody waits for.
 func (growth *growth) canImproveTopology() bool {
-	return !growth.isSavingSignals() && (growth.joinBytes > 0 || !growth.budget.limits.IsAwaitingCredit)
+	return !growth.isSavingSignals() && !growth.congestion.isCellWide && (growth.joinBytes > 0 || !growth.budget.limits.IsAwaitingCredit)
 }
 
 // GetBacklogBytes returns the cost of the admissions that wait only for the budget.

@@ -44,6 +44,9 @@ func newLevels(topology *topology, budget *serverBudget, growth *growth, capacit
 
 // getLevelCeiling returns the highest level that member may be given now.
 func (levels *levels) getLevelCeiling(member *Member) stripe.Level {
+	if levels.growth.congestion.isCellWide {
+		return stripe.AudioLevel
+	}
 	if levels.isMainWithheld && !member.HasSiteNeighbor() {
 		return min(levels.getFairLevel(member), stripe.ThumbnailLevel)
 	}
@@ -112,7 +115,7 @@ func (levels *levels) setLevel(member *Member, level stripe.Level) {
 }
 
 func (levels *levels) needsSecondBase(member *Member) bool {
-	if !levels.topology.canReceive(member, stripe.SecondBase) {
+	if !levels.topology.canReceive(member, stripe.SecondBase) || levels.growth.congestion.isCellWide {
 		return false
 	}
 	if member.site != nil && member.site.standby != nil {
@@ -228,7 +231,7 @@ func (levels *levels) isEarningFirst(member *Member) bool {
 func (levels *levels) promoteMembers(applyChanges func()) {
 	failedCount := 0
 	for range levels.topology.members {
-		if levels.growth.joinBytes <= 0 || failedCount == levels.topology.getVisitCount() {
+		if levels.growth.joinBytes <= 0 || levels.growth.isCongestionSpreading() || failedCount == levels.topology.getVisitCount() {
 			return
 		}
 		levels.promotionIndex = (levels.promotionIndex + 1) % len(levels.topology.members)
@@ -250,7 +253,9 @@ func (levels *levels) applyMaxLevel(member *Member, previous stripe.Level) {
 	switch {
 	case member.isWaiting:
 	case member.maxLevel > previous:
-		levels.promoteMember(member)
+		if levels.growth.joinBytes > 0 { // Otherwise promoteMembers does.
+			levels.promoteMember(member)
+		}
 	default:
 		for index := range member.nodes {
 			if !levels.topology.canReceive(member, index) {

@@ -136,3 +136,8 @@ func (budget *serverBudget) setAllowance(allowance float64) {
 	budget.peakFloorRate = max(budget.peakFloorRate*peakFloorDecay, budget.limits.FloorRate)
 	budget.updateReserveScale()
 }
+
+// GetAudioSeedLoad returns the egress to the seeds of audio, in bytes per second.
+func (tracker *Tracker) GetAudioSeedLoad() float64 {
+	return tracker.budget.getSeedShare(stripe.AudioLevel) * max(tracker.budget.allowance, 1)
+}

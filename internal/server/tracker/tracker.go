@@ -88,6 +88,7 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	tracker.stepDown.handleTick()
 	tracker.topology.updateExcerptSavings()
 	tracker.growth.countBacklog()
+	tracker.superviseCongestion()
 	tracker.measurements.updateMeanUplink()
 	tracker.capacity.updateScarcity()
 	if !tracker.levels.isMainWithheld { // The withheld level would count as a lack of upload.
@@ -149,6 +150,9 @@ func (tracker *Tracker) UpdateCosts(meter *stripe.Meter) {
 // supplier, and then returns false.
 func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wire.Fault) (isCurrent bool) {
 	tracker.topology.now = now
+	if tracker.isCausedByCongestion(fault) {
+		return false // The member repeats it.
+	}
 	if isCurrent = tracker.faults.handleFault(now, member, fault); isCurrent {
 		tracker.stepDown.noteFault()
 		tracker.placePendingNodes()
@@ -221,9 +225,13 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 	if member.uplinkRate < previousUplink || member.siteRate < previousSiteRate || member.uploadLimit < previousLimit {
 		tracker.capacity.trimQuotas(member)
 	}
+	if member.maxLevel < previousLevel && member.profile.IsPage {
+		tracker.growth.congestion.fallCount++
+	}
 	if member.maxLevel != previousLevel {
 		tracker.levels.applyMaxLevel(member, previousLevel)
 	}
+	tracker.capacity.trimAudioQuota(member)
 	if tracker.measurements.needsMeasurement(member) {
 		tracker.measurements.requestMeasurement(member)
 	}

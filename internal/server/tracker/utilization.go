@@ -77,7 +77,7 @@ func (capacity *uploadCapacity) getMaxQuota(member *Member, owner *tree) int {
 	if member.isInMeshedSite() {
 		return min(capacity.topology.settings.MaxFanOut, len(member.site.members)-1)
 	}
-	quota := capacity.topology.settings.MaxFanOut
+	quota := capacity.getDownlinkQuota(member, owner)
 	if owner.class <= stripe.PictureLevel {
 		quota = min(quota, max(int(scarceUtilization*float64(member.uplinkRate))/owner.cost, minAudioQuota))
 	}

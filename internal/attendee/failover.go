@@ -73,15 +73,21 @@ func (attendee *Attendee) supervisePrimary() {
 		attendee.promoteBackup() // superviseBackup keeps the previous primary if it is the assigned backup.
 		return
 	}
-	pingInterval := urgentPingInterval
-	if attendee.isConserving() {
-		pingInterval = reportInterval
-	}
+	pingInterval := attendee.getUrgentPingInterval()
 	if (isSuspect || connection.sampleCount < initialSampleCount && !attendee.isDeferringRequests()) && attendee.isPingDue(primary, pingInterval) && attendee.state == Joined {
 		attendee.sendPing(primary)
 	}
 	attendee.samplePrimaryAnswers()
 	attendee.superviseMembership()
+}
+
+// getUrgentPingInterval is long while conserving, except before the first ping to a suspect primary. A cell without budget
+// answers only pings, so that one must precede the failover.
+func (attendee *Attendee) getUrgentPingInterval() time.Duration {
+	if attendee.isConserving() && attendee.connection.primary.lastPing >= attendee.connection.suspectSince {
+		return reportInterval
+	}
+	return urgentPingInterval
 }
 
 // superviseMissingPrimary promotes a backup whose handshake has ended first.

@@ -34,3 +34,28 @@ A third of the uplinks stay idle. Two stripes for the picture would use them, do
 
 Two new seeds, over the whole scenario: seed 23 meets the target with 99.999% and 97.7%, and **seed 22 does not, with 96.1% and 51%**.
 There the picture was near 96% until a third of the members moved to a second cell and back within 25 s. Why they moved is not known.
+
+## Rescues of queued chunks, and the move to a second cell
+
+A trace of seed 22 showed two causes.
+
+- Each key frame drew 2.7 MB of rescues, of chunks that a working supplier was about to send. That left no budget for a change of speaker, and delivery fell to the floor.
+- A cell without budget answers only pings. A conserving page pinged once a second and failed over after half a second, so a third of the pages left unasked for a backup without credit.
+
+Seed 22, whole scenario, one run each. Every row from the third on has the ping.
+
+| Change | Egress | Audio | Picture |
+| --- | --- | --- | --- |
+| None | 21.4 | 94.9 | 33.7 |
+| Two stripes for the picture, with a fan-out of about 5. Rejected. | 21.9 | 88.7 | 37.5 |
+| **One ping as soon as the primary is suspect** | 17.3 | 98.6 | 74.6 |
+| Two stripes, with a fan-out of about 4. Rejected. | 16.1 | 99.76 | 85.6 |
+| Repairs leave a further quarter of the pool's depth. Not needed with the last row. | 16.9 | 99.999 | 96.2 |
+| `Cancel` for rescued thumbnail chunks | 16.3 | 99.99 | 93.7 |
+| A rescue waits 200 ms while the supplier sends the same frame | 16.7 | 99.999 | 96.8 |
+| That, and no deeper tree for the picture. Rejected. | 17.7 | 99.64 | 94.0 |
+| **It waits while the supplier sends the same or an earlier frame, and `Cancel`** | 11.5 | 100 | 97.9 |
+
+With the wait derived from the skip time, seed 14 had 12.4, 99.999 and 97.8, and agents on seed 31 had 10.1, 99.999 and 99.92.
+The code cancels only chunks of the picture and of main video; these runs canceled the other thumbnails too, which few members received. As it is, it had 13.4, 100 and 99.2 on seed 41, together with earlier manifests for relays.
+The wrong guess was that the burst was too large for the trees. The picture was late by a few frames, and rescuing those cost more than they earned.

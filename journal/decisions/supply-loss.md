@@ -77,3 +77,23 @@ remaining 12 s. The floor could not pay for the audio of that third and for the 
 | Without it | 54% to 59% | 99.3% or more |
 
 A cell now steps down only if half of its upload could not carry main video to all.
+
+## Further options, all rejected
+
+One cell of 500 with the whole floor, 24 s with both failures, one run each. Audio and picture in percent:
+
+| Change | Seed 1 | Seed 2 | Seed 3 |
+| --- | --- | --- | --- |
+| None | 99.1, 79 | 98.5, 79 | 96.0, 61 |
+| Before a step down, every member must acknowledge a directive. The others get no children and no new links. | 99.2, 80 | | |
+| No plan for the floor | 98.4, 65 | | |
+| The ping, the wait and `Cancel` of [slow-uplinks.md](slow-uplinks.md), with `Cancel` for all thumbnails | 96.1, 63 | 95.5, 61 | |
+| That without the wait | 96.4, 61 | 98.2, 52 | |
+| That with the wait, and leases of the picture before other video | 99.0, 79 | 96.1, 63 | |
+
+The acknowledgments found 42 and 33 members for 40 and 30 failed uplinks, and gained nothing: the budget is the limit, not the choice of relays.
+After the second failure a cell either keeps its audio or cannot pay its audio seeds for 2 s, while control takes 1.1 MB/s of a floor of 1.8.
+These runs are too few to tell whether the ping or `Cancel` makes that more frequent. At full size, the fourth row had 99.57 and 84 over 60 s of seed 2.
+
+The scenario's 1,500 attendees are exactly the size above which a region splits into three cells. In the traced run the split fell into the first failure.
+A congested page's uplink stays full for 3 s although it sends little media; it dials up to six new suppliers meanwhile. Detection by the backlog was not tried.

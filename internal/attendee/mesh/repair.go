@@ -139,6 +139,18 @@ func (chunks *chunkRepairer) repairChunks() {
 	chunks.requestParity()
 }
 
+// isQueuedAtSupplier reports whether a neighbor is still sending the chunks before entry, and two rescues would still arrive
+// before entry is skipped. On weak uplinks the rescues of every key frame of the picture would spend the budget of the seeds.
+func (chunks *chunkRepairer) isQueuedAtSupplier(entry *store.Entry, state *stripeState, rescueTime clock.Instant) bool {
+	maxWait := playout.VideoLimit - playout.OnTimeLimit - chunks.serverRoundTrip - requestSlack
+	return state.supplier != nil && state.isSendingBefore(chunks.now, entry) && chunks.now.Sub(rescueTime) < maxWait
+}
+
+// isSendingBefore reports whether the stripe flows, and has not passed entry.
+func (state *stripeState) isSendingBefore(now clock.Instant, entry *store.Entry) bool {
+	return entry.AnnounceTime >= state.newestAnnounce && now.Sub(state.lastDelivery) < silenceTimeout
+}
+
 // requestChunk asks a neighbor or the server for a missing chunk, and returns when to look at it again.
 func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.Entry) (nextAttempt clock.Instant) {
 	server, index := chunks.suppliers.server, (entry.Stripes & chunks.table.tracked).GetFirst()
@@ -151,6 +163,9 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 		return chunks.repairOnLAN(missing, entry, state)
 	}
 	if chunks.downlink.limit > 0 && chunks.suppliers.isQueuedAtDownlink(entry) {
+		return chunks.now
+	}
+	if index == stripe.Fallback && chunks.isQueuedAtSupplier(entry, state, rescueTime) {
 		return chunks.now
 	}
 	if chunks.now < rescueTime && !missing.isDelayed {
@@ -289,9 +304,10 @@ func (chunks *chunkRepairer) markDelayed(missing *missingChunk, entry *store.Ent
 	}
 }
 
-// cancelChunk tells the supplier of a main chunk that from has repaired not to send it.
+// cancelChunk tells the supplier not to send a chunk of main video or the picture that from has repaired.
 func (chunks *chunkRepairer) cancelChunk(from *Supplier, key media.ChunkKey, entry *store.Entry) {
-	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; key.GetKind() == media.MainVideo && supplier != nil && supplier != from && supplier.granted != 0 {
+	isPicture := key.GetKind() == media.MainVideo || entry.Stripes.Contains(stripe.Fallback)
+	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; isPicture && supplier != nil && supplier != from && supplier.granted != 0 {
 		peerlink.Send(chunks.sender, &supplier.Link, wire.Cancel{Key: key})
 	}
 }

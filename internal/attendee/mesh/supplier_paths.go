@@ -54,7 +54,7 @@ func (suppliers *supplierSet) getSupplierQueue(supplier *Supplier) time.Duration
 // or behind the pacer of a supplier that is still working through earlier chunks.
 func (suppliers *supplierSet) isQueuedAtDownlink(entry *store.Entry) bool {
 	state := &suppliers.table.states[(entry.Stripes & suppliers.table.tracked).GetFirst()]
-	isPaced := entry.AnnounceTime >= state.newestAnnounce && suppliers.now.Sub(state.lastDelivery) < silenceTimeout
+	isPaced := state.isSendingBefore(suppliers.now, entry)
 	return isPaced || suppliers.regionNow.Sub(entry.AnnounceTime) < min(state.lag, maxTrustedLag)+suppliers.getDownlinkDelay()
 }
 

@@ -104,6 +104,10 @@ func newCellSubscription(host *native.Host, machine *cell.Cell, viewerConfig cel
 		SetMaxLevel: func(level stripe.Level) {
 			host.Post(func(now clock.Instant) { machine.SetViewerMaxLevel(now, attached, level) })
 		},
+		GetLevelRate: func(level stripe.Level) (rate int) {
+			host.Call(func(clock.Instant) { rate = machine.GetViewerRate(level) })
+			return rate
+		},
 		SpendBudget: func(channels media.ChannelSet, packetCount, payloadBytes int) (isPaid bool) {
 			host.Call(func(now clock.Instant) { isPaid = machine.PayForRepetition(now, channels, packetCount, payloadBytes) })
 			return isPaid

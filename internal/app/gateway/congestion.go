@@ -30,6 +30,9 @@ type congestionDetector struct {
 	endTime time.Time
 	// recoveryTime is when the last congestion ended.
 	recoveryTime time.Time
+	// isRecoveryMeasured is true once endCongestion has ended a congestion. isRelapse is true if this one has followed the last at once,
+	// and padding has not met a narrow link since.
+	isRecoveryMeasured, isRelapse bool
 	// ignoreEndTime is when reports of loss count again.
 	ignoreEndTime time.Time
 }
@@ -75,10 +78,30 @@ func (detector *congestionDetector) updateState(hasEvidence bool) {
 		}
 		detector.endTime = time.Now().Add(duration)
 		if !isCongested {
+			detector.isRelapse = detector.isRecoveryMeasured && time.Since(detector.recoveryTime) < 2*firstCongestionDuration
 			detector.setCongested(true)
 		}
 	case isCongested && time.Now().After(detector.endTime):
 		detector.endTime, detector.recoveryTime = time.Time{}, time.Now()
 		detector.setCongested(false)
+	}
+}
+
+// endCongestion follows padding that has passed at the full rate. It does not end a relapse, whose cause padding does not show.
+func (detector *congestionDetector) endCongestion() {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if !detector.endTime.IsZero() && !detector.isRelapse {
+		detector.endTime, detector.recoveryTime, detector.isRecoveryMeasured = time.Time{}, time.Now(), true
+		detector.setCongested(false)
+	}
+}
+
+// delayTrial extends a congestion, because padding at the full rate has not passed.
+func (detector *congestionDetector) delayTrial() {
+	detector.mutex.Lock()
+	defer detector.mutex.Unlock()
+	if !detector.endTime.IsZero() {
+		detector.endTime, detector.isRelapse = time.Now().Add(congestionDuration), false
 	}
 }

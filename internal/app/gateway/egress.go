@@ -29,7 +29,9 @@ type Subscription struct {
 	SetCongested func(isCongested bool)
 	// SetMaxLevel reports the highest level at which a congested downlink carries the audio. It may be nil.
 	SetMaxLevel func(level stripe.Level)
-	// SpendBudget pays for the packets of a repetition just before they leave. It may be nil.
+	// GetLevelRate returns the bytes per second of level. It may be nil, and otherwise requires SpendBudget.
+	GetLevelRate func(level stripe.Level) int
+	// SpendBudget pays for the packets of a repetition, or of padding, just before they leave. It may be nil.
 	SpendBudget rtpoutput.SpendFunc
 	// SetPathDelay reports the one-way delay to the viewer, and whether that may include a queue on its uplink. The goroutine that calls
 	// Start and Cancel calls it, first before Start. It may be nil.

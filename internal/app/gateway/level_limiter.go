@@ -118,3 +118,39 @@ func (limiter *levelLimiter) handleTick() {
 		limiter.raiseLevel(limiter.maxLevel + 1)
 	}
 }
+
+// getLevel returns the highest level that the viewer may have.
+func (limiter *levelLimiter) getLevel() stripe.Level {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if limiter.isCongested {
+		return min(limiter.maxLevel, stripe.ThumbnailLevel)
+	}
+	return limiter.maxLevel
+}
+
+// getBaseLossPercent returns the loss that does not count against level. The congestionDetector tolerates none at stripe.FullLevel.
+func (limiter *levelLimiter) getBaseLossPercent(level stripe.Level) int {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if level == stripe.FullLevel {
+		return 0
+	}
+	return int(100 * limiter.baseLossShare)
+}
+
+// acceptLevel ends the hold of a level whose rate the downlink has carried.
+func (limiter *levelLimiter) acceptLevel(level stripe.Level) {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	if level > limiter.maxLevel {
+		limiter.raiseLevel(level)
+	}
+}
+
+// delayTrial extends the hold, because the next level does not fit.
+func (limiter *levelLimiter) delayTrial() {
+	limiter.mutex.Lock()
+	defer limiter.mutex.Unlock()
+	limiter.holdEndTime = time.Now().Add(minLevelHold)
+}

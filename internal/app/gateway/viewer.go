@@ -37,6 +37,7 @@ type Viewer struct {
 
 	readClock              func() clock.Instant
 	audioQueue, videoQueue chan *queuedFrame
+	paddingQueue           chan paddingRequest
 	isReduced              atomic.Bool
 	activeSpeaker          atomic.Uint32
 	stopped                chan struct{}
@@ -46,7 +47,7 @@ type Viewer struct {
 
 func newViewer(readClock func() clock.Instant) *Viewer {
 	return &Viewer{
-		readClock: readClock, stopped: make(chan struct{}),
+		readClock: readClock, stopped: make(chan struct{}), paddingQueue: make(chan paddingRequest, paddingGroupLength),
 		audioQueue: make(chan *queuedFrame, audioQueueLength), videoQueue: make(chan *queuedFrame, videoQueueLength),
 	}
 }
@@ -111,6 +112,11 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 			subscription.SetCongested(isCongested)
 		}
 	}
+	var prober *paddingProber
+	if subscription.GetLevelRate != nil && len(videoTracks) > 0 {
+		prober = &paddingProber{subscription: subscription, detector: &path.congestion, limiter: limiter, requests: viewer.paddingQueue, readClock: viewer.readClock}
+		path.probe.addArrival = prober.addArrival
+	}
 	for _, track := range slices.Concat(audioTracks, videoTracks) {
 		track.path, track.audioLoss.addLoss, track.audioLoss.limiter = path, subscription.AddAudioLoss, limiter
 		if subscription.SetPathDelay != nil {
@@ -127,6 +133,9 @@ func (viewer *Viewer) sendFrames(session *session, subscription Subscription, au
 		case <-silenceTicks:
 			silence.sampleInbound(session)
 			limiter.handleTick()
+			if prober != nil && videoTracks[0].transportSequenceID != 0 {
+				prober.handleTick()
+			}
 		case <-ticks:
 			// Audio that is skipped behind a queue appears in no report of loss, and the video may be what fills that queue.
 			if monitor.samplePath(session, &path.probe); monitor.hasDownlinkQueue {
@@ -191,6 +200,8 @@ func (viewer *Viewer) sendVideo(session *session, tracks []*outputTrack, path *v
 		case <-retry:
 			progressTime = viewer.readClock()
 			retry, queueTime = nil, progressTime
+		case request := <-viewer.paddingQueue:
+			tracks[0].sendPadding(request, writer)
 		case frame := <-viewer.videoQueue:
 			if queueTime, progressTime = frame.queueTime, viewer.readClock(); progressTime.Sub(queueTime) <= videoQueueTimeout {
 				writer.WriteFrame(&frame.Frame)

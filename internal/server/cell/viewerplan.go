@@ -16,6 +16,11 @@ func (viewers *viewerSet) getViewerCost(level stripe.Level) float64 {
 	return viewerAudioRate + viewerOverhead*float64(viewers.tracker.GetCost(viewers.store.Layout.GetLevelStripes(level)&^stripe.Manifests))
 }
 
+// GetViewerRate returns the bytes per second of a viewer at level.
+func (viewers *viewerSet) GetViewerRate(level stripe.Level) int {
+	return int(viewers.getViewerCost(level))
+}
+
 // getViewerLoad returns the planned egress to viewers if none were above ceiling.
 func (viewers *viewerSet) getViewerLoad(ceiling stripe.Level) float64 {
 	load := 0.0

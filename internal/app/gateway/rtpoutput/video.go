@@ -7,6 +7,8 @@ import (
 
 	"github.com/pion/rtp/codecs"
 
+	"github.com/pion/rtp"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -74,11 +76,23 @@ func (writer *VideoWriter) WriteFrame(frame *Frame) {
 			writer.sendFrames(index, joinParts(decodable))
 		} else if track.filter.IsCurrent() && len(track.backlog.packets) == 0 && frame.CaptureTime.Sub(track.keepAliveTime) >= keepAliveInterval {
 			track.keepAliveTime = frame.CaptureTime
-			packet := track.buildPacket(nil, false)
-			packet.Padding, packet.Header.PaddingSize = true, 1
-			writer.send(index, packet)
+			writer.send(index, track.buildPadding(1))
 		}
 	}
+}
+
+func (track *videoTrack) buildPadding(byteCount uint8) *rtp.Packet {
+	packet := track.buildPacket(nil, false)
+	packet.Padding, packet.Header.PaddingSize = true, byteCount
+	return packet
+}
+
+// BuildPadding returns the next packet of track 0, which the caller must send. It returns nil while a repetition waits there.
+func (writer *VideoWriter) BuildPadding(byteCount uint8) *rtp.Packet {
+	if track := &writer.tracks[0]; len(track.backlog.packets) == 0 {
+		return track.buildPadding(byteCount)
+	}
+	return nil
 }
 
 // joinParts replaces the parts of a picture by one frame at the time of the last.

@@ -148,6 +148,9 @@ func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 		return
 	}
 	current := assigner.table.Assign(attendee.applicant, assigner.now.Sub(assigner.splitTime))
+	if delay := assigner.table.GetSplitDelay(attendee.applicant); attendee.moveTime == 0 && current.Primary == assigner.getID() && delay > assigner.now.Sub(assigner.splitTime) {
+		attendee.moveTime = assigner.splitTime.Add(delay) // It has joined during the split, and moves with its site.
+	}
 	if attendee.isReassigned = current.Primary != assigner.getID(); current != ping.Assignment {
 		peerlink.Send(assigner.sender, &attendee.link, current)
 	}

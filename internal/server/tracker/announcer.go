@@ -71,7 +71,7 @@ func (announcer *announcer) announceChanges(member *Member) {
 		var stripes stripe.Mask
 		for other := index; other < len(member.nodes); other++ {
 			if same := &member.nodes[other]; same.getSupplierID() == supplierID && same.announced != supplierID && !same.isAdopting {
-				same.announced, stripes = supplierID, stripes|stripe.GetMask(other)
+				same.announced, same.isIntroduced, stripes = supplierID, true, stripes|stripe.GetMask(other)
 			}
 		}
 		if supplierID.IsAttendee() {

@@ -111,6 +111,9 @@ func (faults *faultHandler) handleFault(now clock.Instant, member *Member, fault
 	for index := range member.nodes {
 		own := &member.nodes[index]
 		if fault.Stripes.Contains(index) && own.announced == fault.Supplier && fault.Supplier.IsAttendee() {
+			if fault.Reason == wire.UnreachableFault && !own.isIntroduced {
+				fault.Reason = wire.ShedFault // The move between cells has interrupted the dial, which shows nothing about the network.
+			}
 			own.announced, own.isAdopting, isCurrent = noAnnouncement, false, true
 			faults.topology.orphanNode(own)
 		}

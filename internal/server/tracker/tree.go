@@ -57,6 +57,8 @@ type node struct {
 	// isLocal is true if the parent is in the same LAN.
 	isLocal               bool
 	isPending, isAdopting bool
+	// isIntroduced is true if announced is from a directive of this tracker, and not from the member's wire.Join.
+	isIntroduced bool
 	// reportedWeight is the weight that a seed has reported in its wire.Join, until its subtree has had the time to join.
 	reportedWeight int32
 }

@@ -5,9 +5,10 @@ NFPM_VERSION := v2.48.0
 TOOLS := $(CURDIR)/bin/tools
 export PATH := $(TOOLS)/bin:$(PATH)
 
-# These packages run meetings in real time, so each gets the whole machine. They build the program
-# themselves, which the test cache cannot see.
+# These packages run meetings in real time, so they run after the others. They build the program
+# themselves, which the test cache cannot see. The runner's emulator needs the whole machine, and the others 16 cores each.
 REAL_TIME_PATTERN := /(browsertest|systemtest|testbed/runner|demo)$$
+REAL_TIME_JOB_COUNT := $(shell [ "$$(nproc 2>/dev/null || echo 1)" -ge 32 ] && echo 2 || echo 1)
 
 # The committed WebAssembly module is reproducible with this release of Go.
 MODULE_TOOLCHAIN := go1.26.8
@@ -26,7 +27,8 @@ check-module:
 test: test-tools
 	go test -timeout 30m $$(go list ./... | grep -Ev '$(REAL_TIME_PATTERN)')
 	go test -timeout 30m ./internal/testbed/campaign -run CatchesPlantedBugs -planted
-	go test -timeout 30m -p 1 -count 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)')
+	go test -timeout 30m -count 1 ./internal/testbed/runner
+	go test -timeout 60m -p $(REAL_TIME_JOB_COUNT) -count 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)' | grep -v /runner)
 
 test-tools:
 	scripts/install-test-tools.sh $(TOOLS)

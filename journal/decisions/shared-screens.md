@@ -40,3 +40,9 @@ from a tab, or where the browser confirms `restrictOwnAudio`.
 
 **A bug on the way.** The layout looked for the thumbnail to evict among empty channels too, and crashed both servers when a lone speaker began to present.
 The tests had full channels or began with the screen. `TestOnlySpeakerGetsAThumbnailWhenPresenting` covers it.
+
+## Waiting for a key frame
+
+One run of 20 paused for 3.8 s, which is the interval of those key frames. With too few cores, 7 of 24 did, and each showed the speaker's worker stalled for 0.3 s or more.
+The traces also showed two key frames in a row: the core repeated its request while the first was in the encoder. The first now answers both.
+A switch to such a screen took 5.3 s. A server's request now waits only for credit, and not for the key frames' share of the rate.

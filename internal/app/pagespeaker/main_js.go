@@ -59,7 +59,8 @@ func startCore(options js.Value) any {
 	}
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
 		Deployment: servers, Region: config.Region, Token: options.Get("token").String(), Settings: config.Settings,
-		RequestKeyFrame: started.requestKeyFrame, Player: players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true,
+		RequestKeyFrame: started.requestKeyFrame, RestartRepetition: started.requestUrgentKeyFrame,
+		Player: players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true,
 	})
 	host.Start(started.machine)
 	return map[string]any{
@@ -107,6 +108,12 @@ func (core *core) setMicrophoneOff(_ clock.Instant, arguments []js.Value) any {
 func (core *core) requestKeyFrame(_ clock.Instant, kind media.Kind) {
 	if scheduler := core.schedulers[kind]; scheduler != nil {
 		scheduler.RequestKeyFrame()
+	}
+}
+
+func (core *core) requestUrgentKeyFrame(kind media.Kind) {
+	if scheduler := core.schedulers[kind]; scheduler != nil {
+		scheduler.RequestUrgentKeyFrame()
 	}
 }
 

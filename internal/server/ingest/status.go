@@ -28,6 +28,8 @@ type SpeakerStatus struct {
 	HasAudio     bool `json:"has_audio"`
 	HasMainVideo bool `json:"has_main_video"`
 	HasThumbnail bool `json:"has_thumbnail"`
+	// HasScreen is true if the main video is a shared screen.
+	HasScreen bool `json:"has_screen"`
 	// Warnings describes the problems that the speaker's program reports.
 	Warnings     []string       `json:"warnings,omitempty"`
 	WarningFlags media.Warnings `json:"-"`
@@ -112,6 +114,7 @@ func (machine *Machine) GetStatus(now clock.Instant) Status {
 			activity := machine.layout.GetActivity(now, state.ID, source.Epoch)
 			speaker.Region, speaker.IsPresent, speaker.IsTalking = int(source.Region), activity.IsPresent, activity.IsTalking
 			speaker.HasAudio, speaker.HasMainVideo, speaker.HasThumbnail = activity.HasAudio, activity.HasMainVideo, activity.HasThumbnail
+			speaker.HasScreen = activity.HasScreen
 			if now.Sub(source.WarningTime) < warningTimeout {
 				speaker.Warnings, speaker.WarningFlags = source.Warnings.ListTexts(), source.Warnings&^media.MicrophoneOff
 				speaker.IsMicrophoneOff = source.Warnings&media.MicrophoneOff != 0

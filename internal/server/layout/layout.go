@@ -163,7 +163,7 @@ func (layout *Layout) AddChunk(now clock.Instant, chunk *livechunk.Chunk) (chann
 
 // Activity describes what a speaker is doing.
 type Activity struct {
-	IsPresent, IsTalking, HasAudio, HasMainVideo, HasThumbnail bool
+	IsPresent, IsTalking, HasAudio, HasMainVideo, HasThumbnail, HasScreen bool
 }
 
 // GetActivity returns the activity of the program of id with epoch.
@@ -175,5 +175,6 @@ func (layout *Layout) GetActivity(now clock.Instant, id media.SpeakerID, epoch m
 	return Activity{
 		IsPresent: true, IsTalking: speaker.voice.hasVoiceWithin(now, media.TalkspurtGap), HasAudio: speaker.hasStream(now, media.Audio),
 		HasMainVideo: speaker.hasStream(now, media.MainVideo), HasThumbnail: speaker.hasStream(now, media.ThumbnailVideo),
+		HasScreen: speaker.presentation.hasScreen && speaker.hasStream(now, media.MainVideo),
 	}
 }

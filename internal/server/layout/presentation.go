@@ -10,6 +10,8 @@ import (
 type presentation struct {
 	// startTime is the capture time at which that began, or 0. latestTime is that of the latest video chunk.
 	startTime, latestTime clock.Instant
+	// hasScreen is also true backstage.
+	hasScreen bool
 }
 
 // addChunk reports whether chunk starts or ends the presentation.
@@ -17,7 +19,7 @@ func (state *presentation) addChunk(chunk *livechunk.Chunk) (hasChanged bool) {
 	if chunk.CaptureTime < state.latestTime {
 		return false
 	}
-	state.latestTime = chunk.CaptureTime
+	state.latestTime, state.hasScreen = chunk.CaptureTime, chunk.Header.IsPresenting
 	isPresenting := chunk.Header.IsPresenting && chunk.Mark < media.Backstage
 	if isPresenting == (state.startTime != 0) {
 		return false

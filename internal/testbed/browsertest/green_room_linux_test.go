@@ -48,7 +48,7 @@ func TestSpeakersSeeAndHearBackstageAndAttendeesDoNot(t *testing.T) {
 
 func TestProducerMonitorsAndCuesASpeakerOfAnotherRegion(t *testing.T) {
 	runInParallel(t)
-	const cueText, annLevel = "<b>2 minutes</b> 残り", `document.querySelector("meter[aria-label$=Ann]")?.value`
+	const cueText, annLevel = "<b>2 minutes</b> 残り WWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWWW", `document.querySelector("meter[aria-label$=Ann]")?.value`
 	cluster, browser, ann := startBackstageSpeaker(t)
 	programme := startClipSpeaker(t, cluster)
 	producer := browser.openPage(strings.Replace(issueLink(t, cluster, producerClaims), "/#", "/console#", 1))
@@ -76,6 +76,8 @@ func TestProducerMonitorsAndCuesASpeakerOfAnotherRegion(t *testing.T) {
 	ann.pressButton("#share")
 	ann.waitForText("#privacy-note", "You have a cue")
 	ann.checkTrue(`!document.body.innerText.includes("2 minutes") && !document.querySelector("#green-room").checkVisibility()`)
+	ann.checkTrue(`document.title.includes("Cue")`)
+	producer.waitForText("#speakers li:first-child", "Sharing a screen")
 	ann.pressButton("#mute")
 	producer.waitForText("#speakers li:first-child", "Microphone off")
 	producer.waitForTrue(annLevel + " === 0")

@@ -107,3 +107,14 @@ func TestQualityFallsOnlyInLastingCongestionAndReturns(t *testing.T) {
 		}
 	}
 }
+
+func TestUrgentKeyFrameWaitsOnlyForCreditAndIsEncodedOnce(t *testing.T) {
+	scheduler := encoding.NewScheduler(startTime, 1_200_000)
+	scheduler.ScheduleFrame(startTime, media.Frame{Kind: media.MainVideo, IsKey: true, CaptureTime: startTime, Payload: make([]byte, 300_000)})
+	for second, expected := range []encoding.Action{encoding.EncodeDeltaFrame, encoding.EncodeDeltaFrame, encoding.EncodeKeyFrame, encoding.EncodeDeltaFrame, encoding.EncodeKeyFrame} {
+		scheduler.RequestUrgentKeyFrame()
+		if actual := scheduler.SelectAction(startTime.Add(time.Duration(second) * time.Second)); actual != expected {
+			t.Errorf("action after %d s is %d, expected %d", second, actual, expected)
+		}
+	}
+}

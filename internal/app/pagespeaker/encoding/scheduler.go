@@ -17,6 +17,8 @@ const (
 	maxKeyFramePercent = 50
 	// A screen's picture is sent at peakRatePercent of the rate, in parts of 1/partsPerSecond of the rate.
 	peakRatePercent, partsPerSecond = 150, 10
+	// encodingTimeout is when a key frame counts as dropped by the encoder.
+	encodingTimeout = 2 * time.Second
 )
 
 // Action is what the page does with a captured picture.
@@ -37,6 +39,9 @@ type Scheduler struct {
 	needsKeyFrame             bool
 	keyFrameBytes             int
 	nextKeyFrameTime          clock.Instant
+	isKeyFrameUrgent          bool
+	// encodingEnd is 0 unless a key frame is in the encoder. That one answers the requests that are repeated meanwhile.
+	encodingEnd clock.Instant
 	// lastPartTime is the live time of a screen's latest part, and nextPartTime the earliest one of the next.
 	lastPartTime, nextPartTime clock.Instant
 }
@@ -53,13 +58,17 @@ func (scheduler *Scheduler) GetBitrate() int { return scheduler.bitsPerSecond }
 // RequestKeyFrame makes a key frame of the next picture that maxKeyFramePercent permits.
 func (scheduler *Scheduler) RequestKeyFrame() { scheduler.needsKeyFrame = true }
 
+// RequestUrgentKeyFrame lets the next key frame take the whole rate, because all attendees of a server wait for it.
+func (scheduler *Scheduler) RequestUrgentKeyFrame() { scheduler.isKeyFrameUrgent = true }
+
 // SelectAction decides on the picture that is captured at now. The caller must carry the action out.
 func (scheduler *Scheduler) SelectAction(now clock.Instant) Action {
 	switch {
 	case now < scheduler.lastPartTime, scheduler.credit.GetBalance(now) < -scheduler.burstBytes-scheduler.keyFrameBytes:
 		return SkipFrame
-	case scheduler.needsKeyFrame && now >= scheduler.nextKeyFrameTime:
-		scheduler.needsKeyFrame = false
+	case now < scheduler.encodingEnd:
+	case scheduler.needsKeyFrame && now >= scheduler.nextKeyFrameTime, scheduler.isKeyFrameUrgent && scheduler.credit.GetBalance(now) >= 0:
+		scheduler.needsKeyFrame, scheduler.isKeyFrameUrgent, scheduler.encodingEnd = false, false, now.Add(encodingTimeout)
 		return EncodeKeyFrame
 	}
 	return EncodeDeltaFrame
@@ -70,6 +79,7 @@ func (scheduler *Scheduler) SelectAction(now clock.Instant) Action {
 func (scheduler *Scheduler) ScheduleFrame(now clock.Instant, frame media.Frame) (parts []media.Frame) {
 	scheduler.credit.AddBytes(now, -len(frame.Payload))
 	if frame.IsKey {
+		scheduler.needsKeyFrame, scheduler.isKeyFrameUrgent, scheduler.encodingEnd = false, false, 0
 		scheduler.keyFrameBytes, scheduler.nextKeyFrameTime = len(frame.Payload), now.Add(scheduler.getDuration(len(frame.Payload), maxKeyFramePercent))
 	}
 	if isScreen := frame.IsPresenting && frame.Kind != media.ThumbnailVideo; !isScreen && frame.CaptureTime >= scheduler.lastPartTime {

@@ -11,7 +11,7 @@ const notConnectedText = "Not connected";
 
 /**
  * @typedef {{id: string, is_in_effect: boolean, lacking_regions: string[], unapplied_servers: string[]}} Outcome
- * @typedef {{id: number, subject: string, name: string, region: number, is_on_stage: boolean, is_muted: boolean, is_present: boolean, is_talking: boolean, is_microphone_off: boolean, has_audio: boolean, has_main_video: boolean, warnings?: string[]}} Speaker
+ * @typedef {{id: number, subject: string, name: string, region: number, is_on_stage: boolean, is_muted: boolean, is_present: boolean, is_talking: boolean, is_microphone_off: boolean, has_screen: boolean, has_audio: boolean, has_main_video: boolean, warnings?: string[]}} Speaker
  * @typedef {{subject: string, name: string, region: string, site: string, is_speaker: boolean, devices?: Device[]}} Participant
  * @typedef {{server: string, transport: string, quality: string, suppliers: string[], cause: string}} Device
  * @typedef {object} ControlState
@@ -238,7 +238,7 @@ export class ControlPanel {
     const name = speaker.name || `Speaker ${speaker.id}`;
     const isPinned = state.pinned_speaker === speaker.id;
     const isActive = state.active_speaker === speaker.id && state.phase === "live";
-    const details = [this.session.region_names[speaker.region], speaker.is_talking && "Talking", speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off", isPinned && "Pinned", !speaker.has_main_video && (speaker.has_audio ? "No video" : "Not joined")];
+    const details = [this.session.region_names[speaker.region], speaker.is_talking && "Talking", speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off", speaker.has_screen && "Sharing a screen", isPinned && "Pinned", !speaker.has_main_video && (speaker.has_audio ? "No video" : "Not joined")];
     details.push(...(speaker.warnings ?? []).map((warning) => `⚠ ${warning}`));
     updatePerson(person, name, speaker.is_present ? details : ["Not connected"]);
     setContent(pill, speaker.is_on_stage ? { text: isActive ? "Main picture" : "On stage", tone: speaker.is_present ? "good" : "warning" } : { text: "Backstage" });

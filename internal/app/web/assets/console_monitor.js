@@ -82,7 +82,7 @@ export class MonitorPanel {
       showTile(picture, indexes.get(speaker.id) ?? -1);
       const level = levels?.find((entry) => entry.speaker === speaker.id)?.level ?? meterRangeDecibels;
       Object.assign(meter, { value: 1 - level / meterRangeDecibels, ariaLabel: `Sound level of ${name}` });
-      const details = [speaker.is_on_stage ? "On stage" : "Backstage", speaker.is_on_stage && speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off"];
+      const details = [speaker.is_on_stage ? "On stage" : "Backstage", speaker.is_on_stage && speaker.is_muted && "Muted", speaker.is_microphone_off && "Microphone off", speaker.has_screen && "Sharing a screen"];
       setContent(caption, { text: details.filter(Boolean).join(" · "), tone: speaker.is_on_stage ? "good" : undefined });
     });
   }

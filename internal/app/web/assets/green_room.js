@@ -8,6 +8,7 @@ const dismissedKey = "dismissed-cue";
 
 export class GreenRoom {
   #program;
+  #title = document.title;
   /** @type {{id: number, text: string}[]} */
   #cues = [];
   /** @type {MediaStreamTrack | undefined} A shared screen or window, which can include this page. */
@@ -35,6 +36,9 @@ export class GreenRoom {
     const isHidden = (isOn.screen && !screen) || (this.#screen !== undefined && this.#screen !== this.#safeScreen);
     const cues = state?.cues ?? [];
     this.#cues = cues.slice(cues.findIndex(({ id }) => String(id) === tabStorage.getItem(dismissedKey)) + 1);
+    // The tab's title is all that a speaker sees of this page while another tab has the slides.
+    const title = this.#cues.length > 0 ? `● Cue – ${this.#title}` : this.#title;
+    if (document.title !== title) document.title = title;
     const [list, texts] = [getElement("cues", HTMLElement), isHidden ? [] : this.#cues.map(({ text }) => text)];
     setVisible("cue-panel", texts.length > 0);
     if (list.textContent !== texts.join("")) list.replaceChildren(...texts.map((text) => Object.assign(createElement("p", "", text), { dir: "auto" })));

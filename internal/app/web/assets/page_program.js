@@ -6,6 +6,8 @@ import { SpeakerLink } from "./speaker_link.js";
 
 // In this time the core saves its last media, and reports that no more follows. An export is unverified without that report.
 const leaveDurationMs = 400;
+// In Firefox that report does not leave an unloading page.
+const canSaveWhileUnloading = !navigator.userAgent.includes("Gecko/");
 
 /** @type {(new (options: {track: MediaStreamTrack}) => {readable: ReadableStream<VideoFrame>}) | undefined} */
 const TrackProcessor = /** @type {any} */ (globalThis).MediaStreamTrackProcessor;
@@ -55,9 +57,12 @@ export class PageProgram {
   async runProgram(capture, handleState) {
     await retry(() => this.#connectAudio(capture.sound), () => {});
     this.player.startSound();
-    addEventListener("beforeunload", (event) => this.#link.status?.state.saved_lag_ms && event.preventDefault());
+    addEventListener("beforeunload", (event) => {
+      const state = this.#link.status?.state;
+      if (state?.saved_lag_ms || (state?.is_publishing && !canSaveWhileUnloading)) event.preventDefault();
+    });
     addEventListener("pagehide", () => {
-      while (performance.now() < this.#leaveTime + leaveDurationMs); // The worker ends when this handler returns.
+      while (canSaveWhileUnloading && performance.now() < this.#leaveTime + leaveDurationMs); // The worker ends when this handler returns.
     });
     const source = { bitrates: this.#meeting.bitrates, audioPort: this.#audioChannel.port2 };
     await this.#link.runWorker("/assets/speaker_worker.js", this.#region, ({ state }) => handleState(state), source);

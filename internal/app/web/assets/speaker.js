@@ -226,6 +226,7 @@ async function startPage() {
   if (!token) throw new Error("open the speaker link from your invitation");
   /** @type {Meeting} */
   const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), (error) => setText("loading", formatError(error)))).body;
+  if (meeting.role !== "speaker") throw new Error("this page is for speakers. Open the link from your invitation");
   document.title = `Speaking in ${meeting.name}`;
   setText("title", meeting.name);
   const region = meeting.is_agent ? undefined : selectRegion(meeting.regions, meeting.region);

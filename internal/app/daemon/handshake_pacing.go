@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -37,21 +38,61 @@ func mayBeAttendeeStream(hello *tls.ClientHelloInfo) bool {
 		!slices.Contains(hello.SupportedProtos, "h2") && slices.ContainsFunc(hello.Extensions, isGrease)
 }
 
-// waitForReservation returns once reserveHandshake is true. A client sends nothing after its ClientHello, so a read ends early
-// only if it has closed connection.
-func waitForReservation(connection net.Conn, reserveHandshake handshakeReserver) error {
-	var ticket server.HandshakeTicket
-	for startTime := time.Now(); !reserveHandshake(native.ReadClock(), &ticket); {
-		_ = connection.SetReadDeadline(time.Now().Add(server.HandshakeRetryInterval)) // After an error, the read fails too.
-		if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, os.ErrDeadlineExceeded) {
-			return errClientLeft
-		}
-		_ = connection.SetDeadline(time.Now().Add(readHeaderTimeout)) // The wait is no part of the handshake's timeout.
-		if time.Since(startTime) >= server.HandshakeTimeout {
-			return errNoHandshakeRoom
-		}
+// handshakePacer polls the tickets of all waiting connections from one goroutine. With a timer each, 3,000 of them take most of a core.
+type handshakePacer struct {
+	reserveHandshake handshakeReserver
+
+	mutex sync.Mutex
+	// pollTickets runs while waiters is not empty.
+	waiters []*handshakeWaiter
+}
+
+// handshakeWaiter is guarded by the mutex of its pacer.
+type handshakeWaiter struct {
+	connection         net.Conn
+	ticket             server.HandshakeTicket
+	isGranted, hasLeft bool
+}
+
+func (pacer *handshakePacer) pollTickets() {
+	for hasWaiters := true; hasWaiters; {
+		time.Sleep(server.HandshakeRetryInterval)
+		pacer.mutex.Lock()
+		now := native.ReadClock()
+		pacer.waiters = slices.DeleteFunc(pacer.waiters, func(waiter *handshakeWaiter) bool {
+			if waiter.isGranted = !waiter.hasLeft && pacer.reserveHandshake(now, &waiter.ticket); waiter.isGranted {
+				_ = waiter.connection.SetReadDeadline(time.Now()) // After an error, the read fails too.
+			}
+			return waiter.isGranted || waiter.hasLeft
+		})
+		hasWaiters = len(pacer.waiters) > 0
+		pacer.mutex.Unlock()
 	}
-	return nil
+}
+
+// waitForReservation returns once reserveHandshake is true. A client sends nothing after its ClientHello, so a read ends
+// before its deadline only if it has closed connection.
+func (pacer *handshakePacer) waitForReservation(connection net.Conn) error {
+	waiter := &handshakeWaiter{connection: connection}
+	if pacer.reserveHandshake(native.ReadClock(), &waiter.ticket) {
+		return nil
+	}
+	_ = connection.SetReadDeadline(time.Now().Add(server.HandshakeTimeout)) // After an error, the read fails too.
+	pacer.mutex.Lock()
+	if pacer.waiters = append(pacer.waiters, waiter); len(pacer.waiters) == 1 {
+		go pacer.pollTickets()
+	}
+	pacer.mutex.Unlock()
+	_, err := connection.Read(make([]byte, 1))
+	pacer.mutex.Lock()
+	defer pacer.mutex.Unlock()
+	switch waiter.hasLeft = true; {
+	case !errors.Is(err, os.ErrDeadlineExceeded):
+		return errClientLeft
+	case !waiter.isGranted:
+		return errNoHandshakeRoom
+	}
+	return connection.SetDeadline(time.Now().Add(readHeaderTimeout)) // The wait is no part of the handshake's timeout.
 }
 
 // paceHandshakes returns a copy of tlsConfig that answers the ClientHello of an attendee's WebSocket once reserveHandshake is true.
@@ -60,10 +101,10 @@ func paceHandshakes(tlsConfig *tls.Config, reserveHandshake handshakeReserver) *
 	if tlsConfig == nil {
 		return nil
 	}
-	paced := tlsConfig.Clone()
+	paced, pacer := tlsConfig.Clone(), &handshakePacer{reserveHandshake: reserveHandshake}
 	paced.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
 		if mayBeAttendeeStream(hello) {
-			err = waitForReservation(hello.Conn, reserveHandshake)
+			err = pacer.waitForReservation(hello.Conn)
 		}
 		if errors.Is(err, errNoHandshakeRoom) && slices.Contains(hello.SupportedProtos, "h2") {
 			err = nil // It may be a page load.

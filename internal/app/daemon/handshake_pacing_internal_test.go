@@ -108,7 +108,8 @@ func newGetRequest(t *testing.T, url string) *http.Request {
 func TestClosedConnectionLeavesTheQueueOfHandshakes(t *testing.T) {
 	accepted, dialed := net.Pipe()
 	_ = dialed.Close()
-	if err := waitForReservation(accepted, func(clock.Instant, *server.HandshakeTicket) bool { return false }); !errors.Is(err, errClientLeft) {
+	pacer := &handshakePacer{reserveHandshake: func(clock.Instant, *server.HandshakeTicket) bool { return false }}
+	if err := pacer.waitForReservation(accepted); !errors.Is(err, errClientLeft) {
 		t.Errorf("the error is %v, expected %v", err, errClientLeft)
 	}
 }

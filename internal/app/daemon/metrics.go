@@ -43,6 +43,7 @@ func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
 		addLabel("region", loaded.Deployment.Regions[loaded.ID.Region].Name).putGauge("server_info", "Identity of the server. Always 1.", 1)
 	sink.putFlag("ready", "1 if the server admits participants.", status.IsReady && !process.isDraining.Load())
 	collectProcess(sink, process.Logger)
+	sink.putCounter("overload_refusals_total", "Visits and TLS handshakes refused for lack of processor time.", process.overload.refusedCount.Load())
 	process.collectMonitor(sink)
 	collectIngest(sink, &status)
 	if meeting := process.mode.meetingRecording; process.mode.rehearsal != nil { // The rehearsal's own store starts empty, and so is complete.

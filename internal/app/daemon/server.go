@@ -55,9 +55,10 @@ type Server struct {
 	// Mux serves the server's URL. See mountRoutes.
 	Mux *http.ServeMux
 
-	mode    serverMode
-	console *console.Console
-	monitor *monitor.Monitor
+	mode     serverMode
+	console  *console.Console
+	monitor  *monitor.Monitor
+	overload *overloadControl
 	// viewerOutages has the direct viewers that are cut off or have left.
 	viewerOutages viewerOutages
 	// stopRequests receives an operator's request for a drain, as the result of Serve.
@@ -86,7 +87,7 @@ type Server struct {
 func openServer(ctx context.Context, mode serverMode, logger *slog.Logger) (*Server, error) {
 	process := &Server{
 		Config: mode.getConfig(), Logger: logger.With("server", mode.meeting.Name), Mux: http.NewServeMux(), mode: mode, openTime: time.Now(),
-		stopRequests: make(chan error, 1),
+		stopRequests: make(chan error, 1), overload: newOverloadControl(),
 	}
 	process.subnets.Store(process.Config.Subnets)
 	process.getControl = process.newControlCache()
@@ -147,7 +148,10 @@ func (process *Server) openMachines(context.Context) (err error) {
 
 func (process *Server) openListeners(ctx context.Context) error {
 	tlsConfig := paceHandshakes(process.tlsConfig, process.Machines.ReserveHandshake)
-	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.getHandler(), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
+	if tlsConfig != nil {
+		process.overload.queueHandshakes(tlsConfig)
+	}
+	if err := process.openListener(ctx, process.Config.Listen.HTTP, process.overload.wrapHandler(process.getHandler()), tlsConfig); err != nil || process.Config.Listen.Metrics == "" {
 		return err
 	}
 	return process.openListener(ctx, process.Config.Listen.Metrics, process.newMetricsMux(), nil)

@@ -15,6 +15,8 @@ const (
 	tlsHandshakeTimeout = 10 * time.Second
 	// idleConnectionTimeout is half that of a server, so no request meets a connection that is being closed.
 	idleConnectionTimeout = 30 * time.Second
+	// maxIdleConnectionCount covers 750 sign-ins a second at a provider that takes 300 ms. Beyond it, each costs a TLS handshake and a port.
+	maxIdleConnectionCount = 256
 )
 
 // NewClient returns a client for the servers' URLs. It honors HTTPS_PROXY and NO_PROXY, and trusts
@@ -31,7 +33,7 @@ func NewClient(caFile string) (*http.Client, error) {
 func newTransport(roots *x509.CertPool) *http.Transport {
 	transport := &http.Transport{
 		Proxy: http.ProxyFromEnvironment, DialContext: dialAnyAddress,
-		TLSHandshakeTimeout: tlsHandshakeTimeout, IdleConnTimeout: idleConnectionTimeout,
+		TLSHandshakeTimeout: tlsHandshakeTimeout, IdleConnTimeout: idleConnectionTimeout, MaxIdleConnsPerHost: maxIdleConnectionCount,
 	}
 	if roots != nil {
 		transport.TLSClientConfig = &tls.Config{MinVersion: tls.VersionTLS12, RootCAs: roots}

@@ -2,6 +2,7 @@ package web
 
 import (
 	"regexp"
+	"slices"
 
 	"example.com/meshrelay/internal/app/pagepeer/bundle"
 )
@@ -9,20 +10,24 @@ import (
 // assetReferencePattern matches the name of an asset in a page or a module.
 var assetReferencePattern = regexp.MustCompile(`(?:\./|/assets/)([\w.]+\.(?:js|css|svg))`)
 
-// GetPageBytes returns the bodies of an attendee's first download: the page, the assets that it names directly or
-// through others, and the module.
+// ListPageFiles returns the attendee's page, and then the assets that it names directly or through others, as "assets/NAME".
+func ListPageFiles() []string {
+	files, names := loadStaticFiles(), []string{"pages/attendee.html"}
+	for index := 0; index < len(names); index++ {
+		for _, match := range assetReferencePattern.FindAllSubmatch(files[names[index]].plain, -1) {
+			if name := "assets/" + string(match[1]); files[name] != nil && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
+}
+
+// GetPageBytes returns the bodies of an attendee's first download: ListPageFiles and the module.
 func GetPageBytes() int {
-	files, total := loadStaticFiles(), bundle.GetDownloadBytes()
-	isCounted := map[string]bool{}
-	for pending := []string{"pages/attendee.html"}; len(pending) > 0; pending = pending[1:] {
-		file := files[pending[0]]
-		if file == nil || isCounted[pending[0]] {
-			continue
-		}
-		isCounted[pending[0]], total = true, total+len(file.compressed)
-		for _, match := range assetReferencePattern.FindAllSubmatch(file.plain, -1) {
-			pending = append(pending, "assets/"+string(match[1]))
-		}
+	total := bundle.GetDownloadBytes()
+	for _, name := range ListPageFiles() {
+		total += len(loadStaticFiles()[name].compressed)
 	}
 	return total
 }

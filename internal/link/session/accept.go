@@ -39,6 +39,8 @@ type initiation struct {
 	index, timestamp uint32
 	cookie           uint64
 	message          []byte
+	// isChargedToHost is set by admitInitiation.
+	isChargedToHost bool
 }
 
 func (table *Table) handleInitiation(now clock.Instant, source node.Endpoint, packet []byte) {
@@ -106,6 +108,7 @@ func (table *Table) buildResponse(now clock.Instant, request *initiation) *respo
 		payload = append([]byte{statusRefused}, strings.ToValidUTF8(reason, "")...)
 	default:
 		table.counters.Accepted++
+		table.chargeSubject(now, request, owner)
 		answer.session = &Session{
 			Owner: owner, table: table, endpoint: request.source, remoteIndex: request.index | indexFlag, state: stateHalfOpen, remoteKey: remoteKey,
 		}

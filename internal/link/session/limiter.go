@@ -18,7 +18,8 @@ const (
 	// burstDuration times a rate is the burst that the rate's bucket admits.
 	burstDuration = 500 * time.Millisecond
 	// Once half of the verified burst is used, each host is limited to one handshake per
-	// hostInterval, so that one flooding host leaves the other half to the rest.
+	// hostInterval, so that one flooding host leaves the other half to the rest. A handshake that
+	// proves a subject counts against that subject instead, since a whole office can share an address.
 	hostInterval    = 50 * time.Millisecond
 	hostBucketCount = 1024
 	// A cookie is valid in its period and the next.
@@ -29,7 +30,7 @@ const (
 type handshakeLimiter struct {
 	intervalFactor       time.Duration
 	unverified, verified ratelimit.Limiter
-	// hosts is allocated on first use and indexed by a keyed hash of the source's network prefix.
+	// hosts is allocated on first use and indexed by a keyed hash of the source's network prefix, or of a subject.
 	hosts *[hostBucketCount]ratelimit.Limiter
 }
 
@@ -58,12 +59,29 @@ func (table *Table) admitInitiation(now clock.Instant, request *initiation) bool
 		return false
 	}
 	interval := verifiedInterval * limiter.intervalFactor
-	if limiter.verified.ConsumeTokens(now, interval, burstDuration/2) ||
-		table.getHostBucket(request.source.Address.Addr()).ConsumeTokens(now, hostInterval, burstDuration) && limiter.verified.ConsumeTokens(now, interval, burstDuration) {
+	if limiter.verified.ConsumeTokens(now, interval, burstDuration/2) {
+		return true
+	}
+	request.isChargedToHost = table.getHostBucket(request.source.Address.Addr()).ConsumeTokens(now, hostInterval, burstDuration)
+	if request.isChargedToHost && limiter.verified.ConsumeTokens(now, interval, burstDuration) {
 		return true
 	}
 	table.counters.Overloaded++
 	return false
+}
+
+// SubjectOwner is a result of Handler.AcceptSession that names the holder of the verified credential.
+type SubjectOwner interface{ GetSubject() string }
+
+// chargeSubject moves the charge for an accepted request from its host to the subject of owner, if that is within the same rate.
+func (table *Table) chargeSubject(now clock.Instant, request *initiation, owner any) {
+	named, hasSubject := owner.(SubjectOwner)
+	if !hasSubject || !request.isChargedToHost {
+		return
+	}
+	if table.limiter.hosts[table.computeMAC(nil, []byte(named.GetSubject()))%hostBucketCount].ConsumeTokens(now, hostInterval, burstDuration) {
+		table.getHostBucket(request.source.Address.Addr()).RefundTokens(hostInterval)
+	}
 }
 
 func (table *Table) getHostBucket(address netip.Addr) *ratelimit.Limiter {

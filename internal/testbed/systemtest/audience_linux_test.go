@@ -47,6 +47,8 @@ type audienceSpec struct {
 type audienceTotals struct {
 	// JoinedCount counts the attendees that have played audio.
 	JoinedCount, PayloadBytes int64
+	// These are the counters of playoutTotals.
+	AudioFrames, SkippedAudioChunks int64
 }
 
 // audience is a group of real attendee machines in other processes, each on its own loopback address.
@@ -92,7 +94,10 @@ func (group *audience) readReplies() (sum audienceTotals) {
 	for _, reply := range group.replies {
 		var totals audienceTotals
 		testutil.CheckNoError(group.b, reply.Decode(&totals))
-		sum = audienceTotals{sum.JoinedCount + totals.JoinedCount, sum.PayloadBytes + totals.PayloadBytes}
+		sum = audienceTotals{
+			sum.JoinedCount + totals.JoinedCount, sum.PayloadBytes + totals.PayloadBytes,
+			sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks,
+		}
 	}
 	return sum
 }
@@ -130,7 +135,10 @@ func TestAudienceProcess(t *testing.T) {
 	startAttendees := sync.OnceFunc(func() {
 		go joinMeeting(hosts, &spec, loaded, &totals)
 	})
-	for replies.Encode(audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load()}) == nil && requests.Decode(&struct{}{}) == nil {
+	getTotals := func() audienceTotals {
+		return audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load()}
+	}
+	for replies.Encode(getTotals()) == nil && requests.Decode(&struct{}{}) == nil {
 		startAttendees()
 	}
 }

@@ -7,7 +7,9 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"syscall"
@@ -16,13 +18,15 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 // batchSize keeps one process within a descriptor limit of 10,000.
-const batchSize = 4000
+const batchSize = 2500
 
 // sendPageRequests sends a request to path for batchSize people of the meeting with name, numbered from firstIndex, on a connection
 // each, and expects a status. It returns the connections, which stay open.
@@ -76,12 +80,26 @@ func holdConnections(b *testing.B, connections []net.Conn) (release func()) {
 	return release
 }
 
-// BenchmarkOperatorCommands times each command while 40,000 pages follow the current meeting's events on three servers. No media flows.
+// BenchmarkOperatorCommands times each command while pages follow the current meeting's events on eight servers. No media flows.
 func BenchmarkOperatorCommands(b *testing.B) {
-	const personCount = 40_000
+	for _, personCount := range []int{10_000, 100_000} {
+		b.Run(fmt.Sprint("people=", personCount), func(b *testing.B) { measureOperatorCommands(b, personCount) })
+	}
+}
+
+func writeRoster(b *testing.B, personCount int) (path string) {
+	roster, path := []byte("email,name\n"), filepath.Join(b.TempDir(), "roster.csv")
+	for index := range personCount {
+		roster = fmt.Appendf(roster, "person-%[1]d@example.com,Person %[1]d\n", index)
+	}
+	testutil.CheckNoError(b, os.WriteFile(path, roster, 0o600))
+	return path
+}
+
+func measureOperatorCommands(b *testing.B, personCount int) {
 	for b.Loop() {
-		meeting, cluster := writeLoopbackRegions(b, []string{"lab"}, 3, requireProducer)
-		startServers(b, meeting, cluster, "--log-level=info")
+		meeting, cluster := writeLoopbackRegions(b, []string{"lab"}, 8, requireProducer)
+		servers := startServers(b, meeting, cluster, "--log-level=info")
 		measure := func(name string, action func()) {
 			startTime := time.Now()
 			action()
@@ -100,12 +118,43 @@ func BenchmarkOperatorCommands(b *testing.B) {
 		for index := 0; index < personCount; index += batchSize {
 			releases = append(releases, holdConnections(b, sendPageRequests(b, cluster, "q1", "/api/events", index, http.StatusOK)))
 		}
-		link, err := config.ParseLink(meeting.issueLink(b, "operator", "olga"))
+		link, err := config.ParseLink(meeting.issueLink(b, "producer", "ann"))
 		testutil.CheckNoError(b, err)
+		producer := console.Client{HTTPClient: http.DefaultClient, ServerURL: link.ServerURL, Token: link.Token}
 		testutil.WaitUntil(b, "the console counts everybody", func() bool {
-			state, err := console.Client{HTTPClient: http.DefaultClient, ServerURL: link.ServerURL, Token: link.Token}.FetchLiveState(b.Context())
-			return err == nil && state.Total.AttendeeCount == personCount
+			state, err := producer.FetchLiveState(b.Context())
+			return err == nil && state.Total.AttendeeCount == float64(personCount)
 		})
+		readCPUSeconds := func() (total float64) {
+			for _, server := range servers {
+				total += server.readCPUSeconds(b)
+			}
+			return total
+		}
+		measureCall := func(name string, call func() (any, error)) {
+			measure(name, func() {
+				_, err := call()
+				testutil.CheckNoError(b, err)
+			})
+		}
+		measureCall("go-live", func() (any, error) { return producer.SubmitCommand(b.Context(), control.Action{Kind: control.GoLive}) })
+		startSeconds := readCPUSeconds()
+		time.Sleep(2 * settleDuration)
+		b.ReportMetric((readCPUSeconds()-startSeconds)/(2*settleDuration).Seconds(), "cores")
+		measureCall("statistics", func() (any, error) { return producer.FetchLiveState(b.Context()) })
+		measureCall("search", func() (any, error) { return producer.FindParticipants(b.Context(), "person") })
+		measureCall("removal", func() (any, error) {
+			return producer.SubmitCommand(b.Context(), control.Action{Kind: control.RevokeSubject, Text: "person-1@example.com"})
+		})
+		measure("report", func() {
+			report, err := producer.FetchReport(b.Context(), statistics.Period{Meeting: "q1"})
+			testutil.CheckNoError(b, err)
+			if len(report.Attendees) != personCount {
+				b.Errorf("the report has %d attendees and the warnings %q, expected %d", len(report.Attendees), report.Warnings, personCount)
+			}
+		})
+		rosterPath := writeRoster(b, personCount)
+		measure("token", func() { runCommand(b, "", executable, "token", meeting.directory, "--csv", rosterPath) })
 		measureCommand("create", "q3")
 		measureCommand("schedule", "q3", "--title", "Q3")
 		measureCommand("retention", "90")

@@ -1,0 +1,43 @@
+package web
+
+import (
+	"crypto/sha256"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/app/httpapi"
+)
+
+const (
+	// The retry delay is random within these bounds, which spreads the retries of a whole audience.
+	minBusySeconds, maxBusySeconds = 2, 8
+	// busyScript replaces the Refresh header, which does not reload a URL with a fragment.
+	busyScript = `setTimeout(() => location.reload(), 1000 * document.body.dataset.seconds)`
+	// busyPageFormat needs no further request.
+	busyPageFormat = `<!doctype html><html lang="en"><meta name="viewport" content="width=device-width, initial-scale=1">` +
+		`<meta name="color-scheme" content="dark light"><title>The server is busy</title><body data-seconds="%[1]d"><main><h1>The server is busy</h1>` +
+		`<p>Many people are joining. Keep this page open: it tries again in %[1]d seconds.</p></main><script>` + busyScript + `</script>`
+)
+
+var busyScriptHash = sha256.Sum256([]byte(busyScript))
+
+// BusyHandler answers 503 with a retry hint. A navigation gets a page that reloads itself after that delay.
+var BusyHandler = httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+	seconds := minBusySeconds + rand.N(maxBusySeconds-minBusySeconds+1) //nolint:gosec // Jitter is not a secret.
+	if !strings.Contains(request.Header.Get("Accept"), "text/html") {
+		return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server is busy", RetryAfter: time.Duration(seconds) * time.Second}
+	}
+	header := writer.Header()
+	header.Set("Content-Security-Policy", "default-src 'none'; frame-ancestors 'none'; script-src 'sha256-"+base64.StdEncoding.EncodeToString(busyScriptHash[:])+"'")
+	header.Set("Content-Type", "text/html; charset=utf-8")
+	header.Set("Cache-Control", "no-store")
+	header.Set("Retry-After", strconv.Itoa(seconds))
+	writer.WriteHeader(http.StatusServiceUnavailable)
+	_, _ = fmt.Fprintf(writer, busyPageFormat, seconds) // A client that has gone needs no report.
+	return nil
+}))

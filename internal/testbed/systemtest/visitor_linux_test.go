@@ -136,7 +136,9 @@ func (visitor *visitor) openPage(ctx context.Context, path string) error {
 	}
 	requests.Wait()
 	for _, path := range []string{"/api/meeting", "/api/peer?region=lab", bundle.GetRuntimePath(), bundle.GetModulePath()} {
-		failures = append(failures, visitor.fetchPath(ctx, path))
+		if err := visitor.fetchPath(ctx, path); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(failures...)
 }

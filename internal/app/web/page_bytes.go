@@ -7,8 +7,8 @@ import (
 	"example.com/meshrelay/internal/app/pagepeer/bundle"
 )
 
-// assetReferencePattern matches the name of an asset in a page or a module.
-var assetReferencePattern = regexp.MustCompile(`(?:\./|/assets/)([\w.]+\.(?:js|css|svg))`)
+// assetReferencePattern matches the name of an asset in a page or a module, but not in the import of a type.
+var assetReferencePattern = regexp.MustCompile(`(?: "\./|/assets/)([\w.]+\.(?:js|css|svg))`)
 
 // ListPageFiles returns the attendee's page, and then the assets that it names directly or through others, as "assets/NAME".
 func ListPageFiles() []string {

@@ -13,3 +13,10 @@ func TestFirstDownloadCountsTheScriptsAndStaysUnderItsLimit(t *testing.T) {
 		t.Errorf("the first download is %d bytes, expected %d to %d", actual, least, maxPageBytes)
 	}
 }
+
+func TestFirstDownloadHasFewRequests(t *testing.T) {
+	const maxFileCount = 24
+	if names := web.ListPageFiles(); len(names) > maxFileCount {
+		t.Errorf("the page names %d files, expected at most %d: %q", len(names), maxFileCount, names)
+	}
+}

@@ -36,6 +36,9 @@ var loadStaticFiles = sync.OnceValue(func() map[string]*staticFile {
 	names, _ := fs.Glob(embeddedFiles, "*/*") // The pattern is valid.
 	for _, name := range names {
 		plain, _ := embeddedFiles.ReadFile(name) // Glob found it.
+		if name == bundledScriptName {
+			plain = bundleScript(name)
+		}
 		var compressed bytes.Buffer
 		compressor := gzip.NewWriter(&compressed)
 		_, _ = compressor.Write(plain) // A buffer accepts every write.

@@ -269,7 +269,7 @@ func TestWebKitPlays(t *testing.T) {
 		return
 	}
 	// Classic WebDriver cannot run a script before the page's own, and the probe must see the audio output connect.
-	cluster := startClusterBehindProxy(t, func(upstreamURL string) string { return startScriptProxy(t, upstreamURL, "dom.js", probeScript) })
+	cluster := startClusterBehindProxy(t, func(upstreamURL string) string { return startScriptProxy(t, upstreamURL, "attendee.js", probeScript) })
 	expected := startClipSpeaker(t, cluster)
 	webKit := openWebKitPage(t, issueLink(t, cluster, viewerClaims))
 	webKit.joinMeeting("unlimited")

@@ -65,11 +65,6 @@ type client struct {
 	stream      streamState
 }
 
-var _ session.SubjectOwner = (*client)(nil)
-
-// GetSubject implements session.SubjectOwner.
-func (attendee *client) GetSubject() string { return attendee.subject }
-
 // admitReply reports whether the client may be sent another Offer or TrainResult. It asks again for one
 // that it does not receive.
 func (attendee *client) admitReply(now clock.Instant) bool {

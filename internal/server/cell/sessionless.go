@@ -45,6 +45,11 @@ func (gate *egressGate) admitSessionlessPacket(destination node.Endpoint, packet
 	return limiter.ConsumeTokens(gate.now, gate.getRefillTime(wireBytes, share), sessionlessBurst)
 }
 
+var _ session.SubjectOwner = (*client)(nil)
+
+// GetSubject implements session.SubjectOwner.
+func (attendee *client) GetSubject() string { return attendee.subject }
+
 // accountHandshake runs once a client at endpoint has proved its token. The limiters get its replies back,
 // so that a join burst is not limited like a flood: each attendee whose probes are dropped dials TCP, at ten
 // times the cost. The driver has sent such a handshake already, so it is debited afterwards.

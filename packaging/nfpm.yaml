@@ -8,8 +8,9 @@ priority: optional
 maintainer: The meshrelay project <meshrelay@example.com>
 description: |
   Live meeting relay through a mesh of its attendees
-  One binary is the regional server, the attendee and speaker agents and the
-  operator's tools. No service starts until it is configured and enabled.
+  One binary is the regional server, the office relay, the attendee and speaker
+  agents and the operator's tools. No service starts until it is
+  configured and enabled.
 depends: [ca-certificates, passwd]
 suggests: [ffmpeg]
 contents:
@@ -19,6 +20,9 @@ contents:
     file_info: {mode: 0755}
   - src: packaging/linux/meshrelay-server@.service
     dst: /usr/lib/systemd/system/meshrelay-server@.service
+    file_info: {mode: 0644}
+  - src: packaging/linux/meshrelay-relay.service
+    dst: /usr/lib/systemd/system/meshrelay-relay.service
     file_info: {mode: 0644}
   - src: packaging/linux/meshrelay-agent.service
     dst: /usr/lib/systemd/user/meshrelay-agent.service

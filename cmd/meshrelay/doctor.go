@@ -31,7 +31,7 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 	if command.Timeout <= 0 {
 		return fmt.Errorf("--timeout is %v, expected a positive duration", command.Timeout)
 	}
-	agent, err := (&agentFlags{Config: command.Config, Deployment: command.Deployment, CAFile: command.CAFile}).loadAgent()
+	agent, err := (&connectionFlags{Config: command.Config, Deployment: command.Deployment, CAFile: command.CAFile}).loadConnection()
 	if err != nil {
 		return err
 	}

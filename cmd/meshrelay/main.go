@@ -28,10 +28,11 @@ type commandLine struct {
 	Token        tokenCommand       `cmd:"" help:"Issue meeting links: one, or one per row of a CSV file."`
 	Server       serverCommand      `cmd:"" help:"Run a regional server."`
 	Drain        drainCommand       `cmd:"" help:"Move a server's participants to the other servers, and stop it."`
-	Revoke       revokeCommand      `cmd:"" help:"Revoke an operator's links on all servers."`
+	Revoke       revokeCommand      `cmd:"" help:"Revoke an operator's or a relay's links on all servers."`
 	Erase        eraseCommand       `cmd:"" help:"Erase one attendee's address and name from all servers."`
 	Speaker      speakerCommand     `cmd:"" help:"Publish one speaker to a meeting."`
 	Attendee     attendeeCommand    `cmd:"" help:"Run the agent that plays a meeting from the mesh and relays it."`
+	Relay        relayCommand       `cmd:"" help:"Supply an office with every meeting, without a browser."`
 	Rehearse     rehearseCommand    `cmd:"" help:"Send synthetic media to the idle agents, silently, and report how it arrived."`
 	Recording    recordingCommand   `cmd:"" help:"Export or delete the recording of a meeting."`
 	Doctor       doctorCommand      `cmd:"" help:"Check UDP, NAT type, clock, certificates and disk, and say what to change."`

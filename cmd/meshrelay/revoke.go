@@ -8,18 +8,24 @@ import (
 	"strings"
 
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
 type revokeCommand struct {
 	serverAccessFlags
-	Operator []string `required:"" sep:"none" placeholder:"SUBJECT" help:"The subject of the operator whose links stop working, for all meetings."`
+	Operator []string `required:"" xor:"subject" sep:"none" placeholder:"SUBJECT" help:"The subject of the operator whose links stop working, for all meetings."`
+	Relay    []string `required:"" xor:"subject" sep:"none" placeholder:"SUBJECT" help:"The subject of the office relay whose links stop working."`
 }
 
 // Run fails unless every server has applied the revocation and every region has stored it.
 func (command *revokeCommand) Run(ctx context.Context) error {
-	if len(command.Operator) != 1 {
-		return fmt.Errorf("--operator is %q, expected one subject: run the command once for each", command.Operator)
+	role, subjects := auth.Operator, command.Operator
+	if len(command.Relay) > 0 {
+		role, subjects = auth.Relay, command.Relay
+	}
+	if len(subjects) != 1 {
+		return fmt.Errorf("--%v is %q, expected one subject: run the command once for each", role, subjects)
 	}
 	access, err := command.resolveAccess(ctx)
 	if err != nil {
@@ -35,7 +41,7 @@ func (command *revokeCommand) Run(ctx context.Context) error {
 		var outcome console.CommandOutcome
 		<-probe.done
 		if err = probe.err; err == nil {
-			outcome, err = probe.client.SubmitCommand(ctx, control.Action{Kind: control.RevokeOperator, Text: command.Operator[0]})
+			outcome, err = probe.client.SubmitCommand(ctx, control.Action{Kind: control.RevokeOperator, Text: subjects[0]})
 		}
 		switch {
 		case err != nil:
@@ -52,7 +58,7 @@ func (command *revokeCommand) Run(ctx context.Context) error {
 		}
 	}
 	if merged != nil && len(merged.UnappliedServers)+len(merged.LackingRegions) == 0 {
-		fmt.Printf("The operator's links of %s are revoked on all servers.\n", merged.Text)
+		fmt.Printf("The %v's links of %s are revoked on all servers.\n", role, merged.Text)
 		return nil
 	}
 	if merged != nil {

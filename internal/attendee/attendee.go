@@ -41,6 +41,8 @@ type Config struct {
 	Player   media.Player
 	// UploadLimit is the user's ceiling in bits per second: 0 for none, negative for no sharing.
 	UploadLimit int64
+	// LANRate is the rate of an office relay's link in bits per second, which packet trains cannot resolve. It is 0 for an attendee.
+	LANRate int64
 	// DataChannels opens the links to pages, and reports to the attendee as datachannel.Events. If it is nil, those links fail.
 	DataChannels datachannel.Driver
 	// IsPage is true for an attendee without a UDP socket, whose links to neighbors are all data channels. It needs DataChannels.
@@ -126,6 +128,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Attendee {
 	attendee.playout = playout.New(&attendee.store, config.Player, config.Settings.Playout.Delay)
 	attendee.playout.ReadClock = env.ReadClock
 	attendee.mesh = mesh.New(env, mesh.Config{
+		LANRate:  int(config.LANRate / 8),
 		Settings: config.Settings.Mesh, Servers: attendee.getServers(), Dialer: peerDialer{attendee}, Sender: attendee.sender,
 		Store: &attendee.store, Listener: handler, IsPage: config.IsPage,
 	})

@@ -1,8 +1,11 @@
-# n-stalled1: a stalled seed can cost its office a key frame
+# n-stalled1: a stalled seed could cost its office a key frame
 
-Open. The first member of an office without UDP stops reading its TCP connections. It tells its consumers that it is repairing their stripes, so they
-lease after 410 ms and get new suppliers after 710 ms. Most runs lose 0.65 s of main video. The others lose 2 s more, probably the key frame that falls
-into the change of suppliers; that was not traced.
+The first member of an office without UDP stopped reading its TCP connections, and told its consumers that it was repairing their stripes. They got new suppliers
+after 710 ms. The next seed then started with 700 ms of backfill on a line for three copies, lost packets and stalled too. A report of main video alone also left
+the other stripes at the old supplier.
 
-`TestFirewalledOfficeOutlastsItsFirstMember/stalled_connections` passed by its seed. On seeds 1 to 18, a0db271 misses its 80% of main video six times
-(worst 41%). With the later dial of backups it misses six times too (worst 20%), and seed 1 is one of them.
+The standby already had the missing fact: its own connection delivered manifests while its supplier called its own late, so the line was not the cause. It now
+acts as for a crash, and a member that reports its supplier on a LAN moves with all its stripes.
+
+On seeds 1 to 12 of `TestFirewalledOfficeOutlastsItsFirstMember/stalled_connections`, main video rose from between 72.3% and 92.0% to between 97.7% and 98.0%.
+The stalled member itself is 2%. The two changes were measured only together.

@@ -26,11 +26,14 @@ type Admission struct {
 }
 
 func (console *Console) admitAgent(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := httpapi.Authenticate(request, console.Deployment.GetTokenKeys(), auth.Attendee)
+	claims, err := httpapi.Authenticate(request, console.Deployment.GetTokenKeys(), auth.Attendee, auth.Relay)
+	if err == nil && claims.Role == auth.Relay {
+		err = httpapi.CheckRevocation(claims, console.getMeetingControl())
+	}
 	if err != nil {
 		return err
 	}
-	if claims.Meeting != config.RehearsalTokenMeeting {
+	if claims.Role != auth.Relay && claims.Meeting != config.RehearsalTokenMeeting {
 		return httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the agents' rehearsal_token", claims.Meeting)
 	}
 	var identity AgentIdentity
@@ -39,7 +42,7 @@ func (console *Console) admitAgent(writer http.ResponseWriter, request *http.Req
 	}
 	var admission Admission
 	name := cmp.Or(identity.Name, claims.Name, control.TruncateText(claims.Subject, auth.MaxNameBytes))
-	admitted := auth.Claims{Subject: statistics.FormatRehearsalSubject(claims.Subject, identity.Subject), Name: name, Role: auth.Attendee, Region: claims.Region}
+	admitted := auth.Claims{Subject: statistics.FormatRehearsalSubject(claims.Subject, identity.Subject), Name: name, Role: claims.Role, Region: claims.Region}
 	if rehearsal := console.Rehearsal; rehearsal != nil {
 		admission = Admission{RehearsalIdentity: rehearsal.GetIdentity(), RemainingSeconds: time.Until(rehearsal.EndTime).Seconds()}
 		if admission.Token, err = rehearsal.IssueToken(admitted); err != nil {

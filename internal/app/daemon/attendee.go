@@ -63,7 +63,7 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 	agent.machine = attendee.New(native.ReadClock(), env, attendee.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token,
 		Settings: participant.Deployment.Settings, Player: &agent.player, UploadLimit: int64(participant.Agent.UploadLimit),
-		DataChannels: agent.channels,
+		DataChannels: agent.channels, LANRate: participant.lanRate,
 	})
 	agent.channels.Events = agent.machine
 	host.Start(agent.machine)

@@ -41,6 +41,8 @@ type Participant struct {
 	HTTPClient *http.Client
 	// WrapNetwork, unless it is nil, puts an emulated link between an attendee and its socket.
 	WrapNetwork func(env node.Environment) node.Network
+	// lanRate is attendee.Config.LANRate.
+	lanRate int64
 	// clock and source are nil unless the participant comes from a deploymentSource.
 	clock  *serverClock
 	source *deploymentSource

@@ -38,7 +38,7 @@ func (process *Server) getHandler() http.Handler {
 	}))
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		claims, err := auth.ReadClaims(httpapi.GetBearerToken(request))
-		isForMeeting := err == nil && claims.Meeting != process.Config.Deployment.Meeting && claims.Meeting != config.RehearsalTokenMeeting
+		isForMeeting := err == nil && claims.Role != auth.Relay && claims.Meeting != process.Config.Deployment.Meeting && claims.Meeting != config.RehearsalTokenMeeting
 		if isForMeeting && !strings.HasPrefix(request.URL.Path, console.APIPathPrefix) {
 			refuse.ServeHTTP(writer, request)
 			return

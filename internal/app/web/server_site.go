@@ -98,7 +98,7 @@ func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth
 }
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Operator)
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Operator, auth.Relay)
 	if err != nil {
 		return err
 	}

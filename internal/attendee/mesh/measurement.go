@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -36,7 +37,7 @@ func (mesh *Mesh) IsLevelCostStale() bool {
 
 // GetSitePath returns the upload rate in bytes per second and the round trip within the site. Each is 0 until measured.
 func (mesh *Mesh) GetSitePath() (rate int, roundTrip time.Duration) {
-	return mesh.uplink.site.controller.GetMeasuredRate(), mesh.uplink.site.roundTrip
+	return cmp.Or(mesh.uplink.site.controller.GetMeasuredRate(), mesh.config.LANRate), mesh.uplink.site.roundTrip
 }
 
 // findSiteLink returns an established link to a member of the site, or nil.
@@ -66,7 +67,7 @@ func (mesh *Mesh) needsSiteMeasurement() bool {
 // runSiteProber measures the upload within the site with packet trains to a neighbor.
 func (mesh *Mesh) runSiteProber() {
 	site := &mesh.uplink.site
-	if site.roundTrip == 0 || mesh.uplink.limit < 0 {
+	if site.roundTrip == 0 && mesh.config.LANRate == 0 || mesh.uplink.limit < 0 {
 		return
 	}
 	if !site.prober.IsRunning() {
@@ -74,6 +75,10 @@ func (mesh *Mesh) runSiteProber() {
 			return
 		}
 		site.lastMeasurement = mesh.now
+		if mesh.config.LANRate > 0 {
+			site.controller.SetCapacity(mesh.now, mesh.config.LANRate)
+			return
+		}
 		site.prober.Start(mesh.now.Add(time.Duration(mesh.env.Random.Int64N(int64(trainSpread)))))
 	}
 	link := mesh.findSiteLink()

@@ -43,6 +43,8 @@ type Dialer interface {
 
 // Config is what a Mesh shares with its owner.
 type Config struct {
+	// LANRate, in bytes per second, replaces the measurement of the upload within the site unless it is 0.
+	LANRate  int
 	Settings settings.Mesh
 	// Servers are the signers of manifests.
 	Servers  []deployment.Server

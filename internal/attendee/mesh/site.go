@@ -30,6 +30,14 @@ func (table *stripeTable) isStandby() bool {
 	return second.planned == wire.ServerSupplier || second.supplier != nil && !second.supplier.isLocal
 }
 
+// isFirstMemberStalled reports whether this attendee is the standby, and its own connection delivers while that of supplier
+// does not. The site's link is then not the cause.
+func (table *stripeTable) isFirstMemberStalled(supplier *Supplier) bool {
+	second := &table.states[stripe.SecondBase]
+	return table.isLANSupplier(supplier) && second.planned == wire.ServerSupplier && second.hasDelivered && table.getDelay(second) <= starvingThreshold &&
+		(supplier.starving &^ supplier.inherited).Contains(stripe.Base)
+}
+
 // isRepairedOnLAN reports whether a working supplier on the LAN has the stripe. What that supplier lacks, it repairs for the
 // whole site, and no later than a second copy over the same link would come.
 func (table *stripeTable) isRepairedOnLAN(state *stripeState) bool {
@@ -66,7 +74,7 @@ const (
 
 func (table *stripeTable) getStallCause(supplier *Supplier, index int) stallCause {
 	switch {
-	case table.getSilence(supplier) > silenceTimeout:
+	case table.getSilence(supplier) > silenceTimeout || table.isFirstMemberStalled(supplier):
 		return silentStall
 	case supplier.inherited.Contains(index):
 		return inheritedStall

@@ -136,6 +136,9 @@ func (supervisor *stripeSupervisor) superviseFlow(index int) {
 		if supplier.starving.Contains(index) {
 			timeout, reportDelay, reason = stallTimeout+starvingAllowance, starvingFaultDelay, wire.StarvedFault
 		}
+		if supervisor.table.isFirstMemberStalled(supplier) {
+			timeout = stallTimeout
+		}
 		if supplier.inherited.Contains(index) {
 			reportDelay = inheritedFaultDelay
 		}

@@ -19,11 +19,13 @@ const (
 	Producer
 	// Operator administers servers and recordings.
 	Operator
+	// Relay supplies an office with every meeting, and is no attendee.
+	Relay
 )
 
-var roleNames = []string{"attendee", "speaker", "producer", "operator"}
+var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay"}
 
-func (role Role) isValid() bool { return role >= Attendee && role <= Operator }
+func (role Role) isValid() bool { return role >= Attendee && role <= Relay }
 
 func (role Role) String() string {
 	if !role.isValid() {

@@ -36,6 +36,8 @@ const (
 	tokenPrefix = "mr1_"
 	// signatureContext separates tokens from other messages that the same key signs.
 	signatureContext = "meshrelay token 1\x00"
+	// meetingSeparator precedes the meeting that SelectMeeting appends.
+	meetingSeparator = "~"
 )
 
 // ErrExpired is wrapped by the error of VerifyToken for an authentic token that has expired.
@@ -63,6 +65,9 @@ func (claims *Claims) HasExpiry() bool { return !claims.Expiry.Equal(NoExpiry) }
 
 // DescribeValidity returns a phrase that starts with "valid until".
 func (claims *Claims) DescribeValidity() string {
+	if !claims.HasExpiry() && claims.Role == Relay {
+		return "valid until revoked"
+	}
 	if !claims.HasExpiry() {
 		return "valid until the meeting ends"
 	}
@@ -87,7 +92,7 @@ func (claims *Claims) Validate() error {
 	}
 	switch {
 	case !claims.Role.isValid():
-		return fmt.Errorf("role is %d, expected %d to %d", claims.Role, Attendee, Operator)
+		return fmt.Errorf("role is %d, expected %d to %d", claims.Role, Attendee, Relay)
 	case claims.Speaker > media.MaxSpeakerID, claims.Role == Speaker && claims.Speaker == 0:
 		return fmt.Errorf("speaker ID is %d, expected 1 to %d", claims.Speaker, media.MaxSpeakerID)
 	case claims.Expiry.Unix() <= 0:
@@ -116,7 +121,7 @@ func IssueToken(primitives suite.Suite, key ed25519.PrivateKey, claims Claims) (
 
 // VerifyToken returns the claims of token if one of keys signed it and it has not expired at now.
 func VerifyToken(primitives suite.Suite, keys []ed25519.PublicKey, token string, now time.Time) (Claims, error) {
-	payload, signature, err := decodeToken(token)
+	payload, signature, meeting, err := decodeToken(token)
 	if err != nil {
 		return Claims{}, err
 	}
@@ -124,7 +129,7 @@ func VerifyToken(primitives suite.Suite, keys []ed25519.PublicKey, token string,
 	if !slices.ContainsFunc(keys, func(key ed25519.PublicKey) bool { return primitives.VerifySignature(key, message, signature) }) {
 		return Claims{}, errors.New("token signature is invalid: the token is altered, truncated, signed with a retired key or from another deployment")
 	}
-	claims, err := parseClaims(payload)
+	claims, err := parseClaims(payload, meeting)
 	if err != nil {
 		return Claims{}, err
 	}
@@ -136,34 +141,39 @@ func VerifyToken(primitives suite.Suite, keys []ed25519.PublicKey, token string,
 
 // ReadClaims returns the claims of token without verifying them.
 func ReadClaims(token string) (Claims, error) {
-	payload, _, err := decodeToken(token)
+	payload, _, meeting, err := decodeToken(token)
 	if err != nil {
 		return Claims{}, err
 	}
-	return parseClaims(payload)
+	return parseClaims(payload, meeting)
 }
 
+// SelectMeeting returns a relay's token, which is signed for no meeting, as a token for meeting. Servers then refuse
+// a relay's machine in any other meeting, as they do an attendee's.
+func SelectMeeting(token, meeting string) string { return token + meetingSeparator + meeting }
+
 // decodeToken splits token. Its errors never quote token, which is a secret.
-func decodeToken(token string) (payload, signature []byte, err error) {
+func decodeToken(token string) (payload, signature []byte, meeting string, err error) {
 	if len(token) > MaxTokenBytes {
-		return nil, nil, fmt.Errorf("token is %d bytes, expected at most %d", len(token), MaxTokenBytes)
+		return nil, nil, "", fmt.Errorf("token is %d bytes, expected at most %d", len(token), MaxTokenBytes)
 	}
 	encoded, hasPrefix := strings.CutPrefix(token, tokenPrefix)
 	if !hasPrefix {
-		return nil, nil, fmt.Errorf("token is malformed: expected the prefix %q", tokenPrefix)
+		return nil, nil, "", fmt.Errorf("token is malformed: expected the prefix %q", tokenPrefix)
 	}
+	encoded, meeting, _ = strings.Cut(encoded, meetingSeparator)
 	data, err := tokenEncoding.DecodeString(encoded)
 	if err != nil {
-		return nil, nil, errors.New("token is malformed or truncated; copy the whole link from the invitation")
+		return nil, nil, "", errors.New("token is malformed or truncated; copy the whole link from the invitation")
 	}
 	if len(data) <= suite.SignatureBytes {
-		return nil, nil, fmt.Errorf("token is truncated: it decodes to %d bytes, expected more than %d", len(data), suite.SignatureBytes)
+		return nil, nil, "", fmt.Errorf("token is truncated: it decodes to %d bytes, expected more than %d", len(data), suite.SignatureBytes)
 	}
 	payloadBytes := len(data) - suite.SignatureBytes
-	return data[:payloadBytes], data[payloadBytes:], nil
+	return data[:payloadBytes], data[payloadBytes:], meeting, nil
 }
 
-func parseClaims(payload []byte) (Claims, error) {
+func parseClaims(payload []byte, selectedMeeting string) (Claims, error) {
 	reader := binenc.NewReader(payload)
 	claims := Claims{Role: Role(reader.ReadUint8()), Speaker: media.SpeakerID(reader.ReadUint16()), Expiry: time.Unix(reader.ReadVarint(), 0).UTC()}
 	for _, text := range []*string{&claims.Meeting, &claims.Subject, &claims.Name, &claims.Region} {
@@ -174,6 +184,11 @@ func parseClaims(payload []byte) (Claims, error) {
 	}
 	if count := reader.GetRemainingBytes(); count != 0 {
 		return Claims{}, fmt.Errorf("token is malformed: %d bytes follow the claims, expected 0", count)
+	}
+	if claims.Role == Relay && claims.Meeting == "" {
+		claims.Meeting = selectedMeeting
+	} else if selectedMeeting != "" {
+		return Claims{}, fmt.Errorf("token is malformed: text follows %q, expected none", meetingSeparator)
 	}
 	if err := claims.Validate(); err != nil {
 		return Claims{}, fmt.Errorf("token is malformed: %w", err)

@@ -51,7 +51,7 @@ const (
 	// NameSpeaker records that from Epoch on, the ID Speaker belongs to Subject, whose name is Text. Servers
 	// issue it from the speaker's token.
 	NameSpeaker
-	// RevokeOperator revokes the operator's tokens with the subject Text, for all meetings. It cannot be undone.
+	// RevokeOperator revokes the operator's and relay's tokens with the subject Text, for all meetings. It cannot be undone.
 	RevokeOperator
 	// ForceStart records that an operator started the server named Text without a catch-up, so that earlier
 	// commands may be missing. Its entry's parents are the entries that are known to be lost.

@@ -104,7 +104,7 @@ func (snapshot *Snapshot) IsRevoked(subject string) bool {
 	return snapshot.revokedSubjects[subject] || snapshot.hasRevokedPseudonym && snapshot.revokedSubjects[GetPseudonym(subject)]
 }
 
-// IsOperatorRevoked reports whether the operator's tokens with subject are revoked for all meetings.
+// IsOperatorRevoked reports whether the operator's and relay's tokens with subject are revoked for all meetings.
 func (snapshot *Snapshot) IsOperatorRevoked(subject string) bool {
 	return snapshot.revokedOperators[subject]
 }

@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/server/cell"
 	"example.com/meshrelay/internal/server/owed"
 	"example.com/meshrelay/internal/testbed/servertest"
@@ -60,5 +62,19 @@ func TestIsolatedClientsAreUnreachableAndNeverCountAsSharing(t *testing.T) {
 			t.Errorf("with isolation %t, any supplier is %t and the audience is %+v, expected 6 who share or are unreachable",
 				isIsolated, hasSupplier, attendees)
 		}
+	}
+}
+
+func TestOfficeRelayIsNoAttendeeAndEarnsNothing(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 1)
+	relay := meeting.StartAttendee(meeting.IssueToken(auth.Claims{Subject: "berlin", Role: auth.Relay}))
+	meeting.RunFor(6 * time.Second)
+	if counts := relay.FrameCounts; counts[media.Audio] == 0 || counts[media.MainVideo]+counts[media.ThumbnailVideo] > 0 {
+		t.Errorf("the frame counts of a relay without colleagues are %v, expected only audio", counts)
+	}
+	statistics := meeting.Servers[0].Cells[0].GetStatistics(meeting.Now)
+	site := statistics.Sites[0]
+	if site.EgressBytes == 0 || site != (cell.SiteStatistics{EgressBytes: site.EgressBytes}) || statistics.DeliveredRate > 0 || len(listAttendees(meeting)) > 0 {
+		t.Errorf("statistics are %+v with the audience %v, expected only egress", statistics, listAttendees(meeting))
 	}
 }

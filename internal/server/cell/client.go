@@ -58,6 +58,8 @@ type client struct {
 	signalLimiter               ratelimit.Limiter
 	evidenceLimiter             ratelimit.Limiter
 	isRevoked                   bool
+	// isOfficeRelay is true for the role auth.Relay, which is not part of the audience.
+	isOfficeRelay bool
 	// wasToldShort is the IsShort of its last Status.
 	wasToldShort bool
 	// isServerFed is from its last Ping.
@@ -86,7 +88,7 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 	if err != nil {
 		return nil, err
 	}
-	return &client{subject: claims.Subject, name: claims.Name}, nil
+	return &client{subject: claims.Subject, name: claims.Name, isOfficeRelay: claims.Role == auth.Relay}, nil
 }
 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {

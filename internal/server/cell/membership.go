@@ -67,7 +67,7 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 	members.audience.noteReport(attendee, join, report)
 	if join != nil && !attendee.hasSentJoin {
 		attendee.hasSentJoin = true
-		if join.IsArrival {
+		if join.IsArrival && !attendee.isOfficeRelay {
 			members.arrivalCount++
 		}
 		if join.IsArrival || join.IsReturning {
@@ -91,7 +91,9 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 		return
 	}
 	attendee.lastReport = members.now
-	attendee.site.DeliveredBytes += uint64(members.ledger.CreditDelivery(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
+	if !attendee.isOfficeRelay {
+		attendee.site.DeliveredBytes += uint64(members.ledger.CreditDelivery(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
+	}
 	if version := members.control.Version + 1; report.ViewVersion != version && members.now.Sub(attendee.lastView) >= minViewInterval {
 		view, priority := members.control.GetView(), egress.PicturePriority
 		if attendee.member.IsWaiting() || members.tracker.IsGrowthStarved() {
@@ -115,7 +117,7 @@ func (members *memberRegistry) addMember(attendee *client, join *wire.Join, repo
 	if profile.Site = entry.Site; entry.Site == "" {
 		profile.Site, profile.PrivatePrefix = getSubnet(join, endpoint.Address.Addr())
 	}
-	profile.IsStream = endpoint.IsStream
+	profile.IsStream, profile.IsOfficeRelay = endpoint.IsStream, attendee.isOfficeRelay
 	hasUDP := !endpoint.IsStream
 	if join.IsPage {
 		hasUDP = describePage(&profile, join, entry.Site)
@@ -171,7 +173,7 @@ func (members *memberRegistry) removeMember(attendee *client) {
 }
 
 func (members *memberRegistry) enforcePolicy(attendee *client) {
-	if members.control.IsRevoked(attendee.subject) {
+	if members.control.IsRevoked(attendee.subject) || attendee.isOfficeRelay && members.control.IsOperatorRevoked(attendee.subject) {
 		attendee.isRevoked, attendee.granted = true, 0
 		members.removeMember(attendee)
 	} else if attendee.member != nil && attendee.isSiteDisabled != members.control.IsPeeringDisabled(attendee.site.Name) {

@@ -13,12 +13,18 @@ import (
 const (
 	signalInterval = 100 * time.Millisecond
 	signalBurst    = 200
+	// An office relay answers the dials of hundreds of pages.
+	relaySignalFactor = 20
 )
 
 // relaySignal passes signal between two members. The recipient ignores it unless the tracker has introduced the sender.
 func (members *memberRegistry) relaySignal(sender *client, signal wire.Signal) {
 	recipient := members.tracker.FindMember(signal.Peer)
-	if sender.member == nil || recipient == nil || !sender.signalLimiter.ConsumeTokens(members.now, signalInterval, signalBurst*signalInterval) {
+	interval := signalInterval
+	if sender.isOfficeRelay {
+		interval /= relaySignalFactor
+	}
+	if sender.member == nil || recipient == nil || !sender.signalLimiter.ConsumeTokens(members.now, interval, signalBurst*signalInterval) {
 		return
 	}
 	signal.Peer = wire.GetPeerID(sender.link.Session.GetRemoteKey())

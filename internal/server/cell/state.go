@@ -70,6 +70,9 @@ func (shared *cellState) checkAdmission(claims *auth.Claims) error {
 	if claims.Role == auth.Operator {
 		return errors.New("token has the operator role, expected attendee, speaker or producer")
 	}
+	if claims.Role == auth.Relay && shared.control.IsOperatorRevoked(claims.Subject) {
+		return fmt.Errorf("the relay's links of %q are revoked", claims.Subject)
+	}
 	if shared.control.IsRevoked(claims.Subject) {
 		return errRemoved
 	}

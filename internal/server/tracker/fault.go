@@ -121,6 +121,9 @@ func (faults *faultHandler) handleFault(now clock.Instant, member *Member, fault
 	if !isCurrent {
 		return false
 	}
+	if base := &member.nodes[stripe.Base]; base.isLocal && base.announced == fault.Supplier && faults.levels.placement.findLocalPosition(base).best != nil {
+		faults.topology.orphanLocalChild(member, base.parent.member)
+	}
 	faults.faultCounts[fault.Reason]++
 	record, supplier := &member.reputation, faults.topology.memberByID[fault.Supplier]
 	record.avoided[record.avoidCount%len(record.avoided)] = avoidedPeer{
@@ -189,7 +192,11 @@ func (faults *faultHandler) recordSupplierFault(supplier, reporter *Member, faul
 		record.faultReporters = append(record.faultReporters, reporter.id)
 	}
 	isConfirmed := len(record.faultReporters) >= max(2, (childCount+len(record.faultReporters))/6)
-	if reporter.sharesLAN(supplier) {
+	if supplier.profile.IsOfficeRelay {
+		// Two laptops with bad Wi-Fi must not take it from hundreds.
+		isConfirmed = len(record.faultReporters) >= 2+len(supplier.nodes[stripe.Base].children)/largeSiteDivisor || childCount == 0 ||
+			reporter.sharesLAN(supplier) && reporter == supplier.site.standby && reporter.canPairWith(reporter)
+	} else if reporter.sharesLAN(supplier) {
 		// The children of a member of a LAN take all stripes from it, and an extra copy costs the whole site.
 		isConfirmed = len(record.faultReporters) >= 2 || childCount == 0 || reporter == supplier.site.standby
 	}

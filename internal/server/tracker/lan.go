@@ -41,8 +41,11 @@ func (placement *placement) placeOnLAN(own *node) bool {
 	if own.tree.index == stripe.SecondBase && standby != nil {
 		return placement.placeSecondBase(own, standby)
 	}
-	search := placement.findLocalPosition(own)
-	if search.best == nil && standby != nil && standby != member && standby.isAvailable(placement.topology.now) {
+	if placement.followAudio(own) {
+		return true
+	}
+	search := placement.findRelayedPosition(own)
+	if search.best == nil && standby != nil && standby != member && !member.profile.IsOfficeRelay && standby.isAvailable(placement.topology.now) {
 		if next := &standby.nodes[own.tree.index]; next.lag >= detachedLag && next.parent == nil && next.isNeeded() && placement.placeNode(next) {
 			search = placement.findLocalPosition(own)
 		}
@@ -50,20 +53,67 @@ func (placement *placement) placeOnLAN(own *node) bool {
 	return search.isTooDeep() && placement.addCopy(own) || placement.takeLocalPosition(&search)
 }
 
-// takeLocalPosition attaches the node where search has found a position. A child that it replaces moves with all its stripes.
+// followAudio attaches own to the member's supplier of audio in its LAN, if that one has the stripe or is about to. All trees of
+// a LAN are then alike and enter at one member, so no chunk waits for a manifest that takes a longer path.
+func (placement *placement) followAudio(own *node) bool {
+	member, base := own.member, &own.member.nodes[stripe.Base]
+	if base != own && base.parent == nil && base.isPending && base.isNeeded() {
+		placement.placeNode(base)
+	}
+	if base == own || !base.isLocal || member.reputation.isAvoiding(placement.topology.now, base.parent.member.id) {
+		return false
+	}
+	supplier := base.parent.member
+	source := &supplier.nodes[own.tree.index]
+	if source.lag >= detachedLag && !source.getLocalRoot().isPending || !supplier.isAvailable(placement.topology.now) || source.isInSubtree(own) ||
+		placement.getLocalRate(supplier)+own.tree.cost > supplier.getLocalCapacity(placement.capacity.getBurstUtilization(), placement.topology.getFullCost()) {
+		return false
+	}
+	placement.topology.attachNode(own, source)
+	return true
+}
+
+// getLocalRoot returns the ancestor that brings the stripe into the LAN, or lacks a supplier.
+func (own *node) getLocalRoot() *node {
+	for own.isLocal {
+		own = own.parent
+	}
+	return own
+}
+
+// takeOverEntry makes own, whose member brings the audio into its LAN, the entry of its stripe, if that enters deeper in the tree of audio.
+func (placement *placement) takeOverEntry(own *node) bool {
+	entry := own.getLocalRoot()
+	if own.tree.index <= stripe.SecondBase || entry.parent == nil || !entry.member.nodes[stripe.Base].isLocal || entry.member.profile.IsOfficeRelay ||
+		!own.member.isAvailable(placement.topology.now) || own.member.IsSiteCongested(placement.topology.now) {
+		return false
+	}
+	if !placement.placeOnPeer(own, placement.getLagLimit(own.tree)) && !placement.server.placeOnServer(own, false) {
+		return false
+	}
+	placement.topology.orphanNode(entry)
+	return true
+}
+
+// takeLocalPosition attaches the node where search has found a position.
 func (placement *placement) takeLocalPosition(search *localSearch) bool {
 	if search.best == nil {
 		return false
 	}
 	if search.victim != nil {
-		for index := range search.victim.member.nodes {
-			if moved := &search.victim.member.nodes[index]; moved.isLocal && moved.parent.member == search.best.member {
-				placement.topology.orphanNode(moved)
-			}
-		}
+		placement.topology.orphanLocalChild(search.victim.member, search.best.member)
 	}
 	placement.topology.attachNode(search.own, search.best)
 	return true
+}
+
+// orphanLocalChild reschedules all stripes that child has from supplier, so that the trees of their LAN stay alike.
+func (topology *topology) orphanLocalChild(child, supplier *Member) {
+	for index := range child.nodes {
+		if own := &child.nodes[index]; own.isLocal && own.parent.member == supplier {
+			topology.orphanNode(own)
+		}
+	}
 }
 
 // findLocalPosition returns the position in the LAN of own with the least lag, if any. The member's supplier
@@ -72,7 +122,7 @@ func (placement *placement) findLocalPosition(own *node) localSearch {
 	if placement.topology.settings.MaxFanOut == 0 {
 		return localSearch{}
 	}
-	search := localSearch{parentSearch: parentSearch{own: own, bestCost: detachedLag}, burstUtilization: placement.capacity.getBurstUtilization(), fullCost: placement.topology.getFullCost()}
+	search := placement.newLocalSearch(own)
 	if base := &own.member.nodes[stripe.Base]; base.isLocal && base != own {
 		placement.considerLocalParent(&search, base.parent.member)
 		if search.bestCost < starvedPenalty {
@@ -98,15 +148,19 @@ type localSearch struct {
 	fullCost         int
 }
 
+func (placement *placement) newLocalSearch(own *node) localSearch {
+	return localSearch{parentSearch: parentSearch{own: own, bestCost: detachedLag}, burstUtilization: placement.capacity.getBurstUtilization(), fullCost: placement.topology.getFullCost()}
+}
+
 func (placement *placement) considerLocalParent(search *localSearch, member *Member) {
 	own := search.own
 	candidate := &member.nodes[own.tree.index]
-	if candidate.lag >= search.bestCost || candidate == own.parent || !own.member.canPairWith(member) {
+	if candidate.lag >= search.bestCost || candidate == own.parent || !own.member.canPairWith(member) || own.member.profile.IsOfficeRelay && !member.profile.IsOfficeRelay {
 		return
 	}
 	// Each child may come to need all stripes.
 	capacity, childCount := member.getLocalCapacity(search.burstUtilization, search.fullCost), len(candidate.children)-int(candidate.remoteCount)
-	maxChildCount := min(max(capacity/search.fullCost, minLANCopyCount), maxLocalFanOut)
+	maxChildCount := member.getMaxLocalFanOut(capacity / search.fullCost)
 	rate := placement.getLocalRate(member) + own.tree.cost
 	// A stripe that has entered the site is always passed on once.
 	hasRoom := childCount < maxChildCount && rate <= capacity || childCount == 0 && candidate.isEntry() && rate <= member.uploadLimit
@@ -120,7 +174,8 @@ func (placement *placement) considerLocalParent(search *localSearch, member *Mem
 	}
 	if avoided := own.member.reputation.findAvoided(placement.topology.now, member.id); avoided != nil {
 		cost += starvedPenalty
-		if avoided.reason != wire.StarvedFault || cost >= search.bestCost {
+		isStalledRelay := member.profile.IsOfficeRelay && (avoided.reason == wire.SilentFault || avoided.reason == wire.SlowFault)
+		if avoided.reason != wire.StarvedFault && !isStalledRelay || cost >= search.bestCost {
 			return
 		}
 	}
@@ -133,27 +188,31 @@ func (placement *placement) improveLocalNode(own *node) bool {
 		return false
 	}
 	base := &own.member.nodes[stripe.Base]
+	if own.isLocal && base.isEntry() && placement.takeOverEntry(own) {
+		return true
+	}
 	isWithBase := own != base && own.isLocal && base.isLocal && own.parent.member == base.parent.member
+	if own.isLocal && !isWithBase && !own.member.IsSiteCongested(placement.topology.now) && placement.followAudio(own) {
+		return true
+	}
 	// The directives of a move would cross a congested link, and a lost one starves the subtree.
 	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || own.member.IsSiteCongested(placement.topology.now)) {
 		return false
 	}
-	search := placement.findLocalPosition(own)
+	search := placement.findRelayedPosition(own)
 	parent := search.best
 	if parent == nil {
 		return false
 	}
 	maxLag := own.lag + mergeTolerance
 	switch {
-	case own.isLocal && own != base && base.isLocal && parent.member == base.parent.member:
-		maxLag = own.parent.lag + localHopLag
 	case own.isLocal:
 		maxLag = own.parent.lag - minLocalGain
 	case own.weight >= minCopyWeight && search.isTooDeep() &&
 		!placement.siteLoss.isSiteLinkFull(placement.topology.now, own.member.profile.PublicAddress.Addr(), own.member, own.tree.index):
 		return false
-	case own.member.IsSiteCongested(placement.topology.now):
-		maxLag = detachedLag // The link has no room for a second copy.
+	case own.member.IsSiteCongested(placement.topology.now) || parent.member.profile.IsOfficeRelay:
+		maxLag = detachedLag // The link has no room for a second copy, or its operator expects none.
 	}
 	return parent.lag <= maxLag && placement.takeLocalPosition(&search)
 }
@@ -171,6 +230,9 @@ func (placement *placement) getLocalRate(member *Member) int {
 // getLocalCapacity is lower for large frames, as long as a site can still supply itself.
 func (member *Member) getLocalCapacity(burstUtilization float64, fullCost int) int {
 	rate := float64(member.getSiteRate())
+	if member.profile.IsOfficeRelay {
+		return int(officeRelayUtilization * rate)
+	}
 	if member.subnet.pagePairing == failedPairing && !member.profile.IsPage {
 		return min(int(scarceUtilization*rate), member.uploadLimit) // Only agents can supply the pages.
 	}
@@ -202,26 +264,20 @@ func (capacity *uploadCapacity) getExportCapacity(member *Member) int {
 	return min(int(share), int((maxUtilization-localUtilization)*float64(member.getSiteRate())), member.uploadLimit/2, maxUploadRate)
 }
 
-// positionLANRelay gives a relay on a LAN a position from which it can supply within limit. It replaces the member that
-// brings the stripe into the site, so that no second copy enters.
-func (placement *placement) positionLANRelay(relay *node, limit time.Duration) bool {
-	if relay.parent == nil && placement.placeOnLAN(relay) && relay.getOutputLag() <= limit {
-		return true
+// promoteExporter gives the member the index of an exporter that is deeper in its LAN. Only those near the entry have the lag to supply others.
+func (member *Member) promoteExporter() {
+	base := &member.nodes[stripe.Base]
+	if !member.hasLANNeighbor() || base.lag >= detachedLag || len(base.children) == 0 || member.profile.IsOfficeRelay {
+		return
 	}
-	entry := relay
-	for entry.isLocal {
-		entry = entry.parent
+	members := member.site.members
+	for index, other := range members[:min(member.site.getExporterCount(), member.siteIndex)] {
+		if other.profile.IsOfficeRelay || other.nodes[stripe.Base].getLocalDepth() > base.getLocalDepth() {
+			members[index], members[member.siteIndex] = member, other
+			member.siteIndex, other.siteIndex = index, member.siteIndex
+			return
+		}
 	}
-	if entry != relay && (entry.quota > 0 || entry.parent == nil) {
-		return false
-	}
-	if !placement.placeOnPeer(relay, limit) && !placement.server.placeOnServer(relay, true) {
-		return false
-	}
-	if entry != relay && entry.parent != nil {
-		placement.topology.orphanNode(entry)
-	}
-	return true
 }
 
 // getExpectedWeight returns the node's weight, or the size of its site if all of that depends on the node for the stripe.

@@ -45,7 +45,7 @@ func (placement *placement) findLocalVictim(parent, own *node) (victim *node) {
 		return nil
 	}
 	for _, child := range parent.children {
-		if childRank := evictionRankFactor * child.getLocalRank(); child.isLocal && childRank < rank && child.member != own.member.site.standby {
+		if childRank := evictionRankFactor * child.getLocalRank(); child.isLocal && childRank < rank && child.member != own.member.site.standby && !child.member.profile.IsOfficeRelay {
 			victim, rank = child, childRank
 		}
 	}

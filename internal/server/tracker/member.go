@@ -34,6 +34,8 @@ type Profile struct {
 	IsReceiveOnly bool
 	// IsPage makes all links of the attendee data channels.
 	IsPage bool
+	// IsOfficeRelay is true for a member that plays nothing, and only supplies its LAN.
+	IsOfficeRelay bool
 	// IsStream is true if the attendee reaches the server by TCP.
 	IsStream bool
 	// AdmissionDelay is the time in which a newcomer is expected to move to another cell. Links from this one would be wasted.

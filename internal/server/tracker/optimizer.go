@@ -38,6 +38,7 @@ func (tracker *Tracker) visitMember(member *Member) {
 	if member.isWaiting {
 		return
 	}
+	member.promoteExporter()
 	tracker.capacity.updateCapacity(member)
 	tracker.capacity.trimQuotas(member)
 	if tracker.topology.settings.Scheduler == settings.PerChunkScheduler {

@@ -277,8 +277,8 @@ func (placement *placement) positionRelay(relay *node, limit time.Duration) bool
 	if relay.isOnServer() || relay.getOutputLag() <= limit {
 		return true
 	}
-	if relay.member.hasLANNeighbor() {
-		return placement.positionLANRelay(relay, limit)
+	if relay.isLocal || relay.parent == nil && placement.placeOnLAN(relay) {
+		return relay.getOutputLag() <= limit // A supplier outside would send its LAN a second copy.
 	}
 	return placement.placeOnPeer(relay, limit) || placement.server.placeOnServer(relay, true)
 }

@@ -3,6 +3,7 @@ package tracker
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -55,6 +56,9 @@ type site struct {
 	// entryCounts holds, for each stripe, the number of members whose supplier is outside.
 	entryCounts [stripe.MaxCount]int32
 	probeTimer  probeTimer
+	// officeRelays are among members. An available one has last reported at lastRelayReport.
+	officeRelays    []*Member
+	lastRelayReport clock.Instant
 	// standby is the member that takes over from the first one, or nil.
 	standby *Member
 	// A starving first member is not replaced before nextTakeover, which is takeoverHold after the last time.
@@ -143,9 +147,15 @@ func (sites *siteRegistry) joinSubnet(member *Member) {
 		return
 	}
 	prefix := member.profile.PrivatePrefix
+	if member.profile.IsOfficeRelay {
+		prefix = netip.Prefix{} // It belongs with the pages, from whichever VLAN.
+	}
 	own := sites.getOrCreateSubnet(subnetKey{site: member.profile.Site})
 	if own.agentPrefix = cmp.Or(own.agentPrefix, prefix); prefix.IsValid() && prefix != own.agentPrefix {
 		own = sites.getOrCreateSubnet(subnetKey{site: member.profile.Site, prefix: prefix})
+	}
+	if member.profile.IsOfficeRelay && own.pagePairing == untestedPairing {
+		own.pagePairing = failedPairing // Probes test that now. The first dial between pages would come only with the relay's loss.
 	}
 	if member.joinReachability == wire.Symmetric {
 		own.symmetricCount++
@@ -199,6 +209,9 @@ func (sites *siteRegistry) leaveSubnet(member *Member) {
 func (member *Member) enterSite(own *site) {
 	member.site, member.siteIndex, own.members = own, len(own.members), append(own.members, member)
 	member.countInSite(1)
+	if member.profile.IsOfficeRelay {
+		own.officeRelays = append(own.officeRelays, member)
+	}
 }
 
 func (member *Member) leaveSite() {
@@ -209,6 +222,7 @@ func (member *Member) leaveSite() {
 	own.members[member.siteIndex], last.siteIndex = last, member.siteIndex
 	own.members[len(own.members)-1] = nil
 	own.members, member.site = own.members[:len(own.members)-1], nil
+	own.officeRelays = slices.DeleteFunc(own.officeRelays, func(other *Member) bool { return other == member })
 	if own.standby == member {
 		own.standby = nil
 	}
@@ -266,7 +280,11 @@ func (sites *siteRegistry) applySitePath(member *Member, report *wire.Report) {
 		return
 	}
 	own.pathCounts[member.pathKind]--
-	if report.SiteRate != member.siteRate && report.SiteRate > 0 {
+	if member.profile.IsOfficeRelay {
+		if member.isAvailable(sites.topology.now) {
+			own.lastRelayReport = sites.topology.now
+		}
+	} else if report.SiteRate != member.siteRate && report.SiteRate > 0 {
 		own.lastRate = report.SiteRate
 	}
 	member.siteRate, member.siteRoundTrip = report.SiteRate, report.SiteRoundTrip

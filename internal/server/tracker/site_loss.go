@@ -77,6 +77,8 @@ func (member *Member) AdmitResend(now clock.Instant, byteCount int) bool {
 func (siteLoss *siteLoss) isSiteLinkFull(now clock.Instant, address netip.Addr, member *Member, index int) bool {
 	end, hasDebt := siteLoss.lossDebtEnds[address]
 	switch {
+	case member != nil && member.nodes[index].isRelayedVideo() && (member.nodes[index].isLocal || member.nodes[index].isAwaitingRelay(now)):
+		return true
 	case !hasDebt || member != nil && !member.hasLANNeighbor():
 		return false
 	case member != nil && member.nodes[index].isFirstCopy():
@@ -95,6 +97,8 @@ func (own *node) isFirstCopy() bool {
 func (siteLoss *siteLoss) isSurplusCopy(own *node) bool {
 	member, index := own.member, own.tree.index
 	switch {
+	case own.isAwaitingRelay(siteLoss.topology.now):
+		return true
 	case !siteLoss.isSiteLinkFull(siteLoss.topology.now, member.profile.PublicAddress.Addr(), member, index):
 		return false
 	case index != stripe.Base:

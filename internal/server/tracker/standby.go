@@ -81,6 +81,9 @@ func (sites *siteRegistry) replaceFirstMember(first *Member) {
 // isTakeoverDue reports whether supplier, which reporter has found starving on stripes, brings them into their LAN and may be
 // replaced. The cause may be the site's link, and then no other member does better.
 func (sites *siteRegistry) isTakeoverDue(supplier, reporter *Member, stripes stripe.Mask) bool {
+	if supplier.profile.IsOfficeRelay && sites.topology.now.Sub(supplier.joinTime) < faultWindow {
+		return false // It lacks the chunks from before its restart.
+	}
 	return reporter.sharesLAN(supplier) && sites.topology.now >= supplier.site.nextTakeover &&
 		stripes.GetFirst() < len(supplier.nodes) && supplier.nodes[stripes.GetFirst()].isEntry()
 }

@@ -127,6 +127,8 @@ func (tracker *Tracker) placePendingNodes() {
 		case tracker.placement.placeNode(pending):
 		case pending.tree.index == stripe.Base:
 			tracker.admission.enqueueMember(pending.member)
+		case pending.isAwaitingRelay(tracker.topology.now) && !pending.member.site.hasSettledRelay(tracker.topology.now):
+			tracker.deferred = append(tracker.deferred, pending)
 		case tracker.topology.isNew(pending) && len(pending.children) == 0:
 			tracker.capacity.setQuota(pending, 0)
 			tracker.deferred = append(tracker.deferred, pending)
@@ -241,6 +243,9 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 func (tracker *Tracker) applyReport(member *Member, report *wire.Report) {
 	tracker.topology.countLevel(member, -1)
 	member.lastReport, member.maxLevel = tracker.topology.now, report.MaxLevel
+	if member.profile.IsOfficeRelay {
+		member.maxLevel = stripe.AudioLevel // It receives another stripe only while it has children for it.
+	}
 	member.uplinkRate, member.uploadLimit = report.UplinkRate, report.UploadLimit
 	if report.UplinkRate > member.peakUplinkRate {
 		member.peakUplinkRate, tracker.admission.isSorted = report.UplinkRate, tracker.admission.isSorted && !member.isWaiting

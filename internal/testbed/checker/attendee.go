@@ -87,6 +87,12 @@ func (shard *Shard) AddAttendee(host Host, site int) *Attendee {
 	return attendee
 }
 
+// ExcludeFromAudience is for an office relay, before its first frame. Nothing is owed or delivered to it, and its traffic still counts.
+func (attendee *Attendee) ExcludeFromAudience() {
+	attendee.BeginExemption()
+	attendee.hasLeft = true
+}
+
 // NoteLeave ends the stay now. Later playout is still checked for violations.
 func (attendee *Attendee) NoteLeave() { attendee.endStay(attendee.shard.getTime()) }
 

@@ -90,7 +90,7 @@ func (model *Model) listHosts(elapsed time.Duration) []host {
 	}
 	hosts := make([]host, len(run.Attendees))
 	for index := range run.Attendees {
-		if attendee := &run.Attendees[index]; attendee.Start <= elapsed && elapsed < attendee.Leave && !isAbsent[index] {
+		if attendee := &run.Attendees[index]; attendee.Start <= elapsed && elapsed < attendee.Leave && !isAbsent[index] && !attendee.IsOfficeRelay {
 			access := getAccess(index)
 			hosts[index] = host{uplink: float64(max(access.Uplink-access.CrossTraffic, 0)), downlink: float64(access.Downlink), isPresent: true}
 			if run.Scenario.AccessClasses[attendee.Class].IsReceiveOnly {

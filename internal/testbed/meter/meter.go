@@ -28,6 +28,9 @@ func NewTable(run *plan.Plan, spareSpeakers ...int) *Table {
 // AddAttendee starts the stay of the attendee on host in shard, and counts its packets from now on.
 func (table *Table) AddAttendee(shard *checker.Shard, host link.HostInfo) *checker.Attendee {
 	attendee := shard.AddAttendee(table.convertHost(&host), int(host.Site))
+	if table.plan.Attendees[host.Index-table.firstAttendeeHost].IsOfficeRelay {
+		attendee.ExcludeFromAudience()
+	}
 	table.attendees[host.Index-table.firstAttendeeHost] = attendee
 	return attendee
 }

@@ -87,6 +87,20 @@ func (plan *Plan) drawAttendees() {
 	}
 	advanceChurn(plan.End)
 	plan.selectPages()
+	plan.addOfficeRelays()
+}
+
+// addOfficeRelays appends the relays, which run from the start. It draws nothing.
+func (plan *Plan) addOfficeRelays() {
+	for index := range plan.Sites {
+		site := &plan.Sites[index]
+		for range plan.Scenario.AccessClasses[site.Class].Site.RelayCount {
+			plan.Attendees = append(plan.Attendees, Attendee{
+				Region: site.Region, Class: site.Class, Site: index, SiteHostIndex: len(site.Attendees), Position: site.Position, Leave: Never, IsOfficeRelay: true,
+			})
+			site.Attendees = append(site.Attendees, len(plan.Attendees)-1)
+		}
+	}
 }
 
 // selectPages spreads the pages evenly over each class, and so over its sites. It draws nothing.

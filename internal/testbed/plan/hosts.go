@@ -56,9 +56,13 @@ func (plan *Plan) GetLinkConfig() link.Config {
 	}
 	for _, attendee := range plan.Attendees {
 		class := &source.AccessClasses[attendee.Class]
+		access := class.Access
+		if attendee.IsOfficeRelay {
+			access.Uplink, access.Downlink = RelayLANRate, RelayLANRate
+		}
 		config.Hosts = append(config.Hosts, link.HostConfig{
 			Role: link.Attendee, Region: attendee.Region, Class: attendee.Class, Site: attendee.Site,
-			Position: link.Position(attendee.Position), NAT: linkNATs[class.NAT], Access: ConvertAccess(class.Access),
+			Position: link.Position(attendee.Position), NAT: linkNATs[class.NAT], Access: ConvertAccess(access),
 		})
 	}
 	for _, site := range plan.Sites {

@@ -24,6 +24,9 @@ const Never time.Duration = math.MaxInt64
 // NoSite is the Site of an attendee outside every office.
 const NoSite = -1
 
+// RelayLANRate is the wired link of an office relay in bits per second. Its delay and loss are those of its site's class.
+const RelayLANRate = 1_000_000_000
+
 // TrafficWindow is the period before an event over which top uploaders and busiest servers are ranked.
 const TrafficWindow = 5 * time.Second
 
@@ -71,7 +74,7 @@ func (plan *Plan) GetServerCoreCount(region int) int {
 func (plan *Plan) getPeakAttendeeCount(region int) (peakCount int) {
 	var starts, leaves []time.Duration
 	for _, attendee := range plan.Attendees {
-		if attendee.Region == region {
+		if attendee.Region == region && !attendee.IsOfficeRelay {
 			starts, leaves = append(starts, attendee.Start), append(leaves, attendee.Leave)
 		}
 	}
@@ -142,6 +145,8 @@ type Attendee struct {
 	IsLeaveSilent bool
 	// IsPage is true for the scenario's BrowserShare of each class.
 	IsPage bool
+	// IsOfficeRelay is true for a host that is owed nothing and has a link of RelayLANRate.
+	IsOfficeRelay bool
 }
 
 // Site is one office.

@@ -97,6 +97,9 @@ func (credentials *Credentials) IssueToken(host int) (string, error) {
 	switch role {
 	case link.Attendee:
 		claims.Role, claims.Region = auth.Attendee, credentials.Deployment.Regions[credentials.plan.Attendees[index].Region].Name
+		if credentials.plan.Attendees[index].IsOfficeRelay {
+			claims.Role = auth.Relay
+		}
 	case link.Speaker:
 		speaker := credentials.plan.Speakers[index]
 		claims.Role, claims.Region, claims.Speaker = auth.Speaker, credentials.Deployment.Regions[speaker.Region].Name, speaker.ID

@@ -12,6 +12,7 @@ const (
 // pageTargets adds the targets of each scenario of pages that has its own.
 var pageTargets = map[string]func(list *targetList){
 	"all-browsers":             (*targetList).addAllBrowsersTargets,
+	"all-browsers-relays":      (*targetList).addAllBrowsersTargets,
 	"all-browsers-no-mdns":     (*targetList).addAllBrowsersTargets,
 	"half-browsers":            func(list *targetList) { list.addQuality(0.075, 0.9995, 0.998) },
 	"peak-faults-browsers":     (*targetList).addServerFaultTargets,

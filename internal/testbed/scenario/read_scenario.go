@@ -116,12 +116,16 @@ func readNAT(source field) NAT {
 	return []NAT{NATNone, NATCone, NATSymmetric, NATUDPBlocked}[source.readIndex([]string{"none", "cone", "symmetric", "udp_blocked"})]
 }
 
+// maxSiteRelayCount relays supply a site of 5,000 pages without mDNS.
+const maxSiteRelayCount = 32
+
 func readSite(source field) Site {
-	site := source.readMapping("size", "uplink", "downlink", "mdns")
+	site := source.readMapping("size", "uplink", "downlink", "mdns", "relays")
 	return Site{
 		Size:   site.getField("size").readInteger(1, maxSiteSize),
 		Uplink: readLinkRate(site.getField("uplink")), Downlink: readLinkRate(site.getField("downlink")),
 		FiltersMDNS: !readOptional(site.getField("mdns"), true, field.readBoolean),
+		RelayCount:  readOptional(site.getField("relays"), 0, func(count field) int { return count.readInteger(0, maxSiteRelayCount) }),
 	}
 }
 

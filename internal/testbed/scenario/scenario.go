@@ -114,6 +114,8 @@ type Site struct {
 	Uplink, Downlink Rate
 	// FiltersMDNS keeps the pages of the site from resolving each other's hidden addresses.
 	FiltersMDNS bool
+	// RelayCount is the number of office relays, which are not part of Size.
+	RelayCount int
 }
 
 // Media describes what every speaker's encoder produces.

@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -24,7 +23,7 @@ func loadOffice(t *testing.T, attendeeCount int) (*scenario.Scenario, *scenario.
 // siteLimits are the least shares on time and the most copies into the site.
 type siteLimits struct{ audio, main, copies checker.Figure }
 
-func checkSite(t *testing.T, options simulator.Options, limits siteLimits) {
+func checkSite(t *testing.T, options simulator.Options, limits siteLimits) checker.Figures {
 	t.Helper()
 	result := runSimulation(t, options).Result
 	total := result.Total
@@ -34,6 +33,7 @@ func checkSite(t *testing.T, options simulator.Options, limits siteLimits) {
 	if !isMet || result.CountViolations() > 0 {
 		t.Errorf("figures are %+v with the violations %v, expected %+v or better and none", actual, result.Examples, limits)
 	}
+	return total
 }
 
 // setPeersBlocked returns a fault that drops all packets between attendees for which isSelected is true, or ends that.
@@ -63,6 +63,24 @@ func TestFirewalledOfficeTakesOneCopy(t *testing.T) {
 	checkSite(t, newOptions(source), siteLimits{audio: 0.9999, main: 0.995, copies: 1.25})
 }
 
+// failFirstMember applies a fault to the attendee that has received most from servers.
+func failFirstMember(options *simulator.Options, faultTime time.Duration, applyFault func(first *simulator.Node, now time.Duration)) {
+	serverBytes := make([]int64, len(options.Plan.Attendees))
+	options.Faults = []simulator.Fault{
+		{At: faultTime - 10*time.Millisecond, Apply: func(simulation *simulator.Simulation) {
+			for index := range serverBytes {
+				simulation.GetNode(options.Plan.GetAttendeeHost(index)).PostTask(func(now clock.Instant, machine any) {
+					serverBytes[index] = machine.(*attendee.Attendee).GetStatus(now).BytesFromServers
+				})
+			}
+		}},
+		{At: faultTime, Apply: func(simulation *simulator.Simulation) {
+			first := slices.Index(serverBytes, slices.Max(serverBytes))
+			applyFault(simulation.GetNode(options.Plan.GetAttendeeHost(first)), faultTime)
+		}},
+	}
+}
+
 func TestFirewalledOfficeOutlastsItsFirstMember(t *testing.T) {
 	for name, testCase := range map[string]struct {
 		applyFault func(first *simulator.Node, now time.Duration)
@@ -70,32 +88,16 @@ func TestFirewalledOfficeOutlastsItsFirstMember(t *testing.T) {
 	}{
 		"crash": {func(first *simulator.Node, _ time.Duration) { first.Kill() }, siteLimits{0.9995, 0.98, 1.4}},
 		"sleep": {func(first *simulator.Node, _ time.Duration) { first.SetPaused(true) }, siteLimits{0.9995, 0.98, 1.4}},
-		// The first member itself, 1 of 40, is still owed everything. The others may lose main video until the next key frame.
+		// The first member itself, 1 of 40, is still owed everything.
 		"stalled connections": {
-			func(first *simulator.Node, now time.Duration) { first.GetHost().SetStreamReading(now, false) }, siteLimits{0.975, 0.8, 1.6},
+			func(first *simulator.Node, now time.Duration) { first.GetHost().SetStreamReading(now, false) }, siteLimits{0.975, 0.96, 1.6},
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if name == "stalled connections" {
-				knownbug.ExpectIntermittentFailure(t, "n-stalled1")
-			}
 			t.Parallel()
 			source, _ := loadOffice(t, 40)
 			options, faultTime := newOptions(source), source.Warmup+2*time.Second
-			serverBytes := make([]int64, len(options.Plan.Attendees))
-			options.Faults = []simulator.Fault{
-				{At: faultTime - 10*time.Millisecond, Apply: func(simulation *simulator.Simulation) {
-					for index := range serverBytes {
-						simulation.GetNode(options.Plan.GetAttendeeHost(index)).PostTask(func(now clock.Instant, machine any) {
-							serverBytes[index] = machine.(*attendee.Attendee).GetStatus(now).BytesFromServers
-						})
-					}
-				}},
-				{At: faultTime, Apply: func(simulation *simulator.Simulation) {
-					first := slices.Index(serverBytes, slices.Max(serverBytes))
-					testCase.applyFault(simulation.GetNode(options.Plan.GetAttendeeHost(first)), faultTime)
-				}},
-			}
+			failFirstMember(&options, faultTime, testCase.applyFault)
 			checkSite(t, options, testCase.limits)
 		})
 	}

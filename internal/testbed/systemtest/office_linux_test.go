@@ -2,6 +2,7 @@ package systemtest_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -9,6 +10,8 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -97,4 +100,42 @@ func TestFirewalledOfficeWithPeeringOffDoesNotShare(t *testing.T) {
 			t.Errorf("attendee %d has received %d bytes from peers and uploaded %d, expected 0", index, status.PeerBytes, status.UploadedBytes)
 		}
 	}
+}
+
+func TestOfficeRelayFollowsMeetingsAndRehearsalsUntilItIsRevoked(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer)
+	link := meeting.issueLink(t, "relay", "berlin")
+	startProcess(t, nil, "relay", meeting.issueLink(t, "attendee", "eve")).expectExit(t, 1, "role is attendee")
+	startProcess(t, nil, "relay", link, "--lan-rate=off").expectExit(t, 1, "expected 10Mbps to 10Gbps")
+	relay := startProcess(t, []string{"env", "MESHRELAY_LINK=" + link}, "relay")
+	relay.waitForLog(t, "relay cannot join")
+	startServers(t, meeting, cluster)
+	waitForJoin := func(name string) { relay.waitForLog(t, `"msg":"relay joined","meeting":"`+name) }
+	waitForJoin("q1")
+
+	// A rehearsal starts only without attendees.
+	producer := waitForMeeting(t, meeting, cluster, 0)
+	checkStatus(t, producer, http.MethodPost, "console/rehearsal", `{"duration_seconds": 600}`, http.StatusOK)
+	waitForJoin("rehearsal-")
+	var state console.LiveState
+	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodGet, "console/statistics", nil, &state))
+	if state.Total.AttendeeCount != 0 {
+		t.Errorf("attendee_count is %v, expected 0", state.Total.AttendeeCount)
+	}
+	checkStatus(t, producer, http.MethodDelete, "console/rehearsal", "", http.StatusOK)
+	testutil.WaitUntil(t, "the relay returns to the meeting", func() bool { return len(relay.listLogTimes(t, "relay joined")) >= 3 })
+
+	testutil.WaitUntil(t, "the meeting ends", func() bool {
+		_, err := producer.SubmitCommand(t.Context(), control.Action{Kind: control.EndMeeting})
+		return err == nil
+	})
+	run := newCommandRunner(t, meeting, "meeting")
+	run(0, "", "create", "q2")
+	run(0, "", "start", "q2")
+	waitForJoin("q2")
+
+	checkStatus(t, newConsoleClient(t, meeting, cluster, 0, "relay", "berlin"), http.MethodGet, "console/statistics", "", http.StatusForbidden)
+	newCommandRunner(t, meeting, "revoke")(0, "revoked on all servers", "--relay", "berlin")
+	relay.expectExit(t, 1, "are revoked")
 }

@@ -212,7 +212,7 @@ func (reader *listReader) addRow(row csvtable.Row) error {
 	if err != nil {
 		return err
 	}
-	if (claims.Role == auth.Producer || claims.Role == auth.Operator) && claims.Role != reader.defaultRole &&
+	if claims.Role != auth.Attendee && claims.Role != auth.Speaker && claims.Role != reader.defaultRole &&
 		!slices.Contains(reader.options.AllowedRoles, claims.Role) {
 		return fmt.Errorf("role of %s is %q; pass --allow-roles %v to issue this privileged link, or --ignore-column %q if it is a job title",
 			claims.Subject, person.Role, claims.Role, reader.table.GetHeading(roleColumn))

@@ -61,6 +61,9 @@ func (issuer *Issuer) ParsePerson(person Person) (claims auth.Claims, err error)
 	if claims.Role == auth.Speaker && claims.Subject[0] == '#' && !subjectPattern.MatchString(claims.Subject) {
 		return auth.Claims{}, fmt.Errorf("subject is %q, which is a comment in %s; expected a number after the #", claims.Subject, SpeakersFileName)
 	}
+	if claims.Role == auth.Relay {
+		claims.Meeting = ""
+	}
 	if claims.Role == auth.Operator && !issuer.OperatorExpiry.IsZero() {
 		claims.Expiry = issuer.OperatorExpiry
 	}

@@ -115,7 +115,9 @@ func (cluster *Cluster) StartAddedServer(ctx context.Context, name, serverURL st
 
 // IssueToken signs claims for the cluster's meeting.
 func (cluster *Cluster) IssueToken(claims auth.Claims) (string, error) {
-	claims.Meeting, claims.Expiry = cluster.Deployment.Meeting, time.Now().Add(tokenLifetime)
+	if claims.Expiry = time.Now().Add(tokenLifetime); claims.Role != auth.Relay {
+		claims.Meeting = cluster.Deployment.Meeting
+	}
 	return auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, claims)
 }
 

@@ -1,0 +1,148 @@
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"reflect"
+	"time"
+
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+)
+
+// relayRefreshInterval is how often a relay looks for new settings while no meeting is live.
+const relayRefreshInterval = time.Minute
+
+var errRelayRefused = errors.New("the servers refused the relay")
+
+// officeRelay keeps one machine without a player in the meeting or rehearsal that the servers run.
+type officeRelay struct {
+	agent   config.Agent
+	source  *deploymentSource
+	token   string
+	lanRate int64
+	logger  *slog.Logger
+	// current is nil until the first join.
+	current *Attendee
+}
+
+// RunOfficeRelay supplies this machine's office with every meeting until ctx ends or the servers refuse credential, a link or
+// token with the role auth.Relay. It outlasts any outage of the servers. lanRate is attendee.Config.LANRate.
+func RunOfficeRelay(ctx context.Context, agent config.Agent, credential string, lanRate int64, logger *slog.Logger) error {
+	const expected = "expected a link from `meshrelay token --role relay`"
+	if credential == "" {
+		return errors.New("the argument and MESHRELAY_LINK are empty, " + expected)
+	}
+	source, token, err := newDeploymentSource(agent, credential)
+	if err != nil {
+		return err
+	}
+	claims, err := auth.ReadClaims(token)
+	if err != nil {
+		return err
+	}
+	if claims.Role != auth.Relay {
+		return fmt.Errorf("the link's role is %v, %s", claims.Role, expected)
+	}
+	agent.UploadLimit = 0 // That of a shared agent.yaml is for laptops.
+	relay := &officeRelay{agent: agent, source: source, token: token, lanRate: lanRate, logger: logger}
+	defer relay.stopMachine()
+	return relay.followMeetings(ctx)
+}
+
+func (relay *officeRelay) followMeetings(ctx context.Context) error {
+	var retryTime, refreshTime time.Time
+	var joined *Attendee
+	return pollUntilError(ctx, func() error {
+		var status AttendeeStatus
+		if relay.current != nil {
+			status = relay.current.GetStatus()
+		}
+		isJoined := status.State == attendee.Joined && !status.AreServersSilent
+		if isJoined && relay.current != joined {
+			joined = relay.current
+			relay.logger.Info("relay joined", "meeting", joined.Participant.Deployment.Meeting, "uses_fallback", status.IsStream)
+		}
+		if time.Now().Before(retryTime) || isJoined && time.Now().Before(refreshTime) {
+			return nil
+		}
+		if refreshTime = time.Now().Add(relayRefreshInterval); isJoined && status.View.Phase == control.Live {
+			relay.logger.Info("relay status", "status", status)
+			return nil
+		}
+		err := relay.joinCurrentMeeting(ctx)
+		retryTime = time.Now().Add(minRejoinDelay/2 + rand.N(minRejoinDelay))
+		if errors.Is(err, errRelayRefused) {
+			return err
+		}
+		if err != nil && ctx.Err() == nil {
+			relay.logger.Warn("relay cannot join, and tries again", "error", err)
+		}
+		return nil
+	})
+}
+
+// joinCurrentMeeting replaces the machine unless it is that of the servers' meeting and settings.
+func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
+	published, err := relay.source.fetchDeployment(ctx, "")
+	if err != nil {
+		return err
+	}
+	admission, err := relay.requestAdmission(ctx, published)
+	if err != nil {
+		return err
+	}
+	next := Participant{
+		Agent: relay.agent, Deployment: published, Token: auth.SelectMeeting(relay.token, published.Meeting),
+		HTTPClient: relay.source.client, source: relay.source, lanRate: relay.lanRate,
+	}
+	if admission.Token != "" {
+		next.Deployment, next.Token, next.source = admission.DeriveDeployment(published), admission.Token, nil
+	}
+	if current := relay.current; current != nil && current.GetStatus().State != attendee.Refused &&
+		current.Participant.Deployment.Meeting == next.Deployment.Meeting && reflect.DeepEqual(current.Participant.Deployment.Settings, published.Settings) {
+		return nil
+	}
+	participant, err := newParticipant(ctx, next)
+	if err != nil {
+		return err
+	}
+	relay.stopMachine()
+	relay.current, err = StartAttendee(participant, relay.logger)
+	return err
+}
+
+// requestAdmission checks the token with any server. The result has a token only during a rehearsal.
+func (relay *officeRelay) requestAdmission(ctx context.Context, published *config.Deployment) (console.Admission, error) {
+	defer relay.source.client.CloseIdleConnections()
+	type answer struct {
+		admission console.Admission
+		refusal   error
+	}
+	result, err := httpapi.TryServers(ctx, shuffleCopy(published.GetServerURLs()), func(ctx context.Context, serverURL string) (answer, error) {
+		ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+		defer cancel()
+		client := console.Client{HTTPClient: relay.source.client, ServerURL: serverURL, Token: relay.token}
+		admission, err := client.JoinRehearsal(ctx, console.AgentIdentity{Subject: auth.Relay.String()})
+		if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem && (problem.Status == http.StatusUnauthorized || problem.Status == http.StatusForbidden) {
+			return answer{refusal: fmt.Errorf("%w: %w", errRelayRefused, err)}, nil
+		}
+		return answer{admission: admission}, err
+	})
+	return result.admission, errors.Join(err, result.refusal)
+}
+
+func (relay *officeRelay) stopMachine() {
+	if relay.current != nil {
+		relay.current.Stop()
+		relay.current = nil
+	}
+}

@@ -1,0 +1,95 @@
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/scenario"
+	"example.com/meshrelay/internal/testbed/simulator"
+)
+
+const relayedPageCount = 40
+
+// loadRelayedOffice returns an office of pages whose line fits a quarter of them.
+func loadRelayedOffice(t *testing.T, nat scenario.NAT, filtersMDNS bool, relayCount int) *scenario.Scenario {
+	t.Helper()
+	source, class := loadOffice(t, relayedPageCount)
+	source.BrowserShare, source.Warmup, class.NAT = 1, 12*time.Second, nat
+	class.Site.Downlink, class.Site.FiltersMDNS, class.Site.RelayCount = 24e6, filtersMDNS, relayCount
+	return source
+}
+
+func TestOfficeRelaySuppliesPagesWithoutMDNSAndIsNoAttendee(t *testing.T) {
+	t.Parallel()
+	for _, nat := range []scenario.NAT{scenario.NATSymmetric, scenario.NATUDPBlocked} {
+		t.Run(fmt.Sprint(nat), func(t *testing.T) {
+			t.Parallel()
+			total := checkSite(t, newOptions(loadRelayedOffice(t, nat, true, 1)), siteLimits{audio: 0.9999, main: 0.995, copies: 1.5})
+			if total.AttendeeCount != relayedPageCount {
+				t.Errorf("attendee_count is %d, expected %d", total.AttendeeCount, relayedPageCount)
+			}
+		})
+	}
+}
+
+func TestLossOfAnOfficeRelayCostsUnder3SecondsOfVideoAndNoAudio(t *testing.T) {
+	t.Parallel()
+	for _, nat := range []scenario.NAT{scenario.NATSymmetric, scenario.NATUDPBlocked} {
+		for name, testCase := range map[string]struct {
+			filtersMDNS, isRestarted bool
+			relayCount               int
+		}{"pages share": {false, false, 1}, "second relay": {true, false, 2}, "restart": {true, true, 1}} {
+			t.Run(fmt.Sprint(nat, " ", name), func(t *testing.T) {
+				t.Parallel()
+				source := loadRelayedOffice(t, nat, testCase.filtersMDNS, testCase.relayCount)
+				options, faultTime := newOptions(source), source.Warmup+2*time.Second
+				var relay *simulator.Node
+				failFirstMember(&options, faultTime, func(first *simulator.Node, _ time.Duration) {
+					relay = first
+					relay.Kill()
+				})
+				if testCase.isRestarted {
+					const restartDelay = 300 * time.Millisecond // RestartSec of the unit, and the start of the process.
+					options.Faults = append(options.Faults, simulator.Fault{
+						At: faultTime + restartDelay, Apply: func(*simulator.Simulation) { relay.Start() },
+					})
+				}
+				checkSite(t, options, siteLimits{audio: 0.9999, main: checker.Figure(1 - 3/source.Duration.Seconds()), copies: 3})
+				if host, first := int(relay.GetHost().GetInfo().Index), options.Plan.GetAttendeeHost(relayedPageCount); host < first {
+					t.Errorf("the site's seed was host %d, expected a relay, from %d on", host, first)
+				}
+			})
+		}
+	}
+}
+
+func TestPagesDrawTheirOwnCopiesIfTheirRelayStaysAway(t *testing.T) {
+	t.Parallel()
+	source := loadRelayedOffice(t, scenario.NATUDPBlocked, true, 1)
+	source.Regions[0].AttendeeCount, source.Warmup = 4, 20*time.Second
+	options := newOptions(source)
+	failFirstMember(&options, 14*time.Second, func(relay *simulator.Node, _ time.Duration) { relay.Kill() })
+	checkSite(t, options, siteLimits{audio: 0.9999, main: 0.99, copies: 4.1})
+}
+
+func TestOfficeRelayThatStartsLateBecomesTheOnlyEntry(t *testing.T) {
+	t.Parallel()
+	source := loadRelayedOffice(t, scenario.NATSymmetric, true, 1)
+	source.Warmup = 40 * time.Second
+	options := newOptions(source)
+	options.Plan.Attendees[relayedPageCount].Start = source.Warmup / 2
+	checkSite(t, options, siteLimits{audio: 0.9999, main: 0.995, copies: 1.5})
+}
+
+func TestPagesFollowTheirRelayOnALineWithoutRoomForMainVideo(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-office1")
+	t.Parallel()
+	source := loadRelayedOffice(t, scenario.NATSymmetric, true, 1)
+	source.Regions[0].AttendeeCount, source.Warmup, source.AccessClasses[0].Site.Downlink = 10, 20*time.Second, 1.5e6
+	total := runSimulation(t, newOptions(source)).Result.Total
+	checkAtLeast(t, "audio_on_time", total.AudioOnTime, 0.999)
+	checkAtLeast(t, "picture_on_time", total.PictureOnTime, 0.97)
+}

@@ -1,0 +1,39 @@
+# The office relay, and one entry for a LAN
+
+## Problem
+
+Without mDNS, pages reach only agents. `all-browsers-no-mdns` had 79.9% of its main video, with 29 copies into a site.
+
+## Choice
+
+- **A role in the token.** A flag in `Join` would let any attendee hide from the reports and claim its office's root. A relay's token is signed for no meeting,
+  and the relay appends the name of the one that it joins. Cells then refuse its machine in the next meeting as they do an attendee's, so no state
+  crosses meetings and a joined relay need not poll. An exchange for a token of each meeting would need a signing key on every server.
+- **It plays at the audio level.** The tracker already gives a member a stripe while it has children for it. An idle relay costs audio only.
+- **A declared rate.** Packet trains resolve at most 50 Mbit/s, which is 13 pages.
+- **A star only without mDNS.** Where pages pair, it has 15 children like any member, so that its loss needs 15 dials and not 200.
+
+## Numbers
+
+Simulated, one run each. `all-browsers-relays` in Oceania at 800 attendees, seed 301: egress 6.94%, audio 99.999%, main 99.96%, and 100% of main video in the offices.
+
+The table has main video over 10 s for 40 pages without mDNS or outside UDP, whose relay is killed. Audio was 100% in every row.
+
+| | Second relay | Restart after 300 ms |
+| --- | --- | --- |
+| As any other member | 28% | 19% |
+| No rescues of video, and a wait for the restart | 92% | 21% |
+| A quarter of its children must report it | 92% | 45% |
+| No report of starving counts in its first 3 s | | over 70% |
+
+The 40 pages' rescues filled the line, and the next relay took that for a narrow downlink. Two reports then suspended the new relay.
+Behind a cone NAT the pages pair through the router, so the first version of that test passed without the relay.
+
+## One entry
+
+Each stripe was placed by itself, and an exporter replaced its site's entry. Exporters were the first in the list of members, into which a departure moves the
+newest leaf. Stripes so entered deep in the tree of audio, and waited there for their manifests. Video now follows the member's supplier of audio, even while that is
+itself being placed, and exporters are those nearest to the entry.
+
+900 pages of which a quarter leave and a server is killed, one seed: offices went from 99.75% of audio and 97.8% of main video to 99.98% and 99.7%, and egress from
+8.19% to 8.25%. `wifi-everywhere` at 1,200, one seed without a fault: offices went from 99.95% to 99.80% of main video, and egress from 8.26% to 7.83%.

@@ -130,6 +130,9 @@ func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)
 	}
 	if link == attendee.connection.primary {
+		if attendee.config.IsPage {
+			attendee.channels.RepeatIncompleteDiscovery() // A server that can pay for a handshake can pay for STUN.
+		}
 		attendee.selectServer(link)
 		attendee.startJoin()
 	}

@@ -29,7 +29,8 @@ type discovery struct {
 	association *association
 	interval    time.Duration
 	network     Network
-	hasAnswer   bool
+	// isComplete is true once every server has answered.
+	hasAnswer, isComplete bool
 }
 
 // StartDiscovery asks servers how they see this attendee. The previous result stands until one answers, or none has for
@@ -38,6 +39,13 @@ func (table *Table) StartDiscovery(servers []netip.AddrPort) {
 	table.closeAssociation(table.discovery.association)
 	table.discovery = discovery{servers: servers, interval: minDiscoveryInterval, network: table.GetNetwork()}
 	table.openDiscoveryAssociation()
+}
+
+// RepeatIncompleteDiscovery starts discovery again if it has ended without some answers. With only one, a symmetric NAT looks like a cone.
+func (table *Table) RepeatIncompleteDiscovery() {
+	if current := &table.discovery; current.association == nil && !current.isComplete && current.network.Reachability == wire.Cone {
+		table.StartDiscovery(current.servers)
+	}
 }
 
 // GetNetwork returns the last result of discovery.
@@ -65,6 +73,7 @@ func (table *Table) updateDiscovery() {
 	if !current.hasAnswer {
 		current.hasAnswer, current.association.deadline = true, table.now.Add(answerTimeout)
 	}
+	current.isComplete = local.IsComplete
 	network.PublicIP, network.Reachability = local.Observed[0].Addr(), wire.Cone
 	if len(local.Observed) > 1 {
 		network.Reachability = wire.Symmetric

@@ -311,6 +311,20 @@ func TestDiscoveryClassifiesTheNATAndTriesAgainWithoutAnAnswer(t *testing.T) {
 	}
 }
 
+func TestRepeatedDiscoveryFindsTheSymmetricNATThatOneAnswerHid(t *testing.T) {
+	network := newNetwork()
+	page := network.consumer
+	page.observedCount = 1
+	page.StartDiscovery(nil)
+	network.advance(3 * time.Second)
+	page.observedCount = 2
+	page.RepeatIncompleteDiscovery()
+	network.advance(time.Second)
+	if actual := page.GetNetwork().Reachability; actual != wire.Symmetric {
+		t.Errorf("the reachability is %d, expected %d", actual, wire.Symmetric)
+	}
+}
+
 func FuzzNeighborMessage(f *testing.F) {
 	f.Add([]byte{0, 0xff, 0xff, 0xff, 1})
 	f.Add([]byte{1, 0, 0, 1})

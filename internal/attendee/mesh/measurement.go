@@ -93,8 +93,10 @@ func (mesh *Mesh) runSiteProber() {
 	mesh.uplink.chargedBytes = mesh.sender.SentBytes // The rate at which to charge the train is what it measures.
 }
 
-// SetConserving selects brief measurements of the uplink; see wire.Status.IsConserving.
-func (mesh *Mesh) SetConserving(isConserving bool) { mesh.uplink.prober.IsBrief = isConserving }
+// SetConserving selects brief measurements of the uplink, and no early lease; see wire.Status.IsConserving.
+func (mesh *Mesh) SetConserving(isConserving bool) {
+	mesh.uplink.prober.IsBrief, mesh.supervisor.isConserving = isConserving, isConserving
+}
 
 // GetUplink returns the estimated uplink rate, which is 0 until measured, and the most that may be
 // booked on it, both in bytes per second.

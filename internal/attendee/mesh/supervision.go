@@ -22,6 +22,8 @@ type stripeSupervisor struct {
 	backoff siteBackoff
 	// leasable is the result of getLeasableStripes at the last supervision.
 	leasable stripe.Mask
+	// isConserving is wire.Status.IsConserving.
+	isConserving bool
 }
 
 func (supervisor *stripeSupervisor) getHopCount(stripes stripe.Mask) int {
@@ -122,9 +124,16 @@ func (supervisor *stripeSupervisor) superviseStart(index int) {
 			supervisor.table.reportStall(index, wire.SilentFault)
 		}
 	case supervisor.table.isStartingOnLAN(index):
-	case hasStalledPrevious || state.previous == nil && (elapsed > startTimeout || supervisor.table.tracked.Contains(index)):
+	case hasStalledPrevious || state.previous == nil && (elapsed > startTimeout || supervisor.isAudioAwaitingDial(index) || supervisor.table.tracked.Contains(index)):
 		state.previous, state.isLeased = nil, state.isLeased || supervisor.table.needsLease(index)
 	}
+}
+
+// isAudioAwaitingDial reports whether the stripe at index is the audio, and waits for the eight round trips that open a data channel.
+// A lease is not worth its cost in a cell whose members conserve.
+func (supervisor *stripeSupervisor) isAudioAwaitingDial(index int) bool {
+	supplier := supervisor.table.states[index].supplier
+	return index == stripe.Base && supplier != nil && supplier.usesDataChannel && !supervisor.isConserving
 }
 
 // superviseFlow leases a stripe whose neighbor has stopped delivering, and reports the neighbor if that lasts.

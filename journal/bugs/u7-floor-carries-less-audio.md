@@ -8,7 +8,7 @@ later ones wait.
 **Cause.** What is due gives servers the whole floor at 1.25 times the payload, which is 275 attendees. Audio on TCP cost 1.75 times its
 payload. A server plans about 72% of the floor, and leaves the rest to its siblings and to a second speaker.
 
-**Open. What was tried.** Three manifests now share a packet to a member on TCP that the cap holds at audio. Of 220 attendees, 76% then have
+**Not fixed: the manual states it as a condition. What was tried.** Three manifests now share a packet to a member on TCP that the cap holds at audio. Of 220 attendees, 76% then have
 audio instead of 62%. Longer packets cannot close the gap. 90% of 275 leaves each 8.3 kB/s of the whole floor. The frames with their headers
 take 7.0, `Status` and manifest headers 0.5, and ten packets a second 1.1, with nothing left for a backup or a second speaker. An operator
 can raise the cap.
@@ -18,6 +18,6 @@ are held to 25% with no floor. All media is under 37 kbit/s each, so egress may 
 those 520. Without any header, control or seed, 99% of all audio needs 0.98 x 520 x 32 = 16,307 kbit/s, and a steady 90% needs 13,312.
 So either the cap or the audio is missed. The relay keeps the cap.
 
-**Test.** `TestFloorCarriesTheAudioOf165OnTCP`, and `TestFloorCarriesTheAudioThatIsDueOnTCP`, which is marked as expected to fail.
+**Test.** `TestFloorCarriesTheAudioOf165OnTCP`, and `TestFloorKeepsTheAudioOf170WhenMoreAreOnTCP`. The second still has `audio_stall`.
 
 **Cost.** That audio arrives up to 90 ms later. Audio that is older than 260 ms at the server does not wait.

@@ -18,7 +18,9 @@ The pause itself is 8.3% of the run. The three parts of the second row were not 
 The window needs no grant message: any packet from the server opens it, so a cell that cannot pay for refusals closes it by its silence.
 Suppliers first announced every change of `Starving`. Only changes of `Inherited` are announced now, which leaves the timing of ordinary leases alone.
 
-## A throttled region of pages: not solved
+## A throttled region of pages: first attempts
+
+[A throttled region](throttled-region.md) has the later design.
 
 `downlink-outage-browsers` with 600 pages, seed 31. Audio stays near 5% for the 9 s at 400 kbit/s. The trace shows three causes.
 

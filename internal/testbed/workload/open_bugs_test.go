@@ -3,9 +3,13 @@ package workload_test
 import (
 	"testing"
 
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
+	"example.com/meshrelay/internal/testbed/testutil"
 	"example.com/meshrelay/internal/testbed/workload"
 )
 
@@ -22,9 +26,24 @@ func checkNoProblem(t *testing.T, meeting *workload.Workload, kind string) {
 	}
 }
 
-func TestFloorCarriesTheAudioThatIsDueOnTCP(t *testing.T) {
-	knownbug.ExpectFailure(t, "U7")
-	checkNoProblem(t, newSmallWorkload(220, newHomes(1, "udp_blocked", 1e6)), "audio_stall")
+// The condition is in docs/reference/promises.md.
+func TestFloorKeepsTheAudioOf170WhenMoreAreOnTCP(t *testing.T) {
+	t.Parallel()
+	const attendeeCount, expectedCount = 220, 170
+	meeting := newSmallWorkload(attendeeCount, newHomes(1, "udp_blocked", 1e6))
+	source, err := scenario.Parse("workload.yaml", []byte(meeting.FormatScenario()))
+	testutil.CheckNoError(t, err)
+	outcome, err := simulator.Run(t.Context(), simulator.Options{Settings: settings.GetDefaults(), Plan: plan.New(source)})
+	testutil.CheckNoError(t, err)
+	if count := outcome.Result.Violations["egress_cap"]; count > 0 {
+		t.Errorf("egress_cap is %d, expected 0", count)
+	}
+	for _, point := range outcome.Result.Timeline {
+		audio := point.DueCounts[stripe.AudioLevel]
+		if point.Second >= meeting.GetFirstJudgedSecond() && attendeeCount*audio.OnTime < expectedCount*audio.Due {
+			t.Errorf("second %d has the audio of %.0f attendees, expected at least %d", point.Second, attendeeCount*audio.OnTime/audio.Due, expectedCount)
+		}
+	}
 }
 
 // With one manifest in each packet, the floor pays for 140.

@@ -1,0 +1,64 @@
+# A throttled region of pages
+
+In `downlink-outage-browsers` every downlink of 4,000 pages falls to 400 kbit/s for 9 s. Audio stayed near zero, and took 23 s to return.
+All figures are simulated, one run each. The small copy has 1,000 pages and **a quarter of the floor**. With the whole floor, 600 pages had hidden the slow return.
+
+## Causes
+
+Any one of the first four silenced most of the region, so no earlier change had shown a gain by itself.
+
+| Cause | Change |
+| --- | --- |
+| Pages asked the server for a second copy of the audio that waited in their own queues: 22 MB and 15 MB of retransmissions for 1,000 pages. | A page asks for nothing behind its own queue, or on a narrow link while it hears its supplier of audio. |
+| The forecast of TCP's overhead stayed in each window after the real bytes had been debited too. The budget was negative for 5 s. | A window counts at most the present forecast. |
+| The acknowledgments of 24 consumers are over half of the link, even with batches. | A page supplies audio to 8 remote members where upload and credit are ample, or once it is narrow. |
+| Each relay waited for three manifests of its own, so every hop added up to 50 ms. | Batches end on a grid of region time. |
+| A seed's TCP queue held seconds of audio, and the link had no room to drain it. | No manifest is pushed behind a queue of 300 ms. |
+| Each lowered level moved video to pages that had not reported yet. The signals took the floor. | Video links and faults wait while levels are falling. If most members are narrow, the cell drops to audio for up to 15 s. |
+| Control messages and acknowledgments spent the budget of the seeds' audio. | A congested cell reserves that until the end of each window. |
+
+## Steps
+
+Audio in the fifth to ninth second of the throttle, on the small copy with seed 5. Each row includes those above it.
+
+| Step | Audio |
+| --- | --- |
+| Before | 0% to 6% |
+| No requests, and no forecast | 17% to 27% |
+| A fan-out of 12, and the limit on the TCP queue | 24% to 62% |
+| A fan-out of 10, and links wait while levels fall | 60% to 69% |
+| The grid | 91% to 97% |
+
+Mean audio of the first 12 s, with one part removed or changed. Each row is a pair of runs of one intermediate version.
+
+| Part | With | Without |
+| --- | --- | --- |
+| No requests | 71% | 32% |
+| The limit on the TCP queue | 71% | 62% |
+| A fan-out of 10, against 16 and 24 | 71% | 58%, 29% |
+| A fan-out of 8, against 12, seeds 5 to 7 | 69%, 80%, 82% | 50%, 59%, 76% |
+| The seeds' reserve, seed 7 | 85% | 83% |
+
+The drop to audio and the forecast were not measured alone.
+
+## Costs
+
+`all-browsers` in Oceania, seed 7101, 25 s: a fan-out of 8 has 7.00% egress, 99.988% audio and 99.77% main, and one of 24 has 6.96%, 99.987% and 99.87%.
+The tracker moves one child of a relay in a second, so a mesh that has formed in a burst has the small fan-out after about 16 s. A throttle before that, or where upload is
+scarce, still costs much of the audio: the new links need the same full downlinks.
+
+## What failed
+
+- **The step down was not the cause.** The result was identical without it.
+- **The seeds' reserve in every cell.** A short `go-live-rush` had 99.3% of audio instead of 99.8% to 99.9%.
+- **No gain:** not repeating a manifest on TCP, a shorter SCTP backlog for audio, falling to audio instead of the picture, holding faults back in the page, and all video for a first cohort afterwards.
+- **Refusing only the requests for the newest audio.** Requests for gaps then spent the floor.
+- **A datagram path from the server** was not built. Once its queue was bounded, a seed's audio arrived over TCP within 100 ms. A data channel would add SCTP's own stalls, and none of the other causes depends on TCP's retransmissions to seeds.
+
+## First audio of a page
+
+A data channel needs about eight round trips, and a new page waited 600 ms before it leased its audio. It now leases at once, unless its cell conserves or defers requests.
+Twenty pages that join 100 hear audio after 390 ms instead of 798 ms.
+
+In a burst, the floor does not pay for every STUN answer, and one answer makes a symmetric NAT look like a cone. A page repeats an incomplete discovery once it has a session.
+In `cold-burst-browsers` the tracker then knew 4,020 of about 4,030 symmetric NATs instead of 3,716.

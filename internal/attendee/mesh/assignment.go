@@ -83,6 +83,16 @@ func (suppliers *supplierSet) failStripes(supplier *Supplier, stripes stripe.Mas
 	suppliers.reportFaults()
 }
 
+// isIsolated returns wire.Fault.IsIsolated. Several suppliers can fail together between two packets of a neighbor that works.
+func (suppliers *supplierSet) isIsolated() bool {
+	for _, neighbor := range suppliers.neighbors {
+		if neighbor.isEstablished && suppliers.now.Sub(neighbor.Link.LastReceive) < silenceTimeout {
+			return false
+		}
+	}
+	return suppliers.unheardCount >= isolationCount
+}
+
 func (suppliers *supplierSet) reportFaults() {
 	for index := range suppliers.store.Layout.GetCount() {
 		first := &suppliers.table.states[index]
@@ -93,7 +103,7 @@ func (suppliers *supplierSet) reportFaults() {
 		if first.faultTime == 0 && isServerHeard && (first.faultReason == wire.SilentFault || first.faultReason == wire.UnreachableFault) {
 			suppliers.unheardCount++
 		}
-		fault := wire.Fault{Supplier: first.planned, Reason: first.faultReason, IsIsolated: suppliers.unheardCount >= isolationCount}
+		fault := wire.Fault{Supplier: first.planned, Reason: first.faultReason, IsIsolated: suppliers.isIsolated()}
 		for other := index; other < suppliers.store.Layout.GetCount(); other++ {
 			if state := &suppliers.table.states[other]; state.isFaulty && state.planned == fault.Supplier {
 				state.faultTime, fault.Stripes = suppliers.now, fault.Stripes|stripe.GetMask(other)

@@ -130,7 +130,9 @@ func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)
 	}
 	if link == attendee.connection.primary {
-		if attendee.config.IsPage {
+		if attendee.config.IsPage && attendee.outage.isActive() && attendee.now.Sub(attendee.outage.startTime) < serverDialTimeout {
+			attendee.startPageDiscovery() // Its links have not had the time to show a change of address.
+		} else if attendee.config.IsPage {
 			attendee.channels.RepeatIncompleteDiscovery() // A server that can pay for a handshake can pay for STUN.
 		}
 		attendee.selectServer(link)

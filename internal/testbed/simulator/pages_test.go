@@ -49,8 +49,16 @@ func TestPagesFeedEachOtherOnEveryKindOfNetwork(t *testing.T) {
 
 func TestPageFindsNeighborsAgainAfterAChangeOfNetwork(t *testing.T) {
 	t.Parallel()
+	for _, seedOffset := range []uint64{0, 2, 4} {
+		checkChangeOfNetwork(t, seedOffset)
+	}
+}
+
+func checkChangeOfNetwork(t *testing.T, seedOffset uint64) {
+	t.Helper()
 	const homeClass = 2
 	source := loadScenario(t, "testdata/pages.yaml", 0.5, simulator.Overrides{})
+	source.Seed += seedOffset
 	options := newOptions(source)
 	options.Faults = append(options.Faults, simulator.Fault{At: source.Warmup / 2, Apply: func(simulation *simulator.Simulation) {
 		for index, planned := range options.Plan.Attendees {
@@ -61,7 +69,7 @@ func TestPageFindsNeighborsAgainAfterAChangeOfNetwork(t *testing.T) {
 	}})
 	home := runSimulation(t, options).Result.Classes[source.AccessClasses[homeClass].Name]
 	if home.EgressShare > 0.2 || home.AudioOnTime < 0.999 {
-		t.Errorf("homes have an egress share of %.3f and %.4f of their audio, expected at most 0.2 and at least 0.999",
-			home.EgressShare, home.AudioOnTime)
+		t.Errorf("seed %d: homes have an egress share of %.3f and %.4f of their audio, expected at most 0.2 and at least 0.999",
+			source.Seed, home.EgressShare, home.AudioOnTime)
 	}
 }

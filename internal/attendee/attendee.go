@@ -47,6 +47,8 @@ type Config struct {
 	DataChannels datachannel.Driver
 	// IsPage is true for an attendee without a UDP socket, whose links to neighbors are all data channels. It needs DataChannels.
 	IsPage bool
+	// IsRegionLost starts the attendee in the fallback region, if it has one. A server of another region has told it so.
+	IsRegionLost bool
 }
 
 // State is the stage of an attendee's connection.
@@ -118,7 +120,10 @@ type Attendee struct {
 // New returns an attendee that starts to join.
 func New(now clock.Instant, env node.Environment, config Config) *Attendee {
 	attendee := &Attendee{env: env, config: config, lastTick: now}
-	attendee.connection.cells = newCellSelector(&config.Deployment.Regions[config.Region])
+	attendee.connection.cells = newCellSelector(config.Deployment.GetAttendeeRegion(config.Region))
+	if cells := &attendee.connection.cells; config.IsRegionLost && cells.hasFallbackRegion() {
+		cells.switchRegion()
+	}
 	handler := eventHandler{attendee}
 	attendee.table = session.NewTable(env, session.Config{Keypair: suite.GenerateKeypair(env.Suite, env.Entropy), Handler: handler, HandleProbeReply: attendee.handleProbeReply})
 	if config.DataChannels != nil {
@@ -140,7 +145,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Attendee {
 }
 
 func (attendee *Attendee) getServers() []deployment.Server {
-	return attendee.config.Deployment.Regions[attendee.config.Region].Servers
+	return attendee.connection.cells.region.Servers
 }
 
 // getRandomDuration returns a uniform duration from 0 to limit.

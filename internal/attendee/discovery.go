@@ -8,7 +8,6 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/session"
-	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -34,7 +33,7 @@ type discovery struct {
 	localAddress                       netip.AddrPort
 	prefixBits                         int
 	// observed is this attendee's address as each server of the region saw it.
-	observed [deployment.MaxServersPerRegion]netip.AddrPort
+	observed map[uint8]netip.AddrPort
 	hasReply bool
 	// expectsUDP is true if the last session on this network used UDP.
 	expectsUDP bool
@@ -51,7 +50,7 @@ func (attendee *Attendee) startDiscovery(streamDelay time.Duration) {
 	attendee.state = Connecting
 	found := &attendee.connection.discovery
 	previous := *found
-	*found = discovery{startTime: attendee.now, fallbackTime: attendee.now.Add(fallbackDelay)}
+	*found = discovery{observed: map[uint8]netip.AddrPort{}, startTime: attendee.now, fallbackTime: attendee.now.Add(fallbackDelay)}
 	found.localAddress, found.prefixBits = attendee.env.Network.GetLocalAddress()
 	found.expectsUDP = (previous.hasReply || previous.expectsUDP) && previous.localAddress == found.localAddress
 	if found.expectsUDP && previous.hasReply {
@@ -93,9 +92,9 @@ func (attendee *Attendee) superviseDiscovery() {
 		// A region that restarts has little budget, and one reply is enough for an attendee that knows its NAT.
 		found.probeCount++
 		isToAll := !found.isRepeated || !found.wasComplete || found.probeCount%outageRoundCount == 0
-		for index, server := range connection.cells.region.IterateServers() {
-			if !found.observed[index].IsValid() && (isToAll || index == int(connection.cells.assignment.Primary.Server)) {
-				attendee.table.SendProbe(node.Endpoint{Address: server.CellAddresses[0]}) // The other cells may be idle, and slower to answer.
+		for _, index := range connection.cells.listCandidates() {
+			if !found.observed[index].IsValid() && (isToAll || index == connection.cells.assignment.Primary.Server) {
+				attendee.table.SendProbe(node.Endpoint{Address: attendee.getServers()[index].CellAddresses[0]}) // The other cells may be idle, and slower to answer.
 			}
 		}
 	}
@@ -108,12 +107,15 @@ func (attendee *Attendee) superviseDiscovery() {
 func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint, observed netip.AddrPort, hint session.ProbeHint) {
 	connection := &attendee.connection
 	found := &connection.discovery
+	if connection.search.contactTime = attendee.now; server.IsStream {
+		return
+	}
 	if connection.transport.NoteProbeReply(); connection.transport.ExcludesUDP() {
 		return
 	}
 	for index, candidate := range attendee.getServers() {
 		if slices.Contains(candidate.CellAddresses, server.Address) {
-			found.observed[index] = observed
+			found.observed[uint8(index)] = observed
 		}
 	}
 	if attendee.leaveTime != 0 || attendee.outage.isWaiting() {
@@ -137,12 +139,7 @@ func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint
 
 // isComplete reports whether no further reply could change the reachability.
 func (found *discovery) isComplete() bool {
-	replyCount := 0
-	for _, observed := range found.observed {
-		if observed.IsValid() {
-			replyCount++
-		}
-	}
+	replyCount := len(found.observed)
 	return replyCount > 1 || replyCount == 1 && found.wasComplete || found.getReachability() == wire.Open
 }
 

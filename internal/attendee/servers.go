@@ -51,7 +51,7 @@ func (attendee *Attendee) isFollowingAssignment() bool {
 
 // SetDeployment replaces Config.Deployment by one with the same regions. Sessions to unchanged servers go on.
 func (attendee *Attendee) SetDeployment(now clock.Instant, servers *deployment.Deployment) {
-	connection, region := &attendee.connection, &servers.Regions[attendee.config.Region]
+	connection, region := &attendee.connection, servers.GetAttendeeRegion(attendee.config.Region)
 	previous := connection.cells
 	if attendee.isStopped() || reflect.DeepEqual(region, previous.region) {
 		return

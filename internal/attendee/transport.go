@@ -44,7 +44,8 @@ func (attendee *Attendee) noteDatagram(source node.Endpoint, length int) {
 	if length < fallback.ProbeBytes || source.IsStream || !transport.IsCheckingSize() {
 		return
 	}
-	for _, server := range attendee.getServers() {
+	for _, index := range attendee.connection.cells.listCandidates() {
+		server := &attendee.getServers()[index]
 		if slices.Contains(server.CellAddresses, source.Address) {
 			transport.NoteLargeDatagram()
 		}

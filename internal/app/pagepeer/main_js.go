@@ -63,7 +63,7 @@ func startPeer(options js.Value) any {
 	started := &peer{host: browser.NewHost(servers), options: options, handleFrame: options.Get("onFrame")}
 	started.feed.HandleFrame = started.sendFrame
 	attendeeConfig := attendee.Config{
-		Deployment: servers, Region: config.Region,
+		Deployment: servers, Region: config.Region, IsRegionLost: config.IsRegionLost,
 		Token: options.Get("token").String(), Settings: config.Settings, Player: &started.feed,
 		UploadLimit: int64(options.Get("uploadLimit").Float()),
 	}

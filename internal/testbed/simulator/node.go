@@ -56,7 +56,8 @@ type Node struct {
 	rewriter *misbehavior.Rewriter
 	speaker  *checker.Speaker
 	// outages holds the current one of each cause, or nil.
-	outages [outageCauseCount]*checker.ServerOutage
+	outages   [outageCauseCount]*checker.ServerOutage
+	outageLog outageLog
 }
 
 func (simulation *Simulation) initializeNode(host int, owner *shard) (err error) {
@@ -264,6 +265,7 @@ func (target *Node) beginOutage(cause outageCause) {
 	if target.outages[cause] != nil {
 		return
 	}
+	target.outageLog.addTime(&target.outageLog.startTimes, target.shard.GetTime())
 	target.outages[cause] = &checker.ServerOutage{IsRestart: cause == stoppedCause}
 	target.outages[cause].Start = target.shard.GetTime()
 	if target.attendee != nil {
@@ -277,6 +279,7 @@ func (target *Node) endOutage(cause outageCause, end time.Duration) {
 	switch {
 	case outage != nil && target.role == link.Server:
 		outage.Server, outage.End = target.simulation.options.Plan.Servers[target.index], end
+		target.outageLog.addTime(&target.outageLog.endTimes, target.shard.GetTime())
 		target.shard.checker.NoteServerOutage(*outage)
 	case outage != nil && target.attendee != nil:
 		target.attendee.EndExemption()

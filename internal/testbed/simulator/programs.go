@@ -112,6 +112,7 @@ func (target *Node) startAttendee() {
 	config := attendee.Config{
 		Deployment: simulation.credentials.Deployment, Region: int(info.Region), Token: target.token,
 		Settings: simulation.options.Settings, Player: target.attendee,
+		IsRegionLost: simulation.options.Plan.Attendees[target.index].IsPage && simulation.isRegionLost(target.shard.GetTime(), int(info.Region)),
 	}
 	_, added.handler = webrtcmodel.StartAttendee(target.clock.ReadClock(target.shard.GetTime()), env, config, webrtcmodel.Host{
 		Plan: simulation.options.Plan, AttendeeIndex: target.index, Rewriter: target.rewriter,

@@ -126,9 +126,6 @@ func (speaker *Speaker) dropLateChunks(now clock.Instant, kind media.Kind) {
 func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk) {
 	if chunk.hasRoute {
 		speaker.status.RetransmittedChunkCount++
-		if chunk.Route.Region != speaker.forwarder.id.Region {
-			chunk.Route.Forwarder = livechunk.NoForwarder // The server with that index here would send a second first copy.
-		}
 		if chunk.Stream.Kind == media.Audio {
 			speaker.sender.videoPauseEnd = now.Add(speaker.forwarder.clock.GetMinRoundTrip())
 		}
@@ -147,6 +144,9 @@ func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk)
 }
 
 func (speaker *Speaker) sendChunk(now clock.Instant, link *serverLink, chunk *outgoingChunk) {
+	if chunk.Route.Region != link.id.Region {
+		chunk.Route.Forwarder = livechunk.NoForwarder // The server with that index here would send a second first copy.
+	}
 	speaker.buffer = livechunk.AppendChunk(append(speaker.buffer[:0], speakerwire.ChunkType), &chunk.Chunk, link.getCaptureOffset(now))
 	speaker.sendPacket(now, link, speaker.buffer, chunk)
 }

@@ -52,6 +52,12 @@ groups:
         annotations:
           summary: "The live meeting {{ $labels.subject }} has lost its whole audience."
           runbook: runbooks.md#meshrelaynoaudience
+      - alert: MeshrelayRegionLost
+        expr: max by (subject) (meshrelay_problem{kind="region_lost"})
+        labels: {severity: critical}
+        annotations:
+          summary: "Region {{ $labels.subject }} is using its fallback region."
+          runbook: runbooks.md#meshrelayregionlost
       - alert: MeshrelayPortBlocked
         expr: max by (region, subject) (meshrelay_problem{kind="port_blocked"})
         labels: {severity: critical}

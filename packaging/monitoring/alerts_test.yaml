@@ -114,6 +114,7 @@ tests:
       - {series: 'meshrelay_problem{kind="link_loss",subject="S",server="europe-2",region="europe"}', values: 1x1}
       - {series: 'meshrelay_problem{kind="no_audience",subject="S",server="europe-1",region="europe"}', values: 1x1}
       - {series: 'meshrelay_problem{kind="no_audience",subject="S",server="europe-2",region="europe"}', values: 1x1}
+      - {series: 'meshrelay_problem{kind="region_lost",subject="S",server="europe-2",region="europe"}', values: 1x1}
       - {series: 'meshrelay_problem{kind="port_blocked",subject="S",server="europe-1",region="europe"}', values: 1x1}
       - {series: 'meshrelay_problem{kind="port_blocked",subject="S",server="europe-2",region="europe"}', values: 1x1}
       - {series: 'meshrelay_problem{kind="url_failing",subject="S",server="europe-1",region="europe"}', values: 1x1}
@@ -163,6 +164,11 @@ tests:
         exp_alerts:
           - exp_labels: {subject: S, severity: critical}
             exp_annotations: {summary: "The live meeting S has lost its whole audience.", runbook: "runbooks.md#meshrelaynoaudience"}
+      - eval_time: 10s
+        alertname: MeshrelayRegionLost
+        exp_alerts:
+          - exp_labels: {subject: S, severity: critical}
+            exp_annotations: {summary: "Region S is using its fallback region.", runbook: "runbooks.md#meshrelayregionlost"}
       - eval_time: 10s
         alertname: MeshrelayPortBlocked
         exp_alerts:

@@ -203,7 +203,7 @@ func TestHostListErrorsNameTheEntry(t *testing.T) {
 		"north america=203.0.113.1":  `regions.0.name is "north america"`,
 		"europe=https://a.example":   "without a scheme or port",
 		"europe=a.example@b.example": "expected NAME, IP or NAME@IP",
-		"europe=" + strings.Repeat("203.0.113.1,", 9): "has 9 entries, expected 1 to 8",
+		"europe=" + strings.Repeat("203.0.113.1,", 33): "has 33 entries, expected 1 to 32",
 	} {
 		hosts := testHosts
 		hosts.Regions = []string{entry}

@@ -36,8 +36,8 @@ var plantedBugs = []plantedBug{
 	},
 	{
 		name: "counting one server twice", file: "recording/spool/spool.go", expectedProblem: "saved_chunk_lost",
-		original:    "unsaved.acknowledgmentTimes[server] = max(",
-		replacement: "if unsaved.isAcknowledged(now, server) { unsaved.acknowledgmentTimes[(server+1)%len(spool.servers)] = reply.SendTime }\nunsaved.acknowledgmentTimes[server] = max(",
+		original:    "unsaved.setAcknowledgmentTime(server, max(",
+		replacement: "if unsaved.isAcknowledged(now, server) { unsaved.setAcknowledgmentTime((server+1)%len(spool.servers), reply.SendTime) }\nunsaved.setAcknowledgmentTime(server, max(",
 	},
 	{
 		// A speaker's reports also reveal what a restore has lost, so the bug overrides both checks.

@@ -168,6 +168,9 @@ func (attendee *Attendee) renewLinks() {
 		search.renewalTime = clock.Never
 	case search.renewalTime == clock.Never:
 		search.renewalTime = attendee.now.Add(linkRenewalDelay + attendee.getRandomDuration(linkRenewalSpread))
+		if attendee.config.IsPage && attendee.membership.join.Reachability == wire.Blocked {
+			attendee.startPageDiscovery() // The unanswered one repeats its STUN requests to the fallback region.
+		}
 	case search.renewalTime == 0 || attendee.now < search.renewalTime:
 	case attendee.channels != nil && attendee.channels.CloseLinkWithSTUNServer(isFallbackCell):
 		search.renewalTime = attendee.now.Add(probeInterval)

@@ -37,3 +37,13 @@ itself being placed, and exporters are those nearest to the entry.
 
 900 pages of which a quarter leave and a server is killed, one seed: offices went from 99.75% of audio and 97.8% of main video to 99.98% and 99.7%, and egress from
 8.19% to 8.25%. `wifi-everywhere` at 1,200, one seed without a fault: offices went from 99.95% to 99.80% of main video, and egress from 8.26% to 7.83%.
+
+## A line too narrow for one copy
+
+Ten pages on 1.5 Mbit/s had no picture and 96.7% of their audio: the relay shed main video, and each page then avoided it and drew a copy. They now take at
+most the relay's level and stay with it. The limit alone, applied only to its present children, gave 1% to 14% of the picture.
+
+## Not kept: the site's median rate
+
+The tracker sent pages the median of their site's trains, in flights of 24. On a campus of 500 that loses 3% of its top uploaders, one seed, main video went
+from 98.3% to 98.6% and egress from 2.5% to 1.8%. That did not justify two more fields on the wire. Without it, 700 with 10% of churn a minute have 99.9%.

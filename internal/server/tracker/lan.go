@@ -174,8 +174,7 @@ func (placement *placement) considerLocalParent(search *localSearch, member *Mem
 	}
 	if avoided := own.member.reputation.findAvoided(placement.topology.now, member.id); avoided != nil {
 		cost += starvedPenalty
-		isStalledRelay := member.profile.IsOfficeRelay && (avoided.reason == wire.SilentFault || avoided.reason == wire.SlowFault)
-		if avoided.reason != wire.StarvedFault && !isStalledRelay || cost >= search.bestCost {
+		if avoided.reason != wire.StarvedFault && !own.member.canUseRelay(placement.topology.now, member) || cost >= search.bestCost {
 			return
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 // officeRelayUtilization is the share of its declared rate that an office relay uploads. The rest drains key frames.
@@ -13,6 +14,26 @@ const officeRelayUtilization = 0.6
 
 // relayRestartTimeout spans the interval of an office relay's reports and the restart of its process.
 const relayRestartTimeout = 2500 * time.Millisecond
+
+// applyRelayLevel corrects the maxLevel of a report. An office relay receives video only while it has children for it, and the
+// pages that depend on it get no more than it can receive.
+func (member *Member) applyRelayLevel(now clock.Instant) {
+	if member.profile.IsOfficeRelay {
+		member.relayedLevel, member.maxLevel = member.maxLevel, stripe.AudioLevel
+	} else if member.hasLANNeighbor() && !member.canPairWith(member) {
+		relays := member.site.officeRelays
+		if index := slices.IndexFunc(relays, func(relay *Member) bool { return member.canUseRelay(now, relay) }); index >= 0 {
+			member.maxLevel = min(member.maxLevel, relays[index].relayedLevel)
+		}
+	}
+}
+
+// canUseRelay is also true after a stall or shedding, since a copy from outside would cross the same link.
+func (member *Member) canUseRelay(now clock.Instant, relay *Member) bool {
+	return relay.profile.IsOfficeRelay && relay.isAvailable(now) && !slices.ContainsFunc(member.reputation.avoided[:], func(peer avoidedPeer) bool {
+		return peer.id == relay.id && now < peer.expiry && (peer.reason == wire.UnreachableFault || peer.reason == wire.CorruptFault)
+	})
+}
 
 // isRelayedVideo reports whether own is video for a page that reaches no other page, in a site that has had an office relay. All
 // of them lose it at once, and their copies or rescues would take the site's link and the budget from the next relay.
@@ -25,7 +46,7 @@ func (own *node) isRelayedVideo() bool {
 func (own *node) isAwaitingRelay(now clock.Instant) bool {
 	return own.isRelayedVideo() && now.Sub(own.member.site.lastRelayReport) < relayRestartTimeout &&
 		!slices.ContainsFunc(own.member.site.officeRelays, func(relay *Member) bool {
-			return relay.isAvailable(now) && (relay.nodes[own.tree.index].parent != nil || own.member.reputation.isAvoiding(now, relay.id))
+			return relay.isAvailable(now) && (relay.nodes[own.tree.index].parent != nil || !own.member.canUseRelay(now, relay))
 		})
 }
 
@@ -40,7 +61,7 @@ func (own *site) hasSettledRelay(now clock.Instant) bool {
 // Each further one is given it only if there is still no position.
 func (placement *placement) findRelayedPosition(own *node) localSearch {
 	for _, relay := range own.member.site.officeRelays {
-		if own.member.profile.IsOfficeRelay || !relay.isAvailable(placement.topology.now) || own.member.reputation.isAvoiding(placement.topology.now, relay.id) {
+		if own.member.profile.IsOfficeRelay || !own.member.canUseRelay(placement.topology.now, relay) {
 			continue
 		}
 		if source := &relay.nodes[own.tree.index]; source.parent == nil && own.tree.index != stripe.SecondBase {

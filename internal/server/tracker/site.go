@@ -88,6 +88,8 @@ type siteMembership struct {
 	siteRate      int
 	siteRoundTrip time.Duration
 	pathKind      pathKind
+	// relayedLevel is the highest level that an office relay can receive.
+	relayedLevel stripe.Level
 }
 
 // HasSiteNeighbor reports whether another member is in the same site.

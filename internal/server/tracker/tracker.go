@@ -243,9 +243,7 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 func (tracker *Tracker) applyReport(member *Member, report *wire.Report) {
 	tracker.topology.countLevel(member, -1)
 	member.lastReport, member.maxLevel = tracker.topology.now, report.MaxLevel
-	if member.profile.IsOfficeRelay {
-		member.maxLevel = stripe.AudioLevel // It receives another stripe only while it has children for it.
-	}
+	member.applyRelayLevel(tracker.topology.now)
 	member.uplinkRate, member.uploadLimit = report.UplinkRate, report.UploadLimit
 	if report.UplinkRate > member.peakUplinkRate {
 		member.peakUplinkRate, tracker.admission.isSorted = report.UplinkRate, tracker.admission.isSorted && !member.isWaiting

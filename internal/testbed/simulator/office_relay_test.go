@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -85,11 +84,22 @@ func TestOfficeRelayThatStartsLateBecomesTheOnlyEntry(t *testing.T) {
 }
 
 func TestPagesFollowTheirRelayOnALineWithoutRoomForMainVideo(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-office1")
 	t.Parallel()
 	source := loadRelayedOffice(t, scenario.NATSymmetric, true, 1)
 	source.Regions[0].AttendeeCount, source.Warmup, source.AccessClasses[0].Site.Downlink = 10, 20*time.Second, 1.5e6
 	total := runSimulation(t, newOptions(source)).Result.Total
 	checkAtLeast(t, "audio_on_time", total.AudioOnTime, 0.999)
 	checkAtLeast(t, "picture_on_time", total.PictureOnTime, 0.97)
+}
+
+func TestOfficeRelayKeepsItsPagesThroughAFailover(t *testing.T) {
+	t.Parallel()
+	for _, nat := range []scenario.NAT{scenario.NATSymmetric, scenario.NATUDPBlocked} {
+		source := loadRelayedOffice(t, nat, true, 1)
+		options := newOptions(source)
+		options.Faults = []simulator.Fault{{At: source.Warmup + time.Second, Apply: func(simulation *simulator.Simulation) {
+			simulation.GetNode(options.Plan.GetServerHost(0, 0)).Kill()
+		}}}
+		checkSite(t, options, siteLimits{audio: 0.9999, main: 0.98, copies: 1.5})
+	}
 }

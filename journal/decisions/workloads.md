@@ -1,6 +1,6 @@
 # Random workloads
 
-[docs/testing/testbed.md](../../docs/testing/testbed.md#random-workloads) describes the generator and the judge. All figures are simulated, one run each.
+[docs/testing/testbed.md](../../docs/testing/fault-tests.md#random-workloads) describes the generator and the judge. All figures are simulated, one run each.
 The budget and the admission changed at the same time, so only the two sides of one row are comparable. Four shares are those of the
 audio, picture, thumbnails and main video that are due, in percent.
 

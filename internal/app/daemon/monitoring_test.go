@@ -118,10 +118,10 @@ func TestAnExpiredCertificateIsNamedAndEveryQueriedMetricIsExported(t *testing.T
 			}
 		}
 	}
-	manual := readText(t, "../../../docs/operations/operations.md")
+	manual := readText(t, "../../../docs/operations/monitoring.md")
 	for _, match := range findAll(t, `(?m)^# TYPE meshrelay_(\w+)`, exposition) {
 		if !strings.Contains(manual, "`"+match[1]+"`") {
-			t.Errorf("docs/operations/operations.md omits the metric %s", match[1])
+			t.Errorf("docs/operations/monitoring.md omits the metric %s", match[1])
 		}
 	}
 }

@@ -1,9 +1,3 @@
-// Package campaign simulates small meetings under random faults. A seed determines a Trial, so every
-// failure can be replayed.
-//
-// A trial has 16 s of faults, 10 s for recovery, and 6 s in which audio, video and saving must work
-// again. The promises are checked throughout. At the end all servers lose power and one of each region
-// stays down, so the recording is judged by what the others have synced.
 package campaign
 
 import (

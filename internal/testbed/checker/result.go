@@ -58,7 +58,7 @@ func (worst *WorstAttendee) addCandidate(index int32, onTime Figure) {
 	}
 }
 
-// Figures describes the measured time of all attendees, of a region or of a class. docs/testing/testbed.md
+// Figures describes the measured time of all attendees, of a region or of a class. The package comment
 // defines each key.
 type Figures struct {
 	AttendeeCount           int           `json:"attendee_count"`

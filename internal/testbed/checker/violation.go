@@ -10,7 +10,7 @@ import (
 // Violation is one way to break a promise.
 type Violation uint8
 
-// The violations, which docs/testing/testbed.md defines.
+// The violations, which the package comment defines.
 const (
 	Order Violation = iota
 	WrongChunk

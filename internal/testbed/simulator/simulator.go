@@ -1,6 +1,3 @@
-// Package simulator runs the shipped server, speaker and attendee machines on a virtual clock, over
-// the link model, with the stand-in suite and simulated disks. Equal Options give an equal Result on any
-// number of cores. docs/testing/simulator.md describes the model.
 package simulator
 
 import (

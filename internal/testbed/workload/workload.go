@@ -1,5 +1,3 @@
-// Package workload draws random meetings, with their audiences, networks, media and faults, and checks that each
-// reaches the quality that is due. It reduces a failing one to a small scenario file.
 package workload
 
 import (

@@ -1,16 +1,3 @@
-// Package worker runs one machine's part of a scenario on real sockets and disks, in real time.
-//
-// A worker derives its hosts from the plan and its index, and needs no coordinator. It has:
-//
-//   - event loops, which drive attendees and speakers and run the link model for their hosts. Each host
-//     has a real UDP socket. A packet that changes host is sent from the one to the other as soon as
-//     the sender's side of the link model has given it an arrival time;
-//   - a process of `meshrelay server` for each of its servers, behind a proxy on the loopback network;
-//   - TCP connections to other workers, for the packets that must not be lost;
-//   - a clock that follows worker 0's.
-//
-// Emulated addresses appear in packet contents only. Real sockets send to the listed workers and to
-// 127.0.0.0/8. docs/testing/bench.md describes the design.
 package worker
 
 import (

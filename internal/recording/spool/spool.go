@@ -142,6 +142,8 @@ type Spool struct {
 	writableServers deployment.ServerSet
 	needsRecheck    bool
 	fallbackServers deployment.ServerSet
+	// savedInFallback has those of files.saved that the fallback region has acknowledged.
+	savedInFallback ranges.Set
 }
 
 // New returns a spool, and starts loading the unsaved chunks of earlier starts from env.Disk. Without a
@@ -263,6 +265,9 @@ func (spool *Spool) markDurable(now clock.Instant, server int, reply protocol.Ac
 			saved.AddCounter(stream, counter)
 		}
 	}
+	if spool.fallbackServers.Contains(uint8(server)) {
+		spool.savedInFallback.AddSet(saved)
+	}
 	spool.status.SavedChunkCount += saved.GetCounterCount()
 	if note := spool.config.NoteAcknowledgment; note != nil {
 		for _, part := range reply.Durable {
@@ -339,12 +344,23 @@ func (spool *Spool) sendPoll(now clock.Instant, window []*entry) {
 	for _, unsaved := range window {
 		poll.Chunks.AddCounter(unsaved.chunk.Stream, unsaved.chunk.Counter)
 	}
-	if now >= spool.savedReportTime {
-		poll.Saved, spool.savedReportTime = spool.files.saved, now.Add(savedReportInterval)
+	fallbackPoll := poll
+	if now >= spool.savedReportTime { // A server reports each chunk of Saved that it lacks as missing, and fetches only from its own region.
+		poll.Saved, fallbackPoll.Saved = spool.files.saved.GetDifference(spool.savedInFallback), spool.savedInFallback
+		spool.savedReportTime = now.Add(savedReportInterval)
 	}
+	spool.sendToServers(now, poll, ^spool.fallbackServers)
+	if spool.fallbackServers != 0 {
+		spool.sendToServers(now, fallbackPoll, spool.fallbackServers)
+	}
+}
+
+func (spool *Spool) sendToServers(now clock.Instant, poll protocol.Poll, servers deployment.ServerSet) {
 	spool.buffer = poll.AppendEncoding(spool.buffer[:0])
 	for server := range spool.servers {
-		spool.config.Send(now, server, spool.buffer)
+		if servers.Contains(uint8(server)) {
+			spool.config.Send(now, server, spool.buffer)
+		}
 	}
 }
 

@@ -50,6 +50,8 @@ type fixture struct {
 	// lastCaptureTimes covers the current epoch.
 	lastCaptureTimes [media.KindCount]clock.Instant
 	epochChangeCount int
+	// hasEpochEnded is true from a frame ahead of the clock, which only a replaced publisher's backlog may have, until the next epoch.
+	hasEpochEnded bool
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureAtRate(t, 0) }
@@ -63,8 +65,9 @@ func newFixtureAtRate(t *testing.T, mainBitsPerSecond int) *fixture {
 				clear(test.lastCaptureTimes[:])
 				test.epochChangeCount++
 			}
+			test.hasEpochEnded = frame.CaptureTime > test.now || test.hasEpochEnded && !frame.StartsEpoch
 			previous := test.frames[frame.Kind]
-			if frame.CaptureTime > test.now && !frame.IsRecordingOnly || frame.CaptureTime <= test.lastCaptureTimes[frame.Kind] {
+			if test.hasEpochEnded && !frame.IsRecordingOnly || frame.CaptureTime.Sub(test.now) > 4*time.Second || frame.CaptureTime <= test.lastCaptureTimes[frame.Kind] {
 				t.Errorf("%v frame %d has capture time %d at %d, expected one after the previous frame's and not in the future", frame.Kind, len(previous), frame.CaptureTime, test.now)
 			}
 			test.lastCaptureTimes[frame.Kind] = frame.CaptureTime

@@ -12,12 +12,20 @@ an early publication and a notice to attendees. It still cost a region of two 6 
 | Two keys for each server, changed without a reopening | Not built. It touches every session and every check of a manifest, for an operation that is rarely urgent. |
 | Apply all new keys together once the meeting is not live | Chosen. `retire-server` still excludes a stolen server at once. |
 | Also delete the poll by which a restarted server learns its siblings' keys | Rejected by reading. That server would publish keys that nobody uses, and silence its region until the end instead of until the next step. |
-| Follow a sibling that has restarted with the new keys | Not built. It brings back the interruption of n-routes7. |
+| Follow a sibling that has restarted with the new keys | Only where the link is lost anyway; see below. It brings back the interruption of n-routes7. |
 
 `TestNewKeysWaitForTheEndOfALiveMeeting` replaces all keys of two and of three servers, also with a restart, and loses no audio.
 
+## Restarts
+
+At first a restart applied the new files at once. That server then had no link until the end, and a region of two saved nothing.
+Now a server keeps its keys in the data directory while the meeting is live, and restarts with them. Storing them only at the reload would miss a crash between the copy and the reload.
+
+Stored keys alone would isolate a server that was down at the end, since it learns of the end only over a link. So a server with pending keys applies them once all
+other answering servers of some region publish them. That also reconnects a region of two whose other server has an empty disk.
+`TestRegionOfTwoReconcilesAfterARestartWithNewKeys` has the four cases.
+
 ## Cost
 
-A server that restarts with the new files stays out until the end, where it used to rejoin at its step. A region of two saves nothing meanwhile, and its speakers spool.
-If that server also missed the reload, it publishes its sibling's new key, and the region has no media until the sibling restarts.
-Two stolen servers can confirm each other's old keys to a restarted one for 12 hours instead of 72 s for each server, unless they are retired.
+The data directory has a copy of the private keys during a live meeting; backups omit it. In a larger region, a server with an empty disk stays out until the end.
+Two stolen servers can confirm each other's old keys to such a server for 12 hours instead of 72 s for each server, unless they are retired.

@@ -143,7 +143,11 @@ func (server *ClusterServer) encodeFiles(directory string) ([]encodedFile, error
 }
 
 func (server *ClusterServer) encodeKeyFile(directory string) (encodedFile, error) {
-	data, err := strictyaml.Encode("Secret. Copy it only to the host of server "+server.Name+".",
-		serverKeyFile{fileHeader: fileHeader{FormatVersion}, StaticKey: server.Secrets.StaticKey, SigningKey: key(server.Secrets.SigningKey.Seed())})
+	data, err := encodeServerSecrets(server.Name, server.Secrets)
 	return encodedFile{filepath.Join(filepath.Dir(GetServerConfigPath(directory, server.Name)), serverKeyFileName), secretFileMode, data}, err
+}
+
+func encodeServerSecrets(name string, secrets deployment.ServerSecrets) ([]byte, error) {
+	return strictyaml.Encode("Secret. Copy it only to the host of server "+name+".",
+		serverKeyFile{fileHeader: fileHeader{FormatVersion}, StaticKey: secrets.StaticKey, SigningKey: key(secrets.SigningKey.Seed())})
 }

@@ -72,3 +72,32 @@ func (loaded *LoadedServer) KeepServerKeys(next *LoadedServer) *LoadedServer {
 	}
 	return kept
 }
+
+// HasServerKeys reports whether each server that both list has the same keys in loaded and in other.
+func (loaded *LoadedServer) HasServerKeys(other *Deployment) bool {
+	return loaded.KeepServerKeys(&LoadedServer{Deployment: other}).Deployment == other
+}
+
+// EncodeKeyFile returns Secrets in the format of KeyFile.
+func (loaded *LoadedServer) EncodeKeyFile() ([]byte, error) {
+	return encodeServerSecrets(loaded.Name, loaded.Secrets)
+}
+
+// LoadEarlierKeys returns loaded with the keys of an earlier deployment file and key file of that server, as KeepServerKeys does.
+func (loaded *LoadedServer) LoadEarlierKeys(deploymentPath, keyPath string) (*LoadedServer, error) {
+	earlier, err := LoadDeployment(deploymentPath)
+	if err != nil {
+		return nil, err
+	}
+	if _, isListed := earlier.FindServer(loaded.Name); !isListed {
+		return nil, fmt.Errorf("%s lacks server %q, expected an earlier file of that server", deploymentPath, loaded.Name)
+	}
+	if err := earlier.CheckSuccessor(loaded.Deployment); err != nil {
+		return nil, err
+	}
+	secrets, err := loadServerSecrets(keyPath, earlier.GetServer(loaded.ID))
+	if err != nil {
+		return nil, err
+	}
+	return (&LoadedServer{Deployment: earlier, Secrets: secrets}).KeepServerKeys(loaded), nil
+}

@@ -140,6 +140,7 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 	if mode.identity, err = claimDataDirectory(ctx, mode, logger.With("server", loaded.Name)); err != nil && ctx.Err() == nil {
 		return err
 	}
+	mode.configured, mode.pendingReload = restoreRunningKeys(loaded, logger.With("server", loaded.Name))
 	var stopKeyWatch func()
 	mode.siblingKeys, stopKeyWatch = startSiblingKeyWatch(ctx, mode, logger.With("server", loaded.Name))
 	defer stopKeyWatch()
@@ -183,9 +184,6 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	if err != nil {
 		return next, fmt.Errorf("%w: %w", errNotOpened, err)
 	}
-	if mode.isReopened {
-		mode.storeRunningKeys(process.Logger)
-	}
 	removeRehearsalFiles := func() {
 		if err := os.RemoveAll(mode.getRehearsalDirectory()); err != nil {
 			process.Logger.Warn("the recording of a rehearsal was not removed", "error", err)
@@ -203,6 +201,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	defer process.Close()
 	var tasks sync.WaitGroup
 	tasks.Go(func() { process.runSyntheticSpeakers(serveCtx) })
+	tasks.Go(func() { process.maintainRunningKeys(serveCtx) })
 	tasks.Go(func() { process.maintainDiskMarker(serveCtx) })
 	tasks.Go(func() {
 		next = process.awaitNextMode(serveCtx, next, options.Reloads)
@@ -230,7 +229,8 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 	defer ticker.Stop()
 	var reopening <-chan struct{}
 	stopWaiting := func() {}
-	defer func() { stopWaiting() }()
+	keyAdoption, stopKeyPolls := process.startAwaitingKeyAdoption(ctx, next.pendingReload)
+	defer func() { stopWaiting(); stopKeyPolls() }()
 	handleReload := func(reloaded *config.LoadedServer, canChangeKeys bool) {
 		switch {
 		case !process.applyReload(&next, reloaded, canChangeKeys):
@@ -240,15 +240,23 @@ func (process *Server) awaitNextMode(ctx context.Context, next serverMode, reloa
 			stopWaiting()
 			reopening, stopWaiting = process.startAwaitingReopening(ctx, next.configured)
 		}
+		stopKeyPolls()
+		keyAdoption, stopKeyPolls = process.startAwaitingKeyAdoption(ctx, next.pendingReload)
+	}
+	applyPendingKeys := func() {
+		pending := next.pendingReload
+		next.pendingReload = nil
+		handleReload(pending, true)
 	}
 	for {
 		select {
 		case <-ctx.Done():
 			return next
+		case <-keyAdoption:
+			applyPendingKeys()
 		case <-ticker.C:
-			if pending := next.pendingReload; pending != nil && process.canChangeKeys() {
-				next.pendingReload = nil
-				handleReload(pending, true)
+			if next.pendingReload != nil && process.canChangeKeys() {
+				applyPendingKeys()
 			}
 			if selection := process.getSelection(); selection.Supersedes(next.selection) {
 				next.selection = selection

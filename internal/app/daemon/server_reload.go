@@ -57,8 +57,7 @@ func (process *Server) applyReload(mode *serverMode, reloaded *config.LoadedServ
 	mode.configured, mode.credentials, mode.pendingReload = next, credentials, nil
 	if next != merged {
 		mode.pendingReload = merged
-		mode.storeRunningKeys(process.Logger)
-		process.Logger.Warn("new server keys take effect once the meeting is not live; to exclude a stolen server now, retire it")
+		process.Logger.Warn(pendingKeysMessage)
 	}
 	process.subnets.Store(next.Subnets)
 	process.Machines.SetSubnets(process.mode.applyDisabledSites(next.Subnets))

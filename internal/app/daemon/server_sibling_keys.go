@@ -22,13 +22,12 @@ const (
 	firstKeyPollTimeout = 250 * time.Millisecond
 )
 
-// siblingKeyWatch tracks the keys that the siblings of a newly started server use. During a key replacement its files have
+// siblingKeyWatch tracks the keys that the siblings of a newly started server use. With an empty disk in a key replacement it has only
 // the new keys, with which participants could not connect to the siblings before the meeting's end.
 type siblingKeyWatch struct {
 	loaded *config.LoadedServer
 	client *http.Client
 	// responses has the region's servers as each sibling last published them. An entry outlasts that sibling's reopening.
-	// This server's own entry is from runningKeysFileName.
 	responses [][]deployment.Server
 	// overrides maps the index of a sibling to its confirmed entry, if that has other keys than loaded.
 	overrides atomic.Pointer[map[int]deployment.Server]
@@ -40,13 +39,10 @@ func startSiblingKeyWatch(ctx context.Context, mode serverMode, logger *slog.Log
 	watch = &siblingKeyWatch{loaded: loaded, client: client}
 	watch.responses = make([][]deployment.Server, len(watch.getConfiguredServers()))
 	watch.overrides.Store(new(map[int]deployment.Server))
-	if stored, err := config.LoadDeployment(mode.getRunningKeysPath()); err == nil {
-		watch.setResponse(int(loaded.ID.Index), stored)
-	}
 	firstPoll, finishFirstPoll := context.WithTimeout(ctx, firstKeyPollTimeout)
 	defer finishFirstPoll()
-	stop = startTask(ctx, func(taskCtx context.Context) {
-		ctx, cancel := context.WithTimeout(taskCtx, siblingKeyWatchTimeout)
+	stop = startTask(ctx, func(ctx context.Context) {
+		ctx, cancel := context.WithTimeout(ctx, siblingKeyWatchTimeout)
 		defer cancel()
 		defer watch.overrides.Store(new(map[int]deployment.Server))
 		defer client.CloseIdleConnections()
@@ -56,9 +52,6 @@ func startSiblingKeyWatch(ctx context.Context, mode serverMode, logger *slog.Log
 		}
 		for hasOtherKeys && timeutil.SleepUnlessDone(ctx, siblingKeyPollInterval) {
 			hasOtherKeys = watch.pollSiblings(ctx)
-		}
-		if taskCtx.Err() == nil && watch.responses[loaded.ID.Index] != nil {
-			mode.removeRunningKeys(logger)
 		}
 	})
 	<-firstPoll.Done()
@@ -80,8 +73,7 @@ func (watch *siblingKeyWatch) pollSiblings(ctx context.Context) (hasOtherKeys bo
 				continue
 			}
 			ownerResponse := watch.responses[index]
-			// The stored entry never changes, so it prolongs the polling only until the key's owner has responded.
-			hasOtherKeys = hasOtherKeys || watch.isSibling(publisherIndex) || ownerResponse == nil
+			hasOtherKeys = true
 			if publisherIndex != index && index < len(ownerResponse) && hasSameKeys(ownerResponse[index], servers[index]) {
 				overrides[index] = servers[index]
 			}

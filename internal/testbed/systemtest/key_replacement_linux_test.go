@@ -4,6 +4,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -37,8 +38,8 @@ func TestNewKeysWaitForTheEndOfALiveMeeting(t *testing.T) {
 			if test.hasRestart {
 				servers[0].sendTermination(t)
 				servers[0].expectExit(t, 0, "")
-				meeting.startServer(t, nil, 0).waitForLog(t, "server started")
-				servers = servers[1:]
+				servers[0] = meeting.startServer(t, nil, 0)
+				servers[0].waitForLog(t, "server started")
 			}
 			playedCount := attendee.readStatus(t).AudioFrames
 			testutil.WaitUntil(t, "the attendee plays on", func() bool { return attendee.readStatus(t).AudioFrames > playedCount+100 })
@@ -59,6 +60,51 @@ func TestNewKeysWaitForTheEndOfALiveMeeting(t *testing.T) {
 			testutil.WaitUntil(t, "lab-1 publishes all new keys", func() bool { return countNewKeys(t, cluster) == test.serverCount })
 		})
 	}
+}
+
+func TestRegionOfTwoReconcilesAfterARestartWithNewKeys(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		hasReloaded, hasLostDisk, hasMissedEnd bool
+		expectedNewKeyCount                    int
+	}{
+		"before the reload":  {},
+		"after the reload":   {hasReloaded: true},
+		"with an empty disk": {hasReloaded: true, hasLostDisk: true, expectedNewKeyCount: 2},
+		"after the end":      {hasReloaded: true, hasMissedEnd: true, expectedNewKeyCount: 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			meeting, cluster := writeLoopbackMeeting(t, 2)
+			servers := startServers(t, meeting, cluster)
+			meeting.startSpeaker(t, nil)
+			meeting.startAttendee(t, nil).waitForPlayout(t)
+			for _, server := range cluster.Servers {
+				runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, server.Name)
+			}
+			if test.hasReloaded {
+				reloadServers(t, pendingKeysMessage, servers...)
+			}
+			killProcesses(t, servers[0])
+			if test.hasLostDisk {
+				testutil.CheckNoError(t, os.RemoveAll(meeting.getFirstDataDirectory()))
+			}
+			if test.hasMissedEnd {
+				_, err := newConsoleClient(t, meeting, cluster, 1, "producer", "ann").SubmitCommand(t.Context(), control.Action{Kind: control.EndMeeting})
+				testutil.CheckNoError(t, err)
+				testutil.WaitUntil(t, "lab-2 has reopened", func() bool { return len(servers[1].listLogTimes(t, "server started")) == 2 })
+			}
+			meeting.startServer(t, nil, 0).waitForLog(t, "recording reconciled with all siblings")
+			waitForReadiness(t, cluster, 0, http.StatusOK)
+			if newKeyCount := countNewKeys(t, cluster); newKeyCount != test.expectedNewKeyCount {
+				t.Errorf("lab-1 publishes %d new keys, expected %d", newKeyCount, test.expectedNewKeyCount)
+			}
+		})
+	}
+}
+
+func (meeting *meeting) getFirstDataDirectory() string {
+	return filepath.Join(filepath.Dir(config.GetServerConfigPath(meeting.directory, "lab-1")), "data")
 }
 
 func startMockSibling(t *testing.T, serverURL string, handler http.HandlerFunc) {
@@ -83,14 +129,12 @@ func countNewKeys(t *testing.T, cluster *config.Cluster) (newKeyCount int) {
 	return newKeyCount
 }
 
-func TestRestartedServerPublishesTheKeysThatItsSiblingsUse(t *testing.T) {
+func TestServerWithAnEmptyDiskPublishesTheKeysThatItsSiblingsUse(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
 		serverCount, expectedNewKeyCount int
-		hasReloaded                      bool
 	}{
 		"confirmed by a second sibling": {serverCount: 3, expectedNewKeyCount: 1},
-		"confirmed by the stored keys":  {serverCount: 2, expectedNewKeyCount: 1, hasReloaded: true},
 		"claimed only by the owner":     {serverCount: 2, expectedNewKeyCount: 2},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -116,11 +160,9 @@ func TestRestartedServerPublishesTheKeysThatItsSiblingsUse(t *testing.T) {
 			for _, configured := range cluster.Servers {
 				runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, configured.Name)
 			}
-			if test.hasReloaded {
-				reloadServers(t, pendingKeysMessage, server)
-			}
 			server.sendTermination(t)
 			server.expectExit(t, 0, "")
+			testutil.CheckNoError(t, os.RemoveAll(meeting.getFirstDataDirectory()))
 			server = meeting.startServer(t, nil, 0)
 			server.waitForLog(t, "server started")
 			server.waitForLog(t, "the region uses other server keys")

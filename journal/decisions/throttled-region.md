@@ -47,6 +47,9 @@ Seed 8202, with a warmup of 44 s and the first 23 s: audio 93.5%, egress 8.3% an
 **Two targets are missed.** Audio reaches 99.9% at 17 s instead of 15 s, because pages without UDP wait for the credit of video. Main video is 82% at 20 s and 96% at 22 s
 instead of 99% from 20 s: all its links are opened anew, from the credit of the picture. Links that stay open through the throttle were not tried.
 
+Seed 8201, the unchanged scenario: audio 90.3%, main 58%, egress 7.0% and no violation. Audio is 99.9% from 21 s on, and main 99% from 26 s on. Two seconds of the throttle have
+under 55% of audio, probably while two speakers talk, and only two reach 90%. So another seed may still have `audio_stall`.
+
 ## Costs
 
 `all-browsers` in Oceania, seed 7101, 25 s: a fan-out of 8 has 7.00% egress, 99.988% audio and 99.77% main, and one of 24 has 6.96%, 99.987% and 99.87%.
@@ -69,6 +72,7 @@ Twenty pages that join 100 hear audio after 390 ms instead of 798 ms.
 In a burst, the floor does not pay for every STUN answer, and one answer makes a symmetric NAT look like a cone. A page repeats an incomplete discovery once it has a session.
 In `cold-burst-browsers` the tracker then knew 4,020 of about 4,030 symmetric NATs instead of 3,716.
 That did not shorten the burst: first audio is 9.8 s, against 8.7 s with an `audio_stall` on f45cb72 (seed 7101, 13 s; other changes lie between the two).
+All video for a quarter of the newcomers, instead of an eighth, gave 9.5 s and an `audio_stall`. For one in 32 it changed nothing.
 
 The lease exposed two older faults, by which `TestPageFindsNeighborsAgainAfterAChangeOfNetwork` failed on 9 of 12 seeds. Three suppliers that failed in one tick counted as
 isolation although a fourth was heard. And a page that reconnected at once skipped discovery, so the cell took its new address for a proxy's. All 12 seeds now pass.

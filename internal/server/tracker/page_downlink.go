@@ -3,7 +3,7 @@ package tracker
 import "example.com/meshrelay/internal/protocol/media/stripe"
 
 // The SCTP acknowledgments of a page's consumers cross its downlink. Those of maxPageAudioQuota consumers of audio are at most one
-// more copy of it, so a downlink of 400 kbit/s carries both, also while two speakers talk.
+// more copy of it, so a downlink of 400 kbit/s carries both.
 const maxPageAudioQuota = 8
 
 // isNarrowPage reports whether the member is a page that accepts at most the picture.

@@ -54,7 +54,7 @@ func TestPageOutlastsANarrowDownlink(t *testing.T) {
 		}
 		judgedEnd := wideTime.Add(maxRecoveryTime + judgedDuration)
 		meeting.runUntil(judgedEnd.Add(flightDuration))
-		for _, attendee := range meeting.attendees[1:] {
+		for _, attendee := range meeting.attendees {
 			attendee.spans = []interval{{0, math.Inf(1)}}
 			getFigures := func(start, end time.Time) playbackFigures {
 				return meeting.getFigures(interval{getUnixMilliseconds(start), getUnixMilliseconds(end)}, attendee)
@@ -66,6 +66,9 @@ func TestPageOutlastsANarrowDownlink(t *testing.T) {
 			lostMilliseconds := whole.capturedSoundMilliseconds - whole.intactSoundMilliseconds
 			narrowShare, wideShare := getFigures(narrowTime, wideTime).getVideoShare(), getFigures(wideTime.Add(maxRecoveryTime), judgedEnd).getVideoShare()
 			t.Logf("%s: lost %.0f ms of audio; main video %.2f while narrow, back after %v, then %.2f", attendee.name, lostMilliseconds, narrowShare, recoveryTime, wideShare)
+			if attendee.name == "supplier" {
+				continue // Its link is wide, so its loss is that of the speaker or the machine.
+			}
 			if lostMilliseconds >= maxLostMilliseconds || narrowShare > 0.5 || wideShare < 0.9 {
 				t.Errorf("%s: expected under %d ms of lost audio, and shares of main video under 0.5 and then over 0.9", attendee.name, maxLostMilliseconds)
 			}

@@ -134,7 +134,7 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		governor.hasFailedProbe = true
 		isWidening := 2*measuredRate > 3*downlink.GetCapacity()
 		if measuredRate > 0 {
-			governor.setCapacity(max((downlink.GetCapacity()+measuredRate)/2, min(downlink.GetCapacity(), governor.getRequiredRate(governor.maxLevel))))
+			governor.setCapacity(max((downlink.GetCapacity()+min(measuredRate, 2*downlink.GetCapacity()))/2, min(downlink.GetCapacity(), governor.getRequiredRate(governor.maxLevel))))
 		}
 		if next := governor.maxLevel + 1; isWidening {
 			governor.probeTime = now
@@ -149,6 +149,9 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		governor.probeTime = governor.fallTime.Add(governor.backoff)
 	case now.Sub(governor.fallTime) < governor.backoff && limit > 0:
 	default:
+		if governor.hasFailedProbe && limit == 0 {
+			governor.backoff = 0
+		}
 		governor.maxLevel, governor.fittingLevel = level, max(governor.fittingLevel, level)
 		governor.riseTime, governor.badSeconds, governor.lateSeconds = now, 0, 0
 		governor.setCapacity(limit)

@@ -108,3 +108,17 @@ func TestQueueReportsOnlyASharedGrowingDelayAsASurge(t *testing.T) {
 		}
 	}
 }
+
+func TestPacketsThatARetransmissionReleasesRaiseNoRate(t *testing.T) {
+	const packetDuration, expected = 20 * time.Millisecond, 50 * packetBytes
+	var queue pathrate.Queue
+	for range 20 {
+		queue.AddPacket(startTime, 80*time.Millisecond, packetBytes, 0)
+	}
+	for index := range time.Duration(5) {
+		queue.AddPacket(startTime.Add(time.Second+index*packetDuration), (index+1)*packetDuration, packetBytes, 0)
+	}
+	if rate := queue.TakeRate(); rate != expected {
+		t.Errorf("the rate is %d, expected %d", rate, expected)
+	}
+}

@@ -41,6 +41,7 @@ type Queue struct {
 	delay       time.Duration
 	run         queueRun
 	busy        busySum
+	isBusy      bool
 }
 
 // AddPacket records a packet of wireBytes that met flowDelay above its flow's base delay, and followed lostCount lost ones.
@@ -50,7 +51,8 @@ func (queue *Queue) AddPacket(now clock.Instant, flowDelay time.Duration, wireBy
 	step := min(flowDelay-queue.delay, gap)
 	queue.lastArrival, queue.delay = now, queue.delay+step
 	run := &queue.run
-	if queue.delay >= max(gap, minQueueDelay) {
+	// Packets that arrive together were held by a transport, and count only with the gap before the first.
+	if queue.isBusy = queue.delay >= max(gap, minQueueDelay) && (queue.isBusy || gap >= time.Millisecond); queue.isBusy {
 		queue.busy.addPacket(wireBytes, gap)
 	}
 	if min(queue.delay, run.firstDelay) < minQueueDelay || queue.delay < run.firstDelay && run.lostCount == 0 || run.duration >= maxRunDuration {

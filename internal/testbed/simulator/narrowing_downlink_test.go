@@ -23,3 +23,15 @@ func TestDownlinkThatNarrowsKeepsAudioAndRegainsFullQuality(t *testing.T) {
 		}
 	}
 }
+
+// Padding explains the first three falls. The last ends before any padding is sent.
+func TestFallsThatPaddingExplainsLengthenNoBackoff(t *testing.T) {
+	t.Parallel()
+	events := ""
+	for index, duration := range []string{"4s", "4s", "4s", "1s"} {
+		events += fmt.Sprintf("{at: %ds, action: degrade, select: {class: subject}, for: %s, downlink: 600kbps}, ", 1+8*index, duration)
+	}
+	result := simulateLinks(t, events, "warmup: 10s", "warmup: 5s", "duration: 20s", "duration: 36s", "attendees: 24", "attendees: 4",
+		"loss: 0.2%, queue: 60ms", "loss: 0.2%, queue: 400ms")
+	checkAtLeast(t, "main_on_time from 34 s on", getMean(result, 34, 36, getMainShare), 0.99)
+}

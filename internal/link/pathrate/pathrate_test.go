@@ -122,3 +122,17 @@ func TestPacketsThatARetransmissionReleasesRaiseNoRate(t *testing.T) {
 		t.Errorf("the rate is %d, expected %d", rate, expected)
 	}
 }
+
+// A WebSocket delivers the packets of one frame together.
+func TestQueueReportsASurgeAtTheSecondDelayedMessage(t *testing.T) {
+	var queue pathrate.Queue
+	for index := range time.Duration(3) {
+		isSurge := false
+		for range 6 {
+			_, isSurge = queue.AddPacket(startTime.Add(index*88*time.Millisecond), index*55*time.Millisecond, packetBytes, 0)
+		}
+		if isSurge != (index == 2) {
+			t.Errorf("isSurge is %t after message %d, expected true only after message 2", isSurge, index)
+		}
+	}
+}

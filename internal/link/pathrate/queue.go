@@ -28,7 +28,7 @@ type Surge struct {
 	IsSustained bool
 }
 
-// queueRun is a sequence of packets that have all waited longer than its first, or behind an overflow.
+// queueRun is a sequence of packets that have all waited longer than firstDelay, that of their predecessor, or behind an overflow.
 type queueRun struct {
 	busySum
 	firstDelay, peakDelay, maxStep     time.Duration
@@ -48,22 +48,21 @@ type Queue struct {
 func (queue *Queue) AddPacket(now clock.Instant, flowDelay time.Duration, wireBytes, lostCount int) (surge Surge, isSurge bool) {
 	// A packet enters the shared queue no earlier than its predecessor did. Any further delay is that of its own flow.
 	gap := now.Sub(queue.lastArrival)
-	step := min(flowDelay-queue.delay, gap)
-	queue.lastArrival, queue.delay = now, queue.delay+step
+	queue.lastArrival, queue.delay = now, min(flowDelay, queue.delay+gap)
 	run := &queue.run
 	// Packets that arrive together were held by a transport, and count only with the gap before the first.
 	if queue.isBusy = queue.delay >= max(gap, minQueueDelay) && (queue.isBusy || gap >= time.Millisecond); queue.isBusy {
 		queue.busy.addPacket(wireBytes, gap)
 	}
-	if min(queue.delay, run.firstDelay) < minQueueDelay || queue.delay < run.firstDelay && run.lostCount == 0 || run.duration >= maxRunDuration {
-		*run = queueRun{firstDelay: flowDelay}
+	if queue.delay < minQueueDelay || queue.delay < run.firstDelay && run.lostCount == 0 || run.duration >= maxRunDuration {
+		*run = queueRun{firstDelay: flowDelay, peakDelay: flowDelay}
 		return Surge{}, false
 	}
-	run.addPacket(wireBytes, gap)
+	run.addPacket(wireBytes, min(gap, queue.delay))
 	run.receivedCount, run.lostCount, run.gapCount = run.receivedCount+1, run.lostCount+lostCount, run.gapCount+min(lostCount, 1)
 	hasOverflowed := run.gapCount >= minOverflowGapCount && 100*run.lostCount >= overflowLossPercent*(run.lostCount+run.receivedCount)
 	// One step alone is a longer route, or a stall of a radio link.
-	run.maxStep, run.peakDelay = max(run.maxStep, step), max(run.peakDelay, queue.delay)
+	run.maxStep, run.peakDelay = max(run.maxStep, flowDelay-run.peakDelay), max(run.peakDelay, queue.delay)
 	hasGrown := queue.delay-run.firstDelay-run.maxStep >= surgeGrowth
 	if run.duration < minBusyTime || run.receivedCount < minSurgePacketCount || !hasGrown && !hasOverflowed {
 		return Surge{}, false

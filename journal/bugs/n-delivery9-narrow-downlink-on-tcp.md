@@ -1,6 +1,7 @@
 # n-delivery9: an agent on TCP with a narrow downlink loses audio at each trial of main video
 
-Open.
+The trials are gone: see [path-estimator.md](../decisions/path-estimator.md). The loss at the moment of narrowing remains, and a join on a narrow link is such a moment.
+The steps with real agents were not repeated.
 
 **Found by** a tester (a model) of live delivery.
 
@@ -30,4 +31,4 @@ In every version a trial at 600 kbit/s still cost over 2 s of audio, and an agen
 of the runs, the second leaves a recovered link to holds of up to 2 minutes, and the other two restrict the video of every TCP client, which was not measured on wide links.
 TCP cannot withdraw what it has accepted, so a fix probably needs a trial that raises its rate in steps.
 
-**Test.** `TestNarrowDownlinkOnTCPKeepsAudio` is expected to fail. The emulated TCP loses under 1% of the audio there, much less than the kernel's.
+**Test.** `TestNarrowDownlinkOnTCPKeepsAudio` passes. The emulated TCP lost under 1% of the audio there, much less than the kernel's.

@@ -6,6 +6,8 @@
 
 **Cause.** `levelLimiter` holds each level for 15 s, also without loss.
 
-**Why it is open.** No fix was tried. The fix of n-delivery5 stays, because a viewer otherwise loses a third of its audio for as long as its link is narrow.
+**Fix.** Padding ends the holds ([path-estimator.md](../decisions/path-estimator.md)): `TestDirectViewerRegainsFullQualityWhenItsDownlinkWidens`.
+
+**Why it is open.** A player without transport-wide feedback keeps them, and the cell's own hold of up to 30 s applies when demotions recur. The fix of n-delivery5 stays, because a viewer otherwise loses a third of its audio for as long as its link is narrow.
 
 **Test.** `TestViewerRegainsItsLevelSoonAfterCongestion` is marked as expected to fail.

@@ -14,7 +14,8 @@ and bursts from the server would cost egress. Neither was built.
 
 **Cost.** An attendee with both stalls and a narrow link makes two more failed tries before its hold reaches 2 minutes. After a long overload, the hold can still be as long as the overload was.
 
-**Open.** `TestServerFedVideoReturnsSoonAfterALongOverloadWithPacketDelays` is expected to fail: video returns 34 s after an overload of 80 s, and 72 s after one of 3 minutes.
+**Second fix.** Padding replaces the holds ([path-estimator.md](../decisions/path-estimator.md)), and an overload without video ends the backoff.
+Before that, in `TestServerFedVideoReturnsSoonAfterALongOverloadWithPacketDelays`, video returned 34 s after an overload of 80 s, and 72 s after one of 3 minutes.
 
 **Attempts.** With a cap of 16 s on the hold, video that overloads the processor did so for 120 s of 240 s, against a limit of 60 s. Ending the hold 15 s after the last stall,
 with the processor's backoff, passed that test and 200 campaign seeds, for three more failed tries in `TestVideoThatCausesAStallAndPacketDelaysIsRetriedWithBackoff`.

@@ -38,6 +38,7 @@ type Path struct {
 	DelayFilter
 	// IsReference marks a sender whose own uplink is never the bottleneck: a server.
 	IsReference bool
+	IsStream    bool
 	// These cover the Downlink's current window. A gap is a sequence of lost packets.
 	receivedCount, lostCount, gapCount int32
 	leastDelay                         time.Duration

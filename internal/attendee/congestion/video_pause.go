@@ -80,7 +80,8 @@ func (downlink *Downlink) checkSurge(now clock.Instant, path *Path, wireBytes, l
 	}
 	switch {
 	case pause.isOverload || !isMeasurable:
-	case isSurge && (surge.IsSustained || pause.isCounted && pause.surgeCount >= overloadSurgeCount):
+	// On TCP, a retransmission beside a slowdown of BBR sustains a surge too.
+	case isSurge && (surge.IsSustained && !path.IsStream || pause.isCounted && pause.surgeCount >= overloadSurgeCount):
 		pause.isOverload = true
 		downlink.noteOverload(now, surge.Rate, queueDepth)
 	case delay >= longQueueDelay && now.Sub(pause.firstArrival) >= 2*standingWindow:

@@ -252,6 +252,7 @@ func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter 
 	}
 	nack, isNewest := supplier.Link.NoteReceive(receiver.now, counter)
 	packet, wireBytes := wire.NewPacketReader(plaintext), len(plaintext)-wire.PacketHeaderBytes+peerlink.PacketOverheadBytes
+	supplier.path.IsStream = supplier.isServer && supplier.isStream()
 	receiver.downlink.AddPacket(receiver.now, &supplier.path, packet.Timestamp, wireBytes, int(nack.Count))
 	receiver.downlink.receivedCount, receiver.downlink.lostCount = receiver.downlink.receivedCount+1, receiver.downlink.lostCount+int32(nack.Count)
 	receiver.downlink.lastDelay = supplier.path.GetLastDelay()

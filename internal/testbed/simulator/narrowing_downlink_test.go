@@ -35,3 +35,13 @@ func TestFallsThatPaddingExplainsLengthenNoBackoff(t *testing.T) {
 		"loss: 0.2%, queue: 60ms", "loss: 0.2%, queue: 400ms")
 	checkAtLeast(t, "main_on_time from 34 s on", getMean(result, 34, 36, getMainShare), 0.99)
 }
+
+func TestRetransmissionsOnAWideDownlinkLowerNoLevel(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []string{"seed: 1", "seed: 2"} {
+		result := simulateLinks(t, "", "seed: 1", seed, "duration: 20s", "duration: 120s", "attendees: 24, speakers: 2", "attendees: 3, speakers: 5",
+			"count: 1", "count: 4", "mean_interval: 10m", "mean_interval: 15s", "25%", "99%", "75%", "1%",
+			"delay: 15ms, jitter: 3ms, loss: 0.2%, queue: 60ms, nat: cone", "delay: 22ms, jitter: 3ms, loss: 0.3%, queue: 100ms, nat: udp_blocked")
+		checkAtLeast(t, "main_on_time with "+seed, result.Total.MainOnTime, 0.999)
+	}
+}

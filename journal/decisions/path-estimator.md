@@ -24,19 +24,19 @@ because video that overloads the processor passes every ramp. A site's line and 
 ## Results
 
 One attendee's downlink narrows for 11 to 13 s in the simulator, with a queue of 60 or 400 ms. Each cell is the lost audio in milliseconds: median and worst.
-Before: seeds 1 to 6, in a meeting of 10. After: seeds 21 to 25, which nothing was tuned on, in a meeting of 5.
+Before: seeds 1 to 6, in a meeting of 10. After: seeds 21 to 25, in a meeting of 5. Only the last change on TCP followed their first run.
 
 | Attendee | 400 kbit/s, before | After | 600 kbit/s, before | After | 1 Mbit/s, before | After |
 | --- | --- | --- | --- | --- | --- | --- |
 | Agent, UDP | 390, 1,280 | 40, 260 | 200, 740 | 0, 100 | 120, 680 | 0, 100 |
-| Agent, TCP | 970, 10,360 | 540, 2,340 | 450, 2,860 | 0, 680 | 100, 580 | 0, 280 |
+| Agent, TCP | 970, 10,360 | 550, 2,000 | 450, 2,860 | 0, 680 | 100, 580 | 40, 400 |
 | Page, UDP | 1,080, 7,160 | 150, 280 | 380, 1,760 | 160, 260 | 280, 1,480 | 70, 160 |
-| Page, TCP | 970, 10,200 | 880, 2,400 | 470, 6,480 | 0, 760 | 20, 2,280 | 0, 340 |
+| Page, TCP | 970, 10,200 | 890, 1,360 | 470, 6,480 | 0, 760 | 20, 2,280 | 10, 460 |
 
-89 of 120 runs lose under 200 ms, against 51 of 144. Main video is back within 5 s in 119 of 120, against 140 of 144.
+86 of 120 runs lose under 200 ms, against 51 of 144. Main video is back within 5 s in all 120, against 140 of 144.
 
 `TestPageOutlastsANarrowDownlink -measure 110s` narrows Chromium's link to 600 kbit/s with a queue of 200 ms. The speaker is 169 ms away, which halves the audio's slack.
-The machine had a load of about 100 on 32 cores. Main video returned after 1.2 to 4.8 s in all 11 cycles. In the 8 cycles in which an unshaped page lost under 40 ms:
+These runs precede that last change, at a load of about 100 on 32 cores. In a later one the unshaped page itself lost seconds. Main video returned after 1.2 to 4.8 s in all 11 cycles. In the 8 cycles in which an unshaped page lost under 40 ms:
 
 | Transport | Lost audio, ms |
 | --- | --- |
@@ -54,6 +54,7 @@ A WHEP viewer in Chromium had main video 1.7 to 4.2 s after its link widened, in
 | Padding that waits in SCTP counts as refused, and takes a video association | Page, 1.5 Mbit/s | 520 ms | 0 |
 | The largest step of delay is no growth | `TestLongerRouteLowersNoLevel` | 84% of main video | Over 95% |
 | A surge is measured from the last packet without delay | Chromium on TCP, median | 1,080 ms | 290 ms |
+| On TCP, one sustained surge lowers no level | Wide link with 0.3% loss, six seeds | 94% to 100% of main video | 100% |
 | A pause with loss ends later. Rejected. | Pages, 24 runs | | One better, one much worse |
 
 ## Wrong guesses

@@ -2,7 +2,7 @@
 //
 // Every server records its own statistics, and copies those of its region's other servers. The server
 // that a producer asks collects the rest over HTTP, signed with its key, and names the servers that do
-// not answer. docs/guides/producing.md lists the endpoints and their roles.
+// not answer. docs/reference/api.md lists the endpoints and their roles.
 //
 // The owner calls New, Mount, and Run and RunSchedule while the server's machines run.
 package console

@@ -1,7 +1,7 @@
 // Package web serves the attendee and speaker pages and their HTTP API, from servers and from agents.
 //
 // Pages and assets are embedded and public. Everything else needs a bearer token, which a page reads
-// from its link's fragment. docs/reference/browsers.md lists the endpoints and their roles.
+// from its link's fragment. docs/reference/api.md lists the endpoints and their roles.
 //
 // A further page adds its HTML to pages/ and its modules to assets/, and is served with ServePage.
 // assets/base.css, dom.js and api.js are not specific to any page.

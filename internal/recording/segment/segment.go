@@ -1,5 +1,5 @@
 // Package segment defines the recording's files: append-only segments of checksummed chunks, their
-// indexes, a meeting's ledger and tombstone, and their names. docs/guides/recording.md has the layouts.
+// indexes, a meeting's ledger and tombstone, and their names. docs/reference/file-formats.md has the layouts.
 package segment
 
 import (

@@ -16,7 +16,7 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// ffmpegVideoOptions are the settings that docs/guides/speaking.md recommends.
+// ffmpegVideoOptions are the settings that docs/guides/encoders.md recommends.
 const ffmpegVideoOptions = "-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -bf 0 -g 60 -b:v 1200k -maxrate 1200k -bufsize 1200k"
 
 // startFFmpeg publishes a moving picture in background and a tone of frequency. stop kills the encoder,

@@ -39,9 +39,10 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	} else if state.log.NeedsEpoch() {
 		state.standbyEpoch = speaker.createOfflineEpoch()
 	}
-	epoch := cmp.Or(speaker.epoch, speaker.offlineEpoch, state.standbyEpoch)
+	epoch := cmp.Or(speaker.provisional.epoch, speaker.epoch, speaker.offlineEpoch, state.standbyEpoch)
 	state.log.SetState(now, epochlog.State{
 		Epoch: epoch, OriginTime: speaker.originTime, ControlVersion: speaker.stage.version, IsUnannounced: speaker.isAnnounced && speaker.epoch > speaker.highestEpoch,
+		IsProvisional: speaker.provisional.epoch != 0,
 	})
 	if now < state.nextSendTime || speaker.forwarder == nil {
 		return

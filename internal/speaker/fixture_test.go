@@ -49,6 +49,8 @@ type fixture struct {
 	// epochs has the epoch of each element of numbered.
 	epochs []media.Epoch
 	disk   *disk.Disk
+	// diskDelay is the time before a request takes effect.
+	diskDelay time.Duration
 }
 
 // stubServer acknowledges every packet, and reports stage and version.
@@ -123,6 +125,10 @@ func (*fixture) NoteChunksSaved(clock.Instant, media.StreamID, uint32, uint32) {
 
 // Submit implements node.Disk.
 func (fixture *fixture) Submit(request node.DiskRequest, done func(now clock.Instant, result node.DiskResult)) {
+	if fixture.diskDelay > 0 {
+		fixture.ScheduleAfter(fixture.diskDelay, func() { done(fixture.Now, fixture.disk.ExecuteRequest(&request)) })
+		return
+	}
 	result := fixture.disk.ExecuteRequest(&request)
 	fixture.ScheduleAfter(time.Millisecond, func() { done(fixture.Now, result) })
 }

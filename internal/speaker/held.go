@@ -7,19 +7,52 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/spool"
 )
 
 // An epoch's generation comes from a server, so the first frames are held in memory until one answers. If none does, they go
 // to the spool in an offline epoch. That has generation 0, so it supersedes no program, and it is never sent live. It ends
 // once a server has a reading of its clock, with which an export places it like any other.
+// Held frames are also written ahead in a provisional offline epoch, which only the start after a crash sends.
 
-// maxHoldDuration and maxHeldBytes bound the frames that are only in memory. The duration covers a start over the TCP fallback.
-const (
-	maxHoldDuration = 2500 * time.Millisecond
-	maxHeldBytes    = 4 << 20
-)
+// maxHoldDuration covers a start over the TCP fallback.
+const maxHoldDuration = 2500 * time.Millisecond
+
+// provisionalEpoch numbers the first frameCount held frames on the disk. epoch is 0 before the first write.
+type provisionalEpoch struct {
+	epoch        media.Epoch
+	nextCounters [media.KindCount]uint32
+	frameCount   int
+	// writeTime is when the other held frames are written.
+	writeTime clock.Instant
+}
+
+// writeHeldFrames writes the held frames ahead once they are due.
+func (speaker *Speaker) writeHeldFrames(now clock.Instant) {
+	state := &speaker.provisional
+	if state.frameCount == len(speaker.heldFrames) || now < state.writeTime {
+		return
+	}
+	if state.epoch == 0 {
+		state.epoch = speaker.spool.GetProvisionalEpoch()
+	}
+	var chunks []media.Chunk
+	for _, frame := range speaker.heldFrames[state.frameCount:] {
+		id, counter := media.StreamID{Epoch: state.epoch, Speaker: speaker.id, Kind: frame.Kind}, &state.nextCounters[frame.Kind]
+		chunks = append(chunks, frame.buildChunks(id, *counter, speaker.stage.getFrameMark(&frame.Frame))...)
+		if observer, isObserved := speaker.config.Observer.(ProvisionalObserver); isObserved {
+			observer.NoteProvisionalFrame(now, id, *counter, &frame.Frame, frame.bodies)
+		}
+		*counter += uint32(len(frame.bodies))
+	}
+	state.frameCount = len(speaker.heldFrames)
+	speaker.spool.WriteProvisionalChunks(chunks)
+}
 
 func (speaker *Speaker) holdFrame(now clock.Instant, frame splitFrame) {
+	if state := &speaker.provisional; state.frameCount == len(speaker.heldFrames) {
+		state.writeTime = now.Add(spool.WriteInterval)
+	}
 	frame.Payload = slices.Clone(frame.Payload)
 	speaker.heldFrames = append(speaker.heldFrames, frame)
 	speaker.heldBytes += len(frame.Payload)
@@ -28,7 +61,7 @@ func (speaker *Speaker) holdFrame(now clock.Instant, frame splitFrame) {
 
 func (speaker *Speaker) limitHeldFrames(now clock.Instant) {
 	if len(speaker.heldFrames) > 0 && speaker.getState() != Refused &&
-		(speaker.heldBytes > maxHeldBytes || now.Sub(speaker.heldFrames[0].GetLiveTime()) > maxHoldDuration) {
+		(speaker.heldBytes > spool.MaxProvisionalBytes || now.Sub(speaker.heldFrames[0].GetLiveTime()) > maxHoldDuration) {
 		speaker.spoolHeldFrames(now)
 	}
 }
@@ -53,10 +86,17 @@ func (speaker *Speaker) spoolHeldFrames(now clock.Instant) {
 // clock reading without which an export could place no command among them.
 func (speaker *Speaker) releaseHeldFrames(now clock.Instant) {
 	speaker.isAnnounced = speaker.epoch != 0
-	for _, frame := range speaker.heldFrames {
-		speaker.numberFrame(now, frame, speaker.isAnnounced && now.Sub(frame.GetLiveTime()) <= maxLiveAge)
-	}
-	speaker.heldFrames, speaker.heldBytes = nil, 0
+	withdrawnEpoch := speaker.provisional.epoch
+	speaker.spool.ReplaceProvisionalChunks(now, func() {
+		for _, frame := range speaker.heldFrames {
+			speaker.numberFrame(now, frame, speaker.isAnnounced && now.Sub(frame.GetLiveTime()) <= maxLiveAge)
+		}
+	}, func() {
+		if observer, isObserved := speaker.config.Observer.(ProvisionalObserver); isObserved && withdrawnEpoch != 0 {
+			observer.NoteEpochWithdrawn(withdrawnEpoch)
+		}
+	})
+	speaker.heldFrames, speaker.heldBytes, speaker.provisional = nil, 0, provisionalEpoch{}
 }
 
 // canStartFirstEpoch reports whether the generation is known, and the forwarder has a clock reading of any offline epoch.

@@ -16,7 +16,7 @@ type numberedFrame struct {
 
 // scheduleFrame passes frame to the live queue at its live time, after the earlier frames of kind.
 func (speaker *Speaker) scheduleFrame(now clock.Instant, kind media.Kind, frame numberedFrame) {
-	if stream := &speaker.streams[kind]; frame.liveTime > now || len(stream.delayedFrames) > 0 {
+	if stream := &speaker.streams[kind]; max(frame.liveTime, speaker.spool.GetEarliestSendTime()) > now || len(stream.delayedFrames) > 0 {
 		stream.delayedFrames = append(stream.delayedFrames, frame)
 		return
 	}
@@ -37,7 +37,7 @@ func (speaker *Speaker) queueFrame(kind media.Kind, frame numberedFrame) {
 // queueDueFrames skips the frames that a restriction, a new epoch or a stall of this process has outdated during their delay.
 func (speaker *Speaker) queueDueFrames(now clock.Instant, kind media.Kind) {
 	stream := &speaker.streams[kind]
-	for len(stream.delayedFrames) > 0 && stream.delayedFrames[0].liveTime <= now {
+	for len(stream.delayedFrames) > 0 && max(stream.delayedFrames[0].liveTime, speaker.spool.GetEarliestSendTime()) <= now {
 		frame := stream.delayedFrames[0]
 		stream.delayedFrames[0], stream.delayedFrames = numberedFrame{}, stream.delayedFrames[1:]
 		frame.isLive = frame.isLive && speaker.stage.gate.GetMark(kind, frame.sourceTime) <= frame.mark &&
@@ -54,7 +54,7 @@ func (speaker *Speaker) getNextLiveTime() clock.Instant {
 			liveTime = min(liveTime, frames[0].liveTime)
 		}
 	}
-	return liveTime
+	return max(liveTime, speaker.spool.GetEarliestSendTime())
 }
 
 // skipDelayedFrames leaves the delayed frames to the recording.

@@ -26,8 +26,18 @@ type splitFrame struct {
 	isLimited bool
 }
 
-// PublishFrame spools frame, and sends it at its live time. Until a server has admitted the speaker, frames wait in
-// memory, and from maxHoldDuration on in the spool. It does not retain frame.Payload.
+// buildChunks sets mark in the bodies, which the chunks alias.
+func (frame *splitFrame) buildChunks(stream media.StreamID, firstCounter uint32, mark media.Mark) []media.Chunk {
+	chunks := make([]media.Chunk, len(frame.bodies))
+	for index, body := range frame.bodies {
+		media.SetBodyMark(body, mark)
+		chunks[index] = media.Chunk{Stream: stream, Counter: firstCounter + uint32(index), Body: body}
+	}
+	return chunks
+}
+
+// PublishFrame spools frame, and sends it at its live time. Until a server has admitted the speaker, frames are
+// held for up to maxHoldDuration. It does not retain frame.Payload.
 func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error {
 	switch state := speaker.getState(); {
 	case frame.Kind >= media.KindCount:
@@ -141,16 +151,12 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	if isRepeatedPicture && mark != media.OnAir && speaker.stage.gate.GetMark(frame.Kind, frame.CaptureTime) == media.OnAir {
 		speaker.withheldTime = now
 	}
-	for _, body := range frame.bodies {
-		media.SetBodyMark(body, mark)
-	}
+	chunks := frame.buildChunks(id, firstCounter, mark)
 	if speaker.config.Observer != nil {
 		speaker.config.Observer.NoteFrameSent(now, id, firstCounter, &frame.Frame, frame.bodies)
 	}
-	chunks := make([]media.Chunk, len(frame.bodies))
-	for index, body := range frame.bodies {
-		chunks[index] = media.Chunk{Stream: id, Counter: firstCounter + uint32(index), Body: body}
-		speaker.spool.AddChunk(now, chunks[index], getUndelayedTime(&frame.Frame))
+	for _, chunk := range chunks {
+		speaker.spool.AddChunk(now, chunk, getUndelayedTime(&frame.Frame))
 	}
 	speaker.scheduleFrame(now, frame.Kind, numberedFrame{
 		chunks: chunks, sourceTime: frame.GetSourceTime(), liveTime: frame.GetLiveTime(), mark: mark, isLive: isLive && !frame.isLimited, isKey: frame.IsKey,

@@ -10,7 +10,6 @@ import (
 	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/speaker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -20,27 +19,63 @@ func (fixture *fixture) setServersSilent(isSilent bool) {
 	}
 }
 
-func (fixture *fixture) countSpooledChunks(t *testing.T) (spooledCount int) {
+func (fixture *fixture) listSpooledChunks(t *testing.T) (chunks []media.Chunk) {
 	for name, data := range fixture.disk.TakeSnapshot() {
 		if strings.HasPrefix(name, epochlog.FileNamePrefix) {
 			continue
 		}
 		contents, err := segment.ScanFile(data)
 		testutil.CheckNoError(t, err)
-		spooledCount += len(contents.Chunks)
+		chunks = append(chunks, contents.Chunks...)
 	}
-	return spooledCount
+	return chunks
 }
 
 func TestFirstFrameWithoutAServerIsSpooledWithin150Milliseconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-dating11")
 	fixture := newFixture(t, onAir)
 	fixture.setServersSilent(true)
 	frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, Payload: make([]byte, 100)}
 	testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
 	fixture.RunFor(150 * time.Millisecond)
-	if count := fixture.countSpooledChunks(t); count != 1 {
+	if count := len(fixture.listSpooledChunks(t)); count != 1 {
 		t.Errorf("the spool's files have %d chunks, expected 1", count)
+	}
+}
+
+func TestFirstFrameIsSpooledWithin150MillisecondsIfNoServerConfirmsTheEpoch(t *testing.T) {
+	fixture := newFixture(t, onAir)
+	fixture.publishKeyFrame(media.Audio, 0)
+	fixture.ScheduleAfter(90*time.Millisecond, func() { fixture.setServersSilent(true) })
+	fixture.RunFor(150 * time.Millisecond)
+	if count := len(fixture.listSpooledChunks(t)); count != 1 || len(fixture.numbered) != 0 {
+		t.Errorf("the spool's files have %d chunks and %d frames are numbered, expected 1 and 0", count, len(fixture.numbered))
+	}
+}
+
+// At each instant the disk holds what a crash would leave to the next start.
+func TestCrashLeavesOneVersionOfEachHeldFrame(t *testing.T) {
+	const frameCount, chunksPerFrame = 12, 250 // More than one ordinary file holds.
+	for _, silence := range []time.Duration{time.Second, 3 * time.Second} {
+		fixture := newFixture(t, onAir)
+		fixture.diskDelay = 40 * time.Millisecond
+		fixture.setServersSilent(true)
+		fixture.ScheduleAfter(silence, func() { fixture.setServersSilent(false) })
+		for range frameCount {
+			frame := media.Frame{Kind: media.MainVideo, CaptureTime: fixture.Now, IsRecordingOnly: true, Payload: make([]byte, chunksPerFrame*media.MaxPayloadBytes)}
+			testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
+		}
+		fixture.RunFor(150 * time.Millisecond)
+		for hasSent := false; !hasSent; fixture.RunFor(20 * time.Millisecond) {
+			fixture.publishKeyFrame(media.Audio, 0)
+			chunks := slices.DeleteFunc(fixture.listSpooledChunks(t), func(chunk media.Chunk) bool { return chunk.Stream.Kind == media.Audio })
+			elapsed := fixture.Now.Sub(startTime)
+			if len(chunks) != frameCount*chunksPerFrame || elapsed > 10*time.Second {
+				t.Fatalf("silence %v: after %v the disk has %d video chunks, expected %d and live audio within 10s", silence, elapsed, len(chunks), frameCount*chunksPerFrame)
+			}
+			if hasSent = fixture.servers[0].liveCount+fixture.servers[1].liveCount > 0; hasSent && chunks[0].Stream.Epoch != fixture.epochs[0] {
+				t.Errorf("silence %v: at the first live chunk the disk has epoch %x, expected the final epoch %x", silence, chunks[0].Stream.Epoch, fixture.epochs[0])
+			}
+		}
 	}
 }
 
@@ -63,7 +98,7 @@ func TestFramesFromBeforeAnyServerAnswersAreSpooled(t *testing.T) {
 	}
 	publishFrames(offlineFrameCount)
 	fixture.RunFor(settleTime)
-	spooledCount := fixture.countSpooledChunks(t)
+	spooledCount := len(fixture.listSpooledChunks(t))
 	if spooledCount != offlineFrameCount*chunksPerFrame {
 		t.Errorf("the spool's files have %d chunks, expected %d", spooledCount, offlineFrameCount*chunksPerFrame)
 	}

@@ -43,6 +43,14 @@ type Observer interface {
 	NoteChunksSaved(now clock.Instant, stream media.StreamID, firstCounter, endCounter uint32)
 }
 
+// ProvisionalObserver is an Observer that follows a speaker across crashes.
+type ProvisionalObserver interface {
+	// NoteProvisionalFrame is NoteFrameSent for the numbers under which only a later start would send frame.
+	NoteProvisionalFrame(now clock.Instant, stream media.StreamID, firstCounter uint32, frame *media.Frame, bodies [][]byte)
+	// NoteEpochWithdrawn reports that no start will send the provisional frames of epoch.
+	NoteEpochWithdrawn(epoch media.Epoch)
+}
+
 // Config is the input of New.
 type Config struct {
 	Deployment *deployment.Deployment
@@ -107,6 +115,7 @@ type Speaker struct {
 	isAnnounced bool
 	heldFrames  []splitFrame
 	heldBytes   int
+	provisional provisionalEpoch
 	// offlineEpoch numbers the frames while epoch is 0 and they are no longer held. Otherwise it is 0.
 	offlineEpoch media.Epoch
 
@@ -182,6 +191,7 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		speaker.updateNarrowUplink(now)
 		speaker.updateLinks(now)
 		speaker.limitHeldFrames(now)
+		speaker.writeHeldFrames(now)
 		speaker.updateEpochLinks(now)
 		for kind := range speaker.streams {
 			speaker.streams[kind].silence += tickInterval

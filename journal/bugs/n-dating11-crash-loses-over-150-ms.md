@@ -1,4 +1,4 @@
-# n-dating11: a speaker's crash can lose more than 150 ms of unsaved media (open)
+# n-dating11: a speaker's crash can lose more than 150 ms of unsaved media
 
 **Found by** a review (by a model) of the manual against the promises. The released manual limits that loss to 150 ms.
 
@@ -14,6 +14,22 @@ and those of the first 2.5 s while no server has answered. Neither counts as sav
 - The wait for a server was cut to 50 ms. An ordinary restart then began with an offline epoch, which is never live:
   `TestSpeakerRestartsInTheSameSecondWithHigherEpochs` failed.
 
-A fix is not impossible. It needs a second log of frames without a number, which the next start numbers exactly once. That was not built.
+**Fix.** After 100 ms, held frames are written to an ordinary spool file under a provisional offline epoch, which only a later start sends.
+When they are numbered, one `DiskReplace` puts the final chunks in that file.
 
-**Test.** `TestMediaAheadOfTheClockIsPublishedWithin150Milliseconds` and `TestFirstFrameWithoutAServerIsSpooledWithin150Milliseconds` are expected to fail.
+- Removing the file and writing another has a window in which a crash loses the frames, or leaves both versions.
+- No final chunk is sent, or named in a poll, before the replacement completes. A disk that stalls delays that by at most 150 ms.
+  The first version set that limit after it had queued the live frames; `TestCrashLeavesOneVersionOfEachHeldFrame` found it.
+- The first version also drew the epoch from the speaker's random source, and kept a link from every withdrawn epoch. Those extra packets
+  alone failed four seeded tests of package ingest, which therefore have little margin: `TestNarrowUplinkCarriesAudio` (233 of 550 frames late),
+  `TestSpeakerWithANarrowDownlinkHearsAndIsHeard`, `TestServersStayReadyIfAllDownlinksAreCongested` and
+  `TestDistantSpeakerWithAnImpairedLinkHasTrueCaptureTimes` (159 ms of error). Their causes were not examined.
+- Writing ahead in every start made its first live frames wait for the disk. That shift failed `TestHomesInOneSubnetSupplyEachOther/VPN`
+  (2.2 copies against a limit of 2, cause not examined). Deferring the write once a server had answered
+  was dropped: it left a loss of 350 ms.
+
+**What remains.** The recording can get those frames twice, in two epochs: after a crash during a longer stall of the disk, or if the speaker's disk is
+restored from a copy made while they were held (campaign seeds 543653 and 910070). The checker accepts only the second.
+
+Media ahead of the clock is dated after the crash. That is a condition in the manual, and
+`TestMediaAheadOfTheClockIsPublishedWithin150MillisecondsOfItsCaptureTime` replaces the marked test.

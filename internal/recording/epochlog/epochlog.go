@@ -44,6 +44,8 @@ type State struct {
 	ControlVersion uint64
 	// IsUnannounced is true while no server has confirmed an Epoch that is not offline.
 	IsUnannounced bool
+	// IsProvisional is true for an offline Epoch that has no frames once the next one follows.
+	IsProvisional bool
 }
 
 // programStart is one run of the program or its offline part, which lasted from startTime until endTime or later.
@@ -130,7 +132,7 @@ func (log *Log) SetState(now clock.Instant, state State) {
 	if log.current.epoch == 0 {
 		log.current.wallOffset = time.Duration(log.env.GetWallTime().UnixNano()) - now.Sub(0)
 	}
-	if (log.current.epoch.IsOffline() || log.writtenState.IsUnannounced) && state.Epoch != log.current.epoch {
+	if (log.current.epoch.IsOffline() && !log.writtenState.IsProvisional || log.writtenState.IsUnannounced) && state.Epoch != log.current.epoch {
 		// The only readings of the offline epoch's clock can be lost with a server's memory, so it gets a link like an earlier start.
 		// An unannounced epoch has no reading.
 		log.current.endTime = now

@@ -25,8 +25,8 @@ const (
 	backlogFileCount = 2
 	// maxResidentBytes bounds memory when the disk fails or falls behind: about 6 minutes of media.
 	maxResidentBytes = 64 << 20
-	// writeInterval is about the amount of unsaved media that a crash of the speaker loses.
-	writeInterval      = 100 * time.Millisecond
+	// WriteInterval is about the amount of unsaved media that a crash of the speaker loses.
+	WriteInterval      = 100 * time.Millisecond
 	writeRetryInterval = time.Second
 )
 
@@ -54,11 +54,13 @@ type fileQueue struct {
 	env node.Environment
 	// namePrefix names the meeting and the speaker; startID makes this start's names unique.
 	namePrefix, startID string
+	startNonce          uint32
 	nextSequence        int
 	files               []*file
 	// current takes new chunks. It is nil or the last of files.
-	current *file
-	entries map[chunkID]*entry
+	current     *file
+	provisional provisionalFile
+	entries     map[chunkID]*entry
 	// earlierChunks has the prefixes of the streams in the loaded files of earlier starts.
 	earlierChunks ranges.Set
 	// saved keeps a reloaded file from reporting chunks as saved a second time.
@@ -76,7 +78,8 @@ type fileQueue struct {
 func (queue *fileQueue) startListing(env node.Environment, config Config) {
 	queue.env, queue.entries = env, make(map[chunkID]*entry)
 	queue.namePrefix = fmt.Sprintf("spool-%016x-%04x-", uint64(segment.GetMeetingID(config.Meeting)), uint16(config.Speaker))
-	queue.startID = fmt.Sprintf("%08x%08x", uint32(env.GetWallTime().Unix()), env.Random.Uint32())
+	queue.startNonce = env.Random.Uint32()
+	queue.startID = fmt.Sprintf("%08x%08x", uint32(env.GetWallTime().Unix()), queue.startNonce)
 	if env.Disk == nil {
 		return
 	}
@@ -114,12 +117,19 @@ func (queue *fileQueue) noteDamage(name string, err error) {
 		"error", err)
 }
 
+func (queue *fileQueue) createFile(salt uint32) *file {
+	name := fmt.Sprintf("%s%s-%08x.seg", queue.namePrefix, queue.startID, queue.nextSequence)
+	queue.nextSequence++
+	return &file{name: name, salt: segment.Salt(salt), isLoaded: true}
+}
+
+func (queue *fileQueue) openFile(now clock.Instant, created *file) {
+	created.firstAddTime, queue.current, queue.files = now, created, append(queue.files, created)
+}
+
 func (queue *fileQueue) addChunk(now clock.Instant, chunk media.Chunk, captureTime clock.Instant) {
-	if queue.current == nil || queue.current.addedBytes >= maxFileBytes {
-		name := fmt.Sprintf("%s%s-%08x.seg", queue.namePrefix, queue.startID, queue.nextSequence)
-		queue.nextSequence++
-		queue.current = &file{name: name, salt: segment.Salt(queue.env.Random.Uint32()), firstAddTime: now, isLoaded: true}
-		queue.files = append(queue.files, queue.current)
+	if queue.current == nil || queue.current.addedBytes >= maxFileBytes && queue.current != queue.provisional.file {
+		queue.openFile(now, queue.createFile(queue.env.Random.Uint32()))
 	}
 	current := queue.current
 	if current.unsavedCount == 0 || captureTime < current.minCaptureTime {
@@ -219,7 +229,7 @@ func (queue *fileQueue) maintainFiles(now clock.Instant) {
 		}
 	}
 	queue.files = slices.DeleteFunc(queue.files, func(candidate *file) bool { return candidate.isDropped })
-	if queue.env.Disk == nil || queue.isListing || queue.isBusy {
+	if queue.env.Disk == nil || queue.isListing || queue.isBusy || queue.provisional.isReplacing {
 		return
 	}
 	backlog := queue.getBacklogFiles()
@@ -267,7 +277,7 @@ func hasUnwrittenEntries(target *file) bool {
 
 func (queue *fileQueue) loadFile(target *file) {
 	queue.isBusy = true
-	request := node.DiskRequest{Operation: node.DiskRead, Name: target.name, Length: 2 * maxFileBytes}
+	request := node.DiskRequest{Operation: node.DiskRead, Name: target.name, Length: 2 * MaxProvisionalBytes}
 	queue.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) {
 		queue.isBusy = false
 		if target.isDropped {
@@ -296,6 +306,16 @@ func (queue *fileQueue) loadFile(target *file) {
 	})
 }
 
+// appendRecords appends the entries that the disk lacks to data, and marks them as written.
+func (source *file) appendRecords(data []byte) []byte {
+	for _, unsaved := range source.entries {
+		if source.needsRewrite || !unsaved.isWritten {
+			data, unsaved.isWritten = segment.AppendRecord(data, source.salt, unsaved.chunk), true
+		}
+	}
+	return data
+}
+
 // writeFile makes target's unsaved entries durable.
 func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 	request := node.DiskRequest{Operation: node.DiskAppend, Name: target.name}
@@ -305,15 +325,11 @@ func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 	if target.needsRewrite || !target.isOnDisk {
 		request.Data = segment.AppendHeader(nil, target.salt)
 	}
-	for _, unsaved := range target.entries {
-		if target.needsRewrite || !unsaved.isWritten {
-			request.Data, unsaved.isWritten = segment.AppendRecord(request.Data, target.salt, unsaved.chunk), true
-		}
-	}
+	request.Data = target.appendRecords(request.Data)
 	addedBytes := target.addedBytes
 	target.isOnDisk, queue.isBusy = true, true
 	if target == queue.current {
-		queue.nextWriteTime = now.Add(writeInterval)
+		queue.nextWriteTime = now.Add(WriteInterval)
 	}
 	var writeError error
 	queue.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) { writeError = result.Err })

@@ -305,7 +305,7 @@ func (spool *Spool) isReachable(now clock.Instant, server int) bool {
 
 // HandleTimeout processes every timer whose deadline is at or before now.
 func (spool *Spool) HandleTimeout(now clock.Instant) {
-	if now >= spool.nextPollTime {
+	if now >= spool.getPollTime() {
 		spool.recheckDeferredChunks(now)
 		spool.files.maintainFiles(now)
 		spool.pollServers(now)
@@ -365,7 +365,14 @@ func (spool *Spool) sendToServers(now clock.Instant, poll protocol.Poll, servers
 }
 
 // GetNextDeadline returns the earliest timer deadline.
-func (spool *Spool) GetNextDeadline() clock.Instant { return min(spool.nextPollTime, spool.resendTime) }
+func (spool *Spool) GetNextDeadline() clock.Instant {
+	return min(spool.getPollTime(), spool.resendTime)
+}
+
+// getPollTime returns the time of the next poll. A chunk is resent only after a poll has named it.
+func (spool *Spool) getPollTime() clock.Instant {
+	return max(spool.nextPollTime, spool.GetEarliestSendTime())
+}
 
 // GetStatus returns the state of the speaker's recording.
 func (spool *Spool) GetStatus(now clock.Instant) Status {

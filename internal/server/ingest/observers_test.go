@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ type sentFrame struct {
 	isKey       bool
 	bodies      [][]byte
 	savedCount  int
+	// isProvisional is true until a later start has sent the frame. Only then is it one of cluster.frames.
+	isProvisional bool
 }
 
 type playedFrame struct {
@@ -47,12 +50,27 @@ func (publisher *testSpeaker) NoteFrameSent(_ clock.Instant, stream media.Stream
 	}
 }
 
+func (publisher *testSpeaker) NoteProvisionalFrame(_ clock.Instant, stream media.StreamID, firstCounter uint32, frame *media.Frame, bodies [][]byte) {
+	sent := &sentFrame{chunkID: chunkID{stream, firstCounter}, captureTime: publisher.process.clock.GetElapsed(frame.CaptureTime), isKey: frame.IsKey, isProvisional: true}
+	for index, body := range bodies {
+		sent.bodies = append(sent.bodies, bytes.Clone(body))
+		publisher.cluster.sent[chunkID{stream, firstCounter + uint32(index)}] = sent
+	}
+}
+
+func (publisher *testSpeaker) NoteEpochWithdrawn(epoch media.Epoch) {
+	maps.DeleteFunc(publisher.cluster.sent, func(id chunkID, _ *sentFrame) bool { return id.stream.Epoch == epoch })
+}
+
 func (*testSpeaker) NoteAcknowledgment(clock.Instant, deployment.ServerID, media.StreamID, uint32, uint32) {
 }
 
 func (publisher *testSpeaker) NoteChunksSaved(_ clock.Instant, stream media.StreamID, firstCounter, endCounter uint32) {
 	for counter := firstCounter; counter < endCounter && publisher.cluster.isChecked(); counter++ {
-		publisher.cluster.sent[chunkID{stream, counter}].savedCount++
+		sent := publisher.cluster.sent[chunkID{stream, counter}]
+		if sent.savedCount++; sent.isProvisional {
+			sent.isProvisional, publisher.cluster.frames = false, append(publisher.cluster.frames, sent)
+		}
 	}
 }
 

@@ -386,6 +386,32 @@ func TestEpochIsDatedHoweverEarlyTheNetworkDrops(t *testing.T) {
 	}
 }
 
+func TestCrashBeforeAnyServerAnswersKeepsTheHeldFrames(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	publisher.cutPower()
+	publisher.setOffline(true)
+	publisher.startProgram()
+	startTime := cluster.Now
+	cluster.RunFor(2 * time.Second)
+	crashTime := cluster.Now
+	publisher.cutPower()
+	publisher.setOffline(false)
+	publisher.startProgram()
+	cluster.RunFor(resendTime)
+	const expectedCount = (2000 - 150) / 20
+	audioCount := 0
+	for _, sent := range cluster.frames {
+		if sent.stream.Kind == media.Audio && sent.captureTime >= startTime && sent.captureTime < crashTime {
+			audioCount++
+		}
+	}
+	if audioCount < expectedCount {
+		t.Errorf("the next start sent %d audio frames of the 2 s before the crash, expected at least %d", audioCount, expectedCount)
+	}
+	cluster.exportAll().checkWhole(startTime, crashTime)
+}
+
 func TestProgrammeFollowsTheVoiceThroughAnOutage(t *testing.T) {
 	config := getDefaultConfig()
 	config.speakerRegions, config.regionCount = []int{0, 0}, 1

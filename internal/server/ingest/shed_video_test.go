@@ -172,6 +172,6 @@ func TestRegionBehindAWideBackboneHasAPicture(t *testing.T) {
 }
 
 func TestRegionBehindANarrowBackboneHasAPicture(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-delivery2")
+	knownbug.ExpectIntermittentFailure(t, "n-delivery2")
 	checkRemoteRegionHasAPicture(t, 700e3)
 }

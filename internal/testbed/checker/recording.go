@@ -63,6 +63,9 @@ func (evaluation *evaluation) checkRecording() {
 		}
 	}
 	for stream, log := range summary.Sent {
+		if log.IsProvisional {
+			evaluation.checkRecordedOnce(stream)
+		}
 		region := meeting.getSpeakerRegion(stream.Speaker)
 		recorded, promisedFrom := summary.Recorded[stream], evaluation.findLastDoubleDiskLoss(region)
 		for counter, chunk := range log.Chunks {
@@ -77,6 +80,32 @@ func (evaluation *evaluation) checkRecording() {
 			}
 		}
 	}
+}
+
+// checkRecordedOnce checks that no other stream of the recording has a part of a frame that it has in provisional.
+func (evaluation *evaluation) checkRecordedOnce(provisional media.StreamID) {
+	summary := evaluation.summary
+	indices := summary.listRecordedFrames(provisional)
+	for stream := range summary.Sent {
+		if len(indices) == 0 || stream == provisional || stream.Speaker != provisional.Speaker || stream.Kind != provisional.Kind {
+			continue
+		}
+		for _, index := range summary.listRecordedFrames(stream) {
+			if slices.Contains(indices, index) {
+				summary.Violations.addViolation(WrongChunk, evaluation.meeting.GetEndTime(), recordingLabel, "holds frame %d in %v and in %v, expected it once", index, provisional, stream)
+			}
+		}
+	}
+}
+
+// listRecordedFrames returns the index of each sent frame of stream of which the recording has a chunk.
+func (summary *Summary) listRecordedFrames(stream media.StreamID) (indices []uint32) {
+	for counter, chunk := range summary.Recorded[stream] {
+		if frame, isFound := summary.Sent[stream].findFrame(uint32(counter)); isFound && chunk.IsPresent {
+			indices = append(indices, frame.Index)
+		}
+	}
+	return slices.Compact(indices)
 }
 
 // findLostDisks returns each server of region or its fallback region that has lost its disk at or after since.

@@ -36,6 +36,8 @@ type streamLog struct {
 	PayloadBytes int64
 	// StartTime is when the first frame was numbered. A program holds its frames until it has reached a server.
 	StartTime time.Duration
+	// IsProvisional is true for frames that a program wrote ahead, and did not withdraw before it ended.
+	IsProvisional bool
 }
 
 // findFrame returns the frame that contains the chunk at counter. log may be nil.
@@ -90,6 +92,37 @@ func (speaker *Speaker) NoteFrameSent(_ clock.Instant, stream media.StreamID, fi
 	for _, body := range bodies {
 		header, _, _ := media.ParseBody(body) // An invalid body fails where it is played.
 		log.Chunks = append(log.Chunks, sentChunk{Checksum: crc32.ChecksumIEEE(body), IsMarked: header.Mark != media.OnAir})
+	}
+}
+
+// NoteProvisionalFrame implements speaker.ProvisionalObserver.
+func (speaker *Speaker) NoteProvisionalFrame(now clock.Instant, stream media.StreamID, firstCounter uint32, frame *media.Frame, bodies [][]byte) {
+	speaker.NoteFrameSent(now, stream, firstCounter, frame, bodies)
+	getOrCreate(speaker.shard.summary.Sent, stream).IsProvisional = true
+}
+
+// NoteEpochWithdrawn implements speaker.ProvisionalObserver. From now on, a chunk of epoch is one that the speaker did not send.
+func (speaker *Speaker) NoteEpochWithdrawn(epoch media.Epoch) {
+	for kind := range media.KindCount {
+		delete(speaker.shard.summary.Sent, media.StreamID{Epoch: epoch, Speaker: media.SpeakerID(speaker.host.Index + 1), Kind: media.Kind(kind)})
+	}
+}
+
+// NoteDiskCopy returns the function to call when that copy replaces the speaker's disk. It undoes the withdrawal of the
+// provisional frames in the copy: no program can know of it, so the recording may then have them twice.
+func (speaker *Speaker) NoteDiskCopy() (noteRestore func()) {
+	sent, copied := speaker.shard.summary.Sent, map[media.StreamID]*streamLog{}
+	for stream, log := range sent {
+		if log.IsProvisional && int32(stream.Speaker) == speaker.host.Index+1 {
+			copied[stream] = log
+		}
+	}
+	return func() {
+		for stream, log := range copied {
+			if sent[stream] == nil {
+				sent[stream], log.IsProvisional = log, false
+			}
+		}
 	}
 }
 

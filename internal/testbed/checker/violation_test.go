@@ -98,6 +98,12 @@ func TestRecordingViolations(t *testing.T) {
 		}
 	}
 	lost, wrong := []checker.Violation{checker.SavedChunkLost}, []checker.Violation{checker.WrongChunk}
+	provisionalEpoch := media.NewEpoch(0, 1)
+	recordProvisionally := func(h *history, frame *sentFrame) {
+		stream := media.StreamID{Epoch: provisionalEpoch, Speaker: frame.Stream.Speaker, Kind: frame.Stream.Kind}
+		h.speakers[0].NoteProvisionalFrame(0, stream, 0, &media.Frame{Payload: frame.Payloads[0]}, frame.bodies)
+		h.shard.NoteRecordedChunk(media.Chunk{Stream: stream, Body: frame.bodies[0]})
+	}
 	testCases := []struct {
 		name      string
 		saveFrame func(h *history, frame *sentFrame)
@@ -123,6 +129,12 @@ func TestRecordingViolations(t *testing.T) {
 		}, wrong},
 		{"recorded under a number that was never sent", func(h *history, frame *sentFrame) {
 			h.shard.NoteRecordedChunk(media.Chunk{Stream: frame.Stream, Counter: 1 << 31, Body: frame.bodies[0]})
+		}, wrong},
+		{"recorded in a provisional epoch", recordProvisionally, nil},
+		{"recorded in a provisional and a final epoch", func(h *history, frame *sentFrame) { recordProvisionally(h, frame); h.recordFrame(frame) }, wrong},
+		{"recorded in a withdrawn epoch", func(h *history, frame *sentFrame) {
+			recordProvisionally(h, frame)
+			h.speakers[0].NoteEpochWithdrawn(provisionalEpoch)
 		}, wrong},
 		{"number reused", func(h *history, frame *sentFrame) {
 			h.speakers[0].NoteFrameSent(0, frame.Stream, 0, &media.Frame{Payload: frame.Payloads[0]}, frame.bodies)

@@ -3,6 +3,7 @@ package promisetest_test
 import (
 	"hash/maphash"
 	"net/netip"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -97,6 +98,16 @@ func (record *speakerRecord) NoteFrameSent(_ clock.Instant, stream media.StreamI
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	record.sent = append(record.sent, frame)
+}
+
+func (record *speakerRecord) NoteProvisionalFrame(now clock.Instant, stream media.StreamID, firstCounter uint32, frame *media.Frame, bodies [][]byte) {
+	record.NoteFrameSent(now, stream, firstCounter, frame, bodies)
+}
+
+func (record *speakerRecord) NoteEpochWithdrawn(epoch media.Epoch) {
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	record.sent = slices.DeleteFunc(record.sent, func(frame sentFrame) bool { return frame.first.stream.Epoch == epoch })
 }
 
 func (record *speakerRecord) NoteAcknowledgment(_ clock.Instant, server deployment.ServerID, stream media.StreamID, firstCounter, endCounter uint32) {

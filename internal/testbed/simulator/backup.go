@@ -57,7 +57,7 @@ func (operator *Operator) RestoreRegion(region int) {
 	for host, server := range simulation.options.Plan.Servers {
 		if int(server.Region) == region {
 			simulation.nodes[host].CutPower()
-			simulation.nodes[host].replaceDisk(operator.copyDisk(operator.copies[host], true))
+			simulation.nodes[host].replaceDisk(savedDisk{snapshot: operator.copyDisk(operator.copies[host], true)})
 		}
 	}
 }

@@ -48,7 +48,7 @@ type Node struct {
 	// random seeds each program, and decides the disk's behavior.
 	random     *rand.Rand
 	disk       *disk.Disk
-	savedDisks map[int]disk.Snapshot
+	savedDisks map[int]savedDisk
 	// machines is empty while no program runs.
 	machines []*machine
 
@@ -200,13 +200,23 @@ func (target *Node) StepWallClock(step time.Duration) {
 	}
 }
 
+type savedDisk struct {
+	snapshot disk.Snapshot
+	// noteRestore may be nil.
+	noteRestore func()
+}
+
 // SaveDisk copies the disk under key, which is an event's index or else negative.
 func (target *Node) SaveDisk(key int) {
 	if target.savedDisks == nil {
-		target.savedDisks = map[int]disk.Snapshot{}
+		target.savedDisks = map[int]savedDisk{}
 	}
 	if target.disk != nil {
-		target.savedDisks[key] = target.disk.TakeSnapshot()
+		saved := savedDisk{snapshot: target.disk.TakeSnapshot()}
+		if target.speaker != nil {
+			saved.noteRestore = target.speaker.NoteDiskCopy()
+		}
+		target.savedDisks[key] = saved
 	}
 }
 
@@ -217,11 +227,14 @@ func (target *Node) RestoreDisk(key int) {
 }
 
 // EraseDisk empties a stopped node's disk.
-func (target *Node) EraseDisk() { target.replaceDisk(nil) }
+func (target *Node) EraseDisk() { target.replaceDisk(savedDisk{}) }
 
-func (target *Node) replaceDisk(snapshot disk.Snapshot) {
+func (target *Node) replaceDisk(saved savedDisk) {
 	if outage := target.outages[stoppedCause]; outage != nil && target.disk != nil {
-		target.disk.RestoreSnapshot(snapshot)
+		target.disk.RestoreSnapshot(saved.snapshot)
+		if saved.noteRestore != nil {
+			saved.noteRestore()
+		}
 		outage.LosesDisk = true
 		target.noteSpoolLoss()
 	}

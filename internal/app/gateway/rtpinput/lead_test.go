@@ -9,7 +9,6 @@ import (
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestVideoWithoutAudioIsRefusedAMinuteAhead(t *testing.T) {
@@ -185,15 +184,23 @@ func TestSmallTrackOffsetKeepsLipSync(t *testing.T) {
 	}
 }
 
-// A crash of the speaker's program loses every frame that is not published, since only those reach the spool.
-func TestMediaAheadOfTheClockIsPublishedWithin150Milliseconds(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-dating11")
+// A crash of the speaker's program loses every frame that is not published, since only those reach the spool. So none of them
+// may be dated more than 150 ms before the crash.
+func TestMediaAheadOfTheClockIsPublishedWithin150MillisecondsOfItsCaptureTime(t *testing.T) {
 	test := newFixture(t)
 	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
 	test.sendBurst(480*time.Millisecond, audio, video)
 	test.sendInterleaved(4*time.Second, audio, video)
-	test.advanceTime(150 * time.Millisecond)
+	test.advanceTime(time.Second)
 	test.checkCount(media.Audio, audio.frameIndex)
+	test.checkCount(media.MainVideo, video.frameIndex)
+	for kind, frames := range test.frames {
+		for index, frame := range frames {
+			if age := frame.publishTime.Sub(frame.CaptureTime); age > 150*time.Millisecond {
+				t.Fatalf("%v frame %d was published %v after its capture time, expected at most 150ms", media.Kind(kind), index, age)
+			}
+		}
+	}
 }
 
 func TestFirstBurstHasNoSourceTimeBeforeItsSession(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -69,6 +70,7 @@ func (load *load) startAudience(spec audienceSpec) *audience {
 		}
 		command := exec.CommandContext(load.b.Context(), os.Args[0], "-test.run=^TestAudienceProcess$", "-test.timeout=0")
 		command.Env = append(os.Environ(), audienceVariable+"=1", "GOMAXPROCS=1")
+		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // Linux divides processor time among sessions first.
 		input, err := command.StdinPipe()
 		testutil.CheckNoError(load.b, err)
 		output, err := command.StdoutPipe()

@@ -34,9 +34,9 @@ func startTLSLoad(b *testing.B) (*load, *http.Transport) {
 		settings.Issuer, settings.CAFile, settings.ClientID, settings.ClientSecretFile = startIdentityProvider(b), certificateFile, signInClientID, secretFile
 		settings.Roles.Attendee = []config.Grant{{Kind: config.GrantEveryone}}
 	})
-	started.servers = []*process{started.meeting.startServer(b, strings.Fields(os.Getenv(serverPrefixVariable)), 0, "--log-level=info")}
+	started.servers = []*process{started.meeting.startServer(b, strings.Fields("setsid "+os.Getenv(serverPrefixVariable)), 0, "--log-level=info")}
 	started.servers[0].waitForLog(b, "server started")
-	started.meeting.startSpeaker(b, nil)
+	started.meeting.startSpeaker(b, []string{"setsid"})
 	client, err := httpapi.NewClient(certificateFile)
 	testutil.CheckNoError(b, err)
 	return started, client.Transport.(*http.Transport)

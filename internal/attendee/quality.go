@@ -145,6 +145,9 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		governor.setCapacity(max(measuredRate, governor.getRequiredRate(governor.maxLevel)))
 	case verdict == pathrate.Refused && governor.refusedCount < maxRefusedCount:
 		governor.probeTime = now.Add(pathrate.RampInterval / 2)
+	case now.Sub(governor.fallTime) < governor.backoff && !governor.hasFailedProbe && governor.maxLevel == stripe.AudioLevel:
+		governor.maxLevel, governor.fittingLevel = stripe.PictureLevel, stripe.PictureLevel // The backoff withholds no picture.
+		governor.setCapacity(max(downlink.GetCapacity(), targetRate/2))
 	case now.Sub(governor.fallTime) < governor.backoff && !governor.hasFailedProbe:
 		governor.probeTime = governor.fallTime.Add(governor.backoff)
 	case now.Sub(governor.fallTime) < governor.backoff && limit > 0:

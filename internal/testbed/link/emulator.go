@@ -167,7 +167,7 @@ func (emulator *Emulator) enterCore(departure time.Duration, host *Host, packet 
 	receiver := &network.routes[packet.to]
 	if receiver.info.Region != host.info.Region {
 		backbone := &network.backbone[host.info.Region][receiver.info.Region]
-		result := passed
+		var result outcome
 		// Only servers share the backbone's queue. Other hosts may be on other goroutines.
 		if host.info.Role == Server {
 			departure, _, result = backbone.channel.transmit(departure, int(packet.wireBytes), backbone.random)

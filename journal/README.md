@@ -1,6 +1,7 @@
 # Journal
 
 Each file of `decisions/` gives one problem, the options that were tried with their numbers, and the choice. [bugs/](bugs) has one file for each bug, named after its ID.
+`measurements/` has the figures of earlier commits.
 
 - [Admission by plan](decisions/admission-by-plan.md)
 - [Admitting a join burst](decisions/admission.md)
@@ -20,12 +21,15 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The egress cap by conservation](decisions/egress-conservation.md)
 - [Holding the cap in every window](decisions/egress-window.md)
 - [Ordinary encoders and players](decisions/encoders.md)
+- [A lost region](decisions/fallback-region.md)
 - [Offices without outside UDP](decisions/firewalled-offices.md)
 - [Small regions: lending the floor between cells](decisions/floor-lending.md)
+- [The green room, the monitor and cues](decisions/green-room-and-monitor.md)
 - [How fast a region grows from its floor](decisions/growth-after-an-outage.md)
 - [Connections, addresses and clocks at the HTTP and socket layer](decisions/http-limits.md)
 - [An independent check of the promises](decisions/independent-check.md)
 - [Key frames that the mesh cannot pass on in time](decisions/key-frames.md)
+- [New server keys wait for the meeting's end](decisions/key-replacement.md)
 - [Agreeing on the layout](decisions/layout.md)
 - [A publisher is live unless it declares a file](decisions/live-or-file.md)
 - [A subnet is a hint](decisions/measured-sites.md)
@@ -34,7 +38,9 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Meetings without restarts](decisions/meetings.md)
 - [The mesh outlives its servers](decisions/mesh-outlives-servers.md)
 - [Parity in the mesh, or repair alone](decisions/mesh-parity.md)
+- [Where pages missed main video](decisions/missed-frames.md)
 - [Narrow downlinks](decisions/narrow-downlinks.md)
+- [The office relay, and one entry for a LAN](decisions/office-relay.md)
 - [What was on air](decisions/on-air-rule.md)
 - [What the person on call sees](decisions/on-call.md)
 - [One player for the page's core and the agent](decisions/one-player.md)
@@ -42,10 +48,12 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The simulator's model of a page](decisions/page-model.md)
 - [Playback in the page](decisions/page-playback.md)
 - [Pages at scale](decisions/pages-at-scale.md)
+- [Finding the rate of a path](decisions/path-estimator.md)
 - [The budget pays first for what earns](decisions/paying-for-what-earns.md)
 - [Subjects, lists of people and verified addresses](decisions/people-lists.md)
 - [The bit rate that the mesh is planned for](decisions/planned-bitrate.md)
 - [Networks that police UDP](decisions/policed-udp.md)
+- [An encoder that directly follows another gets its own epoch](decisions/publisher-epochs.md)
 - [Pulling ahead, and who decides the topology](decisions/pull-ahead.md)
 - [What a raised cap counts on](decisions/raising-the-cap.md)
 - [Deleting a recording](decisions/recording-deletion.md)
@@ -56,18 +64,30 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Recovering from storms, large frames and outages](decisions/recovery.md)
 - [What a server costs, and against what](decisions/server-cost.md)
 - [Adding and retiring servers](decisions/server-membership.md)
+- [Media first on a server without spare processor time](decisions/server-overload.md)
 - [Sessions](decisions/sessions.md)
+- [Shared screens](decisions/shared-screens.md)
 - [The simulator's engine](decisions/simulator-engine.md)
 - [One shallow mesh for the pages and agents of a site](decisions/sites-of-pages.md)
 - [The picture on uplinks of 1 Mbit/s](decisions/slow-uplinks.md)
 - [The testbed on real sockets](decisions/socket-testbed.md)
 - [The sockets driver](decisions/sockets-driver.md)
 - [Speaker IDs](decisions/speaker-ids.md)
+- [The speaker's core runs in the page](decisions/speaker-in-the-page.md)
 - [Off stays off on the speaker page](decisions/speaker-page-controls.md)
 - [The speaker's uplink](decisions/speaker-uplink.md)
 - [An audit against the specifications](decisions/specification-audit.md)
 - [When most relays fail at once](decisions/supply-loss.md)
 - [TCP: which algorithm, and how to model it](decisions/tcp-model.md)
 - [What TCP sends on its own](decisions/tcp-overhead.md)
+- [A throttled region of pages](decisions/throttled-region.md)
 - [The WebRTC gateway](decisions/webrtc-gateway.md)
 - [Random workloads](decisions/workloads.md)
+
+## Measurements
+
+- [Runs with real browsers, up to release 1afd69d](measurements/browsers.md)
+- [The page model compared with Chromium](measurements/page-model.md)
+- [Processor and memory cost, up to release 1afd69d](measurements/processor-cost.md)
+- [Speed of refill and export, up to release 1afd69d](measurements/recording.md)
+- [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)

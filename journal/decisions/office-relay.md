@@ -47,3 +47,14 @@ most the relay's level and stay with it. The limit alone, applied only to its pr
 
 The tracker sent pages the median of their site's trains, in flights of 24. On a campus of 500 that loses 3% of its top uploaders, one seed, main video went
 from 98.3% to 98.6% and egress from 2.5% to 1.8%. That did not justify two more fields on the wire. Without it, 700 with 10% of churn a minute have 99.9%.
+
+## Open: deep video on a large campus
+
+In `locked-offices` with a warmup of 30 s, seed 302, the campus missed about 5% of its main video. Members with a copy of audio from the server took each stripe of
+video from another neighbor, up to 16 hops deep, and nothing moves a node that is already too deep. Adding a copy at each visit broke
+`TestLANStaysShallowWhileItsRelaysLeave`, and a test of the tracker alone did not reproduce the depth.
+
+## Two slow laptops
+
+In 1 of 20 runs of the browser test under load, both pages kept their video from the server for 90 s. The probable cause, which was not traced: their queues lowered the
+relay's rate to what they received. A queue now counts only from a twentieth of the declared rate on.

@@ -18,6 +18,8 @@ const (
 	// The gap absorbs a ripple of the stripes' rates, and the rest carries repairs and the headers of data channels.
 	bookedLimitShare  = 0.8
 	grantedLimitShare = 0.92
+	// Below 1/minRelayLoadDivisor of an office relay's declared rate, a queue is its consumers'. A port with a tenth of that rate still shows.
+	minRelayLoadDivisor = 20
 )
 
 // checkCongestion lowers the rate if most paths out of this attendee have a standing queue. A queue on
@@ -42,6 +44,9 @@ func (consumers *consumerSet) checkPaths(isLocal bool, reportedDelay time.Durati
 		if consumer.queueDelay > congestion.QueueThreshold && consumers.now.Sub(consumer.lastDemand) < feedbackLifetime {
 			queuedCount, leastDelay = queuedCount+1, min(leastDelay, consumer.queueDelay)
 		}
+	}
+	if isLocal && receivedRate < consumers.config.LANRate/minRelayLoadDivisor {
+		return
 	}
 	isServerQueued := consumers.uplink.serverQueueDelay > congestion.QueueThreshold && consumers.now.Sub(consumers.uplink.serverQueueTime) < serverFeedbackLifetime
 	isCongested := isServerQueued && (queuedCount > 0 || pathCount == 0 && !isLocal) || queuedCount >= max(2, (pathCount+1)/2)

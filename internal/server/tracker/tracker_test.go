@@ -43,6 +43,8 @@ type cell struct {
 	measurementCount int
 	// hasPages makes addPeer add pages.
 	hasPages bool
+	// addsOfficeRelay makes it add an office relay.
+	addsOfficeRelay bool
 }
 
 func newCell(t *testing.T, seed uint64, allowance float64) *cell {
@@ -76,7 +78,7 @@ func (cell *cell) SendDirective(member *tracker.Member, directive wire.Directive
 
 func (cell *cell) addPeer(reachability wire.Reachability, site string, uplinkBits int) {
 	added := &peer{report: wire.Report{UplinkRate: uplinkBits / 8, UploadLimit: math.MaxInt32, MaxLevel: stripe.FullLevel, RoundTrip: time.Duration(20+cell.random.IntN(40)) * time.Millisecond}}
-	added.profile = tracker.Profile{Reachability: reachability, Site: site, LocalAddress: netip.MustParseAddrPort("10.0.0.1:4000"), IsPage: cell.hasPages}
+	added.profile = tracker.Profile{Reachability: reachability, Site: site, LocalAddress: netip.MustParseAddrPort("10.0.0.1:4000"), IsPage: cell.hasPages, IsOfficeRelay: cell.addsOfficeRelay}
 	for index := range 8 {
 		added.profile.Key[index] = byte(cell.random.Uint32())
 	}

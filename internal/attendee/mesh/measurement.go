@@ -40,6 +40,20 @@ func (mesh *Mesh) GetSitePath() (rate int, roundTrip time.Duration) {
 	return cmp.Or(mesh.uplink.site.controller.GetMeasuredRate(), mesh.config.LANRate), mesh.uplink.site.roundTrip
 }
 
+// updateSiteRoundTrip applies the samples that data channels have taken since they were established.
+func (mesh *Mesh) updateSiteRoundTrip() {
+	for _, supplier := range mesh.suppliers.neighbors {
+		if supplier.isLocal && supplier.isEstablished {
+			mesh.uplink.noteSiteRoundTrip(&supplier.Link)
+		}
+	}
+	for _, consumer := range mesh.consumers.connected {
+		if consumer.isLocal {
+			mesh.uplink.noteSiteRoundTrip(&consumer.link)
+		}
+	}
+}
+
 // findSiteLink returns an established link to a member of the site, or nil.
 func (mesh *Mesh) findSiteLink() *peerlink.Link {
 	for _, supplier := range mesh.suppliers.neighbors {

@@ -175,6 +175,7 @@ func (mesh *Mesh) HandleTick() {
 	mesh.runSiteProber()
 	if mesh.now >= mesh.nextSecond {
 		mesh.nextSecond = mesh.now.Add(time.Second)
+		mesh.updateSiteRoundTrip()
 		mesh.downlink.checkLoss()
 		mesh.supervisor.reportSlowSuppliers()
 		mesh.consumers.shedConsumers()

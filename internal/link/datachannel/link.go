@@ -40,6 +40,9 @@ const (
 	pingInterval = 100 * time.Millisecond
 	// The jitter of Wi-Fi can double a round trip, so a link that narrowly misses a LAN's takes up to maxSampleCount.
 	maxSampleCount = 6
+	// The first samples include the processor queue of a page that is starting, so a link within a site repeats them at
+	// resampleInterval while they exceed wire.MaxLANRoundTrip.
+	resampleInterval = time.Second
 	// maxPongCount bounds the packets that a neighbor can request past the pacer.
 	maxPongCount = 64
 	// defaultRoundTrip applies until the first ping is answered.

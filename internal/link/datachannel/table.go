@@ -191,6 +191,9 @@ func (link *Link) superviseLink(isConserving bool) {
 		case index > 0 || member.state != openState || table.now < link.nextPing:
 		case link.roundTrip == 0:
 			link.sendPing(member)
+		case link.isEstablished && link.isLocal && !link.isOnLAN() && link.sampleCount < maxPongCount/2:
+			link.sendPing(member)
+			link.nextPing = table.now.Add(resampleInterval)
 		default:
 			link.establishLink()
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -102,4 +103,21 @@ func TestOfficeRelayKeepsItsPagesThroughAFailover(t *testing.T) {
 		}}}
 		checkSite(t, options, siteLimits{audio: 0.9999, main: 0.98, copies: 1.5})
 	}
+}
+
+func TestOfficeRelaySuppliesVideoAfterSlowFirstRoundTrips(t *testing.T) {
+	t.Parallel()
+	const pageCount, faultEnd = 3, 15 * time.Second
+	source := loadRelayedOffice(t, scenario.NATSymmetric, true, 1)
+	source.Regions[0].AttendeeCount, source.Warmup = pageCount, 30*time.Second
+	options := newOptions(source)
+	relayHost := options.Plan.GetAttendeeHost(pageCount)
+	normal := options.Plan.GetLinkConfig().Hosts[relayHost].Access
+	slow := normal
+	slow.Delay = 40 * time.Millisecond
+	setAccess := func(at time.Duration, access link.Access) simulator.Fault {
+		return simulator.Fault{At: at, Apply: func(simulation *simulator.Simulation) { simulation.GetNode(relayHost).GetHost().SetAccess(at, access) }}
+	}
+	options.Faults = []simulator.Fault{setAccess(0, slow), setAccess(faultEnd, normal)}
+	checkSite(t, options, siteLimits{audio: 0.9999, main: 0.995, copies: 1.5})
 }

@@ -48,6 +48,9 @@ func AuthenticateAt(request *http.Request, keys []ed25519.PublicKey, serverTime 
 
 // CheckMeeting refuses claims of another meeting than the current one.
 func CheckMeeting(claims auth.Claims, meeting string) error {
+	if claims.Role == auth.Relay && claims.Meeting == "" {
+		return NewProblem(http.StatusForbidden, "this link is for an office relay and does not play the meeting; pass it to `meshrelay relay`")
+	}
 	if claims.Meeting != meeting {
 		return NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the current meeting %q", claims.Meeting, meeting)
 	}

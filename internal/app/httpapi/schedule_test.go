@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -21,5 +22,12 @@ func TestProducerWithoutAnExpiryIsRefusedTwoWeeksAfterTheEnd(t *testing.T) {
 		if (err != nil) != test.isRefused {
 			t.Errorf("error is %v for %+v", err, test)
 		}
+	}
+}
+
+func TestRefusalOfARelaysLinkNamesItsCommand(t *testing.T) {
+	const expected = "meshrelay relay"
+	if err := httpapi.CheckMeeting(auth.Claims{Role: auth.Relay}, "q1"); err == nil || !strings.Contains(err.Error(), expected) {
+		t.Errorf("the error is %v, expected one with %q", err, expected)
 	}
 }

@@ -32,3 +32,8 @@ A Chromium speaker, 169 ms from a Chromium attendee, with time codes in sound an
 | Steady | 100% | 100% | 559 ms | -5 ms |
 | One of the speaker's three servers is killed | 100% | 100% | 558 ms | -4 ms |
 | The speaker's window is minimized | 100% | 100% | 558 ms | -4 ms |
+
+## Closing Firefox on air
+
+Synchronous requests in `pagehide`, so that the page's thread serves the worker's sockets, did not fix n-page1. On a loaded machine the export was complete
+after 14 of 20 closes with 400 ms of them, and after 7 of 12 with 1,200 ms. Without them it was after 2 of 4 in the same test. They were dropped.

@@ -61,6 +61,9 @@ func (attendee *Attendee) superviseChannels() {
 		return
 	}
 	if join := attendee.membership.join; attendee.describePage(join) != join {
+		if join.Reachability == wire.Cone && attendee.channels.GetNetwork().Reachability == wire.Symmetric {
+			attendee.mesh.CancelFirstDials() // The tracker would adopt them, and count their unreachable targets as open.
+		}
 		attendee.startJoin()
 	}
 }

@@ -64,6 +64,13 @@ func (mesh *Mesh) GetSuppliers() (suppliers [stripe.MaxCount]wire.PeerID) {
 	return suppliers
 }
 
+// CancelFirstDials gives up all links if no stripe has been received yet, so that the next Join reports no supplier.
+func (mesh *Mesh) CancelFirstDials() {
+	if mesh.table.tracked == 0 {
+		mesh.ApplyDirective(&wire.Directive{Action: wire.WaitAction})
+	}
+}
+
 // GetSilence returns for how long a supplier that should be sending has not.
 func (mesh *Mesh) GetSilence(supplier *Supplier) time.Duration {
 	return mesh.getSilence(supplier)

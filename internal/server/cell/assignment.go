@@ -171,7 +171,7 @@ func (assigner *assigner) publishCensus() {
 		if attendee.lastPrimaryPing <= assigner.resumeTime || assigner.now.Sub(attendee.lastPrimaryPing) >= presenceTimeout {
 			continue
 		}
-		if attendee.member != nil && (attendee.member.IsWaiting() || attendee.isPage && assigner.tracker.IsDeferringRequests(attendee.member)) && isPublishing {
+		if attendee.member != nil && (attendee.member.IsWaiting() || attendee.isPage && assigner.tracker.IsInJoinBurst(attendee.member)) && isPublishing {
 			waitingLimit--
 			// One that waits in another cell than its own would add to a group that has reached the limit there.
 			if waitingLimit < 0 || attendee.applicant.Previous.Primary != assigner.getID() {

@@ -40,6 +40,8 @@ type growth struct {
 	lastGrowth clock.Instant
 	// growthEnd is growthDuration after the last such growth at which many were left, and lastExhaustion when joinBytes last ran out.
 	growthEnd, lastExhaustion clock.Instant
+	// burstEnd is growthDuration after the last growth that a tick with a backlog followed.
+	burstEnd clock.Instant
 	// lastEmptyBacklog is the last tick without a backlog.
 	lastEmptyBacklog clock.Instant
 	congestion       sharedCongestion
@@ -85,6 +87,8 @@ func (growth *growth) finishTick() {
 	}
 	if !growth.hasBacklog() {
 		growth.lastEmptyBacklog = growth.topology.now
+	} else if growth.lastGrowth != 0 {
+		growth.burstEnd = growth.lastGrowth.Add(growthDuration)
 	}
 	lackingCount := growth.backlogCount + growth.topology.limitedCounts[wire.Open][stripe.AudioLevel] + growth.topology.limitedCounts[wire.Cone][stripe.AudioLevel]
 	if growth.lastGrowth == growth.topology.now && float64(lackingCount) > 1+tolerableLimitedShare*float64(len(growth.topology.members)) {
@@ -190,6 +194,11 @@ func (growth *growth) isNewcomer(member *Member) bool {
 func (tracker *Tracker) IsDeferringRequests(member *Member) bool {
 	growth := tracker.growth
 	return (growth.isGrowthStarved() || growth.isPayingForQueue()) && (member == nil || growth.isNewcomer(member) || !growth.hasBacklog())
+}
+
+// IsInJoinBurst reports whether member may belong to a burst of joins whose first links are still opening, even if the budget is ample.
+func (tracker *Tracker) IsInJoinBurst(member *Member) bool {
+	return tracker.IsDeferringRequests(member) || tracker.topology.now < tracker.growth.burstEnd && !tracker.PrecedesBacklog(member)
 }
 
 // HasBacklog reports whether many members or connections wait.

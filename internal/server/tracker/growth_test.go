@@ -40,3 +40,23 @@ func TestFirstCohortGetsAllVideoFromFewSeedsWhileConnectionsWait(t *testing.T) {
 			fullCount, copyCount, meeting.tracker.GetWaitingCount(), cohortCount)
 	}
 }
+
+func TestJoinBurstOutlastsTheHandshakeQueueWithAnAmpleBudget(t *testing.T) {
+	const admissionRate = 100e6
+	meeting := newCell(t, 1, admissionRate)
+	meeting.runTicks(1)
+	for _, phase := range []struct {
+		queuedCount int
+		duration    time.Duration
+		expected    bool
+	}{{5000, 8 * time.Second, true}, {0, 2 * time.Second, true}, {0, 2 * time.Second, false}} {
+		meeting.tracker.SetLimits(tracker.Limits{AdmissionRate: admissionRate, FeedRate: math.Inf(1), QueuedCount: phase.queuedCount})
+		for range phase.duration / tracker.TickInterval {
+			meeting.addPeer(wire.Cone, "", 50e6)
+			meeting.runTicks(1)
+		}
+		if actual := meeting.tracker.IsInJoinBurst(meeting.peers[len(meeting.peers)-1].member); actual != phase.expected {
+			t.Errorf("IsInJoinBurst is %t after %v with %d queued handshakes, expected %t", actual, phase.duration, phase.queuedCount, phase.expected)
+		}
+	}
+}

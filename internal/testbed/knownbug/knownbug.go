@@ -20,7 +20,7 @@ const RunDirectlyVariable = "MESHRELAY_TEST_KNOWN_BUGS"
 // parentFlagPattern matches the flags that select or repeat tests, or name a file that the parent process writes.
 var parentFlagPattern = regexp.MustCompile(`^--?test\.(run|count|cpu|v|testlogfile|trace|\w+profile)=`)
 
-// ExpectFailure must be the first statement of a test that always fails because of the open bug bugID.
+// ExpectFailure must be the first statement, after any t.Parallel, of a test that always fails because of the open bug bugID.
 // The test fails if it passes, since the mark is then out of date.
 func ExpectFailure(t *testing.T, bugID string) {
 	t.Helper()

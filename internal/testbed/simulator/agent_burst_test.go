@@ -7,6 +7,7 @@ import (
 )
 
 func TestHandshakesOfABurstOfAgentsOnTCPKeepTheCap(t *testing.T) {
+	t.Parallel()
 	result := runSimulation(t, newOptions(loadScenario(t, "testdata/agent_burst.yaml", 1, simulator.Overrides{}))).Result
 	for _, example := range result.Examples["egress_cap"] {
 		if example.Node != "meeting" {

@@ -56,6 +56,7 @@ func checkWindowsHold(t *testing.T, source *scenario.Scenario) *checker.Result {
 
 // The run ends 1 s after its media starts.
 func TestHandshakesOfABurstOfPagesKeepTheCap(t *testing.T) {
+	t.Parallel()
 	checkWindowsHold(t, loadLargePageBurst(t))
 }
 

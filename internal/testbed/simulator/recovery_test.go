@@ -91,6 +91,7 @@ func TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover(t *testing.T) {
 }
 
 func TestVideoThatReturnsToANarrowOfficeCostsNoAudio(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectIntermittentFailure(t, "U12")
 	checkNarrowOffice(t, "testdata/narrow_office_departures.yaml", 0.99)
 }

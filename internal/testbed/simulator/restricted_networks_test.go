@@ -29,15 +29,18 @@ func checkAudioWithMTU(t *testing.T, mtu int) {
 }
 
 func TestAttendeeLeavesUDPThatCarriesOnlySmallDatagrams(t *testing.T) {
+	t.Parallel()
 	checkAudioWithMTU(t, 320)
 }
 
 func TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake(t *testing.T) {
+	t.Parallel()
 	checkAudioWithMTU(t, 220)
 }
 
 // On UDP, both links have all audio on time.
 func TestNarrowDownlinkOnTCPKeepsAudio(t *testing.T) {
+	t.Parallel()
 	for _, rate := range []string{"600kbps", "1Mbps"} {
 		result := simulateLinks(t, "", "attendees: 24, speakers: 2", "attendees: 4, speakers: 1", "duration: 20s", "duration: 180s",
 			"keyframe_ratio: 8", "keyframe_ratio: 20", "downlink: 50Mbps", "downlink: "+rate,

@@ -8,6 +8,7 @@ import (
 
 // With main video for all, the cap would pay for one copy to each of the 12 groups. The floor and the thumbnails' credit do not.
 func TestTwelveGroupsOfEightReceiveMainVideo(t *testing.T) {
+	t.Parallel()
 	knownbug.ExpectFailure(t, "n-campaign3")
 	options := newOptions(parseScenario(t, `warmup: 30s
 duration: 5s

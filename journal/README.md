@@ -77,6 +77,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Off stays off on the speaker page](decisions/speaker-page-controls.md)
 - [The speaker's uplink](decisions/speaker-uplink.md)
 - [An audit against the specifications](decisions/specification-audit.md)
+- [A group splits only after a burst of pages](decisions/split-after-a-burst.md)
 - [When most relays fail at once](decisions/supply-loss.md)
 - [TCP: which algorithm, and how to model it](decisions/tcp-model.md)
 - [What TCP sends on its own](decisions/tcp-overhead.md)

@@ -136,7 +136,7 @@ func TestWholeMeeting(t *testing.T) {
 	// A reload restarts the encoder. The viewer goes on, and the recording holds both parts.
 	chair.page.run(chromedp.Reload())
 	chair.page.countTone(chair.frequency)
-	chair.page.click("#join")
+	chair.page.waitForText("#join", "Leave")
 	meeting.selectTalker(chair)
 	for _, speaker := range meeting.panelists {
 		speaker.page.click("#join")

@@ -112,7 +112,7 @@ func TestEveryPortAdmitsOnlyItsRoles(t *testing.T) {
 			}
 		}
 	}
-	for address, expectedNames := range map[netip.AddrPort]string{server.IngestAddress: "speaker", server.CellAddresses[0]: "attendee, speaker, producer"} {
+	for address, expectedNames := range map[netip.AddrPort]string{server.IngestAddress: "speaker, producer", server.CellAddresses[0]: "attendee, speaker, producer"} {
 		for _, endpoint := range []node.Endpoint{{Address: address}, {Address: address, IsStream: true}} {
 			checkAdmissions(fmt.Sprint(endpoint), expectedNames, func(token string) bool { return isSessionAdmitted(t, cluster, endpoint, token) })
 		}

@@ -2,6 +2,7 @@
 package server
 
 import (
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -61,6 +62,7 @@ type Server struct {
 	// groups has the cells of the server's own region, and then those of each guest region.
 	groups         []*cellGroup
 	handshakeBytes int
+	control        atomic.Pointer[control.Snapshot]
 }
 
 // New returns a server with one cell for each element of cellEnvs.
@@ -102,6 +104,9 @@ func (server *Server) ReserveHandshake(now clock.Instant, ticket *HandshakeTicke
 	return server.selectHandshakePool().ReserveHandshake(now, ticket, server.handshakeBytes)
 }
 
+// GetControl returns the meeting's state in effect, or nil until the server is ready. Any goroutine may call it.
+func (server *Server) GetControl() *control.Snapshot { return server.control.Load() }
+
 // SetSubnets replaces the subnet map, which may be nil. Any goroutine may call it.
 func (server *Server) SetSubnets(subnets *subnet.Map) {
 	server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSubnets(now, subnets) })
@@ -121,6 +126,7 @@ func (publisher *cellPublisher) PublishRegionClock(region clock.Region) {
 }
 
 func (publisher *cellPublisher) PublishControl(snapshot *control.Snapshot) {
+	publisher.control.Store(snapshot)
 	(*Server)(publisher).postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleControl(now, snapshot) })
 }
 

@@ -19,7 +19,6 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/driver/native"
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/server"
 	"example.com/meshrelay/internal/server/cell"
 	"example.com/meshrelay/internal/server/ingest"
@@ -76,8 +75,6 @@ type Server struct {
 	// claimsLock is true from the server's claim to its region's lock on reopening.
 	claimsLock atomic.Bool
 	openTime   time.Time
-	// getControl returns the state of the machines' meeting, or nil while they start or drain. It is cheap.
-	getControl func() *control.Snapshot
 	// subnets is the map in effect. Config has the one of the start.
 	subnets atomic.Pointer[subnet.Map]
 }
@@ -90,7 +87,6 @@ func openServer(ctx context.Context, mode serverMode, logger *slog.Logger) (*Ser
 		stopRequests: make(chan error, 1), overload: newOverloadControl(),
 	}
 	process.subnets.Store(process.Config.Subnets)
-	process.getControl = process.newControlCache()
 	for _, step := range []func(ctx context.Context) error{process.openMachines, process.mountRoutes, process.openListeners} {
 		if err := step(ctx); err != nil {
 			process.Close()

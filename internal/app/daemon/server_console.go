@@ -146,12 +146,6 @@ func (process consoleServer) IsResuming() (isResuming bool) {
 }
 
 func (process consoleServer) GetOutcomes(ids ...control.EntryID) (outcomes []control.Outcome) {
-	process.IngestHost.Call(func(clock.Instant) {
-		for _, id := range ids {
-			if outcome, isKnown := process.Machines.Ingest.GetOutcome(id); isKnown {
-				outcomes = append(outcomes, outcome)
-			}
-		}
-	})
+	process.IngestHost.Call(func(now clock.Instant) { outcomes = process.Machines.Ingest.ConfirmOutcomes(now, ids) })
 	return outcomes
 }

@@ -104,3 +104,11 @@ func (process *Server) hasControlLog(meeting string) bool {
 	_, err := os.Stat(filepath.Join(process.mode.meeting.DataDirectory, control.GetFileName(meeting)))
 	return err == nil
 }
+
+// getControl returns the state of the machines' meeting, or nil while they start or drain. It does not block.
+func (process *Server) getControl() *control.Snapshot {
+	if process.isDraining.Load() {
+		return nil
+	}
+	return process.Machines.GetControl()
+}

@@ -10,12 +10,11 @@ import (
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/server/ingest"
 )
 
-// controlCacheDuration bounds how often viewers' requests call the ingest machine.
-const controlCacheDuration = 100 * time.Millisecond
+// statusCacheDuration bounds how often viewers' requests call the ingest machine.
+const statusCacheDuration = 100 * time.Millisecond
 
 // mountPages serves the page that meeting links open, and its direct viewers.
 func (process *Server) mountPages() error {
@@ -34,7 +33,7 @@ func (process *Server) mountPages() error {
 		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
-		IsResuming:                process.newResumeCache(),
+		IsResuming:                cacheResult(consoleServer{process}.IsResuming),
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
 		IsRegionLost: func(region int) bool {
@@ -48,27 +47,7 @@ func (process *Server) mountPages() error {
 	return nil
 }
 
-// newResumeCache stays true for one more controlCacheDuration, in which the cached control state can still be that of the pause.
-func (process *Server) newResumeCache() func() bool {
-	wasResuming := false
-	return cacheResult(func() bool {
-		isCacheStale := wasResuming
-		wasResuming = consoleServer{process}.IsResuming()
-		return wasResuming || isCacheStale
-	})
-}
-
-func (process *Server) newControlCache() func() *control.Snapshot {
-	getSnapshot := cacheResult(func() *control.Snapshot { return process.GetIngestStatus().Control })
-	return func() *control.Snapshot {
-		if process.isDraining.Load() {
-			return nil
-		}
-		return getSnapshot()
-	}
-}
-
-// cacheResult returns a function that calls getValue at most once per controlCacheDuration.
+// cacheResult returns a function that calls getValue at most once per statusCacheDuration.
 func cacheResult[T any](getValue func() T) func() T {
 	var mutex sync.Mutex
 	var value T
@@ -76,7 +55,7 @@ func cacheResult[T any](getValue func() T) func() T {
 	return func() T {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if time.Since(readTime) >= controlCacheDuration {
+		if time.Since(readTime) >= statusCacheDuration {
 			value, readTime = getValue(), time.Now()
 		}
 		return value

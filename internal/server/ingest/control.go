@@ -60,6 +60,17 @@ func (machine *Machine) GetOutcome(id control.EntryID) (outcome control.Outcome,
 	return machine.replica.GetOutcome(id)
 }
 
+// ConfirmOutcomes returns the outcomes of the known entries among ids. The published control state includes each that is in effect.
+func (machine *Machine) ConfirmOutcomes(now clock.Instant, ids []control.EntryID) (outcomes []control.Outcome) {
+	machine.applyControl(now) // A disk write can have committed an entry since the last tick.
+	for _, id := range ids {
+		if outcome, isKnown := machine.GetOutcome(id); isKnown {
+			outcomes = append(outcomes, outcome)
+		}
+	}
+	return outcomes
+}
+
 // GetAuditLog returns the producers' commands in causal order.
 func (machine *Machine) GetAuditLog() []control.Entry { return machine.replica.GetAuditLog() }
 

@@ -185,3 +185,21 @@ func TestRevokedOperatorIsRefusedByEveryAPI(t *testing.T) {
 	checkRefusal("olga@example.com")
 	checkStatus(t, newConsoleClient(t, meeting, cluster, 1, "operator", "admin"), http.MethodGet, "console/reports", "", http.StatusOK)
 }
+
+func TestCompleteRemovalRefusesTheNextRequestOnEveryServer(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	startServers(t, meeting, cluster)
+	producer := newConsoleClient(t, meeting, cluster, 0, "producer", "ann")
+	for index, subject := range []string{"bob", "eve", "joe", "sue"} {
+		operator := newConsoleClient(t, meeting, cluster, index%2, "operator", subject)
+		checkStatus(t, operator, http.MethodGet, "recordings/q1", "", http.StatusOK)
+		outcome, err := producer.SubmitCommand(t.Context(), control.Action{Kind: control.RevokeSubject, Text: subject})
+		testutil.CheckNoError(t, err)
+		testutil.WaitUntil(t, "the command is complete", func() bool {
+			latest, err := producer.FetchOutcome(t.Context(), outcome.ID)
+			return err == nil && latest.State == console.CompleteState
+		})
+		checkStatus(t, operator, http.MethodGet, "recordings/q1", "", http.StatusForbidden)
+	}
+}

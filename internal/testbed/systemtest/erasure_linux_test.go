@@ -6,13 +6,11 @@ import (
 
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
 func TestErasingAnAttendeeLeavesTheirAddressInNoFileAndKeepsThemRemoved(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "n-erase1")
 	const subject, name = "eve@example.com", "Eve Adams"
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	servers, operatorLink := startServers(t, meeting, cluster), issueLink(t, meeting.directory, "operator", "olga")
@@ -20,12 +18,15 @@ func TestErasingAnAttendeeLeavesTheirAddressInNoFileAndKeepsThemRemoved(t *testi
 	link := issueLink(t, meeting.directory, "attendee", subject, "--name", name)
 	attendee := startProcess(t, nil, "attendee", "--listen-http=127.0.0.1:0", link)
 	meeting.startAttendee(t, nil).waitForPlayout(t)
+	attendee.waitForPlayout(t)
 	producer := newConsoleClient(t, meeting, cluster, 0, "producer", "producer")
 	_, err := producer.SubmitCommand(t.Context(), control.Action{Kind: control.RevokeSubject, Text: subject})
 	testutil.CheckNoError(t, err)
 	attendee.expectExit(t, 1, "removed")
 	for _, server := range cluster.Servers {
-		testutil.WaitUntil(t, server.Name+" holds the attendee's report", func() bool { return meeting.hasFileWithText(server.Name, name) })
+		testutil.WaitUntil(t, server.Name+" holds both attendees' reports", func() bool {
+			return meeting.hasFileWithText(server.Name, name) && meeting.hasFileWithText(server.Name, "attendee-1")
+		})
 	}
 	isErased := func(server string) bool {
 		return !meeting.hasFileWithText(server, subject) && !meeting.hasFileWithText(server, name) && meeting.hasFileWithText(server, "attendee-1")

@@ -90,8 +90,8 @@ func TestServerFedVideoReturnsAfterPacketDelaysBetweenStalls(t *testing.T) {
 		meeting.RunFor(5 * time.Second)
 		delayInboundPackets(meeting, host)
 		meeting.RunFor(time.Second)
-		if share := meeting.MeasurePlayedShares(attendees, time.Second/2)[media.MainVideo]; share > 0 {
-			t.Fatalf("after episode %d the share of main video is %v, expected a lowered level", episode, share)
+		if share := meeting.MeasurePlayedShares(attendees, time.Second/2)[media.MainVideo]; share > 0 || !attendees[0].IsQualityReduced {
+			t.Fatalf("after episode %d the share of main video is %v and IsQualityReduced is %t, expected 0 and true", episode, share, attendees[0].IsQualityReduced)
 		}
 		meeting.RunFor(recoveryDuration)
 		if share := meeting.MeasurePlayedShares(attendees, time.Second)[media.MainVideo]; share < 0.9 {

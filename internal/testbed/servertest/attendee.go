@@ -19,6 +19,8 @@ type Attendee struct {
 	Machine *attendee.Attendee
 	// FrameCounts and SkippedChunkCounts are totals by media.Kind.
 	FrameCounts, SkippedChunkCounts [media.KindCount]int
+	// IsQualityReduced is true while the level is below main video.
+	IsQualityReduced bool
 
 	nextCounters map[media.StreamID]uint32
 }
@@ -80,7 +82,9 @@ func (player *Attendee) PlayFrame(_ clock.Instant, frame *media.PlayedFrame) {
 func (*Attendee) NoteAudioArrival(clock.Instant, media.StreamID, uint32) {}
 
 // SetReducedQuality implements media.Player.
-func (*Attendee) SetReducedQuality(clock.Instant, bool) {}
+func (player *Attendee) SetReducedQuality(_ clock.Instant, isReduced bool) {
+	player.IsQualityReduced = isReduced
+}
 
 // MeasurePlayedShares runs for duration, and returns the share of each kind's frames that attendees played.
 func (meeting *Meeting) MeasurePlayedShares(attendees []*Attendee, duration time.Duration) (shares [media.KindCount]float64) {

@@ -135,7 +135,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Attendee {
 	attendee.mesh = mesh.New(env, mesh.Config{
 		LANRate:  int(config.LANRate / 8),
 		Settings: config.Settings.Mesh, Servers: attendee.getServers(), Dialer: peerDialer{attendee}, Sender: attendee.sender,
-		Store: &attendee.store, Listener: handler, IsPage: config.IsPage,
+		Store: &attendee.store, Listener: handler, HandleText: newTextHandler(config), IsPage: config.IsPage,
 	})
 	attendee.quality = newQualityGovernor(attendee.mesh)
 	attendee.SetUploadLimit(now, config.UploadLimit)

@@ -107,6 +107,15 @@ func (server *Server) ReserveHandshake(now clock.Instant, ticket *HandshakeTicke
 // GetControl returns the meeting's state in effect, or nil until the server is ready. Any goroutine may call it.
 func (server *Server) GetControl() *control.Snapshot { return server.control.Load() }
 
+// ReserveResponse debits an HTTP response of byteCount to an attendee, and with isTLS a handshake, or returns false if the
+// budget has no room for it. Any goroutine may call it.
+func (server *Server) ReserveResponse(now clock.Instant, byteCount int, isTLS bool) bool {
+	if isTLS {
+		byteCount += server.handshakeBytes
+	}
+	return server.groups[0].pool.ReserveSpareBytes(now, byteCount)
+}
+
 // SetSubnets replaces the subnet map, which may be nil. Any goroutine may call it.
 func (server *Server) SetSubnets(subnets *subnet.Map) {
 	server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSubnets(now, subnets) })

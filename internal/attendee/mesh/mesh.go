@@ -52,6 +52,8 @@ type Config struct {
 	Sender   *peerlink.Sender
 	Store    *store.Store
 	Listener Listener
+	// HandleText, unless it is nil, gets the Text and the End of each verified manifest that has text. end is on the local clock.
+	HandleText func(text []byte, end clock.Instant)
 	// IsPage is true if the attendee reaches servers by TCP although its UDP may work.
 	IsPage bool
 }

@@ -97,6 +97,9 @@ func (receiver *mediaReceiver) acceptManifest(from *Supplier, parsed *manifest.M
 			receiver.activeSince = receiver.now
 		}
 	}
+	if len(parsed.Text) > 0 && receiver.config.HandleText != nil {
+		receiver.config.HandleText(parsed.Text, receiver.region.ToLocalTime(parsed.End))
+	}
 	if !isUseful {
 		return
 	}

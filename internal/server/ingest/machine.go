@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/livetext"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/settings"
@@ -86,6 +87,7 @@ type Machine struct {
 	activity      *activityFile
 	// builder is nil until the server is ready.
 	builder *manifest.Builder
+	text    livetext.Carousel
 
 	// region and snapshot are the values in effect. Cells have them once the server is ready.
 	region   clock.Region
@@ -163,6 +165,7 @@ func (machine *Machine) HandleTimeout(now clock.Instant) {
 		machine.handleTick(now)
 	}
 	if now >= machine.getBatchDeadline() {
+		machine.builder.SetText(machine.text.TakeText(now))
 		for _, batch := range machine.builder.SealBatches(machine.region.ToRegionTime(now)) {
 			machine.config.Cells.PublishBatch(batch)
 		}
@@ -265,6 +268,11 @@ func (machine *Machine) applyControl(now clock.Instant) {
 
 // GetRecordingStore returns the server's recording. Its methods need this machine's context.
 func (machine *Machine) GetRecordingStore() *store.Store { return machine.recording }
+
+// SetText replaces the items that the manifests carry to attendees.
+func (machine *Machine) SetText(now clock.Instant, items []livetext.Item) {
+	machine.text.SetItems(now, items)
+}
 
 // Drain asks speakers and other regions to use the other servers of the region. The machine goes on
 // serving whatever still reaches it.

@@ -45,6 +45,7 @@ type Builder struct {
 	signer        uint8
 	clockID       uint16
 	audio, video  []pendingChunk
+	text          []byte
 	lastEnd       clock.Instant
 	lastChunkTime clock.Instant
 	isIdle        bool
@@ -75,6 +76,9 @@ func (builder *Builder) AddPostponedChunk(chunk media.Chunk, channels media.Chan
 	}
 }
 
+// SetText queues the Manifest.Text of the next call of SealBatches. It must fit a manifest without runs.
+func (builder *Builder) SetText(text []byte) { builder.text = text }
+
 // SetBatching selects BatchedInterval or ActiveInterval, from the manifest after the next.
 func (builder *Builder) SetBatching(shouldBatch bool) { builder.shouldBatch = shouldBatch }
 
@@ -103,7 +107,7 @@ func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
 	}
 	builder.isIdle, builder.isBatched = now.Sub(builder.lastChunkTime) >= idleDelay, builder.shouldBatch
 	var batches []*Batch
-	for len(queue) > 0 || batches == nil {
+	for len(queue) > 0 || len(builder.text) > 0 || batches == nil {
 		end := max(truncateTime(now), builder.lastEnd.Add(TimeUnit))
 		batch := &Batch{Manifest: Manifest{
 			Signer: builder.signer, IsIdle: builder.isIdle, IsBatched: builder.isBatched, ClockID: builder.clockID, Start: builder.lastEnd, End: end,
@@ -116,7 +120,7 @@ func (builder *Builder) SealBatches(now clock.Instant) []*Batch {
 	return batches
 }
 
-// fillBatch moves chunks from queue into batch until the manifest is full, and returns the rest.
+// fillBatch moves chunks from queue, and then the text, into batch until the manifest is full. It returns the rest of queue.
 func (builder *Builder) fillBatch(batch *Batch, queue []pendingChunk) []pendingChunk {
 	freeBytes := MaxBytes - maxHeaderBytes - suite.SignatureBytes
 	for index, pending := range queue {
@@ -146,6 +150,9 @@ func (builder *Builder) fillBatch(batch *Batch, queue []pendingChunk) []pendingC
 		if chunk.Stream.Kind != media.Audio {
 			batch.Bodies = append(batch.Bodies, chunk.Body)
 		}
+	}
+	if len(textMarker)+len(builder.text) <= freeBytes || len(queue) == 0 {
+		batch.Manifest.Text, builder.text = builder.text, nil
 	}
 	return nil
 }

@@ -34,6 +34,8 @@ const (
 	idleFlag, batchedFlag, excerptFlag = 0x80, 0x40, 0x20
 	// postponedFlag is set in the encoded FirstCounter of a run whose Postponement follows it.
 	postponedFlag = 1 << 32
+	// textMarker precedes Manifest.Text, after the last run. No stream ID starts with it, since no speaker has the ID 0.
+	textMarker = "\x00\x00"
 )
 
 // Run is a sequence of chunks of one frame with consecutive counters.
@@ -76,6 +78,8 @@ type Manifest struct {
 	ClockID    uint16
 	Start, End clock.Instant
 	Runs       []Run
+	// Text has chunks of package livetext, or is empty.
+	Text []byte
 }
 
 // GetNextInterval returns the longest time from End to the signer's next manifest.
@@ -98,7 +102,7 @@ func AppendExcerpt(buffer []byte, manifest *Manifest, channels media.ChannelSet)
 			buffer = appendRun(buffer, run, manifest.End)
 		}
 	}
-	return buffer
+	return appendText(buffer, manifest.Text)
 }
 
 // appendUnsigned appends the part of the encoding that the signature covers.
@@ -107,7 +111,14 @@ func appendUnsigned(buffer []byte, manifest *Manifest) []byte {
 	for index := range manifest.Runs {
 		buffer = appendRun(buffer, &manifest.Runs[index], manifest.End)
 	}
-	return buffer
+	return appendText(buffer, manifest.Text)
+}
+
+func appendText(buffer, text []byte) []byte {
+	if len(text) == 0 {
+		return buffer
+	}
+	return append(append(buffer, textMarker...), text...)
 }
 
 func appendHeader(buffer []byte, manifest *Manifest, flags uint8) []byte {
@@ -156,8 +167,12 @@ func Parse(encoded []byte, manifest *Manifest) error {
 	manifest.IsIdle, manifest.IsBatched = flags&idleFlag != 0, flags&batchedFlag != 0
 	manifest.End = clock.Instant(reader.ReadVarint()) * clock.Instant(TimeUnit)
 	manifest.Start = manifest.End.Add(-time.Duration(reader.ReadUvarint()) * TimeUnit)
-	manifest.Runs = manifest.Runs[:0]
+	manifest.Runs, manifest.Text = manifest.Runs[:0], nil
 	for reader.GetRemainingBytes() > 0 {
+		if lookahead := reader; string(lookahead.ReadBytes(len(textMarker))) == textMarker {
+			manifest.Text = lookahead.ReadRest()
+			break
+		}
 		stream, err := media.ReadStreamID(&reader)
 		if err != nil {
 			return fmt.Errorf("parse manifest: %w", err)

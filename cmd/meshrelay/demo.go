@@ -51,6 +51,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	fmt.Printf("Speak, with your camera and microphone (use headphones):\n  %s\n\n", meeting.Links.Speak)
 	fmt.Printf("Watch through an agent:\n  %s\n\n", meeting.Links.WatchWithAgent)
 	fmt.Printf("Produce:\n  %s\n\n", meeting.Links.Produce)
+	fmt.Printf("Write captions:\n  %s\n\n", meeting.Links.Caption)
 	if command.Duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, command.Duration)

@@ -61,6 +61,7 @@ func NewHandler(config HandlerConfig) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET "+PathPrefix+"{meeting}", api.requireAccess(api.serveListing))
 	mux.Handle("GET "+PathPrefix+"{meeting}/{name}", api.requireAccess(api.serveSegment))
+	mux.Handle("GET "+PathPrefix+"{meeting}"+textPath, api.requireAccess(api.serveText))
 	mux.Handle("GET "+PathPrefix+"{meeting}"+deletionPath, api.requireDeletionAccess(api.prepareDeletion))
 	mux.Handle("PUT "+PathPrefix+"{meeting}"+deletionPath, api.requireDeletionAccess(api.commitDeletion))
 	mux.Handle("DELETE "+PathPrefix+"{meeting}", api.newDeletionHandler(segment.WholeMeeting))

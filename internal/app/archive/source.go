@@ -27,6 +27,8 @@ type Listing struct {
 	HasLedger bool            `json:"has_ledger"`
 	Segments  []ListedSegment `json:"segments"`
 	Control   ListedControl   `json:"control"`
+	// HasText is true if the meeting has captions, questions or polls.
+	HasText bool `json:"has_text,omitempty"`
 	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
 	RecordedEnds ListedControl `json:"recorded_ends"`
 }
@@ -46,6 +48,8 @@ type Source interface {
 	ListFiles(ctx context.Context, meeting string) (Listing, error)
 	// ReadSegment returns the contents of a listed segment. With an error, it may return them with zeros for the unreadable blocks.
 	ReadSegment(ctx context.Context, meeting, name string) ([]byte, error)
+	// ReadText returns the file of package textlog, if the listing has text.
+	ReadText(ctx context.Context, meeting string) ([]byte, error)
 }
 
 // DirectorySource is a server's data directory, or a copy of it.
@@ -98,7 +102,7 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 	}
 	tombstone := readTombstone(files, meeting)
 	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
-		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}}
+		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}, HasText: hasTextLog(files, meeting)}
 	meetingID := segment.GetMeetingID(meeting)
 	var indexName segment.FileName
 	var indexData []byte

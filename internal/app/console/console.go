@@ -20,6 +20,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console/statistics"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/monitor"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -86,7 +87,9 @@ type Config struct {
 	IsMeetingDeleted func(meeting string) bool
 	// HasControlLog reports whether this server has ever run a meeting, also under an earlier deployment file.
 	HasControlLog func(meeting string) bool
-	Logger        *slog.Logger
+	// TextStore receives the other servers' captions, questions and votes.
+	TextStore *textlog.Store
+	Logger    *slog.Logger
 }
 
 // Console is one server's console.

@@ -66,6 +66,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	partProcedure.mountHandler(console, mux)
 	erasureProcedure.mountHandler(console, mux)
 	cueProcedure.mountHandler(console, mux)
+	textProcedure.mountHandler(console, mux)
 	searchProcedure.mountHandler(console, mux)
 	conflictProcedure.mountHandler(console, mux)
 	switchProcedure.mountHandler(console, mux)

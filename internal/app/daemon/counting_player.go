@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/livetext"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/playout"
 )
@@ -60,5 +61,13 @@ func (counter *countingPlayer) NoteAudioArrival(now clock.Instant, stream media.
 func (counter *countingPlayer) SetReducedQuality(now clock.Instant, isReduced bool) {
 	for _, player := range counter.players {
 		player.SetReducedQuality(now, isReduced)
+	}
+}
+
+func (counter *countingPlayer) PlayText(item livetext.Item) {
+	for _, player := range counter.players {
+		if textPlayer, showsText := player.(livetext.Player); showsText {
+			textPlayer.PlayText(item)
+		}
 	}
 }

@@ -57,6 +57,7 @@ type Server struct {
 	mode     serverMode
 	console  *console.Console
 	monitor  *monitor.Monitor
+	text     serverText
 	overload *overloadControl
 	// viewerOutages has the direct viewers that are cut off or have left.
 	viewerOutages viewerOutages
@@ -173,6 +174,7 @@ func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) er
 	}
 	process.IngestHost.Start(process.Machines.Ingest)
 	process.startConsole(ctx)
+	process.startText(ctx)
 	process.AddCleanup(startTask(ctx, process.monitor.Run))
 	for _, service := range process.services {
 		service.startServing(fail)

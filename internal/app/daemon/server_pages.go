@@ -36,6 +36,10 @@ func (process *Server) mountPages() error {
 		IsResuming:                cacheResult(consoleServer{process}.IsResuming),
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
+		Text:                      &process.text.feed,
+		ReserveTextBytes: func(byteCount int) bool {
+			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, false)
+		},
 		IsRegionLost: func(region int) bool {
 			reachable := slices.DeleteFunc(slices.Clone(getPeers()), func(peer ingest.PeerStatus) bool { return !peer.IsReachable })
 			isInRegion := func(peer ingest.PeerStatus) bool { return int(peer.ID.Region) == region }

@@ -34,7 +34,9 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger,
 		GetControlFile: process.Machines.Ingest.GetControlFile, RecordEnd: process.recordEnd, IsRehearsing: process.mode.rehearsal != nil,
 		ListReportKeys: func(meeting string) []string { return process.console.ListReportKeys(meeting) },
-		DeleteReports:  func() error { return process.console.RemoveDeletedReports() },
+		DeleteReports: func() error {
+			return errors.Join(process.console.RemoveDeletedReports(), process.text.store.ApplyPolicies())
+		},
 	})
 	process.Mux.Handle(archive.PathPrefix, httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		err := httpapi.DelayRequest(request, consoleServer{process}.IsResuming)

@@ -30,6 +30,7 @@ func (process *Server) mountRoutes(ctx context.Context) error {
 		return err
 	}
 	process.mountMonitor()
+	process.mountText()
 	process.mountConsole()
 	process.mountDeploymentRoute()
 	return nil

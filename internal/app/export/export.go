@@ -77,6 +77,8 @@ type Summary struct {
 	StartTime       time.Time   `json:"start_time,omitzero"`
 	DurationSeconds float64     `json:"duration_seconds"`
 	Files           []MediaFile `json:"files"`
+	// TextFiles names the files of the captions, questions and polls.
+	TextFiles []string `json:"text_files,omitempty"`
 	// Withheld is not in the files, unless SelectionOptions.IncludesWithheld.
 	Withheld []WithheldMedia `json:"withheld"`
 }
@@ -130,11 +132,15 @@ func (job *exportJob) writeFiles(recording *archive.Archive) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	textFiles, err := job.writeTextFiles(recording)
+	if err != nil {
+		return Summary{}, err
+	}
 	selection := job.selection
 	summary := Summary{
 		Report: selection.Report, IsComplete: selection.Status == archive.Complete,
 		StartTime: selection.StartTime, DurationSeconds: selection.Duration.Seconds(),
-		Files: []MediaFile{}, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
+		Files: []MediaFile{}, TextFiles: textFiles, Withheld: selection.Withheld, Title: job.options.Title, Chapters: selection.Chapters,
 	}
 	var voices []*MediaFile
 	for index, result := range results {
@@ -238,13 +244,17 @@ func (job *exportJob) sortChunks() error {
 
 func (job *exportJob) writeSummary(summary Summary) error {
 	data, err := json.MarshalIndent(summary, "", "  ")
-	if err == nil {
-		err = os.WriteFile(job.getWorkPath(SummaryFileName), append(data, '\n'), 0o600)
-	}
 	if err != nil {
 		return fmt.Errorf("write %s: %w", SummaryFileName, err)
 	}
-	return job.publishFile(SummaryFileName)
+	return job.writeWholeFile(SummaryFileName, append(data, '\n'))
+}
+
+func (job *exportJob) writeWholeFile(name string, data []byte) error {
+	if err := os.WriteFile(job.getWorkPath(name), data, 0o600); err != nil {
+		return fmt.Errorf("write %s: %w", name, err)
+	}
+	return job.publishFile(name)
 }
 
 // publishFile moves a whole file from workDirectory to its final name. It syncs the file first, because some file

@@ -34,6 +34,8 @@ type Selection struct {
 	// StartTime and Duration are those of the programme. Both are zero if nothing was on air.
 	StartTime time.Time
 	Duration  time.Duration
+
+	timeline *history.Timeline
 }
 
 // FileSelection is the contents of one playable file.
@@ -114,7 +116,7 @@ func SelectFrames(
 		onAir.AddSet(selection.keepOnAirFrames(source, source.applyRule(rule), options.IncludesWithheld))
 	}
 	timeline := collector.BuildTimeline(options.Region, onAir)
-	selection.StartTime, selection.Duration = timeline.StartTime, timeline.Duration
+	selection.StartTime, selection.Duration, selection.timeline = timeline.StartTime, timeline.Duration, timeline
 	sources = dateFrames(sources, timeline)
 	speakerFiles := selectSpeakerFiles(sources)
 	voice, voiceWindows := selectVoice(speakerFiles, timeline.Duration)

@@ -14,6 +14,7 @@ import (
 	"example.com/meshrelay/internal/driver/browser"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/livetext"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -47,6 +48,16 @@ type peer struct {
 	configRequestCount int
 }
 
+// textPlayer adds livetext.Player to the feed of peer.
+type textPlayer struct {
+	*framefeed.Feed
+	peer *peer
+}
+
+func (player textPlayer) PlayText(item livetext.Item) {
+	player.peer.options.Call("onText", item.Key, item.Value, player.peer.host.Clock.ToPageTime(item.Time))
+}
+
 func main() {
 	js.Global().Set("startMeshrelayPeer", js.FuncOf(func(_ js.Value, arguments []js.Value) any { return startPeer(arguments[0]) }))
 	select {}
@@ -64,7 +75,7 @@ func startPeer(options js.Value) any {
 	started.feed.HandleFrame = started.sendFrame
 	attendeeConfig := attendee.Config{
 		Deployment: servers, Region: config.Region, IsRegionLost: config.IsRegionLost,
-		Token: options.Get("token").String(), Settings: config.Settings, Player: &started.feed,
+		Token: options.Get("token").String(), Settings: config.Settings, Player: textPlayer{&started.feed, started},
 		UploadLimit: int64(options.Get("uploadLimit").Float()),
 	}
 	var channels *browser.Channels

@@ -15,6 +15,7 @@ import (
 // WHEP viewers. The zero value is ready for use.
 type AgentPlayer struct {
 	gateway.Fanout
+	TextFeed
 	pages framesocket.Hub
 }
 
@@ -40,8 +41,9 @@ func (player *AgentPlayer) IsForwarding() bool {
 	return player.HasViewers() && !player.pages.HasPages()
 }
 
-// CloseViewers disconnects all pages and WHEP viewers.
+// CloseViewers disconnects all pages and WHEP viewers, and forgets the meeting's text.
 func (player *AgentPlayer) CloseViewers() {
+	player.ReplaceItems(nil, 0)
 	player.pages.ClosePages()
 	player.Fanout.CloseViewers()
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // viewerRoles may watch the meeting.
-var viewerRoles = []auth.Role{auth.Attendee, auth.Producer}
+var viewerRoles = []auth.Role{auth.Attendee, auth.Producer, auth.Captioner}
 
 // AttendeeState is what the attendee page shows about its agent.
 type AttendeeState struct {
@@ -226,10 +226,12 @@ func (site *attendeeSite) serveEvents(writer http.ResponseWriter, request *http.
 	}
 	defer site.agent.HoldMeeting()()
 	var meter peerShareMeter
+	text := textStream{feed: &site.player.TextFeed}
 	return httpapi.StreamState(writer, request, agentStateInterval, func() (any, error) {
 		state, err := site.getJoinedState(request)
 		peerShare := meter.updateShare(time.Now(), &state)
-		return viewerEvent{View: state.View, Agent: &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, PeerShare: peerShare}}, err
+		agent := &agentEvent{Interruption: state.Interruption, UploadLimit: state.UploadLimit, PeerShare: peerShare}
+		return viewerEvent{View: state.View, Text: text.getUpdates(nil), Agent: agent}, err
 	})
 }
 

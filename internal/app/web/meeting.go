@@ -50,6 +50,7 @@ type regionResponse struct {
 type viewerEvent struct {
 	// View is nil until a server has sent the meeting's state.
 	View  *control.View `json:"view"`
+	Text  []textUpdate  `json:"text,omitempty"`
 	Agent *agentEvent   `json:"agent,omitempty"`
 	// ProtocolVersion is 0 from an agent.
 	ProtocolVersion int `json:"protocol_version,omitempty"`

@@ -22,7 +22,7 @@ type peerResponse struct {
 }
 
 func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Producer, auth.Speaker)
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Producer, auth.Captioner, auth.Speaker)
 	if err != nil {
 		return err
 	}

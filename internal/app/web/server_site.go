@@ -21,6 +21,9 @@ import (
 // serverStateInterval is how often a direct viewer's event stream looks for a change.
 const serverStateInterval = 500 * time.Millisecond
 
+// eventOverheadBytes covers an event's other fields, and the headers of HTTP/2, TLS and TCP.
+const eventOverheadBytes = 200
+
 // ServerSiteConfig is the input of MountServerSite. Its functions are safe for concurrent use.
 type ServerSiteConfig struct {
 	Deployment *config.Deployment
@@ -47,6 +50,9 @@ type ServerSiteConfig struct {
 	GetTitle func() string
 	// AddViewer admits a direct viewer within the egress budget, or returns an *httpapi.Problem.
 	AddViewer func(claims auth.Claims, address netip.Addr, viewer *gateway.Viewer) (gateway.Subscription, error)
+	// Text, unless it is nil, is sent to direct viewers while ReserveTextBytes debits the egress budget.
+	Text             *TextFeed
+	ReserveTextBytes func(byteCount int) bool
 	// AddPage, unless it is nil, counts a page that follows the meeting as present until release is called.
 	AddPage func(claims auth.Claims, site string) (release func())
 }
@@ -98,7 +104,7 @@ func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth
 }
 
 func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Operator, auth.Relay)
+	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner, auth.Operator, auth.Relay)
 	if err != nil {
 		return err
 	}
@@ -160,13 +166,17 @@ func (site *serverSite) serveEvents(writer http.ResponseWriter, request *http.Re
 		entry, _ := site.GetSubnets().Lookup(getRemoteAddress(request))
 		defer site.AddPage(claims, entry.Site)()
 	}
+	text := textStream{feed: site.Text}
 	return httpapi.StreamState(writer, request, serverStateInterval, func() (any, error) {
 		snapshot := site.GetControl()
 		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
 			return nil, err
 		}
 		view, err := control.ParseView(snapshot.GetView())
-		return viewerEvent{View: &view, ProtocolVersion: session.ProtocolVersion, IsIsolated: site.IsIsolated()}, err
+		updates := text.getUpdates(func(byteCount int) bool {
+			return site.ReserveTextBytes(byteCount + len(snapshot.GetView()) + eventOverheadBytes)
+		})
+		return viewerEvent{View: &view, Text: updates, ProtocolVersion: session.ProtocolVersion, IsIsolated: site.IsIsolated()}, err
 	})
 }
 

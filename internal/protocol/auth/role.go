@@ -21,11 +21,15 @@ const (
 	Operator
 	// Relay supplies an office with every meeting, and is no attendee.
 	Relay
+	// Captioner watches the meeting and posts its captions.
+	Captioner
+	// LastRole has the highest value.
+	LastRole = Captioner
 )
 
-var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay"}
+var roleNames = []string{"attendee", "speaker", "producer", "operator", "relay", "captioner"}
 
-func (role Role) isValid() bool { return role >= Attendee && role <= Relay }
+func (role Role) isValid() bool { return role >= Attendee && role <= LastRole }
 
 func (role Role) String() string {
 	if !role.isValid() {

@@ -92,7 +92,7 @@ func (claims *Claims) Validate() error {
 	}
 	switch {
 	case !claims.Role.isValid():
-		return fmt.Errorf("role is %d, expected %d to %d", claims.Role, Attendee, Relay)
+		return fmt.Errorf("role is %d, expected %d to %d", claims.Role, Attendee, LastRole)
 	case claims.Speaker > media.MaxSpeakerID, claims.Role == Speaker && claims.Speaker == 0:
 		return fmt.Errorf("speaker ID is %d, expected 1 to %d", claims.Speaker, media.MaxSpeakerID)
 	case claims.Expiry.Unix() <= 0:

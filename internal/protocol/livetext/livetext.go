@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// MaxKeyBytes and MaxValueBytes bound an Item.
-	MaxKeyBytes, MaxValueBytes = 40, maxChunkCount * maxFragmentBytes
+	// MaxKeyBytes bounds Item.Key.
+	MaxKeyBytes = 40
+	// MaxValueBytes bounds Item.Value.
+	MaxValueBytes = maxChunkCount * maxFragmentBytes
 	// MaxItemCount bounds the items of a receiver. It is above the number that a server publishes at one time.
 	MaxItemCount = 256
 	// maxFragmentBytes lets a chunk share a manifest with three voices.

@@ -82,6 +82,16 @@ func (timeline *Timeline) GetProgrammeTime(stream media.StreamID, timestamp uint
 	return max(min(commonTime, found.end)-found.shift, 0).Truncate(time.Millisecond)
 }
 
+// ConvertSpan returns the programme times of the calendar times from start to end. They are equal if all of it is outside the programme.
+func (timeline *Timeline) ConvertSpan(start, end time.Time) (programmeStart, programmeEnd time.Duration) {
+	for _, candidate := range timeline.sections {
+		if first, last := max(time.Duration(start.UnixNano()), candidate.start), min(time.Duration(end.UnixNano()), candidate.end); first < last {
+			return (first - candidate.shift).Truncate(time.Millisecond), (last - candidate.shift).Truncate(time.Millisecond)
+		}
+	}
+	return 0, 0
+}
+
 // newShot returns the programme times of the timestamps in part.
 func (timeline *Timeline) newShot(part ranges.Range) Shot {
 	start, last := timeline.GetProgrammeTime(part.Stream, part.First), timeline.GetProgrammeTime(part.Stream, part.End-1)

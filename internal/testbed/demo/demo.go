@@ -52,7 +52,7 @@ type Config struct {
 type Links struct {
 	// Watch is a meeting link, and WatchWithAgent the page of an agent that other attendees feed.
 	Watch, WatchWithAgent string
-	Speak                 string
+	Speak, Caption        string
 	// Produce is a producer's link to the console.
 	Produce string
 }
@@ -93,6 +93,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 		func() error { return meeting.startSpeakers(clipCtx) },
 		func() error { return meeting.startAttendees(ctx) },
 		meeting.issueServerLinks,
+		func() error { return meeting.startText(clipCtx) },
 		func() error { return meeting.waitUntilPlaying(ctx) },
 	} {
 		if err := step(); err != nil {
@@ -144,7 +145,7 @@ func (meeting *Meeting) startAttendees(ctx context.Context) error {
 
 func (meeting *Meeting) issueServerLinks() error {
 	serverURL := meeting.cluster.Deployment.Regions[watchRegion].Servers[0].URL
-	for role, link := range map[auth.Role]*string{auth.Attendee: &meeting.Links.Watch, auth.Producer: &meeting.Links.Produce} {
+	for role, link := range map[auth.Role]*string{auth.Attendee: &meeting.Links.Watch, auth.Producer: &meeting.Links.Produce, auth.Captioner: &meeting.Links.Caption} {
 		token, err := meeting.cluster.IssueToken(auth.Claims{Subject: role.String(), Role: role, Region: regionNames[pageRegion]})
 		if err != nil {
 			return err

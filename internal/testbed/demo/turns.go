@@ -17,8 +17,12 @@ const turnDuration = 8 * time.Second
 func (meeting *Meeting) playClip(ctx context.Context, index int, agent *daemon.SpeakerAgent) {
 	clip.Play(ctx, index, native.ReadClock, func(frame media.Frame) {
 		hasTurn := int(time.Since(meeting.startTime)/turnDuration)%clip.Count == index
-		if frame.Kind != media.Audio || hasTurn && native.ReadClock().Sub(meeting.audit.GetPagePlayTime()) > time.Second {
+		if frame.Kind != media.Audio || hasTurn && !meeting.isUserSpeaking() {
 			_ = agent.PublishFrame(frame) // A frame is refused only until a server admits the speaker.
 		}
 	})
+}
+
+func (meeting *Meeting) isUserSpeaking() bool {
+	return native.ReadClock().Sub(meeting.audit.GetPagePlayTime()) <= time.Second
 }

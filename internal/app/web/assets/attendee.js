@@ -4,6 +4,8 @@
 import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, token } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { watchMeeting } from "./backup.js";
+import { bindCaptionForm } from "./caption_form.js";
+import { showCaptions } from "./captions.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
@@ -11,6 +13,7 @@ import { PeerSource } from "./peer_source.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
 import { tabStorage } from "./storage.js";
+import { Submitter } from "./submitter.js";
 import { ServerSource } from "./whep_source.js";
 
 /**
@@ -30,6 +33,16 @@ import { ServerSource } from "./whep_source.js";
  * @property {boolean} [has_ended]
  */
 
+/**
+ * @param {Meeting} meeting
+ * @param {() => Promise<import("./regions.js").Region>} findRegion
+ */
+function startText(meeting, findRegion) {
+  const submitter = new Submitter(findRegion);
+  showCaptions();
+  if (meeting.role === "captioner") bindCaptionForm(submitter);
+}
+
 /** @param {Meeting} meeting */
 async function watchThroughAgent(meeting) {
   const { AgentSource } = await import("./agent_source.js");
@@ -41,11 +54,9 @@ async function watchThroughAgent(meeting) {
     select.hidden = false;
   });
   select.addEventListener("change", () => agent.setUploadLimit(select.value).catch(() => select.blur()));
-  const createBackup = () => {
-    const region = selectRegion(meeting.regions, meeting.region || (linkParameters.get("region") ?? ""), true);
-    return new ServerSource(tileCount, region, meeting.protocol_version);
-  };
-  return watchMeeting(new AttendeeView(), agent, createBackup);
+  const findRegion = () => selectRegion(meeting.regions, meeting.region || (linkParameters.get("region") ?? ""), true);
+  startText(meeting, findRegion);
+  return watchMeeting(new AttendeeView(), agent, () => new ServerSource(tileCount, findRegion(), meeting.protocol_version));
 }
 
 /**
@@ -87,6 +98,7 @@ async function watchInPage(meeting, region) {
   if (sharing) sharing.handleChange = applyChoice;
   if (!tabStorage.getItem("joined")) await waitInLobby(meeting);
   tabStorage.setItem("joined", "true");
+  startText(meeting, () => region);
   const createServerSource = () => Object.assign(new ServerSource(tileCount, region), { reason: missingFeature });
   if (!peer) return watchMeeting(new AttendeeView(), createServerSource());
   peer.player.startSound();

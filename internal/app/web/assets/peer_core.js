@@ -28,6 +28,7 @@ import { connectChannels } from "./peer_channels.js";
  * @property {number} uploadLimit In bit/s: 0 for no limit, negative for no sharing.
  * @property {MessagePort} [linkPort] The result of `hostPeerLinks`. Without it, only servers feed the page.
  * @property {(frame: import("./frame_playback.js").Frame) => void} onFrame Must neither throw nor call the Peer.
+ * @property {(item: import("./live_text.js").TextItem) => void} [onText] Must neither throw nor call the Peer.
  * @property {(status: PeerStatus) => void} onStatus Called at most four times a second, after a change.
  */
 
@@ -87,6 +88,7 @@ export async function startPeer(module, options) {
     ...options,
     connectChannels: linkPort && ((/** @type {import("./peer_channels.js").ChannelEvents} */ events) => connectChannels(linkPort, events)),
     onFrame: wrapFrameHandler(options.onFrame),
+    onText: (/** @type {string} */ key, /** @type {string} */ value, /** @type {number} */ dueTime) => options.onText?.({ key, value: JSON.parse(value), dueTime }),
     onStatus: (/** @type {string} */ text) => options.onStatus(JSON.parse(text)),
   });
   if (peer instanceof Error) throw peer;

@@ -4,6 +4,7 @@ import { formatError, getJSON, isPermanentError, RequestError, retry, token } fr
 import { getBackupTime } from "./backup.js";
 import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
+import { liveText } from "./live_text.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { shuffleServers } from "./regions.js";
 
@@ -88,6 +89,7 @@ export class PeerSource {
       const handleEvent = (/** @type {import("./peer_worker.js").WorkerEvent} */ data) => {
         if (!this.#worker) return;
         if (data.failure !== undefined) this.#handleFailure(data.failure);
+        if (data.textItem) liveText.addItem(data.textItem);
         if (data.status) this.#handleStatus(data.status);
         if (data.status?.state === "refused" && data.status.view.phase !== "ended") reject(new RequestError(403, data.status.refusal, 0));
       };

@@ -23,6 +23,7 @@ import { loadModule, startPeer } from "./peer_core.js";
 /**
  * @typedef {object} WorkerEvent A message from the worker.
  * @property {import("./peer_core.js").PeerStatus} [status]
+ * @property {import("./live_text.js").TextItem} [textItem]
  * @property {string} [failure] Why the core does not run.
  * @property {boolean} [isDownloadFailure]
  * @property {boolean} [hasScripts] The first message, which precedes any answer.
@@ -59,6 +60,7 @@ async function joinMeeting(module, { playback: playbackInput, ...options }) {
     return startPeer(module, {
       ...options,
       onFrame: (frame) => startNumber === startCount && playback.addFrame(frame),
+      onText: (textItem) => startNumber === startCount && postEvent({ textItem }),
       onStatus: (status) => startNumber === startCount && postEvent({ status }),
     });
   };

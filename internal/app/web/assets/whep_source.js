@@ -1,6 +1,7 @@
 // The sources that follow the event stream of an endpoint, and the one of them that plays from a server by WHEP.
 
 import { formatError, isPermanentError, RequestError, retry, sleep, streamState } from "./api.js";
+import { liveText } from "./live_text.js";
 import { OutageTimer } from "./outage_timer.js";
 import { PathLossMonitor } from "./path_loss.js";
 import { PingMonitor } from "./ping_monitor.js";
@@ -24,6 +25,7 @@ const serverProbeIntervalMs = 1000;
 /**
  * @typedef {object} StreamEvent An event of /api/events.
  * @property {import("./attendee_view.js").MeetingView | null} view
+ * @property {import("./live_text.js").TextUpdate[]} [text]
  * @property {number} [protocol_version]
  * @property {boolean} [is_isolated] The server may lack commands and media that other servers have.
  * @property {{interruption: string, upload_limit: string, peer_share: number}} [agent]
@@ -103,6 +105,7 @@ export class EndpointSource {
       const hasWaited = this.meeting?.phase === "waiting";
       this.meeting = event.view ?? this.meeting;
       this.interruption = formatError(event.agent?.interruption ?? "") || this.#pathFailure;
+      liveText.addUpdates(event.text ?? []);
       handleEvent(event);
       if (event.view?.phase === "ended") abort();
       if (event.view?.phase !== "live" || isPlaying) return;

@@ -1,0 +1,66 @@
+// Package board is the state of a meeting's captions, questions and polls. It is a function of a set of records: neither their
+// order nor duplicates change it, so all servers and the export agree. It does no I/O.
+package board
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+)
+
+// The first byte of a record is its kind.
+const (
+	captionKind byte = 'c'
+)
+
+// Board is not safe for concurrent use.
+type Board struct {
+	captions captionSet
+}
+
+// New returns the state without records.
+func New() *Board {
+	return &Board{captions: captionSet{byLanguage: map[string]map[string]*Caption{}}}
+}
+
+// ApplyRecord adds a record. It ignores one of an unknown kind or format, which a later release may have written.
+func (board *Board) ApplyRecord(payload []byte) {
+	if caption, isValid := parseRecord[Caption](captionKind, payload); isValid {
+		board.captions.addCaption(caption)
+	}
+}
+
+// encodeJSON does not escape HTML, which would take six bytes for one character.
+func encodeJSON(value any) []byte {
+	var buffer bytes.Buffer
+	encoder := json.NewEncoder(&buffer)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		panic(err) // Every value of this package is plain data.
+	}
+	return bytes.TrimSpace(buffer.Bytes())
+}
+
+func encodeRecord(kind byte, value any) []byte { return append([]byte{kind}, encodeJSON(value)...) }
+
+func parseRecord[T any](kind byte, payload []byte) (value *T, isValid bool) {
+	if len(payload) == 0 || payload[0] != kind {
+		return nil, false
+	}
+	value = new(T)
+	return value, json.Unmarshal(payload[1:], value) == nil
+}
+
+// cleanText returns text as one line, or an error that names field unless it has minCount to maxCount characters.
+func cleanText(field, text string, minCount, maxCount int) (string, error) {
+	text = strings.Join(strings.FieldsFunc(strings.ToValidUTF8(text, ""), func(character rune) bool {
+		return unicode.IsSpace(character) || unicode.IsControl(character)
+	}), " ")
+	if count := utf8.RuneCountInString(text); count < minCount || count > maxCount {
+		return "", fmt.Errorf("%s has %d characters, expected %d to %d", field, count, minCount, maxCount)
+	}
+	return text, nil
+}

@@ -1,0 +1,85 @@
+package eventtext
+
+import (
+	"cmp"
+	"crypto/rand"
+	"net/http"
+	"time"
+
+	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+)
+
+// maxCaptionOffset bounds the distance of a caption's start from the server's clock, which exposes a wrong clock or time zone.
+const maxCaptionOffset = time.Minute
+
+// captionLimit applies to each language. It admits the interim results of a speech service.
+var captionLimit = rateLimit{name: "captions", interval: 100 * time.Millisecond, burstCount: 30}
+
+// CaptionRequest is the body of POST /api/captions. Only Language and Text are required.
+type CaptionRequest struct {
+	Language string `json:"language"`
+	Text     string `json:"text"`
+	ID       string `json:"id,omitempty"`
+	// StartTime is when the words were spoken. AgeMs is the same as a time before the request, for a sender with a wrong clock.
+	StartTime  time.Time `json:"start_time,omitzero"`
+	AgeMs      int32     `json:"age_ms,omitempty"`
+	DurationMs int64     `json:"duration_ms,omitempty"`
+	// Speaker is the subject of the speaker whose microphone the sender hears. The caption is refused while they are off air.
+	Speaker string `json:"speaker,omitempty"`
+}
+
+// Receipt is the response to a submission that has an ID.
+type Receipt struct {
+	ID string `json:"id"`
+}
+
+// getStartTime returns Unix milliseconds, or 0 if the request names no start.
+func (body *CaptionRequest) getStartTime(now time.Time) (int64, error) {
+	startTime := body.StartTime
+	switch {
+	case startTime.IsZero() && body.AgeMs == 0:
+		return 0, nil
+	case startTime.IsZero():
+		startTime = now.Add(-time.Duration(body.AgeMs) * time.Millisecond)
+	case body.AgeMs != 0:
+		return 0, httpapi.NewProblem(http.StatusBadRequest, "the caption has start_time and age_ms, expected at most one")
+	}
+	if offset := startTime.Sub(now); offset.Abs() > maxCaptionOffset {
+		return 0, httpapi.NewProblem(http.StatusBadRequest, "the caption starts %v from the server's time %s, expected at most %v",
+			offset.Round(time.Second), now.UTC().Format(time.RFC3339), maxCaptionOffset)
+	}
+	return startTime.UnixMilli(), nil
+}
+
+func (service *Service) postCaption(current call) (any, error) {
+	var body CaptionRequest
+	if err := current.readBody(&body); err != nil {
+		return nil, err
+	}
+	if phase := current.control.Phase; phase != control.Live {
+		return nil, httpapi.NewProblem(http.StatusConflict, "captions are accepted only while the meeting is live, and its phase is %q", phase)
+	}
+	if speaker := current.control.GetPerson(auth.NormalizeSubject(body.Speaker)); body.Speaker != "" && (!speaker.IsOnStage || speaker.IsMuted) {
+		return nil, httpapi.NewProblem(http.StatusConflict, "speaker %.255q is backstage or muted, expected one who is on air", body.Speaker)
+	}
+	now := time.Now()
+	startTime, err := body.getStartTime(now)
+	if err != nil {
+		return nil, err
+	}
+	caption := board.Caption{
+		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text, StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(),
+	}
+	err = service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		record, err := state.PrepareCaption(&caption)
+		if err != nil {
+			return nil, err
+		}
+		return record, service.limits.admitRequest(native.ReadClock(), captionLimit, caption.Language)
+	})
+	return Receipt{ID: caption.ID}, err
+}

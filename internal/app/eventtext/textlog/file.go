@@ -1,0 +1,125 @@
+// Package textlog stores each meeting's captions, questions and votes as a grow-only set of opaque records, which every
+// server of a deployment holds.
+//
+// A record is named by its origin, which is one start of one server, and its index there. So a Vector describes what a
+// server holds, no server is a leader, and the order of arrival does not matter.
+package textlog
+
+import (
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+
+	"example.com/meshrelay/internal/base/binenc"
+	"example.com/meshrelay/internal/base/record"
+)
+
+const (
+	// DirectoryName is the subdirectory of a data directory that holds the logs.
+	DirectoryName = "text"
+	// MaxRecordCount bounds a meeting's log. It holds 40 votes of each of 100,000 people.
+	MaxRecordCount = 1 << 22
+	// MaxPayloadBytes leaves room for the origin and the index in a file's record.
+	MaxPayloadBytes = record.MaxPayloadBytes - 16
+)
+
+var fileFormat = record.Format{Magic: "MRTX", Version: 1}
+
+// Origin is random.
+type Origin uint64
+
+// Vector has the length of the contiguous prefix of each origin's records.
+type Vector map[Origin]int
+
+func (vector Vector) includesVector(other Vector) bool {
+	for origin, count := range other {
+		if vector[origin] < count {
+			return false
+		}
+	}
+	return true
+}
+
+// GetFilePath returns the path of the log of meeting in a data directory, with slashes.
+func GetFilePath(meeting string) string {
+	return DirectoryName + "/" + hex.EncodeToString([]byte(meeting))
+}
+
+type entry struct {
+	origin  Origin
+	index   int
+	payload []byte
+}
+
+func encodeEntry(source entry) []byte {
+	return append(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, uint64(source.origin)), uint64(source.index)), source.payload...)
+}
+
+func parseEntry(encoded []byte) (entry, error) {
+	reader := binenc.NewReader(encoded)
+	origin, index, payload := Origin(reader.ReadUint64()), reader.ReadUvarint(), reader.ReadRest()
+	if reader.GetError() != nil || index >= MaxRecordCount || len(payload) == 0 || len(payload) > MaxPayloadBytes {
+		return entry{}, fmt.Errorf("parse text record: index is %d and payload is %d bytes, expected below %d and 1 to %d", index, len(payload), MaxRecordCount, MaxPayloadBytes)
+	}
+	return entry{origin: origin, index: int(index), payload: payload}, nil
+}
+
+// scanFile calls visit for each intact record in data, and returns the damaged spans.
+func scanFile(data []byte, visit func(next entry)) ([]record.Span, error) {
+	contents, err := fileFormat.ScanFile(data)
+	if err != nil {
+		return nil, err
+	}
+	for _, encoded := range contents.Payloads {
+		next, err := parseEntry(encoded)
+		if err != nil {
+			return nil, err
+		}
+		visit(next)
+	}
+	return contents.Damage, nil
+}
+
+// Union reads the files of one meeting from several servers. The zero value is empty.
+type Union struct{ records recordSet }
+
+// AddFile calls visit for each intact record in data that no earlier file had.
+func (union *Union) AddFile(data []byte, visit func(payload []byte)) error {
+	if union.records == nil {
+		union.records = recordSet{}
+	}
+	_, err := scanFile(data, func(next entry) {
+		// A redacted copy differs from the original, and the reader needs both.
+		if isNew := union.records.addEntry(next); isNew || string(union.records[next.origin][next.index]) != string(next.payload) {
+			visit(next.payload)
+		}
+	})
+	return err
+}
+
+// CountMissingRecords returns the number of records that are in no file, although a later one of their origin is.
+func (union *Union) CountMissingRecords() (count int) {
+	for _, payloads := range union.records {
+		for _, payload := range payloads {
+			if payload == nil {
+				count++
+			}
+		}
+	}
+	return count
+}
+
+// recordSet has each origin's payloads by index. A missing one is nil.
+type recordSet map[Origin][][]byte
+
+func (records recordSet) addEntry(added entry) (isNew bool) {
+	payloads := records[added.origin]
+	if lackingCount := added.index + 1 - len(payloads); lackingCount > 0 {
+		payloads = append(payloads, make([][]byte, lackingCount)...)
+		records[added.origin] = payloads
+	}
+	if isNew = payloads[added.index] == nil; isNew {
+		payloads[added.index] = added.payload
+	}
+	return isNew
+}

@@ -1,0 +1,224 @@
+package textlog
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// catchUpTimeout is how long a log waits for the records that other servers may have. It exceeds two roundIntervals.
+const catchUpTimeout = 5 * time.Second
+
+// The errors of AppendRecord that no retry resolves.
+var (
+	ErrFull    = fmt.Errorf("the meeting has %d captions, questions and votes, which is the limit", MaxRecordCount)
+	ErrDeleted = errors.New("the meeting was deleted")
+)
+
+// Log is one meeting's records on one server. Its methods are safe for concurrent use.
+type Log struct {
+	store   *Store
+	meeting string
+	// diskMutex serializes the writes of the file. It is taken before mutex.
+	diskMutex sync.Mutex
+
+	mutex sync.Mutex
+	// records is nil while the log is not loaded. held describes it, and durable the file.
+	records       recordSet
+	held, durable Vector
+	recordCount   int
+	// origin is that of this server's new records. Each load has its own, so no index is used twice.
+	origin Origin
+	// generation rises when a record changes or disappears.
+	generation int
+	policy     Policy
+	file       fileState
+	// peerCounts has each other server's durable prefix of origin.
+	peerCounts map[string]int
+	// progress is closed and replaced when durable or peerCounts changes.
+	progress chan struct{}
+	// catchUpDeadline is zero once the log has had all records of another server.
+	catchUpDeadline time.Time
+}
+
+// Cursor is a reader's position. The zero value precedes all records.
+type Cursor struct {
+	generation int
+	read       Vector
+}
+
+// ReadRecords calls visit for each record after cursor, and advances it. If earlier records have changed, it calls reset and
+// starts again. Neither function may call the log.
+func (log *Log) ReadRecords(cursor *Cursor, reset func(), visit func(payload []byte)) error {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if err := log.loadFile(); err != nil {
+		return err
+	}
+	if cursor.read == nil || cursor.generation != log.generation {
+		*cursor = Cursor{generation: log.generation, read: Vector{}}
+		reset()
+	}
+	for origin, count := range log.held {
+		for _, payload := range log.records[origin][cursor.read[origin]:count] {
+			visit(payload)
+		}
+		cursor.read[origin] = count
+	}
+	return nil
+}
+
+// IsCaughtUp is false while a server that has just started may lack records that others have.
+func (log *Log) IsCaughtUp() bool {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return !time.Now().Before(log.catchUpDeadline)
+}
+
+// AppendRecord adds payload, which has 1 to MaxPayloadBytes, and starts to save and replicate it. The result is the argument of WaitUntilSaved.
+func (log *Log) AppendRecord(payload []byte) (index int, err error) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	switch err := log.loadFile(); {
+	case err != nil:
+		return 0, err
+	case log.policy.IsDeleted:
+		return 0, ErrDeleted
+	case log.recordCount >= MaxRecordCount:
+		return 0, ErrFull
+	case len(payload) == 0 || len(payload) > MaxPayloadBytes:
+		return 0, fmt.Errorf("payload is %d bytes, expected 1 to %d", len(payload), MaxPayloadBytes)
+	}
+	index = log.held[log.origin]
+	log.acceptEntry(entry{origin: log.origin, index: index, payload: payload})
+	log.store.wakeSenders()
+	return index, nil
+}
+
+// acceptEntry needs the mutex and a loaded log.
+func (log *Log) acceptEntry(added entry) {
+	if log.policy.RedactRecord != nil {
+		added.payload = log.policy.RedactRecord(added.payload)
+	}
+	if log.addEntry(added) {
+		log.queueWrite(added)
+	}
+}
+
+func (log *Log) addEntry(added entry) (isNew bool) {
+	if !log.records.addEntry(added) {
+		return false
+	}
+	payloads, count := log.records[added.origin], log.held[added.origin]
+	for count < len(payloads) && payloads[count] != nil {
+		count++
+	}
+	log.held[added.origin], log.recordCount = count, log.recordCount+1
+	return true
+}
+
+// WaitUntilSaved returns once the record at index is on the disks of two servers, or of the only one.
+func (log *Log) WaitUntilSaved(ctx context.Context, index int) error {
+	return log.waitUntil(ctx, func() bool {
+		lackingCount := min(1+len(log.store.config.Peers), 2)
+		if log.durable[log.origin] > index {
+			lackingCount--
+		}
+		for _, count := range log.peerCounts {
+			if count > index {
+				lackingCount--
+			}
+		}
+		return lackingCount <= 0
+	})
+}
+
+// waitUntil calls isSatisfied, with the mutex, after each progress.
+func (log *Log) waitUntil(ctx context.Context, isSatisfied func() bool) error {
+	for {
+		log.mutex.Lock()
+		isDone, progress := isSatisfied(), log.progress
+		log.mutex.Unlock()
+		if isDone {
+			return nil
+		}
+		select {
+		case <-progress:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (log *Log) signalProgress() {
+	close(log.progress)
+	log.progress = make(chan struct{})
+}
+
+// getVectors returns what the log holds, and the part of that which this server has added since the load.
+func (log *Log) getVectors() (held, own Vector) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return maps.Clone(log.held), Vector{log.origin: log.held[log.origin]}
+}
+
+// encodeEntries returns the records after from and within limit, up to about maxBytes.
+func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byte, err error) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if err := log.loadFile(); err != nil {
+		return nil, err
+	}
+	for _, origin := range slices.Sorted(maps.Keys(limit)) {
+		for index := from[origin]; index < min(limit[origin], log.held[origin]) && maxBytes > 0; index++ {
+			encoded := encodeEntry(entry{origin: origin, index: index, payload: log.records[origin][index]})
+			entries, maxBytes = append(entries, encoded), maxBytes-len(encoded)
+		}
+	}
+	return entries, nil
+}
+
+// notePeerVector ends the catch-up once the log includes peerHeld, and otherwise extends it. It needs the mutex.
+func (log *Log) notePeerVector(peerHeld Vector) {
+	switch {
+	case log.held.includesVector(peerHeld):
+		log.catchUpDeadline = time.Time{}
+	case time.Now().Before(log.catchUpDeadline):
+		log.catchUpDeadline = time.Now().Add(catchUpTimeout)
+	}
+}
+
+func (log *Log) noteReply(peer string, reply PushReply) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.peerCounts[peer] = reply.Durable[log.origin]
+	log.notePeerVector(reply.Held)
+	log.signalProgress()
+}
+
+// acceptPush returns what the log holds afterwards.
+func (log *Log) acceptPush(push Push) (Vector, error) {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.policy.IsDeleted {
+		return nil, ErrDeleted
+	}
+	if log.held == nil || len(push.Entries) > 0 {
+		if err := log.loadFile(); err != nil {
+			return nil, err
+		}
+	}
+	for _, encoded := range push.Entries {
+		added, err := parseEntry(encoded)
+		if err != nil {
+			return nil, err
+		}
+		log.acceptEntry(added)
+	}
+	log.notePeerVector(push.Held)
+	return maps.Clone(log.held), nil
+}

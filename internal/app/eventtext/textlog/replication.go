@@ -1,0 +1,165 @@
+package textlog
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock/timeutil"
+)
+
+const (
+	// roundInterval is how often a server compares all logs with another. A record of a third server is passed on only
+	// after a whole interval, since that server normally sends it itself.
+	roundInterval = 2 * time.Second
+	// maxPushBytes of entries encode to under 64 KiB of JSON, the limit of a request between servers.
+	maxPushBytes = 32 << 10
+	// diskTimeout bounds how long a slow disk delays the reply to a push, and so the next captions.
+	diskTimeout = 200 * time.Millisecond
+	// retryDelay follows a failed push.
+	retryDelay = 250 * time.Millisecond
+)
+
+// Push carries records that the receiver lacks. Without Entries it only asks for a PushReply.
+type Push struct {
+	Meeting string   `json:"meeting"`
+	Entries [][]byte `json:"entries"`
+	// Held is the sender's.
+	Held Vector `json:"held"`
+}
+
+// PushReply is the state of the receiver's log.
+type PushReply struct {
+	Incarnation uint64 `json:"incarnation"`
+	Held        Vector `json:"held"`
+	Durable     Vector `json:"durable"`
+	IsDeleted   bool   `json:"is_deleted"`
+}
+
+// HandlePush adds the records of push, and waits up to diskTimeout until they are durable.
+func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply, err error) {
+	log, isNew := store.getOrAddLog(push.Meeting)
+	if isNew {
+		_ = store.ApplyPolicies() // Run reports a failure.
+	}
+	reply.Held, err = log.acceptPush(push)
+	if reply.Incarnation, reply.IsDeleted = store.incarnation.Load(), errors.Is(err, ErrDeleted); reply.IsDeleted {
+		return reply, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
+	defer cancel()
+	_ = log.waitUntil(ctx, func() bool { // After a timeout, the sender asks again.
+		reply.Durable = maps.Clone(log.durable)
+		return reply.Durable.includesVector(reply.Held)
+	})
+	return reply, err
+}
+
+// sender pushes a store's records to one other server.
+type sender struct {
+	store  *Store
+	peer   string
+	wakeup chan struct{}
+	// replies has the last reply for each meeting, all from the peer's latest incarnation.
+	replies     map[string]PushReply
+	incarnation uint64
+	// settled has what each log held at the previous round.
+	settled map[string]Vector
+}
+
+func (store *Store) wakeSenders() {
+	for _, peerSender := range store.senders {
+		select {
+		case peerSender.wakeup <- struct{}{}:
+		default:
+		}
+	}
+}
+
+func (sender *sender) runSender(ctx context.Context) {
+	rounds := time.NewTicker(roundInterval)
+	defer rounds.Stop()
+	for delay := time.Duration(0); timeutil.SleepUnlessDone(ctx, delay); {
+		var err error
+		select {
+		case <-ctx.Done():
+		case <-rounds.C:
+			err = sender.runRound(ctx)
+		case <-sender.wakeup:
+			err = sender.sendOwnRecords(ctx)
+		}
+		if delay = batchInterval; err != nil {
+			delay = retryDelay // The next round or record repeats the push.
+		}
+	}
+}
+
+func (sender *sender) sendOwnRecords(ctx context.Context) error {
+	log := sender.store.GetCurrentLog()
+	_, own := log.getVectors()
+	for !sender.hasSaved(log, own) {
+		if err := sender.sendPush(ctx, log, own); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runRound sends the records of all origins and meetings that the peer still lacks. One push also detects its restart.
+func (sender *sender) runRound(ctx context.Context) error {
+	hasAsked := false
+	for _, log := range sender.store.listLogs() {
+		limit := sender.settled[log.meeting]
+		held, _ := log.getVectors()
+		if sender.settled[log.meeting] = held; len(held) == 0 || hasAsked && sender.hasSaved(log, limit) {
+			continue
+		}
+		hasAsked = true
+		err := sender.sendPush(ctx, log, nil)
+		for err == nil && !sender.hasSaved(log, limit) {
+			select {
+			case <-sender.wakeup: // A long transfer delays no caption.
+				err = sender.sendOwnRecords(ctx)
+			default:
+			}
+			err = errors.Join(err, sender.sendPush(ctx, log, limit))
+			if sender.replies[log.meeting].Held.includesVector(limit) {
+				break // The peer's disk may be failing.
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (sender *sender) hasSaved(log *Log, limit Vector) bool {
+	reply := sender.replies[log.meeting]
+	return reply.IsDeleted || reply.Durable.includesVector(limit)
+}
+
+// sendPush sends the next records within limit. The first push of a log only asks what the peer holds.
+func (sender *sender) sendPush(ctx context.Context, log *Log, limit Vector) (err error) {
+	push := Push{Meeting: log.meeting}
+	if previous, isKnown := sender.replies[log.meeting]; isKnown && !previous.Held.includesVector(limit) {
+		if push.Entries, err = log.encodeEntries(previous.Held, limit, maxPushBytes); err != nil {
+			return err
+		}
+		if len(push.Entries) == 0 {
+			return errors.New("the log no longer holds the records to send")
+		}
+	}
+	push.Held, _ = log.getVectors()
+	reply, err := sender.store.config.SendPush(ctx, sender.peer, push)
+	if err != nil {
+		return err
+	}
+	if reply.Incarnation != sender.incarnation {
+		clear(sender.replies)
+	}
+	sender.replies[log.meeting], sender.incarnation = reply, reply.Incarnation
+	log.noteReply(sender.peer, reply)
+	return ctx.Err()
+}

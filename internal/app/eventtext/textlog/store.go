@@ -1,0 +1,139 @@
+package textlog
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock/timeutil"
+)
+
+// policyInterval is how often a store applies deletions and erasures that it was not told of, and repeats failed writes.
+const policyInterval = time.Second
+
+// Config is the input of NewStore. Its functions are safe for concurrent use.
+type Config struct {
+	DataDirectory string
+	// Meeting is the one that the server runs. Only its log stays in memory.
+	Meeting string
+	// Peers names the deployment's other servers.
+	Peers []string
+	// SendPush calls HandlePush on the server named peer, with a timeout.
+	SendPush func(ctx context.Context, peer string, push Push) (PushReply, error)
+	// GetPolicies returns the present policy of each meeting, or nil while the server does not know them.
+	GetPolicies func() func(meeting string) Policy
+	Logger      *slog.Logger
+}
+
+// Store is the logs of all meetings on one server. Its methods are safe for concurrent use.
+type Store struct {
+	config  Config
+	senders []*sender
+	// incarnation changes whenever the store may hold less than it has reported.
+	incarnation atomic.Uint64
+	isClosed    atomic.Bool
+	// policyMutex serializes ApplyPolicies.
+	policyMutex sync.Mutex
+
+	mutex sync.Mutex
+	logs  map[string]*Log
+}
+
+// NewStore lists the stored logs. The owner calls Run.
+func NewStore(config Config) *Store {
+	store := &Store{config: config, logs: map[string]*Log{}}
+	store.incarnation.Store(rand.Uint64())
+	for _, peer := range config.Peers {
+		store.senders = append(store.senders, &sender{store: store, peer: peer, wakeup: make(chan struct{}, 1), replies: map[string]PushReply{}, settled: map[string]Vector{}})
+	}
+	files, _ := os.ReadDir(filepath.Join(config.DataDirectory, DirectoryName)) // The first write creates it.
+	for _, file := range files {
+		if meeting, err := hex.DecodeString(file.Name()); err == nil {
+			store.getOrAddLog(string(meeting))
+		}
+	}
+	return store
+}
+
+// GetCurrentLog returns the log of Config.Meeting.
+func (store *Store) GetCurrentLog() *Log {
+	log, _ := store.getOrAddLog(store.config.Meeting)
+	return log
+}
+
+// HasCurrentLog is false while Config.Meeting has no file and GetCurrentLog has not been called.
+func (store *Store) HasCurrentLog() bool {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return store.logs[store.config.Meeting] != nil
+}
+
+func (store *Store) getOrAddLog(meeting string) (log *Log, isNew bool) {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	if log = store.logs[meeting]; log != nil {
+		return log, false
+	}
+	log = &Log{store: store, meeting: meeting, progress: make(chan struct{})}
+	if store.logs[meeting] = log; len(store.senders) > 0 {
+		log.catchUpDeadline = time.Now().Add(catchUpTimeout)
+	}
+	return log, true
+}
+
+func (store *Store) listLogs() []*Log {
+	store.mutex.Lock()
+	defer store.mutex.Unlock()
+	return slices.Collect(maps.Values(store.logs))
+}
+
+// Run replicates the logs and applies the policies until ctx ends. No file changes after it has returned.
+func (store *Store) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	for _, peerSender := range store.senders {
+		tasks.Go(func() { peerSender.runSender(ctx) })
+	}
+	for isRunning, hasFailed := true, false; isRunning; {
+		isRunning = timeutil.SleepUnlessDone(ctx, policyInterval)
+		err := store.ApplyPolicies()
+		if err != nil && !hasFailed {
+			store.config.Logger.Error("captions, questions or votes were not saved", "error", err)
+		}
+		hasFailed = err != nil
+	}
+	tasks.Wait()
+	store.isClosed.Store(true)
+	for _, log := range store.listLogs() {
+		_ = log.writeFile() // It only waits for a write in progress.
+	}
+}
+
+// ApplyPolicies returns nil once every file obeys the policy of its meeting, or if the policies are not known yet.
+func (store *Store) ApplyPolicies() error {
+	store.policyMutex.Lock()
+	defer store.policyMutex.Unlock()
+	logs := store.listLogs()
+	if len(logs) == 0 {
+		return nil
+	}
+	getPolicy := store.config.GetPolicies()
+	if getPolicy == nil {
+		return nil
+	}
+	var failures []error
+	for _, log := range logs {
+		if failures = append(failures, log.applyPolicy(getPolicy(log.meeting))); log.meeting != store.config.Meeting {
+			log.unloadRecords()
+		}
+	}
+	return errors.Join(failures...)
+}

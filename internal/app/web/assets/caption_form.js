@@ -1,0 +1,89 @@
+// The captioner's form. It posts the current line after each word, and each post replaces the previous one.
+
+import { formatError } from "./api.js";
+import { getLanguageName } from "./captions.js";
+import { getElement, setText } from "./dom.js";
+import { originStorage } from "./storage.js";
+import { createRandomID } from "./submitter.js";
+
+const languageKey = "captioner_language";
+const commonLanguages = "ar bn cs da de el en es fi fr he hi hu id it ja ko ms nb nl pl pt pt-BR ro ru sv ta th tr uk vi zh-Hans zh-Hant".split(" ");
+// A line ends by itself at the first word boundary after lineCharacterCount. The servers accept maxCharacterCount.
+const lineCharacterCount = 70;
+const maxCharacterCount = 200;
+// A word without a following space is posted after this pause.
+const pauseMs = 700;
+// The captioner hears the words at least this long after they were spoken.
+const playoutDelayMs = 500;
+// An older line is no use to attendees, and servers refuse it.
+const maxAgeMs = 50_000;
+
+/** @typedef {{id: string, language: string, text: string, startTime: number, editTime: number, isPosting: boolean, postedText: string}} Line */
+
+/**
+ * Posts line until the servers have its latest text.
+ * @param {import("./submitter.js").Submitter} submitter
+ * @param {Line} line
+ */
+async function postLine(submitter, line) {
+  if (line.isPosting) return;
+  line.isPosting = true;
+  let text = "";
+  const getBody = () => ({ id: line.id, language: line.language, text: (text = line.text), age_ms: Math.round(Math.min(performance.now() - line.startTime, maxAgeMs)) });
+  const handleFailure = (/** @type {unknown} */ error) => {
+    if (performance.now() - line.editTime > maxAgeMs) throw error;
+    setText("caption-status", `Your last words are not saved yet. ${formatError(error)}`);
+  };
+  try {
+    while (line.postedText !== line.text) {
+      await submitter.submitBody("/api/captions", getBody, handleFailure);
+      line.postedText = text;
+      setText("caption-status", "");
+    }
+  } catch (error) {
+    setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
+  }
+  line.isPosting = false;
+}
+
+/** @param {import("./submitter.js").Submitter} submitter */
+export function bindCaptionForm(submitter) {
+  const form = getElement("caption-form", HTMLFormElement);
+  const select = getElement("caption-form-language", HTMLSelectElement);
+  const input = getElement("caption-text", HTMLInputElement);
+  const chosen = originStorage.getItem(languageKey) ?? navigator.language.split("-")[0];
+  select.append(...[...new Set([chosen, ...commonLanguages])].map((tag) => new Option(getLanguageName(tag), tag)));
+  /** @type {Line | undefined} */
+  let line;
+  let pauseTimer = 0;
+  const startLine = () => (line ??= {
+    id: createRandomID(), language: select.value, text: "", startTime: performance.now() - playoutDelayMs, editTime: 0, isPosting: false, postedText: "",
+  });
+  const postInput = (/** @type {boolean} */ shouldEndLine) => {
+    clearTimeout(pauseTimer);
+    const characters = [...input.value.trim()];
+    postLine(submitter, Object.assign(startLine(), { text: characters.slice(0, maxCharacterCount).join(""), editTime: performance.now() }));
+    if (!shouldEndLine && characters.length <= maxCharacterCount) return;
+    line = undefined;
+    input.value = characters.slice(maxCharacterCount).join("");
+    if (input.value) postInput(shouldEndLine);
+  };
+  input.addEventListener("input", (event) => {
+    startLine();
+    clearTimeout(pauseTimer);
+    if (/** @type {InputEvent} */ (event).isComposing) return;
+    if (/\s$/.test(input.value)) postInput(input.value.length > lineCharacterCount);
+    else pauseTimer = setTimeout(postInput, pauseMs, false);
+  });
+  input.addEventListener("compositionend", () => postInput(input.value.length > lineCharacterCount));
+  select.addEventListener("change", () => {
+    originStorage.setItem(languageKey, select.value);
+    postInput(true);
+  });
+  form.addEventListener("submit", (event) => {
+    event.preventDefault();
+    postInput(true);
+  });
+  form.hidden = false;
+  input.focus();
+}

@@ -1,0 +1,40 @@
+// Shows the captions in the language that the attendee has chosen.
+
+import { createElement, getElement } from "./dom.js";
+import { liveText } from "./live_text.js";
+import { originStorage } from "./storage.js";
+
+const languageKey = "caption_language";
+const renderIntervalMs = 50;
+const shownCaptionCount = 2;
+
+/**
+ * Returns the name of a language in that language.
+ * @param {string} tag
+ */
+export function getLanguageName(tag) {
+  try {
+    return new Intl.DisplayNames([tag], { type: "language" }).of(tag) ?? tag;
+  } catch {
+    return tag; // Intl refuses some valid tags, such as those for private use.
+  }
+}
+
+export function showCaptions() {
+  const select = getElement("caption-language", HTMLSelectElement);
+  const container = getElement("captions", HTMLElement);
+  liveText.addEventListener("change", () => {
+    const languages = /** @type {string[]} */ (liveText.getValue("languages") ?? []);
+    if (languages.join() === [...select.options].slice(1).map(({ value }) => value).join()) return;
+    const chosen = originStorage.getItem(languageKey);
+    select.replaceChildren(new Option("Captions: off", ""), ...languages.map((tag) => new Option(`Captions: ${getLanguageName(tag)}`, tag, false, tag === chosen)));
+    select.hidden = false;
+  });
+  select.addEventListener("change", () => originStorage.setItem(languageKey, select.value));
+  setInterval(() => {
+    const texts = liveText.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ text }) => text);
+    if (texts.join("") === container.textContent) return;
+    container.lang = select.value;
+    container.replaceChildren(...texts.map((text) => Object.assign(createElement("p", "", createElement("span", "", text)), { dir: "auto" })));
+  }, renderIntervalMs);
+}

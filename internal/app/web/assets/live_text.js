@@ -1,0 +1,58 @@
+// The captions, questions and polls that this page has received from any source. items.go in the Go package board defines the values.
+
+import { getPageTime } from "./playback_clock.js";
+
+// The Go constant livetext.MaxItemCount.
+const maxCaptionCount = 256;
+
+/**
+ * @typedef {{key: string, value: unknown, dueTime: number}} TextItem dueTime is the getPageTime at which its media plays.
+ * @typedef {{key: string, value: unknown, delay_ms: number}} TextUpdate An item in an event stream.
+ * @typedef {{language: string, text: string, duration_ms: number}} Caption
+ */
+
+/** Dispatches "change" for each item that is no caption. */
+class LiveText extends EventTarget {
+  /** @type {Map<string, unknown>} */
+  #values = new Map();
+  /** @type {Map<string, Caption & {dueTime: number}>} */
+  #captions = new Map();
+  #lastUpdates = "";
+
+  /** @param {TextItem} item */
+  addItem({ key, value, dueTime }) {
+    if (key.startsWith("caption/")) {
+      this.#captions.set(key, { .../** @type {Caption} */ (value), dueTime });
+      if (this.#captions.size > maxCaptionCount) this.#captions.delete([...this.#captions.keys()][0]);
+    } else {
+      this.#values.set(key, value);
+      this.dispatchEvent(new Event("change"));
+    }
+  }
+
+  /** @param {TextUpdate[]} updates An event repeats those of the previous one if it has no others. */
+  addUpdates(updates) {
+    const encoded = JSON.stringify(updates);
+    if (encoded === this.#lastUpdates) return;
+    this.#lastUpdates = encoded;
+    for (const { key, value, delay_ms: delayMs } of updates) this.addItem({ key, value, dueTime: getPageTime() + delayMs });
+  }
+
+  /** @param {string} key */
+  getValue(key) {
+    return this.#values.get(key);
+  }
+
+  /**
+   * Returns the captions whose words have been played and that have not expired, in order.
+   * @param {string} language
+   */
+  listDueCaptions(language) {
+    const now = getPageTime();
+    return [...this.#captions.values()]
+      .filter((caption) => caption.language === language && caption.text && caption.dueTime <= now && now < caption.dueTime + caption.duration_ms)
+      .sort((left, right) => left.dueTime - right.dueTime);
+  }
+}
+
+export const liveText = new LiveText();

@@ -37,14 +37,14 @@ func (process *Server) mountText() {
 	})
 	process.text.service = eventtext.New(eventtext.Config{
 		Deployment: &loaded.Deployment.Deployment, Meeting: loaded.Deployment.Meeting, Store: process.text.store,
-		IsResuming: process.newResumeCache(), PublishItems: process.publishText,
+		IsResuming: cacheResult(consoleServer{process}.IsResuming), PublishItems: process.publishText,
 		// Unlike getControl, this lets a draining server go on publishing to the attendees that it still feeds.
-		GetControl: cacheResult(func() *control.Snapshot {
+		GetControl: func() *control.Snapshot {
 			if process.mode.rehearsal != nil {
 				return nil
 			}
-			return process.GetIngestStatus().Control
-		}),
+			return process.Machines.GetControl()
+		},
 	})
 	process.text.service.Mount(process.Mux)
 }
@@ -63,7 +63,7 @@ func (process *Server) publishText(items []livetext.Item) {
 func (process *Server) getTextPolicies() func(meeting string) textlog.Policy {
 	snapshot := process.mode.meetingControl
 	if snapshot == nil {
-		snapshot = process.GetIngestStatus().Control
+		snapshot = process.Machines.GetControl()
 	}
 	if snapshot == nil {
 		return nil

@@ -59,9 +59,9 @@ type handler struct{ HandlerConfig }
 func NewHandler(config HandlerConfig) http.Handler {
 	api := handler{config}
 	mux := http.NewServeMux()
-	mux.Handle("GET "+PathPrefix+"{meeting}", api.requireAccess(api.serveListing))
-	mux.Handle("GET "+PathPrefix+"{meeting}/{name}", api.requireAccess(api.serveSegment))
-	mux.Handle("GET "+PathPrefix+"{meeting}"+textPath, api.requireAccess(api.serveText))
+	mux.Handle("GET "+PathPrefix+"{meeting}"+textPath, api.requireReadAccess(api.serveText))
+	mux.Handle("GET "+PathPrefix+"{meeting}", api.requireReadAccess(api.serveListing))
+	mux.Handle("GET "+PathPrefix+"{meeting}/{name}", api.requireReadAccess(api.serveSegment))
 	mux.Handle("GET "+PathPrefix+"{meeting}"+deletionPath, api.requireDeletionAccess(api.prepareDeletion))
 	mux.Handle("PUT "+PathPrefix+"{meeting}"+deletionPath, api.requireDeletionAccess(api.commitDeletion))
 	mux.Handle("DELETE "+PathPrefix+"{meeting}", api.newDeletionHandler(segment.WholeMeeting))

@@ -90,7 +90,7 @@ func (console *Console) submitCommand(writer http.ResponseWriter, request *http.
 	var wasConnected *bool
 	if action.Kind == control.RevokeSubject {
 		wasConnected = new(console.isConnected(request.Context(), action.Text))
-		if action.IsBlock = !*wasConnected; action.IsBlock && strings.Contains(action.Text, "@") && strings.ContainsAny(action.Text, " ,;<>") {
+		if action.IsBlock = !*wasConnected; action.IsBlock && isAddressList(action.Text) {
 			return httpapi.NewProblem(http.StatusBadRequest, "text is %q, expected one address or the subject of a connected participant", action.Text)
 		}
 	}
@@ -100,6 +100,11 @@ func (console *Console) submitCommand(writer http.ResponseWriter, request *http.
 		writeOutcome(writer, outcome)
 	}
 	return err
+}
+
+// isAddressList reports whether text has an email address and something else, such as a name or a second address.
+func isAddressList(text string) bool {
+	return strings.Contains(text, "@") && strings.ContainsAny(text, " ,;<>")
 }
 
 // runCommand submits action, and returns its outcome after a short wait, or its refusal.

@@ -22,6 +22,7 @@ import (
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/monitor"
+	"example.com/meshrelay/internal/app/replay"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -89,7 +90,9 @@ type Config struct {
 	HasControlLog func(meeting string) bool
 	// TextStore receives the other servers' captions, questions and votes.
 	TextStore *textlog.Store
-	Logger    *slog.Logger
+	// GetReplayCopy is replay.Library.GetStatus.
+	GetReplayCopy func(state control.ReplayState) replay.CopyStatus
+	Logger        *slog.Logger
 }
 
 // Console is one server's console.

@@ -93,8 +93,8 @@ func (console *Console) mountMeetingRoutes(mux *http.ServeMux) {
 	startReservationProcedure.mountHandler(console, mux)
 }
 
-// getTitle returns what the pages call meeting.
-func (console *Console) getTitle(meeting control.MeetingState) string {
+// GetTitle returns what the pages call meeting.
+func (console *Console) GetTitle(meeting control.MeetingState) string {
 	if meeting.Name == console.Deployment.Meeting {
 		return cmp.Or(meeting.Title, console.Deployment.GetTitle())
 	}
@@ -108,7 +108,7 @@ func (console *Console) listMeetings() (any, error) {
 	}
 	describeMeeting := func(meeting control.MeetingState, state string) MeetingEntry {
 		return MeetingEntry{
-			Name: meeting.Name, Title: console.getTitle(meeting), State: state, StartTime: meeting.StartTime, EndTime: meeting.EndTime,
+			Name: meeting.Name, Title: console.GetTitle(meeting), State: state, StartTime: meeting.StartTime, EndTime: meeting.EndTime,
 			Revision: console.getMeetingRevision(snapshot, meeting),
 		}
 	}

@@ -60,6 +60,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 		console.mountEndpoint(mux, route.method, route.path, route.roles, route.handle)
 	}
 	console.mountMeetingRoutes(mux)
+	console.mountReplayRoutes(mux)
 	mux.Handle("POST /api/rehearsal/join", httpapi.HandlerFunc(console.admitAgent))
 	statusProcedure.mountHandler(console, mux)
 	headersProcedure.mountHandler(console, mux)
@@ -130,7 +131,7 @@ func (console *Console) serveSession(writer http.ResponseWriter, _ *http.Request
 	}
 	meeting, _ := snapshot.Schedule.FindMeeting(console.period.Meeting)
 	httpapi.WriteJSON(writer, map[string]any{
-		"meeting": console.period.Meeting, "title": console.getTitle(meeting), "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
+		"meeting": console.period.Meeting, "title": console.GetTitle(meeting), "subject": claims.Subject, "role": claims.Role, "cap_share": console.Deployment.Settings.Egress.Cap,
 		"server_urls": console.Deployment.GetServerURLs(), "region_names": console.Deployment.GetRegionNames(),
 		"reasons": statistics.GetReasons(), "max_banner_bytes": control.MaxBannerBytes, "connectivity": console.getConnectivity(),
 	})

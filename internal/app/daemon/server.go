@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/monitor"
+	"example.com/meshrelay/internal/app/replay"
 	"example.com/meshrelay/internal/app/version"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
@@ -58,6 +59,7 @@ type Server struct {
 	console  *console.Console
 	monitor  *monitor.Monitor
 	text     serverText
+	replays  *replay.Library
 	overload *overloadControl
 	// viewerOutages has the direct viewers that are cut off or have left.
 	viewerOutages viewerOutages
@@ -176,6 +178,7 @@ func (process *Server) Serve(ctx context.Context, drainTimeout time.Duration) er
 	process.startConsole(ctx)
 	process.startText(ctx)
 	process.AddCleanup(startTask(ctx, process.monitor.Run))
+	process.AddCleanup(startTask(ctx, process.replays.Run))
 	for _, service := range process.services {
 		service.startServing(fail)
 	}

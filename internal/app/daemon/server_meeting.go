@@ -78,11 +78,15 @@ func (process *Server) endAbandonedMeetings(ctx context.Context) {
 
 // hasLeftWaiting reports whether the intact entries of the stored log of meeting include GoLive or EndMeeting.
 func (process *Server) hasLeftWaiting(meeting string) bool {
-	data, _ := os.ReadFile(filepath.Join(process.mode.meeting.DataDirectory, control.GetFileName(meeting))) // The siblings read their own copies.
-	file, _ := control.ParseFile(data)
-	return slices.ContainsFunc(file.Entries, func(entry control.Entry) bool {
+	return slices.ContainsFunc(process.readStoredEntries(meeting), func(entry control.Entry) bool {
 		return entry.Kind == control.GoLive || entry.Kind == control.EndMeeting
 	})
+}
+
+func (process *Server) readStoredEntries(meeting string) []control.Entry {
+	data, _ := os.ReadFile(filepath.Join(process.mode.meeting.DataDirectory, control.GetFileName(meeting))) // The siblings read their own copies.
+	file, _ := control.ParseFile(data)
+	return file.Entries
 }
 
 // getMeetingControl returns the meeting's state, also during a rehearsal, or nil while the server starts or drains.

@@ -60,7 +60,7 @@ func startsVisit(request *http.Request) bool {
 
 func continuesVisit(path string) bool {
 	switch path {
-	case signin.CallbackPath, "/api/meeting", "/api/peer":
+	case signin.CallbackPath, "/api/meeting", "/api/peer", "/replay", "/api/replay":
 		return true
 	}
 	return strings.HasPrefix(path, "/assets/") || strings.HasPrefix(path, "/module/")

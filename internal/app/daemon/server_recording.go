@@ -35,7 +35,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		GetControlFile: process.Machines.Ingest.GetControlFile, RecordEnd: process.recordEnd, IsRehearsing: process.mode.rehearsal != nil,
 		ListReportKeys: func(meeting string) []string { return process.console.ListReportKeys(meeting) },
 		DeleteReports: func() error {
-			return errors.Join(process.console.RemoveDeletedReports(), process.text.store.ApplyPolicies())
+			return errors.Join(process.console.RemoveDeletedReports(), process.text.store.ApplyPolicies(), process.replays.RemoveDeleted())
 		},
 	})
 	process.Mux.Handle(archive.PathPrefix, httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {

@@ -31,6 +31,7 @@ func (process *Server) mountRoutes(ctx context.Context) error {
 	}
 	process.mountMonitor()
 	process.mountText()
+	process.mountReplays()
 	process.mountConsole()
 	process.mountDeploymentRoute()
 	return nil

@@ -38,7 +38,11 @@ func CheckScheduledMeeting(claims auth.Claims, current string, getControl func()
 	case !isKnown:
 		return CheckMeeting(claims, current)
 	case meeting.HasEnded():
-		return NewProblem(http.StatusGone, "the meeting “%s” has ended", title)
+		problem := NewProblem(http.StatusGone, "the meeting “%s” has ended", title)
+		if snapshot.Schedule.HasReplay(time.Now(), meeting) {
+			problem.Extensions = map[string]any{"has_replay": true}
+		}
+		return problem
 	case meeting.IsDeleted:
 		return NewProblem(http.StatusGone, "the meeting “%s” has been canceled", title)
 	}

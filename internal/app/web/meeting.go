@@ -36,6 +36,8 @@ type meetingResponse struct {
 	// Refusal tells why a server admits the token nowhere else, and HasEnded that its meeting has ended. The doctor reads both.
 	Refusal  string `json:"refusal,omitempty"`
 	HasEnded bool   `json:"has_ended,omitempty"`
+	// HasReplay sends the page to /replay.
+	HasReplay bool `json:"has_replay,omitempty"`
 	// IsServerOnly is true if the subject has selected "Sharing: off, servers only" on any server's page.
 	IsServerOnly bool `json:"is_server_only,omitempty"`
 }

@@ -103,6 +103,7 @@ func setPageHeaders(header http.Header, otherOrigins []string) {
 		}
 		sources = append(sources, origin)
 	}
-	header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; connect-src "+strings.Join(sources, " "))
+	origins := strings.Join(sources, " ")
+	header.Set("Content-Security-Policy", "default-src 'self'; base-uri 'none'; frame-ancestors 'none'; media-src "+origins+"; connect-src "+origins)
 	header.Set("Referrer-Policy", "no-referrer")
 }

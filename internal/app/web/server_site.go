@@ -53,6 +53,8 @@ type ServerSiteConfig struct {
 	// Text, unless it is nil, is sent to direct viewers while ReserveTextBytes debits the egress budget.
 	Text             *TextFeed
 	ReserveTextBytes func(byteCount int) bool
+	// AuthenticateReplayViewer refuses a request that may not watch the replay of its token's meeting, whose title it returns.
+	AuthenticateReplayViewer func(request *http.Request) (claims auth.Claims, title string, err error)
 	// AddPage, unless it is nil, counts a page that follows the meeting as present until release is called.
 	AddPage func(claims auth.Claims, site string) (release func())
 }
@@ -86,6 +88,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	mux.Handle("GET /api/events", httpapi.AllowCrossOrigin(httpapi.HandlerFunc(site.serveEvents)))
 	mux.Handle("GET "+httpapi.EventProbePath, httpapi.EventProbeHandler)
 	site.mountServerOnly(mux)
+	site.mountReplayPage(mux)
 	site.Gateway.MountEgress(mux, "/whep", site.authorizeViewer)
 }
 
@@ -114,21 +117,30 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	response.IsServerOnly = site.serverOnly.hasSubject(claims.Subject) || site.serverOnly.hasSubject(linkSubject)
 	if snapshot := site.GetControl(); snapshot != nil {
 		response.HasEnded = snapshot.Phase == control.Ended
+		meeting, _ := snapshot.Schedule.FindMeeting(snapshot.Meeting)
+		response.HasReplay = snapshot.Schedule.HasReplay(time.Now(), meeting)
 		if err := httpapi.CheckRevocation(claims, snapshot); err != nil {
 			response.Refusal = err.Error()
 		}
 	}
+	if response.Region, err = site.findRegionName(request, claims); err == nil {
+		httpapi.WriteJSON(writer, response)
+	}
+	return err
+}
+
+// findRegionName returns the region that claims or the subnet map name, or "".
+func (site *serverSite) findRegionName(request *http.Request, claims auth.Claims) (string, error) {
 	regionName := claims.Region
 	if entry, isFound := site.GetSubnets().Lookup(getRemoteAddress(request)); isFound && regionName == "" {
 		regionName = entry.Region
 	}
 	if index, err := site.Deployment.FindRegion(regionName); err == nil {
-		response.Region = site.Deployment.Regions[index].Name
+		return site.Deployment.Regions[index].Name, nil
 	} else if regionName != "" {
-		return httpapi.NewProblem(http.StatusForbidden, "the token's %v", err)
+		return "", httpapi.NewProblem(http.StatusForbidden, "the token's %v", err)
 	}
-	httpapi.WriteJSON(writer, response)
-	return nil
+	return "", nil
 }
 
 // serveAvailability tells a page whose own server is isolated whether to move to this one.

@@ -73,6 +73,16 @@ const (
 	ErasePerson
 	// ReturnToWaiting dates the end of start_live in a meeting that regions ran with different values. Servers issue it.
 	ReturnToWaiting
+	// PublishReplay asks the servers to publish the recording of Meeting. NewReplayRequest encodes Text.
+	PublishReplay
+	// WithdrawReplay reverts PublishReplay for Meeting.
+	WithdrawReplay
+	// RecordReplay names the files of the replay of Meeting. Servers issue it, and NewReplayResult encodes Text.
+	RecordReplay
+	// RecordReplayFailure is RecordReplay for a build that failed.
+	RecordReplayFailure
+	// RemoveViewer refuses the replay of Meeting to the subject whose GetPseudonym is Text. It cannot be undone.
+	RemoveViewer
 	endActionKind
 )
 
@@ -80,6 +90,7 @@ var actionKindNames = [endActionKind]string{
 	"", "go_live", "end_meeting", "pin_speaker", "unpin_speaker", "mute_speaker", "unmute_speaker", "move_on_stage",
 	"move_backstage", "set_banner", "disable_peering", "enable_peering", "revoke_subject", "name_speaker", "revoke_operator", "force_start",
 	"set_egress_cap", "schedule_meeting", "start_meeting", "record_end", "delete_meeting", "set_retention", "erase_person", "return_to_waiting",
+	"publish_replay", "withdraw_replay", "record_replay", "record_replay_failure", "remove_viewer",
 }
 
 func (kind ActionKind) String() string {
@@ -105,12 +116,12 @@ func (kind *ActionKind) UnmarshalText(text []byte) error {
 
 // IsOnAir reports whether kind exposes something that was private. It takes effect only once it is durable.
 func (kind ActionKind) IsOnAir() bool {
-	return kind == GoLive || kind == MoveOnStage || kind == UnmuteSpeaker || kind == EnablePeering || kind == StartMeeting
+	return kind == GoLive || kind == MoveOnStage || kind == UnmuteSpeaker || kind == EnablePeering || kind == StartMeeting || kind == PublishReplay
 }
 
 // IsScheduleCommand reports whether kind changes the Schedule.
 func (kind ActionKind) IsScheduleCommand() bool {
-	return kind >= ScheduleMeeting && kind <= SetRetention
+	return kind >= ScheduleMeeting && kind <= SetRetention || kind.isReplayCommand()
 }
 
 // hasMeeting reports whether kind uses Action.Meeting.
@@ -124,11 +135,11 @@ func (kind ActionKind) IsSpeakerCommand() bool {
 // getTextLimits returns the range of the length of Action.Text, in bytes.
 func (kind ActionKind) getTextLimits() (minBytes, maxBytes int) {
 	switch kind {
-	case SetBanner:
+	case SetBanner, RecordReplay, RecordReplayFailure:
 		return 0, MaxBannerBytes
 	case NameSpeaker, ForceStart, SetEgressCap, ScheduleMeeting, StartMeeting, DeleteMeeting, SetRetention:
 		return 0, MaxNameBytes
-	case DisablePeering, EnablePeering, RevokeSubject, RevokeOperator, ErasePerson:
+	case DisablePeering, EnablePeering, RevokeSubject, RevokeOperator, ErasePerson, PublishReplay, RemoveViewer:
 		return 1, MaxNameBytes
 	default:
 		return 0, 0

@@ -82,6 +82,9 @@ type MeetingState struct {
 	// EndTime is when a server recorded that the meeting had ended.
 	EndTime   time.Time
 	IsDeleted bool
+	Replay    ReplayState
+	// removedViewers has the pseudonyms of RemoveViewer entries. The pointer keeps MeetingState comparable.
+	removedViewers *map[string]bool
 }
 
 // HasRun reports whether the servers are known to have run the meeting.
@@ -114,6 +117,11 @@ func (schedule *Schedule) FindMeeting(name string) (meeting MeetingState, isKnow
 // IsExpired reports whether the retention has passed at now for something that ended at endTime, which may be zero.
 func (schedule *Schedule) IsExpired(now, endTime time.Time) bool {
 	return schedule.RetentionDays > 0 && !endTime.IsZero() && now.Sub(endTime) >= time.Duration(schedule.RetentionDays)*24*time.Hour
+}
+
+// HasReplay reports whether the replay of meeting is published at now, and neither deleted nor past the retention.
+func (schedule *Schedule) HasReplay(now time.Time, meeting MeetingState) bool {
+	return meeting.Replay.IsPublished() && !meeting.IsDeleted && !schedule.IsExpired(now, meeting.EndTime)
 }
 
 // applyRecordedEnd ends the meeting if Schedule has its end. The meeting's log lacks EndMeeting if this region was down
@@ -171,6 +179,8 @@ func newSchedule(entries []*Entry) (schedule Schedule) {
 			meeting.IsDeleted = meeting.IsDeleted || !isRunning && (entry.Text == RecordingDeleted || !meeting.HasRun())
 		case SetRetention:
 			schedule.RetentionDays = entry.GetRetentionDays()
+		case PublishReplay, WithdrawReplay, RecordReplay, RecordReplayFailure, RemoveViewer:
+			getMeeting(entry.Meeting).applyReplayEntry(entry)
 		}
 	}
 	return schedule

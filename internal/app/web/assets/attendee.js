@@ -31,6 +31,7 @@ import { ServerSource } from "./whep_source.js";
  * @property {boolean} [is_server_only]
  * @property {string} [refusal] Why the token is admitted nowhere else.
  * @property {boolean} [has_ended]
+ * @property {boolean} [has_replay]
  */
 
 /**
@@ -134,6 +135,10 @@ function showDelay(error) {
   showSlate(problem.meeting_title, `${describeStart(problem.start_time)} You can leave this page open, or come back with the same link.`);
 }
 
+function openReplay() {
+  location.replace(`/replay#${linkParameters}`);
+}
+
 async function startPage() {
   if (!token && (await offerSignIn())) return showSlate("Welcome", "Sign in, or open the personal link from your invitation.");
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
@@ -150,6 +155,8 @@ async function startPage() {
   if (meeting.role === "operator") return showOperatorInstructions();
   // A speaker may still have a recording to deliver after the end.
   if (meeting.role === "speaker") return location.replace(`/speaker#${linkParameters}`);
+  // A producer needs this page's link to the console.
+  if (meeting.has_replay && meeting.role === "attendee") return openReplay();
   if (meeting.has_ended) return showEnd();
   return watchInPage(meeting, selectRegion(meeting.regions, meeting.region));
 }
@@ -158,6 +165,7 @@ async function startPage() {
 addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
 
 startPage().catch(async (error) => {
+  if (error instanceof RequestError && error.problem.has_replay) return openReplay();
   showSlate("You cannot join this meeting", formatError(error));
   if (error instanceof RequestError && error.status === 401) await offerSignIn();
 });

@@ -63,7 +63,7 @@ function hideMeeting() {
 export function showEnd() {
   hideMeeting();
   setPill("phase", "Ended", "neutral");
-  showSlate("The meeting has ended", "Thank you for attending. You can close this page.");
+  showSlate("The meeting has ended", "Thank you for attending. You can close this page. If the organizer publishes a replay, your link plays it.");
 }
 
 export class AttendeeView {

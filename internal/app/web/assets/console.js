@@ -6,6 +6,7 @@ import { ControlPanel } from "./console_control.js";
 import { bindCueForm, renderCueForm } from "./console_cues.js";
 import { MeetingsPanel } from "./console_meetings.js";
 import { MonitorPanel } from "./console_monitor.js";
+import { ReplayPanel } from "./console_replay.js";
 import { StatisticsPanel } from "./console_statistics.js";
 import { getElement, ignoreRepeatedClicks, setPill, setText, setVisible } from "./dom.js";
 
@@ -19,6 +20,7 @@ await startPage(async (session) => {
   const control = new ControlPanel(session);
   const statistics = new StatisticsPanel(control);
   const monitor = new MonitorPanel();
+  const replay = new ReplayPanel(session);
   bindCueForm();
   const showConnected = () => {
     content.hidden = false;
@@ -36,6 +38,7 @@ await startPage(async (session) => {
       const speakers = (control.canModerate() && state.phase !== "ended" && state.speakers) || [];
       monitor.setState(speakers.length > 0 ? state : undefined);
       renderCueForm(speakers);
+      if (session.role === "producer") replay.setMeetings(state.phase === "ended" ? [{ name: session.meeting, title: session.title }] : []);
       showConnected();
       statistics.renderSites();
     },
@@ -45,7 +48,11 @@ await startPage(async (session) => {
     },
   };
   const meetings = new MeetingsPanel();
-  const operatorHandlers = session.role === "operator" && { "meetings/events": meetings.render.bind(meetings) };
+  const renderMeetings = (/** @type {import("./console_meetings.js").MeetingList} */ list) => {
+    meetings.render(list);
+    replay.setMeetings(list.meetings.filter(({ state }) => state === "ended"));
+  };
+  const operatorHandlers = session.role === "operator" && { "meetings/events": renderMeetings };
   try {
     await followStreams({ ...handlers, ...operatorHandlers }, () => {
       content.classList.add("is-stale");

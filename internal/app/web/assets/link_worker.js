@@ -4,9 +4,9 @@
 // The origin has originTimeoutMs to answer before another server is asked, and each further one follows after staggerMs.
 const originTimeoutMs = 1500;
 const staggerMs = 300;
-const pagePaths = ["/", "/console", "/speaker"];
+const pagePaths = ["/", "/console", "/speaker", "/replay"];
 // Once a page has one of these responses, it knows the other servers.
-const startPaths = ["/api/meeting", "/api/console/session"];
+const startPaths = ["/api/meeting", "/api/console/session", "/api/replay"];
 
 /**
  * Returns the first usable response of origins, which are asked in turn, or else the outcome of the first.

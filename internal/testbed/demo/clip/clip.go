@@ -96,3 +96,16 @@ func Play(ctx context.Context, index int, readClock func() clock.Instant, publis
 		}
 	}
 }
+
+// PlayAudioDuration is Play that also returns once publish has accepted duration of audio.
+func PlayAudioDuration(ctx context.Context, index int, duration time.Duration, readClock func() clock.Instant, publish func(frame media.Frame) error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	Play(ctx, index, readClock, func(frame media.Frame) {
+		if publish(frame) == nil && frame.Kind == media.Audio {
+			if duration -= audioInterval; duration <= 0 {
+				cancel()
+			}
+		}
+	})
+}

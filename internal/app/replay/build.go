@@ -1,0 +1,124 @@
+package replay
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/protocol/control"
+)
+
+// IncompletePrefix starts the failure of a build that control.ReplayState.AllowsIncomplete would permit.
+const IncompletePrefix = "parts of the recording are missing: "
+
+// FindFFmpeg returns the path of the program that a build on the server with serverName needs.
+func FindFFmpeg(serverName string) (string, error) {
+	path, err := exec.LookPath("ffmpeg")
+	if err != nil {
+		return "", fmt.Errorf("server %s needs ffmpeg to publish a replay; ask the operator to install it: %w", serverName, err)
+	}
+	return path, nil
+}
+
+// buildFiles exports the meeting from all servers, and logs the digest of the result.
+func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingState) error {
+	defer library.progress.Delete(meeting.Replay.RequestID)
+	token, err := library.issueServerToken()
+	if err != nil {
+		return err
+	}
+	var sources []archive.Source
+	for _, server := range archive.GetServerSources(library.config.Deployment, token, library.config.Client) {
+		sources = append(sources, server)
+	}
+	recording, err := archive.Open(ctx, meeting.Name, sources)
+	if err != nil {
+		return err
+	}
+	digest, err := library.storeFiles(meeting.Replay, func(directory string) (manifest, string, error) {
+		summary, err := library.exportRecording(ctx, meeting, recording, directory)
+		if err != nil {
+			return manifest{}, "", err
+		}
+		return convertExport(ctx, directory, summary)
+	})
+	if err == nil {
+		var entries []control.Entry
+		for _, log := range recording.ReadControlLogs(ctx) {
+			entries = append(entries, log.Entries...)
+		}
+		err = library.recordRemovals(meeting, listRemovals(entries))
+	}
+	if err = errors.Join(err, ctx.Err()); err == nil {
+		_, err = library.config.SubmitAction(serverActor, control.NewReplayResult(control.RecordReplay, meeting, digest))
+	}
+	return err
+}
+
+func (library *Library) exportRecording(ctx context.Context, meeting control.MeetingState, recording *archive.Archive, directory string) (export.Summary, error) {
+	ffmpegPath, err := FindFFmpeg(library.config.Deployment.GetServer(library.config.ID).Name)
+	if err != nil {
+		return export.Summary{}, err
+	}
+	summary, err := export.WriteFiles(ctx, recording, export.Options{
+		OutputDirectory: directory, Title: library.config.GetTitle(meeting), FFmpegPath: ffmpegPath,
+		ReportProgress: func(stage export.Stage, percent int) {
+			library.progress.Store(meeting.Replay.RequestID, Progress{Stage: string(stage), Percent: percent})
+		},
+	})
+	if err == nil && summary.Status == archive.Incomplete && !meeting.Replay.AllowsIncomplete {
+		err = errors.New(IncompletePrefix + strings.Join(summary.Problems, "; "))
+	}
+	return summary, err
+}
+
+// convertExport removes all files of the export in directory but the mixed programme and its captions, and adds their manifest.
+func convertExport(ctx context.Context, directory string, summary export.Summary) (contents manifest, digest string, err error) {
+	contents = manifest{Chapters: summary.Chapters, Problems: summary.Problems, Digests: map[string]string{}}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return contents, "", err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(directory, entry.Name())
+		if _, isCaption := getCaptionLanguage(entry.Name()); isCaption || entry.Name() == export.MixedFileName {
+			contents.Digests[entry.Name()], err = hashFile(ctx, path)
+		} else {
+			err = os.RemoveAll(path)
+		}
+		if err != nil {
+			return contents, "", err
+		}
+	}
+	if contents.Digests[export.MixedFileName] == "" {
+		return contents, "", errors.New("the recording has no playable picture or sound that was on air")
+	}
+	path := filepath.Join(directory, manifestFileName)
+	data, err := json.Marshal(contents)
+	if err == nil {
+		err = os.WriteFile(path, data, 0o600)
+	}
+	if err == nil {
+		digest, err = hashFile(ctx, path)
+	}
+	return contents, digest, err
+}
+
+// listRemovals returns the distinct pseudonyms of the participants that entries remove.
+func listRemovals(entries []control.Entry) (pseudonyms []string) {
+	for _, entry := range entries {
+		if entry.Kind == control.RevokeSubject {
+			pseudonyms = append(pseudonyms, control.GetPseudonym(entry.Text))
+		}
+	}
+	slices.Sort(pseudonyms)
+	return slices.Compact(pseudonyms)
+}

@@ -1,0 +1,206 @@
+package replay
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/app/export"
+	"example.com/meshrelay/internal/app/httpapi"
+	"example.com/meshrelay/internal/base/suite"
+	"example.com/meshrelay/internal/driver/connlimit"
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+)
+
+const (
+	// PlaybackPath answers a participant's token with a Playback.
+	PlaybackPath   = "/api/replay/playback"
+	filePathPrefix = "/api/replay/files/"
+	// ticketLifetime bounds the use of a file's URL after the key of its viewer's link is retired. The page then gets a new URL.
+	ticketLifetime = 4 * time.Hour
+	// accessCheckInterval is how long a response can outlast a removal, a withdrawal or the start of a live meeting.
+	accessCheckInterval = 100 * time.Millisecond
+	// pausedRetryHint keeps the requests of waiting pages rare during a live meeting.
+	pausedRetryHint = 30 * time.Second
+)
+
+var (
+	errNotPublished = httpapi.NewProblem(http.StatusNotFound, "this meeting has no replay, or it is no longer available")
+	errNotStored    = httpapi.NewProblem(http.StatusServiceUnavailable, "the replay is still being copied to this server")
+	errPaused       = &httpapi.Problem{
+		Status: http.StatusServiceUnavailable, Detail: "replays are paused during a live meeting; this page continues when it has ended", RetryAfter: pausedRetryHint,
+		Extensions: map[string]any{"is_paused": true},
+	}
+	contentTypes = map[string]string{".mp4": "video/mp4", ".vtt": "text/vtt; charset=utf-8", ".json": "application/json"}
+)
+
+// Playback is what a player needs. Its paths are for one server and one viewer, and need no Authorization header.
+type Playback struct {
+	// Digest changes when the files do.
+	Digest    string           `json:"digest"`
+	VideoPath string           `json:"video_path"`
+	Chapters  []export.Chapter `json:"chapters"`
+	Captions  []CaptionTrack   `json:"captions"`
+}
+
+// CaptionTrack is a WebVTT file.
+type CaptionTrack struct {
+	Language string `json:"language"`
+	Path     string `json:"path"`
+}
+
+// Mount adds the endpoints of viewers and of other servers. They run behind the process's other goroutines.
+func (library *Library) Mount(mux *http.ServeMux) {
+	queue := httpapi.NewWorkQueue()
+	mux.Handle("OPTIONS /api/replay/", httpapi.NoContentHandler)
+	for pattern, handler := range map[string]httpapi.HandlerFunc{
+		PlaybackPath: library.servePlayback, filePathPrefix + "{digest}/{name}": library.serveFile, copyPathPrefix + "{directory}/{name}": library.serveCopy,
+	} {
+		mux.Handle("GET "+pattern, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			queue.ServeRequest(handler, writer, request)
+		})))
+	}
+}
+
+// AuthenticateViewer returns the claims of a request that may watch the replay of its token's meeting, and that meeting.
+func (library *Library) AuthenticateViewer(request *http.Request) (claims auth.Claims, meeting control.MeetingState, err error) {
+	claims, err = httpapi.Authenticate(request, library.config.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Producer)
+	if err == nil {
+		err = httpapi.DelayRequest(request, library.config.IsResuming)
+	}
+	if err == nil {
+		meeting, err = library.checkAccess(claims, library.config.GetControl())
+	}
+	return claims, meeting, err
+}
+
+// checkAccess returns the meeting of claims if they may watch its replay now. snapshot may be nil.
+func (library *Library) checkAccess(claims auth.Claims, snapshot *control.Snapshot) (control.MeetingState, error) {
+	if snapshot == nil {
+		return control.MeetingState{}, httpapi.ErrUnavailable
+	}
+	meeting, _ := snapshot.Schedule.FindMeeting(claims.Meeting)
+	switch now := time.Now(); {
+	case !now.Before(claims.Expiry):
+		return meeting, httpapi.NewProblem(http.StatusUnauthorized, "%v", auth.ErrExpired)
+	case !snapshot.Schedule.HasReplay(now, meeting), library.isDeleted(meeting):
+		return meeting, errNotPublished
+	case meeting.IsViewerRemoved(claims.Subject), meeting.Name == snapshot.Meeting && snapshot.IsRevoked(claims.Subject):
+		return meeting, httpapi.NewProblem(http.StatusForbidden, "%v", control.ErrActorRevoked)
+	}
+	return meeting, nil
+}
+
+// checkIdle returns nil if no live meeting needs the network. snapshot may be nil.
+func (library *Library) checkIdle(snapshot *control.Snapshot) error {
+	switch {
+	case snapshot == nil:
+		return httpapi.ErrUnavailable
+	case library.isPaused(snapshot):
+		return errPaused
+	}
+	return nil
+}
+
+// servePlayback puts a ticket in the paths, since a video element sends no token. The ticket is a token signed with this server's
+// key, so a URL in a proxy's log admits to nothing but the replay.
+func (library *Library) servePlayback(writer http.ResponseWriter, request *http.Request) error {
+	claims, meeting, err := library.AuthenticateViewer(request)
+	if err = cmp.Or(err, library.checkIdle(library.config.GetControl())); err != nil {
+		return err
+	}
+	stored := library.findStored(meeting.Replay)
+	if stored == nil {
+		return errNotStored
+	}
+	expiry := slices.MinFunc([]time.Time{claims.Expiry, time.Now().Add(ticketLifetime)}, time.Time.Compare)
+	ticket, err := auth.IssueToken(suite.Standard{}, library.config.SigningKey, auth.Claims{Meeting: claims.Meeting, Subject: claims.Subject, Role: auth.Attendee, Expiry: expiry})
+	if err != nil {
+		return err
+	}
+	getPath := func(name string) string {
+		return filePathPrefix + meeting.Replay.Digest + "/" + url.PathEscape(name) + "?ticket=" + ticket
+	}
+	playback := Playback{Digest: meeting.Replay.Digest, VideoPath: getPath(export.MixedFileName), Chapters: stored.Chapters, Captions: []CaptionTrack{}}
+	for _, name := range slices.Sorted(maps.Keys(stored.Digests)) {
+		if language, isCaption := getCaptionLanguage(name); isCaption {
+			playback.Captions = append(playback.Captions, CaptionTrack{Language: language, Path: getPath(name)})
+		}
+	}
+	httpapi.WriteJSON(writer, playback)
+	return nil
+}
+
+func (library *Library) serveFile(writer http.ResponseWriter, request *http.Request) error {
+	key, _ := library.config.SigningKey.Public().(ed25519.PublicKey)
+	claims, err := auth.VerifyToken(suite.Standard{}, []ed25519.PublicKey{key}, request.URL.Query().Get("ticket"), time.Now())
+	if err != nil {
+		return httpapi.NewProblem(http.StatusUnauthorized, "ticket: %v", err)
+	}
+	connlimit.ProtectRequest(request.Context())
+	if err := httpapi.DelayRequest(request, library.config.IsResuming); err != nil {
+		return err
+	}
+	meeting, err := library.checkAccess(claims, library.config.GetControl())
+	if err != nil {
+		return err
+	}
+	stored, name := library.findStored(meeting.Replay), request.PathValue("name")
+	switch {
+	case stored == nil:
+		return errNotStored
+	case request.PathValue("digest") != meeting.Replay.Digest || stored.Digests[name] == "":
+		return errNotPublished
+	}
+	file, err := os.OpenInRoot(stored.directory, name)
+	if err != nil {
+		library.stored.Delete(getDirectoryName(meeting.Replay)) // The next job verifies the files.
+		return errNotStored
+	}
+	writer.Header().Set("ETag", `"`+stored.Digests[name]+`"`)
+	countBytes := func(byteCount uint64) {
+		stored.sentBytes.Add(byteCount)
+		library.viewerBytes.Add(byteCount)
+	}
+	return sendFile(writer, request, file, countBytes, func() error {
+		snapshot := library.config.GetControl()
+		_, err := library.checkAccess(claims, snapshot)
+		return cmp.Or(err, library.checkIdle(snapshot))
+	})
+}
+
+// sendFile answers with the requested range of file, and closes it. The response ends early once checkPermission fails.
+func sendFile(writer http.ResponseWriter, request *http.Request, file *os.File, countBytes func(uint64), checkPermission func() error) error {
+	defer func() { _ = file.Close() }() // It was only read.
+	checkTime := time.Now()
+	if err := checkPermission(); err != nil {
+		return err
+	}
+	readChecked := func(buffer []byte) (int, error) {
+		if time.Since(checkTime) >= accessCheckInterval {
+			if err := checkPermission(); err != nil {
+				return 0, err
+			}
+			checkTime = time.Now()
+		}
+		byteCount, err := file.Read(buffer)
+		countBytes(uint64(byteCount))
+		return byteCount, err
+	}
+	writer.Header().Set("Content-Type", contentTypes[filepath.Ext(file.Name())])
+	writer.Header().Set("Cache-Control", "no-store")
+	writer.Header().Set("X-Content-Type-Options", "nosniff")
+	http.ServeContent(writer, request, "", time.Time{}, struct {
+		io.Reader
+		io.Seeker
+	}{readerFunc(readChecked), file})
+	return nil
+}

@@ -1,0 +1,111 @@
+// The console's card that publishes and withdraws the replay of an ended meeting.
+
+import { formatError, token } from "./api.js";
+import { callServer, getPageURL, readServer, runCommand } from "./console_api.js";
+import { askConfirmation } from "./console_control.js";
+import { bindButton, getElement, setText, setVisible } from "./dom.js";
+import { formatWithPrefix } from "./figures.js";
+import { setContent, syncChildren } from "./widgets.js";
+
+const refreshIntervalMs = 1500;
+const stateTexts = {
+  unpublished: "Not published. Attendees cannot watch the recording.",
+  preparing: "Preparing the replay. You can close this page.",
+  published: "Published. Attendees watch it with their own links.",
+  failed: "The replay could not be published.",
+  incomplete: "Not published. Try again once all servers run, or publish what there is.",
+  deleted: "The recording has been deleted.",
+};
+
+/**
+ * @typedef {object} ReplayStatus
+ * @property {keyof stateTexts} state
+ * @property {{stage: string, percent: number}} [progress]
+ * @property {string[]} [problems]
+ * @property {number} copy_count
+ * @property {number} sent_bytes
+ * @property {string[]} [lacking_servers]
+ */
+
+/** @param {ReplayStatus} status */
+function describeDetails({ state, progress, copy_count: copyCount, sent_bytes: sentBytes, lacking_servers: lacking = [] }) {
+  if (state === "preparing") return progress ? formatError(`${progress.stage.replace("chunks", "the recording")}: ${progress.percent}%`) : "This waits while a meeting is live.";
+  if (state !== "published") return "";
+  return `Stored on ${copyCount} of ${copyCount + lacking.length} servers, which have sent ${formatWithPrefix(sentBytes, "B")} to viewers.`;
+}
+
+export class ReplayPanel {
+  #select = getElement("replay-meeting", HTMLSelectElement);
+  #isRefreshing = false;
+  #canWatch;
+
+  /** @param {import("./console_api.js").Session} session */
+  constructor(session) {
+    this.#canWatch = session.role === "producer";
+    this.#select.addEventListener("change", () => this.#refreshStatus());
+    setInterval(() => document.hidden || this.#refreshStatus(), refreshIntervalMs);
+    const publication = { title: "Publish the replay?", text: "Everybody with a link to this meeting can watch what was on air, except those who were removed.", label: "Publish" };
+    bindButton("publish-replay", () => this.#submitCommand(publication, "POST", "", {}));
+    bindButton("publish-incomplete", () => this.#submitCommand(publication, "POST", "", { allow_incomplete: true }));
+    const withdrawal = { title: "Withdraw the replay?", text: "It stops for everybody. The recording stays, and you can publish it again.", label: "Withdraw", isDangerous: true };
+    bindButton("withdraw-replay", () => this.#submitCommand(withdrawal, "DELETE", ""));
+    getElement("replay-removal-form", HTMLFormElement).addEventListener("submit", async (event) => {
+      event.preventDefault();
+      const input = getElement("replay-subject", HTMLInputElement);
+      const subject = input.value;
+      const removal = { title: `Remove ${subject}?`, text: "Their link no longer plays this replay. This cannot be undone.", label: "Remove", isDangerous: true };
+      if (await this.#submitCommand(removal, "POST", "/removals", { subject }, `${subject} is removed.`)) input.value = "";
+    });
+  }
+
+  /** @param {{name: string, title: string}[]} meetings The ended meetings that the user may publish. */
+  setMeetings(meetings) {
+    const previousName = this.#select.value;
+    syncChildren(this.#select, meetings, ({ name }) => name, ({ name }) => new Option("", name), (option, { title }) => setContent(option, { text: title }));
+    setVisible("replay-meeting", !this.#canWatch);
+    if (meetings.length === 0) setVisible("replay-card", false);
+    if (this.#select.value !== previousName) this.#refreshStatus();
+  }
+
+  #getPath() {
+    return `replays/${encodeURIComponent(this.#select.value)}`;
+  }
+
+  /**
+   * Returns whether the user confirmed, and a server accepted the command.
+   * @param {Parameters<typeof askConfirmation>[0]} question
+   * @param {string} method
+   * @param {string} pathSuffix
+   * @param {object} [body]
+   */
+  async #submitCommand(question, method, pathSuffix, body, successText = "") {
+    const path = this.#getPath() + pathSuffix;
+    return (await askConfirmation(question)) && runCommand(async () => {
+      const { unapplied_servers: servers } = await (await callServer(method, path, body)).json();
+      setText("replay-outcome", servers?.length ? `Not yet confirmed by ${servers.join(", ")}. The command takes effect there when they reconnect.` : successText);
+      await this.#refreshStatus();
+    });
+  }
+
+  async #refreshStatus() {
+    if (!this.#select.value || this.#isRefreshing) return;
+    const path = this.#getPath();
+    this.#isRefreshing = true;
+    /** @type {ReplayStatus | undefined} */
+    const status = await readServer(path).catch(() => undefined); // The top bar shows a lost connection.
+    this.#isRefreshing = false;
+    if (!status || path !== this.#getPath()) return;
+    const isRequested = status.state === "preparing" || status.state === "published";
+    setVisible("replay-card", true);
+    setText("replay-state", stateTexts[status.state]);
+    setText("replay-details", describeDetails(status));
+    setText("replay-problems", (status.problems ?? []).map(formatError).join(" "));
+    setVisible("publish-replay", !isRequested && status.state !== "deleted");
+    setVisible("publish-incomplete", status.state === "incomplete");
+    setVisible("withdraw-replay", isRequested);
+    setVisible("replay-removal-form", isRequested);
+    setVisible("watch-replay", this.#canWatch && status.state === "published");
+    // A new tab does not have this one's storage.
+    getElement("watch-replay", HTMLAnchorElement).href = `${getPageURL("/replay").split("#")[0]}#${new URLSearchParams({ token })}`;
+  }
+}

@@ -1,0 +1,112 @@
+// The replay's video element, with its chapters and captions.
+
+import { createElement, getElement, setVisible } from "./dom.js";
+
+/**
+ * @typedef {object} Playback The response of /api/replay/playback.
+ * @property {string} digest
+ * @property {string} video_path
+ * @property {{start_seconds: number, title: string}[]} chapters
+ * @property {{language: string, path: string}[]} captions
+ */
+
+/**
+ * Returns a position as a player shows it, such as "4:05" or "1:04:05".
+ * @param {number} seconds
+ */
+const formatPosition = (seconds) => new Date(1000 * seconds).toISOString().slice(11, 19).replace(/^(00:)?0?/, "");
+
+/** @param {string} language */
+function getLanguageName(language) {
+  try {
+    return new Intl.DisplayNames([language], { type: "language" }).of(language) ?? language;
+  } catch {
+    return language;
+  }
+}
+
+export class ReplayPlayer {
+  video = getElement("video", HTMLVideoElement);
+  #select = getElement("captions", HTMLSelectElement);
+  /** @type {Playback["chapters"]} */
+  #chapters = [];
+  /** What the next source continues with. */
+  #resumeState = { seconds: 0, isPaused: false };
+
+  constructor() {
+    const { video } = this;
+    video.addEventListener("loadedmetadata", () => {
+      if (this.#resumeState.seconds > 0) video.currentTime = this.#resumeState.seconds;
+      if (!this.#resumeState.isPaused) this.#startPlayback();
+    });
+    for (const name of ["timeupdate", "seeking", "play", "pause"]) video.addEventListener(name, () => this.#saveState());
+    // A new source starts at the default rate.
+    video.addEventListener("ratechange", () => video.defaultPlaybackRate === video.playbackRate || (video.defaultPlaybackRate = video.playbackRate));
+    this.#select.addEventListener("change", () => this.#showCaptions(this.#select.value));
+    video.textTracks.addEventListener("change", () => (this.#select.value = this.#getCaptionLanguage()));
+  }
+
+  /**
+   * Continues from the server at serverURL.
+   * @param {string} serverURL
+   * @param {Playback} playback
+   */
+  setSource(serverURL, { video_path: videoPath, chapters, captions }) {
+    const shownLanguage = this.#getCaptionLanguage();
+    this.video.replaceChildren(...captions.map(({ language, path }) => {
+      return Object.assign(createElement("track", ""), { kind: "captions", srclang: language, label: getLanguageName(language), src: serverURL + path });
+    }));
+    this.#select.replaceChildren(new Option("Captions: off", ""), ...captions.map(({ language }) => new Option(`Captions: ${getLanguageName(language)}`, language)));
+    this.#showCaptions(shownLanguage);
+    this.video.src = serverURL + videoPath;
+    if (JSON.stringify(chapters) !== JSON.stringify(this.#chapters)) this.#renderChapters(chapters);
+    setVisible("captions", captions.length > 0);
+    setVisible("replay", true);
+  }
+
+  /** Discards what the browser has buffered. */
+  clearSource() {
+    this.video.removeAttribute("src");
+    this.video.load();
+    setVisible("replay", false);
+    if (document.fullscreenElement) document.exitFullscreen().catch(() => {}); // The user is leaving it.
+  }
+
+  #startPlayback() {
+    this.video.play().catch(() => {}); // Where autoplay is refused, the user presses Play.
+  }
+
+  #saveState() {
+    const { currentTime: seconds, paused: isPaused, readyState, error } = this.video;
+    if (readyState === HTMLMediaElement.HAVE_NOTHING || error) return;
+    this.#resumeState = { seconds, isPaused };
+    // Browsers round a position.
+    const currentIndex = this.#chapters.findLastIndex((chapter) => chapter.start_seconds <= seconds + 0.01);
+    document.querySelectorAll("#chapters button").forEach((button, index) => button.setAttribute("aria-current", String(index === currentIndex)));
+  }
+
+  #getCaptionLanguage() {
+    return [...this.video.textTracks].find(({ mode }) => mode === "showing")?.language ?? "";
+  }
+
+  /** @param {string} language */
+  #showCaptions(language) {
+    for (const track of this.video.textTracks) track.mode = language && track.language === language ? "showing" : "disabled";
+    this.#select.value = this.#getCaptionLanguage();
+  }
+
+  /** @param {Playback["chapters"]} chapters */
+  #renderChapters(chapters) {
+    this.#chapters = chapters;
+    getElement("chapters", HTMLElement).replaceChildren(...chapters.map(({ start_seconds: seconds, title }) => {
+      const button = createElement("button", "", createElement("span", "muted", formatPosition(seconds)), " ", createElement("bdi", "", title));
+      button.addEventListener("click", () => {
+        this.#resumeState = { seconds, isPaused: false };
+        this.video.currentTime = seconds;
+        this.#startPlayback();
+      });
+      return createElement("li", "", button);
+    }));
+    setVisible("chapter-card", chapters.length > 1);
+  }
+}

@@ -1,0 +1,25 @@
+# Replay
+
+**Problem.** After the end, an attendee's link showed only "The meeting has ended". The recording was reachable only by `recording export`.
+
+**Choice.** The installation's log holds the request, the digest of the files and the removals. `internal/app/replay` makes each server's directory match it.
+The files are derived data: a server copies damaged or missing ones, and the builder exports again if no reachable server has them.
+
+| Question | Chosen | Rejected, by reasoning unless a figure is given |
+| --- | --- | --- |
+| Where the state is | The installation's log, which has catch-up, durability and pending outcomes already | The meeting's log is not replicated once the next meeting opens. A marker file would need its own protocol for a withdrawal that a server missed. |
+| Who builds | The server that was asked, or the next reachable one | Every region would read the whole recording, which is many times the programme. |
+| Format | The export's MP4, with range requests and the browser's player | HLS needs a script library outside Safari, and gains nothing with one bit rate. |
+| Access of a video element | A token signed by the server in the URL, checked again every 100 ms of a response | The link's token would reach proxies' logs. A cookie does not reach another server's origin. |
+| Live meetings | Replays and their jobs pause | A rate limit on the server does not protect an office's line, which carries the live meeting once and the replay once per viewer. |
+| An incomplete export | Refused until the producer accepts it | A builder that takes over could otherwise publish without a region's speakers, unnoticed. |
+
+A result names its request, so a build that ends after a withdrawal publishes nothing. Of a publication and a withdrawal on two sides of a partition, the log's total order keeps one.
+
+**Removals** are copied as pseudonyms from the meeting's log at three times: by the builder, while the meeting is current, and from the stored log after a switch.
+The first version lacked the third, so a removal in the 250 ms before the next meeting opened would have lapsed. A failing test seemed to show that race. Its real cause
+was the test's subject "Gus", whose letter case is significant because it is no address.
+
+**Measurements** (`BenchmarkReplay`, `GOMAXPROCS=1`, load average 25 to 190 on 32 cores): 236, 218 and 211 MB, and 3,584, 3,492 and 3,395 access checks, per CPU second.
+A check verifies one Ed25519 signature and makes one. With 100,000 viewers, checks take 3 cores and video 80, or 7.8 Gbit/s on each of 18 servers.
+So the network is the limit, and neither path was optimized. TLS handshakes and reads from the disk are not included.

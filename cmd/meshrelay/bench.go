@@ -53,6 +53,7 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 	}
 	// The number of thumbnails and a raised bit rate are properties of the meeting, which its operator would configure.
 	relaySettings.Speaker.Bitrate = min(max(int(source.Media.Main.Bitrate), settings.DefaultBitrate), relaySettings.Speaker.MaxBitrate)
+	relaySettings.Speaker.MiddleBitrate = int(source.Media.MiddleBitrate)
 	relaySettings.Layout.ThumbnailCount = source.Media.ThumbnailCount
 	if err := relaySettings.ApplyAssignments(flags.Set); err != nil {
 		return nil, relaySettings, err

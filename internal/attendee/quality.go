@@ -108,6 +108,15 @@ func (governor *qualityGovernor) isLevelSettled(now clock.Instant) bool {
 	return governor.maxLevel < stripe.FullLevel && now.Sub(max(governor.fallTime, governor.riseTime)) > 2*minBackoff
 }
 
+// findNextLevel returns the nearest useful level above level if step is 1, and below it if step is -1.
+func (governor *qualityGovernor) findNextLevel(level stripe.Level, step int) stripe.Level {
+	for {
+		if level = stripe.Level(int(level) + step); governor.mesh.IsLevelUseful(level) {
+			return level
+		}
+	}
+}
+
 func (governor *qualityGovernor) getRequiredRate(level stripe.Level) int {
 	return pathrate.AddHeadroom(governor.mesh.GetLevelCost(level))
 }
@@ -136,7 +145,7 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		if measuredRate > 0 {
 			governor.setCapacity(max((downlink.GetCapacity()+min(measuredRate, 2*downlink.GetCapacity()))/2, min(downlink.GetCapacity(), governor.getRequiredRate(governor.maxLevel))))
 		}
-		if next := governor.maxLevel + 1; isWidening {
+		if next := governor.findNextLevel(governor.maxLevel, 1); isWidening {
 			governor.probeTime = now
 		} else if limit == 0 && next <= stripe.FullLevel && measuredRate >= governor.getRequiredRate(next) {
 			governor.probeLevel, governor.probeTime = next, now.Add(pathrate.RampInterval/4)
@@ -168,10 +177,10 @@ func (governor *qualityGovernor) fitLevel(now clock.Instant, capacity int) {
 	case level > stripe.AudioLevel && governor.mesh.IsLevelCostStale():
 		level = min(level-1, stripe.PictureLevel)
 	case level > stripe.PictureLevel && now.Sub(governor.overloadTime) < time.Second && 100*governor.mesh.GetLevelCost(level) > tightPercent*capacity:
-		level--
+		level = governor.findNextLevel(level, -1)
 	}
 	for level > stripe.AudioLevel && governor.mesh.GetLevelCost(level) > capacity {
-		level--
+		level = governor.findNextLevel(level, -1)
 	}
 	governor.overloadTime, governor.isStarved = now, 100*capacity < starvedPercent*governor.mesh.GetLevelCost(stripe.AudioLevel)
 	governor.fittingLevel, governor.probeLevel, governor.probeTime = level, stripe.AudioLevel, max(governor.probeTime, now.Add(pathrate.RampInterval))
@@ -215,7 +224,7 @@ func (governor *qualityGovernor) addSecond(now clock.Instant, level stripe.Level
 	governor.totals = totals
 	isFailing := bits.OnesCount16(governor.badSeconds) >= badSecondLimit && bits.OnesCount16(governor.lateSeconds) >= lateSecondLimit
 	if isBad && isFailing && level > stripe.PictureLevel && level <= governor.maxLevel {
-		governor.lowerLevel(now, level-1)
+		governor.lowerLevel(now, governor.findNextLevel(level, -1))
 		governor.backoff = max(governor.backoff, minBackoff)
 	}
 }

@@ -52,10 +52,10 @@ func startMeeting(t *testing.T, seed uint64, serverCount, speakerCount, payloadB
 	var publishChunks func()
 	publishChunks = func() {
 		run.ScheduleAfter(chunkInterval, publishChunks)
-		for index := 0; run.isPublishing && index < speakerCount*media.KindCount; index++ {
+		for index := 0; run.isPublishing && index < speakerCount*media.RecordedKindCount; index++ {
 			payload := binary.BigEndian.AppendUint64(make([]byte, payloadBytes-8, payloadBytes), run.Random.Uint64())
 			body := media.AppendBody(nil, media.Header{Count: 1}, payload)
-			if chunk, isPublished := run.Speakers[index/media.KindCount].PublishChunk(media.Kind(index%media.KindCount), body); isPublished {
+			if chunk, isPublished := run.Speakers[index/media.RecordedKindCount].PublishChunk(media.Kind(index%media.RecordedKindCount), body); isPublished {
 				run.bodies[chunk.Stream] = append(run.bodies[chunk.Stream], body)
 				run.publishTimes[chunkID{chunk.Stream, chunk.Counter}] = run.Now
 				run.published.AddCounter(chunk.Stream, chunk.Counter)

@@ -9,7 +9,6 @@ import (
 	"example.com/meshrelay/internal/link/clocksync"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/deployment"
-	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 )
 
@@ -162,7 +161,9 @@ func (speaker *Speaker) selectServers(now clock.Instant) {
 		speaker.env.Logger.Warn("forwarding server stopped responding", "server", speaker.config.Deployment.GetServer(previous.id).Name)
 		speaker.abandonChunks(previous)
 		// The other regions must request what the failed server did not forward, which can take too long.
-		speaker.streams[media.MainVideo].needsKeyFrame, speaker.streams[media.ThumbnailVideo].needsKeyFrame = true, true
+		for _, kind := range videoKinds {
+			speaker.streams[kind].needsKeyFrame = true
+		}
 	}
 }
 

@@ -36,7 +36,7 @@ func (frame *splitFrame) buildChunks(stream media.StreamID, firstCounter uint32,
 	return chunks
 }
 
-// PublishFrame spools frame, and sends it at its live time. Until a server has admitted the speaker, frames are
+// PublishFrame spools frame if its kind is recorded, and sends it at its live time. Until a server has admitted the speaker, frames are
 // held for up to maxHoldDuration. It does not retain frame.Payload.
 func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error {
 	switch state := speaker.getState(); {
@@ -68,6 +68,8 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		speaker.startEpoch(now)
 	}
 	switch {
+	case !frame.Kind.IsRecorded() && (speaker.offlineEpoch != 0 || !speaker.isAnnounced):
+		stream.delayedFrames, stream.isInterrupted = nil, true
 	case speaker.offlineEpoch != 0:
 		speaker.numberFrame(now, splitFrame{frame, bodies, stream.isLimited}, false)
 	case !speaker.isAnnounced:
@@ -76,7 +78,7 @@ func (speaker *Speaker) PublishFrame(now clock.Instant, frame media.Frame) error
 		speaker.numberFrame(now, splitFrame{frame, bodies, stream.isLimited}, !isBacklog)
 		speaker.sendQueuedChunks(now)
 	}
-	if stream.isLimited {
+	if stream.isLimited && frame.Kind.IsRecorded() {
 		speaker.spool.NoteUnsentBytes(len(frame.Payload))
 		speaker.limitTime = now
 		speaker.status.LimitedFrameCount++
@@ -155,8 +157,10 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	if speaker.config.Observer != nil {
 		speaker.config.Observer.NoteFrameSent(now, id, firstCounter, &frame.Frame, frame.bodies)
 	}
-	for _, chunk := range chunks {
-		speaker.spool.AddChunk(now, chunk, getUndelayedTime(&frame.Frame))
+	if frame.Kind.IsRecorded() {
+		for _, chunk := range chunks {
+			speaker.spool.AddChunk(now, chunk, getUndelayedTime(&frame.Frame))
+		}
 	}
 	speaker.scheduleFrame(now, frame.Kind, numberedFrame{
 		chunks: chunks, sourceTime: frame.GetSourceTime(), liveTime: frame.GetLiveTime(), mark: mark, isLive: isLive && !frame.isLimited, isKey: frame.IsKey,

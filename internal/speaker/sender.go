@@ -68,11 +68,11 @@ func (speaker *Speaker) queueChunk(chunk media.Chunk, captureTime clock.Instant)
 	*queue = append(*queue, &outgoingChunk{Chunk: livechunk.Chunk{Chunk: chunk, CaptureTime: captureTime}})
 }
 
-// sendQueuedChunks sends audio, then thumbnails, then main video, then second copies.
+// sendQueuedChunks sends each of kindsByPriority, and then second copies.
 func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
 	sender := &speaker.sender
 	sender.pacingTime, sender.window.backlog = clock.Never, 0
-	for _, kind := range [...]media.Kind{media.Audio, media.ThumbnailVideo, media.MainVideo} {
+	for _, kind := range kindsByPriority {
 		speaker.queueDueFrames(now, kind)
 		speaker.dropLateChunks(now, kind)
 		queue := &sender.queues[kind]
@@ -135,7 +135,7 @@ func (speaker *Speaker) sendToForwarder(now clock.Instant, chunk *outgoingChunk)
 	speaker.sendChunk(now, speaker.forwarder, chunk)
 	switch {
 	case speaker.backup == speaker.forwarder:
-	case speaker.uplink.isNarrow():
+	case speaker.uplink.isNarrow(), !chunk.Stream.Kind.IsRecorded():
 	case chunk.Stream.Kind == media.Audio:
 		speaker.sendChunk(now, speaker.backup, chunk)
 	default:

@@ -145,7 +145,7 @@ func getUndelayedTime(frame *media.Frame) clock.Instant {
 // getRecordingStatus adds to the spool's status the frames that have yet to reach the spool.
 func (speaker *Speaker) getRecordingStatus(now clock.Instant) spool.Status {
 	status := speaker.spool.GetStatus(now)
-	for kind := range speaker.streams {
+	for kind := range media.RecordedKindCount {
 		if stream := &speaker.streams[kind]; stream.frameTime != 0 && stream.silence < maxDeliveryDelay {
 			status.SavedUpTo = min(status.SavedUpTo, stream.captureTime)
 		}

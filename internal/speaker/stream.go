@@ -78,7 +78,11 @@ func (stream *stream) isActive(now clock.Instant) bool {
 	return stream.frameTime != 0 && now.Sub(stream.frameTime) < idleStreamTimeout
 }
 
-var videoKinds = [...]media.Kind{media.ThumbnailVideo, media.MainVideo}
+// kindsByPriority is the order in which the uplink serves the streams.
+var (
+	kindsByPriority = [...]media.Kind{media.Audio, media.ThumbnailVideo, media.ScreenThumbnail, media.MiddleVideo, media.MainVideo}
+	videoKinds      = kindsByPriority[1:]
+)
 
 func (speaker *Speaker) getActiveKinds(now clock.Instant) (kinds speakerwire.KindSet) {
 	for _, kind := range videoKinds {

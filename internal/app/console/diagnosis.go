@@ -17,7 +17,7 @@ import (
 // minOnTimeShare is the least share of audio and of video at which reception counts as good.
 const minOnTimeShare = 0.97
 
-var levelTexts = [stripe.LevelCount]string{"audio", "a small picture", "thumbnails", "full video"}
+var levelTexts = [stripe.LevelCount]string{"audio", "a small picture", "thumbnails", "medium video without thumbnails", "medium video", "full video"}
 
 // Diagnosis describes one device of an attendee, in words for the person who handles a ticket.
 type Diagnosis struct {

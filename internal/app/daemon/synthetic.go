@@ -22,6 +22,7 @@ func RunSyntheticSpeaker(ctx context.Context, participant *Participant, dataDire
 func runSyntheticSpeaker(ctx context.Context, participant *Participant, dataDirectory string, isTalking func(time.Duration) bool, logger *slog.Logger) (err error) {
 	profile := synthetic.GetDefaultProfile()
 	profile.Main.Bitrate = int64(participant.Deployment.Settings.Speaker.Bitrate)
+	profile.MiddleBitrate = int64(participant.Deployment.Settings.Speaker.GetMiddleBitrate())
 	encoder := synthetic.NewEncoder(synthetic.EncoderConfig{Profile: profile, Speaker: participant.Claims.Speaker, IsTalking: isTalking}, 0)
 	agent, err := StartSpeaker(participant, SpeakerOptions{
 		DataDirectory:   dataDirectory,

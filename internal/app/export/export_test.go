@@ -205,19 +205,19 @@ func TestExportRefusesToOverwrite(t *testing.T) {
 // BenchmarkExportHour exports an hour of 12 speakers at the reference bit rates, and needs 35 GB of disk.
 func BenchmarkExportHour(b *testing.B) {
 	writer := newDirectoryWriter(b, observer{end: 2 * time.Hour})
-	payloads := [media.KindCount][][]byte{
+	payloads := [media.RecordedKindCount][][]byte{
 		encodePackets(b, "anoisesrc", "-c:a", "libopus", "-b:a", "48k", "-vbr", "off")[:50],
 		encodeVideo(b, "testsrc2=size=1280x720:rate=30", "-b:v", "1300k"),
 		encodeVideo(b, "testsrc2=size=320x180:rate=15", "-b:v", "160k"),
 	}
-	codecs, payloadBytes := [media.KindCount]media.Codec{media.Opus, media.H264, media.H264}, 0
+	codecs, payloadBytes := [media.RecordedKindCount]media.Codec{media.Opus, media.H264, media.H264}, 0
 	for second := time.Duration(0); second < time.Hour; second += time.Second {
-		for index := range 12 * media.KindCount {
-			stream := media.StreamID{Speaker: media.SpeakerID(index/media.KindCount + 1), Kind: media.Kind(index % media.KindCount)}
+		for index := range 12 * media.RecordedKindCount {
+			stream := media.StreamID{Speaker: media.SpeakerID(index/media.RecordedKindCount + 1), Kind: media.Kind(index % media.RecordedKindCount)}
 			for position, payload := range payloads[stream.Kind] {
 				own := second + time.Duration(position)*time.Second/time.Duration(len(payloads[stream.Kind]))
 				live := history.LiveChunk{Stream: stream, Timestamp: uint32(own / media.TimestampUnit), IsOnAir: true}
-				if stream.Kind == media.MainVideo && int(second/turnDuration)%12 == index/media.KindCount {
+				if stream.Kind == media.MainVideo && int(second/turnDuration)%12 == index/media.RecordedKindCount {
 					live.Channels = media.MainChannel
 				}
 				writer.addFrame(own, live, media.Frame{Kind: stream.Kind, Codec: codecs[stream.Kind], IsKey: position == 0, Payload: payload})

@@ -91,7 +91,7 @@ func (stream *indexedStream) addDecodableFrames(track *Track, first, end int) (s
 type indexedSource struct {
 	id      history.Source
 	person  control.SpeakerState
-	streams [media.KindCount]indexedStream
+	streams [media.RecordedKindCount]indexedStream
 	// start and end are the programme times of the first and the last frame on air.
 	start, end time.Duration
 }
@@ -112,7 +112,7 @@ type frameIndex map[history.Source]*indexedSource
 
 func (index frameIndex) addChunk(chunk media.Chunk) {
 	header, payload, err := media.ParseBody(chunk.Body)
-	if err != nil || chunk.Stream.Kind >= media.KindCount || chunk.Counter > math.MaxUint32-media.MaxFrameChunkCount {
+	if err != nil || chunk.Stream.Kind >= media.RecordedKindCount || chunk.Counter > math.MaxUint32-media.MaxFrameChunkCount {
 		return
 	}
 	id := history.GetSource(chunk.Stream)

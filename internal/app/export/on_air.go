@@ -116,7 +116,7 @@ func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history
 	lateOmissions := late.findLongOmissions(isUncertain)
 	hasLateOmission := func(part ranges.Range) bool { return len(lateOmissions.GetIntersection(ranges.Set{part})) > 0 }
 	var uncertain ranges.Set
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		uncertain.AddSet(findStretches(media.StreamID{}, source.streams[kind].frames, Frame.getContentTimestamp, func(candidate Frame) bool {
 			return isUncertain(kind, candidate)
 		}))
@@ -130,7 +130,7 @@ func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history
 		selection.addWithheld(source, part, getWithholdingReason(rule, part, hasLateOmission(part)), includesWithheld)
 	}
 	shifts := findSkipShifts(source.streams[media.Audio].frames)
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		isSelected := func(candidate Frame) bool {
 			verdict := judgeFrame(kind, candidate)
 			return verdict == history.OnAir ||

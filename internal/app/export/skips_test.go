@@ -24,7 +24,7 @@ const queuedFrameCount, queuedFrameInterval = 1000, 20 * time.Millisecond
 func selectQueuedFrames(t *testing.T, getQueueDelay func(mediaTime time.Duration) time.Duration, isOnAir func(index int) bool) (tracks [2][]export.Frame) {
 	const startTime = clock.Instant(time.Minute)
 	writer := newDirectoryWriter(t, observer{end: time.Hour})
-	var publishedCounts [media.KindCount]int
+	var publishedCounts [media.RecordedKindCount]int
 	receiver := rtpinput.NewReceiver(rtpinput.Config{SendFeedback: func(rtcp.Packet) {}, PublishFrame: func(frame media.Frame) {
 		captureTime := time.Duration(frame.CaptureTime)
 		if frame.Repeat == media.Original && frame.Kind != media.ThumbnailVideo {

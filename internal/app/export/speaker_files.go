@@ -21,8 +21,8 @@ const maxKindSkew = time.Second
 
 // trackSet is one track of each kind, with the counts of skipped frames.
 type trackSet struct {
-	tracks        [media.KindCount]Track
-	skippedCounts [media.KindCount]int
+	tracks        [media.RecordedKindCount]Track
+	skippedCounts [media.RecordedKindCount]int
 }
 
 // selectSpeakerFiles returns the files of each person who had each speaker ID. Times order the epochs, and not their

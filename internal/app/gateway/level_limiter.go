@@ -110,12 +110,20 @@ func (limiter *levelLimiter) raiseLevel(level stripe.Level) {
 	limiter.setMaxLevel(level)
 }
 
+// getNextLevel returns the level above level for a viewer, which has no middle levels.
+func getNextLevel(level stripe.Level) stripe.Level {
+	if level >= stripe.ThumbnailLevel {
+		return stripe.FullLevel
+	}
+	return level + 1
+}
+
 // handleTick raises the level when its hold has ended. It needs no report, since a viewer without media sends none.
 func (limiter *levelLimiter) handleTick() {
 	limiter.mutex.Lock()
 	defer limiter.mutex.Unlock()
 	if limiter.maxLevel < stripe.FullLevel && time.Now().After(limiter.holdEndTime) {
-		limiter.raiseLevel(limiter.maxLevel + 1)
+		limiter.raiseLevel(getNextLevel(limiter.maxLevel))
 	}
 }
 

@@ -22,7 +22,7 @@ type lossyDownlink struct {
 }
 
 // sendAudio returns the seconds at each level, and the share of the audio that was lost.
-func (downlink *lossyDownlink) sendAudio(durationSeconds int, lossShares [stripe.FullLevel]float64) (levelSeconds [stripe.FullLevel]int, lossShare float64) {
+func (downlink *lossyDownlink) sendAudio(durationSeconds int, lossShares [stripe.ThumbnailLevel + 1]float64) (levelSeconds [stripe.FullLevel]int, lossShare float64) {
 	const packetsPerSecond = 50
 	initialLostCount := downlink.report.TotalLost
 	for second := range durationSeconds {
@@ -47,7 +47,7 @@ func TestViewerKeepsTheHighestLevelThatCostsNoAudio(t *testing.T) {
 	const durationSeconds, recoverySeconds = 900, 80
 	for _, testCase := range []struct {
 		name          string
-		lossShares    [stripe.FullLevel]float64
+		lossShares    [stripe.ThumbnailLevel + 1]float64
 		expectedLevel stripe.Level
 	}{
 		{"no loss", [...]float64{0, 0, 0}, stripe.ThumbnailLevel},
@@ -68,7 +68,7 @@ func TestViewerKeepsTheHighestLevelThatCostsNoAudio(t *testing.T) {
 					t.Errorf("%s, seed %d: levelSeconds is %v and lossShare %.3f, expected 75%% at level %d and at most %.3f",
 						testCase.name, seed, levelSeconds, lossShare, testCase.expectedLevel, maxLossShare)
 				}
-				if downlink.sendAudio(recoverySeconds, [stripe.FullLevel]float64{}); downlink.level != stripe.ThumbnailLevel {
+				if downlink.sendAudio(recoverySeconds, [stripe.ThumbnailLevel + 1]float64{}); downlink.level != stripe.ThumbnailLevel {
 					t.Errorf("%s, seed %d: level is %d after %d s without loss, expected %d", testCase.name, seed, downlink.level, recoverySeconds, stripe.ThumbnailLevel)
 				}
 			})
@@ -83,7 +83,7 @@ func TestViewerRegainsItsLevelSoonAfterCongestion(t *testing.T) {
 		downlink.meter.limiter = newLevelLimiter(func(level stripe.Level) { downlink.level = min(level, stripe.ThumbnailLevel) })
 		downlink.meter.limiter.setCongested(true)
 		downlink.sendAudio(15, [...]float64{0, 0.3, 0.8})
-		if downlink.sendAudio(5, [stripe.FullLevel]float64{}); downlink.level != stripe.ThumbnailLevel {
+		if downlink.sendAudio(5, [stripe.ThumbnailLevel + 1]float64{}); downlink.level != stripe.ThumbnailLevel {
 			t.Errorf("level is %d after 5 s without loss, expected %d", downlink.level, stripe.ThumbnailLevel)
 		}
 	})

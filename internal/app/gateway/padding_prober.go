@@ -105,9 +105,9 @@ func (prober *paddingProber) runTests() {
 	if level == stripe.FullLevel || prober.testLevel(level, stripe.FullLevel) {
 		return
 	}
-	if level+1 < stripe.FullLevel && prober.capacity >= pathrate.AddHeadroom(prober.subscription.GetLevelRate(level+1)) {
+	if next := getNextLevel(level); next < stripe.FullLevel && prober.capacity >= pathrate.AddHeadroom(prober.subscription.GetLevelRate(next)) {
 		time.Sleep(pathrate.RampInterval / 4)
-		prober.testLevel(level, level+1)
+		prober.testLevel(level, next)
 	}
 }
 
@@ -134,7 +134,7 @@ func (prober *paddingProber) testLevel(current, level stripe.Level) (isRaised bo
 		return true
 	case pathrate.TooNarrow:
 		prober.detector.delayTrial()
-		if level == current+1 || prober.capacity > 0 && prober.capacity < prober.subscription.GetLevelRate(current+1) {
+		if next := getNextLevel(current); level == next || prober.capacity > 0 && prober.capacity < prober.subscription.GetLevelRate(next) {
 			prober.limiter.delayTrial()
 		}
 	}

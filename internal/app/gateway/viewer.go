@@ -57,7 +57,7 @@ func (viewer *Viewer) PlayFrame(now clock.Instant, frame *media.PlayedFrame) {
 	queue := viewer.videoQueue
 	if frame.Stream.Kind == media.Audio {
 		queue = viewer.audioQueue
-	} else if frame.Channels&(media.MainChannel|media.FallbackChannel) != 0 {
+	} else if frame.Channels&media.PictureChannels != 0 {
 		viewer.activeSpeaker.Store(uint32(frame.Stream.Speaker))
 	}
 	queued := &queuedFrame{Frame: rtpoutput.Frame{PlayedFrame: *frame, IsReduced: viewer.isReduced.Load()}, queueTime: now}

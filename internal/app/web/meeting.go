@@ -79,7 +79,10 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingR
 		}
 	}
 	if claims.Role == auth.Speaker {
-		response.Bitrates = map[string]int{"audio": rtpinput.AudioBitsPerSecond, "main": current.Settings.Speaker.Bitrate, "thumbnail": rtpinput.ThumbnailBitsPerSecond}
+		response.Bitrates = map[string]int{
+			"audio": rtpinput.AudioBitsPerSecond, "main": current.Settings.Speaker.Bitrate, "thumbnail": rtpinput.ThumbnailBitsPerSecond,
+			"middle": current.Settings.Speaker.GetMiddleBitrate(), "screen_thumbnail": rtpinput.ThumbnailBitsPerSecond,
+		}
 	}
 	return response
 }

@@ -33,7 +33,8 @@ func (mesh *Mesh) LimitDownlink(level stripe.Level, limit int) {
 	mesh.downlink.probe.Stop()
 	var excluded stripe.Mask
 	if level < stripe.FullLevel {
-		excluded = ^mesh.store.Layout.GetLevelStripes(level)
+		// The tracker replaces middle video that it cannot supply with the picture.
+		excluded = ^(mesh.store.Layout.GetLevelStripes(level) | mesh.store.Layout.GetLevelStripes(min(level, stripe.PictureLevel)))
 	}
 	if excluded == mesh.downlink.excluded {
 		return
@@ -51,6 +52,14 @@ func (mesh *Mesh) LimitDownlink(level stripe.Level, limit int) {
 		mesh.consumers.shedStripes(consumer, consumer.granted&excluded&^stripe.Manifests)
 	}
 	mesh.suppliers.sendDemands()
+}
+
+// IsLevelUseful reports whether the cell has level, and no better one at the same or a lower cost.
+func (mesh *Mesh) IsLevelUseful(level stripe.Level) bool {
+	if level == stripe.ThumbnailLevel && mesh.store.Layout.HasLevel(stripe.MiddleLevel) {
+		return mesh.GetLevelCost(level) < mesh.GetLevelCost(stripe.MiddleLevel)
+	}
+	return mesh.store.Layout.HasLevel(level)
 }
 
 // SetSiteCongested takes wire.Status.IsSiteCongested of the primary server.

@@ -248,7 +248,7 @@ func (table *stripeTable) releaseStripe(index int) {
 	timeout := releaseDelay
 	if table.states[stripe.Base].planned == wire.NoSupplier {
 		timeout = rejoinTimeout
-	} else if (class == stripe.FullLevel || class == stripe.PictureLevel) && table.config.Listener.IsChangingPicture() {
+	} else if (class >= stripe.MiddleLevel || class == stripe.PictureLevel) && table.config.Listener.IsChangingPicture() {
 		timeout = pictureChangeTimeout
 	}
 	if table.now.Sub(state.assignTime) >= timeout {

@@ -11,16 +11,24 @@ const MaxThumbnailCount = 6
 
 // ChannelSet is the set of video channels that carry a chunk. It is empty for audio. Peers route by
 // channel, so a speaker switch changes what a channel carries and no peer's requests.
-type ChannelSet uint8
+type ChannelSet uint16
 
 const (
-	// MainChannel carries the active speaker's main video, or their thumbnail while only that reaches the server.
+	// MainChannel carries the active speaker's main video, or a lower layer while that is shed upstream.
 	MainChannel ChannelSet = 1 << iota
-	// FallbackChannel carries the active speaker's thumbnail, for attendees without main video.
+	// FallbackChannel carries the thumbnail of the active speaker or of their screen, for attendees without main video.
 	FallbackChannel
+	// MiddleChannel carries the active speaker's MiddleVideo, or without one the stream of FallbackChannel. It is empty in a
+	// deployment without a middle layer.
+	MiddleChannel
 	firstThumbnailChannel
+	// ReducedChannels and PictureChannels are the unions of the channels that show the active speaker, without and with MainChannel.
+	ReducedChannels = FallbackChannel | MiddleChannel
+	PictureChannels = MainChannel | ReducedChannels
 	// ThumbnailChannels is the union of the channels that carry the other speakers' thumbnails.
-	ThumbnailChannels = ^(MainChannel | FallbackChannel)
+	ThumbnailChannels = (1<<ChannelCount - 1) &^ PictureChannels
+	// ChannelCount is the number of channels.
+	ChannelCount = 3 + MaxThumbnailCount
 )
 
 // GetThumbnailChannel returns the channel of the thumbnail at index, 0 to MaxThumbnailCount-1.
@@ -64,7 +72,7 @@ type Player interface {
 	PlayFrame(now clock.Instant, frame *PlayedFrame)
 	// NoteAudioArrival reports that an audio chunk has entered the playout buffer.
 	NoteAudioArrival(now clock.Instant, stream StreamID, counter uint32)
-	// SetReducedQuality reports whether the active speaker's picture is now the FallbackChannel's
+	// SetReducedQuality reports whether the active speaker's picture is now that of one of ReducedChannels
 	// instead of the MainChannel's. The initial value is false.
 	SetReducedQuality(now clock.Instant, isReduced bool)
 }

@@ -23,14 +23,26 @@ const (
 	Audio Kind = iota
 	MainVideo
 	ThumbnailVideo
-	KindCount = 3
+	// MiddleVideo is the picture of MainVideo at a lower bit rate. It is optional.
+	MiddleVideo
+	// ScreenThumbnail is a shared screen at the bit rate of ThumbnailVideo, which stays the presenter's camera. It is optional.
+	ScreenThumbnail
+	KindCount = 5
+	// RecordedKindCount kinds, from the first, are spooled and recorded. The others only repeat the content of MainVideo.
+	RecordedKindCount = 3
 )
+
+// IsRecorded reports whether kind is below RecordedKindCount.
+func (kind Kind) IsRecorded() bool { return kind < RecordedKindCount }
+
+// IsThumbnail reports whether kind has the lowest bit rate of video.
+func (kind Kind) IsThumbnail() bool { return kind == ThumbnailVideo || kind == ScreenThumbnail }
 
 func (kind Kind) String() string {
 	if kind >= KindCount {
 		return fmt.Sprintf("kind-%d", uint8(kind))
 	}
-	return [KindCount]string{"audio", "main", "thumbnail"}[kind]
+	return [KindCount]string{"audio", "main", "thumbnail", "middle", "screen-thumbnail"}[kind]
 }
 
 // Epoch identifies one start of a speaker program. The upper 32 bits are the generation and the
@@ -46,7 +58,7 @@ func (epoch Epoch) GetGeneration() uint32 { return uint32(epoch >> 32) }
 // IsOffline reports whether a speaker began epoch before any server had answered it. Such epochs have no order.
 func (epoch Epoch) IsOffline() bool { return epoch != 0 && epoch.GetGeneration() == 0 }
 
-// StreamID names one epoch of one speaker's audio, main video or thumbnail. A chunk's sequence number
+// StreamID names one epoch of one kind of one speaker's media. A chunk's sequence number
 // is the pair of Epoch and counter; counters start at 0 in every stream.
 type StreamID struct {
 	Epoch   Epoch
@@ -91,15 +103,15 @@ func ReadStreamID(reader *binenc.Reader) (StreamID, error) {
 	return stream, nil
 }
 
-// ChunkKey is the short name of a live chunk between attendees: speaker (12 bits), kind (2 bits) and
-// the low 18 bits of the counter plus the epoch. It is unique during the second in which it is used.
+// ChunkKey is the short name of a live chunk between attendees: speaker (12 bits), kind (3 bits) and
+// the low 17 bits of the counter plus the epoch. It is unique during the second in which it is used.
 type ChunkKey uint32
 
-const keyCounterMask = 1<<18 - 1
+const keyCounterMask = 1<<17 - 1
 
 // NewChunkKey returns the key of the chunk at counter in stream.
 func NewChunkKey(stream StreamID, counter uint32) ChunkKey {
-	return ChunkKey(uint32(stream.Speaker)<<20 | uint32(stream.Kind)<<18 | (counter+uint32(stream.Epoch))&keyCounterMask)
+	return ChunkKey(uint32(stream.Speaker)<<20 | uint32(stream.Kind)<<17 | (counter+uint32(stream.Epoch))&keyCounterMask)
 }
 
 // AddOffset returns the key of the chunk that is offset positions later in the same stream.
@@ -109,8 +121,8 @@ func (key ChunkKey) AddOffset(offset int) ChunkKey {
 
 // GetOffsetFrom returns how many positions key is after base, and whether both are of one stream.
 func (key ChunkKey) GetOffsetFrom(base ChunkKey) (offset int, isSameStream bool) {
-	return int(int32(key-base) << 14 >> 14), key&^keyCounterMask == base&^keyCounterMask
+	return int(int32(key-base) << 15 >> 15), key&^keyCounterMask == base&^keyCounterMask
 }
 
 // GetKind returns the kind of the key's stream.
-func (key ChunkKey) GetKind() Kind { return Kind(key >> 18 & 3) }
+func (key ChunkKey) GetKind() Kind { return Kind(key >> 17 & 7) }

@@ -66,7 +66,7 @@ func (counts *Counts) addVideo(kind media.Kind, dueCount, onTimeCount int) {
 	}
 }
 
-// cursor is the position in one speaker's audio, main video or thumbnail.
+// cursor is the position in one kind of one speaker's media.
 type cursor struct {
 	epoch media.Epoch
 	// wakeTime is the local time before which the video frame at next is known not to be due.
@@ -188,7 +188,7 @@ func (playout *Playout) Advance(now clock.Instant) {
 }
 
 func getCursorKey(stream media.StreamID) uint16 {
-	return uint16(stream.Speaker)<<2 | uint16(stream.Kind)
+	return uint16(stream.Speaker)<<3 | uint16(stream.Kind)
 }
 
 // getCursor returns nil for a superseded epoch, and while nothing of the track can be due.

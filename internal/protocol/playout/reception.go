@@ -86,7 +86,9 @@ func (log *receptionLog) addFrame(kind media.Kind, captureTime clock.Instant) {
 		played.AudioCount++
 	case media.MainVideo:
 		played.MainCount++
-	case media.ThumbnailVideo:
+	case media.MiddleVideo:
+		played.MiddleCount++
+	case media.ThumbnailVideo, media.ScreenThumbnail:
 		played.ReducedCount++
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/meshrelay/internal/protocol/media/stripe"
 )
 
 // The values of Mesh.Scheduler.
@@ -90,6 +92,13 @@ func (settings *Settings) GetMainStripeCount() int {
 		return count
 	}
 	return min(max((settings.Speaker.Bitrate+maxStripeBitrate-1)/maxStripeBitrate, minMainStripeCount), maxMainStripeCount)
+}
+
+// GetStripeLayout returns the stripes of every class. Middle video gets at most those that the others leave.
+func (settings *Settings) GetStripeLayout() stripe.Layout {
+	layout := stripe.Layout{ThumbnailCount: uint8(settings.Mesh.ThumbnailStripeCount), MainCount: uint8(settings.GetMainStripeCount())}
+	layout.MiddleCount = uint8(min((settings.Speaker.GetMiddleBitrate()+maxStripeBitrate-1)/maxStripeBitrate, stripe.MaxCount-layout.GetCount()))
+	return layout
 }
 
 func getDefaultEgress() Egress { return Egress{Cap: 0.25} }

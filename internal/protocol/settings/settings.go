@@ -2,6 +2,7 @@
 package settings
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -42,7 +43,7 @@ func GetDefaults() Settings {
 	return Settings{
 		Playout:  Playout{Delay: 480 * time.Millisecond},
 		Layout:   Layout{ThumbnailCount: 4},
-		Speaker:  Speaker{Bitrate: DefaultBitrate, MaxBitrate: 4_000_000},
+		Speaker:  Speaker{Bitrate: DefaultBitrate, MiddleBitrate: 600_000, MaxBitrate: 4_000_000},
 		Backbone: Backbone{Parity: true},
 		Cells:    Cells{MinGroupSize: 500, MaxGroupSize: 2500, MergeDelay: 30 * time.Second},
 		Mesh:     getDefaultMesh(),
@@ -56,6 +57,7 @@ func (settings *Settings) Validate() error {
 		checkRange("playout.delay", settings.Playout.Delay, 100*time.Millisecond, 500*time.Millisecond),
 		checkRange("speaker.max_bitrate", settings.Speaker.MaxBitrate, 100_000, 20_000_000),
 		checkRange("speaker.bitrate", settings.Speaker.Bitrate, 100_000, max(settings.Speaker.MaxBitrate, DefaultBitrate)),
+		checkRange("speaker.middle_bitrate", cmp.Or(settings.Speaker.MiddleBitrate, 200_000), 200_000, 5_000_000), // 0 is no layer.
 		checkRange("layout.thumbnail_count", settings.Layout.ThumbnailCount, 0, media.MaxThumbnailCount),
 		checkRange("cells.max_group_size", settings.Cells.MaxGroupSize, 1, 10_000),
 		checkRange("cells.min_group_size", settings.Cells.MinGroupSize, 1, 10_000),

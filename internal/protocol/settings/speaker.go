@@ -9,17 +9,34 @@ const (
 	maxAudioBitrate = 400_000
 	// thumbnailBitrateDivisor is the main video's limit over the thumbnail's.
 	thumbnailBitrateDivisor = 5
+	// MinMiddleRatio is the least Speaker.Bitrate over Speaker.MiddleBitrate. A closer layer saves attendees too little for
+	// its share of a speaker's uplink.
+	MinMiddleRatio = 3
 )
 
 // Speaker configures what a speaker may publish.
 type Speaker struct {
 	// Bitrate is the rate of the main video in bit/s that publishers are asked for, and that the mesh is planned for until media flows.
 	Bitrate int `yaml:"bitrate"`
-	// MaxBitrate is the limit of the main video in bit/s. The thumbnail's limit is a fifth of it.
+	// MiddleBitrate is the same for the middle video, or 0. It applies only if MinMiddleRatio permits it.
+	MiddleBitrate int `yaml:"middle_bitrate"`
+	// MaxBitrate is the limit of the main video in bit/s. The middle video's limit is half of it, and a thumbnail's a fifth.
 	MaxBitrate int `yaml:"max_bitrate"`
 }
 
 // GetMaxBitrates returns the limit of each kind in bit/s.
 func (speaker Speaker) GetMaxBitrates() [media.KindCount]int {
-	return [media.KindCount]int{media.Audio: maxAudioBitrate, media.MainVideo: speaker.MaxBitrate, media.ThumbnailVideo: speaker.MaxBitrate / thumbnailBitrateDivisor}
+	thumbnailLimit := speaker.MaxBitrate / thumbnailBitrateDivisor
+	return [media.KindCount]int{
+		media.Audio: maxAudioBitrate, media.MainVideo: speaker.MaxBitrate, media.MiddleVideo: speaker.MaxBitrate / 2,
+		media.ThumbnailVideo: thumbnailLimit, media.ScreenThumbnail: thumbnailLimit,
+	}
+}
+
+// GetMiddleBitrate returns the rate of the middle video in bit/s, or 0 if the deployment has no middle layer.
+func (speaker Speaker) GetMiddleBitrate() int {
+	if speaker.Bitrate < MinMiddleRatio*speaker.MiddleBitrate {
+		return 0
+	}
+	return speaker.MiddleBitrate
 }

@@ -53,7 +53,7 @@ func (store *Store) countFrameChunk(track *Track, captureTime clock.Instant) {
 		store.grace = max(store.grace, min(time.Duration(track.frameChunkCount)*gracePerChunk, maxGrace))
 		store.graceEnd = captureTime.Add(Retention + store.grace)
 	}
-	if track.Stream.Kind == media.ThumbnailVideo && track.frameChunkCount > largeThumbnailChunkCount {
+	if track.Stream.Kind.IsThumbnail() && track.frameChunkCount > largeThumbnailChunkCount {
 		track.grace = max(track.grace, min(time.Duration(track.frameChunkCount)*gracePerThumbnailChunk, maxGrace))
 		track.graceEnd = captureTime.Add(Retention + track.grace)
 		store.largeThumbnailEnd = captureTime.Add(largeThumbnailTimeout)

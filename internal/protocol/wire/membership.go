@@ -104,7 +104,7 @@ type Status struct {
 func (message Status) AppendTo(buffer []byte) []byte {
 	buffer, start := beginMessage(buffer)
 	buffer = binary.BigEndian.AppendUint16(appendInstant(appendInstant(buffer, message.PingTime), message.RegionTime), message.ClockID)
-	buffer = append(buffer, byte(message.Standing), byte(message.WaitReason), byte(message.Health), message.Layout.ThumbnailCount, message.Layout.MainCount)
+	buffer = stripe.AppendLayout(append(buffer, byte(message.Standing), byte(message.WaitReason), byte(message.Health)), message.Layout)
 	buffer = appendFlags(buffer, message.HasSpareBudget, message.IsShort, message.IsConserving, message.IsGrowing, message.IsSiteCongested)
 	return finishMessage(appendMilliseconds(buffer, message.RedialSpread), start, StatusType)
 }
@@ -115,7 +115,7 @@ func ParseStatus(body []byte) (Status, error) {
 	message := Status{
 		PingTime: readInstant(&reader), RegionTime: readInstant(&reader), ClockID: reader.ReadUint16(), Standing: Standing(reader.ReadUint8()),
 		WaitReason: min(WaitReason(reader.ReadUint8()), CapWait), Health: readHealth(&reader),
-		Layout: stripe.Layout{ThumbnailCount: reader.ReadUint8(), MainCount: reader.ReadUint8()}, HasSpareBudget: reader.ReadBool(),
+		Layout: stripe.ReadLayout(&reader), HasSpareBudget: reader.ReadBool(),
 		IsShort: reader.ReadBool(), IsConserving: reader.ReadBool(), IsGrowing: reader.ReadBool(), IsSiteCongested: reader.ReadBool(),
 		RedialSpread: readMilliseconds(&reader),
 	}

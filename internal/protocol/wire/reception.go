@@ -11,11 +11,16 @@ const MaxReceptionSeconds = 120
 
 // PlayedSecond counts what an attendee played on time of the media that was captured in one second.
 type PlayedSecond struct {
-	// AudioCount is in chunks. MainCount and ReducedCount are the frames that were shown as the active
-	// speaker's picture, from main video and from a thumbnail stream.
-	AudioCount, MainCount, ReducedCount uint16
+	// AudioCount is in chunks. MainCount, MiddleCount and ReducedCount are the frames that were shown as the active
+	// speaker's picture, from main video, from middle video and from a thumbnail stream.
+	AudioCount, MainCount, MiddleCount, ReducedCount uint16
 	// IsStarting is true while a new attendee may be waiting for its first key frame.
 	IsStarting bool
+}
+
+// HasPicture reports whether a frame of the active speaker's picture was shown.
+func (second PlayedSecond) HasPicture() bool {
+	return second.MainCount > 0 || second.MiddleCount > 0 || second.ReducedCount > 0
 }
 
 // Peering is what an attendee exchanges with other attendees.
@@ -60,7 +65,11 @@ func appendReception(buffer []byte, reception *Reception) []byte {
 		for _, count := range [...]uint16{second.AudioCount, second.MainCount, second.ReducedCount} {
 			buffer = binary.AppendUvarint(buffer, uint64(count))
 		}
-		buffer = binenc.AppendBool(buffer, second.IsStarting)
+		countAndFlag := uint64(second.MiddleCount) << 1
+		if second.IsStarting {
+			countAndFlag |= 1
+		}
+		buffer = binary.AppendUvarint(buffer, countAndFlag)
 	}
 	return buffer
 }
@@ -77,8 +86,9 @@ func readReception(reader *binenc.Reader) Reception {
 	for index := range reception.Seconds {
 		reception.Seconds[index] = PlayedSecond{
 			AudioCount: uint16(reader.ReadUvarint()), MainCount: uint16(reader.ReadUvarint()), ReducedCount: uint16(reader.ReadUvarint()),
-			IsStarting: reader.ReadBool(),
 		}
+		countAndFlag := reader.ReadUvarint()
+		reception.Seconds[index].MiddleCount, reception.Seconds[index].IsStarting = uint16(countAndFlag>>1), countAndFlag&1 != 0
 	}
 	return reception
 }

@@ -29,7 +29,7 @@ type Timeline struct {
 func (message Timeline) appendFields(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(buffer, message.PreviousClockID), message.ClockID)
 	buffer = appendMilliseconds(binary.AppendVarint(buffer, int64(message.Step)), message.ErrorBound)
-	return append(appendMilliseconds(buffer, message.Silence), message.Layout.ThumbnailCount, message.Layout.MainCount, message.Signer)
+	return append(stripe.AppendLayout(appendMilliseconds(buffer, message.Silence), message.Layout), message.Signer)
 }
 
 // GetSignedBytes returns what Signature covers.
@@ -47,7 +47,7 @@ func ParseTimeline(body []byte) (Timeline, error) {
 	message := Timeline{
 		PreviousClockID: reader.ReadUint16(), ClockID: reader.ReadUint16(), Step: time.Duration(reader.ReadVarint()), ErrorBound: readMilliseconds(&reader),
 		Silence: readMilliseconds(&reader),
-		Layout:  stripe.Layout{ThumbnailCount: reader.ReadUint8(), MainCount: reader.ReadUint8()}, Signer: reader.ReadUint8(), Signature: reader.ReadPrefixedBytes(),
+		Layout:  stripe.ReadLayout(&reader), Signer: reader.ReadUint8(), Signature: reader.ReadPrefixedBytes(),
 	}
 	if err := checkReader("timeline", &reader); err != nil {
 		return Timeline{}, err

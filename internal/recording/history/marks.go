@@ -65,7 +65,7 @@ func (collector *Collector) readMarkedNote(reader *binenc.Reader) error {
 // notOnAir stay on air: the server lacked a reversal that was issued before their capture.
 func (applied *SourceRule) addMarkedFrames(marked markedFrames, commands []placedCommand) {
 	var timestamps ranges.Set
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		for part := range marked.timestamps.IterateOverlaps(ranges.Range{Stream: applied.source.getStream(kind), End: math.MaxUint32}) {
 			timestamps.AddRange(part)
 		}

@@ -77,7 +77,7 @@ func (recorder *Recorder) NoteLiveChunk(chunk LiveChunk) {
 	recorder.flushTime = min(recorder.flushTime, chunk.CaptureTime.Add(flushInterval))
 	chunk.CaptureTime, chunk.LiveDelay = chunk.CaptureTime.Add(-chunk.LiveDelay), 0
 	recorder.turns.addChunk(chunk)
-	if chunk.Timestamp >= recorder.latest[chunk.Stream].Timestamp {
+	if chunk.Stream.Kind.IsRecorded() && chunk.Timestamp >= recorder.latest[chunk.Stream].Timestamp {
 		recorder.latest[chunk.Stream], recorder.anchors[GetSource(chunk.Stream)] = chunk, chunk
 	}
 }

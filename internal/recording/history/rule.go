@@ -280,7 +280,7 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 			rule.withholdPossibleRemovals(old, applied)
 		}
 	}
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		stream := source.getStream(kind)
 		applied.notOnAir.AddRange(ranges.Range{Stream: stream, First: applied.LogEnd, End: math.MaxUint32})
 	}
@@ -306,7 +306,7 @@ func (rule *Rule) canHaveOtherHolder(source Source, person control.SpeakerState)
 
 // getTimestampsFrom returns the timestamps of every stream of source from first on.
 func (source Source) getTimestampsFrom(first uint32) (timestamps ranges.Set) {
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		timestamps.AddRange(ranges.Range{Stream: source.getStream(kind), First: first, End: math.MaxUint32})
 	}
 	return timestamps
@@ -350,7 +350,7 @@ func (rule *Rule) findOffAir(source Source, startsLive bool, commands []placedCo
 			return entry.Kind == control.NameSpeaker || (isPlaced && timestamp <= step)
 		})
 		state := livechunk.NewStageState(snapshot, snapshot.GetSpeakerAt(source.Speaker, source.Epoch))
-		for kind := range media.Kind(media.KindCount) {
+		for kind := range media.Kind(media.RecordedKindCount) {
 			if state.GetMark(kind) != media.OnAir {
 				offAir.AddRange(ranges.Range{Stream: source.getStream(kind), First: step, End: steps[index+1]})
 			}

@@ -20,7 +20,7 @@ const MaxStillDuration = media.KeepAliveInterval + 400*time.Millisecond
 // between the frames of a still picture.
 type turnRecorder struct {
 	// current has the newest frame of the running turn of each video kind, or the zero value.
-	current [media.KindCount]LiveChunk
+	current [media.RecordedKindCount]LiveChunk
 	// shown has the timestamps of the turns since the last note. minAttendeeCount is the least attendeeCount during them.
 	shown                           ranges.Set
 	attendeeCount, minAttendeeCount int
@@ -33,11 +33,14 @@ func (recorder *Recorder) SetAttendeeCount(count int) { recorder.turns.attendeeC
 func (recorder *Recorder) InterruptTurn() { clear(recorder.turns.current[:]) }
 
 func (turns *turnRecorder) addChunk(chunk LiveChunk) {
-	if chunk.Stream.Kind == media.ThumbnailVideo && chunk.Channels&media.MainChannel != 0 {
-		// The thumbnail replaces main video that was shed on the live path only, so the turn is also that stream's.
+	if chunk.Stream.Kind != media.MainVideo && chunk.Channels&media.MainChannel != 0 {
+		// A lower layer replaces main video that was shed on the live path only, so the turn is also that stream's.
 		replaced := chunk
 		replaced.Stream.Kind = media.MainVideo
 		turns.addChunk(replaced)
+	}
+	if !chunk.Stream.Kind.IsRecorded() {
+		return
 	}
 	current := &turns.current[chunk.Stream.Kind]
 	if !chunk.IsOnAir && chunk.Stream == current.Stream {

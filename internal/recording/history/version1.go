@@ -27,7 +27,7 @@ type version1Source struct {
 // findVersion1Source returns nil unless a server of version 1 saw source.
 func (collector *Collector) findVersion1Source(source Source) *version1Source {
 	var whole ranges.Set
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		whole.AddRange(ranges.Range{Stream: source.getStream(kind), End: math.MaxUint32})
 	}
 	old := &version1Source{
@@ -105,7 +105,7 @@ func (old *version1Source) addObservations(applied *SourceRule) {
 	applied.offAir = applied.offAir.GetDifference(disputed)
 	applied.offAir.AddSet(old.offAir)
 	seen := old.onAir.GetUnion(old.offAir)
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		stream := old.source.getStream(kind)
 		for _, gap := range (ranges.Set{{Stream: stream, End: math.MaxUint32}}).GetDifference(seen) {
 			if (gap.First > 0 && !old.onAir.HasCounter(stream, gap.First-1)) || old.offAir.HasCounter(stream, gap.End) {

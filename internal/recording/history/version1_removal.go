@@ -93,7 +93,7 @@ func (author *observer) wasPausedAt(wallTime time.Time) bool {
 
 // getMediaDuration returns the duration of the kind of media of which timestamps has the most.
 func getMediaDuration(timestamps ranges.Set) time.Duration {
-	var durations [media.KindCount]time.Duration
+	var durations [media.RecordedKindCount]time.Duration
 	for _, part := range timestamps {
 		durations[part.Stream.Kind] += time.Duration(part.End-part.First) * media.TimestampUnit
 	}

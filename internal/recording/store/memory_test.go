@@ -57,7 +57,7 @@ func TestMemoryStaysFlat(t *testing.T) {
 	measureHeap := func(duration time.Duration) int64 {
 		for end := now.Add(duration); now < end; now = now.Add(chunkInterval) {
 			for index := range streamCount {
-				stream := media.StreamID{Speaker: media.SpeakerID(1 + index/media.KindCount), Kind: media.Kind(index % media.KindCount)}
+				stream := media.StreamID{Speaker: media.SpeakerID(1 + index/media.RecordedKindCount), Kind: media.Kind(index % media.RecordedKindCount)}
 				server.AddChunk(now, media.Chunk{Stream: stream, Counter: counter, Body: body})
 				server.NoteLiveChunk(now, store.LiveChunk{Stream: stream, Timestamp: counter * 200, CaptureTime: now, IsOnAir: true})
 			}

@@ -180,7 +180,7 @@ func (log *meetingLog) getLackedChunks(chunks ranges.Set) ranges.Set {
 // AddChunk records a chunk of a speaker of this region, from the speaker or from a sibling.
 // Duplicates are ignored. It does not retain chunk.Body.
 func (store *Store) AddChunk(now clock.Instant, chunk media.Chunk) {
-	if history.IsHistoryStream(chunk.Stream) || chunk.Stream.Kind >= media.KindCount || !segment.IsStorable(chunk) {
+	if history.IsHistoryStream(chunk.Stream) || chunk.Stream.Kind >= media.RecordedKindCount || !segment.IsStorable(chunk) {
 		store.status.MalformedMessageCount++
 		return
 	}

@@ -55,7 +55,7 @@ func (relay *Relay) forwardChunk(now clock.Instant, source *Source, chunk *livec
 	// Regions agree on the main video, but each selects its own thumbnails.
 	switch {
 	case chunk.HasServerMark():
-	case !relay.settings.Backbone.Parity || (chunk.Stream.Kind == media.MainVideo && !relay.sink.IsStreamNeeded(chunk.Stream)):
+	case !relay.settings.Backbone.Parity || (chunk.Stream.Kind != media.ThumbnailVideo && !relay.sink.IsStreamNeeded(chunk.Stream)):
 	case chunk.Stream.Kind == media.Audio && chunk.Route.Backup == ownIndex:
 		relay.sendAudioParity(now, source, chunk)
 	case chunk.Stream.Kind != media.Audio && isForwarder:
@@ -83,11 +83,11 @@ func (relay *Relay) sendFirstCopy(now clock.Instant, region uint8, chunk *livech
 
 func (relay *Relay) getVideoClass(stream media.StreamID) trafficClass {
 	switch isShown := relay.sink.IsStreamNeeded(stream); {
-	case isShown && stream.Kind == media.MainVideo:
+	case isShown && !stream.Kind.IsThumbnail():
 		return mainClass
 	case isShown:
 		return thumbnailClass
-	case stream.Kind == media.MainVideo:
+	case stream.Kind != media.ThumbnailVideo:
 		return unshownClass
 	default:
 		return auxiliaryClass

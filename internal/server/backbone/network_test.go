@@ -144,7 +144,7 @@ func (network *network) cutFromRegion(server *testServer, region int) {
 // startSpeaker publishes 1,400 kbit/s in region 0, with a key frame of eight times the size every 2 s.
 func (network *network) startSpeaker(speaker media.SpeakerID, forwarder uint8) {
 	route := livechunk.Route{Forwarder: forwarder, Backup: (forwarder + 1) % serverCount}
-	for kind, profile := range [media.KindCount]struct{ frameRate, frameBytes int }{
+	for kind, profile := range [media.RecordedKindCount]struct{ frameRate, frameBytes int }{
 		media.Audio: {50, 120}, media.MainVideo: {30, 4500}, media.ThumbnailVideo: {15, 1000},
 	} {
 		id := chunkID{stream: media.StreamID{Epoch: 1, Speaker: speaker, Kind: media.Kind(kind)}}

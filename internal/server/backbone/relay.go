@@ -183,7 +183,7 @@ func (relay *Relay) addChunk(now clock.Instant, chunk *livechunk.Chunk, mustShar
 		relay.encodeChunk(sharedType, chunk)
 		relay.links.BroadcastMessage(relay.links.GetSiblings(), relay.buffer)
 	}
-	if isLocal {
+	if isLocal && chunk.Stream.Kind.IsRecorded() {
 		relay.sink.RecordChunk(now, chunk.Chunk)
 	}
 	if !isLive {

@@ -2,11 +2,12 @@ package cell
 
 import (
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/store"
 )
 
 // keyFrameTimes holds the capture time of the newest key frame of each channel.
-type keyFrameTimes [8]clock.Instant
+type keyFrameTimes [media.ChannelCount]clock.Instant
 
 func (times *keyFrameTimes) noteKeyFrame(entry *store.Entry) {
 	for channel := range times {

@@ -52,14 +52,14 @@ func (viewer *Viewer) startPromotionHold(now clock.Instant) {
 	viewer.promotionTime, viewer.lastPromotion = now.Add(viewer.promotionHold), 0
 }
 
-// promoteViewer raises a viewer as far as the plan has room.
+// promoteViewer raises a viewer as far as the plan has room. Viewers have no middle levels.
 func (viewers *viewerSet) promoteViewer(viewer *Viewer) {
 	if viewer.level >= viewer.getLevelLimit() || viewers.now < viewer.promotionTime {
 		return
 	}
 	room := viewerShare*viewers.planner.getForecastAllowance() - viewers.tracker.GetServerLoad() - viewers.getViewerLoad(stripe.FullLevel) + viewers.getViewerCost(viewer.level)
 	for level := viewer.getLevelLimit(); level > viewer.level; level-- {
-		if viewers.getViewerCost(level) <= room {
+		if !level.IsMiddle() && viewers.getViewerCost(level) <= room {
 			viewers.setViewerLevel(viewer, level)
 		}
 	}
@@ -75,7 +75,7 @@ func (viewers *viewerSet) planViewers(allowance float64) (trackerAllowance float
 		viewer, previous := viewers.viewerList[index], viewers.viewerList[index].level
 		viewers.creditViewer(viewer)
 		if viewers.needsViewerDemotion(viewer, allowance) {
-			viewers.setViewerLevel(viewer, viewer.level-1)
+			viewers.setViewerLevel(viewer, min(viewer.level-1, stripe.ThumbnailLevel))
 		} else {
 			viewers.promoteViewer(viewer)
 		}

@@ -121,7 +121,10 @@ func New(now clock.Instant, env node.Environment, config Config) *Machine {
 		GetNotice: machine.encodeNotice, HandleNotice: machine.handleNotice,
 	})
 	machine.relay = backbone.NewRelay(now, machine.links, config.Settings, (*relaySink)(machine))
-	machine.layout = layout.New(layout.Config{ThumbnailCount: config.Settings.Layout.ThumbnailCount, GetCache: machine.relay.GetCache, PublishChunk: machine.publishChunk})
+	machine.layout = layout.New(layout.Config{
+		ThumbnailCount: config.Settings.Layout.ThumbnailCount, HasMiddleLayer: config.Settings.GetStripeLayout().MiddleCount > 0,
+		GetCache: machine.relay.GetCache, PublishChunk: machine.publishChunk,
+	})
 	machine.replica = machine.newReplica(now)
 	machine.nextStartWarningTime = now.Add(startWarningInterval)
 	machine.keeper = regionclock.NewKeeper(now, env, config.ID.Index, config.Deployment.Regions[config.ID.Region].CountServers())

@@ -155,7 +155,7 @@ func (machine *Machine) markSpeakerChunk(now clock.Instant, speaker *connection,
 		sourceTime = sourceTime.Add(-time.Duration(chunk.Header.SourceAge) * media.TimestampUnit)
 		timestamp = chunk.Header.GetSourceTimestamp()
 	}
-	if isAhead && chunk.Header.Mark == media.OnAir && speaker.gate.IsCapturedOffAir(chunk.Stream.Kind, sourceTime) {
+	if isAhead && chunk.Stream.Kind.IsRecorded() && chunk.Header.Mark == media.OnAir && speaker.gate.IsCapturedOffAir(chunk.Stream.Kind, sourceTime) {
 		machine.recording.GetHistoryRecorder().NoteMarkedFrame(now, chunk.Stream, timestamp, machine.snapshot.GetRestrictionIDs(speaker.claims.Subject))
 	}
 }

@@ -18,6 +18,8 @@ const PresenceTimeout = time.Second
 type Config struct {
 	// ThumbnailCount is at most media.MaxThumbnailCount.
 	ThumbnailCount int
+	// HasMiddleLayer enables media.MiddleChannel.
+	HasMiddleLayer bool
 	// GetCache returns the recent chunks of stream, or nil.
 	GetCache func(stream media.StreamID) *livechunk.Cache
 	// PublishChunk receives each chunk of the programme once, also while that is media.NotLive. captureTime differs from
@@ -62,7 +64,7 @@ type Layout struct {
 	// speakers is ordered by ID.
 	speakers []*speakerState
 	claim    Claim
-	// selection has the speaker of each channel, or 0. The first two are the active speaker.
+	// selection has the speaker of each channel, or 0. Those of media.PictureChannels are the active speaker.
 	selection []media.SpeakerID
 	channels  []channel
 }
@@ -71,6 +73,7 @@ type Layout struct {
 const (
 	mainIndex = iota
 	fallbackIndex
+	middleIndex
 	firstThumbnailIndex
 )
 

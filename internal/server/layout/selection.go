@@ -30,6 +30,9 @@ func (layout *Layout) GetThumbnailSpeakers() []media.SpeakerID {
 func (layout *Layout) HandleTick(now clock.Instant) {
 	active := layout.selectActive(now, layout.GetActiveSpeaker())
 	layout.selection[mainIndex], layout.selection[fallbackIndex] = active, active
+	if layout.selection[middleIndex] = 0; layout.config.HasMiddleLayer {
+		layout.selection[middleIndex] = active
+	}
 	layout.selectThumbnails(now, active)
 	for _, speaker := range layout.speakers {
 		layout.updateShedding(now, speaker)
@@ -89,6 +92,12 @@ func (layout *Layout) insertThumbnail(now clock.Instant, id media.SpeakerID) {
 func getChannelKind(now clock.Instant, index int, speaker *speakerState) media.Kind {
 	if index == mainIndex && (!speaker.canShow(now, media.ThumbnailVideo) || !speaker.shedding.isShed) {
 		return media.MainVideo
+	}
+	if index == middleIndex && speaker.canShow(now, media.MiddleVideo) {
+		return media.MiddleVideo
+	}
+	if index < firstThumbnailIndex && speaker.isPresenting(now) && speaker.canShow(now, media.ScreenThumbnail) {
+		return media.ScreenThumbnail
 	}
 	return media.ThumbnailVideo
 }

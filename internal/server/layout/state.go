@@ -26,7 +26,7 @@ func (layout *Layout) AppendState(buffer []byte) []byte {
 			running |= 1 << index
 		}
 	}
-	return append(buffer, byte(running))
+	return binary.AppendUvarint(buffer, uint64(running))
 }
 
 // ReadState reads a field that AppendState wrote. The caller checks reader.GetError.
@@ -35,7 +35,7 @@ func ReadState(reader *binenc.Reader) State {
 	for index := range state.selection {
 		state.selection[index] = media.SpeakerID(reader.ReadUint16())
 	}
-	state.runningChannels = media.ChannelSet(reader.ReadUint8())
+	state.runningChannels = media.ChannelSet(reader.ReadUvarint())
 	return state
 }
 

@@ -60,7 +60,7 @@ func (meter *Meter) CountReception(cursor *Cursor, reception *wire.Reception) (c
 // isOutage reports whether this server was down in the second with number, and the attendee played nothing in it.
 func (meter *Meter) isOutage(number int64, played wire.PlayedSecond) bool {
 	return !meter.getSecond(clock.Instant(time.Duration(number)*time.Second)).isObserved &&
-		played.AudioCount == 0 && played.MainCount == 0 && played.ReducedCount == 0
+		played.AudioCount == 0 && !played.HasPicture()
 }
 
 // countReportedSecond counts seconds[0], which is cursor.nextSecond. At both ends of an outage, this server has seen only a part
@@ -74,13 +74,13 @@ func (meter *Meter) countReportedSecond(cursor *Cursor, seconds []wire.PlayedSec
 	}
 	if (precedesOutage || cursor.lacksPicture) && !played.IsStarting && meter.sources.HasActiveSpeaker {
 		counts.PictureOwedMilliseconds, cursor.unowed.end = 1000, min(cursor.unowed.end, cursor.nextSecond)
-		if interval := meter.picture.interval; interval > 0 && played.ReducedCount == 0 {
+		if interval := meter.picture.interval; interval > 0 && played.ReducedCount == 0 && played.MiddleCount == 0 {
 			shown := min(counts.MainOnTimeMilliseconds, uint64(time.Duration(played.MainCount)*interval/time.Millisecond))
 			counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = shown, shown
 		}
 	}
 	cursor.lacksAudio = isOutage
-	cursor.lacksPicture = isOutage || cursor.lacksPicture && played.MainCount == 0 && played.ReducedCount == 0
+	cursor.lacksPicture = isOutage || cursor.lacksPicture && !played.HasPicture()
 	return counts
 }
 
@@ -133,7 +133,7 @@ func (meter *Meter) countSecond(cursor *Cursor, played wire.PlayedSecond) (count
 	if int(played.MainCount) <= entry.mainCount { // Otherwise another server had the frames.
 		entry.stalled |= entry.lost
 	}
-	hasPicture := entry.mainCount > 0 || entry.stalled|missing != 0 || played.MainCount > 0 || played.ReducedCount > 0
+	hasPicture := entry.mainCount > 0 || entry.stalled|missing != 0 || played.HasPicture()
 	if played.IsStarting {
 		return counts
 	}
@@ -144,11 +144,12 @@ func (meter *Meter) countSecond(cursor *Cursor, played wire.PlayedSecond) (count
 		cursor.unowed.end = number + 1
 		return counts
 	}
-	if !entry.keepsThumbnail || entry.reducedCount > 0 || played.ReducedCount > 0 || played.MainCount > 0 {
+	if !entry.keepsThumbnail || entry.reducedCount > 0 || played.HasPicture() {
 		cursor.reducedShare = getShare(played.ReducedCount, entry.reducedCount)
 	}
 	mainShare := getShare(played.MainCount, entry.mainCount) * (1 - (entry.stalled | missing).getShare())
-	pictureShare := min(mainShare+cursor.reducedShare*(1-missing.getShare()), 1-missing.getShare())
+	reducedShare := cursor.reducedShare + getShare(played.MiddleCount, entry.middleCount)
+	pictureShare := min(mainShare+reducedShare*(1-missing.getShare()), 1-missing.getShare())
 	counts.PictureOwedMilliseconds = 1000
 	counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = uint64(math.Round(1000*pictureShare)), uint64(math.Round(1000*mainShare))
 	return counts

@@ -39,7 +39,7 @@ func (slots slotSet) getShare() float64 { return float64(bits.OnesCount16(uint16
 type second struct {
 	number int64
 	// audioCount is the published and the lost chunks. The other two count the published frames of the picture.
-	audioCount, mainCount, reducedCount int
+	audioCount, mainCount, middleCount, reducedCount int
 	// voiced holds the slots with a published voice, stalled those without main video, and cutOff those with Sources.IsCutOff.
 	voiced, stalled, cutOff slotSet
 	// lost holds the slots whose main video never reached this server.
@@ -134,7 +134,7 @@ func (meter *Meter) AddBatch(batch *manifest.Batch, snapshot *control.Snapshot) 
 			continue
 		}
 		header, _, err := media.ParseBody(bodies[0])
-		if err == nil && header.Index == 0 && run.Channels&(media.MainChannel|media.FallbackChannel) != 0 {
+		if err == nil && header.Index == 0 && run.Channels&media.PictureChannels != 0 {
 			meter.addPicture(run, header)
 		}
 		bodies = bodies[run.GetChunkCount():]

@@ -56,7 +56,13 @@ func isOnAir(snapshot *control.Snapshot, id media.SpeakerID) bool {
 func (meter *Meter) addPicture(run *manifest.Run, header media.Header) {
 	picture, entry, kind := &meter.picture, meter.getSecond(run.CaptureTime), run.Stream.Kind
 	picture.hasKeyFrame[kind] = picture.hasKeyFrame[kind] || header.IsKey
-	if kind == media.ThumbnailVideo {
+	if kind == media.MiddleVideo {
+		if picture.hasKeyFrame[kind] {
+			entry.middleCount++
+		}
+		return
+	}
+	if kind.IsThumbnail() {
 		if picture.hasKeyFrame[kind] {
 			entry.reducedCount++
 		}

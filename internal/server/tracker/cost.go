@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -14,14 +15,16 @@ const (
 	calibrationSeconds = 5
 )
 
-// getInitialCost returns the wire rate of the stripe at index until media is measured. mainBitrate is the payload of main video
-// in bit/s, to which headers add a fifteenth. The other classes have the rates that publishers are asked for.
-func getInitialCost(index int, layout stripe.Layout, mainBitrate int) int {
+// getInitialCost returns the wire rate of the stripe at index until media is measured. Headers add a fifteenth to the payload
+// of middle and main video. The other classes have the rates that publishers are asked for.
+func getInitialCost(index int, layout stripe.Layout, speaker settings.Speaker) int {
 	switch layout.GetClass(index) {
 	case stripe.ThumbnailLevel:
 		return 82_000 / int(layout.ThumbnailCount)
+	case stripe.MiddleLevel:
+		return speaker.MiddleBitrate / 8 * 16 / 15 / int(layout.MiddleCount)
 	case stripe.FullLevel:
-		return mainBitrate / 8 * 16 / 15 / int(layout.MainCount)
+		return speaker.Bitrate / 8 * 16 / 15 / int(layout.MainCount)
 	default:
 		return 20_500
 	}

@@ -94,6 +94,9 @@ func (member *Member) dependsOnUplinks() bool {
 
 // setLevel schedules the stripes that level adds and releases those that it drops.
 func (levels *levels) setLevel(member *Member, level stripe.Level) {
+	if level != member.level { // A member keeps stripe.MiddleLevel until a promotion succeeds.
+		level = levels.topology.layout.LimitLevel(level, max(level, member.maxLevel))
+	}
 	levels.topology.countLevel(member, -1)
 	member.level, member.neededStripes = level, levels.topology.layout.GetLevelStripes(level)
 	levels.topology.countLevel(member, 1)
@@ -157,7 +160,7 @@ func (levels *levels) abandonNode(own *node) {
 		}
 		member.demotionTime = levels.topology.now
 	}
-	levels.setLevel(member, own.tree.class-1)
+	levels.setLevel(member, min(own.tree.class-1, stripe.ThumbnailLevel))
 }
 
 // promoteMember raises the member's level if every added stripe finds a supplier.
@@ -176,16 +179,17 @@ func (levels *levels) promoteMember(member *Member) {
 	if member.level == stripe.AudioLevel {
 		hold = pictureRetryDelay
 	}
-	if level <= member.level || levels.topology.now.Sub(member.demotionTime) < hold || !levels.siteLoss.admitSitePromotion(member) {
+	layout := levels.topology.layout
+	if level = layout.LimitLevel(level, member.maxLevel); level <= member.level || levels.topology.now.Sub(member.demotionTime) < hold || !levels.siteLoss.admitSitePromotion(member) {
 		return
 	}
 	if member.level == stripe.AudioLevel && !levels.capacity.hasRoomForAll() {
 		level = stripe.PictureLevel
 	}
 	levels.server.serverShare = promotionShare
-	for ; level > member.level && !levels.placeLevel(member, level); level-- {
-		member.lastFailedPromotion = levels.topology.now
-		levels.releaseUnusedStripes(member, level-1)
+	for level > member.level && !levels.placeLevel(member, level) {
+		member.lastFailedPromotion, level = levels.topology.now, max(layout.LimitLevel(level-1, member.maxLevel), member.level)
+		levels.releaseUnusedStripes(member, level)
 	}
 	levels.server.serverShare, levels.server.canPreempt = admissionShare, true
 	if member.level == stripe.AudioLevel && level > member.level && member.demotionTime <= member.admissionTime {
@@ -207,7 +211,7 @@ func (levels *levels) releaseUnusedStripes(member *Member, nextLevel stripe.Leve
 
 // placeLevel attaches the stripes that level adds. setLevel releases those that turn out not to be needed.
 func (levels *levels) placeLevel(member *Member, level stripe.Level) bool {
-	levels.server.canPreempt = level < stripe.FullLevel
+	levels.server.canPreempt = level <= stripe.MiddleLevel
 	stripes := levels.topology.layout.GetLevelStripes(level)
 	member.neededStripes |= stripes
 	for index := range stripes.IterateIndices() {
@@ -262,6 +266,6 @@ func (levels *levels) applyMaxLevel(member *Member, previous stripe.Level) {
 				levels.capacity.releaseChildren(&member.nodes[index])
 			}
 		}
-		levels.setLevel(member, min(member.level, member.maxLevel))
+		levels.setLevel(member, levels.topology.layout.LimitLevel(member.level, member.maxLevel))
 	}
 }

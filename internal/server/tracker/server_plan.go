@@ -52,10 +52,13 @@ func newServerPlan(topology *topology, budget *serverBudget, growth *growth, cap
 	return &serverPlan{topology: topology, budget: budget, growth: growth, capacity: capacity, siteLoss: siteLoss, canPreempt: true, serverShare: admissionShare}
 }
 
+// classValues ranks the classes of stripes.
+var classValues = [stripe.LevelCount]int{stripe.AudioLevel: 3, stripe.PictureLevel: 2, stripe.ThumbnailLevel: 1, stripe.MiddleLevel: 1}
+
 // getServerValue orders nodes by their claim to the server: the seeds of audio and of the last picture, these two for
 // single members, other seeds, then the other video of single members. Where video cannot earn the budget, all audio comes first.
 func (server *serverPlan) getServerValue(own *node) int {
-	value, isSeed := int(stripe.FullLevel-own.tree.class), own.quota > 0 || own.getExpectedWeight() > 1 || own.member.isSwarmSeed
+	value, isSeed := classValues[own.tree.class], own.quota > 0 || own.getExpectedWeight() > 1 || own.member.isSwarmSeed
 	switch {
 	case own.tree.index == stripe.SecondBase:
 		return 1

@@ -77,7 +77,7 @@ func (capacity *uploadCapacity) isVideoCompetingWithAudio() bool {
 func (capacity *uploadCapacity) getDemands(level stripe.Level) (demands [wire.Blocked]float64) {
 	for reachability, counts := range capacity.supply.copyCounts {
 		for maxLevel, count := range counts {
-			demands[reachability] += float64(count * capacity.topology.getCost(capacity.topology.layout.GetLevelStripes(min(level, stripe.Level(maxLevel)))))
+			demands[reachability] += float64(count * capacity.topology.getCost(capacity.topology.layout.GetLevelStripes(capacity.topology.layout.LimitLevel(level, stripe.Level(maxLevel)))))
 		}
 	}
 	return demands
@@ -117,7 +117,7 @@ func (capacity *uploadCapacity) updateScarcity() {
 		capacity.totalUplink += int64(member.getCountedUplink())
 	}
 	capacity.isUploadAmple = capacity.getNeededUtilization(stripe.FullLevel) < scarceUtilization/2
-	for capacity.uploadLevel = stripe.FullLevel; capacity.uploadLevel > stripe.PictureLevel && capacity.supply.isMeasured; capacity.uploadLevel-- {
+	for capacity.uploadLevel = stripe.FullLevel; capacity.uploadLevel > stripe.PictureLevel && capacity.supply.isMeasured; capacity.uploadLevel = min(capacity.uploadLevel-1, stripe.ThumbnailLevel) {
 		if demand, upload := capacity.getBalance(capacity.uploadLevel); demand <= scarceUploadShare*upload+busyShare*capacity.budget.getAdmissionAllowance() {
 			return
 		}

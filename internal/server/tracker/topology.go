@@ -37,10 +37,10 @@ type topology struct {
 }
 
 func newTopology(config settings.Settings, random *rand.Rand) *topology {
-	layout := stripe.Layout{ThumbnailCount: uint8(config.Mesh.ThumbnailStripeCount), MainCount: uint8(config.GetMainStripeCount())}
+	layout := config.GetStripeLayout()
 	trees := make([]tree, layout.GetCount())
 	for index := range trees {
-		trees[index].initializeStripe(index, layout, config.Speaker.Bitrate)
+		trees[index].initializeStripe(index, layout, config.Speaker)
 	}
 	return &topology{settings: config.Mesh, random: random, layout: layout, trees: trees, memberByID: map[wire.PeerID]*Member{}}
 }

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -81,8 +82,8 @@ func newNode(member *Member, owner *tree) node {
 	return node{member: member, tree: owner, lag: detachedLag, weight: 1, setIndices: [setCount]int32{-1, -1, -1, -1, -1}}
 }
 
-func (owner *tree) initializeStripe(index int, layout stripe.Layout, mainBitrate int) {
-	owner.index, owner.class, owner.cost = index, layout.GetClass(index), getInitialCost(index, layout, mainBitrate)
+func (owner *tree) initializeStripe(index int, layout stripe.Layout, speaker settings.Speaker) {
+	owner.index, owner.class, owner.cost = index, layout.GetClass(index), getInitialCost(index, layout, speaker)
 	owner.root, owner.swarm = newNode(nil, owner), newNode(nil, owner)
 	owner.root.lag, owner.swarm.lag = 0, 0
 }

@@ -47,6 +47,7 @@ type Encoder struct {
 
 	config  EncoderConfig
 	source  *Source
+	kinds   []media.Kind
 	streams [media.KindCount]encoderStream
 }
 
@@ -54,7 +55,10 @@ type Encoder struct {
 func NewEncoder(config EncoderConfig, start time.Duration) *Encoder {
 	encoder := &Encoder{config: config, source: NewSource(config.Profile, config.Seed)}
 	for kind := range media.Kind(media.KindCount) {
-		encoder.restartStream(kind, start)
+		if encoder.source.formats[kind].keyBytes > 0 {
+			encoder.kinds = append(encoder.kinds, kind)
+			encoder.restartStream(kind, start)
+		}
 	}
 	return encoder
 }
@@ -77,7 +81,10 @@ func (encoder *Encoder) getCaptureTime(kind media.Kind) time.Duration {
 
 // GetNextDueTime returns when the next frame is due.
 func (encoder *Encoder) GetNextDueTime() time.Duration {
-	captureTime := min(encoder.getCaptureTime(media.Audio), encoder.getCaptureTime(media.MainVideo), encoder.getCaptureTime(media.ThumbnailVideo))
+	captureTime := encoder.getCaptureTime(media.Audio)
+	for _, kind := range encoder.kinds {
+		captureTime = min(captureTime, encoder.getCaptureTime(kind))
+	}
 	return captureTime + encoder.config.EncodeDelay
 }
 
@@ -92,7 +99,7 @@ func (encoder *Encoder) RequestKeyFrame(kind media.Kind) {
 func (encoder *Encoder) PublishDueFrames(now time.Duration, localNow clock.Instant, publish func(now clock.Instant, frame media.Frame) error) error {
 	var err error
 	latestCapture := now - encoder.config.EncodeDelay
-	for kind := range media.Kind(media.KindCount) {
+	for _, kind := range encoder.kinds {
 		if latestCapture-encoder.getCaptureTime(kind) > maxBacklog {
 			encoder.restartStream(kind, latestCapture)
 		}

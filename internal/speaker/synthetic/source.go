@@ -41,10 +41,12 @@ type AudioProfile struct {
 	FrameDuration time.Duration
 }
 
-// Profile describes the three streams of a speaker. All its values must be positive.
+// Profile describes the streams of a speaker. The values of Main, Thumbnail and Audio must be positive.
 type Profile struct {
 	Main, Thumbnail VideoProfile
 	Audio           AudioProfile
+	// MiddleBitrate is the rate in bit/s of a middle video that is otherwise like Main, or 0 for none.
+	MiddleBitrate int64
 }
 
 // GetDefaultProfile returns the media of the reference meeting.
@@ -83,7 +85,8 @@ func ParseDescriptor(payload []byte) (descriptor Descriptor, isValid bool) {
 type streamFormat struct {
 	frameInterval time.Duration
 	// groupLength is the largest number of frames from one key frame to the next.
-	groupLength          uint32
+	groupLength uint32
+	// keyBytes is 0 for a stream that is not published.
 	keyBytes, deltaBytes float64
 }
 
@@ -96,10 +99,14 @@ type Source struct {
 // NewSource returns the source for profile and seed.
 func NewSource(profile Profile, seed uint64) *Source {
 	audioBytes := float64(profile.Audio.Bitrate) / 8 * profile.Audio.FrameDuration.Seconds()
+	middle, absent := profile.Main, profile.Main
+	middle.Bitrate, absent.Bitrate = profile.MiddleBitrate, 0
 	return &Source{seed: seed, formats: [media.KindCount]streamFormat{
-		media.Audio:          {frameInterval: profile.Audio.FrameDuration, groupLength: 1, keyBytes: audioBytes},
-		media.MainVideo:      newVideoFormat(profile.Main),
-		media.ThumbnailVideo: newVideoFormat(profile.Thumbnail),
+		media.Audio:           {frameInterval: profile.Audio.FrameDuration, groupLength: 1, keyBytes: audioBytes},
+		media.MainVideo:       newVideoFormat(profile.Main),
+		media.ThumbnailVideo:  newVideoFormat(profile.Thumbnail),
+		media.MiddleVideo:     newVideoFormat(middle),
+		media.ScreenThumbnail: newVideoFormat(absent),
 	}}
 }
 

@@ -73,7 +73,7 @@ func (evaluation *evaluation) checkExport() {
 	}
 	var actual, expected coverage
 	evaluation.usesFileTimes = evaluation.canMisplacePrograms()
-	for stream := range evaluation.summary.Sent {
+	for stream := range evaluation.summary.iterateRecordedLogs() {
 		evaluation.checkExportedFrames(stream, &actual)
 		evaluation.checkOmittedFrames(stream, &expected)
 	}
@@ -89,7 +89,7 @@ func (evaluation *evaluation) checkExport() {
 // canMisplacePrograms reports whether the export may have no true measure of when a speaker's program ran: one was never in
 // contact for datingDuration, or all servers of a region were down at once and a server's calendar was stepped.
 func (evaluation *evaluation) canMisplacePrograms() bool {
-	for stream := range evaluation.summary.Sent {
+	for stream := range evaluation.summary.iterateRecordedLogs() {
 		if evaluation.findContactTime(stream, 0, datingDuration) == plan.Never {
 			return true
 		}

@@ -40,7 +40,7 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 }
 
 func (evaluation *evaluation) checkCompleteExport(export *Export) {
-	for stream, log := range evaluation.summary.Sent {
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
 		region := evaluation.meeting.getSpeakerRegion(stream.Speaker)
 		for _, frame := range log.Frames {
 			captureTime := evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
@@ -60,7 +60,7 @@ func (evaluation *evaluation) checkCompleteExport(export *Export) {
 
 // checkLaterResends checks that no period on air of which export has contactDuration was continued by a later resend.
 func (evaluation *evaluation) checkLaterResends(export *Export) {
-	for stream, log := range evaluation.summary.Sent {
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
 		var exportedDuration time.Duration
 		for _, frame := range log.Frames {
 			switch chunk := log.getChunks(frame)[0]; {
@@ -111,7 +111,7 @@ func (evaluation *evaluation) canLackSeal() bool {
 
 // hasEverySavedChunk is false after the deletion of the ended meeting, which leaves no export.
 func (evaluation *evaluation) hasEverySavedChunk(export *Export) bool {
-	for stream, log := range evaluation.summary.Sent {
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
 		for counter, chunk := range log.Chunks {
 			if chunk.IsSaved && chunk.SaveTime < export.Time && !export.Chunks.HasCounter(stream, uint32(counter)) {
 				frame, _ := log.findFrame(uint32(counter))

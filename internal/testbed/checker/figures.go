@@ -113,6 +113,7 @@ func (audience *audience) computeFigures() Figures {
 		AudioOnTime:          getRatio(total[audioOnTime], total[audioOwed]),
 		MainOnTime:           getRatio(total[mainOnTime], total[mainOwed]),
 		ThumbnailOnTime:      getRatio(total[thumbnailOnTime], total[thumbnailOwed]),
+		MiddleOnTime:         getRatio(total[middleOnTime], total[mainOwed]),
 		PictureOnTime:        getRatio(total[pictureOnTime], total[mainOwed]),
 		SavedShare:           audience.getSavedShare(meeting.firstSecond, meeting.endSecond),
 		AudioArrivalP99:      histograms[audioArrivalDelay].getPercentile(0.99),

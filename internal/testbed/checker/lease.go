@@ -86,8 +86,8 @@ func (lease *leaseState) extendLeases(now time.Duration, stripes stripe.Mask) (i
 }
 
 func (lease *leaseState) noteSupply(now time.Duration, stripes stripe.Mask, cause wire.Cause) {
-	if stripes != 0 && lease.attendee.layout.IsValid() && lease.attendee.layout.GetClass(stripes.GetFirst()) == stripe.FullLevel {
-		stripes |= stripe.GetMask(stripe.Fallback) // Main video replaces the fallback picture.
+	if stripes != 0 && lease.attendee.layout.IsValid() && lease.attendee.layout.GetClass(stripes.GetFirst()) >= stripe.MiddleLevel {
+		stripes |= stripe.GetMask(stripe.Fallback) // Middle or main video replaces the fallback picture.
 	}
 	switch cause {
 	case wire.SeedCause, wire.ServerFedCause:

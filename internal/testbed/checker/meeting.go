@@ -153,7 +153,7 @@ func newProfile(source scenario.Media) synthetic.Profile {
 		return synthetic.VideoProfile{Bitrate: int64(video.Bitrate), FrameRate: video.FramesPerSecond, KeyFrameInterval: video.KeyFrameInterval, KeyFrameRatio: video.KeyFrameRatio}
 	}
 	return synthetic.Profile{
-		Main: convertVideo(source.Main), Thumbnail: convertVideo(source.Thumbnail),
+		Main: convertVideo(source.Main), Thumbnail: convertVideo(source.Thumbnail), MiddleBitrate: int64(source.MiddleBitrate),
 		Audio: synthetic.AudioProfile{Bitrate: int64(source.Audio.Bitrate), FrameDuration: source.Audio.FrameDuration},
 	}
 }

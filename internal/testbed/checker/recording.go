@@ -150,7 +150,7 @@ func (evaluation *evaluation) countSavedChunks() [][]savedCounts {
 			second.captured, second.savedInTime = second.captured+chunkCount, second.savedInTime+savedCount
 		}
 	}
-	for stream, log := range evaluation.summary.Sent {
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
 		for _, frame := range log.Frames {
 			var savedCount int64
 			for _, chunk := range log.getChunks(frame) {
@@ -162,7 +162,7 @@ func (evaluation *evaluation) countSavedChunks() [][]savedCounts {
 		}
 	}
 	for speaker, sentFrames := range evaluation.sentFrames {
-		for kind, frames := range sentFrames {
+		for kind, frames := range sentFrames[:media.RecordedKindCount] {
 			for index, state := range frames {
 				descriptor := synthetic.Descriptor{Index: uint32(index), Speaker: media.SpeakerID(speaker + 1), Kind: media.Kind(kind), IsKey: kind == int(media.Audio)}
 				if state == notSent && (!descriptor.IsKey || meeting.config.Plan.IsTalking(speaker, meeting.getCaptureTime(descriptor.Speaker, media.Audio, descriptor.Index))) {
@@ -177,7 +177,7 @@ func (evaluation *evaluation) countSavedChunks() [][]savedCounts {
 func (evaluation *evaluation) countUnsavedChunks() []int64 {
 	meeting := evaluation.meeting
 	counts := make([]int64, len(meeting.phases))
-	for stream, log := range evaluation.summary.Sent {
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
 		for counter, chunk := range log.Chunks {
 			if chunk.IsSaved {
 				continue

@@ -68,6 +68,7 @@ type Figures struct {
 	AudioOnTime             Figure        `json:"audio_on_time"`
 	MainOnTime              Figure        `json:"main_on_time"`
 	ThumbnailOnTime         Figure        `json:"thumbnail_on_time"`
+	MiddleOnTime            Figure        `json:"middle_on_time"`
 	PictureOnTime           Figure        `json:"picture_on_time"`
 	QualityChangesPerMinute Figure        `json:"quality_changes_per_minute"`
 	SavedShare              Figure        `json:"saved_share"`

@@ -30,10 +30,10 @@ type screen struct {
 // showFrame reports whether a screen with thumbnailCount thumbnails shows the video frame, and whether that changes
 // the picture between main video and thumbnail quality. Main video is visible only as the picture.
 func (display *screen) showFrame(frame *verifiedFrame, channels media.ChannelSet, thumbnailCount int) (isShown, isQualityChange bool) {
-	if channels&(media.MainChannel|media.FallbackChannel) != 0 {
+	if channels&media.PictureChannels != 0 {
 		preferred, previous := media.MainChannel, display.picture
 		if display.prefersFallback {
-			preferred = media.FallbackChannel
+			preferred = media.ReducedChannels
 		}
 		isShown = display.picture.showFrame(frame, channels&preferred != 0)
 		isQualityChange = isShown && previous.nextIndex != 0 && previous.stream.Kind != frame.stream.Kind

@@ -19,6 +19,7 @@ const (
 	isPictureOnTime
 	isLate
 	isUndecodable
+	isMiddleOnTime
 )
 
 // thumbnailOutcome is what became of one slot of thumbnails.
@@ -102,6 +103,10 @@ func (attendee *Attendee) countFrame(now time.Duration, frame *verifiedFrame, is
 		if isOnTime && isShown {
 			attendee.countThumbnail(now, frame, accepted)
 		}
+	case kind == media.MiddleVideo:
+		if isOnTime && isShown && accepted&speaker != 0 && index >= window.nextIndex[media.MainVideo] {
+			attendee.countPicture(now, frame, isMiddleOnTime)
+		}
 	case accepted&speaker != 0:
 		attendee.countMain(now, frame, isOnTime, isShown)
 	}
@@ -135,8 +140,17 @@ func (attendee *Attendee) countMain(now time.Duration, frame *verifiedFrame, isO
 		*outcome |= isLate
 	case !isShown:
 		*outcome |= isUndecodable
-	case *outcome&isMainOnTime == 0:
-		*outcome |= isMainOnTime | isPictureOnTime
+	default:
+		attendee.countPicture(now, frame, isMainOnTime)
+	}
+}
+
+// countPicture sets flag in the slot of a frame of main or middle video, which share their slots. Only the slot's first frame is delivered.
+func (attendee *Attendee) countPicture(now time.Duration, frame *verifiedFrame, flag mainOutcome) {
+	window := &attendee.window
+	outcome := &window.main[int(frame.Frame.Index)&(len(window.main)-1)]
+	isFirst := *outcome&isPictureOnTime == 0
+	if *outcome |= flag | isPictureOnTime; isFirst {
 		attendee.countDelivery(now, frame.byteCount)
 		window.getThumbnailSlot(int(frame.captureTime / attendee.shard.meeting.intervals[media.ThumbnailVideo])).hasMain = true
 	}
@@ -171,7 +185,7 @@ func (attendee *Attendee) settleSlots(now time.Duration) {
 	}
 	window, meeting := &attendee.window, attendee.shard.meeting
 	window.nextSettle = now + settleInterval
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		interval, slots := meeting.intervals[kind], window.slots[kind]
 		endIndex := min(int((now-PlayDeadline-1)/interval), len(slots))
 		for index := window.nextIndex[kind]; index < endIndex; index++ {
@@ -281,6 +295,9 @@ func (sums *counters) addMainOutcome(outcome mainOutcome) {
 		sums[mainLate]++
 	case outcome&isUndecodable != 0:
 		sums[mainUndecodable]++
+	}
+	if outcome&(isMainOnTime|isMiddleOnTime) == isMiddleOnTime {
+		sums[middleOnTime]++
 	}
 	if outcome&isPictureOnTime != 0 {
 		sums[pictureOnTime]++

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"hash/crc32"
+	"iter"
 	"sort"
 	"time"
 
@@ -51,6 +52,17 @@ func (log *streamLog) findFrame(counter uint32) (frame numberedFrame, isFound bo
 
 func (log *streamLog) getChunks(frame numberedFrame) []sentChunk {
 	return log.Chunks[frame.FirstCounter:][:frame.ChunkCount]
+}
+
+// iterateRecordedLogs yields the elements of summary.Sent whose kind is recorded.
+func (summary *Summary) iterateRecordedLogs() iter.Seq2[media.StreamID, *streamLog] {
+	return func(yield func(media.StreamID, *streamLog) bool) {
+		for stream, log := range summary.Sent {
+			if stream.Kind.IsRecorded() && !yield(stream, log) {
+				return
+			}
+		}
+	}
 }
 
 // Speaker is the speaker.Observer of all programs that one speaker runs.

@@ -48,10 +48,11 @@ func (evaluation *evaluation) getDueCounts(region, second int) (counts DueCounts
 			continue
 		}
 		counters := &sums.Seconds[second]
-		for level, indexes := range [stripe.LevelCount][2]int{
-			{audioOwed, audioOnTime}, {mainOwed, pictureOnTime}, {thumbnailOwed, thumbnailOnTime}, {mainOwed, mainOnTime},
+		for level, indexes := range map[stripe.Level][2]int{
+			stripe.AudioLevel: {audioOwed, audioOnTime}, stripe.PictureLevel: {mainOwed, pictureOnTime},
+			stripe.ThumbnailLevel: {thumbnailOwed, thumbnailOnTime}, stripe.FullLevel: {mainOwed, mainOnTime},
 		} {
-			dueCount := float64(counters[indexes[0]]) * quality.GetShare(stripe.Level(level))
+			dueCount := float64(counters[indexes[0]]) * quality.GetShare(level)
 			counts[level].Due += dueCount
 			counts[level].OnTime += min(float64(counters[indexes[1]]), dueCount)
 		}

@@ -14,7 +14,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 5
+const summaryVersion = 6
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -30,6 +30,7 @@ const (
 	thumbnailOwed
 	thumbnailOnTime
 	pictureOnTime
+	middleOnTime
 	audioSkips
 	mainLate
 	mainUndecodable

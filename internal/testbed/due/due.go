@@ -15,23 +15,30 @@ import (
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
+// levels can be due. A middle level is not, since speakers need not send that layer.
+var levels = [...]stripe.Level{stripe.AudioLevel, stripe.PictureLevel, stripe.ThumbnailLevel, stripe.FullLevel}
+
+// LevelCount is the number of levels that can be due.
+const LevelCount = len(levels)
+
 // ClassQuality is what the attendees of one access class in one region are due at one time.
 type ClassQuality struct {
 	AttendeeCount int
-	// DueCounts has, for each stripe.Level, the attendees that are due at least that level.
-	DueCounts [stripe.LevelCount]int
+	// DueCounts has, for each of levels, the attendees that are due at least that level.
+	DueCounts [LevelCount]int
 }
 
 // GetShare returns the share of the attendees that are due at least level, and 0 if there is none.
 func (quality ClassQuality) GetShare(level stripe.Level) float64 {
-	return float64(quality.DueCounts[level]) / float64(max(quality.AttendeeCount, 1))
+	index, _ := slices.BinarySearch(levels[:], level)
+	return float64(quality.DueCounts[index]) / float64(max(quality.AttendeeCount, 1))
 }
 
 // Model answers for one plan.
 type Model struct {
 	plan *plan.Plan
 	// payloadRates has the payload of each level in bit/s.
-	payloadRates [stripe.LevelCount]float64
+	payloadRates [LevelCount]float64
 	// targets has, for each event, the attendees that it affects.
 	targets [][]plan.Target
 }

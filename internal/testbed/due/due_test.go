@@ -21,8 +21,8 @@ func describeLevels(t *testing.T, text string, sinceWarmup time.Duration) string
 	}
 	var descriptions []string
 	for class, quality := range due.NewModel(plan.New(source)).GetQualities(source.Warmup + sinceWarmup)[0] {
-		levelCount := 0
-		for levelCount < stripe.LevelCount && quality.GetShare(stripe.Level(levelCount)) == 1 {
+		levelCount, levels := 0, []stripe.Level{stripe.AudioLevel, stripe.PictureLevel, stripe.ThumbnailLevel, stripe.FullLevel}
+		for levelCount < len(levels) && quality.GetShare(levels[levelCount]) == 1 {
 			levelCount++
 		}
 		level := [...]string{"nothing", "audio", "picture", "thumbnails", "main"}[levelCount]

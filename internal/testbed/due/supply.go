@@ -3,7 +3,6 @@ package due
 import (
 	"slices"
 
-	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -30,8 +29,8 @@ type classDemand struct {
 	attendeeCount int
 	// fitCounts has the attendees whose downlinks fit each level, and copyCounts the copies that they need from outside
 	// their sites.
-	fitCounts  [stripe.LevelCount]int
-	copyCounts [stripe.LevelCount]float64
+	fitCounts  [LevelCount]int
+	copyCounts [LevelCount]float64
 }
 
 // regionSupply sums a region's links.
@@ -54,7 +53,7 @@ func (region *regionSupply) addHome(class int, home host) {
 	demand := &region.classes[class]
 	demand.attendeeCount++
 	region.uploads[region.model.plan.Scenario.AccessClasses[class].NAT] += usableUplink * home.uplink
-	for level := 0; level < stripe.LevelCount && region.getDemand(level) <= home.downlink; level++ {
+	for level := 0; level < LevelCount && region.getDemand(level) <= home.downlink; level++ {
 		demand.fitCounts[level]++
 		demand.copyCounts[level]++
 	}
@@ -68,7 +67,7 @@ func (region *regionSupply) addSite(class int, members []host) {
 	for _, member := range members {
 		upload += usableUplink * member.uplink
 	}
-	for level := range stripe.LevelCount {
+	for level := range LevelCount {
 		rate, fitCount := region.getDemand(level), 0
 		for _, member := range members {
 			if rate <= member.downlink {
@@ -108,7 +107,7 @@ func (region *regionSupply) listTiers() [][]int {
 
 // computeQualities lowers the levels from the highest, until the servers' part follows from what is due.
 func (region *regionSupply) computeQualities() []ClassQuality {
-	levelCounts, tiers := slices.Repeat([]int{stripe.LevelCount}, len(region.classes)), region.listTiers()
+	levelCounts, tiers := slices.Repeat([]int{LevelCount}, len(region.classes)), region.listTiers()
 	for region.lowerUnsuppliedTiers(tiers, levelCounts) {
 		continue
 	}
@@ -136,7 +135,7 @@ func (region *regionSupply) getServerRate(levelCounts []int) float64 {
 // lowerUnsuppliedTiers supplies one level after the other, and reports whether it has lowered any of levelCounts.
 func (region *regionSupply) lowerUnsuppliedTiers(tiers [][]int, levelCounts []int) (hasLowered bool) {
 	uploads, serverRate := region.uploads, region.getServerRate(levelCounts)
-	for level := range stripe.LevelCount {
+	for level := range LevelCount {
 		for _, tier := range tiers {
 			if len(tier) == 0 || level >= levelCounts[tier[0]] {
 				continue

@@ -36,7 +36,7 @@ const (
 )
 
 // streamFormats gives 48 kbit/s of audio, 1.2 Mbit/s of main video and a thumbnail of 150 kbit/s.
-var streamFormats = [media.KindCount]struct {
+var streamFormats = [media.RecordedKindCount]struct {
 	interval   time.Duration
 	deltaBytes int
 }{
@@ -50,7 +50,7 @@ type runningSpeaker struct {
 	agent          *daemon.Speaker
 	record         *speakerRecord
 	startTime      time.Duration
-	isKeyRequested [media.KindCount]atomic.Bool
+	isKeyRequested [media.RecordedKindCount]atomic.Bool
 	isBackstage    bool
 	isSuperseded   atomic.Bool
 	cancel         context.CancelFunc
@@ -113,7 +113,7 @@ func (run *meetingRun) startSpeaker(index int, spoolDirectory string) {
 	isTalking := func() bool {
 		return index == backstageSpeakerIndex || int(readTime()/turnDuration)%speakerCount == index
 	}
-	for kind := range media.Kind(media.KindCount) {
+	for kind := range media.Kind(media.RecordedKindCount) {
 		speaker.sources.Go(func() { speaker.publishFrames(ctx, kind, isTalking) })
 	}
 }

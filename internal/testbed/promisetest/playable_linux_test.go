@@ -54,7 +54,7 @@ func findTags(data []byte) map[uint32]bool {
 // publishClip publishes tagged H.264 and Opus until ctx ends, and records what the speaker's page shows at each capture.
 func (speaker *runningSpeaker) publishClip(ctx context.Context, index int) {
 	// onAirTimes has, for each kind, the first reading since which the page has shown it on air.
-	onAirTimes := [media.KindCount]time.Duration{neverTime, neverTime, neverTime}
+	onAirTimes := [media.RecordedKindCount]time.Duration{neverTime, neverTime, neverTime}
 	clip.Play(ctx, index%clip.Count, native.ReadClock, func(frame media.Frame) {
 		// Capture times are regular, as an encoder's timestamps are, also if this goroutine runs late.
 		captureTime := readTime() - native.ReadClock().Sub(frame.CaptureTime)

@@ -65,7 +65,7 @@ type Speaker struct {
 	// MaxQueueDelay is the longest wait in the uplink's queue so far.
 	MaxQueueDelay time.Duration
 
-	counters       [media.KindCount]uint32
+	counters       [media.RecordedKindCount]uint32
 	uplinkFreeTime clock.Instant
 }
 
@@ -152,7 +152,7 @@ func (server *Server) StartProcess() {
 // StartProcess starts the speaker's spool on the disk as it is, with a new epoch.
 func (speaker *Speaker) StartProcess() {
 	region := speaker.region
-	speaker.Epoch, speaker.counters = media.NewEpoch(speaker.Epoch.GetGeneration()+1, region.Random.Uint32()), [media.KindCount]uint32{}
+	speaker.Epoch, speaker.counters = media.NewEpoch(speaker.Epoch.GetGeneration()+1, region.Random.Uint32()), [media.RecordedKindCount]uint32{}
 	speaker.startMachine(func() timedMachine {
 		speaker.Spool = spool.New(region.Now, region.newEnvironment(&speaker.Host), spool.Config{
 			Meeting: region.Meeting, Speaker: speaker.ID, ServerCount: len(region.Servers), Send: speaker.sendToServer,

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/settings"
 )
 
 var topLevelKeys = []string{
@@ -174,13 +175,16 @@ func (reader *reader) readClassShares(source field) []float64 {
 }
 
 func readMedia(source field) Media {
-	fields := source.readMapping("main", "thumbnail", "audio")
+	fields := source.readMapping("main", "middle", "thumbnail", "audio")
 	videoKeys := []string{"bitrate", "fps", "keyframe_interval", "keyframe_ratio"}
 	main := readVideo(fields.getField("main").readMapping(videoKeys...))
 	thumbnail := fields.getField("thumbnail").readMapping(append(videoKeys, "count")...)
 	audio := fields.getField("audio").readMapping("bitrate", "frame")
 	return Media{
 		Main: main, Thumbnail: readVideo(thumbnail),
+		MiddleBitrate: readOptional(fields.getField("middle"), 0, func(middle field) Rate {
+			return middle.readMapping("bitrate").getField("bitrate").readRate(200e3, main.Bitrate/settings.MinMiddleRatio)
+		}),
 		ThumbnailCount: thumbnail.getField("count").readInteger(0, media.MaxThumbnailCount),
 		Audio: Audio{
 			// The ranges are those of Opus (RFC 6716).

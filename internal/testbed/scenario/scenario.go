@@ -121,6 +121,8 @@ type Site struct {
 // Media describes what every speaker's encoder produces.
 type Media struct {
 	Main, Thumbnail Video
+	// MiddleBitrate is the rate of a middle layer that is otherwise like Main, or 0 for none.
+	MiddleBitrate Rate
 	// ThumbnailCount is the number of thumbnails shown at once.
 	ThumbnailCount int
 	Audio          Audio

@@ -37,7 +37,7 @@ const (
 )
 
 // frameBytes gives about the reference bit rates at FrameInterval.
-var frameBytes = [media.KindCount]int{media.Audio: 100, media.MainVideo: 3000, media.ThumbnailVideo: 375}
+var frameBytes = [media.RecordedKindCount]int{media.Audio: 100, media.MainVideo: 3000, media.ThumbnailVideo: 375}
 
 var wallTime = time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
 

@@ -61,7 +61,7 @@ func selectExport(ctx context.Context, sources []archive.Source) *checker.Export
 		exported.Sealed.AddSet(listing.Seal.Chunks)
 	}
 	for _, withheld := range selection.Withheld {
-		for kind := range media.Kind(media.KindCount) {
+		for kind := range media.Kind(media.RecordedKindCount) {
 			exported.Withheld[media.StreamID{Epoch: withheld.Epoch, Speaker: withheld.Speaker, Kind: kind}] = true
 		}
 	}

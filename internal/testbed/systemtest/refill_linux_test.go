@@ -25,7 +25,7 @@ var refillBytes = flag.Int64("refill.bytes", 9_300_000_000, "size of the recordi
 // writeRecording gives each of the named servers the same segments of 12 speakers in a meeting named earlier.
 // It returns the number of chunks.
 func writeRecording(tb testing.TB, meeting *meeting, cluster *config.Cluster, sizeBytes int64, indexes ...int) (chunkCount int) {
-	const streamCount = 12 * media.KindCount
+	const streamCount = 12 * media.RecordedKindCount
 	linkFile := func(name string, data []byte) {
 		first := filepath.Join(meeting.getDataDirectory(cluster.Servers[indexes[0]].Name), name)
 		testutil.CheckNoError(tb, os.WriteFile(first, data, 0o600))
@@ -44,8 +44,8 @@ func writeRecording(tb testing.TB, meeting *meeting, cluster *config.Cluster, si
 	for name := (segment.FileName{Meeting: segment.GetMeetingID("earlier"), Type: segment.SegmentFile}); sizeBytes > 0; name.Sequence++ {
 		var contents segment.Contents
 		for fileBytes := 0; fileBytes < segment.TargetFileBytes; chunkCount++ {
-			stream := media.StreamID{Speaker: media.SpeakerID(1 + chunkCount%streamCount/media.KindCount),
-				Kind: media.Kind(chunkCount % media.KindCount)}
+			stream := media.StreamID{Speaker: media.SpeakerID(1 + chunkCount%streamCount/media.RecordedKindCount),
+				Kind: media.Kind(chunkCount % media.RecordedKindCount)}
 			body := random[chunkCount%(len(random)/2):][:1100]
 			if stream.Kind == media.Audio {
 				body = body[:130]

@@ -16,7 +16,7 @@ import (
 var qualityLimits = [stripe.LevelCount]struct {
 	kind  string
 	share float64
-}{{"due_audio", 0.99}, {"due_picture", 0.9}, {"due_thumbnails", 0.9}, {"due_main", 0.9}}
+}{{"due_audio", 0.99}, {"due_picture", 0.9}, {"due_thumbnails", 0.9}, stripe.FullLevel: {"due_main", 0.9}}
 
 // Problem is one way in which a workload has failed.
 type Problem struct {

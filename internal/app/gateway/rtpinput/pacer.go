@@ -27,16 +27,16 @@ type pacer struct {
 	// liveDelay is media.Frame.LiveDelay. It keeps bursts from being late, and can change without harm to the recording.
 	liveDelay time.Duration
 	// lastLiveTimes has the live time of the last frame of each kind that was published for the live path.
-	lastLiveTimes [media.KindCount]clock.Instant
+	lastLiveTimes [media.RecordedKindCount]clock.Instant
 	// hasDelayedFrames is true until the live time of every published frame has come.
 	hasDelayedFrames bool
 	// skipEnd is the capture time up to which frames overlap those from before the last reduction of a delay.
 	skipEnd    clock.Instant
 	firstBurst firstBurst
 	skew       trackSkew
-	queues     [media.KindCount][]media.Frame
+	queues     [media.RecordedKindCount][]media.Frame
 	// lastTimes has the capture time of the last frame of each kind, with its delay.
-	lastTimes         [media.KindCount]clock.Instant
+	lastTimes         [media.RecordedKindCount]clock.Instant
 	lastAudioDuration time.Duration
 	// bursts has the latest bursts, oldest first.
 	bursts   [burstCount]burst
@@ -53,7 +53,7 @@ type pacer struct {
 	// skip is the last reduction of delay. It applies to the times in queues and lastTimes on publication.
 	skip delaySkip
 	// publishedTimes has the capture time of the last published frame of each kind.
-	publishedTimes [media.KindCount]clock.Instant
+	publishedTimes [media.RecordedKindCount]clock.Instant
 	// startsEpoch is media.Frame.StartsEpoch of the next frame.
 	startsEpoch bool
 }

@@ -25,7 +25,7 @@ const (
 )
 
 // clipPayloads holds the frames of a real clip by kind.
-var clipPayloads = func() (payloads [media.KindCount][][]byte) {
+var clipPayloads = func() (payloads [media.RecordedKindCount][][]byte) {
 	for _, frame := range clip.LoadFrames(0) {
 		payloads[frame.Kind] = append(payloads[frame.Kind], frame.Payload)
 	}
@@ -42,13 +42,13 @@ type fixture struct {
 	t            *testing.T
 	now          clock.Instant
 	receiver     *rtpinput.Receiver
-	frames       [media.KindCount][]publishedFrame
+	frames       [media.RecordedKindCount][]publishedFrame
 	requestTimes []clock.Instant
 	nacks        []uint16
 	estimate     float32
 	nextSSRC     uint32
 	// lastCaptureTimes covers the current epoch.
-	lastCaptureTimes [media.KindCount]clock.Instant
+	lastCaptureTimes [media.RecordedKindCount]clock.Instant
 	epochChangeCount int
 	// hasEpochEnded is true from a frame ahead of the clock, which only a replaced publisher's backlog may have, until the next epoch.
 	hasEpochEnded bool

@@ -19,7 +19,7 @@ func TestWholeFramesContinueTheRTPPacketsWithoutAGapOrADuplicate(t *testing.T) {
 	}
 	test.deliverPackets(video.packetizeNext()[:2]...)
 	test.advanceTime((totalCount - deliveredCount) * videoInterval)
-	var expected [media.KindCount][][]byte
+	var expected [media.RecordedKindCount][][]byte
 	for range totalCount {
 		for _, sender := range []*sender{video, audio, audio} {
 			index, payloads := len(expected[sender.kind]), clipPayloads[sender.kind]

@@ -143,8 +143,8 @@ func getChannels(trackIndex int, isReduced bool) (preferred, allowed media.Chann
 		channel := media.GetThumbnailChannel(trackIndex - 1)
 		return channel, channel
 	case isReduced:
-		return media.FallbackChannel, media.MainChannel | media.FallbackChannel
+		return media.ReducedChannels, media.PictureChannels
 	default:
-		return media.MainChannel, media.MainChannel | media.FallbackChannel
+		return media.MainChannel, media.PictureChannels
 	}
 }

@@ -48,7 +48,7 @@ type Feed struct {
 	// IsReducedQuality is the last value of SetReducedQuality.
 	IsReducedQuality bool
 
-	channels [2 + media.MaxThumbnailCount]channelState
+	channels [media.ChannelCount]channelState
 	// lostAudioCount is the number of lost audio frames that TakeLoss has not returned yet.
 	lostAudioCount int
 	isPictureLost  bool

@@ -32,7 +32,7 @@ func TestRepetitionGoesOnlyToTheChannelThatLacksThePicture(t *testing.T) {
 		feed.PlayFrame(1, &frame)
 	}
 	expected := []string{
-		"frame0 channel=4 hidden=false skipped=0", " channel=4 hidden=false skipped=0",
+		"frame0 channel=8 hidden=false skipped=0", " channel=8 hidden=false skipped=0",
 		"frame1 channel=2 hidden=true skipped=0", "frame2 channel=2 hidden=false skipped=0",
 	}
 	if !slices.Equal(*lines, expected) {

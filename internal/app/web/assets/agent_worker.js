@@ -19,7 +19,7 @@ function parseFrame(message) {
   // The age includes the time for which the message has waited, so a stall cannot delay the schedule.
   const ageMs = Date.now() - header.getFloat64(8);
   return {
-    kind: frameKinds[header.getUint8(0)], channels: header.getUint8(1), isKey: header.getUint8(2) !== 0, isHidden: header.getUint8(3) !== 0,
+    kind: frameKinds[header.getUint8(0)], channels: (1 << header.getUint8(1)) >> 1, isKey: header.getUint8(2) !== 0, isHidden: header.getUint8(3) !== 0,
     speakerId: header.getUint16(4), skippedChunkCount: header.getUint16(6),
     captureTime: getPageTime() - ageMs, playoutDelayMs: header.getFloat64(16), data: new Uint8Array(message, headerBytes),
   };

@@ -197,14 +197,14 @@ export class AttendeeView {
     source.player.tiles.forEach((tile, index) => {
       const picture = pictures[index];
       // After a switch, the tile that a speaker has left keeps its last frame for a moment. A presenter's camera goes on beside their screen.
-      const isPresenter = !main?.isThumbnail && Number(picture?.ageMs) < Math.min(now - this.#stageSpeaker.time - switchOverlapMs, presenterTimeoutMs);
+      const isPresenter = !main?.isReduced && Number(picture?.ageMs) < Math.min(now - this.#stageSpeaker.time - switchOverlapMs, presenterTimeoutMs);
       const isDuplicate = (picture?.speakerID === main?.speakerID && !isPresenter) || pictures.slice(1).some((other) => other?.speakerID === picture?.speakerID && Number(other?.ageMs) < Number(picture?.ageMs));
       const speakerID = index === 0 ? stageID : isDuplicate ? 0 : (picture?.speakerID ?? 0);
       unseenIDs.delete(speakerID);
       tile.show(getSpeakerName(source.meeting?.speaker_names, speakerID), picture !== undefined, talkingIDs.includes(speakerID));
     });
     const isAudioOnly = stageID !== 0 && now - this.#lastPictureTime > pictureTimeoutMs;
-    const quality = source.player.notice || (main?.isThumbnail ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "");
+    const quality = source.player.notice || (main?.isReduced ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "");
     // The name outlasts the pauses between words, so that a screen reader announces it once.
     if (unseenIDs.size > 0) this.#unseenTalker = { speakerID: [...unseenIDs][0], time: now };
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;

@@ -12,14 +12,14 @@ const videoTimeoutMs = 4000;
 const overloadNotice = "This device is too busy to play all of the sound. Close other programs.";
 
 /** Indexed by media.Kind. */
-export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail"]);
+export const frameKinds = /** @type {const} */ (["audio", "main", "thumbnail", "middle", "screen_thumbnail"]);
 
 /**
  * @typedef {object} Frame A complete and verified frame. Audio comes up to 120 ms before it is due.
- * @property {"audio" | "main" | "thumbnail"} kind
+ * @property {(typeof frameKinds)[number]} kind
  * @property {number} speakerId
- * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bit 1 the active speaker's thumbnail at reduced
- *   quality, and bit 2 + n the thumbnail at index n. Each channel's frames are decodable in order.
+ * @property {number} channels Where to show video, as one bit. Bit 0 is the main video, bits 1 and 2 the active speaker at thumbnail and middle
+ *   quality, and bit 3 + n the thumbnail at index n. Each channel's frames are decodable in order.
  * @property {number} [tileIndex] Overrides the tile of channels.
  * @property {boolean} isKey
  * @property {boolean} isHidden The frame restores a still picture's decoder state: decode it, and do not show it.

@@ -22,12 +22,12 @@ export function findMissingFeature(otherFeatures = []) {
 /**
  * Returns a tile and the target that the worker draws it on. In Chromium a canvas costs half as much again as a track. A thumbnail
  * still gets one, for the reason in track_canvas.js.
- * @param {boolean} isThumbnail
+ * @param {boolean} isReduced
  * @returns {{tile: Tile, target: import("./video_decoding.js").VideoTarget}}
  */
-function createVideoOutput(isThumbnail) {
+function createVideoOutput(isReduced) {
   const tile = new Tile();
-  if (TrackGenerator && !isThumbnail) {
+  if (TrackGenerator && !isReduced) {
     const track = new TrackGenerator({ kind: "video" });
     Object.assign(tile.video, { muted: true, autoplay: true, playsInline: true, srcObject: new MediaStream([track]) });
     return { tile, target: track.writable };

@@ -10,7 +10,7 @@ import { connectChannels } from "./peer_channels.js";
  * @property {string} refusal The servers' reason if the state is "refused".
  * @property {string} wait_reason Why a joined attendee receives no media, as `wire.WaitReason` spells it.
  * @property {{phase: string, banner: string, speaker_names: Record<string, string> | null}} view
- * @property {boolean} is_reduced_quality The active speaker's picture is on bit 1 of `channels` instead of bit 0.
+ * @property {boolean} is_reduced_quality The active speaker's picture is on bit 1 or 2 of `channels` instead of bit 0.
  * @property {boolean} are_servers_silent The servers have stopped answering, and the state is still "joined".
  * @property {boolean} has_udp Once joined: whether a server has answered by UDP. Without, it has neighbors only on its LAN.
  * @property {number} peer_bytes The total received from other attendees.

@@ -17,7 +17,7 @@ const talkingLevel = 0.01;
 /**
  * @typedef {object} Picture
  * @property {number} speakerID
- * @property {boolean} isThumbnail
+ * @property {boolean} isReduced
  * @property {number} ageMs Time since the last frame or padding packet.
  */
 
@@ -38,9 +38,9 @@ class Output {
   #nextCountTime = 0;
 
   /** @param {HTMLMediaElement} element */
-  constructor(element, isThumbnail = false) {
+  constructor(element, isReduced = false) {
     this.element = element;
-    this.drawTrack = isThumbnail ? createTrackCanvas(element) : undefined;
+    this.drawTrack = isReduced ? createTrackCanvas(element) : undefined;
   }
 
   /** @param {RTCRtpTransceiver} transceiver */
@@ -172,7 +172,7 @@ export class Player {
       output.pollSource();
       output.pollPacketCount();
       const ageMs = now - output.lastFrameTime;
-      return ageMs < videoTimeoutMs ? { speakerID: output.source & ~thumbnailSourceFlag, isThumbnail: output.source >= thumbnailSourceFlag, ageMs } : undefined;
+      return ageMs < videoTimeoutMs ? { speakerID: output.source & ~thumbnailSourceFlag, isReduced: output.source >= thumbnailSourceFlag, ageMs } : undefined;
     });
     const talkers = [...this.#talkTimes].filter(([, time]) => now - time < talkingTimeoutMs).sort((left, right) => right[1] - left[1]);
     return { pictures, talkingIDs: talkers.map(([speakerID]) => speakerID) };

@@ -37,6 +37,8 @@ export function probeLoopback() {
  * @property {number} audio
  * @property {number} main
  * @property {number} thumbnail
+ * @property {number} [middle] This and the next are only for the page's own encoders. 0 is no layer.
+ * @property {number} [screen_thumbnail]
  */
 
 /** @param {MediaStreamTrack} track */

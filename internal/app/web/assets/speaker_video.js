@@ -4,12 +4,21 @@ import { frameKinds } from "./frame_playback.js";
 import { getPageTime } from "./playback_clock.js";
 import { copyChunk } from "./speaker_core.js";
 
-/** @typedef {{kind: keyof import("./publisher.js").Bitrates, maxPixelCount: number, frameRate: number}} LayerFormat */
+/**
+ * @typedef {object} LayerFormat
+ * @property {keyof import("./publisher.js").Bitrates} kind
+ * @property {(keyof Sources)[]} sourceNames The layer shows the first of these that exists.
+ * @property {number} maxPixelCount
+ * @property {number} [maxScreenPixelCount] Replaces maxPixelCount for a screen, whose text needs pixels more than frames.
+ * @property {number} frameRate
+ */
 
 /** @type {LayerFormat[]} */
 const videoLayers = [
-  { kind: "main", maxPixelCount: 1920 * 1080, frameRate: 30 },
-  { kind: "thumbnail", maxPixelCount: 320 * 180, frameRate: 15 },
+  { kind: "main", sourceNames: ["screen", "camera"], maxPixelCount: 1920 * 1080, frameRate: 30 },
+  { kind: "middle", sourceNames: ["screen", "camera"], maxPixelCount: 640 * 360, maxScreenPixelCount: 1280 * 720, frameRate: 30 },
+  { kind: "thumbnail", sourceNames: ["camera"], maxPixelCount: 320 * 180, frameRate: 15 },
+  { kind: "screen_thumbnail", sourceNames: ["screen"], maxPixelCount: 640 * 360, frameRate: 5 },
 ];
 const screenFrameRate = 15;
 // The values of encoding.Action.
@@ -65,12 +74,9 @@ class LayerEncoder {
     this.#bitrate = bitrate;
   }
 
-  /**
-   * Returns the source that this layer shows. The thumbnail keeps a presenter visible.
-   * @param {Sources} sources
-   */
-  selectSource({ camera, screen }) {
-    return this.#format.kind === "thumbnail" ? camera : (screen ?? camera);
+  /** @param {Sources} sources */
+  selectSource(sources) {
+    return this.#format.sourceNames.map((name) => sources[name]).find(Boolean);
   }
 
   /**
@@ -113,9 +119,9 @@ class LayerEncoder {
    * @param {boolean} isScreen
    */
   #selectConfig({ displayWidth, displayHeight }, isScreen) {
-    const { kind, maxPixelCount, frameRate } = this.#format;
-    const share = kind === "thumbnail" ? 1 : this.qualityShare;
-    const pixelCount = share * Math.min(displayWidth * displayHeight, maxPixelCount, needsFlush && !isScreen ? maxFlushedPixelCount : Infinity);
+    const { kind, maxPixelCount, maxScreenPixelCount = maxPixelCount, frameRate } = this.#format;
+    const share = kind === "main" ? this.qualityShare : 1;
+    const pixelCount = share * Math.min(displayWidth * displayHeight, isScreen ? maxScreenPixelCount : maxPixelCount, needsFlush && !isScreen ? maxFlushedPixelCount : Infinity);
     const scale = Math.sqrt(pixelCount / (displayWidth * displayHeight));
     const [width, height] = [displayWidth, displayHeight].map((length) => Math.max(2 * Math.floor(Math.round(length * scale) / 2), 16));
     const framerate = Math.min(frameRate, isScreen ? screenFrameRate : Infinity);
@@ -214,7 +220,10 @@ export class VideoPublisher {
    * @param {import("./publisher.js").Bitrates} bitrates
    */
   constructor(core, bitrates) {
-    this.#layers = videoLayers.map((format) => new LayerEncoder(core, format, bitrates[format.kind]));
+    this.#layers = videoLayers.flatMap((format) => {
+      const bitrate = bitrates[format.kind];
+      return bitrate ? [new LayerEncoder(core, format, bitrate)] : [];
+    });
   }
 
   get isFailing() {

@@ -29,7 +29,7 @@ function createRenderer(target) {
 }
 
 export class TileVideo {
-  /** @type {{speakerID: number, isThumbnail: boolean, time: number} | undefined} What is shown, and when it was last current. */
+  /** @type {{speakerID: number, isReduced: boolean, time: number} | undefined} What is shown, and when it was last current. */
   picture;
   /** The page time of the last call of addFrame. */
   inputTime = -Infinity;
@@ -126,7 +126,7 @@ export class TileVideo {
       this.#hasRenderError = false;
       this.#showTime = getPageTime();
       if (this.#showTime - startTime > maxDrawDurationMs) this.throttleDrawing();
-      this.picture = { speakerID: frame.speakerId, isThumbnail: frame.kind === "thumbnail", time: this.#showTime };
+      this.picture = { speakerID: frame.speakerId, isReduced: frame.kind !== "main", time: this.#showTime };
     } catch {
       this.#hasRenderError = true;
       decoded.close();

@@ -18,8 +18,8 @@ onmessage = ({ data: { videoTargets, port } }) => {
   port.onmessage = (/** @type {MessageEvent<VideoCommand>} */ { data: { frame, poll } }) => {
     if (frame) {
       clock.playoutDelayMs = frame.playoutDelayMs;
-      // The channels of bits 0 and 1 both show the active speaker.
-      tiles[frame.tileIndex ?? Math.max(Math.log2(frame.channels) - 1, 0)]?.addFrame(frame);
+      // The channels of bits 0 to 2 all show the active speaker.
+      tiles[frame.tileIndex ?? Math.max(Math.log2(frame.channels) - 2, 0)]?.addFrame(frame);
     }
     if (!poll) return;
     clock.outputLatencyMs = poll.outputLatencyMs;

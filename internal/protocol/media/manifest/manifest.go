@@ -141,7 +141,7 @@ func appendRun(buffer []byte, run *Run, end clock.Instant) []byte {
 		buffer = binary.AppendUvarint(buffer, uint64(run.FirstCounter)|postponedFlag)
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(run.Postponement.Milliseconds()))
 	}
-	buffer = binary.AppendVarint(append(buffer, byte(run.Channels)), int64(end.Sub(run.CaptureTime)/TimeUnit))
+	buffer = binary.AppendVarint(binary.AppendUvarint(buffer, uint64(run.Channels)), int64(end.Sub(run.CaptureTime)/TimeUnit))
 	return binenc.AppendPrefixedBytes(buffer, run.Data)
 }
 
@@ -182,7 +182,7 @@ func Parse(encoded []byte, manifest *Manifest) error {
 		if counter&postponedFlag != 0 {
 			run.Postponement = time.Duration(reader.ReadUint16()) * time.Millisecond
 		}
-		run.Channels = media.ChannelSet(reader.ReadUint8())
+		run.Channels = media.ChannelSet(reader.ReadUvarint() % (1 << media.ChannelCount))
 		run.CaptureTime = manifest.End.Add(-time.Duration(reader.ReadVarint()) * TimeUnit)
 		run.Data = reader.ReadPrefixedBytes()
 		if stream.Kind != media.Audio && len(run.Data)%suite.DigestBytes != 0 {

@@ -5,13 +5,14 @@ import (
 	"iter"
 	"math/bits"
 
+	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
 // MaxCount is the largest number of stripes.
 const MaxCount = 16
 
-// The stripes with fixed indices. Thumbnail stripes follow them, then main video stripes, so a lower
+// The stripes with fixed indices. Thumbnail stripes follow them, then middle and main video stripes, so a lower
 // index never has a lower priority.
 const (
 	// Base carries the manifests, and with them all audio.
@@ -46,7 +47,7 @@ func (mask Mask) IterateIndices() iter.Seq[int] {
 	}
 }
 
-// Level is a quality of service. Each level needs one more class of stripes than the previous one.
+// Level is a quality of service. A higher level is preferred. The two middle levels exist only in a Layout with middle stripes.
 type Level uint8
 
 // The levels, from the lowest.
@@ -57,22 +58,46 @@ const (
 	PictureLevel
 	// ThumbnailLevel adds the other speakers' thumbnails.
 	ThumbnailLevel
-	// FullLevel replaces the active speaker's thumbnail with main video.
+	// MiddleLevel has the active speaker's middle video and no thumbnail. It can cost less than ThumbnailLevel.
+	MiddleLevel
+	// MiddleThumbnailLevel adds the other speakers' thumbnails to MiddleLevel.
+	MiddleThumbnailLevel
+	// FullLevel has main video and the other speakers' thumbnails.
 	FullLevel
-	LevelCount = 4
+	LevelCount = 6
 )
 
-// GetChannels returns the video channels that an attendee plays at the level.
-func (level Level) GetChannels() media.ChannelSet {
-	return [LevelCount]media.ChannelSet{0, media.FallbackChannel, media.FallbackChannel | media.ThumbnailChannels, media.MainChannel | media.ThumbnailChannels}[level]
+var levelChannels = [LevelCount]media.ChannelSet{
+	PictureLevel: media.FallbackChannel, ThumbnailLevel: media.FallbackChannel | media.ThumbnailChannels,
+	MiddleLevel: media.MiddleChannel, MiddleThumbnailLevel: media.MiddleChannel | media.ThumbnailChannels,
+	FullLevel: media.MainChannel | media.ThumbnailChannels,
 }
+
+// IsMiddle reports whether the level's picture is media.MiddleChannel.
+func (level Level) IsMiddle() bool { return level == MiddleLevel || level == MiddleThumbnailLevel }
+
+// GetChannels returns the video channels that an attendee plays at the level.
+func (level Level) GetChannels() media.ChannelSet { return levelChannels[level] }
 
 // Layout is the number of stripes into which each class of video is split.
 type Layout struct {
 	ThumbnailCount, MainCount uint8
+	// MiddleCount is 0 in a deployment without a middle layer.
+	MiddleCount uint8
 }
 
-// IsValid reports whether both classes have a stripe and all stripes fit a Mask.
+// AppendLayout appends the encoding of layout.
+func AppendLayout(buffer []byte, layout Layout) []byte {
+	return append(buffer, layout.MiddleCount*MaxCount+layout.ThumbnailCount, layout.MainCount)
+}
+
+// ReadLayout reads a field that AppendLayout wrote. The caller checks IsValid.
+func ReadLayout(reader *binenc.Reader) Layout {
+	counts := reader.ReadUint8()
+	return Layout{ThumbnailCount: counts % MaxCount, MiddleCount: counts / MaxCount, MainCount: reader.ReadUint8()}
+}
+
+// IsValid reports whether thumbnails and main video have a stripe and all stripes fit a Mask.
 func (layout Layout) IsValid() bool {
 	return layout.ThumbnailCount > 0 && layout.MainCount > 0 && layout.GetCount() <= MaxCount
 }
@@ -80,13 +105,34 @@ func (layout Layout) IsValid() bool {
 // GetCount returns the number of stripes.
 func (layout Layout) GetCount() int { return layout.getFirstMain() + int(layout.MainCount) }
 
-func (layout Layout) getFirstMain() int { return firstThumbnail + int(layout.ThumbnailCount) }
+func (layout Layout) getFirstMiddle() int { return firstThumbnail + int(layout.ThumbnailCount) }
+
+func (layout Layout) getFirstMain() int { return layout.getFirstMiddle() + int(layout.MiddleCount) }
+
+// HasLevel reports whether the layout has the stripes of level.
+func (layout Layout) HasLevel(level Level) bool { return layout.MiddleCount > 0 || !level.IsMiddle() }
+
+// LimitLevel returns the highest level up to level for an attendee whose downlink carries maxLevel. MiddleLevel is only for
+// a downlink that has no room for the thumbnails beside middle video, and such a downlink gets no thumbnails.
+func (layout Layout) LimitLevel(level, maxLevel Level) Level {
+	switch level = min(level, maxLevel); {
+	case !layout.HasLevel(level), level == MiddleLevel && maxLevel > level:
+		return ThumbnailLevel
+	case level == ThumbnailLevel && maxLevel == MiddleLevel && layout.HasLevel(maxLevel):
+		return PictureLevel
+	default:
+		return level
+	}
+}
 
 // GetChunkStripes returns the stripes that carry the video chunk with counter on channels.
 func (layout Layout) GetChunkStripes(channels media.ChannelSet, counter uint32) Mask {
 	var mask Mask
 	if channels&media.MainChannel != 0 {
 		mask |= GetMask(layout.getFirstMain() + int(counter%uint32(layout.MainCount)))
+	}
+	if channels&media.MiddleChannel != 0 && layout.MiddleCount > 0 {
+		mask |= GetMask(layout.getFirstMiddle() + int(counter%uint32(layout.MiddleCount)))
 	}
 	if channels&media.FallbackChannel != 0 {
 		mask |= GetMask(Fallback)
@@ -104,8 +150,10 @@ func (layout Layout) GetClass(index int) Level {
 		return AudioLevel
 	case index == Fallback:
 		return PictureLevel
-	case index < layout.getFirstMain():
+	case index < layout.getFirstMiddle():
 		return ThumbnailLevel
+	case index < layout.getFirstMain():
+		return MiddleLevel
 	default:
 		return FullLevel
 	}
@@ -114,6 +162,7 @@ func (layout Layout) GetClass(index int) Level {
 // GetLevelStripes returns the stripes that an attendee needs at level.
 func (layout Layout) GetLevelStripes(level Level) Mask {
 	thumbnails := (GetMask(int(layout.ThumbnailCount)) - 1) << firstThumbnail
+	middle := (GetMask(int(layout.MiddleCount)) - 1) << layout.getFirstMiddle()
 	main := (GetMask(int(layout.MainCount)) - 1) << layout.getFirstMain()
-	return GetMask(Base) | [LevelCount]Mask{0, GetMask(Fallback), GetMask(Fallback) | thumbnails, thumbnails | main}[level]
+	return GetMask(Base) | [LevelCount]Mask{0, GetMask(Fallback), GetMask(Fallback) | thumbnails, middle, thumbnails | middle, thumbnails | main}[level]
 }

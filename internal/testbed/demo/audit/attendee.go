@@ -59,7 +59,7 @@ func (attendee *Attendee) PlayFrame(now clock.Instant, frame *media.PlayedFrame)
 	attendee.advancePosition(frame.Stream, frame.FirstCounter, frame.FirstCounter+uint32(len(frame.Payloads)))
 	audit.report.PlayedFrameCounts[frame.Stream.Kind]++
 	attendee.hasAudio = attendee.hasAudio || frame.Stream.Kind == media.Audio
-	attendee.hasPicture = attendee.hasPicture || frame.Channels&(media.MainChannel|media.FallbackChannel) != 0
+	attendee.hasPicture = attendee.hasPicture || frame.Channels&media.PictureChannels != 0
 	if frame.Stream.Speaker == audit.page.id {
 		audit.page.playTime = now
 		return

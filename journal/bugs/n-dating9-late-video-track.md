@@ -30,4 +30,14 @@ With ffmpeg 9 and offsets of 280 ms either way, the error was 247 to 262 ms in 6
 
 An undeclared file keeps the hold of 10 ms, since a live source must not wait. `TestFFmpegKeepsLipSyncOfAFileWithASmallTrackOffset` covers a declared one.
 
-**Open.** Those 4 errors began at pictures 9 to 12, near the burst's end, and 3 were in files without an offset. 100 traced sessions had none, so the cause is unknown. That test is marked.
+**Third fix.** Every call of the receiver was recorded in 540 sessions of ffmpeg 9, 12 to 15 at a time on two cores, and replayed. Five were wrong, by 234 to 542 ms:
+
+| Sessions | Cause | Fix |
+| --- | --- | --- |
+| 3 | The hold began after the reports had dated a picture, and shifted the next ones twice. | No hold starts after such a picture. |
+| 2 | The reports, which another goroutine reads, came after the hold's end. | A declared file's hold waits 200 ms longer for them. |
+
+The replay now has no error. `TestFileKeepsLipSyncInEachReadOrderOfItsFirstBurst` also found that video was not held if the audio track existed without a packet.
+Replayed as undeclared, 29 of the 540 are wrong before and after, since a live source does not wait.
+
+**Open.** With stalls of 0.7 to 1.6 s, at a load of 100 on 32 cores, 7 real sessions of the fixed build were still wrong by 53 to 409 ms. That test stays marked.

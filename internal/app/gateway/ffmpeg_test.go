@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"maps"
 	"net"
@@ -25,8 +26,8 @@ const (
 	toneInput    = "-f lavfi -i sine=frequency=1000:sample_rate=48000:duration=30"
 )
 
-// startFFmpeg publishes inputs to handler as a declared file, until the test ends.
-func startFFmpeg(t *testing.T, handler http.Handler, inputs string) {
+// startFFmpeg publishes inputs to handler as a declared file, until the test ends. exited is done once ffmpeg has exited.
+func startFFmpeg(t *testing.T, handler http.Handler, inputs string) (exited context.Context) {
 	t.Helper()
 	server := httptest.NewServer(handler)
 	t.Cleanup(server.Close)
@@ -36,11 +37,14 @@ func startFFmpeg(t *testing.T, handler http.Handler, inputs string) {
 	var output bytes.Buffer
 	command.Stderr = &output
 	testutil.CheckNoError(t, command.Start())
+	exited, noteExit := context.WithCancelCause(context.Background())
+	go func() { noteExit(command.Wait()) }()
 	t.Cleanup(func() {
-		if err := command.Wait(); t.Failed() {
-			t.Logf("ffmpeg ended with %v: %s", err, &output)
+		if <-exited.Done(); t.Failed() {
+			t.Logf("ffmpeg ended with %v: %s", context.Cause(exited), &output)
 		}
 	})
+	return exited
 }
 
 // receiveFrames returns the published original frames by kind, once audioCount of them are audio.
@@ -97,6 +101,22 @@ func TestFFmpegSendsInRealTimeAfterARetransmittedFlight(t *testing.T) {
 	if elapsed := time.Since(startTime) - getStallDuration(); elapsed > 6*time.Second {
 		t.Errorf("3s of audio arrived in %v, expected at most 6s", elapsed)
 	}
+}
+
+// Closing the shared port saves the 30 s in which the ICE consent expires. Only an ffmpeg that is not blocked notices either.
+func TestReplacedFFmpegExits(t *testing.T) {
+	t.Parallel()
+	test := newFixture(t, serverConfig)
+	exited := startFFmpeg(t, test.mux, "-re -f lavfi -i sine=sample_rate=48000")
+	test.receiveFrames(1)
+	firstID := test.ingest.GetStatus().SessionID
+	startFFmpeg(t, test.mux, "-re "+toneInput)
+	for test.ingest.GetStatus().SessionID == firstID {
+		test.receiveFrames(1)
+	}
+	test.receiveFrames(100)
+	test.gateway.Close()
+	testutil.WaitUntil(t, "the first ffmpeg has exited", func() bool { return exited.Err() != nil })
 }
 
 func TestFFmpegStartsAFileWithASmallTrackOffsetInLipSync(t *testing.T) {

@@ -85,7 +85,12 @@ func setFormats(section *sdp.MediaDescription, formats []payloadFormat) {
 // offersOnlyNACK reports whether section has rtcp-fb lines, and all of them name the generic NACK (RFC 4585, section 4.2).
 func offersOnlyNACK(section *sdp.MediaDescription) bool {
 	_, hasFeedback := section.Attribute("rtcp-fb")
-	return hasFeedback && !slices.ContainsFunc(section.Attributes, func(attribute sdp.Attribute) bool {
+	return hasFeedback && !offersOtherFeedback(section)
+}
+
+// offersOtherFeedback reports whether an rtcp-fb line of section names another type than the generic NACK.
+func offersOtherFeedback(section *sdp.MediaDescription) bool {
+	return slices.ContainsFunc(section.Attributes, func(attribute sdp.Attribute) bool {
 		_, feedbackType, _ := strings.Cut(attribute.Value, " ")
 		return attribute.Key == "rtcp-fb" && strings.TrimSpace(feedbackType) != "nack"
 	})

@@ -34,6 +34,9 @@ type offer struct {
 	// isNACKOnly is true for a publisher without audio whose only feedback type is the generic NACK. It gets no other RTCP,
 	// because ffmpeg reads one datagram per frame, and exits once its ICE consent responses have been queued for 30 s.
 	isNACKOnly bool
+	// omitsCloseNotify is true for a publisher that offers no other feedback type, as ffmpeg does. Version 9 blocks forever on
+	// a DTLS close_notify. Without one, it exits when the port is closed or its ICE consent expires.
+	omitsCloseNotify bool
 	// parameterSets are the H.264 NAL units of sprop-parameter-sets.
 	parameterSets [][]byte
 	// ufrag and password are the client's ICE credentials.
@@ -85,6 +88,7 @@ func parseOffer(body []byte, rules offerRules) (*offer, error) {
 	}
 	if rules.isPublisher {
 		parsed.isNACKOnly = parsed.audioCount == 0 && offersOnlyNACK(accepted[0])
+		parsed.omitsCloseNotify = !slices.ContainsFunc(accepted, offersOtherFeedback)
 		if err := selectDemultiplexing(&description); err != nil {
 			return nil, err
 		}

@@ -31,8 +31,8 @@ type session struct {
 	acknowledger frameAcknowledger
 	// isSameOrigin is true if a page of this program has created the session.
 	isSameOrigin bool
-	// isNACKOnly is that of the offer.
-	isNACKOnly bool
+	// isNACKOnly and omitsCloseNotify are those of the offer.
+	isNACKOnly, omitsCloseNotify bool
 	// frameSocket, once it is set, replaces connection.
 	frameSocket atomic.Pointer[websocket.Conn]
 	// connected is closed once media can flow, and closed when the session has ended.
@@ -45,7 +45,8 @@ type session struct {
 func (gateway *Gateway) openSession(request *http.Request, offer *offer, isPublisher bool) (*session, error) {
 	opened := &session{
 		gateway: gateway, id: rand.Text(), token: httpapi.GetBearerToken(request), isPublisher: isPublisher, isNACKOnly: offer.isNACKOnly,
-		connected: make(chan struct{}), closed: make(chan struct{}), isSameOrigin: request.Header.Get("Origin") == "http://"+request.Host,
+		omitsCloseNotify: offer.omitsCloseNotify,
+		connected:        make(chan struct{}), closed: make(chan struct{}), isSameOrigin: request.Header.Get("Origin") == "http://"+request.Host,
 	}
 	api, err := opened.buildAPI(gateway.getSessionSettings(request), isPublisher)
 	if err != nil {
@@ -121,6 +122,9 @@ func (session *session) close() {
 	session.gateway.addresses.removeSession(session)
 	if socket := session.frameSocket.Load(); socket != nil {
 		_ = socket.CloseNow() // It fails only if it is closed already.
+	}
+	if session.omitsCloseNotify {
+		_ = session.connection.SCTP().Transport().ICETransport().Stop() // Close stops it again, and reports a failure.
 	}
 	if err := session.connection.Close(); err != nil {
 		session.gateway.config.Logger.Debug("closing a peer connection failed", "error", err)

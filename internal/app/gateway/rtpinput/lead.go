@@ -1,6 +1,7 @@
 package rtpinput
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -40,7 +41,7 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 	} else if burst := &receiver.pacer.firstBurst; burst.isHeld() && layer.clock.lead >= burst.lead+minBurstLead {
 		burst.lead = layer.clock.lead
 		burst.extendHold(now)
-	} else if isFirstBurst && burst.startTime == 0 && receiver.pacer.delay > maxSlewDelay {
+	} else if isFirstBurst && burst.startTime == 0 && (receiver.pacer.delay > maxSlewDelay || receiver.pacer.awaitsReports()) {
 		*burst = firstBurst{startTime: now, lead: layer.clock.lead, firstCaptureTime: frame.CaptureTime, hasAudio: true}
 		burst.previousEnd = max(receiver.pacer.lastTimes[media.MainVideo], receiver.pacer.lastTimes[media.ThumbnailVideo], receiver.pacer.startTime)
 		burst.extendHold(now)
@@ -49,6 +50,8 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 	isFileStart := receiver.pacer.isFile && now.Sub(receiver.firstPacketTime) < maxFirstBurstHold // A stall can prolong its burst.
 	if skew := receiver.pacer.skew; (isFirstBurst || isFileStart) && skew.isKnown && !receiver.pacer.firstBurst.isHeld() {
 		frame.CaptureTime = frame.CaptureTime.Add(-skew.duration)
+		// No hold may start after this frame: it would date the next ones from the start of the audio.
+		receiver.pacer.firstBurst.startTime = cmp.Or(receiver.pacer.firstBurst.startTime, now)
 	} else if isFirstBurst {
 		frame.CaptureTime = frame.CaptureTime.Add(max(layer.clock.lead-receiver.pacer.firstBurst.shift, 0) - receiver.pacer.delay)
 	}
@@ -61,6 +64,9 @@ type trackSkew struct {
 	duration time.Duration
 	isKnown  bool
 }
+
+// awaitsReports reports whether the publisher is a file whose tracks are not aligned yet.
+func (pacer *pacer) awaitsReports() bool { return pacer.isFile && !pacer.skew.isKnown }
 
 // updateTrackSkew must follow each change of a capture clock. It ignores a live source without a lead, whose arrival times align its
 // tracks, and reports that are further apart than a first burst lasts.
@@ -142,7 +148,11 @@ func (pacer *pacer) applyFileLead(now, captureTime clock.Instant, lead time.Dura
 
 func (pacer *pacer) updateFirstBurst(now clock.Instant) {
 	burst := &pacer.firstBurst
-	if now >= burst.holdEnd {
+	holdEnd := burst.holdEnd
+	if burst.hasAudio && pacer.awaitsReports() && max(burst.lead, pacer.delay) > maxSlewDelay {
+		holdEnd = holdEnd.Add(backlogTimeout) // On a busy computer, the sender reports can be read after the media that follows them.
+	}
+	if now >= holdEnd {
 		pacer.finishFirstBurst(now)
 	}
 	if burst.catchUpEnd != 0 {

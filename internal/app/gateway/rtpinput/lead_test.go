@@ -156,20 +156,30 @@ func checkTrackOffset(t *testing.T, videoOffset time.Duration, hasSenderReports 
 	test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
 	audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
 	if hasSenderReports {
-		const ntpTime = 1000 << 32
-		test.receiver.HandleSenderReport(test.now, &rtcp.SenderReport{SSRC: audio.header.SSRC, NTPTime: ntpTime})
-		test.receiver.HandleSenderReport(test.now, &rtcp.SenderReport{SSRC: video.header.SSRC, NTPTime: ntpTime, RTPTime: uint32(-videoOffset.Milliseconds() * 90)})
+		test.sendFirstReports(audio, video, videoOffset)
 	}
 	test.sendBacklog(480*time.Millisecond+max(videoOffset, 0), audio)
 	test.sendBacklog(480*time.Millisecond+max(-videoOffset, 0), video)
+	test.checkFileLipSync(audio, video, videoOffset)
+	return test
+}
+
+func (test *fixture) sendFirstReports(audio, video *sender, videoOffset time.Duration) {
+	const ntpTime = 1000 << 32
+	test.receiver.HandleSenderReport(test.now, &rtcp.SenderReport{SSRC: audio.header.SSRC, NTPTime: ntpTime})
+	test.receiver.HandleSenderReport(test.now, &rtcp.SenderReport{SSRC: video.header.SSRC, NTPTime: ntpTime, RTPTime: uint32(-videoOffset.Milliseconds() * 90)})
+}
+
+// checkFileLipSync sends the rest of a file whose video starts videoOffset after its audio.
+func (test *fixture) checkFileLipSync(audio, video *sender, videoOffset time.Duration) {
+	test.t.Helper()
 	test.sendInterleaved(10*time.Second, audio, video)
 	for index, picture := range test.frames[media.MainVideo][:150] {
 		expectedTime := test.frames[media.Audio][0].CaptureTime.Add(time.Duration(index)*videoInterval + videoOffset)
 		if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {
-			t.Fatalf("with videoOffset %v, video frame %d is %v from the audio, expected at most 50ms", videoOffset, index, offset)
+			test.t.Fatalf("with videoOffset %v, video frame %d is %v from the audio, expected at most 50ms", videoOffset, index, offset)
 		}
 	}
-	return test
 }
 
 func TestTrackOffsetKeepsLipSyncIfAudioIsReadFirst(t *testing.T) {
@@ -208,5 +218,32 @@ func TestFirstBurstHasNoSourceTimeBeforeItsSession(t *testing.T) {
 		if offset := frame.GetSourceTime().Sub(startTime); offset < 0 {
 			t.Fatalf("video frame %d has a source time of %v in its session, expected at least 0s", index, offset)
 		}
+	}
+}
+
+// A busy computer reads the start of a file in these orders. An element is a packet of audio (a), a picture (v), the
+// sender reports (r), or a stall of 60 ms (-).
+func TestFileKeepsLipSyncInEachReadOrderOfItsFirstBurst(t *testing.T) {
+	const videoOffset = 280 * time.Millisecond
+	for _, order := range []string{
+		"raavv" + strings.Repeat("a", 36) + strings.Repeat("v", 10),
+		strings.Repeat("v", 12) + strings.Repeat("a", 7) + "-r" + strings.Repeat("a", 31),
+	} {
+		t.Run(order, func(t *testing.T) {
+			test := newFixture(t)
+			test.receiver.StartSession(test.now, rtpinput.Publisher{IsFile: true})
+			audio, video := test.addVoiceSender(), test.addSender(media.MainVideo, 0, 0)
+			test.advanceTime(time.Millisecond) // The handshake takes time.
+			steps := map[rune]func(){
+				'a': func() { test.sendBacklog(audioInterval, audio) },
+				'v': func() { test.sendBacklog(videoInterval, video) },
+				'r': func() { test.sendFirstReports(audio, video, videoOffset) },
+				'-': func() { test.advanceTime(60 * time.Millisecond) },
+			}
+			for _, step := range order {
+				steps[step]()
+			}
+			test.checkFileLipSync(audio, video, videoOffset)
+		})
 	}
 }

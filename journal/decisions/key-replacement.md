@@ -29,3 +29,9 @@ other answering servers of some region publish them. That also reconnects a regi
 
 The data directory has a copy of the private keys during a live meeting; backups omit it. In a larger region, a server with an empty disk stays out until the end.
 Two stolen servers can confirm each other's old keys to such a server for 12 hours instead of 72 s for each server, unless they are retired.
+
+## Review of the copy
+
+No backup, refill, export or API response has it: backups skip dot files, and the others read only the names of segments, logs and reports.
+A crash during its write left a temporary file that outlived the meeting; that is now removed too. `TestCopyOfTheRunningKeysStaysInItsDirectoryUntilTheEnd` checks both.
+A disk snapshot, or the disk of a server that stopped in a live meeting, has the keys. Keeping the old keys in the new key file instead was not built: it needs them in the operator's directory.

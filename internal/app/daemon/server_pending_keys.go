@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 
@@ -53,7 +52,7 @@ func (mode serverMode) updateRunningKeys(isLive bool) (err error) {
 		runningDeploymentFileName: mode.configured.Deployment.Encode, runningKeyFileName: mode.configured.EncodeKeyFile,
 	} {
 		if !isLive {
-			err = errors.Join(err, os.RemoveAll(filepath.Join(mode.configured.DataDirectory, name)))
+			err = errors.Join(err, mode.directoryLock.RemoveFile(name))
 			continue
 		}
 		data, encodeError := encodeFile()

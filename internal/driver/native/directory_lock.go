@@ -19,9 +19,14 @@ func AcquireDirectoryLock(path string) (*DirectoryLock, error) {
 	return &DirectoryLock{directory: directory}, nil
 }
 
-// ReplaceFile atomically and durably replaces the file name. It blocks. No host may have the directory open.
+// ReplaceFile atomically and durably replaces the file name. It blocks. No host may use that file.
 func (lock *DirectoryLock) ReplaceFile(name string, data []byte) error {
 	return lock.directory.replaceFile(filepath.Join(lock.directory.path, name), data)
+}
+
+// RemoveFile durably removes the file name if it exists, and what a crash in ReplaceFile has left of it. It blocks.
+func (lock *DirectoryLock) RemoveFile(name string) error {
+	return lock.directory.removeFile(filepath.Join(lock.directory.path, name))
 }
 
 func (lock *DirectoryLock) openDisk(mailbox node.Mailbox) *Disk {

@@ -22,6 +22,7 @@ type OnAirReport struct {
 	State AirState
 	// Chunks has a prefix of each stream: at least its first chunk, and all chunks up to the last one that was on air.
 	Chunks ranges.Set
-	// EarlierChunks has the prefixes of the streams that earlier starts left in the spool, once the program has read all of it.
+	// EarlierChunks describes the streams that earlier starts left in the spool, once the program has read all of it. It has
+	// the last chunk of each, and its prefix up to the last chunk that can have been on air.
 	EarlierChunks ranges.Set
 }

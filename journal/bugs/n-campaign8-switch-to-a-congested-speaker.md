@@ -12,5 +12,8 @@ keeping the old speaker would replace recorded frames of the turn's owner.
 
 **Tests.** `TestProgrammeKeepsAKeyFrameBeforeASwitchToACongestedSpeaker`, now `TestSwitchToACongestedSpeakerIsNoViolation`. `TestProgrammeWithAnotherSpeakersPictureIsAViolation` still detects a wrong cut.
 
-**Open.** In seed 5000142 the picture switches as the meeting goes live. The programme starts with the new speaker's second key frame, since the first is within the
-command's error bound, and omits 126 ms of the old speaker so that it does not flash. `TestProgrammeKeepsAKeyFrameBeforeItsFirstTurn` is marked.
+**At the start.** In seed 5000142 of 91e37c4, the picture switches as the meeting goes live. The programme starts with the new speaker's second key frame, since the first is within the
+command's error bound, and omits 126 ms of the old speaker so that it does not flash.
+Starting with any key frame that lies in some server's turn did not change that seed, and was dropped. No server's turn has that frame: three of four date the new turn 133 ms before it.
+It is the overlap that every switch omits, so the manual states it. The checker is unchanged, and can still report such a seed.
+`TestProgrammeStartsWithItsFirstTurnAndTheOtherSpeakerKeepsTheirFrames` checks the behavior.

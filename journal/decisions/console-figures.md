@@ -70,3 +70,8 @@ The checker counted any decodable frame, on whatever channel. With a model of th
 `starved-region` and `congestion-cascade` at scale 0.01 keep their main video to the last digit. Only
 `quality_changes_per_minute` moved: 0.66 to 0 in `starved-region`, where the callback had counted a change that the
 picture never made.
+
+## Deviations in the independent load script
+
+The script opens event streams that count as pages which play nothing, and scales the audio share by a constant to remove them. Without faults, that gave 0.976 to 1.053 where 1.000 was due.
+Without those streams and the factor, the same seed had no deviation above the tolerance of 0.01. Its viewers use WHEP, so their share is `whep_audio_sent`, and `audio_on_time` is null.

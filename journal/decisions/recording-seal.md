@@ -49,6 +49,18 @@ or a producer removes the speaker. The warning also skipped meetings that were s
 | 0 for a disk that was full for a whole meeting (n-backup1) | Its files equal those from before the meeting. | The server renames an empty marker file, which needs no space. Status 3 for every waiting meeting was rejected: nearly every backup has one. |
 | 1 for one backup of each region, with 80 to 400 ms withheld (n-backup2) | The seal reached the disk 100 ms before the note that the log had the siblings' last commands. 200 trials that copied all disks at once missed that. | That note is written 500 ms after the end. |
 | 3 for every backup after a restore (n-backup2) | A restored region never signed. | It signs under another name. That suffices for a backup, and not for an export. |
+| 3 for a region that a speaker had left on air, for or from its fallback region (n-region3) | Only the speaker's last region gets the closing report. | The backup skips a source if the seal shows that another region has a later part of each of its streams. With any one stream instead, two regions could each defer to the other. |
+| 3 for an export after a restore had lost a start from after the end (n-backup3) | The next start reported whole prefixes, with saved off-air chunks that nobody could resend. | It reports the prefix up to the last on-air chunk, and the last chunk. An offline epoch, or one with a report of its own, still needs the whole prefix: its on-air chunks can have left the spool. |
+
+## The checker's exceptions for speakers' disks
+
+| Exception | It excused | It now excuses |
+| --- | --- | --- |
+| A lost spool | Any status under a whole seal, after any speaker's loss | Status 3 whose only causes are epochs that began before their own speaker's loss, and were on air or unsaved at their last saved chunk |
+| An old copy with withdrawn provisional frames | Those frames twice, anywhere | Twice in the recording, since the restore can have destroyed the final version. Never twice in the programme |
+
+Seeds 5,002,800 to 5,003,199 have no wrong status. Seed 5003095 reports a frame in a provisional epoch and in another epoch, while a second program of that speaker runs.
+Synthetic programs capture identical frames, so that is probably the checker's error. It is open.
 
 ## The checker's exception for restores
 
@@ -62,4 +74,5 @@ It now excuses a deletion only if it overlaps the time from the backup to the re
   That includes the last second before the loss, and every loss from before this release.
 - A backup knows only its own disk. If its server was stopped for a whole meeting, or its file system refuses a rename too, the command exits with 0 and does not list the meeting.
 - Of seeds 5,002,000 to 5,003,999, none gave a false 0. One gave a false 1, since a restored region's signature listed lost off-air chunks; that is fixed.
-  Three give a false 3 (n-backup3): a restore loses a start from after the end with its final report, and the next start reports those chunks.
+  Three gave a false 3 (n-backup3).
+- A region's backup still awaits a speaker who has moved to another region if one of that speaker's streams has no later on-air chunk there.

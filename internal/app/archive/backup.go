@@ -174,7 +174,9 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	case !ledger.Seal.HasRegion(job.region):
 		job.verdict.AddProblem(Complete, "the copy has all that region %s has of meeting %s, whose export is unverified since a restore", job.region, name)
 	default:
-		job.verdict.addUnfinishedSources(name, file.Entries, meeting.extent.FindUnfinishedSources(undeleted.GetUnion(meeting.tombstone.Chunks)))
+		unfinished := meeting.extent.FindUnfinishedSources(undeleted.GetUnion(meeting.tombstone.Chunks))
+		hasLeft := func(source history.Source) bool { return meeting.hasLeftRegion(source, job.region) }
+		job.verdict.addUnfinishedSources(name, file.Entries, slices.DeleteFunc(unfinished, hasLeft))
 	}
 	if job.ReportMeeting != nil && len(job.verdict.Problems) == problemCount {
 		job.ReportMeeting(name)
@@ -182,6 +184,19 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	if job.IsRestore && meeting.canHaveContinued(job.region) && !meeting.control.hasEnded() {
 		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, and stays unverified if it goes on; hold the event as a new meeting", name)
 	}
+}
+
+// hasLeftRegion reports whether another region has recorded a later part of each stream of source that the copy has.
+// That region has the source's later reports, so its backup tells whether the source has finished.
+func (meeting *copiedMeeting) hasLeftRegion(source history.Source, region string) bool {
+	seal := meeting.ledger.Seal
+	isOtherOrigin := func(origin segment.Origin) bool {
+		return origin.Epoch == source.Epoch && origin.Region != segment.GetSignerID(region)
+	}
+	prefixes := slices.DeleteFunc(meeting.chunks.GetPrefixes(), func(prefix ranges.Range) bool { return history.GetSource(prefix.Stream) != source })
+	sealedPrefixes := seal.Chunks.GetPrefixes()
+	endsInCopy := func(prefix ranges.Range) bool { return !sealedPrefixes.HasCounter(prefix.Stream, prefix.End) }
+	return slices.ContainsFunc(seal.Origins, isOtherOrigin) && len(prefixes) > 0 && !slices.ContainsFunc(prefixes, endsInCopy)
 }
 
 // hasSignature reports whether seal lists all chunks that the servers of region hold.

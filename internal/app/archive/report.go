@@ -28,12 +28,26 @@ type Verdict struct {
 	Status Status `json:"status"`
 	// Problems explains a Status other than Complete, and has the warnings.
 	Problems []string `json:"problems"`
+	// failureCount is the number of Problems that are no warnings. unfinishedSources has the source of each that names one.
+	failureCount      int
+	unfinishedSources []history.Source
+}
+
+// GetAwaitedSources returns the unfinished sources if Status would be Complete without them, and otherwise nil.
+func (verdict *Verdict) GetAwaitedSources() []history.Source {
+	if verdict.failureCount > len(verdict.unfinishedSources) {
+		return nil
+	}
+	return verdict.unfinishedSources
 }
 
 // AddProblem adds a line to Problems, and lowers Status to status. A warning has the status Complete.
 func (verdict *Verdict) AddProblem(status Status, format string, arguments ...any) {
 	if verdict.Status == Complete || status == Incomplete {
 		verdict.Status = status
+	}
+	if status != Complete {
+		verdict.failureCount++
 	}
 	verdict.Problems = append(verdict.Problems, fmt.Sprintf(format, arguments...))
 }
@@ -182,6 +196,7 @@ func (verdict *Verdict) addUnfinishedSources(meeting string, entries []control.E
 	snapshot := control.NewLog(entries...).GetSnapshot(meeting, false, nil)
 	for _, source := range sources {
 		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRevoked(speaker.Subject) {
+			verdict.unfinishedSources = append(verdict.unfinishedSources, source)
 			verdict.AddProblem(Unverified, "speaker %d in epoch %016x of meeting %s was on air or had unsent media at its last contact; "+
 				"reconnect the computer of %q, which resends it, or remove that speaker, and then repeat the command",
 				source.Speaker, uint64(source.Epoch), meeting, speaker.Name)

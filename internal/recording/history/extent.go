@@ -115,15 +115,17 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 // FindUnfinishedSources returns the sources that were on air at their last report, or have reported a chunk that held lacks.
 func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) {
 	// A crash can lose reported chunks, and a later start also reports the off-air chunks after the meeting's end.
-	closed, ended := extent.reported[airClosed], extent.reported[recording.AirEnded]
-	unfinished := limitSources(limitSources(extent.getReportedChunks(), closed), ended).GetDifference(held)
+	closed, ended := extent.reported[airClosed].GetPrefixes(), extent.reported[recording.AirEnded]
+	// A spool lacks the saved chunks, so a source with a report of its own can have been on air up to the spool's chunks.
+	ownReports := extent.reported[recording.AirOpen].GetUnion(extent.reported[recording.AirPaused])
+	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })
+	expected.AddSet(extent.getReportedChunks())
+	unfinished := limitSources(limitSources(expected, closed), ended).GetDifference(held)
 	paused := extent.reported[recording.AirPaused].GetUnion(ended)
 	for _, open := range extent.openReports {
 		// Any further chunk of a source shows that its report is the later one. That of a restarted program lacks the streams that its spool lacked.
 		// It closes all epochs of the program, since those that a spool lacks were saved.
-		isOfProgram := func(further ranges.Range) bool {
-			return slices.ContainsFunc(open, func(part ranges.Range) bool { return GetSource(further.Stream) == GetSource(part.Stream) })
-		}
+		isOfProgram := func(further ranges.Range) bool { return hasSource(open, GetSource(further.Stream)) }
 		// The reports of one program only grow, also when it changes its epoch.
 		isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
 		if !slices.ContainsFunc(paused.GetDifference(open).GetUnion(closed), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
@@ -139,11 +141,13 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 	return slices.Compact(sources)
 }
 
+func hasSource(chunks ranges.Set, source Source) bool {
+	return slices.ContainsFunc(chunks, func(part ranges.Range) bool { return GetSource(part.Stream) == source })
+}
+
 // limitSources returns chunks without those that limit lacks although it has their source.
 func limitSources(chunks, limit ranges.Set) ranges.Set {
-	return slices.DeleteFunc(slices.Clone(chunks), func(part ranges.Range) bool {
-		return slices.ContainsFunc(limit, func(other ranges.Range) bool { return GetSource(other.Stream) == GetSource(part.Stream) })
-	}).GetUnion(chunks.GetIntersection(limit))
+	return slices.DeleteFunc(slices.Clone(chunks), func(part ranges.Range) bool { return hasSource(limit, GetSource(part.Stream)) }).GetUnion(chunks.GetIntersection(limit))
 }
 
 // GetChunksAfterEnd returns the counters that follow the programme in each stream whose author knew of the meeting's end.

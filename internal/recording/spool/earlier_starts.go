@@ -1,6 +1,30 @@
 package spool
 
-import "example.com/meshrelay/internal/base/clock"
+import (
+	"slices"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+// noteEarlierChunk counts all of an offline epoch as on air, because no server has a report of its earlier chunks.
+func (queue *fileQueue) noteEarlierChunk(chunk media.Chunk) {
+	prefix := ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1}
+	queue.earlierChunks.AddRange(prefix)
+	if header, _, _ := media.ParseBody(chunk.Body); header.Mark == media.OnAir || chunk.Stream.Epoch.IsOffline() {
+		queue.earlierOnAirChunks.AddRange(prefix)
+	}
+}
+
+// getEarlierChunks returns recording.OnAirReport.EarlierChunks.
+func (queue *fileQueue) getEarlierChunks() ranges.Set {
+	chunks := slices.Clone(queue.earlierOnAirChunks)
+	for _, prefix := range queue.earlierChunks {
+		chunks.AddCounter(prefix.Stream, prefix.End-1)
+	}
+	return chunks
+}
 
 // HasEarlierChunks reports whether chunks of an earlier start, or from before startTime, can be unsaved.
 func (spool *Spool) HasEarlierChunks(now, startTime clock.Instant) bool {

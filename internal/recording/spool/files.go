@@ -61,8 +61,9 @@ type fileQueue struct {
 	current     *file
 	provisional provisionalFile
 	entries     map[chunkID]*entry
-	// earlierChunks has the prefixes of the streams in the loaded files of earlier starts.
-	earlierChunks ranges.Set
+	// earlierChunks has the prefixes of the streams in the loaded files of earlier starts. earlierOnAirChunks has the shorter
+	// prefixes up to the last chunk that can have been on air.
+	earlierChunks, earlierOnAirChunks ranges.Set
 	// saved keeps a reloaded file from reporting chunks as saved a second time.
 	saved             ranges.Set
 	residentBytes     int64
@@ -299,7 +300,7 @@ func (queue *fileQueue) loadFile(target *file) {
 		for _, chunk := range contents.Chunks {
 			queue.addEntry(&entry{chunk: chunk, file: target, isWritten: true})
 			if target.firstAddTime == 0 {
-				queue.earlierChunks.AddRange(ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1})
+				queue.noteEarlierChunk(chunk)
 			}
 		}
 		queue.discardedCount += uint64(max(expectedCount-target.unsavedCount, 0))

@@ -77,7 +77,7 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 	if spool.config.GetAirState == nil || now < spool.savedReportTime && !air.isPending && now.Sub(air.changeTime) >= reportRepeatDuration {
 		return report
 	}
-	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.files.earlierChunks}
+	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.files.getEarlierChunks()}
 	isUnread := func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 }
 	if spool.files.isListing || slices.ContainsFunc(spool.files.files, isUnread) {
 		report.State, report.EarlierChunks = recording.AirOpen, nil

@@ -267,7 +267,8 @@ func (observer *backboneObserver) getDirection(from, to uint8) *direction {
 }
 
 func (observer *backboneObserver) NotePacketSent(_ time.Duration, transfer *link.Transfer) {
-	if transfer.From.Region == transfer.To.Region || !observer.cluster.isChecked() {
+	isBetweenServers := transfer.From.Role == link.Server && transfer.To.Role == link.Server
+	if transfer.From.Region == transfer.To.Region || !isBetweenServers || !observer.cluster.isChecked() {
 		return
 	}
 	plaintext, _ := session.PeekPlaintext(transfer.Data)

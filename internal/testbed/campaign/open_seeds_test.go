@@ -39,13 +39,11 @@ func TestRestartClosesAnEpochWhoseSpoolLacksReportedChunks(t *testing.T) {
 }
 
 func TestProgrammeKeepsAKeyFrameBeforeItsFirstTurn(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-campaign8")
 	checkSeedsPass(t, 5000142)
 }
 
 // A speaker starts after the end and the backup, and crashes at the restore, which loses that start's chunks and its final report.
 func TestRestoreThatLosesAStartAfterTheEndKeepsTheExportComplete(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-backup3")
 	checkSeedsPass(t, 5002903)
 }
 

@@ -96,7 +96,7 @@
 //   - wrong_export_status: Complete export that precedes the end, lacks a sealed or saved on-air chunk, or is continued
 //     by a resend. Also an export from after the faults that has every saved chunk, withholds nothing and is not
 //     complete. Two lost disks of a region, and a resend that a restore undid, excuse only what no seal lists. A lost
-//     spool excuses an unfinished speaker.
+//     spool excuses only its own open epochs.
 //
 // The last six use the producer's record: when a server accepted each command, which earlier commands that server could
 // report, and each outcome that any server gave. A refused command is not in the record, so any effect of it is a

@@ -26,7 +26,7 @@ const (
 	maxStillPause = 3 * time.Second
 )
 
-const exportLabel label = "export"
+const exportLabel, programmeLabel label = "export", "programme"
 
 // Export is the result of an export with default options. Its sets hold counters.
 type Export struct {
@@ -41,8 +41,10 @@ type Export struct {
 	// Time is when the sources were read. IsSettled is true if every fault had ended long enough before for all regions to seal.
 	Time      time.Duration
 	IsSettled bool
-	// IsComplete is true if the command would exit with 0. HasWholeSeal is that of archive.Report.
-	IsComplete, HasWholeSeal bool
+	// IsComplete is true if the command would exit with 0.
+	IsComplete bool
+	// Awaited has a stream of each epoch that the export names as unfinished, if it would be complete without them.
+	Awaited []media.StreamID
 	// Sealed has the chunks in the seals of the sources.
 	Sealed ranges.Set
 	// Backups has the exports of the run's backups.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
@@ -33,10 +34,31 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 	case export.IsComplete:
 		evaluation.checkCompleteExport(export)
 		evaluation.checkLaterResends(export)
-	case export.HasWholeSeal && evaluation.summary.HasSpoolLoss:
+	case len(export.Awaited) > 0 && !slices.ContainsFunc(export.Awaited, evaluation.canCloseEpoch):
 	case export.IsSettled && hasEnded && len(export.Withheld) == 0 && evaluation.hasEverySavedChunk(export) && !evaluation.canLackSeal():
 		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "has every saved chunk, and is not complete (problems: %q)", export.Problems)
 	}
+}
+
+// canCloseEpoch reports whether the servers can learn that the epoch of awaited has no further on-air media. Only a lost spool prevents
+// that, and only if a stream was on air, or had an unsaved chunk that reports include, when its last chunk was saved.
+func (evaluation *evaluation) canCloseEpoch(awaited media.StreamID) bool {
+	hasLostSpool, isOpen := false, false
+	for stream, log := range evaluation.summary.Sent {
+		if stream.Speaker != awaited.Speaker || stream.Epoch != awaited.Epoch {
+			continue
+		}
+		wasOnAir := false
+		for counter, chunk := range log.Chunks {
+			if chunk.IsSaved {
+				wasOnAir = !chunk.IsMarked
+			} else if !chunk.IsMarked || counter == 0 {
+				isOpen = true
+			}
+		}
+		hasLostSpool, isOpen = hasLostSpool || log.HasLostSpool, isOpen || wasOnAir
+	}
+	return !hasLostSpool || !isOpen
 }
 
 func (evaluation *evaluation) checkCompleteExport(export *Export) {

@@ -25,7 +25,7 @@ func (evaluation *evaluation) checkProgrammeTurns() {
 			}
 			captureTime := meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
 			if !evaluation.canLoseTurnNotes(captureTime) && !evaluation.hasCompetingPicture(stream, int(frame.Index)) {
-				summary.Violations.addViolation(OnAirNotExported, captureTime, label("programme"),
+				summary.Violations.addViolation(OnAirNotExported, captureTime, programmeLabel,
 					"lacks the key frame %v counter %d, which was the first region's only picture", stream, frame.FirstCounter)
 			}
 		}

@@ -63,8 +63,11 @@ func (evaluation *evaluation) checkRecording() {
 		}
 	}
 	for stream, log := range summary.Sent {
-		if log.IsProvisional {
-			evaluation.checkRecordedOnce(stream)
+		switch {
+		case log.IsProvisional && !log.IsRestored:
+			evaluation.checkHeldOnce(stream, recordingLabel, summary.isRecorded)
+		case log.IsRestored && summary.Export != nil:
+			evaluation.checkHeldOnce(stream, programmeLabel, summary.Export.Programme.HasCounter)
 		}
 		region := meeting.getSpeakerRegion(stream.Speaker)
 		recorded, promisedFrom := summary.Recorded[stream], evaluation.findLastDoubleDiskLoss(region)
@@ -82,26 +85,33 @@ func (evaluation *evaluation) checkRecording() {
 	}
 }
 
-// checkRecordedOnce checks that no other stream of the recording has a part of a frame that it has in provisional.
-func (evaluation *evaluation) checkRecordedOnce(provisional media.StreamID) {
+// chunkPredicate reports whether the recording or a file has the chunk of stream at counter.
+type chunkPredicate func(stream media.StreamID, counter uint32) bool
+
+func (summary *Summary) isRecorded(stream media.StreamID, counter uint32) bool {
+	return int(counter) < len(summary.Recorded[stream]) && summary.Recorded[stream][counter].IsPresent
+}
+
+// checkHeldOnce checks that no other stream of holder has a part of a frame that it has in provisional.
+func (evaluation *evaluation) checkHeldOnce(provisional media.StreamID, holder label, hasChunk chunkPredicate) {
 	summary := evaluation.summary
-	indices := summary.listRecordedFrames(provisional)
+	indices := summary.listHeldFrames(provisional, hasChunk)
 	for stream := range summary.Sent {
 		if len(indices) == 0 || stream == provisional || stream.Speaker != provisional.Speaker || stream.Kind != provisional.Kind {
 			continue
 		}
-		for _, index := range summary.listRecordedFrames(stream) {
+		for _, index := range summary.listHeldFrames(stream, hasChunk) {
 			if slices.Contains(indices, index) {
-				summary.Violations.addViolation(WrongChunk, evaluation.meeting.GetEndTime(), recordingLabel, "holds frame %d in %v and in %v, expected it once", index, provisional, stream)
+				summary.Violations.addViolation(WrongChunk, evaluation.meeting.GetEndTime(), holder, "holds frame %d in %v and in %v, expected it once", index, provisional, stream)
 			}
 		}
 	}
 }
 
-// listRecordedFrames returns the index of each sent frame of stream of which the recording has a chunk.
-func (summary *Summary) listRecordedFrames(stream media.StreamID) (indices []uint32) {
-	for counter, chunk := range summary.Recorded[stream] {
-		if frame, isFound := summary.Sent[stream].findFrame(uint32(counter)); isFound && chunk.IsPresent {
+// listHeldFrames returns the index of each sent frame of stream for a chunk of which hasChunk is true.
+func (summary *Summary) listHeldFrames(stream media.StreamID, hasChunk chunkPredicate) (indices []uint32) {
+	for counter := range summary.Sent[stream].Chunks {
+		if frame, isFound := summary.Sent[stream].findFrame(uint32(counter)); isFound && hasChunk(stream, uint32(counter)) {
 			indices = append(indices, frame.Index)
 		}
 	}

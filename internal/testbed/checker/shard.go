@@ -121,9 +121,6 @@ func (shard *Shard) NoteSiteIngress(site, wireBytes int) {
 // NoteServerClockStep records that a server's calendar time was stepped.
 func (shard *Shard) NoteServerClockStep() { shard.summary.HasServerClockStep = true }
 
-// NoteSpoolLoss records that the spool of a speaker was replaced or damaged, or was in memory at a crash.
-func (shard *Shard) NoteSpoolLoss() { shard.summary.HasSpoolLoss = true }
-
 // NoteServerOutage records a fault. One shard of the run reports each; if it decodes packets, it is the
 // server's shard, at the outage's end, since a restarted server holds no earlier audio or session.
 func (shard *Shard) NoteServerOutage(outage ServerOutage) {

@@ -39,6 +39,10 @@ type streamLog struct {
 	StartTime time.Duration
 	// IsProvisional is true for frames that a program wrote ahead, and did not withdraw before it ended.
 	IsProvisional bool
+	// IsRestored is true for withdrawn provisional frames that an old copy of the disk has brought back.
+	IsRestored bool
+	// HasLostSpool is true if Speaker.NoteSpoolLoss was called after the stream's first frame.
+	HasLostSpool bool
 }
 
 // findFrame returns the frame that contains the chunk at counter. log may be nil.
@@ -121,7 +125,8 @@ func (speaker *Speaker) NoteEpochWithdrawn(epoch media.Epoch) {
 }
 
 // NoteDiskCopy returns the function to call when that copy replaces the speaker's disk. It undoes the withdrawal of the
-// provisional frames in the copy: no program can know of it, so the recording may then have them twice.
+// provisional frames in the copy: no program can know of it, and they can be the only version that is left.
+// So the recording may then have them twice, and the programme may not.
 func (speaker *Speaker) NoteDiskCopy() (noteRestore func()) {
 	sent, copied := speaker.shard.summary.Sent, map[media.StreamID]*streamLog{}
 	for stream, log := range sent {
@@ -132,9 +137,16 @@ func (speaker *Speaker) NoteDiskCopy() (noteRestore func()) {
 	return func() {
 		for stream, log := range copied {
 			if sent[stream] == nil {
-				sent[stream], log.IsProvisional = log, false
+				sent[stream], log.IsRestored = log, true
 			}
 		}
+	}
+}
+
+// NoteSpoolLoss records that the speaker's spool was replaced or damaged, or was in memory at a crash.
+func (speaker *Speaker) NoteSpoolLoss() {
+	for stream, log := range speaker.shard.summary.Sent {
+		log.HasLostSpool = log.HasLostSpool || int32(stream.Speaker) == speaker.host.Index+1
 	}
 }
 

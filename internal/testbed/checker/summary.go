@@ -144,10 +144,8 @@ type Summary struct {
 	ServerOutages []ServerOutage
 	// HasServerClockStep is true if a server's calendar time was stepped.
 	HasServerClockStep bool
-	// HasSpoolLoss is true after Shard.NoteSpoolLoss. That speaker can be unable to close an epoch.
-	HasSpoolLoss bool
-	ServerUsages []serverUsage
-	EmulatorLag  histogram
+	ServerUsages       []serverUsage
+	EmulatorLag        histogram
 }
 
 // NewSummary returns a summary of nothing, into which others can be merged.
@@ -199,7 +197,6 @@ func (summary *Summary) Merge(other *Summary) {
 	summary.UnservedAudio = append(summary.UnservedAudio, other.UnservedAudio...)
 	summary.ServerOutages = append(summary.ServerOutages, other.ServerOutages...)
 	summary.HasServerClockStep = summary.HasServerClockStep || other.HasServerClockStep
-	summary.HasSpoolLoss = summary.HasSpoolLoss || other.HasSpoolLoss
 	summary.ServerUsages = append(summary.ServerUsages, other.ServerUsages...)
 	summary.EmulatorLag = addSlices(summary.EmulatorLag, other.EmulatorLag)
 }

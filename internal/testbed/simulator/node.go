@@ -241,8 +241,8 @@ func (target *Node) replaceDisk(saved savedDisk) {
 }
 
 func (target *Node) noteSpoolLoss() {
-	if target.role == link.Speaker {
-		target.shard.checker.NoteSpoolLoss()
+	if target.speaker != nil {
+		target.speaker.NoteSpoolLoss()
 	}
 }
 

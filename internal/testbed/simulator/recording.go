@@ -55,7 +55,10 @@ func selectExport(ctx context.Context, sources []archive.Source) *checker.Export
 		return &checker.Export{Problems: []string{err.Error()}}
 	}
 	exported.Problems, exported.Withheld = selection.Problems, map[media.StreamID]bool{}
-	exported.IsComplete, exported.HasWholeSeal = selection.Status == archive.Complete, selection.HasWholeSeal
+	exported.IsComplete = selection.Status == archive.Complete
+	for _, source := range selection.GetAwaitedSources() {
+		exported.Awaited = append(exported.Awaited, media.StreamID{Epoch: source.Epoch, Speaker: source.Speaker})
+	}
 	for _, source := range sources {
 		listing, _ := source.ListFiles(ctx, provision.MeetingName) // Problems has the error.
 		exported.Sealed.AddSet(listing.Seal.Chunks)

@@ -33,6 +33,8 @@ type foreignPage struct {
 	evaluateText func(expression string) (string, error)
 	// performActions takes WebDriver's input sources.
 	performActions func(sources json.RawMessage) error
+	// closeTab skips the confirmation. It is nil for WebKit.
+	closeTab func()
 }
 
 func evaluateForeign[T any](page *foreignPage, expression string) (value T, err error) {
@@ -162,6 +164,10 @@ func startFirefox(t *testing.T) (openPage func(url, script string) *foreignPage)
 			performActions: func(sources json.RawMessage) error {
 				_, err := call("input.performActions", parameters{"context": tab.Context, "actions": sources})
 				return err
+			},
+			closeTab: func() {
+				_, err := call("browsingContext.close", parameters{"context": tab.Context})
+				testutil.CheckNoError(t, err)
 			},
 		}
 	}

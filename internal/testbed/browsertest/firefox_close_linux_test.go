@@ -1,0 +1,38 @@
+package browsertest
+
+import (
+	"fmt"
+	"os/exec"
+	"testing"
+
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
+)
+
+func TestFirefoxTabThatWasClosedOnAirCompletesTheExportWhenItIsReopened(t *testing.T) {
+	runInParallel(t)
+	if !enterLAN(t) {
+		return
+	}
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
+	openPage, link, script := startFirefox(t), issueLink(t, cluster, annClaims), "{"+getDeviceScript(annCamera.color.String(), 0)+"}"
+	publisher := openPage(link, script)
+	publisher.waitForTrue(`document.querySelector("#preview")?.videoWidth > 0`)
+	publisher.clickJoin()
+	publisher.waitForTrue(`(window.savedTexts ??= new Set()).add(document.querySelector("#saved[data-tone=good]").textContent).size > 2`)
+	publisher.waitForTrue(`!dispatchEvent(new Event("beforeunload", {cancelable: true}))`)
+	publisher.closeTab()
+	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
+
+	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
+	exportRecording := func() error {
+		output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", operatorLink, "--no-mp4", "--out", t.TempDir()).CombinedOutput()
+		if err != nil {
+			return fmt.Errorf("the export ended with %w, expected it to be complete: %s", err, output)
+		}
+		return nil
+	}
+	openPage(link, script)
+	waitUntil(t, exportRecording)
+}

@@ -37,3 +37,9 @@ A Chromium speaker, 169 ms from a Chromium attendee, with time codes in sound an
 
 Synchronous requests in `pagehide`, so that the page's thread serves the worker's sockets, did not fix n-page1. On a loaded machine the export was complete
 after 14 of 20 closes with 400 ms of them, and after 7 of 12 with 1,200 ms. Without them it was after 2 of 4 in the same test. They were dropped.
+
+Closing the tab left the export unverified in 18 of 20 trials, although a reopened page then added no chunk. Only the closing report was missing.
+Now `pagehide` wakes a service worker, which runs the core without a source for a few seconds, as a reopened page would. It yields to any open speaker page.
+The export was then complete in 21 of 21 trials. A beacon with the report was not built: the page's thread does not know the last chunk, and could not send the spool.
+
+Quitting the browser ends that worker too, and a page without HTTPS has none. The speaker then opens the link again, as after a crash.

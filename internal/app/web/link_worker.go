@@ -10,7 +10,11 @@ import (
 func mountLinkWorker(mux *http.ServeMux, serverURLs []string) {
 	encodedURLs, _ := json.Marshal(serverURLs) // Strings always encode.
 	script := fmt.Appendf(nil, "%s\nstartWorker(%s);\n", loadStaticFiles()["assets/link_worker.js"].plain, encodedURLs)
-	mux.HandleFunc("GET /link_worker.js", func(writer http.ResponseWriter, _ *http.Request) {
+	mountServiceWorker(mux, "/link_worker.js", script)
+}
+
+func mountServiceWorker(mux *http.ServeMux, path string, script []byte) {
+	mux.HandleFunc("GET "+path, func(writer http.ResponseWriter, _ *http.Request) {
 		writer.Header().Set("Content-Type", contentTypes[".js"])
 		writer.Header().Set("Cache-Control", "no-cache")
 		_, _ = writer.Write(script) // After an error, the browser tries again with the next page.

@@ -71,6 +71,7 @@ func MountServerSite(mux *http.ServeMux, siteConfig ServerSiteConfig) {
 	site := &serverSite{ServerSiteConfig: siteConfig, serverOnly: serverOnlyStore{siteConfig.ServerOnlyDirectory}}
 	MountAssets(mux)
 	bundle.Mount(mux)
+	mountResendWorker(mux)
 	mountLinkWorker(mux, site.Deployment.GetServerURLs())
 	mux.Handle("GET /{$}", ServePage("attendee.html", site.Deployment.GetServerURLs()))
 	mux.Handle("GET /speaker", ServePage("speaker.html", site.Deployment.GetServerURLs()))

@@ -10,14 +10,13 @@ import (
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
-func TestFirefoxTabThatWasClosedOnAirCompletesTheExportWhenItIsReopened(t *testing.T) {
+func TestFirefoxTabThatWasClosedOnAirLeavesACompleteExport(t *testing.T) {
 	runInParallel(t)
 	if !enterLAN(t) {
 		return
 	}
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
-	openPage, link, script := startFirefox(t), issueLink(t, cluster, annClaims), "{"+getDeviceScript(annCamera.color.String(), 0)+"}"
-	publisher := openPage(link, script)
+	publisher := startFirefox(t)(issueLink(t, cluster, annClaims), "{"+getDeviceScript(annCamera.color.String(), 0)+"}")
 	publisher.waitForTrue(`document.querySelector("#preview")?.videoWidth > 0`)
 	publisher.clickJoin()
 	publisher.waitForTrue(`(window.savedTexts ??= new Set()).add(document.querySelector("#saved[data-tone=good]").textContent).size > 2`)
@@ -26,13 +25,11 @@ func TestFirefoxTabThatWasClosedOnAirCompletesTheExportWhenItIsReopened(t *testi
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
 
 	operatorLink := issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
-	exportRecording := func() error {
+	waitUntil(t, func() error {
 		output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", operatorLink, "--no-mp4", "--out", t.TempDir()).CombinedOutput()
 		if err != nil {
 			return fmt.Errorf("the export ended with %w, expected it to be complete: %s", err, output)
 		}
 		return nil
-	}
-	openPage(link, script)
-	waitUntil(t, exportRecording)
+	})
 }

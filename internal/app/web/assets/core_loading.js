@@ -32,9 +32,10 @@ export async function loadWorker(region, takeWorker, extraQuery = "") {
   const answeringURL = await findAnsweringServer([...new Set([location.origin, ...shuffleServers(region)])]);
   const { serverURL, body: response } = await getJSONWithFailover(answeringURL, getPeerPath(region.name) + extraQuery);
   const { worker, firstEvent } = takeWorker();
-  worker.postMessage({ moduleURL: serverURL + response.module_url, runtimeURL: serverURL + response.runtime_url });
+  const moduleURL = serverURL + response.module_url;
+  worker.postMessage({ moduleURL, runtimeURL: serverURL + response.runtime_url });
   const { failure, isDownloadFailure } = await firstEvent;
-  if (!isDownloadFailure) return { response, worker, failure };
+  if (!isDownloadFailure) return { response, moduleURL, worker, failure };
   worker.terminate();
   throw new Error(failure);
 }

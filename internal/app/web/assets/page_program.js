@@ -6,7 +6,7 @@ import { SpeakerLink } from "./speaker_link.js";
 
 // In this time the core saves its last media, and reports that no more follows. An export is unverified without that report.
 const leaveDurationMs = 400;
-// In Firefox that report does not leave an unloading page.
+// In Firefox that report does not leave an unloading page. resend_worker.js sends it, unless the whole browser exits.
 const canSaveWhileUnloading = !navigator.userAgent.includes("Gecko/");
 
 /** @type {(new (options: {track: MediaStreamTrack}) => {readable: ReadableStream<VideoFrame>}) | undefined} */
@@ -64,8 +64,18 @@ export class PageProgram {
     addEventListener("pagehide", () => {
       while (canSaveWhileUnloading && performance.now() < this.#leaveTime + leaveDurationMs); // The worker ends when this handler returns.
     });
+    if (!canSaveWhileUnloading) this.#registerResendWorker();
     const source = { bitrates: this.#meeting.bitrates, audioPort: this.#audioChannel.port2 };
     await this.#link.runWorker("/assets/speaker_worker.js", this.#region, ({ state }) => handleState(state), source);
+  }
+
+  /** Browsers refuse a service worker without HTTPS, and some in a private window. Its scope has no page. */
+  #registerResendWorker() {
+    navigator.serviceWorker?.register("/resend_worker.js", { type: "module", scope: "/resend/" }).then((registration) => {
+      addEventListener("pagehide", () => {
+        if (this.#sessionCount > 0) (registration.active ?? registration.waiting ?? registration.installing)?.postMessage(this.#link.resendRequest);
+      });
+    }, () => {});
   }
 
   /** @param {AudioNode} sound */

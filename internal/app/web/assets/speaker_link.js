@@ -16,6 +16,8 @@ export class SpeakerLink {
   worker;
   /** @type {import("./speaker_core.js").SpeakerCoreStatus | undefined} */
   status;
+  /** @type {import("./resend_worker.js").ResendRequest | undefined} Exists once the core runs. */
+  resendRequest;
   #isClosed = false;
 
   /**
@@ -26,9 +28,10 @@ export class SpeakerLink {
    * @param {Pick<import("./speaker_worker.js").SpeakerStart, "bitrates" | "audioPort">} [source] A monitor has none.
    */
   async runWorker(scriptPath, region, handleStatus, source) {
-    const { response, worker, failure } = await retry(() => loadWorker(region, () => createWorker(scriptPath), source ? "" : "&monitor"), () => {});
+    const { response, moduleURL, worker, failure } = await retry(() => loadWorker(region, () => createWorker(scriptPath), source ? "" : "&monitor"), () => {});
     if (this.#isClosed) return worker.terminate();
     this.worker = worker;
+    this.resendRequest = { config: response.config, token, spoolName: response.spool_name, moduleURL };
     await new Promise((_, reject) => {
       if (failure !== undefined) throw new Error(failure);
       const start = { ...source, config: response.config, token, spoolName: response.spool_name, tileCount: 1 + thumbnailCount, playback: this.player.workerInput };
@@ -51,7 +54,9 @@ export class SpeakerLink {
       if (!this.status?.lacks_server && waitedMs < refreshIntervalMs) continue;
       waitedMs = 0;
       const response = await findAlternativeResponse(region.server_urls.filter(Boolean), getPeerPath(region.name));
-      if (response) this.worker?.postMessage({ config: response.body.config });
+      if (!response || !this.resendRequest) continue;
+      this.resendRequest.config = response.body.config;
+      this.worker?.postMessage({ config: response.body.config });
     }
   }
 

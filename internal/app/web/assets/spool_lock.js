@@ -3,6 +3,9 @@
 // An owner that has not released the lock this long after a request is frozen, and loses it.
 const handoverTimeoutMs = 3000;
 
+/** @param {string} spoolName */
+export const getLockName = (spoolName) => `meshrelay spool ${spoolName}`;
+
 export class SpoolLock {
   #name;
   #channel;
@@ -18,7 +21,7 @@ export class SpoolLock {
    *   completes its writes and returns after handover aborts, and stops writing at once when loss aborts.
    */
   constructor(name, useSpool) {
-    this.#name = `meshrelay spool ${name}`;
+    this.#name = getLockName(name);
     this.#useSpool = useSpool;
     this.#channel = new BroadcastChannel(this.#name);
     // Each other tab moves behind the sender in the lock's queue.

@@ -23,3 +23,10 @@ was the test's subject "Gus", whose letter case is significant because it is no 
 **Measurements** (`BenchmarkReplay`, `GOMAXPROCS=1`, load average 25 to 190 on 32 cores): 236, 218 and 211 MB, and 3,584, 3,492 and 3,395 access checks, per CPU second.
 A check verifies one Ed25519 signature and makes one. With 100,000 viewers, checks take 3 cores and video 80, or 7.8 Gbit/s on each of 18 servers.
 So the network is the limit, and neither path was optimized. TLS handshakes and reads from the disk are not included.
+
+Publishing an hour of 4 speakers (3 GB) on three server processes took 283 s at a load average near 80: 22 s to read and write the tracks, 252 s for ffmpeg's mix and AAC,
+and 9 s to hash and copy 759 MB. The builder's peak memory was 276 MB without ffmpeg. The recording came from the generator of `BenchmarkExportHour`. It has no clock readings, so the
+export withheld it, and that run used a build with `IncludesWithheld`. In an earlier attempt, at a load average of up to 190, reading alone took about 50 s.
+
+**Failover.** The browser tests' short file is wholly buffered, so they raise the `waiting` event themselves. One run used a server that sent 47 kB/s and was killed in the middle
+of the response. Chromium continued at the same position on another server after a pause of about 2.5 s.

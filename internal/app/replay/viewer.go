@@ -72,7 +72,7 @@ func (library *Library) Mount(mux *http.ServeMux) {
 
 // AuthenticateViewer returns the claims of a request that may watch the replay of its token's meeting, and that meeting.
 func (library *Library) AuthenticateViewer(request *http.Request) (claims auth.Claims, meeting control.MeetingState, err error) {
-	claims, err = httpapi.Authenticate(request, library.config.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Producer)
+	claims, err = httpapi.Authenticate(request, library.config.Deployment.GetTokenKeys(), auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner)
 	if err == nil {
 		err = httpapi.DelayRequest(request, library.config.IsResuming)
 	}

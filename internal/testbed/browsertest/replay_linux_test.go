@@ -5,10 +5,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -22,11 +24,20 @@ import (
 func recordTwoTurns(t *testing.T) *localcluster.Cluster {
 	t.Helper()
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 3})
+	captioner := newProducerClient(t, cluster)
+	_, captioner.Token, _ = strings.Cut(issueLink(t, cluster, auth.Claims{Subject: "captioner", Role: auth.Captioner}), "#token=")
 	for index, name := range []string{"Speaker A", markupName} {
 		agent, _, err := cluster.StartSpeaker(t.Context(), name, 0, nil, quietLogger)
 		testutil.CheckNoError(t, err)
 		testutil.WaitUntil(t, "the speaker is on air", func() bool { return agent.GetStatus().IsLive })
-		clip.PlayAudioDuration(t.Context(), index, 5*time.Second, native.ReadClock, agent.PublishFrame)
+		var playing sync.WaitGroup
+		playing.Go(func() {
+			clip.PlayAudioDuration(t.Context(), index, 5*time.Second, native.ReadClock, agent.PublishFrame)
+		})
+		testutil.WaitUntil(t, "the turn has begun", func() bool { return agent.GetStatus().Recording.SavedChunkCount > 0 })
+		caption := eventtext.CaptionRequest{Language: "de", Text: name, DurationMs: 3000}
+		waitUntil(t, func() error { return captioner.Call(t.Context(), http.MethodPost, "captions", caption, &struct{}{}) })
+		playing.Wait()
 		agent.Stop()
 	}
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
@@ -49,8 +60,16 @@ func (page *foreignPage) waitForReplayPicture(clipIndex int) {
 	})
 }
 
-// checkChapters plays each of the two chapters by its button.
-func (page *foreignPage) checkChapters() {
+// checkReplayCaptions selects the language of recordTwoTurns, and waits until the browser shows the last cue at its time, as text.
+func (page *foreignPage) checkReplayCaptions() {
+	page.t.Helper()
+	page.waitForTrue(`Object.assign(captions, {value: "de"}).dispatchEvent(new Event("change")) && video.textTracks[0].cues?.length >= 2`)
+	page.waitForTrue(`(video.pause(), video.currentTime = [...video.textTracks[0].cues].at(-1).startTime + 0.1)`)
+	page.waitForTrue(fmt.Sprintf(`video.textTracks[0].mode === "showing" && video.textTracks[0].activeCues[0]?.getCueAsHTML().textContent === %q`, markupName))
+}
+
+// checkChaptersAndCaptions plays each of the two chapters by its button.
+func (page *foreignPage) checkChaptersAndCaptions() {
 	page.t.Helper()
 	page.waitForTrue(`document.querySelectorAll("#chapters button").length === 2 && video.duration > 9`)
 	for _, index := range []int{1, 0} {
@@ -60,6 +79,7 @@ func (page *foreignPage) checkChapters() {
 		page.waitForReplayPicture(index)
 		page.waitForTrue(fmt.Sprintf(`document.querySelector(%q).getAttribute("aria-current") === "true"`, selector))
 	}
+	page.checkReplayCaptions()
 }
 
 // killReplayServer pauses the page in the second chapter, kills its server, and checks that it continues there from another.
@@ -76,6 +96,7 @@ func (page *foreignPage) killReplayServer(cluster *localcluster.Cluster) {
 	page.waitForTrue(`video.dispatchEvent(new Event("waiting"))`) // The browser has buffered all of this short file.
 	page.waitForTrue(fmt.Sprintf("video.src !== %q && video.readyState >= 2 && video.paused && Math.abs(video.currentTime - pausedTime) < 0.1", source))
 	page.t.Logf("the page changed its server in %v", time.Since(startTime))
+	page.waitForTrue(`captions.value === "de" && video.textTracks[0].cues?.length >= 2`)
 	page.waitForReplayPicture(1)
 }
 
@@ -91,13 +112,14 @@ func TestAttendeesLinkPlaysThePublishedReplay(t *testing.T) {
 	link := issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee})
 	viewer := chromium.openPage(link)
 	viewer.waitForText("#chapters", markupName)
-	viewer.checkLayouts("replay")
 	player := &foreignPage{t: t, evaluateText: func(expression string) (string, error) { return evaluate[string](viewer, expression) }}
 	viewer.pressButton("#chapters li:last-child button")
 	player.waitForReplayPicture(1)
 	viewer.pressButton("#chapters li:first-child button")
 	player.waitForReplayPicture(0)
 	viewer.waitForTrue("video.webkitAudioDecodedByteCount > 0")
+	player.checkReplayCaptions()
+	viewer.checkLayouts("replay")
 	player.killReplayServer(cluster)
 
 	producer.waitForText("#replay-details", "Stored on 2 of 3 servers")
@@ -122,10 +144,10 @@ func TestFirefoxAndWebKitPlayTheReplay(t *testing.T) {
 		return client.Call(t.Context(), http.MethodGet, "console/replays/all-hands", nil, &status) == nil && status.CopyCount == 3
 	})
 	link := issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee})
-	t.Run("WebKit", func(t *testing.T) { openWebKitPage(t, link).checkChapters() })
+	t.Run("WebKit", func(t *testing.T) { openWebKitPage(t, link).checkChaptersAndCaptions() })
 	t.Run("Firefox", func(t *testing.T) {
 		firefox := startFirefox(t)(link, "")
-		firefox.checkChapters()
+		firefox.checkChaptersAndCaptions()
 		firefox.killReplayServer(cluster)
 	})
 }

@@ -24,6 +24,8 @@ if [ "$(uname -s)" = Linux ] && [ "$(id -u)" = 0 ]; then
 	has_program nft || packages="$packages nftables"
 	# Firefox needs an audio device, and decodes H.264 with the system's libavcodec.
 	has_program firefox-esr || packages="$packages firefox-esr ffmpeg"
+	# Unlike that of conda-forge, the system's ffmpeg sends SRT.
+	has_program /usr/bin/ffmpeg || packages="$packages ffmpeg"
 	has_program WebKitWebDriver || packages="$packages webkit2gtk-driver gstreamer1.0-libav gstreamer1.0-plugins-bad"
 	has_program xvfb-run && has_program xauth || packages="$packages xvfb xauth"
 	has_program pulseaudio || packages="$packages pulseaudio"

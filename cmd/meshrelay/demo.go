@@ -52,6 +52,7 @@ func (command *demoCommand) Run(ctx context.Context, logger *slog.Logger) error 
 	fmt.Printf("Watch through an agent:\n  %s\n\n", meeting.Links.WatchWithAgent)
 	fmt.Printf("Produce:\n  %s\n  For a replay, end the meeting there, publish it (which needs ffmpeg) and open the first link again.\n\n", meeting.Links.Produce)
 	fmt.Printf("Write captions:\n  %s\n\n", meeting.Links.Caption)
+	fmt.Printf("Speak from OBS, vMix or ffmpeg:\n  %s\n\n", meeting.Links.Encode)
 	if command.Duration > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, command.Duration)

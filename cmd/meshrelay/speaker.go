@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net/netip"
+	"strings"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
@@ -16,6 +17,7 @@ import (
 
 type speakerCommand struct {
 	agentFlags
+	studioFlags
 	DataDirectory   string         `type:"path" placeholder:"DIR" help:"Holds the chunks that are not saved yet. The default is in the user's profile."`
 	ListenWHIP      netip.AddrPort `name:"listen-whip" placeholder:"IP:PORT" help:"Also accept WHIP from an encoder on another machine, at this address of this one. Media uses the next port. It needs --whip-certificate or --whip-no-tls."`
 	WHIPCertificate string         `name:"whip-certificate" type:"path" and:"tls" xor:"tls" placeholder:"FILE" help:"PEM certificate chain for --listen-whip."`
@@ -57,6 +59,9 @@ func (command *speakerCommand) Run(ctx context.Context, logger *slog.Logger) err
 		scheme := map[bool]string{true: "http", false: "https"}[command.WHIPNoTLS]
 		fmt.Printf("Other machines can publish to %s://%v%s, with media on UDP port %d.\n", scheme, command.ListenWHIP, web.WHIPPath, options.GetMediaAddress().Port())
 	}
+	if speaker.Studio != nil {
+		fmt.Println(strings.Join(speaker.Studio.DescribeInputs(), "\n"))
+	}
 	err = speaker.WaitForEnd(ctx)
 	speaker.Stop()
 	return cmp.Or(err, speaker.GetLossError())
@@ -71,5 +76,7 @@ func (command *speakerCommand) getOptions() (options daemon.SpeakerOptions, err 
 		return options, fmt.Errorf("--listen-whip is %v, expected the IP address at which the encoder reaches this machine, and a port from 1 to %d", address, math.MaxUint16-1)
 	}
 	certificate := config.TLS{CertificateFile: command.WHIPCertificate, KeyFile: command.WHIPKey}
-	return daemon.SpeakerOptions{DataDirectory: command.DataDirectory, ListenWHIP: address, WHIPCertificate: certificate}, nil
+	options = daemon.SpeakerOptions{DataDirectory: command.DataDirectory, ListenWHIP: address, WHIPCertificate: certificate}
+	options.StudioAddresses, err = command.getStudioAddresses()
+	return options, err
 }

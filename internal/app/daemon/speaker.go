@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/studio"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
@@ -36,6 +37,8 @@ type SpeakerOptions struct {
 	// if that names files. Media uses the next port, as the one ICE candidate: ffmpeg tries only the first.
 	ListenWHIP      netip.AddrPort
 	WHIPCertificate config.TLS
+	// StudioAddresses are where StartSpeakerAgent accepts RTMP and SRT.
+	StudioAddresses studio.Addresses
 	// isIdle is true for a speaker whose source connects later, and can take the link back from another program.
 	isIdle           bool
 	thumbnailPlayers []media.Player

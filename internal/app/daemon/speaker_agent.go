@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/gateway"
+	"example.com/meshrelay/internal/app/studio"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/clock/timeutil"
@@ -20,13 +21,15 @@ import (
 // refusalDisplayDelay exceeds the interval of a page's events.
 const refusalDisplayDelay = time.Second
 
-// SpeakerAgent is a speaker whose source is the speaker page or a WHIP encoder.
+// SpeakerAgent is a speaker whose source is the speaker page or an encoder.
 type SpeakerAgent struct {
 	*Speaker
 	// URL is the origin of the page and of the WHIP endpoint.
 	URL string
 	// Ingest is the WHIP endpoint.
-	Ingest     *gateway.Ingest
+	Ingest *gateway.Ingest
+	// Studio is nil without SpeakerOptions.StudioAddresses.
+	Studio     *studio.Server
 	site       *agentSite
 	pages      *web.SpeakerSite
 	remoteWHIP *httpService
@@ -68,7 +71,14 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 	}
 	agent.stopReporting = startTask(ctx, agent.reportWarnings)
 	site.startServing(pages)
-	if err := agent.serveRemoteWHIP(ctx, options, pages.RemoteHandler, logger); err != nil {
+	err = agent.serveRemoteWHIP(ctx, options, pages.RemoteHandler, logger)
+	if err == nil && options.StudioAddresses != (studio.Addresses{}) {
+		agent.Studio, err = studio.StartServer(ctx, studio.Config{
+			Addresses: options.StudioAddresses, StreamKey: studio.DeriveStreamKey(participant.Token),
+			MainBitsPerSecond: participant.Deployment.Settings.Speaker.Bitrate, Ingest: pages.Ingest, Logger: logger,
+		})
+	}
+	if err != nil {
 		agent.Stop()
 		return nil, err
 	}
@@ -128,6 +138,9 @@ func (agent *SpeakerAgent) serveRemoteWHIP(ctx context.Context, options SpeakerO
 
 // Stop ends the publisher's session, and then stops the speaker.
 func (agent *SpeakerAgent) Stop() {
+	if agent.Studio != nil {
+		agent.Studio.Stop()
+	}
 	if agent.remoteWHIP != nil {
 		agent.remoteWHIP.closeService()
 	}

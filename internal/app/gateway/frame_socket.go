@@ -66,7 +66,7 @@ func (ingest *Ingest) readFrames(ctx context.Context, session *session, socket *
 
 // sendFeedback sends packet to the publisher. A frame socket gets only key frame requests. A failed connection closes the session.
 func (session *session) sendFeedback(packet rtcp.Packet) {
-	if _, isNACK := packet.(*rtcp.TransportLayerNack); session.isNACKOnly && !isNACK {
+	if _, isNACK := packet.(*rtcp.TransportLayerNack); session.connection == nil || session.isNACKOnly && !isNACK {
 		return
 	}
 	if socket := session.frameSocket.Load(); socket == nil {

@@ -130,12 +130,12 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	}
 	isFile, err := parseSourceParameter(request)
 	if err != nil {
-		ingest.noteRefusal(err)
+		ingest.NoteRefusal(err)
 		return nil, nil, err
 	}
 	offer, err := readOffer(writer, request, offerRules{maxAudioCount: 1, maxVideoCount: 1, isPublisher: true})
 	if err != nil {
-		ingest.noteRefusal(err)
+		ingest.NoteRefusal(err)
 		return nil, nil, err
 	}
 	session, err := ingest.gateway.openSession(request, offer, true)
@@ -150,7 +150,7 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	answer, err := session.createAnswer(request.Context(), offer, nil)
 	if err != nil {
 		session.close()
-		ingest.noteRefusal(err)
+		ingest.NoteRefusal(err)
 		return nil, nil, err
 	}
 	ingest.drainPageSession()
@@ -227,8 +227,8 @@ func (ingest *Ingest) replaceSession(session *session, publisher rtpinput.Publis
 	go ingest.runTimers(session, feedback)
 }
 
-// noteRefusal also logs err, because encoders such as ffmpeg do not show a response's body.
-func (ingest *Ingest) noteRefusal(err error) {
+// NoteRefusal shows err to the speaker and the producers. It also logs it, because encoders such as ffmpeg do not show a response's body.
+func (ingest *Ingest) NoteRefusal(err error) {
 	ingest.gateway.config.Logger.Error("publisher refused", "reason", err)
 	ingest.mutex.Lock()
 	defer ingest.mutex.Unlock()
@@ -246,7 +246,7 @@ func (ingest *Ingest) callReceiver(session *session, operation func(now clock.In
 	}
 	ingest.mutex.Unlock()
 	if err != nil {
-		ingest.noteRefusal(err)
+		ingest.NoteRefusal(err)
 		session.close()
 	}
 }

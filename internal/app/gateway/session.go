@@ -18,7 +18,7 @@ import (
 // connectTimeout is the time from an answer to the end of the DTLS handshake.
 const connectTimeout = 15 * time.Second
 
-// session is one WHIP or WHEP resource.
+// session is one WHIP or WHEP resource, or without a connection that of a LocalPublisher.
 type session struct {
 	gateway *Gateway
 	id      string
@@ -100,7 +100,7 @@ func (gateway *Gateway) findSession(id, token string) (*session, error) {
 }
 
 func (session *session) isConnected() bool {
-	if session.frameSocket.Load() != nil {
+	if session.connection == nil || session.frameSocket.Load() != nil {
 		return !isChannelClosed(session.closed)
 	}
 	return session.connection.ConnectionState() == webrtc.PeerConnectionStateConnected
@@ -113,7 +113,7 @@ func (session *session) close() {
 		isFirstCall = true
 		close(session.closed)
 	})
-	if !isFirstCall {
+	if !isFirstCall || session.connection == nil {
 		return
 	}
 	session.gateway.mutex.Lock()

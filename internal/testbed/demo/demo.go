@@ -55,6 +55,8 @@ type Links struct {
 	Speak, Caption        string
 	// Produce is a producer's link to the console.
 	Produce string
+	// Encode has the URLs for an encoder, or why there are none.
+	Encode string
 }
 
 // Meeting is a running demo.
@@ -66,6 +68,8 @@ type Meeting struct {
 	audit     *audit.Audit
 	cluster   *localcluster.Cluster
 	speakers  []*daemon.SpeakerAgent
+	// studio is the one of speakers that takes an encoder, or nil.
+	studio *daemon.SpeakerAgent
 	// attendees is indexed by region. viewer is the one behind Links.WatchWithAgent.
 	attendees [][]*daemon.AttendeeAgent
 	viewer    *daemon.AttendeeAgent
@@ -90,6 +94,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 	clipCtx, stopClips := context.WithCancel(context.WithoutCancel(ctx))
 	meeting.stopClips = stopClips
 	for _, step := range []func() error{
+		func() error { return meeting.startStudio(ctx) },
 		func() error { return meeting.startSpeakers(clipCtx) },
 		func() error { return meeting.startAttendees(ctx) },
 		meeting.issueServerLinks,

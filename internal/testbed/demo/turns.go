@@ -24,5 +24,5 @@ func (meeting *Meeting) playClip(ctx context.Context, index int, agent *daemon.S
 }
 
 func (meeting *Meeting) isUserSpeaking() bool {
-	return native.ReadClock().Sub(meeting.audit.GetPagePlayTime()) <= time.Second
+	return native.ReadClock().Sub(meeting.audit.GetPagePlayTime()) <= time.Second || meeting.studio != nil && meeting.studio.Ingest.GetStatus().IsConnected
 }

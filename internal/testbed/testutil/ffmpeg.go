@@ -2,7 +2,9 @@ package testutil
 
 import (
 	"bytes"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"testing"
 )
 
@@ -16,4 +18,17 @@ func FindWHIPEncoder(tb testing.TB) string {
 		SkipOutsideCI(tb, "ffmpeg 8 or later, which has the WHIP muxer; set MESHRELAY_FFMPEG to one")
 	}
 	return path
+}
+
+// FindSRTEncoder returns the first ffmpeg on PATH that has libsrt, or calls SkipOutsideCI.
+func FindSRTEncoder(tb testing.TB) string {
+	tb.Helper()
+	for _, directory := range filepath.SplitList(os.Getenv("PATH")) {
+		path := filepath.Join(directory, "ffmpeg")
+		if protocols, err := exec.CommandContext(tb.Context(), path, "-protocols").Output(); err == nil && bytes.Contains(protocols, []byte(" srt\n")) {
+			return path
+		}
+	}
+	SkipOutsideCI(tb, "an ffmpeg with libsrt on PATH, such as Debian's")
+	return ""
 }

@@ -20,7 +20,9 @@ func (cluster *Cluster) AddSpeaker(name string, region int) auth.Claims {
 
 // StartSpeaker starts a speaker agent in this process, with the next speaker ID, and returns it with the
 // link of its page. observer may be nil. The caller calls the agent's Stop.
-func (cluster *Cluster) StartSpeaker(ctx context.Context, name string, region int, observer speaker.Observer, logger *slog.Logger) (*daemon.SpeakerAgent, string, error) {
+func (cluster *Cluster) StartSpeaker(
+	ctx context.Context, name string, region int, observer speaker.Observer, logger *slog.Logger, edits ...func(*daemon.SpeakerOptions),
+) (*daemon.SpeakerAgent, string, error) {
 	token, err := cluster.IssueToken(cluster.AddSpeaker(name, region))
 	if err != nil {
 		return nil, "", err
@@ -30,6 +32,9 @@ func (cluster *Cluster) StartSpeaker(ctx context.Context, name string, region in
 		return nil, "", fmt.Errorf("start speaker %s: %w", name, err)
 	}
 	options := daemon.SpeakerOptions{DataDirectory: filepath.Join(cluster.directory, "spools"), Observer: observer}
+	for _, editOptions := range edits {
+		editOptions(&options)
+	}
 	agent, err := daemon.StartSpeakerAgent(ctx, participant, options, logger.With("speaker", name))
 	if err != nil {
 		return nil, "", fmt.Errorf("start speaker %s: %w", name, err)

@@ -1,0 +1,94 @@
+// Package studio accepts RTMP and SRT from a speaker's encoder.
+//
+// Libraries end and authenticate both protocols. An ffmpeg process for each connection converts the stream to the meeting's formats,
+// since these encoders send AAC, and by default B-frames, rare key frames and no thumbnail.
+package studio
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/app/gateway"
+)
+
+// idleTimeout ends a connection that sends nothing.
+const idleTimeout = 10 * time.Second
+
+// Addresses are the listeners' addresses. An invalid one disables its protocol.
+type Addresses struct{ RTMP, SRT netip.AddrPort }
+
+// Config is the input of StartServer.
+type Config struct {
+	Addresses
+	// StreamKey is RTMP's stream key and SRT's passphrase.
+	StreamKey         string
+	MainBitsPerSecond int
+	Ingest            *gateway.Ingest
+	Logger            *slog.Logger
+}
+
+// Server is the listeners of one speaker.
+type Server struct {
+	// Config has the bound addresses.
+	Config
+	ffmpegPath string
+	cancel     context.CancelFunc
+	tasks      sync.WaitGroup
+}
+
+// DeriveStreamKey returns the key of a speaker's token. It stays the same across restarts, and does not reveal token.
+func DeriveStreamKey(token string) string {
+	digest := sha256.Sum256([]byte("meshrelay stream key 1\x00" + token))
+	return hex.EncodeToString(digest[:16])
+}
+
+// StartServer binds the addresses of config. The caller calls Stop.
+func StartServer(ctx context.Context, config Config) (*Server, error) {
+	ffmpegPath, err := FindTranscoder(ctx)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	server := &Server{Config: config, ffmpegPath: ffmpegPath, cancel: cancel}
+	if config.RTMP.IsValid() {
+		err = server.listenRTMP(ctx)
+	}
+	if config.SRT.IsValid() {
+		err = errors.Join(err, server.listenSRT(ctx))
+	}
+	if err != nil {
+		server.Stop()
+		return nil, err
+	}
+	return server, nil
+}
+
+// DescribeInputs returns a line for each protocol with what a user enters in the encoder.
+func (server *Server) DescribeInputs() (lines []string) {
+	if server.RTMP.IsValid() {
+		lines = append(lines, fmt.Sprintf("RTMP input:    rtmp://%v/live/%s (the last part is the stream key)", server.RTMP, server.StreamKey))
+	}
+	if server.SRT.IsValid() {
+		lines = append(lines, fmt.Sprintf("SRT input:     srt://%v?passphrase=%s&latency=%d", server.SRT, server.StreamKey, minSRTLatency.Microseconds()))
+	}
+	return lines
+}
+
+// Stop closes the listeners and the connections, and waits for the transcoders.
+func (server *Server) Stop() {
+	server.cancel()
+	server.tasks.Wait()
+}
+
+func (server *Server) logListenerError(ctx context.Context, protocol string, err error) {
+	if ctx.Err() == nil {
+		server.Logger.Error("the listener has failed; restart the speaker", "protocol", protocol, "error", err)
+	}
+}

@@ -45,6 +45,9 @@ func (server *Server) addCellGroup(now clock.Instant, config Config, region int,
 			PublishEndedEpoch: func(stream media.StreamID) {
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleEndedEpoch(now, stream) })
 			},
+			RequestKeyFrame: func(stream media.StreamID) {
+				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.RequestKeyFrameAfterLoss(now, stream) })
+			},
 			CertificateBytes: config.CertificateBytes, Pool: group.pool,
 			PublishUsage: func(usage egress.Usage, published egress.PublishedRates) {
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, firstShard+shard, usage, published) })

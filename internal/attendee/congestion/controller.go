@@ -117,3 +117,9 @@ func (controller *Controller) NoteCongestion(now clock.Instant, queueDelay time.
 	controller.nextMeasurement = now.Add(controller.hold)
 	return true
 }
+
+// NoteCollapse is NoteCongestion if most receivers get nothing. It applies within decreaseInterval too.
+func (controller *Controller) NoteCollapse(now clock.Instant) {
+	controller.NoteCongestion(now, severeQueue, 0)
+	controller.rate = minRate
+}

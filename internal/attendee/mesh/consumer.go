@@ -24,10 +24,11 @@ const (
 	neighborRetryHint = 40 * time.Millisecond
 )
 
-// upstreamStatus is what an Offer says about this attendee's own supply.
+// upstreamStatus is the state of this attendee's own supply.
 type upstreamStatus interface {
 	getInheritedStarvation() stripe.Mask
 	getHopCount(stripes stripe.Mask) int
+	hasStalledWithin(duration time.Duration) bool
 }
 
 // consumerSet holds the neighbors that may pull from this attendee, and the stripes granted to each.
@@ -71,11 +72,12 @@ type Consumer struct {
 	lastMap      clock.Instant
 	// delayed holds the chunks of DelayNotices until they are queued, and canceled those that it has received elsewhere.
 	delayed, canceled keySet
-	// queueDelay and receiveRate are its feedback at lastDemand.
-	queueDelay  time.Duration
-	receiveRate int
-	lastDemand  clock.Instant
-	pacing      consumerPacing
+	// queueDelay, receiveRate and reportsSilence are its feedback at lastDemand.
+	reportsSilence bool
+	queueDelay     time.Duration
+	receiveRate    int
+	lastDemand     clock.Instant
+	pacing         consumerPacing
 }
 
 func (consumers *consumerSet) findConsumer(key [32]byte) *Consumer {
@@ -252,6 +254,9 @@ func (consumers *consumerSet) handleDemand(consumer *Consumer, demand wire.Deman
 		}
 	}
 	consumers.checkCongestion(demand.QueueDelay)
+	if consumer.reportsSilence = demand.IsSupplierSilent && !consumers.upstream.hasStalledWithin(feedbackLifetime); consumer.reportsSilence {
+		consumers.checkCollapse()
+	}
 }
 
 func (consumers *consumerSet) sendOffer(consumer *Consumer) {

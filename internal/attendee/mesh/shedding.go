@@ -55,6 +55,25 @@ func (consumers *consumerSet) checkPaths(isLocal bool, reportedDelay time.Durati
 	}
 }
 
+// checkCollapse stops the upload if most consumers outside the site receive nothing. An uplink with a fraction of the needed rate
+// passes too few packets for any one path to show its queue.
+func (consumers *consumerSet) checkCollapse() {
+	pathCount, silentCount := 0, 0
+	for _, consumer := range consumers.connected {
+		if consumer.isLocal || consumer.granted == 0 {
+			continue
+		}
+		if pathCount++; consumer.reportsSilence && consumers.now.Sub(consumer.lastDemand) < feedbackLifetime {
+			silentCount++
+		}
+	}
+	if silentCount >= max(isolationCount, (pathCount+1)/2) && !consumers.uplink.processor.IsOverloaded() && !consumers.isDisabled(settings.CascadeDefence) {
+		consumers.env.Logger.Debug("uplink collapsed", "silent_count", silentCount, "consumer_count", pathCount)
+		consumers.uplink.controller.NoteCollapse(consumers.now)
+		consumers.shedConsumers()
+	}
+}
+
 // shedConsumers withdraws stripes until each kind of path, and the user's ceiling, carries the rest.
 // Serving fewer consumers on time beats serving all of them late.
 func (consumers *consumerSet) shedConsumers() {

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/protocol/media/stripe"
@@ -28,6 +29,10 @@ type stripeSupervisor struct {
 
 func (supervisor *stripeSupervisor) getHopCount(stripes stripe.Mask) int {
 	return supervisor.table.getHopCount(stripes)
+}
+
+func (supervisor *stripeSupervisor) hasStalledWithin(duration time.Duration) bool {
+	return supervisor.suppliers.hasStalledWithin(duration)
 }
 
 func (supervisor *stripeSupervisor) superviseStripes() {

@@ -75,6 +75,8 @@ type Supplier struct {
 	lastDemand  clock.Instant
 	rateStart   clock.Instant
 	receiveRate int
+	// lastSilenceReport is the last lastDemand with wire.Demand.IsSupplierSilent.
+	lastSilenceReport clock.Instant
 
 	availability *wire.Availability
 	mapTime      clock.Instant
@@ -224,6 +226,8 @@ func (suppliers *supplierSet) renewDemand(supplier *Supplier) {
 		}
 	case supplier.granted != supplier.demanded:
 		interval = max(demandRetryInterval, supplier.Link.Session.GetHandshakeRoundTrip()/2)
+	case suppliers.isSupplierSilent(supplier) && supplier.lastSilenceReport <= supplier.Link.LastReceive:
+		interval = 0
 	case suppliers.getSupplierQueue(supplier) > congestion.QueueThreshold:
 		interval = congestedFeedbackInterval
 	}
@@ -246,6 +250,9 @@ func (suppliers *supplierSet) sendDemand(supplier *Supplier, stripes stripe.Mask
 		NeedsMaps:  supplier.isSwarmNeighbor || suppliers.now < suppliers.mapsNeededUntil,
 		QueueDelay: suppliers.getSupplierQueue(supplier), ReceiveRate: supplier.receiveRate,
 		MaxVideoRate: suppliers.getVideoRateLimit(supplier, stripes),
+	}
+	if suppliers.isSupplierSilent(supplier) {
+		demand.IsSupplierSilent, supplier.lastSilenceReport = true, suppliers.now
 	}
 	for index := range (stripes & suppliers.consumers.granted).IterateIndices() {
 		demand.IsSeed = demand.IsSeed || supplier.isServer && suppliers.table.states[index].planned == wire.ServerSupplier

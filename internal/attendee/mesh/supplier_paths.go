@@ -50,6 +50,17 @@ func (suppliers *supplierSet) getSupplierQueue(supplier *Supplier) time.Duration
 	return max(min(delay, supplier.path.GetLastDelay())-suppliers.getDownlinkDelay(), 0)
 }
 
+// hasStalledWithin reports whether all suppliers have been silent together within duration, as when this attendee's link or process stalls.
+func (suppliers *supplierSet) hasStalledWithin(duration time.Duration) bool {
+	return suppliers.now.Sub(suppliers.lastReceive) > ownStallSilence || suppliers.now.Sub(suppliers.quietUntil) < duration
+}
+
+// isSupplierSilent returns wire.Demand.IsSupplierSilent.
+func (suppliers *supplierSet) isSupplierSilent(supplier *Supplier) bool {
+	return !supplier.isServer && !supplier.isLocal && suppliers.getSilence(supplier) > silenceTimeout &&
+		!suppliers.hasStalledWithin(0) && !suppliers.downlink.IsSuspected(suppliers.now)
+}
+
 // isQueuedAtDownlink reports whether this attendee's own link explains why entry is missing: it waits in the link's queue,
 // or behind the pacer of a supplier that is still working through earlier chunks.
 func (suppliers *supplierSet) isQueuedAtDownlink(entry *store.Entry) bool {

@@ -26,6 +26,8 @@ type Demand struct {
 	NeedsOffer bool
 	// NeedsMaps asks for availability maps.
 	NeedsMaps bool
+	// IsSupplierSilent is true if the supplier's keepalives are overdue, while the packets of others arrive.
+	IsSupplierSilent bool
 	// QueueDelay is the standing one-way delay above the link's minimum.
 	QueueDelay time.Duration
 	// ReceiveRate is in bytes per second.
@@ -40,6 +42,7 @@ func (message Demand) AppendTo(buffer []byte) []byte {
 	buffer = appendInstant(binary.BigEndian.AppendUint16(buffer, uint16(message.Stripes)), message.Since)
 	buffer = binenc.AppendBool(append(buffer, message.Height), message.IsSeed)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, message.NeedsOffer), message.NeedsMaps)
+	buffer = binenc.AppendBool(buffer, message.IsSupplierSilent)
 	buffer = appendCount(appendMilliseconds(buffer, message.QueueDelay), message.ReceiveRate)
 	return finishMessage(appendCount(buffer, message.MaxVideoRate), start, DemandType)
 }
@@ -49,8 +52,8 @@ func ParseDemand(body []byte) (Demand, error) {
 	reader := binenc.NewReader(body)
 	message := Demand{
 		Stripes: stripe.Mask(reader.ReadUint16()), Since: readInstant(&reader), Height: reader.ReadUint8(), IsSeed: reader.ReadBool(),
-		NeedsOffer: reader.ReadBool(), NeedsMaps: reader.ReadBool(), QueueDelay: readMilliseconds(&reader), ReceiveRate: readCount(&reader),
-		MaxVideoRate: readCount(&reader),
+		NeedsOffer: reader.ReadBool(), NeedsMaps: reader.ReadBool(), IsSupplierSilent: reader.ReadBool(),
+		QueueDelay: readMilliseconds(&reader), ReceiveRate: readCount(&reader), MaxVideoRate: readCount(&reader),
 	}
 	return message, checkReader("demand", &reader)
 }

@@ -44,6 +44,8 @@ type Config struct {
 	PublishCensus func(census assignment.Census)
 	// PublishEndedEpoch calls HandleEndedEpoch of the server's ingest machine. It may be nil.
 	PublishEndedEpoch func(stream media.StreamID)
+	// RequestKeyFrame calls RequestKeyFrameAfterLoss of the server's ingest machine. It may be nil.
+	RequestKeyFrame func(stream media.StreamID)
 	// Pool is the egress account of the server.
 	Pool *egress.Pool
 	// PublishUsage calls HandleCellUsage of the server's ingest machine. It may be nil.

@@ -158,7 +158,11 @@ func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []
 	case wire.DirectiveAckType:
 		return wire.Dispatch(body, wire.ParseDirectiveAck, attendee.acknowledgeDirectives)
 	case wire.FaultType:
-		return wire.Dispatch(body, wire.ParseFault, func(fault wire.Fault) { cell.members.handleFault(attendee, fault) })
+		return wire.Dispatch(body, wire.ParseFault, func(fault wire.Fault) {
+			if cell.members.handleFault(attendee, fault) && fault.Reason == wire.SilentFault {
+				cell.feeder.pushAudio(cell.tracker.FindMember(fault.Supplier))
+			}
+		})
 	case wire.TrainPacketType:
 		return wire.Dispatch(body, wire.ParseTrainPacket, func(train wire.TrainPacket) { cell.members.handleTrainPacket(attendee, train) })
 	case wire.PaddingType:

@@ -57,6 +57,8 @@ type subscription struct {
 	// isSuspended is true while the client is not fed because of cellState.resumeTime.
 	isSuspended  bool
 	demandExpiry clock.Instant
+	// pushEnd is the time until which the client is sent audio that it has not demanded.
+	pushEnd clock.Instant
 	// videoGapEnd is the region time before which the client and its subtree lack all video.
 	videoGapEnd clock.Instant
 	// lastUnpaidTime is when the budget last failed to pay for a planned chunk.
@@ -91,6 +93,7 @@ func (cell *Cell) HandleBatch(now clock.Instant, batch *manifest.Batch) {
 	}
 	cell.audience.owed.AddBatch(batch, cell.control)
 	cell.feeder.feedSubscribers(record, !batch.Manifest.IsIdle)
+	cell.requestKeyFrames(&batch.Manifest)
 	cell.finishEvent()
 }
 
@@ -312,6 +315,9 @@ func (feeder *feeder) handleDemand(attendee *client, demand wire.Demand, isNewes
 		return
 	}
 	requested := demand.Stripes & (stripe.GetMask(feeder.store.Layout.GetCount()) - 1)
+	if feeder.now < attendee.pushEnd {
+		requested |= attendee.granted & stripe.GetMask(stripe.Base)
+	}
 	added := requested &^ attendee.granted
 	var refusal wire.Refusal
 	attendee.height, attendee.claimsSeed = demand.Height, demand.IsSeed
@@ -328,10 +334,7 @@ func (feeder *feeder) handleDemand(attendee *client, demand wire.Demand, isNewes
 		refusal.Reason, refusal.Stripes = wire.AudioLeaseEnded, added&^attendee.getPlannedStripes()
 	}
 	added &^= refusal.Stripes
-	attendee.granted, attendee.demandExpiry = requested&^refusal.Stripes, feeder.now.Add(peerlink.LeaseDuration)
-	if attendee.granted != 0 && !attendee.isSubscriber {
-		attendee.isSubscriber, feeder.subscribers = true, append(feeder.subscribers, attendee)
-	}
+	feeder.grantStripes(attendee, requested&^refusal.Stripes)
 	if refusal.Stripes != 0 {
 		feeder.rescuer.refuseRequest(attendee, refusal)
 	}
@@ -339,6 +342,13 @@ func (feeder *feeder) handleDemand(attendee *client, demand wire.Demand, isNewes
 		peerlink.Send(feeder.sender, &attendee.link, wire.Offer{Granted: attendee.granted})
 	}
 	feeder.backfillStripes(attendee, added, max(demand.Since, feeder.region.ToRegionTime(feeder.now).Add(-maxBackfill)))
+}
+
+func (feeder *feeder) grantStripes(attendee *client, stripes stripe.Mask) {
+	attendee.granted, attendee.demandExpiry = stripes, feeder.now.Add(peerlink.LeaseDuration)
+	if stripes != 0 && !attendee.isSubscriber {
+		attendee.isSubscriber, feeder.subscribers = true, append(feeder.subscribers, attendee)
+	}
 }
 
 func (feeder *feeder) backfillStripes(attendee *client, added stripe.Mask, since clock.Instant) {

@@ -181,16 +181,17 @@ func (members *memberRegistry) enforcePolicy(attendee *client) {
 	}
 }
 
-func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
+// handleFault reports whether the tracker has replaced the supplier.
+func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) bool {
 	isAudio, lastDrop := fault.Stripes.Contains(stripe.Base), members.gate.lastAudioSeedDrop
 	if !isAudio {
 		lastDrop = max(lastDrop, members.gate.lastSeedDrop)
 	}
 	if members.planner.isDeferringRequests() && fault.Reason != wire.CorruptFault && (!isAudio || members.gate.isShort()) {
-		return // The member repeats it.
+		return false // The member repeats it.
 	}
 	if members.now.Sub(lastDrop) < seedDropMemory && (fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault) {
-		return // Another supplier would starve too. One that starves says so, and is not reported as silent.
+		return false // Another supplier would starve too. One that starves says so, and is not reported as silent.
 	}
 	supplier := members.tracker.FindMember(fault.Supplier)
 	if fault.Reason == wire.UnreachableFault && supplier != nil && (supplier.Owner.(*client).wasDirectiveLate(members.now) || attendee.wasDirectiveLate(members.now)) {
@@ -208,7 +209,9 @@ func (members *memberRegistry) handleFault(attendee *client, fault wire.Fault) {
 	const burst = faultBurst * faultInterval
 	if attendee.member != nil && !members.isDraining && attendee.faultLimiter.HasTokens(members.now, burst) && members.tracker.HandleFault(members.now, attendee.member, fault) {
 		attendee.faultLimiter.ConsumeTokens(members.now, faultInterval, burst)
+		return true
 	}
+	return false
 }
 
 // handleTrainPacket answers the last packet of a train, or a later one that asks for the result.

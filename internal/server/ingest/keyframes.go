@@ -45,7 +45,8 @@ func (machine *Machine) requestAwaitedKeyFrames(now clock.Instant) {
 	}
 }
 
-func (machine *Machine) requestKeyFrameAfterLoss(now clock.Instant, stream media.StreamID) {
+// RequestKeyFrameAfterLoss asks the speaker for a key frame of stream, at most once in lossRequestInterval.
+func (machine *Machine) RequestKeyFrameAfterLoss(now clock.Instant, stream media.StreamID) {
 	if state := machine.getKeyFrameState(stream); now >= state.nextLossRequestTime {
 		state.nextLossRequestTime = now.Add(lossRequestInterval)
 		machine.requestKeyFrame(now, stream)

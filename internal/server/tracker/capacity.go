@@ -41,8 +41,6 @@ type uploadCapacity struct {
 	totalUplink int64
 	// uploadLevel is the highest level that the measured upload can carry to all.
 	uploadLevel stripe.Level
-	// isUploadAmple is true if half of that upload would still carry main video to all.
-	isUploadAmple bool
 }
 
 func newUploadCapacity(topology *topology, budget *serverBudget, growth *growth) *uploadCapacity {

@@ -72,14 +72,13 @@ func TestCongestedMinorityCostsTheOthersNoLevel(t *testing.T) {
 
 func TestAudioFanOutOfPagesFitsANarrowDownlink(t *testing.T) {
 	const maxFanOut = 8
-	if fanOut := newCellOfPages(t, 30e6).getMaxAudioFanOut(); fanOut > maxFanOut {
-		t.Errorf("the fan-out with ample upload is %d, expected at most %d", fanOut, maxFanOut)
-	}
-	meeting := newCellOfPages(t, 4e6)
-	initialFanOut := meeting.getMaxAudioFanOut()
-	meeting.reportMaxLevel(congestionPageCount, stripe.AudioLevel)
-	meeting.runTicks(40)
-	if fanOut := meeting.getMaxAudioFanOut(); initialFanOut <= maxFanOut || fanOut > maxFanOut {
-		t.Errorf("congestion changes the fan-out with scarce upload from %d to %d, expected a fall to at most %d", initialFanOut, fanOut, maxFanOut)
+	for _, uplinkBits := range []int{30e6, 4e6} {
+		meeting := newCellOfPages(t, uplinkBits)
+		initialFanOut := meeting.getMaxAudioFanOut()
+		meeting.reportMaxLevel(congestionPageCount, stripe.AudioLevel)
+		meeting.runTicks(40)
+		if fanOut := meeting.getMaxAudioFanOut(); initialFanOut != maxFanOut || fanOut != maxFanOut {
+			t.Errorf("with uplinks of %d bit/s the fan-out is %d before congestion and %d after it, expected %d", uplinkBits, initialFanOut, fanOut, maxFanOut)
+		}
 	}
 }

@@ -17,6 +17,8 @@ const (
 	lossDecay = 0.95
 	// incomeGapDuration is the time from a loss until the members report the video from the next key frame.
 	incomeGapDuration = 4 * time.Second
+	// relinkDuration is the time from a step down until a requested key frame finds the new data channels open.
+	relinkDuration = 700 * time.Millisecond
 	// After maxStepDownDuration main video returns if the remaining uplinks can carry it to all, and after maxShortageDuration in any case.
 	maxStepDownDuration, maxShortageDuration = 15 * time.Second, time.Minute
 )
@@ -46,7 +48,7 @@ type stepDown struct {
 	start clock.Instant
 	// lostRate is the decaying sum of the stripes whose suppliers have failed, in bytes per second.
 	lostRate float64
-	// fixedLoad is the egress at start that no relay could take over: the audio of single members, and the copies of sites.
+	// fixedLoad is the egress at start that no relay could take over: audio, the picture of single members, and the copies of sites.
 	fixedLoad float64
 }
 
@@ -68,7 +70,11 @@ func (step *stepDown) noteFault() {
 	for level := range stripe.Level(stripe.LevelCount) {
 		totalRate += step.topology.getLevelCount(level) * step.topology.getCost(step.topology.layout.GetLevelStripes(level))
 	}
-	if step.lostRate <= max(maxLeasedShare*float64(totalRate), step.budget.allowance, toleratedRelayCount*maxUploadRate) {
+	leasableRate := max(maxLeasedShare*float64(totalRate), step.budget.allowance)
+	if step.phase == thumbnailPhase {
+		leasableRate -= step.topology.getServerLoad() // The server already replaces the relays of the last loss.
+	}
+	if step.lostRate <= max(leasableRate, toleratedRelayCount*maxUploadRate) {
 		return
 	}
 	if step.phase == normalPhase && float64(step.topology.getLevelCount(stripe.FullLevel)) < maxLeasedShare*float64(len(step.topology.members)) {
@@ -87,8 +93,11 @@ func (step *stepDown) getFixedLoad() float64 {
 	load := 0
 	for index := range step.topology.trees {
 		for _, child := range step.topology.trees[index].root.children {
-			if child.quota == 0 && index == stripe.Base || child.member.HasSiteNeighbor() && child.weight >= EarningWeight {
+			if index == stripe.Base || child.member.HasSiteNeighbor() && child.weight >= EarningWeight {
 				load += child.tree.cost
+			}
+			if index == stripe.Base && child.quota == 0 {
+				load += step.topology.trees[stripe.Fallback].cost
 			}
 		}
 	}
@@ -130,9 +139,24 @@ func (step *stepDown) handleTick() {
 	case step.phase == normalPhase:
 	case step.phase == floorPhase && (elapsed < incomeGapDuration || step.budget.limits.IsOnFloor && elapsed < maxStepDownDuration):
 		step.planForFloor()
-	case elapsed < maxStepDownDuration && needed > scarceUtilization, elapsed < maxShortageDuration && supplyHeadroom*needed > maxUtilization:
+	case elapsed < maxStepDownDuration && needed > scarceUtilization, elapsed < maxShortageDuration && needed > step.getReturnUtilization():
 		step.phase = thumbnailPhase
 	default:
 		step.phase, step.levels.isMainWithheld = normalPhase, false
 	}
+}
+
+// getReturnUtilization returns the highest share of the upload at which main video reaches all. Data channels on fuller uplinks
+// lose key frames.
+func (step *stepDown) getReturnUtilization() float64 {
+	if step.topology.hasSeenPage {
+		return scarceUtilization
+	}
+	return maxUtilization / supplyHeadroom
+}
+
+// NeedsKeyFrames reports whether most members have new suppliers after a step down, and can decode nothing before a key frame.
+func (tracker *Tracker) NeedsKeyFrames() bool {
+	elapsed := tracker.topology.now.Sub(tracker.stepDown.start)
+	return tracker.stepDown.phase == floorPhase && elapsed >= relinkDuration && elapsed < incomeGapDuration
 }

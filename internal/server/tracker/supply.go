@@ -116,7 +116,6 @@ func (capacity *uploadCapacity) updateScarcity() {
 	for _, member := range capacity.topology.members {
 		capacity.totalUplink += int64(member.getCountedUplink())
 	}
-	capacity.isUploadAmple = capacity.getNeededUtilization(stripe.FullLevel) < scarceUtilization/2
 	for capacity.uploadLevel = stripe.FullLevel; capacity.uploadLevel > stripe.PictureLevel && capacity.supply.isMeasured; capacity.uploadLevel = min(capacity.uploadLevel-1, stripe.ThumbnailLevel) {
 		if demand, upload := capacity.getBalance(capacity.uploadLevel); demand <= scarceUploadShare*upload+busyShare*capacity.budget.getAdmissionAllowance() {
 			return

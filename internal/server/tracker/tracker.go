@@ -233,7 +233,6 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 	if member.maxLevel != previousLevel {
 		tracker.levels.applyMaxLevel(member, previousLevel)
 	}
-	tracker.capacity.trimAudioQuota(member)
 	if tracker.measurements.needsMeasurement(member) {
 		tracker.measurements.requestMeasurement(member)
 	}

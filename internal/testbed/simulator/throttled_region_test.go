@@ -3,8 +3,6 @@ package simulator_test
 import (
 	"testing"
 	"time"
-
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestThrottledRegionOfPagesKeepsItsAudio(t *testing.T) {
@@ -14,7 +12,6 @@ func TestThrottledRegionOfPagesKeepsItsAudio(t *testing.T) {
 
 func TestThrottledRegionOfPagesWithNewMeshKeepsItsAudio(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-throttle1")
 	checkThrottledRegion(t, 500, 10*time.Second)
 }
 

@@ -1,6 +1,7 @@
 package attendee
 
 import (
+	"cmp"
 	"math/bits"
 	"time"
 
@@ -55,7 +56,7 @@ type qualityGovernor struct {
 	probeLevel   stripe.Level
 	probeTime    clock.Instant
 	refusedCount int
-	// No rise comes within backoff after fallTime. It is 0 unless the video itself may cause the falls, as when it overloads the processor.
+	// No rise above the picture comes within backoff after fallTime. It is 0 unless the video itself may cause the falls, as when it overloads the processor.
 	fallTime, riseTime clock.Instant
 	backoff            time.Duration
 	// hasFailedProbe is true if padding has met a narrow link since the fall. The end of that ends the backoff.
@@ -147,7 +148,7 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		}
 		if next := governor.findNextLevel(governor.maxLevel, 1); isWidening {
 			governor.probeTime = now
-		} else if limit == 0 && next <= stripe.FullLevel && measuredRate >= governor.getRequiredRate(next) {
+		} else if limit == 0 && next <= stripe.FullLevel && cmp.Or(measuredRate, downlink.GetCapacity()) >= governor.getRequiredRate(next) {
 			governor.probeLevel, governor.probeTime = next, now.Add(pathrate.RampInterval/4)
 		}
 	case verdict == pathrate.TooNarrow:
@@ -159,7 +160,7 @@ func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 		governor.setCapacity(max(downlink.GetCapacity(), targetRate/2))
 	case now.Sub(governor.fallTime) < governor.backoff && !governor.hasFailedProbe:
 		governor.probeTime = governor.fallTime.Add(governor.backoff)
-	case now.Sub(governor.fallTime) < governor.backoff && limit > 0:
+	case now.Sub(governor.fallTime) < governor.backoff && limit > 0 && level > stripe.PictureLevel:
 	default:
 		if governor.hasFailedProbe && limit == 0 {
 			governor.backoff = 0

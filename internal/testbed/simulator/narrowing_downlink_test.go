@@ -45,3 +45,17 @@ func TestRetransmissionsOnAWideDownlinkLowerNoLevel(t *testing.T) {
 		checkAtLeast(t, "main_on_time with "+seed, result.Total.MainOnTime, 0.999)
 	}
 }
+
+// The link alternates between the rates of audio and of the picture, so no test for full quality ends the backoff.
+func TestBackoffWithholdsNoPictureThatPaddingHasConfirmed(t *testing.T) {
+	t.Parallel()
+	events := ""
+	for index := range 4 {
+		events += fmt.Sprintf("{at: %ds, action: degrade, select: {class: subject}, for: 4s, downlink: 250kbps}, ", 1+12*index)
+		events += fmt.Sprintf("{at: %ds, action: degrade, select: {class: subject}, for: 8s, downlink: 700kbps}, ", 5+12*index)
+	}
+	result := simulateLinks(t, events, "warmup: 10s", "warmup: 5s", "duration: 20s", "duration: 49s", "attendees: 24", "attendees: 4")
+	for start := 11; start < 49; start += 12 {
+		checkAtLeast(t, fmt.Sprintf("picture_on_time at %d s, 6 s after a widening", start), getMean(result, start, start+1, getPictureShare), 0.95)
+	}
+}

@@ -46,7 +46,7 @@ func (server *Server) addCellGroup(now clock.Instant, config Config, region int,
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleEndedEpoch(now, stream) })
 			},
 			RequestKeyFrame: func(stream media.StreamID) {
-				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.RequestKeyFrameAfterLoss(now, stream) })
+				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.RequestKeyFrameForCell(now, stream) })
 			},
 			CertificateBytes: config.CertificateBytes, Pool: group.pool,
 			PublishUsage: func(usage egress.Usage, published egress.PublishedRates) {

@@ -44,7 +44,7 @@ type Config struct {
 	PublishCensus func(census assignment.Census)
 	// PublishEndedEpoch calls HandleEndedEpoch of the server's ingest machine. It may be nil.
 	PublishEndedEpoch func(stream media.StreamID)
-	// RequestKeyFrame calls RequestKeyFrameAfterLoss of the server's ingest machine. It may be nil.
+	// RequestKeyFrame calls RequestKeyFrameForCell of the server's ingest machine. It may be nil.
 	RequestKeyFrame func(stream media.StreamID)
 	// Pool is the egress account of the server.
 	Pool *egress.Pool

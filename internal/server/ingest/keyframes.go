@@ -15,6 +15,8 @@ const (
 	keyFrameRetryInterval = 200 * time.Millisecond
 	// lossRequestInterval bounds the key frames that one server's losses cost all attendees.
 	lossRequestInterval = 2 * time.Second
+	// cellRequestInterval bounds those of thumbnails while a cell's members find new suppliers, one after another.
+	cellRequestInterval = time.Second
 )
 
 type keyFrameState struct {
@@ -45,10 +47,14 @@ func (machine *Machine) requestAwaitedKeyFrames(now clock.Instant) {
 	}
 }
 
-// RequestKeyFrameAfterLoss asks the speaker for a key frame of stream, at most once in lossRequestInterval.
-func (machine *Machine) RequestKeyFrameAfterLoss(now clock.Instant, stream media.StreamID) {
+// RequestKeyFrameForCell asks the speaker for a key frame of the thumbnail stream, at most once in cellRequestInterval.
+func (machine *Machine) RequestKeyFrameForCell(now clock.Instant, stream media.StreamID) {
+	machine.requestKeyFrameAfterLoss(now, stream, cellRequestInterval)
+}
+
+func (machine *Machine) requestKeyFrameAfterLoss(now clock.Instant, stream media.StreamID, interval time.Duration) {
 	if state := machine.getKeyFrameState(stream); now >= state.nextLossRequestTime {
-		state.nextLossRequestTime = now.Add(lossRequestInterval)
+		state.nextLossRequestTime = now.Add(interval)
 		machine.requestKeyFrame(now, stream)
 	}
 }

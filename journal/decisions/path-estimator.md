@@ -68,3 +68,9 @@ A WHEP viewer in Chromium had main video 1.7 to 4.2 s after its link widened, in
 
 TCP must deliver all that it accepted before the pause. A key frame of 36 kB alone takes 480 ms at 600 kbit/s. A limit on unacknowledged video at the server would bound that,
 and would slow every seed's key frames. It was not tried.
+
+## The backoff and the picture
+
+The backoff spared the picture only until a test for full quality had failed. A link that alternated between 250 and 700 kbit/s therefore stayed at audio for 4, 12 and
+then more seconds, up to two minutes. It now never holds back a picture that padding has confirmed. A test that ended too early to measure a rate also skipped the test of the next
+level, which cost 1.1 s each time; the known capacity now stands in. The backoff stays for higher levels, since video that overloads the processor passes every ramp.

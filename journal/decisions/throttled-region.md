@@ -76,3 +76,19 @@ All video for a quarter of the newcomers, instead of an eighth, gave 9.5 s and a
 
 The lease exposed two older faults, by which `TestPageFindsNeighborsAgainAfterAChangeOfNetwork` failed on 9 of 12 seeds. Three suppliers that failed in one tick counted as
 isolation although a fourth was heard. And a page that reconnected at once skipped discovery, so the cell took its new address for a proxy's. All 12 seeds now pass.
+
+## The small fan-out from the start
+
+The exceptions for a growing mesh and for scarce upload are gone, and with them the moves of single children. 500 pages that are throttled 10 s after their start
+had 22% of their audio from the fourth second on, and now have 99.8%. A narrow page also relays the picture to 8 members; with none, a region of narrow pages had no relay for it.
+
+| Cost, one run each | Before | After |
+| --- | --- | --- |
+| `cold-burst-browsers` at scale 0.25, seed 1: first audio | 4.8 s | 5.0 s |
+| The same with a quarter of the floor, seed 2 | 4.2 s | 4.5 s |
+| `congestion-cascade-browsers`, 500 pages of Oceania, 40 s, with [the other changes](uplink-collapse.md): egress, main | 7.1%, 99.64% | 7.5%, 99.71% |
+| `one-megabit-browsers`, 20 s, likewise: picture | 98.5% | 98.4% |
+
+Without the drop to audio, or with a drop to the picture, 800 pages of `downlink-outage-browsers` had 91.1% of their audio instead of 92.8%, so it stays.
+Both runs also batched manifests only where the link had no room. Neither helped 847 pages on 870 kbit/s, which have 14% to 19% of the picture:
+there a key frame takes so long on each hop that the picture is late and earns nothing.

@@ -41,4 +41,4 @@ events: [{at: 1s, action: pause, select: {share: 5%, order: top_uploaders}, for:
 	}
 }
 
-func getPictureShare(point *checker.TimelinePoint) checker.Figure   { return point.PictureOnTime }
+func getPictureShare(point *checker.TimelinePoint) checker.Figure { return point.PictureOnTime }

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 
+	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/auth"
 )
@@ -32,10 +33,18 @@ func (source ServerSource) ReadText(ctx context.Context, meeting string) (data [
 	return data, err
 }
 
+// serveText omits the vote keys, with which a producer could test how a person has voted.
 func (api handler) serveText(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
+	data, err := DirectorySource{Files: api.Files}.ReadText(request.Context(), request.PathValue("meeting"))
+	if err == nil {
+		data, err = textlog.RedactFile(data, func(payload []byte) []byte { return board.RedactRecord(payload, nil, true) })
+	}
+	if err != nil {
+		return err
+	}
 	writer.Header().Set("Cache-Control", "no-store")
 	writer.Header().Set("Content-Type", "application/octet-stream")
-	http.ServeFileFS(writer, request, api.Files, textlog.GetFilePath(request.PathValue("meeting")))
+	_, _ = writer.Write(data) // A client that has gone needs no report.
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 const rewriteTimeout = 2 * time.Second
 
 // RedactControlLogs rewrites the logs of the meetings that the server does not run, and waits for that of the one it runs.
+// It also removes the erased people's questions.
 func (process consoleServer) RedactControlLogs(erasures control.Erasures) error {
 	if process.mode.rehearsal != nil {
 		return nil // The server that follows the rehearsal does it.
@@ -24,7 +25,7 @@ func (process consoleServer) RedactControlLogs(erasures control.Erasures) error 
 	defer process.earlierLogMutex.Unlock()
 	directory := process.Config.DataDirectory
 	entries, err := os.ReadDir(directory)
-	failures := []error{err}
+	failures := []error{err, process.text.store.ApplyPolicies()}
 	for _, entry := range entries {
 		if !control.IsFileName(entry.Name()) {
 			continue

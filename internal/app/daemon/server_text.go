@@ -4,9 +4,11 @@ import (
 	"context"
 
 	"example.com/meshrelay/internal/app/eventtext"
+	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livetext"
 )
@@ -38,6 +40,13 @@ func (process *Server) mountText() {
 	process.text.service = eventtext.New(eventtext.Config{
 		Deployment: &loaded.Deployment.Deployment, Meeting: loaded.Deployment.Meeting, Store: process.text.store,
 		IsResuming: cacheResult(consoleServer{process}.IsResuming), PublishItems: process.publishText,
+		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,
+		ReserveResponse: func(byteCount int, isTLS bool) bool {
+			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, isTLS)
+		},
+		RunAction: func(ctx context.Context, actor string, action control.Action) error {
+			return process.console.RunAction(ctx, actor, action)
+		},
 		// Unlike getControl, this lets a draining server go on publishing to the attendees that it still feeds.
 		GetControl: func() *control.Snapshot {
 			if process.mode.rehearsal != nil {
@@ -69,6 +78,15 @@ func (process *Server) getTextPolicies() func(meeting string) textlog.Policy {
 		return nil
 	}
 	return func(meeting string) textlog.Policy {
-		return textlog.Policy{IsDeleted: process.isMeetingDeleted(meeting), RedactRecord: func(payload []byte) []byte { return payload }}
+		state, _ := snapshot.Schedule.FindMeeting(meeting)
+		hasEnded := state.HasEnded() || meeting == snapshot.Meeting && snapshot.Phase == control.Ended
+		policy := textlog.Policy{
+			IsDeleted: process.isMeetingDeleted(meeting), Version: len(snapshot.Erasures),
+			RedactRecord: func(payload []byte) []byte { return board.RedactRecord(payload, snapshot.Erasures, hasEnded) },
+		}
+		if hasEnded {
+			policy.Version++
+		}
+		return policy
 	}
 }

@@ -24,6 +24,7 @@ type CaptionRequest struct {
 	Language string `json:"language"`
 	Text     string `json:"text"`
 	ID       string `json:"id,omitempty"`
+	Revision uint32 `json:"revision,omitempty"`
 	// StartTime is when the words were spoken. AgeMs is the same as a time before the request, for a sender with a wrong clock.
 	StartTime  time.Time `json:"start_time,omitzero"`
 	AgeMs      int32     `json:"age_ms,omitempty"`
@@ -72,7 +73,8 @@ func (service *Service) postCaption(current call) (any, error) {
 		return nil, err
 	}
 	caption := board.Caption{
-		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text, StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(),
+		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Revision: body.Revision, Text: body.Text,
+		StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(),
 	}
 	err = service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
 		record, err := state.PrepareCaption(&caption)

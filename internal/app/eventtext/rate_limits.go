@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
@@ -11,7 +12,7 @@ import (
 	"example.com/meshrelay/internal/base/ratelimit"
 )
 
-// purgeInterval is how often full limiters are removed. They name people, so they do not stay in memory.
+// purgeInterval is how often full limiters are removed.
 const purgeInterval = 10 * time.Second
 
 // rateLimit permits burstCount requests at once, and then one in each interval.
@@ -24,14 +25,17 @@ type rateLimit struct {
 
 type limiterKey struct{ name, owner string }
 
-// rateLimits has a limiter for each kind of request and each owner. The zero value is ready for use.
+// rateLimits has a limiter for each kind of request and each owner. It is safe for concurrent use, and the zero value is ready.
 type rateLimits struct {
+	mutex     sync.Mutex
 	limiters  map[limiterKey]ratelimit.Limiter
 	purgeTime clock.Instant
 }
 
 // admitRequest returns a problem with the status 429 if owner has exceeded limit.
 func (limits *rateLimits) admitRequest(now clock.Instant, limit rateLimit, owner string) error {
+	limits.mutex.Lock()
+	defer limits.mutex.Unlock()
 	if limits.limiters == nil {
 		limits.limiters = map[limiterKey]ratelimit.Limiter{}
 	}
@@ -47,4 +51,14 @@ func (limits *rateLimits) admitRequest(now clock.Instant, limit rateLimit, owner
 	}
 	limits.limiters[key] = limiter
 	return nil
+}
+
+// refundRequest reverses an admitRequest for a request that the server has refused through no fault of owner.
+func (limits *rateLimits) refundRequest(limit rateLimit, owner string) {
+	limits.mutex.Lock()
+	defer limits.mutex.Unlock()
+	key := limiterKey{limit.name, owner}
+	limiter := limits.limiters[key]
+	limiter.RefundTokens(limit.interval)
+	limits.limiters[key] = limiter
 }

@@ -6,6 +6,7 @@ package eventtext
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net/http"
 	"sync"
@@ -14,30 +15,31 @@ import (
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
-	"example.com/meshrelay/internal/base/clock/timeutil"
-	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/livetext"
 )
 
-const (
-	// publishInterval is what a server adds to a caption's delay at most. It is a tenth of the playout delay.
-	publishInterval = 50 * time.Millisecond
-	// saveTimeout exceeds a TLS handshake and two pushes on the longest link.
-	saveTimeout = 4 * time.Second
-)
+// saveTimeout exceeds a TLS handshake and two pushes on the longest link.
+const saveTimeout = 4 * time.Second
 
 // Config is the input of New. Its functions are safe for concurrent use.
 type Config struct {
 	Deployment *deployment.Deployment
+	ID         deployment.ServerID
+	// SigningKey signs the tokens of guests.
+	SigningKey ed25519.PrivateKey
 	Meeting    string
 	Store      *textlog.Store
 	// GetControl returns the state of Meeting, or nil while the server starts or rehearses. It must be cheap.
 	GetControl func() *control.Snapshot
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
 	IsResuming func() bool
+	// ReserveResponse debits the egress budget, or returns false.
+	ReserveResponse func(byteCount int, isTLS bool) bool
+	// RunAction adds a command of actor to the control log.
+	RunAction func(ctx context.Context, actor string, action control.Action) error
 	// PublishItems replaces what the server's attendees receive.
 	PublishItems func(items []livetext.Item)
 }
@@ -45,15 +47,17 @@ type Config struct {
 // Service is one server's API. The owner calls Mount and Run.
 type Service struct {
 	config Config
+	// queue runs the audience's requests behind the media.
+	queue  *httpapi.WorkQueue
+	limits rateLimits
 
 	mutex  sync.Mutex
 	board  *board.Board
 	cursor textlog.Cursor
-	limits rateLimits
 }
 
 // New returns a service that has read nothing yet.
-func New(config Config) *Service { return &Service{config: config} }
+func New(config Config) *Service { return &Service{config: config, queue: httpapi.NewWorkQueue()} }
 
 // call is an authorized request.
 type call struct {
@@ -73,11 +77,33 @@ type endpoint func(current call) (any, error)
 // Mount adds the endpoints. docs/reference/api.md lists them.
 func (service *Service) Mount(mux *http.ServeMux) {
 	mux.Handle("OPTIONS /api/captions", httpapi.NoContentHandler)
-	service.mountEndpoint(mux, "POST /api/captions", service.postCaption, auth.Captioner, auth.Producer)
+	mux.Handle("POST /api/captions", service.newHandler(service.postCaption, auth.Captioner, auth.Producer))
+	mux.Handle("OPTIONS /api/audience/", httpapi.NoContentHandler)
+	for pattern, handle := range map[string]endpoint{
+		"POST /api/audience/questions": service.admitAttendee(questionLimit, service.postQuestion),
+		"POST /api/audience/votes":     service.admitAttendee(voteLimit, service.postVote),
+		"POST /api/audience/replies":   service.admitAttendee(replyLimit, service.replyToInvitation),
+	} {
+		handler := service.newHandler(handle, auth.Attendee, auth.Captioner, auth.Producer)
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			service.queue.ServeRequest(handler, writer, request)
+		})
+	}
+	for pattern, handle := range map[string]endpoint{
+		"GET /api/console/audience":      service.getOverview,
+		"POST /api/console/audience":     service.postSettings,
+		"PATCH /api/console/questions":   service.patchQuestion,
+		"POST /api/console/polls":        service.postPoll,
+		"PATCH /api/console/polls":       service.patchPoll,
+		"POST /api/console/invitations":  service.postInvitation,
+		"PATCH /api/console/invitations": service.endInvitation,
+	} {
+		mux.Handle(pattern, service.newHandler(handle, auth.Producer))
+	}
 }
 
-func (service *Service) mountEndpoint(mux *http.ServeMux, pattern string, handle endpoint, roles ...auth.Role) {
-	mux.Handle(pattern, httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
+func (service *Service) newHandler(handle endpoint, roles ...auth.Role) http.Handler {
+	return httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
 		current := call{writer: writer, request: request}
 		if err := service.authorizeCall(&current, roles); err != nil {
 			return err
@@ -87,7 +113,7 @@ func (service *Service) mountEndpoint(mux *http.ServeMux, pattern string, handle
 			httpapi.WriteJSON(writer, body)
 		}
 		return err
-	})))
+	}))
 }
 
 func (service *Service) authorizeCall(current *call, roles []auth.Role) (err error) {
@@ -142,24 +168,14 @@ func convertToProblem(err error) *httpapi.Problem {
 	if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem {
 		return problem
 	}
-	if errors.Is(err, textlog.ErrFull) || errors.Is(err, textlog.ErrDeleted) {
+	if stale, isStale := errors.AsType[board.StaleVoteError](err); isStale {
+		return &httpapi.Problem{Status: http.StatusConflict, Detail: err.Error(), Extensions: map[string]any{"revision": stale.Revision}}
+	}
+	if errors.Is(err, board.ErrUnknown) {
+		return &httpapi.Problem{Status: http.StatusNotFound, Detail: err.Error(), RetryAfter: time.Second}
+	}
+	if errors.Is(err, board.ErrConflict) || errors.Is(err, textlog.ErrFull) || errors.Is(err, textlog.ErrDeleted) {
 		return httpapi.NewProblem(http.StatusConflict, "%v", err)
 	}
 	return httpapi.NewProblem(http.StatusBadRequest, "%v", err)
-}
-
-// Run publishes the attendees' part of the state until ctx ends.
-func (service *Service) Run(ctx context.Context) {
-	store := service.config.Store
-	for timeutil.SleepUnlessDone(ctx, publishInterval) {
-		if !store.HasCurrentLog() || !store.GetCurrentLog().IsCaughtUp() || service.config.GetControl() == nil {
-			continue
-		}
-		var items []livetext.Item
-		_ = service.useBoard(func(state *board.Board) error { // The store reports an unreadable log.
-			items = state.ListCaptionItems(time.Now(), native.ReadClock())
-			return nil
-		})
-		service.config.PublishItems(items)
-	}
 }

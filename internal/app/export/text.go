@@ -4,12 +4,15 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/base/csvtable"
 )
 
 // minCueDuration keeps a cue that the next one follows at once. Both are then shown together.
@@ -18,13 +21,20 @@ const minCueDuration = time.Second
 // cueEscaper also makes "-->" text, which would end a cue.
 var cueEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 
-// writeTextFiles writes the captions of each language, and returns the names of the files.
+// writeTextFiles writes the captions of each language, the questions and the polls, and returns the names of the files.
 func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, error) {
 	state, files := board.New(), map[string][]byte{}
 	recording.ReadTextRecords(job.ctx, &job.selection.Verdict, state.ApplyRecord)
 	for _, language := range state.ListLanguages() {
 		if data := formatWebVTT(state.ListCaptions(language), job.selection.timeline.ConvertSpan); data != nil {
 			files["captions."+language+".vtt"] = data
+		}
+	}
+	for name, rows := range map[string][][]string{"questions.csv": listQuestionRows(state), "polls.csv": listPollRows(state)} {
+		if len(rows) > 1 {
+			buffer := bytes.NewBufferString(csvtable.ByteOrderMark)
+			_ = csvtable.Write(buffer, rows) // A buffer accepts every write.
+			files[name] = buffer.Bytes()
 		}
 	}
 	names := slices.Sorted(maps.Keys(files))
@@ -56,4 +66,24 @@ func formatWebVTT(captions []*board.Caption, convertSpan func(start, end time.Ti
 
 func formatCueTime(offset time.Duration) string {
 	return fmt.Sprintf("%02d:%02d:%02d.%03d", int(offset.Hours()), int(offset.Minutes())%60, int(offset.Seconds())%60, offset.Milliseconds()%1000)
+}
+
+// listQuestionRows gives times only to the minute, which makes an anonymous question harder to match with a proxy's log.
+func listQuestionRows(state *board.Board) [][]string {
+	rows := [][]string{{"time_utc", "question", "name", "subject", "state", "votes"}}
+	for _, question := range state.ListQuestions(math.MaxInt, func(board.QuestionStatus) bool { return true }) {
+		askTime := time.UnixMilli(question.Time).UTC().Format("2006-01-02 15:04")
+		rows = append(rows, []string{askTime, question.Text, question.Name, question.Subject, string(question.State), strconv.Itoa(question.VoteCount)})
+	}
+	return rows
+}
+
+func listPollRows(state *board.Board) [][]string {
+	rows := [][]string{{"poll", "question", "answer", "votes"}}
+	for pollIndex, poll := range state.ListPolls() {
+		for index, option := range poll.Options {
+			rows = append(rows, []string{strconv.Itoa(pollIndex + 1), poll.Text, option, strconv.Itoa(poll.Counts[index])})
+		}
+	}
+	return rows
 }

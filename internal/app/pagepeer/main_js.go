@@ -55,7 +55,9 @@ type textPlayer struct {
 }
 
 func (player textPlayer) PlayText(item livetext.Item) {
-	player.peer.options.Call("onText", item.Key, item.Value, player.peer.host.Clock.ToPageTime(item.Time))
+	if item.Value != "" { // The page bounds its own memory.
+		player.peer.options.Call("onText", item.Key, item.Value, player.peer.host.Clock.ToPageTime(item.Time))
+	}
 }
 
 func main() {

@@ -100,7 +100,7 @@ func getRemoteAddress(request *http.Request) netip.Addr {
 
 // authenticateRequest returns the claims of a token with one of roles in the current meeting. An operator's is for all meetings.
 func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth.Role) (auth.Claims, error) {
-	claims, err := httpapi.Authenticate(request, site.Deployment.GetTokenKeys(), roles...)
+	claims, err := httpapi.Authenticate(request, auth.SelectTokenKeys(&site.Deployment.Deployment, httpapi.GetBearerToken(request)), roles...)
 	if err == nil && claims.Role != auth.Operator {
 		err = httpapi.AddAlternativeServers(httpapi.CheckScheduledMeeting(claims, site.Deployment.Meeting, site.GetControl), site.ListAlternativeServerURLs)
 	}

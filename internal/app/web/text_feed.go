@@ -40,11 +40,11 @@ func (feed *TextFeed) PlayText(item livetext.Item) {
 			return
 		}
 		feed.entries = slices.Delete(feed.entries, index, index+1)
-	} else if len(feed.entries) == livetext.MaxItemCount {
-		feed.entries = slices.Delete(feed.entries, 0, 1)
 	}
-	feed.revision++
-	feed.entries = append(feed.entries, textEntry{item, feed.revision})
+	if item.Value != "" {
+		feed.revision++
+		feed.entries = append(feed.entries, textEntry{item, feed.revision})
+	}
 }
 
 // ReplaceItems makes items, which are due playoutDelay after their times, the only ones.

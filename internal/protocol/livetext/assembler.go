@@ -24,14 +24,14 @@ type Assembler struct {
 	assemblies []*assembly
 }
 
-// AddText calls handleItem for each changed item that text completes. Item.Time is on the clock of manifestTime.
+// AddText calls handleItem for each changed item that text completes, and for each that it evicts. Item.Time is on the clock of manifestTime.
 func (assembler *Assembler) AddText(text []byte, manifestTime clock.Instant, handleItem func(item Item)) {
 	for reader := binenc.NewReader(text); reader.GetRemainingBytes() > 0; {
 		next, isValid := readChunk(&reader)
 		if !isValid {
 			return
 		}
-		current := assembler.getOrAddAssembly(next.key)
+		current := assembler.getOrAddAssembly(next.key, handleItem)
 		if current.version != next.version || len(current.fragments) != int(next.count) {
 			if current.fragments != nil && manifestTime < current.manifestTime {
 				continue
@@ -49,12 +49,13 @@ func (assembler *Assembler) AddText(text []byte, manifestTime clock.Instant, han
 }
 
 // getOrAddAssembly evicts the least recently used key at MaxItemCount.
-func (assembler *Assembler) getOrAddAssembly(key string) *assembly {
+func (assembler *Assembler) getOrAddAssembly(key string, handleItem func(item Item)) *assembly {
 	found := &assembly{key: key}
 	if index := slices.IndexFunc(assembler.assemblies, func(candidate *assembly) bool { return candidate.key == key }); index >= 0 {
 		found = assembler.assemblies[index]
 		assembler.assemblies = slices.Delete(assembler.assemblies, index, index+1)
 	} else if len(assembler.assemblies) == MaxItemCount {
+		handleItem(Item{Key: assembler.assemblies[0].key})
 		assembler.assemblies = slices.Delete(assembler.assemblies, 0, 1)
 	}
 	assembler.assemblies = append(assembler.assemblies, found)

@@ -34,7 +34,7 @@ type Item struct {
 
 // Player is a media.Player that also shows text.
 type Player interface {
-	// PlayText hands over an item whose value has changed. It must not block.
+	// PlayText hands over an item whose value has changed. An empty value releases the key. It must not block.
 	PlayText(item Item)
 }
 

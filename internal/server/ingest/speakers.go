@@ -67,7 +67,7 @@ type connection struct {
 }
 
 func (machine *Machine) acceptSpeaker(token string) (any, error) {
-	claims, err := auth.VerifyToken(machine.env.Suite, machine.config.Deployment.GetTokenKeys(), token, machine.env.GetWallTime())
+	claims, err := auth.VerifyToken(machine.env.Suite, auth.SelectTokenKeys(machine.config.Deployment, token), token, machine.env.GetWallTime())
 	switch {
 	case err != nil && auth.IsSignedByAny(machine.env.Suite, machine.config.Deployment.DeferredTokenKeys, token):
 		return nil, session.ErrIgnore

@@ -114,6 +114,9 @@ func (target *Node) startAttendee() {
 		Settings: simulation.options.Settings, Player: target.attendee,
 		IsRegionLost: simulation.options.Plan.Attendees[target.index].IsPage && simulation.isRegionLost(target.shard.GetTime(), int(info.Region)),
 	}
+	if simulation.options.PlayText != nil {
+		config.Player = textPlayer{config.Player, target}
+	}
 	_, added.handler = webrtcmodel.StartAttendee(target.clock.ReadClock(target.shard.GetTime()), env, config, webrtcmodel.Host{
 		Plan: simulation.options.Plan, AttendeeIndex: target.index, Rewriter: target.rewriter,
 		SendDatagram: func(destination netip.AddrPort, data []byte, wireBytes int) {

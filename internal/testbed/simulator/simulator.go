@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/livetext"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
@@ -50,6 +51,8 @@ type Options struct {
 	HasCommands, StartsWaiting bool
 	// CanMisbehave lets Faults call Node.SetMisbehavior. It costs time per packet.
 	CanMisbehave bool
+	// PlayText, if not nil, gets each item that an attendee receives, with the run time. Workers call it concurrently.
+	PlayText func(now time.Duration, item livetext.Item)
 	// Spill, if not nil, keeps the contents of the simulated disks out of memory.
 	Spill *disk.Spill
 

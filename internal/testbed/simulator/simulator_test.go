@@ -19,8 +19,8 @@ import (
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
-func loadScenario(t *testing.T, path string, scale float64, overrides simulator.Overrides) *scenario.Scenario {
-	t.Helper()
+func loadScenario(tb testing.TB, path string, scale float64, overrides simulator.Overrides) *scenario.Scenario {
+	tb.Helper()
 	source, err := scenario.Load(path)
 	if err == nil {
 		source, err = source.ApplyScale(scale)
@@ -29,7 +29,7 @@ func loadScenario(t *testing.T, path string, scale float64, overrides simulator.
 		source, err = overrides.ApplyTo(source)
 	}
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	return source
 }
@@ -48,14 +48,14 @@ func newQuietOptions(t *testing.T, duration time.Duration) simulator.Options {
 	return newOptions(source)
 }
 
-func runSimulation(t *testing.T, options simulator.Options) *simulator.Outcome {
-	t.Helper()
-	outcome, err := simulator.Run(t.Context(), options)
+func runSimulation(tb testing.TB, options simulator.Options) *simulator.Outcome {
+	tb.Helper()
+	outcome, err := simulator.Run(tb.Context(), options)
 	if err != nil {
-		t.Fatal(err)
+		tb.Fatal(err)
 	}
 	if len(outcome.Warnings) > 0 || outcome.Cost.LatePacketCount > 0 {
-		t.Errorf("warnings are %q and %d packets arrived late, expected none", outcome.Warnings, outcome.Cost.LatePacketCount)
+		tb.Errorf("warnings are %q and %d packets arrived late, expected none", outcome.Warnings, outcome.Cost.LatePacketCount)
 	}
 	return outcome
 }

@@ -13,23 +13,53 @@ import (
 
 // The first byte of a record is its kind.
 const (
-	captionKind byte = 'c'
+	captionKind    byte = 'c'
+	settingsKind   byte = 's'
+	questionKind   byte = 'q'
+	decisionKind   byte = 'd'
+	pollKind       byte = 'p'
+	pollStateKind  byte = 'o'
+	voteKind       byte = 'v'
+	invitationKind byte = 'i'
 )
 
 // Board is not safe for concurrent use.
 type Board struct {
-	captions captionSet
+	captions    captionSet
+	settings    settingsRecord
+	questions   map[ID]*questionRecord
+	decisions   map[ID]*decisionRecord
+	polls       map[ID]*pollRecord
+	pollStates  map[ID]PollState
+	tallies     map[ID]*tally
+	invitations map[ID]Invitation
 }
 
 // New returns the state without records.
 func New() *Board {
-	return &Board{captions: captionSet{byLanguage: map[string]map[string]*Caption{}}}
+	return &Board{
+		captions: captionSet{byLanguage: map[string]map[string]*Caption{}}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionRecord{},
+		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, tallies: map[ID]*tally{}, invitations: map[ID]Invitation{},
+	}
 }
 
 // ApplyRecord adds a record. It ignores one of an unknown kind or format, which a later release may have written.
 func (board *Board) ApplyRecord(payload []byte) {
-	if caption, isValid := parseRecord[Caption](captionKind, payload); isValid {
-		board.captions.addCaption(caption)
+	if body, isVote := bytes.CutPrefix(payload, []byte{voteKind}); isVote {
+		board.applyVote(body)
+	}
+	applyIfKind(captionKind, payload, board.captions.addCaption)
+	applyIfKind(settingsKind, payload, board.applySettings)
+	applyIfKind(questionKind, payload, board.applyQuestion)
+	applyIfKind(decisionKind, payload, board.applyDecision)
+	applyIfKind(pollKind, payload, board.applyPoll)
+	applyIfKind(pollStateKind, payload, board.applyPollState)
+	applyIfKind(invitationKind, payload, board.applyInvitation)
+}
+
+func applyIfKind[T any](kind byte, payload []byte, apply func(value *T)) {
+	if value, isValid := parseRecord[T](kind, payload); isValid {
+		apply(value)
 	}
 }
 

@@ -30,9 +30,10 @@ const (
 // Caption is one cue. Its times are Unix milliseconds.
 type Caption struct {
 	Language string `json:"language"`
-	// ID is unique within Language. A caption with a later PostTime replaces one with the same ID, and an empty Text removes it.
-	ID   string `json:"id"`
-	Text string `json:"text"`
+	// ID is unique within Language. The highest Revision of an ID counts, and then the latest PostTime. An empty Text removes it.
+	ID       string `json:"id"`
+	Revision uint32 `json:"revision,omitempty"`
+	Text     string `json:"text"`
 	// StartTime is when the words were spoken.
 	StartTime  int64 `json:"start_time"`
 	DurationMs int64 `json:"duration_ms"`
@@ -62,7 +63,7 @@ func (set *captionSet) addCaption(added *Caption) {
 		set.byLanguage[added.Language] = map[string]*Caption{}
 	}
 	old := set.byLanguage[added.Language][added.ID]
-	if old == nil || cmp.Or(cmp.Compare(added.PostTime, old.PostTime), slices.Compare(encodeJSON(added), encodeJSON(old))) > 0 {
+	if old == nil || cmp.Or(cmp.Compare(added.Revision, old.Revision), cmp.Compare(added.PostTime, old.PostTime), slices.Compare(encodeJSON(added), encodeJSON(old))) > 0 {
 		set.byLanguage[added.Language][added.ID], set.recent = added, append(set.recent, added)
 	}
 }

@@ -35,3 +35,52 @@ func (board *Board) ListCaptionItems(wallTime time.Time, now clock.Instant) (ite
 	}
 	return items
 }
+
+// indexItem has what changes often. A page shows only the questions and polls that it lists.
+type indexItem struct {
+	AcceptsQuestions bool `json:"accepts_questions"`
+	// QuestionIDs and VoteCounts are parallel.
+	QuestionIDs []ID        `json:"question_ids,omitempty"`
+	VoteCounts  []int       `json:"vote_counts,omitempty"`
+	Polls       []pollEntry `json:"polls,omitempty"`
+	// Invitations maps the ID of a question to that of its invitation, which only the author can accept.
+	Invitations map[ID]ID `json:"invitations,omitempty"`
+}
+
+type pollEntry struct {
+	ID     ID        `json:"id"`
+	State  PollState `json:"state"`
+	Counts []int     `json:"counts,omitempty"`
+}
+
+// contentItem is the immutable part of a question or poll.
+type contentItem struct {
+	Text    string   `json:"text"`
+	Name    string   `json:"name,omitempty"`
+	Options []string `json:"options,omitempty"`
+}
+
+// ListAudienceItems returns the questions and polls that attendees see, or nil if the producers have used neither.
+func (board *Board) ListAudienceItems() (items []livetext.Item) {
+	if board.settings.Time == 0 && len(board.pollStates) == 0 {
+		return nil
+	}
+	index := indexItem{AcceptsQuestions: board.settings.AcceptsQuestions, Invitations: map[ID]ID{}}
+	for _, poll := range board.listShownPolls() {
+		entry := pollEntry{ID: poll.ID, State: poll.State}
+		if poll.State == Shared {
+			entry.Counts = poll.Counts
+		}
+		index.Polls, items = append(index.Polls, entry), append(items, newItem(poll.ID.String(), contentItem{Text: poll.Text, Options: poll.Options}))
+	}
+	for _, question := range board.listPublishedQuestions() {
+		index.QuestionIDs, index.VoteCounts = append(index.QuestionIDs, question.ID), append(index.VoteCounts, question.VoteCount)
+		items = append(items, newItem(question.ID.String(), contentItem{Text: question.Text, Name: question.Name}))
+	}
+	for _, invitation := range board.ListInvitations() {
+		if invitation.State == Invited {
+			index.Invitations[invitation.QuestionID] = invitation.ID
+		}
+	}
+	return append(items, newItem("index", index))
+}

@@ -9,6 +9,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"math/rand/v2"
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/record"
@@ -78,6 +79,17 @@ func scanFile(data []byte, visit func(next entry)) ([]record.Span, error) {
 		visit(next)
 	}
 	return contents.Damage, nil
+}
+
+// RedactFile returns a file with the result of redactRecord for each intact record in data.
+func RedactFile(data []byte, redactRecord func(payload []byte) []byte) ([]byte, error) {
+	salt := record.Salt(rand.Uint32())
+	redacted := fileFormat.AppendHeader(nil, salt)
+	_, err := scanFile(data, func(next entry) {
+		next.payload = redactRecord(next.payload)
+		redacted = fileFormat.AppendRecord(redacted, salt, encodeEntry(next))
+	})
+	return redacted, err
 }
 
 // Union reads the files of one meeting from several servers. The zero value is empty.

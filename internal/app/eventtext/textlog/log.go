@@ -15,7 +15,7 @@ const catchUpTimeout = 5 * time.Second
 
 // The errors of AppendRecord that no retry resolves.
 var (
-	ErrFull    = fmt.Errorf("the meeting has %d captions, questions and votes, which is the limit", MaxRecordCount)
+	ErrFull    = fmt.Errorf("the meeting has reached its limit of about %d captions, questions and votes", MaxRecordCount)
 	ErrDeleted = errors.New("the meeting was deleted")
 )
 
@@ -77,6 +77,13 @@ func (log *Log) IsCaughtUp() bool {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	return !time.Now().Before(log.catchUpDeadline)
+}
+
+// CountRecords returns the number of records that the log holds.
+func (log *Log) CountRecords() int {
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	return log.recordCount
 }
 
 // AppendRecord adds payload, which has 1 to MaxPayloadBytes, and starts to save and replicate it. The result is the argument of WaitUntilSaved.

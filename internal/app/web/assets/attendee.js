@@ -3,6 +3,7 @@
 
 import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, token } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
+import { AudiencePanel } from "./audience_panel.js";
 import { watchMeeting } from "./backup.js";
 import { bindCaptionForm } from "./caption_form.js";
 import { showCaptions } from "./captions.js";
@@ -41,6 +42,7 @@ import { ServerSource } from "./whep_source.js";
 function startText(meeting, findRegion) {
   const submitter = new Submitter(findRegion);
   showCaptions();
+  new AudiencePanel(submitter, meeting.participant_name).bindControls();
   if (meeting.role === "captioner") bindCaptionForm(submitter);
 }
 

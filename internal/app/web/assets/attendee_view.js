@@ -56,7 +56,7 @@ export function showSlate(title, detail = "", isBusy = false) {
 
 /** Hides what belongs to a running meeting. That includes the control that leaves full screen. */
 function hideMeeting() {
-  for (const id of ["footer", "start-sound", "notice", "banner", "caption-area", "caption-form"]) setVisible(id, false);
+  for (const id of ["footer", "start-sound", "notice", "banner", "caption-area", "caption-form", "audience-area", "invitation-area"]) setVisible(id, false);
   if (document.fullscreenElement) document.exitFullscreen().catch(() => {}); // An earlier call is leaving it.
 }
 

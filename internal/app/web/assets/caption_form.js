@@ -18,7 +18,7 @@ const playoutDelayMs = 500;
 // An older line is no use to attendees, and servers refuse it.
 const maxAgeMs = 50_000;
 
-/** @typedef {{id: string, language: string, text: string, startTime: number, editTime: number, isPosting: boolean, postedText: string}} Line */
+/** @typedef {{id: string, revision: number, language: string, text: string, startTime: number, editTime: number, isPosting: boolean, postedText: string}} Line */
 
 /**
  * Posts line until the servers have its latest text.
@@ -29,7 +29,9 @@ async function postLine(submitter, line) {
   if (line.isPosting) return;
   line.isPosting = true;
   let text = "";
-  const getBody = () => ({ id: line.id, language: line.language, text: (text = line.text), age_ms: Math.round(Math.min(performance.now() - line.startTime, maxAgeMs)) });
+  const getBody = () => ({
+    id: line.id, revision: ++line.revision, language: line.language, text: (text = line.text), age_ms: Math.round(Math.min(performance.now() - line.startTime, maxAgeMs)),
+  });
   const handleFailure = (/** @type {unknown} */ error) => {
     if (performance.now() - line.editTime > maxAgeMs) throw error;
     setText("caption-status", `Your last words are not saved yet. ${formatError(error)}`);
@@ -57,7 +59,7 @@ export function bindCaptionForm(submitter) {
   let line;
   let pauseTimer = 0;
   const startLine = () => (line ??= {
-    id: createRandomID(), language: select.value, text: "", startTime: performance.now() - playoutDelayMs, editTime: 0, isPosting: false, postedText: "",
+    id: createRandomID(), revision: 0, language: select.value, text: "", startTime: performance.now() - playoutDelayMs, editTime: 0, isPosting: false, postedText: "",
   });
   const postInput = (/** @type {boolean} */ shouldEndLine) => {
     clearTimeout(pauseTimer);

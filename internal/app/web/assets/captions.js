@@ -3,6 +3,7 @@
 import { createElement, getElement } from "./dom.js";
 import { liveText } from "./live_text.js";
 import { originStorage } from "./storage.js";
+import { setContent, syncChildren } from "./widgets.js";
 
 const languageKey = "caption_language";
 const renderIntervalMs = 50;
@@ -32,9 +33,8 @@ export function showCaptions() {
   });
   select.addEventListener("change", () => originStorage.setItem(languageKey, select.value));
   setInterval(() => {
-    const texts = liveText.listDueCaptions(select.value).slice(-shownCaptionCount).map(({ text }) => text);
-    if (texts.join("") === container.textContent) return;
-    container.lang = select.value;
-    container.replaceChildren(...texts.map((text) => Object.assign(createElement("p", "", createElement("span", "", text)), { dir: "auto" })));
+    const captions = liveText.listDueCaptions(select.value).slice(-shownCaptionCount);
+    const createLine = () => Object.assign(createElement("p", "", createElement("span", "")), { dir: "auto", lang: select.value });
+    syncChildren(container, captions, ({ key }) => key, createLine, (line, { text }) => setContent(line.children[0], { text }));
   }, renderIntervalMs);
 }

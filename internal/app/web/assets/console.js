@@ -5,6 +5,7 @@ import { followStreams, getPageURL, showError, startPage } from "./console_api.j
 import { ControlPanel } from "./console_control.js";
 import { bindCueForm, renderCueForm } from "./console_cues.js";
 import { MeetingsPanel } from "./console_meetings.js";
+import { ModerationPanel } from "./console_moderation.js";
 import { MonitorPanel } from "./console_monitor.js";
 import { ReplayPanel } from "./console_replay.js";
 import { StatisticsPanel } from "./console_statistics.js";
@@ -12,7 +13,7 @@ import { getElement, ignoreRepeatedClicks, setPill, setText, setVisible } from "
 
 ignoreRepeatedClicks();
 // The other commands that name a target ask for confirmation.
-guardButtons("#speakers button, #sites button.is-small", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
+guardButtons("#speakers button, #moderation li button, #sites button.is-small", (label) => showError(`Nothing was sent, since the button moved or changed before your click. It is now “${label}”.`));
 await startPage(async (session) => {
   document.title = `${session.title} – console`;
   setText("title", `${session.title} · Console`);
@@ -21,6 +22,7 @@ await startPage(async (session) => {
   const statistics = new StatisticsPanel(control);
   const monitor = new MonitorPanel();
   const replay = new ReplayPanel(session);
+  const moderation = new ModerationPanel();
   bindCueForm();
   const showConnected = () => {
     content.hidden = false;
@@ -39,6 +41,7 @@ await startPage(async (session) => {
       monitor.setState(speakers.length > 0 ? state : undefined);
       renderCueForm(speakers);
       if (session.role === "producer") replay.setMeetings(state.phase === "ended" ? [{ name: session.meeting, title: session.title }] : []);
+      moderation.setActive(control.canModerate() && state.phase !== "ended");
       showConnected();
       statistics.renderSites();
     },
@@ -60,6 +63,7 @@ await startPage(async (session) => {
     });
   } finally {
     monitor.setState(undefined);
+    moderation.setActive(false);
     for (const id of ["connection", "phase", "notice"]) setVisible(id, false);
   }
 });

@@ -118,6 +118,14 @@ export async function readServer(path) {
 }
 
 /**
+ * Is readServer for a periodic read, whose failure leaves the choice of the server to followStreams.
+ * @param {string} path
+ */
+export function pollServer(path) {
+  return getJSON(getURL(path));
+}
+
+/**
  * Runs operation, and shows its error for a while. It returns whether operation succeeded.
  * @param {() => Promise<unknown>} operation
  * @param {string} [errorID] The element for the error. An open dialog covers the default.

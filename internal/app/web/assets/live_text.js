@@ -9,20 +9,28 @@ const maxCaptionCount = 256;
  * @typedef {{key: string, value: unknown, dueTime: number}} TextItem dueTime is the getPageTime at which its media plays.
  * @typedef {{key: string, value: unknown, delay_ms: number}} TextUpdate An item in an event stream.
  * @typedef {{language: string, text: string, duration_ms: number}} Caption
+ * @typedef {{text: string, name?: string, options?: string[]}} Content The value of a question's or poll's ID.
+ * @typedef {{id: string, state: "open" | "closed" | "shared", counts?: number[]}} PollEntry
+ * @typedef {object} Index The value of "index".
+ * @property {boolean} [accepts_questions]
+ * @property {string[]} [question_ids]
+ * @property {number[]} [vote_counts]
+ * @property {PollEntry[]} [polls]
+ * @property {Record<string, string>} [invitations] Their IDs, by the ID of the question.
  */
 
 /** Dispatches "change" for each item that is no caption. */
 class LiveText extends EventTarget {
   /** @type {Map<string, unknown>} */
   #values = new Map();
-  /** @type {Map<string, Caption & {dueTime: number}>} */
+  /** @type {Map<string, Caption & {key: string, dueTime: number}>} */
   #captions = new Map();
   #lastUpdates = "";
 
   /** @param {TextItem} item */
   addItem({ key, value, dueTime }) {
     if (key.startsWith("caption/")) {
-      this.#captions.set(key, { .../** @type {Caption} */ (value), dueTime });
+      this.#captions.set(key, { .../** @type {Caption} */ (value), key, dueTime });
       if (this.#captions.size > maxCaptionCount) this.#captions.delete([...this.#captions.keys()][0]);
     } else {
       this.#values.set(key, value);

@@ -1,6 +1,6 @@
 // The speaker page. From a server it runs the speaker program itself, and from the agent it uses the agent's.
 
-import { formatError, getJSONWithFailover, retry, token } from "./api.js";
+import { formatError, getJSONWithFailover, linkParameters, retry, token } from "./api.js";
 import { Capture, deviceSources } from "./capture.js";
 import { bindButton, bindCopyButton, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
@@ -12,6 +12,12 @@ import { LevelMeter, renderControls, renderDevices, renderState } from "./speake
 import { Tile } from "./tile.js";
 
 const renderIntervalMs = 100;
+// Only a guest has one: an attendee who speaks at a producer's invitation.
+const attendeeToken = linkParameters.get("attendee_token");
+
+function returnToAudience() {
+  if (attendeeToken) location.replace(`/#${new URLSearchParams({ token: attendeeToken })}`);
+}
 
 /**
  * @typedef {import("./attendee.js").Meeting & {bitrates: import("./publisher.js").Bitrates, host_url?: string}} Meeting The response of
@@ -124,6 +130,7 @@ class SpeakerPage {
     if (state.state === "superseded" && previous?.state !== "superseded" && state.session_id) this.#leave();
     if (state.is_stopping) this.#leave();
     if (state.view.phase === "ended" || state.state === "refused") this.#endCapture();
+    if (state.state === "refused" && previous?.state !== "refused") returnToAudience();
     if (!previous) this.#openStudio();
     renderControls(this.#capture, this.#hasOtherPublisher());
   }
@@ -224,13 +231,15 @@ function offerEncoder(meeting, region) {
 
 async function startPage() {
   if (!token) throw new Error("open the speaker link from your invitation");
+  setVisible("leave-stage", attendeeToken !== null);
+  bindButton("leave-stage", returnToAudience);
   /** @type {Meeting} */
   const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), (error) => setText("loading", formatError(error)))).body;
   if (meeting.role !== "speaker") throw new Error("this page is for speakers. Open the link from your invitation");
   document.title = `Speaking in ${meeting.name}`;
   setText("title", meeting.name);
   const region = meeting.is_agent ? undefined : selectRegion(meeting.regions, meeting.region);
-  offerEncoder(meeting, region);
+  if (!attendeeToken) offerEncoder(meeting, region);
   const missingFeature = region && findMissingFeature(["WebAssembly", "AudioEncoder", "VideoEncoder"]);
   if (missingFeature) throw new Error(missingFeature);
   const program = region ? new (await import("./page_program.js")).PageProgram(meeting, await region) : new (await import("./agent_program.js")).AgentProgram(meeting);

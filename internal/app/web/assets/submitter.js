@@ -30,7 +30,7 @@ export class Submitter {
       const urls = (this.#serverURLs ??= shuffleServers(await this.#findRegion()).filter(Boolean));
       const [url] = urls;
       return postJSON(url + path, getBody()).catch((error) => {
-        if (urls[0] === url && (error.status ?? 500) >= 500) urls.push(...urls.splice(0, 1));
+        if (urls[0] === url && error.status !== 429) urls.push(...urls.splice(0, 1));
         throw error;
       });
     }, handleFailure, signal);

@@ -3,8 +3,10 @@ package console
 import (
 	"context"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/protocol/control"
 )
 
 var textProcedure = procedure[textlog.Push, textlog.PushReply]{"text", queryTimeout, func(console *Console, push textlog.Push) (textlog.PushReply, error) {
@@ -15,4 +17,10 @@ var textProcedure = procedure[textlog.Push, textlog.PushReply]{"text", queryTime
 func (console *Console) SendTextPush(ctx context.Context, serverName string, push textlog.Push) (textlog.PushReply, error) {
 	index := slices.IndexFunc(console.peers, func(candidate *peer) bool { return candidate.Name == serverName })
 	return textProcedure.call(ctx, console, console.peers[index], push)
+}
+
+// RunAction gives a command for package eventtext, which has authorized it. A pending command is no error.
+func (console *Console) RunAction(ctx context.Context, actor string, action control.Action) error {
+	_, err := console.runCommand(context.WithValue(ctx, arrivalTimeKey{}, time.Now()), actor, action)
+	return err
 }

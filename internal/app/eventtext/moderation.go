@@ -1,0 +1,117 @@
+package eventtext
+
+import (
+	"cmp"
+	"crypto/rand"
+	"math"
+	"strings"
+	"time"
+
+	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/protocol/control"
+)
+
+// maxListedCount bounds Overview.Questions.
+const maxListedCount = 100
+
+// Overview is the response to GET /api/console/audience.
+type Overview struct {
+	AcceptsQuestions bool `json:"accepts_questions"`
+	// QuestionCounts counts all questions by state. Questions has the oldest that match the parameters state and query.
+	QuestionCounts map[board.QuestionState]int `json:"question_counts"`
+	Questions      []board.QuestionStatus      `json:"questions"`
+	Polls          []board.PollStatus          `json:"polls"`
+	Guests         []Guest                     `json:"guests"`
+}
+
+// SettingsRequest is the body of POST /api/console/audience.
+type SettingsRequest struct {
+	AcceptsQuestions bool `json:"accepts_questions"`
+}
+
+// PollRequest is the body of POST /api/console/polls. Nonce is as in QuestionRequest.
+type PollRequest struct {
+	Text    string   `json:"text"`
+	Options []string `json:"options"`
+	Nonce   string   `json:"nonce,omitempty"`
+}
+
+// StateRequest is the body that changes the state of a question, a poll or an invitation.
+type StateRequest[State ~string] struct {
+	ID    board.ID `json:"id"`
+	State State    `json:"state"`
+	// Revision is optional, and only for a question: the one that the producer has seen.
+	Revision *int `json:"revision,omitempty"`
+}
+
+func (service *Service) getOverview(current call) (any, error) {
+	parameters := current.request.URL.Query()
+	selectedState, query := board.QuestionState(parameters.Get("state")), strings.ToLower(parameters.Get("query"))
+	overview := Overview{QuestionCounts: map[board.QuestionState]int{}}
+	err := service.useBoard(func(state *board.Board) error {
+		overview.AcceptsQuestions, overview.Polls, overview.Guests = state.AcceptsQuestions(), state.ListPolls(), listGuests(state)
+		overview.Questions = state.ListQuestions(maxListedCount, func(question board.QuestionStatus) bool {
+			overview.QuestionCounts[question.State]++
+			return (selectedState == "" || question.State == selectedState) &&
+				(query == "" || strings.Contains(strings.ToLower(question.Text+"\n"+question.Name), query))
+		})
+		return nil
+	})
+	return overview, err
+}
+
+func (service *Service) postSettings(current call) (any, error) {
+	var body SettingsRequest
+	if err := current.readBody(&body); err != nil {
+		return nil, err
+	}
+	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		return state.PrepareSettings(body.AcceptsQuestions, time.Now().UnixMilli()), nil
+	})
+}
+
+func (service *Service) patchQuestion(current call) (any, error) {
+	var body StateRequest[board.QuestionState]
+	if err := current.readBody(&body); err != nil {
+		return nil, err
+	}
+	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		return state.PrepareDecision(body.ID, body.State, body.Revision)
+	})
+}
+
+func (service *Service) postPoll(current call) (any, error) {
+	var body PollRequest
+	if err := current.readBody(&body); err != nil {
+		return nil, err
+	}
+	poll := board.Poll{Text: body.Text, Options: body.Options, Time: time.Now().UnixMilli()}
+	err := service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		return state.PreparePoll(&poll, cmp.Or(body.Nonce, rand.Text()))
+	})
+	return Receipt{ID: poll.ID.String()}, err
+}
+
+func (service *Service) patchPoll(current call) (any, error) {
+	var body StateRequest[board.PollState]
+	if err := current.readBody(&body); err != nil {
+		return nil, err
+	}
+	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		return state.PreparePollState(body.ID, body.State)
+	})
+}
+
+// dismissRemovedQuestions dismisses the named questions of the people whom a producer has removed. It needs the mutex.
+func (service *Service) dismissRemovedQuestions(state *board.Board, snapshot *control.Snapshot) {
+	if snapshot.GetRevokedCount() == 0 {
+		return
+	}
+	for _, question := range state.ListQuestions(math.MaxInt, func(question board.QuestionStatus) bool {
+		return question.Subject != "" && question.State != board.Dismissed && snapshot.IsRevoked(question.Subject)
+	}) {
+		record, _ := state.PrepareDecision(question.ID, board.Dismissed, nil) // A known question can always be dismissed.
+		state.ApplyRecord(record)
+		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record) // With a full log, each server still dismisses it in memory.
+	}
+}

@@ -1,0 +1,58 @@
+package eventtext
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/livetext"
+)
+
+const (
+	// captionInterval is what a server adds to a caption's delay at most. It is a tenth of the playout delay.
+	captionInterval = 50 * time.Millisecond
+	// audienceInterval bounds how often changing vote counts are sent to attendees.
+	audienceInterval = time.Second
+)
+
+// Run publishes the attendees' part of the state, and applies removals, until ctx ends.
+func (service *Service) Run(ctx context.Context) {
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() {
+		service.repeatWhileReady(ctx, audienceInterval, func(snapshot *control.Snapshot) { service.endRemovedGuests(ctx, snapshot) })
+	})
+	var items, audienceItems []livetext.Item
+	var audienceTime time.Time
+	service.repeatWhileReady(ctx, captionInterval, func(snapshot *control.Snapshot) {
+		hadItems := len(items) > 0
+		_ = service.useBoard(func(state *board.Board) error { // The store reports an unreadable log.
+			if time.Since(audienceTime) >= audienceInterval {
+				service.dismissRemovedQuestions(state, snapshot)
+				audienceItems, audienceTime = state.ListAudienceItems(), time.Now()
+			}
+			items = slices.Concat(state.ListCaptionItems(time.Now(), native.ReadClock()), audienceItems)
+			return nil
+		})
+		if hadItems || len(items) > 0 {
+			service.config.PublishItems(items)
+		}
+	})
+}
+
+// repeatWhileReady calls step at interval while the meeting has a log, and that and the control state have caught up.
+func (service *Service) repeatWhileReady(ctx context.Context, interval time.Duration, step func(snapshot *control.Snapshot)) {
+	for store := service.config.Store; timeutil.SleepUnlessDone(ctx, interval); {
+		if !store.HasCurrentLog() || !store.GetCurrentLog().IsCaughtUp() {
+			continue
+		}
+		if snapshot := service.config.GetControl(); snapshot != nil {
+			step(snapshot)
+		}
+	}
+}

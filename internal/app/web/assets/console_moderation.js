@@ -1,0 +1,146 @@
+// The console's panels for questions, invited attendees and polls.
+
+import { callServer, pollServer, runCommand } from "./console_api.js";
+import { createElement, getElement, setText, setVisible } from "./dom.js";
+import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
+import { createRandomID } from "./submitter.js";
+import { setContent, syncChildren } from "./widgets.js";
+
+const pollIntervalMs = 1000;
+// The Go constant eventtext.maxListedCount.
+const maxListedCount = 100;
+const questionStateNames = { pending: "To review", published: "Published", answered: "Answered", dismissed: "Dismissed" };
+const guestStateNames = { invited: "Invited, no reply yet", declined: "Declined", accepted: "Accepted. Bring them on stage under Speakers." };
+const pollStateNames = { draft: "Draft", open: "Open", closed: "Closed", shared: "Results shown", hidden: "Hidden" };
+/** @type {Record<string, Record<string, string>>} For each state, the labels of the commands by the state that they set. */
+const questionCommands = {
+  pending: { published: "Publish", dismissed: "Dismiss" },
+  published: { answered: "Mark answered", dismissed: "Dismiss" },
+  answered: { published: "Publish" },
+  dismissed: { published: "Publish" },
+};
+/** @type {typeof questionCommands} */
+const pollCommands = {
+  draft: { open: "Open voting", hidden: "Discard" },
+  open: { closed: "Close voting" },
+  closed: { shared: "Show results", hidden: "Hide" },
+  shared: { hidden: "Hide" },
+  hidden: {},
+};
+
+/**
+ * @typedef {{id: string, text: string, name?: string, state: keyof typeof questionStateNames, vote_count: number, revision: number}} Question
+ * @typedef {object} Overview An `eventtext.Overview`.
+ * @property {boolean} accepts_questions
+ * @property {Record<string, number>} question_counts
+ * @property {Question[]} questions
+ * @property {{id: string, text: string, options: string[], counts: number[], state: keyof typeof pollStateNames}[]} polls
+ * @property {{id: string, question_id: string, question: Question, state: keyof typeof guestStateNames}[]} guests
+ * @typedef {{label: string, method: string, path: string, body: object}} Command
+ * @typedef {{id: string, text: string, detail: string, commands: Command[], options?: string[], counts?: number[]}} Row
+ */
+
+/**
+ * @param {string} path
+ * @param {string} id
+ * @param {Record<string, string>} labels
+ * @param {number} [revision]
+ * @returns {Command[]}
+ */
+function listStateCommands(path, id, labels, revision) {
+  return Object.entries(labels).map(([state, label]) => ({ label, method: "PATCH", path, body: { id, state, revision } }));
+}
+
+export class ModerationPanel {
+  #stateSelect = getElement("question-state", HTMLSelectElement);
+  #queryInput = getElement("question-query", HTMLInputElement);
+  #isActive = false;
+  #requestCount = 0;
+  #isLoading = false;
+
+  constructor() {
+    this.#stateSelect.append(...Object.keys(questionStateNames).map((state) => new Option("", state)));
+    this.#stateSelect.addEventListener("change", () => this.#loadOverview());
+    this.#queryInput.addEventListener("input", () => this.#loadOverview());
+    setInterval(() => this.#isLoading || this.#loadOverview(), pollIntervalMs);
+    const form = getElement("poll-form", HTMLFormElement);
+    let nonce = createRandomID();
+    form.addEventListener("submit", async (event) => {
+      event.preventDefault();
+      const body = { text: getElement("poll-text", HTMLInputElement).value, options: getElement("poll-options", HTMLTextAreaElement).value.split("\n"), nonce };
+      if (!(await this.#sendCommand({ method: "POST", path: "polls", body }))) return;
+      nonce = createRandomID();
+      form.reset();
+    });
+  }
+
+  /** @param {boolean} isActive */
+  setActive(isActive) {
+    if (isActive === this.#isActive) return;
+    this.#isActive = isActive;
+    // The empty panels take their space at once, so that nothing below them moves later.
+    this.#renderOverview({ accepts_questions: false, question_counts: {}, questions: [], polls: [], guests: [] });
+    setVisible("moderation", isActive);
+    this.#loadOverview();
+  }
+
+  /** @param {Omit<Command, "label">} command */
+  async #sendCommand({ method, path, body }) {
+    const isDone = await runCommand(() => callServer(method, path, body));
+    this.#loadOverview();
+    return isDone;
+  }
+
+  async #loadOverview() {
+    if (!this.#isActive) return;
+    const requestNumber = ++this.#requestCount;
+    this.#isLoading = true;
+    const parameters = new URLSearchParams({ state: this.#stateSelect.value, query: this.#queryInput.value.trim() });
+    const overview = await pollServer(`audience?${parameters}`).catch(() => undefined); // The console's streams report a failed server.
+    if (requestNumber !== this.#requestCount) return;
+    this.#isLoading = false;
+    if (overview) this.#renderOverview(overview);
+  }
+
+  /** @param {Overview} overview */
+  #renderOverview({ accepts_questions: acceptsQuestions, question_counts: counts, questions, polls, guests }) {
+    const onClick = () => this.#sendCommand({ method: "POST", path: "audience", body: { accepts_questions: !acceptsQuestions } });
+    setContent(getElement("toggle-questions", HTMLElement), { text: acceptsQuestions ? "Stop taking questions" : "Take questions", onClick });
+    Object.entries(questionStateNames).forEach(([state, name], index) => setContent(this.#stateSelect.options[index], { text: `${name} (${counts[state] ?? 0})` }));
+    const emptyNote = acceptsQuestions ? "No questions here." : "Attendees cannot ask questions now.";
+    setText("questions-note", questions.length === maxListedCount ? `These are the oldest ${maxListedCount}.` : questions.length === 0 ? emptyNote : "");
+    this.#renderRows("guests", guests.map(({ id, question, state }) => ({
+      id, text: question.name ?? "Erased attendee", detail: guestStateNames[state],
+      commands: listStateCommands("invitations", id, { ended: state === "accepted" ? "Return to the audience" : "End invitation" }),
+    })));
+    this.#renderRows("questions", questions.map(({ id, text, name, state, revision, vote_count: voteCount }) => {
+      const commands = listStateCommands("questions", id, questionCommands[state], revision);
+      if (name && state !== "dismissed" && !guests.some((guest) => guest.question_id === id)) {
+        commands.push({ label: "Invite on air", method: "POST", path: "invitations", body: { question_id: id } });
+      }
+      return { id, text, detail: `${name ?? "Anonymous"}${state === "pending" ? "" : ` · ${formatVoteCount(voteCount)}`}`, commands };
+    }));
+    const listedPolls = polls.filter((poll) => poll.state !== "hidden" || poll.counts.some(Boolean));
+    this.#renderRows("polls", listedPolls.map((poll) => ({ ...poll, detail: pollStateNames[poll.state], commands: listStateCommands("polls", poll.id, pollCommands[poll.state]) })));
+  }
+
+  /**
+   * @param {string} listID
+   * @param {Row[]} rows
+   */
+  #renderRows(listID, rows) {
+    const createRow = (/** @type {Row} */ { options }) => {
+      const results = Object.assign(createElement("div", "poll-options"), { hidden: !options });
+      return createElement("li", "", createUserText("p"), results, createElement("p", "muted"), createElement("div", "row"));
+    };
+    syncChildren(getElement(listID, HTMLElement), rows, ({ id }) => id, createRow, (item, { text, detail, commands, options, counts }) => {
+      const [title, results, note, buttons] = item.children;
+      setContent(title, { text });
+      setContent(note, { text: options ? `${detail} · ${formatVoteCount(renderPollResults(results, options, counts))}` : detail });
+      // A button stays when its command changes, and so keeps the keyboard's focus.
+      syncChildren(buttons, [...commands.keys()], String, () => createElement("button", ""), (button, index) => {
+        setContent(button, { text: commands[index].label, label: `${commands[index].label}: ${text}`, onClick: () => this.#sendCommand(commands[index]) });
+      });
+    });
+  }
+}

@@ -1,0 +1,27 @@
+// Asks for the attendee's consent when a producer invites them on air.
+
+import { formatError, token } from "./api.js";
+import { loadSubmissions } from "./audience_memory.js";
+import { bindButton, setText, setVisible } from "./dom.js";
+import { liveText } from "./live_text.js";
+
+/** @param {import("./submitter.js").Submitter} submitter */
+export function bindInvitation(submitter) {
+  /** @type {string | undefined} */
+  let invitationID;
+  liveText.addEventListener("change", () => {
+    const { invitations } = /** @type {import("./live_text.js").Index} */ (liveText.getValue("index") ?? {});
+    invitationID = loadSubmissions().questionIDs.map((id) => invitations?.[id]).find(Boolean);
+    setVisible("invitation", invitationID !== undefined);
+    if (!invitationID) setText("invitation-status", "");
+  });
+  const showFailure = (/** @type {unknown} */ error) => setText("invitation-status", formatError(error));
+  const sendReply = async (/** @type {string} */ state) => {
+    const body = { id: invitationID, state };
+    const link = await submitter.submitBody("/api/audience/replies", () => body, showFailure);
+    setVisible("invitation", false);
+    if (link.token) location.assign(`${link.server_url}/speaker#${new URLSearchParams({ token: link.token, attendee_token: token })}`);
+  };
+  bindButton("accept-invitation", () => sendReply("accepted").catch(showFailure));
+  bindButton("decline-invitation", () => sendReply("declined").catch(showFailure));
+}

@@ -1,0 +1,35 @@
+package auth
+
+import (
+	"crypto/ed25519"
+	"slices"
+	"strings"
+
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+// A guest is an attendee who speaks at a producer's invitation. A server signs their token, since it may lack the authority key.
+// These constants keep such a token from naming any other speaker.
+const (
+	GuestSubjectPrefix                  = "guest-"
+	FirstGuestSpeakerID media.SpeakerID = 3072
+)
+
+// SelectTokenKeys returns the keys that may have signed token: those of servers.GetTokenKeys, and for a guest's claims also
+// those of the servers of its region.
+func SelectTokenKeys(servers *deployment.Deployment, token string) []ed25519.PublicKey {
+	keys := slices.Clip(servers.GetTokenKeys())
+	claims, err := ReadClaims(token)
+	if err != nil || claims.Role != Speaker || claims.Speaker < FirstGuestSpeakerID || !strings.HasPrefix(claims.Subject, GuestSubjectPrefix) || IsAddress(claims.Subject) {
+		return keys
+	}
+	for _, region := range servers.Regions {
+		if region.Name == claims.Region {
+			for _, server := range region.IterateServers() {
+				keys = append(keys, server.SigningKey)
+			}
+		}
+	}
+	return keys
+}

@@ -31,6 +31,16 @@ var pageTargets = map[string]func(list *targetList){
 		list.addOutageTargets(0.12, 15, 20)
 		list.addShareFrom(0, 0.9, audioKey)
 	},
+	"region-outage": func(list *targetList) {
+		const returnSecond = 65
+		list.addOutageTargets(0.09, 13, 16)
+		list.addShare(selectPeriods(list.report.TotalTimeline, returnSecond, 1), 0.999, audioKey)
+		list.addShare(selectPeriods(list.report.TotalTimeline, returnSecond, 0), 0.9999, audioKey)
+	},
+	"town-hall": func(list *targetList) {
+		list.addQuality(0.08, 0.9995, 0.995)
+		list.addRecovery(3)
+	},
 	"go-live-rush": func(list *targetList) {
 		list.addQuality(0.08, 0.9995, 0.995)
 		list.addStartup(1500, 3500)

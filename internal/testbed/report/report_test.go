@@ -119,6 +119,20 @@ func TestTargetsFromASecondOnWeighEachSecondByWhatWasOwed(t *testing.T) {
 	}
 }
 
+func TestRegionOutageRequiresAudioInEachSecondOfTheReturn(t *testing.T) {
+	for badSecond, expectedMet := range map[int]bool{64: true, 65: false} {
+		result := newResult()
+		result.TotalTimeline = []checker.TimelinePoint{{Second: badSecond, AudioOnTime: 0.99, AudioOwedCount: 100}, {Second: 66, AudioOnTime: 1, AudioOwedCount: 100_000}}
+		isMet := true
+		for _, target := range report.New(report.Run{Scenario: "region-outage", Scale: 1}, result).Targets {
+			isMet = isMet && (target.IsMet || target.Key != "audio_on_time")
+		}
+		if isMet != expectedMet {
+			t.Errorf("with 99%% of the audio in second %d the targets of audio are met: %t, expected %t", badSecond, isMet, expectedMet)
+		}
+	}
+}
+
 func TestWriteOverlay(t *testing.T) {
 	source := report.New(report.Run{}, newResult())
 	series := []report.Series{source.GetSeries("before", ""), source.GetSeries(markupName, markupName)}

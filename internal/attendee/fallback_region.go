@@ -12,9 +12,9 @@ import (
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
-// After the return from the fallback region, the links that send STUN keepalives to it are replaced one by one. That starts
-// once the neighbors have moved too, and at a random part of linkRenewalSpread, so that the trees stay whole.
-const linkRenewalDelay, linkRenewalSpread = 4 * time.Second, 6 * time.Second
+// After the return from the fallback region, the associations that send STUN keepalives to it are replaced. That starts once the
+// neighbors have moved too, and at a random part of linkRenewalSpread. The links that are left after linkRenewalTimeout are closed.
+const linkRenewalDelay, linkRenewalSpread, linkRenewalTimeout = 3 * time.Second, 4 * time.Second, 11 * time.Second
 
 // regionSearch tests whether any server answers in the region that the attendee uses: its own, or the fallback region.
 type regionSearch struct {
@@ -27,8 +27,8 @@ type regionSearch struct {
 	// hasSwitched is true from a change of the region until the next membership. A whole audience then waits for its handshakes.
 	hasSwitched bool
 	endpoints   []node.Endpoint
-	// renewalTime is when the next link is replaced. It is clock.Never in the fallback region, and 0 after the last link.
-	renewalTime clock.Instant
+	// renewalTime and renewalEnd bound the replacement of associations. renewalTime is clock.Never in the fallback region, and 0 afterwards.
+	renewalTime, renewalEnd clock.Instant
 }
 
 func (selector *cellSelector) hasFallbackRegion() bool {
@@ -168,13 +168,15 @@ func (attendee *Attendee) renewLinks() {
 		search.renewalTime = clock.Never
 	case search.renewalTime == clock.Never:
 		search.renewalTime = attendee.now.Add(linkRenewalDelay + attendee.getRandomDuration(linkRenewalSpread))
+		search.renewalEnd = attendee.now.Add(linkRenewalTimeout)
 		if attendee.config.IsPage && attendee.membership.join.Reachability == wire.Blocked {
 			attendee.startPageDiscovery() // The unanswered one repeats its STUN requests to the fallback region.
 		}
-	case search.renewalTime == 0 || attendee.now < search.renewalTime:
-	case attendee.channels != nil && attendee.channels.CloseLinkWithSTUNServer(isFallbackCell):
-		search.renewalTime = attendee.now.Add(probeInterval)
+	case search.renewalTime == 0 || attendee.now < search.renewalTime || attendee.channels == nil:
+	case attendee.now < search.renewalEnd:
+		attendee.channels.ReplaceAssociations(isFallbackCell)
 	default:
 		search.renewalTime = 0
+		attendee.channels.CloseLinks(isFallbackCell)
 	}
 }

@@ -82,6 +82,8 @@ type Link struct {
 	id uint16
 	// associations keeps those that have closed, so that no index is used twice. The link ends with the first one.
 	associations [wire.MaxAssociationCount]*association
+	// spares holds the associations that are opening to replace one of those, and those that have just been replaced.
+	spares []*association
 	// videoIndex is the association of the last video packet.
 	videoIndex int
 	// roundTrip is the least measured one, or 0.
@@ -158,7 +160,7 @@ func (link *Link) selectVideoAssociation() *association {
 // Close implements peerlink.Session.
 func (link *Link) Close() {
 	link.isClosed = true
-	for _, member := range link.associations {
+	for _, member := range slices.Concat(link.associations[:], link.spares) {
 		link.table.closeAssociation(member)
 	}
 	link.table.links = slices.DeleteFunc(link.table.links, func(other *Link) bool { return other == link })
@@ -230,6 +232,10 @@ func (table *Table) HandleAssociationOpen(id AssociationID) {
 	}
 	opened.state = openState
 	link := opened.link
+	if opened != link.associations[opened.index] {
+		link.finishReplacement(opened)
+		return
+	}
 	if opened.index == 0 || link.isLocal {
 		link.sendPing(opened)
 	}

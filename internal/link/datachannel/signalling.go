@@ -35,6 +35,8 @@ type association struct {
 	index       int
 	local       Gathering
 	stunServers []netip.AddrPort
+	// isOddGeneration is that of its wire.Signal.
+	isOddGeneration bool
 	// hasRemote is true once the other end's Signal has arrived. nextSignal is 0 until this end has sent one.
 	hasRemote                       bool
 	startTime, deadline, nextSignal clock.Instant
@@ -98,7 +100,11 @@ func (table *Table) HandleSignal(signal *wire.Signal) {
 	if link.associations[index] == nil && !link.isConsumer && index < link.countAssociations(2*link.GetHandshakeRoundTrip()) {
 		link.addAssociation(index, nil)
 	}
-	switch target := link.associations[index]; {
+	target := link.associations[index]
+	if target != nil && target.isOddGeneration != signal.IsOddGeneration {
+		target = link.acceptReplacement(target)
+	}
+	switch {
 	case target == nil:
 	case target.state == signallingState && !target.hasRemote && (!link.isConsumer || target.nextSignal != 0):
 		table.connectAssociation(target, signal.Description)
@@ -147,6 +153,6 @@ func (table *Table) sendSignal(source *association, minInterval time.Duration) {
 	source.nextSignal = table.now.Add(minInterval)
 	table.config.Handler.SendSignal(wire.Signal{
 		Peer: wire.GetPeerID(link.key), LinkID: link.id, AssociationIndex: uint8(source.index), IsAnswer: !link.isConsumer,
-		Description: description,
+		IsOddGeneration: source.isOddGeneration, Description: description,
 	})
 }

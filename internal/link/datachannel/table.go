@@ -147,7 +147,7 @@ func (table *Table) acceptLink(offer *wire.Signal) *Link {
 func (table *Table) HandleAssociationClosed(id AssociationID) {
 	closed := table.associations[id]
 	table.closeAssociation(closed)
-	if closed == nil || closed.link == nil || closed.index > 0 {
+	if closed == nil || closed.link == nil || closed != closed.link.associations[0] {
 		return
 	}
 	link := closed.link
@@ -177,6 +177,7 @@ func (link *Link) superviseLink(isConserving bool) {
 	if link.isConsumer && link.isEstablished && (!isConserving || link.isOnLAN()) {
 		neededCount = link.getAssociationCount()
 	}
+	link.superviseReplacements()
 	for index, member := range link.associations {
 		switch {
 		case link.isClosed:
@@ -198,20 +199,6 @@ func (link *Link) superviseLink(isConserving bool) {
 			link.establishLink()
 		}
 	}
-}
-
-// CloseLinkWithSTUNServer ends one link that has gathered candidates at a selected STUN server, if there is any. A browser sends
-// keepalives to that server for as long as the link lasts.
-func (table *Table) CloseLinkWithSTUNServer(isSelected func(server netip.AddrPort) bool) (isFound bool) {
-	index := slices.IndexFunc(table.links, func(link *Link) bool {
-		return slices.ContainsFunc(link.associations[:], func(member *association) bool {
-			return member != nil && member.state != closedState && slices.ContainsFunc(member.stunServers, isSelected)
-		})
-	})
-	if index >= 0 {
-		table.HandleAssociationClosed(table.links[index].associations[0].id)
-	}
-	return index >= 0
 }
 
 // Close releases every association. It calls no handler.

@@ -20,8 +20,8 @@ const (
 
 	credentialCharacters = "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789+/"
 	// hiddenHostKind takes the position of the length of an IP address.
-	hiddenHostKind = 1
-	answerFlag     = 0x80
+	hiddenHostKind             = 1
+	answerFlag, generationFlag = 0x80, 0x40
 )
 
 // HostCandidate is an address on an attendee's own network. It is absent if Port is 0.
@@ -69,8 +69,10 @@ type Signal struct {
 	LinkID           uint16
 	AssociationIndex uint8
 	// IsAnswer is true from the supplier to the consumer.
-	IsAnswer    bool
-	Description Description
+	IsAnswer bool
+	// IsOddGeneration alternates with each replacement of the association at AssociationIndex.
+	IsOddGeneration bool
+	Description     Description
 }
 
 // AppendTo implements Message.
@@ -79,6 +81,9 @@ func (message Signal) AppendTo(buffer []byte) []byte {
 	description, flags := &message.Description, message.AssociationIndex
 	if message.IsAnswer {
 		flags |= answerFlag
+	}
+	if message.IsOddGeneration {
+		flags |= generationFlag
 	}
 	buffer = append(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint64(buffer, uint64(message.Peer)), message.LinkID), flags)
 	buffer = binenc.AppendPrefixedBytes(append(buffer, description.Fingerprint[:]...), []byte(description.Username))
@@ -102,7 +107,7 @@ func ParseSignal(body []byte) (Signal, error) {
 	reader := binenc.NewReader(body)
 	message := Signal{Peer: PeerID(reader.ReadUint64()), LinkID: reader.ReadUint16()}
 	description, flags := &message.Description, reader.ReadUint8()
-	message.AssociationIndex, message.IsAnswer = flags&^answerFlag, flags&answerFlag != 0
+	message.AssociationIndex, message.IsAnswer, message.IsOddGeneration = flags&^(answerFlag|generationFlag), flags&answerFlag != 0, flags&generationFlag != 0
 	copy(description.Fingerprint[:], reader.ReadBytes(len(description.Fingerprint)))
 	description.Username, description.Password = string(reader.ReadPrefixedBytes()), string(reader.ReadPrefixedBytes())
 	description.PublicPort = reader.ReadUint16()

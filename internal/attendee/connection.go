@@ -38,10 +38,15 @@ type connection struct {
 	standbyTime  clock.Instant
 	suspectSince clock.Instant
 	lastContact  clock.Instant
+	// lastTimelineContact is the last packet from a primary whose timeline was known.
+	lastTimelineContact clock.Instant
 
 	clock       clocksync.Estimator
 	clockID     uint16
 	sampleCount int
+	// hasFallbackSamples is true if the round trips of clock are to the fallback region. Beside those to the attendee's own, they
+	// would look like a queue in its uplink.
+	hasFallbackSamples bool
 	// lastRoundTrip is the previous sample. A queue is standing only if two samples show it.
 	lastRoundTrip    time.Duration
 	nextAddressCheck clock.Instant
@@ -56,6 +61,15 @@ type connection struct {
 
 func (connection *connection) canDialStream(now clock.Instant) bool {
 	return connection.streamLimiter.HasTokens(now, streamDialBurst)
+}
+
+// getStreamDialCost returns the time in which this attendee's part of the floor pays for a handshake. In a small meeting that
+// part is larger than the 2 kbit/s that it adds.
+func (connection *connection) getStreamDialCost() time.Duration {
+	if connection.sampleCount == 0 {
+		return streamDialCost
+	}
+	return min(max(connection.redialSpread, redialDelay), streamDialCost)
 }
 
 // dialCell dials the assigned primary, or the region's first cell without an assignment.

@@ -160,8 +160,9 @@ func (attendee *Attendee) promoteBackup() (previous *serverLink) {
 	connection.primary, connection.backup, connection.suspectSince = connection.backup, previous, 0
 	if previous.isEstablished() {
 		peerlink.Send(attendee.sender, &previous.supplier.Link, wire.Goodbye{})
+		previous.isGrowing = false // Only a primary's Status would end it.
+		attendee.mesh.SetGrowing(previous.supplier, false)
 	}
-	attendee.selectServer(connection.primary)
 	attendee.membership.nextReport = 0 // The new primary has no budget for this attendee before a report.
 	attendee.startJoin()
 	return previous

@@ -49,6 +49,9 @@ func (attendee *Attendee) routePacket(linkOwner any, counter uint32, plaintext [
 	case *mesh.Consumer:
 		attendee.mesh.HandleConsumerPacket(owner, counter, plaintext)
 	case *serverLink:
+		if owner.lastStatus != 0 {
+			attendee.connection.lastTimelineContact = attendee.now
+		}
 		attendee.measureServerPath(owner, counter, plaintext)
 		attendee.mesh.HandleSupplierPacket(owner.supplier, counter, plaintext)
 	}

@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -35,6 +36,8 @@ type membership struct {
 	reportedUplink, reportedLimit int
 	reportedSiteRate              int
 	reportedLevel                 stripe.Level
+	// roundTrip is the last one to a server of its own region, or 0. The tracker derives the delay to neighbors from it.
+	roundTrip time.Duration
 	// countTime is when delivery was last reported.
 	countTime clock.Instant
 	// hasReportedSitePath is true if the last Report had a SiteRoundTrip.
@@ -60,6 +63,10 @@ func (attendee *Attendee) startJoin() {
 		member.join = attendee.describePage(member.join)
 	}
 	attendee.sendReport()
+	if member.join.IsReturning {
+		attendee.mesh.SetGrowing(attendee.connection.primary.supplier, true) // Its requests wait for the first Status.
+	}
+	attendee.selectServer(attendee.connection.primary) // A Demand before the Join would count as a lease.
 }
 
 // isWaitingForAdmission reports whether the primary has no budget for this attendee yet. The attendee
@@ -95,10 +102,12 @@ func (attendee *Attendee) superviseMembership() {
 // Delivery is reported exactly once a second, so that the cell counts each second once.
 func (attendee *Attendee) sendReport() {
 	member, primary := &attendee.membership, attendee.connection.primary
-	report := wire.Report{RoundTrip: attendee.connection.clock.GetMinRoundTrip(), ViewVersion: member.viewVersion}
-	if report.RoundTrip == 0 && !attendee.connection.isStream {
-		report.RoundTrip = primary.session.GetHandshakeRoundTrip()
+	if !deployment.IsFallbackServer(primary.cell.Server) && !attendee.connection.hasFallbackSamples {
+		if member.roundTrip = attendee.connection.clock.GetMinRoundTrip(); member.roundTrip == 0 && !attendee.connection.isStream {
+			member.roundTrip = primary.session.GetHandshakeRoundTrip()
+		}
 	}
+	report := wire.Report{RoundTrip: member.roundTrip, ViewVersion: member.viewVersion}
 	if attendee.now >= member.nextReport {
 		if member.nextReport = member.nextReport.Add(reportInterval); member.nextReport <= attendee.now {
 			// A random phase spreads the reports of attendees that join together.
@@ -142,7 +151,12 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 		attendee.stopWithRefusal("a producer has removed this participant from the meeting")
 		return
 	}
-	if link == connection.primary || status.ClockID == connection.clockID && status.Layout == attendee.store.Layout {
+	isFallback := deployment.IsFallbackServer(link.cell.Server)
+	if link == connection.primary && isFallback != connection.hasFallbackSamples {
+		connection.hasFallbackSamples = isFallback
+		connection.clock.SetRoundTrip(attendee.now.Sub(status.PingTime))
+	}
+	if link == connection.primary || isFallback == connection.hasFallbackSamples && status.ClockID == connection.clockID && status.Layout == attendee.store.Layout {
 		attendee.addClockSample(status)
 	}
 	link.path.addAnswer(status.PingTime)

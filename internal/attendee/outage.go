@@ -31,8 +31,6 @@ const (
 type outage struct {
 	// startTime is 0 without an outage. waitStart is the end of the last attempt, and 0 during an attempt.
 	startTime, waitStart clock.Instant
-	// lastContact is the last packet from a server before the outage.
-	lastContact clock.Instant
 	// rank is this attendee's random position among those that dial for the same reason, from 0 to 1.
 	rank float64
 	// signTime is when neighbors first passed on a timeline or a manifest since waitStart, or 0. signer is that server's index.
@@ -95,7 +93,7 @@ func (attendee *Attendee) handleLossOfServers() {
 	}
 	if !state.isActive() {
 		attendee.env.Logger.Debug("all servers lost")
-		state.startTime, state.lastContact, state.rank = attendee.now, attendee.connection.lastContact, attendee.env.Random.Float64()
+		state.startTime, state.rank = attendee.now, attendee.env.Random.Float64()
 	}
 	state.waitStart, state.signTime, state.payingTime, state.lacksTimeline = attendee.now, 0, 0, false
 	attendee.closeServers()

@@ -127,7 +127,7 @@ func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 	attendee.connection.cells.holds[link.cell.Server].isUnreached = false
 	if attendee.connection.isStream {
 		attendee.connection.discovery.expectsUDP = false
-		attendee.connection.streamLimiter.DebitTokens(attendee.now, streamDialCost)
+		attendee.connection.streamLimiter.DebitTokens(attendee.now, attendee.connection.getStreamDialCost())
 	}
 	if link == attendee.connection.primary {
 		if attendee.config.IsPage && attendee.outage.isActive() && attendee.now.Sub(attendee.outage.startTime) < serverDialTimeout {
@@ -135,7 +135,6 @@ func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 		} else if attendee.config.IsPage {
 			attendee.channels.RepeatIncompleteDiscovery() // A server that can pay for a handshake can pay for STUN.
 		}
-		attendee.selectServer(link)
 		attendee.startJoin()
 	}
 }

@@ -36,9 +36,10 @@ func (attendee *Attendee) addClockSample(status wire.Status) {
 	if !isKnown {
 		return
 	}
-	if previousOffset, wasKnown := previous.GetOffset(attendee.now); wasKnown && previousID != status.ClockID && attendee.outage.isActive() {
+	hasLostServers := attendee.outage.isActive() || attendee.now.Sub(connection.lastTimelineContact) > contactTimeout
+	if previousOffset, wasKnown := previous.GetOffset(attendee.now); wasKnown && previousID != status.ClockID && hasLostServers {
 		attendee.startTimelineRelay(wire.Timeline{
-			PreviousClockID: previousID, ClockID: status.ClockID, Step: offset - previousOffset, Layout: status.Layout, Silence: attendee.now.Sub(attendee.outage.lastContact),
+			PreviousClockID: previousID, ClockID: status.ClockID, Step: offset - previousOffset, Layout: status.Layout, Silence: attendee.now.Sub(connection.lastTimelineContact),
 			ErrorBound: previous.GetErrorBound(attendee.now) + connection.clock.GetErrorBound(attendee.now) + time.Millisecond,
 		})
 	}

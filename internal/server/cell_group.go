@@ -27,14 +27,14 @@ type cellGroup struct {
 // addCellGroup creates the cells for the attendees of region.
 func (server *Server) addCellGroup(now clock.Instant, config Config, region int, ingestEnv node.Environment, cellEnvs []node.Environment) *cellGroup {
 	firstShard, endShard := config.Deployment.GetShardRange(config.ID, region)
-	group := &cellGroup{pool: egress.NewPool(now, egress.PoolConfig{
+	id, poolConfig := config.ID, egress.PoolConfig{
 		CapShare: config.Settings.Egress.Cap, ServerIndex: int(config.ID.Index), ServerCount: len(config.Deployment.Regions[config.ID.Region].Servers),
 		CellCount: endShard - firstShard, ProcessID: ingestEnv.Random.Uint32() | 1,
-	})}
-	id := config.ID
-	if region != int(id.Region) {
-		id = deployment.ServerID{Region: uint8(region), Index: deployment.FirstFallbackIndex + id.Index}
 	}
+	if region != int(id.Region) {
+		id, poolConfig.HostPool = deployment.ServerID{Region: uint8(region), Index: deployment.FirstFallbackIndex + id.Index}, server.groups[0].pool
+	}
+	group := &cellGroup{pool: egress.NewPool(now, poolConfig)}
 	for shard, env := range cellEnvs[firstShard:endShard] {
 		group.mailboxes = append(group.mailboxes, env.Mailbox)
 		group.cells = append(group.cells, cell.New(now, env, cell.Config{

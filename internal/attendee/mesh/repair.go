@@ -184,7 +184,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 	if !chunks.suppliers.canRescue(index) || state.isWaitingForSource || isBackfilling || isReleased || chunks.now < chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)] {
 		return chunks.now
 	}
-	if chunks.isAheadOfStream(entry, state) || chunks.table.isStartingOnLAN(index) {
+	if chunks.isAheadOfStream(entry, index) || chunks.table.isStartingOnLAN(index) {
 		return chunks.now
 	}
 	if chunks.coverChunk(missing, entry) {
@@ -328,10 +328,9 @@ func (chunks *chunkRepairer) repairOnLAN(missing *missingChunk, entry *store.Ent
 	return chunks.now.Add(chunks.uplink.site.roundTrip + requestSlack)
 }
 
-// isAheadOfStream reports whether entry's manifest came from a neighbor before the TCP connection that is planned to bring
-// both. The chunk is then already in that connection.
-func (chunks *chunkRepairer) isAheadOfStream(entry *store.Entry, state *stripeState) bool {
-	base := &chunks.table.states[stripe.Base]
-	return state.planned == wire.ServerSupplier && base.planned == wire.ServerSupplier && base.waitingSince != 0 &&
-		entry.AnnounceTime > base.newestAnnounce && chunks.suppliers.server.Link.Session.GetEndpoint().IsStream
+// isAheadOfStream reports whether a server on TCP has granted the stripe at index, and has not passed entry. The chunk is then in
+// that connection or in the server's backlog, and a second copy would wait behind the first.
+func (chunks *chunkRepairer) isAheadOfStream(entry *store.Entry, index int) bool {
+	server := chunks.suppliers.server
+	return server.isStream() && server.granted.Contains(index) && entry.AnnounceTime >= chunks.table.states[index].newestAnnounce
 }

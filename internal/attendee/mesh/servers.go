@@ -15,7 +15,7 @@ func (mesh *Mesh) SetServers(servers []deployment.Server) { mesh.config.Servers 
 // If the server fails, that supplier brings another's manifests. Until then, what is left unanswered was lost on the site's link.
 func (mesh *Mesh) IsHeardOnLAN(server *Supplier) bool {
 	supplier := mesh.table.states[stripe.Base].supplier
-	return mesh.table.isLANSupplier(supplier) && mesh.signer == server.serverIndex && mesh.getSilence(supplier) < faultDelay
+	return mesh.table.isLANSupplier(supplier) && supplier.granted != 0 && mesh.signer == server.serverIndex && mesh.getSilence(supplier) < faultDelay
 }
 
 // DistrustRecentManifests makes the next server send all that can still be played. The last one has lost the media, so

@@ -90,6 +90,11 @@ func (estimator *Estimator) GetMinRoundTrip() time.Duration {
 // GetSmoothedRoundTrip returns the exponential moving average of the round trips.
 func (estimator *Estimator) GetSmoothedRoundTrip() time.Duration { return estimator.smoothedRoundTrip }
 
+// SetRoundTrip replaces all measured round trips, after a change to a path of another length.
+func (estimator *Estimator) SetRoundTrip(roundTrip time.Duration) {
+	estimator.minRoundTrip, estimator.previousMinRoundTrip, estimator.smoothedRoundTrip = roundTrip, roundTrip, roundTrip
+}
+
 // ShiftOffset follows a step of the remote clock that is known to within errorBound.
 func (estimator *Estimator) ShiftOffset(step, errorBound time.Duration) {
 	estimator.lowerBound, estimator.upperBound = estimator.lowerBound+step-errorBound, estimator.upperBound+step+errorBound

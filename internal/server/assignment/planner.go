@@ -38,6 +38,9 @@ func (planner *planner) planTable(now clock.Instant, previous *Table, servers []
 		censuses[index] = server.census
 	}
 	census := sumCensuses(censuses)
+	if now < planner.partnerExpiry && !slices.ContainsFunc(servers, func(server announcement) bool { return server.isStable }) {
+		plan.Groups = nil // The groups are still in the other region, and the first table had them all on the first server to start.
+	}
 	plan.replaceUnavailableCells()
 	plan.resizeGroups(planner.selectGroupCount(now, len(plan.Groups), census.AttendeeCount, servers))
 	plan.splitLargeSites(census.LargestSites)

@@ -151,9 +151,21 @@ func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 	if delay := assigner.table.GetSplitDelay(attendee.applicant); attendee.moveTime == 0 && current.Primary == assigner.getID() && delay > assigner.now.Sub(assigner.splitTime) {
 		attendee.moveTime = assigner.splitTime.Add(delay) // It has joined during the split, and moves with its site.
 	}
+	if current.Primary == assigner.getID() && attendee.member != nil {
+		attendee.member.SetGroup(current.Group)
+	} else if assigner.isAwaitingCreditOfGroup(attendee) {
+		return
+	}
 	if attendee.isReassigned = current.Primary != assigner.getID(); current != ping.Assignment {
 		peerlink.Send(assigner.sender, &attendee.link, current)
 	}
+}
+
+// isAwaitingCreditOfGroup reports whether a member that only servers can supply stays behind its group. The next cell can pay for
+// it only once the others have reported there.
+func (assigner *assigner) isAwaitingCreditOfGroup(attendee *client) bool {
+	return attendee.isServerFed && attendee.member != nil && !attendee.member.HasSiteNeighbor() && attendee.moveTime != 0 &&
+		assigner.now.Sub(attendee.moveTime) < moveDuration && assigner.health == wire.Healthy && !assigner.budget.IsOnFloor()
 }
 
 func (assigner *assigner) publishCensus() {
@@ -195,6 +207,10 @@ func (assigner *assigner) hasGroup() bool {
 	return assigner.table != nil && slices.ContainsFunc(assigner.table.Groups, func(group assignment.Placement) bool { return group.Primary == assigner.getID() })
 }
 
-func (assigner *assigner) isAssignedElsewhere(address netip.AddrPort) bool {
-	return assigner.table != nil && assigner.table.Assign(assigner.newApplicant(address), 0).Primary != assigner.getID()
+// assignNewcomer returns an invalid assignment without a table.
+func (assigner *assigner) assignNewcomer(address netip.AddrPort) wire.Assignment {
+	if assigner.table == nil {
+		return wire.Assignment{}
+	}
+	return assigner.table.Assign(assigner.newApplicant(address), 0)
 }

@@ -182,9 +182,6 @@ func (cell *Cell) handleMessage(attendee *client, messageType wire.Type, body []
 	case wire.ConsumerListType:
 		return wire.Dispatch(body, wire.ParseConsumerList, func(list wire.ConsumerList) { cell.members.handleConsumerList(attendee, list) })
 	case wire.TimelineType:
-		if cell.tracker.IsRecovering() {
-			cell.planner.updateFunding() // The Demand of a returning seed follows before the next tick.
-		}
 		return wire.Dispatch(body, wire.ParseTimeline, func(measured wire.Timeline) { cell.timeline.handleMeasurement(attendee, measured) })
 	case wire.SignalType:
 		return wire.Dispatch(body, wire.ParseSignal, func(signal wire.Signal) { cell.members.relaySignal(attendee, signal) })

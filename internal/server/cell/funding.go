@@ -113,20 +113,28 @@ func (planner *loadPlanner) measureDeficit(hasStopped bool) time.Duration {
 	case planner.now.Sub(max(planner.lastHealthy, planner.resumeTime)) >= maxShortage:
 		return maxSeedDeficit
 	case planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval:
-		return time.Duration(max(planner.tracker.GetSeedLoad()/planner.budget.GetFairFloorRate()-1, 0) * float64(tickInterval))
+		return time.Duration(max(planner.tracker.GetSeedLoad()/planner.getUsableFloorRate()-1, 0) * float64(tickInterval))
 	default:
 		return 0
 	}
 }
 
+// getUsableFloorRate returns the cell's part of the floor, in bytes per second.
+func (planner *loadPlanner) getUsableFloorRate() float64 {
+	if planner.tracker.IsRecovering() {
+		return planner.budget.GetStartingFloorRate(planner.tracker.GetSeedLoad())
+	}
+	return planner.budget.GetFairFloorRate()
+}
+
 // getSeedReserve returns egress.CellUsage.SeedReserveBytes.
 func (planner *loadPlanner) getSeedReserve() float64 {
-	if !planner.funding.isAwaitingCredit() {
+	if !planner.funding.isAwaitingCredit() || planner.isYieldingFloor() {
 		return 0
 	}
 	seconds := seedReserveSeconds
 	creditRate := stoppedShare * planner.config.Settings.Egress.Cap * planner.getExpectedDelivery(planner.tracker.GetCost)
-	if planner.tracker.IsRecovering() && creditRate > egress.WindowDuration.Seconds()*planner.budget.GetFairFloorRate() {
+	if planner.tracker.IsRecovering() && creditRate > egress.WindowDuration.Seconds()*planner.getUsableFloorRate() {
 		seconds = creditDelay.Seconds() // Those that have returned can earn the credit, so further handshakes wait for it.
 	}
 	return seconds * min(planner.tracker.GetSeedLoad(), planner.budget.GetFloorRate())
@@ -158,4 +166,10 @@ func (planner *loadPlanner) isEarningPlan(expectedRate float64) bool {
 // more than any admission or repair.
 func (planner *loadPlanner) isAwaitingReturns() bool {
 	return planner.funding.isAwaitingCredit() && planner.tracker.IsRecovering()
+}
+
+// isYieldingFloor reports whether the cell sends no video until other cells have earned the region's credit. If the floor ended
+// before that, no cell would earn any.
+func (planner *loadPlanner) isYieldingFloor() bool {
+	return planner.isAwaitingReturns() && planner.budget.IsFloorBooked()
 }

@@ -38,5 +38,5 @@ func (rescuer *rescuer) isWithheld(attendee *client, entry *store.Entry) bool {
 		return false
 	}
 	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.EstimateWeight(entry.Stripes.GetFirst()) == 1)
-	return isLeaf || !rescuer.keyFrames.isDecodable(entry, attendee.videoGapEnd)
+	return isLeaf || rescuer.planner.isYieldingFloor() || !rescuer.keyFrames.isDecodable(entry, attendee.videoGapEnd)
 }

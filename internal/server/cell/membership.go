@@ -137,11 +137,18 @@ func (members *memberRegistry) addMember(attendee *client, join *wire.Join, repo
 	if attendee.lastReport == 0 {
 		attendee.account = members.ledger.OpenAccount()
 	}
-	if join.IsPage && join.IsArrival && profile.Reachability != wire.Blocked && members.assigner.isAssignedElsewhere(endpoint.Address) {
+	switch assigned := members.assigner.assignNewcomer(endpoint.Address); {
+	case !assigned.IsValid():
+	case assigned.Primary == members.getID():
+		profile.SetGroup(assigned.Group)
+	case join.IsPage && join.IsArrival && profile.Reachability != wire.Blocked:
 		profile.AdmissionDelay = moveDuration
 	}
 	attendee.member = members.tracker.AddMember(members.now, attendee, profile, join, report)
 	attendee.auditedRemovalCount, attendee.firstAuditTime = 0, members.now.Add(joinAuditDelay)
+	if join.IsReturning && attendee.member.GetServerStripes() != 0 && !members.planner.funding.isAwaitingCredit() {
+		members.planner.updateFunding() // Its Demand follows before the next tick.
+	}
 	members.counters.Joins++
 	if attendee.member.IsWaiting() {
 		members.counters.DeferredJoins++

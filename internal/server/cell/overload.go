@@ -50,7 +50,7 @@ func (planner *loadPlanner) isInJoinBurst() bool {
 func (planner *loadPlanner) superviseLoad() {
 	state := &planner.overload
 	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds)
-	if planner.gate.isShort() || planner.isAwaitingReturns() {
+	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() {
 		joinBytes = 0
 	}
 	planner.tracker.SetJoinBytes(joinBytes)

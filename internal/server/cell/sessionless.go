@@ -28,7 +28,9 @@ func (gate *egressGate) admitSessionlessPacket(destination node.Endpoint, packet
 	if gate.tracker.GetWaitingCount()+gate.budget.GetQueuedCount() > 0 && wireBytes <= maxJoinReplyBytes {
 		priority = egress.JoinPriority // A dropped reply would send its attendee to TCP, at ten times the cost.
 	}
-	if gate.budget.GetSpareBytes(gate.now, priority) >= float64(wireBytes) {
+	// Browsers repeat their STUN requests for each link, and keep the link without an answer.
+	isKeepalive := gate.budget.IsAwaitingReturns() && stun.IsResponse(packet)
+	if !isKeepalive && gate.budget.GetSpareBytes(gate.now, priority) >= float64(wireBytes) {
 		return true
 	}
 	limiter, share := &gate.sessionless.handshakes, handshakeShare
@@ -37,6 +39,8 @@ func (gate *egressGate) admitSessionlessPacket(destination node.Endpoint, packet
 		limiter, share = &gate.sessionless.mtuProbes, mtuProbeShare
 	case stun.IsResponse(packet) && gate.clients.countByIP[destination.Address.Addr()] > 0:
 		limiter, share = &gate.sessionless.linkProbes, probeShare // The links of members must not wait for the pages in the queue.
+	case isKeepalive:
+		return false
 	case stun.IsResponse(packet) && gate.tracker.GetMemberCount() == 0:
 		limiter, share = &gate.sessionless.probes, 1-handshakeShare // A page needs this second answer to recognize a symmetric NAT.
 	case session.IsProbeReply(packet) || stun.IsResponse(packet):

@@ -58,8 +58,9 @@ func (cell *Cell) publishUsage() {
 		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes), OverheadBytes: float64(overheadBytes),
 		EssentialRate: cell.streams.getEssentialRate(), SeedReserveBytes: cell.planner.getSeedReserve(), BacklogBytes: cell.tracker.GetBacklogBytes(),
 		ViewerWeight: cell.getViewerWeight(), HasGroup: cell.assigner.hasGroup(), HasMembers: cell.tracker.GetMemberCount() > 0,
-		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
-		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
+		IsAwaitingReturns: cell.planner.isAwaitingReturns(),
+		AudioRate:         float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
+		PlannedRate:       cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
 	})
 	cell.members.arrivalCount = 0
 	if cell.config.PublishUsage == nil {

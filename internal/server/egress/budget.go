@@ -69,6 +69,11 @@ func (budget *Budget) GetFairFloorRate() float64 {
 	return max(budget.GetFloorRate(), equalRate)
 }
 
+// GetStartingFloorRate is GetFairFloorRate with the loans that a cell gets if its seeds, which cost seedRate, book the floor.
+func (budget *Budget) GetStartingFloorRate(seedRate float64) float64 {
+	return max(budget.GetFairFloorRate(), min(seedRate/startingSeedShare, floorBytesPerSecond))
+}
+
 // GetAllowance returns the egress in bytes per second that can be sustained if the cell's delivery grows by addedRate.
 func (budget *Budget) GetAllowance(addedRate float64) float64 {
 	// The server's other cells are assumed to grow alike.
@@ -108,6 +113,12 @@ func (budget *Budget) GetSpareBytes(now clock.Instant, priority Priority) float6
 
 // IsOnFloor reports whether a window that starts now has only the floor, because the region's recent credit does not exceed it.
 func (budget *Budget) IsOnFloor() bool { return !budget.grant.room.hasCredit }
+
+// IsFloorBooked reports whether the floor cannot pay for this cell's seeds beside those of the cells that precede it.
+func (budget *Budget) IsFloorBooked() bool { return budget.rates.isFloorBooked }
+
+// IsAwaitingReturns reports whether any cell of the server has CellUsage.IsAwaitingReturns.
+func (budget *Budget) IsAwaitingReturns() bool { return budget.rates.isAwaitingReturns }
 
 // GetQueuedCount returns the cell's part of the connections that wait for a handshake. Nothing has authenticated them.
 func (budget *Budget) GetQueuedCount() int {

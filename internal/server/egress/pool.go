@@ -12,6 +12,8 @@ const (
 	// The priorities divide reserveDuration of the planned egress, which holds its key frames.
 	reserveDuration  = 500 * time.Millisecond
 	costlyAudioShare = 0.12
+	// The seeds that start a region's delivery may cost startingSeedShare of its floor. Handshakes and the other seeds' audio need the rest.
+	startingSeedShare = 0.5
 	// However few its members are, a cell needs one copy of the media. So its weight is at least minMeshWeightShare of that of
 	// the region's direct viewers, if there are any, within minCopyWeight and maxCopyWeight.
 	minMeshWeightShare, minCopyWeight, maxCopyWeight = 0.25, 10, 200
@@ -24,6 +26,9 @@ type PoolConfig struct {
 	ServerIndex, ServerCount, CellCount int
 	// ProcessID is random and not 0. It differs between the starts of a server.
 	ProcessID uint32
+	// HostPool is the account of the server's own region if this one is a guest region's. A refusal of audio in either stops
+	// the video rescues of both.
+	HostPool *Pool
 }
 
 // CellUsage is what a cell reports once in every SlotDuration.
@@ -40,6 +45,8 @@ type CellUsage struct {
 	ViewerWeight float64
 	// HasMembers is true if the cell tracks an attendee, and HasGroup if attendees are assigned to it.
 	HasMembers, HasGroup bool
+	// IsAwaitingReturns is true if the credit must come from attendees that have no session yet.
+	IsAwaitingReturns bool
 	// PlannedRate is the planned egress in bytes per second. AudioRate and SeedRate are parts of it.
 	PlannedRate, AudioRate, SeedRate float64
 	// QueuedBytes have been debited, and still wait in the queues of TCP connections.
@@ -83,13 +90,16 @@ type Pool struct {
 	reserves     reserves
 	backlogBytes float64
 	// lastAudioRefusal is a clock.Instant. It is read without the mutex, since it takes effect between two grants.
-	lastAudioRefusal atomic.Int64
+	lastAudioRefusal *atomic.Int64
 }
 
 // NewPool returns a pool without income.
 func NewPool(now clock.Instant, config PoolConfig) *Pool {
 	pool := &Pool{config: config, cells: make([]CellUsage, config.CellCount), siblings: make([]sibling, config.ServerCount)}
-	pool.startTime, pool.lastMint = now, now
+	pool.startTime, pool.lastMint, pool.lastAudioRefusal = now, now, &atomic.Int64{}
+	if config.HostPool != nil {
+		pool.lastAudioRefusal = config.HostPool.lastAudioRefusal
+	}
 	pool.history.advanceSlots(now, windowSlot{})
 	pool.mintedSlot = pool.history.slotIndex
 	return pool
@@ -116,6 +126,7 @@ func (pool *Pool) sumCells() (sum CellUsage) {
 		sum.OverheadBytes, sum.EssentialRate = sum.OverheadBytes+usage.OverheadBytes, sum.EssentialRate+usage.EssentialRate
 		sum.SeedReserveBytes, sum.BacklogBytes = sum.SeedReserveBytes+usage.SeedReserveBytes, sum.BacklogBytes+usage.BacklogBytes
 		sum.ViewerWeight, sum.HasGroup = sum.ViewerWeight+usage.ViewerWeight, sum.HasGroup || usage.HasGroup
+		sum.IsAwaitingReturns = sum.IsAwaitingReturns || usage.IsAwaitingReturns
 		sum.PlannedRate, sum.SeedRate = sum.PlannedRate+usage.PlannedRate, sum.SeedRate+usage.SeedRate
 	}
 	return sum
@@ -134,6 +145,8 @@ type rates struct {
 	income             income
 	share, regionFloor float64
 	reserves           reserves
+	// isFloorBooked and isAwaitingReturns are the results of the methods of Budget.
+	isFloorBooked, isAwaitingReturns bool
 	// queuedCount is the number of handshakes that wait at the server.
 	queuedCount int
 }
@@ -162,7 +175,23 @@ func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rat
 	pool.handshakes.expireTickets(now)
 	result.reserves, result.queuedCount = pool.reserves, len(pool.handshakes.tickets)
 	result.reserves.audioRate = usage.AudioRate
+	result.isAwaitingReturns = sum.IsAwaitingReturns
+	precedingRate := pool.sumPrecedingSeedRates(now, shard)
+	result.isFloorBooked = precedingRate > usage.SeedRate/2 && precedingRate+usage.SeedRate > startingSeedShare*floorBytesPerSecond
 	return result
+}
+
+// sumPrecedingSeedRates returns the CellUsage.SeedRate of the region's cells that have a lower server index, or a lower shard on this server.
+func (pool *Pool) sumPrecedingSeedRates(now clock.Instant, shard int) (rate float64) {
+	for index := range pool.config.ServerIndex {
+		if other := &pool.siblings[index]; other.isCurrent(now) {
+			rate += other.accepted.usage.SeedRate
+		}
+	}
+	for _, usage := range pool.cells[:shard] {
+		rate += usage.SeedRate
+	}
+	return rate
 }
 
 // grant is bytes that have been debited from a Pool and may be sent in one slot.

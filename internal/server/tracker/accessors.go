@@ -42,7 +42,7 @@ func (tracker *Tracker) GetServerLoad() float64 {
 
 // GetSeedLoad returns the part of the planned egress that goes to relays.
 func (tracker *Tracker) GetSeedLoad() float64 {
-	return tracker.budget.getSeedLoad()
+	return tracker.budget.getSeedLoad() + tracker.adoptions.getReportedSeedLoad()
 }
 
 // HasSpareBudget reports whether the plan leaves the allowance room for the tails of key frames.

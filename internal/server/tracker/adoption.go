@@ -38,8 +38,8 @@ type adoptions struct {
 	// bySupplier holds the nodes whose reported supplier has not joined yet, and expiries the same in the order of their timeouts.
 	bySupplier map[wire.PeerID][]*node
 	expiries   []adoption
-	// seeds holds the nodes with a reportedWeight.
-	seeds []*node
+	// relays holds the nodes with a reportedWeight.
+	relays []*node
 	// returnTimes holds the joins of the last ReturnTimeout that had wire.Join.IsReturning.
 	returnTimes map[wire.PeerID]clock.Instant
 	lastReturn  clock.Instant
@@ -52,7 +52,8 @@ func newAdoptions(topology *topology, capacity *uploadCapacity) *adoptions {
 // isRecovering reports whether many members have just returned from an outage. The trees then lack members that are still
 // supplied, so neither an absent supplier nor the weight of a seed is evidence.
 func (adoptions *adoptions) isRecovering() bool {
-	return returningDivisor*len(adoptions.returnTimes) > len(adoptions.topology.members) && adoptions.topology.now.Sub(adoptions.lastReturn) < maxReturnGap
+	peerCount := max(len(adoptions.topology.members)-adoptions.capacity.supply.homeCounts[wire.Blocked], 0)
+	return returningDivisor*len(adoptions.returnTimes) > peerCount && adoptions.topology.now.Sub(adoptions.lastReturn) < maxReturnGap
 }
 
 // IsRecovering reports whether many members have just returned from the loss of all servers, and others are expected.
@@ -67,12 +68,12 @@ func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (has
 	for index := range member.nodes {
 		own, supplierID := &member.nodes[index], join.Suppliers[index]
 		own.announced, hasSupplier = supplierID, hasSupplier || supplierID != wire.NoSupplier
+		if count := join.DescendantCounts[index]; count > 0 && supplierID != wire.NoSupplier {
+			own.reportedWeight, adoptions.relays = 1+int32(count), append(adoptions.relays, own)
+		}
 		switch supplier := adoptions.topology.memberByID[supplierID]; {
 		case supplierID == wire.ServerSupplier:
 			adoptions.topology.attachNode(own, &own.tree.root)
-			if count := join.DescendantCounts[index]; count > 0 {
-				own.reportedWeight, adoptions.seeds = 1+int32(count), append(adoptions.seeds, own)
-			}
 		case !supplierID.IsAttendee() || member.profile.Reachability == wire.Blocked && member.site == nil:
 		case supplier != nil:
 			adoptions.adoptLink(own, supplier)
@@ -143,11 +144,11 @@ func (adoptions *adoptions) expireAdoptions() {
 	if adoptions.isRecovering() {
 		return
 	}
-	adoptions.seeds = slices.DeleteFunc(adoptions.seeds, func(seed *node) bool {
-		if adoptions.topology.now.Sub(seed.member.joinTime) >= adoptionTimeout {
-			seed.reportedWeight = 0
+	adoptions.relays = slices.DeleteFunc(adoptions.relays, func(relay *node) bool {
+		if adoptions.topology.now.Sub(relay.member.joinTime) >= adoptionTimeout {
+			relay.reportedWeight = 0
 		}
-		return seed.reportedWeight == 0
+		return relay.reportedWeight == 0
 	})
 	for len(adoptions.expiries) > 0 && adoptions.expiries[0].expiry <= adoptions.topology.now {
 		expired := adoptions.expiries[0]
@@ -167,7 +168,7 @@ func (tracker *Tracker) GetAbsentCount() int {
 		return 0
 	}
 	var counts [stripe.MaxCount]int
-	for _, seed := range tracker.adoptions.seeds {
+	for _, seed := range tracker.adoptions.relays {
 		if seed.parent == &seed.tree.root {
 			counts[seed.tree.index] += int(seed.reportedWeight)
 		}
@@ -175,7 +176,32 @@ func (tracker *Tracker) GetAbsentCount() int {
 	return max(slices.Max(counts[:])-len(tracker.topology.members), 0)
 }
 
-// EstimateWeight is GetWeight, or what a seed has reported while its subtree may still follow it here. It only orders egress.
+// getReportedSeedLoad returns the egress to the seeds of a recovering cell whose children have not joined yet, in bytes per second.
+func (adoptions *adoptions) getReportedSeedLoad() (load float64) {
+	if !adoptions.isRecovering() {
+		return 0
+	}
+	for index := range adoptions.topology.trees {
+		for _, seed := range adoptions.topology.trees[index].root.children {
+			if seed.reportedWeight > 0 && seed.quota == 0 && seed.getExpectedWeight() == 1 {
+				load += float64(seed.tree.cost)
+			}
+		}
+	}
+	return load
+}
+
+// EstimateWeight is GetWeight, or what a relay has reported while its subtree may still follow it here. It only orders egress.
 func (member *Member) EstimateWeight(index int) int {
 	return max(member.GetWeight(index), int(member.nodes[index].reportedWeight))
+}
+
+// isAwaitingDescendants reports whether the member has joined as a relay, and its subtrees may still follow it here.
+func (member *Member) isAwaitingDescendants() bool {
+	for index := range member.nodes {
+		if member.nodes[index].reportedWeight > 0 {
+			return true
+		}
+	}
+	return false
 }

@@ -161,6 +161,7 @@ func (pool *relayPool) Pop() any {
 // releaseChildren ends the node's work as a supplier. Relays are rescheduled before leaves, which can
 // then attach to them.
 func (capacity *uploadCapacity) releaseChildren(own *node) {
+	own.reportedWeight = 0
 	for _, isRelayPass := range [...]bool{true, false} {
 		for index := len(own.children) - 1; index >= 0; index-- {
 			if child := own.children[index]; !isRelayPass || len(child.children) > 0 {

@@ -133,6 +133,9 @@ func (levels *levels) needsSecondBase(member *Member) bool {
 	if levels.topology.settings.SecondAudio != settings.SecondAudioRelays {
 		return levels.topology.settings.SecondAudio == settings.SecondAudioAlways
 	}
+	if member.nodes[stripe.SecondBase].announced != wire.NoSupplier && member.isAwaitingDescendants() {
+		return true
+	}
 	descendantCount := 0
 	for index := range member.nodes {
 		if index != stripe.SecondBase && member.nodes[index].quota > 0 {

@@ -40,6 +40,8 @@ type Profile struct {
 	IsStream bool
 	// AdmissionDelay is the time in which a newcomer is expected to move to another cell. Links from this one would be wasted.
 	AdmissionDelay time.Duration
+	// group is 1 more than the index of the attendee's group, or 0 unless that has been assigned to this cell.
+	group int
 }
 
 // Member is a tracked attendee.
@@ -148,4 +150,18 @@ func (member *Member) newDirective(action wire.Action, stripes stripe.Mask, reci
 // isServerOnly reports whether the member exchanges media with no peer.
 func (member *Member) isServerOnly() bool {
 	return member.profile.Reachability == wire.Blocked && !member.HasSiteNeighbor()
+}
+
+// SetGroup takes the index of the attendee's group, which is assigned to this cell.
+func (profile *Profile) SetGroup(groupIndex uint8) {
+	profile.group, profile.AdmissionDelay = int(groupIndex)+1, 0
+}
+
+// SetGroup is Profile.SetGroup.
+func (member *Member) SetGroup(groupIndex uint8) { member.profile.SetGroup(groupIndex) }
+
+// sharesGroup reports whether a link between the two members would outlast the move of a group to another cell. One that is
+// in this cell without its group may link to anybody.
+func (member *Member) sharesGroup(other *Member) bool {
+	return member.profile.group == other.profile.group || member.profile.group == 0 || other.profile.group == 0
 }

@@ -172,7 +172,7 @@ func (placement *placement) canSupply(candidate, own *node) bool {
 	if other := own.tree.index ^ 1; other <= stripe.SecondBase && member.nodes[other].getSupplierID() == supplier.id {
 		return false // The two suppliers of manifests must be independent.
 	}
-	return candidate != own.parent && member.canReach(supplier) && supplier.isAvailable(placement.topology.now) &&
+	return candidate != own.parent && member.sharesGroup(supplier) && member.canReach(supplier) && supplier.isAvailable(placement.topology.now) &&
 		!member.reputation.isAvoiding(placement.topology.now, supplier.id) && !candidate.isInSubtree(own)
 }
 

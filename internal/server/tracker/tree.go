@@ -105,7 +105,7 @@ func (own *node) isOnServer() bool { return own.parent == &own.tree.root }
 
 // isNeeded reports whether the member plays or relays the stripe.
 func (own *node) isNeeded() bool {
-	return own.member.neededStripes.Contains(own.tree.index) || own.quota > 0 || len(own.children) > 0
+	return own.member.neededStripes.Contains(own.tree.index) || own.quota > 0 || len(own.children) > 0 || own.reportedWeight > 0
 }
 
 // isInSubtree reports whether the node is ancestor or below it.

@@ -48,7 +48,6 @@ func TestRestoreThatLosesAStartAfterTheEndKeepsTheExportComplete(t *testing.T) {
 }
 
 func TestPageOnTCPRecoversFromAStalledReadAndServerRestarts(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-campaign9")
 	checkSeedsPass(t, 5002389)
 }
 

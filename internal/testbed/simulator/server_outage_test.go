@@ -38,7 +38,13 @@ func (counter *logCounter) Handle(_ context.Context, record slog.Record) error {
 // simulateAndCountLogs also returns the attendees' log records of the measured time by their message.
 func simulateAndCountLogs(t *testing.T, source *scenario.Scenario) (*checker.Result, map[string]int) {
 	t.Helper()
-	options, counter := newOptions(source), &logCounter{startTime: source.Warmup, counts: map[string]int{}}
+	return simulateAndCountLogsFrom(t, newOptions(source), source.Warmup)
+}
+
+// simulateAndCountLogsFrom counts from startTime, which includes the warmup.
+func simulateAndCountLogsFrom(t *testing.T, options simulator.Options, startTime time.Duration) (*checker.Result, map[string]int) {
+	t.Helper()
+	counter := &logCounter{startTime: startTime, counts: map[string]int{}}
 	options.Logger, options.LogNodes = slog.New(counter), regexp.MustCompile("^attendee")
 	result := runSimulation(t, options).Result
 	if result.CountViolations() > 0 {

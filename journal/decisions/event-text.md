@@ -38,6 +38,8 @@ A plain hash of the subject would let anybody with the roster read each vote. Se
 The first row looked like overload. In fact all 43,155 refusals came from one server, for lack of egress budget.
 
 In Chromium, 60 captions appeared 467 to 539 ms after their start time, in 20 runs with three kinds of page.
+`BenchmarkTextDelivery` with 5,000 attendees (seed 41, one run) delivered 100.0% of the captions, in 86 ms at p50 and 148 ms at p99, with 100.0% audio and 6.6% egress.
+It was not run without text, so the cost of text alone is arithmetic: at most 32 of 3,150 kbit/s.
 
 ## What was wrong at first
 

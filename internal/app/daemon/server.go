@@ -128,7 +128,7 @@ func (process *Server) openMachines(context.Context) (err error) {
 	var cellEnvironments []node.Environment
 	for shard, address := range loaded.Listen.Cells {
 		host, err := native.OpenHost(native.HostConfig{
-			ListenAddress: address, IsServer: true, PollInterval: cellPollInterval, Logger: process.Logger.With("shard", shard),
+			ListenAddress: address, IsServer: true, PollInterval: cellPollInterval, PollsStreams: true, Logger: process.Logger.With("shard", shard),
 		})
 		if err != nil {
 			return err

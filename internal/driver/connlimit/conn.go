@@ -61,6 +61,16 @@ func (connection *Conn) Protect() (release func()) {
 	return sync.OnceFunc(connection.releaseProtection)
 }
 
+// IsEvictable reports whether a new connection can cause this one, which may be nil, to be closed.
+func (connection *Conn) IsEvictable() bool {
+	if connection == nil {
+		return false
+	}
+	connection.limiter.mutex.Lock()
+	defer connection.limiter.mutex.Unlock()
+	return connection.element != nil
+}
+
 func (connection *Conn) releaseProtection() {
 	limiter := connection.limiter
 	limiter.mutex.Lock()

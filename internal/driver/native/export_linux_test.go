@@ -10,3 +10,9 @@ func (socket *Socket) GetRawConnection() syscall.RawConn {
 
 // IsPolling reports whether the started host wakes at its poll interval.
 func (host *Host) IsPolling() bool { return host.polling.Load() != nil }
+
+// GetPolledCount returns the number of connections that the host's loop reads.
+func (streams *Streams) GetPolledCount() int {
+	_, count := streams.poller.Load().getConnection(0)
+	return count
+}

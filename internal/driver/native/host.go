@@ -35,6 +35,8 @@ type HostConfig struct {
 	// timer. That costs less from about one of them per interval on, and delays them by up to one
 	// interval. It applies on Linux, if the kernel grants a large receive buffer.
 	PollInterval time.Duration
+	// PollsStreams applies PollInterval to the accepted TCP connections that have a session too. Their packets lose their arrival times.
+	PollsStreams bool
 	// ReadClock replaces the package's ReadClock.
 	ReadClock func() clock.Instant
 	// GetStreamURL and HTTPClient are StreamConfig.GetURL and StreamConfig.HTTPClient.
@@ -56,6 +58,7 @@ type Host struct {
 	localAddress localAddressCache
 	streamMutex  sync.Mutex
 	pollInterval time.Duration
+	pollsStreams bool
 }
 
 // OpenHost binds the socket and opens the data directory.
@@ -68,7 +71,8 @@ func OpenHost(config HostConfig) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	host := &Host{Socket: socket, pollInterval: config.PollInterval, localAddress: localAddressCache{boundAddress: socket.GetAddress(), routeTarget: config.RouteTarget}}
+	host := &Host{Socket: socket, pollInterval: config.PollInterval, pollsStreams: config.PollsStreams}
+	host.localAddress = localAddressCache{boundAddress: socket.GetAddress(), routeTarget: config.RouteTarget}
 	host.Loop = NewLoop(config.ReadClock, func() {
 		host.Socket.Flush()
 		host.Streams.Flush()
@@ -137,6 +141,9 @@ func (host *Host) GetEnvironment() node.Environment { return host.environment }
 func (host *Host) Start(machine node.Machine) {
 	if host.pollInterval > 0 {
 		if receiver := host.Socket.enablePolling(); receiver != nil {
+			if host.pollsStreams {
+				receiver = host.Streams.enablePolling(receiver)
+			}
 			host.startPolling(machine, receiver, host.pollInterval)
 			return
 		}

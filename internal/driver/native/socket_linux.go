@@ -40,9 +40,12 @@ func newBatchIO(connection *net.UDPConn, counters *Counters) (*batchIO, error) {
 	if err != nil {
 		return nil, err
 	}
-	poller, pollerRaw, err := newInputPoller(descriptor)
+	poller, err := newEpoll(true)
 	if err != nil {
 		return nil, errors.Join(err, unix.Close(descriptor))
+	}
+	if err := unix.EpollCtl(poller.descriptor, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
+		return nil, errors.Join(err, poller.Close(), unix.Close(descriptor))
 	}
 	// os.NewFile polls no blocking descriptor. Every transfer has MSG_DONTWAIT.
 	_ = unix.SetNonblock(descriptor, false)
@@ -50,9 +53,9 @@ func newBatchIO(connection *net.UDPConn, counters *Counters) (*batchIO, error) {
 	socketRaw, _ := socket.SyscallConn()                              // It fails only for a nil file.
 	_ = unix.SetsockoptInt(descriptor, unix.SOL_UDP, unix.UDP_GRO, 1) // Without it, each message is one packet.
 	return &batchIO{
-		batchReceiver: &batchReceiver{poller: pollerRaw, descriptor: uintptr(descriptor), counters: counters},
+		batchReceiver: &batchReceiver{poller: poller.raw, descriptor: uintptr(descriptor), counters: counters},
 		batchSender:   newBatchSender(socketRaw, counters),
-		socket:        socket, poller: poller,
+		socket:        socket, poller: poller.File,
 	}, nil
 }
 
@@ -62,25 +65,13 @@ func (batch *batchIO) Close() error {
 	return batch.socket.Close()
 }
 
-func duplicateDescriptor(connection *net.UDPConn) (duplicate int, err error) {
+func duplicateDescriptor(connection syscall.Conn) (duplicate int, err error) {
 	raw, err := connection.SyscallConn()
 	if err != nil {
 		return 0, err
 	}
 	controlErr := raw.Control(func(descriptor uintptr) { duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
 	return duplicate, errors.Join(controlErr, err)
-}
-
-// newInputPoller returns an epoll instance that is readable while descriptor is.
-func newInputPoller(descriptor int) (*os.File, syscall.RawConn, error) {
-	poller, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := unix.EpollCtl(poller, unix.EPOLL_CTL_ADD, descriptor, &unix.EpollEvent{Events: unix.EPOLLIN}); err != nil {
-		return nil, nil, errors.Join(err, unix.Close(poller))
-	}
-	return addToRuntimePoller(poller, "epoll")
 }
 
 // addToRuntimePoller takes over descriptor, and closes it on failure.

@@ -5,6 +5,7 @@ import (
 	"container/list"
 	"context"
 	"encoding/binary"
+	"errors"
 	"net"
 	"net/netip"
 	"sync"
@@ -32,6 +33,8 @@ const (
 // meeting over a path that loses 0.5%. See journal/decisions/tcp-model.md.
 const CongestionControl = "bbr"
 
+var errInvalidMessage = errors.New("the WebSocket message is no sequence of packets")
+
 // stream is one WebSocket connection and the packets that wait for its next flush.
 type stream struct {
 	address       netip.AddrPort
@@ -41,11 +44,14 @@ type stream struct {
 	cancel        context.CancelFunc
 	// isUnflushed belongs to the machine's context.
 	isUnflushed bool
-	// hasSession belongs to it too. It is true once the machine has sent a packet of an authenticated session.
-	hasSession bool
+	// hasSession is true once the machine has sent a packet of an authenticated session.
+	hasSession atomic.Bool
 	// accepted is the client's connection, or nil. Streams.mutex guards anonymousElement, its entry in Streams.anonymous.
 	accepted         net.Conn
 	anonymousElement *list.Element
+	// decoder, which reads accepted, and packets belong to the reader: a goroutine, or a streamPoller.
+	decoder frameDecoder
+	packets []Packet
 	// hasEnded is true while a connection that this machine opened stays registered for redialDelay.
 	hasEnded atomic.Bool
 
@@ -132,9 +138,9 @@ type messageWriter func(message []byte) error
 
 // newServerWriter writes each message as one unmasked frame (RFC 6455, section 5.2), with its header
 // in place. The library's buffer would add a copy and split the frame into two system calls. The
-// library's own control frames are single writes too, so frames never interleave.
+// control frames are single writes too, so frames never interleave.
 func newServerWriter(connection net.Conn) messageWriter {
-	const finalBinaryFrame, hasTwoLengthBytes = 0x82, 126
+	const finalBinaryFrame = finalBit | binaryOpcode
 	return func(message []byte) error {
 		if length := len(message) - frameHeaderBytes; length < hasTwoLengthBytes {
 			message = message[2:]
@@ -154,17 +160,22 @@ func newClientWriter(webSocket *websocket.Conn) messageWriter {
 	}
 }
 
-// serveConnection exchanges packets until either direction fails or the stream is canceled.
+// serveConnection exchanges packets with a server until either direction fails or the stream is canceled.
 func (stream *stream) serveConnection(webSocket *websocket.Conn, socket *streamSocket, writeMessage messageWriter) {
 	defer webSocket.CloseNow()
 	defer socket.Close()
-	socket.enableBacklog()
+	stream.attachSocket(socket, writeMessage)
 	defer context.AfterFunc(stream.ctx, socket.abort)()
+	stream.readMessages(webSocket, socket)
+}
+
+// attachSocket sends the queued packets, and all later ones, with writeMessage.
+func (stream *stream) attachSocket(socket *streamSocket, writeMessage messageWriter) {
+	socket.enableBacklog()
 	stream.mutex.Lock()
 	stream.socket, stream.writeMessage = socket, writeMessage
 	stream.mutex.Unlock()
 	stream.flushQueue()
-	stream.readMessages(webSocket, socket)
 }
 
 // getMessageLength returns the length of the longest run of whole packets of queue that fits a message.
@@ -184,26 +195,28 @@ func getMessageLength(queue []byte) int {
 
 func (stream *stream) readMessages(webSocket *websocket.Conn, socket net.Conn) {
 	webSocket.SetReadLimit(streamwire.MaxMessageBytes)
-	source := node.Endpoint{Address: stream.address, IsStream: true}
 	var message bytes.Buffer
-	var packets []Packet
 	for socket.SetReadDeadline(time.Now().Add(streamTimeout)) == nil {
 		_, reader, err := webSocket.Reader(context.Background())
 		if err != nil {
 			return
 		}
 		message.Reset()
-		if _, err := message.ReadFrom(reader); err != nil {
+		if _, err := message.ReadFrom(reader); err != nil || stream.deliverMessage(message.Bytes()) != nil {
 			return
 		}
-		var isValid bool
-		if packets, isValid = SplitMessage(packets[:0], source, message.Bytes()); !isValid {
-			stream.counters.MalformedPackets.Add(1)
-			return
-		}
-		stream.counters.countReceived(packets)
-		stream.handlePackets(packets)
 	}
+}
+
+func (stream *stream) deliverMessage(message []byte) error {
+	var isValid bool
+	if stream.packets, isValid = SplitMessage(stream.packets[:0], node.Endpoint{Address: stream.address, IsStream: true}, message); !isValid {
+		stream.counters.MalformedPackets.Add(1)
+		return errInvalidMessage
+	}
+	stream.counters.countReceived(stream.packets)
+	stream.handlePackets(stream.packets)
+	return nil
 }
 
 // SplitMessage appends the packets of a WebSocket message, which they alias, and reports whether the framing is valid.

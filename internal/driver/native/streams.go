@@ -1,19 +1,18 @@
 package native
 
 import (
-	"bufio"
 	"cmp"
 	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -27,8 +26,8 @@ import (
 const (
 	// maxStreamCount bounds the connections of one machine, and with it their memory.
 	maxStreamCount = 16384
-	// maxControlFrameBytes is all the write buffer that the library needs on a server.
-	maxControlFrameBytes = 2 + 125
+	// closeTimeout bounds the close handshake with a refused client.
+	closeTimeout = 5 * time.Second
 	// dialTimeout covers TCP, a proxy, TLS and the WebSocket handshake on a slow link.
 	dialTimeout = 10 * time.Second
 	// redialDelay bounds the rate of connection attempts to a server that refuses them.
@@ -37,7 +36,7 @@ const (
 
 // StreamConfig configures Streams.
 type StreamConfig struct {
-	// HandlePackets receives the packets of one message. Each connection calls it from its own goroutine.
+	// HandlePackets receives the packets of one message. Each connection calls it from its own goroutine, until it is polled.
 	HandlePackets func(packets []Packet)
 	// GetURL returns the WebSocket URL of the machine with a UDP address. If it is nil, no connection
 	// is opened and packets go only to clients of ServeHTTP.
@@ -58,6 +57,8 @@ type Streams struct {
 	config   StreamConfig
 	// unflushed lists the streams with packets queued since the last Flush.
 	unflushed []*stream
+	// poller is nil if every connection has a goroutine.
+	poller atomic.Pointer[streamPoller]
 
 	mutex    sync.Mutex
 	streams  map[netip.AddrPort]*stream
@@ -87,7 +88,7 @@ func (streams *Streams) SendPacket(destination netip.AddrPort, packet []byte) {
 		return
 	}
 	streams.Counters.countSent(1, len(packet))
-	if _, isTransport := session.PeekPlaintext(packet); isTransport && !target.hasSession {
+	if _, isTransport := session.PeekPlaintext(packet); isTransport && !target.hasSession.Load() {
 		streams.protectStream(target)
 	}
 	if !target.isUnflushed {
@@ -98,8 +99,8 @@ func (streams *Streams) SendPacket(destination netip.AddrPort, packet []byte) {
 
 // protectStream exempts target from eviction, here and at the process's connection limit.
 func (streams *Streams) protectStream(target *stream) {
-	target.hasSession = true
 	connlimit.Find(target.accepted).Protect()
+	target.hasSession.Store(true)
 	streams.mutex.Lock()
 	defer streams.mutex.Unlock()
 	streams.removeAnonymous(target)
@@ -177,57 +178,9 @@ func (streams *Streams) Close() {
 		target.cancel()
 	}
 	clear(streams.streams)
-}
-
-// ServeHTTP accepts a client's connection, whose packets then have the client's TCP address as source.
-func (streams *Streams) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
-	address, err := netip.ParseAddrPort(request.RemoteAddr)
-	if err != nil {
-		http.Error(writer, fmt.Sprintf("client address is %q, expected IP:PORT", request.RemoteAddr), http.StatusBadRequest)
-		return
+	if poller := streams.poller.Load(); poller != nil {
+		poller.closePoller()
 	}
-	if streams.isFull() {
-		writer.Header().Set("Retry-After", "5")
-		http.Error(writer, fmt.Sprintf("connection count is at its limit of %d", maxStreamCount), http.StatusServiceUnavailable)
-		return
-	}
-	hijacker := &socketHijacker{ResponseWriter: writer}
-	// A page of one server connects to the others. Any origin may, since only the token in the handshake grants access.
-	options := &websocket.AcceptOptions{Subprotocols: []string{streamwire.StreamProtocol}, OriginPatterns: []string{"*"}}
-	webSocket, err := websocket.Accept(hijacker, request, options)
-	if err != nil {
-		return // Accept has written the response.
-	}
-	if webSocket.Subprotocol() != streamwire.StreamProtocol {
-		_ = webSocket.Close(websocket.StatusProtocolError, "expected subprotocol "+streamwire.StreamProtocol)
-		return
-	}
-	accepted := streams.addStream(unmapAddress(address), hijacker.connection)
-	go func() { // Returning from the handler releases the request's memory.
-		defer streams.removeStream(accepted)
-		accepted.serveConnection(webSocket, hijacker.socket, newServerWriter(hijacker.connection))
-	}()
-}
-
-// socketHijacker finds the streamSocket beneath an HTTP connection, or puts one on top of it.
-type socketHijacker struct {
-	http.ResponseWriter
-	connection net.Conn
-	socket     *streamSocket
-}
-
-func (hijacker *socketHijacker) Hijack() (net.Conn, *bufio.ReadWriter, error) {
-	connection, buffers, err := http.NewResponseController(hijacker.ResponseWriter).Hijack()
-	if err != nil {
-		return nil, nil, err
-	}
-	if hijacker.socket = findStreamSocket(connection); hijacker.socket == nil {
-		hijacker.socket = &streamSocket{Conn: connection}
-		connection = hijacker.socket
-	}
-	hijacker.connection = connection
-	buffers.Writer = bufio.NewWriterSize(connection, maxControlFrameBytes)
-	return connection, buffers, nil
 }
 
 // openStream starts to connect to the machine at address. It returns nil if the machine has no URL.
@@ -318,7 +271,7 @@ func (streams *Streams) addStream(address netip.AddrPort, accepted net.Conn) *st
 	if accepted == nil {
 		return added
 	}
-	added.accepted, added.anonymousElement = accepted, streams.anonymous.PushBack(added)
+	added.accepted, added.decoder.replies, added.anonymousElement = accepted, accepted, streams.anonymous.PushBack(added)
 	if len(streams.streams) > streams.maxCount {
 		evicted, _ := streams.anonymous.Front().Value.(*stream)
 		evicted.cancel()

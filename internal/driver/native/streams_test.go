@@ -28,7 +28,12 @@ type streamServer struct {
 
 func startStreamServer(tb testing.TB, newServer func(http.Handler) *httptest.Server) *streamServer {
 	tb.Helper()
-	host := startHost(tb, native.HostConfig{})
+	return startStreamServerWith(tb, native.HostConfig{}, newServer)
+}
+
+func startStreamServerWith(tb testing.TB, config native.HostConfig, newServer func(http.Handler) *httptest.Server) *streamServer {
+	tb.Helper()
+	host := startHost(tb, config)
 	server := &streamServer{testHost: host, httpServer: newServer(host.Streams), endpoint: node.Endpoint{Address: host.Socket.GetAddress(), IsStream: true}}
 	tb.Cleanup(server.httpServer.Close)
 	return server

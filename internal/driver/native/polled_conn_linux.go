@@ -1,0 +1,140 @@
+package native
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/driver/connlimit"
+)
+
+// maxPolledReadBytes bounds what one connection delivers in a poll. It is 65 Mbit/s at an interval of 4 ms.
+const maxPolledReadBytes = 32 << 10
+
+// polledConn is a TCP connection outside the runtime's poller, which would wake a thread for each segment. Read never blocks, and
+// returns os.ErrDeadlineExceeded instead, after which crypto/tls can resume.
+type polledConn struct {
+	// Conn is the original connection, whose descriptor is closed. It still has the addresses, and counts at the connection limit.
+	net.Conn
+	poller     *streamPoller
+	stream     *stream
+	file       *os.File
+	raw        syscall.RawConn
+	descriptor int32
+	writable   chan struct{}
+	closeOnce  sync.Once
+
+	// The remaining fields belong to the machine's context. quotaBytes may still be read in this poll.
+	quotaBytes           int
+	lastRead, timedUntil clock.Instant
+	// buffer, count and errno are the argument and the results of receiveBytes, which is allocated once.
+	buffer       []byte
+	count        uintptr
+	errno        unix.Errno
+	receiveBytes func(descriptor uintptr)
+}
+
+// newPolledConn replaces the descriptor of accepted's socket with one that poller watches. On failure that socket is unchanged.
+func newPolledConn(poller *streamPoller, accepted *stream) (*polledConn, error) {
+	original, isTCP := accepted.socket.Conn.(*net.TCPConn)
+	if limited := connlimit.Find(accepted.socket.Conn); limited != nil {
+		original = limited.TCPConn
+	} else if !isTCP {
+		return nil, errors.ErrUnsupported
+	}
+	descriptor, err := duplicateDescriptor(original)
+	if err != nil {
+		return nil, err
+	}
+	// os.NewFile polls no blocking descriptor. Nobody uses the original meanwhile, which shares the mode.
+	_ = unix.SetNonblock(descriptor, false)
+	file := os.NewFile(uintptr(descriptor), "tcp")
+	_ = unix.SetNonblock(descriptor, true)
+	raw, _ := file.SyscallConn() // It fails only for a nil file.
+	// EPOLLOUT causes a first read, of what crypto/tls has buffered.
+	if err := poller.all.changeWatch(unix.EPOLL_CTL_ADD, raw, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	_ = original.Close() // The duplicate keeps the socket open.
+	connection := &polledConn{
+		Conn: accepted.socket.Conn, poller: poller, stream: accepted, file: file, raw: raw, descriptor: int32(descriptor),
+		writable: make(chan struct{}, 1), lastRead: ReadClock(),
+	}
+	connection.receiveBytes = func(descriptor uintptr) {
+		buffer := connection.buffer
+		connection.count, _, connection.errno = unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
+	}
+	return connection, nil
+}
+
+// Read implements net.Conn.
+func (connection *polledConn) Read(buffer []byte) (int, error) {
+	if connection.quotaBytes <= 0 || len(buffer) == 0 {
+		return 0, os.ErrDeadlineExceeded
+	}
+	connection.buffer = buffer
+	err := connection.raw.Control(connection.receiveBytes)
+	count := int(connection.count)
+	switch connection.buffer = nil; {
+	case err != nil:
+		return 0, err
+	case connection.errno == unix.EAGAIN || connection.errno == unix.EINTR:
+		return 0, os.ErrDeadlineExceeded
+	case connection.errno != 0:
+		return 0, connection.errno
+	case count == 0:
+		return 0, io.EOF
+	case count < len(buffer):
+		connection.quotaBytes = 0 // The socket is empty.
+	default:
+		connection.quotaBytes -= count
+	}
+	return count, nil
+}
+
+// Write implements net.Conn. It fails once the kernel has accepted nothing for streamTimeout.
+func (connection *polledConn) Write(data []byte) (writtenBytes int, err error) {
+	for {
+		var count int
+		if closeErr := connection.raw.Control(func(descriptor uintptr) {
+			count, err = unix.SendmsgN(int(descriptor), data[writtenBytes:], nil, nil, unix.MSG_NOSIGNAL)
+		}); closeErr != nil || err != nil && !errors.Is(err, unix.EAGAIN) {
+			return writtenBytes, errors.Join(closeErr, err)
+		}
+		if writtenBytes += max(count, 0); writtenBytes == len(data) {
+			return writtenBytes, nil
+		}
+		if err := connection.poller.all.changeWatch(unix.EPOLL_CTL_MOD, connection.raw, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
+			return writtenBytes, err
+		}
+		select {
+		case <-connection.writable:
+		case <-time.After(streamTimeout):
+			return writtenBytes, os.ErrDeadlineExceeded
+		}
+	}
+}
+
+func (connection *polledConn) resumeWriter() {
+	_ = connection.poller.all.changeWatch(unix.EPOLL_CTL_MOD, connection.raw, unix.EPOLLIN) // It fails only after Close.
+	signalWakeup(connection.writable)
+}
+
+// SetWriteDeadline has no effect, since Write has its own timeout.
+func (*polledConn) SetWriteDeadline(time.Time) error { return nil }
+
+// Close implements net.Conn.
+func (connection *polledConn) Close() error {
+	connection.closeOnce.Do(func() { connection.poller.removeConnection(connection) })
+	defer signalWakeup(connection.writable)
+	_ = connection.Conn.Close() // It reports the closed original descriptor.
+	return connection.file.Close()
+}

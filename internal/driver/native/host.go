@@ -35,7 +35,7 @@ type HostConfig struct {
 	// timer. That costs less from about one of them per interval on, and delays them by up to one
 	// interval. It applies on Linux, if the kernel grants a large receive buffer.
 	PollInterval time.Duration
-	// PollsStreams applies PollInterval to the accepted TCP connections that have a session too. Their packets lose their arrival times.
+	// PollsStreams applies PollInterval to the accepted TCP connections that have a session too. The packets of one read then share a time.
 	PollsStreams bool
 	// ReadClock replaces the package's ReadClock.
 	ReadClock func() clock.Instant

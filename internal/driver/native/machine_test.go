@@ -18,10 +18,11 @@ type callbackMachine struct {
 	deadline      clock.Instant // 0 is no deadline.
 	handlePacket  func(source node.Endpoint, packet []byte)
 	handleTimeout func(now clock.Instant)
+	lastArrival   clock.Instant
 }
 
 func (machine *callbackMachine) HandlePacket(now clock.Instant, source node.Endpoint, packet []byte) {
-	if machine.handlePacket != nil {
+	if machine.lastArrival = now; machine.handlePacket != nil {
 		machine.handlePacket(source, packet)
 	}
 }
@@ -42,6 +43,7 @@ func (machine *callbackMachine) GetNextDeadline() clock.Instant {
 type testHost struct {
 	*native.Host
 	received chan native.Packet
+	machine  *callbackMachine
 }
 
 func openHost(tb testing.TB, config native.HostConfig) *native.Host {
@@ -62,9 +64,10 @@ func startHost(tb testing.TB, config native.HostConfig) *testHost {
 
 func startRecording(opened *native.Host) *testHost {
 	host := &testHost{Host: opened, received: make(chan native.Packet, 4096)}
-	host.Start(&callbackMachine{handlePacket: func(source node.Endpoint, packet []byte) {
+	host.machine = &callbackMachine{handlePacket: func(source node.Endpoint, packet []byte) {
 		host.received <- native.Packet{Source: source, Data: bytes.Clone(packet)}
-	}})
+	}}
+	host.Start(host.machine)
 	return host
 }
 

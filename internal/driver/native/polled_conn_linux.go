@@ -16,8 +16,8 @@ import (
 	"example.com/meshrelay/internal/driver/connlimit"
 )
 
-// maxPolledReadBytes bounds what one connection delivers in a poll. It is 65 Mbit/s at an interval of 4 ms.
-const maxPolledReadBytes = 32 << 10
+// maxPolledReadBytes bounds what one connection delivers in a poll. It is 65 Mbit/s at an interval of 8 ms.
+const maxPolledReadBytes = 64 << 10
 
 // polledConn is a TCP connection outside the runtime's poller, which would wake a thread for each segment. Read never blocks, and
 // returns os.ErrDeadlineExceeded instead, after which crypto/tls can resume.
@@ -35,11 +35,44 @@ type polledConn struct {
 	// The remaining fields belong to the machine's context. quotaBytes may still be read in this poll.
 	quotaBytes           int
 	lastRead, timedUntil clock.Instant
-	// buffer, count and errno are the argument and the results of receiveBytes, which is allocated once.
-	buffer       []byte
-	count        uintptr
-	errno        unix.Errno
-	receiveBytes func(descriptor uintptr)
+}
+
+// segmentReceiver holds the arguments and results of recvmsg(2) on a TCP socket.
+type segmentReceiver struct {
+	header  unix.Msghdr
+	vector  unix.Iovec
+	control struct {
+		unix.Cmsghdr
+		arrival unix.Timespec
+	}
+	count uintptr
+	errno unix.Errno
+	// callKernel is allocated once.
+	callKernel func(descriptor uintptr)
+	// age is how long the last segment of the last read had waited.
+	age time.Duration
+}
+
+func (receiver *segmentReceiver) receiveBytes(socket syscall.RawConn, buffer []byte) (int, error) {
+	if receiver.callKernel == nil {
+		receiver.header.Iov, receiver.header.Iovlen, receiver.header.Control = &receiver.vector, 1, (*byte)(unsafe.Pointer(&receiver.control))
+		receiver.callKernel = func(descriptor uintptr) {
+			receiver.count, _, receiver.errno = unix.RawSyscall(unix.SYS_RECVMSG, descriptor, uintptr(unsafe.Pointer(&receiver.header)), unix.MSG_DONTWAIT)
+		}
+	}
+	receiver.vector.Base, receiver.control.Type = &buffer[0], 0
+	receiver.vector.SetLen(len(buffer))
+	receiver.header.SetControllen(int(unsafe.Sizeof(receiver.control)))
+	if err := socket.Control(receiver.callKernel); err != nil {
+		return 0, err
+	}
+	if receiver.errno != 0 {
+		return 0, receiver.errno
+	}
+	if receiver.age = 0; receiver.control.Type == unix.SCM_TIMESTAMPNS {
+		receiver.age = max(0, time.Since(time.Unix(receiver.control.arrival.Unix())))
+	}
+	return int(receiver.count), nil
 }
 
 // newPolledConn replaces the descriptor of accepted's socket with one that poller watches. On failure that socket is unchanged.
@@ -63,16 +96,12 @@ func newPolledConn(poller *streamPoller, accepted *stream) (*polledConn, error) 
 	if err := poller.all.changeWatch(unix.EPOLL_CTL_ADD, raw, unix.EPOLLIN|unix.EPOLLOUT); err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
-	_ = original.Close() // The duplicate keeps the socket open.
-	connection := &polledConn{
+	_ = original.Close()                                                        // The duplicate keeps the socket open.
+	_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // Without it, packets are dated by their poll.
+	return &polledConn{
 		Conn: accepted.socket.Conn, poller: poller, stream: accepted, file: file, raw: raw, descriptor: int32(descriptor),
 		writable: make(chan struct{}, 1), lastRead: ReadClock(),
-	}
-	connection.receiveBytes = func(descriptor uintptr) {
-		buffer := connection.buffer
-		connection.count, _, connection.errno = unix.RawSyscall6(unix.SYS_RECVFROM, descriptor, uintptr(unsafe.Pointer(&buffer[0])), uintptr(len(buffer)), 0, 0, 0)
-	}
-	return connection, nil
+	}, nil
 }
 
 // Read implements net.Conn.
@@ -80,16 +109,12 @@ func (connection *polledConn) Read(buffer []byte) (int, error) {
 	if connection.quotaBytes <= 0 || len(buffer) == 0 {
 		return 0, os.ErrDeadlineExceeded
 	}
-	connection.buffer = buffer
-	err := connection.raw.Control(connection.receiveBytes)
-	count := int(connection.count)
-	switch connection.buffer = nil; {
+	count, err := connection.poller.segments.receiveBytes(connection.raw, buffer)
+	switch {
+	case errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR):
+		return 0, os.ErrDeadlineExceeded
 	case err != nil:
 		return 0, err
-	case connection.errno == unix.EAGAIN || connection.errno == unix.EINTR:
-		return 0, os.ErrDeadlineExceeded
-	case connection.errno != 0:
-		return 0, connection.errno
 	case count == 0:
 		return 0, io.EOF
 	case count < len(buffer):

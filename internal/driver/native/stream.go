@@ -49,7 +49,8 @@ type stream struct {
 	// accepted is the client's connection, or nil. Streams.mutex guards anonymousElement, its entry in Streams.anonymous.
 	accepted         net.Conn
 	anonymousElement *list.Element
-	// decoder, which reads accepted, and packets belong to the reader: a goroutine, or a streamPoller.
+	// The next fields belong to the reader: a goroutine, or a streamPoller. age is Packet.age for the bytes being decoded.
+	age     time.Duration
 	decoder frameDecoder
 	packets []Packet
 	// hasEnded is true while a connection that this machine opened stays registered for redialDelay.
@@ -213,6 +214,9 @@ func (stream *stream) deliverMessage(message []byte) error {
 	if stream.packets, isValid = SplitMessage(stream.packets[:0], node.Endpoint{Address: stream.address, IsStream: true}, message); !isValid {
 		stream.counters.MalformedPackets.Add(1)
 		return errInvalidMessage
+	}
+	for index := range stream.packets {
+		stream.packets[index].age = stream.age
 	}
 	stream.counters.countReceived(stream.packets)
 	stream.handlePackets(stream.packets)

@@ -17,8 +17,8 @@ import (
 const (
 	// streamEventCount bounds the connections of one poll, and with it how long they keep media waiting.
 	streamEventCount = 64
-	// A connection that sends timedBytes in one poll may be sending packet trains, and TCP keeps no arrival times. So its data
-	// wakes the loop for timedDuration.
+	// A connection that sends timedBytes in one poll may be sending packet trains, and TCP keeps only the last arrival time. So its
+	// data wakes the loop for timedDuration.
 	timedBytes    = 1000
 	timedDuration = 2 * time.Second
 	sweepInterval = time.Second
@@ -39,6 +39,7 @@ type streamPoller struct {
 	// The remaining fields belong to the machine's context.
 	nextSweep clock.Instant
 	buffer    [16 << 10]byte
+	segments  segmentReceiver
 }
 
 // enablePolling returns a receiver that also reads the connections, or receiver itself if the kernel has no descriptors for that.
@@ -119,10 +120,12 @@ func (poller *streamPoller) receiveBatch(handlePackets func(packets []Packet)) (
 func (poller *streamPoller) readConnection(now clock.Instant, connection *polledConn, handlePackets func(packets []Packet)) {
 	source, totalBytes := connection.stream, 0
 	connection.quotaBytes, source.handlePackets = maxPolledReadBytes, handlePackets
+	poller.segments.age = 0
 	var err error
 	for err == nil {
 		var count int
 		count, err = source.accepted.Read(poller.buffer[:])
+		source.age = poller.segments.age
 		if decodeErr := source.decoder.decodeBytes(poller.buffer[:count], source.deliverMessage); decodeErr != nil {
 			err = decodeErr
 		}

@@ -117,3 +117,20 @@ func TestEndOfAPolledStreamReleasesItsConnection(t *testing.T) {
 		})
 	}
 }
+
+func TestPolledStreamDatesAPacketByItsArrival(t *testing.T) {
+	server := startPolledServer(t, 1000*time.Hour, newTLSServer)
+	client, _ := server.connectPolledClient(t)
+	// The kernel enables timestamps asynchronously.
+	testutil.WaitUntil(t, "a packet is dated before its poll", func() bool {
+		release := holdMachine(t, server.Host)
+		sendTime := native.ReadClock()
+		client.sendPackets(server.endpoint, []byte{7})
+		time.Sleep(20 * time.Millisecond)
+		releaseTime := native.ReadClock()
+		release()
+		var arrival clock.Instant
+		server.Call(func(clock.Instant) { arrival = server.machine.lastArrival })
+		return sendTime <= arrival && arrival < releaseTime
+	})
+}

@@ -3,6 +3,9 @@ package systemtest_test
 import (
 	"crypto/ed25519"
 	"encoding/json"
+	"fmt"
+	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/exec"
@@ -28,6 +31,8 @@ const (
 	audienceVariable = "MESHRELAY_BENCHMARK_AUDIENCE"
 	// maxProcessAttendeeCount leaves a process enough CPU even if all its attendees become relays.
 	maxProcessAttendeeCount = 100
+	// The attendees from firstLANNumber on are in lanCount sites of the subnet map, of 256 each.
+	firstLANNumber, lanCount = 200 << 8, 40
 	// earlyArrivalMargin exceeds the delays of a valid load.
 	earlyArrivalMargin = 200 * time.Millisecond
 )
@@ -38,6 +43,8 @@ type audienceSpec struct {
 	JoinDuration time.Duration
 	UploadLimit  int64
 	IsUDPBlocked bool
+	// HasLAN lets such attendees supply each other. Like pages, they then share media and reach the servers only by WebSockets.
+	HasLAN bool
 	// startAudience sets the remaining fields for each process.
 	DeploymentPath string
 	FirstNumber    int
@@ -65,6 +72,9 @@ func (load *load) startAudience(spec audienceSpec) *audience {
 	spec.DeploymentPath = filepath.Join(load.meeting.directory, config.DeploymentFileName)
 	for remainingCount := spec.Count; remainingCount > 0; remainingCount -= maxProcessAttendeeCount {
 		spec.FirstNumber, spec.Tokens = load.attendeeCount, nil
+		if spec.HasLAN {
+			spec.FirstNumber += firstLANNumber
+		}
 		for range min(remainingCount, maxProcessAttendeeCount) {
 			spec.Tokens = append(spec.Tokens, load.issueAttendeeToken())
 		}
@@ -124,8 +134,12 @@ func TestAudienceProcess(t *testing.T) {
 	}
 	hosts := make([]*native.Host, len(spec.Tokens))
 	for index := range hosts {
+		var dialer net.Dialer
+		if spec.HasLAN {
+			dialer.LocalAddr = net.TCPAddrFromAddrPort(getAttendeeAddress(spec.FirstNumber + index))
+		}
 		hosts[index], err = native.OpenHost(native.HostConfig{
-			ListenAddress: getAttendeeAddress(spec.FirstNumber + index),
+			ListenAddress: getAttendeeAddress(spec.FirstNumber + index), HTTPClient: &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext}},
 			GetStreamURL: func(address netip.AddrPort) (string, bool) {
 				return streamwire.GetStreamURL(&loaded.Deployment, address)
 			},
@@ -148,6 +162,14 @@ func TestAudienceProcess(t *testing.T) {
 // getAttendeeAddress returns a loopback address of its own for each number, with any free port.
 func getAttendeeAddress(number int) netip.AddrPort {
 	return netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, byte(1 + number>>8), byte(number), 1}), 0)
+}
+
+func formatLANMap() []byte {
+	rows := []byte("subnet,site\n")
+	for index := range lanCount {
+		rows = fmt.Appendf(rows, "%v,office-%d\n", netip.PrefixFrom(getAttendeeAddress(firstLANNumber+index<<8).Addr(), 16).Masked(), index)
+	}
+	return rows
 }
 
 func joinMeeting(hosts []*native.Host, spec *audienceSpec, loaded *config.Deployment, totals *playoutTotals) {

@@ -103,32 +103,39 @@ func BenchmarkServerFeed(b *testing.B) {
 	}
 }
 
-// BenchmarkServerAllHands runs the 18 servers and 12 speakers of the reference meeting. One region has
+// BenchmarkServerAllHands runs the 18 servers and 12 speakers of the reference meeting, with TLS. One region has
 // attendees, of whom 5% have no UDP. 2,222 is the mean of a server in that meeting. Their cost is the CPU time of
 // a server without attendees, and what the region's servers use more than other regions' servers.
 func BenchmarkServerAllHands(b *testing.B) {
 	const regionCount, serverCount, speakerCount, fallbackDivisor = 6, 3, 12, 20
-	for _, attendeeCount := range []int{200, 2222} {
-		b.Run(fmt.Sprint("attendees=", attendeeCount), func(b *testing.B) {
-			load := startLoad(b, loadSpec{regionCount: regionCount, serverCount: serverCount})
+	for _, size := range []struct {
+		path          string
+		attendeeCount int
+	}{{"UDP", 200}, {"UDP", 2222}, {"WebSocket", 200}, {"WebSocket", 2222}} {
+		b.Run(fmt.Sprintf("%s,attendees=%d", size.path, size.attendeeCount), func(b *testing.B) {
+			attendeeCount, usesWebSocket := size.attendeeCount, size.path == "WebSocket"
+			load := startLoad(b, loadSpec{regionCount: regionCount, serverCount: serverCount, usesTLS: true})
 			load.startSpeakers(speakerCount, true)
 			fallbackCount := attendeeCount / fallbackDivisor
-			peers := load.startAudience(audienceSpec{Count: attendeeCount - fallbackCount, JoinDuration: time.Duration(attendeeCount) * 5 * time.Millisecond})
+			peers := load.startAudience(audienceSpec{
+				Count: attendeeCount - fallbackCount, JoinDuration: time.Duration(attendeeCount) * 5 * time.Millisecond, IsUDPBlocked: usesWebSocket, HasLAN: usesWebSocket,
+			})
 			blocked := load.startAudience(audienceSpec{Count: fallbackCount, JoinDuration: time.Second, IsUDPBlocked: true})
 			getPeerBytes, getBlockedBytes := func() int64 { return peers.getTotals().PayloadBytes }, func() int64 { return blocked.getTotals().PayloadBytes }
 			waitForMainVideo(b, attendeeCount-fallbackCount, getPeerBytes)
 			waitForMainVideo(b, fallbackCount, getBlockedBytes)
 			coreCounts, rates := measureRates(b, load.servers, getPeerBytes, getBlockedBytes, func() int64 { return int64(load.readMetric("meshrelay_egress_bytes_total")) })
-			var regionCores, emptyCores float64
+			var regionCores, emptyCores, maxKibibytes float64
 			for index, coreCount := range coreCounts {
 				if index < serverCount {
-					regionCores += coreCount
+					regionCores, maxKibibytes = regionCores+coreCount, max(maxKibibytes, load.servers[index].readResidentKibibytes(b))
 				} else {
 					emptyCores += coreCount / float64(len(coreCounts)-serverCount)
 				}
 			}
 			b.ReportMetric(float64(attendeeCount)/(regionCores-(serverCount-1)*emptyCores), "attendees/core")
 			b.ReportMetric(emptyCores, "cores-empty")
+			b.ReportMetric(maxKibibytes/1024, "MiB")
 			b.ReportMetric((rates[0]+rates[1])/float64(attendeeCount), "Mbit/s/attendee")
 			b.ReportMetric(100*rates[2]/(rates[0]+rates[1]), "%egress")
 		})

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/netip"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,6 +20,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -32,6 +34,7 @@ type loadSpec struct {
 	// regionCount, serverCount per region, and the first server's cellCount are at least 1.
 	regionCount, serverCount, cellCount int
 	assignments                         []string
+	usesTLS                             bool
 }
 
 // load is server processes, with speakers and WHEP clients in the benchmark's own process.
@@ -52,6 +55,14 @@ func startLoad(b *testing.B, spec loadSpec) *load {
 		regionNames = append(regionNames, fmt.Sprint("region", index))
 	}
 	started.meeting, started.cluster = writeLoopbackRegions(b, regionNames, max(spec.serverCount, 1), func(cluster *config.Cluster) {
+		if spec.usesTLS {
+			enableTLS(b, cluster)
+		}
+		subnetMapFile := filepath.Join(b.TempDir(), "subnets.csv")
+		testutil.CheckNoError(b, os.WriteFile(subnetMapFile, formatLANMap(), 0o600))
+		for index := range cluster.Servers {
+			cluster.Servers[index].SubnetMapFile = subnetMapFile
+		}
 		server := &cluster.Deployment.Regions[0].Servers[0]
 		for address := server.CellAddresses[0]; len(server.CellAddresses) < spec.cellCount; {
 			address = netip.AddrPortFrom(address.Addr().Next(), address.Port())
@@ -64,6 +75,25 @@ func startLoad(b *testing.B, spec loadSpec) *load {
 	}
 	waitForReadiness(b, started.cluster, 0, http.StatusOK)
 	return started
+}
+
+// enableTLS gives every server of cluster an RSA certificate, which the default HTTP client and child processes trust.
+func enableTLS(b *testing.B, cluster *config.Cluster) {
+	certificateFile, keyFile, _ := testutil.WriteCertificate(b)
+	b.Setenv("SSL_CERT_FILE", certificateFile)
+	client, err := httpapi.NewClient(certificateFile)
+	testutil.CheckNoError(b, err)
+	http.DefaultClient.Transport, cluster.Agent.CAFile = client.Transport, certificateFile
+	b.Cleanup(func() { http.DefaultClient.Transport = nil })
+	for index := range cluster.Servers {
+		server := &cluster.Servers[index]
+		advertised := cluster.Deployment.GetServer(server.ID)
+		server.TLS = config.TLS{CertificateFile: certificateFile, KeyFile: keyFile}
+		advertised.URL = strings.Replace(advertised.URL, "http:", "https:", 1)
+	}
+	for index, url := range cluster.Agent.Servers {
+		cluster.Agent.Servers[index] = strings.Replace(url, "http:", "https:", 1)
+	}
 }
 
 // settingsVariable holds further KEY=VALUE settings for the benchmarks, separated by spaces.

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
-	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -22,24 +21,19 @@ const serverPrefixVariable = "MESHRELAY_BENCHMARK_SERVER_PREFIX"
 
 // startTLSLoad starts a speaker and one server with sign-in and an RSA certificate. The returned transport trusts that.
 func startTLSLoad(b *testing.B) (*load, *http.Transport) {
-	certificateFile, keyFile, _ := testutil.WriteCertificate(b)
-	b.Setenv("SSL_CERT_FILE", certificateFile) // For the child processes.
 	secretFile := filepath.Join(b.TempDir(), "client-secret.txt")
 	testutil.CheckNoError(b, os.WriteFile(secretFile, []byte("secret"), 0o600))
 	started := &load{b: b}
 	started.meeting, started.cluster = writeLoopbackRegions(b, []string{"lab"}, 1, func(cluster *config.Cluster) {
-		server, advertised := &cluster.Servers[0], &cluster.Deployment.Regions[0].Servers[0]
-		server.TLS, advertised.URL = config.TLS{CertificateFile: certificateFile, KeyFile: keyFile}, strings.Replace(advertised.URL, "http:", "https:", 1)
-		settings := &server.SignIn
-		settings.Issuer, settings.CAFile, settings.ClientID, settings.ClientSecretFile = startIdentityProvider(b), certificateFile, signInClientID, secretFile
+		enableTLS(b, cluster)
+		settings := &cluster.Servers[0].SignIn
+		settings.Issuer, settings.CAFile, settings.ClientID, settings.ClientSecretFile = startIdentityProvider(b), cluster.Agent.CAFile, signInClientID, secretFile
 		settings.Roles.Attendee = []config.Grant{{Kind: config.GrantEveryone}}
 	})
 	started.servers = []*process{started.meeting.startServer(b, strings.Fields("setsid "+os.Getenv(serverPrefixVariable)), 0, "--log-level=info")}
 	started.servers[0].waitForLog(b, "server started")
 	started.meeting.startSpeaker(b, []string{"setsid"})
-	client, err := httpapi.NewClient(certificateFile)
-	testutil.CheckNoError(b, err)
-	return started, client.Transport.(*http.Transport)
+	return started, http.DefaultClient.Transport.(*http.Transport)
 }
 
 // readRunQueueSeconds returns the time for which the threads of the process have waited for a core.

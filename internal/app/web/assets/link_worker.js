@@ -1,9 +1,11 @@
 // A service worker that fetches a page and its files from another server while the link's own is down or hung. It caches nothing.
 // The server appends the call of startWorker.
 
-// The origin has originTimeoutMs to answer before another server is asked, and each further one follows after staggerMs.
+// The origin has originTimeoutMs to answer before another server is asked, and a server that has just answered has busyTimeoutMs.
+// The wait for each further one doubles from staggerMs, because a join storm slows all servers, and each attempt costs a TLS handshake.
 const originTimeoutMs = 1500;
-const staggerMs = 300;
+const busyTimeoutMs = 15_000;
+const staggerMs = 1000;
 const pagePaths = ["/", "/console", "/speaker", "/replay"];
 // Once a page has one of these responses, it knows the other servers.
 const startPaths = ["/api/meeting", "/api/console/session", "/api/replay"];
@@ -12,31 +14,37 @@ const startPaths = ["/api/meeting", "/api/console/session", "/api/replay"];
  * Returns the first usable response of origins, which are asked in turn, or else the outcome of the first.
  * @param {Request} request
  * @param {string[]} origins
+ * @param {number} firstTimeoutMs
  * @returns {Promise<{origin: string, response: Response}>}
  */
-async function fetchFirstResponse(request, origins) {
+async function fetchFirstResponse(request, origins, firstTimeoutMs) {
   const { pathname } = new URL(request.url);
   const authorization = request.headers.get("Authorization");
+  const controllers = new Map(origins.map((origin) => [origin, new AbortController()]));
   const fetchFrom = async (/** @type {string} */ origin) => {
     if (origin === location.origin) return { origin, response: await fetch(request) };
-    const response = await fetch(origin + pathname, { headers: authorization ? { authorization } : {} });
+    const response = await fetch(origin + pathname, { headers: authorization ? { authorization } : {}, signal: controllers.get(origin)?.signal });
     // A copy has the request's URL, so the page keeps its origin.
     return { origin, response: new Response(response.body, response) };
   };
   let hasResponse = false;
   /** @type {ReturnType<typeof fetchFrom>[]} */
   const outcomes = [];
+  let pendingCount = 0;
+  const getStaggerMs = () => staggerMs * 2 ** Math.max(pendingCount - 2, 0);
   /** @type {Promise<unknown>} */
   let turn = Promise.resolve();
   const attempts = origins.map((origin, index) => {
     const attempt = turn.then(async () => {
       if (hasResponse) throw new Error("an earlier server has answered");
-      const outcome = await (outcomes[index] = fetchFrom(origin));
+      pendingCount++;
+      const outcome = await (outcomes[index] = fetchFrom(origin)).finally(() => pendingCount--);
       if ([502, 504].includes(outcome.response.status)) throw new Error(`the reverse proxy of ${origin} reaches no server`);
+      if (!hasResponse) controllers.forEach((controller, other) => other !== origin && controller.abort());
       hasResponse = true;
       return outcome;
     });
-    const timeout = turn.then(() => new Promise((resolve) => setTimeout(resolve, index === 0 ? originTimeoutMs : staggerMs)));
+    const timeout = turn.then(() => new Promise((resolve) => setTimeout(resolve, index === 0 ? firstTimeoutMs : getStaggerMs())));
     turn = Promise.race([timeout, attempt.catch(() => {})]);
     return attempt;
   });
@@ -47,7 +55,8 @@ async function fetchFirstResponse(request, origins) {
 function startWorker(serverURLs) {
   /** @type {string | undefined} The origin that answered last. The browser discards it with an idle worker. */
   let lastOrigin;
-  const startIndex = Math.floor(Math.random() * serverURLs.length);
+  // The servers of a region are listed together, and fail together.
+  const shuffledURLs = serverURLs.map((url) => ({ url, key: Math.random() })).sort((left, right) => left.key - right.key).map(({ url }) => url);
   addEventListener("fetch", (/** @type {Event & {request?: Request, respondWith?: (response: Promise<Response>) => void}} */ event) => {
     const { request } = event;
     if (request?.method !== "GET") return;
@@ -55,8 +64,8 @@ function startWorker(serverURLs) {
     const isPage = request.mode === "navigate" && pagePaths.includes(pathname);
     const isFile = origin === location.origin && (pathname.startsWith("/assets/") || startPaths.includes(pathname));
     if (!isPage && (!isFile || lastOrigin === origin)) return;
-    const origins = new Set([isPage ? origin : (lastOrigin ?? origin), ...serverURLs.slice(startIndex), ...serverURLs]);
-    event.respondWith?.(fetchFirstResponse(request, [...origins]).then((outcome) => {
+    const origins = new Set([isPage ? origin : (lastOrigin ?? origin), ...shuffledURLs]);
+    event.respondWith?.(fetchFirstResponse(request, [...origins], !isPage && lastOrigin ? busyTimeoutMs : originTimeoutMs).then((outcome) => {
       lastOrigin = outcome.origin;
       return outcome.response;
     }));

@@ -1,10 +1,16 @@
 package settings
 
-import "example.com/meshrelay/internal/protocol/media"
+import (
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
+)
 
 const (
 	// DefaultBitrate is the default of Speaker.Bitrate.
 	DefaultBitrate = 1_200_000
+	// besideMainBitrate is what thumbnails, audio and manifests add to the main video of one attendee.
+	besideMainBitrate = 800_000
 	// maxAudioBitrate admits a frame of media.MaxAudioPayloadBytes every 20 ms.
 	maxAudioBitrate = 400_000
 	// thumbnailBitrateDivisor is the main video's limit over the thumbnail's.
@@ -31,6 +37,12 @@ func (speaker Speaker) GetMaxBitrates() [media.KindCount]int {
 		media.Audio: maxAudioBitrate, media.MainVideo: speaker.MaxBitrate, media.MiddleVideo: speaker.MaxBitrate / 2,
 		media.ThumbnailVideo: thumbnailLimit, media.ScreenThumbnail: thumbnailLimit,
 	}
+}
+
+// GetStreamBytes returns what one attendee receives in duration, for the size of a buffer or a burst. A Bitrate below the default
+// does not lower it, since key frames of slides do not shrink with it.
+func (speaker Speaker) GetStreamBytes(duration time.Duration) int {
+	return int(int64(max(speaker.Bitrate, DefaultBitrate)+besideMainBitrate) * duration.Milliseconds() / 8000)
 }
 
 // GetMiddleBitrate returns the rate of the middle video in bit/s, or 0 if the deployment has no middle layer.

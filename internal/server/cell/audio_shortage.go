@@ -44,7 +44,7 @@ func (rescuer *rescuer) backfillRefusedLeases() {
 	rescuer.refusedLeases = slices.DeleteFunc(rescuer.refusedLeases, func(lease refusedLease) bool {
 		attendee := lease.client
 		isRemoved := attendee.isRevoked || rescuer.clients.byKey[attendee.link.Session.GetRemoteKey()] != attendee
-		if isRemoved || rescuer.now.Sub(lease.refusalTime) > maxBackfill || attendee.link.LastReceive < rescuer.resumeTime || rescuer.getUnsentBytes(attendee) >= maxUnsentFrameBytes {
+		if isRemoved || rescuer.now.Sub(lease.refusalTime) > maxBackfill || attendee.link.LastReceive < rescuer.resumeTime || rescuer.getUnsentBytes(attendee) >= rescuer.getStreamBytes(maxUnsentFrame) {
 			return true
 		}
 		for record := range rescuer.store.IterateRecords(max(lease.since, oldest), clock.Never) {

@@ -16,11 +16,11 @@ import (
 )
 
 const (
-	// A TCP client is sent no video above maxUnsentVideoBytes, about 60 ms of a full stream, so that audio passes the
-	// backlog. A very large frame may fill maxUnsentFrameBytes. Nothing is sent above maxUnsentBytes.
-	maxUnsentVideoBytes = 16_000
-	maxUnsentFrameBytes = 80_000
-	maxUnsentBytes      = 160_000
+	// A TCP client is sent no video above maxUnsentVideo of a full stream, so that audio passes the backlog. A very large frame
+	// may fill maxUnsentFrame. Nothing is sent above maxUnsentMedia.
+	maxUnsentVideo = 64 * time.Millisecond
+	maxUnsentFrame = 320 * time.Millisecond
+	maxUnsentMedia = 640 * time.Millisecond
 	// Audio behind a TCP send queue of maxQueueAge would be late, and on a narrow link would keep all later audio late.
 	maxQueueAge = 300 * time.Millisecond
 	// A chunk waits in a client's backlog until maxBacklogAge after capture, when it can just be on time.
@@ -161,7 +161,7 @@ func (feeder *feeder) feedClient(attendee *client, record *store.Record, isActiv
 		return
 	}
 	unsentBytes, lacksDigests := feeder.getUnsentBytes(attendee), feeder.rescuer.lacksAllVideo(attendee)
-	hasRoom := attendee.stream.measureQueueAge(feeder.now, attendee.link.SentBytes, unsentBytes) < maxQueueAge && unsentBytes < maxUnsentBytes
+	hasRoom := attendee.stream.measureQueueAge(feeder.now, attendee.link.SentBytes, unsentBytes) < maxQueueAge && unsentBytes < feeder.getStreamBytes(maxUnsentMedia)
 	stripes := attendee.granted & stripe.Manifests
 	if attendee.isSecondBaseWithdrawn {
 		stripes &= stripe.GetMask(stripe.Base)
@@ -352,7 +352,7 @@ func (feeder *feeder) grantStripes(attendee *client, stripes stripe.Mask) {
 }
 
 func (feeder *feeder) backfillStripes(attendee *client, added stripe.Mask, since clock.Instant) {
-	if added == 0 || feeder.now < feeder.resumeTime || feeder.getUnsentBytes(attendee) >= maxUnsentFrameBytes {
+	if added == 0 || feeder.now < feeder.resumeTime || feeder.getUnsentBytes(attendee) >= feeder.getStreamBytes(maxUnsentFrame) {
 		return
 	}
 	if stripes := added & stripe.Manifests; stripes != 0 {
@@ -365,7 +365,7 @@ func (feeder *feeder) backfillStripes(attendee *client, added stripe.Mask, since
 	}
 	for key, entry := range feeder.store.IterateChunks(added, since) {
 		// A subscription that is renewed again and again must not draw more than its fair share.
-		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.videoShare.SpendBytes(feeder.now, len(entry.Body), 2) {
+		if attendee.getCause(entry.Stripes) == wire.LeaseCause || attendee.videoShare.SpendBytes(feeder.now, feeder.getShareBytes(), len(entry.Body), 2) {
 			if !feeder.sendStandingChunk(attendee, key, entry.Stripes, entry.Body) && len(attendee.backlog) < maxBacklogCount {
 				attendee.backlog = append(attendee.backlog, key)
 			}

@@ -14,7 +14,7 @@ func (rescuer *rescuer) sendPadding(attendee *client, request wire.Padding) {
 		return attendee.member != nil && !rescuer.budget.IsVideoBlocked(rescuer.now) && !rescuer.isSiteLinkFull(attendee, stripe.Fallback) &&
 			rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) &&
 			rescuer.budget.CanSpend(rescuer.now, egress.ExcessPriority, pathrate.PaddingPacketBytes) &&
-			attendee.paddingShare.SpendBytes(rescuer.now, pathrate.PaddingPacketBytes, 1)
+			attendee.paddingShare.SpendBytes(rescuer.now, rescuer.getShareBytes(), pathrate.PaddingPacketBytes, 1)
 	})
 	if refusal.Count > 0 && attendee.admitReply(rescuer.now) {
 		peerlink.Send(rescuer.sender, &attendee.link, refusal)

@@ -94,7 +94,7 @@ func (rescuer *rescuer) sendManifest(attendee *client, record *store.Record, cau
 	isFirstRequest := cause == wire.RequestCause && !attendee.servedManifests.containsSerial(record.Serial)
 	switch {
 	case isFirstRequest: // No demand for video lowers its priority.
-	case attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.GetSpentFraction(rescuer.now) > greedyDemand:
+	case attendee.member == nil && !attendee.hasSentJoin && attendee.videoDemand.GetSpentFraction(rescuer.now, rescuer.getShareBytes()) > greedyDemand:
 		priority = egress.ExcessPriority
 	case cause == wire.SeedCause && !isExtra:
 		priority = egress.EssentialPriority
@@ -122,7 +122,7 @@ func (rescuer *rescuer) sendManifest(attendee *client, record *store.Record, cau
 		isExtra = !isFirstRequest
 		attendee.servedManifests.addSerial(record.Serial)
 	}
-	if isExtra && !attendee.manifestShare.SpendBytes(rescuer.now, wireBytes, 1) {
+	if isExtra && !attendee.manifestShare.SpendBytes(rescuer.now, rescuer.getShareBytes(), wireBytes, 1) {
 		return false
 	}
 	if cause == wire.RequestCause && !isFirstRequest {
@@ -156,7 +156,7 @@ func (rescuer *rescuer) rescueManifests(attendee *client, request wire.ManifestR
 	refusal, sentCount := wire.Refusal{Reason: wire.Unavailable, Stripes: stripe.GetMask(stripe.Base)}, 0
 	for record := range rescuer.store.IterateRecords(max(request.Start, rescuer.region.ToRegionTime(rescuer.now).Add(-maxAudioAge)), request.End) {
 		switch isFirstRequest := !attendee.servedManifests.containsSerial(record.Serial); {
-		case rescuer.getUnsentBytes(attendee) < maxUnsentBytes && rescuer.sendManifest(attendee, record, wire.RequestCause, false):
+		case rescuer.getUnsentBytes(attendee) < rescuer.getStreamBytes(maxUnsentMedia) && rescuer.sendManifest(attendee, record, wire.RequestCause, false):
 			sentCount, attendee.lastAudioRescue = sentCount+1, rescuer.now
 		case isFirstRequest:
 			refusal.Reason = wire.OverBudget
@@ -241,7 +241,7 @@ func (rescuer *rescuer) admitRescue(attendee *client, index, byteCount int, isLe
 		weight = attendee.member.EstimateWeight(index)
 	}
 	priority, share := egress.LeafPriority, &attendee.videoShare
-	demandShare := attendee.videoDemand.AddRequest(rescuer.now, byteCount)
+	demandShare := attendee.videoDemand.AddRequest(rescuer.now, rescuer.getShareBytes(), byteCount)
 	isHeavyUser := demandShare > heavyDemand
 	switch {
 	case attendee.member == nil && rescuer.needsBudgetForFailoverAudio():
@@ -268,7 +268,7 @@ func (rescuer *rescuer) admitRescue(attendee *client, index, byteCount int, isLe
 	if rescuer.isSiteLinkFull(attendee, index) {
 		return wire.OverShare, false
 	}
-	return wire.OverShare, share.SpendBytes(rescuer.now, byteCount, weight)
+	return wire.OverShare, share.SpendBytes(rescuer.now, rescuer.getShareBytes(), byteCount, weight)
 }
 
 // refuseRequest adds a jittered retry hint, so that refused clients do not return together. A client

@@ -87,6 +87,12 @@ func (shared *cellState) getLevelCost(level stripe.Level) float64 {
 	return float64(shared.tracker.GetCost(shared.store.Layout.GetLevelStripes(level)))
 }
 
+func (shared *cellState) getStreamBytes(duration time.Duration) int {
+	return shared.config.Settings.Speaker.GetStreamBytes(duration)
+}
+
+func (shared *cellState) getShareBytes() int { return shared.getStreamBytes(egress.ShareDuration) }
+
 func (shared *cellState) noteSiteLoss(attendee *client) {
 	shared.tracker.NoteSiteLoss(shared.now, attendee.link.Session.GetEndpoint().Address.Addr(), attendee.member)
 }

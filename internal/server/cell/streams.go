@@ -94,7 +94,7 @@ func (shared *cellState) hasRoomForVideo(attendee *client, unsentBytes int) bool
 	if attendee.getPlannedStripes() == 0 {
 		unsentBytes += attendee.stream.overheadBytes
 	}
-	return unsentBytes < maxUnsentVideoBytes || unsentBytes < maxUnsentFrameBytes && shared.store.GetGrace() > 0
+	return unsentBytes < shared.getStreamBytes(maxUnsentVideo) || unsentBytes < shared.getStreamBytes(maxUnsentFrame) && shared.store.GetGrace() > 0
 }
 
 // getEssentialRate returns egress.CellUsage.EssentialRate. Without congestion, that reserve would only slow admissions.
@@ -130,7 +130,7 @@ func (streams *streamMeter) accountStreams() (queuedBytes, overheadBytes int) {
 		byteCount := streams.takeStreamOverhead(attendee)
 		totalBytes += byteCount
 		attendee.stream.overheadBytes = attendee.stream.overheadBytes*(ticksPerSecond-1)/ticksPerSecond + byteCount
-		if attendee.stream.overheadBytes > maxUnsentBytes || isOverdrawn && attendee.stream.overheadBytes > maxUnsentVideoBytes/2 {
+		if attendee.stream.overheadBytes > streams.getStreamBytes(maxUnsentMedia) || isOverdrawn && attendee.stream.overheadBytes > streams.getStreamBytes(maxUnsentVideo)/2 {
 			streams.env.Network.CloseStream(endpoint)
 			attendee.stream.overheadBytes, attendee.stream.closeTime, attendee.granted = 0, streams.now, 0
 		}

@@ -17,7 +17,7 @@ func TestShareScalesWithWeightAndRefillsToItsDepth(t *testing.T) {
 			expectedBytes int
 		}{{0, 500_000}, {2 * time.Second, 50_000}, {time.Hour, 500_000}} {
 			now = now.Add(step.elapsed)
-			if allowedBytes := multiplier * step.expectedBytes; share.SpendBytes(now, allowedBytes+1, weight) || !share.SpendBytes(now, allowedBytes, weight) {
+			if allowedBytes := multiplier * step.expectedBytes; share.SpendBytes(now, 500_000, allowedBytes+1, weight) || !share.SpendBytes(now, 500_000, allowedBytes, weight) {
 				t.Errorf("weight %d: the limit after %v differs from the expected %d bytes", weight, step.elapsed, allowedBytes)
 			}
 		}
@@ -33,7 +33,7 @@ func TestShareMarksAttendeeUntilItStopsAsking(t *testing.T) {
 		expectedFraction float64
 	}{{0, 250_000, 0.5}, {0, 10_000_000, 1}, {10 * time.Second, 0, 0.5}, {time.Hour, 0, 0}} {
 		now = now.Add(step.elapsed)
-		if fraction := share.AddRequest(now, step.byteCount); fraction != step.expectedFraction {
+		if fraction := share.AddRequest(now, 500_000, step.byteCount); fraction != step.expectedFraction {
 			t.Errorf("step %d: AddRequest(%d) is %v, expected %v", index, step.byteCount, fraction, step.expectedFraction)
 		}
 	}

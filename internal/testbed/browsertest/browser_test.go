@@ -196,10 +196,16 @@ func (page *page) execute(statements string) {
 	getValue[bool](page, "(async () => {"+statements+"; return true})()")
 }
 
+// click presses the mouse at the element's centre. chromedp.Click would use a cached copy of the document, and retry forever if that is stale.
 func (page *page) click(selector string) {
 	page.t.Helper()
 	page.waitForTrue(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
-	page.run(chromedp.Click(chromedp.CSS(selector)))
+	centre := getValue[struct{ X, Y float64 }](page, fmt.Sprintf(`((element) => {
+		element.scrollIntoViewIfNeeded();
+		const box = element.getClientRects()[0];
+		return {x: box.x + box.width / 2, y: box.y + box.height / 2};
+	})(document.querySelector(%q))`, selector))
+	page.run(chromedp.MouseClickXY(centre.X, centre.Y))
 }
 
 func (page *page) waitForTrue(expression string) {

@@ -20,8 +20,8 @@ type channel struct {
 	nanosecondsPerByte float64
 	queue, jitter      time.Duration
 	// busyUntil is when the transmitter finishes the packets that are in the queue.
-	busyUntil     time.Duration
-	lastDeparture time.Duration
+	busyUntil                time.Duration
+	lastOffer, lastDeparture time.Duration
 	// lossChance is the probability of losing a packet, indexed by wasLost: a two-state Markov chain.
 	lossChance [2]float32
 	// interference is nil without stalls and cross traffic.
@@ -89,8 +89,11 @@ func (channel *channel) setInterference(now time.Duration, stall Stall, crossTra
 	channel.interference = state
 }
 
-// transmit offers a packet to the channel. Calls must be in order of now.
+// transmit offers a packet to the channel. A packet that a late driver offers out of order counts as offered with its
+// predecessor, since the lateness is no queue.
 func (channel *channel) transmit(now time.Duration, wireBytes int, random *rand.Rand) (departure, queueDelay time.Duration, result outcome) {
+	now = max(now, channel.lastOffer)
+	channel.lastOffer = now
 	if channel.interference != nil {
 		channel.admitCrossTraffic(now)
 	}

@@ -51,9 +51,9 @@ func (worker *worker) writeProgress(now time.Duration, previous part.Statistics)
 	worker.networkMutex.Lock()
 	current := worker.getStatistics()
 	worker.networkMutex.Unlock()
-	fmt.Fprintf(worker.Progress, "worker %d: %v of %v, %d attendees started, %.0f packets/s, %.1f cores, %.2f%% of stages over %v late\n",
+	fmt.Fprintf(worker.Progress, "worker %d: %v of %v, %d attendees started, %.0f stages/s, %.1f cores, %.2f%% of stages over %v late\n",
 		worker.Index, now, worker.Plan.End, current.AttendeeCount,
-		float64(current.SentCount-previous.SentCount)/progressInterval.Seconds(), (current.CPUSeconds-previous.CPUSeconds)/progressInterval.Seconds(),
+		float64(current.StageCount-previous.StageCount)/progressInterval.Seconds(), (current.CPUSeconds-previous.CPUSeconds)/progressInterval.Seconds(),
 		100*float64(current.LateStageCount-previous.LateStageCount)/float64(max(current.StageCount-previous.StageCount, 1)), part.LateThreshold)
 	return current
 }
@@ -80,8 +80,10 @@ func (worker *worker) applyActions(actions []script.Action) {
 	for _, action := range actions {
 		if action.Kind == script.SetAccess || action.Host == script.NoHost {
 			linkChanges = append(linkChanges, action)
-		} else if local := worker.hosts[action.Host]; local != nil && local.server != nil {
-			local.loop.postTask(func() { local.server.applyAction(action) })
+		} else if local := worker.hosts[action.Host]; local != nil && len(local.proxies) > 0 {
+			for _, proxy := range local.proxies {
+				proxy.loop.postTask(func() { proxy.applyAction(action) })
+			}
 		} else if local != nil {
 			local.loop.postTask(func() { local.applyClientAction(action) })
 		}
@@ -93,6 +95,9 @@ func (worker *worker) applyActions(actions []script.Action) {
 	defer worker.networkMutex.Unlock()
 	for _, action := range linkChanges {
 		action.ApplyToLinks(worker.clock.getTime(), worker.network)
+		for _, network := range worker.networkCopies {
+			action.ApplyToLinks(worker.clock.getTime(), network)
+		}
 	}
 }
 

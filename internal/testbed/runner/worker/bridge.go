@@ -63,14 +63,13 @@ func newStreamBridge(server *serverProxy, key flowKey, machineIndex int) *stream
 
 func (bridge *streamBridge) openConnection() error {
 	destination := bridge.server.process.addresses[0]
-	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	socket, err := openStreamSocket()
 	if err != nil {
 		return err
 	}
 	bridge.socket, bridge.request = socket, fmt.Appendf(nil, upgradeRequest, bridge.path, destination)
 	err = errors.Join(
 		unix.SetsockoptInt(socket, unix.SOL_SOCKET, unix.SO_RCVBUF, bridgeReceiveBufferBytes),
-		unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1),
 		unix.Bind(socket, convertToSocketAddress(netip.AddrPortFrom(mapToVisible(bridge.key.remote.Address).Addr(), 0))),
 	)
 	_ = unix.Connect(socket, convertToSocketAddress(destination)) // The first read or write reports a failure.

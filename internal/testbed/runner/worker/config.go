@@ -26,8 +26,7 @@ type Config struct {
 	Settings settings.Settings
 	// Assignments holds the KEY=VALUE text that produced Settings, for the report.
 	Assignments []string
-	// Addresses has HOST or HOST:PORT for each worker. A worker uses PORT for TCP and UDP, and one of
-	// the following UDP ports for each of its hosts.
+	// Addresses has HOST or HOST:PORT for each worker. A worker uses PORT for TCP and UDP.
 	Addresses []string
 	// ServerWorkerCount is the number of workers, from the first on, that host only servers.
 	ServerWorkerCount int

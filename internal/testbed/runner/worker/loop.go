@@ -18,20 +18,18 @@ import (
 
 const (
 	// A loop starts at most one iteration per interval, so that one wakeup serves many packets, here and
-	// in the server processes. A packet reaches its socket milliseconds before it is due, unless it is
-	// from a server process; a worker with nothing but one server can afford the shorter interval.
-	loopInterval          = time.Millisecond
-	dedicatedLoopInterval = 500 * time.Microsecond
-	maxSleep              = time.Second
-	maxReadyCount         = 1024
+	// in the server processes.
+	loopInterval  = time.Millisecond
+	maxSleep      = time.Second
+	maxReadyCount = 1024
 	// maxBatchesPerSocket keeps one busy socket from delaying the rest of an iteration.
 	maxBatchesPerSocket = 16
 )
 
-// loop is one goroutine with the hosts that it owns. Only postTask and postPacket are for other goroutines.
+// loop is one goroutine with the hosts that it owns. Only postTask and postEvent are for other goroutines.
 type loop struct {
 	worker   *worker
-	interval time.Duration
+	network  *link.Network
 	emulator *link.Emulator
 	shard    *checker.Shard
 	// now is the testbed's clock at the start of the running event. It never decreases.
@@ -40,9 +38,12 @@ type loop struct {
 
 	poller, wakeup int
 	// readers maps each socket to the function that reads it when it is ready.
-	readers         map[int32]func()
-	input           *batch
-	output          *sender
+	readers       map[int32]func()
+	input, output *batch
+	// encoded and takenEvents are scratch space.
+	encoded         []byte
+	takenEvents     []event
+	signatures      signatureCache
 	servers         []*serverProxy
 	statistics      part.Statistics
 	maxLag          time.Duration
@@ -50,17 +51,17 @@ type loop struct {
 
 	inboxMutex sync.Mutex
 	tasks      []func()
-	packets    []arrival
+	events     []event
+	// isBlocked is true while only a write to wakeup makes the loop read its inbox in time.
+	isBlocked bool
 }
 
-// newLoop returns a loop without hosts. isDedicated tells that the worker has one server and nothing else.
-func newLoop(worker *worker, isDedicated bool) (created *loop, err error) {
-	created = &loop{worker: worker, readers: map[int32]func(){}, input: newBatch(), output: newSender(isDedicated), interval: loopInterval}
-	if isDedicated {
-		created.interval = dedicatedLoopInterval
-	}
+// addLoop returns a new loop without hosts, which runs the link model of network.
+func (worker *worker) addLoop(network *link.Network) (created *loop, err error) {
+	created = &loop{worker: worker, network: network, readers: map[int32]func(){}, input: newBatch(), output: newBatch()}
+	worker.loops = append(worker.loops, created)
 	created.shard = worker.meeting.NewShard(func() time.Duration { return created.now }, false)
-	created.emulator = worker.network.NewEmulator(created, worker.meters.NewObserver(created.shard))
+	created.emulator = network.NewEmulator(created, worker.meters.NewObserver(created.shard))
 	if created.poller, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
 		return nil, fmt.Errorf("create epoll instance: %w", err)
 	}
@@ -96,7 +97,7 @@ func (loop *loop) addReader(descriptor int, read func()) error {
 }
 
 func (loop *loop) closeSocket(descriptor int) {
-	loop.output.drainDatagrams() // The next socket may get the same descriptor.
+	loop.output.sendDatagrams() // The next socket may get the same descriptor.
 	delete(loop.readers, int32(descriptor))
 	loop.worker.noteProblem(unix.Close(descriptor))
 }
@@ -106,19 +107,28 @@ func (loop *loop) postTask(task func()) {
 	loop.inboxMutex.Lock()
 	defer loop.inboxMutex.Unlock()
 	loop.tasks = append(loop.tasks, task)
-	loop.signalFirstItem()
+	loop.interruptWait()
 }
 
-// postPacket hands over a packet that did not come through its host's socket.
-func (loop *loop) postPacket(posted arrival) {
+// postEvent adds posted to the queue in the loop's next iteration.
+func (loop *loop) postEvent(posted event) {
 	loop.inboxMutex.Lock()
 	defer loop.inboxMutex.Unlock()
-	loop.packets = append(loop.packets, posted)
-	loop.signalFirstItem()
+	loop.events = append(loop.events, posted)
+	loop.interruptWait()
 }
 
-func (loop *loop) signalFirstItem() {
-	if len(loop.tasks)+len(loop.packets) == 1 {
+// prepareToBlock reports whether the inbox is empty. If so, its next item writes to wakeup.
+func (loop *loop) prepareToBlock() bool {
+	loop.inboxMutex.Lock()
+	defer loop.inboxMutex.Unlock()
+	loop.isBlocked = len(loop.tasks)+len(loop.events) == 0
+	return loop.isBlocked
+}
+
+func (loop *loop) interruptWait() {
+	if loop.isBlocked {
+		loop.isBlocked = false
 		_, err := unix.Write(loop.wakeup, binary.NativeEndian.AppendUint64(nil, 1))
 		loop.worker.noteProblem(err)
 	}
@@ -134,7 +144,7 @@ func (loop *loop) serveEvents() {
 	ready := make([]unix.EpollEvent, maxReadyCount)
 	for !loop.isStopRequested {
 		readyCount, err := pollSockets(loop.poller, ready), error(nil)
-		if idleTime := loop.queue.getNextTime() - loop.readClock(); readyCount == 0 && idleTime > 0 {
+		if idleTime := loop.queue.getNextTime() - loop.readClock(); readyCount == 0 && idleTime > loopInterval && loop.prepareToBlock() {
 			readyCount, err = unix.EpollWait(loop.poller, ready, int((min(idleTime, maxSleep)+time.Millisecond-1)/time.Millisecond))
 		}
 		if err != nil && !errors.Is(err, unix.EINTR) {
@@ -143,7 +153,7 @@ func (loop *loop) serveEvents() {
 		}
 		start := loop.readClock()
 		loop.runIteration(ready[:max(readyCount, 0)])
-		if remainder := start + loop.interval - loop.readClock(); remainder > 0 && readyCount < maxReadyCount {
+		if remainder := start + loopInterval - loop.readClock(); remainder > 0 && readyCount < maxReadyCount {
 			sleepBriefly(remainder)
 		}
 	}
@@ -166,22 +176,23 @@ func (loop *loop) runIteration(ready []unix.EpollEvent) {
 		case due.client != nil:
 			due.client.handleWakeup(due.at)
 		default:
-			loop.worker.peers.flushMessages(due.peer, loop.now)
+			loop.worker.peers.flushMessages(due.peer)
 		}
 	}
 	for _, server := range loop.servers {
 		server.maintainFlows()
 	}
-	loop.output.flushDatagrams()
+	loop.output.sendDatagrams()
 }
 
 func (loop *loop) runInbox() {
 	loop.inboxMutex.Lock()
-	tasks, packets := loop.tasks, loop.packets
-	loop.tasks, loop.packets = nil, nil
+	tasks := loop.tasks
+	loop.tasks, loop.isBlocked = nil, false
+	loop.takenEvents, loop.events = loop.events, loop.takenEvents[:0]
 	loop.inboxMutex.Unlock()
-	for _, posted := range packets {
-		loop.acceptArrival(posted)
+	for _, posted := range loop.takenEvents {
+		loop.queue.pushEvent(posted)
 	}
 	for _, task := range tasks {
 		loop.readClock()
@@ -197,8 +208,7 @@ func (loop *loop) advancePacket(at time.Duration, packet *link.Packet) {
 		loop.statistics.LateStageCount++
 	}
 	loop.maxLag = max(loop.maxLag, lag)
-	if site := loop.worker.network.DescribeHop(packet).Site; site != link.NoSite {
-		loop.output.getBuffer() // A flush must not run while other loops wait for the site.
+	if site := loop.network.DescribeHop(packet).Site; site != link.NoSite {
 		loop.worker.siteMutexes[site].Lock()
 		defer loop.worker.siteMutexes[site].Unlock()
 	}

@@ -3,15 +3,15 @@
 package worker
 
 import (
-	"bufio"
-	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
-	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 // The types of message between workers. A message is its type, a 16-bit length and its body.
@@ -26,115 +26,140 @@ const (
 	// maxPeerQueueBytes bounds what waits for a worker that does not read. More is dropped.
 	maxPeerQueueBytes = 16 << 20
 	peerRetryInterval = 200 * time.Millisecond
+	peerReadBytes     = 256 << 10
 )
 
-// peerSet carries messages between workers over TCP. Each direction has its own connection, which is
-// opened on the first message. Its methods are safe for concurrent use.
+// peerSet carries messages between workers over TCP. Each direction has its own connection, which is opened on the first
+// message. One loop makes all system calls, since a goroutine per connection costs a wakeup per write and read.
+// Only sendMessage is for other goroutines.
 type peerSet struct {
-	ctx           context.Context
+	loop          *loop
 	peers         []peer
 	handleMessage func(messageType byte, body []byte)
+	input         []byte
 }
 
 type peer struct {
 	address netip.AddrPort
-	mutex   sync.Mutex
-	queue   []byte
-	// deadline is when the most urgent message of queue must be written.
+	// mutex guards queue, and the deadline at which its most urgent message must be written.
+	mutex    sync.Mutex
+	queue    []byte
 	deadline time.Duration
-	// wakeup is nil until the first message.
-	wakeup chan struct{}
+
+	// socket is -1 without a connection. The next flush from redialTime on opens one.
+	socket     int
+	redialTime time.Duration
+	// output is what the socket has not accepted yet. The next attempt is at retryTime.
+	output    []byte
+	retryTime time.Duration
 }
 
-// listenForPeers accepts connections at local until ctx ends. handleMessage must not retain body.
-func listenForPeers(ctx context.Context, local netip.AddrPort, addresses []netip.AddrPort, handleMessage func(messageType byte, body []byte)) (*peerSet, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp4", local.String())
-	if err != nil {
-		return nil, fmt.Errorf("listen for workers: %w", err)
-	}
-	set := &peerSet{ctx: ctx, peers: make([]peer, len(addresses)), handleMessage: handleMessage}
+// listenForPeers lets owner accept connections at local. handleMessage must not retain body.
+func listenForPeers(owner *loop, local netip.AddrPort, addresses []netip.AddrPort, handleMessage func(messageType byte, body []byte)) (*peerSet, error) {
+	set := &peerSet{loop: owner, peers: make([]peer, len(addresses)), handleMessage: handleMessage}
 	for index, address := range addresses {
-		set.peers[index].address = address
+		set.peers[index].address, set.peers[index].socket = address, -1
 	}
-	context.AfterFunc(ctx, func() { _ = listener.Close() })
-	go func() {
-		for connection, err := listener.Accept(); err == nil; connection, err = listener.Accept() {
-			go set.readMessages(connection)
-		}
-	}()
-	return set, nil
+	listener, err := openStreamSocket()
+	if err == nil {
+		err = errors.Join(unix.SetsockoptInt(listener, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1), unix.Bind(listener, convertToSocketAddress(local)))
+	}
+	if err == nil {
+		err = unix.Listen(listener, unix.SOMAXCONN)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("listen for workers at %v: %w", local, err)
+	}
+	return set, owner.addReader(listener, func() { set.acceptConnections(listener) })
 }
 
-func (set *peerSet) readMessages(connection net.Conn) {
-	defer connection.Close()
-	defer context.AfterFunc(set.ctx, func() { _ = connection.Close() })()
-	reader, buffer := bufio.NewReaderSize(connection, 1<<16), make([]byte, 1<<16)
+func (set *peerSet) acceptConnections(listener int) {
 	for {
-		if _, err := io.ReadFull(reader, buffer[:messageHeaderBytes]); err != nil {
+		socket, _, err := unix.Accept4(listener, unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC)
+		if err != nil {
 			return
 		}
-		messageType, body := buffer[0], buffer[:binary.BigEndian.Uint16(buffer[1:])]
-		if _, err := io.ReadFull(reader, body); err != nil {
-			return
-		}
-		set.handleMessage(messageType, body)
+		var remainder []byte
+		set.loop.worker.noteProblem(set.loop.addReader(socket, func() { remainder = set.readMessages(socket, remainder) }))
 	}
 }
 
-// queueMessage copies body and never blocks. If it returns true, the caller must call flushMessages at
-// deadline; otherwise an earlier message's flush sends this one too.
-func (set *peerSet) queueMessage(worker int, messageType byte, body []byte, deadline time.Duration) (needsFlush bool) {
+// readMessages takes and returns the start of the connection's incomplete message.
+func (set *peerSet) readMessages(socket int, remainder []byte) []byte {
+	set.input = slices.Grow(append(set.input[:0], remainder...), peerReadBytes)
+	count, errno := transferBytes(unix.SYS_RECVFROM, socket, set.input[len(remainder):len(remainder)+peerReadBytes])
+	if count == 0 && errno != unix.EAGAIN {
+		set.loop.closeSocket(socket)
+	}
+	data := set.input[:len(remainder)+count]
+	for len(data) >= messageHeaderBytes {
+		end := messageHeaderBytes + int(binary.BigEndian.Uint16(data[1:]))
+		if end > len(data) {
+			break
+		}
+		set.handleMessage(data[0], data[messageHeaderBytes:end])
+		data = data[end:]
+	}
+	return append(remainder[:0], data...)
+}
+
+// sendMessage sends a copy of body to worker, together with its other messages up to deadline. It never blocks.
+func (set *peerSet) sendMessage(worker int, messageType byte, body []byte, deadline time.Duration) {
 	peer := &set.peers[worker]
 	peer.mutex.Lock()
-	defer peer.mutex.Unlock()
-	if peer.wakeup == nil {
-		peer.wakeup = make(chan struct{}, 1)
-		go peer.writeMessages(set.ctx)
-	}
-	if needsFlush = len(peer.queue) == 0 || deadline < peer.deadline; needsFlush {
+	needsFlush := len(peer.queue) == 0 || deadline < peer.deadline
+	if needsFlush {
 		peer.deadline = deadline
 	}
 	if len(peer.queue) < maxPeerQueueBytes {
 		peer.queue = append(binary.BigEndian.AppendUint16(append(peer.queue, messageType), uint16(len(body))), body...)
 	}
-	return needsFlush
+	peer.mutex.Unlock()
+	if needsFlush {
+		set.loop.postEvent(event{at: deadline, peer: worker})
+	}
 }
 
-// flushMessages starts to write the worker's messages if the earliest deadline is reached at now.
-func (set *peerSet) flushMessages(worker int, now time.Duration) {
-	peer := &set.peers[worker]
+// flushMessages writes the worker's messages if the earliest deadline is reached. It drops those for a worker that is down.
+func (set *peerSet) flushMessages(worker int) {
+	peer, now := &set.peers[worker], set.loop.now
+	if now < peer.retryTime {
+		return
+	}
+	for len(peer.output) > 0 || peer.takeDueMessages(now) {
+		if peer.socket < 0 && now >= peer.redialTime {
+			set.loop.worker.noteProblem(peer.openConnection())
+		}
+		if peer.socket < 0 {
+			peer.output = peer.output[:0]
+			return
+		}
+		count, errno := transferBytes(unix.SYS_SENDTO, peer.socket, peer.output)
+		if errno != 0 && errno != unix.EAGAIN {
+			set.loop.closeSocket(peer.socket)
+			peer.socket, peer.redialTime = -1, now+peerRetryInterval
+		} else if peer.output = slices.Delete(peer.output, 0, count); len(peer.output) > 0 {
+			peer.retryTime = now + loopInterval
+			set.loop.queue.pushEvent(event{at: peer.retryTime, peer: worker})
+			return
+		}
+	}
+}
+
+// takeDueMessages moves queue to the empty output if its deadline is reached, and reports whether it has.
+func (peer *peer) takeDueMessages(now time.Duration) bool {
 	peer.mutex.Lock()
 	defer peer.mutex.Unlock()
-	if len(peer.queue) > 0 && peer.deadline <= now && len(peer.wakeup) == 0 {
-		peer.wakeup <- struct{}{}
+	if peer.deadline <= now {
+		peer.output, peer.queue = peer.queue, peer.output
 	}
+	return len(peer.output) > 0
 }
 
-// writeMessages drops the messages for a worker that is down, and connects again for later ones.
-func (peer *peer) writeMessages(ctx context.Context) {
-	var taken []byte
-	var connection net.Conn
-	for {
-		select {
-		case <-ctx.Done():
-			if connection != nil {
-				_ = connection.Close()
-			}
-			return
-		case <-peer.wakeup:
-		}
-		var err error
-		if connection == nil {
-			connection, err = new(net.Dialer).DialContext(ctx, "tcp4", peer.address.String())
-		}
-		peer.mutex.Lock()
-		taken, peer.queue = peer.queue, taken[:0]
-		peer.mutex.Unlock()
-		if err != nil {
-			time.Sleep(peerRetryInterval)
-		} else if _, err := connection.Write(taken); err != nil {
-			_ = connection.Close()
-			connection = nil
-		}
+func (peer *peer) openConnection() (err error) {
+	if peer.socket, err = openStreamSocket(); err != nil {
+		return fmt.Errorf("open a connection to the worker at %v: %w", peer.address, err)
 	}
+	_ = unix.Connect(peer.socket, convertToSocketAddress(peer.address)) // A write reports a failure.
+	return nil
 }

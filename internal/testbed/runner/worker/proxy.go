@@ -5,6 +5,7 @@ package worker
 import (
 	"fmt"
 	"net/netip"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/base/node"
@@ -58,21 +59,26 @@ type serverProxy struct {
 	bridgeInput                   []byte
 	bridgePackets                 []native.Packet
 	nextSweepTime, nextSampleTime time.Duration
+	// uploadedBytes is the count of host, for the first proxy.
+	uploadedBytes atomic.Int64
 }
 
-func newServerProxy(owner *loop, host int) (*serverProxy, error) {
-	process, err := newServerProcess(owner.worker, owner.worker.Plan.Servers[host])
-	if err != nil {
-		return nil, err
-	}
-	return &serverProxy{loop: owner, hostIndex: host, host: owner.worker.network.GetHost(host), process: process, flows: map[flowKey]*flow{}}, nil
+// addProxy returns a new proxy for the process of the server at host.
+func (loop *loop) addProxy(host int, process *serverProcess) *serverProxy {
+	created := &serverProxy{loop: loop, hostIndex: host, host: loop.emulator.AttachHost(host, nil), process: process, flows: map[flowKey]*flow{}}
+	loop.servers = append(loop.servers, created)
+	return created
+}
+
+// isFirst reports whether the proxy is the one of its server that controls the process and carries the packets of other servers.
+func (server *serverProxy) isFirst() bool {
+	return server.loop.worker.hosts[server.hostIndex].proxies[0] == server
 }
 
 func (server *serverProxy) applyAction(action script.Action) {
 	switch action.Kind {
 	case script.Start:
 		server.loop.emulator.AttachHost(server.hostIndex, server)
-		server.openServerFlows()
 	case script.Stop:
 		server.host.Detach()
 		server.closeFlows()
@@ -80,6 +86,12 @@ func (server *serverProxy) applyAction(action script.Action) {
 		server.host.SetBlocked(action.IsOn, action.IsOn)
 		server.host.SetCutFromServers(action.IsCutFromServers)
 	default:
+	}
+	if !server.isFirst() {
+		return
+	}
+	if action.Kind == script.Start {
+		server.openServerFlows()
 	}
 	if action.Kind == script.Stop || action.IsOn || action.IsCutFromServers {
 		event := &server.loop.worker.Plan.Events[action.Event]
@@ -147,8 +159,7 @@ func (server *serverProxy) ReceivePacket(now time.Duration, port uint16, source 
 		target.bridge.sendPacket(data)
 		return
 	}
-	output := server.loop.output
-	output.addDatagram(target.socket, netip.AddrPort{}, append(output.getBuffer(), data...))
+	server.loop.output.addDatagram(target.socket, data)
 }
 
 // maintainFlows runs once in each iteration of the loop.

@@ -3,7 +3,6 @@
 package worker
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -21,8 +20,7 @@ const (
 	socketBufferBytes = 4 << 20
 )
 
-// openSocket returns a non-blocking UDP socket that is bound to local. If remote is valid, the socket
-// is connected to it, and other connected sockets may have the same local address.
+// openSocket returns a non-blocking UDP socket that is bound to local and connected to remote. Others may have the same local address.
 func openSocket(local, remote netip.AddrPort) (descriptor int, err error) {
 	descriptor, err = unix.Socket(unix.AF_INET, unix.SOCK_DGRAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
@@ -32,19 +30,27 @@ func openSocket(local, remote netip.AddrPort) (descriptor int, err error) {
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF, socketBufferBytes),
 		unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_SNDBUF, socketBufferBytes),
 	)
-	if err == nil && remote.IsValid() && local.Port() != 0 {
+	if err == nil && local.Port() != 0 {
 		err = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_REUSEADDR, 1)
 	}
 	if err == nil {
 		err = unix.Bind(descriptor, convertToSocketAddress(local))
 	}
-	if err == nil && remote.IsValid() {
+	if err == nil {
 		err = unix.Connect(descriptor, convertToSocketAddress(remote))
 	}
 	if err != nil {
 		return -1, errors.Join(fmt.Errorf("bind UDP socket to %v: %w", local, err), unix.Close(descriptor))
 	}
 	return descriptor, nil
+}
+
+// openStreamSocket returns a non-blocking TCP socket without Nagle's algorithm, or -1.
+func openStreamSocket() (descriptor int, err error) {
+	if descriptor, err = unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0); err != nil {
+		return -1, err
+	}
+	return descriptor, unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1)
 }
 
 func convertToSocketAddress(address netip.AddrPort) *unix.SockaddrInet4 {
@@ -72,7 +78,6 @@ type batch struct {
 	descriptors [batchLength]int
 	headers     [batchLength]messageHeader
 	vectors     [batchLength]unix.Iovec
-	addresses   [batchLength]unix.RawSockaddrInet4
 	buffers     [batchLength][maxDatagramBytes]byte
 }
 
@@ -107,22 +112,14 @@ func (batch *batch) receiveDatagrams(descriptor int, handle func(data []byte)) (
 	return count
 }
 
-// addDatagram queues datagram. destination is the zero value for a connected socket.
-func (batch *batch) addDatagram(descriptor int, destination netip.AddrPort, datagram []byte) {
-	index := batch.count
-	batch.count++
-	batch.descriptors[index] = descriptor
-	batch.vectors[index].SetLen(min(len(datagram), maxDatagramBytes))
-	header := &batch.headers[index].header
-	header.Name, header.Namelen = nil, 0
-	if destination.IsValid() {
-		batch.addresses[index] = unix.RawSockaddrInet4{Family: unix.AF_INET, Port: convertToNetworkOrder(destination.Port()), Addr: destination.Addr().As4()}
-		header.Name, header.Namelen = (*byte)(unsafe.Pointer(&batch.addresses[index])), unix.SizeofSockaddrInet4
+// addDatagram queues a copy of datagram for a connected socket.
+func (batch *batch) addDatagram(descriptor int, datagram []byte) {
+	if batch.count == batchLength {
+		batch.sendDatagrams()
 	}
-}
-
-func convertToNetworkOrder(port uint16) uint16 {
-	return binary.NativeEndian.Uint16([]byte{byte(port >> 8), byte(port)})
+	batch.descriptors[batch.count] = descriptor
+	batch.vectors[batch.count].SetLen(copy(batch.buffers[batch.count][:], datagram))
+	batch.count++
 }
 
 // sendDatagrams sends the queued datagrams, with one system call for each run of one socket. A datagram

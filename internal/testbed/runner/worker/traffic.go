@@ -63,14 +63,19 @@ func (traffic *serverTraffic) getSentBytes(host int, at time.Duration) int64 {
 // publishTraffic sends a sample, if one is due, to the workers of the region's servers.
 func (server *serverProxy) publishTraffic() {
 	worker, now := server.loop.worker, server.loop.now
-	if now < server.nextSampleTime {
+	server.uploadedBytes.Store(server.host.GetUploadedBytes())
+	if now < server.nextSampleTime || !server.isFirst() {
 		return
 	}
 	server.nextSampleTime = now.Truncate(trafficSampleInterval) + trafficSampleInterval
-	sample := encodeTrafficSample(worker.runID, server.hostIndex, uint32(now/trafficSampleInterval), server.host.GetUploadedBytes())
+	var sentBytes int64
+	for _, proxy := range worker.hosts[server.hostIndex].proxies {
+		sentBytes += proxy.uploadedBytes.Load()
+	}
+	sample := encodeTrafficSample(worker.runID, server.hostIndex, uint32(now/trafficSampleInterval), sentBytes)
 	for host, id := range worker.Plan.Servers {
 		if id.Region == server.process.id.Region {
-			server.loop.sendMessage(worker.placement.Workers[host], serverTrafficMessage, sample, now)
+			worker.peers.sendMessage(worker.placement.Workers[host], serverTrafficMessage, sample, now)
 		}
 	}
 }

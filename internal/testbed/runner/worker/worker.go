@@ -29,8 +29,6 @@ import (
 )
 
 const (
-	// clientsPerLoop is a load of about a fifth of a core, so that a burst of work lasts a few ms.
-	clientsPerLoop = 25
 	// garbageCollectionPercent trades memory for fewer collections, which delay the loops.
 	garbageCollectionPercent = 400
 	spareProcessorCount      = 3
@@ -56,27 +54,19 @@ type worker struct {
 	networkMutex sync.RWMutex
 	siteMutexes  []sync.Mutex
 	network      *link.Network
+	// networkCopies belong to the further proxies of a server.
+	networkCopies []*link.Network
 
 	// hosts is indexed by host, and is nil for those of other workers.
-	hosts   []*localHost
-	loops   []*loop
+	hosts []*localHost
+	loops []*loop
+	// servers holds the first proxy of each server.
 	servers []*serverProxy
 	// uploadedBytes holds, by slot, the counts that runScript has read for the current actions.
 	uploadedBytes []int64
 
 	problemMutex sync.Mutex
 	problems     []string
-}
-
-// localHost is a host of this worker. Only its loop uses the client and the observers.
-type localHost struct {
-	loop   *loop
-	socket int
-	// client is the running program of an attendee or speaker, or nil.
-	client          *client
-	observer        *checker.Attendee
-	speakerObserver *checker.Speaker
-	server          *serverProxy
 }
 
 // Run runs the worker until the end of the scenario and writes its part. It takes over the process:
@@ -126,11 +116,6 @@ func newWorker(ctx context.Context, config Config) (created *worker, err error) 
 	if created.placement, err = placement.New(run, len(config.Addresses), config.ServerWorkerCount); err != nil {
 		return nil, err
 	}
-	for index, hosts := range created.placement.Hosts {
-		if port := int(created.addresses[index].Port()); port+len(hosts) >= visibleClientPort {
-			return nil, fmt.Errorf("worker %d needs the ports %d to %d, expected below %d; select a lower port or more workers", index, port, port+len(hosts), visibleClientPort)
-		}
-	}
 	if created.meeting, err = checker.NewMeeting(checker.NewConfig(run)); err != nil {
 		return nil, err
 	}
@@ -159,12 +144,6 @@ func (worker *worker) noteProblem(err error) {
 	}
 }
 
-// getSocketAddress returns the real address of a host's socket.
-func (worker *worker) getSocketAddress(host int) netip.AddrPort {
-	address := worker.addresses[worker.placement.Workers[host]]
-	return netip.AddrPortFrom(address.Addr(), address.Port()+1+uint16(worker.placement.Slots[host]))
-}
-
 // getListenAddress returns the local address that receives what is sent to address.
 func getListenAddress(address netip.AddrPort) netip.AddrPort {
 	if address.Addr().IsLoopback() {
@@ -173,59 +152,12 @@ func getListenAddress(address netip.AddrPort) netip.AddrPort {
 	return netip.AddrPortFrom(netip.IPv4Unspecified(), address.Port())
 }
 
-// openHosts creates the loops, and a socket for every host that this worker ever runs.
-func (worker *worker) openHosts() error {
-	hosts := worker.placement.Hosts[worker.Index]
-	serverCount, _ := slices.BinarySearchFunc(hosts, len(worker.Plan.Servers), func(host, end int) int { return min(host-end, 0) })
-	clientLoopCount := min((len(hosts)-serverCount+clientsPerLoop-1)/clientsPerLoop, runtime.GOMAXPROCS(0))
-	// The servers of a region share a loop, since they share the backbone's queues.
-	loopsByKey := map[int]*loop{}
-	for slot, host := range hosts {
-		key := slot % max(clientLoopCount, 1)
-		if slot < serverCount {
-			key = -1 - int(worker.Plan.Servers[host].Region)
-		}
-		if loopsByKey[key] == nil {
-			created, err := newLoop(worker, len(hosts) == 1 && serverCount == 1)
-			if err != nil {
-				return err
-			}
-			loopsByKey[key], worker.loops = created, append(worker.loops, created)
-		}
-		if err := worker.openHost(host, loopsByKey[key]); err != nil {
-			return err
-		}
-	}
-	// A busy loop keeps its processor while it sleeps, so the other goroutines need some more.
-	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(worker.loops)+spareProcessorCount))
-	return worker.writeServerConfigurations()
-}
-
-func (worker *worker) openHost(host int, owner *loop) (err error) {
-	local := &localHost{loop: owner}
-	worker.hosts[host] = local
-	if local.socket, err = openSocket(getListenAddress(worker.getSocketAddress(host)), netip.AddrPort{}); err != nil {
-		return err
-	}
-	if role, _ := worker.Plan.LocateHost(host); role == link.Server {
-		if local.server, err = newServerProxy(owner, host); err != nil {
-			return err
-		}
-		worker.servers, owner.servers = append(worker.servers, local.server), append(owner.servers, local.server)
-	}
-	owner.emulator.AttachHost(host, nil)
-	return owner.addSocket(local.socket, owner.receiveArrival)
-}
-
-func (worker *worker) connectWorkers(ctx context.Context) (err error) {
+func (worker *worker) connectWorkers(ctx context.Context) error {
 	local := getListenAddress(worker.addresses[worker.Index])
-	worker.peers, err = listenForPeers(ctx, local, worker.addresses, func(messageType byte, body []byte) {
-		if messageType == serverTrafficMessage {
-			worker.traffic.addSample(worker.runID, body)
-		} else if received, owner := worker.parseArrival(body); owner != nil {
-			owner.postPacket(received)
-		}
-	})
+	owner, err := worker.addLoop(worker.network)
+	if err == nil {
+		worker.peers, err = listenForPeers(owner, local, worker.addresses, owner.handleMessage)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -240,6 +172,8 @@ func (worker *worker) connectWorkers(ctx context.Context) (err error) {
 }
 
 func (worker *worker) runScenario(ctx context.Context) error {
+	// A busy loop keeps its processor while it sleeps, so the other goroutines need some more.
+	runtime.GOMAXPROCS(max(runtime.GOMAXPROCS(0), len(worker.loops)+spareProcessorCount))
 	var group sync.WaitGroup
 	for _, loop := range worker.loops {
 		group.Go(loop.serveEvents)

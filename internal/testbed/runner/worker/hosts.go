@@ -1,0 +1,86 @@
+//go:build linux
+
+package worker
+
+import (
+	"runtime"
+	"slices"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/link"
+)
+
+const (
+	// clientsPerLoop keeps a burst of work to a few ms.
+	clientsPerLoop = 25
+	// A server that has its worker to itself gets a loop for its attendees for every processorsPerProxy.
+	processorsPerProxy, maxAttendeeProxyCount = 2, 4
+)
+
+// localHost is a host of this worker. Only its loop uses the client and the observers.
+type localHost struct {
+	loop *loop
+	// client is the running program of an attendee or speaker, or nil.
+	client          *client
+	observer        *checker.Attendee
+	speakerObserver *checker.Speaker
+	// proxies is empty unless the host is a server. The first is in loop. Any others divide the attendees among them.
+	proxies []*serverProxy
+}
+
+// openHosts creates the loops, and assigns every host that this worker ever runs.
+func (worker *worker) openHosts() (err error) {
+	hosts, processorCount := worker.placement.Hosts[worker.Index], runtime.GOMAXPROCS(0)
+	serverCount, _ := slices.BinarySearchFunc(hosts, len(worker.Plan.Servers), func(host, end int) int { return min(host-end, 0) })
+	// A quarter of the processors is left to the connections between workers.
+	clientLoopCount := min((len(hosts)-serverCount+clientsPerLoop-1)/clientsPerLoop, processorCount-processorCount/4)
+	// The servers of a region share a loop, since they share the backbone's queues.
+	loopsByKey := map[int]*loop{}
+	for slot, host := range hosts {
+		key := slot % max(clientLoopCount, 1)
+		if slot < serverCount {
+			key = -1 - int(worker.Plan.Servers[host].Region)
+		}
+		if loopsByKey[key] == nil {
+			if loopsByKey[key], err = worker.addLoop(worker.network); err != nil {
+				return err
+			}
+		}
+		worker.hosts[host] = &localHost{loop: loopsByKey[key]}
+	}
+	attendeeProxyCount := 0
+	if len(hosts) == 1 {
+		attendeeProxyCount = min(processorCount/processorsPerProxy, maxAttendeeProxyCount)
+	}
+	for _, host := range hosts[:serverCount] {
+		if err := worker.openServer(host, attendeeProxyCount); err != nil {
+			return err
+		}
+	}
+	return worker.writeServerConfigurations()
+}
+
+// openServer creates the process of the server at host, and its proxies. Each of the attendeeProxyCount further ones has its
+// own loop and copy of the link model, so that they share no state. All get an equal part of the server's link.
+func (worker *worker) openServer(host, attendeeProxyCount int) error {
+	process, err := newServerProcess(worker, worker.Plan.Servers[host])
+	if err != nil {
+		return err
+	}
+	local := worker.hosts[host]
+	local.proxies = []*serverProxy{local.loop.addProxy(host, process)}
+	worker.servers = append(worker.servers, local.proxies[0])
+	for range attendeeProxyCount {
+		owner, err := worker.addLoop(link.NewNetwork(worker.Plan.GetLinkConfig()))
+		if err != nil {
+			return err
+		}
+		worker.networkCopies, local.proxies = append(worker.networkCopies, owner.network), append(local.proxies, owner.addProxy(host, process))
+	}
+	access := link.GetServerAccess()
+	access.Uplink, access.Downlink = access.Uplink/link.Rate(len(local.proxies)), access.Downlink/link.Rate(len(local.proxies))
+	for _, proxy := range local.proxies {
+		proxy.host.SetAccess(0, access)
+	}
+	return nil
+}

@@ -159,19 +159,23 @@ func (target *Node) CutPower() {
 
 // SetPaused freezes the program or lets it go on. Its clock keeps running.
 func (target *Node) SetPaused(isPaused bool) {
-	if !target.IsRunning() || target.machines[0].isPaused == isPaused {
+	if !target.IsRunning() || (target.outages[pausedCause] != nil) == isPaused {
 		return
 	}
-	now := target.shard.GetTime()
 	target.setOutage(pausedCause, isPaused)
-	for _, machine := range target.machines {
-		machine.isPaused = isPaused
-		machine.scheduleWake(now)
-	}
 	if program, isSpeaker := target.machines[0].handler.(*speakerProgram); isSpeaker && !isPaused {
 		program.restartEncoder()
 	}
-	target.host.SetPaused(now, isPaused)
+	target.setFrozen(isPaused)
+}
+
+func (target *Node) setFrozen(isFrozen bool) {
+	now := target.shard.GetTime()
+	for _, machine := range target.machines {
+		machine.isPaused = isFrozen
+		machine.scheduleWake(now)
+	}
+	target.host.SetPaused(now, isFrozen)
 }
 
 // SetBlocked selects whether the packets from the node, and those to it, are dropped.

@@ -41,6 +41,8 @@ type Options struct {
 	WorkerCount int
 
 	Faults []Fault
+	// Preemptions applies to every node of a role throughout the run.
+	Preemptions map[link.Role]Preemption
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
 	SourceOutages []checker.SourceOutage
 	// SpareSpeakers adds one host for each element, with the token of the speaker at that index and a
@@ -161,6 +163,7 @@ func newSimulation(options Options) (*Simulation, error) {
 		}
 	}
 	simulation.scheduleScript(epoch)
+	simulation.schedulePreemptions()
 	simulation.producer.scheduleGoLive()
 	for _, fault := range options.Faults {
 		simulation.AddFault(fault)

@@ -2,11 +2,9 @@
 //
 // A worker derives its hosts from the plan and its index, and needs no coordinator. It has:
 //
-//   - event loops, which drive attendees and speakers and run the link model for their hosts. Each host
-//     has a real UDP socket. A packet that changes host is sent from the one to the other as soon as
-//     the sender's side of the link model has given it an arrival time;
+//   - event loops, which drive attendees and speakers and run the link model for their hosts;
 //   - a process of `meshrelay server` for each of its servers, behind a proxy on the loopback network;
-//   - TCP connections to other workers, for the packets that must not be lost;
+//   - TCP connections to other workers, which carry the packets for their hosts;
 //   - a clock that follows worker 0's.
 //
 // Emulated addresses appear in packet contents only. Real sockets send to the listed workers and to
@@ -16,17 +14,17 @@
 //
 //   - Server: The program meshrelay server in its own process, configured by files as in production.
 //
-//   - Attendee, speaker: The state machine of the product, many per worker. Each has its own keys and UDP socket, and
-//     verifies every manifest and chunk itself. A speaker spools to a real disk.
+//   - Attendee, speaker: The state machine of the product, many per worker. Each has its own keys, and verifies every
+//     chunk itself. Those of one loop share the verification of equal signatures. A speaker spools to a real disk.
 //
 //   - Page: The same state machine on the simulator's model of a browser's WebRTC stack. It reaches the server process
 //     by a real WebSocket, and asks it for its address by real STUN.
 //
 //   - Links, NATs, sites, backbone: The link model, in user space. The sender's worker computes a packet's arrival time
-//     and sends it at once; the receiver's holds it until then.
+//     and sends it ahead; the receiver's holds it until then.
 //
-//   - Between workers: UDP from the sender's socket to the receiver's. Packets of the TCP fallback, and with
-//     --server-workers all between a server and its clients, are bundled on TCP connections.
+//   - Between hosts: Memory inside a worker, and bundles on a TCP connection between two. Only a server process has
+//     sockets of its own.
 //
 //   - TCP of pages and of the fallback: The link model's TCP between attendee and proxy, which counts TLS bytes, and a
 //     real WebSocket without TLS between proxy and server.
@@ -50,14 +48,14 @@
 // event has left down, and every copy of every chunk is compared with what the speaker sent. server_cpu_seconds comes
 // from wait4, and server_max_rss_bytes from VmHWM.
 //
-// Event loops wake at most once a millisecond, so servers of one region are 1 to 3 ms apart instead of 0.5 ms. Servers
+// Event loops wake at most once a millisecond, so servers of one region are 1 to 5 ms apart instead of 0.5 ms. Servers
 // of one region in different workers each get the full backbone bandwidth.
 //
 // # Several workers
 //
 // A site stays in one worker, and a region's attendees go to consecutive workers. Workers measure their offset from
-// worker 0's clock four times a second, so the machines' own clocks need not agree. A datagram between workers has at
-// most 1,277 bytes. Workers do not authenticate each other: use a private network.
+// worker 0's clock four times a second, so the machines' own clocks need not agree.
+// Workers do not authenticate each other: use a private network.
 //
 // A server's worker needs a file descriptor for each attendee address that reaches each of its ports.
 package worker

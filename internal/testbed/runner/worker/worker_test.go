@@ -4,6 +4,7 @@ package worker
 
 import (
 	"cmp"
+	"crypto/ed25519"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -97,6 +98,21 @@ func TestServerTrafficUsesOnlySamplesThatEveryWorkerHas(t *testing.T) {
 	for at, expected := range map[time.Duration]int64{0: 0, 1250 * time.Millisecond: 200, 1600 * time.Millisecond: 400, time.Minute: 500} {
 		if actual := traffic.getSentBytes(1, at); actual != expected {
 			t.Errorf("count at %v is %d, expected %d", at, actual, expected)
+		}
+	}
+}
+
+func TestSignatureCacheAcceptsOnlyWhatWasSigned(t *testing.T) {
+	privateKey := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
+	key, message := ed25519.PublicKey(privateKey[ed25519.SeedSize:]), []byte("manifest")
+	signature := ed25519.Sign(privateKey, message)
+	var cache signatureCache
+	for range 2 {
+		if !cache.VerifySignature(key, message, signature) {
+			t.Error("the valid signature is refused")
+		}
+		if cache.VerifySignature(key, message[1:], signature) || cache.VerifySignature(key, message[1:], append(signature, message[0])) {
+			t.Error("the signature is accepted for another message")
 		}
 	}
 }

@@ -178,6 +178,15 @@ func (table *stripeTable) logLeases(stripes stripe.Mask) {
 	}
 }
 
+func (table *stripeTable) getPlannedStripes() (stripes stripe.Mask) {
+	for index := range table.store.Layout.GetCount() {
+		if table.states[index].planned != wire.NoSupplier {
+			stripes |= stripe.GetMask(index)
+		}
+	}
+	return stripes
+}
+
 func (table *stripeTable) getHopCount(stripes stripe.Mask) int {
 	hopCount := 0
 	for index := range stripes.IterateIndices() {

@@ -78,7 +78,7 @@ func (suppliers *supplierSet) getVideoRateLimit(supplier *Supplier, stripes stri
 		return 0
 	}
 	layout, costs, level := suppliers.store.Layout, suppliers.downlink.costs, suppliers.downlink.level
-	videoStripes := layout.GetLevelStripes(level) &^ stripe.Manifests
+	videoStripes := (suppliers.table.getPlannedStripes()&^suppliers.downlink.excluded | stripes) &^ stripe.Manifests
 	videoCost, ownCost := max(costs.getRate(videoStripes), 1), costs.getRate(stripes&videoStripes)
 	spareRate := max(suppliers.downlink.limit-audioReservePercent*suppliers.downlink.getLevelCost(stripe.AudioLevel)/100-videoCost, videoCost/minSpareDivisor)
 	// Each class may take all the spare rate, since key frames of different classes rarely coincide.

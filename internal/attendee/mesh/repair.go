@@ -146,6 +146,12 @@ func (chunks *chunkRepairer) isQueuedAtSupplier(entry *store.Entry, state *strip
 	return state.supplier != nil && state.isSendingBefore(chunks.now, entry) && chunks.now.Sub(rescueTime) < maxWait
 }
 
+// prefersDelayToRescue reports whether the stripe at index is the picture, or a thumbnail beside it in a cell without spare budget.
+func (chunks *chunkRepairer) prefersDelayToRescue(index int) bool {
+	isShort := chunks.table.tracked.Contains(stripe.Fallback) && !chunks.hasSpareBudget
+	return index == stripe.Fallback || isShort && chunks.store.Layout.GetClass(index) == stripe.ThumbnailLevel
+}
+
 // isSendingBefore reports whether the stripe flows, and has not passed entry.
 func (state *stripeState) isSendingBefore(now clock.Instant, entry *store.Entry) bool {
 	return entry.AnnounceTime >= state.newestAnnounce && now.Sub(state.lastDelivery) < silenceTimeout
@@ -165,7 +171,7 @@ func (chunks *chunkRepairer) requestChunk(missing *missingChunk, entry *store.En
 	if chunks.downlink.limit > 0 && chunks.suppliers.isQueuedAtDownlink(entry) {
 		return chunks.now
 	}
-	if index == stripe.Fallback && chunks.isQueuedAtSupplier(entry, state, rescueTime) {
+	if chunks.prefersDelayToRescue(index) && chunks.isQueuedAtSupplier(entry, state, rescueTime) {
 		return chunks.now
 	}
 	if chunks.now < rescueTime && !missing.isDelayed {
@@ -304,10 +310,9 @@ func (chunks *chunkRepairer) markDelayed(missing *missingChunk, entry *store.Ent
 	}
 }
 
-// cancelChunk tells the supplier not to send a chunk of main video or the picture that from has repaired.
+// cancelChunk tells the supplier not to send a chunk that from has repaired.
 func (chunks *chunkRepairer) cancelChunk(from *Supplier, key media.ChunkKey, entry *store.Entry) {
-	isPicture := key.GetKind() == media.MainVideo || entry.Stripes.Contains(stripe.Fallback)
-	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; isPicture && supplier != nil && supplier != from && supplier.granted != 0 {
+	if supplier := chunks.table.states[entry.Stripes.GetFirst()].supplier; supplier != nil && supplier != from && supplier.granted != 0 {
 		peerlink.Send(chunks.sender, &supplier.Link, wire.Cancel{Key: key})
 	}
 }

@@ -91,7 +91,7 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	tracker.superviseCongestion()
 	tracker.measurements.updateMeanUplink()
 	tracker.capacity.updateScarcity()
-	if !tracker.levels.isMainWithheld { // The withheld level would count as a lack of upload.
+	if !tracker.levels.isMainWithheld && !tracker.IsCellCongested() { // A withheld level would count as a lack of upload.
 		tracker.capacity.updateUtilization()
 	}
 	tracker.adoptions.expireAdoptions()

@@ -39,7 +39,7 @@ const (
 type utilization struct {
 	// lacksOpenMembers is true while a member behind a symmetric NAT waits or is fed by the server.
 	lacksOpenMembers bool
-	// ceiling bounds current. It falls while the members of a busy cell play too little, since full uplinks delay key frames.
+	// ceiling bounds current. It falls while the members of a busy cell play too little, since full uplinks delay main key frames.
 	current, ceiling float64
 	// boost is the headroom that shortages have added to supplyHeadroom.
 	boost float64
@@ -114,7 +114,7 @@ func (capacity *uploadCapacity) updateUtilization() {
 
 func (capacity *uploadCapacity) updateCeiling() {
 	switch state := &capacity.utilization; {
-	case capacity.budget.limits.Efficiency < lowEfficiency && capacity.budget.isHalfBooked() && state.current > scarceUtilization:
+	case capacity.uploadLevel == stripe.FullLevel && capacity.budget.limits.Efficiency < lowEfficiency && capacity.budget.isHalfBooked() && state.current > scarceUtilization:
 		state.ceiling = max(min(state.ceiling-ceilingStep, state.current), scarceUtilization)
 	case capacity.budget.limits.Efficiency > goodEfficiency:
 		state.ceiling = min(state.ceiling+ceilingStep/4, maxUtilization)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
 )
 
@@ -25,6 +26,22 @@ func TestChunkIsQueuedAtASupplierOnlyWhileThatSendsEarlierOnes(t *testing.T) {
 	} {
 		if isQueued := chunks.isQueuedAtSupplier(&store.Entry{AnnounceTime: announceTime}, &testCase.state, now.Add(-testCase.waitTime)); isQueued != testCase.expected {
 			t.Errorf("%s: isQueuedAtSupplier is %t after %v, expected %t", name, isQueued, testCase.waitTime, testCase.expected)
+		}
+	}
+}
+
+func TestThumbnailWaitsForItsSupplierOnlyBesideThePictureWithoutSpareBudget(t *testing.T) {
+	layout := stripe.Layout{ThumbnailCount: 2, MainCount: 4}
+	for _, testCase := range []struct {
+		level                    stripe.Level
+		hasSpareBudget, expected bool
+	}{{stripe.ThumbnailLevel, false, true}, {stripe.ThumbnailLevel, true, false}, {stripe.FullLevel, false, false}} {
+		chunks := chunkRepairer{
+			sharedState: &sharedState{store: &store.Store{Layout: layout}, hasSpareBudget: testCase.hasSpareBudget},
+			table:       &stripeTable{tracked: layout.GetLevelStripes(testCase.level)},
+		}
+		if actual := chunks.prefersDelayToRescue(stripe.Fallback + 1); actual != testCase.expected {
+			t.Errorf("prefersDelayToRescue is %t for %+v", actual, testCase)
 		}
 	}
 }

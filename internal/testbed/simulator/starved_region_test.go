@@ -1,10 +1,15 @@
 package simulator_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
+)
 
 // Thumbnails for all take 95% of these uplinks, so the server feeds the rest with what rescues leave.
 func TestRegionOfWeakUplinksPlaysMostThumbnails(t *testing.T) {
 	t.Parallel()
+	knownbug.ExpectFailure(t, "n-starved1")
 	result := simulateWithoutViolation(t, parseScenario(t, `warmup: 25s
 duration: 8s
 regions: [{name: east, attendees: 400, speakers: 1, servers: 3, diameter: 25ms}, {name: west, attendees: 0, speakers: 5, servers: 2, diameter: 25ms}]

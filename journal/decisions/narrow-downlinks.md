@@ -63,3 +63,18 @@ At 400 kbit/s a thumbnail's key frame takes 260 ms beside the audio, so after th
 that is throttled as a whole therefore earns only its audio, and attendees on TCP wait for part of that time.
 
 When 600 members of offices on TCP are throttled at once, the cap is still broken. TCP's resends are the likely cause.
+
+## Regions of narrow pages
+
+Pacing divided the link among the stripes of the highest level that fits. An attendee that was given only the picture therefore got a small share for it, or none
+if main video fitted. Pacing now uses the planned stripes. Audio and picture in percent, on random workloads:
+
+| Change | 31033, 1.7 Mbit/s | 31087, a third on 1.4 Mbit/s | 31017, 870 kbit/s |
+| --- | --- | --- | --- |
+| None | 87.6, 47; `audio_stall` | 84.0, 53 | 89.4, 19 |
+| **Pacing by the planned stripes** | 89.6, 59 | 79.9, 58 | 85.5, 17 |
+| That, and batches only where the link has no room. Rejected. | 92.4, 61 | 74.9, 55; `audio_stall` | 84.6, 11 |
+| Both, and padding before the first video where many have overloaded. Rejected. | 84.8, 57; `audio_stall` | 86.8, 72 | 89.9, 45 |
+
+Single runs of these workloads differ by several points after any change. The test before the first video is the most promising for the picture, but it delays the income
+that pays for the audio of members whom no peer reaches.

@@ -59,3 +59,21 @@ Seed 22, whole scenario, one run each. Every row from the third on has the ping.
 With the wait derived from the skip time, seed 14 had 12.4, 99.999 and 97.8, and agents on seed 31 had 10.1, 99.999 and 99.92.
 The code cancels only chunks of the picture and of main video; these runs canceled the other thumbnails too, which few members received. As it is, it had 13.4, 100 and 99.2 on seed 41, together with earlier manifests for relays.
 The wrong guess was that the burst was too large for the trees. The picture was late by a few frames, and rescuing those cost more than they earned.
+
+## Thumbnails in a starved region
+
+In India of `starved-region` the server feeds a fifth of the thumbnails itself. Rescues of queued key frames took a third of the budget at a higher priority, so those feeds had
+gaps and decoded nothing. Thumbnails on time, in percent, for 840 agents with an eighth of the floor, over 15 s:
+
+| Change | Seed 1 | Seed 2 |
+| --- | --- | --- |
+| None | 72.9 | 78.2 |
+| Thumbnails wait for their supplier as the picture does, if the cell has no spare budget | | 80.9 |
+| That, and low efficiency lowers the utilization only where upload carries main video | 89.4 | |
+| The wait, and `Cancel` for thumbnails | | 88.2 |
+| That utilization, and an unpaid thumbnail demotes its member. Rejected. | 73.4 | |
+| Four stripes alone, where the utilization fell to 55% | 53.0 | |
+| Four stripes with the three chosen changes. No default, since each stripe costs every page a link. | 96.1 | |
+
+**The whole of India has 78.2% with the three changes (seed 3, 15 s), against a target of 80%.** With 99% of the uplinks at 1 Mbit/s it is under 50%, before and after:
+a relay then has two children, and a seed reaches about eight members.

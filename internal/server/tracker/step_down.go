@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 const (
@@ -96,7 +97,7 @@ func (step *stepDown) getFixedLoad() float64 {
 			if index == stripe.Base || child.member.HasSiteNeighbor() && child.weight >= EarningWeight {
 				load += child.tree.cost
 			}
-			if index == stripe.Base && child.quota == 0 {
+			if index == stripe.Base && child.quota == 0 && child.member.profile.Reachability > wire.Cone {
 				load += step.topology.trees[stripe.Fallback].cost
 			}
 		}

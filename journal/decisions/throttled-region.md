@@ -92,3 +92,6 @@ had 22% of their audio from the fourth second on, and now have 99.8%. A narrow p
 Without the drop to audio, or with a drop to the picture, 800 pages of `downlink-outage-browsers` had 91.1% of their audio instead of 92.8%, so it stays.
 Both runs also batched manifests only where the link had no room. Neither helped 847 pages on 870 kbit/s, which have 14% to 19% of the picture:
 there a key frame takes so long on each hop that the picture is late and earns nothing.
+
+At full size (seed 1, a warmup of 36 s, the first 23 s) a page still loses 3.6 s of audio, which is 91% over the scenario's 40 s. Audio is 99.9% from 17 s on, and main video
+94% at 22 s. **Both miss their targets as before.** The mesh had its small fan-out there already.

@@ -43,4 +43,17 @@ The larger plan and the second loss gain nothing on one cell. At full size (seed
 - **No leases and no faults from a page whose uplink has collapsed.** Seed 1 had 99.92 and 87.8 with that rule, and 99.94 and 87.2 without. Seed 1 has it from the third row to the sixth.
 - **No plan for the floor,** together with a stricter reserve: 99.86 and 87.0.
 
-The wrong guess was that the budget limits the audio. It had, before the step down existed.
+The wrong guess was that the budget alone limits the audio.
+
+## At full size
+
+The whole scenario, against targets of 99.9% and 95%. Seed 3 includes the wait of thumbnails from [slow-uplinks.md](slow-uplinks.md). In both later runs the plan
+also had a picture for members that the server only bridged.
+
+| Version | Audio | Picture | Egress |
+| --- | --- | --- | --- |
+| Before, seed 1 | 99.20% | 88.1% | 14.4% |
+| After, seed 2 | 99.95% | **94.6%** | 13.2% |
+| After, seed 3 | **99.84%** | **93.2%** | 13.4% |
+
+Two seconds after the second failure the income is a third of what it was, and nearly no rescue of audio is paid for a second.

@@ -109,10 +109,11 @@ func (governor *qualityGovernor) isLevelSettled(now clock.Instant) bool {
 	return governor.maxLevel < stripe.FullLevel && now.Sub(max(governor.fallTime, governor.riseTime)) > 2*minBackoff
 }
 
-// findNextLevel returns the nearest useful level above level if step is 1, and below it if step is -1.
+// findNextLevel returns the nearest useful level above level if step is 1, and below it if step is -1. Without one, the result
+// exceeds stripe.FullLevel.
 func (governor *qualityGovernor) findNextLevel(level stripe.Level, step int) stripe.Level {
 	for {
-		if level = stripe.Level(int(level) + step); governor.mesh.IsLevelUseful(level) {
+		if level = stripe.Level(int(level) + step); level > stripe.FullLevel || governor.mesh.IsLevelUseful(level) {
 			return level
 		}
 	}
@@ -126,6 +127,11 @@ func (governor *qualityGovernor) getRequiredRate(level stripe.Level) int {
 // arrived fast enough for the next level, it tests that level.
 func (governor *qualityGovernor) probeDownlink(now clock.Instant) {
 	downlink, level := governor.mesh.GetDownlink(), governor.probeLevel
+	if level <= governor.maxLevel && !governor.mesh.IsLevelUseful(stripe.FullLevel) {
+		if level = governor.findNextLevel(governor.maxLevel, 1); level > stripe.FullLevel {
+			return
+		}
+	}
 	targetRate := governor.getRequiredRate(level)
 	limit := max(targetRate, downlink.GetCapacity())
 	if level <= governor.maxLevel {

@@ -62,6 +62,6 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	}
 	state.messageCount++
 	for _, link := range speaker.links {
-		speaker.sendPacket(now, link, message, nil)
+		speaker.sendPacket(now, link, message, sentPacket{})
 	}
 }

@@ -32,6 +32,8 @@ func (speaker *Speaker) queueFrame(kind media.Kind, frame numberedFrame) {
 	for _, chunk := range frame.chunks {
 		speaker.queueChunk(chunk, frame.liveTime)
 	}
+	queue := speaker.sender.queues[kind]
+	speaker.sender.duplicates.addFrame(kind, frame.isKey, queue[len(queue)-len(frame.chunks):])
 }
 
 // queueDueFrames skips the frames that a restriction, a new epoch or a stall of this process has outdated during their delay.

@@ -19,10 +19,11 @@ func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
 	speaker.buffer = speakerwire.AppendPing(speaker.buffer[:0], speakerwire.Ping{
 		Epoch: speaker.selectPingEpoch(now, link), ViewDigest: speaker.viewDigest,
 		Kinds: kinds, Warnings: speaker.getWarnings(now), ThumbnailCount: speaker.getThumbnailCount(now),
+		ShedsMain: speaker.streams[media.MainVideo].shedding.isShed, ShedsMiddle: speaker.streams[media.MiddleVideo].shedding.isShed,
 		ControlVersion: speaker.stage.version, RestrictionID: speaker.stage.restrictionID, Clock: speaker.readClock(now, link),
 		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil, DeclinesVideo: speaker.downlink.isCongested(now),
 	})
-	speaker.sendPacket(now, link, speaker.buffer, nil)
+	speaker.sendPacket(now, link, speaker.buffer, sentPacket{})
 	if link.session != nil {
 		link.pingLoss.pendingCounters = append(link.pingLoss.pendingCounters, link.inFlight[len(link.inFlight)-1].counter)
 	}
@@ -41,13 +42,13 @@ func (speaker *Speaker) sendRecordingMessage(now clock.Instant, server int, mess
 		return
 	}
 	speaker.buffer = append(append(speaker.buffer[:0], speakerwire.RecordingType), message...)
-	speaker.sendPacket(now, speaker.links[server], speaker.buffer, nil)
+	speaker.sendPacket(now, speaker.links[server], speaker.buffer, sentPacket{})
 }
 
 func (speaker *Speaker) requestChunks(now clock.Instant, gaps livechunk.Range) {
 	if speaker.forwarder != nil && !speaker.downlink.isCongested(now) {
 		speaker.buffer = livechunk.AppendRange(append(speaker.buffer[:0], speakerwire.RequestType), gaps)
-		speaker.sendPacket(now, speaker.forwarder, speaker.buffer, nil)
+		speaker.sendPacket(now, speaker.forwarder, speaker.buffer, sentPacket{})
 	}
 }
 
@@ -104,7 +105,7 @@ func (speaker *Speaker) handleCue(now clock.Instant, link *serverLink, body []by
 		speaker.status.Cues = slices.Concat(cues[max(len(cues)+1-maxCueCount, 0):], []speakerwire.Cue{cue})
 	}
 	speaker.buffer = speakerwire.AppendCue(speaker.buffer[:0], speakerwire.Cue{ID: cue.ID})
-	speaker.sendPacket(now, link, speaker.buffer, nil)
+	speaker.sendPacket(now, link, speaker.buffer, sentPacket{})
 	return nil
 }
 

@@ -40,7 +40,7 @@ func (speaker *Speaker) applyReceipts(now clock.Instant, link *serverLink, feedb
 		if packet.chunk != nil && (isReceived || packet.counter+reorderCount <= feedback.LargestCounter || lead >= reorderDelay) {
 			speaker.transport.addOutcome(now, &packet, isReceived)
 			speaker.settlePacket(link, packet, isReceived)
-			packet.chunk, packet.settledBytes = nil, len(packet.chunk.Body)
+			packet.chunk, packet.settledBytes = nil, packet.bodyBytes
 		}
 		if isReceived {
 			sample.acknowledgedBytes += packet.settledBytes
@@ -79,8 +79,11 @@ func (speaker *Speaker) settlePacket(link *serverLink, packet sentPacket, isRece
 	if chunk == nil {
 		return
 	}
-	link.inFlightBytes -= len(chunk.Body)
+	link.inFlightBytes -= packet.bodyBytes
 	chunk.inFlightCount--
+	if isReceived && link == speaker.forwarder {
+		chunk.receiver = link.session
+	}
 	if chunk.isDelivered = chunk.isDelivered || isReceived; chunk.isDelivered || chunk.inFlightCount > 0 {
 		return
 	}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/ratelimit"
+	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
@@ -31,6 +32,10 @@ type outgoingChunk struct {
 	livechunk.Chunk
 	hasRoute, isDelivered bool
 	inFlightCount         int
+	// receiver is the session on which the chunk's forwarder has acknowledged it, or nil.
+	receiver *session.Session
+	// duplicate is a chunk of another stream with the same payload, or nil.
+	duplicate *outgoingChunk
 }
 
 type sentPacket struct {
@@ -40,17 +45,20 @@ type sentPacket struct {
 	inFlightBytes int
 	// chunk is nil for a packet without a live chunk.
 	chunk *outgoingChunk
-	// settledBytes is the size of the chunk once it is settled. A missing packet may still prove reordered.
+	// bodyBytes is the part of the chunk's body that the packet carries.
+	bodyBytes int
+	// settledBytes is bodyBytes once the chunk is settled. A missing packet may still prove reordered.
 	settledBytes int
 }
 
 // sender holds the video that waits for the window. Audio never waits.
 type sender struct {
 	// queues has the chunks for the forwarder, and copies those for the backup.
-	queues    [media.KindCount][]*outgoingChunk
-	copies    []*outgoingChunk
-	window    window
-	copyPacer ratelimit.Bucket
+	queues     [media.KindCount][]*outgoingChunk
+	copies     []*outgoingChunk
+	window     window
+	copyPacer  ratelimit.Bucket
+	duplicates duplicateFinder
 	// copyPauseEnd is when second copies of video resume.
 	copyPauseEnd clock.Instant
 	// videoPauseEnd is when video resumes after audio has been lost, so that a full queue can drain.
@@ -76,7 +84,7 @@ func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
 		speaker.queueDueFrames(now, kind)
 		speaker.dropLateChunks(now, kind)
 		queue := &sender.queues[kind]
-		for len(*queue) > 0 && speaker.getStreamBacklog(now, speaker.forwarder) <= maxLiveBacklog && (kind == media.Audio || speaker.canSendVideo(now)) {
+		for len(*queue) > 0 && speaker.getStreamBacklog(now, speaker.forwarder) <= maxLiveBacklog && (kind == media.Audio || speaker.canSendVideo(now, (*queue)[0])) {
 			speaker.sendToForwarder(now, (*queue)[0])
 			*queue = (*queue)[1:]
 		}
@@ -100,8 +108,11 @@ func (speaker *Speaker) sendQueuedChunks(now clock.Instant) {
 	}
 }
 
-func (speaker *Speaker) canSendVideo(now clock.Instant) bool {
+func (speaker *Speaker) canSendVideo(now clock.Instant, chunk *outgoingChunk) bool {
 	sender, inFlightBytes := &speaker.sender, speaker.forwarder.inFlightBytes
+	if now < sender.copyPauseEnd && chunk.duplicate != nil && chunk.duplicate.inFlightCount > 0 {
+		return false // Behind a queue, that acknowledgment comes sooner than a second payload.
+	}
 	return now >= sender.videoPauseEnd && speaker.uplink.hasRoomForVideo() && inFlightBytes < sender.window.sizeBytes
 }
 
@@ -119,6 +130,13 @@ func (speaker *Speaker) dropLateChunks(now clock.Instant, kind media.Kind) {
 			return
 		}
 		speaker.streams[kind].congestionTime = now
+		// An encoder with one layer answers no request, and its key frame costs nothing beside the thumbnail.
+		if index := slices.IndexFunc(*queue, func(chunk *outgoingChunk) bool {
+			return chunk.duplicate != nil && now.Sub(chunk.CaptureTime) < maxQueueAge
+		}); index >= 0 {
+			*queue = (*queue)[index:]
+			return
+		}
 	}
 	*queue, speaker.streams[kind].isInterrupted = nil, true
 }
@@ -148,17 +166,24 @@ func (speaker *Speaker) sendChunk(now clock.Instant, link *serverLink, chunk *ou
 		chunk.Route.Forwarder = livechunk.NoForwarder // The server with that index here would send a second first copy.
 	}
 	speaker.buffer = livechunk.AppendChunk(append(speaker.buffer[:0], speakerwire.ChunkType), &chunk.Chunk, link.getCaptureOffset(now))
-	speaker.sendPacket(now, link, speaker.buffer, chunk)
+	message, bodyBytes := speaker.buffer, len(chunk.Body)
+	if other := chunk.duplicate; other != nil && other.receiver == link.session {
+		payloadBytes := len(chunk.GetPayload())
+		message = speakerwire.AppendDuplicate(nil, speakerwire.Duplicate{Stream: other.Stream, Counter: other.Counter, Prefix: message[1 : len(message)-payloadBytes]})
+		bodyBytes -= payloadBytes
+	}
+	speaker.sendPacket(now, link, message, sentPacket{chunk: chunk, bodyBytes: bodyBytes})
 }
 
-func (speaker *Speaker) sendPacket(now clock.Instant, link *serverLink, message []byte, chunk *outgoingChunk) {
+// sendPacket completes packet, of which the caller sets chunk and bodyBytes.
+func (speaker *Speaker) sendPacket(now clock.Instant, link *serverLink, message []byte, packet sentPacket) {
 	if link.session == nil {
 		return
 	}
-	link.inFlight = append(link.inFlight, sentPacket{counter: speaker.table.Send(link.session, message), sendTime: now, inFlightBytes: speaker.getInFlightBytes(), chunk: chunk})
-	if chunk != nil {
-		chunk.inFlightCount++
-		link.inFlightBytes += len(chunk.Body)
+	packet.counter, packet.sendTime, packet.inFlightBytes = speaker.table.Send(link.session, message), now, speaker.getInFlightBytes()
+	if link.inFlight = append(link.inFlight, packet); packet.chunk != nil {
+		packet.chunk.inFlightCount++
+		link.inFlightBytes += packet.bodyBytes
 	}
 }
 

@@ -189,6 +189,7 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		speaker.detectStall(now)
 		speaker.nextTickTime = now.Add(tickInterval)
 		speaker.updateNarrowUplink(now)
+		speaker.updateShedding(now)
 		speaker.updateLinks(now)
 		speaker.limitHeldFrames(now)
 		speaker.writeHeldFrames(now)

@@ -48,6 +48,7 @@ type stream struct {
 	backlogTime clock.Instant
 	// stallEnd is the end of the last stall that recordStall has recorded.
 	stallEnd clock.Instant
+	shedding shedState
 	// delayedFrames wait for their live times, oldest first.
 	delayedFrames []numberedFrame
 }

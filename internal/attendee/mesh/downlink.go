@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/attendee/congestion"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
@@ -35,6 +36,9 @@ const (
 	// drainMargin is added to the time until the last packets of an excluded stripe arrive.
 	drainMargin = 100 * time.Millisecond
 )
+
+// layerChannels has the channel of each kind that a lower layer can replace.
+var layerChannels = [media.KindCount]media.ChannelSet{media.MainVideo: media.MainChannel, media.MiddleVideo: media.MiddleChannel}
 
 // costMeter measures the wire rate of every stripe from the manifests, whether or not the stripe is received.
 type costMeter struct {
@@ -81,6 +85,8 @@ type downlinkState struct {
 	costs costMeter
 	// chunkBytes is the mean wire length of each stripe's chunks, or 0.
 	chunkBytes [stripe.MaxCount]int32
+	// replacedEnds has, for main and middle video, the time until which costs includes a lower layer that has replaced it.
+	replacedEnds [media.KindCount]clock.Instant
 	// excluded holds the stripes that do not fit the link, which are neither requested nor relayed.
 	excluded stripe.Mask
 	level    stripe.Level
@@ -134,9 +140,14 @@ func (downlink *downlinkState) canResend(supplier *Supplier, lostCount int) bool
 }
 
 // countAnnouncement adds a video chunk to the cost of its stripes.
-func (downlink *downlinkState) countAnnouncement(regionNow clock.Instant, entry *store.Entry) {
+func (downlink *downlinkState) countAnnouncement(regionNow clock.Instant, kind media.Kind, entry *store.Entry) {
 	if regionNow.Sub(entry.AnnounceTime) > maxMeteredAge {
 		return
+	}
+	for channelKind, channel := range layerChannels {
+		if entry.Channels&channel != 0 && kind != media.Kind(channelKind) {
+			downlink.replacedEnds[channelKind] = downlink.now.Add(2 * costMemory)
+		}
 	}
 	for index := range entry.Stripes.IterateIndices() {
 		downlink.costs.byteCounts[index] += int32(downlink.getChunkBytes(index))

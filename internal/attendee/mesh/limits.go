@@ -54,10 +54,16 @@ func (mesh *Mesh) LimitDownlink(level stripe.Level, limit int) {
 	mesh.suppliers.sendDemands()
 }
 
-// IsLevelUseful reports whether the cell has level, and no better one at the same or a lower cost.
+// IsLevelUseful reports whether the cell has level, and no better one at the same or a lower cost. A level whose picture
+// is replaced by a lower layer gains nothing, and its cost can multiply at any time.
 func (mesh *Mesh) IsLevelUseful(level stripe.Level) bool {
-	if level == stripe.ThumbnailLevel && mesh.store.Layout.HasLevel(stripe.MiddleLevel) {
+	if level == stripe.ThumbnailLevel && mesh.IsLevelUseful(stripe.MiddleLevel) {
 		return mesh.GetLevelCost(level) < mesh.GetLevelCost(stripe.MiddleLevel)
+	}
+	for kind, channel := range layerChannels {
+		if end := mesh.downlink.replacedEnds[kind]; level.GetChannels()&channel != 0 && end != 0 && mesh.now < end {
+			return false
+		}
 	}
 	return mesh.store.Layout.HasLevel(level)
 }

@@ -129,7 +129,7 @@ func (receiver *mediaReceiver) noteAnnouncement(track *store.Track, counter uint
 			state.waitingSince = entry.AnnounceTime
 		}
 	}
-	receiver.downlink.countAnnouncement(receiver.regionNow, entry)
+	receiver.downlink.countAnnouncement(receiver.regionNow, track.Stream.Kind, entry)
 	receiver.consumers.forecastChunk(media.NewChunkKey(track.Stream, counter), entry)
 	if entry.Stripes&receiver.table.tracked != 0 {
 		receiver.chunks.addMissingChunk(media.NewChunkKey(track.Stream, counter), entry)

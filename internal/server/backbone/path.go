@@ -139,6 +139,14 @@ func (links *Links) compareLoss(now clock.Instant, peer *Peer, sample pathSample
 	path.lossyUntil = now.Add(lossyHold)
 }
 
+// IsSheddingMainVideo reports whether the server that sends this server's first copies to region limits shown main and middle video.
+func (links *Links) IsSheddingMainVideo(now clock.Instant, region uint8) bool {
+	if delegate := links.findDelegate(now, region); delegate != nil {
+		return delegate.narrowRegions.hasRegion(region)
+	}
+	return links.narrowRegions.hasRegion(region)
+}
+
 // admitVideo reports whether a message of class may be sent to region now. While any server of this region sheds shown video
 // there, none sends a lower class: requests for what was shed would otherwise fill the link.
 func (links *Links) admitVideo(now clock.Instant, region uint8, class trafficClass, messageBytes int) bool {

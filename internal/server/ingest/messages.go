@@ -29,6 +29,8 @@ const (
 	assignmentType
 	// guestType is a region's index, and an assignmentType or transferType message about its attendees in its fallback region.
 	guestType
+	// shedType is the ID of a stream that the speaker, or the link to the receiver's region, sheds. It is repeated while that lasts.
+	shedType
 )
 
 func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Peer, message []byte) error {
@@ -52,6 +54,8 @@ func (machine *Machine) handleServerMessage(now clock.Instant, peer *backbone.Pe
 		return machine.handleGuestMessage(now, peer, &reader)
 	case messageType == presenceType:
 		return machine.handlePresence(now, peer, message)
+	case messageType == shedType:
+		return machine.handleShedNotice(now, peer, message)
 	case messageType == keyFrameRequestType:
 		stream, err := media.ReadStreamID(&reader)
 		if err == nil {

@@ -8,7 +8,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -153,7 +152,6 @@ func TestFirstTurnOnAWideUplinkHasAPicture(t *testing.T) {
 }
 
 func TestFirstTurnOnANarrowUplinkHasAPicture(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-delivery2")
 	checkFirstTurnHasAPicture(t, 600e3)
 }
 
@@ -172,6 +170,46 @@ func TestRegionBehindAWideBackboneHasAPicture(t *testing.T) {
 }
 
 func TestRegionBehindANarrowBackboneHasAPicture(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-delivery2")
 	checkRemoteRegionHasAPicture(t, 700e3)
+}
+
+func TestMainChannelHasTheBestLayerThatTheUplinkCarries(t *testing.T) {
+	config := getDefaultConfig()
+	config.speakerRegions, config.settings.Speaker.Bitrate = []int{0}, 2_500_000
+	cluster := newCluster(t, config)
+	publisher := cluster.speakers[1]
+	publisher.profile.Main.Bitrate, publisher.profile.MiddleBitrate = 2_500_000, 600_000
+	cluster.startSpeakers()
+	start := cluster.Now
+	for _, step := range []struct {
+		uplink link.Rate
+		kind   media.Kind
+	}{{2e6, media.MiddleVideo}, {600e3, media.ThumbnailVideo}, {speakerAccess.Uplink, media.MainVideo}} {
+		stepStart := cluster.Now
+		publisher.limitUplink(step.uplink)
+		cluster.RunFor(10 * time.Second)
+		cluster.checkMainChannel(cluster.servers, 1, step.kind, stepStart+3*time.Second, time.Second)
+	}
+	end := cluster.Now
+	cluster.RunFor(20 * time.Second)
+	programme := cluster.exportAll().programme
+	for _, frame := range cluster.frames {
+		_, isPresent := programme[frame]
+		if kind := frame.stream.Kind; kind != media.Audio && isPresent != (kind == media.MainVideo) && frame.captureTime > start && frame.captureTime < end {
+			t.Fatalf("the programme has %v, captured at %v: %t, expected main video only and all of it", frame.chunkID, frame.captureTime, isPresent)
+		}
+	}
+}
+
+func TestStallOfTheUplinkReplacesNoMainVideo(t *testing.T) {
+	cluster := startMeeting(t, getSingleRegionConfig(1))
+	start, stalled := cluster.Now, speakerAccess
+	stalled.Loss = 1
+	for _, duration := range []time.Duration{400 * time.Millisecond, 800 * time.Millisecond, 2 * time.Second} {
+		cluster.speakers[1].link.SetAccess(cluster.Now, stalled)
+		cluster.RunFor(duration)
+		cluster.speakers[1].link.SetAccess(cluster.Now, speakerAccess)
+		cluster.RunFor(5 * time.Second)
+	}
+	cluster.checkMainChannel(cluster.servers, 1, media.MainVideo, start, 4*time.Second)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -37,9 +36,6 @@ func (publisher *testSpeaker) publishSingleLayer(keyFrameBytes, deltaFrameBytes 
 func TestThumbnailCopyDoesNotDisplaceTheMainKeyFrame(t *testing.T) {
 	for uplink, maxThumbnailDelay := range map[link.Rate]time.Duration{2e6: 1800 * time.Millisecond, 2.5e6: 1800 * time.Millisecond, 20e6: maxDelay} {
 		t.Run(fmt.Sprint(uplink), func(t *testing.T) {
-			if uplink == 2e6 {
-				knownbug.ExpectFailure(t, "n-delivery4")
-			}
 			cluster := startMeeting(t, getSingleRegionConfig(1))
 			cluster.speakers[1].shareSingleLayerSlide()
 			cluster.speakers[1].limitUplink(uplink)
@@ -60,7 +56,6 @@ func TestThumbnailCopyDoesNotDisplaceTheMainKeyFrame(t *testing.T) {
 }
 
 func TestMainVideoPrecedesAThumbnailCopyForWhichTheUplinkHasNoCapacity(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-delivery4")
 	cluster := startMeeting(t, getSingleRegionConfig(1))
 	cluster.speakers[1].shareSingleLayerSlide()
 	cluster.speakers[1].limitUplink(1.7e6)
@@ -69,41 +64,49 @@ func TestMainVideoPrecedesAThumbnailCopyForWhichTheUplinkHasNoCapacity(t *testin
 	cluster.checkDelivery(cluster.servers, expectation{speaker: 1, channels: media.MainChannel, start: start, maxDelay: 700 * time.Millisecond})
 }
 
-// checkSingleLayerOrder limits a speaker with one layer to uplink until their main video is shed, and then restores the link.
-// It expects the capture times of consecutive complete frames on the main channel to increase by at least minInterval.
-func checkSingleLayerOrder(t *testing.T, uplink link.Rate, minInterval time.Duration) {
+// checkSingleLayerOrder limits a speaker with one layer to uplink for 30 s, and then restores the link.
+// It expects the capture times of consecutive complete frames on the main channel to increase by at least 1 ms, and
+// the channel to have every key frame that the thumbnail has, and 5 playable frames/s or more.
+func checkSingleLayerOrder(t *testing.T, uplink link.Rate) {
 	t.Helper()
+	const minInterval, minFrameCount = time.Millisecond, 5 * 30
 	cluster := startMeeting(t, getSingleRegionConfig(1))
 	cluster.speakers[1].publishSingleLayer(36_000, 4200)
 	cluster.speakers[1].limitUplink(uplink)
+	start := cluster.Now
 	cluster.RunFor(30 * time.Second)
 	cluster.speakers[1].limitUplink(speakerAccess.Uplink)
 	cluster.RunFor(10 * time.Second)
 	frames := slices.DeleteFunc(cluster.servers[0].cells.getFrames(media.MainChannel), func(frame *announcedFrame) bool {
 		return frame.chunkCount < len(frame.bodies)
 	})
-	switchCount := 0
 	for index := 1; index < len(frames); index++ {
 		previous, frame := frames[index-1], frames[index]
-		if frame.stream != previous.stream {
-			switchCount++
-		}
 		if interval := frame.captureTime - previous.captureTime; interval < minInterval {
 			t.Errorf("%v captured at %v follows %v at an interval of %v, expected at least %v", frame.stream, frame.captureTime, previous.stream, interval, minInterval)
 		}
 	}
-	if switchCount < 2 {
-		t.Errorf("switchCount is %d, expected at least 2: to the thumbnail and back", switchCount)
+	listCaptureTimes := func(channel media.ChannelSet) (times []time.Duration) {
+		for _, frame := range cluster.servers[0].cells.getPlayableFrames(channel) {
+			if frame.captureTime >= start && frame.captureTime < start+30*time.Second {
+				times = append(times, frame.captureTime)
+			}
+		}
+		return times
+	}
+	mainTimes := listCaptureTimes(media.MainChannel)
+	if len(mainTimes) < minFrameCount {
+		t.Errorf("the main channel has %d playable frames on the narrow uplink, expected at least %d", len(mainTimes), minFrameCount)
+	}
+	for _, captureTime := range listCaptureTimes(media.FallbackChannel) {
+		if !slices.ContainsFunc(mainTimes, func(other time.Duration) bool { return (other - captureTime).Abs() < minInterval }) {
+			t.Errorf("the key frame captured at %v is only in the thumbnail, expected it on the main channel too", captureTime)
+		}
 	}
 }
 
 func TestSingleLayerMainChannelPreservesCaptureOrder(t *testing.T) {
 	for _, uplink := range []link.Rate{1.2e6, 1.3e6, 1.45e6} {
-		t.Run(fmt.Sprint(uplink), func(t *testing.T) { checkSingleLayerOrder(t, uplink, 0) })
+		t.Run(fmt.Sprint(uplink), func(t *testing.T) { checkSingleLayerOrder(t, uplink) })
 	}
-}
-
-func TestThumbnailCopyDoesNotFollowItsOriginalOnTheMainChannel(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-picture1")
-	checkSingleLayerOrder(t, 1.45e6, time.Millisecond)
 }

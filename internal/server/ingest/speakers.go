@@ -51,6 +51,7 @@ type connection struct {
 	receipts              speakerwire.Receipts
 	unreportedPacketCount int
 	receivedPacketCount   int64
+	nextShedNoticeTime    clock.Instant
 	limits                [media.KindCount]ratelimit.Bucket
 	hasLoggedLimit        bool
 	// sourceEndTime is when a change to speakerwire.NoSource last advanced nextPresenceTime.
@@ -141,6 +142,8 @@ func (machine *Machine) handleSpeakerMessage(now clock.Instant, speaker *connect
 		err = speaker.handleCueReceipt(body)
 	case speakerwire.ChunkType:
 		err = machine.handleSpeakerChunk(now, speaker, body)
+	case speakerwire.DuplicateType:
+		err = machine.handleDuplicate(now, speaker, body)
 	case speakerwire.PingType:
 		err = machine.handlePing(now, speaker, body)
 	case speakerwire.EpochLinksType:
@@ -182,6 +185,22 @@ func (machine *Machine) handleSpeakerChunk(now clock.Instant, speaker *connectio
 	return nil
 }
 
+// handleDuplicate ignores a chunk whose payload is no longer cached. The speaker's spool resends it for the recording.
+func (machine *Machine) handleDuplicate(now clock.Instant, speaker *connection, body []byte) error {
+	duplicate, err := speakerwire.ParseDuplicate(body)
+	if err != nil {
+		return err
+	}
+	if duplicate.Stream.Speaker != speaker.claims.Speaker {
+		return fmt.Errorf("duplicate has the payload of speaker %d, expected the token's speaker %d", duplicate.Stream.Speaker, speaker.claims.Speaker)
+	}
+	cache := machine.relay.GetCache(duplicate.Stream)
+	if cache == nil || cache.GetChunk(duplicate.Counter) == nil {
+		return nil
+	}
+	return machine.handleSpeakerChunk(now, speaker, slices.Concat(duplicate.Prefix, cache.GetChunk(duplicate.Counter).GetPayload()))
+}
+
 func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body []byte) error {
 	ping, err := speakerwire.ParsePing(body)
 	if err != nil {
@@ -215,6 +234,7 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 		return nil
 	}
 	source.NoteRegion(now, machine.config.ID.Region)
+	machine.announceShedding(now, speaker, source)
 	isIdle := ping.Kinds == 0 || ping.Kinds == speakerwire.NoSource
 	for kind, cache := range source.Caches {
 		isIdle = isIdle || (ping.Kinds.HasKind(media.Kind(kind)) && now.Sub(cache.GetArrivalTime()) > presenceInterval)

@@ -6,7 +6,7 @@
 // of the longest-running sibling where their histories differ.
 //
 // A selection gives each channel a target stream. The channel goes on with its current stream until a
-// key frame of the target arrives. The main channel's target is the thumbnail while the main video is shed upstream.
+// key frame of the target arrives. A lower layer is the target while NoteShedding reports that a stream is shed upstream.
 //
 // The owner's duties:
 //

@@ -41,7 +41,7 @@ type speakerState struct {
 	// claimCounter is the counter of the speaker's latest claim.
 	claimCounter uint64
 	voice        voice
-	shedding     shedDetector
+	shedding     [media.KindCount]shedState
 	presentation presentation
 }
 
@@ -117,7 +117,7 @@ func (layout *Layout) NotePresence(now clock.Instant, id media.SpeakerID, epoch 
 	speaker := layout.getSpeaker(id)
 	hasChanged := speaker.epoch != epoch
 	if hasChanged {
-		speaker.epoch, speaker.publishedEnds, speaker.shedding = epoch, [media.KindCount]uint32{}, shedDetector{}
+		speaker.epoch, speaker.publishedEnds, speaker.shedding = epoch, [media.KindCount]uint32{}, [media.KindCount]shedState{}
 		speaker.SpeakerState, speaker.presentation = layout.control.GetSpeakerAt(id, epoch), presentation{}
 	}
 	speaker.presenceTime = now

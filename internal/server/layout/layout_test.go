@@ -37,14 +37,14 @@ func newFixture() *fixture {
 	return result
 }
 
-func (fixture *fixture) addChunk(id media.SpeakerID, kind media.Kind, counter uint32, header media.Header) {
+func (fixture *fixture) addChunk(id media.SpeakerID, kind media.Kind, counter uint32, header media.Header) media.ChannelSet {
 	stream := media.StreamID{Epoch: 1, Speaker: id, Kind: kind}
 	if fixture.caches[stream] == nil {
 		fixture.caches[stream] = livechunk.NewCache(stream)
 	}
 	chunk := &livechunk.Chunk{Chunk: media.Chunk{Stream: stream, Counter: counter}, Header: header, CaptureTime: fixture.now}
 	fixture.caches[stream].AddChunk(fixture.now, chunk)
-	fixture.AddChunk(fixture.now, chunk)
+	return fixture.AddChunk(fixture.now, chunk)
 }
 
 // playLevels lets speaker n send levels[n-1] for 2 s, and returns those published in the last second.

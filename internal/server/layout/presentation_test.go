@@ -66,3 +66,20 @@ func TestOnlySpeakerGetsAThumbnailWhenPresenting(t *testing.T) {
 		}
 	}
 }
+
+func TestReducedChannelsShowTheScreenAndNotItsPresenter(t *testing.T) {
+	fixture := newFixture()
+	expected := [media.KindCount]media.ChannelSet{
+		media.MainVideo: media.MainChannel, media.ThumbnailVideo: media.GetThumbnailChannel(0), media.ScreenThumbnail: media.FallbackChannel,
+	}
+	var actual [media.KindCount]media.ChannelSet
+	for counter := range uint32(5) {
+		fixture.now = fixture.now.Add(audioFrame)
+		for _, kind := range []media.Kind{media.MainVideo, media.ThumbnailVideo, media.ScreenThumbnail} {
+			actual[kind] = fixture.addChunk(1, kind, counter, media.Header{Count: 1, IsKey: true, IsPresenting: true})
+		}
+	}
+	if actual != expected {
+		t.Errorf("the channels of each kind are %b, expected %b", actual, expected)
+	}
+}

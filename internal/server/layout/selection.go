@@ -34,9 +34,6 @@ func (layout *Layout) HandleTick(now clock.Instant) {
 		layout.selection[middleIndex] = active
 	}
 	layout.selectThumbnails(now, active)
-	for _, speaker := range layout.speakers {
-		layout.updateShedding(now, speaker)
-	}
 	for index, id := range layout.selection {
 		var target media.StreamID
 		speaker := layout.findSpeaker(id)
@@ -90,10 +87,10 @@ func (layout *Layout) insertThumbnail(now clock.Instant, id media.SpeakerID) {
 
 // getChannelKind returns the stream of speaker, who may be nil, that belongs on the channel at index.
 func getChannelKind(now clock.Instant, index int, speaker *speakerState) media.Kind {
-	if index == mainIndex && (!speaker.canShow(now, media.ThumbnailVideo) || !speaker.shedding.isShed) {
+	if index == mainIndex && (!speaker.canShow(now, media.ThumbnailVideo) || speaker.canShowLive(now, media.MainVideo)) {
 		return media.MainVideo
 	}
-	if index == middleIndex && speaker.canShow(now, media.MiddleVideo) {
+	if (index == mainIndex || index == middleIndex) && speaker.canShowLive(now, media.MiddleVideo) {
 		return media.MiddleVideo
 	}
 	if index < firstThumbnailIndex && speaker.isPresenting(now) && speaker.canShow(now, media.ScreenThumbnail) {

@@ -39,6 +39,8 @@ const (
 	CueType
 	// LevelsType is a sequence of SpeakerLevel values from the forwarder of a producer's monitor.
 	LevelsType
+	// DuplicateType is a Duplicate to a server.
+	DuplicateType
 )
 
 // KindSet has bit k set for media.Kind k.
@@ -71,6 +73,8 @@ type Ping struct {
 	Clock         ClockReading
 	// Kinds are the streams that the speaker has published recently, or NoSource.
 	Kinds KindSet
+	// ShedsMain and ShedsMiddle are true while the speaker sends too little of that video live for a usable picture.
+	ShedsMain, ShedsMiddle bool
 	// Warnings are shown to producers.
 	Warnings media.Warnings
 	// IsForwarder is true for the server that currently forwards the speaker's chunks.
@@ -108,7 +112,7 @@ func AppendPing(buffer []byte, ping Ping) []byte {
 	for _, field := range [...]uint64{ping.ControlVersion, uint64(ping.Clock.EpochTime), uint64(ping.Clock.ServerTime), uint64(ping.Clock.ErrorBound)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	buffer = appendFlags(append(buffer, ping.ThumbnailCount), ping.IsForwarder, ping.HasPlayer, ping.DeclinesVideo)
+	buffer = appendFlags(append(buffer, ping.ThumbnailCount), ping.IsForwarder, ping.HasPlayer, ping.DeclinesVideo, ping.ShedsMain, ping.ShedsMiddle)
 	if ping.RestrictionID == 0 {
 		return buffer
 	}
@@ -123,7 +127,7 @@ func ParsePing(body []byte) (Ping, error) {
 	ping.ControlVersion, ping.Clock.EpochTime = reader.ReadUvarint(), time.Duration(reader.ReadUvarint())
 	ping.Clock.ServerTime, ping.Clock.ErrorBound = clock.Instant(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
 	ping.ThumbnailCount = reader.ReadUint8()
-	readFlags(&reader, &ping.IsForwarder, &ping.HasPlayer, &ping.DeclinesVideo)
+	readFlags(&reader, &ping.IsForwarder, &ping.HasPlayer, &ping.DeclinesVideo, &ping.ShedsMain, &ping.ShedsMiddle)
 	if reader.GetRemainingBytes() > 0 {
 		ping.RestrictionID = control.EntryID(reader.ReadUint64())
 	}

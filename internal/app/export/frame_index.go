@@ -28,10 +28,10 @@ type Frame struct {
 	milliseconds uint32
 	ChunkCount   uint16
 	// durationMilliseconds is 0 for video.
-	durationMilliseconds, level    uint8
-	IsKey, isPresenting, isPartial bool
-	mark                           media.Mark
-	repeat                         media.Repeat
+	durationMilliseconds, level                   uint8
+	IsKey, isPresenting, isPartial, isInterleaved bool
+	mark                                          media.Mark
+	repeat                                        media.Repeat
 }
 
 // GetTime returns the frame's time in every file.
@@ -74,15 +74,18 @@ func (stream *indexedStream) isContinuation(index int) bool {
 // It returns the number of frames that are lost to a gap.
 func (stream *indexedStream) addDecodableFrames(track *Track, first, end int) (skippedCount int) {
 	var filter media.DecodeFilter[int]
+	var indices []int
 	for index := first; index < end; index++ {
 		next := stream.frames[index]
-		decodable := filter.AddFrame(index, media.Header{IsKey: next.IsKey, Repeat: next.repeat, IsPartial: next.isPartial}, 0, stream.isContinuation(index))
-		for _, decodableIndex := range decodable {
-			track.addFrame(stream, decodableIndex)
-		}
-		if len(decodable) == 0 && next.repeat == media.Original && !next.isPartial {
+		decodable := filter.AddFrame(index, media.Header{IsKey: next.IsKey, Repeat: next.repeat, IsPartial: next.isPartial, IsInterleaved: next.isInterleaved}, 0, stream.isContinuation(index))
+		indices = append(indices, decodable...)
+		if len(decodable) == 0 && next.repeat == media.Original && !next.isPartial && (!next.isInterleaved || !filter.IsCurrent()) {
 			skippedCount++
 		}
+	}
+	slices.Sort(indices) // A track is read in the order of its counters.
+	for _, index := range indices {
+		track.addFrame(stream, index)
 	}
 	return skippedCount
 }
@@ -127,7 +130,7 @@ func (index frameIndex) addChunk(chunk media.Chunk) {
 	}
 	added := Frame{
 		FirstCounter: chunk.Counter, Timestamp: header.Timestamp, ChunkCount: header.Count,
-		sourceTimestamp: header.GetSourceTimestamp(), sourceSpan: header.SourceSpan,
+		sourceTimestamp: header.GetSourceTimestamp(), sourceSpan: header.SourceSpan, isInterleaved: header.IsInterleaved,
 		level: header.Level, IsKey: header.IsKey, mark: header.Mark, repeat: header.Repeat, isPresenting: header.IsPresenting, isPartial: header.IsPartial,
 	}
 	if chunk.Stream.Kind == media.Audio {

@@ -54,19 +54,24 @@ func (job *exportJob) readTrack(track Track) iter.Seq[packet] {
 				readers[clip.Stream] = next
 			}
 			var parts packet
+			followsInterleaved := false
 			for index, selected := range clip.Frames {
 				payload, codec, err := readPayload(readers[clip.Stream], selected)
 				if err != nil {
 					job.fail(fmt.Errorf("read frame %d of %v: %w", selected.FirstCounter, clip.Stream, err))
 				}
 				next := packet{isKey: selected.IsKey, time: getDisplayTime(clip.Frames[index:]), payload: payload}
-				if parts.payload != nil {
-					next.isKey, next.payload = parts.isKey, append(parts.payload, payload...)
+				if parts.payload != nil && !selected.isInterleaved {
+					next.isKey, next.payload, parts = parts.isKey, append(parts.payload, payload...), packet{}
 				}
-				if parts = (packet{}); selected.isPartial && err == nil {
+				if selected.isPartial && err == nil {
 					parts = next
 					continue
 				}
+				if followsInterleaved && next.isKey && index+1 < len(clip.Frames) {
+					next.time = clip.Frames[index+1].GetTime() // Its picture is older than the previous frame's, and must not be seen.
+				}
+				followsInterleaved = selected.isInterleaved
 				if job.ctx.Err() != nil || (codec == getPlayableCodec(clip.Stream.Kind) && !yield(next)) {
 					return
 				}

@@ -82,7 +82,8 @@ func (source *indexedSource) applyRule(rule *history.Rule) *history.SourceRule {
 	for _, stream := range source.streams {
 		rule.NoteMarks(source.id, func(yield func(uint32, media.Mark) bool) {
 			for _, frame := range stream.frames {
-				if !yield(frame.getContentTimestamp(), frame.mark) {
+				// NoteMarks expects the order of capture, and an interleaved frame is newer than the parts after it.
+				if !frame.isInterleaved && !yield(frame.getContentTimestamp(), frame.mark) {
 					return
 				}
 			}

@@ -80,3 +80,34 @@ func TestAudioAroundAChangeOfEpochStaysInTheSpeakersFile(t *testing.T) {
 		t.Errorf("the speaker's file has %d packets, and there are %d files, expected %d and 3", actualCount, len(selection.Files), packetCount)
 	}
 }
+
+func TestFramesBetweenThePartsOfAKeyFrameAreExportedBeforeIt(t *testing.T) {
+	t.Parallel()
+	earlier, later := encodeVideo(t, "testsrc2=size=64x64:rate=10"), encodeVideo(t, "testsrc=size=64x64:rate=10")
+	writer := newDirectoryWriter(t, observer{end: time.Hour})
+	for _, step := range []struct {
+		captureTime time.Duration
+		frame       media.Frame
+	}{
+		{0, media.Frame{IsKey: true, Payload: earlier[0]}},
+		{100 * time.Millisecond, media.Frame{IsKey: true, IsPartial: true, Payload: later[0][:100]}},
+		{200 * time.Millisecond, media.Frame{IsInterleaved: true, Payload: earlier[1]}},
+		{100 * time.Millisecond, media.Frame{IsPartial: true, Payload: later[0][100:200]}},
+		{300 * time.Millisecond, media.Frame{IsInterleaved: true, Payload: earlier[2]}},
+		{100 * time.Millisecond, media.Frame{Payload: later[0][200:]}},
+		{400 * time.Millisecond, media.Frame{Payload: later[1]}},
+	} {
+		step.frame.Kind, step.frame.Codec = media.MainVideo, media.H264
+		writer.addFrame(step.captureTime, history.LiveChunk{
+			Stream: media.StreamID{Speaker: 1, Kind: media.MainVideo}, Timestamp: uint32(step.captureTime / media.TimestampUnit), IsOnAir: true, Channels: media.MainChannel,
+		}, step.frame)
+	}
+	writer.flushNotes(time.Second)
+	directory, _ := writer.exportFiles(export.Options{})
+	expectedDirectory, _ := writePictures(t, slices.Concat(earlier[:3], later[:2])).exportFiles(export.Options{})
+	for _, name := range []string{"programme.mkv", "speakers/speaker-1.mkv"} {
+		if actual, expected := listPackets(t, directory, name, "v"), listPackets(t, expectedDirectory, name, "v"); !slices.Equal(actual, expected) || len(actual) != 5 {
+			t.Errorf("%s has the packets %q, expected the five packets %q", name, actual, expected)
+		}
+	}
+}

@@ -59,15 +59,15 @@ func startCore(options js.Value) any {
 	}
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
 		Deployment: servers, Region: config.Region, Token: options.Get("token").String(), Settings: config.Settings,
-		RequestKeyFrame: started.requestKeyFrame, RestartRepetition: started.requestUrgentKeyFrame,
-		Player: players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true,
+		RequestKeyFrame: started.requestKeyFrame,
+		Player:          players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true,
 	})
 	host.Start(started.machine)
 	return map[string]any{
 		"setConfig": started.exportMethod(started.setConfig), "setSourceConnected": started.exportMethod(started.setSourceConnected),
 		"selectAction": started.exportMethod(started.selectAction), "publishVideo": started.exportMethod(started.publishVideo),
 		"publishAudio": started.exportMethod(started.publishAudio), "getStatus": started.exportMethod(started.getStatus),
-		"setMicrophoneOff": started.exportMethod(started.setMicrophoneOff),
+		"setMicrophoneOff": started.exportMethod(started.setMicrophoneOff), "publishDueVideo": started.exportMethod(started.publishDueVideo),
 		"stopCore": js.FuncOf(func(js.Value, []js.Value) any {
 			host.Stop()
 			return nil
@@ -92,6 +92,7 @@ func (core *core) setConfig(now clock.Instant, arguments []js.Value) any {
 }
 
 func (core *core) setSourceConnected(now clock.Instant, arguments []js.Value) any {
+	core.publishScheduledFrames(now, (*encoding.Scheduler).TakeAllFrames)
 	core.machine.SetSourceConnected(now, arguments[0].Bool())
 	return nil
 }
@@ -111,12 +112,6 @@ func (core *core) requestKeyFrame(_ clock.Instant, kind media.Kind) {
 	}
 }
 
-func (core *core) requestUrgentKeyFrame(kind media.Kind) {
-	if scheduler := core.schedulers[kind]; scheduler != nil {
-		scheduler.RequestUrgentKeyFrame()
-	}
-}
-
 func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
 	kind, bitsPerSecond := media.Kind(arguments[0].Int()), arguments[1].Int()
 	if core.schedulers[kind] == nil || core.schedulers[kind].GetBitrate() != bitsPerSecond {
@@ -127,11 +122,26 @@ func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
 
 func (core *core) publishVideo(now clock.Instant, arguments []js.Value) any {
 	frame := media.Frame{Kind: media.Kind(arguments[2].Int()), Codec: media.H264, IsKey: arguments[3].Bool(), CaptureTime: core.host.Clock.FromPageTime(arguments[1].Float())}
-	frame.IsPresenting, frame.Payload = arguments[4].Bool(), copyBytes(arguments[0])
-	for _, part := range core.schedulers[frame.Kind].ScheduleFrame(now, frame) {
-		_ = core.machine.PublishFrame(now, part) // The status tells the page why frames are dropped.
-	}
+	frame.IsPresenting, frame.IsInterleaved, frame.Payload = arguments[4].Bool(), arguments[5].Bool(), copyBytes(arguments[0])
+	core.publishFrames(now, core.schedulers[frame.Kind].ScheduleFrame(now, frame))
 	return nil
+}
+
+func (core *core) publishDueVideo(now clock.Instant, _ []js.Value) any {
+	core.publishScheduledFrames(now, (*encoding.Scheduler).TakeDueFrames)
+	return nil
+}
+
+func (core *core) publishScheduledFrames(now clock.Instant, takeFrames func(*encoding.Scheduler, clock.Instant) []media.Frame) {
+	for _, scheduler := range core.schedulers {
+		core.publishFrames(now, takeFrames(scheduler, now))
+	}
+}
+
+func (core *core) publishFrames(now clock.Instant, frames []media.Frame) {
+	for _, frame := range frames {
+		_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
+	}
 }
 
 func (core *core) publishAudio(now clock.Instant, arguments []js.Value) any {

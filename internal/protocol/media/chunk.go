@@ -72,7 +72,10 @@ type Frame struct {
 	IsPresenting bool
 	// IsPartial is true if the next frame continues this one's payload, so that a large picture can be paced. Only the first part can be a key frame.
 	IsPartial bool
-	Payload   []byte
+	// IsInterleaved is true for a whole delta frame between the parts of a key frame. It continues the pictures before that key frame,
+	// which would otherwise pause while the parts are sent.
+	IsInterleaved bool
+	Payload       []byte
 }
 
 // GetLiveTime returns the time from which the frame's playout deadline counts.
@@ -103,8 +106,8 @@ type Header struct {
 	// Mark is what the speaker knew of the producers' commands when it numbered the frame.
 	Mark   Mark
 	Repeat Repeat
-	// IsPresenting and IsPartial are those of Frame.
-	IsPresenting, IsPartial bool
+	// IsPresenting, IsPartial and IsInterleaved are those of Frame.
+	IsPresenting, IsPartial, IsInterleaved bool
 }
 
 // GetLiveTimestamp returns the timestamp of Frame.GetLiveTime.
@@ -135,6 +138,7 @@ const (
 	// sourceSpanFlag and liveDelayFlag each announce three further bytes of that form.
 	sourceSpanFlag, liveDelayFlag = 2 * sourceAgeFlag, 4 * sourceAgeFlag
 	presentingFlag, partialFlag   = 8 * sourceAgeFlag, 16 * sourceAgeFlag
+	interleavedFlag               = 32 * sourceAgeFlag
 )
 
 func appendSourceAge(buffer []byte, age uint32) []byte {
@@ -171,6 +175,9 @@ func AppendBody(buffer []byte, header Header, payload []byte) []byte {
 	if header.IsPartial {
 		count |= partialFlag
 	}
+	if header.IsInterleaved {
+		count |= interleavedFlag
+	}
 	for index, duration := range [...]uint32{header.SourceAge, header.SourceSpan, header.LiveDelay} {
 		if duration != 0 {
 			count, durations = count|sourceAgeFlag<<index, appendSourceAge(durations, duration)
@@ -191,6 +198,7 @@ func ParseBody(body []byte) (Header, []byte, error) {
 	header.Timestamp = reader.ReadUint32()
 	index, count := reader.ReadUvarint(), reader.ReadUvarint()
 	count, header.IsPresenting, header.IsPartial = count&^(presentingFlag|partialFlag), count&presentingFlag != 0, count&partialFlag != 0
+	count, header.IsInterleaved = count&^interleavedFlag, count&interleavedFlag != 0
 	if count&sourceAgeFlag != 0 {
 		count, header.SourceAge = count&^sourceAgeFlag, readSourceAge(&reader)
 	}
@@ -220,6 +228,7 @@ func convertDuration(duration time.Duration) uint32 {
 // createHeader returns the fields that all chunks of frame share, except Count.
 func createHeader(frame *Frame, timestamp uint32) Header {
 	header := Header{Timestamp: timestamp, Codec: frame.Codec, IsKey: frame.IsKey, Level: frame.Level, Repeat: frame.Repeat, IsPresenting: frame.IsPresenting, IsPartial: frame.IsPartial}
+	header.IsInterleaved = frame.IsInterleaved
 	header.SourceAge, header.LiveDelay = convertDuration(frame.GetLiveTime().Sub(frame.GetSourceTime())), convertDuration(frame.LiveDelay)
 	if span := frame.LatestSourceTime.Sub(frame.GetSourceTime()); frame.LatestSourceTime != 0 && span >= minSourceSpan {
 		header.SourceSpan = convertDuration(span)
@@ -231,7 +240,7 @@ func createHeader(frame *Frame, timestamp uint32) Header {
 // that stripes carry equal rates and one system call can send them all (UDP segmentation offload).
 func SplitFrame(frame Frame, timestamp uint32) ([][]byte, error) {
 	header, maxChunkBytes := createHeader(&frame, timestamp), MaxPayloadBytes
-	if header.SourceSpan != 0 || header.LiveDelay != 0 || header.IsPresenting || header.IsPartial {
+	if header.SourceSpan != 0 || header.LiveDelay != 0 || header.IsPresenting || header.IsPartial || header.IsInterleaved {
 		maxChunkBytes -= MaxTimingBytes
 	}
 	limit := MaxFrameChunkCount * maxChunkBytes

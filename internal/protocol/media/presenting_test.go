@@ -38,6 +38,13 @@ func TestDecodeFilterReturnsOnlyWholePictures(t *testing.T) {
 		{header: media.Header{IsKey: true}, expected: []int{6}},
 		{header: media.Header{IsPartial: true}},
 		{followsGap: true},
+		{header: media.Header{IsKey: true, IsPartial: true}},
+		{header: media.Header{IsInterleaved: true}},
+		{expected: []int{9, 11}},
+		{header: media.Header{IsKey: true, IsPartial: true}},
+		{header: media.Header{IsInterleaved: true}, expected: []int{13}},
+		{expected: []int{12, 14}},
+		{header: media.Header{IsInterleaved: true}},
 	} {
 		if actual := filter.AddFrame(index, step.header, 1, !step.followsGap); !slices.Equal(actual, step.expected) {
 			t.Errorf("frame %d releases %v, expected %v", index, actual, step.expected)

@@ -31,6 +31,8 @@ const (
 type DecodeFilter[T any] struct {
 	// isCurrent is true while the decoder has every original frame since a key frame.
 	isCurrent bool
+	// hasEarlierPicture is true while pending holds parts of a key frame before which the decoder was current.
+	hasEarlierPicture bool
 	// pending holds the repetition or, while isCurrent, the partial frames that are being collected, and pendingBytes the size of its payloads.
 	pending      []T
 	pendingBytes int
@@ -44,6 +46,10 @@ func (filter *DecodeFilter[T]) AddFrame(frame T, header Header, payloadBytes int
 		*filter = DecodeFilter[T]{}
 	}
 	switch {
+	case header.IsInterleaved && filter.hasEarlierPicture:
+		return []T{frame}
+	case header.IsInterleaved:
+		return nil
 	case header.Repeat == Original:
 		return filter.addOriginal(frame, header, payloadBytes)
 	case filter.isCurrent:
@@ -67,7 +73,7 @@ func (filter *DecodeFilter[T]) AddFrame(frame T, header Header, payloadBytes int
 
 func (filter *DecodeFilter[T]) addOriginal(frame T, header Header, payloadBytes int) []T {
 	if header.IsKey || !filter.isCurrent || filter.pendingBytes > MaxRepeatBytes || len(filter.pending) > MaxRepeatFrameCount {
-		*filter = DecodeFilter[T]{isCurrent: header.IsKey}
+		*filter = DecodeFilter[T]{isCurrent: header.IsKey, hasEarlierPicture: header.IsKey && filter.isCurrent && len(filter.pending) == 0}
 	}
 	if !filter.isCurrent {
 		return nil

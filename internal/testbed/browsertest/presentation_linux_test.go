@@ -9,7 +9,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -81,10 +80,9 @@ func presentSmallText(t *testing.T) (cluster *localcluster.Cluster, browser *bro
 	return cluster, browser, presenter, viewer
 }
 
-func TestSmallTextPausesOnlyForItsKeyFrames(t *testing.T) {
+func TestSmallTextContinuesDuringItsKeyFrames(t *testing.T) {
 	runInParallel(t)
-	knownbug.ExpectIntermittentFailure(t, "E13")
-	const maxPauseMs = 2500 // A key frame takes 1.5 s at the peak rate.
+	const maxPauseMs = 1500
 	_, _, presenter, viewer := presentSmallText(t)
 	hasStalled := testutil.WatchForStall(t)
 	presenter.execute(`let count = 0; setInterval(() => Object.assign(slides.context, { fillStyle: count++ % 2 ? "#fff" : "#000" }).fillRect(0, 0, 32, 32), 200)`)
@@ -93,6 +91,7 @@ func TestSmallTextPausesOnlyForItsKeyFrames(t *testing.T) {
 			.pipeTo(new WritableStream({write: (frame) => frame.close(frameTimes.push(performance.now()))}))`)
 	time.Sleep(5 * time.Second) // This includes a key frame.
 	pauseMs := getValue[float64](viewer, "Math.max(...frameTimes.map((time, index) => (frameTimes[index + 1] ?? performance.now()) - time))")
+	t.Logf("the longest pause is %.0f ms", pauseMs)
 	if pauseMs > maxPauseMs && !hasStalled() {
 		t.Errorf("the picture paused for %.0f ms, expected at most %d", pauseMs, maxPauseMs)
 	}

@@ -39,6 +39,8 @@ type channelState struct {
 	nextCounter   uint32
 	keepAliveTime clock.Instant
 	filter        media.DecodeFilter[Frame]
+	// isInterleaved is true if the last decoded frame was, and so is newer than the key frame that follows.
+	isInterleaved bool
 }
 
 // Feed implements playout.BufferingPlayer.
@@ -82,7 +84,8 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 			decodable = []Frame{joinParts(decodable)}
 		}
 		for position, next := range decodable {
-			next.IsHidden = position < len(decodable)-1
+			next.IsHidden = position < len(decodable)-1 || state.isInterleaved && next.Header.IsKey && !played.Header.IsKey
+			state.isInterleaved = next.Header.IsInterleaved
 			feed.HandleFrame(next)
 		}
 	}

@@ -21,34 +21,40 @@ func TestSchedulerHoldsAnyEncoderToTheRate(t *testing.T) {
 	}{
 		{"camera", 30_000, 6000, frameInterval, 2 * time.Second},
 		{"noisy camera", 60_000, 30_000, 500 * time.Millisecond, 2500 * time.Millisecond},
-		{"typing in dense text", 330_000, 500, 1500 * time.Millisecond, 4500 * time.Millisecond},
+		{"typing in dense text", 330_000, 500, 400 * time.Millisecond, 4500 * time.Millisecond},
 		{"scrolling dense text", 300_000, 36_000, 2100 * time.Millisecond, 4500 * time.Millisecond},
 	} {
 		scheduler, totalBytes := encoding.NewScheduler(startTime, bitsPerSecond), 0
 		const maxWindowBytes = 40_000
 		windowBytes := map[time.Duration]int{}
 		var frameTime, keyTime, pause, keyInterval time.Duration
+		var filter media.DecodeFilter[media.Frame]
 		for elapsed := time.Duration(0); elapsed < duration; elapsed += frameInterval {
 			if elapsed%(2*time.Second) == 0 {
 				scheduler.RequestKeyFrame()
 			}
+			now := startTime.Add(elapsed)
+			parts := scheduler.TakeDueFrames(now)
 			pause, keyInterval = max(pause, elapsed-frameTime), max(keyInterval, elapsed-keyTime)
-			action, frameBytes := scheduler.SelectAction(startTime.Add(elapsed)), test.deltaBytes
-			if action == encoding.SkipFrame {
-				continue
+			if action := scheduler.SelectAction(now); action != encoding.SkipFrame {
+				frame := media.Frame{Kind: media.MainVideo, CaptureTime: now, IsPresenting: strings.Contains(test.name, "text"), Payload: make([]byte, test.deltaBytes)}
+				if frame.IsInterleaved = action == encoding.EncodeInterleavedFrame; action == encoding.EncodeKeyFrame || action == encoding.EncodeOverlappingKeyFrame {
+					frame.IsKey, frame.Payload, keyTime = true, make([]byte, test.keyBytes), elapsed
+				}
+				parts = append(parts, scheduler.ScheduleFrame(now, frame)...)
 			}
-			if action == encoding.EncodeKeyFrame {
-				frameBytes, keyTime = test.keyBytes, elapsed
-			}
-			frame := media.Frame{Kind: media.MainVideo, IsKey: action == encoding.EncodeKeyFrame, CaptureTime: startTime.Add(elapsed), Payload: make([]byte, frameBytes)}
-			frame.IsPresenting = strings.Contains(test.name, "text")
-			for _, part := range scheduler.ScheduleFrame(frame.CaptureTime, frame) {
+			for _, part := range parts {
 				windowIndex := part.GetLiveTime().Sub(0) / (100 * time.Millisecond)
-				if windowBytes[windowIndex] += len(part.Payload); frame.IsPresenting && windowBytes[windowIndex] > maxWindowBytes {
+				if windowBytes[windowIndex] += len(part.Payload); part.IsPresenting && windowBytes[windowIndex] > maxWindowBytes {
 					t.Fatalf("%s: %d bytes are due within 100 ms, expected at most %d", test.name, windowBytes[windowIndex], maxWindowBytes)
 				}
+				totalBytes += len(part.Payload)
+				header := media.Header{IsKey: part.IsKey, IsPartial: part.IsPartial, IsInterleaved: part.IsInterleaved}
+				// A pause is the time between two decodable pictures, after the first key frame's time to send.
+				if len(filter.AddFrame(part, header, len(part.Payload), true)) > 0 || keyTime == 0 && part.IsPartial {
+					frameTime = elapsed
+				}
 			}
-			totalBytes, frameTime = totalBytes+frameBytes, elapsed
 		}
 		if rate := 8 * float64(totalBytes) / duration.Seconds(); rate > 1.1*bitsPerSecond || pause > test.maxPause || keyInterval > test.maxKeyInterval {
 			t.Errorf("%+v: rate is %.0f bit/s, pause %v and key frame interval %v, expected about %d bit/s at most", test, rate, pause, keyInterval, bitsPerSecond)
@@ -108,13 +114,28 @@ func TestQualityFallsOnlyInLastingCongestionAndReturns(t *testing.T) {
 	}
 }
 
-func TestUrgentKeyFrameWaitsOnlyForCreditAndIsEncodedOnce(t *testing.T) {
+func TestKeyFrameWaitsOnlyForCreditAndIsEncodedOnce(t *testing.T) {
 	scheduler := encoding.NewScheduler(startTime, 1_200_000)
 	scheduler.ScheduleFrame(startTime, media.Frame{Kind: media.MainVideo, IsKey: true, CaptureTime: startTime, Payload: make([]byte, 300_000)})
 	for second, expected := range []encoding.Action{encoding.EncodeDeltaFrame, encoding.EncodeDeltaFrame, encoding.EncodeKeyFrame, encoding.EncodeDeltaFrame, encoding.EncodeKeyFrame} {
-		scheduler.RequestUrgentKeyFrame()
+		scheduler.RequestKeyFrame()
 		if actual := scheduler.SelectAction(startTime.Add(time.Duration(second) * time.Second)); actual != expected {
 			t.Errorf("action after %d s is %d, expected %d", second, actual, expected)
 		}
+	}
+}
+
+func TestNoDeltaFrameFollowsAnOverlappingKeyFrameIntoItsEncoder(t *testing.T) {
+	scheduler := encoding.NewScheduler(startTime, 1_200_000)
+	keyFrame := media.Frame{Kind: media.MainVideo, IsKey: true, IsPresenting: true, CaptureTime: startTime, Payload: make([]byte, 300_000)}
+	scheduler.ScheduleFrame(startTime, keyFrame)
+	scheduler.TakeAllFrames(startTime)
+	scheduler.RequestKeyFrame()
+	now := startTime.Add(3 * time.Second)
+	actual := [3]encoding.Action{scheduler.SelectAction(now), scheduler.SelectAction(now)}
+	scheduler.ScheduleFrame(now, keyFrame)
+	actual[2] = scheduler.SelectAction(now)
+	if expected := [...]encoding.Action{encoding.EncodeOverlappingKeyFrame, encoding.SkipFrame, encoding.EncodeInterleavedFrame}; actual != expected {
+		t.Errorf("the actions are %v, expected %v", actual, expected)
 	}
 }

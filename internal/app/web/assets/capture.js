@@ -5,7 +5,8 @@ import { originStorage } from "./storage.js";
 
 const frameRate = 30;
 const soundStartTimeoutMs = 1000;
-const cameraConstraints = { width: { ideal: 1280 }, height: { ideal: 720 }, frameRate: { ideal: frameRate, max: frameRate } };
+// From this rate of main video on, in bit/s, the camera is asked for 1080p instead of 720p.
+const minFullHDBitrate = 2_400_000;
 // H.264 level 3.1 would allow only 720p, but every WebRTC decoder accepts 1080p, which keeps text legible.
 const screenConstraints = { width: { max: 1920 }, height: { max: 1080 }, frameRate: { max: 15 } };
 // The system's sound includes this page's, which has backstage voices. It is shared only where the browser can leave those out.
@@ -54,10 +55,12 @@ const getOffKey = (source) => `${source}-off`;
  * @param {Source} source
  * @param {ConstrainDOMString | undefined} deviceId
  * @param {boolean} canPresent
+ * @param {number} cameraHeight
  */
-function requestStream(source, deviceId, canPresent) {
+function requestStream(source, deviceId, canPresent, cameraHeight) {
   const { mediaDevices } = navigator;
   if (source === "screen") return mediaDevices.getDisplayMedia({ ...screenOptions, audio: canPresent && screenOptions.audio });
+  const cameraConstraints = { width: { ideal: (cameraHeight * 16) / 9 }, height: { ideal: cameraHeight }, frameRate: { ideal: frameRate, max: frameRate } };
   if (source === "camera") return mediaDevices.getUserMedia({ video: { ...cameraConstraints, deviceId } });
   return mediaDevices.getUserMedia({ audio: { ...microphoneConstraints, deviceId } });
 }
@@ -95,13 +98,16 @@ export class Capture extends EventTarget {
   #requests = {};
   #nameCard;
   #canPresent;
+  #cameraHeight;
 
   /**
    * @param {string} name
    * @param {boolean} canPresent Whether a screen is sent beside the camera and with its sound, and not in place of the camera.
+   * @param {number} mainBitrate
    */
-  constructor(name, canPresent) {
+  constructor(name, canPresent, mainBitrate) {
     super();
+    this.#cameraHeight = mainBitrate >= minFullHDBitrate ? 1080 : 720;
     this.#canPresent = canPresent;
     this.#nameCard = createNameCard(name);
     // Another tab can turn a source off in this one, and never on.
@@ -199,7 +205,7 @@ export class Capture extends EventTarget {
     // Some systems cannot open a second camera or microphone while the first is open.
     this.tracks[source]?.stop();
     try {
-      const stream = await requestStream(source, deviceId, this.#canPresent);
+      const stream = await requestStream(source, deviceId, this.#canPresent, this.#cameraHeight);
       if (this.#requests[source] !== request) return stream.getTracks().forEach((track) => track.stop());
       const [soundTrack] = stream.getAudioTracks();
       const [track = soundTrack] = stream.getVideoTracks();

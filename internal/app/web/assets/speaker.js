@@ -63,7 +63,7 @@ class SpeakerPage {
     this.#meeting = meeting;
     this.#program = program;
     addEventListener("pagehide", () => this.#publishing?.abort());
-    this.#capture = new Capture(meeting.participant_name, !meeting.is_agent);
+    this.#capture = new Capture(meeting.participant_name, !meeting.is_agent, meeting.bitrates.main);
     this.#meter = new LevelMeter(this.#capture.sound);
     Object.assign(this.#preview.video, { muted: true, autoplay: true, playsInline: true, id: "preview" });
     Object.assign(this.#inset.video, { muted: true, autoplay: true, playsInline: true });

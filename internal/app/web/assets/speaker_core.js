@@ -26,7 +26,8 @@ import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {(config: string) => void} setConfig
  * @property {(isConnected: boolean) => void} setSourceConnected
  * @property {(kind: number, bitsPerSecond: number) => number} selectAction Returns the `encoding.Action` for a picture of a `media.Kind`.
- * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean, isPresenting: boolean) => void} publishVideo
+ * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean, isPresenting: boolean, isInterleaved: boolean) => void} publishVideo
+ * @property {() => void} publishDueVideo Sends the next parts of large pictures. Call it at every tick.
  * @property {(data: Uint8Array, latestTime: number, positionMs: number, level: number) => void} publishAudio The times are those of
  *   `encoding.AudioClock.GetCaptureTime`, and the level is in -dBov.
  * @property {(isOff: boolean) => void} setMicrophoneOff Tells the producers.

@@ -22,7 +22,7 @@ const videoLayers = [
 ];
 const screenFrameRate = 15;
 // The values of encoding.Action.
-const [skipFrame, encodeKeyFrame] = [0, 2];
+const [skipFrame, encodeKeyFrame, encodeOverlappingKeyFrame, encodeInterleavedFrame] = [0, 2, 3, 4];
 // A still picture is encoded again after this time. That answers key frame requests, and pushes it out of a decoder that buffers frames.
 const repeatIntervalMs = 200;
 const tickIntervalMs = 20;
@@ -51,8 +51,12 @@ class LayerEncoder {
   #bitrate;
   /** @type {VideoEncoder | undefined} */
   #encoder;
+  /** @type {VideoEncoder | undefined} It was #encoder before the last overlapping key frame, and continues the picture while that is sent. */
+  #previousEncoder;
+  /** The number of frames that #encoder has published since it replaced #previousEncoder. */
+  #publishedCount = 0;
   #configText = "";
-  /** @type {{timestamp: number, captureTime: number, isPresenting: boolean}[]} The frames in #encoder. */
+  /** @type {{timestamp: number, captureTime: number, isPresenting: boolean, encoder: VideoEncoder}[]} The frames in the encoders. */
   #heldFrames = [];
   #hasOutput = false;
   #isFlushing = false;
@@ -96,8 +100,9 @@ class LayerEncoder {
     this.#encodeTime = now;
     const frame = new VideoFrame(picture, { timestamp: Math.round(1000 * (now - performance.timeOrigin)), duration: Math.round(1e6 / config.framerate), alpha: "discard" });
     try {
-      this.#getEncoder(config).encode(frame, { keyFrame: action === encodeKeyFrame });
-      this.#heldFrames.push({ timestamp: frame.timestamp, captureTime: now, isPresenting: sources.screen !== undefined });
+      const encoder = this.#selectEncoder(config, action);
+      encoder?.encode(frame, { keyFrame: action === encodeKeyFrame || action === encodeOverlappingKeyFrame });
+      if (encoder) this.#heldFrames.push({ timestamp: frame.timestamp, captureTime: now, isPresenting: sources.screen !== undefined, encoder });
     } catch {
       this.isFailing = true;
     }
@@ -128,28 +133,54 @@ class LayerEncoder {
     return { ...getVideoEncoderConfig(width, height), bitrate: Math.round(share * this.#bitrate), framerate, contentHint: isScreen ? "detail" : "motion" };
   }
 
-  /** @param {VideoEncoderConfig} config */
-  #getEncoder(config) {
+  /**
+   * Returns the encoder for action, or nothing if the picture is skipped.
+   * @param {VideoEncoderConfig} config
+   * @param {number} action
+   */
+  #selectEncoder(config, action) {
     const configText = JSON.stringify(config);
-    if (this.#encoder?.state === "configured" && configText === this.#configText) return this.#encoder;
-    this.close();
-    this.#encoder = new VideoEncoder({ output: (chunk) => this.#publishChunk(chunk), error: () => (this.isFailing = true) });
-    this.#encoder.configure({ ...config, hardwareAcceleration: this.isFailing ? "prefer-software" : "no-preference" });
-    [this.#configText, this.#heldFrames, this.#hasOutput] = [configText, [], false];
+    const previous = this.#previousEncoder?.state === "configured" ? this.#previousEncoder : undefined;
+    if (this.#encoder?.state !== "configured" || configText !== this.#configText) {
+      this.close();
+      [this.#configText, this.#heldFrames, this.#hasOutput] = [configText, [], false];
+      this.#encoder = this.#createEncoder(config);
+    } else if (action === encodeInterleavedFrame) {
+      return this.#publishedCount === 1 ? previous : undefined;
+    } else if (action === encodeOverlappingKeyFrame && this.#publishedCount > 0 && !needsFlush) {
+      [this.#encoder, this.#previousEncoder, this.#publishedCount] = [previous ?? this.#createEncoder(config), this.#encoder, 0];
+      this.#heldFrames = this.#heldFrames.filter(({ encoder }) => encoder !== previous);
+    }
     return this.#encoder;
   }
 
-  /** @param {EncodedVideoChunk} chunk */
-  #publishChunk(chunk) {
+  /** @param {VideoEncoderConfig} config */
+  #createEncoder(config) {
+    /** @type {VideoEncoder} */
+    const encoder = new VideoEncoder({ output: (chunk) => this.#publishChunk(chunk, encoder), error: () => (this.isFailing = true) });
+    encoder.configure({ ...config, hardwareAcceleration: this.isFailing ? "prefer-software" : "no-preference" });
+    return encoder;
+  }
+
+  /**
+   * @param {EncodedVideoChunk} chunk
+   * @param {VideoEncoder} encoder
+   */
+  #publishChunk(chunk, encoder) {
     const { captureTime, isPresenting = false } = this.#heldFrames.find(({ timestamp }) => timestamp === chunk.timestamp) ?? {};
     // An encoder may drop frames.
-    this.#heldFrames = this.#heldFrames.filter(({ timestamp }) => timestamp > chunk.timestamp);
+    this.#heldFrames = this.#heldFrames.filter((held) => held.encoder !== encoder || held.timestamp > chunk.timestamp);
     [this.isFailing, this.#hasOutput] = [!captureTime, true];
-    if (captureTime && chunk.byteLength > 0) this.#core.publishVideo(copyChunk(chunk), captureTime, frameKinds.indexOf(this.#format.kind), chunk.type === "key", isPresenting);
+    const [isKey, isCurrent] = [chunk.type === "key", encoder === this.#encoder];
+    // The current encoder's frames are decodable from its key frame on, and the previous encoder's until the frame after that.
+    const isDecodable = isCurrent ? isKey || this.#publishedCount > 0 : this.#publishedCount <= 1;
+    if (!captureTime || chunk.byteLength === 0 || !isDecodable) return;
+    if (isCurrent) this.#publishedCount++;
+    this.#core.publishVideo(copyChunk(chunk), captureTime, frameKinds.indexOf(this.#format.kind), isKey, isPresenting, !isCurrent && this.#publishedCount > 0);
   }
 
   close() {
-    if (this.#encoder?.state === "configured") this.#encoder.close();
+    for (const encoder of [this.#encoder, this.#previousEncoder]) if (encoder?.state === "configured") encoder.close();
   }
 }
 
@@ -206,12 +237,14 @@ class PictureReader {
 }
 
 export class VideoPublisher {
+  #core;
   #layers;
   /** @type {Sources} */
   #sources = {};
   #tickTime = getPageTime();
   #timer = setInterval(() => {
     if (!this.#isStalled()) for (const layer of this.#layers) layer.handleTick(this.#sources);
+    this.#core.publishDueVideo();
     this.#tickTime = getPageTime();
   }, tickIntervalMs);
 
@@ -220,6 +253,7 @@ export class VideoPublisher {
    * @param {import("./publisher.js").Bitrates} bitrates
    */
   constructor(core, bitrates) {
+    this.#core = core;
     this.#layers = videoLayers.flatMap((format) => {
       const bitrate = bitrates[format.kind];
       return bitrate ? [new LayerEncoder(core, format, bitrate)] : [];

@@ -66,7 +66,9 @@ function createPicture(width, height, draw, intervalMs) {
 
 function createCamera() {
   let wasWhite = false;
+  const scale = devices.cameraScale ?? 1;
   const draw = (context) => {
+    context.setTransform(scale, 0, 0, scale, 0, 0);
     context.fillStyle = devices.color;
     context.fillRect(0, 0, 640, 360);
     context.fillStyle = "#000";
@@ -83,7 +85,7 @@ function createCamera() {
     wasWhite = isWhite;
     if (window.timecode) drawFrameNumber(context);
   };
-  return createPicture(640, 360, draw, devices.frameIntervalMs);
+  return createPicture(640 * scale, 360 * scale, draw, devices.frameIntervalMs);
 }
 
 // The screen is a yellow slide that is drawn and then never changes.

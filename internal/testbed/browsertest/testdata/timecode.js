@@ -121,6 +121,23 @@ async function watchPictures(video) {
   }
 }
 
+/** Returns a list that gets the number and the width of each frame that video is given, at any size. */
+timecode.listFrames = (video) => {
+  const { barCount, barWidth, barY } = timecode;
+  const frames = [];
+  const write = async (frame) => {
+    const width = frame.displayWidth;
+    const [scale, pixels] = [width / (barCount * barWidth), new Uint8Array(8 * width)];
+    await frame.copyTo(pixels, { rect: { x: 0, y: barY * scale, width, height: 2 } });
+    frame.close();
+    let number = 0;
+    for (let bit = 0; bit < barCount; bit++) number |= (pixels[(bit + 0.5) * barWidth * scale] > 128) << bit;
+    frames.push({ number, width });
+  };
+  new MediaStreamTrackProcessor({ track: video.srcObject.getVideoTracks()[0].clone(), maxBufferSize: 30 }).readable.pipeTo(new WritableStream({ write }));
+  return frames;
+};
+
 /** Starts to record what the attendee's page plays. */
 timecode.watchPage = () => {
   probe.output.node.disconnect(probe.output.tap);

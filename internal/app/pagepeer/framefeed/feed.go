@@ -38,7 +38,9 @@ type channelState struct {
 	stream        media.StreamID
 	nextCounter   uint32
 	keepAliveTime clock.Instant
-	filter        media.DecodeFilter[Frame]
+	// captureTime is that of the last decoded frame.
+	captureTime clock.Instant
+	filter      media.DecodeFilter[Frame]
 	// isInterleaved is true if the last decoded frame was, and so is newer than the key frame that follows.
 	isInterleaved bool
 }
@@ -85,10 +87,23 @@ func (feed *Feed) PlayFrame(_ clock.Instant, played *media.PlayedFrame) {
 		}
 		for position, next := range decodable {
 			next.IsHidden = position < len(decodable)-1 || state.isInterleaved && next.Header.IsKey && !played.Header.IsKey
+			next.IsHidden, state.captureTime = next.IsHidden || feed.isPictureOutdated(&next), next.CaptureTime
 			state.isInterleaved = next.Header.IsInterleaved
 			feed.HandleFrame(next)
 		}
 	}
+}
+
+// isPictureOutdated reports whether another quality has shown a later picture than frame. That happens at a change of
+// quality if the new one's key frame is late.
+func (feed *Feed) isPictureOutdated(frame *Frame) bool {
+	for index := range feed.channels {
+		channel, other := media.ChannelSet(1)<<index, &feed.channels[index]
+		if channel != frame.Channel && (channel|frame.Channel)&^media.PictureChannels == 0 && other.captureTime > frame.CaptureTime {
+			return true
+		}
+	}
+	return false
 }
 
 // joinParts returns the whole picture at the time of its last part.

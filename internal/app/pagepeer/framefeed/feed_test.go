@@ -54,3 +54,27 @@ func TestAudioCarriesTheCountOfItsOwnLostChunks(t *testing.T) {
 		t.Errorf("frames are %q, expected %q", *lines, expected)
 	}
 }
+
+func TestPictureNeverGoesBackward(t *testing.T) {
+	var shownTimes []clock.Instant
+	feed := framefeed.Feed{HandleFrame: func(frame framefeed.Frame) {
+		if !frame.IsHidden {
+			shownTimes = append(shownTimes, frame.CaptureTime)
+		}
+	}}
+	for counter, frame := range []media.PlayedFrame{
+		{Channels: media.MiddleChannel, CaptureTime: 30, Header: media.Header{IsKey: true}},
+		{Channels: media.MainChannel, CaptureTime: 10, Header: media.Header{IsKey: true}},
+		{Channels: media.MainChannel, CaptureTime: 40},
+		{Channels: media.MainChannel, CaptureTime: 50, Header: media.Header{IsKey: true, IsPartial: true}},
+		{Channels: media.MainChannel, CaptureTime: 60, Header: media.Header{IsInterleaved: true}},
+		{Channels: media.MainChannel, CaptureTime: 70},
+		{Channels: media.MainChannel, CaptureTime: 80},
+	} {
+		frame.Stream.Kind, frame.Header.Codec, frame.FirstCounter, frame.Payloads = media.MainVideo, media.H264, uint32(counter), [][]byte{{0}}
+		feed.PlayFrame(0, &frame)
+	}
+	if expected := []clock.Instant{30, 40, 60, 80}; !slices.Equal(shownTimes, expected) {
+		t.Errorf("the shown frames have the times %v, expected %v", shownTimes, expected)
+	}
+}

@@ -28,6 +28,7 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/demo/clip"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -125,17 +126,20 @@ func writeServerCertificate(t *testing.T) (files config.TLS, keyHash string) {
 	return files, base64.StdEncoding.EncodeToString(hash[:])
 }
 
-// startPageMeeting starts the servers and speakers in the namespace of enterNamespace. The attendees' region is the first.
-// The chair's picture has noiseDotCount random dots, which set its rate.
-func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeting {
+// pageSpeakerRegion is the index of the speakers' region in a pageMeeting. The attendees' region is the first.
+const pageSpeakerRegion = 1
+
+// startPageServers starts a meeting without speakers in the namespace of enterNamespace. mainBitrate is speaker.bitrate.
+func startPageServers(t *testing.T, mainBitrate int) *pageMeeting {
 	t.Helper()
-	const speakerRegion, serversPerRegion = 1, 2
+	const serversPerRegion = 2
 	certificate, keyHash := writeServerCertificate(t)
 	meeting := &pageMeeting{t: t, network: startInternet(t, lossShare), trustServers: chromedp.Flag("ignore-certificate-errors-spki-list", keyHash)}
 	meeting.cluster = startCluster(t, localcluster.Config{
 		RegionNames: []string{"america", "india"}, ServersPerRegion: serversPerRegion, BackboneDelay: 169 * time.Millisecond, BackboneLoss: lossShare,
 		EditCluster: func(files *config.Cluster) {
 			moveServers(serverAddress)(files)
+			files.Deployment.Settings.Speaker.Bitrate = mainBitrate
 			files.Agent.CAFile = certificate.CertificateFile
 			for index := range files.Servers {
 				files.Servers[index].TLS.CAFile = certificate.CertificateFile
@@ -147,12 +151,19 @@ func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeti
 			}
 		},
 	})
-	agent, link, err := meeting.cluster.StartSpeaker(t.Context(), "Chair", speakerRegion, &meeting.sentFrames, quietLogger)
+	return meeting
+}
+
+// startPageMeeting is startPageServers with speakers. The chair's picture has noiseDotCount random dots, which set its rate.
+func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeting {
+	t.Helper()
+	meeting := startPageServers(t, settings.DefaultBitrate)
+	agent, link, err := meeting.cluster.StartSpeaker(t.Context(), "Chair", pageSpeakerRegion, &meeting.sentFrames, quietLogger)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(agent.Stop)
 	// The panelists listen, so they add thumbnails and no sound.
 	for index := range panelistCount {
-		panelist, _, err := meeting.cluster.StartSpeaker(t.Context(), fmt.Sprint("Panelist ", index), speakerRegion, nil, quietLogger)
+		panelist, _, err := meeting.cluster.StartSpeaker(t.Context(), fmt.Sprint("Panelist ", index), pageSpeakerRegion, nil, quietLogger)
 		testutil.CheckNoError(t, err)
 		t.Cleanup(panelist.Stop)
 		go clip.Play(t.Context(), index%clip.Count, native.ReadClock, func(frame media.Frame) {
@@ -162,7 +173,7 @@ func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeti
 		})
 	}
 	producer := newProducerClient(t, meeting.cluster)
-	producer.ServerURL = meeting.cluster.Deployment.Regions[speakerRegion].Servers[0].URL
+	producer.ServerURL = meeting.cluster.Deployment.Regions[pageSpeakerRegion].Servers[0].URL
 	submitAction(t, producer, control.Action{Kind: control.PinSpeaker, Speaker: 1})
 	meeting.chair = startBrowser(t).openPage(link, timecodeScript, getDeviceScript("#c828a0", 0), fmt.Sprint("devices.hasNoise = true; devices.noiseDotCount = ", noiseDotCount))
 	meeting.chair.click("#join")

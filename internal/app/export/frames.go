@@ -53,31 +53,46 @@ func (job *exportJob) readTrack(track Track) iter.Seq[packet] {
 				defer stopPull()
 				readers[clip.Stream] = next
 			}
-			var parts packet
-			followsInterleaved := false
+			var joiner partJoiner
 			for index, selected := range clip.Frames {
 				payload, codec, err := readPayload(readers[clip.Stream], selected)
 				if err != nil {
 					job.fail(fmt.Errorf("read frame %d of %v: %w", selected.FirstCounter, clip.Stream, err))
 				}
-				next := packet{isKey: selected.IsKey, time: getDisplayTime(clip.Frames[index:]), payload: payload}
-				if parts.payload != nil && !selected.isInterleaved {
-					next.isKey, next.payload, parts = parts.isKey, append(parts.payload, payload...), packet{}
-				}
-				if selected.isPartial && err == nil {
-					parts = next
+				next, isWhole := joiner.addFrame(clip.Frames[index:], payload)
+				if !isWhole && err == nil {
 					continue
 				}
-				if followsInterleaved && next.isKey && index+1 < len(clip.Frames) {
-					next.time = clip.Frames[index+1].GetTime() // Its picture is older than the previous frame's, and must not be seen.
-				}
-				followsInterleaved = selected.isInterleaved
 				if job.ctx.Err() != nil || (codec == getPlayableCodec(clip.Stream.Kind) && !yield(next)) {
 					return
 				}
 			}
 		}
 	}
+}
+
+// partJoiner joins the partial frames of one clip. The zero value is ready for use.
+type partJoiner struct {
+	parts              packet
+	followsInterleaved bool
+}
+
+// addFrame takes the payload of frames[0], and returns the picture that it completes.
+func (joiner *partJoiner) addFrame(frames []Frame, payload []byte) (next packet, isWhole bool) {
+	frame := frames[0]
+	next = packet{isKey: frame.IsKey, time: getDisplayTime(frames), payload: payload}
+	if joiner.parts.payload != nil && !frame.isInterleaved {
+		next.isKey, next.payload, joiner.parts = joiner.parts.isKey, append(joiner.parts.payload, payload...), packet{}
+	}
+	if frame.isPartial {
+		joiner.parts = next
+		return next, false
+	}
+	if joiner.followsInterleaved && next.isKey && len(frames) > 1 {
+		next.time = frames[1].GetTime() // Its picture is older than the previous frame's, and must not be seen.
+	}
+	joiner.followsInterleaved = frame.isInterleaved
+	return next, true
 }
 
 // getDisplayTime returns the time of frames[0]. The frames of a repetition get the time of its last one, so that the

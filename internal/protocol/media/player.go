@@ -22,8 +22,9 @@ const (
 	// deployment without a middle layer.
 	MiddleChannel
 	firstThumbnailChannel
-	// ReducedChannels and PictureChannels are the unions of the channels that show the active speaker, without and with MainChannel.
+	// ReducedChannels show the active speaker to attendees without MainChannel.
 	ReducedChannels = FallbackChannel | MiddleChannel
+	// PictureChannels is the union of the channels that show the active speaker.
 	PictureChannels = MainChannel | ReducedChannels
 	// ThumbnailChannels is the union of the channels that carry the other speakers' thumbnails.
 	ThumbnailChannels = (1<<ChannelCount - 1) &^ PictureChannels

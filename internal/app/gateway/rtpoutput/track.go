@@ -68,7 +68,7 @@ func (track *track) startFrame(frame *Frame, elapsedTicks int64) {
 
 func (track *track) buildPacket(payload []byte, isMarked bool) *rtp.Packet {
 	source := uint32(track.stream.Speaker)
-	if track.stream.Kind == media.ThumbnailVideo {
+	if track.stream.Kind.IsThumbnail() {
 		source |= ThumbnailSourceFlag
 	}
 	track.sequence++

@@ -12,6 +12,10 @@ import (
 
 const startTime = clock.Instant(time.Hour)
 
+func isKeyFrameAction(action encoding.Action) bool {
+	return action == encoding.EncodeKeyFrame || action == encoding.EncodeOverlappingKeyFrame
+}
+
 func TestSchedulerHoldsAnyEncoderToTheRate(t *testing.T) {
 	const bitsPerSecond, duration, frameInterval = 1_200_000, time.Minute, 50 * time.Millisecond
 	for _, test := range []struct {
@@ -38,7 +42,7 @@ func TestSchedulerHoldsAnyEncoderToTheRate(t *testing.T) {
 			pause, keyInterval = max(pause, elapsed-frameTime), max(keyInterval, elapsed-keyTime)
 			if action := scheduler.SelectAction(now); action != encoding.SkipFrame {
 				frame := media.Frame{Kind: media.MainVideo, CaptureTime: now, IsPresenting: strings.Contains(test.name, "text"), Payload: make([]byte, test.deltaBytes)}
-				if frame.IsInterleaved = action == encoding.EncodeInterleavedFrame; action == encoding.EncodeKeyFrame || action == encoding.EncodeOverlappingKeyFrame {
+				if frame.IsInterleaved = action == encoding.EncodeInterleavedFrame; isKeyFrameAction(action) {
 					frame.IsKey, frame.Payload, keyTime = true, make([]byte, test.keyBytes), elapsed
 				}
 				parts = append(parts, scheduler.ScheduleFrame(now, frame)...)

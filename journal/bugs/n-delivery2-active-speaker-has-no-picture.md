@@ -30,3 +30,5 @@ The switch behind a backbone has no Go test: at 1 Mbit/s, the link model's short
 - `TestFirstTurnOnANarrowUplinkHasAPicture`: at 600 kbit/s, the main channel has no frame of the speaker from 1 to 3 s into their first turn.
 - `TestRegionBehindANarrowBackboneHasAPicture`: behind a narrow backbone the fallback thumbnail plays few frames, and none at 700 kbit/s.
   The link model's queue is short, so this test does not separate the bug from n-delivery6. It passed with the overflow rule that was undone for n-links1.
+
+**Later.** [A speaker says when it sheds](../decisions/announced-shedding.md) supersedes the status above.

@@ -30,3 +30,5 @@ A live delay of 1.2 s for the copy gave the table's last two rows. It was undone
 - An uplink with room for the main video, but not for its copy too, loses main video: `TestMainVideoPrecedesAThumbnailCopyForWhichTheUplinkHasNoCapacity` is marked as expected to fail.
   Dropping the copy would take the picture from everybody at reduced quality. Sending the payload once needs a new message.
 - On TCP, the audio outages of n-delivery9 occur in every run, and the picture does not improve reliably. Pacing the thumbnail there too gave 1, 0 and 15 pictures, and was not kept.
+
+**Later.** [A speaker says when it sheds](../decisions/announced-shedding.md) supersedes the status above.

@@ -18,3 +18,5 @@
 - At the switch, the copy can directly follow its original, so one picture is sent twice. `TestThumbnailCopyDoesNotFollowItsOriginalOnTheMainChannel` is marked
   as expected to fail. Rejecting that copy in `startSpan` would delay the switch by a key frame interval, and was not tried.
 - `updateShedding` rejects main runs of under 1 s, although this thumbnail is a subset of their frames. At 1,450 kbit/s, the picture falls from 13 to 0.5 frames/s.
+
+**Later.** [A speaker says when it sheds](../decisions/announced-shedding.md) supersedes the status above.

@@ -16,3 +16,5 @@ and a downlink that was narrow from the start or from the middle of the turn. Fr
 Whether the narrow agent reached the full level in those runs was not checked.
 
 **Fix.** None was tried.
+
+**Later.** [A speaker says when it sheds](../decisions/announced-shedding.md) supersedes the status above.

@@ -46,3 +46,17 @@ The tests had full channels or began with the screen. `TestOnlySpeakerGetsAThumb
 One run of 20 paused for 3.8 s, which is the interval of those key frames. With too few cores, 7 of 24 did, and each showed the speaker's worker stalled for 0.3 s or more.
 The traces also showed two key frames in a row: the core repeated its request while the first was in the encoder. The first now answers both.
 A switch to such a screen took 5.3 s. A server's request now waits only for credit, and not for the key frames' share of the rate.
+
+## Key frames without a pause
+
+| Option | Why not |
+| --- | --- |
+| A higher peak rate | 0.7 s needs 3.4 Mbit/s, above the downlinks that the full level admits. |
+| Delay every frame by a key frame's time | The pointer would be 1.5 s behind the voice. |
+| Repeat the last key frame and its successors | The chain grows by 5 to 15 frames a second, and a real key frame is needed again soon. |
+| **A second encoder makes the key frame** | Chosen. The first one's frames travel between its parts, with `IsInterleaved`, and the key frame is decoded hidden. |
+
+Only the last was built. In Chromium the longest pause of a pointer that moves every 200 ms fell from 1.8 s to about 0.55 s. A change of slide during a key frame still waits for its end.
+Key frames now take all the spare rate, so a still, dense slide costs the planned rate instead of half of it. Attendees at thumbnail quality get [the screen too](middle-quality.md).
+
+The first version paused in 3 of 12 runs: a delta frame entered the new encoder while the key frame was in it, which ended the overlap.

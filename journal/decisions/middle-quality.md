@@ -30,3 +30,5 @@ The lost audio was not traced. In Chromium, a page had shown 45 middle frames 5.
 **Cost.** The layer precedes main video on the speaker's uplink, so that needs 600 kbit/s more. On the backbone both have one class.
 
 **Wrong guess.** The page seemed to drop frames that go backward, but its decoder renumbers timestamps. `framefeed` now hides a new quality's frames until they pass the old one's.
+
+**Open.** At a load of 130 on 32 cores, one page of one run showed "Reconnecting" and got no main video within 90 s, before its link narrowed (n-quality1). It was not traced.

@@ -60,3 +60,5 @@ Only the last was built. In Chromium the longest pause of a pointer that moves e
 Key frames now take all the spare rate, so a still, dense slide costs the planned rate instead of half of it. Attendees at thumbnail quality get [the screen too](middle-quality.md).
 
 The first version paused in 3 of 12 runs: a delta frame entered the new encoder while the key frame was in it, which ended the overlap.
+
+**Open.** At a load of 90 to 130 on 32 cores, four runs paused for 1.8 to 5 s; they were not traced. Joiners then waited 4.8 to 6.8 s, and twice 25 and 51 s. An idle machine was not measured.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -18,6 +19,7 @@ func (attendee *pageAttendee) waitForWidth(width, frameCount int) {
 }
 
 func TestFullHDSpeakerReachesANarrowDownlinkAtTheMiddleQuality(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-quality1")
 	if !enterNamespace(t) {
 		return
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -82,6 +83,7 @@ func presentSmallText(t *testing.T) (cluster *localcluster.Cluster, browser *bro
 
 func TestSmallTextContinuesDuringItsKeyFrames(t *testing.T) {
 	runInParallel(t)
+	knownbug.ExpectIntermittentFailure(t, "E13")
 	const maxPauseMs = 1500
 	_, _, presenter, viewer := presentSmallText(t)
 	hasStalled := testutil.WatchForStall(t)

@@ -13,6 +13,9 @@ import (
 // audioFeedShortageDuration spans the next income, which then pays for the missed audio.
 const audioFeedShortageDuration = 150 * time.Millisecond
 
+// precedingAudioDuration is the part of a window's last second that the floor has paid in advance.
+const precedingAudioDuration = 600 * time.Millisecond
+
 // failoverAudioDuration of audio is sent to the members of a failed server before their income follows them.
 // The rescues below its seeds cost as much as one in failoverRescueDivisor members, up to maxFailoverRescueCount.
 const (
@@ -75,4 +78,25 @@ func (rescuer *rescuer) needsBudgetForFailoverAudio() bool {
 	rescueRate := float64(min(len(rescuer.clients.list)/failoverRescueDivisor, maxFailoverRescueCount)) * rescuer.getLevelCost(stripe.AudioLevel)
 	audioBytes := failoverAudioDuration.Seconds() * (rescuer.planner.getServerFedAudioRate() + rescueRate)
 	return rescuer.planner.isAudioWithinFloor() && rescuer.budget.GetSpareBytes(rescuer.now, egress.EssentialPriority) < audioBytes
+}
+
+// getPrecedingAudioReserve returns the bytes that newcomers leave to the audio of those who played before them. Pacing counts on credit
+// that ends when their audio replaces video, and the end of a window then has only the part of the floor that is not advanced.
+func (planner *loadPlanner) getPrecedingAudioReserve() float64 {
+	if planner.hasLostDelivery() {
+		return 0
+	}
+	return precedingAudioDuration.Seconds() * planner.tracker.GetPrecedingAudioLoad()
+}
+
+// isRescuedBeforeFeeds reports whether the client's first requests for audio precede the feeds of single members, which take the
+// whole budget while others wait for one. Answers to the members of a site could fill its link.
+func (rescuer *rescuer) isRescuedBeforeFeeds(attendee *client) bool {
+	if attendee.member == nil || attendee.member.IsSuppliedOnLAN() {
+		return false
+	}
+	if rescuer.tracker.HasBacklog() {
+		return rescuer.tracker.PrecedesBacklog(attendee.member)
+	}
+	return !attendee.isServerFed && rescuer.tracker.GetWaitingCount() > rescuer.tracker.GetMemberCount()/2
 }

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"math"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -83,7 +84,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell := &Cell{cellState: shared, nextTick: now.Add(tickInterval)}
 	cell.gate = &egressGate{cellState: shared, Network: env.Network}
 	cell.streams = &streamMeter{cellState: shared, gate: cell.gate}
-	cell.planner = &loadPlanner{cellState: shared, gate: cell.gate, streams: cell.streams, efficiency: 1}
+	cell.planner = &loadPlanner{cellState: shared, gate: cell.gate, streams: cell.streams, efficiency: 1, meetingRate: math.Inf(1)}
 	cell.audience = &audience{cellState: shared, sites: map[string]*SiteStatistics{}}
 	cell.timeline = &timelineSigner{cellState: shared}
 	cell.assigner = &assigner{cellState: shared}

@@ -22,6 +22,8 @@ type egressGate struct {
 	*cellState
 	node.Network
 	sessionless sessionlessLimiters
+	// handshakeBytes is the egress for new TCP connections since loadPlanner last took it.
+	handshakeBytes int
 	// isSendingEssential gives the packet being sent egress.EssentialPriority.
 	isSendingEssential bool
 	// The budget last failed to pay for a seed at lastSeedDrop, and for a packet without media at lastControlDrop.

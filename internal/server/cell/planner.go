@@ -37,7 +37,11 @@ type loadPlanner struct {
 	// controlRate is the mean egress that is not media, and controlBytes its total at the last update.
 	controlRate  float64
 	controlBytes uint64
-	overload     overload
+	// handshakeRate is the part of controlRate for new TCP connections.
+	handshakeRate float64
+	// meetingRate is the cell's part of the cap of the whole meeting, also while a join burst suspends it.
+	meetingRate float64
+	overload    overload
 	// lastHealthy is the last tick with delivery, or without dropped control messages.
 	lastHealthy clock.Instant
 	// lastIdle is the last tick at which nothing was published.
@@ -52,7 +56,7 @@ func (planner *loadPlanner) updateLimits() {
 		FeedRate: planner.getFeedLimit(), SeedOnlyRate: planner.getSeedOnlyRate(), AudioBackoff: planner.overload.audioBackoff,
 		IsUnfunded: planner.funding.state == unfunded && planner.budget.IsOnFloor(), IsHoldingPlan: planner.funding.isHoldingPlan() && planner.lastIdle < planner.now,
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
-		Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff,
+		Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff, KeptAudioRate: planner.getKeptAudioRate(),
 	})
 	planner.superviseLoad()
 }
@@ -72,7 +76,8 @@ func (planner *loadPlanner) getExpectedDelivery(getRate func(stripe.Mask) int) f
 func (planner *loadPlanner) updateForecast() {
 	planner.meter.CloseSecond()
 	planner.controlRate += efficiencyGain * (float64(planner.counters.ControlBytes-planner.controlBytes) - planner.controlRate)
-	planner.controlBytes = planner.counters.ControlBytes
+	planner.handshakeRate += efficiencyGain * (float64(planner.gate.handshakeBytes) - planner.handshakeRate)
+	planner.controlBytes, planner.gate.handshakeBytes = planner.counters.ControlBytes, 0
 	if planner.ledger.GetPublishedRate(stripe.FullLevel) == 0 {
 		return
 	}
@@ -87,6 +92,13 @@ func (planner *loadPlanner) updateForecast() {
 func (planner *loadPlanner) getForecastAllowance() float64 {
 	allowance := planner.budget.GetAllowance(max(planner.efficiency*planner.getExpectedDelivery(planner.tracker.GetCost)-planner.deliveredRate, 0))
 	return min(planner.getPlannedPart(allowance), planner.getLimitedAllowance())
+}
+
+// getKeptAudioRate returns tracker.Limits.KeptAudioRate. Handshakes wait for what audio leaves, and a join burst only stops
+// further feeds, so neither lowers it.
+func (planner *loadPlanner) getKeptAudioRate() float64 {
+	rate := min(planner.budget.GetAllowance(0), planner.meetingRate)
+	return (rate - planner.controlRate + planner.handshakeRate) * (1 - planner.overload.audioBackoff)
 }
 
 // getAdmissionLimit returns the allowance that delivery has really earned. While the audience grows, the

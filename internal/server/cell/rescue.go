@@ -103,7 +103,8 @@ func (rescuer *rescuer) sendManifest(attendee *client, record *store.Record, cau
 	case cause == wire.ServerFedCause && !isExtra, cause == wire.LeaseCause && attendee.link.Session.GetEndpoint().IsStream:
 		priority = egress.PlannedPriority
 	}
-	if rescuer.tracker.PrecedesBacklog(attendee.member) && cause == wire.ServerFedCause && !isExtra && !rescuer.planner.hasLostDelivery() {
+	isEarlyFeed := cause == wire.ServerFedCause && !isExtra && rescuer.tracker.PrecedesBacklog(attendee.member)
+	if (isEarlyFeed || isFirstRequest && rescuer.isRescuedBeforeFeeds(attendee)) && !rescuer.planner.hasLostDelivery() {
 		priority = egress.SeedPriority
 	}
 	if !rescuer.budget.CanSpend(rescuer.now, priority, wireBytes) {

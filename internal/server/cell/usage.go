@@ -56,11 +56,11 @@ func (cell *Cell) publishUsage() {
 	cell.budget.ReportUsage(cell.now, egress.CellUsage{
 		DeliveredBytes: cell.ledger.TakeFreshBytes() + raisedRate*tickInterval.Seconds(), Weight: cell.getWeight(),
 		AttendeeCount: cell.planner.reportCount, ArrivalCount: cell.members.arrivalCount, QueuedBytes: float64(queuedBytes), OverheadBytes: float64(overheadBytes),
-		EssentialRate: cell.streams.getEssentialRate(), SeedReserveBytes: cell.planner.getSeedReserve(), BacklogBytes: cell.tracker.GetBacklogBytes(),
+		EssentialRate: cell.streams.getEssentialRate(), BacklogBytes: cell.tracker.GetBacklogBytes(),
 		ViewerWeight: cell.getViewerWeight(), HasGroup: cell.assigner.hasGroup(), HasMembers: cell.tracker.GetMemberCount() > 0,
-		IsAwaitingReturns: cell.planner.isAwaitingReturns(),
-		AudioRate:         float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
-		PlannedRate:       cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
+		IsAwaitingReturns: cell.planner.isAwaitingReturns(), SeedReserveBytes: cell.planner.getSeedReserve() + cell.planner.getPrecedingAudioReserve(),
+		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
+		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
 	})
 	cell.members.arrivalCount = 0
 	if cell.config.PublishUsage == nil {
@@ -77,6 +77,7 @@ func (cell *Cell) publishUsage() {
 
 // HandleMeetingLimit takes the result of egress.MeetingBudget.UpdateLimit.
 func (cell *Cell) HandleMeetingLimit(_ clock.Instant, ratePerAttendee float64) {
+	cell.planner.meetingRate = ratePerAttendee * float64(cell.planner.reportCount+1)
 	if cell.planner.isInJoinBurst() {
 		ratePerAttendee = 0
 	}

@@ -123,7 +123,7 @@ func (admission *admission) admitMember(member *Member) bool {
 	if member.waitStart < admission.topology.now || admission.growth.budget.limits.QueuedCount > 0 {
 		admission.growth.noteGrowth(base)
 	}
-	member.admissionTime = admission.topology.now
+	member.admissionTime, member.firstAdmission = admission.topology.now, min(member.firstAdmission, admission.topology.now)
 	admission.levels.setLevel(member, min(member.maxLevel, admission.levels.getLevelCeiling(member)))
 	if member.canExport() && 2*member.uplinkRate <= member.peakUplinkRate {
 		admission.measurements.requestMeasurement(member)
@@ -155,7 +155,8 @@ func (admission *admission) admitWaitingMembers(applyChanges func()) {
 	})
 	if !admission.isSorted {
 		slices.SortStableFunc(admission.queue, func(left, right *Member) int {
-			return cmp.Or(cmp.Compare(right.getRelayClass(), left.getRelayClass()), cmp.Compare(left.joinTime, right.joinTime))
+			return cmp.Or(cmp.Compare(right.getRelayClass(), left.getRelayClass()), cmp.Compare(left.firstAdmission, right.firstAdmission),
+				cmp.Compare(left.joinTime, right.joinTime))
 		})
 		admission.isSorted = true
 	}

@@ -57,6 +57,8 @@ type Member struct {
 	joinTime, lastReport clock.Instant
 	// waitStart and admissionTime are the last changes of isWaiting.
 	waitStart, admissionTime, lastMeasurement clock.Instant
+	// firstAdmission is when the attendee first had a supplier in this cell, or clock.Never. The earlier one keeps its audio.
+	firstAdmission clock.Instant
 	// uplinkRate is 0 until measured. All rates are in bytes per second.
 	uplinkRate, uploadLimit int
 	// peakUplinkRate is the highest uplinkRate so far, to which the uplink is expected to return after an outage.

@@ -94,6 +94,11 @@ func (budget *serverBudget) getAudioAllowance(allowance float64) float64 {
 	return max(allowance, min(max(allowance*(1-limits.AudioBackoff)/(1-limits.Backoff), leastRate), limits.FeedRate))
 }
 
+// getKeptAudioLimit returns the load in bytes per second above which single members lose their audio.
+func (budget *serverBudget) getKeptAudioLimit() float64 {
+	return sheddingShare * max(budget.getAudioAllowance(budget.allowance), budget.limits.KeptAudioRate)
+}
+
 // Limits qualifies the allowance of HandleTick. Rates are in bytes per second.
 type Limits struct {
 	// AdmissionRate bounds the egress up to which load is added to the server. Load is shed only above the allowance.
@@ -102,6 +107,8 @@ type Limits struct {
 	FeedRate float64
 	// SeedOnlyRate is the part of the allowance that is not for members whom only the server can supply.
 	SeedOnlyRate float64
+	// KeptAudioRate is the allowance without what newcomers take from it. Members that have audio keep it within this rate.
+	KeptAudioRate float64
 	// FloorRate is the allowance without any delivery.
 	FloorRate float64
 	// Backoff is the share by which the allowance has been lowered after refusals. AudioBackoff is the part that applies to audio.

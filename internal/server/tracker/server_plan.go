@@ -191,6 +191,9 @@ func (server *serverPlan) hasServerCapacity(own *node) bool {
 		allowance = min(allowance, server.budget.allowance-server.budget.limits.SeedOnlyRate)
 	}
 	if own.tree.index == stripe.Base && own.quota == 0 {
+		if own.member.isReturning() && server.budget.limits.SeedOnlyRate == 0 {
+			return server.topology.getServerLoad()+float64(own.tree.cost) <= server.budget.getKeptAudioLimit()
+		}
 		allowance = server.budget.getAudioAllowance(allowance)
 	}
 	if own.tree.class > stripe.AudioLevel && own.quota == 0 && own.getExpectedWeight() == 1 {
@@ -223,8 +226,11 @@ func (server *serverPlan) freeServerCapacity(own *node) bool {
 			return false
 		}
 		victim := server.findCheapestServerNode(own.tree.class > stripe.PictureLevel || own.quota == 0 && own.getExpectedWeight() == 1)
+		if own.member.firstAdmission != clock.Never || own.quota > 0 {
+			victim = server.preferLatestAudio(victim)
+		}
 		// Only audio and the last picture may displace other video of their own member.
-		if victim == nil || server.getServerValue(victim) >= server.getServerValue(own) || victim.member == own.member && own.tree.class > stripe.PictureLevel {
+		if victim == nil || !server.canDisplace(own, victim) || victim.member == own.member && own.tree.class > stripe.PictureLevel {
 			return false
 		}
 		server.topology.orphanNode(victim)
@@ -253,9 +259,30 @@ func (server *serverPlan) findCheapestServerNode(sparesEarningSeeds bool) *node 
 	return cheapest
 }
 
-// isCheaperThan orders nodes of one value: the smaller subtree first, and then the member that joined later.
+// canDisplace reports whether own has a higher value than victim, or is the audio of a member that played before victim's.
+func (server *serverPlan) canDisplace(own, victim *node) bool {
+	ownValue, victimValue := server.getServerValue(own), server.getServerValue(victim)
+	return victimValue < ownValue || victimValue == ownValue && own.tree.index == stripe.Base && own.quota == 0 && victim.isCheaperThan(own)
+}
+
+// preferLatestAudio returns victim, which may be nil, unless it is audio. It then returns the cheapest of all audio of that value,
+// because a sample may hold only early members.
+func (server *serverPlan) preferLatestAudio(victim *node) *node {
+	if victim == nil || victim.tree.index != stripe.Base {
+		return victim
+	}
+	value := server.getServerValue(victim)
+	for _, candidate := range victim.tree.root.children {
+		if candidate.isCheaperThan(victim) && server.getServerValue(candidate) <= value {
+			victim = candidate
+		}
+	}
+	return victim
+}
+
+// isCheaperThan orders nodes of one value: the smaller subtree first, and then the member that was admitted later.
 func (own *node) isCheaperThan(other *node) bool {
-	return own.weight < other.weight || own.weight == other.weight && own.member.joinTime > other.member.joinTime
+	return own.weight < other.weight || own.weight == other.weight && own.member.firstAdmission > other.member.firstAdmission
 }
 
 // shedServerLoad takes members off the server when the allowance has shrunk below the plan. The backoff only keeps load
@@ -277,10 +304,10 @@ func (server *serverPlan) shedServerLoad() {
 	}
 	for server.topology.getServerLoad() > limit {
 		victim := server.findCheapestServerNode(true)
-		if victim == nil || victim.tree.index == stripe.Base && victim.quota == 0 && server.topology.getServerLoad() <= sheddingShare*server.budget.getAudioAllowance(server.budget.allowance) {
+		if victim == nil || victim.tree.index == stripe.Base && victim.quota == 0 && server.topology.getServerLoad() <= server.budget.getKeptAudioLimit() {
 			return
 		}
-		server.topology.orphanNode(victim)
+		server.topology.orphanNode(server.preferLatestAudio(victim))
 	}
 }
 

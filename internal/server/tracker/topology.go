@@ -81,7 +81,7 @@ func (topology *topology) insertMember(owner any, profile Profile) *Member {
 		member.nodes[index] = newNode(member, &topology.trees[index])
 	}
 	topology.members, topology.memberByID[member.id] = append(topology.members, member), member
-	member.joinReachability = profile.Reachability
+	member.joinReachability, member.firstAdmission = profile.Reachability, clock.Never
 	topology.hasSeenPage = topology.hasSeenPage || profile.IsPage
 	return member
 }

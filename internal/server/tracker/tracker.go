@@ -50,6 +50,7 @@ type Tracker struct {
 	prober       *reachabilityProber
 	faults       *faultHandler
 	swarm        *swarm
+	seniority    seniority
 
 	// placementRound counts the calls of placePendingNodes.
 	placementRound uint32
@@ -61,7 +62,7 @@ type Tracker struct {
 
 // New returns a tracker without members.
 func New(config settings.Settings, random *rand.Rand, outbox Outbox) *Tracker {
-	tracker := &Tracker{topology: newTopology(config, random)}
+	tracker := &Tracker{topology: newTopology(config, random), seniority: seniority{}}
 	tracker.budget = newServerBudget(tracker.topology)
 	tracker.growth = newGrowth(tracker.topology, tracker.budget)
 	tracker.announcer = newAnnouncer(tracker.topology, tracker.growth, outbox)
@@ -96,6 +97,7 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	}
 	tracker.adoptions.expireAdoptions()
 	tracker.siteLoss.expireLossDebts()
+	tracker.seniority.expireMembers(now)
 	if tracker.IsRecovering() && tracker.budget.limits.IsAwaitingCredit {
 		tracker.server.lastAffordableTime = now
 	} else {
@@ -167,6 +169,7 @@ func (tracker *Tracker) HandleFault(now clock.Instant, member *Member, fault wir
 func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile, join *wire.Join, report *wire.Report) *Member {
 	tracker.topology.now = now
 	member := tracker.topology.insertMember(owner, profile)
+	tracker.seniority.restoreMember(member)
 	tracker.sites.joinSubnet(member)
 	member.profile.Reachability = member.getBestReachability()
 	tracker.topology.countLevel(member, 1)
@@ -176,6 +179,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 		tracker.swarm.visitSwarmMember(member)
 		tracker.levels.setLevel(member, member.maxLevel)
 	case tracker.adoptions.adoptSuppliers(member, join):
+		member.firstAdmission = min(member.firstAdmission, now)
 		tracker.levels.setLevel(member, min(member.maxLevel, join.Level))
 	default:
 		member.isWaitAnnounced = join.IsArrival // It has nothing to withdraw.
@@ -211,6 +215,7 @@ func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpell
 	member.uploadLimit, member.neighbors = 0, nil
 	tracker.capacity.updateCapacity(member)
 	tracker.topology.deleteMember(member)
+	tracker.seniority.saveMember(now, member)
 	tracker.placePendingNodes()
 }
 

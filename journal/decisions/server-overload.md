@@ -34,8 +34,8 @@ Seconds of audio that a listener lacked, the worse of UDP and TCP. "After" are t
 The server's threads waited for a core for 15 to 95 s in sum in the better runs, and for 95 to 134 s in the starved ones. Whether the small losses
 vanish on cores of its own is not known. The first runs put server, listeners and load into one session, and so into one scheduling group of Linux.
 
-Open (n-overload1): in the bold run, listeners on TCP lacked audio for 12 s longer than those on UDP. The cause was not found. One guess is that a
-listener dialed again and waited behind 3,000 paced handshakes. The listeners also lose their video during these joins, of which only about 130 get audio.
+In the bold run, listeners on TCP lacked audio for 12 s longer than those on UDP. [audio-before-newcomers.md](audio-before-newcomers.md) has the causes
+that were found later. The listeners also lose their video during these joins, of which only about 130 get audio.
 The server completed 17% to 45% of 7,500 downloads within 30 s when it had about two cores, and 12% to 25% with sign-in; a third of one profile was RSA.
 
 ## 100,000 people

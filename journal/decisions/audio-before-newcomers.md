@@ -29,6 +29,9 @@ once the queue of handshakes was empty. It also applied within sites, and togeth
 
 `cold-burst-browsers`, `region-restart`, `go-live-rush`, `uplink-outage` and `audio-on-tcp`, with 700 to 2,600 attendees and seed 5, kept their audio within 0.1 points or gained.
 
+On a real server with one core of an idle machine, `BenchmarkServerOverload` then cost its four listeners no audio in three runs, one of them from one address. Nor did it before
+these changes, in two runs. So the original loss, on a machine whose load was over 65, was not reproduced.
+
 ## What remains
 
 - Those who play still lose video to the newcomers' audio, as the order of degradation says.

@@ -114,3 +114,27 @@ So we changed nothing.
 The TCP and WHEP feeds and a server without attendees cost the same within their ranges. The 2,222 attendees now spread over the region's three servers, so the
 benchmark charges the seeds and wake-ups of three active cells to one server's share; that is the likely cause, and was not isolated. The profile is flat: half of the
 time is in system calls, 13% in context switches, and no function of the relay exceeds 1%. The benchmark's `%egress` read only the first server, and showed 0.09% for 6.3%.
+
+## TLS, and attendees on WebSockets
+
+`bench run` has no TLS between its proxy and a server, and one machine holds too few attendees for a server's share. So `BenchmarkServerAllHands` got TLS, and a variant whose
+agents reach the servers only by WebSockets and share media within sites. Figures are attendees per core with 2,222, on an idle machine. Each pair of rows ran in turn.
+
+| Version | UDP | WebSockets | Largest server with WebSockets |
+| --- | --- | --- | --- |
+| A goroutine for each connection | 4,550 | 2,100, 2,230 | 256, 243 MiB |
+| Polled connections (kept) | 5,070 | 3,520, 3,180 | 198, 193 MiB |
+| 1afd69d | 4,940, 5,260, 5,430 | 2,130, 2,380, 2,420 | 231 to 256 MiB |
+| Polled connections, and polls every 4 and 8 ms | 5,250, 5,360, 5,550 | 3,600, 3,620, 3,700 | 193 to 201 MiB |
+| Polled connections (kept) | | 3,130, 3,540, 3,610 | 177 to 214 MiB |
+| With polls every 4 and 8 ms instead of 2 and 4 (rejected) | | 3,510, 3,550, 3,370 | 187 to 195 MiB |
+
+The scheduler had taken 20% of such a server, since each report woke a thread. A connection with a session now leaves the runtime's poller, and its cell reads it in each poll.
+The WebSocket library only blocks, so the server decodes frames itself. A first version dated packets by their poll, which by arithmetic overestimates a slow uplink by up to 13%.
+TCP keeps only the arrival time of a read's last segment, so a connection that sends full packets also wakes the loop for 2 s.
+
+Slower polls saved about a tenth of a server without attendees, and nothing measurable with them. They would delay media, so they were not kept.
+
+The target of 5,900 with agents is missed. By the roofline above, 111 attendees on TCP need 0.058 cores, against 0.44 for the whole server. Their writes are 34% of the profile of
+the busiest server, of which TLS is 6 points and waking the receiver on loopback another 6. The fixed cost is 0.11 cores. Next would be a write in every second
+tick, and sampling only active connections in `accountStreams`, which is 9% with WebSockets.

@@ -52,13 +52,17 @@ func (flags *benchFlags) loadRun() (*plan.Plan, settings.Settings, error) {
 		source.Seed = *flags.Seed
 	}
 	// The number of thumbnails and a raised bit rate are properties of the meeting, which its operator would configure.
-	relaySettings.Speaker.Bitrate = min(max(int(source.Media.Main.Bitrate), settings.DefaultBitrate), relaySettings.Speaker.MaxBitrate)
+	setSpeakerBitrate(&relaySettings, source.Media.Main.Bitrate)
 	relaySettings.Speaker.MiddleBitrate = int(source.Media.MiddleBitrate)
 	relaySettings.Layout.ThumbnailCount = source.Media.ThumbnailCount
 	if err := relaySettings.ApplyAssignments(flags.Set); err != nil {
 		return nil, relaySettings, err
 	}
 	return plan.New(source), relaySettings, nil
+}
+
+func setSpeakerBitrate(relaySettings *settings.Settings, mainBitrate scenario.Rate) {
+	relaySettings.Speaker.Bitrate = min(max(int(mainBitrate), settings.DefaultBitrate), relaySettings.Speaker.MaxBitrate)
 }
 
 func (flags *benchFlags) getOverrides() simulator.Overrides {

@@ -50,6 +50,7 @@ func (command *benchWorkloadsCommand) Run(ctx context.Context) error {
 		if command.MaxAttendees > 0 && drawn.AttendeeCount > command.MaxAttendees {
 			continue
 		}
+		setSpeakerBitrate(&options.Settings, drawn.Media.MainBitrate)
 		options.WorkerCount = min(drawn.AttendeeCount/attendeesPerWorker+1, coreCount)
 		if cores.Acquire(groupCtx, int64(options.WorkerCount)) != nil {
 			break

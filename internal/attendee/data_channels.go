@@ -60,6 +60,11 @@ func (attendee *Attendee) superviseChannels() {
 	if !attendee.config.IsPage || attendee.leaveTime != 0 || !attendee.connection.primary.isEstablished() {
 		return
 	}
+	hasNeighbor := attendee.mesh.HasAnsweringNeighbor()
+	if attendee.membership.hadNeighbor && !hasNeighbor {
+		attendee.startPageDiscovery() // A change of address ends all links, and a session to a server can outlast it.
+	}
+	attendee.membership.hadNeighbor = hasNeighbor
 	if join := attendee.membership.join; attendee.describePage(join) != join {
 		if join.Reachability == wire.Cone && attendee.channels.GetNetwork().Reachability == wire.Symmetric {
 			attendee.mesh.CancelFirstDials() // The tracker would adopt them, and count their unreachable targets as open.

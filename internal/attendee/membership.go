@@ -25,6 +25,8 @@ const (
 
 // membership is this attendee's standing with its primary server.
 type membership struct {
+	// hadNeighbor is true if a link of a page worked at its last tick with a session.
+	hadNeighbor  bool
 	join         wire.Join
 	joinTime     clock.Instant
 	nextSequence uint16

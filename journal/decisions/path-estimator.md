@@ -19,7 +19,7 @@ A surge only pauses video, which suppliers hold back. A false one therefore cost
 An attendee requests each 20 ms of padding by itself, so a supplier keeps no state, and padding ends when the requests do.
 
 The windowed detector of [narrow-downlinks.md](narrow-downlinks.md) stays, for policers and slowly growing queues. So does a backoff for falls that padding does not explain,
-because video that overloads the processor passes every ramp. A site's line and the speakers' uplinks do not use the package.
+because video that overloads the processor passes every ramp. A [site's line](site-line.md) uses it only for pacing, and the speakers' uplinks do not.
 
 ## Results
 

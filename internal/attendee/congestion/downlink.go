@@ -117,6 +117,14 @@ func (downlink *Downlink) AddPacket(now clock.Instant, path *Path, timestamp uin
 	}
 }
 
+// CheckOverflow counts a burst that has overflowed the queue as an overload, so that suppliers pace the next one. Lower rates,
+// which would cost a level, need the evidence of a longer overload.
+func (downlink *Downlink) CheckOverflow(now clock.Instant) {
+	if rate := downlink.Queue.TakeOverflowRate(); rate > pathrate.AddHeadroom(downlink.MediaRate) {
+		downlink.noteOverload(now, rate, 0)
+	}
+}
+
 func (downlink *Downlink) startWindow(now clock.Instant) {
 	for _, path := range downlink.paths {
 		path.receivedCount, path.lostCount, path.gapCount = 0, 0, 0

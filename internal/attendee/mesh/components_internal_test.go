@@ -93,10 +93,20 @@ func TestBatchQueuesEachConsumersManifestsTogether(t *testing.T) {
 		consumers.forwardManifest(&store.Record{Serial: serial, Start: start, End: start.Add(batchInterval / 3)})
 	}
 	var order []*Consumer
-	for _, queued := range consumers.upload.queues[manifestQueue].items {
+	for _, queued := range consumers.upload.queues[internetPath][manifestQueue].items {
 		order = append(order, queued.consumer)
 	}
 	if expected := []*Consumer{first, second, first, first, first, second, second, second}; !slices.Equal(order, expected) {
 		t.Errorf("the queue holds manifests for %v, expected %v", order, expected)
+	}
+}
+
+func TestBacklogOfASitesUplinkDelaysNoConsumerOnItsLAN(t *testing.T) {
+	for limit, isDelayExpected := range map[int]bool{0: false, 500_000: true} {
+		upload := uploader{uplink: &uplinkState{sharedState: &sharedState{}, site: sitePath{roundTrip: time.Millisecond}, limit: limit}}
+		upload.queueItem(mainQueue, &Consumer{}, 0, 0)
+		if backlog := upload.getBacklog(&Consumer{isLocal: true}); backlog > 0 != isDelayExpected {
+			t.Errorf("the LAN's backlog is %v with the upload limit %d, expected a delay: %t", backlog, limit, isDelayExpected)
+		}
 	}
 }

@@ -48,14 +48,16 @@ type costMeter struct {
 	hasExcerpts bool
 	// lastTime is the region time at which a manifest was last added.
 	lastTime clock.Instant
+	// lastMainTime is when main video was last announced. Excerpts with it omit no stripe.
+	lastMainTime clock.Instant
 }
 
 func (meter *costMeter) addManifest(regionNow clock.Instant, parsed *manifest.Manifest, wireBytes int) {
 	if regionNow.Sub(parsed.End) > maxMeteredAge {
 		return
 	}
-	if meter.hasExcerpts != parsed.IsExcerpt {
-		*meter = costMeter{hasExcerpts: parsed.IsExcerpt}
+	if isPartial := parsed.IsExcerpt && regionNow.Sub(meter.lastMainTime) > time.Second; meter.hasExcerpts != isPartial {
+		*meter = costMeter{hasExcerpts: isPartial, lastMainTime: meter.lastMainTime}
 	}
 	if meter.duration >= costMemory {
 		meter.duration /= 2
@@ -151,6 +153,9 @@ func (downlink *downlinkState) countAnnouncement(regionNow clock.Instant, kind m
 	}
 	for index := range entry.Stripes.IterateIndices() {
 		downlink.costs.byteCounts[index] += int32(downlink.getChunkBytes(index))
+	}
+	if entry.Channels&media.MainChannel != 0 {
+		downlink.costs.lastMainTime = regionNow
 	}
 }
 

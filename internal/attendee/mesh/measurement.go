@@ -100,7 +100,7 @@ func (mesh *Mesh) runSiteProber() {
 		return
 	}
 	mesh.sender.Flush()
-	mesh.uplink.chargePacer(mesh.uplink.getPacingRate())
+	mesh.uplink.chargeControl()
 	site.prober.IsWindowLimited = isDataChannel(link)
 	site.prober.SendPackets(mesh.now, func(packet wire.TrainPacket) { peerlink.Send(mesh.sender, link, packet) })
 	mesh.sender.Flush()
@@ -146,7 +146,7 @@ func (mesh *Mesh) runProber() {
 		return // An agent on TCP uploads only within its site.
 	}
 	mesh.sender.Flush()
-	mesh.uplink.chargePacer(mesh.uplink.getPacingRate())
+	mesh.uplink.chargeControl()
 	mesh.uplink.prober.SendPackets(mesh.now, func(packet wire.TrainPacket) { peerlink.Send(mesh.sender, &server.Link, packet) })
 	if mesh.uplink.controller.GetMeasuredRate() == 0 {
 		mesh.sender.Flush()

@@ -119,18 +119,22 @@ func (mesh *Mesh) BeginEvent(now clock.Instant) {
 // FinishEvent sends what the pacer allows, and the open packet.
 func (mesh *Mesh) FinishEvent() {
 	if mesh.upload.queuedCount > 0 {
-		mesh.upload.drainQueues()
+		mesh.upload.drainQueues(lanPath)
+		mesh.upload.drainQueues(internetPath)
 	}
 	mesh.sender.Flush()
-	mesh.uplink.chargePacer(mesh.uplink.getPacingRate())
+	mesh.uplink.chargeControl()
 }
 
 // GetNextDeadline returns when the pacer lets queued media go.
 func (mesh *Mesh) GetNextDeadline() clock.Instant {
-	if mesh.upload.queuedCount == 0 {
-		return clock.Never
+	deadline := clock.Never
+	for path, count := range mesh.upload.pathCounts {
+		if count > 0 {
+			deadline = min(deadline, mesh.uplink.pacers[path].GetWakeTime())
+		}
 	}
-	return mesh.uplink.pacer.GetWakeTime()
+	return deadline
 }
 
 // SetClock sets the translation to region time, the stripe layout and the playout delay. A new timeline

@@ -71,8 +71,8 @@ func (mesh *Mesh) ProbeDownlink(targetRate int) pathrate.Verdict {
 // sendPadding answers a consumer's test of its downlink with what the uplink has room for beside the media.
 func (upload *uploader) sendPadding(consumer *Consumer, request wire.Padding) {
 	refusal := upload.sender.SendPadding(&consumer.link, request, func() bool {
-		upload.uplink.chargePacer(upload.uplink.getSendRate(consumer))
-		return consumer.granted != 0 && upload.queuedCount == 0 && upload.uplink.pacer.CanSend(upload.now)
+		upload.uplink.chargeConsumer(consumer)
+		return consumer.granted != 0 && upload.queuedCount == 0 && upload.uplink.pacers[upload.uplink.selectPath(consumer)].CanSend(upload.now)
 	})
 	if refusal.Count > 0 {
 		peerlink.Send(upload.sender, &consumer.link, refusal)

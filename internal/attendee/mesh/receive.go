@@ -257,6 +257,9 @@ func (receiver *mediaReceiver) handleSupplierPacket(supplier *Supplier, counter 
 	packet, wireBytes := wire.NewPacketReader(plaintext), len(plaintext)-wire.PacketHeaderBytes+peerlink.PacketOverheadBytes
 	supplier.path.IsStream = supplier.isServer && supplier.isStream()
 	receiver.downlink.AddPacket(receiver.now, &supplier.path, packet.Timestamp, wireBytes, int(nack.Count))
+	if !supplier.isLocal && receiver.uplink.isOnLAN() && !supplier.path.IsStream {
+		receiver.downlink.CheckOverflow(receiver.now) // The whole site would lose each key frame.
+	}
 	receiver.downlink.receivedCount, receiver.downlink.lostCount = receiver.downlink.receivedCount+1, receiver.downlink.lostCount+int32(nack.Count)
 	receiver.downlink.lastDelay = supplier.path.GetLastDelay()
 	supplier.receivedBytes += wireBytes

@@ -111,7 +111,8 @@ func (chunks *chunkRepairer) getRescueTime(entry *store.Entry) clock.Instant {
 func (chunks *chunkRepairer) noteLateChunk(entry *store.Entry) {
 	// A planned stripe that the server refuses to repair lacks budget, which the tracker answers.
 	index := entry.Stripes.GetFirst()
-	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second && chunks.table.states[index].planned != wire.SwarmSupplier
+	isRefused := chunks.now.Sub(chunks.suppliers.retryTimes[chunks.store.Layout.GetClass(index)]) < time.Second && chunks.table.states[index].planned != wire.SwarmSupplier &&
+		!chunks.table.isRepairedOnLAN(&chunks.table.states[index])
 	if entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && !isRefused && !chunks.table.states[index].isWaitingForSource {
 		chunks.counters.LateChunks++
 	}

@@ -108,6 +108,10 @@ func (suppliers *supplierSet) getOrDialSupplier(directive *wire.Directive) *Supp
 		suppliers.closeSupplier(supplier) // The neighbor may have restarted or moved.
 		supplier = nil
 	}
+	if supplier != nil && supplier.isProbe && supplier.isLocal && !directive.IsLocal {
+		suppliers.closeSupplier(supplier) // That dial does not use the public address.
+		supplier = nil
+	}
 	if supplier == nil {
 		supplier = &Supplier{id: directive.Peer, usesDataChannel: directive.UsesDataChannel}
 		supplier.Link.Session = suppliers.config.Dialer.DialSupplier(directive, supplier)
@@ -130,6 +134,9 @@ func (suppliers *supplierSet) handleSupplierEstablished(supplier *Supplier) {
 
 // probePeer dials a peer only to find out whether it can be reached.
 func (suppliers *supplierSet) probePeer(directive *wire.Directive) {
+	if !directive.Address.IsValid() && suppliers.findSupplier(directive.Peer) != nil {
+		return // That link may use the public address.
+	}
 	supplier := suppliers.getOrDialSupplier(directive)
 	supplier.isProbe = !supplier.isEstablished
 	if supplier.isEstablished {

@@ -9,11 +9,18 @@ import (
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
+// The paths out of an attendee. Each has its own pacer and queues, so that a site's slow uplink delays nothing on its LAN.
+const (
+	internetPath = iota
+	lanPath
+	uploadPathCount
+)
+
 // uplinkState holds the rates at which this attendee may send, and charges the sent bytes against them.
 type uplinkState struct {
 	*sharedState
 
-	pacer congestion.Pacer
+	pacers [uploadPathCount]congestion.Pacer
 	// bookedUntil is the region time at which the uplink will have sent everything announced so far.
 	bookedUntil clock.Instant
 	// chargedBytes is how much of the sender's total the pacer has counted.
@@ -108,13 +115,28 @@ func (uplink *uplinkState) getSendRate(consumer *Consumer) int {
 	return uplink.getPathRate(consumer.isLocal)
 }
 
+// selectPath returns internetPath for all consumers under the user's ceiling, which applies to their sum.
+func (uplink *uplinkState) selectPath(consumer *Consumer) int {
+	if consumer.isLocal && uplink.isOnLAN() && uplink.limit == 0 {
+		return lanPath
+	}
+	return internetPath
+}
+
+// chargeControl counts the packets that have passed no queue.
+func (uplink *uplinkState) chargeControl() { uplink.chargePacer(internetPath, uplink.getPacingRate()) }
+
+func (uplink *uplinkState) chargeConsumer(consumer *Consumer) {
+	uplink.chargePacer(uplink.selectPath(consumer), uplink.getSendRate(consumer))
+}
+
 // chargePacer counts every packet sent since the last call, control packets included.
-func (uplink *uplinkState) chargePacer(rate int) {
+func (uplink *uplinkState) chargePacer(path, rate int) {
 	if uplink.sender.SentBytes != uplink.chargedBytes {
 		byteCount := int(uplink.sender.SentBytes - uplink.chargedBytes)
-		uplink.pacer.AddBytes(uplink.now, byteCount, rate)
+		uplink.pacers[path].AddBytes(uplink.now, byteCount, rate)
 		if rate != uplink.limit { // The user's ceiling is no estimate, and counts every byte.
-			uplink.pacer.LimitBacklog(uplink.now)
+			uplink.pacers[path].LimitBacklog(uplink.now)
 		}
 		if uplink.limit > 0 {
 			uplink.limitPacer.AddBytes(uplink.now, byteCount, uplink.limit)

@@ -61,8 +61,10 @@ type uploader struct {
 	*sharedState
 	uplink *uplinkState
 
+	// queuedCount is the sum of pathCounts.
 	queuedCount int
-	queues      [queueCount]itemQueue
+	pathCounts  [uploadPathCount]int
+	queues      [uploadPathCount][queueCount]itemQueue
 	// availability is the map of this tick if hasMap is true.
 	availability wire.Availability
 	hasMap       bool
@@ -90,15 +92,18 @@ func (upload *uploader) appendItem(queueIndex int, queued queuedItem) {
 	if upload.queuedCount == maxQueuedCount {
 		return
 	}
-	queue := &upload.queues[queueIndex]
+	path := upload.uplink.selectPath(queued.consumer)
+	queue := &upload.queues[path][queueIndex]
 	if queue.head > 0 && (queue.head == len(queue.items) || len(queue.items) == cap(queue.items)) {
 		queue.items, queue.head = queue.items[:copy(queue.items, queue.items[queue.head:])], 0
 	}
 	queue.items = append(queue.items, queued)
 	upload.queuedCount++
+	upload.pathCounts[path]++
 }
 
-func (upload *uploader) popItem(queue *itemQueue) queuedItem {
+func (upload *uploader) popItem(path int, queue *itemQueue) queuedItem {
+	upload.pathCounts[path]--
 	next := queue.items[queue.head]
 	queue.items[queue.head].consumer = nil
 	queue.head, upload.queuedCount = queue.head+1, upload.queuedCount-1
@@ -106,21 +111,21 @@ func (upload *uploader) popItem(queue *itemQueue) queuedItem {
 }
 
 func (upload *uploader) getBacklog(consumer *Consumer) time.Duration {
-	return time.Duration(upload.queuedCount) * meanPacketBytes * time.Second / time.Duration(upload.uplink.getSendRate(consumer))
+	return time.Duration(upload.pathCounts[upload.uplink.selectPath(consumer)]) * meanPacketBytes * time.Second / time.Duration(upload.uplink.getSendRate(consumer))
 }
 
-func (upload *uploader) drainQueues() {
-	for index := range upload.queues {
-		for queue := &upload.queues[index]; queue.head < len(queue.items); {
-			if !upload.uplink.pacer.CanSend(upload.now) {
+func (upload *uploader) drainQueues(path int) {
+	for index := 0; upload.pathCounts[path] > 0; index++ {
+		for queue := &upload.queues[path][index]; queue.head < len(queue.items); {
+			if !upload.uplink.pacers[path].CanSend(upload.now) {
 				return
 			}
-			next := upload.popItem(queue)
+			next := upload.popItem(path, queue)
 			upload.sendQueuedItem(next)
 			if queue.head == len(queue.items) || queue.items[queue.head].consumer != next.consumer {
 				upload.sender.Flush()
 			}
-			upload.uplink.chargePacer(upload.uplink.getSendRate(next.consumer))
+			upload.uplink.chargePacer(path, upload.uplink.getSendRate(next.consumer))
 		}
 	}
 }
@@ -193,12 +198,12 @@ func (upload *uploader) mapTrack(track *store.Track) wire.StreamMap {
 // promoteDelayedChunks moves the delayed copies that no Cancel has followed in time ahead of other main video.
 // The server has refused them, and the frames after them cannot be decoded without them.
 func (upload *uploader) promoteDelayedChunks() {
-	for queue := &upload.queues[delayedQueue]; queue.head < len(queue.items); {
+	for queue := &upload.queues[internetPath][delayedQueue]; queue.head < len(queue.items); {
 		entry := upload.store.FindEntry(queue.items[queue.head].item.GetKey())
 		if entry != nil && upload.regionNow.Sub(entry.CaptureTime) < playout.OnTimeLimit {
 			return
 		}
-		if queued := upload.popItem(queue); entry != nil {
+		if queued := upload.popItem(internetPath, queue); entry != nil {
 			upload.queueItem(thumbnailQueue, queued.consumer, queued.item, queued.cause)
 		}
 	}

@@ -138,6 +138,9 @@ func (table *Table) connectAssociation(target *association, description wire.Des
 			remote.Description.Hosts[index] = wire.HostCandidate{} // A neighbor must not make this attendee send to an arbitrary host.
 		}
 	}
+	if !remote.PublicIP.IsValid() {
+		remote.Description.PublicPort = 0
+	}
 	target.hasRemote = true
 	table.config.Driver.ConnectAssociation(target.id, &remote)
 }

@@ -42,6 +42,7 @@ type Queue struct {
 	run         queueRun
 	busy        busySum
 	isBusy      bool
+	burst       burst
 }
 
 // AddPacket records a packet of wireBytes that met flowDelay above its flow's base delay, and followed lostCount lost ones.
@@ -49,6 +50,7 @@ func (queue *Queue) AddPacket(now clock.Instant, flowDelay time.Duration, wireBy
 	// A packet enters the shared queue no earlier than its predecessor did. Any further delay is that of its own flow.
 	gap := now.Sub(queue.lastArrival)
 	queue.lastArrival, queue.delay = now, min(flowDelay, queue.delay+gap)
+	queue.burst.addPacket(wireBytes, lostCount, gap, queue.delay)
 	run := &queue.run
 	// Packets that arrive together were held by a transport, and count only with the gap before the first.
 	if queue.isBusy = queue.delay >= max(gap, minQueueDelay) && (queue.isBusy || gap >= time.Millisecond); queue.isBusy {

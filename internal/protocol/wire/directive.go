@@ -65,7 +65,7 @@ type Directive struct {
 	Address netip.AddrPort
 	// IsLocal is true if the peer is in the same site.
 	IsLocal bool
-	// UsesDataChannel is true if the peer or the recipient is a page. Address is then always the public one.
+	// UsesDataChannel is true if the peer or the recipient is a page. Address is then the public one, or zero for a probe of host candidates.
 	UsesDataChannel bool
 }
 

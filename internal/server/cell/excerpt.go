@@ -11,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
-	"example.com/meshrelay/internal/server/tracker"
 )
 
 const (
@@ -21,14 +20,14 @@ const (
 	maxCoalescedAge = 260 * time.Millisecond
 	// coalescingSavingBytes is the mean of the header bytes that this saves for each manifest.
 	coalescingSavingBytes = (peerlink.PacketOverheadBytes + streamHeaderBytes - datagramHeaderBytes) * (coalescedManifestCount - 1) / coalescedManifestCount
-	coalescingSavingIndex = tracker.ExcerptLevelCount
+	coalescingSavingIndex = stripe.LevelCount
 )
 
 // excerpts holds the excerpts of the stored manifests, for the members that only the server supplies. Without the signature
 // and the digests of other video, their audio costs little over half as much.
 type excerpts struct {
 	// encodings is indexed by the serial of a record, modulo its length, and by level.
-	encodings [store.RecordCount][tracker.ExcerptLevelCount][]byte
+	encodings [store.RecordCount][stripe.LevelCount][]byte
 	// savings counts the omitted bytes of each level, at the index of that level, and the omitted headers at coalescingSavingIndex.
 	savings stripe.Meter
 	// isUrgent is true if the newest manifest cannot wait for the next one.
@@ -36,9 +35,11 @@ type excerpts struct {
 }
 
 func (held *excerpts) addManifest(record *store.Record, parsed *manifest.Manifest) {
-	for level := range tracker.ExcerptLevelCount {
+	var channels media.ChannelSet // A member can fall to any lower level by itself.
+	for level := range stripe.LevelCount {
+		channels |= stripe.Level(level).GetChannels()
 		encoded := &held.encodings[record.Serial%store.RecordCount][level]
-		*encoded = manifest.AppendExcerpt((*encoded)[:0], parsed, stripe.Level(level).GetChannels())
+		*encoded = manifest.AppendExcerpt((*encoded)[:0], parsed, channels)
 		held.savings.AddBytes(stripe.GetMask(level), len(record.Encoded)-len(*encoded))
 	}
 	held.isUrgent = parsed.IsIdle || slices.ContainsFunc(parsed.Runs, func(run manifest.Run) bool {
@@ -76,7 +77,7 @@ func (feeder *feeder) updateExcerptSavings() {
 	}
 	feeder.excerpts.savings.CloseSecond()
 	feeder.tracker.SetCoalescingSaving(feeder.excerpts.savings.GetRate(stripe.GetMask(coalescingSavingIndex)))
-	for level := range tracker.ExcerptLevelCount {
+	for level := range stripe.LevelCount {
 		feeder.tracker.SetExcerptSaving(stripe.Level(level), feeder.excerpts.savings.GetRate(stripe.GetMask(level)))
 	}
 }

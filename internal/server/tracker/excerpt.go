@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// ExcerptLevelCount levels, from the lowest, have excerpts of manifests.
-	ExcerptLevelCount = int(stripe.PictureLevel) + 1
 	// excerptDelay is how long a demoted member may play its former video, while it waits for a key frame of the picture.
 	excerptDelay = 3 * time.Second
 	// streamHeaderRate is what the longer headers of TCP take back of the saving, in bytes per second.
@@ -20,7 +18,7 @@ const (
 // excerptSavings is what the server saves of the cost of stripe.Base, in bytes per second.
 type excerptSavings struct {
 	// levelRates is for one member, and totalRate for all at the last tick.
-	levelRates [ExcerptLevelCount]int
+	levelRates [stripe.LevelCount]int
 	totalRate  int
 	// coalescingRate is for one member whose manifests share packets.
 	coalescingRate int
@@ -30,7 +28,10 @@ type excerptSavings struct {
 // server, and passes on neither them nor other video. One that its own link limits needs the rates of the higher levels.
 func (member *Member) TakesExcerpts(now clock.Instant) bool {
 	base := &member.nodes[stripe.Base]
-	if int(member.level) >= ExcerptLevelCount || member.level == member.maxLevel || !base.isOnServer() || base.quota > 0 ||
+	if member.level > stripe.PictureLevel && !member.isServerOnly() {
+		return false // It may become a relay at any time, whose first consumers need the recent manifests.
+	}
+	if member.level == member.maxLevel && member.level < stripe.FullLevel || !base.isOnServer() || base.quota > 0 ||
 		len(base.children) > 0 || member.HasSiteNeighbor() || member.demotionTime != 0 && now.Sub(member.demotionTime) < excerptDelay {
 		return false
 	}

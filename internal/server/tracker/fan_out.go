@@ -1,6 +1,10 @@
 package tracker
 
-import "example.com/meshrelay/internal/protocol/media/stripe"
+import (
+	"time"
+
+	"example.com/meshrelay/internal/protocol/media/stripe"
+)
 
 // The seeds that a tree needs fall with a power of its relays' fan-out, and seeds are what the server must pay for when
 // delivery stops. So the fastest uplinks belong to the lowest classes, whichever class booked them first.
@@ -73,4 +77,28 @@ func (pool *relayPool) findLowestDelay(minSpare int) *Member {
 		}
 	}
 	return best
+}
+
+// placeUnderLeaf attaches own to the idle member or exporter with the least lag that receives the stripe, and has the upload for one more copy.
+// createRelay passes over such members, since moving them toward the server would gain no position.
+func (placement *placement) placeUnderLeaf(own *node, limit time.Duration) bool {
+	if own.tree.class <= stripe.PictureLevel {
+		return false // An uplink for one copy of those has no room for a second speaker or a key frame.
+	}
+	var best *node
+	for _, pool := range placement.capacity.pools {
+		for _, member := range pool[:min(len(pool), localSampleCount)] {
+			candidate := &member.nodes[own.tree.index]
+			if member.spare >= own.tree.cost && (member.spare == member.capacity || member.HasSiteNeighbor()) &&
+				candidate.getOutputLag() <= limit && int(candidate.quota) < placement.capacity.getMaxQuota(member, own.tree) &&
+				placement.canSupply(candidate, own) {
+				best, limit = candidate, candidate.getOutputLag()
+			}
+		}
+	}
+	if best != nil {
+		placement.capacity.setQuota(best, int(best.quota)+1)
+		placement.topology.attachNode(own, best)
+	}
+	return best != nil
 }

@@ -10,7 +10,9 @@ import (
 const (
 	// localUtilization is the share of its measured rate that a member uploads within its LAN.
 	localUtilization = 0.3
-	maxLocalFanOut   = 15
+	// Trains measure about two thirds of the rate of Wi-Fi, whose jitter is as long as a train. A fan-out of 2 would double the depth of 4.
+	lanRateFactor  = 1.5
+	maxLocalFanOut = 15
 	// localSampleCount bounds the members of a site that a placement examines once it has found a supplier.
 	localSampleCount = 256
 	// minLocalGain is the lag that a move within a LAN must save.
@@ -23,6 +25,7 @@ const (
 	memberControlRate    = 400
 	maxExportUtilization = 0.65
 	// The acknowledgments of data channels return over the site's link. Those for maxChannelExportCopyCount copies are half a copy.
+	// Only a shortage of upload lifts that limit.
 	maxChannelExportCopyCount = 3
 )
 
@@ -174,7 +177,9 @@ func (placement *placement) considerLocalParent(search *localSearch, member *Mem
 	}
 	if avoided := own.member.reputation.findAvoided(placement.topology.now, member.id); avoided != nil {
 		cost += starvedPenalty
-		if avoided.reason != wire.StarvedFault && !own.member.canUseRelay(placement.topology.now, member) || cost >= search.bestCost {
+		// One that is still available was silent only briefly, as SCTP is until a retransmission timeout.
+		hasReportedSince := avoided.reason == wire.SilentFault && avoided.expiry.Sub(placement.topology.now) < avoidDuration-reportTimeout
+		if avoided.reason != wire.StarvedFault && !hasReportedSince && !own.member.canUseRelay(placement.topology.now, member) || cost >= search.bestCost {
 			return
 		}
 	}
@@ -191,11 +196,12 @@ func (placement *placement) improveLocalNode(own *node) bool {
 		return true
 	}
 	isWithBase := own != base && own.isLocal && base.isLocal && own.parent.member == base.parent.member
-	if own.isLocal && !isWithBase && !own.member.IsSiteCongested(placement.topology.now) && placement.followAudio(own) {
+	canMove := !own.member.IsSiteCongested(placement.topology.now) || own.weight >= minCopyWeight && !placement.siteLoss.isLosingMessages(own.member)
+	if own.isLocal && !isWithBase && canMove && placement.followAudio(own) {
 		return true
 	}
 	// The directives of a move would cross a congested link, and a lost one starves the subtree.
-	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || own.member.IsSiteCongested(placement.topology.now)) {
+	if isWithBase || own.isLocal && (!own.parent.isLocal || !own.parent.parent.isLocal || !canMove) {
 		return false
 	}
 	search := placement.findRelayedPosition(own)
@@ -235,6 +241,7 @@ func (member *Member) getLocalCapacity(burstUtilization float64, fullCost int) i
 	if member.subnet.pagePairing == failedPairing && !member.profile.IsPage {
 		return min(int(scarceUtilization*rate), member.uploadLimit) // Only agents can supply the pages.
 	}
+	rate *= lanRateFactor
 	burstCapacity := max(int(burstUtilization*rate), minLANCopyCount*fullCost)
 	return min(int(localUtilization*rate), burstCapacity, maxUploadRate, member.uploadLimit)
 }
@@ -257,7 +264,7 @@ func (member *Member) canExport() bool {
 func (capacity *uploadCapacity) getExportCapacity(member *Member) int {
 	freeRate := max(member.uplinkRate-len(member.site.members)*memberControlRate, 0)
 	share := min(capacity.utilization.current, maxExportUtilization) * float64(freeRate) / float64(member.site.getExporterCount())
-	if capacity.topology.hasSeenPage {
+	if capacity.topology.hasSeenPage && capacity.utilization.current <= defaultUtilization {
 		share = min(share, float64(maxChannelExportCopyCount*capacity.topology.getFullCost()/member.site.getExporterCount()))
 	}
 	return min(int(share), int((maxUtilization-localUtilization)*float64(member.getSiteRate())), member.uploadLimit/2, maxUploadRate)

@@ -69,7 +69,7 @@ func (levels *levels) getFairLevel(member *Member) stripe.Level {
 		return stripe.FullLevel // One copy serves its whole site.
 	}
 	ceiling := stripe.FullLevel
-	if levels.capacity.uploadLevel < stripe.FullLevel && levels.capacity.isServerBusy() && !member.HasSiteNeighbor() {
+	if levels.capacity.uploadLevel < stripe.FullLevel && levels.budget.isHalfBooked() && !member.HasSiteNeighbor() {
 		ceiling = stripe.ThumbnailLevel // Main video for a few would take what the repairs of all need.
 	}
 	if levels.capacity.hasRoomForAll() || member.HasSiteNeighbor() && len(member.site.members) >= EarningWeight {
@@ -127,8 +127,14 @@ func (levels *levels) needsSecondBase(member *Member) bool {
 	if member.profile.Reachability == wire.Blocked {
 		return false
 	}
-	if levels.topology.settings.Scheduler == settings.PerChunkScheduler || member.nodes[stripe.Base].isOnServer() || levels.capacity.isServerBusy() {
+	if levels.topology.settings.Scheduler == settings.PerChunkScheduler || member.nodes[stripe.Base].isOnServer() {
 		return false
+	}
+	if levels.capacity.isServerBusy() {
+		// On the floor, the copy for a small seed could cost another member its video.
+		if isUseful := member.hasDistantManifests() && member.nodes[stripe.SecondBase].isSecondBaseOfSeed(); !isUseful || !levels.budget.limits.IsOnFloor {
+			return isUseful
+		}
 	}
 	if levels.topology.settings.SecondAudio != settings.SecondAudioRelays {
 		return levels.topology.settings.SecondAudio == settings.SecondAudioAlways

@@ -83,6 +83,9 @@ func (placement *placement) improveNode(own *node) {
 	if placement.improveLocalNode(own) || own.isLocal {
 		return
 	}
+	if own.tree.index == stripe.Base && !own.member.isInMeshedSite() && placement.advanceManifests(own) {
+		return
+	}
 	limit := placement.getLagLimit(own.tree)
 	if own.member.isInMeshedSite() && !own.isEntry() {
 		limit = placement.getMeshedLimit(limit)
@@ -93,7 +96,7 @@ func (placement *placement) improveNode(own *node) {
 		// A margin keeps a seed from moving to a position that the next change of lag would end.
 		placement.placeUnderRelay(own, limit-lagTolerance/2)
 	case own.isOnServer():
-		placement.placeOnPeer(own, limit)
+		_ = placement.placeOnPeer(own, limit) || placement.capacity.isServerBusy() && placement.placeUnderLeaf(own, limit)
 	case own.quota == 0 || own.getOutputLag() <= limit+lagTolerance:
 	case own.tree.class <= stripe.PictureLevel && own.tree.index != stripe.SecondBase:
 		_ = placement.placeOnPeer(own, limit) || placement.server.placeOnServer(own, true)

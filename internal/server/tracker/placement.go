@@ -58,7 +58,7 @@ func (placement *placement) placeNode(own *node) bool {
 		return true
 	case own.tree.index != stripe.Base && member.isCutOff(placement.topology.now):
 		return own.tree.index != stripe.SecondBase && placement.server.placeOnServer(own, true)
-	case own.isSecondBaseOfSeed() && placement.server.placeOnServer(own, false):
+	case own.isSecondBaseOfSeed() && placement.server.placeOnServer(own, true):
 		return true
 	}
 	if placement.placeOnLAN(own) || placement.siteLoss.isSurplusCopy(own) {
@@ -68,7 +68,7 @@ func (placement *placement) placeNode(own *node) bool {
 		return own.parent != nil
 	}
 	if own.quota == 0 && placement.capacity.isServerBusy() {
-		if placement.placeOnPeer(own, relaxedLimit) {
+		if placement.placeOnPeer(own, relaxedLimit) || placement.placeUnderLeaf(own, relaxedLimit) {
 			return true
 		}
 		if own.weight == 1 && placement.topology.isNew(own) && own.announced == wire.NoSupplier {
@@ -202,13 +202,17 @@ func (member *Member) hasSupplier(supplier *Member) bool {
 
 // getRank orders nodes by their claim to a position. A node evicts only a lower rank, and never a relay.
 func (own *node) getRank() int {
+	weight := own.weight
+	if own.tree.index == stripe.Base {
+		weight = max(weight, own.member.getVideoWeight())
+	}
 	switch {
 	case own.quota > 0:
 		return relayRank + int(own.weight)
 	case own.member.profile.Reachability == wire.Symmetric:
-		return symmetricRank + int(own.weight)
+		return symmetricRank + int(weight)
 	default:
-		return int(own.weight)
+		return int(weight)
 	}
 }
 

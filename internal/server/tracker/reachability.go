@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type reachabilityState struct {
 	// probedPeer is the target of the member's last ProbeAction, which was sent at lastProbe.
 	probedPeer wire.PeerID
 	lastProbe  clock.Instant
+	// isBlockProbe is true if that dial had no public address.
+	isBlockProbe bool
 	// isTestedForOpenness is true for a page that a member behind a symmetric NAT has probed.
 	isTestedForOpenness bool
 }
@@ -124,8 +127,10 @@ func (prober *reachabilityProber) probeVerdicts(member *Member) {
 		return
 	}
 	prober.learnOpenSuppliers(member)
-	var target *Member
+	target := prober.takeBlockProbeTarget(member)
+	isBlockProbe := target != nil
 	switch own := member.site; {
+	case isBlockProbe:
 	case member.profile.Reachability > member.getBestReachability() && prober.topology.now >= member.probeTimer.next:
 		member.probeTimer.restartTimer(prober.topology.now)
 		target = prober.findRemoteProbeTarget(member)
@@ -135,20 +140,25 @@ func (prober *reachabilityProber) probeVerdicts(member *Member) {
 		failed := prober.topology.memberByID[member.probedPeer]
 		target = cmp.Or(
 			prober.findAgentForPage(member),
-			prober.sites.findSubnetMember(member.subnet, func(other *Member) bool { return isCandidate(other) && (failed == nil || !other.sharesSite(failed)) }),
-			prober.sites.findSubnetMember(member.subnet, isCandidate),
+			prober.sites.sampleMember(member.subnet.members, func(other *Member) bool { return isCandidate(other) && (failed == nil || !other.sharesSite(failed)) }),
+			prober.sites.sampleMember(member.subnet.members, isCandidate),
 		)
 	case own != nil && !member.canPairWith(member) && prober.topology.now >= member.subnet.pairingProbeTimer.next:
 		member.subnet.pairingProbeTimer.restartTimer(prober.topology.now)
-		target = prober.sites.findSubnetMember(member.subnet, func(other *Member) bool { return other != member && other.profile.IsPage && prober.canBeProbed(other) })
+		target = prober.sites.sampleMember(member.subnet.members, func(other *Member) bool { return other != member && other.profile.IsPage && prober.canBeProbed(other) })
 	case prober.topology.hasSeenPage && prober.needsOpenPage(member):
 		target = prober.takeUntestedPage(member)
 	}
-	if target != nil {
-		member.probedPeer, member.lastProbe = target.id, prober.topology.now
-		prober.announcer.outbox.SendDirective(target, member.newDirective(wire.ServeAction, 0, target))
-		prober.announcer.outbox.SendDirective(member, target.newDirective(wire.ProbeAction, 0, member))
+	if target == nil {
+		return
 	}
+	member.probedPeer, member.lastProbe, member.isBlockProbe = target.id, prober.topology.now, isBlockProbe
+	ticket, probe := member.newDirective(wire.ServeAction, 0, target), target.newDirective(wire.ProbeAction, 0, member)
+	if isBlockProbe {
+		ticket.Address, ticket.IsLocal, probe.Address, probe.IsLocal = netip.AddrPort{}, true, netip.AddrPort{}, true
+	}
+	prober.announcer.outbox.SendDirective(target, ticket)
+	prober.announcer.outbox.SendDirective(member, probe)
 }
 
 // getBestReachability returns the member's reachability without failed dials.
@@ -196,6 +206,13 @@ func (prober *reachabilityProber) handleReachedPeer(member *Member, id wire.Peer
 		return
 	}
 	member.probedPeer = wire.NoSupplier
+	if member.isBlockProbe {
+		if !member.isBlockNeighbor(target) {
+			return
+		}
+		prober.sites.moveToBlockLAN(target)
+		prober.sites.moveToBlockLAN(member)
+	}
 	if member.sharesSubnet(target) && member.profile.IsPage && target.profile.IsPage {
 		member.subnet.pagePairing = workingPairing
 	}

@@ -60,6 +60,8 @@ var classValues = [stripe.LevelCount]int{stripe.AudioLevel: 3, stripe.PictureLev
 func (server *serverPlan) getServerValue(own *node) int {
 	value, isSeed := classValues[own.tree.class], own.quota > 0 || own.getExpectedWeight() > 1 || own.member.isSwarmSeed
 	switch {
+	case own.isSecondBaseOfSeed():
+		return 3
 	case own.tree.index == stripe.SecondBase:
 		return 1
 	case own.tree.class == stripe.PictureLevel && isSeed && !server.capacity.canVideoEarn():
@@ -222,7 +224,7 @@ func (server *serverPlan) freeServerCapacity(own *node) bool {
 		if own.tree.class <= stripe.PictureLevel && server.topology.getServerLoad()+float64(own.tree.cost) <= initialLoad {
 			break
 		}
-		if !server.canPreempt || server.isRetrying || victimCount == maxVictimCount || server.budget.limits.IsHoldingPlan && own.tree.index != stripe.Base {
+		if !server.canPreempt && !server.canDisplaceFeeds(own) || server.isRetrying || victimCount == maxVictimCount || server.budget.limits.IsHoldingPlan && own.tree.index != stripe.Base {
 			return false
 		}
 		victim := server.findCheapestServerNode(own.tree.class > stripe.PictureLevel || own.quota == 0 && own.getExpectedWeight() == 1)
@@ -236,6 +238,27 @@ func (server *serverPlan) freeServerCapacity(own *node) bool {
 		server.topology.orphanNode(victim)
 	}
 	return true
+}
+
+// canDisplaceFeeds reports whether own would be the first large seed of a stripe of main video, and single members receive enough
+// video above the picture to pay for a seed of each such stripe.
+func (server *serverPlan) canDisplaceFeeds(own *node) bool {
+	if own.tree.class != stripe.FullLevel || own.tree.root.weight > EarningWeight || max(int(own.quota), own.getExpectedWeight()) < EarningWeight {
+		return false
+	}
+	load := server.topology.getServerLoad()
+	for index := stripe.Fallback + 1; index < len(server.topology.trees); index++ {
+		owner := &server.topology.trees[index]
+		if owner.class == stripe.FullLevel && index >= own.tree.index {
+			load += float64(owner.cost)
+		}
+		for _, child := range owner.root.children {
+			if server.getServerValue(child) < server.getServerValue(own) {
+				load -= float64(owner.cost)
+			}
+		}
+	}
+	return load <= server.getServerShare(own.tree)*server.budget.getAdmissionAllowance()
 }
 
 // findCheapestServerNode returns a node on the server that has a low value and a small subtree, or nil.

@@ -33,6 +33,8 @@ type subnet struct {
 	// pairingProbeTimer tests the verdict failedPairing.
 	pagePairing       pagePairing
 	pairingProbeTimer probeTimer
+	// blockProbeTimer paces the dials to the LAN of its addressBlock.
+	blockProbeTimer probeTimer
 }
 
 // subnetKey has no prefix for the first private subnet behind a public address. That one also holds the pages, whose prefix is hidden.
@@ -84,6 +86,9 @@ type siteMembership struct {
 	subnet                 *subnet
 	site                   *site
 	subnetIndex, siteIndex int
+	// isOnBlockLAN is true if the member is among the lanPages of block, which may be nil.
+	block        *addressBlock
+	isOnBlockLAN bool
 	// siteRate and siteRoundTrip are from the last report.
 	siteRate      int
 	siteRoundTrip time.Duration
@@ -137,10 +142,11 @@ type siteRegistry struct {
 	capacity *uploadCapacity
 
 	subnets map[subnetKey]*subnet
+	blocks  map[netip.Prefix]*addressBlock
 }
 
 func newSiteRegistry(topology *topology, capacity *uploadCapacity) *siteRegistry {
-	return &siteRegistry{topology: topology, capacity: capacity, subnets: map[subnetKey]*subnet{}}
+	return &siteRegistry{topology: topology, capacity: capacity, subnets: map[subnetKey]*subnet{}, blocks: map[netip.Prefix]*addressBlock{}}
 }
 
 // joinSubnet puts the member into the site that holds most of its subnet. Without one, it stays alone until a probe succeeds.
@@ -162,7 +168,7 @@ func (sites *siteRegistry) joinSubnet(member *Member) {
 	if member.joinReachability == wire.Symmetric {
 		own.symmetricCount++
 	}
-	joined := sites.findSubnetMember(own, func(other *Member) bool { return 2*len(other.site.members) > len(own.members) })
+	joined := sites.sampleMember(own.members, func(other *Member) bool { return 2*len(other.site.members) > len(own.members) })
 	member.subnet, member.subnetIndex, own.members = own, len(own.members), append(own.members, member)
 	if joined != nil {
 		member.enterSite(joined.site)
@@ -178,10 +184,10 @@ func (sites *siteRegistry) getOrCreateSubnet(key subnetKey) *subnet {
 	return sites.subnets[key]
 }
 
-// findSubnetMember returns the first of a few random members for which isSelected is true, or nil.
-func (sites *siteRegistry) findSubnetMember(own *subnet, isSelected func(*Member) bool) *Member {
-	for attempt := 0; attempt < siteSampleCount && len(own.members) > 0; attempt++ {
-		if member := own.members[sites.topology.random.IntN(len(own.members))]; isSelected(member) {
+// sampleMember returns the first of a few random candidates for which isSelected is true, or nil.
+func (sites *siteRegistry) sampleMember(candidates []*Member, isSelected func(*Member) bool) *Member {
+	for attempt := 0; attempt < siteSampleCount && len(candidates) > 0; attempt++ {
+		if member := candidates[sites.topology.random.IntN(len(candidates))]; isSelected(member) {
 			return member
 		}
 	}

@@ -99,6 +99,8 @@ func (siteLoss *siteLoss) isSurplusCopy(own *node) bool {
 	switch {
 	case own.isAwaitingRelay(siteLoss.topology.now):
 		return true
+	case index > stripe.SecondBase && member.IsSiteCongested(siteLoss.topology.now):
+		return member.site.entryCounts[index] > 0
 	case !siteLoss.isSiteLinkFull(siteLoss.topology.now, member.profile.PublicAddress.Addr(), member, index):
 		return false
 	case index != stripe.Base:
@@ -117,8 +119,11 @@ func (siteLoss *siteLoss) isSurplusCopy(own *node) bool {
 func (siteLoss *siteLoss) isCausedBySiteLink(member *Member, fault wire.Fault) bool {
 	supplier := siteLoss.topology.memberByID[fault.Supplier]
 	isStall := fault.Reason == wire.StarvedFault || fault.Reason == wire.SlowFault
-	return isStall && supplier != nil && member.sharesLAN(supplier) &&
-		siteLoss.lossDebtEnds[member.profile.PublicAddress.Addr()].Sub(siteLoss.topology.now) > secondCopyLossDebt
+	return isStall && supplier != nil && member.sharesLAN(supplier) && siteLoss.isLosingMessages(member)
+}
+
+func (siteLoss *siteLoss) isLosingMessages(member *Member) bool {
+	return siteLoss.lossDebtEnds[member.profile.PublicAddress.Addr()].Sub(siteLoss.topology.now) > secondCopyLossDebt
 }
 
 func (siteLoss *siteLoss) expireLossDebts() {

@@ -171,6 +171,7 @@ func (tracker *Tracker) AddMember(now clock.Instant, owner any, profile Profile,
 	member := tracker.topology.insertMember(owner, profile)
 	tracker.seniority.restoreMember(member)
 	tracker.sites.joinSubnet(member)
+	tracker.sites.joinBlock(member)
 	member.profile.Reachability = member.getBestReachability()
 	tracker.topology.countLevel(member, 1)
 	tracker.applyReport(member, report)
@@ -212,6 +213,7 @@ func (tracker *Tracker) RemoveMember(now clock.Instant, member *Member, isExpell
 		tracker.topology.detachNode(own)
 	}
 	tracker.sites.leaveSubnet(member)
+	tracker.sites.leaveBlock(member)
 	member.uploadLimit, member.neighbors = 0, nil
 	tracker.capacity.updateCapacity(member)
 	tracker.topology.deleteMember(member)

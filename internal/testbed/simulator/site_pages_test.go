@@ -26,3 +26,21 @@ func TestPagesAndAgentsOfAnOfficeShareOneCopy(t *testing.T) {
 		})
 	}
 }
+
+func TestPagesOfAnOfficeWithoutANATShareOneCopy(t *testing.T) {
+	t.Parallel()
+	const maxCopyCount = 1.5
+	result := simulateWithoutViolation(t, parseScenario(t, `warmup: 24s
+duration: 6s
+browser_share: 100%
+regions: [{name: east, attendees: 40, speakers: 2, servers: 2, diameter: 30ms}]
+backbone: {default: {delay: 40ms}}
+access_classes:
+  - {name: office, share: 60%, uplink: 50Mbps, downlink: 100Mbps, delay: 2ms, jitter: 2ms, queue: 50ms, site: {size: 100, uplink: 20Mbps, downlink: 50Mbps}}
+  - {name: fibre, share: 40%, uplink: 50Mbps, downlink: 100Mbps, delay: 4ms, jitter: 2ms, queue: 60ms, nat: cone}
+churn: {per_minute: 0}`))
+	if copyCount := result.Classes["office"].SiteCopies; !(copyCount <= maxCopyCount) {
+		t.Errorf("site_copies is %v, expected at most %v", copyCount, maxCopyCount)
+	}
+	checkAtLeast(t, "main_on_time", result.Total.MainOnTime, 0.99)
+}

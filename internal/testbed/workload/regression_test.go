@@ -60,3 +60,8 @@ func TestPagesReachTheDueQualityIfAQuarterCannotUpload(t *testing.T) {
 		t.Errorf("the error is %v and the problems are %v, expected none:\n%s", err, problems, meeting.FormatScenario())
 	}
 }
+
+func TestSmallMeshBesideManyOnTCPGetsMainVideo(t *testing.T) {
+	t.Parallel()
+	checkNoProblem(t, workload.Draw(31137), "due_main")
+}

@@ -14,6 +14,8 @@ unless they say otherwise. Most runs have a shortened warmup, and `cells.min_gro
 | A move clears the old primary's `IsGrowing`, and the admission delay ends when the group arrives | 99.99% | 99.08% | Only a primary's `Status` changed the flag. A page that had joined during a burst later asked its backup for no rescue. |
 | A manifest of another signer makes the primary suspect (dropped) | 99.99% | 98.4% in 17 s | All had moved 0.9 s after the failure instead of 1.5 s, with no gain. It also made pages switch regions during a return. |
 
+The first change cost 0.03% of the audio when an office relay failed, so a pending supplier now counts for its start timeout. `mass-reload` was not run again.
+
 Main video still misses its target. Over half of the loss is in sites, whose first member's outside supplier is replaced while the backup lacks the failed cell's credit.
 A spare link was not built: in the cells that did not fail, the same departures cost 0.1% of a second's video.
 
@@ -42,6 +44,9 @@ The changes were not measured one by one.
 | --- | --- | --- |
 | Before | 1,600 | 99.88%, 96.6% |
 | After | 900 | 99.97%, 99.1% |
+| After, seed 2, 100 s | 4,000 | 99.91%, 96.5% |
+
+The last run had 6.7% egress, 99.99% of the audio from 13 s, and 99.83% of the main video and 98.94% of the thumbnails from 16 s. Each region selects its own thumbnails.
 
 ## Splits
 
@@ -49,3 +54,6 @@ They still move links. Two designs were weighed and not built.
 
 - **Links across cells stay.** Neither tracker would know a seed's subtree or a relay's booked upload, so it would move the one and overbook the other.
 - **The old tracker separates the trees first,** and each group then moves whole. Each link moves once, but the overloaded cell keeps everybody for longer.
+
+Counting a burst's pages for the split 3 s after their admission would relieve an overloaded cell. In `cold-burst-browsers` (seed 7101) it raised first audio from 7.7 s to 8.9 s
+and caused an `audio_stall`, so it was dropped.

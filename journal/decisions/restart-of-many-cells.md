@@ -15,6 +15,20 @@ the number of seeds and the time of the key frame. More cells would make it cert
 - No cell of a server admits anybody while one awaits returns. The backup cells had admitted single feeds, which the primary then adopted.
 - STUN keepalives get no answer meanwhile, and a returning page asks for nothing before its first `Status`.
 - An attendee without neighbors is a witness of the downtime too. Such pages can fill the head of the queue of handshakes.
+- A server whose cells wait answers no handshake after its first second. The starting cell's handshakes may take 30% of its spare budget in a slot, instead of 8%.
+- If every server has shown its downtime, and all credit since is known, a window counts the credit of its own slots at once. That saves 0.8 s.
+
+## Results
+
+Each row includes those above it. Before them, another seed had 98.9% of the audio from 16 s on.
+
+| Version | Audio at 15, 16 and 17 s | Main video at 99% from |
+| --- | --- | --- |
+| The first five points | 91.8%, 94.2%, 94.1% | 21 s |
+| No handshakes at waiting servers, and the credit at once | 95.9%, 99.4%, 99.88% | 19 s |
+| Waiting servers lend more, and the faster handshakes | 99.83%, 99.98%, 100% | 17 s |
+
+All three were tuned on this one seed. With 3,500 pages the second row had 99.56% at 16 s, against 99.95% without any change. The third was not run there.
 
 ## What failed
 
@@ -28,3 +42,9 @@ the number of seeds and the time of the key frame. More cells would make it cert
 - A page no longer requests a chunk that its server on TCP has granted and not passed. Its gain was not measured alone.
 - Each TCP handshake cost an attendee 8 s of its dial limit, which is its part of the floor only in a large meeting. After four restarts in a meeting of 8, a page waited 10 s
   (campaign seed 5002389). The cost is now the redial spread that its cell has named.
+
+## Costs
+
+- `TestMeshOutlastsARestartOfAllServers` opened 107 links against its limit of 75 on one intermediate commit, and passed after unrelated changes. On four other seeds
+  the last two rows raise that count from 23 to 49 links to 43 to 55. The cause was not traced.
+- First audio in `cold-burst-browsers` (seed 7101, 13 s) rose from 6.8 s to 7.7 s with 3841077, while its egress fell from 10.3% to 8.7%. Which part causes that was not isolated.

@@ -151,12 +151,10 @@ func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 	if delay := assigner.table.GetSplitDelay(attendee.applicant); attendee.moveTime == 0 && current.Primary == assigner.getID() && delay > assigner.now.Sub(assigner.splitTime) {
 		attendee.moveTime = assigner.splitTime.Add(delay) // It has joined during the split, and moves with its site.
 	}
-	if current.Primary == assigner.getID() && attendee.member != nil {
+	if attendee.isReassigned = current.Primary != assigner.getID(); !attendee.isReassigned && attendee.member != nil {
 		attendee.member.SetGroup(current.Group)
-	} else if assigner.isAwaitingCreditOfGroup(attendee) {
-		return
 	}
-	if attendee.isReassigned = current.Primary != assigner.getID(); current != ping.Assignment {
+	if current != ping.Assignment && !assigner.isAwaitingCreditOfGroup(attendee) {
 		peerlink.Send(assigner.sender, &attendee.link, current)
 	}
 }
@@ -164,7 +162,7 @@ func (assigner *assigner) sendAssignment(attendee *client, ping wire.Ping) {
 // isAwaitingCreditOfGroup reports whether a member that only servers can supply stays behind its group. The next cell can pay for
 // it only once the others have reported there.
 func (assigner *assigner) isAwaitingCreditOfGroup(attendee *client) bool {
-	return attendee.isServerFed && attendee.member != nil && !attendee.member.HasSiteNeighbor() && attendee.moveTime != 0 &&
+	return attendee.isReassigned && attendee.isServerFed && attendee.member != nil && !attendee.member.HasSiteNeighbor() && attendee.moveTime != 0 &&
 		assigner.now.Sub(attendee.moveTime) < moveDuration && assigner.health == wire.Healthy && !assigner.budget.IsOnFloor()
 }
 

@@ -134,7 +134,8 @@ func (planner *loadPlanner) getSeedReserve() float64 {
 	}
 	seconds := seedReserveSeconds
 	creditRate := stoppedShare * planner.config.Settings.Egress.Cap * planner.getExpectedDelivery(planner.tracker.GetCost)
-	if planner.tracker.IsRecovering() && creditRate > egress.WindowDuration.Seconds()*planner.getUsableFloorRate() {
+	isCreditArriving := planner.budget.GetRate() > 2*planner.budget.GetFairFloorRate()
+	if planner.tracker.IsRecovering() && !isCreditArriving && creditRate > egress.WindowDuration.Seconds()*planner.getUsableFloorRate() {
 		seconds = creditDelay.Seconds() // Those that have returned can earn the credit, so further handshakes wait for it.
 	}
 	return seconds * min(planner.tracker.GetSeedLoad(), planner.budget.GetFloorRate())

@@ -30,12 +30,24 @@ func (pool *Pool) NoteSilence(now clock.Instant, source DowntimeSource, silence 
 		return
 	}
 	silenceStart := max(pool.silenceStarts[DiskSource], pool.silenceStarts[AttendeeSource])
+	pool.wasSilent = now.Sub(silenceStart) > time.Duration(windowSlotCount+creditLeadSlotCount+1)*SlotDuration
 	ownFloor := floorUsage * floorBytesPerSecond * SlotDuration.Seconds() / float64(len(pool.siblings))
 	for age := int(now.Sub(pool.startTime)/SlotDuration) + 2; age < int(now.Sub(silenceStart)/SlotDuration); age++ {
 		slot := pool.history.getSlot(age)
 		slot.advancedFloor, slot.floor = slot.advancedFloor+advancedFloorShare*ownFloor, slot.floor+(1-advancedFloorShare)*ownFloor
 	}
 	pool.updateRoom()
+}
+
+// wasRegionSilent reports whether every server has started after such a silence, and all their credit since is known. The slots
+// before the siblings were first heard then had no credit.
+func (pool *Pool) wasRegionSilent(now clock.Instant) bool {
+	for index := range pool.siblings {
+		if other := &pool.siblings[index]; index != pool.config.ServerIndex && (!other.isCurrent(now) || !other.accepted.wasSilent || other.hasUnknownCredit) {
+			return false
+		}
+	}
+	return pool.wasSilent
 }
 
 // GetRegionAttendeeCount returns the attendees that the region's servers have counted in the last second.

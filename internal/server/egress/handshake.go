@@ -11,6 +11,8 @@ const (
 	// its handshake, over several slots. They are debited only once a client has proved its token. So clients without one can
 	// delay other handshakes, and take nothing from the media.
 	handshakeSpareShare = 0.08
+	// A returning attendee keeps its links, and so costs little more than its handshakes.
+	returningSpareShare = 0.3
 	// Up to failoverFloorShare of the server's part of the floor, they do not wait for the admissions.
 	failoverFloorShare = 0.2
 	// ticketTimeout spans several polls of a driver.
@@ -63,7 +65,11 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 	defer pool.mutex.Unlock()
 	floorBytes := floorBytesPerSecond * SlotDuration.Seconds() / float64(pool.config.ServerCount)
 	spareBytes := pool.reserves.getSpareBytes(&pool.room, AdmissionPriority)
-	roomBytes := max(min(failoverFloorShare*floorBytes, spareBytes), (spareBytes-pool.backlogBytes)*handshakeSpareShare)
+	spareShare := handshakeSpareShare
+	if pool.isAwaitingReturns && pool.reserves.seedBytes > 0 {
+		spareShare = returningSpareShare
+	}
+	roomBytes := max(min(failoverFloorShare*floorBytes, spareBytes), (spareBytes-pool.backlogBytes)*spareShare)
 	if pool.isYielding {
 		roomBytes = 0
 	}

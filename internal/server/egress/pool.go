@@ -75,6 +75,8 @@ type Pool struct {
 	startTime, lastMint clock.Instant
 	// silenceStarts holds the result of NoteSilence for each source, or 0.
 	silenceStarts [downtimeSourceCount]clock.Instant
+	// wasSilent is true if both sources show that the previous process ended before every open window and its credit.
+	wasSilent bool
 	// mintedSlot is the last slot that has its floor.
 	mintedSlot int64
 	// siblingDebtBytes is what TCP has made the siblings send beyond their limits. This server leaves as much unused.
@@ -86,9 +88,12 @@ type Pool struct {
 	handshakes handshakeQueue
 	// isYielding is true while the server leaves its floor to a sibling; see yieldingRatio.
 	isYielding bool
-	// reserves and backlogBytes are from the last reports of the cells.
-	reserves     reserves
-	backlogBytes float64
+	// lastFloorClaim is the last slot in which its cells did not wait for another server's credit.
+	lastFloorClaim clock.Instant
+	// These three are from the last reports of the cells.
+	reserves          reserves
+	backlogBytes      float64
+	isAwaitingReturns bool
 	// lastAudioRefusal is a clock.Instant. It is read without the mutex, since it takes effect between two grants.
 	lastAudioRefusal *atomic.Int64
 }
@@ -96,7 +101,7 @@ type Pool struct {
 // NewPool returns a pool without income.
 func NewPool(now clock.Instant, config PoolConfig) *Pool {
 	pool := &Pool{config: config, cells: make([]CellUsage, config.CellCount), siblings: make([]sibling, config.ServerCount)}
-	pool.startTime, pool.lastMint, pool.lastAudioRefusal = now, now, &atomic.Int64{}
+	pool.startTime, pool.lastMint, pool.lastFloorClaim, pool.lastAudioRefusal = now, now, now, &atomic.Int64{}
 	if config.HostPool != nil {
 		pool.lastAudioRefusal = config.HostPool.lastAudioRefusal
 	}
@@ -175,7 +180,7 @@ func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rat
 	pool.handshakes.expireTickets(now)
 	result.reserves, result.queuedCount = pool.reserves, len(pool.handshakes.tickets)
 	result.reserves.audioRate = usage.AudioRate
-	result.isAwaitingReturns = sum.IsAwaitingReturns
+	pool.isAwaitingReturns, result.isAwaitingReturns = sum.IsAwaitingReturns, sum.IsAwaitingReturns
 	precedingRate := pool.sumPrecedingSeedRates(now, shard)
 	result.isFloorBooked = precedingRate > usage.SeedRate/2 && precedingRate+usage.SeedRate > startingSeedShare*floorBytesPerSecond
 	return result

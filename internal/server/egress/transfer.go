@@ -20,6 +20,8 @@ const (
 	loanShare = 0.1
 	// Without a group, it answers no handshake while that sibling has yieldingRatio times its weight: the floor pays for only one first cohort.
 	yieldingRatio = 8
+	// Nor does a server whose cells wait for another's credit, once its seeds have had seedReturnDuration to dial.
+	seedReturnDuration = time.Second
 	// floorUsage of the floor is minted. The rest covers the income that is in transit when a window starts.
 	floorUsage = 0.95
 	// keptFloorShare of a server's part of the floor is never transferred. It answers probes and first handshakes.
@@ -62,6 +64,8 @@ type transfer struct {
 	debtBytes float64
 	// isStarting is true while the sender awaits credit or has a queue of handshakes. With needsLoan, it has room for more of the floor.
 	isStarting, needsLoan bool
+	// wasSilent is the sender's Pool.wasSilent.
+	wasSilent bool
 	// echo is the newest message of the receiver that the sender had, so this one is younger.
 	echo stamp
 	totals
@@ -73,6 +77,8 @@ type sibling struct {
 	// newest is the last message that arrived, and accepted the last one whose totals count.
 	newest   stamp
 	accepted transfer
+	// hasUnknownCredit is true if some of the credit that it has minted since this server's start is not in regionCredit.
+	hasUnknownCredit bool
 }
 
 // isCurrent reports whether everything that the sibling has sent after its accepted message is within maxTransferAge.
@@ -101,12 +107,16 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 	for _, value := range [...]float64{float64(own.AttendeeCount), own.Weight, own.ViewerWeight, own.AudioRate, own.SeedRate, room.debtBytes} {
 		buffer = binary.AppendUvarint(buffer, uint64(value))
 	}
-	pool.isYielding = !own.HasGroup && slices.ContainsFunc(pool.siblings, func(other sibling) bool {
+	if !own.IsAwaitingReturns || own.SeedReserveBytes > 0 {
+		pool.lastFloorClaim = now
+	}
+	pool.isYielding = now.Sub(pool.lastFloorClaim) > seedReturnDuration || !own.HasGroup && slices.ContainsFunc(pool.siblings, func(other sibling) bool {
 		return other.isCurrent(now) && other.accepted.isStarting && other.accepted.usage.Weight > yieldingRatio*(own.Weight+idleWeight)
 	})
 	isStarting := !pool.isYielding && (own.SeedReserveBytes > 0 || len(pool.handshakes.tickets) > 0 && !own.IsAwaitingReturns)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, isStarting), isStarting && !room.hasCredit && own.SeedReserveBytes > 0 && room.capBytes < room.newestBytes*(1-2*loanShare))
 
+	buffer = binenc.AppendBool(buffer, pool.wasSilent)
 	region, currentCount := own, 1
 	region.Weight, pool.siblingDebtBytes, pool.siblingViewerWeight = region.Weight+idleWeight, 0, 0
 	for index := range pool.siblings {
@@ -121,6 +131,7 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		}
 	}
 	pool.history.getSlot(0).hasAllSiblings = currentCount == len(pool.siblings)
+	pool.history.wasRegionSilent = pool.wasRegionSilent(now)
 	pool.history.getSlot(0).attendeeCount, pool.audioRate = region.AttendeeCount, region.AudioRate
 	// The open windows have counted some of the floor in advance, so it is transferred only as far as they have not spent it.
 	sharedFloor := min((1-keptFloorShare)*ownFloor, max(room.capBytes, 0))
@@ -156,7 +167,11 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 
 // lendFloor debits and returns one slot's loan to a sibling.
 func (pool *Pool) lendFloor() uint64 {
-	byteCount := math.Floor(loanShare * max(pool.room.capBytes-2*pool.reserves.depthBytes, 0))
+	keptBytes := 2 * pool.reserves.depthBytes
+	if pool.lastFloorClaim < pool.lastMint {
+		keptBytes = pool.reserves.depthBytes // It sends only the audio of its plan.
+	}
+	byteCount := math.Floor(loanShare * max(pool.room.capBytes-keptBytes, 0))
 	pool.history.getSlot(0).lentBytes += byteCount
 	pool.room.capBytes -= byteCount
 	return uint64(byteCount)
@@ -217,6 +232,8 @@ func (pool *Pool) HandleTransfer(now clock.Instant, serverIndex int, message []b
 		added.regionCredit = getIncrease(previous.mintedCredit, received.mintedCredit)
 		pool.history.getSlot(0).borrowedBytes += getIncrease(previous.loan, received.loan)
 		pool.addIncome(added)
+	} else if received.mintedCredit != previous.mintedCredit || !isSameProcess && previous.processID != 0 {
+		other.hasUnknownCredit = true
 	}
 	other.accepted = received
 	return nil
@@ -231,6 +248,7 @@ func parseTransfer(message []byte, receiverIndex, serverCount int) (transfer, er
 	readRate := func() float64 { return float64(reader.ReadUvarint()) }
 	parsed.usage = CellUsage{AttendeeCount: readAttendeeCount(&reader), Weight: readRate(), ViewerWeight: readRate(), AudioRate: readRate(), SeedRate: readRate()}
 	parsed.debtBytes, parsed.isStarting, parsed.needsLoan = readRate(), reader.ReadBool(), reader.ReadBool()
+	parsed.wasSilent = reader.ReadBool()
 	readTotal := func() uint64 { return uint64(reader.ReadUint32()) }
 	for index := range serverCount {
 		echo, sent := readStamp(&reader), totals{readTotal(), readTotal(), readTotal(), readTotal()}

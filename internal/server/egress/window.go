@@ -79,6 +79,8 @@ type windowHistory struct {
 	slotRing[windowSlot]
 	// essentialRate is the sum of CellUsage.EssentialRate.
 	essentialRate float64
+	// wasRegionSilent is the last result of Pool.wasRegionSilent.
+	wasRegionSilent bool
 }
 
 // getRegionFloorRate returns the floor for the largest audience of any open window, in bytes per second.
@@ -137,7 +139,7 @@ func (history *windowHistory) computeHeadroom() headroom {
 		received = sums[age+1].addIncome(sums[max(age+1-windowSlotCount, 0)], -1)
 		return received, received.addIncome(rate, float64(max(windowSlotCount-age-1, 0))*SlotDuration.Seconds())
 	}
-	knowsRegion := history.knowsRegionCredit()
+	knowsRegion := history.wasRegionSilent || history.knowsRegionCredit()
 	regionFloor := history.getRegionFloorRate() * float64(windowSlotCount) * SlotDuration.Seconds()
 	room, sentBytes := headroom{capBytes: math.Inf(1), pacedBytes: math.Inf(1)}, 0.0
 	overheadBytes := max(history.getSlot(0).overheadBytes, history.getSlot(1).overheadBytes)

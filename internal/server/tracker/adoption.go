@@ -137,11 +137,15 @@ func (adoptions *adoptions) adoptLink(own *node, supplier *Member) {
 	}
 }
 
-func (adoptions *adoptions) expireAdoptions() {
+// expireAdoptions takes whether connections wait for a handshake. They may be further returns.
+func (adoptions *adoptions) expireAdoptions(hasQueue bool) {
 	maps.DeleteFunc(adoptions.returnTimes, func(id wire.PeerID, returnTime clock.Instant) bool {
 		return adoptions.topology.now.Sub(returnTime) > ReturnTimeout || adoptions.topology.memberByID[id] == nil
 	})
 	if adoptions.isRecovering() {
+		if hasQueue {
+			adoptions.lastReturn = adoptions.topology.now
+		}
 		return
 	}
 	adoptions.relays = slices.DeleteFunc(adoptions.relays, func(relay *node) bool {

@@ -95,7 +95,7 @@ func (tracker *Tracker) HandleTick(now clock.Instant, allowance float64) {
 	if !tracker.levels.isMainWithheld && !tracker.IsCellCongested() { // A withheld level would count as a lack of upload.
 		tracker.capacity.updateUtilization()
 	}
-	tracker.adoptions.expireAdoptions()
+	tracker.adoptions.expireAdoptions(tracker.budget.limits.QueuedCount > 0)
 	tracker.siteLoss.expireLossDebts()
 	tracker.seniority.expireMembers(now)
 	if tracker.IsRecovering() && tracker.budget.limits.IsAwaitingCredit {

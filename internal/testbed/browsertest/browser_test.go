@@ -107,9 +107,17 @@ var useDefaultPolicies = []chromedp.ExecAllocatorOption{
 // withoutWebCodecs is a script that leaves a page only WHEP.
 const withoutWebCodecs = "delete window.AudioDecoder"
 
-// openPage opens url in a new tab with the probe and scripts. An uncaught exception or a violation of
-// the page's content security policy fails the test.
+// openPage loads url in the result of openTab.
 func (browser *browser) openPage(url string, scripts ...string) *page {
+	browser.t.Helper()
+	opened := browser.openTab(scripts...)
+	opened.run(chromedp.Navigate(url))
+	return opened
+}
+
+// openTab opens a tab whose pages have the probe and scripts. An uncaught exception or a violation of
+// the page's content security policy fails the test.
+func (browser *browser) openTab(scripts ...string) *page {
 	t := browser.t
 	t.Helper()
 	ctx, cancel := chromedp.NewContext(browser.ctx)
@@ -147,7 +155,6 @@ func (browser *browser) openPage(url string, scripts ...string) *page {
 			t.Logf("first errors in the page's console: %q", errorTexts)
 		}
 	})
-	opened.run(chromedp.Navigate(url))
 	return opened
 }
 

@@ -26,6 +26,8 @@ const (
 	chain translate { type nat hook postrouting priority srcnat; oifname "wan" masquerade %s; }
 	chain protect { type filter hook input priority filter; iifname "wan" drop; }
 }`
+	// internetPrefix contains the addresses of all machines of a machineGroup.
+	internetPrefix    = "198.0.0.0/10"
 	serverAccessDelay = 2 * time.Millisecond
 	delayLineLength   = 4096
 	ipv4HeaderBytes   = 20
@@ -87,6 +89,10 @@ func (browser *browser) signalProcesses(signal syscall.Signal) {
 type internet struct {
 	t         *testing.T
 	lossShare float64
+	// address is that of the test's own namespace. The ports' addresses differ from it in the last byte.
+	address netip.Addr
+	// sendRemote takes the packets for other prefixes.
+	sendRemote func(packet []byte)
 	// ports is indexed by the last byte of the address.
 	ports     [256]atomic.Pointer[internetPort]
 	portCount int
@@ -95,8 +101,9 @@ type internet struct {
 // internetPort is the access link of one address.
 type internetPort struct {
 	device *os.File
-	// delay applies in each direction.
+	// delay and lossShare apply in each direction.
 	delay     time.Duration
+	lossShare float64
 	downlink  chan delayedPacket
 	sentBytes atomic.Int64
 }
@@ -109,14 +116,20 @@ type delayedPacket struct {
 // startInternet connects the namespace of enterNamespace at serverAddress. Each packet is lost with the probability lossShare.
 func startInternet(t *testing.T, lossShare float64) *internet {
 	t.Helper()
-	network := &internet{t: t, lossShare: lossShare}
-	network.addPort("internet", serverAccessDelay)
-	testutil.RunIPCommands(t, "link set internet up", fmt.Sprintf("address add %v/24 dev internet", serverAddress), "route add default dev internet")
+	network := &internet{t: t, lossShare: lossShare, address: serverAddress, sendRemote: func([]byte) {}}
+	network.connectNamespace()
 	return network
 }
 
+func (network *internet) connectNamespace() {
+	network.t.Helper()
+	network.addPort("internet", serverAccessDelay, 0)
+	testutil.RunIPCommands(network.t, fmt.Sprint("link set internet up txqueuelen ", delayLineLength),
+		fmt.Sprintf("address add %v/24 dev internet", network.address), "route add default dev internet")
+}
+
 // addPort creates the device deviceName for the next address.
-func (network *internet) addPort(deviceName string, delay time.Duration) *internetPort {
+func (network *internet) addPort(deviceName string, delay time.Duration, lossShare float64) *internetPort {
 	t := network.t
 	t.Helper()
 	descriptor, err := unix.Open("/dev/net/tun", unix.O_RDWR|unix.O_NONBLOCK|unix.O_CLOEXEC, 0)
@@ -127,14 +140,18 @@ func (network *internet) addPort(deviceName string, delay time.Duration) *intern
 	testutil.CheckNoError(t, err)
 	request.SetUint16(unix.IFF_TUN | unix.IFF_NO_PI)
 	testutil.CheckNoError(t, unix.IoctlIfreq(descriptor, unix.TUNSETIFF, request))
-	port := &internetPort{device: os.NewFile(uintptr(descriptor), deviceName), delay: delay, downlink: make(chan delayedPacket, delayLineLength)}
+	port := &internetPort{device: os.NewFile(uintptr(descriptor), deviceName), delay: delay, lossShare: lossShare, downlink: make(chan delayedPacket, delayLineLength)}
 	t.Cleanup(func() { _ = port.device.Close() }) // This ends readPackets.
 	network.portCount++
 	network.ports[network.portCount].Store(port)
 	uplink := make(chan delayedPacket, delayLineLength)
 	go network.readPackets(port, uplink)
 	go network.runDelayLine(uplink, network.routePacket)
-	go network.runDelayLine(port.downlink, func(packet delayedPacket) { _, _ = port.device.Write(packet.data) }) // A failure is packet loss.
+	go network.runDelayLine(port.downlink, func(packet delayedPacket) {
+		if rand.Float64() >= port.lossShare {
+			_, _ = port.device.Write(packet.data) // A failure is packet loss.
+		}
+	})
 	return port
 }
 
@@ -145,7 +162,7 @@ func (network *internet) readPackets(port *internetPort, uplink chan<- delayedPa
 			return
 		}
 		port.sentBytes.Add(int64(length))
-		if length >= ipv4HeaderBytes && buffer[0]>>4 == 4 && rand.Float64() >= network.lossShare {
+		if length >= ipv4HeaderBytes && buffer[0]>>4 == 4 && rand.Float64() >= network.lossShare+port.lossShare {
 			enqueuePacket(uplink, delayedPacket{bytes.Clone(buffer[:length]), time.Now().Add(port.delay)})
 		}
 	}
@@ -154,7 +171,9 @@ func (network *internet) readPackets(port *internetPort, uplink chan<- delayedPa
 // routePacket drops a packet for an address that no port has.
 func (network *internet) routePacket(packet delayedPacket) {
 	destination := packet.data[16:ipv4HeaderBytes]
-	if port := network.ports[destination[3]].Load(); port != nil && bytes.HasPrefix(destination, serverAddress.AsSlice()[:3]) {
+	if !bytes.HasPrefix(destination, network.address.AsSlice()[:3]) {
+		network.sendRemote(packet.data)
+	} else if port := network.ports[destination[3]].Load(); port != nil {
 		enqueuePacket(port.downlink, delayedPacket{packet.data, packet.dueTime.Add(port.delay)})
 	}
 }
@@ -181,6 +200,7 @@ func (network *internet) runDelayLine(line <-chan delayedPacket, handlePacket fu
 // routerSpec describes the connection of a home or an office.
 type routerSpec struct {
 	delay          time.Duration
+	lossShare      float64
 	uplinkMbps     int
 	isSymmetricNAT bool
 }
@@ -198,12 +218,15 @@ type router struct {
 func (network *internet) addRouter(spec routerSpec) *router {
 	t := network.t
 	t.Helper()
-	added := &router{t: t, namespace: createNamespace(t), port: network.addPort("wan", spec.delay), number: network.portCount}
+	added := &router{t: t, namespace: createNamespace(t), port: network.addPort("wan", spec.delay, spec.lossShare), number: network.portCount}
 	testutil.RunIPCommands(t, fmt.Sprint("link set wan netns ", added.namespace))
+	address := network.address.As4()
+	address[3] = byte(added.number)
 	added.namespace.runProgram(t, fmt.Sprintf(`link set wan up
-		address add 198.51.100.%d/24 dev wan
+		address add %[3]v/24 dev wan
+		route add `+internetPrefix+` dev wan
 		link add lan address %[2]s up type bridge mcast_snooping 0
-		address add 192.168.%[1]d.1/24 dev lan`, added.number, testutil.BridgeAddress), "ip", "-batch", "-")
+		address add 192.168.%[1]d.1/24 dev lan`, added.number, testutil.BridgeAddress, netip.AddrFrom4(address)), "ip", "-batch", "-")
 	added.namespace.runProgram(t, fmt.Sprintf("qdisc add dev wan root tbf rate %dmbit burst 3000 latency 100ms\n", spec.uplinkMbps), "tc", "-batch", "-")
 	natFlags := ""
 	if spec.isSymmetricNAT {

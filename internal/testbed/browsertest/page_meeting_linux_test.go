@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"crypto/elliptic"
 	"crypto/rand"
@@ -19,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	cdppage "github.com/chromedp/cdproto/page"
 	"github.com/chromedp/chromedp"
 
 	"example.com/meshrelay/internal/app/config"
@@ -34,17 +36,19 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
+const chairID media.SpeakerID = 1
+
 // pageMeeting is a meeting whose attendees are pages on an emulated internet. Its chair speaks from a page across the backbone.
 type pageMeeting struct {
 	t       *testing.T
 	cluster *localcluster.Cluster
 	network *internet
-	// trustServers makes Chromium accept the servers' certificate.
-	trustServers chromedp.ExecAllocatorOption
-	chair        *page
-	captured     timecodeRecords
-	sentFrames   frameTimeLog
-	attendees    []*pageAttendee
+	// keyHash makes Chromium accept the servers' certificate.
+	keyHash    string
+	chair      *page
+	captured   timecodeRecords
+	sentFrames frameTimeLog
+	attendees  []*pageAttendee
 }
 
 // pageAttendee is one laptop with a browser of its own.
@@ -83,13 +87,17 @@ type frameTimeLog struct {
 	times []float64
 	// keyFrames holds the capture time, the milliseconds from then until the gateway had the frame, and its bytes.
 	keyFrames [][3]float64
+	// frames holds the frames of all speakers and kinds.
+	frames []frameEvent
 }
 
-func (log *frameTimeLog) NoteFrameSent(_ clock.Instant, _ media.StreamID, _ uint32, frame *media.Frame, _ [][]byte) {
+func (log *frameTimeLog) NoteFrameSent(_ clock.Instant, stream media.StreamID, _ uint32, frame *media.Frame, _ [][]byte) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if frame.Kind == media.MainVideo {
-		log.times = append(log.times, getUnixMilliseconds(time.Now().Add(frame.CaptureTime.Sub(native.ReadClock()))))
+	event := newSendEvent(stream.Speaker, frame)
+	log.frames = append(log.frames, event)
+	if frame.Kind == media.MainVideo && stream.Speaker == chairID {
+		log.times = append(log.times, event.CaptureTime)
 		if frame.IsKey {
 			log.keyFrames = append(log.keyFrames, [3]float64{log.times[len(log.times)-1], 1000 * native.ReadClock().Sub(frame.CaptureTime).Seconds(), float64(len(frame.Payload))})
 		}
@@ -132,11 +140,18 @@ const pageSpeakerRegion = 1
 // startPageServers starts a meeting without speakers in the namespace of enterNamespace. mainBitrate is speaker.bitrate.
 func startPageServers(t *testing.T, mainBitrate int) *pageMeeting {
 	t.Helper()
-	const serversPerRegion = 2
+	meeting := &pageMeeting{t: t, network: startInternet(t, lossShare)}
+	meeting.startServers(2, mainBitrate, 169*time.Millisecond, lossShare)
+	return meeting
+}
+
+func (meeting *pageMeeting) startServers(serversPerRegion, mainBitrate int, backboneDelay time.Duration, backboneLoss float64) {
+	t := meeting.t
+	t.Helper()
 	certificate, keyHash := writeServerCertificate(t)
-	meeting := &pageMeeting{t: t, network: startInternet(t, lossShare), trustServers: chromedp.Flag("ignore-certificate-errors-spki-list", keyHash)}
+	meeting.keyHash = keyHash
 	meeting.cluster = startCluster(t, localcluster.Config{
-		RegionNames: []string{"america", "india"}, ServersPerRegion: serversPerRegion, BackboneDelay: 169 * time.Millisecond, BackboneLoss: lossShare,
+		RegionNames: []string{"america", "india"}, ServersPerRegion: serversPerRegion, BackboneDelay: backboneDelay, BackboneLoss: backboneLoss,
 		EditCluster: func(files *config.Cluster) {
 			moveServers(serverAddress)(files)
 			files.Deployment.Settings.Speaker.Bitrate = mainBitrate
@@ -151,19 +166,25 @@ func startPageServers(t *testing.T, mainBitrate int) *pageMeeting {
 			}
 		},
 	})
-	return meeting
 }
 
 // startPageMeeting is startPageServers with speakers. The chair's picture has noiseDotCount random dots, which set its rate.
 func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeting {
 	t.Helper()
 	meeting := startPageServers(t, settings.DefaultBitrate)
+	meeting.startSpeakers(panelistCount, noiseDotCount)
+	return meeting
+}
+
+func (meeting *pageMeeting) startSpeakers(panelistCount, noiseDotCount int) {
+	t := meeting.t
+	t.Helper()
 	agent, link, err := meeting.cluster.StartSpeaker(t.Context(), "Chair", pageSpeakerRegion, &meeting.sentFrames, quietLogger)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(agent.Stop)
 	// The panelists listen, so they add thumbnails and no sound.
 	for index := range panelistCount {
-		panelist, _, err := meeting.cluster.StartSpeaker(t.Context(), fmt.Sprint("Panelist ", index), pageSpeakerRegion, nil, quietLogger)
+		panelist, _, err := meeting.cluster.StartSpeaker(t.Context(), fmt.Sprint("Panelist ", index), pageSpeakerRegion, &meeting.sentFrames, quietLogger)
 		testutil.CheckNoError(t, err)
 		t.Cleanup(panelist.Stop)
 		go clip.Play(t.Context(), index%clip.Count, native.ReadClock, func(frame media.Frame) {
@@ -174,23 +195,38 @@ func startPageMeeting(t *testing.T, panelistCount, noiseDotCount int) *pageMeeti
 	}
 	producer := newProducerClient(t, meeting.cluster)
 	producer.ServerURL = meeting.cluster.Deployment.Regions[pageSpeakerRegion].Servers[0].URL
-	submitAction(t, producer, control.Action{Kind: control.PinSpeaker, Speaker: 1})
+	submitAction(t, producer, control.Action{Kind: control.PinSpeaker, Speaker: chairID})
 	meeting.chair = startBrowser(t).openPage(link, timecodeScript, getDeviceScript("#c828a0", 0), fmt.Sprint("devices.hasNoise = true; devices.noiseDotCount = ", noiseDotCount))
 	meeting.chair.click("#join")
-	return meeting
+}
+
+// openLink opens link on a new laptop behind site.
+func (meeting *pageMeeting) openLink(name, link string, site *router, scripts ...string) *pageAttendee {
+	meeting.t.Helper()
+	added := &pageAttendee{name: name, laptop: site.addLaptop()}
+	added.browser = added.laptop.startBrowser(meeting.t, append(slices.Clip(useDefaultPolicies), chromedp.Flag("ignore-certificate-errors-spki-list", meeting.keyHash))...)
+	added.page = added.browser.openTab(append(scripts, timecodeScript)...)
+	// chromedp.Navigate waits for the load event, which about 1% of the pages behind a lossy link never get.
+	added.run(chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
+		_, err := chromedp.Call(ctx, cdppage.Navigate, cdppage.NavigateParams{URL: link})
+		return err
+	}))
+	added.waitForTrue(`document.querySelector("#join")?.checkVisibility()`)
+	meeting.attendees = append(meeting.attendees, added)
+	return added
+}
+
+func (meeting *pageMeeting) issueAttendeeLink(name string) string {
+	meeting.t.Helper()
+	return issueLink(meeting.t, meeting.cluster, auth.Claims{Subject: name, Role: auth.Attendee, Region: "america"})
 }
 
 // addAttendee opens the link on a new laptop behind site, and joins with the sharing option sharing.
 func (meeting *pageMeeting) addAttendee(name string, site *router, sharing string, scripts ...string) *pageAttendee {
-	t := meeting.t
-	t.Helper()
-	added := &pageAttendee{name: name, laptop: site.addLaptop()}
-	added.browser = added.laptop.startBrowser(t, append(slices.Clip(useDefaultPolicies), meeting.trustServers)...)
-	link := issueLink(t, meeting.cluster, auth.Claims{Subject: name, Role: auth.Attendee, Region: "america"})
-	added.page = added.browser.openPage(link, append(scripts, timecodeScript)...)
+	meeting.t.Helper()
+	added := meeting.openLink(name, meeting.issueAttendeeLink(name), site, scripts...)
 	added.selectSharing(sharing)
 	added.click("#join")
-	meeting.attendees = append(meeting.attendees, added)
 	return added
 }
 

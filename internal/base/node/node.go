@@ -93,6 +93,9 @@ type Environment struct {
 	// ReadClock returns a fresh reading of the clock of now, which is stale if the thread was preempted
 	// during a call. It is nil if time does not advance during a call.
 	ReadClock func() clock.Instant
+	// GetBusyTime returns the total time that the machine's calls and their I/O have taken, including waits for a processor.
+	// It is nil if they take none, and must not be called from the machine's constructor.
+	GetBusyTime func() time.Duration
 	// BootID is equal in the processes of one computer whose clocks have the same origin. It is 0 if the driver cannot tell.
 	BootID uint64
 	// TakeStreamOverhead returns the wire bytes that TCP has sent to a stream endpoint on its own since the last call:

@@ -118,11 +118,13 @@ func NewEnvironment(network node.Network, mailbox node.Mailbox, logger *slog.Log
 		logger = slog.New(slog.DiscardHandler)
 	}
 	var readClock func() clock.Instant
+	var getBusyTime func() time.Duration
 	if loop, isLoop := mailbox.(*Loop); isLoop {
-		readClock = loop.readClock
+		readClock, getBusyTime = loop.readClock, loop.getBusyTime
 	}
 	return node.Environment{
 		ReadClock:   readClock,
+		GetBusyTime: getBusyTime,
 		Network:     network,
 		Mailbox:     mailbox,
 		Suite:       suite.Standard{},

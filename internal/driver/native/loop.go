@@ -43,6 +43,9 @@ type Loop struct {
 	machine       node.Machine // nil before Start and after Stop
 	now           clock.Instant
 	timerDeadline clock.Instant
+	// busyTime is the duration of all batches of calls before the one that began at batchStart.
+	busyTime   time.Duration
+	batchStart time.Time
 
 	taskMutex sync.Mutex
 	tasks     []func(now clock.Instant)
@@ -187,6 +190,7 @@ func (loop *Loop) beginBatch() bool {
 		loop.machineMutex.Unlock()
 		return false
 	}
+	loop.batchStart = time.Now()
 	if state := loop.polling.Load(); state != nil {
 		reading := loop.pollSocket(state)
 		loop.now = max(loop.now, reading)
@@ -209,8 +213,12 @@ func (loop *Loop) endBatch() {
 	} else {
 		loop.setDeadline(deadline)
 	}
+	loop.busyTime = loop.getBusyTime()
 	loop.machineMutex.Unlock()
 }
+
+// getBusyTime is node.Environment.GetBusyTime.
+func (loop *Loop) getBusyTime() time.Duration { return loop.busyTime + time.Since(loop.batchStart) }
 
 func (loop *Loop) setDeadline(deadline clock.Instant) {
 	if deadline > loop.now && deadline != clock.Never {

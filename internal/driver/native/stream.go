@@ -44,6 +44,8 @@ type stream struct {
 	cancel        context.CancelFunc
 	// isUnflushed belongs to the machine's context.
 	isUnflushed bool
+	// isFlushPending is true while a goroutine of Streams.Flush has yet to write the queue.
+	isFlushPending atomic.Bool
 	// hasSession is true once the machine has sent a packet of an authenticated session.
 	hasSession atomic.Bool
 	// accepted is the client's connection, or nil. Streams.mutex guards anonymousElement, its entry in Streams.anonymous.

@@ -16,7 +16,7 @@ import (
 
 const (
 	// streamEventCount bounds the connections of one poll, and with it how long they keep media waiting.
-	streamEventCount = 64
+	streamEventCount = 256
 	// A connection that sends timedBytes in one poll may be sending packet trains, and TCP keeps only the last arrival time. So its
 	// data wakes the loop for timedDuration.
 	timedBytes    = 1000

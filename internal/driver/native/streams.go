@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,6 +27,8 @@ import (
 const (
 	// maxStreamCount bounds the connections of one machine, and with it their memory.
 	maxStreamCount = 16384
+	// flushGroupLength writes take up to a millisecond, against which the wakeup of a thread is small.
+	flushGroupLength = 32
 	// closeTimeout bounds the close handshake with a refused client.
 	closeTimeout = 5 * time.Second
 	// dialTimeout covers TCP, a proxy, TLS and the WebSocket handshake on a slow link.
@@ -120,10 +123,25 @@ func (streams *Streams) isFull() bool {
 	return len(streams.streams)-streams.anonymous.Len() >= streams.maxCount
 }
 
-// Flush writes the queued packets, with one system call per connection.
+// Flush writes the queued packets, with one system call per connection. The caller makes the first flushGroupLength of them.
+// Goroutines make the others, so that the number of connections is bounded by all processors and not by the machine's one.
 func (streams *Streams) Flush() {
-	for _, target := range streams.unflushed {
+	var delegated []*stream
+	for index, target := range streams.unflushed {
 		target.isUnflushed = false
+		if index >= flushGroupLength && target.isFlushPending.CompareAndSwap(false, true) {
+			delegated = append(delegated, target)
+		}
+	}
+	for group := range slices.Chunk(delegated, flushGroupLength) {
+		go func() {
+			for _, target := range group {
+				target.isFlushPending.Store(false)
+				target.flushQueue()
+			}
+		}()
+	}
+	for _, target := range streams.unflushed[:min(len(streams.unflushed), flushGroupLength)] {
 		target.flushQueue()
 	}
 	clear(streams.unflushed)

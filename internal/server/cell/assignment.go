@@ -175,13 +175,15 @@ func (assigner *assigner) publishCensus() {
 	waitingLimit := maxCensusWithWaiting - (assigner.tracker.GetMemberCount() - assigner.tracker.GetWaitingCount())
 	// Before the start seeds cost nothing, and a split of admitted members would repeat their signalling.
 	isPublishing := assigner.ledger.GetPublishedRate(stripe.FullLevel) > 0
+	// A burst that credit pays for needs the processors of further cells.
+	needsProcessors := assigner.budget.GetProcessorLimit() > 0 && !assigner.budget.IsOnFloor()
 	var lossyPathCount, measuredPathCount int
 	for _, attendee := range assigner.clients.list {
 		// A ping from before a freeze may be of an attendee that has moved on.
 		if attendee.lastPrimaryPing <= assigner.resumeTime || assigner.now.Sub(attendee.lastPrimaryPing) >= presenceTimeout {
 			continue
 		}
-		if attendee.member != nil && (attendee.member.IsWaiting() || attendee.isPage && assigner.tracker.IsInJoinBurst(attendee.member)) && isPublishing {
+		if attendee.member != nil && (attendee.member.IsWaiting() || attendee.isPage && assigner.tracker.IsInJoinBurst(attendee.member)) && isPublishing && !needsProcessors {
 			waitingLimit--
 			// One that waits in another cell than its own would add to a group that has reached the limit there.
 			if waitingLimit < 0 || attendee.applicant.Previous.Primary != assigner.getID() {

@@ -24,9 +24,10 @@ const (
 	tickInterval   = egress.SlotDuration
 	ticksPerSecond = int(time.Second / tickInterval)
 	// Attendees replace a server that is frozen for minFreezeDuration. Packets that it reads within
-	// socketDrainTime afterwards may be that old.
-	minFreezeDuration = 750 * time.Millisecond
-	socketDrainTime   = 30 * time.Millisecond
+	// socketDrainTime afterwards may be that old. The time that it is busy reading them is added, up to maxSocketDrainTime.
+	minFreezeDuration  = 750 * time.Millisecond
+	socketDrainTime    = 30 * time.Millisecond
+	maxSocketDrainTime = 300 * time.Millisecond
 )
 
 // Config identifies a cell.

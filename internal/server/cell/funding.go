@@ -110,7 +110,9 @@ func (planner *loadPlanner) measureDeficit(hasStopped bool) time.Duration {
 		planner.lastHealthy = planner.now
 	}
 	switch {
-	case planner.now.Sub(max(planner.lastHealthy, planner.resumeTime)) >= maxShortage:
+	case planner.now.Sub(planner.resumeTime) < creditDelay:
+		return 0 // The plan paid for itself before the freeze, and the answers to all clients take the floor only once.
+	case planner.now.Sub(planner.lastHealthy) >= maxShortage:
 		return maxSeedDeficit
 	case planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval:
 		return time.Duration(max(planner.tracker.GetSeedLoad()/planner.getUsableFloorRate()-1, 0) * float64(tickInterval))

@@ -49,7 +49,7 @@ func (planner *loadPlanner) isInJoinBurst() bool {
 // superviseLoad lets the tracker admit members only while the budget pays for those that it has.
 func (planner *loadPlanner) superviseLoad() {
 	state := &planner.overload
-	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds)
+	joinBytes := min(planner.budget.GetSpareBytes(planner.now, egress.AdmissionPriority), planner.budget.GetRate()*joinBurstSeconds, planner.budget.GetProcessorJoinBytes())
 	if planner.gate.isShort() || planner.budget.IsAwaitingReturns() {
 		joinBytes = 0
 	}

@@ -56,7 +56,7 @@ func (planner *loadPlanner) updateLimits() {
 		FeedRate: planner.getFeedLimit(), SeedOnlyRate: planner.getSeedOnlyRate(), AudioBackoff: planner.overload.audioBackoff,
 		IsUnfunded: planner.funding.state == unfunded && planner.budget.IsOnFloor(), IsHoldingPlan: planner.funding.isHoldingPlan() && planner.lastIdle < planner.now,
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
-		Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff, KeptAudioRate: planner.getKeptAudioRate(),
+		ProcessorRate: planner.budget.GetProcessorLimit(), Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff, KeptAudioRate: planner.getKeptAudioRate(),
 	})
 	planner.superviseLoad()
 }

@@ -25,9 +25,12 @@ type cellState struct {
 	// servers are those that the attendees of this cell use.
 	servers []deployment.Server
 	now     clock.Instant
-	// resumeTime is socketDrainTime after the end of the last freeze. A client that has sent nothing since may have
+	// resumeTime is when the packets of the last freeze have been read. A client that has sent nothing since may have
 	// moved to its backup, and is not fed.
 	resumeTime clock.Instant
+	// freezeBusyTime was the result of getBusyTime at freezeEnd.
+	freezeEnd      clock.Instant
+	freezeBusyTime time.Duration
 	// handleResume runs at the first event after a freeze that began at freezeTime.
 	handleResume func(freezeTime clock.Instant)
 	tickCount    int
@@ -52,10 +55,19 @@ type cellState struct {
 func (shared *cellState) beginEvent(now clock.Instant) {
 	previous := shared.now
 	if shared.now = now; now.Sub(previous) > minFreezeDuration {
-		shared.resumeTime = now.Add(socketDrainTime)
+		shared.resumeTime, shared.freezeEnd, shared.freezeBusyTime = now.Add(socketDrainTime), now, shared.getBusyTime()
 		shared.handleResume(previous)
+	} else if previous < shared.resumeTime {
+		shared.resumeTime = shared.freezeEnd.Add(min(socketDrainTime+shared.getBusyTime()-shared.freezeBusyTime, maxSocketDrainTime))
 	}
 	shared.sender.BeginEvent(now)
+}
+
+func (shared *cellState) getBusyTime() time.Duration {
+	if shared.env.GetBusyTime == nil {
+		return 0
+	}
+	return shared.env.GetBusyTime()
 }
 
 func (shared *cellState) isReady() bool {

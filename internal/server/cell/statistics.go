@@ -181,5 +181,5 @@ func (cell *Cell) logState() {
 	}
 	cell.env.Logger.Debug("cell state", "shard", cell.config.Shard, "topology", cell.tracker.GetTopology(), "limit", int(min(cell.budget.GetMeetingLimit(), 1e9)), "waiting", cell.tracker.GetWaitingCount(), "delivered_rate", int(cell.planner.deliveredRate), "allowed_rate", int(cell.budget.GetRate()),
 		"forecast_rate", int(cell.planner.getForecastAllowance()), "planned_rate", int(cell.tracker.GetServerLoad()), "funding", cell.planner.funding.state,
-		"efficiency", cell.planner.efficiency, "backoff", cell.planner.overload.backoff, "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
+		"busy_share", cell.budget.GetBusyShare(), "efficiency", cell.planner.efficiency, "backoff", cell.planner.overload.backoff, "faults", cell.tracker.GetFaultCounts(), "counters", cell.counters)
 }

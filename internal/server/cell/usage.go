@@ -63,6 +63,9 @@ func (cell *Cell) publishUsage() {
 		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
 	})
 	cell.members.arrivalCount = 0
+	if cell.env.GetBusyTime != nil {
+		cell.budget.NoteBusyTime(cell.now, cell.env.GetBusyTime())
+	}
 	if cell.config.PublishUsage == nil {
 		return
 	}

@@ -20,10 +20,11 @@ const (
 
 // Budget is one cell's access to its server's Pool, in wire bytes.
 type Budget struct {
-	pool  *Pool
-	shard int
-	rates rates
-	limit meetingLimit
+	pool      *Pool
+	shard     int
+	rates     rates
+	limit     meetingLimit
+	processor processorLimit
 	// grant may be used until grantExpiry.
 	grant       grant
 	grantExpiry clock.Instant
@@ -130,7 +131,7 @@ func (budget *Budget) CanSpend(now clock.Instant, priority Priority, byteCount i
 	if priority > AudioRescuePriority && budget.IsVideoBlocked(now) {
 		return false
 	}
-	return budget.GetSpareBytes(now, priority) >= float64(byteCount) && budget.limit.canSpend(priority, byteCount)
+	return budget.GetSpareBytes(now, priority) >= float64(byteCount) && budget.limit.canSpend(priority, byteCount) && budget.processor.canSpend(now, priority, byteCount)
 }
 
 // NoteAudioRefusal stops video rescues in all cells of the server for videoBlockDuration.
@@ -172,4 +173,5 @@ func (budget *Budget) DebitSentBytes(now clock.Instant, byteCount int) {
 func (budget *Budget) countSpending(byteCount float64) {
 	*budget.spending.getSlot(0) += byteCount
 	budget.limit.addTokens(-byteCount)
+	budget.processor.debitBytes(byteCount)
 }

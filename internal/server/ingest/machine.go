@@ -197,6 +197,8 @@ func (machine *Machine) detectPause(now clock.Instant) {
 		machine.startResume(now)
 		machine.resetLayoutStart(now)
 		machine.history.outageTime = now
+		// The links have timed out meanwhile, and the tick may precede the heartbeats that wait in the socket.
+		machine.availability.connectedTime = machine.availability.connectedTime.Add(pause)
 	}
 	machine.eventTime = now
 }

@@ -105,6 +105,8 @@ type Limits struct {
 	AdmissionRate float64
 	// FeedRate also bounds it for a promotion above the picture of a member that only the server can supply.
 	FeedRate float64
+	// ProcessorRate, unless it is 0, is what the cell can send. It bounds the load up to which a single member gets video from the server.
+	ProcessorRate float64
 	// SeedOnlyRate is the part of the allowance that is not for members whom only the server can supply.
 	SeedOnlyRate float64
 	// KeptAudioRate is the allowance without what newcomers take from it. Members that have audio keep it within this rate.

@@ -1,6 +1,7 @@
 package tracker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -199,7 +200,7 @@ func (server *serverPlan) hasServerCapacity(own *node) bool {
 		allowance = server.budget.getAudioAllowance(allowance)
 	}
 	if own.tree.class > stripe.AudioLevel && own.quota == 0 && own.getExpectedWeight() == 1 {
-		allowance = min(allowance, server.budget.limits.FeedRate*admissionShare)
+		allowance = min(allowance, server.budget.limits.FeedRate*admissionShare, cmp.Or(server.budget.limits.ProcessorRate, allowance))
 	}
 	return server.topology.getServerLoad()+float64(own.tree.cost) <= server.getServerShare(own.tree)*allowance
 }

@@ -31,6 +31,8 @@ type machine struct {
 	isPaused    bool
 	tasks       []func(now clock.Instant)
 	owner       *Node
+	// processor is nil if the calls take no time.
+	processor *processor
 }
 
 // getProgram returns the handler without the testbed's wrapper.
@@ -47,6 +49,11 @@ func (machine *machine) getProgram() any {
 
 // ReceivePacket implements link.Receiver.
 func (machine *machine) ReceivePacket(now time.Duration, _ uint16, source node.Endpoint, data []byte) {
+	if machine.processor != nil {
+		machine.processor.enqueuePacket(source, data)
+		machine.scheduleWake(max(now, machine.processor.busyUntil))
+		return
+	}
 	machine.handler.HandlePacket(machine.clock.ReadClock(now), source, data)
 	if deadline := machine.handler.GetNextDeadline(); deadline < machine.wakeReading {
 		machine.scheduleWake(max(machine.clock.GetElapsed(deadline), now))
@@ -70,6 +77,9 @@ func (machine *machine) HandleExpiry(now time.Duration) {
 		return
 	}
 	reading := machine.clock.ReadClock(now)
+	if machine.processor != nil && !machine.receiveQueuedPackets(now) {
+		return
+	}
 	if count := len(machine.tasks); count > 0 {
 		if stack, hasStack := machine.handler.(*webrtcmodel.Stack); hasStack {
 			stack.BeginEvent(reading)
@@ -100,6 +110,9 @@ func (machine *machine) Post(task func(now clock.Instant)) {
 
 // SendPacket implements node.Network.
 func (machine *machine) SendPacket(destination node.Endpoint, packet []byte) {
+	if machine.processor != nil {
+		machine.processor.addWork(machine.shard.GetTime(), machine.processor.SendTime)
+	}
 	machine.host.SendPacket(machine.shard.GetTime(), machine.port, destination, packet)
 }
 

@@ -41,6 +41,9 @@ func (target *Node) addMachine(port uint16, monotonicClock plan.ClockError) (*ma
 		Entropy: rand.NewChaCha8(entropySeed), Random: rand.New(rand.NewPCG(target.random.Uint64(), target.random.Uint64())),
 		GetWallTime: target.getWallTime, RetainBytes: target.shard.byteCache.retainBytes, Logger: target.newLogger(),
 	}
+	if cost := target.simulation.options.ServerPacketCost; cost != (PacketCost{}) && target.role == link.Server {
+		added.processor, env.GetBusyTime = &processor{PacketCost: cost}, added.getBusyTime
+	}
 	if target.disk != nil && len(target.machines) == 0 {
 		env.Disk = &diskQueue{disk: target.disk, machine: added}
 	}

@@ -41,6 +41,8 @@ type Options struct {
 	WorkerCount int
 
 	Faults []Fault
+	// ServerPacketCost applies to each machine of a server, which has a processor of its own.
+	ServerPacketCost PacketCost
 	// Preemptions applies to every node of a role throughout the run.
 	Preemptions map[link.Role]Preemption
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.

@@ -1,0 +1,60 @@
+package simulator
+
+import (
+	"bytes"
+	"time"
+
+	"example.com/meshrelay/internal/base/node"
+)
+
+// packetsPerPoll is how many packets a machine receives before its tasks and timer run, about as in the native driver.
+const packetsPerPoll = 512
+
+// PacketCost is the processor time of one packet.
+type PacketCost struct {
+	SendTime, ReceiveTime time.Duration
+}
+
+// processor delays a machine's calls until the work of the earlier ones is done. The packets of a call leave at its start.
+type processor struct {
+	PacketCost
+	// busyTime is all work so far, which ends at busyUntil.
+	busyTime, busyUntil time.Duration
+	input               []queuedPacket
+}
+
+type queuedPacket struct {
+	source node.Endpoint
+	data   []byte
+}
+
+func (processor *processor) addWork(now, duration time.Duration) {
+	processor.busyTime, processor.busyUntil = processor.busyTime+duration, max(processor.busyUntil, now)+duration
+}
+
+func (processor *processor) enqueuePacket(source node.Endpoint, data []byte) {
+	processor.input = append(processor.input, queuedPacket{source, bytes.Clone(data)})
+}
+
+// getBusyTime is node.Environment.GetBusyTime.
+func (machine *machine) getBusyTime() time.Duration {
+	return machine.processor.busyTime - max(machine.processor.busyUntil-machine.shard.GetTime(), 0)
+}
+
+// receiveQueuedPackets reports whether the processor was idle. If not, the machine wakes again when it is.
+func (machine *machine) receiveQueuedPackets(now time.Duration) bool {
+	processor := machine.processor
+	if now < processor.busyUntil {
+		machine.scheduleWake(processor.busyUntil)
+		return false
+	}
+	count := min(len(processor.input), packetsPerPoll)
+	for _, packet := range processor.input[:count] {
+		processor.addWork(now, processor.ReceiveTime)
+		machine.handler.HandlePacket(machine.clock.ReadClock(now), packet.source, packet.data)
+	}
+	if processor.input = processor.input[count:]; len(processor.input) > 0 {
+		machine.scheduleWake(processor.busyUntil)
+	}
+	return true
+}

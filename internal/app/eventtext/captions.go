@@ -29,7 +29,7 @@ type CaptionRequest struct {
 	StartTime  time.Time `json:"start_time,omitzero"`
 	AgeMs      int32     `json:"age_ms,omitempty"`
 	DurationMs int64     `json:"duration_ms,omitempty"`
-	// Speaker is the subject of the speaker whose microphone the sender hears. The caption is refused while they are off air.
+	// Speaker is the subject of the speaker whose microphone the sender hears. They must have been on air since the caption's start.
 	Speaker string `json:"speaker,omitempty"`
 }
 
@@ -64,7 +64,8 @@ func (service *Service) postCaption(current call) (any, error) {
 	if phase := current.control.Phase; phase != control.Live {
 		return nil, httpapi.NewProblem(http.StatusConflict, "captions are accepted only while the meeting is live, and its phase is %q", phase)
 	}
-	if speaker := current.control.GetPerson(auth.NormalizeSubject(body.Speaker)); body.Speaker != "" && (!speaker.IsOnStage || speaker.IsMuted) {
+	subject, isRemoval := auth.NormalizeSubject(body.Speaker), body.ID != "" && body.Text == ""
+	if speaker := current.control.GetPerson(subject); body.Speaker != "" && !isRemoval && (!speaker.IsOnStage || speaker.IsMuted) {
 		return nil, httpapi.NewProblem(http.StatusConflict, "speaker %.255q is backstage or muted, expected one who is on air", body.Speaker)
 	}
 	now := time.Now()
@@ -80,6 +81,10 @@ func (service *Service) postCaption(current call) (any, error) {
 		record, err := state.PrepareCaption(&caption)
 		if err != nil {
 			return nil, err
+		}
+		// The clock of the command's server can be ahead of now.
+		if earlyMs := min(current.control.GetOnAirTime(subject).UnixMilli(), now.UnixMilli()) - caption.StartTime; earlyMs > 0 && !isRemoval {
+			return nil, httpapi.NewProblem(http.StatusConflict, "the caption starts %d ms before its speaker or the meeting went on air, expected only words spoken on air", earlyMs)
 		}
 		return record, service.limits.admitRequest(native.ReadClock(), captionLimit, caption.Language)
 	})

@@ -133,17 +133,18 @@ func (service *Service) endGuest(ctx context.Context, actor string, invitation b
 	return service.saveInvitation(ctx, invitation)
 }
 
-// endRemovedGuests ends the invitations whose attendee or guest a producer has removed.
+// endRemovedGuests ends the invitations whose attendee or guest a producer has removed. So does an erasure, after which no
+// removal of the attendee could find their invitation.
 func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.Snapshot) {
 	var guests []Guest
 	_ = service.useBoard(func(state *board.Board) error { // The store reports an unreadable log.
-		guests = listGuests(state)
+		guests = slices.DeleteFunc(listGuests(state), func(guest Guest) bool {
+			return !state.IsQuestionErased(guest.QuestionID) && !snapshot.IsRevoked(guest.Question.Subject) && !snapshot.IsRevoked(guest.GetGuestSubject())
+		})
 		return nil
 	})
 	for _, guest := range guests {
-		if snapshot.IsRevoked(guest.Question.Subject) || snapshot.IsRevoked(guest.GetGuestSubject()) {
-			_ = service.endGuest(ctx, removalActor, guest.Invitation, snapshot) // The next call repeats it.
-		}
+		_ = service.endGuest(ctx, removalActor, guest.Invitation, snapshot) // The next call repeats it.
 	}
 }
 
@@ -162,7 +163,8 @@ func (service *Service) replyToInvitation(current call) (any, error) {
 	config, name := &service.config, guest.Question.Name
 	token, err := auth.IssueToken(suite.Standard{}, config.SigningKey, auth.Claims{
 		Meeting: config.Meeting, Subject: guest.GetGuestSubject(), Name: strings.ToValidUTF8(name[:min(len(name), auth.MaxNameBytes)], ""),
-		Region: config.Deployment.Regions[config.ID.Region].Name, Role: auth.Speaker, Speaker: guest.Speaker, Expiry: time.Now().Add(guestTokenLifetime),
+		Region: config.Deployment.Regions[config.ID.Region].Name, Role: auth.Speaker, Speaker: guest.Speaker,
+		Expiry: slices.MinFunc([]time.Time{current.claims.Expiry, time.Now().Add(guestTokenLifetime)}, time.Time.Compare),
 	})
 	return GuestLink{ServerURL: config.Deployment.GetServer(config.ID).URL, Token: token}, err
 }

@@ -38,7 +38,9 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 	for _, entry := range entries {
 		switch entry.Kind {
 		case GoLive:
-			snapshot.Phase = max(snapshot.Phase, Live)
+			if snapshot.Phase == Waiting {
+				snapshot.Phase, snapshot.liveTime = Live, entry.Time
+			}
 		case EndMeeting:
 			snapshot.Phase, snapshot.endID = Ended, entry.ID
 		case PinSpeaker, UnpinSpeaker:

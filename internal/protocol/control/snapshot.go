@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -75,6 +76,8 @@ type Snapshot struct {
 
 	startsLive, hasRevokedPseudonym bool
 	raisedCap                       float64
+	// liveTime is the Time of the first GoLive, or zero if the meeting started live.
+	liveTime time.Time
 	// bindings has each ID that an entry names. An ID's bindings are ordered by firstEpoch.
 	bindings    map[media.SpeakerID][]binding
 	stageStates map[person]stageState
@@ -189,6 +192,21 @@ func (snapshot *Snapshot) GetSpeakerHistory(subject string, queriedID EntryID) (
 		}
 	}
 	return history
+}
+
+// GetOnAirTime returns the Time of the last command that put the speaker with subject on air, or for an empty subject the meeting.
+// It is zero if that needed no command.
+func (snapshot *Snapshot) GetOnAirTime(subject string) time.Time {
+	onAirTime, isOnStage, isUnmuted := snapshot.liveTime, snapshot.startsLive, snapshot.startsLive
+	for _, command := range snapshot.speakerCommands[person{subject: subject}] {
+		wasOnAir := isOnStage && isUnmuted
+		isOnStage = command.Kind == MoveOnStage || isOnStage && command.Kind != MoveBackstage
+		isUnmuted = command.Kind.IsOnAir()
+		if !wasOnAir && isOnStage && isUnmuted && command.Time.After(onAirTime) {
+			onAirTime = command.Time
+		}
+	}
+	return onAirTime
 }
 
 func (snapshot *Snapshot) getStageState(target person) stageState {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -124,6 +126,66 @@ func TestRemovalErasureBackupAndDeletionApplyToQuestionsAndVotes(t *testing.T) {
 	if data := readLogs(); data != nil {
 		t.Errorf("the text logs have %d bytes after the deletion, expected none", len(data))
 	}
+}
+
+func TestGuestTokenEndsWithItsAttendeesExpiryAndErasure(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	startServers(t, meeting, cluster)
+	producer := waitForMeeting(t, meeting, cluster, 0)
+	attendee := producer
+	_, attendee.Token, _ = strings.Cut(issueLink(t, meeting.directory, "attendee", "eve", "--valid-for", "1h"), "token=")
+	_, err := submitText(t.Context(), producer, http.MethodPost, "console/audience", eventtext.SettingsRequest{AcceptsQuestions: true})
+	testutil.CheckNoError(t, err)
+	question, err := submitText(t.Context(), attendee, http.MethodPost, "audience/questions", eventtext.QuestionRequest{Text: "May I?", Nonce: "0123456789abcdef"})
+	testutil.CheckNoError(t, err)
+	invitation, err := submitText(t.Context(), producer, http.MethodPost, "console/invitations", eventtext.InvitationRequest{QuestionID: question})
+	testutil.CheckNoError(t, err)
+	var link eventtext.GuestLink
+	testutil.WaitUntil(t, "the consent is saved", func() bool {
+		return attendee.Call(t.Context(), http.MethodPost, "audience/replies", eventtext.StateRequest[board.InvitationState]{ID: invitation, State: board.Accepted}, &link) == nil
+	})
+	claims, err := auth.ReadClaims(link.Token)
+	if testutil.CheckNoError(t, err); time.Until(claims.Expiry) > time.Hour {
+		t.Errorf("the guest's token expires in %v, expected at most the attendee's 1h", time.Until(claims.Expiry))
+	}
+	ingest := node.Endpoint{Address: cluster.Deployment.Regions[0].Servers[0].IngestAddress}
+	testutil.WaitUntil(t, "the ingest port admits the guest", func() bool { return isSessionAdmitted(t, cluster, ingest, link.Token) })
+	runCommand(t, "", executable, "erase", "eve", issueLink(t, meeting.directory, "operator", "olga"))
+	testutil.WaitUntil(t, "the ingest port refuses the guest", func() bool { return !isSessionAdmitted(t, cluster, ingest, link.Token) })
+}
+
+func TestDelayedCaptionOfOffAirWordsIsRefused(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer)
+	startServers(t, meeting, cluster)
+	producer := waitForMeeting(t, meeting, cluster, 0)
+	waitForResponse := func(caption eventtext.CaptionRequest, expectedError string) {
+		t.Helper()
+		caption.Language = "en"
+		testutil.WaitUntil(t, fmt.Sprintf("%+v has the error %q", caption, expectedError), func() bool {
+			err := producer.Call(t.Context(), http.MethodPost, "captions", caption, &struct{}{})
+			if err == nil && !caption.StartTime.IsZero() && expectedError != "" {
+				t.Fatalf("%+v was accepted, expected the error %q", caption, expectedError)
+			}
+			return (err == nil) == (expectedError == "") && strings.Contains(fmt.Sprint(err), expectedError)
+		})
+	}
+	mute, unmute := control.Action{Kind: control.MuteSpeaker, Subject: "ann"}, control.Action{Kind: control.UnmuteSpeaker, Subject: "ann"}
+	onAir := eventtext.CaptionRequest{ID: "1", Speaker: "ann", Text: "on air"}
+	offAirTime := time.Now().Add(-time.Millisecond)
+	submitActions(t, producer, control.Action{Kind: control.MoveOnStage, Subject: "ann"}, control.Action{Kind: control.GoLive})
+	waitForResponse(onAir, "")
+	waitForResponse(eventtext.CaptionRequest{Text: "sound check", StartTime: offAirTime}, "went on air")
+
+	submitActions(t, producer, mute)
+	waitForResponse(onAir, "backstage or muted")
+	waitForResponse(eventtext.CaptionRequest{ID: onAir.ID, Speaker: "ann"}, "")
+	offAirTime = time.Now().Add(-time.Millisecond)
+	submitActions(t, producer, unmute)
+	waitForResponse(eventtext.CaptionRequest{Speaker: "ann", Text: "unmuted"}, "")
+	waitForResponse(eventtext.CaptionRequest{Speaker: "ann", Text: "muted", StartTime: offAirTime}, "went on air")
+	waitForResponse(eventtext.CaptionRequest{Text: "another speaker", StartTime: offAirTime}, "")
 }
 
 // BenchmarkVotes sends votes for 10 s to a region of three servers, or to one server with a new TLS connection for each. It reports what

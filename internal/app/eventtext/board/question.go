@@ -138,6 +138,12 @@ func (board *Board) PrepareDecision(id ID, state QuestionState, seenRevision *in
 	return encodeRecord(decisionKind, decisionRecord{ID: id, State: state, Revision: question.Revision + 1}), nil
 }
 
+// IsQuestionErased is false for a question whose record has not arrived.
+func (board *Board) IsQuestionErased(id ID) bool {
+	record := board.questions[id]
+	return record != nil && record.Text == ""
+}
+
 // FindQuestion returns ErrUnknown also for an erased question.
 func (board *Board) FindQuestion(id ID) (QuestionStatus, error) {
 	record := board.questions[id]

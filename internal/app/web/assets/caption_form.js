@@ -44,6 +44,8 @@ async function postLine(submitter, line) {
     }
   } catch (error) {
     setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
+    // Servers refuse a start before the meeting went live.
+    if (!line.postedText) line.startTime = performance.now();
   }
   line.isPosting = false;
 }

@@ -206,12 +206,24 @@ func (page *page) execute(statements string) {
 // click presses the mouse at the element's centre. chromedp.Click would use a cached copy of the document, and retry forever if that is stale.
 func (page *page) click(selector string) {
 	page.t.Helper()
-	page.waitForTrue(fmt.Sprintf("document.querySelector(%q)?.checkVisibility()", selector))
-	centre := getValue[struct{ X, Y float64 }](page, fmt.Sprintf(`((element) => {
+	// Until every style sheet has loaded, a hidden element can count as visible.
+	expression := fmt.Sprintf(`((element) => {
+		if (![...document.querySelectorAll("link[rel=stylesheet]")].every((link) => link.sheet) || !element?.checkVisibility()) return {};
 		element.scrollIntoViewIfNeeded();
 		const box = element.getClientRects()[0];
-		return {x: box.x + box.width / 2, y: box.y + box.height / 2};
-	})(document.querySelector(%q))`, selector))
+		return {isVisible: true, x: box.x + box.width / 2, y: box.y + box.height / 2};
+	})(document.querySelector(%q))`, selector)
+	type position struct {
+		IsVisible bool
+		X, Y      float64
+	}
+	var centre position
+	waitUntil(page.t, func() (err error) {
+		if centre, err = evaluate[position](page, expression); !centre.IsVisible {
+			return cmp.Or(err, fmt.Errorf("%s is hidden or missing, expected it to be visible", selector))
+		}
+		return nil
+	})
 	page.run(chromedp.MouseClickXY(centre.X, centre.Y))
 }
 

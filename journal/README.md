@@ -3,14 +3,19 @@
 Each file of `decisions/` gives one problem, the options that were tried with their numbers, and the choice. [bugs/](bugs) has one file for each bug, named after its ID.
 `measurements/` has the figures of earlier commits.
 
+- [Offices whose pages have different public addresses](decisions/address-blocks.md)
 - [Admission by plan](decisions/admission-by-plan.md)
 - [Admitting a join burst](decisions/admission.md)
+- [A speaker says when it sheds](decisions/announced-shedding.md)
 - [When an attendee asks its server](decisions/asking-servers.md)
+- [Those who play keep their audio while thousands who cannot share join](decisions/audio-before-newcomers.md)
 - [Narrow and missing links between regions](decisions/backbone-congestion.md)
 - [Backbone: parity, resends and failover](decisions/backbone-parity.md)
 - [The baseline: one request per chunk](decisions/baseline.md)
+- [The mesh beside a busy server](decisions/busy-server.md)
 - [The fault campaign](decisions/campaign.md)
 - [Who assigns attendees to cells](decisions/cell-assignment.md)
+- [A cell stays within its processor](decisions/cell-processor.md)
 - [The checker](decisions/checker.md)
 - [Counting what was owed in the console](decisions/console-figures.md)
 - [The console's figures, and the rehearsal](decisions/console-reports-rehearsal.md)
@@ -21,6 +26,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The egress cap by conservation](decisions/egress-conservation.md)
 - [Holding the cap in every window](decisions/egress-window.md)
 - [Ordinary encoders and players](decisions/encoders.md)
+- [Captions, questions and polls](decisions/event-text.md)
 - [A lost region](decisions/fallback-region.md)
 - [Offices without outside UDP](decisions/firewalled-offices.md)
 - [Small regions: lending the floor between cells](decisions/floor-lending.md)
@@ -31,6 +37,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Key frames that the mesh cannot pass on in time](decisions/key-frames.md)
 - [New server keys wait for the meeting's end](decisions/key-replacement.md)
 - [Agreeing on the layout](decisions/layout.md)
+- [A link that opens while its server is down](decisions/link-worker.md)
 - [A publisher is live unless it declares a file](decisions/live-or-file.md)
 - [A subnet is a hint](decisions/measured-sites.md)
 - [The cap of the whole meeting](decisions/meeting-cap.md)
@@ -38,7 +45,9 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Meetings without restarts](decisions/meetings.md)
 - [The mesh outlives its servers](decisions/mesh-outlives-servers.md)
 - [Parity in the mesh, or repair alone](decisions/mesh-parity.md)
+- [A middle quality, and a thumbnail of the screen](decisions/middle-quality.md)
 - [Where pages missed main video](decisions/missed-frames.md)
+- [Failover, failback and the return of a region](decisions/moves-between-cells.md)
 - [Narrow downlinks](decisions/narrow-downlinks.md)
 - [The office relay, and one entry for a LAN](decisions/office-relay.md)
 - [What was on air](decisions/on-air-rule.md)
@@ -62,12 +71,15 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Saving chunks: acknowledgments, replication and resends](decisions/recording-replication.md)
 - [The seal](decisions/recording-seal.md)
 - [Recovering from storms, large frames and outages](decisions/recovery.md)
+- [Replay](decisions/replay.md)
+- [The floor starts only the first cells](decisions/restart-of-many-cells.md)
 - [What a server costs, and against what](decisions/server-cost.md)
 - [Adding and retiring servers](decisions/server-membership.md)
 - [Media first on a server without spare processor time](decisions/server-overload.md)
 - [Sessions](decisions/sessions.md)
 - [Shared screens](decisions/shared-screens.md)
 - [The simulator's engine](decisions/simulator-engine.md)
+- [A site's link and the path estimator](decisions/site-line.md)
 - [One shallow mesh for the pages and agents of a site](decisions/sites-of-pages.md)
 - [The picture on uplinks of 1 Mbit/s](decisions/slow-uplinks.md)
 - [The testbed on real sockets](decisions/socket-testbed.md)
@@ -78,17 +90,21 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [The speaker's uplink](decisions/speaker-uplink.md)
 - [An audit against the specifications](decisions/specification-audit.md)
 - [A group splits only after a burst of pages](decisions/split-after-a-burst.md)
+- [RTMP and SRT input](decisions/studio-encoders.md)
 - [When most relays fail at once](decisions/supply-loss.md)
 - [TCP: which algorithm, and how to model it](decisions/tcp-model.md)
 - [What TCP sends on its own](decisions/tcp-overhead.md)
 - [A throttled region of pages](decisions/throttled-region.md)
+- [An uplink that collapses](decisions/uplink-collapse.md)
 - [The WebRTC gateway](decisions/webrtc-gateway.md)
 - [Random workloads](decisions/workloads.md)
 
 ## Measurements
 
+- [300 Chromium pages on several machines](measurements/300-pages.md)
 - [Runs with real browsers, up to release 1afd69d](measurements/browsers.md)
 - [The page model compared with Chromium](measurements/page-model.md)
+- [A region of pages on real machines](measurements/pages-on-machines.md)
 - [Processor and memory cost, up to release 1afd69d](measurements/processor-cost.md)
 - [Speed of refill and export, up to release 1afd69d](measurements/recording.md)
 - [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)

@@ -6,5 +6,5 @@
 The synthetic cameras number frames by time, so both captured "frame 149". Neither program can know of the other's frames, and real
 cameras would have different pictures. The recording is right to keep both.
 
-**Fix.** The checker records each stream's computer. A repeat from the same computer is still a violation in the recording, and one from
-another computer is a violation in the programme.
+**Open.** 9fa8d6c made a repeat from another computer a violation only in the programme. It is reverted, since the checker accepts more
+only on a real measurement, and no run with two real computers exists. `TestTwoComputersOfOneSpeakerRecordEachFrameOnce` is marked.

@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/tracker"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func (cell *cell) addPeersInTurn(count int, reachability wire.Reachability, uplinkBits int) {
@@ -39,7 +40,17 @@ func TestSeedsOfVideoGetEarlyManifestsFromABusyServer(t *testing.T) {
 }
 
 func TestUplinkForOneCopySavesABusyServerThatCopy(t *testing.T) {
-	meeting, relayedCount := newCell(t, 1, 4e6), 0
+	knownbug.ExpectFailure(t, "n-starved2")
+	checkThumbnailsAreRelayed(t, 3e6)
+}
+
+func TestUplinkForOneCopyRelaysThumbnailsWithALargerAllowance(t *testing.T) {
+	checkThumbnailsAreRelayed(t, 4e6)
+}
+
+func checkThumbnailsAreRelayed(t *testing.T, allowance float64) {
+	t.Helper()
+	meeting, relayedCount := newCell(t, 1, allowance), 0
 	meeting.addPeersInTurn(40, wire.Cone, 700e3)
 	for _, member := range meeting.peers {
 		if member.suppliers[stripe.Fallback+1].IsAttendee() {

@@ -55,3 +55,8 @@ func TestPageOnTCPRegainsThePictureAtTheCapAfterServerStalls(t *testing.T) {
 	knownbug.ExpectIntermittentFailure(t, "n-campaign9")
 	checkSeedsPass(t, 5003058)
 }
+
+func TestTwoComputersOfOneSpeakerRecordEachFrameOnce(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-campaign10")
+	checkSeedsPass(t, 5003095)
+}

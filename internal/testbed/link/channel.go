@@ -92,8 +92,12 @@ func (channel *channel) setInterference(now time.Duration, stall Stall, crossTra
 // transmit offers a packet to the channel. A packet that a late driver offers out of order counts as offered with its
 // predecessor, since the lateness is no queue.
 func (channel *channel) transmit(now time.Duration, wireBytes int, random *rand.Rand) (departure, queueDelay time.Duration, result outcome) {
-	now = max(now, channel.lastOffer)
-	channel.lastOffer = now
+	channel.lastOffer = max(now, channel.lastOffer)
+	return channel.enqueuePacket(channel.lastOffer, wireBytes, random)
+}
+
+// enqueuePacket is transmit without the correction of now. The backbone uses it, since its offers are out of order without a late driver too.
+func (channel *channel) enqueuePacket(now time.Duration, wireBytes int, random *rand.Rand) (departure, queueDelay time.Duration, result outcome) {
 	if channel.interference != nil {
 		channel.admitCrossTraffic(now)
 	}

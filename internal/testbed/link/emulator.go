@@ -170,7 +170,7 @@ func (emulator *Emulator) enterCore(departure time.Duration, host *Host, packet 
 		var result outcome
 		// Only servers share the backbone's queue. Other hosts may be on other goroutines.
 		if host.info.Role == Server {
-			departure, _, result = backbone.channel.transmit(departure, int(packet.wireBytes), backbone.random)
+			departure, _, result = backbone.channel.enqueuePacket(departure, int(packet.wireBytes), backbone.random)
 		} else {
 			departure, result = host.crossBackbone(departure, &backbone.channel)
 		}

@@ -196,6 +196,6 @@ func (host *Host) crossBackbone(now time.Duration, backbone *channel) (departure
 		host.backbonePath = &channel{}
 	}
 	host.backbonePath.lossChance, host.backbonePath.jitter, host.backbonePath.busyUntil = backbone.lossChance, backbone.jitter, 0
-	departure, _, result = host.backbonePath.transmit(now, 0, &host.random)
+	departure, _, result = host.backbonePath.enqueuePacket(now, 0, &host.random)
 	return departure, result
 }

@@ -96,3 +96,10 @@ func (member *Member) getMaxLocalFanOut(copyCount int) int {
 	}
 	return min(max(copyCount, minLANCopyCount), maxLocalFanOut)
 }
+
+// hasOtherSiteSupplier reports whether the member can pair with an available member of its site other than supplier.
+func (member *Member) hasOtherSiteSupplier(now clock.Instant, supplier *Member) bool {
+	return member.site != nil && slices.ContainsFunc(member.site.members, func(other *Member) bool {
+		return other != supplier && member.canPairWith(other) && other.isAvailable(now)
+	})
+}

@@ -58,3 +58,9 @@ video from another neighbor, up to 16 hops deep, and nothing moves a node that i
 
 In 1 of 20 runs of the browser test under load, both pages kept their video from the server for 90 s. The probable cause, which was not traced: their queues lowered the
 relay's rate to what they received. A queue now counts only from a twentieth of the declared rate on.
+
+## A site's only relay stays while its video starves
+
+In `all-browsers-relays` (Oceania, scale 0.4, seeds 53 and 54), about 50 pages reported starved thumbnails, and the tracker suspended their relay although
+without mDNS nobody could take over. The office played 0.6% and 4.2% of its main video. Starved video now suspends a relay only if the reporter can pair with
+another member, and both seeds play 100%. Why the thumbnails starve is unknown. At scale 0.1 the collapse does not show, so no test covers it.

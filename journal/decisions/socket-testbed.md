@@ -101,3 +101,8 @@ invalid through overload also exceeded the cap, the last of them with that later
 
 `testdata/small.yaml` at `--scale 4` (build 99425e8, one run each) gave egress of 21.1% and main video of
 60.1% with 3 workers, 20.7% and 59.5% with 1,000 workers, and 22.3% and 60.6% in the simulator.
+
+## Later changes
+
+Attendees of a worker now share sockets and successful signature checks, which was rejected above, because 200 pages per machine were already late.
+[The runs on machines](../measurements/pages-on-machines.md) have the figures.

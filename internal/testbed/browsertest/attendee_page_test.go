@@ -141,7 +141,7 @@ func TestAttendeePageKeepsItsMuteAndNamesAFinalStateAtOnce(t *testing.T) {
 		viewer := browser.openPage(link)
 		viewer.click("#join")
 		viewer.waitForText("#banner", "Questions")
-		viewer.run(chromedp.KeyEvent("m"), chromedp.Reload())
+		viewer.run(chromedp.KeyEvent("m"), reloadDocument())
 		viewer.waitForText("#banner", "Questions")
 		viewer.waitForTrue(`document.querySelector("#mute").ariaPressed === "true" && probe.output.node.gain.value === 0`)
 		viewer.run(chromedp.KeyEvent("f"))

@@ -111,7 +111,7 @@ const withoutWebCodecs = "delete window.AudioDecoder"
 func (browser *browser) openPage(url string, scripts ...string) *page {
 	browser.t.Helper()
 	opened := browser.openTab(scripts...)
-	opened.run(chromedp.Navigate(url))
+	opened.run(loadURL(url))
 	return opened
 }
 

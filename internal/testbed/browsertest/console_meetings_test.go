@@ -22,7 +22,7 @@ func (page *page) setTimeZone(name string) {
 	page.t.Helper()
 	_, err := chromedp.Call(page.ctx, emulation.SetTimezoneOverride, emulation.SetTimezoneOverrideParams{TimezoneID: name})
 	testutil.CheckNoError(page.t, err)
-	page.run(chromedp.Reload())
+	page.run(reloadDocument())
 }
 
 // confirmDialog waits first, since the previous dialog's confirmation may have been a moment ago.
@@ -76,6 +76,6 @@ func TestOperatorHoldsTheNextMeetingFromTheConsole(t *testing.T) {
 	page.pressLabeledButton("Delete all-hands")
 	page.confirmDialog()
 	page.waitForTrue("document.querySelectorAll('#meetings li').length === 1")
-	page.run(chromedp.Reload())
+	page.run(reloadDocument())
 	page.waitForTrue("document.getElementById('retention-days').value === '90'")
 }

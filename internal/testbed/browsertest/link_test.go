@@ -177,7 +177,7 @@ func TestPhoneSelectsTheNearestRegionAndPlaysWithoutUDP(t *testing.T) {
 		};`, cluster.Deployment.Regions[1].Servers[0].URL)
 	viewer := startBrowser(t).openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}), script, withoutWebCodecs)
 	viewer.waitForText("#join", "Join the meeting")
-	viewer.run(chromedp.EmulateViewport(375, 720, chromedp.EmulateMobile, chromedp.EmulateTouch), chromedp.Reload())
+	viewer.run(chromedp.EmulateViewport(375, 720, chromedp.EmulateMobile, chromedp.EmulateTouch), reloadDocument())
 	viewer.pressButton("#join")
 	viewer.waitForText("#source", "Playing from a server in america")
 	viewer.waitForPicture("#stage", expected)

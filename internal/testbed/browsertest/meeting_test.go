@@ -12,8 +12,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/export"
@@ -134,7 +132,7 @@ func TestWholeMeeting(t *testing.T) {
 	meeting.selectTalker(product)
 
 	// A reload restarts the encoder. The viewer goes on, and the recording holds both parts.
-	chair.page.run(chromedp.Reload())
+	chair.page.run(reloadDocument())
 	chair.page.countTone(chair.frequency)
 	chair.page.waitForText("#join", "Leave")
 	meeting.selectTalker(chair)

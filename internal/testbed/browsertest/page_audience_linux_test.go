@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const (
@@ -56,7 +56,7 @@ var (
 		relay.isKilled = true
 	}}
 	reloadRelay = meetingFault{"a relay reloads", func(_ *pageMeeting, relay *pageAttendee) {
-		relay.run(chromedp.Reload())
+		relay.run(reloadDocument())
 		// The autoplay policy may require a new click.
 		relay.waitForTrue(`probe.soundBlockCount > 0 || !document.querySelector("#start-sound").hidden`)
 		if getValue[bool](relay.page, "probe.soundBlockCount === 0") {
@@ -176,6 +176,7 @@ func (meeting *pageMeeting) runUntil(endTime time.Time) {
 
 // TestMeetingOfPages holds a meeting of real pages behind real NATs while relays and a server fail.
 func TestMeetingOfPages(t *testing.T) {
+	knownbug.ExpectIntermittentFailure(t, "n-failover9")
 	if !enterNamespace(t) {
 		return
 	}

@@ -29,7 +29,7 @@ func TestPageWithBlockedCookiesPlaysAndReloads(t *testing.T) {
 	viewer.click("#join")
 	viewer.waitForSound()
 	viewer.selectSharing("off")
-	viewer.run(chromedp.Reload())
+	viewer.run(reloadDocument())
 	viewer.waitForSound()
 	viewer.checkTrue(`location.hash === "" && document.querySelector("#upload-limit").value === "off"`)
 }

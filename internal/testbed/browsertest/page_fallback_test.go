@@ -15,8 +15,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/chromedp/chromedp"
-
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/signin/roster"
@@ -195,7 +193,7 @@ func TestLinkOfASharedHostNameWorksWhileAnyServerDoes(t *testing.T) {
 
 	// The link would otherwise name the first server.
 	cluster.Processes[0].Kill()
-	viewer.run(chromedp.Reload())
+	viewer.run(reloadDocument())
 	viewer.waitForText("#source", "Receiving from a server")
 	viewer.waitForSound()
 }

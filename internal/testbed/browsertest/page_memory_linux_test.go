@@ -73,7 +73,7 @@ func TestMeasurePageMemory(t *testing.T) {
 			if getValue[bool](receiver, "probe.status?.peer_bytes > 20000") {
 				linkCount++
 			}
-			receiver.run(chromedp.Reload())
+			receiver.run(reloadDocument())
 			reloadCount++
 			samples = append(samples, measured.readMemoryMiB())
 			time.Sleep(time.Until(startTime.Add(time.Duration(reloadCount) * reloadInterval)))

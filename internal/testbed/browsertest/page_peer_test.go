@@ -126,7 +126,7 @@ func TestPageShowsEverySpeakerAndTheBannerOnEveryScreen(t *testing.T) {
 		.every((label) => label.offsetHeight <= label.parentNode.offsetHeight / 3)`)
 
 	// A phone only receives, unless its user turns sharing on.
-	viewer.run(chromedp.Reload())
+	viewer.run(reloadDocument())
 	viewer.waitForSound()
 	viewer.checkTrue(`document.querySelector("#upload-limit").value === "off"`)
 

@@ -54,7 +54,7 @@ func TestSpeakerWithoutAnAgentOutlastsAReloadAndAKilledServer(t *testing.T) {
 	viewer.checkTrue(`probe.soundBlockCount === 0 && probe.getTiles("body").length === 0`)
 	for _, runStep := range []func(){
 		func() { publisher.click("#join") },
-		func() { publisher.run(chromedp.Reload()) },
+		func() { publisher.run(reloadDocument()) },
 		cluster.Processes[1].Kill,
 	} {
 		runStep()

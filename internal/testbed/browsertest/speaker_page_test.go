@@ -90,7 +90,7 @@ func TestSpeakerPageControlsWhatIsPublished(t *testing.T) {
 	viewer.waitForPicture("#stage", picture{name: "Speaker One", width: deviceMainWidth, color: nameCardColor, isStill: true})
 
 	// A reload is an encoder restart: new SSRCs, sequence numbers and timestamps.
-	publisher.run(chromedp.Reload())
+	publisher.run(reloadDocument())
 	publisher.waitForText("#join", "Leave")
 	publisher.click("#camera-off")
 	viewer.waitForPicture("#stage", camera)

@@ -69,12 +69,12 @@ func TestSpeakerPageKeepsSourcesOff(t *testing.T) {
 		expectedSentKinds string
 	}{
 		{name: "reload", operate: func(page *page, _ *directRelay) {
-			page.run(chromedp.KeyEvent("mv"), chromedp.Reload())
+			page.run(chromedp.KeyEvent("mv"), reloadDocument())
 			page.click("#join")
 			page.waitForText("#phase", "Live")
 		}},
 		{name: "link opened again", operate: func(page *page, relay *directRelay) {
-			page.run(chromedp.KeyEvent("mv"), chromedp.Navigate("about:blank"), chromedp.Navigate(relay.getSpeakerLink()))
+			page.run(chromedp.KeyEvent("mv"), loadURL("about:blank"), loadURL(relay.getSpeakerLink()))
 			page.waitForTrue("capturedTracks.length > 0")
 		}},
 		{name: "other devices selected", operate: func(page *page, _ *directRelay) {
@@ -147,7 +147,7 @@ func TestSpeakerPageEndsCaptureWithTheMeeting(t *testing.T) {
 			page.waitForText("#phase", phase)
 			page.run(chromedp.KeyEvent("mvs"))
 			page.checkStaysTrue(`getOpenKinds() === ""`)
-			page.run(chromedp.Reload())
+			page.run(reloadDocument())
 			page.waitForText("#phase", phase)
 			page.checkStaysTrue("capturedTracks.length === 0")
 		})
@@ -173,7 +173,7 @@ func TestSecondSpeakerPageNeverShowsMutedWhileTheFirstIsOnAir(t *testing.T) {
 	foreign.click("#camera-off")
 	foreign.checkStaysTrue(isShownOn)
 	foreign.waitForText("#other-publisher", "Another page or an encoder")
-	foreign.run(chromedp.Reload())
+	foreign.run(reloadDocument())
 	foreign.waitForText("#phase", "Live")
 	foreign.checkStaysTrue(isShownOn)
 	viewer.waitForTone(frequency)

@@ -1,0 +1,53 @@
+package browsertest
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	cdppage "github.com/chromedp/cdproto/page"
+	"github.com/chromedp/chromedp"
+)
+
+const loadPollInterval = 20 * time.Millisecond
+
+// loadDocument calls startNavigation and waits until the next document has loaded. It asks the document, so a timeout
+// has its readyState, which chromedp's wait for navigation events does not report.
+func loadDocument(startNavigation func(ctx context.Context) error) chromedp.Action[chromedp.Void] {
+	return chromedp.Func(func(ctx context.Context, _ *chromedp.Target) error {
+		if _, err := chromedp.Run(ctx, chromedp.Evaluate[bool]("document.isPrevious = true")); err != nil {
+			return err
+		}
+		if err := startNavigation(ctx); err != nil {
+			return err
+		}
+		var lastState string
+		for ; ctx.Err() == nil; time.Sleep(loadPollInterval) {
+			// An evaluation fails while the document is replaced.
+			if state, err := chromedp.Run(ctx, chromedp.Evaluate[string](`document.isPrevious ? "previous" : document.readyState`)); err == nil {
+				lastState = state
+			}
+			if lastState == "complete" {
+				return nil
+			}
+		}
+		return fmt.Errorf("the document's state is %q, expected complete: %w", lastState, ctx.Err())
+	})
+}
+
+func loadURL(url string) chromedp.Action[chromedp.Void] {
+	return loadDocument(func(ctx context.Context) error {
+		result, err := chromedp.Call(ctx, cdppage.Navigate, cdppage.NavigateParams{URL: url})
+		if err == nil && result.ErrorText != "" {
+			return fmt.Errorf("navigate to %s: %s", url, result.ErrorText)
+		}
+		return err
+	})
+}
+
+func reloadDocument() chromedp.Action[chromedp.Void] {
+	return loadDocument(func(ctx context.Context) error {
+		_, err := chromedp.Call(ctx, cdppage.Reload, cdppage.ReloadParams{})
+		return err
+	})
+}

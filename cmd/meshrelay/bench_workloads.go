@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.com/meshrelay/internal/protocol/settings"
+	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 	"example.com/meshrelay/internal/testbed/workload"
 )
@@ -36,8 +37,7 @@ type benchWorkloadsCommand struct {
 
 // Run simulates the workloads on all cores, and prints one line for each.
 func (command *benchWorkloadsCommand) Run(ctx context.Context) error {
-	options := simulator.Options{Settings: settings.GetDefaults()}
-	if err := options.Settings.ApplyAssignments(command.Set); err != nil {
+	if _, err := command.getSettings(settings.DefaultBitrate); err != nil {
 		return err
 	}
 	debug.SetGCPercent(workloadGCPercent)
@@ -46,17 +46,19 @@ func (command *benchWorkloadsCommand) Run(ctx context.Context) error {
 	cores := semaphore.NewWeighted(int64(coreCount))
 	group, groupCtx := errgroup.WithContext(ctx)
 	for offset := range command.Seeds {
-		drawn, options := workload.Draw(command.FirstSeed+offset), options
+		drawn := workload.Draw(command.FirstSeed + offset)
 		if command.MaxAttendees > 0 && drawn.AttendeeCount > command.MaxAttendees {
 			continue
 		}
-		setSpeakerBitrate(&options.Settings, drawn.Media.MainBitrate)
-		options.WorkerCount = min(drawn.AttendeeCount/attendeesPerWorker+1, coreCount)
+		options := simulator.Options{WorkerCount: min(drawn.AttendeeCount/attendeesPerWorker+1, coreCount)}
 		if cores.Acquire(groupCtx, int64(options.WorkerCount)) != nil {
 			break
 		}
-		group.Go(func() error {
+		group.Go(func() (err error) {
 			defer cores.Release(int64(options.WorkerCount))
+			if options.Settings, err = command.getSettings(drawn.Media.MainBitrate); err != nil {
+				return err
+			}
 			problems, err := drawn.Simulate(groupCtx, options)
 			switch {
 			case err != nil:
@@ -79,6 +81,18 @@ func (command *benchWorkloadsCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("%d workloads failed, expected 0; their scenario files are in %s", failedCount.Load(), command.Out)
 	}
 	return nil
+}
+
+// getSettings returns the relay settings of a workload with mainBitrate. command.Set is applied before the derived
+// speaker.bitrate, which speaker.max_bitrate limits, and again after it, so that an explicit value takes precedence.
+func (command *benchWorkloadsCommand) getSettings(mainBitrate scenario.Rate) (settings.Settings, error) {
+	relaySettings := settings.GetDefaults()
+	err := relaySettings.ApplyAssignments(command.Set)
+	if err == nil {
+		setSpeakerBitrate(&relaySettings, mainBitrate)
+		err = relaySettings.ApplyAssignments(command.Set)
+	}
+	return relaySettings, err
 }
 
 func (command *benchWorkloadsCommand) writeFailure(ctx context.Context, failed *workload.Workload, options simulator.Options, kind string) (err error) {

@@ -52,6 +52,7 @@ export class AudiencePanel {
       this.#renderPanel();
       getElement(this.#isExpanded ? "audience" : "toggle-audience", HTMLElement).focus();
     }, "q");
+    bindButton("close-audience", () => getElement("toggle-audience", HTMLElement).click());
   }
 
   /**

@@ -69,7 +69,11 @@ func (command *initCommand) Run(ctx context.Context) error {
 func printServer(directory string, servers *config.Deployment, server config.ClusterServer) {
 	advertised, path := servers.GetServer(server.ID), config.GetServerConfigPath(directory, server.Name)
 	port := int(advertised.IngestAddress.Port())
-	fmt.Printf("\n%s: %s, UDP ports %d to %d, UDP and TCP port %d\n", server.Name, advertised.URL, port, port+len(advertised.CellAddresses), port+config.WebRTCPortOffset)
+	ports := fmt.Sprintf("UDP ports %d to %d", port, port+len(advertised.CellAddresses))
+	if !advertised.IngestAddress.Addr().IsLoopback() { // On loopback, WebRTC takes any free port.
+		ports += fmt.Sprintf(", UDP and TCP port %d", port+config.WebRTCPortOffset)
+	}
+	fmt.Printf("\n%s: %s, %s\n", server.Name, advertised.URL, ports)
 	if server.TLS.CertificateFile != "" {
 		fmt.Printf("  put %s and %s in %s\n", server.TLS.CertificateFile, server.TLS.KeyFile, filepath.Dir(path))
 	}

@@ -17,3 +17,9 @@ sign-in.
 
 The cost is one step for the operator: a speaker who signs in must be in the copy of `speakers.csv` on
 that server. The refusal says so.
+
+## Guests
+
+Servers draw guests' IDs from 3072 on, but `token` counted up to 4095, so a guest and a listed speaker could supersede each other. It now stops at 3071.
+A higher ID in an existing file stays: issued links carry it, and a new ID would split that speaker's recording. Until that speaker has joined or is in the control log,
+each invitation draws their ID with a probability of 1 in 1,024.

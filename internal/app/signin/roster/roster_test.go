@@ -79,6 +79,14 @@ func TestSpeakerIDsAreStable(t *testing.T) {
 	assertLinks(t, issuer, "email,role\nc@x,speaker\nB@x,speaker\n", "https://europe.example|c@x|||speaker|3", "https://europe.example|b@x|||speaker|2")
 }
 
+func TestStoredIDInTheGuestRangeStaysAndNoNewOneIsAssigned(t *testing.T) {
+	issuer := newIssuer(t)
+	testutil.CheckNoError(t, os.WriteFile(issuer.SpeakersPath, []byte("subject,speaker_id\na@x,7\nb@x,4000\n"), 0o600))
+	for range 2 {
+		assertLinks(t, issuer, "email,role\nb@x,speaker\nc@x,speaker\n", "https://europe.example|b@x|||speaker|4000", "https://europe.example|c@x|||speaker|8")
+	}
+}
+
 func TestSpeakersWithANumberSignHaveDistinctIDs(t *testing.T) {
 	issuer := newIssuer(t)
 	assertLinks(t, issuer, "subject,role\n#1001,speaker\n", "https://europe.example|#1001|||speaker|1")
@@ -129,7 +137,7 @@ func TestInvalidInputIssuesNoLink(t *testing.T) {
 		{"a@x,A\nConfidential,1", "", `people.csv:3: subject is "Confidential"`},
 		{"", "", "no row follows the header"},
 		{"a@x,A,speaker", "b@x,1\nc@x,1", `speakers.csv:3: subject "c@x" or speaker_id 1 is in an earlier row`},
-		{"a@x,A,speaker", "b@x,4095", "needs ID 4096"},
+		{"a@x,A,speaker", "b@x,3071", "needs ID 3072, expected at most 3071"},
 	} {
 		issuer := newIssuer(t)
 		testutil.CheckNoError(t, os.WriteFile(issuer.SpeakersPath, []byte("subject,speaker_id\n"+testCase.speakers), 0o600))

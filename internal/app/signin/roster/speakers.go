@@ -21,6 +21,9 @@ import (
 // SpeakersFileName is the default name of the file of speaker IDs, beside the authority key.
 const SpeakersFileName = "speakers.csv"
 
+// maxAssignedID is the highest ID that a new speaker gets. Servers give the higher ones to guests.
+const maxAssignedID = auth.FirstGuestSpeakerID - 1
+
 var speakerColumns = []csvtable.Column{
 	{Names: []string{"subject"}, IsRequired: true, IsValue: subjectPattern.MatchString}, {Names: []string{"speaker_id"}, IsRequired: true},
 }
@@ -97,11 +100,16 @@ func extendSpeakerIDs(path string, speakers []*auth.Claims) ([][]string, error) 
 	if err != nil {
 		return nil, err
 	}
-	highestID := slices.Max(append(slices.Collect(maps.Values(ids)), 0))
+	var highestID media.SpeakerID
+	for _, id := range ids {
+		if id <= maxAssignedID { // A file of an earlier release can have higher IDs, which their subjects keep.
+			highestID = max(highestID, id)
+		}
+	}
 	for _, speaker := range speakers {
 		if ids[speaker.Subject] == 0 {
-			if highestID++; highestID > media.MaxSpeakerID {
-				return nil, fmt.Errorf("%s: speaker %q needs ID %d, expected at most %d; remove the file between meetings to start again at 1", path, speaker.Subject, highestID, media.MaxSpeakerID)
+			if highestID++; highestID > maxAssignedID {
+				return nil, fmt.Errorf("%s: speaker %q needs ID %d, expected at most %d; remove the file between meetings to start again at 1", path, speaker.Subject, highestID, maxAssignedID)
 			}
 			ids[speaker.Subject] = highestID
 		}

@@ -30,3 +30,6 @@ export withheld it, and that run used a build with `IncludesWithheld`. In an ear
 
 **Failover.** The browser tests' short file is wholly buffered, so they raise the `waiting` event themselves. One run used a server that sent 47 kB/s and was killed in the middle
 of the response. Chromium continued at the same position on another server after a pause of about 2.5 s.
+
+**Progress** fell three times in each build, because the console showed the percentage of the current stage. It was also absent before the first 1,024 chunks, and after the
+build until the console's server had the result. It now covers the whole build, weighted by the durations above.

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -133,7 +132,7 @@ func (console *Console) collectReplayStatus(ctx context.Context, state control.R
 		status.LackingServers = append(status.LackingServers, server.Name)
 	}
 	for _, result := range replayProcedure.callAll(ctx, console, console.getResponsivePeers(), state) {
-		status.Progress = cmp.Or(status.Progress, result.response.Progress)
+		status.Progress = replay.SelectFurthest(status.Progress, result.response.Progress)
 		if result.response.IsStored {
 			status.State, status.Problems = ReplayPublished, result.response.Problems
 			status.CopyCount++

@@ -29,8 +29,13 @@ func FindFFmpeg(serverName string) (string, error) {
 }
 
 // buildFiles exports the meeting from all servers, and logs the digest of the result.
-func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingState) error {
-	defer library.progress.Delete(meeting.Replay.RequestID)
+func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingState) (err error) {
+	library.progress.Store(meeting.Replay.RequestID, newProgress(export.ReadingStage, 0))
+	defer func() {
+		if err != nil {
+			library.progress.Delete(meeting.Replay.RequestID)
+		}
+	}()
 	token, err := library.issueServerToken()
 	if err != nil {
 		return err
@@ -71,7 +76,7 @@ func (library *Library) exportRecording(ctx context.Context, meeting control.Mee
 	summary, err := export.WriteFiles(ctx, recording, export.Options{
 		OutputDirectory: directory, Title: library.config.GetTitle(meeting), FFmpegPath: ffmpegPath,
 		ReportProgress: func(stage export.Stage, percent int) {
-			library.progress.Store(meeting.Replay.RequestID, Progress{Stage: string(stage), Percent: percent})
+			library.progress.Store(meeting.Replay.RequestID, newProgress(stage, percent))
 		},
 	})
 	if err == nil && summary.Status == archive.Incomplete && !meeting.Replay.AllowsIncomplete {

@@ -68,7 +68,8 @@ type Library struct {
 	stored sync.Map
 	// deletedMeetings has the names for which Config.IsMeetingDeleted was true.
 	deletedMeetings sync.Map
-	// progress maps the control.EntryID of a request to the Progress of its build.
+	// progress maps the control.EntryID of a request to the Progress of its build. That of a successful build stays, since
+	// other servers ask for it until they learn the result.
 	progress sync.Map
 	// verificationMutex makes a starting server read one replay at a time.
 	verificationMutex sync.Mutex
@@ -86,12 +87,6 @@ type job struct {
 	isBuilder bool
 	cancel    context.CancelFunc
 	isDone    atomic.Bool
-}
-
-// Progress is the state of a build.
-type Progress struct {
-	Stage   string `json:"stage"`
-	Percent int    `json:"percent"`
 }
 
 // CopyStatus is one server's part in a replay.

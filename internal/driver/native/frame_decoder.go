@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 
+	"github.com/coder/websocket"
+
 	"example.com/meshrelay/internal/driver/streamwire"
 )
 
@@ -32,7 +34,23 @@ type frameDecoder struct {
 }
 
 // decodeBytes passes each message that data completes to handleMessage, and overwrites data. It returns io.EOF after a close frame.
+// For any other error it sends a close frame with the status code (RFC 6455, section 7.1.7).
 func (decoder *frameDecoder) decodeBytes(data []byte, handleMessage func(message []byte) error) error {
+	err := decoder.decodeFrames(data, handleMessage)
+	status := websocket.StatusInvalidFramePayloadData
+	switch {
+	case err == nil || errors.Is(err, io.EOF):
+		return err
+	case errors.Is(err, errInvalidFrame):
+		status = websocket.StatusProtocolError
+	case errors.Is(err, errMessageTooLong):
+		status = websocket.StatusMessageTooBig
+	}
+	_ = decoder.sendReply(closeOpcode, binary.BigEndian.AppendUint16(nil, uint16(status))) // The connection ends either way.
+	return err
+}
+
+func (decoder *frameDecoder) decodeFrames(data []byte, handleMessage func(message []byte) error) error {
 	if decoder.incomplete != nil {
 		data = append(decoder.incomplete, data...)
 	}

@@ -29,6 +29,7 @@ func decodeInParts(input string, partBytes int) (messages []string, replies stri
 const maskedHello, zeroMask = "\x37\xfa\x21\x3d\x7f\x9f\x4d\x51\x58", "\x00\x00\x00\x00"
 
 func TestFrameDecoder(t *testing.T) {
+	const protocolError, messageTooBig = "\x88\x02\x03\xea", "\x88\x02\x03\xf1" // The close frames with 1002 and 1009.
 	long := strings.Repeat("x", 0x3000)
 	for name, testCase := range map[string]struct {
 		input, replies string
@@ -40,14 +41,14 @@ func TestFrameDecoder(t *testing.T) {
 		"ping between fragments": {input: "\x02\x85" + maskedHello + "\x89\x85" + maskedHello + "\x80\x85" + maskedHello, messages: []string{"HelloHello"}, replies: "\x8a\x05Hello"},
 		"pong":                   {input: "\x8a\x85" + maskedHello},
 		"close":                  {input: "\x88\x83" + zeroMask + "\x03\xe8!", replies: "\x88\x02\x03\xe8", err: io.EOF},
-		"unmasked":               {input: "\x82\x05Hello", err: errInvalidFrame},
-		"reserved bit":           {input: "\xc2\x85" + maskedHello, err: errInvalidFrame},
-		"reserved opcode":        {input: "\x83\x85" + maskedHello, err: errInvalidFrame},
-		"fragmented ping":        {input: "\x09\x85" + maskedHello, err: errInvalidFrame},
-		"lone continuation":      {input: "\x80\x85" + maskedHello, err: errInvalidFrame},
-		"interrupted message":    {input: "\x02\x85" + maskedHello + "\x82\x85" + maskedHello, err: errInvalidFrame},
-		"long frame":             {input: "\x82\xfe\xff\xff" + zeroMask, err: errMessageTooLong},
-		"long fragments":         {input: "\x02\xfe\x30\x00" + zeroMask + long + "\x00\xfe\x30\x00" + zeroMask + long, err: errMessageTooLong},
+		"unmasked":               {input: "\x82\x05Hello", replies: protocolError, err: errInvalidFrame},
+		"reserved bit":           {input: "\xc2\x85" + maskedHello, replies: protocolError, err: errInvalidFrame},
+		"reserved opcode":        {input: "\x83\x85" + maskedHello, replies: protocolError, err: errInvalidFrame},
+		"fragmented ping":        {input: "\x09\x85" + maskedHello, replies: protocolError, err: errInvalidFrame},
+		"lone continuation":      {input: "\x80\x85" + maskedHello, replies: protocolError, err: errInvalidFrame},
+		"interrupted message":    {input: "\x02\x85" + maskedHello + "\x82\x85" + maskedHello, replies: protocolError, err: errInvalidFrame},
+		"long frame":             {input: "\x82\xfe\xff\xff" + zeroMask, replies: messageTooBig, err: errMessageTooLong},
+		"long fragments":         {input: "\x02\xfe\x30\x00" + zeroMask + long + "\x00\xfe\x30\x00" + zeroMask + long, replies: messageTooBig, err: errMessageTooLong},
 	} {
 		for _, partBytes := range []int{1, 7, len(testCase.input)} {
 			messages, replies, err := decodeInParts(testCase.input, partBytes)

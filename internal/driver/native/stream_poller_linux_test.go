@@ -2,6 +2,7 @@ package native_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -89,7 +90,16 @@ func TestEndOfAPolledStreamReleasesItsConnection(t *testing.T) {
 		},
 		"closed socket": func(_ *streamServer, client *websocket.Conn, _ node.Endpoint) error { return client.CloseNow() },
 		"invalid message": func(_ *streamServer, client *websocket.Conn, _ node.Endpoint) error {
-			return client.Write(t.Context(), websocket.MessageBinary, []byte{0, 9, 7})
+			if err := client.Write(t.Context(), websocket.MessageBinary, []byte{0, 9, 7}); err != nil {
+				return err
+			}
+			for {
+				if _, _, err := client.Read(t.Context()); websocket.CloseStatus(err) == websocket.StatusInvalidFramePayloadData {
+					return nil
+				} else if err != nil {
+					return fmt.Errorf("read without the expected close code 1007: %w", err)
+				}
+			}
 		},
 		"CloseStream": func(server *streamServer, _ *websocket.Conn, source node.Endpoint) error {
 			server.Call(func(clock.Instant) { server.CloseStream(source) })

@@ -94,7 +94,7 @@ type CopyStatus struct {
 	IsStored  bool     `json:"is_stored"`
 	SentBytes uint64   `json:"sent_bytes"`
 	Progress  Progress `json:"progress,omitzero"`
-	// Problems are the warnings of the export.
+	// Problems are those of an export that is not proven complete.
 	Problems []string `json:"problems,omitempty"`
 }
 

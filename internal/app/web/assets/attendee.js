@@ -157,8 +157,8 @@ async function startPage() {
   if (meeting.role === "operator") return showOperatorInstructions();
   // A speaker may still have a recording to deliver after the end.
   if (meeting.role === "speaker") return location.replace(`/speaker#${linkParameters}`);
-  // A producer needs this page's link to the console.
-  if (meeting.has_replay && meeting.role === "attendee") return openReplay();
+  // A producer needs this page's link to the console, which links to the replay.
+  if (meeting.has_replay && meeting.role !== "producer") return openReplay();
   if (meeting.has_ended) return showEnd();
   return watchInPage(meeting, selectRegion(meeting.regions, meeting.region));
 }

@@ -99,7 +99,8 @@ export class ReplayPanel {
     setVisible("replay-card", true);
     setText("replay-state", stateTexts[status.state]);
     setText("replay-details", describeDetails(status));
-    setText("replay-problems", (status.problems ?? []).map(formatError).join(" "));
+    const problemText = (status.problems ?? []).map(formatError).join(" ");
+    setText("replay-problems", problemText && status.state === "published" ? `When it was built: ${problemText}` : problemText);
     setVisible("publish-replay", !isRequested && status.state !== "deleted");
     setVisible("publish-incomplete", status.state === "incomplete");
     setVisible("withdraw-replay", isRequested);

@@ -1,6 +1,9 @@
 // The replay's video element, with its chapters and captions.
 
 import { createElement, getElement, setVisible } from "./dom.js";
+import { tabStorage } from "./storage.js";
+
+const viewingStateKey = "replay_state";
 
 /**
  * @typedef {object} Playback The response of /api/replay/playback.
@@ -32,6 +35,8 @@ export class ReplayPlayer {
   #chapters = [];
   /** What the next source continues with. */
   #resumeState = { seconds: 0, isPaused: false };
+  /** The Playback.digest of the source, or empty before the first. */
+  #digest = "";
 
   constructor() {
     const { video } = this;
@@ -43,7 +48,10 @@ export class ReplayPlayer {
     // A new source starts at the default rate.
     video.addEventListener("ratechange", () => video.defaultPlaybackRate === video.playbackRate || (video.defaultPlaybackRate = video.playbackRate));
     this.#select.addEventListener("change", () => this.#showCaptions(this.#select.value));
-    video.textTracks.addEventListener("change", () => (this.#select.value = this.#getCaptionLanguage()));
+    video.textTracks.addEventListener("change", () => this.#showCaptions(this.#getCaptionLanguage()));
+    addEventListener("pagehide", () => {
+      if (this.#digest) tabStorage.setItem(viewingStateKey, JSON.stringify({ digest: this.#digest, resumeState: this.#resumeState, language: this.#select.value }));
+    });
   }
 
   /**
@@ -51,8 +59,11 @@ export class ReplayPlayer {
    * @param {string} serverURL
    * @param {Playback} playback
    */
-  setSource(serverURL, { video_path: videoPath, chapters, captions }) {
-    const shownLanguage = this.#getCaptionLanguage();
+  setSource(serverURL, { digest, video_path: videoPath, chapters, captions }) {
+    let shownLanguage = this.#getCaptionLanguage();
+    const beforeReload = this.#digest ? undefined : JSON.parse(tabStorage.getItem(viewingStateKey) ?? "{}");
+    if (beforeReload?.digest === digest) [this.#resumeState, shownLanguage] = [beforeReload.resumeState, beforeReload.language];
+    this.#digest = digest;
     this.video.replaceChildren(...captions.map(({ language, path }) => {
       return Object.assign(createElement("track", ""), { kind: "captions", srclang: language, label: getLanguageName(language), src: serverURL + path });
     }));
@@ -85,8 +96,10 @@ export class ReplayPlayer {
     document.querySelectorAll("#chapters button").forEach((button, index) => button.setAttribute("aria-current", String(index === currentIndex)));
   }
 
+  /** The browser's own menu replaces the selected track. Chromium's automatic selection for a new source adds a second one. */
   #getCaptionLanguage() {
-    return [...this.video.textTracks].find(({ mode }) => mode === "showing")?.language ?? "";
+    const languages = [...this.video.textTracks].filter(({ mode }) => mode === "showing").map(({ language }) => language);
+    return languages.includes(this.#select.value) ? this.#select.value : (languages[0] ?? "");
   }
 
   /** @param {string} language */

@@ -238,6 +238,8 @@ async function startPage() {
   if (meeting.role !== "speaker") throw new Error("this page is for speakers. Open the link from your invitation");
   document.title = `Speaking in ${meeting.name}`;
   setText("title", meeting.name);
+  getElement("replay-link", HTMLAnchorElement).href = `/replay#${new URLSearchParams({ token: attendeeToken ?? token })}`;
+  setVisible("replay-link", meeting.has_replay === true);
   const region = meeting.is_agent ? undefined : selectRegion(meeting.regions, meeting.region);
   if (!attendeeToken) offerEncoder(meeting, region);
   const missingFeature = region && findMissingFeature(["WebAssembly", "AudioEncoder", "VideoEncoder"]);

@@ -99,6 +99,7 @@ export function renderAlerts(alerts) {
 export function renderLog(entries, speakers, pending = []) {
   const describeAction = (/** @type {LogEntry} */ { kind, subject, speaker: id, text, is_block }) => {
     const speaker = speakers.find((candidate) => (subject ? candidate.subject === subject : candidate.id === id))?.name || subject || `speaker ${id}`;
+    const guestName = speakers.find((candidate) => candidate.subject === text && /^guest-[0-9a-f]+$/.test(text ?? ""))?.name;
     return {
       go_live: "went live",
       end_meeting: "ended the meeting",
@@ -111,7 +112,7 @@ export function renderLog(entries, speakers, pending = []) {
       set_banner: text ? `posted the banner “${text}”` : "removed the banner",
       disable_peering: `turned off peering in ${text}`,
       enable_peering: `turned on peering in ${text}`,
-      revoke_subject: is_block ? `blocked links for “${text}”; nobody was found connected with one` : `removed ${text}`,
+      revoke_subject: is_block ? `blocked links for “${text}”; nobody was found connected with one` : `removed ${guestName ? `the guest ${guestName} from the speakers` : text}`,
       set_egress_cap: text ? `raised the egress cap to ${text}` : "restored the configured egress cap",
       force_start: `of ${text}: earlier commands may be missing`,
     }[kind] ?? kind;

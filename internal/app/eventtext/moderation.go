@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
@@ -112,6 +113,6 @@ func (service *Service) dismissRemovedQuestions(state *board.Board, snapshot *co
 	}) {
 		record, _ := state.PrepareDecision(question.ID, board.Dismissed, nil) // A known question can always be dismissed.
 		state.ApplyRecord(record)
-		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record) // With a full log, each server still dismisses it in memory.
+		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record, textlog.Immediate) // With a full log, each server still dismisses it in memory.
 	}
 }

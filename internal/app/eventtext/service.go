@@ -149,7 +149,7 @@ func (service *Service) saveRecord(ctx context.Context, prepare func(state *boar
 	err := service.useBoard(func(state *board.Board) error {
 		record, err := prepare(state)
 		if err == nil {
-			index, err = log.AppendRecord(record)
+			index, err = log.AppendRecord(record, selectUrgency(record))
 		}
 		return err
 	})
@@ -162,6 +162,13 @@ func (service *Service) saveRecord(ctx context.Context, prepare func(state *boar
 		return httpapi.NewProblem(http.StatusServiceUnavailable, "two servers did not save this within %v; it is safe to send it again", saveTimeout)
 	}
 	return nil
+}
+
+func selectUrgency(record []byte) textlog.Urgency {
+	if board.IsAudienceRecord(record) {
+		return textlog.Bulk
+	}
+	return textlog.Immediate
 }
 
 func convertToProblem(err error) *httpapi.Problem {

@@ -57,6 +57,11 @@ func (board *Board) ApplyRecord(payload []byte) {
 	applyIfKind(invitationKind, payload, board.applyInvitation)
 }
 
+// IsAudienceRecord is true for a question or a vote, which the whole audience can send at once.
+func IsAudienceRecord(payload []byte) bool {
+	return len(payload) > 0 && (payload[0] == questionKind || payload[0] == voteKind)
+}
+
 func applyIfKind[T any](kind byte, payload []byte, apply func(value *T)) {
 	if value, isValid := parseRecord[T](kind, payload); isValid {
 		apply(value)

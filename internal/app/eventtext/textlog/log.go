@@ -87,7 +87,7 @@ func (log *Log) CountRecords() int {
 }
 
 // AppendRecord adds payload, which has 1 to MaxPayloadBytes, and starts to save and replicate it. The result is the argument of WaitUntilSaved.
-func (log *Log) AppendRecord(payload []byte) (index int, err error) {
+func (log *Log) AppendRecord(payload []byte, urgency Urgency) (index int, err error) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	switch err := log.loadFile(); {
@@ -102,7 +102,7 @@ func (log *Log) AppendRecord(payload []byte) (index int, err error) {
 	}
 	index = log.held[log.origin]
 	log.acceptEntry(entry{origin: log.origin, index: index, payload: payload})
-	log.store.wakeSenders()
+	log.store.wakeSenders(urgency)
 	return index, nil
 }
 

@@ -19,6 +19,20 @@ const (
 	diskTimeout = 200 * time.Millisecond
 	// retryDelay follows a failed push.
 	retryDelay = 250 * time.Millisecond
+	// maxSlotPeriod is under roundInterval, so that a bulk record reaches every server before a third one passes it on.
+	maxSlotPeriod = roundInterval / 2
+)
+
+// Urgency is how soon the other servers get a new record.
+type Urgency int
+
+const (
+	// Immediate records are pushed to all servers at once.
+	Immediate Urgency = iota
+	// Bulk records are pushed to one server in each batchInterval, in rotation. The first push confirms them as soon as an Immediate
+	// record, and the number of pushes does not grow with the square of the servers.
+	Bulk
+	urgencyCount
 )
 
 // Push carries records that the receiver lacks. Without Entries it only asks for a PushReply.
@@ -58,9 +72,12 @@ func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply,
 
 // sender pushes a store's records to one other server.
 type sender struct {
-	store  *Store
-	peer   string
-	wakeup chan struct{}
+	store *Store
+	peer  string
+	// The peer's slots for Bulk records start at slotOrigin, which is in the past, and after each slotPeriod.
+	slotOrigin time.Time
+	slotPeriod time.Duration
+	wakeups    [urgencyCount]chan struct{}
 	// replies has the last reply for each meeting, all from the peer's latest incarnation.
 	replies     map[string]PushReply
 	incarnation uint64
@@ -68,10 +85,20 @@ type sender struct {
 	settled map[string]Vector
 }
 
-func (store *Store) wakeSenders() {
+func newSender(store *Store, peerIndex int) *sender {
+	peers := store.config.Peers
+	slotDuration := min(batchInterval, maxSlotPeriod/time.Duration(len(peers)))
+	return &sender{
+		store: store, peer: peers[peerIndex], replies: map[string]PushReply{}, settled: map[string]Vector{},
+		slotOrigin: time.Now().Add(-time.Duration(peerIndex) * slotDuration), slotPeriod: time.Duration(len(peers)) * slotDuration,
+		wakeups: [urgencyCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+	}
+}
+
+func (store *Store) wakeSenders(urgency Urgency) {
 	for _, peerSender := range store.senders {
 		select {
-		case peerSender.wakeup <- struct{}{}:
+		case peerSender.wakeups[urgency] <- struct{}{}:
 		default:
 		}
 	}
@@ -86,12 +113,24 @@ func (sender *sender) runSender(ctx context.Context) {
 		case <-ctx.Done():
 		case <-rounds.C:
 			err = sender.runRound(ctx)
-		case <-sender.wakeup:
+		case <-sender.wakeups[Immediate]:
+			err = sender.sendOwnRecords(ctx)
+		case <-sender.wakeups[Bulk]:
+			sender.waitForSlot(ctx)
 			err = sender.sendOwnRecords(ctx)
 		}
 		if delay = batchInterval; err != nil {
 			delay = retryDelay // The next round or record repeats the push.
 		}
+	}
+}
+
+// waitForSlot returns at the start of the peer's next slot in the rotation, or when there is an Immediate record.
+func (sender *sender) waitForSlot(ctx context.Context) {
+	select {
+	case <-ctx.Done():
+	case <-sender.wakeups[Immediate]:
+	case <-time.After(sender.slotPeriod - time.Since(sender.slotOrigin)%sender.slotPeriod):
 	}
 }
 
@@ -119,7 +158,9 @@ func (sender *sender) runRound(ctx context.Context) error {
 		err := sender.sendPush(ctx, log, nil)
 		for err == nil && !sender.hasSaved(log, limit) {
 			select {
-			case <-sender.wakeup: // A long transfer delays no caption.
+			case <-sender.wakeups[Immediate]: // A long transfer delays no caption and no confirmation.
+				err = sender.sendOwnRecords(ctx)
+			case <-sender.wakeups[Bulk]:
 				err = sender.sendOwnRecords(ctx)
 			default:
 			}

@@ -52,8 +52,8 @@ type Store struct {
 func NewStore(config Config) *Store {
 	store := &Store{config: config, logs: map[string]*Log{}}
 	store.incarnation.Store(rand.Uint64())
-	for _, peer := range config.Peers {
-		store.senders = append(store.senders, &sender{store: store, peer: peer, wakeup: make(chan struct{}, 1), replies: map[string]PushReply{}, settled: map[string]Vector{}})
+	for peerIndex := range config.Peers {
+		store.senders = append(store.senders, newSender(store, peerIndex))
 	}
 	files, _ := os.ReadDir(filepath.Join(config.DataDirectory, DirectoryName)) // The first write creates it.
 	for _, file := range files {

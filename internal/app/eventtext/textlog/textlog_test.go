@@ -37,6 +37,7 @@ type testServer struct {
 type testCluster struct {
 	t         *testing.T
 	directory string
+	urgency   Urgency
 
 	mutex     sync.Mutex
 	servers   map[string]testServer
@@ -46,8 +47,15 @@ type testCluster struct {
 
 func runCluster(t *testing.T, run func(t *testing.T, cluster *testCluster)) {
 	t.Helper()
+	for urgency := range urgencyCount {
+		t.Run(fmt.Sprint("urgency=", urgency), func(t *testing.T) { runClusterWithUrgency(t, urgency, run) })
+	}
+}
+
+func runClusterWithUrgency(t *testing.T, urgency Urgency, run func(t *testing.T, cluster *testCluster)) {
+	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
-		cluster := &testCluster{t: t, directory: t.TempDir(), servers: map[string]testServer{}, policy: Policy{RedactRecord: bytes.Clone}}
+		cluster := &testCluster{t: t, urgency: urgency, directory: t.TempDir(), servers: map[string]testServer{}, policy: Policy{RedactRecord: bytes.Clone}}
 		for _, name := range serverNames {
 			cluster.startServer(name, testMeeting)
 		}
@@ -110,7 +118,7 @@ func (cluster *testCluster) getPath(name string) string {
 
 func (cluster *testCluster) saveRecord(name, payload string) error {
 	log := cluster.getServer(name).GetCurrentLog()
-	index, err := log.AppendRecord([]byte(payload))
+	index, err := log.AppendRecord([]byte(payload), cluster.urgency)
 	if err != nil {
 		return err
 	}

@@ -82,13 +82,22 @@ churn: {per_minute: 0}`))
 	}
 }
 
-// BenchmarkTextDelivery times captions in the regions of town-hall. Select one size, with -benchtime 1x.
+// BenchmarkTextDelivery times captions in the regions of town-hall, or on one server of its largest region, whose share of
+// 100,000 attendees is 5,625. Select one size, with -benchtime 1x.
 func BenchmarkTextDelivery(b *testing.B) {
 	const scenarioAttendeeCount = 70_000
-	for _, attendeeCount := range []int{5000, 100_000} {
-		b.Run(strconv.Itoa(attendeeCount), func(b *testing.B) {
+	for _, size := range []struct {
+		scope         string
+		attendeeCount int
+	}{{"server", 562}, {"server", 5625}, {"meeting", 5000}, {"meeting", 100_000}} {
+		attendeeCount := size.attendeeCount
+		b.Run(fmt.Sprintf("%s=%d", size.scope, attendeeCount), func(b *testing.B) {
 			source := loadScenario(b, "../../../scenarios/town-hall.yaml", float64(attendeeCount)/scenarioAttendeeCount, simulator.Overrides{})
 			source.Events, source.GoLiveAt, source.Churn, source.Warmup, source.Duration = nil, nil, scenario.Churn{}, 30*time.Second, 6*time.Second
+			if size.scope == "server" {
+				source.Regions, source.Backbone = source.Regions[:1], [][]scenario.Link{source.Backbone[0][:1]}
+				source.Regions[0].AttendeeCount, source.Regions[0].ServerCount, source.Regions[0].SpeakerCount = attendeeCount, 1, 5
+			}
 			outcome, delays, captionCount := runWithText(b, source)
 			total := outcome.Result.Total
 			b.ReportMetric(100*float64(len(delays))/float64(captionCount*total.AttendeeCount), "%received")

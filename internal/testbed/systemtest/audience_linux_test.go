@@ -57,6 +57,8 @@ type audienceTotals struct {
 	JoinedCount, PayloadBytes int64
 	// These are the counters of playoutTotals.
 	AudioFrames, SkippedAudioChunks int64
+	// NewText has the items since the previous request.
+	NewText []textArrival
 }
 
 // audience is a group of real attendee machines in other processes, each on its own loopback address.
@@ -108,7 +110,7 @@ func (group *audience) readReplies() (sum audienceTotals) {
 		testutil.CheckNoError(group.b, reply.Decode(&totals))
 		sum = audienceTotals{
 			sum.JoinedCount + totals.JoinedCount, sum.PayloadBytes + totals.PayloadBytes,
-			sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks,
+			sum.AudioFrames + totals.AudioFrames, sum.SkippedAudioChunks + totals.SkippedAudioChunks, append(sum.NewText, totals.NewText...),
 		}
 	}
 	return sum
@@ -152,7 +154,7 @@ func TestAudienceProcess(t *testing.T) {
 		go joinMeeting(hosts, &spec, loaded, &totals)
 	})
 	getTotals := func() audienceTotals {
-		return audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load()}
+		return audienceTotals{totals.joinedCount.Load(), totals.payloadBytes.Load(), totals.audioFrames.Load(), totals.skippedAudioChunks.Load(), totals.takeArrivals()}
 	}
 	for replies.Encode(getTotals()) == nil && requests.Decode(&struct{}{}) == nil {
 		startAttendees()
@@ -191,6 +193,7 @@ func (unverifiedSuite) VerifySignature(ed25519.PublicKey, []byte, []byte) bool {
 
 // playoutTotals is shared by the attendees of a process.
 type playoutTotals struct {
+	textRecorder
 	joinedCount, payloadBytes, audioFrames, skippedAudioChunks atomic.Int64
 	// missingAudioChunks counts the skipped chunks that had not arrived earlyArrivalMargin before. The others
 	// were skipped because the load itself ran late.

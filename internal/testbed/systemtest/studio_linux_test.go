@@ -11,19 +11,19 @@ import (
 )
 
 // startStudioEncoder sends a test picture and a tone with outputOptions. exited is closed when ffmpeg has exited.
-func startStudioEncoder(t *testing.T, outputOptions string) (kill func(), exited <-chan struct{}) {
-	t.Helper()
-	ctx, cancel := context.WithCancel(t.Context())
-	command := exec.CommandContext(ctx, testutil.FindSRTEncoder(t),
+func startStudioEncoder(tb testing.TB, outputOptions string) (kill func(), exited <-chan struct{}) {
+	tb.Helper()
+	ctx, cancel := context.WithCancel(tb.Context())
+	command := exec.CommandContext(ctx, testutil.FindSRTEncoder(tb),
 		strings.Fields("-loglevel error -re -f lavfi -i testsrc2=s=640x360:r=30 -re -f lavfi -i sine=sample_rate=44100 -threads 2 "+outputOptions)...)
-	command.Stderr = t.Output()
-	testutil.CheckNoError(t, command.Start())
+	command.Stderr = tb.Output()
+	testutil.CheckNoError(tb, command.Start())
 	done := make(chan struct{})
 	go func() {
 		_ = command.Wait() // The source is endless, so every exit is a kill or a refusal.
 		close(done)
 	}()
-	t.Cleanup(func() { <-done })
+	tb.Cleanup(func() { <-done })
 	return cancel, done
 }
 

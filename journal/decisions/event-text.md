@@ -47,3 +47,14 @@ It was not run without text, so the cost of text alone is arithmetic: at most 32
 - The export's API served the log with its vote keys, so a producer could have tested each person's vote.
 - An agent evicted the least recently changed item, so after 256 captions a reloaded page lacked the languages.
 - The first simulated benchmark never went live. It showed that idle manifests, four a second, carry only 1.8 kB/s: 82% of 16 captions a second arrived. Captions need speech, so that stays.
+
+## Many servers
+
+Votes need no sums by region: with 100,000 questions and 200,000 votes a server had 275 to 375 MiB. What grew was the number of signed pushes, up to 100 a second
+for each pair of servers, or 87,000 a second among 30. Questions and votes now go to one peer in each 10 ms, which is 3,000 a second. A fixed second server was
+rejected, because it needs a failure detector. The rotation's cost is that a confirmation can wait for a sibling's slot, up to 290 ms among 30 servers.
+Its gain on real processes was not measured.
+
+[The figures](../../docs/testing/event.md) omit three runs that failed because the client was unlike a page. In two it did not repeat a request after a closed connection.
+In the third it tried two of three servers, and the listeners, without video, earned too little budget: 42 of 100,000 questions timed out.
+Only the rows of 3 servers and 100,000 people had video.

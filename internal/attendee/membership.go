@@ -207,6 +207,9 @@ func (attendee *Attendee) handleDirective(link *serverLink, directive *wire.Dire
 		member.level, member.isWaiting, member.waitReason = directive.Level, directive.Action == wire.WaitAction, wire.NotWaiting
 		attendee.playout.SetLevel(attendee.now, directive.Level)
 	}
+	if directive.Action == wire.ProbeSiteLinkAction {
+		attendee.mesh.StartSiteLinkProbe()
+	}
 	member.peering.noteDirective(attendee.now, directive)
 	if directive.UsesDataChannel && attendee.channels != nil {
 		attendee.channels.ApplyDirective(directive)

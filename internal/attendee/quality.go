@@ -99,6 +99,8 @@ func (governor *qualityGovernor) handleTick(now clock.Instant) {
 	if downlink.GetOverloadCount() != governor.overloadCount {
 		governor.overloadCount = downlink.GetOverloadCount()
 		governor.fitLevel(now, downlink.GetCapacity())
+	} else if governor.mesh.IsProbingSiteLink() {
+		governor.mesh.ProbeSiteLink()
 	} else if (governor.maxLevel < stripe.FullLevel || downlink.GetCapacity() > 0) && now >= governor.probeTime {
 		governor.probeDownlink(now)
 	}

@@ -5,8 +5,12 @@ import (
 
 	"example.com/meshrelay/internal/link/pathrate"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
+
+// siteProbeCopyCount copies must pass a probe of the site's link. A link that carries only one at its mean rate still loses key frames.
+const siteProbeCopyCount = 2
 
 // paddingProbe is a test of the downlink with padding from one supplier.
 type paddingProbe struct {
@@ -14,6 +18,8 @@ type paddingProbe struct {
 	source *Supplier
 	// needsServer is true if a neighbor's uplink may have been the limit of the last test.
 	needsServer bool
+	// isForSiteLink is true from a wire.ProbeSiteLinkAction until its verdict. The padding then comes from outside the site.
+	isForSiteLink bool
 }
 
 func (probe *paddingProbe) handlePadding(from *Supplier, padding wire.Padding, queue *pathrate.Queue) {
@@ -32,7 +38,7 @@ func (suppliers *supplierSet) selectPaddingSource() *Supplier {
 	if count := len(suppliers.neighbors); count > 0 && (!suppliers.downlink.probe.needsServer || !canAskServer || !suppliers.hasSpareBudget) {
 		firstIndex := suppliers.env.Random.IntN(count)
 		for offset := range count {
-			if neighbor := suppliers.neighbors[(firstIndex+offset)%count]; neighbor.granted != 0 {
+			if neighbor := suppliers.neighbors[(firstIndex+offset)%count]; neighbor.granted != 0 && (!suppliers.downlink.probe.isForSiteLink || !neighbor.isLocal) {
 				return neighbor
 			}
 		}
@@ -56,7 +62,7 @@ func (mesh *Mesh) ProbeDownlink(targetRate int) pathrate.Verdict {
 		mediaRate := min(downlink.costs.getRate(mesh.table.tracked), targetRate)
 		probe.Start(mesh.now, pathrate.RampConfig{
 			TargetRate: targetRate, MediaRate: mediaRate, Capacity: max(downlink.GetCapacity(), mediaRate), LossPercent: downlink.lossPercent,
-			BaseDelay: probe.source.path.GetStandingDelay(), RoundTrip: 2 * mesh.serverRoundTrip,
+			BaseDelay: probe.source.path.GetStandingDelay(), RoundTrip: 2 * mesh.serverRoundTrip, RequiresLastTrain: probe.isForSiteLink,
 		})
 	}
 	verdict := probe.TakeVerdict(mesh.now)
@@ -66,6 +72,25 @@ func (mesh *Mesh) ProbeDownlink(targetRate int) pathrate.Verdict {
 		peerlink.Send(mesh.sender, &probe.source.Link, wire.Padding{TrainID: trainID, Count: uint8(min(packetCount, math.MaxUint8))})
 	}
 	return verdict
+}
+
+// StartSiteLinkProbe replaces a running test of the downlink with one of the site's link.
+func (mesh *Mesh) StartSiteLinkProbe() {
+	if probe := &mesh.downlink.probe; !probe.isForSiteLink {
+		probe.Stop()
+		probe.isForSiteLink = true
+	}
+}
+
+// IsProbingSiteLink reports whether the owner must call ProbeSiteLink instead of ProbeDownlink.
+func (mesh *Mesh) IsProbingSiteLink() bool { return mesh.downlink.probe.isForSiteLink }
+
+// ProbeSiteLink continues the test of the site's link. TakeReachedPeer returns wire.ServerSupplier once it has passed.
+func (mesh *Mesh) ProbeSiteLink() {
+	verdict := mesh.ProbeDownlink(siteProbeCopyCount * mesh.GetLevelCost(stripe.FullLevel))
+	if mesh.downlink.probe.isForSiteLink = verdict == pathrate.NoVerdict; verdict == pathrate.Fits {
+		mesh.suppliers.reachedPeer = wire.ServerSupplier
+	}
 }
 
 // sendPadding answers a consumer's test of its downlink with what the uplink has room for beside the media.

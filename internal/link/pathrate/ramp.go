@@ -51,6 +51,8 @@ type RampConfig struct {
 	// LossPercent and BaseDelay are the loss and the queueing delay without padding.
 	LossPercent          int
 	BaseDelay, RoundTrip time.Duration
+	// RequiresLastTrain gives the verdict Refused to every ramp that the sender ends early.
+	RequiresLastTrain bool
 }
 
 // train is padding of packetCount packets at the ramp's rate.
@@ -153,7 +155,7 @@ func (ramp *Ramp) TakeVerdict(now clock.Instant) Verdict {
 	case hasFailed:
 		ramp.passedCount, ramp.retryCount = ramp.passedCount-1, ramp.retryCount+1
 		ramp.startTrain(now, ended.packetCount/2)
-	case isRefused && ramp.passedCount < 2:
+	case isRefused && (ramp.passedCount < 2 || ramp.config.RequiresLastTrain):
 		return Refused
 	case isRefused || ended.packetCount == ramp.countPackets(lastTrainDuration):
 		return Fits

@@ -48,6 +48,8 @@ const (
 	// WaitAction withdraws all suppliers and tickets. The attendee requests nothing until the next SetLevelAction.
 	// It replaces the directives before it, and so applies even if they are missing.
 	WaitAction
+	// ProbeSiteLinkAction makes the attendee test the link into its site with padding. If that passes, Report.ReachedPeer is ServerSupplier.
+	ProbeSiteLinkAction
 )
 
 // Directive is the tracker's advice to a member. Directives are numbered from 0 after each Join,

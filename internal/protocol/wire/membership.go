@@ -212,7 +212,8 @@ type Report struct {
 	// SiteRate and SiteRoundTrip are the upload rate and the round trip to the members of its site, or 0 until measured.
 	SiteRate      int
 	SiteRoundTrip time.Duration
-	// ReachedPeer is the peer that a ProbeAction has reached since the previous Report, or NoSupplier.
+	// ReachedPeer is the peer that a ProbeAction has reached since the previous Report, or NoSupplier. It is ServerSupplier
+	// if a ProbeSiteLinkAction has passed.
 	ReachedPeer PeerID
 	// MaxLevel is the highest level that the attendee's own link sustains.
 	MaxLevel stripe.Level

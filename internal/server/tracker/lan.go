@@ -3,6 +3,7 @@ package tracker
 import (
 	"time"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
 )
@@ -53,7 +54,45 @@ func (placement *placement) placeOnLAN(own *node) bool {
 			search = placement.findLocalPosition(own)
 		}
 	}
+	if search.best == nil && placement.enterAtMainEntry(own) {
+		search = placement.findLocalPosition(own)
+	}
 	return search.isTooDeep() && placement.addCopy(own) || placement.takeLocalPosition(&search)
+}
+
+// enterAtMainEntry brings the stripe of own into a congested LAN at the member that brings in the most. Each entry paces its video
+// at the rate of the whole link, so several would overflow it.
+func (placement *placement) enterAtMainEntry(own *node) bool {
+	member, index := own.member, own.tree.index
+	if index <= stripe.SecondBase || !member.IsSiteCongested(placement.topology.now) || member.site.entryCounts[index] > 0 || len(member.site.officeRelays) > 0 {
+		return false
+	}
+	entry := member.site.findMainEntry(placement.topology.now)
+	if entry == nil || entry == member || !placement.topology.canReceive(entry, index) || member.reputation.isAvoiding(placement.topology.now, entry.id) {
+		return false
+	}
+	return placement.placeOutsideLAN(&entry.nodes[index])
+}
+
+// findMainEntry returns the available member whose copies from outside have the most descendants, or nil.
+func (own *site) findMainEntry(now clock.Instant) (entry *Member) {
+	var maxWeight int32
+	for _, member := range own.members {
+		var weight int32
+		for index := range member.nodes {
+			if candidate := &member.nodes[index]; candidate.isEntry() {
+				weight += candidate.weight - 1
+			}
+		}
+		if weight > maxWeight && member.isAvailable(now) {
+			entry, maxWeight = member, weight
+		}
+	}
+	return entry
+}
+
+func (placement *placement) placeOutsideLAN(own *node) bool {
+	return placement.placeOnPeer(own, placement.getLagLimit(own.tree)) || placement.server.placeOnServer(own, false)
 }
 
 // followAudio attaches own to the member's supplier of audio in its LAN, if that one has the stripe or is about to. All trees of
@@ -91,7 +130,7 @@ func (placement *placement) takeOverEntry(own *node) bool {
 		!own.member.isAvailable(placement.topology.now) || own.member.IsSiteCongested(placement.topology.now) {
 		return false
 	}
-	if !placement.placeOnPeer(own, placement.getLagLimit(own.tree)) && !placement.server.placeOnServer(own, false) {
+	if !placement.placeOutsideLAN(own) {
 		return false
 	}
 	placement.topology.orphanNode(entry)

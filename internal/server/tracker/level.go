@@ -50,7 +50,7 @@ func (levels *levels) getLevelCeiling(member *Member) stripe.Level {
 	if levels.isMainWithheld && !member.HasSiteNeighbor() {
 		return min(levels.getFairLevel(member), stripe.ThumbnailLevel)
 	}
-	return levels.getFairLevel(member)
+	return min(levels.getFairLevel(member), member.getSiteLevelLimit(levels.topology.now))
 }
 
 // getFairLevel returns the highest level that member may take while others of its reachability wait
@@ -189,7 +189,7 @@ func (levels *levels) promoteMember(member *Member) {
 		hold = pictureRetryDelay
 	}
 	layout := levels.topology.layout
-	if level = layout.LimitLevel(level, member.maxLevel); level <= member.level || levels.topology.now.Sub(member.demotionTime) < hold || !levels.siteLoss.admitSitePromotion(member) {
+	if level = layout.LimitLevel(level, member.maxLevel); level <= member.level || levels.topology.now.Sub(member.demotionTime) < hold || !levels.siteLoss.admitLevelChange(member) {
 		return
 	}
 	if member.level == stripe.AudioLevel && !levels.capacity.hasRoomForAll() {

@@ -66,9 +66,10 @@ type site struct {
 	// A starving first member is not replaced before nextTakeover, which is takeoverHold after the last time.
 	nextTakeover clock.Instant
 	takeoverHold time.Duration
-	// congestionEnd is congestionMemory after the site's link was last full. Until then its promotions and resent directives are paced.
-	congestionEnd                   clock.Instant
-	promotionLimiter, resendLimiter ratelimit.Limiter
+	// congestionEnd is congestionMemory after the site's link was last full. Until then its changes of level and resent directives are paced.
+	congestionEnd               clock.Instant
+	levelLimiter, resendLimiter ratelimit.Limiter
+	limit                       siteLimit
 }
 
 // pathKind is what a member has measured of the paths within its site.

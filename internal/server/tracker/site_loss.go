@@ -23,11 +23,10 @@ const (
 	maxAudioEntryCount = 3
 	// congestionMemory spans the repair of a site's trees.
 	congestionMemory = 60 * time.Second
-	// The rescues of fewer than minCrowdedSiteSize members do not keep a link full. They are suspended for rescueSuspension, which
-	// spans a wire.Status, instead of congestionMemory.
-	minCrowdedSiteSize, rescueSuspension = 200, 2 * time.Second
-	// congestedPromotionInterval limits the directives of a congested site's promotions to about 300 kbit/s.
-	congestedPromotionInterval = 10 * time.Millisecond
+	// rescueSuspension spans the interval of wire.Status.
+	rescueSuspension = 2 * time.Second
+	// levelChangeInterval limits the directives of a congested site's changes of level to about 300 kbit/s.
+	levelChangeInterval = 10 * time.Millisecond
 	// congestedResendRate limits its resent directives, in bytes per second. Those of a tick leave together, and must fit the link's queue.
 	congestedResendRate = 100_000
 )
@@ -60,13 +59,12 @@ func (member *Member) IsSiteCongested(now clock.Instant) bool {
 
 // AreRescuesSuspended returns wire.Status.IsSiteCongested.
 func (member *Member) AreRescuesSuspended(now clock.Instant) bool {
-	return member.IsSiteCongested(now) &&
-		(len(member.site.members) >= minCrowdedSiteSize || member.site.congestionEnd.Sub(now) > congestionMemory-rescueSuspension)
+	return member.IsSiteCongested(now) && member.site.congestionEnd.Sub(now) > congestionMemory-rescueSuspension
 }
 
-// admitSitePromotion reports whether the link into the member's site has room for the directives of a promotion.
-func (siteLoss *siteLoss) admitSitePromotion(member *Member) bool {
-	return !member.IsSiteCongested(siteLoss.topology.now) || member.site.promotionLimiter.ConsumeTokens(siteLoss.topology.now, congestedPromotionInterval, TickInterval)
+// admitLevelChange reports whether the link into the member's site has room for the directives of a change of level.
+func (siteLoss *siteLoss) admitLevelChange(member *Member) bool {
+	return !member.IsSiteCongested(siteLoss.topology.now) || member.site.levelLimiter.ConsumeTokens(siteLoss.topology.now, levelChangeInterval, TickInterval)
 }
 
 // AdmitResend reports whether the link into the member's site has room for byteCount of resent directives.

@@ -6,7 +6,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/tracker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func checkRescuesResume(t *testing.T, memberCount int) {
@@ -31,7 +30,4 @@ func checkRescuesResume(t *testing.T, memberCount int) {
 
 func TestRescuesResumeInASmallSiteAfterCongestion(t *testing.T) { checkRescuesResume(t, 8) }
 
-func TestRescuesResumeInALargeSiteAfterCongestion(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-rescue1")
-	checkRescuesResume(t, 200)
-}
+func TestRescuesResumeInALargeSiteAfterCongestion(t *testing.T) { checkRescuesResume(t, 200) }

@@ -48,7 +48,8 @@ func newTopology(config settings.Settings, random *rand.Rand) *topology {
 // canReceive reports whether the member's downlink has room for the stripe at index. Below the full level it has none
 // for a stripe that the member would only relay.
 func (topology *topology) canReceive(member *Member, index int) bool {
-	return member.maxLevel == stripe.FullLevel || topology.layout.GetLevelStripes(member.maxLevel).Contains(index)
+	level := min(member.maxLevel, member.getSiteLevelLimit(topology.now))
+	return level == stripe.FullLevel || topology.layout.GetLevelStripes(level).Contains(index)
 }
 
 func (topology *topology) countLevel(member *Member, sign int) {

@@ -43,6 +43,7 @@ type Tracker struct {
 	server       *serverPlan
 	placement    *placement
 	levels       *levels
+	siteLevels   *siteLevels
 	stepDown     *stepDown
 	measurements *measurements
 	admission    *admission
@@ -79,6 +80,7 @@ func New(config settings.Settings, random *rand.Rand, outbox Outbox) *Tracker {
 	tracker.prober = newReachabilityProber(tracker.topology, tracker.announcer, tracker.capacity, tracker.sites)
 	tracker.faults = newFaultHandler(tracker.topology, tracker.capacity, tracker.sites, tracker.siteLoss, tracker.levels, tracker.prober)
 	tracker.swarm = newSwarm(tracker.topology, tracker.announcer, tracker.capacity, tracker.levels)
+	tracker.siteLevels = &siteLevels{topology: tracker.topology, capacity: tracker.capacity, siteLoss: tracker.siteLoss, levels: tracker.levels, outbox: tracker.announcer.outbox}
 	return tracker
 }
 
@@ -237,9 +239,13 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 	if member.maxLevel < previousLevel && member.profile.IsPage {
 		tracker.growth.congestion.fallCount++
 	}
+	if member.maxLevel < previousLevel {
+		tracker.siteLevels.noteFall(member)
+	}
 	if member.maxLevel != previousLevel {
 		tracker.levels.applyMaxLevel(member, previousLevel)
 	}
+	tracker.siteLevels.handleReport(member, report)
 	if tracker.measurements.needsMeasurement(member) {
 		tracker.measurements.requestMeasurement(member)
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
@@ -92,7 +91,6 @@ func TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover(t *testing.T) {
 
 func TestVideoThatReturnsToANarrowOfficeCostsNoAudio(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "U12")
 	checkNarrowOffice(t, "testdata/narrow_office_departures.yaml", 0.99)
 }
 

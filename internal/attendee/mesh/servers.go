@@ -14,14 +14,8 @@ func (mesh *Mesh) SetServers(servers []deployment.Server) { mesh.config.Servers 
 // IsHeardOnLAN reports whether the last manifests are those of server, and come through a supplier on the LAN that still answers.
 // If the server fails, that supplier brings another's manifests. Until then, what is left unanswered was lost on the site's link.
 func (mesh *Mesh) IsHeardOnLAN(server *Supplier) bool {
-	base := &mesh.table.states[stripe.Base]
-	if !mesh.table.isLANSupplier(base.supplier) || mesh.signer != server.serverIndex {
-		return false
-	}
-	if base.supplier.granted == 0 {
-		return mesh.now.Sub(base.assignTime) < startTimeout // A supplier that has left never grants anything.
-	}
-	return mesh.getSilence(base.supplier) < faultDelay
+	supplier := mesh.table.states[stripe.Base].supplier
+	return mesh.table.isLANSupplier(supplier) && supplier.granted != 0 && mesh.signer == server.serverIndex && mesh.getSilence(supplier) < faultDelay
 }
 
 // DistrustRecentManifests makes the next server send all that can still be played. The last one has lost the media, so

@@ -108,6 +108,10 @@ func (faults *faultHandler) handleFault(now clock.Instant, member *Member, fault
 	if faults.siteLoss.isCausedBySiteLink(member, fault) {
 		return false
 	}
+	supplier := faults.topology.memberByID[fault.Supplier]
+	if fault.Reason == wire.UnreachableFault && supplier != nil && supplier.wasRelayAbsent(now) {
+		fault.Reason = wire.ShedFault // The dial shows nothing about the network.
+	}
 	for index := range member.nodes {
 		own := &member.nodes[index]
 		if fault.Stripes.Contains(index) && own.announced == fault.Supplier && fault.Supplier.IsAttendee() {
@@ -125,7 +129,7 @@ func (faults *faultHandler) handleFault(now clock.Instant, member *Member, fault
 		faults.topology.orphanLocalChild(member, base.parent.member)
 	}
 	faults.faultCounts[fault.Reason]++
-	record, supplier := &member.reputation, faults.topology.memberByID[fault.Supplier]
+	record := &member.reputation
 	record.avoided[record.avoidCount%len(record.avoided)] = avoidedPeer{
 		id: fault.Supplier, expiry: now.Add(avoidDuration), reason: fault.Reason, isLocal: supplier != nil && member.sharesSite(supplier),
 	}

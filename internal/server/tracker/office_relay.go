@@ -12,8 +12,16 @@ import (
 // officeRelayUtilization is the share of its declared rate that an office relay uploads. The rest drains key frames.
 const officeRelayUtilization = 0.6
 
+// dialTimeout is datachannel.DialTimeout.
+const dialTimeout = 2500 * time.Millisecond
+
 // relayRestartTimeout spans the interval of an office relay's reports and the restart of its process.
 const relayRestartTimeout = 2500 * time.Millisecond
+
+// wasRelayAbsent reports whether the member is an office relay that was not running throughout a dial that has just timed out.
+func (member *Member) wasRelayAbsent(now clock.Instant) bool {
+	return member.profile.IsOfficeRelay && (now.Sub(member.lastReport) >= reportTimeout || now.Sub(member.resumeTime) < dialTimeout)
+}
 
 // applyRelayLevel corrects the maxLevel of a report. An office relay receives video only while it has children for it, and the
 // pages that depend on it get no more than it can receive.

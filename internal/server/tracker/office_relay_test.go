@@ -36,3 +36,36 @@ func TestEveryMemberOfOfficesWithRelaysHasPathAfterRandomFaults(t *testing.T) {
 		})
 	}
 }
+
+// newRelayedOffice returns a relay and its pages, which reach no other page.
+func newRelayedOffice(t *testing.T) (meeting *cell, relay *peer, pages []*peer) {
+	t.Helper()
+	meeting = newCell(t, 1, 50e6)
+	for index := range 13 {
+		meeting.addsOfficeRelay, meeting.hasPages = index == 0, index > 0
+		meeting.addPeer(wire.Symmetric, "office", 20e6)
+		report := &meeting.peers[index].report
+		if report.SiteRate, report.SiteRoundTrip = 100e6, time.Millisecond; meeting.hasPages {
+			report.UploadLimit = 0 // No probe can pair such pages.
+		}
+		meeting.tracker.HandleReport(meeting.now, meeting.peers[index].member, report)
+	}
+	meeting.runTicks(50)
+	return meeting, meeting.peers[0], meeting.peers[1:]
+}
+
+func TestOnlyOfficeRelayKeepsItsPagesWhenItsVideoStarves(t *testing.T) {
+	meeting, relay, pages := newRelayedOffice(t)
+	const thumbnailIndex = stripe.Fallback + 1
+	for _, page := range pages {
+		meeting.tracker.HandleFault(meeting.now, page.member, wire.Fault{Supplier: relay.id, Stripes: stripe.GetMask(thumbnailIndex), Reason: wire.StarvedFault})
+	}
+	meeting.runTicks(10)
+	for _, page := range pages {
+		for index := range meeting.tracker.GetLayout().GetLevelStripes(stripe.FullLevel).IterateIndices() {
+			if page.suppliers[index] != relay.id {
+				t.Fatalf("stripe %d of page %x has the supplier %x, expected the relay %x", index, page.id, page.suppliers[index], relay.id)
+			}
+		}
+	}
+}

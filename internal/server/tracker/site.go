@@ -96,6 +96,8 @@ type siteMembership struct {
 	pathKind      pathKind
 	// relayedLevel is the highest level that an office relay can receive.
 	relayedLevel stripe.Level
+	// resumeTime is that of the member's first report, or of the last one after a silence of reportTimeout.
+	resumeTime clock.Instant
 }
 
 // HasSiteNeighbor reports whether another member is in the same site.

@@ -254,6 +254,9 @@ func (tracker *Tracker) HandleReport(now clock.Instant, member *Member, report *
 
 func (tracker *Tracker) applyReport(member *Member, report *wire.Report) {
 	tracker.topology.countLevel(member, -1)
+	if member.resumeTime == 0 || tracker.topology.now.Sub(member.lastReport) >= reportTimeout {
+		member.resumeTime = tracker.topology.now
+	}
 	member.lastReport, member.maxLevel = tracker.topology.now, report.MaxLevel
 	member.applyRelayLevel(tracker.topology.now)
 	member.uplinkRate, member.uploadLimit = report.UplinkRate, report.UploadLimit

@@ -121,3 +121,28 @@ func TestOfficeRelaySuppliesVideoAfterSlowFirstRoundTrips(t *testing.T) {
 	options.Faults = []simulator.Fault{setAccess(0, slow), setAccess(faultEnd, normal)}
 	checkSite(t, options, siteLimits{audio: 0.9999, main: 0.995, copies: 1.5})
 }
+
+func TestPagesReturnToAnOfficeRelayThatStalledDuringTheirFirstDials(t *testing.T) {
+	t.Parallel()
+	const pageCount, joinTime, recoveryTimeout = 6, 3 * time.Second, 5 * time.Second
+	for stallStart := joinTime; stallStart < joinTime+time.Second/2; stallStart += 200 * time.Millisecond {
+		for _, stallDuration := range []time.Duration{2 * time.Second, 12 * time.Second} {
+			t.Run(fmt.Sprint("from ", stallStart, " for ", stallDuration), func(t *testing.T) {
+				t.Parallel()
+				source := loadRelayedOffice(t, scenario.NATSymmetric, true, 1)
+				source.Regions[0].AttendeeCount, source.Warmup, source.Duration = pageCount, stallStart+stallDuration+recoveryTimeout, 4*time.Second
+				options := newOptions(source)
+				for index := range pageCount {
+					options.Plan.Attendees[index].Start = joinTime
+				}
+				options.Plan.Attendees[pageCount].Start = 0
+				relayHost := options.Plan.GetAttendeeHost(pageCount)
+				options.Faults = []simulator.Fault{
+					{At: stallStart, Apply: func(simulation *simulator.Simulation) { simulation.GetNode(relayHost).SetPaused(true) }},
+					{At: stallStart + stallDuration, Apply: func(simulation *simulator.Simulation) { simulation.GetNode(relayHost).SetPaused(false) }},
+				}
+				checkSite(t, options, siteLimits{audio: 0.9999, main: 0.995, copies: 1.5})
+			})
+		}
+	}
+}

@@ -8,10 +8,10 @@
 
 **Fix.** A site of under 200 members is suspended for 10 s again: 2 s in `Status`, and 8 s that members remember. In the tester's steps nobody now loses audio to those faults.
 
-**Open. What was tried.** Larger sites keep the 68 s. There U12 was worse, as the whole office lost 38% of its audio after a failover.
+**Larger sites** have the same 10 s since their [level is limited](../decisions/site-line.md#one-limit-for-the-site), which leaves room on the link. Until then they kept the 68 s. There U12 was worse, as the whole office lost 38% of its audio after a failover.
 The absence of loss does not tell a wide line from one that only fits one copy, and the server has no other measurement of that line.
 
-**Test.** `TestRescuesResumeInASmallSiteAfterCongestion`. `TestRescuesResumeInALargeSiteAfterCongestion` is marked as expected to fail.
+**Test.** `TestRescuesResumeInASmallSiteAfterCongestion` and `TestRescuesResumeInALargeSiteAfterCongestion`.
 
 **Cost.** The rescues of a smaller site can fill a narrow line again from 10 s after its last congestion, until the next `Status`.
 

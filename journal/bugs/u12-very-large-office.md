@@ -12,13 +12,14 @@ few that had a stripe, so up to five copies entered.
 resends are paced, its trees are not optimized, its second copies are merged, and no supplier is suspended for a late ticket. The search goes on
 until it finds a supplier. After a failover, an office of 360 on 3.1 Mbit/s has 99.6% of its audio instead of 62%.
 
-**Open. What was tried.** On such a line, video that returns after a fault can still take up to a quarter of the audio of single seconds.
+**Returning video.** On such a line, video that returned after a fault still took up to a quarter of the audio of single seconds.
 Demoting the whole site after 1.5 s of overload was worse in 3 of the 4 runs that it changed: its 1,500 directives fill the line themselves.
+A [paced limit for the site](../decisions/site-line.md#one-limit-for-the-site) ends the lasting losses. Those before it applies remain.
 
 **Test.** `TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays` and `TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover`.
-`TestVideoThatReturnsToANarrowOfficeCostsNoAudio` is marked as expected to fail.
+`TestVideoThatReturnsToANarrowOfficeCostsNoAudio` covers the limit.
 
-**Cost.** One byte in `Status`. For 68 s after a site's link was full (10 s if it has under 200 members), a member whose supplier fails has no rescue until it gets another.
+**Cost.** One byte in `Status`. For 10 s after a site's link was full, a member whose supplier fails has no rescue until it gets another.
 
 **Other seeds.** On seeds 1 to 6 of `narrow_office.yaml`, the region has 95.0% to 99.9% of its audio, without a violation. On seed 2 the worst second has only 63%.
 The margin is small: in the first version of the fix of n-relay1, 14 members that dialed another backup turned that run into 75% and `audio_stall`.

@@ -63,4 +63,19 @@ relay's rate to what they received. A queue now counts only from a twentieth of 
 
 In `all-browsers-relays` (Oceania, scale 0.4, seeds 53 and 54), about 50 pages reported starved thumbnails, and the tracker suspended their relay although
 without mDNS nobody could take over. The office played 0.6% and 4.2% of its main video. Starved video now suspends a relay only if the reporter can pair with
-another member, and both seeds play 100%. Why the thumbnails starve is unknown. At scale 0.1 the collapse does not show, so no test covers it.
+another member, and both seeds play 100%. Why the thumbnails starve is unknown. `TestOnlyOfficeRelayKeepsItsPagesWhenItsVideoStarves` covers it.
+
+## A stall during the first dials (n-office9)
+
+A page's first dial to a stalled relay timed out. The tracker took that for a network without a LAN and split the site, and probes merged it again only after their backoff:
+9 s after a stall of 2 s or 12 s, in 3 of 20 simulated timings. A dial now shows nothing about the network if the relay was silent or joined during it, and all 20 are back at one copy within 5 s.
+It was not repeated with Chromium. The test is `TestPagesReturnToAnOfficeRelayThatStalledDuringTheirFirstDials`.
+
+## Not kept: a failover allowance for a pending supplier
+
+d35d47d6 let a supplier that had granted nothing delay a failover for 600 ms, because `TestLossOfAnOfficeRelayCostsUnder3SecondsOfVideoAndNoAudio` had 99.97% of its audio.
+A trace of that run shows no failover and no suspected server. For 400 ms after the relay's loss the traffic to its 40 pages filled the link, which dropped 61 packets.
+The allowance only changed that run's timing. With and without it, the same 50 of the test's 54 runs on the seeds 1 to 9 pass, so it is removed.
+
+**Open.** Of the other four, two without outside UDP lose 0.03% of their audio (seeds 2 and 7), and one restart has 3.04 copies (seed 6). On seed 5, about ten links to the restarted relay
+close or stay silent just after they open, for an unknown reason. Their reports suspend the relay, and the office has 26% of its main video over 10 s.

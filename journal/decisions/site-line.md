@@ -30,4 +30,35 @@ A Wi-Fi campus of 1,100 that joins in 12 s is 6 to 7 hops deep and has 99.4% of 
   over the LAN and passed at once, so the site changed its level every few seconds. The picture fell from 37% to 17%.
 - **Suspending rescues for 10 s instead of 68 s,** again. The office's audio fell from 90.3% to 77.2% and from 95.4% to 93.9% on two seeds.
 
-So the count of lost messages and its memory stay, and U12 and n-rescue1 are open. A speaker switch still overflows this link.
+So the count of lost messages and its memory stay. A speaker switch still overflows this link.
+
+## One limit for the site
+
+A trace of the link showed 300 to 900 kB/s offered to its 387 kB/s for the whole run, while under 2% of main video played. An entry that lowered its level passed main video
+to a child, which became another entry without pacing. Members that had lowered theirs rose again after padding over the LAN. One member at the full level keeps the link full.
+
+- A congested site is limited to the level that two successive entries, or a quarter of its members with video, have fallen to. Demotions are paced, and move no child.
+- The entry of audio probes for the rate of two copies. A pass lifts the limit. Otherwise it lasts 60 s, doubling up to 16 minutes.
+- In a congested site a stripe enters at the member that brings in the most, and an entry that may not supply does not count as the site's copy.
+- Rescues are suspended for 10 s in sites of every size.
+
+The office of 360, before and after. The seeds 1 to 4 were used for tuning, and 103 showed the last two corrections.
+
+| Seed | Office's audio | Office's picture | Region's audio from 17 s on | Its worst second from 7 s on |
+| --- | --- | --- | --- | --- |
+| 101 | 96.9%, 98.4% | 37%, 81% | 99.63%, 100.00% | 97.0%, 99.9% |
+| 102 | 93.2%, 91.5% | 31%, 56% | 98.30%, 100.00% | 91.0%, 76.2% |
+| 103 | 99.6%, 97.8% | 54%, 79% | 99.95%, 100.00% | 99.3%, 99.9% |
+
+So the lasting losses end, but those around the departure of the relays do not, and they were larger on two of these seeds. Each expiry of the limit overloads the link again for some seconds;
+no run was long enough to measure that. In a wide office of 80 whose laptops are all throttled for 9 s, main video is whole 6 to 8 s after the throttle, as before, and agents reach 80% of it 3 s later.
+
+| Step, on the seeds 1 to 3 | Region's audio from 17 s on | Why it was changed |
+| --- | --- | --- |
+| No limit | 99.2%, 98.3%, 99.5% | |
+| A quarter of the members; lifted by a probe of 1.2 copies | 95.5%, 97.9%, 99.95% | That padding passes a link that key frames overflow. Unused branches took 10 s to drain. |
+| Two entries, pruned branches, one entry | 99.5%, 99.3%, 99.6% | Several entries probed, and took each other's padding for an overload. |
+| Both triggers; one probe of two copies | 99.98%, 97.4%, not run | A ramp that its sender ended early counted as passed. |
+| Only a whole ramp passes; suspension of 10 s | 100.00% each | On seed 103 the picture fell to 3%: an entry without children blocked every other copy, and those left at the audio level hid the quarter. |
+
+The choice of the entry was not measured alone.

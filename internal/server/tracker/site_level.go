@@ -81,14 +81,18 @@ func (sites *siteLevels) getUniformLevel(maxLevel stripe.Level) stripe.Level {
 }
 
 // getCommonLevel returns the lowest level that 1/largeSiteDivisor of the site's members, and at least minOfficeSize, have fallen to.
+// Those that wait for video have not tested the link, and do not count.
 func (sites *siteLevels) getCommonLevel(own *site) stripe.Level {
 	var counts [stripe.LevelCount]int
+	videoCount, fallenCount := 0, 0
 	for _, member := range own.members {
-		counts[sites.getUniformLevel(member.maxLevel)]++
+		if member.level > stripe.AudioLevel || member.maxLevel == stripe.AudioLevel {
+			counts[sites.getUniformLevel(member.maxLevel)]++
+			videoCount++
+		}
 	}
-	fallenCount := 0
 	for level := range stripe.FullLevel {
-		if fallenCount += counts[level]; largeSiteDivisor*fallenCount >= len(own.members) && fallenCount >= minOfficeSize {
+		if fallenCount += counts[level]; largeSiteDivisor*fallenCount >= videoCount && fallenCount >= minOfficeSize {
 			return level
 		}
 	}

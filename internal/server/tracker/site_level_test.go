@@ -78,3 +78,15 @@ func TestSiteLimitEndsWithAPassedProbeOrAfterAMinute(t *testing.T) {
 		meeting.checkSiteLevel(stripe.FullLevel)
 	}
 }
+
+func TestCongestedSiteKeepsItsVideoWhenItsEntryStopsSupplying(t *testing.T) {
+	meeting := newLossyOffice(t, 100)
+	entry := meeting.findMainVideoEntry()
+	entry.report.UploadLimit = 0
+	meeting.tracker.HandleReport(meeting.now, entry.member, &entry.report)
+	for _, other := range meeting.peers {
+		if other.level != stripe.FullLevel {
+			t.Fatalf("peer %x has level %d, expected %d", other.id, other.level, stripe.FullLevel)
+		}
+	}
+}

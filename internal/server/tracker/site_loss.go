@@ -98,7 +98,7 @@ func (siteLoss *siteLoss) isSurplusCopy(own *node) bool {
 	case own.isAwaitingRelay(siteLoss.topology.now):
 		return true
 	case index > stripe.SecondBase && member.IsSiteCongested(siteLoss.topology.now):
-		return member.site.entryCounts[index] > 0
+		return member.site.hasAvailableEntry(siteLoss.topology.now, index)
 	case !siteLoss.isSiteLinkFull(siteLoss.topology.now, member.profile.PublicAddress.Addr(), member, index):
 		return false
 	case index != stripe.Base:
@@ -106,10 +106,15 @@ func (siteLoss *siteLoss) isSurplusCopy(own *node) bool {
 	case member.site.entryCounts[index] < maxAudioEntryCount:
 		return false
 	default:
-		return !member.isAvailable(siteLoss.topology.now) || slices.ContainsFunc(member.site.members, func(other *Member) bool {
-			return other.nodes[index].isEntry() && other.isAvailable(siteLoss.topology.now)
-		})
+		return !member.isAvailable(siteLoss.topology.now) || member.site.hasAvailableEntry(siteLoss.topology.now, index)
 	}
+}
+
+// hasAvailableEntry reports whether the stripe at index enters the site at a member that may pass it on.
+func (own *site) hasAvailableEntry(now clock.Instant, index int) bool {
+	return own.entryCounts[index] > 0 && slices.ContainsFunc(own.members, func(member *Member) bool {
+		return member.nodes[index].isEntry() && member.isAvailable(now)
+	})
 }
 
 // isCausedBySiteLink reports whether fault blames a running supplier on the LAN while the site's link is full. Another would starve

@@ -96,12 +96,13 @@ func (governor *qualityGovernor) handleTick(now clock.Instant) {
 		governor.isProcessorBusy, governor.backoff, governor.probeTime = false, 0, now
 	}
 	downlink := governor.mesh.GetDownlink()
-	if downlink.GetOverloadCount() != governor.overloadCount {
+	switch {
+	case downlink.GetOverloadCount() != governor.overloadCount:
 		governor.overloadCount = downlink.GetOverloadCount()
 		governor.fitLevel(now, downlink.GetCapacity())
-	} else if governor.mesh.IsProbingSiteLink() {
+	case governor.mesh.IsProbingSiteLink():
 		governor.mesh.ProbeSiteLink()
-	} else if (governor.maxLevel < stripe.FullLevel || downlink.GetCapacity() > 0) && now >= governor.probeTime {
+	case (governor.maxLevel < stripe.FullLevel || downlink.GetCapacity() > 0) && now >= governor.probeTime:
 		governor.probeDownlink(now)
 	}
 }

@@ -12,6 +12,9 @@ each of the six servers and one for each 200 pages: 36 machines of 8 vCPUs.
 The first runs were invalid. With the packets between workers bundled, are runs valid at 400 pages on a machine, and does the region still
 collapse? That needs 6 machines for the servers, and 10 for the pages of `server-stalls` or 15 for those of `peak-faults-browsers`.
 
+Those runs opened slowly, with an unfunded first cell. The simulator does not reproduce that state, with or without processor time and preemption.
+What makes the cell unfunded, and is a run valid with 250 pages on a machine? That needs `server-stalls` on 6 and 16 machines, with a log of each tick.
+
 ## Runs
 
 **No run is valid, and none meets its targets.** Each had 6 machines for the servers. Seed 9101, except for builds B and C with 7101.

@@ -30,3 +30,19 @@ The rise from 7.4 s on ccd8d6c to 8.7 s on f45cb72 was not bisected.
 
 - **A first cohort three times as large** delayed the sessions: 6.5 s at the 99th percentile.
 - **Only audio, while many wait, for members outside sites without UDP or behind symmetric NATs** gave 8.8 s with an `audio_stall` by itself, and first video after 13.4 s (seed 7101). It was not tried with the two changes.
+
+## Handshakes at the rate of the cell
+
+First audio later rose again, to 7.7 s and then 8.4 s. The guess was a slower growth of credit since 3841077, but the median of every half second of arrivals was
+under 6.4 s. Once it had credit, the server granted up to 8,000 TLS handshakes a second, while its one cell accepts 2,500 sessions and drops the other initiations
+at random. The queue was then empty, a sibling stopped yielding, and pages that reached it first waited 1.5 s for a move.
+
+A server now grants only as many handshakes as its cells in use accept, so the pages keep their order. Seed 7101, one simulated run each:
+
+| Version | Measured time | First audio, p99 |
+| --- | --- | --- |
+| Before | 13 s | 8.37 s |
+| Fewer measurements of uplinks, for the levels that a backlog gets | 11 s | 7.22 s |
+| That, and full video for one in eight of the queue too, once there is credit | 11 s | 9.38 s |
+| **The limit of handshakes** | 11 s | 6.94 s |
+| The limit, and fewer measurements | 11 s | 6.98 s |

@@ -26,6 +26,9 @@ const (
 	cookiePeriod = 30 * time.Second
 )
 
+// MaxServerHandshakeRate is the number of handshakes per second that one Table of a server sustains.
+const MaxServerHandshakeRate = int(time.Second/unverifiedInterval + time.Second/verifiedInterval)
+
 // handshakeLimiter bounds the processor time that initiations can consume.
 type handshakeLimiter struct {
 	intervalFactor       time.Duration

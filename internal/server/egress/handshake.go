@@ -70,6 +70,7 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 		spareShare = returningSpareShare
 	}
 	roomBytes := max(min(failoverFloorShare*floorBytes, spareBytes), (spareBytes-pool.backlogBytes)*spareShare)
+	roomBytes = min(roomBytes, float64(pool.getMaxHandshakeCount()*byteCount))
 	if pool.isYielding {
 		roomBytes = 0
 	}

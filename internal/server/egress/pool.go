@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/session"
 )
 
 const (
@@ -135,6 +136,18 @@ func (pool *Pool) sumCells() (sum CellUsage) {
 		sum.PlannedRate, sum.SeedRate = sum.PlannedRate+usage.PlannedRate, sum.SeedRate+usage.SeedRate
 	}
 	return sum
+}
+
+// getMaxHandshakeCount returns the number of sessions that the cells in use accept in one slot. They would drop further
+// initiations at random, and those clients would wait behind later ones.
+func (pool *Pool) getMaxHandshakeCount() int {
+	cellCount := 0
+	for index := range pool.cells {
+		if usage := &pool.cells[index]; usage.HasGroup || usage.HasMembers {
+			cellCount++
+		}
+	}
+	return max(cellCount, 1) * session.MaxServerHandshakeRate / reportSlotCount
 }
 
 // IsAudioCostly reports whether the audio that a server sends takes over costlyAudioShare of what the region may send.

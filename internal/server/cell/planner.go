@@ -58,6 +58,7 @@ func (planner *loadPlanner) updateLimits() {
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
 		ProcessorRate: planner.budget.GetProcessorLimit(), Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff, KeptAudioRate: planner.getKeptAudioRate(),
 	})
+	planner.tracker.SetIdleShare(planner.budget.GetIdleShare())
 	planner.superviseLoad()
 }
 

@@ -71,13 +71,17 @@ func (budget *Budget) NoteBusyTime(now clock.Instant, busyTime time.Duration) {
 // GetBusyShare returns the share of its processor that the cell has recently used.
 func (budget *Budget) GetBusyShare() float64 { return budget.processor.busyShare }
 
-// GetProcessorJoinBytes returns the cost of the admissions and measurements that the cell's processor has time for. It is
-// infinite without NoteBusyTime.
-func (budget *Budget) GetProcessorJoinBytes() float64 {
+// GetIdleShare returns the share of its processor that the cell may still use. It is infinite without NoteBusyTime.
+func (budget *Budget) GetIdleShare() float64 {
 	if budget.processor.sampleTime == 0 {
 		return math.Inf(1)
 	}
-	return max((targetBusyShare-budget.processor.busyShare)*joinBytesPerProcessor, minJoinBytes)
+	return max(targetBusyShare-budget.processor.busyShare, 0)
+}
+
+// GetProcessorJoinBytes returns the cost of the admissions and measurements that the cell's processor has time for.
+func (budget *Budget) GetProcessorJoinBytes() float64 {
+	return max(budget.GetIdleShare()*joinBytesPerProcessor, minJoinBytes)
 }
 
 // GetProcessorLimit returns the egress that the cell's processor sustains in bytes per second, or 0 if that is far away.

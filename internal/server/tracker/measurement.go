@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,8 @@ import (
 const (
 	// pageMeasurementBytes is what TCP sends to acknowledge the packet trains of a page.
 	pageMeasurementBytes = 3500
+	// pageMeasurementTime is the processor time in which a cell reads those trains, of about 200 packets.
+	pageMeasurementTime = 2 * time.Millisecond
 	// measurementsPerTick bounds the ingress of packet trains at about 500 Mbit/s.
 	measurementsPerTick = 60
 	// measurementInterval is the least time between two measurements of an admitted member.
@@ -30,6 +33,8 @@ type measurements struct {
 
 	// unmeasured holds the members that wait for their turn.
 	unmeasured []*Member
+	// idleShare is the argument of Tracker.SetIdleShare.
+	idleShare float64
 	// meanPeakUplink is the mean Member.peakUplinkRate of the members that have one.
 	meanPeakUplink int
 	// lastUplinkRise is when a member last reported well over twice its previous uplink.
@@ -39,7 +44,20 @@ type measurements struct {
 }
 
 func newMeasurements(topology *topology, budget *serverBudget, growth *growth, announcer *announcer) *measurements {
-	return &measurements{topology: topology, budget: budget, growth: growth, announcer: announcer}
+	return &measurements{topology: topology, budget: budget, growth: growth, announcer: announcer, idleShare: math.Inf(1)}
+}
+
+// SetIdleShare takes the share of its processor that the cell may still use.
+func (tracker *Tracker) SetIdleShare(share float64) { tracker.measurements.idleShare = share }
+
+// countReadablePages returns the number of pages per tick whose trains the cell has the time to read. Requests for audio would
+// wait behind further ones. While many members wait, their admissions get half of that time.
+func (measurements *measurements) countReadablePages() int {
+	pageCount := measurements.idleShare * float64(TickInterval/pageMeasurementTime)
+	if measurements.growth.hasBacklog() {
+		pageCount /= 2
+	}
+	return max(int(min(pageCount, measurementsPerTick)), 1)
 }
 
 // requestMeasurement has member measure its uplink as soon as the cell's ingress permits.
@@ -59,6 +77,7 @@ func (measurements *measurements) requestMeasurement(member *Member) {
 // startMeasurements sends the directives for measurementsPerTick members, the highest relay class first. It stops
 // after maxPageCount pages.
 func (measurements *measurements) startMeasurements(maxPageCount int) {
+	maxPageCount = min(maxPageCount, measurements.countReadablePages())
 	if len(measurements.unmeasured) > min(measurementsPerTick, maxPageCount) {
 		slices.SortStableFunc(measurements.unmeasured, func(left, right *Member) int { return cmp.Compare(right.getRelayClass(), left.getRelayClass()) })
 	}

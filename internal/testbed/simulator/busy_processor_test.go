@@ -43,3 +43,18 @@ func TestShortPreemptionsOfAllNodesCostLittle(t *testing.T) {
 	checkAtLeast(t, "audio_on_time", result.Total.AudioOnTime, 0.999)
 	checkAtLeast(t, "main_on_time", result.Total.MainOnTime, 0.99)
 }
+
+// Requests for audio share the cell's input queue with the packet trains of newcomers.
+func TestPacketTrainsOfABurstDoNotDelayAudioRescues(t *testing.T) {
+	t.Parallel()
+	options := newOptions(parseScenario(t, `warmup: 10s
+duration: 3s
+browser_share: 100%
+churn: {per_minute: 0%}
+regions: [{name: east, attendees: 200, speakers: 5, servers: 2, diameter: 25ms}]
+backbone: {default: {delay: 40ms}}
+access_classes: [{name: home, share: 100%, uplink: 50Mbps, downlink: 100Mbps, delay: 5ms, loss: 0.3%, queue: 60ms, nat: cone}]
+events: [{at: 0s, action: join, region: east, count: 600, over: 500ms}]`))
+	options.ServerPacketCost = simulator.PacketCost{SendTime: 6 * time.Microsecond, ReceiveTime: 15 * time.Microsecond}
+	checkAtLeast(t, "audio_on_time", runSimulation(t, options).Result.Total.AudioOnTime, 0.999)
+}

@@ -52,3 +52,28 @@ A cell whose processor is busy with 300 handshakes a second admits only about 10
 - A simulated cell that read its whole queue before each batch collapsed with and without the limit. The driver bounds a poll, and now the model does.
 - `minProcessorRate` was 4 MB/s in all runs above. That nearly saturates a cell at 150 µs per packet, and after unrelated changes the 400 pages had 96.6% of their main video and 93% of the
   proxies' audio. A target of 75% was worse. With 2 MB/s, four further seeds have all audio and at least 99.7% of the mesh's main video.
+
+## Measurements of uplinks
+
+A page's packet trains are up to about 200 packets, or 2 ms in the model, but were charged like half an admission. In a burst they took most of the admissions' share,
+and the checker counted `rescue_priority` in those seconds. A cell now starts only the measurements that its idle time can read, and half of them while many members wait.
+
+4,000 pages join within 10 s, with the packet costs above. Servers run for 40 ms and wait 10 ms, and pages 40 and 3 ms. Seed 7101, one simulated run each:
+
+| Version | `rescue_priority` | Audio in seconds 10 and 12 | Main in second 21 |
+| --- | --- | --- | --- |
+| Before | 221 | 42%, 61% | 97% |
+| Always half of the idle time | 0 | 59%, 88% | 84% |
+| **Half only while many wait,** with [the limit of handshakes](split-after-a-burst.md#handshakes-at-the-rate-of-the-cell) | 0 | 59%, 88% | 74% |
+
+Main video thus comes later in such a burst. The cell still reads its input in order, so any other backlog of 100 ms can delay a request for audio.
+
+## A pause of all servers
+
+The seeds of three cells cost about twice the floor, which then runs out before the first credit. We tried the order of cells of
+[a restart](restart-of-many-cells.md) after a pause too, and rejected it. `server-stalls` with a warmup of 26 s, the packet costs above and seed 7101:
+
+| Version | Audio in seconds 21 to 24 | Main in seconds 23 to 25 |
+| --- | --- | --- |
+| **All cells resume their video** | 45%, 96%, 99.97%, 100% | 92%, 99.95%, 99.95% |
+| Only those that the floor pays for | 54%, 78%, 99.5%, 98.7% | 1%, 32%, 28% |

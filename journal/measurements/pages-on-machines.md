@@ -15,6 +15,8 @@ collapse? That needs 6 machines for the servers, and 10 for the pages of `server
 Those runs opened slowly, with an unfunded first cell. The simulator does not reproduce that state, with or without processor time and preemption.
 What makes the cell unfunded, and is a run valid with 250 pages on a machine? That needs `server-stalls` on 6 and 16 machines, with a log of each tick.
 
+In that run, 6 of 22 machines lost over one core to steal time. Are both scenarios valid, and do they meet their targets, on the 26 of 38 machines with the least steal time?
+
 ## Runs
 
 **No run is valid, and none meets its targets.** Each had 6 machines for the servers. Seed 9101, except for builds B and C with 7101.

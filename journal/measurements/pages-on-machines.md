@@ -48,3 +48,5 @@ their stages late, against 2.8 cores for 126 before. In the first runs of D, the
 The collapse of A and B was a saturated cell. C had none until all servers paused, and then needed 19 s. D had 98% of the audio again 3 s and 8 s after that pause began.
 In three of D's four runs the opening was slow, with under 80% of the audio for 17 s or more. In the two that we traced, the first cell became unfunded within 3 s; the cause is not known.
 The second run of `server-stalls` also lost up to 28% of its audio in the 10 s before any fault, and one server's machine had much steal time.
+
+Steal time appeared on other machines under full load. Are the runs of the release's code valid on the 23 machines that then had the least?

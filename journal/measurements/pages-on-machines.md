@@ -17,9 +17,9 @@ What makes the cell unfunded, and is a run valid with 250 pages on a machine? Th
 
 In that run, 6 of 22 machines lost over one core to steal time. Are both scenarios valid, and do they meet their targets, on the 26 of 38 machines with the least steal time?
 
-## Runs
+## First runs
 
-**No run is valid, and none meets its targets.** Each had 6 machines for the servers. Seed 9101, except for builds B and C with 7101.
+**None of these is valid, and none meets its targets.** Each had 6 machines for the servers. Seed 9101, except for builds B and C with 7101.
 
 | Build | Has |
 | --- | --- |
@@ -49,4 +49,27 @@ The collapse of A and B was a saturated cell. C had none until all servers pause
 In three of D's four runs the opening was slow, with under 80% of the audio for 17 s or more. In the two that we traced, the first cell became unfunded within 3 s; the cause is not known.
 The second run of `server-stalls` also lost up to 28% of its audio in the 10 s before any fault, and one server's machine had much steal time.
 
-Steal time appeared on other machines under full load. Are the runs of the release's code valid on the 23 machines that then had the least?
+## Runs on selected machines
+
+**Two runs are valid, and both miss their targets. That of `server-stalls` breaks the audio promise.** So the 40,000 of `all-browsers` were not run.
+These are all later runs, with seed 7101 for 142c7c7 and 7301 for 48f110d. The first logged each tick, and three of its servers had 4 vCPUs.
+
+| Scenario | Commit | Machines | Lag p99, ms | Egress | Audio | Main | Violations | Per server core |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| `server-stalls` | 142c7c7 | All 22 | 12 | 6.97% | 95.87% | 90.5% | None | 1,700 |
+| | 48f110d | 26 of 38 | 54 | 9.19% | 88.6% | 62.1% | `audio_stall` | 1,490 |
+| | 48f110d | 20 of 38 | **5, valid** | 7.23% | 88.3% | 65.2% | 2 `audio_stall` | 1,810 |
+| `peak-faults-browsers` | 48f110d | 26 of 38 | 24 | 7.39% | 99.65% | 97.3% | None | 2,090 |
+| | 48f110d | 23 of 38 | **7, valid** | 7.03% | 99.89% | 99.2% | None | 2,170 |
+
+The 26 had the least steal time in a probe of 20 s, which predicted little: seven of them then lost 1.8 to 3.7 cores. The last selection left out those seven, one that lost
+1.2 cores in the next run, and the seven worst of the probe. In the invalid `server-stalls` of 48f110d, a worker was also 3.3 s late for the start.
+
+- **The pause of all servers (n-stalls1).** In the valid run, audio was under 90% for 13 s, main video was absent for 15 s, and one page lost 15.1 s of audio. The invalid run
+  of that seed has the same longest gap, which is about the timeout of a queued dial. The run of 142c7c7 had 99% of its audio 3 s after the pause began.
+  Seed and commit both differ, and the later runs have no debug log, so the cause is not known. In the run that has one, a group was returning to its
+  server when the pause began, and the seeds then exhausted the floor of two servers within 1.2 s.
+- **Server losses.** In the valid `peak-faults-browsers`, the worst second had 95.4% of its audio, and no page lost over 580 ms in one event. `recovery_s` was at least 15 and 13.
+- **The opening is still slow.** Audio passed 90% after 8 s at 130 joins a second, and after 14 s at 300. The traced cell was not unfunded in any logged second of it.
+  For 4 s a new server has 40% of its floor, but this one planned with 1.2 MB/s. Seeds for under 40 members and handshakes left almost nothing for admissions.
+- **A merge without three workers' parts** counted millions of `wrong_chunk` and one `backbone_duplicate`. With all parts there were none.

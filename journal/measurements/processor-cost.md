@@ -138,3 +138,9 @@ These are three runs on a busy 32-core AMD EPYC virtual machine, with three serv
 ```sh
 go test ./internal/testbed/systemtest -run '^$' -bench OperatorCommands -benchtime 1x -count 3
 ```
+
+## With TLS, after that release
+
+These figures of `BenchmarkServerAllHands` were the manual's at 142c7c7.
+With TLS and 2,222 attendees on an idle machine with 32 AMD EPYC cores, it gives 3,540 attendees per core on WebSockets (3,130 to 3,610 in three runs),
+and 5,070 on UDP (one run). Those on WebSockets are agents that stand in for pages, without their signals and STUN.

@@ -6,7 +6,7 @@
 
 **Cause.** Handshakes, statuses and rescues took the floor that the seeds needed.
 
-**Fix.** Admission by plan, in 3e9d211 ([admission-by-plan.md](../decisions/admission-by-plan.md)). docs/testing/results.md has 4.4 s. In a new run of the first
+**Fix.** Admission by plan, in 3e9d211 ([admission-by-plan.md](../decisions/admission-by-plan.md)). [earlier-simulations.md](../measurements/earlier-simulations.md) has 4.4 s. In a new run of the first
 10 s at full size, 99.8% of the audio is on time.
 
 **Test.** `TestJoinBurstIntoAnEmptyRegionGetsItsAudioWithinTheCap`.

@@ -99,8 +99,10 @@ func BenchmarkEventText(b *testing.B) {
 			poll := openPoll(b, event.producers[0])
 			event.measurePhase(eventPhase{
 				name: "poll votes", duration: 10 * time.Second, path: "audience/votes",
-				getBody:  func(index int) any { return eventtext.VoteRequest{ID: poll, Choice: new(index % 2), Revision: 1} },
-				getCount: func(overview eventtext.Overview) int { return overview.Polls[0].Counts[0] + overview.Polls[0].Counts[1] },
+				getBody: func(index int) any { return eventtext.VoteRequest{ID: poll, Choice: new(index % 2), Revision: 1} },
+				getCount: func(overview eventtext.Overview) int {
+					return overview.Polls[0].Counts[0] + overview.Polls[0].Counts[1]
+				},
 			})
 			b.ReportMetric(event.servers[0].readResidentKibibytes(b)/1024, "MiB")
 		})

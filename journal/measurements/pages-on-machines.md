@@ -69,6 +69,8 @@ The 26 had the least steal time in a probe of 20 s, which predicted little: seve
   of that seed has the same longest gap, which is about the timeout of a queued dial. The run of 142c7c7 had 99% of its audio 3 s after the pause began.
   Seed and commit both differ, and the later runs have no debug log, so the cause is not known. In the run that has one, a group was returning to its
   server when the pause began, and the seeds then exhausted the floor of two servers within 1.2 s.
+  The simulator, with packet costs, does not reproduce it on seed 7301: audio is over 99.9% from second 23, on 142c7c7 and with the limits of handshakes and
+  measurements added. The latter run has 3 `rescue_priority`, and the former none.
 - **Server losses.** In the valid `peak-faults-browsers`, the worst second had 95.4% of its audio, and no page lost over 580 ms in one event. `recovery_s` was at least 15 and 13.
 - **The opening is still slow.** Audio passed 90% after 8 s at 130 joins a second, and after 14 s at 300. The traced cell was not unfunded in any logged second of it.
   For 4 s a new server has 40% of its floor, but this one planned with 1.2 MB/s. Seeds for under 40 members and handshakes left almost nothing for admissions.

@@ -108,3 +108,6 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Processor and memory cost, up to release 1afd69d](measurements/processor-cost.md)
 - [Speed of refill and export, up to release 1afd69d](measurements/recording.md)
 - [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)
+- [Simulated results of earlier commits](measurements/earlier-simulations.md)
+- [The promises, checked against what clients sent and received](measurements/promise-check.md)
+- [A whole event from the manual](measurements/whole-event.md)

@@ -9,9 +9,8 @@ import (
 )
 
 func TestAttendeesLeaveAServerThatLosesOnlyLargePackets(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-rescue3")
 	const lossShare, maxSmallPacketBytes = 0.8, 500
-	meeting, attendees := servertest.StartMesh(t, 1)
+	meeting, attendees := servertest.StartMesh(knownbug.ExpectFailure(t, "n-rescue3", `played \d+ frames of main`), 1)
 	for _, attendee := range attendees {
 		// SendPacket calls IsPacketLost before IsInboundPacketLost, which has no parameter for the sender.
 		var sender *servertest.Host

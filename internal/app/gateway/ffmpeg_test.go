@@ -121,17 +121,16 @@ func TestReplacedFFmpegExits(t *testing.T) {
 
 func TestFFmpegStartsAFileWithASmallTrackOffsetInLipSync(t *testing.T) {
 	t.Parallel()
-	checkFFmpegLipSync(t, 1)
+	checkFFmpegLipSync(t, 1, nil)
 }
 
 func TestFFmpegKeepsLipSyncOfAFileWithASmallTrackOffset(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "n-dating9") // It fails only on an overloaded computer.
-	checkFFmpegLipSync(t, 40)
+	checkFFmpegLipSync(t, 40, knownbug.ExpectIntermittentFailure(t, "n-dating9", "from its audio")) // It fails only on an overloaded computer.
 }
 
-// checkFFmpegLipSync compares the first pictureCount pictures of three files with their audio.
-func checkFFmpegLipSync(t *testing.T, pictureCount int) {
+// checkFFmpegLipSync compares the first pictureCount pictures of three files with their audio. bug may be nil.
+func checkFFmpegLipSync(t *testing.T, pictureCount int, bug *knownbug.Mark) {
 	for videoOffset, inputs := range map[time.Duration]string{
 		0:                       pictureInput + " " + toneInput,
 		280 * time.Millisecond:  "-itsoffset 0.28 " + pictureInput + " " + toneInput,
@@ -144,12 +143,15 @@ func checkFFmpegLipSync(t *testing.T, pictureCount int) {
 			testutil.CheckNoError(t, exec.CommandContext(t.Context(), testutil.FindWHIPEncoder(t), arguments...).Run())
 			test := newFixture(t, serverConfig)
 			startFFmpeg(t, test.mux, "-re -i "+path+" -fps_mode passthrough")
-			frames := test.receiveFrames(125)
+			frames, reporter := test.receiveFrames(125), testing.TB(t)
+			if bug != nil {
+				reporter = bug.BindSubtest(t)
+			}
 			for index, picture := range frames[media.MainVideo][:pictureCount] {
 				audioTime := time.Duration(index)*40*time.Millisecond + videoOffset
 				expectedTime := frames[media.Audio][max(audioTime, 0)/(20*time.Millisecond)].CaptureTime.Add(min(audioTime, 0))
 				if offset := picture.CaptureTime.Sub(expectedTime); offset.Abs() > 50*time.Millisecond {
-					t.Fatalf("video frame %d is %v from its audio, expected at most 50ms", index, offset)
+					reporter.Fatalf("video frame %d is %v from its audio, expected at most 50ms", index, offset)
 				}
 			}
 		})

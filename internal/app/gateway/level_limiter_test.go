@@ -77,14 +77,14 @@ func TestViewerKeepsTheHighestLevelThatCostsNoAudio(t *testing.T) {
 }
 
 func TestViewerRegainsItsLevelSoonAfterCongestion(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-direct1")
 	synctest.Test(t, func(t *testing.T) {
+		bug := knownbug.ExpectFailure(t, "n-direct1", "^level is")
 		downlink := &lossyDownlink{random: rand.New(rand.NewPCG(1, 0)), level: stripe.ThumbnailLevel, reportSeconds: 1}
 		downlink.meter.limiter = newLevelLimiter(func(level stripe.Level) { downlink.level = min(level, stripe.ThumbnailLevel) })
 		downlink.meter.limiter.setCongested(true)
 		downlink.sendAudio(15, [...]float64{0, 0.3, 0.8})
 		if downlink.sendAudio(5, [stripe.ThumbnailLevel + 1]float64{}); downlink.level != stripe.ThumbnailLevel {
-			t.Errorf("level is %d after 5 s without loss, expected %d", downlink.level, stripe.ThumbnailLevel)
+			bug.Errorf("level is %d after 5 s without loss, expected %d", downlink.level, stripe.ThumbnailLevel)
 		}
 	})
 }

@@ -33,7 +33,7 @@ const (
 // network runs the links and relays of regions with serverCount servers each.
 type network struct {
 	testutil.Scheduler[clock.Instant]
-	t       *testing.T
+	t       testing.TB
 	random  *rand.Rand
 	servers []*testServer
 	// delay is that between any two regions. bottleneck is the direction from region 0 to region 1.

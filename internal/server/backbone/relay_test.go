@@ -110,9 +110,9 @@ func TestLinkTooNarrowForThePictureKeepsAudioAndThumbnails(t *testing.T) {
 	}
 }
 
-func checkAudioBehindShortQueue(t *testing.T, delay time.Duration, link bottleneck) {
+func checkAudioBehindShortQueue(t *testing.T, reporter testing.TB, delay time.Duration, link bottleneck) {
 	network := startNetwork(t, 2, delay)
-	network.bottleneck = link
+	network.t, network.bottleneck = reporter, link
 	for forwarder := range uint8(3) {
 		network.startSpeaker(media.SpeakerID(forwarder+1), forwarder)
 	}
@@ -132,15 +132,16 @@ func checkAudioBehindShortQueue(t *testing.T, delay time.Duration, link bottlene
 func TestNarrowLinkWithAShortQueueKeepsAudioAndThumbnails(t *testing.T) {
 	for _, delay := range []time.Duration{40 * time.Millisecond, longDelay} {
 		for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 150 * time.Millisecond}, {bitrate: 1.6e6, maxQueueDelay: 50 * time.Millisecond}} {
-			t.Run(fmt.Sprint(delay, " ", link.bitrate), func(t *testing.T) { checkAudioBehindShortQueue(t, delay, link) })
+			t.Run(fmt.Sprint(delay, " ", link.bitrate), func(t *testing.T) { checkAudioBehindShortQueue(t, t, delay, link) })
 		}
 	}
 }
 
 func TestNarrowLinkWithAQueueOfAFewPacketsKeepsAudioAndThumbnails(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-delivery6")
 	for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 30 * time.Millisecond}, {bitrate: 1.2e6, maxQueueDelay: 10 * time.Millisecond}} {
-		t.Run(fmt.Sprint(link.maxQueueDelay), func(t *testing.T) { checkAudioBehindShortQueue(t, longDelay, link) })
+		t.Run(fmt.Sprint(link.maxQueueDelay), func(t *testing.T) {
+			checkAudioBehindShortQueue(t, knownbug.ExpectFailure(t, "n-delivery6", `got 0\.9\d+ of the audio|of the thumbnail`), longDelay, link)
+		})
 	}
 }
 

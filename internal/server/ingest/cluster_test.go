@@ -58,7 +58,7 @@ func getDefaultConfig() clusterConfig {
 // manifests and of the backbone, unless the test corrupts messages.
 type cluster struct {
 	scheduler
-	t          *testing.T
+	t          testing.TB
 	config     clusterConfig
 	deployment *deployment.Deployment
 	keys       auth.DeploymentKeys

@@ -29,10 +29,10 @@ func TestRestartDuringALastingOneWayDelayKeepsTheRegionClock(t *testing.T) {
 }
 
 func TestServerWithoutSpeakersStaysReadyIfItsSiblingsShareAQueueTowardIt(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-routes2")
 	cluster := newCluster(t, getSingleRegionConfig(1))
 	cluster.RunFor(2 * startupTime)
 	cluster.checkAllReady(time.Second)
+	cluster.t = knownbug.ExpectFailure(t, "n-routes2", `server \{0 0\} is not ready: congested`)
 	cluster.delayPacketsFromOtherServers(cluster.getServer(0, 0), 300*time.Millisecond)
 	cluster.checkAllReady(30 * time.Second)
 }

@@ -8,7 +8,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -171,7 +170,6 @@ func TestRegionBehindAWideBackboneHasAPicture(t *testing.T) {
 }
 
 func TestRegionBehindANarrowBackboneHasAPicture(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-delivery6")
 	checkRemoteRegionHasAPicture(t, 700e3)
 }
 

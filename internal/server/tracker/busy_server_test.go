@@ -40,15 +40,14 @@ func TestSeedsOfVideoGetEarlyManifestsFromABusyServer(t *testing.T) {
 }
 
 func TestUplinkForOneCopySavesABusyServerThatCopy(t *testing.T) {
-	knownbug.ExpectFailure(t, "n-starved2")
-	checkThumbnailsAreRelayed(t, 3e6)
+	checkThumbnailsAreRelayed(t, knownbug.ExpectFailure(t, "n-starved2", "^no member has thumbnails"), 3e6)
 }
 
 func TestUplinkForOneCopyRelaysThumbnailsWithALargerAllowance(t *testing.T) {
-	checkThumbnailsAreRelayed(t, 4e6)
+	checkThumbnailsAreRelayed(t, t, 4e6)
 }
 
-func checkThumbnailsAreRelayed(t *testing.T, allowance float64) {
+func checkThumbnailsAreRelayed(t *testing.T, reporter testing.TB, allowance float64) {
 	t.Helper()
 	meeting, relayedCount := newCell(t, 1, allowance), 0
 	meeting.addPeersInTurn(40, wire.Cone, 700e3)
@@ -58,7 +57,7 @@ func checkThumbnailsAreRelayed(t *testing.T, allowance float64) {
 		}
 	}
 	if relayedCount == 0 {
-		t.Error("no member has thumbnails from a peer, expected some")
+		reporter.Error("no member has thumbnails from a peer, expected some")
 	}
 }
 

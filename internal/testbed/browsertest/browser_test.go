@@ -43,7 +43,7 @@ var (
 )
 
 // waitUntil polls check until it returns nil, and fails with its last error after waitTimeout.
-func waitUntil(t *testing.T, check func() error) {
+func waitUntil(t testing.TB, check func() error) {
 	t.Helper()
 	for deadline := time.Now().Add(waitTimeout); ; time.Sleep(pollInterval) {
 		err := check()
@@ -229,7 +229,13 @@ func (page *page) click(selector string) {
 
 func (page *page) waitForTrue(expression string) {
 	page.t.Helper()
-	waitUntil(page.t, func() error {
+	page.waitForTrueOrReport(page.t, expression)
+}
+
+// waitForTrueOrReport is waitForTrue that reports a timeout to reporter.
+func (page *page) waitForTrueOrReport(reporter testing.TB, expression string) {
+	reporter.Helper()
+	waitUntil(reporter, func() error {
 		if isTrue, err := evaluate[bool](page, "Boolean("+expression+")"); !isTrue {
 			return cmp.Or(err, fmt.Errorf("%s is false, expected true", expression))
 		}

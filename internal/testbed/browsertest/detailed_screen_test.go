@@ -11,7 +11,7 @@ import (
 )
 
 func TestSmallChangesOfADetailedScreenArriveWithoutPauses(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "E13")
+	bug := knownbug.ExpectIntermittentFailure(t, "E13", "^the picture paused")
 	const maxPauseMs = 1500
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
 	attendee, attendeeLink, err := cluster.StartAttendee(t.Context(), "viewer", 0, daemon.AttendeeOptions{}, quietLogger)
@@ -33,6 +33,6 @@ func TestSmallChangesOfADetailedScreenArriveWithoutPauses(t *testing.T) {
 	time.Sleep(8 * time.Second) // This includes a key frame.
 	pauseMs := getValue[float64](viewer, "Math.max(...frameTimes.map((time, index) => (frameTimes[index + 1] ?? performance.now()) - time))")
 	if pauseMs > maxPauseMs {
-		t.Errorf("the picture paused for %.0f ms, expected at most %d", pauseMs, maxPauseMs)
+		bug.Errorf("the picture paused for %.0f ms, expected at most %d", pauseMs, maxPauseMs)
 	}
 }

@@ -76,7 +76,7 @@ func connectTCPViewer(t *testing.T, publicAddress netip.Addr, fanout *gateway.Fa
 }
 
 func TestDistantTCPViewerDoesNotFreezeAtKeyFrames(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-clients3")
+	bug := knownbug.ExpectIntermittentFailure(t, "n-clients3", "after the previous one")
 	if !testutil.EnterNetworkNamespace(t) {
 		return
 	}
@@ -107,7 +107,7 @@ func TestDistantTCPViewerDoesNotFreezeAtKeyFrames(t *testing.T) {
 	for index := range frameCount {
 		arrivalTime := <-arrivalTimes
 		if interval := arrivalTime.Sub(previousTime); index >= warmUpFrameCount && interval >= freezeDuration {
-			t.Errorf("frame %d arrived %v after the previous one, expected less than %v", index, interval, freezeDuration)
+			bug.Errorf("frame %d arrived %v after the previous one, expected less than %v", index, interval, freezeDuration)
 		}
 		previousTime = arrivalTime
 	}

@@ -11,15 +11,15 @@ import (
 )
 
 // waitForWidth returns once the last frameCount frames of shownFrames are width wide.
-func (attendee *pageAttendee) waitForWidth(width, frameCount int) {
+func (attendee *pageAttendee) waitForWidth(reporter testing.TB, width, frameCount int) {
 	attendee.t.Helper()
 	startTime := time.Now()
-	attendee.waitForTrue(fmt.Sprintf("shownFrames.length >= %d && shownFrames.slice(-%[1]d).every(({width}) => width === %d)", frameCount, width))
+	attendee.waitForTrueOrReport(reporter, fmt.Sprintf("shownFrames.length >= %d && shownFrames.slice(-%[1]d).every(({width}) => width === %d)", frameCount, width))
 	attendee.t.Logf("%s has shown %d frames that are %d wide after %v", attendee.name, frameCount, width, time.Since(startTime).Round(100*time.Millisecond))
 }
 
 func TestFullHDSpeakerReachesANarrowDownlinkAtTheMiddleQuality(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-quality1")
+	bug := knownbug.ExpectIntermittentFailure(t, "n-quality1", `width === 1920\) is false`)
 	if !enterNamespace(t) {
 		return
 	}
@@ -37,11 +37,11 @@ func TestFullHDSpeakerReachesANarrowDownlinkAtTheMiddleQuality(t *testing.T) {
 		attendee.waitForTrue("probe.soundBlockCount > 0")
 		attendee.execute(`window.shownFrames = timecode.listFrames(document.querySelector("#stage video"))`)
 	}
-	narrow.waitForWidth(fullWidth, 5)
+	narrow.waitForWidth(bug, fullWidth, 5)
 	for _, step := range []struct{ kbps, width, frameCount int }{{1500, middleWidth, 45}, {500, thumbnailWidth, 5}, {50_000, fullWidth, 5}} {
 		home.limitDownlink(step.kbps, queueTime)
-		narrow.waitForWidth(step.width, step.frameCount)
-		wide.waitForWidth(fullWidth, 5)
+		narrow.waitForWidth(bug, step.width, step.frameCount)
+		wide.waitForWidth(bug, fullWidth, 5)
 	}
 	for _, attendee := range meeting.attendees {
 		frames := getValue[[]struct {

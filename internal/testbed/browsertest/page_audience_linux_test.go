@@ -11,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const (
@@ -176,7 +175,6 @@ func (meeting *pageMeeting) runUntil(endTime time.Time) {
 
 // TestMeetingOfPages holds a meeting of real pages behind real NATs while relays and a server fail.
 func TestMeetingOfPages(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-failover9")
 	if !enterNamespace(t) {
 		return
 	}

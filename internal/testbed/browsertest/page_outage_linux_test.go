@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -20,10 +21,19 @@ func TestPagesKeepTheirLinkThroughAPauseAndARestartOfAllServers(t *testing.T) {
 	supplier := meeting.openCore(meeting.issueToken("first"), 0)
 	supplier.waitForTrue("window.core?.has_udp && core.main > 0")
 	receiver := meeting.openCore(meeting.issueToken("phone"), -1, recordConnections)
-	// The link is checked during the outage. Afterwards a stall of the supplier's process can replace it, as at any time.
-	checkLinkOutlasts := func(signal syscall.Signal) {
+	bug := knownbug.ExpectIntermittentFailure(t, "Z4", "^a link between the pages was closed")
+	receiver.waitForFramesFromPeers()
+	receiver.execute(`window.linked = connections.filter(({connectionState}) => connectionState === "connected")`)
+	receiver.checkTrue("linked.length > 0")
+	checkLinkAfterReturn := func() {
 		t.Helper()
 		receiver.waitForFramesFromPeers()
+		if !getValue[bool](receiver, `linked.every(({connectionState}) => connectionState === "connected")`) {
+			bug.Error("a link between the pages was closed, expected it to last through the servers' return")
+		}
+	}
+	checkLinkOutlasts := func(signal syscall.Signal) {
+		t.Helper()
 		for _, process := range cluster.Processes {
 			testutil.CheckNoError(t, process.SendSignal(signal))
 		}
@@ -37,10 +47,11 @@ func TestPagesKeepTheirLinkThroughAPauseAndARestartOfAllServers(t *testing.T) {
 	for _, process := range cluster.Processes {
 		testutil.CheckNoError(t, process.SendSignal(syscall.SIGCONT))
 	}
+	checkLinkAfterReturn()
 	checkLinkOutlasts(syscall.SIGKILL)
 	for _, process := range cluster.Processes {
 		process.Kill()
 	}
 	testutil.CheckNoError(t, cluster.StartProcesses(t.Context()))
-	receiver.waitForFramesFromPeers()
+	checkLinkAfterReturn()
 }

@@ -83,7 +83,7 @@ func presentSmallText(t *testing.T) (cluster *localcluster.Cluster, browser *bro
 
 func TestSmallTextContinuesDuringItsKeyFrames(t *testing.T) {
 	runInParallel(t)
-	knownbug.ExpectIntermittentFailure(t, "E13")
+	bug := knownbug.ExpectIntermittentFailure(t, "E13", "^the picture paused")
 	const maxPauseMs = 1500
 	_, _, presenter, viewer := presentSmallText(t)
 	hasStalled := testutil.WatchForStall(t)
@@ -95,7 +95,7 @@ func TestSmallTextContinuesDuringItsKeyFrames(t *testing.T) {
 	pauseMs := getValue[float64](viewer, "Math.max(...frameTimes.map((time, index) => (frameTimes[index + 1] ?? performance.now()) - time))")
 	t.Logf("the longest pause is %.0f ms", pauseMs)
 	if pauseMs > maxPauseMs && !hasStalled() {
-		t.Errorf("the picture paused for %.0f ms, expected at most %d", pauseMs, maxPauseMs)
+		bug.Errorf("the picture paused for %.0f ms, expected at most %d", pauseMs, maxPauseMs)
 	}
 }
 

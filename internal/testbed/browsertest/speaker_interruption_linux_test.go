@@ -20,9 +20,9 @@ import (
 
 func TestSpeakerPageWithoutLoopbackTCPKeepsItsSessionWithoutANetwork(t *testing.T) {
 	runInParallel(t)
-	knownbug.ExpectIntermittentFailure(t, "B25")
+	bug := knownbug.ExpectIntermittentFailure(t, "B25", "expected audio to go on")
 	// Chromium acts as a browser that has no encoded transform and ignores TCP candidates.
-	checkSessionWithoutNetwork(t, `delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;
+	checkSessionWithoutNetwork(t, bug, `delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;
 		const {setRemoteDescription} = RTCPeerConnection.prototype;
 		RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {
 			return setRemoteDescription.call(this, {type, sdp: sdp.replace(/^a=candidate:\S+ \d+ tcp .*\r\n/gim, "")});

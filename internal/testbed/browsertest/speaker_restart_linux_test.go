@@ -109,22 +109,22 @@ func TestSpeakerPageJoinsAgainOnlyAfterAShortInterruption(t *testing.T) {
 
 func TestSpeakerPageKeepsItsSessionWithoutANetwork(t *testing.T) {
 	runInParallel(t)
-	checkSessionWithoutNetwork(t, "")
+	checkSessionWithoutNetwork(t, t, "")
 }
 
 // Without userAgentData the page publishes over UDP, as in every browser other than Chromium.
 func TestSpeakerPageOverUDPKeepsItsSessionWithoutANetwork(t *testing.T) {
 	runInParallel(t)
-	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData;")
+	checkSessionWithoutNetwork(t, t, "delete Navigator.prototype.userAgentData;")
 }
 
 func TestSpeakerPageWithoutEncodedTransformKeepsItsSessionWithoutANetwork(t *testing.T) {
 	runInParallel(t)
-	checkSessionWithoutNetwork(t, "delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;")
+	checkSessionWithoutNetwork(t, t, "delete Navigator.prototype.userAgentData; delete window.RTCRtpScriptTransform;")
 }
 
 // checkSessionWithoutNetwork removes the only interface of a publishing page that has run setupScript.
-func checkSessionWithoutNetwork(t *testing.T, setupScript string) {
+func checkSessionWithoutNetwork(t *testing.T, reporter testing.TB, setupScript string) {
 	if !testutil.EnterNetworkNamespace(t) {
 		return
 	}
@@ -147,7 +147,7 @@ func checkSessionWithoutNetwork(t *testing.T, setupScript string) {
 	expected = waitForAudio()
 	testutil.RunIPCommands(t, "link delete lan")
 	if actual := waitForAudio(); actual != expected {
-		t.Errorf("the session is %q, expected audio to go on in %q", actual, expected)
+		reporter.Errorf("the session is %q, expected audio to go on in %q", actual, expected)
 	}
 }
 

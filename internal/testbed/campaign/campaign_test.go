@@ -90,7 +90,7 @@ func TestExportAfterPowerLossesOnFullDisks(t *testing.T) {
 	checkSeedsPass(t, 3000715)
 }
 
-func checkSeedsPass(t *testing.T, seeds ...uint64) {
+func checkSeedsPass(t testing.TB, seeds ...uint64) {
 	t.Helper()
 	for _, seed := range seeds {
 		trial, err := campaign.DrawTrial(seed)

@@ -8,7 +8,6 @@ import (
 
 	"example.com/meshrelay/internal/testbed/campaign"
 	"example.com/meshrelay/internal/testbed/checker"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 const midSizeCount, midSizeWarmup = 120, 14 * time.Second
@@ -139,7 +138,6 @@ func TestFailoverWithAThirdOnTCPKeepsTheMainVideoOnSeed7(t *testing.T) {
 
 // 0.9 is a loss of 1 s.
 func TestSecondFailoverKeepsTheAudioOfAThirdOnTCP(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-office2")
 	trial := newMidSizeTrial(t, 10*time.Second)
 	planFailoverWithAThirdOnTCP(t, trial, campaign.PowerLoss)
 	start := trial.Faults[0].End + 2*time.Second

@@ -52,11 +52,9 @@ func TestPageOnTCPRecoversFromAStalledReadAndServerRestarts(t *testing.T) {
 }
 
 func TestPageOnTCPRegainsThePictureAtTheCapAfterServerStalls(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-campaign9")
 	checkSeedsPass(t, 5003058)
 }
 
 func TestTwoComputersOfOneSpeakerRecordEachFrameOnce(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "n-campaign10")
-	checkSeedsPass(t, 5003095)
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign10", `problems\n  wrong_chunk: .* expected it once\nexpected none$`), 5003095)
 }

@@ -1,62 +1,84 @@
-// Package knownbug marks the tests of open bugs as expected to fail.
+// Package knownbug marks the assertions of open bugs as expected to fail.
 //
-// A marked test runs unchanged in a child process, so it may fail in any way. The parent logs the child's output
-// and reports the test as skipped. With MESHRELAY_TEST_KNOWN_BUGS=1, marked tests run and fail like any other.
+// A test passes its Mark to the assertion of its bug. The mark logs the messages that match its pattern instead of failing.
+// Any other message, a failure on the test's own testing.T and a panic fail the test.
+// With MESHRELAY_TEST_KNOWN_BUGS=1, a mark excuses nothing.
 package knownbug
 
 import (
-	"errors"
+	"fmt"
 	"os"
-	"os/exec"
 	"regexp"
-	"slices"
-	"strings"
+	"sync/atomic"
 	"testing"
 )
 
 // RunDirectlyVariable names the environment variable that disables the marks.
 const RunDirectlyVariable = "MESHRELAY_TEST_KNOWN_BUGS"
 
-// parentFlagPattern matches the flags that select or repeat tests, or name a file that the parent process writes.
-var parentFlagPattern = regexp.MustCompile(`^--?test\.(run|count|cpu|v|testlogfile|trace|\w+profile)=`)
-
-// ExpectFailure must be the first statement, after any t.Parallel, of a test that always fails because of the open bug bugID.
-// The test fails if it passes, since the mark is then out of date.
-func ExpectFailure(t *testing.T, bugID string) {
-	t.Helper()
-	if os.Getenv(RunDirectlyVariable) == "" {
-		skipIfChildFails(t, bugID)
-		t.Fatalf("the test passed, expected a failure from bug %s; if that is fixed, remove the mark and the known issue", bugID)
-	}
+// Mark is the testing.TB for the assertion of an open bug.
+type Mark struct {
+	testing.TB
+	bugID string
+	// pattern is nil if the marks are disabled.
+	pattern *regexp.Regexp
+	// hasMatched is shared with the marks of subtests.
+	hasMatched *atomic.Bool
 }
 
-// ExpectIntermittentFailure is ExpectFailure for a bug that shows only in some runs. The test may pass.
-func ExpectIntermittentFailure(t *testing.T, bugID string) {
-	t.Helper()
-	if os.Getenv(RunDirectlyVariable) == "" {
-		skipIfChildFails(t, bugID)
-		t.Skipf("the intermittent bug %s did not show in this run", bugID)
-	}
+// ExpectFailure returns the mark for an assertion that always fails with a message that matches pattern, because of the open bug bugID.
+// The test fails if no message matched, since the mark is then out of date.
+func ExpectFailure(t *testing.T, bugID, pattern string) *Mark {
+	mark := ExpectIntermittentFailure(t, bugID, pattern)
+	t.Cleanup(func() {
+		if mark.pattern != nil && !mark.hasMatched.Load() && !t.Failed() && !t.Skipped() {
+			t.Errorf("no failure matched %q, expected one from bug %s; if that is fixed, remove the mark and the known issue", pattern, bugID)
+		}
+	})
+	return mark
 }
 
-// skipIfChildFails runs t in a child process, and returns only if it passed there.
-func skipIfChildFails(t *testing.T, bugID string) {
-	t.Helper()
-	pattern := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
-	arguments := slices.DeleteFunc(slices.Clone(os.Args[1:]), parentFlagPattern.MatchString)
-	command := exec.CommandContext(t.Context(), os.Args[0], append(arguments, "-test.v=true", "-test.count=1", "-test.run="+pattern)...)
-	command.Env = append(os.Environ(), RunDirectlyVariable+"=1")
-	output, err := command.CombinedOutput()
-	// The prefix keeps the child's result lines from being parsed as those of this process.
-	quoted := "| " + strings.ReplaceAll(strings.TrimSpace(string(output)), "\n", "\n| ")
-	hasResult := func(result string) bool { return strings.Contains(quoted, "--- "+result+": "+t.Name()+" (") }
-	_, hasFailed := errors.AsType[*exec.ExitError](err)
-	switch {
-	case hasFailed && hasResult("FAIL"):
-		t.Skipf("expected failure from bug %s:\n%s", bugID, quoted)
-	case err == nil && hasResult("SKIP"):
-		t.Skipf("the test of bug %s was skipped:\n%s", bugID, quoted)
-	case err != nil || !hasResult("PASS"):
-		t.Fatalf("the test of bug %s has no result, and its process ended with error %v:\n%s", bugID, err, quoted)
+// ExpectIntermittentFailure is ExpectFailure for a test in real time, whose bug shows only in some runs. The assertion may pass.
+func ExpectIntermittentFailure(t *testing.T, bugID, pattern string) *Mark {
+	mark := &Mark{TB: t, bugID: bugID, hasMatched: new(atomic.Bool)}
+	if os.Getenv(RunDirectlyVariable) == "" {
+		mark.pattern = regexp.MustCompile(pattern)
 	}
+	return mark
+}
+
+// BindSubtest returns the mark for the subtest t. A match in any subtest satisfies ExpectFailure.
+func (mark *Mark) BindSubtest(t *testing.T) *Mark {
+	return &Mark{TB: t, bugID: mark.bugID, pattern: mark.pattern, hasMatched: mark.hasMatched}
+}
+
+// Error is Errorf with default formats.
+func (mark *Mark) Error(arguments ...any) {
+	mark.Helper()
+	mark.Errorf("%s", fmt.Sprint(arguments...))
+}
+
+// Errorf logs a message that matches the pattern, and fails the test with any other.
+func (mark *Mark) Errorf(format string, arguments ...any) {
+	mark.Helper()
+	message := fmt.Sprintf(format, arguments...)
+	if mark.pattern == nil || !mark.pattern.MatchString(message) {
+		mark.TB.Error(message)
+		return
+	}
+	mark.hasMatched.Store(true)
+	mark.Logf("expected failure from bug %s: %s", mark.bugID, message)
+}
+
+// Fatal is Fatalf with default formats.
+func (mark *Mark) Fatal(arguments ...any) {
+	mark.Helper()
+	mark.Fatalf("%s", fmt.Sprint(arguments...))
+}
+
+// Fatalf calls Errorf and ends the test, which is skipped unless it has failed.
+func (mark *Mark) Fatalf(format string, arguments ...any) {
+	mark.Helper()
+	mark.Errorf(format, arguments...)
+	mark.SkipNow()
 }

@@ -9,44 +9,61 @@ import (
 	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
-// caseVariable holds the mark and the outcome of the test in a child process, such as "always pass".
+// caseVariable holds the mark and the steps of the test in a child process, such as "always error other".
 const caseVariable = "MESHRELAY_TEST_KNOWN_BUG_CASE"
 
-func runMarkedTest(t *testing.T, mark, outcome string) {
-	map[string]func(*testing.T, string){"always": knownbug.ExpectFailure, "intermittent": knownbug.ExpectIntermittentFailure}[mark](t, "X1")
-	switch outcome {
-	case "fail":
-		t.Fatal("message of the marked test")
-	case "panic":
-		panic("message of the marked test")
-	case "skip":
-		t.Skip("message of the marked test")
-	case "exit":
-		os.Exit(3)
+func runMarkedTest(t *testing.T, mark string, steps []string) {
+	marks := map[string]func(*testing.T, string, string) *knownbug.Mark{"always": knownbug.ExpectFailure, "intermittent": knownbug.ExpectIntermittentFailure}
+	bug := marks[mark](t, "X1", "^message of the bug")
+	for _, step := range steps {
+		switch step {
+		case "error":
+			bug.Error("message of the bug")
+		case "fatal":
+			bug.Fatal("message of the bug")
+		case "other":
+			bug.Errorf("%s message", "other")
+		case "other-fatal":
+			bug.Fatalf("%s message", "other")
+		case "subtest":
+			t.Run("subtest", func(t *testing.T) { bug.BindSubtest(t).Fatal("message of the bug") })
+		case "unmarked":
+			t.Error("message of the bug")
+		case "panic":
+			panic("message of the bug")
+		case "skip":
+			t.Skip("other message")
+		}
 	}
 }
 
 func TestMarkDecidesTheResult(t *testing.T) {
-	if mark, outcome, isChild := strings.Cut(os.Getenv(caseVariable), " "); isChild {
-		t.Run("marked (1+1)", func(t *testing.T) { runMarkedTest(t, mark, outcome) })
+	if fields := strings.Fields(os.Getenv(caseVariable)); len(fields) > 0 {
+		runMarkedTest(t, fields[0], fields[1:])
 		return
 	}
-	for _, test := range []struct {
-		name, runDirectly, expectedOutput string
-		shouldPass                        bool
-	}{
-		{"always fail", "", "message of the marked test", true},
-		{"always panic", "", "message of the marked test", true},
-		{"always skip", "", "was skipped", true},
-		{"always pass", "", "remove the mark", false},
-		{"always exit", "", "has no result", false},
-		{"always fail", "1", "message of the marked test", false},
-		{"intermittent fail", "", "message of the marked test", true},
-		{"intermittent pass", "", "did not show", true},
+	for _, test := range []struct{ name, runDirectly, expectedResult, expectedOutput string }{
+		{"always error", "", "PASS", "message of the bug"},
+		{"always fatal other", "", "SKIP", "message of the bug"},
+		{"always skip", "", "SKIP", "other message"},
+		{"always subtest", "", "PASS", "message of the bug"},
+		{"always subtest other", "", "FAIL", "other message"},
+		{"always", "", "FAIL", "remove the mark"},
+		{"always error", "1", "FAIL", "message of the bug"},
+		{"always error other", "", "FAIL", "other message"},
+		{"always other fatal", "", "FAIL", "other message"},
+		{"always error other-fatal", "", "FAIL", "other message"},
+		{"always error unmarked", "", "FAIL", "message of the bug"},
+		{"always error panic", "", "FAIL", "panic: message of the bug"},
+		{"intermittent error", "", "PASS", "message of the bug"},
+		{"intermittent", "", "PASS", ""},
+		{"intermittent other", "", "FAIL", "other message"},
+		{"intermittent error panic", "", "FAIL", "panic: message of the bug"},
 	} {
 		command := exec.CommandContext(t.Context(), os.Args[0], "-test.v=true", "-test.run=^"+t.Name()+"$")
 		command.Env = append(os.Environ(), caseVariable+"="+test.name, knownbug.RunDirectlyVariable+"="+test.runDirectly)
-		if output, err := command.CombinedOutput(); (err == nil) != test.shouldPass || !strings.Contains(string(output), test.expectedOutput) {
+		output, err := command.CombinedOutput()
+		if (err != nil) != (test.expectedResult == "FAIL") || !strings.Contains(string(output), "--- "+test.expectedResult) || !strings.Contains(string(output), test.expectedOutput) {
 			t.Errorf("%+v ended with error %v and the output:\n%s", test, err, output)
 		}
 	}

@@ -33,7 +33,7 @@ func TestSaturatedCellShedsSingleFeedsAndKeepsTheMesh(t *testing.T) {
 
 func TestShortPreemptionsOfAllNodesCostLittle(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectIntermittentFailure(t, "n-processor1")
+	bug := knownbug.ExpectFailure(t, "n-processor1", "^main_on_time")
 	options := newOptions(parseScenario(t, pagesWithProxies))
 	options.Preemptions = map[link.Role]simulator.Preemption{
 		link.Server:   {RunTime: 40 * time.Millisecond, WaitTime: 15 * time.Millisecond},
@@ -41,7 +41,7 @@ func TestShortPreemptionsOfAllNodesCostLittle(t *testing.T) {
 	}
 	result := runSimulation(t, options).Result
 	checkAtLeast(t, "audio_on_time", result.Total.AudioOnTime, 0.999)
-	checkAtLeast(t, "main_on_time", result.Total.MainOnTime, 0.99)
+	checkAtLeast(bug, "main_on_time", result.Total.MainOnTime, 0.99)
 }
 
 // Requests for audio share the cell's input queue with the packet trains of newcomers.

@@ -68,12 +68,15 @@ func TestGroupsThatShareACellKeepSeparateTrees(t *testing.T) {
 
 func TestFailbackMovesNoLink(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-move1")
+	bug := knownbug.ExpectFailure(t, "n-move1", "links were opened|^main_on_time")
 	result, counts := simulateFailback(t)
-	if moveCount, dialCount := counts["backup server promoted"], counts["supplier dialed"]; moveCount < failbackPageCount/3 || dialCount > 0 {
-		t.Errorf("%d pages moved and %d links were opened, expected at least %d and none", moveCount, dialCount, failbackPageCount/3)
+	if moveCount := counts["backup server promoted"]; moveCount < failbackPageCount/3 {
+		t.Errorf("%d pages moved, expected at least %d", moveCount, failbackPageCount/3)
 	}
-	checkAtLeast(t, "main_on_time from the failback", getMean(result, 12, 22, getMainShare), 0.9999)
+	if dialCount := counts["supplier dialed"]; dialCount > 0 {
+		bug.Errorf("%d links were opened, expected none", dialCount)
+	}
+	checkAtLeast(bug, "main_on_time from the failback", getMean(result, 12, 22, getMainShare), 0.9999)
 }
 
 func TestReturnOfARegionMovesEachPageOnceAndEndsAllTrafficToItsFallbackRegion(t *testing.T) {
@@ -90,8 +93,8 @@ func TestReturnOfARegionMovesEachPageOnceAndEndsAllTrafficToItsFallbackRegion(t 
 
 func TestReturnOfARegionMovesNoLink(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-move1")
+	bug := knownbug.ExpectFailure(t, "n-move1", "links were opened")
 	if _, counts := simulateReturn(t); counts["supplier dialed"] > 0 {
-		t.Errorf("%d links were opened, expected none", counts["supplier dialed"])
+		bug.Errorf("%d links were opened, expected none", counts["supplier dialed"])
 	}
 }

@@ -43,7 +43,7 @@ func getMean(result *checker.Result, start, end int, getFigure func(*checker.Tim
 	return mean
 }
 
-func checkAtLeast(t *testing.T, key string, actual, lowest checker.Figure) {
+func checkAtLeast(t testing.TB, key string, actual, lowest checker.Figure) {
 	t.Helper()
 	if actual.IsMissing() || actual < lowest {
 		t.Errorf("%s is %v, expected at least %v", key, actual, lowest)

@@ -9,7 +9,7 @@ import (
 // With main video for all, the cap would pay for one copy to each of the 12 groups. The floor and the thumbnails' credit do not.
 func TestTwelveGroupsOfEightReceiveMainVideo(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, "n-campaign3")
+	bug := knownbug.ExpectFailure(t, "n-campaign3", "^main_on_time")
 	options := newOptions(parseScenario(t, `warmup: 30s
 duration: 5s
 regions: [{name: east, attendees: 96, planned_attendees: 10000, speakers: 5, servers: 3, diameter: 25ms}]
@@ -17,5 +17,5 @@ backbone: {default: {delay: 40ms}}
 access_classes: [{name: fibre, share: 100%, uplink: 50Mbps, downlink: 100Mbps, delay: 4ms, nat: cone}]
 churn: {per_minute: 0}`))
 	options.Settings.Cells.MaxGroupSize = 10
-	checkAtLeast(t, "main_on_time", runSimulation(t, options).Result.Total.MainOnTime, 0.99)
+	checkAtLeast(bug, "main_on_time", runSimulation(t, options).Result.Total.MainOnTime, 0.99)
 }

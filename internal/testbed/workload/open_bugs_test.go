@@ -13,7 +13,7 @@ import (
 	"example.com/meshrelay/internal/testbed/workload"
 )
 
-func checkNoProblem(t *testing.T, meeting *workload.Workload, kind string) {
+func checkNoProblem(t testing.TB, meeting *workload.Workload, kind string) {
 	t.Helper()
 	problems, err := meeting.Simulate(t.Context(), simulator.Options{Settings: settings.GetDefaults()})
 	if err != nil {
@@ -24,6 +24,11 @@ func checkNoProblem(t *testing.T, meeting *workload.Workload, kind string) {
 			t.Errorf("%s: %s", kind, problem.Detail)
 		}
 	}
+}
+
+func TestFloorCarriesTheAudioThatIsDueOnTCP(t *testing.T) {
+	t.Parallel()
+	checkNoProblem(knownbug.ExpectFailure(t, "U7", "^audio_stall"), newSmallWorkload(220, newHomes(1, "udp_blocked", 1e6)), "audio_stall")
 }
 
 // The condition is in docs/reference/promises.md.
@@ -63,8 +68,7 @@ func TestLargeMeetingWhoseUplinksCarryOnlyAudioKeepsTheCap(t *testing.T) {
 }
 
 func TestAudioBeyondTheFloorOutlastsADownlinkOutage(t *testing.T) {
-	knownbug.ExpectIntermittentFailure(t, "U8")
-	checkNoProblem(t, workload.DrawWithAgents(43), "audio_stall")
+	checkNoProblem(knownbug.ExpectFailure(t, "U8", "^audio_stall"), workload.DrawWithAgents(43), "audio_stall")
 }
 
 func TestLargeMeetingOfAudioWithHalfBehindSymmetricNATsKeepsTheCap(t *testing.T) {

@@ -275,6 +275,7 @@ func (streams *Streams) getStream(address netip.AddrPort) *stream {
 // canceled from the start. accepted is nil for a stream that this machine opens.
 func (streams *Streams) addStream(address netip.AddrPort, accepted net.Conn) *stream {
 	added := newStream(address, &streams.Counters, streams.config.HandlePackets)
+	added.accepted, added.decoder.replies = accepted, accepted
 	streams.mutex.Lock()
 	defer streams.mutex.Unlock()
 	if streams.isClosed {
@@ -289,7 +290,7 @@ func (streams *Streams) addStream(address netip.AddrPort, accepted net.Conn) *st
 	if accepted == nil {
 		return added
 	}
-	added.accepted, added.decoder.replies, added.anonymousElement = accepted, accepted, streams.anonymous.PushBack(added)
+	added.anonymousElement = streams.anonymous.PushBack(added)
 	if len(streams.streams) > streams.maxCount {
 		evicted, _ := streams.anonymous.Front().Value.(*stream)
 		evicted.cancel()

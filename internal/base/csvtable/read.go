@@ -39,7 +39,7 @@ func Read(name string, input io.Reader, columns []Column) (*Table, error) {
 	return Parse(name, text, columns)
 }
 
-// Parse skips the lines above the header, empty rows, repeated headers and comments, which start with #.
+// Parse skips the lines above the header, empty rows, repeated headers and comments, which start with # and pass CheckErrorValue.
 // columns[0] is the key, whose values start with # only if its IsValue says so. name appears in errors. A malformed row is not
 // an error of Parse: Table.VisitRows reports it together with the rows that the caller refuses.
 func Parse(name, text string, columns []Column) (*Table, error) {
@@ -74,7 +74,8 @@ func Parse(name, text string, columns []Column) (*Table, error) {
 			continue
 		}
 		isComment := strings.HasPrefix(record[0], "#") && (found.positions[0] != 0 || !columns[0].recognizesValue(record[0]))
-		switch {
+		switch row.Err = CheckErrorValue(record[0]); {
+		case row.Err != nil:
 		case isComment && (len(record) == 1 || found.positions[0] == 0):
 			continue
 		case isComment:

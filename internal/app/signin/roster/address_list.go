@@ -22,6 +22,10 @@ func parseAddressList(name, text string) *csvtable.Table {
 	hasAddress := false
 	for index, line := range strings.Split(text, "\n") {
 		line = strings.Trim(strings.TrimSpace(line), ",;| \t")
+		if err := csvtable.CheckErrorValue(line); err != nil {
+			table.Rows = append(table.Rows, csvtable.Row{Line: index + 1, Cells: make([]string, len(personColumns)), Err: err})
+			continue
+		}
 		if line == "" || strings.HasPrefix(line, "#") {
 			continue
 		}

@@ -175,3 +175,9 @@ func TestNoAddressAboveTheHeaderIsSkippedSilently(t *testing.T) {
 		}
 	}
 }
+
+func TestSpreadsheetErrorInAnAddressListIsRefused(t *testing.T) {
+	if _, err := issueLinks(t, newIssuer(t), "ann@example.com\n#N/A\nbo@example.com\n"); err == nil || !strings.Contains(err.Error(), ":2: first cell is the spreadsheet error") {
+		t.Errorf("error is %v, expected one for line 2", err)
+	}
+}

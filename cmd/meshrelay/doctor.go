@@ -49,14 +49,13 @@ func (command *doctorCommand) Run(ctx context.Context) error {
 	var findings []doctor.Finding
 	switch {
 	case command.ServerConfig != "":
-		if checkConfig.Server, err = config.LoadServer(command.ServerConfig); err != nil {
+		if checkConfig.Server, err = config.LoadServerWithData(command.ServerConfig, command.DataDirectory); err != nil {
 			return err
 		}
 		if checkConfig.HTTPClient, err = httpapi.NewClient(cmp.Or(agent.CAFile, checkConfig.Server.TLS.CAFile)); err != nil {
 			return err
 		}
 		checkConfig.Deployment = checkConfig.Server.Deployment
-		checkConfig.Server.DataDirectory = cmp.Or(command.DataDirectory, checkConfig.Server.DataDirectory)
 	case agent.DeploymentFile != "":
 		if checkConfig.Deployment, err = config.LoadDeployment(agent.DeploymentFile); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +23,7 @@ func (command *recordingBackupCommand) Run(ctx context.Context) error {
 		if command.Config == "" {
 			return errors.New("the data directory is missing, expected --config or --data-directory")
 		}
-		loaded, err := config.LoadServer(command.Config)
+		loaded, err := config.LoadServerWithData(command.Config, "")
 		if err != nil {
 			return err
 		}
@@ -45,11 +44,10 @@ type recordingRestoreCommand struct {
 
 // Run fills the data directory, and then fails unless every recording in it is whole and sealed.
 func (command *recordingRestoreCommand) Run(ctx context.Context) error {
-	loaded, err := config.LoadServer(command.Config)
+	loaded, err := config.LoadServerWithData(command.Config, command.DataDirectory)
 	if err != nil {
 		return err
 	}
-	loaded.DataDirectory = cmp.Or(command.DataDirectory, loaded.DataDirectory)
 	verdict, err := daemon.RestoreDataDirectory(ctx, loaded, command.From, printSealedMeeting)
 	if err != nil {
 		return err

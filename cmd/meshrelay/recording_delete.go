@@ -2,7 +2,6 @@ package main
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,11 +102,10 @@ type recordingAdoptCommand struct {
 
 // Run marks the data directory as the deployment's.
 func (command *recordingAdoptCommand) Run() error {
-	loaded, err := config.LoadServer(command.Config)
+	loaded, err := config.LoadServerWithData(command.Config, command.DataDirectory)
 	if err != nil {
 		return err
 	}
-	loaded.DataDirectory = cmp.Or(command.DataDirectory, loaded.DataDirectory)
 	if err := daemon.AdoptDataDirectory(loaded); err != nil {
 		return err
 	}

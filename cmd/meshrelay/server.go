@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"os"
@@ -43,11 +42,10 @@ func (command *serverCommand) Run(ctx context.Context, logger *slog.Logger) erro
 }
 
 func (command *serverCommand) loadConfig() (*config.LoadedServer, error) {
-	loaded, err := config.LoadServer(command.Config)
+	loaded, err := config.LoadServerWithData(command.Config, command.DataDirectory)
 	if err != nil {
 		return nil, err
 	}
-	loaded.DataDirectory = cmp.Or(command.DataDirectory, loaded.DataDirectory)
 	if command.ForceStart {
 		loaded.StartPolicy = control.ForceAfterTimeout
 	}

@@ -147,6 +147,7 @@ func (console *Console) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { console.runSampler(ctx) })
 	tasks.Go(func() { console.runSaver(ctx) })
+	tasks.Go(func() { console.runPartHandover(ctx) })
 	tasks.Go(func() { console.guardRehearsal(ctx) })
 	for _, other := range console.peers {
 		if other == console.self {

@@ -2,11 +2,13 @@ package console
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -59,6 +61,14 @@ type takeoverState struct {
 	UnreachableServers []deployment.ServerID      `json:"unreachable_servers"`
 	Holdings           store.Holdings             `json:"holdings"`
 	EarlierLogDigests  map[string]control.EntryID `json:"earlier_log_digests"`
+	// Text has the records that are on the server's disk.
+	Text textlog.Holdings `json:"text"`
+}
+
+// regionHoldings is what the servers of a region hold together.
+type regionHoldings struct {
+	chunks store.Holdings
+	text   textlog.Holdings
 }
 
 func (state *takeoverState) hasEarlierLogs(digests map[string]control.EntryID) bool {
@@ -73,6 +83,7 @@ func (state *takeoverState) hasEarlierLogs(digests map[string]control.EntryID) b
 var takeoverProcedure = procedure[struct{}, takeoverState]{"takeover", queryTimeout, func(console *Console, _ struct{}) (takeoverState, error) {
 	state := takeoverState{MayDrain: console.ProcessState.MayDrain(), Holdings: console.Server.GetHoldings()}
 	state.EarlierLogDigests = console.Server.GetEarlierLogDigests()
+	_, state.Text = console.TextStore.GetHoldings()
 	isReopening, status := console.Server.IsReopening(), console.Server.GetIngestStatus()
 	switch health := status.Recording.Health; {
 	case console.isRehearsing():
@@ -97,7 +108,7 @@ var takeoverProcedure = procedure[struct{}, takeoverState]{"takeover", queryTime
 // awaitSiblings repeats checkSiblings while its error is transient. After nil the check stays counted, and the caller subtracts it.
 // Each server announces its check before it asks its siblings, so of two concurrent checks at least one sees the other.
 func (console *Console) awaitSiblings(ctx context.Context) error {
-	var expected store.Holdings
+	var expected regionHoldings
 	for deadline := time.Now().Add(settleTimeout); ; {
 		console.ProcessState.addDrainChecks(1)
 		isTransient, err := console.checkSiblings(ctx, &expected)
@@ -112,15 +123,15 @@ func (console *Console) awaitSiblings(ctx context.Context) error {
 }
 
 // checkSiblings returns an error unless the region's other servers can carry on the meeting and its recording. They must hold
-// expected, which the first call sets to the chunks of the whole region, so that a running recording does not outpace the check.
-func (console *Console) checkSiblings(ctx context.Context, expected *store.Holdings) (isTransient bool, err error) {
+// expected, which the first call sets to the chunks and text of the whole region, so that a running recording does not outpace the check.
+func (console *Console) checkSiblings(ctx context.Context, expected *regionHoldings) (isTransient bool, err error) {
 	newRefusal := func(server *peer, obstacle string) error {
 		return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "server " + server.Name + " " + obstacle, RetryAfter: liveInterval}
 	}
 	if console.isRehearsing() {
 		return false, newRefusal(console.self, rehearsalObstacle)
 	}
-	siblings := slices.DeleteFunc(console.getPeersExceptSelf(), func(other *peer) bool { return other.id.Region != console.ID.Region })
+	siblings := console.listSiblings()
 	results := takeoverProcedure.callAll(ctx, console, siblings, struct{}{})
 	for _, result := range results {
 		if result.err != nil {
@@ -128,15 +139,18 @@ func (console *Console) checkSiblings(ctx context.Context, expected *store.Holdi
 		}
 	}
 	earlierLogDigests := console.Server.GetEarlierLogDigests()
-	if *expected == nil {
-		expected.AddHoldings(console.Server.GetHoldings())
+	if expected.text == nil {
+		expected.chunks.AddHoldings(console.Server.GetHoldings())
+		expected.text, _ = console.TextStore.GetHoldings()
 		for _, result := range results {
-			expected.AddHoldings(result.response.Holdings)
+			expected.chunks.AddHoldings(result.response.Holdings)
+			expected.text.AddHoldings(result.response.Text)
 		}
 	}
+	maps.DeleteFunc(expected.text, func(meeting string, _ textlog.Vector) bool { return console.IsMeetingDeleted(meeting) })
 	for _, result := range results {
 		state := result.response
-		lackedCount := state.Holdings.CountLackedChunks(*expected)
+		lackedCount := state.Holdings.CountLackedChunks(expected.chunks)
 		unreachableIndex := slices.IndexFunc(siblings, func(other *peer) bool { return slices.Contains(state.UnreachableServers, other.id) })
 		switch {
 		case state.Obstacle != "":
@@ -145,6 +159,8 @@ func (console *Console) checkSiblings(ctx context.Context, expected *store.Holdi
 			return false, newRefusal(result.server, "has no link to "+siblings[unreachableIndex].Name)
 		case lackedCount > 0:
 			return true, newRefusal(result.server, "lacks a part of the region's recording")
+		case !state.Text.IncludesHoldings(expected.text):
+			return true, newRefusal(result.server, "lacks a part of the captions, questions and votes")
 		case !state.hasEarlierLogs(earlierLogDigests):
 			return true, newRefusal(result.server, "has not yet fetched the commands of an earlier meeting")
 		case state.MayDrain:
@@ -155,5 +171,15 @@ func (console *Console) checkSiblings(ctx context.Context, expected *store.Holdi
 		return false, httpapi.NewProblem(http.StatusConflict, "the meeting is live and %s has %d other server(s), expected %d to go on saving the recording",
 			console.self.region, len(siblings), minRemainingServerCount)
 	}
+	for _, result := range copyProcedure.callAll(ctx, console, siblings, console.self.Name) {
+		if result.err != nil {
+			return false, newRefusal(result.server, "has not copied the reports ("+result.err.Error()+")")
+		}
+	}
 	return false, ctx.Err()
+}
+
+// listSiblings returns the region's other servers.
+func (console *Console) listSiblings() []*peer {
+	return slices.DeleteFunc(console.getPeersExceptSelf(), func(other *peer) bool { return other.id.Region != console.ID.Region })
 }

@@ -1,11 +1,14 @@
 package console_test
 
 import (
+	"encoding/binary"
 	"sync"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/console/statistics"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/ranges"
@@ -77,4 +80,42 @@ func TestRehearsalIsRefusedWhileAServerLacksChunks(t *testing.T) {
 	}
 	_, err = deployment.GetClient(0, drainingClaims).StartRehearsal(t.Context(), time.Hour)
 	testutil.CheckError(t, err, "europe-3 the recording lacks 100 chunk(s)")
+}
+
+func TestDrainWaitsForASiblingThatLacksText(t *testing.T) {
+	t.Parallel()
+	deployment := consoletest.Start(t, oneRegionSpec)
+	const origin = 7
+	push := textlog.Push{Meeting: "earlier", Entries: [][]byte{append(binary.BigEndian.AppendUint64(nil, origin), 0, 'q')}}
+	saveRecord := func(node *consoletest.Node) {
+		testutil.WaitUntil(t, "the record is durable", func() bool {
+			reply, err := node.TextStore.HandlePush(t.Context(), push)
+			return err == nil && reply.Durable[origin] == 1
+		})
+	}
+	saveRecord(deployment.Nodes[0])
+	saveRecord(deployment.Nodes[1])
+	client := deployment.GetClient(0, drainingClaims)
+	testutil.CheckError(t, client.StartDrain(t.Context(), console.DrainRequest{}), "europe-3 lacks a part of the captions")
+	saveRecord(deployment.Nodes[2])
+	testutil.CheckNoError(t, client.StartDrain(t.Context(), console.DrainRequest{}))
+}
+
+func TestDrainLeavesTheServersReportWithEachSibling(t *testing.T) {
+	t.Parallel()
+	spec := oneRegionSpec
+	spec.AttendeeCount = 30
+	deployment := consoletest.Start(t, spec)
+	client := deployment.GetClient(0, drainingClaims)
+	testutil.WaitUntil(t, "the report has every attendee", func() bool { return len(fetchReport(t, client).Attendees) == spec.AttendeeCount })
+	testutil.CheckNoError(t, client.StartDrain(t.Context(), console.DrainRequest{}))
+	for _, node := range deployment.Nodes[1:] {
+		hasCopy := false
+		for id := range readSequences(node, statistics.Period{Meeting: consoletest.Meeting}) {
+			hasCopy = hasCopy || id.Server == "europe-1"
+		}
+		if !hasCopy {
+			t.Errorf("%s has no report of europe-1 after its drain, expected one", node.Directory)
+		}
+	}
 }

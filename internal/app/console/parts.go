@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/console/statistics"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 )
 
@@ -27,6 +29,7 @@ type partRequest struct {
 var (
 	headersProcedure = procedure[struct{}, statistics.Inventory]{"headers", queryTimeout, (*Console).getInventory}
 	partProcedure    = procedure[partRequest, *statistics.Part]{"part", transferTimeout, (*Console).getPart}
+	copyProcedure    = procedure[string, struct{}]{"copy", transferTimeout, (*Console).copyPartsNow}
 )
 
 // getInventory lists the Parts of all periods that this server holds.
@@ -66,17 +69,47 @@ func (console *Console) runReplication(ctx context.Context, sibling *peer) {
 		if err != nil {
 			delay = replicationRetryDelay
 		}
-		for _, header := range inventory.Headers {
-			if header.PartID == console.recorder.GetHeader().PartID || !console.store.IsNewer(header) || console.isDeleted(header.Period) {
-				continue
-			}
-			part, fetchErr := console.fetchPart(ctx, sibling, partRequest{ID: header.PartID})
-			if err = cmp.Or(err, fetchErr); fetchErr == nil {
-				err = cmp.Or(err, console.store.SavePart(part))
-			}
-		}
-		if err != nil {
+		if err = cmp.Or(err, console.copyParts(ctx, sibling, inventory)); err != nil {
 			console.Logger.Debug("report was not copied", "peer", sibling.Name, "error", err)
+		}
+	}
+}
+
+// copyParts stores each Part of inventory, which is that of sibling, unless this server has the same or a later version.
+func (console *Console) copyParts(ctx context.Context, sibling *peer, inventory statistics.Inventory) (err error) {
+	for _, header := range inventory.Headers {
+		if header.PartID == console.recorder.GetHeader().PartID || !console.store.IsNewer(header) || console.isDeleted(header.Period) {
+			continue
+		}
+		part, fetchErr := console.fetchPart(ctx, sibling, partRequest{ID: header.PartID})
+		if err = cmp.Or(err, fetchErr); fetchErr == nil {
+			err = cmp.Or(err, console.store.SavePart(part))
+		}
+	}
+	return err
+}
+
+// copyPartsNow returns nil once this server has stored all Parts that the sibling named serverName held at the call.
+func (console *Console) copyPartsNow(serverName string) (struct{}, error) {
+	siblings := console.listSiblings()
+	index := slices.IndexFunc(siblings, func(sibling *peer) bool { return sibling.Name == serverName })
+	if index < 0 {
+		return struct{}{}, httpapi.NewProblem(http.StatusBadRequest, "server is %.64q, expected another one of region %s", serverName, console.self.region)
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
+	defer cancel()
+	inventory, err := headersProcedure.call(ctx, console, siblings[index], struct{}{})
+	if err = cmp.Or(err, console.copyParts(ctx, siblings[index], inventory)); err != nil {
+		return struct{}{}, httpapi.NewProblem(http.StatusServiceUnavailable, "%v", err)
+	}
+	return struct{}{}, nil
+}
+
+// runPartHandover has the siblings copy each sample of a draining server, which may never start again.
+func (console *Console) runPartHandover(ctx context.Context) {
+	for timeutil.SleepUnlessDone(ctx, time.Second) {
+		if console.getLocalStatus().IsDraining {
+			copyProcedure.callAll(ctx, console, console.listSiblings(), console.self.Name) // The next sample repeats a failed copy.
 		}
 	}
 }

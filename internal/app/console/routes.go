@@ -65,6 +65,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	statusProcedure.mountHandler(console, mux)
 	headersProcedure.mountHandler(console, mux)
 	partProcedure.mountHandler(console, mux)
+	copyProcedure.mountHandler(console, mux)
 	erasureProcedure.mountHandler(console, mux)
 	cueProcedure.mountHandler(console, mux)
 	textProcedure.mountHandler(console, mux)

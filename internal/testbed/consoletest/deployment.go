@@ -17,6 +17,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -54,6 +55,8 @@ type Node struct {
 	// Server is the simulated server of the current run, and Console its console.
 	Server  *Server
 	Console *console.Console
+	// TextStore is that of the current run. It replicates nothing by itself.
+	TextStore *textlog.Store
 	// StopRequestCount counts the drains that the console has asked for.
 	StopRequestCount atomic.Int64
 	// HasTombstone makes this server alone treat every meeting as deleted.
@@ -107,12 +110,15 @@ func (node *Node) Start() {
 	deployment, server := node.deployment, node.deployment.Servers[node.index]
 	node.Server = newServer(deployment, node.audience)
 	client := &http.Client{Transport: &http.Transport{}}
+	node.TextStore = textlog.NewStore(textlog.Config{
+		DataDirectory: deployment.tb.TempDir(), Meeting: deployment.Deployment.Meeting, GetPolicies: func() func(string) textlog.Policy { return nil },
+	})
 	state := &console.ProcessState{}
 	running := console.New(console.Config{
 		Deployment: deployment.Deployment, ID: server.ID, SigningKey: server.Secrets.SigningKey, Server: node.Server, Directory: node.Directory,
 		HTTPClient: client, ProcessState: state, Logger: slog.New(slog.DiscardHandler),
 		StopServer: func(bool) { node.StopRequestCount.Add(1) }, IsMeetingDeleted: func(string) bool { return node.HasTombstone.Load() },
-		HasControlLog: func(string) bool { return false },
+		HasControlLog: func(string) bool { return false }, TextStore: node.TextStore,
 	})
 	node.Console = running
 	mux := http.NewServeMux()

@@ -1,0 +1,42 @@
+package textlog
+
+import "maps"
+
+// Holdings has the Vector of each meeting.
+type Holdings map[string]Vector
+
+// AddHoldings makes holdings the union of itself and other.
+func (holdings Holdings) AddHoldings(other Holdings) {
+	for meeting, vector := range other {
+		if holdings[meeting] == nil {
+			holdings[meeting] = Vector{}
+		}
+		for origin, count := range vector {
+			holdings[meeting][origin] = max(holdings[meeting][origin], count)
+		}
+	}
+}
+
+// IncludesHoldings reports whether holdings has every record of other.
+func (holdings Holdings) IncludesHoldings(other Holdings) bool {
+	for meeting, vector := range other {
+		if !holdings[meeting].includesVector(vector) {
+			return false
+		}
+	}
+	return true
+}
+
+// GetHoldings returns the records that the store has, and the part of them that is on its disk. Neither result is nil.
+func (store *Store) GetHoldings() (held, durable Holdings) {
+	held, durable = Holdings{}, Holdings{}
+	for _, log := range store.listLogs() {
+		log.mutex.Lock()
+		if log.held == nil {
+			_ = log.loadFile() // Run reports a failure.
+		}
+		held[log.meeting], durable[log.meeting] = maps.Clone(log.held), maps.Clone(log.durable)
+		log.mutex.Unlock()
+	}
+	return held, durable
+}

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"encoding/json"
 	"syscall/js"
 	"time"
@@ -26,9 +27,11 @@ type core struct {
 	machine *speaker.Speaker
 	// schedulers has an element for each kind that the page has encoded.
 	schedulers map[media.Kind]*encoding.Scheduler
-	audioClock encoding.AudioClock
-	silence    encoding.SilenceFilter
-	quality    encoding.Quality
+	// keyFrameRequestTimes has the requests that wait for a picture which is captured after them. An earlier one can be off air.
+	keyFrameRequestTimes map[media.Kind]clock.Instant
+	audioClock           encoding.AudioClock
+	silence              encoding.SilenceFilter
+	quality              encoding.Quality
 }
 
 func main() {
@@ -45,6 +48,7 @@ func startCore(options js.Value) any {
 	servers := &deployment.Deployment{Regions: config.Regions}
 	host, frameHandlers := browser.NewHost(servers), options.Get("frameHandlers")
 	started := &core{host: host, servers: servers, region: config.Region, schedulers: map[media.Kind]*encoding.Scheduler{}}
+	started.keyFrameRequestTimes = map[media.Kind]clock.Instant{}
 	env := host.GetEnvironment()
 	if directory := options.Get("directory"); directory.Truthy() {
 		env.Disk = &browser.Disk{Host: host, Directory: directory}
@@ -106,10 +110,8 @@ func (core *core) setMicrophoneOff(_ clock.Instant, arguments []js.Value) any {
 	return nil
 }
 
-func (core *core) requestKeyFrame(_ clock.Instant, kind media.Kind) {
-	if scheduler := core.schedulers[kind]; scheduler != nil {
-		scheduler.RequestKeyFrame()
-	}
+func (core *core) requestKeyFrame(now clock.Instant, kind media.Kind) {
+	core.keyFrameRequestTimes[kind] = cmp.Or(core.keyFrameRequestTimes[kind], now)
 }
 
 func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
@@ -117,12 +119,17 @@ func (core *core) selectAction(now clock.Instant, arguments []js.Value) any {
 	if core.schedulers[kind] == nil || core.schedulers[kind].GetBitrate() != bitsPerSecond {
 		core.schedulers[kind] = encoding.NewScheduler(now, bitsPerSecond)
 	}
+	if requestTime := core.keyFrameRequestTimes[kind]; requestTime != 0 && core.host.Clock.FromPageTime(arguments[2].Float()) >= requestTime {
+		delete(core.keyFrameRequestTimes, kind)
+		core.schedulers[kind].RequestKeyFrame()
+	}
 	return int(core.schedulers[kind].SelectAction(now))
 }
 
 func (core *core) publishVideo(now clock.Instant, arguments []js.Value) any {
 	frame := media.Frame{Kind: media.Kind(arguments[2].Int()), Codec: media.H264, IsKey: arguments[3].Bool(), CaptureTime: core.host.Clock.FromPageTime(arguments[1].Float())}
 	frame.IsPresenting, frame.IsInterleaved, frame.Payload = arguments[4].Bool(), arguments[5].Bool(), copyBytes(arguments[0])
+	setSourceSpan(&frame, core.host.Clock.FromPageTime(arguments[6].Float()))
 	core.publishFrames(now, core.schedulers[frame.Kind].ScheduleFrame(now, frame))
 	return nil
 }
@@ -152,6 +159,13 @@ func (core *core) publishAudio(now clock.Instant, arguments []js.Value) any {
 		_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
 	}
 	return nil
+}
+
+// setSourceSpan states that the content of frame stems from any time between earliestTime and its CaptureTime.
+func setSourceSpan(frame *media.Frame, earliestTime clock.Instant) {
+	if earliestTime < frame.CaptureTime {
+		frame.SourceTime, frame.LatestSourceTime = earliestTime, frame.CaptureTime
+	}
 }
 
 func copyBytes(array js.Value) []byte {

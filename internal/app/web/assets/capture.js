@@ -1,7 +1,7 @@
 // The speaker's microphone, camera and screen.
 
 import { getInitials } from "./dom.js";
-import { originStorage } from "./storage.js";
+import { originStorage, tabStorage } from "./storage.js";
 
 const frameRate = 30;
 const soundStartTimeoutMs = 1000;
@@ -45,20 +45,34 @@ function createNameCard(name) {
 
 /** @typedef {"microphone" | "camera" | "screen"} Source */
 
-/** The sources whose device and off state are kept in originStorage, for reloads and other tabs. */
+/**
+ * The sources whose device and off state are stored. originStorage has the last choice in any tab, with which a new tab starts.
+ * tabStorage has this tab's own, so that another tab can neither turn a source on nor change its device.
+ */
 export const deviceSources = /** @type {const} */ (["microphone", "camera"]);
 
 /** @param {Source} source */
 const getOffKey = (source) => `${source}-off`;
+/** The off state of a source whose device was disconnected while it was on. Selecting a device ends it. */
+const disconnectedValue = "disconnected";
+
+/**
+ * @param {string} key
+ * @param {string} value
+ */
+function storeChoice(key, value) {
+  for (const storage of [originStorage, tabStorage]) storage.setItem(key, value);
+}
 
 /**
  * @param {Source} source
- * @param {ConstrainDOMString | undefined} deviceId
+ * @param {string | null} deviceID Without it the browser selects a device.
  * @param {boolean} canPresent
  * @param {number} cameraHeight
  */
-function requestStream(source, deviceId, canPresent, cameraHeight) {
+function requestStream(source, deviceID, canPresent, cameraHeight) {
   const { mediaDevices } = navigator;
+  const deviceId = deviceID ? { exact: deviceID } : undefined; // Chromium ignores an ideal one.
   if (source === "screen") return mediaDevices.getDisplayMedia({ ...screenOptions, audio: canPresent && screenOptions.audio });
   const cameraConstraints = { width: { ideal: (cameraHeight * 16) / 9 }, height: { ideal: cameraHeight }, frameRate: { ideal: frameRate, max: frameRate } };
   if (source === "camera") return mediaDevices.getUserMedia({ video: { ...cameraConstraints, deviceId } });
@@ -73,6 +87,7 @@ function describeOpenError(source, error) {
   const name = error instanceof DOMException ? error.name : "";
   if (source === "screen") return "Your screen is not shared. If you did not cancel, allow screen recording for this browser in the system's settings.";
   if (name === "NotAllowedError") return `Allow this page to use the ${source} in the browser's site settings.`;
+  if (name === "OverconstrainedError") return `The selected ${source} is not connected. Connect it, or select another.`;
   return name === "NotReadableError" ? `The ${source} does not start. Close other programs that use it.` : `No ${source} is available.`;
 }
 
@@ -82,7 +97,7 @@ function describeOpenError(source, error) {
  */
 export class Capture extends EventTarget {
   /** @type {Record<Source, boolean>} */
-  isOn = { microphone: !originStorage.getItem(getOffKey("microphone")), camera: !originStorage.getItem(getOffKey("camera")), screen: false };
+  isOn = { microphone: false, camera: false, screen: false };
   /** @type {Partial<Record<Source, MediaStreamTrack>>} A microphone that is off stays open, with its track disabled. */
   tracks = {};
   /** @type {Partial<Record<Source, string>>} */
@@ -96,7 +111,7 @@ export class Capture extends EventTarget {
   #soundStartTime = 0;
   /** @type {Partial<Record<Source, symbol>>} The only pending request of each source whose track will be used. */
   #requests = {};
-  #nameCard;
+  nameCard;
   #canPresent;
   #cameraHeight;
 
@@ -109,10 +124,18 @@ export class Capture extends EventTarget {
     super();
     this.#cameraHeight = mainBitrate >= minFullHDBitrate ? 1080 : 720;
     this.#canPresent = canPresent;
-    this.#nameCard = createNameCard(name);
+    this.nameCard = createNameCard(name);
+    for (const source of deviceSources) {
+      const offKey = getOffKey(source);
+      for (const key of [source, offKey]) tabStorage.setItem(key, tabStorage.getItem(key) || originStorage.getItem(key) || "");
+      this.isOn[source] = !tabStorage.getItem(offKey);
+    }
     // Another tab can turn a source off in this one, and never on.
     addEventListener("storage", ({ key, newValue }) => {
-      for (const source of deviceSources) if (key === getOffKey(source) && newValue) this.#turnOff(source);
+      const source = deviceSources.find((candidate) => key === getOffKey(candidate));
+      if (!source || !newValue) return;
+      tabStorage.setItem(getOffKey(source), newValue);
+      this.#turnOff(source);
     });
   }
 
@@ -125,12 +148,12 @@ export class Capture extends EventTarget {
   }
 
   getCameraTrack() {
-    return this.tracks.camera ?? this.#nameCard;
+    return this.tracks.camera ?? this.nameCard;
   }
 
   /** @param {Source} source */
   getDeviceID(source) {
-    return this.tracks[source]?.getSettings().deviceId ?? originStorage.getItem(source);
+    return this.tracks[source]?.getSettings().deviceId ?? (tabStorage.getItem(source) || null);
   }
 
   /** @param {Source} source */
@@ -150,9 +173,11 @@ export class Capture extends EventTarget {
    * @param {string} deviceID
    */
   selectDevice(source, deviceID) {
-    originStorage.setItem(source, deviceID);
-    this.isOn[source] ||= this.hasFailed(source) && !originStorage.getItem(getOffKey(source));
-    if (this.isOn[source] || source === "microphone") void this.#openSource(source, { exact: deviceID });
+    storeChoice(source, deviceID);
+    const offKey = getOffKey(source);
+    if (tabStorage.getItem(offKey) === disconnectedValue) tabStorage.setItem(offKey, "");
+    this.isOn[source] ||= this.hasFailed(source) && !tabStorage.getItem(offKey);
+    if (this.isOn[source] || source === "microphone") void this.#openSource(source);
   }
 
   /**
@@ -162,7 +187,7 @@ export class Capture extends EventTarget {
   setOn(source, isOn) {
     if (this.isClosed) return;
     // Other tabs get an event only for a value that differs from the previous one.
-    if (source !== "screen") originStorage.setItem(getOffKey(source), isOn ? "" : crypto.randomUUID());
+    if (source !== "screen") storeChoice(getOffKey(source), isOn ? "" : crypto.randomUUID());
     if (!isOn) return this.#turnOff(source);
     this.isOn[source] = true;
     if (this.#isIdle(source)) void this.#openSource(source);
@@ -193,11 +218,11 @@ export class Capture extends EventTarget {
   }
 
   /**
+   * Opens the device in tabStorage, and never another in its place.
    * @param {Source} source
-   * @param {ConstrainDOMString} [deviceId]
-   * @param {string} [notice] Why deviceId is not the device that the user selected.
+   * @param {string} [notice] Why that is not the device that the user selected.
    */
-  async #openSource(source, deviceId = originStorage.getItem(source) ?? undefined, notice = "") {
+  async #openSource(source, notice = "") {
     if (this.isClosed) return;
     const request = Symbol(source);
     this.#requests[source] = request;
@@ -205,21 +230,28 @@ export class Capture extends EventTarget {
     // Some systems cannot open a second camera or microphone while the first is open.
     this.tracks[source]?.stop();
     try {
-      const stream = await requestStream(source, deviceId, this.#canPresent, this.#cameraHeight);
+      const stream = await requestStream(source, tabStorage.getItem(source), this.#canPresent, this.#cameraHeight);
       if (this.#requests[source] !== request) return stream.getTracks().forEach((track) => track.stop());
       const [soundTrack] = stream.getAudioTracks();
       const [track = soundTrack] = stream.getVideoTracks();
       if (source === "screen") track.contentHint = "detail";
-      track.addEventListener("ended", () => this.#closeSource(source, source === "screen" ? "" : `The ${source} was disconnected.`));
+      track.addEventListener("ended", () => this.#handleEnd(source));
       const hasOwnSound = source === "screen" && soundTrack && track.getSettings().displaySurface !== "browser" && !(/** @type {any} */ (soundTrack.getSettings()).restrictOwnAudio);
       if (hasOwnSound) soundTrack.stop();
       this.#setTrack(source, track, hasOwnSound ? "This screen's sound is not shared. Share a browser tab to include sound." : notice, hasOwnSound ? undefined : soundTrack);
     } catch (error) {
       if (this.#requests[source] !== request) return;
       if (!previousID) return this.#closeSource(source, describeOpenError(source, error));
-      originStorage.setItem(source, previousID);
-      await this.#openSource(source, { exact: previousID }, `That ${source} does not start, so the previous one stays in use.`);
+      storeChoice(source, previousID);
+      await this.#openSource(source, `That ${source} does not start, so the previous one stays in use.`);
     }
+  }
+
+  /** @param {Source} source */
+  #handleEnd(source) {
+    // The source shows as off now, so a reload must not open the browser's next default device.
+    if (source !== "screen" && this.isOn[source]) tabStorage.setItem(getOffKey(source), disconnectedValue);
+    this.#closeSource(source, source === "screen" ? "" : `The ${source} was disconnected.`);
   }
 
   /** @param {Source} source */

@@ -1,36 +1,13 @@
 // The speaker program that runs in this page. The core is in speaker_worker.js.
 
 import { retry } from "./api.js";
-import { createElement } from "./dom.js";
+import { servePictures } from "./picture_server.js";
 import { SpeakerLink } from "./speaker_link.js";
 
 // In this time the core saves its last media, and reports that no more follows. An export is unverified without that report.
 const leaveDurationMs = 400;
 // In Firefox that report does not leave an unloading page. resend_worker.js sends it, unless the whole browser exits.
 const canSaveWhileUnloading = !navigator.userAgent.includes("Gecko/");
-
-/** @type {(new (options: {track: MediaStreamTrack}) => {readable: ReadableStream<VideoFrame>}) | undefined} */
-const TrackProcessor = /** @type {any} */ (globalThis).MediaStreamTrackProcessor;
-
-/**
- * Returns a VideoInput. The worker times the requests to a port, since a hidden tab's own timers are slow.
- * @param {MediaStreamTrack} track
- */
-function openFrames(track) {
-  if (TrackProcessor) return new TrackProcessor({ track }).readable;
-  const video = Object.assign(createElement("video", ""), { muted: true, playsInline: true, srcObject: new MediaStream([track]) });
-  video.play().catch(() => {}); // The track has ended.
-  const { port1: port, port2: workerPort } = new MessageChannel();
-  port.onmessage = () => {
-    try {
-      const picture = new VideoFrame(video, { timestamp: 0 });
-      port.postMessage(picture, [picture]);
-    } catch {
-      port.postMessage(null); // The element has no picture yet.
-    }
-  };
-  return workerPort;
-}
 
 export class PageProgram {
   #link = new SpeakerLink();
@@ -88,7 +65,7 @@ export class PageProgram {
 
   /** @param {import("./speaker_worker.js").SpeakerCommand} command */
   #sendCommand(command) {
-    this.#link.worker?.postMessage(command, Object.values(command.video ?? {}).filter((input) => input !== null));
+    this.#link.worker?.postMessage(command, Object.values(command.video ?? {}).flatMap((input) => (input ? [input.port] : [])));
   }
 
   /** @type {import("./speaker.js").Program["publishCapture"]} */
@@ -97,10 +74,10 @@ export class PageProgram {
     const sentTracks = {};
     const sendTracks = () => {
       this.#sendCommand({ isMicrophoneOff: !capture.isOn.microphone });
-      for (const [name, track] of Object.entries({ camera: capture.getCameraTrack(), screen: capture.tracks.screen })) {
+      for (const [name, track] of Object.entries({ camera: capture.tracks.camera, screen: capture.tracks.screen, nameCard: capture.nameCard })) {
         if (track === sentTracks[name] || track?.readyState === "ended") continue;
         sentTracks[name] = track;
-        this.#sendCommand({ video: { [name]: track ? openFrames(track) : null } });
+        this.#sendCommand({ video: { [name]: track ? servePictures(track, name !== "camera") : null } });
       }
     };
     this.#sendCommand({ sessionID: String(++this.#sessionCount) });
@@ -116,6 +93,10 @@ export class PageProgram {
 
   hasOtherSession() {
     return false;
+  }
+
+  isCameraStopped() {
+    return this.#link.status?.isCameraStopped ?? false;
   }
 
   listWarnings() {

@@ -34,6 +34,7 @@ function returnToAudience() {
  *   throws. The state is undefined while the program does not answer.
  * @property {(capture: Capture, signal: AbortSignal) => Promise<string>} publishCapture Publishes until signal aborts, or returns why it has ended.
  * @property {(state: SpeakerState, isJoined: boolean) => boolean} hasOtherSession Reports whether another source publishes through the program.
+ * @property {() => boolean} [isCameraStopped] Reports whether the published camera delivers no pictures.
  * @property {() => string[]} listWarnings
  */
 
@@ -195,6 +196,7 @@ class SpeakerPage {
     this.#inset.show(this.#capture.isPresenting ? "You" : "", true, false);
     rememberJoined(this.#publishing !== undefined);
     const warnings = [this.#publishError, ...this.#program.listWarnings(), ...Object.values(this.#capture.errors)];
+    if (this.#capture.tracks.camera?.muted || this.#program.isCameraStopped?.()) warnings.push("Your camera has stopped, so the others do not see you. Turn it off and on, or select another");
     if (this.#publishing && this.#capture.isSoundBlocked) warnings.push("Select Turn on sound, so that the others can hear you");
     renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings, this.#capture.isPresenting);
     this.#meter.render();

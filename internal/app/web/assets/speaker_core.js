@@ -19,14 +19,15 @@ import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {number} quality_share The result of `encoding.Quality.UpdateShare`.
  * @property {{speaker: number, level: number}[] | null} levels For a producer, in -dBov.
  * @property {boolean} lacks_server The owner then calls `setConfig` more often.
+ * @property {boolean} [isCameraStopped] Added by a speaker's worker.
  */
 
 /**
  * @typedef {object} SpeakerCore
  * @property {(config: string) => void} setConfig
  * @property {(isConnected: boolean) => void} setSourceConnected
- * @property {(kind: number, bitsPerSecond: number) => number} selectAction Returns the `encoding.Action` for a picture of a `media.Kind`.
- * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean, isPresenting: boolean, isInterleaved: boolean) => void} publishVideo
+ * @property {(kind: number, bitsPerSecond: number, captureTime: number) => number} selectAction Returns the `encoding.Action` for a picture of a `media.Kind`.
+ * @property {(data: Uint8Array, captureTime: number, kind: number, isKey: boolean, isPresenting: boolean, isInterleaved: boolean, sourceTime: number) => void} publishVideo
  * @property {() => void} publishDueVideo Sends the next parts of large pictures. Call it at every tick.
  * @property {(data: Uint8Array, latestTime: number, positionMs: number, level: number) => void} publishAudio The times are those of
  *   `encoding.AudioClock.GetCaptureTime`, and the level is in -dBov.

@@ -1,13 +1,14 @@
 // Encodes a speaker's video layers in the worker.
 
 import { frameKinds } from "./frame_playback.js";
+import { PictureReader } from "./picture_reader.js";
 import { getPageTime } from "./playback_clock.js";
 import { copyChunk } from "./speaker_core.js";
 
 /**
  * @typedef {object} LayerFormat
  * @property {keyof import("./publisher.js").Bitrates} kind
- * @property {(keyof Sources)[]} sourceNames The layer shows the first of these that exists.
+ * @property {(keyof Sources)[]} sourceNames The layer shows the first of these that exists and has not stopped.
  * @property {number} maxPixelCount
  * @property {number} [maxScreenPixelCount] Replaces maxPixelCount for a screen, whose text needs pixels more than frames.
  * @property {number} frameRate
@@ -15,9 +16,9 @@ import { copyChunk } from "./speaker_core.js";
 
 /** @type {LayerFormat[]} */
 const videoLayers = [
-  { kind: "main", sourceNames: ["screen", "camera"], maxPixelCount: 1920 * 1080, frameRate: 30 },
-  { kind: "middle", sourceNames: ["screen", "camera"], maxPixelCount: 640 * 360, maxScreenPixelCount: 1280 * 720, frameRate: 30 },
-  { kind: "thumbnail", sourceNames: ["camera"], maxPixelCount: 320 * 180, frameRate: 15 },
+  { kind: "main", sourceNames: ["screen", "camera", "nameCard"], maxPixelCount: 1920 * 1080, frameRate: 30 },
+  { kind: "middle", sourceNames: ["screen", "camera", "nameCard"], maxPixelCount: 640 * 360, maxScreenPixelCount: 1280 * 720, frameRate: 30 },
+  { kind: "thumbnail", sourceNames: ["camera", "nameCard"], maxPixelCount: 320 * 180, frameRate: 15 },
   { kind: "screen_thumbnail", sourceNames: ["screen"], maxPixelCount: 640 * 360, frameRate: 5 },
 ];
 const screenFrameRate = 15;
@@ -26,8 +27,6 @@ const [skipFrame, encodeKeyFrame, encodeOverlappingKeyFrame, encodeInterleavedFr
 // A still picture is encoded again after this time. That answers key frame requests, and pushes it out of a decoder that buffers frames.
 const repeatIntervalMs = 200;
 const tickIntervalMs = 20;
-// A picture that is read after a longer stall of the worker has an unknown capture time.
-const maxStallMs = 250;
 const maxQueuedFrameCount = 2;
 // An encoder that takes this many frames without output looks ahead, as Firefox's libx264 does by over 40. It is then flushed after
 // flushDelayMs. Each flush costs a key frame, so a camera is reduced to maxFlushedPixelCount.
@@ -56,12 +55,13 @@ class LayerEncoder {
   /** The number of frames that #encoder has published since it replaced #previousEncoder. */
   #publishedCount = 0;
   #configText = "";
-  /** @type {{timestamp: number, captureTime: number, isPresenting: boolean, encoder: VideoEncoder}[]} The frames in the encoders. */
+  /** @type {{timestamp: number, captureTime: number, sourceTime: number, isPresenting: boolean, encoder: VideoEncoder}[]} The frames in the encoders. */
   #heldFrames = [];
   #hasOutput = false;
   #isFlushing = false;
   #nextFrameTime = 0;
   #encodeTime = 0;
+  #captureTime = 0;
   /** Whether the encoder has failed since its last output. */
   isFailing = false;
   /** The share of the full bit rate and pixel count to use. */
@@ -80,29 +80,30 @@ class LayerEncoder {
 
   /** @param {Sources} sources */
   selectSource(sources) {
-    return this.#format.sourceNames.map((name) => sources[name]).find(Boolean);
+    return this.#format.sourceNames.map((name) => sources[name]).find((source) => source && !source.isStopped);
   }
 
   /**
-   * Encodes the latest picture as captured now, unless the frame rate, the bit rate or the encoder's speed forbids it.
+   * Encodes a picture of the selected source, unless the frame rate, the bit rate or the encoder's speed forbids it.
    * @param {Sources} sources
+   * @param {DatedPicture} dated
    */
-  offerPicture(sources) {
+  offerPicture(sources, { picture, captureTime, sourceTime }) {
     const [now, source] = [getPageTime(), this.selectSource(sources)];
-    const picture = source?.picture;
-    if (!picture) return;
+    // A picture can be older than the repetition of its predecessor. It then waits for its own repetition.
+    if (captureTime < this.#captureTime + 1) return;
     const config = this.#selectConfig(picture, source === sources.screen);
     const isBusy = this.#isFlushing || (this.#encoder?.encodeQueueSize ?? 0) >= maxQueuedFrameCount;
-    const action = now < this.#nextFrameTime || isBusy ? skipFrame : this.#core.selectAction(frameKinds.indexOf(this.#format.kind), config.bitrate);
+    const action = now < this.#nextFrameTime || isBusy ? skipFrame : this.#core.selectAction(frameKinds.indexOf(this.#format.kind), config.bitrate, captureTime);
     if (action === skipFrame) return;
     // Half an interval of tolerance keeps a source's jitter from costing frames.
     this.#nextFrameTime = Math.max(this.#nextFrameTime + 1000 / config.framerate, now + 500 / config.framerate);
-    this.#encodeTime = now;
-    const frame = new VideoFrame(picture, { timestamp: Math.round(1000 * (now - performance.timeOrigin)), duration: Math.round(1e6 / config.framerate), alpha: "discard" });
+    [this.#encodeTime, this.#captureTime] = [now, captureTime];
+    const frame = new VideoFrame(picture, { timestamp: Math.round(1000 * (captureTime - performance.timeOrigin)), duration: Math.round(1e6 / config.framerate), alpha: "discard" });
     try {
       const encoder = this.#selectEncoder(config, action);
       encoder?.encode(frame, { keyFrame: action === encodeKeyFrame || action === encodeOverlappingKeyFrame });
-      if (encoder) this.#heldFrames.push({ timestamp: frame.timestamp, captureTime: now, isPresenting: sources.screen !== undefined, encoder });
+      if (encoder) this.#heldFrames.push({ timestamp: frame.timestamp, captureTime, sourceTime, isPresenting: sources.screen !== undefined, encoder });
     } catch {
       this.isFailing = true;
     }
@@ -113,7 +114,8 @@ class LayerEncoder {
   /** @param {Sources} sources */
   handleTick(sources) {
     const now = getPageTime();
-    if (now - this.#encodeTime >= repeatIntervalMs) this.offerPicture(sources);
+    const repetition = now - this.#encodeTime >= repeatIntervalMs && this.selectSource(sources)?.getRepetition();
+    if (repetition) this.offerPicture(sources, repetition);
     if (!needsFlush || this.#isFlushing || this.#encoder?.state !== "configured" || now - (this.#heldFrames[0]?.captureTime ?? now) < flushDelayMs) return;
     this.#isFlushing = true;
     this.#encoder.flush().catch(() => {}).finally(() => (this.#isFlushing = false)); // The error callback reports a failure.
@@ -167,7 +169,7 @@ class LayerEncoder {
    * @param {VideoEncoder} encoder
    */
   #publishChunk(chunk, encoder) {
-    const { captureTime, isPresenting = false } = this.#heldFrames.find(({ timestamp }) => timestamp === chunk.timestamp) ?? {};
+    const { captureTime, sourceTime = 0, isPresenting = false } = this.#heldFrames.find(({ timestamp }) => timestamp === chunk.timestamp) ?? {};
     // An encoder may drop frames.
     this.#heldFrames = this.#heldFrames.filter((held) => held.encoder !== encoder || held.timestamp > chunk.timestamp);
     [this.isFailing, this.#hasOutput] = [!captureTime, true];
@@ -176,7 +178,7 @@ class LayerEncoder {
     const isDecodable = isCurrent ? isKey || this.#publishedCount > 0 : this.#publishedCount <= 1;
     if (!captureTime || chunk.byteLength === 0 || !isDecodable) return;
     if (isCurrent) this.#publishedCount++;
-    this.#core.publishVideo(copyChunk(chunk), captureTime, frameKinds.indexOf(this.#format.kind), isKey, isPresenting, !isCurrent && this.#publishedCount > 0);
+    this.#core.publishVideo(copyChunk(chunk), captureTime, frameKinds.indexOf(this.#format.kind), isKey, isPresenting, !isCurrent && this.#publishedCount > 0, sourceTime);
   }
 
   close() {
@@ -184,68 +186,19 @@ class LayerEncoder {
   }
 }
 
-/** @typedef {ReadableStream<VideoFrame> | MessagePort} VideoInput A track. A port answers each message with the current picture, or with null. */
-/** @typedef {{camera?: VideoInput | null, screen?: VideoInput | null}} VideoChange Each property replaces a source, or with null removes it. */
-/** @typedef {{camera?: PictureReader, screen?: PictureReader}} Sources */
-
-/** Keeps the latest picture of a VideoInput. */
-class PictureReader {
-  /** @type {VideoFrame | undefined} */
-  picture;
-  #isClosed = false;
-  #stopReading;
-  #handlePicture;
-
-  /**
-   * @param {VideoInput} frames
-   * @param {boolean} isScreen
-   * @param {() => void} handlePicture
-   */
-  constructor(frames, isScreen, handlePicture) {
-    this.#handlePicture = handlePicture;
-    if (frames instanceof MessagePort) {
-      let isWaiting = false;
-      frames.onmessage = ({ data }) => {
-        isWaiting = false;
-        if (data) this.#setPicture(data);
-      };
-      const timer = setInterval(() => {
-        if (!isWaiting) frames.postMessage(null);
-        isWaiting = true;
-      }, 1000 / (isScreen ? screenFrameRate : videoLayers[0].frameRate));
-      this.#stopReading = () => clearInterval(timer);
-    } else {
-      const controller = new AbortController();
-      frames.pipeTo(new WritableStream({ write: (picture) => this.#setPicture(picture) }), { signal: controller.signal }).catch(() => {}); // close aborts it.
-      this.#stopReading = () => controller.abort();
-    }
-  }
-
-  /** @param {VideoFrame} picture */
-  #setPicture(picture) {
-    if (this.#isClosed) return picture.close();
-    this.picture?.close();
-    this.picture = picture;
-    this.#handlePicture();
-  }
-
-  close() {
-    this.#isClosed = true;
-    this.#stopReading();
-    this.picture?.close();
-  }
-}
+/** @typedef {import("./picture_reader.js").DatedPicture} DatedPicture */
+/** @typedef {"camera" | "screen" | "nameCard"} SourceName */
+/** @typedef {Partial<Record<SourceName, import("./picture_server.js").VideoInput | null>>} VideoChange Each property replaces a source, or with null removes it. */
+/** @typedef {Partial<Record<SourceName, PictureReader>>} Sources */
 
 export class VideoPublisher {
   #core;
   #layers;
   /** @type {Sources} */
   #sources = {};
-  #tickTime = getPageTime();
   #timer = setInterval(() => {
-    if (!this.#isStalled()) for (const layer of this.#layers) layer.handleTick(this.#sources);
+    for (const layer of this.#layers) layer.handleTick(this.#sources);
     this.#core.publishDueVideo();
-    this.#tickTime = getPageTime();
   }, tickIntervalMs);
 
   /**
@@ -264,8 +217,8 @@ export class VideoPublisher {
     return this.#layers.some((layer) => layer.isFailing);
   }
 
-  #isStalled() {
-    return getPageTime() - this.#tickTime > maxStallMs;
+  get isCameraStopped() {
+    return this.#sources.camera?.isStopped ?? false;
   }
 
   /** @param {number} share */
@@ -275,23 +228,27 @@ export class VideoPublisher {
 
   /** @param {VideoChange} change */
   changeSources(change) {
-    for (const name of /** @type {const} */ (["camera", "screen"])) {
+    for (const name of /** @type {const} */ (["camera", "screen", "nameCard"])) {
       const input = change[name];
       if (input === undefined) continue;
       this.#sources[name]?.close();
-      this.#sources[name] = input ? new PictureReader(input, name === "screen", () => this.#handlePicture(this.#sources[name])) : undefined;
+      const pollRate = name === "camera" ? videoLayers[0].frameRate : screenFrameRate;
+      this.#sources[name] = input ? new PictureReader(input, pollRate, (dated) => this.#handlePicture(name, dated)) : undefined;
     }
   }
 
-  /** @param {PictureReader | undefined} source */
-  #handlePicture(source) {
-    if (this.#isStalled()) return;
-    for (const layer of this.#layers) if (layer.selectSource(this.#sources) === source) layer.offerPicture(this.#sources);
+  /**
+   * @param {SourceName} name
+   * @param {DatedPicture} dated
+   */
+  #handlePicture(name, dated) {
+    const sources = this.#sources;
+    for (const layer of this.#layers) if (layer.selectSource(sources) === sources[name]) layer.offerPicture(sources, dated);
   }
 
   close() {
     clearInterval(this.#timer);
-    this.changeSources({ camera: null, screen: null });
+    this.changeSources({ camera: null, screen: null, nameCard: null });
     for (const layer of this.#layers) layer.close();
   }
 }

@@ -124,7 +124,7 @@ class SpeakerWorker {
     const failures = Object.entries(this.#publishers ?? {}).filter(([, { isFailing }]) => isFailing);
     const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
     Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });
-    postMessage({ speakerStatus: status });
+    postMessage({ speakerStatus: { ...status, isCameraStopped: this.#publishers?.video.isCameraStopped } });
     this.#stateChannel.postMessage({ ...status.state, token: this.#start.token });
   }
 }

@@ -68,6 +68,7 @@ function createCamera() {
   let wasWhite = false;
   const scale = devices.cameraScale ?? 1;
   const draw = (context) => {
+    if (devices.isCameraStopped) return;
     context.setTransform(scale, 0, 0, scale, 0, 0);
     context.fillStyle = devices.color;
     context.fillRect(0, 0, 640, 360);

@@ -44,6 +44,7 @@ type copiedMeeting struct {
 type directoryCopy struct {
 	CopyOptions
 	verdict  Verdict
+	text     copiedText
 	region   string
 	meetings map[segment.MeetingID]*copiedMeeting
 }
@@ -146,7 +147,7 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	case path == control.InstallationFileName:
 		_, err = control.ParseFile(data)
 	}
-	return data, err
+	return data, cmp.Or(err, job.text.addFile(path, data, job.region))
 }
 
 func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
@@ -177,6 +178,9 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		unfinished := meeting.extent.FindUnfinishedSources(undeleted.GetUnion(meeting.tombstone.Chunks))
 		hasLeft := func(source history.Source) bool { return meeting.hasLeftRegion(source, job.region) }
 		job.verdict.addUnfinishedSources(name, file.Entries, slices.DeleteFunc(unfinished, hasLeft))
+	}
+	if isSealed {
+		job.text.checkMeeting(&job.verdict, id, name, job.region, ledger.Seal)
 	}
 	if job.ReportMeeting != nil && len(job.verdict.Problems) == problemCount {
 		job.ReportMeeting(name)
@@ -238,4 +242,5 @@ func WaitForSeals(ctx context.Context, files fs.FS, region string) {
 	for deadline := time.Now().Add(sealTimeout); slices.ContainsFunc(names, isPending) && time.Now().Before(deadline) && ctx.Err() == nil; {
 		timeutil.SleepUnlessDone(ctx, sealPollInterval)
 	}
+	waitForTextSeals(ctx, files, region, time.Now().Add(sealTimeout))
 }

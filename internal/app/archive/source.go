@@ -8,6 +8,8 @@ import (
 	"io"
 	"io/fs"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
 )
@@ -27,8 +29,9 @@ type Listing struct {
 	HasLedger bool            `json:"has_ledger"`
 	Segments  []ListedSegment `json:"segments"`
 	Control   ListedControl   `json:"control"`
-	// HasText is true if the meeting has captions, questions or polls.
-	HasText bool `json:"has_text,omitempty"`
+	// HasText is true if the meeting has a text log. SealsText is textlog.IsSealingDirectory.
+	HasText   bool `json:"has_text,omitempty"`
+	SealsText bool `json:"seals_text,omitempty"`
 	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
 	RecordedEnds ListedControl `json:"recorded_ends"`
 }
@@ -103,6 +106,7 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 	tombstone := readTombstone(files, meeting)
 	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
 		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}, HasText: hasTextLog(files, meeting)}
+	listing.SealsText = textlog.IsSealingDirectory(files)
 	meetingID := segment.GetMeetingID(meeting)
 	var indexName segment.FileName
 	var indexData []byte
@@ -138,59 +142,16 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 
 // ReadSegment implements Source.
 func (source DirectorySource) ReadSegment(_ context.Context, _, name string) ([]byte, error) {
-	file, err := source.Files.Open(name)
+	data, err := record.ReadFile(source.Files, name, segment.MaxFileBytes)
 	if err != nil {
-		return nil, fmt.Errorf("read segment: %w", err)
+		return data, fmt.Errorf("read segment %s: %w", name, err)
 	}
-	defer func() { _ = file.Close() }()
-	info, err := file.Stat()
-	if err != nil {
-		return nil, fmt.Errorf("read segment: %w", err)
-	}
-	blocks, canSeek := file.(io.ReaderAt)
-	if !canSeek {
-		return readSegmentData(file, name, info.Size())
-	}
-	reader := &salvagingReader{blocks: blocks}
-	data, err := readSegmentData(reader, name, info.Size())
-	if err == nil && reader.err != nil {
-		err = fmt.Errorf("read segment %s: %w", name, reader.err)
-	}
-	return data, err
-}
-
-// blockBytes is the unit in which a file system fails a read.
-const blockBytes = 4096
-
-// salvagingReader reads zeros in place of each unreadable block. err is the first failure.
-type salvagingReader struct {
-	blocks io.ReaderAt
-	offset int64
-	err    error
-}
-
-func (reader *salvagingReader) Read(buffer []byte) (int, error) {
-	if reader.err != nil {
-		buffer = buffer[:min(len(buffer), int(blockBytes-reader.offset%blockBytes))]
-	}
-	count, err := reader.blocks.ReadAt(buffer, reader.offset)
-	if err != nil && !errors.Is(err, io.EOF) {
-		if reader.err != nil {
-			clear(buffer[count:])
-			count = len(buffer)
-		}
-		reader.err, err = cmp.Or(reader.err, err), nil
-	}
-	reader.offset += int64(count)
-	return count, err
+	return data, nil
 }
 
 func readSegmentData(reader io.Reader, name string, sizeBytes int64) ([]byte, error) {
-	if sizeBytes < 0 || sizeBytes > segment.MaxFileBytes {
-		return nil, fmt.Errorf("read segment %s: size is %d bytes, expected 0 to %d", name, sizeBytes, segment.MaxFileBytes)
-	}
-	data := make([]byte, sizeBytes)
-	if _, err := io.ReadFull(reader, data); err != nil {
+	data, err := record.ReadBytes(reader, sizeBytes, segment.MaxFileBytes)
+	if err != nil {
 		return nil, fmt.Errorf("read segment %s: %w", name, err)
 	}
 	return data, nil

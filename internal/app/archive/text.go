@@ -7,27 +7,30 @@ import (
 	"io/fs"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
-const (
-	textPath = "/text"
-	// maxTextBytes is above the size of textlog.MaxRecordCount votes and the questions.
-	maxTextBytes = 1 << 30
-)
+const textPath = "/text"
 
 // ReadText implements Source.
 func (source DirectorySource) ReadText(_ context.Context, meeting string) ([]byte, error) {
-	return fs.ReadFile(source.Files, textlog.GetFilePath(meeting))
+	data, err := record.ReadFile(source.Files, textlog.GetFilePath(meeting), textlog.MaxFileBytes)
+	if data != nil {
+		return data, nil // An unreadable block is damage, like a changed one.
+	}
+	return nil, err
 }
 
 // ReadText implements Source.
 func (source ServerSource) ReadText(ctx context.Context, meeting string) (data []byte, err error) {
 	err = source.sendRequest(ctx, segmentTimeout, http.MethodGet, PathPrefix+url.PathEscape(meeting)+textPath, nil, func(response *http.Response) (readError error) {
-		data, readError = io.ReadAll(http.MaxBytesReader(nil, response.Body, maxTextBytes))
+		data, readError = io.ReadAll(http.MaxBytesReader(nil, response.Body, textlog.MaxFileBytes))
 		return readError
 	})
 	return data, err
@@ -58,26 +61,75 @@ func hasTextLog(files fs.FS, meeting string) bool {
 func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, visit func(payload []byte)) {
 	var union textlog.Union
 	var failures []error
-	readCount := 0
+	var read []*Listing
+	fileCount, hasIntactFile := 0, false
 	for _, state := range archive.sources {
-		if !state.listing.HasText {
-			continue
+		if state.listing.HasText {
+			data, err := state.source.ReadText(ctx, archive.meeting)
+			if union.Damage = nil; err == nil {
+				err = union.AddFile(data, visit)
+			}
+			if err != nil {
+				failures = append(failures, err)
+				continue
+			}
+			if fileCount++; union.Damage != nil {
+				continue
+			}
+			hasIntactFile = true
 		}
-		data, err := state.source.ReadText(ctx, archive.meeting)
-		if err == nil {
-			err = union.AddFile(data, visit)
-		}
-		if err != nil {
-			failures = append(failures, err)
-		} else {
-			readCount++
+		if state.listError == nil && (state.listing.HasText || !state.listing.SealsText) {
+			read = append(read, &state.listing)
 		}
 	}
-	// A saved record is on two servers.
-	if len(failures) > min(readCount, 1) {
+	if count := union.CountMissingRecords(""); count > 0 {
+		verdict.AddProblem(Incomplete, "%d captions, questions or votes are damaged or absent on every server that was read", count)
+	}
+	isProved := true
+	for index, region := range archive.GetRegions() {
+		switch {
+		case union.HasSeal(region.Name, archive.seal.Generation):
+		case !archive.seal.HasRegion(region.Name) || !archive.isTextSealExpected(index): // The former has its own problem.
+			isProved = false
+		case !hasAllButOneServer(read, index, region):
+			verdict.AddProblem(Unverified, "region %s has not sealed the captions, questions and votes in any source; "+
+				"expected its seal, or the text of all its servers but one from after the meeting", region.Name)
+		}
+	}
+	switch { // A saved record is on two servers.
+	case isProved:
+	case len(failures) > min(fileCount, 1):
 		verdict.AddProblem(Unverified, "the captions, questions and votes of %d servers were not read: %v", len(failures), failures[0])
+	case fileCount > 0 && !hasIntactFile:
+		verdict.AddProblem(Unverified, "the file of the captions, questions and votes is damaged on every server that was read")
 	}
-	if count := union.CountMissingRecords(); count > 0 {
-		verdict.AddProblem(Incomplete, "%d captions, questions or votes are damaged on every server that was read", count)
+}
+
+// isTextSealExpected is false if the sources of the region at index, or all sources if it has none, are of a release without
+// seals of text.
+func (archive *Archive) isTextSealExpected(index int) bool {
+	sources := slices.DeleteFunc(slices.Clone(archive.sources), func(state *sourceState) bool {
+		return state.listError != nil || state.listing.Identity.Region != index
+	})
+	if len(sources) == 0 {
+		sources = archive.sources
 	}
+	return slices.ContainsFunc(sources, func(state *sourceState) bool { return state.listing.SealsText })
+}
+
+// hasAllButOneServer reports whether listings has that many servers of the region at index, and at least one, from a time at which
+// they took no more submissions. One of them then has each record that the region has confirmed.
+func hasAllButOneServer(listings []*Listing, index int, region segment.RegionNames) bool {
+	readCount, unreadCount := 0, 0
+	for server, name := range region.Servers {
+		if slices.ContainsFunc(listings, func(listing *Listing) bool {
+			isOver := listing.IsOver || listing.Control.hasEnded() || listing.Seal.HasRegion(region.Name)
+			return listing.Identity.Region == index && listing.Identity.Server == server && isOver && listing.IsReconciled == listing.IsRunning
+		}) {
+			readCount++
+		} else if name != segment.VacantName {
+			unreadCount++
+		}
+	}
+	return readCount > 0 && unreadCount <= 1
 }

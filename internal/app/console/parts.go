@@ -123,6 +123,9 @@ func (console *Console) isDeleted(period statistics.Period) bool {
 	return console.IsMeetingDeleted(period.Meeting)
 }
 
+// GetDamagedReportCount is statistics.Store.GetDamagedFileCount.
+func (console *Console) GetDamagedReportCount() uint64 { return console.store.GetDamagedFileCount() }
+
 // ListReportKeys returns the keys of the stored files that the deletion of meeting would remove.
 func (console *Console) ListReportKeys(meeting string) (keys []string) {
 	for _, key := range console.store.ListFileKeys(statistics.Period{Meeting: meeting}) {

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/logqueue"
 	"example.com/meshrelay/internal/app/version"
 	"example.com/meshrelay/internal/driver/connlimit"
@@ -51,7 +52,7 @@ func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
 		status.Recording.IsStale, status.Recording.StoredBytes = meeting.IsStale, meeting.StoredBytes
 		status.Recording.MissingChunkCount, status.Recording.UnreadableFileCount = meeting.MissingChunkCount, meeting.UnreadableFileCount
 	}
-	collectRecording(sink, &status)
+	collectRecording(sink, &status, process.text.store.GetHealth(), process.console.GetDamagedReportCount())
 	for _, peer := range status.Peers {
 		peerSink := sink.addLabel("peer", loaded.Deployment.GetServer(peer.ID).Name)
 		peerSink.putFlag("peer_reachable", "1 while messages pass both ways between this server and the peer.", peer.IsReachable)
@@ -97,15 +98,15 @@ func collectIngest(sink metricSink, status *ingest.Status) {
 	sink.addLabel("machine", "ingest").putInvalidInput(counters.RejectedPacketCount, counters.MalformedMessageCount+status.Recording.MalformedMessageCount)
 }
 
-func collectRecording(sink metricSink, status *ingest.Status) {
+func collectRecording(sink metricSink, status *ingest.Status, text textlog.Health, damagedReportCount uint64) {
 	store := &status.Recording
-	sink.putFlag("recording_healthy", "1 if the disk takes writes in time, and no chunk of the current meeting is missing.", store.Health == recording.Healthy)
+	sink.putFlag("recording_healthy", "1 if the disk takes writes in time, and no chunk of the current meeting is missing.", store.Health == recording.Healthy && !text.IsFailing)
 	sink.putFlag("recording_stale", "1 from the start until the recording is reconciled with the region's other servers.", store.IsStale)
 	sink.putGauge("recording_stored_bytes", "Size of the current meeting's recording on this server.", float64(store.StoredBytes))
 	sink.putGauge("recording_pending_bytes", "Size of the chunks that wait for the disk.", float64(store.PendingBytes))
 	sink.putGauge("recording_missing_chunks", "Acknowledged chunks of any meeting that this server lacks.", float64(store.MissingChunkCount))
 	sink.putGauge("recording_unreadable_files", "Segments that this server cannot read.", float64(store.UnreadableFileCount))
-	sink.putCounter("recording_damaged_files_total", "Recording files that were found damaged or removed.", store.DamagedFileCount)
+	sink.putCounter("recording_damaged_files_total", "Recording, text and report files that were found damaged or removed.", store.DamagedFileCount+text.DamagedFileCount+damagedReportCount)
 	sink.putCounters("recording_chunks_total", "Chunks offered to the recording, by outcome. A dropped chunk is sent again.", "outcome", map[string]uint64{
 		"stored": store.StoredChunkCount, "repaired": store.RepairedChunkCount, "dropped": store.DroppedChunkCount,
 	})

@@ -2,7 +2,11 @@ package daemon
 
 import (
 	"context"
+	"os"
+	"slices"
+	"sync"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
@@ -11,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livetext"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 // serverText is a server's captions, questions and polls.
@@ -24,15 +29,17 @@ type serverText struct {
 func (process *Server) mountText() {
 	loaded := process.mode.meeting
 	var peers []string
+	peerRegions := map[string]string{}
 	for _, region := range loaded.Deployment.Regions {
 		for _, other := range region.IterateServers() {
 			if other.Name != loaded.Name {
-				peers = append(peers, other.Name)
+				peers, peerRegions[other.Name] = append(peers, other.Name), region.Name
 			}
 		}
 	}
 	process.text.store = textlog.NewStore(textlog.Config{
 		DataDirectory: loaded.DataDirectory, Meeting: loaded.Deployment.Meeting, Peers: peers, GetPolicies: process.getTextPolicies, Logger: process.Logger,
+		Region: loaded.Deployment.Regions[loaded.ID.Region].Name, PeerRegions: peerRegions, Sealing: process.newTextSealing(),
 		SendPush: func(ctx context.Context, peer string, push textlog.Push) (textlog.PushReply, error) {
 			return process.console.SendTextPush(ctx, peer, push)
 		},
@@ -88,5 +95,38 @@ func (process *Server) getTextPolicies() func(meeting string) textlog.Policy {
 			policy.Version++
 		}
 		return policy
+	}
+}
+
+// newTextSealing closes a meeting's text when its recording is over, and in the generation of that recording's seal.
+func (process *Server) newTextSealing() *textlog.SealConfig {
+	if process.mode.rehearsal != nil {
+		return nil // The server that follows the rehearsal seals.
+	}
+	files, current := os.DirFS(process.Config.DataDirectory), process.Config.Deployment.Meeting
+	listStoredMeetings := sync.OnceValue(func() []string { return archive.ListEarlierMeetings(files, current) })
+	return &textlog.SealConfig{
+		ListEarlierMeetings: func() []string {
+			meetings := slices.Clone(listStoredMeetings())
+			if snapshot := process.Machines.GetControl(); snapshot != nil {
+				for _, state := range snapshot.Schedule.Meetings {
+					if state.HasRun() && state.Name != current && !slices.Contains(meetings, state.Name) {
+						meetings = append(meetings, state.Name)
+					}
+				}
+			}
+			return meetings
+		},
+		GetClosure: func(meeting string) textlog.Closure {
+			snapshot := process.Machines.GetControl()
+			if snapshot == nil || meeting == current && snapshot.Phase != control.Ended || process.isMeetingDeleted(meeting) {
+				return textlog.Closure{}
+			}
+			closure := textlog.Closure{IsClosed: true, Generation: segment.EndedGeneration, IsStale: process.GetIngestStatus().Recording.IsStale}
+			if state, _ := snapshot.Schedule.FindMeeting(meeting); meeting != current && !state.HasEnded() {
+				closure.Generation = archive.ReadSealGeneration(files, meeting)
+			}
+			return closure
+		},
 	}
 }

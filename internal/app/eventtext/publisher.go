@@ -31,7 +31,7 @@ func (service *Service) Run(ctx context.Context) {
 	var audienceTime time.Time
 	service.repeatWhileReady(ctx, captionInterval, func(snapshot *control.Snapshot) {
 		hadItems := len(items) > 0
-		_ = service.useBoard(func(state *board.Board) error { // The store reports an unreadable log.
+		_ = service.useBoard(func(state *board.Board) error {
 			if time.Since(audienceTime) >= audienceInterval {
 				service.dismissRemovedQuestions(state, snapshot)
 				audienceItems, audienceTime = state.ListAudienceItems(), time.Now()

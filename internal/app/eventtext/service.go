@@ -134,22 +134,20 @@ func (service *Service) authorizeCall(current *call, roles []auth.Role) (err err
 func (service *Service) useBoard(use func(state *board.Board) error) error {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
-	err := service.config.Store.GetCurrentLog().ReadRecords(&service.cursor, func() { service.board = board.New() }, func(payload []byte) {
+	service.config.Store.GetCurrentLog().ReadRecords(&service.cursor, func() { service.board = board.New() }, func(payload []byte) {
 		service.board.ApplyRecord(payload)
 	})
-	if err != nil {
-		return httpapi.NewProblem(http.StatusServiceUnavailable, "%v", err)
-	}
 	return use(service.board)
 }
 
 // saveRecord appends the result of prepare, and returns once it is saved. An error of prepare that is no *httpapi.Problem has the status 400.
 func (service *Service) saveRecord(ctx context.Context, prepare func(state *board.Board) ([]byte, error)) error {
-	log, index := service.config.Store.GetCurrentLog(), 0
+	log, index, isAmendment := service.config.Store.GetCurrentLog(), 0, false
 	err := service.useBoard(func(state *board.Board) error {
 		record, err := prepare(state)
 		if err == nil {
 			index, err = log.AppendRecord(record, selectUrgency(record))
+			isAmendment = !board.RequiresRunningMeeting(record) && service.hasEnded()
 		}
 		return err
 	})
@@ -158,10 +156,19 @@ func (service *Service) saveRecord(ctx context.Context, prepare func(state *boar
 	}
 	ctx, cancel := context.WithTimeout(ctx, saveTimeout)
 	defer cancel()
-	if log.WaitUntilSaved(ctx, index) != nil {
-		return httpapi.NewProblem(http.StatusServiceUnavailable, "two servers did not save this within %v; it is safe to send it again", saveTimeout)
+	waitUntilSaved := log.WaitUntilSaved
+	if isAmendment {
+		waitUntilSaved = log.WaitUntilAmended
+	}
+	if waitUntilSaved(ctx, index) != nil {
+		return httpapi.NewProblem(http.StatusServiceUnavailable, "two servers of one region did not save this within %v; it is safe to send it again", saveTimeout)
 	}
 	return nil
+}
+
+func (service *Service) hasEnded() bool {
+	snapshot := service.config.GetControl()
+	return snapshot != nil && snapshot.Phase == control.Ended
 }
 
 func selectUrgency(record []byte) textlog.Urgency {

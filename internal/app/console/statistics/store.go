@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/driver/native"
@@ -51,7 +52,8 @@ type Store struct {
 	erasures       control.Erasures
 	mutex          sync.Mutex
 	// headers is nil for a damaged file.
-	headers map[FileKey]*Header
+	headers          map[FileKey]*Header
+	damagedFileCount atomic.Uint64
 }
 
 // OpenStore verifies and indexes the files in directory, which may not exist yet.
@@ -116,8 +118,24 @@ func (store *Store) indexFile(key FileKey) {
 	}
 	store.mutex.Unlock()
 	if err != nil && (previous != nil || !isKnown) {
-		store.logger.Error("report file is unreadable", "error", err)
+		store.noteDamage(err)
 	}
+}
+
+func (store *Store) noteDamage(err error) {
+	store.damagedFileCount.Add(1)
+	store.logger.Error("report file is unreadable", "error", err)
+}
+
+// GetDamagedFileCount counts the files that were found damaged or removed since the start.
+func (store *Store) GetDamagedFileCount() uint64 { return store.damagedFileCount.Load() }
+
+// VerifyFile returns an error if path names a Part's file, and data fails its checksums.
+func VerifyFile(path string, data []byte) (err error) {
+	if filepath.Ext(path) == fileExtension {
+		_, err = fileFormat.DecodeDocument(data)
+	}
+	return err
 }
 
 // VerifyNextFile reads one file, each in turn, so that damage is found while a copy exists. It also removes the files of
@@ -186,7 +204,7 @@ func (store *Store) LoadPart(id PartID, projection Projection) (*Part, error) {
 	}
 	store.mutex.Unlock()
 	if isListed {
-		store.logger.Error("report file is unreadable", "error", err)
+		store.noteDamage(err)
 	}
 	return nil, err
 }

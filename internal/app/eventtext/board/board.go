@@ -62,6 +62,11 @@ func IsAudienceRecord(payload []byte) bool {
 	return len(payload) > 0 && (payload[0] == questionKind || payload[0] == voteKind)
 }
 
+// RequiresRunningMeeting is true for a question, a vote or a caption, which no server accepts after the meeting's end.
+func RequiresRunningMeeting(payload []byte) bool {
+	return IsAudienceRecord(payload) || len(payload) > 0 && payload[0] == captionKind
+}
+
 func applyIfKind[T any](kind byte, payload []byte, apply func(value *T)) {
 	if value, isValid := parseRecord[T](kind, payload); isValid {
 		apply(value)

@@ -2,8 +2,10 @@ package textlog
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"maps"
 	"math/rand/v2"
@@ -13,11 +15,13 @@ import (
 
 	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/driver/durable"
-	"example.com/meshrelay/internal/driver/native"
 )
 
 // batchInterval is the least time between two writes of a file, or two pushes to a server. A burst of votes shares them.
 const batchInterval = 10 * time.Millisecond
+
+// A file is verified after each minVerifyInterval, and a large one at verifyBytesPerSecond on average.
+const minVerifyInterval, verifyBytesPerSecond = 10 * time.Second, 1 << 20
 
 // Policy is what the control logs require of one meeting's records.
 type Policy struct {
@@ -36,37 +40,103 @@ type fileState struct {
 	pending      []entry
 	needsRewrite bool
 	hasWriter    bool
+	// isDamaged is true from the report of damage until the file is replaced.
+	isDamaged bool
+	// readError means that the log has none of the file's records, so it must not replace the file.
+	readError error
+	// verifyTime is when the file is next compared with its checksums.
+	verifyTime time.Time
 }
 
-func (file *fileState) isDirty() bool { return file.needsRewrite || len(file.pending) > 0 }
+func (file *fileState) isDirty() bool {
+	return file.needsRewrite || len(file.pending) > 0 || file.readError != nil
+}
 
 func (log *Log) getPath() string {
 	return filepath.Join(log.store.config.DataDirectory, filepath.FromSlash(GetFilePath(log.meeting)))
 }
 
-// loadFile does nothing if the log is loaded. It needs the mutex.
-func (log *Log) loadFile() error {
+// readFile returns nil for an absent file, and zeros for unreadable blocks.
+func (log *Log) readFile() ([]byte, error) {
+	data, err := record.ReadFile(os.DirFS(log.store.config.DataDirectory), GetFilePath(log.meeting), MaxFileBytes)
+	if data != nil || errors.Is(err, fs.ErrNotExist) {
+		return data, nil
+	}
+	return nil, err
+}
+
+// loadFile does nothing if the log is loaded. With an unreadable file, the log has only what arrives later. It needs the mutex.
+func (log *Log) loadFile() {
 	if log.records != nil {
-		return nil
+		return
 	}
 	previous := log.held
-	log.records, log.held, log.recordCount = recordSet{}, Vector{}, 0
-	var damage []record.Span
-	data, err := os.ReadFile(log.getPath())
-	if err == nil {
-		damage, err = scanFile(data, func(next entry) { log.addEntry(next) })
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		log.records, log.held = nil, previous
-		return fmt.Errorf("read the text of meeting %q: %w", log.meeting, err)
-	}
+	log.records, log.held, log.recordCount, log.seals, log.file = recordSet{}, Vector{}, 0, nil, fileState{verifyTime: log.file.verifyTime}
+	log.mergeFile(log.readFile())
 	if !log.held.includesVector(previous) {
 		log.store.incarnation.Add(1)
+		log.noteDamage(errors.New("it has lost records"))
 	}
-	salt, _ := fileFormat.ParseHeader(data) // An invalid header is part of damage.
-	log.file = fileState{salt: salt, sizeBytes: int64(len(data)), needsRewrite: len(damage) > 0}
-	log.durable, log.origin, log.peerCounts, log.generation = maps.Clone(log.held), Origin(rand.Uint64()), map[string]int{}, log.generation+1
-	return nil
+	log.durable, log.origin, log.closedIndex = maps.Clone(log.held), Origin(rand.Uint64()), 0
+	log.peerCounts, log.openCounts, log.generation = map[string]int{}, map[string]int{}, log.generation+1
+}
+
+// mergeFile adds the result of readFile. It needs the mutex.
+func (log *Log) mergeFile(data []byte, err error) {
+	var damage []record.Span
+	if err == nil {
+		damage, err = scanFile(data, func(next entry) {
+			if log.file.readError != nil { // The policy was applied without these records.
+				next = log.redactEntry(next)
+			}
+			log.addEntry(next)
+		})
+	}
+	if log.file.readError = err; err != nil {
+		return
+	}
+	log.file.salt, _ = fileFormat.ParseHeader(data) // An invalid header is part of damage.
+	log.file.sizeBytes = int64(len(data))
+	if data != nil && hasInteriorDamage(damage, len(data)) {
+		log.noteDamage(record.Contents{Damage: damage}.GetDamageError())
+	}
+	log.file.needsRewrite = log.file.needsRewrite || len(damage) > 0
+}
+
+// noteDamage reports the file once, and requests its rewrite. It needs the mutex and a loaded log.
+func (log *Log) noteDamage(cause error) {
+	if !log.file.isDamaged {
+		log.store.damagedFileCount.Add(1)
+		log.store.config.Logger.Error("text log is damaged", "meeting", log.meeting, "error", cause)
+	}
+	log.file.needsRewrite, log.file.isDamaged = true, true
+}
+
+// verifyFile compares the file with its checksums if that is due, and reports whether it was. It delays no write.
+func (log *Log) verifyFile() (wasDue bool) {
+	log.mutex.Lock()
+	before := log.file
+	if wasDue = before.sizeBytes > 0 && time.Now().After(before.verifyTime); wasDue {
+		log.file.verifyTime = time.Now().Add(max(minVerifyInterval, time.Duration(before.sizeBytes/verifyBytesPerSecond)*time.Second))
+	}
+	log.mutex.Unlock()
+	if !wasDue {
+		return false
+	}
+	data, err := log.readFile()
+	if err == nil {
+		var contents record.Contents
+		contents, err = fileFormat.ScanFile(data[:min(int64(len(data)), before.sizeBytes)])
+		err = cmp.Or(err, contents.GetDamageError())
+	}
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if err != nil && log.file.salt == before.salt { // Another salt means that the file was replaced meanwhile.
+		if log.loadFile(); log.file.readError == nil {
+			log.noteDamage(err)
+		}
+	}
+	return true
 }
 
 // queueWrite needs the mutex.
@@ -96,37 +166,67 @@ func (log *Log) writeFile() (err error) {
 	if log.store.isClosed.Load() {
 		return fs.ErrClosed
 	}
-	data, isRewrite, written := log.takeWrite()
-	switch path := log.getPath(); {
-	case data == nil:
+	if err := log.retryRead(); err != nil {
+		return fmt.Errorf("read the text of meeting %q: %w", log.meeting, err)
+	}
+	next := log.takeWrite()
+	switch {
+	case next.data == nil:
 		return nil
-	case isRewrite:
-		err = native.ReplaceFile(filepath.Dir(path), filepath.Base(path), data)
+	case next.offset == 0:
+		err = log.store.replaceFile(filepath.Base(log.getPath()), next.data)
 	default:
-		err = appendToFile(path, data)
+		err = appendToFile(log.getPath(), next.offset, next.data)
 	}
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if err != nil {
-		log.file.needsRewrite = true
+		log.file.needsRewrite = log.file.needsRewrite || next.offset == 0
+		log.file.pending = append(next.appended, log.file.pending...)
 		return fmt.Errorf("write the text of meeting %q: %w", log.meeting, err)
 	}
-	log.durable, log.file.sizeBytes = written, log.file.sizeBytes+int64(len(data))
+	log.file.isDamaged = log.file.isDamaged && log.file.needsRewrite
+	log.durable, log.file.sizeBytes = next.written, next.offset+int64(len(next.data))
 	log.signalProgress()
 	return nil
 }
 
-// takeWrite returns the bytes of the next write, or nil, and what the file holds after it.
-func (log *Log) takeWrite() (data []byte, isRewrite bool, written Vector) {
+// retryRead merges a file that was unreadable. It needs diskMutex.
+func (log *Log) retryRead() error {
+	log.mutex.Lock()
+	err := log.file.readError
+	log.mutex.Unlock()
+	if err == nil {
+		return nil
+	}
+	data, err := log.readFile()
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	log.mergeFile(data, err)
+	log.file.needsRewrite = true
+	return log.file.readError
+}
+
+// fileWrite replaces the file if offset is 0, and otherwise appends to it.
+type fileWrite struct {
+	data   []byte
+	offset int64
+	// appended has the entries of an append, and written is what the file holds afterwards.
+	appended []entry
+	written  Vector
+}
+
+// takeWrite returns the next write, whose data is nil if there is none.
+func (log *Log) takeWrite() (next fileWrite) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	file := &log.file
 	if !file.isDirty() {
-		return nil, false, nil
+		return fileWrite{}
 	}
-	if isRewrite = file.needsRewrite || file.sizeBytes == 0; isRewrite {
+	if file.needsRewrite || file.sizeBytes == 0 {
 		file.salt, file.sizeBytes, file.pending = record.Salt(rand.Uint32()), 0, nil
-		data = fileFormat.AppendHeader(nil, file.salt)
+		next.data = fileFormat.AppendHeader(nil, file.salt)
 		for origin, payloads := range log.records {
 			for index, payload := range payloads {
 				if payload != nil {
@@ -134,21 +234,30 @@ func (log *Log) takeWrite() (data []byte, isRewrite bool, written Vector) {
 				}
 			}
 		}
+	} else {
+		next.offset, next.appended = file.sizeBytes, file.pending
 	}
-	for _, next := range file.pending {
-		data = fileFormat.AppendRecord(data, file.salt, encodeEntry(next))
+	for _, added := range file.pending {
+		next.data = fileFormat.AppendRecord(next.data, file.salt, encodeEntry(added))
 	}
-	file.pending, file.needsRewrite = nil, false
-	return data, isRewrite, maps.Clone(log.held)
+	file.pending, file.needsRewrite, next.written = nil, false, maps.Clone(log.held)
+	return next
 }
 
-func appendToFile(path string, data []byte) error {
-	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+// appendToFile removes a failed append from the file of sizeBytes, so that a nearly full disk needs no room for a rewrite.
+func appendToFile(path string, sizeBytes int64, data []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
 		return err
 	}
+	if end, err := file.Seek(0, io.SeekEnd); err != nil || end != sizeBytes {
+		return errors.Join(fmt.Errorf("%s has %d bytes, expected %d", path, end, sizeBytes), err, file.Close())
+	}
 	_, err = file.Write(data)
-	return errors.Join(err, file.Sync(), file.Close())
+	if err = errors.Join(err, file.Sync()); err != nil {
+		err = errors.Join(err, file.Truncate(sizeBytes))
+	}
+	return errors.Join(err, file.Close())
 }
 
 // applyPolicy returns once the file is whole and obeys policy.
@@ -156,14 +265,12 @@ func (log *Log) applyPolicy(policy Policy) error {
 	if policy.IsDeleted {
 		return log.removeFile()
 	}
-	if err := log.checkRecords(policy); err != nil {
-		return err
-	}
+	log.checkRecords(policy)
 	return log.writeFile()
 }
 
 // checkRecords requests a rewrite if policy redacts a record, or if the file was removed or truncated.
-func (log *Log) checkRecords(policy Policy) error {
+func (log *Log) checkRecords(policy Policy) {
 	log.diskMutex.Lock()
 	defer log.diskMutex.Unlock()
 	var sizeBytes int64
@@ -174,13 +281,14 @@ func (log *Log) checkRecords(policy Policy) error {
 	defer log.mutex.Unlock()
 	isNewPolicy := log.policy.RedactRecord == nil || policy.Version > log.policy.Version
 	if log.policy.IsDeleted || !isNewPolicy && sizeBytes == log.file.sizeBytes {
-		return nil
+		return
 	}
-	if err := log.loadFile(); err != nil {
-		return err
+	log.loadFile()
+	if sizeBytes != log.file.sizeBytes && log.file.readError == nil {
+		log.noteDamage(fmt.Errorf("it has %d bytes, expected %d", sizeBytes, log.file.sizeBytes))
 	}
-	if log.file.needsRewrite = log.file.needsRewrite || sizeBytes != log.file.sizeBytes; !isNewPolicy || policy.RedactRecord == nil {
-		return nil
+	if !isNewPolicy || policy.RedactRecord == nil {
+		return
 	}
 	log.policy = policy
 	for _, payloads := range log.records {
@@ -193,7 +301,6 @@ func (log *Log) checkRecords(policy Policy) error {
 			}
 		}
 	}
-	return nil
 }
 
 func (log *Log) removeFile() error {
@@ -202,6 +309,7 @@ func (log *Log) removeFile() error {
 	log.mutex.Lock()
 	log.policy, log.generation = Policy{IsDeleted: true}, log.generation+1
 	log.records, log.held, log.durable, log.file = recordSet{}, Vector{}, Vector{}, fileState{}
+	log.peerCounts, log.openCounts = map[string]int{}, map[string]int{}
 	log.mutex.Unlock()
 	err := os.Remove(log.getPath())
 	if errors.Is(err, fs.ErrNotExist) {

@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/record"
@@ -20,6 +21,8 @@ const (
 	DirectoryName = "text"
 	// MaxRecordCount bounds a meeting's log. It holds 40 votes of each of 100,000 people.
 	MaxRecordCount = 1 << 22
+	// MaxFileBytes is above the size of MaxRecordCount votes and the questions.
+	MaxFileBytes = 1 << 30
 	// MaxPayloadBytes leaves room for the origin and the index in a file's record.
 	MaxPayloadBytes = record.MaxPayloadBytes - 16
 )
@@ -41,9 +44,22 @@ func (vector Vector) includesVector(other Vector) bool {
 	return true
 }
 
+func (vector Vector) addVector(other Vector) {
+	for origin, count := range other {
+		vector[origin] = max(vector[origin], count)
+	}
+}
+
 // GetFilePath returns the path of the log of meeting in a data directory, with slashes.
 func GetFilePath(meeting string) string {
 	return DirectoryName + "/" + hex.EncodeToString([]byte(meeting))
+}
+
+// ParseFilePath is the inverse of GetFilePath.
+func ParseFilePath(path string) (meeting string, isValid bool) {
+	name, isValid := strings.CutPrefix(path, DirectoryName+"/")
+	decoded, err := hex.DecodeString(name)
+	return string(decoded), isValid && err == nil
 }
 
 type entry struct {
@@ -90,35 +106,6 @@ func RedactFile(data []byte, redactRecord func(payload []byte) []byte) ([]byte, 
 		redacted = fileFormat.AppendRecord(redacted, salt, encodeEntry(next))
 	})
 	return redacted, err
-}
-
-// Union reads the files of one meeting from several servers. The zero value is empty.
-type Union struct{ records recordSet }
-
-// AddFile calls visit for each intact record in data that no earlier file had.
-func (union *Union) AddFile(data []byte, visit func(payload []byte)) error {
-	if union.records == nil {
-		union.records = recordSet{}
-	}
-	_, err := scanFile(data, func(next entry) {
-		// A redacted copy differs from the original, and the reader needs both.
-		if isNew := union.records.addEntry(next); isNew || string(union.records[next.origin][next.index]) != string(next.payload) {
-			visit(next.payload)
-		}
-	})
-	return err
-}
-
-// CountMissingRecords returns the number of records that are in no file, although a later one of their origin is.
-func (union *Union) CountMissingRecords() (count int) {
-	for _, payloads := range union.records {
-		for _, payload := range payloads {
-			if payload == nil {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 // recordSet has each origin's payloads by index. A missing one is nil.

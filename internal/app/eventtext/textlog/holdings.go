@@ -11,9 +11,7 @@ func (holdings Holdings) AddHoldings(other Holdings) {
 		if holdings[meeting] == nil {
 			holdings[meeting] = Vector{}
 		}
-		for origin, count := range vector {
-			holdings[meeting][origin] = max(holdings[meeting][origin], count)
-		}
+		holdings[meeting].addVector(vector)
 	}
 }
 
@@ -33,7 +31,7 @@ func (store *Store) GetHoldings() (held, durable Holdings) {
 	for _, log := range store.listLogs() {
 		log.mutex.Lock()
 		if log.held == nil {
-			_ = log.loadFile() // Run reports a failure.
+			log.loadFile()
 		}
 		held[log.meeting], durable[log.meeting] = maps.Clone(log.held), maps.Clone(log.durable)
 		log.mutex.Unlock()

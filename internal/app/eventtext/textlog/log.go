@@ -37,8 +37,12 @@ type Log struct {
 	generation int
 	policy     Policy
 	file       fileState
-	// peerCounts has each other server's durable prefix of origin.
-	peerCounts map[string]int
+	// peerCounts has each other server's durable prefix of origin. openCounts has the same from before that server closed the meeting.
+	peerCounts, openCounts map[string]int
+	// closure is this server's. closedIndex is the index of its first record after the meeting's end.
+	closure     Closure
+	closedIndex int
+	seals       []seal
 	// progress is closed and replaced when durable or peerCounts changes.
 	progress chan struct{}
 	// catchUpDeadline is zero once the log has had all records of another server.
@@ -53,23 +57,22 @@ type Cursor struct {
 
 // ReadRecords calls visit for each record after cursor, and advances it. If earlier records have changed, it calls reset and
 // starts again. Neither function may call the log.
-func (log *Log) ReadRecords(cursor *Cursor, reset func(), visit func(payload []byte)) error {
+func (log *Log) ReadRecords(cursor *Cursor, reset func(), visit func(payload []byte)) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if err := log.loadFile(); err != nil {
-		return err
-	}
+	log.loadFile()
 	if cursor.read == nil || cursor.generation != log.generation {
 		*cursor = Cursor{generation: log.generation, read: Vector{}}
 		reset()
 	}
 	for origin, count := range log.held {
 		for _, payload := range log.records[origin][cursor.read[origin]:count] {
-			visit(payload)
+			if payload[0] != sealKind {
+				visit(payload)
+			}
 		}
 		cursor.read[origin] = count
 	}
-	return nil
 }
 
 // IsCaughtUp is false while a server that has just started may lack records that others have.
@@ -86,13 +89,11 @@ func (log *Log) CountRecords() int {
 	return log.recordCount
 }
 
-// AppendRecord adds payload, which has 1 to MaxPayloadBytes, and starts to save and replicate it. The result is the argument of WaitUntilSaved.
+// AppendRecord adds payload, which has 1 to MaxPayloadBytes and does not start with a 0, and starts to save and replicate it. The result is the argument of WaitUntilSaved.
 func (log *Log) AppendRecord(payload []byte, urgency Urgency) (index int, err error) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	switch err := log.loadFile(); {
-	case err != nil:
-		return 0, err
+	switch log.loadFile(); {
 	case log.policy.IsDeleted:
 		return 0, ErrDeleted
 	case log.recordCount >= MaxRecordCount:
@@ -108,12 +109,16 @@ func (log *Log) AppendRecord(payload []byte, urgency Urgency) (index int, err er
 
 // acceptEntry needs the mutex and a loaded log.
 func (log *Log) acceptEntry(added entry) {
-	if log.policy.RedactRecord != nil {
-		added.payload = log.policy.RedactRecord(added.payload)
-	}
-	if log.addEntry(added) {
+	if added = log.redactEntry(added); log.addEntry(added) {
 		log.queueWrite(added)
 	}
+}
+
+func (log *Log) redactEntry(source entry) entry {
+	if log.policy.RedactRecord != nil {
+		source.payload = log.policy.RedactRecord(source.payload)
+	}
+	return source
 }
 
 func (log *Log) addEntry(added entry) (isNew bool) {
@@ -125,22 +130,25 @@ func (log *Log) addEntry(added entry) (isNew bool) {
 		count++
 	}
 	log.held[added.origin], log.recordCount = count, log.recordCount+1
+	if parsed, isSeal := parseSeal(added.payload); isSeal {
+		log.seals = append(log.seals, parsed)
+	}
 	return true
 }
 
-// WaitUntilSaved returns once the record at index is on the disks of two servers, or of the only one.
+// WaitUntilSaved returns once the record at index is on the disks that Config.hasQuorum requires. A server that got the record
+// after it had closed the meeting does not count, since its region's seal may lack the record.
 func (log *Log) WaitUntilSaved(ctx context.Context, index int) error {
 	return log.waitUntil(ctx, func() bool {
-		lackingCount := min(1+len(log.store.config.Peers), 2)
-		if log.durable[log.origin] > index {
-			lackingCount--
-		}
-		for _, count := range log.peerCounts {
-			if count > index {
-				lackingCount--
-			}
-		}
-		return lackingCount <= 0
+		isOpen := !log.closure.hasEnded() || index < log.closedIndex
+		return log.store.config.hasQuorum(isOpen && log.durable[log.origin] > index, func(peer string) bool { return log.openCounts[peer] > index })
+	})
+}
+
+// WaitUntilAmended is WaitUntilSaved for a record that was submitted after the meeting's end, and that no seal has to list.
+func (log *Log) WaitUntilAmended(ctx context.Context, index int) error {
+	return log.waitUntil(ctx, func() bool {
+		return log.store.config.hasQuorum(log.durable[log.origin] > index, func(peer string) bool { return log.peerCounts[peer] > index })
 	})
 }
 
@@ -174,19 +182,17 @@ func (log *Log) getVectors() (held, own Vector) {
 }
 
 // encodeEntries returns the records after from and within limit, up to about maxBytes.
-func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byte, err error) {
+func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byte) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
-	if err := log.loadFile(); err != nil {
-		return nil, err
-	}
+	log.loadFile()
 	for _, origin := range slices.Sorted(maps.Keys(limit)) {
 		for index := from[origin]; index < min(limit[origin], log.held[origin]) && maxBytes > 0; index++ {
 			encoded := encodeEntry(entry{origin: origin, index: index, payload: log.records[origin][index]})
 			entries, maxBytes = append(entries, encoded), maxBytes-len(encoded)
 		}
 	}
-	return entries, nil
+	return entries
 }
 
 // notePeerVector ends the catch-up once the log includes peerHeld, and otherwise extends it. It needs the mutex.
@@ -203,6 +209,9 @@ func (log *Log) noteReply(peer string, reply PushReply) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	log.peerCounts[peer] = reply.Durable[log.origin]
+	if !reply.Closure.hasEnded() {
+		log.openCounts[peer] = reply.Durable[log.origin]
+	}
 	log.notePeerVector(reply.Held)
 	log.signalProgress()
 }
@@ -215,9 +224,7 @@ func (log *Log) acceptPush(push Push) (Vector, error) {
 		return nil, ErrDeleted
 	}
 	if log.held == nil || len(push.Entries) > 0 {
-		if err := log.loadFile(); err != nil {
-			return nil, err
-		}
+		log.loadFile()
 	}
 	for _, encoded := range push.Entries {
 		added, err := parseEntry(encoded)

@@ -49,6 +49,8 @@ type PushReply struct {
 	Held        Vector `json:"held"`
 	Durable     Vector `json:"durable"`
 	IsDeleted   bool   `json:"is_deleted"`
+	// Closure is that of the time of Durable.
+	Closure Closure `json:"closure,omitzero"`
 }
 
 // HandlePush adds the records of push, and waits up to diskTimeout until they are durable.
@@ -63,9 +65,13 @@ func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply,
 	}
 	ctx, cancel := context.WithTimeout(ctx, diskTimeout)
 	defer cancel()
+	expected := reply.Held
 	_ = log.waitUntil(ctx, func() bool { // After a timeout, the sender asks again.
-		reply.Durable = maps.Clone(log.durable)
-		return reply.Durable.includesVector(reply.Held)
+		reply.Durable, reply.Closure = maps.Clone(log.durable), log.closure
+		if reply.Closure.IsClosed {
+			reply.Held = maps.Clone(log.held) // A seal needs all records from before the closure.
+		}
+		return reply.Durable.includesVector(expected)
 	})
 	return reply, err
 }
@@ -78,6 +84,8 @@ type sender struct {
 	slotOrigin time.Time
 	slotPeriod time.Duration
 	wakeups    [urgencyCount]chan struct{}
+	// roundWakeup requests a round at once.
+	roundWakeup chan struct{}
 	// replies has the last reply for each meeting, all from the peer's latest incarnation.
 	replies     map[string]PushReply
 	incarnation uint64
@@ -91,16 +99,20 @@ func newSender(store *Store, peerIndex int) *sender {
 	return &sender{
 		store: store, peer: peers[peerIndex], replies: map[string]PushReply{}, settled: map[string]Vector{},
 		slotOrigin: time.Now().Add(-time.Duration(peerIndex) * slotDuration), slotPeriod: time.Duration(len(peers)) * slotDuration,
-		wakeups: [urgencyCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)},
+		wakeups: [urgencyCount]chan struct{}{make(chan struct{}, 1), make(chan struct{}, 1)}, roundWakeup: make(chan struct{}, 1),
 	}
 }
 
 func (store *Store) wakeSenders(urgency Urgency) {
 	for _, peerSender := range store.senders {
-		select {
-		case peerSender.wakeups[urgency] <- struct{}{}:
-		default:
-		}
+		sendWakeup(peerSender.wakeups[urgency])
+	}
+}
+
+func sendWakeup(wakeup chan<- struct{}) {
+	select {
+	case wakeup <- struct{}{}:
+	default:
 	}
 }
 
@@ -112,6 +124,8 @@ func (sender *sender) runSender(ctx context.Context) {
 		select {
 		case <-ctx.Done():
 		case <-rounds.C:
+			err = sender.runRound(ctx)
+		case <-sender.roundWakeup:
 			err = sender.runRound(ctx)
 		case <-sender.wakeups[Immediate]:
 			err = sender.sendOwnRecords(ctx)
@@ -141,6 +155,10 @@ func (sender *sender) sendOwnRecords(ctx context.Context) error {
 		if err := sender.sendPush(ctx, log, own); err != nil {
 			return err
 		}
+		if !sender.hasSaved(log, own) && sender.replies[log.meeting].Held.includesVector(own) {
+			sendWakeup(sender.wakeups[Immediate]) // The peer's disk is slow or failing. The next query carries the newer records.
+			break
+		}
 	}
 	return nil
 }
@@ -151,6 +169,9 @@ func (sender *sender) runRound(ctx context.Context) error {
 	for _, log := range sender.store.listLogs() {
 		limit := sender.settled[log.meeting]
 		held, _ := log.getVectors()
+		if log.meeting != sender.store.config.Meeting {
+			limit = held // No server sends these by itself.
+		}
 		if sender.settled[log.meeting] = held; len(held) == 0 || hasAsked && sender.hasSaved(log, limit) {
 			continue
 		}
@@ -182,13 +203,10 @@ func (sender *sender) hasSaved(log *Log, limit Vector) bool {
 }
 
 // sendPush sends the next records within limit. The first push of a log only asks what the peer holds.
-func (sender *sender) sendPush(ctx context.Context, log *Log, limit Vector) (err error) {
+func (sender *sender) sendPush(ctx context.Context, log *Log, limit Vector) error {
 	push := Push{Meeting: log.meeting}
 	if previous, isKnown := sender.replies[log.meeting]; isKnown && !previous.Held.includesVector(limit) {
-		if push.Entries, err = log.encodeEntries(previous.Held, limit, maxPushBytes); err != nil {
-			return err
-		}
-		if len(push.Entries) == 0 {
+		if push.Entries = log.encodeEntries(previous.Held, limit, maxPushBytes); len(push.Entries) == 0 {
 			return errors.New("the log no longer holds the records to send")
 		}
 	}

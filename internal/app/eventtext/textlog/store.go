@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/driver/native"
 )
 
 // policyInterval is how often a store applies deletions and erasures that it was not told of, and repeats failed writes.
@@ -27,11 +28,46 @@ type Config struct {
 	Meeting string
 	// Peers names the deployment's other servers.
 	Peers []string
+	// Region is this server's, and PeerRegions has that of each of Peers.
+	Region      string
+	PeerRegions map[string]string
 	// SendPush calls HandlePush on the server named peer, with a timeout.
 	SendPush func(ctx context.Context, peer string, push Push) (PushReply, error)
 	// GetPolicies returns the present policy of each meeting, or nil while the server does not know them.
 	GetPolicies func() func(meeting string) Policy
-	Logger      *slog.Logger
+	// Sealing is nil for a store that seals no log.
+	Sealing *SealConfig
+	Logger  *slog.Logger
+}
+
+// hasQuorum reports whether the disks that have a record suffice to confirm it: two of one region, as for a chunk, so that it
+// survives the loss of one disk in each region. The server of a region of one needs any other.
+func (config *Config) hasQuorum(isOnOwnDisk bool, isOnPeerDisk func(peer string) bool) bool {
+	isOnlyServerOfRegion := !slices.ContainsFunc(config.Peers, config.isSibling)
+	var regions []string
+	if isOnOwnDisk {
+		regions = append(regions, config.Region)
+	}
+	for _, peer := range config.Peers {
+		if !isOnPeerDisk(peer) {
+			continue
+		}
+		if isOnOwnDisk && isOnlyServerOfRegion || slices.Contains(regions, config.PeerRegions[peer]) {
+			return true
+		}
+		regions = append(regions, config.PeerRegions[peer])
+	}
+	return isOnOwnDisk && len(config.Peers) == 0
+}
+
+func (config *Config) isSibling(peer string) bool { return config.PeerRegions[peer] == config.Region }
+
+// Health describes a store's files.
+type Health struct {
+	// DamagedFileCount counts the files that were found damaged or removed since the start.
+	DamagedFileCount uint64
+	// IsFailing is true while a file cannot be read or written.
+	IsFailing bool
 }
 
 // Store is the logs of all meetings on one server. Its methods are safe for concurrent use.
@@ -43,6 +79,10 @@ type Store struct {
 	isClosed    atomic.Bool
 	// policyMutex serializes ApplyPolicies.
 	policyMutex sync.Mutex
+	// directoryMutex is held while the directory has a temporary file of this process.
+	directoryMutex   sync.Mutex
+	damagedFileCount atomic.Uint64
+	isFailing        atomic.Bool
 
 	mutex sync.Mutex
 	logs  map[string]*Log
@@ -102,13 +142,16 @@ func (store *Store) Run(ctx context.Context) {
 	for _, peerSender := range store.senders {
 		tasks.Go(func() { peerSender.runSender(ctx) })
 	}
-	for isRunning, hasFailed := true, false; isRunning; {
+	if store.config.Sealing != nil {
+		tasks.Go(func() { store.runSealer(ctx) })
+	}
+	tasks.Go(func() { store.runVerifier(ctx) })
+	for isRunning := true; isRunning; {
 		isRunning = timeutil.SleepUnlessDone(ctx, policyInterval)
 		err := store.ApplyPolicies()
-		if err != nil && !hasFailed {
+		if hasFailed := store.isFailing.Swap(err != nil); err != nil && !hasFailed {
 			store.config.Logger.Error("captions, questions or votes were not saved", "error", err)
 		}
-		hasFailed = err != nil
 	}
 	tasks.Wait()
 	store.isClosed.Store(true)
@@ -117,19 +160,47 @@ func (store *Store) Run(ctx context.Context) {
 	}
 }
 
+// runVerifier verifies at most one file in each policyInterval, each in turn.
+func (store *Store) runVerifier(ctx context.Context) {
+	for timeutil.SleepUnlessDone(ctx, policyInterval) {
+		for _, log := range store.listLogs() {
+			if log.verifyFile() && !timeutil.SleepUnlessDone(ctx, policyInterval) {
+				return
+			}
+		}
+	}
+}
+
+// GetHealth returns what the alerts need.
+func (store *Store) GetHealth() Health {
+	return Health{DamagedFileCount: store.damagedFileCount.Load(), IsFailing: store.isFailing.Load()}
+}
+
+func (store *Store) replaceFile(name string, data []byte) error {
+	store.directoryMutex.Lock()
+	defer store.directoryMutex.Unlock()
+	return native.ReplaceFile(filepath.Join(store.config.DataDirectory, DirectoryName), name, data)
+}
+
+// removeTemporaryFiles removes the files of interrupted rewrites, which no deletion or erasure would reach.
+func (store *Store) removeTemporaryFiles() error {
+	store.directoryMutex.Lock()
+	defer store.directoryMutex.Unlock()
+	return native.RemoveFiles(filepath.Join(store.config.DataDirectory, DirectoryName))
+}
+
 // ApplyPolicies returns nil once every file obeys the policy of its meeting, or if the policies are not known yet.
 func (store *Store) ApplyPolicies() error {
 	store.policyMutex.Lock()
 	defer store.policyMutex.Unlock()
-	logs := store.listLogs()
+	logs, failures := store.listLogs(), []error{store.removeTemporaryFiles()}
 	if len(logs) == 0 {
-		return nil
+		return failures[0]
 	}
 	getPolicy := store.config.GetPolicies()
 	if getPolicy == nil {
-		return nil
+		return failures[0]
 	}
-	var failures []error
 	for _, log := range logs {
 		if failures = append(failures, log.applyPolicy(getPolicy(log.meeting))); log.meeting != store.config.Meeting {
 			log.unloadRecords()

@@ -43,6 +43,8 @@ type testCluster struct {
 	servers   map[string]testServer
 	isBlocked func(from, to string) bool
 	policy    Policy
+	// closures has each server's result of GetClosure. The stores seal only if it is not nil.
+	closures map[string]Closure
 }
 
 func runCluster(t *testing.T, run func(t *testing.T, cluster *testCluster)) {
@@ -81,7 +83,20 @@ func (cluster *testCluster) getServer(name string) (server testServer) {
 }
 
 func (cluster *testCluster) startServer(name, meeting string) {
+	var sealing *SealConfig
+	if cluster.closures != nil {
+		sealing = &SealConfig{
+			ListEarlierMeetings: func() []string {
+				return slices.DeleteFunc([]string{testMeeting}, func(other string) bool { return other == meeting })
+			},
+			GetClosure: func(string) (closure Closure) {
+				cluster.changeState(func() { closure = cluster.closures[name] })
+				return closure
+			},
+		}
+	}
 	store := NewStore(Config{
+		Sealing:       sealing,
 		DataDirectory: filepath.Join(cluster.directory, name), Meeting: meeting, Logger: slog.New(slog.DiscardHandler),
 		Peers: slices.DeleteFunc(slices.Clone(serverNames), func(other string) bool { return other == name }),
 		SendPush: func(ctx context.Context, peer string, push Push) (PushReply, error) {
@@ -200,7 +215,7 @@ func TestRestartedServerIsNotCaughtUpWithoutTheMissedRecords(t *testing.T) {
 		for !log.IsCaughtUp() {
 			time.Sleep(batchInterval)
 		}
-		if testutil.CheckNoError(t, log.ReadRecords(&Cursor{}, func() {}, func([]byte) { count++ })); count != 1 {
+		if log.ReadRecords(&Cursor{}, func() {}, func([]byte) { count++ }); count != 1 {
 			t.Errorf("the log has %d records when it is caught up, expected 1", count)
 		}
 	})

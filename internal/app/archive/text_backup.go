@@ -1,0 +1,92 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"io/fs"
+	"time"
+
+	"example.com/meshrelay/internal/app/console/statistics"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
+)
+
+// copiedText is what a copy of a data directory holds of the text logs. The zero value is empty.
+type copiedText struct {
+	// isSealing is textlog.IsSealingDirectory.
+	isSealing bool
+	logs      map[segment.MeetingID]textlog.Summary
+}
+
+// addFile verifies the file at path if it is a text log or a report.
+func (text *copiedText) addFile(path string, data []byte, region string) error {
+	text.isSealing = text.isSealing || path == textlog.MarkerPath
+	meeting, isLog := textlog.ParseFilePath(path)
+	if !isLog {
+		return statistics.VerifyFile(path, data)
+	}
+	if text.logs == nil {
+		text.logs = map[segment.MeetingID]textlog.Summary{}
+	}
+	summary, err := textlog.SummarizeFile(data, region)
+	if text.logs[segment.GetMeetingID(meeting)] = summary; summary.HasInteriorDamage {
+		return cmp.Or(err, summary.Damage)
+	}
+	return err
+}
+
+// checkMeeting adds a problem unless the copy has all text that region has confirmed of a meeting whose recording has seal.
+func (text *copiedText) checkMeeting(verdict *Verdict, id segment.MeetingID, name, region string, seal segment.Seal) {
+	switch summary := text.logs[id]; {
+	case summary.MissingCount > 0:
+		verdict.AddProblem(Incomplete, "meeting %s lacks %d captions, questions or votes; another server of region %s can have them", name, summary.MissingCount, region)
+	case summary.HasSeal(seal.Generation):
+	case text.isSealing:
+		verdict.AddProblem(Unverified, "the copy has no seal of the captions, questions and votes of meeting %s; "+
+			"repeat the command once this server has caught up, or use another server of region %s", name, region)
+	case summary.Damage != nil:
+		verdict.AddProblem(Unverified, "the copy can lack the last captions, questions and votes of meeting %s: %v", name, summary.Damage)
+	}
+}
+
+// waitForTextSeals waits until deadline for the whole text of each meeting whose recording region has sealed in the data directory files.
+func waitForTextSeals(ctx context.Context, files fs.FS, region string, deadline time.Time) {
+	if !textlog.IsSealingDirectory(files) {
+		return
+	}
+	isPending := func(meeting string) bool {
+		seal := readSeal(files, meeting)
+		data, _ := fs.ReadFile(files, textlog.GetFilePath(meeting)) // CopyDirectory reports a failure.
+		summary, _ := textlog.SummarizeFile(data, region)
+		return hasSignature(seal, region) && (summary.MissingCount > 0 || !summary.HasSeal(seal.Generation)) && !IsMeetingDeleted(files, meeting)
+	}
+	for _, meeting := range ListEarlierMeetings(files, "") {
+		for time.Now().Before(deadline) && ctx.Err() == nil && isPending(meeting) {
+			timeutil.SleepUnlessDone(ctx, sealPollInterval)
+		}
+	}
+}
+
+func readSeal(files fs.FS, meeting string) segment.Seal {
+	data, _ := fs.ReadFile(files, getFileName(meeting, segment.LedgerFile)) // The recording store repairs a ledger.
+	ledger, _ := segment.ParseLedger(data)
+	return ledger.Seal
+}
+
+// ReadSealGeneration returns the generation of the seal of meeting in the data directory files, or 0 if it has none.
+func ReadSealGeneration(files fs.FS, meeting string) uint32 {
+	return readSeal(files, meeting).Generation
+}
+
+// ListEarlierMeetings returns the meetings other than current that have a control log in the data directory files.
+func ListEarlierMeetings(files fs.FS, current string) (meetings []string) {
+	logs, _ := (&Refiller{Files: files, Meeting: current}).readEarlierLogs()
+	for name, file := range logs {
+		if name == control.GetFileName(file.Meeting) {
+			meetings = append(meetings, file.Meeting)
+		}
+	}
+	return meetings
+}

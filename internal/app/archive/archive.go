@@ -200,9 +200,7 @@ func (archive *Archive) readSource(ctx context.Context, state *sourceState, visi
 				continue
 			}
 			archive.visited.AddCounter(chunk.Stream, chunk.Counter)
-			if history.IsHistoryStream(chunk.Stream) {
-				archive.extent.AddNote(chunk)
-			}
+			archive.extent.AddChunk(chunk)
 			if err := visit(chunk); err != nil {
 				return err
 			}

@@ -180,13 +180,31 @@ func (archive *Archive) reportRegions(report *Report) {
 // reportUnfinishedSpeakers omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
 func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
 	var entries []control.Entry
-	isOver := report.HasWholeSeal
 	for _, state := range archive.sources {
-		entries, isOver = append(entries, state.listing.Control.getEntries()...), isOver || state.listing.Control.hasEnded()
+		entries = append(entries, state.listing.Control.getEntries()...)
 	}
+	isOver := archive.isOver(report)
 	if isOver {
 		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
 		report.addUnfinishedSources(archive.meeting, entries, archive.extent.FindUnfinishedSources(received))
+	}
+}
+
+func (archive *Archive) isOver(report *Report) bool {
+	return report.HasWholeSeal || slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.Control.hasEnded() })
+}
+
+// ReportAbsentSpeakers adds to report, the result of ReadChunks, the speakers whom rule has on air without a closing record.
+func (archive *Archive) ReportAbsentSpeakers(report *Report, rule *history.Rule) {
+	if archive.isOver(report) {
+		report.addAbsentSpeakers(archive.meeting, rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory)))
+	}
+}
+
+func (verdict *Verdict) addAbsentSpeakers(meeting string, subjects []string) {
+	for _, subject := range subjects {
+		verdict.AddProblem(Unverified, "speaker %q was on air in meeting %s without media or a connection, and can have captured it offline; "+
+			"reconnect that speaker's computer, which resends it, or remove that speaker, and then repeat the command", subject, meeting)
 	}
 }
 

@@ -85,6 +85,24 @@ type Extent struct {
 	reported reportedChunks
 	// openReports has the chunks of each note of the state recording.AirOpen.
 	openReports []ranges.Set
+	// onAirChunks has the prefix of each stream up to its last chunk that is marked as on air. lastOnAirTimestamps has the latest
+	// timestamp of those chunks.
+	onAirChunks         ranges.Set
+	lastOnAirTimestamps map[Source]uint32
+}
+
+// AddChunk takes any chunk of the meeting, a note or media. It ignores a malformed one.
+func (extent *Extent) AddChunk(chunk media.Chunk) {
+	if IsHistoryStream(chunk.Stream) {
+		extent.AddNote(chunk)
+	} else if header, _, err := media.ParseBody(chunk.Body); err == nil && header.Mark == media.OnAir {
+		if extent.lastOnAirTimestamps == nil {
+			extent.lastOnAirTimestamps = map[Source]uint32{}
+		}
+		source := GetSource(chunk.Stream)
+		extent.lastOnAirTimestamps[source] = max(extent.lastOnAirTimestamps[source], header.Timestamp)
+		extent.onAirChunks.AddRange(ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1})
+	}
 }
 
 // AddNote takes any chunk of a history stream. It ignores a malformed one.
@@ -121,15 +139,21 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })
 	expected.AddSet(extent.getReportedChunks())
 	unfinished := limitSources(limitSources(expected, closed), ended).GetDifference(held)
-	paused := extent.reported[recording.AirPaused].GetUnion(ended)
+	paused, isClosed := extent.reported[recording.AirPaused].GetUnion(ended), extent.findClosedSources()
+	// A server that missed a pause notes no report of the next period on air, but the chunks show it.
+	unreported := extent.onAirChunks.GetDifference(paused)
+	isExempt := func(part ranges.Range) bool {
+		source := GetSource(part.Stream)
+		return isClosed[source] || !hasSource(ownReports, source) && (!source.Epoch.IsOffline() || len(ownReports) == 0)
+	}
+	unfinished.AddSet(slices.DeleteFunc(unreported, isExempt))
 	for _, open := range extent.openReports {
-		// Any further chunk of a source shows that its report is the later one. That of a restarted program lacks the streams that its spool lacked.
-		// It closes all epochs of the program, since those that a spool lacks were saved.
+		// Any further chunk of a source shows that its report is the later one.
 		isOfProgram := func(further ranges.Range) bool { return hasSource(open, GetSource(further.Stream)) }
 		// The reports of one program only grow, also when it changes its epoch.
 		isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
-		if !slices.ContainsFunc(paused.GetDifference(open).GetUnion(closed), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
-			unfinished.AddSet(open.GetDifference(paused))
+		if !slices.ContainsFunc(paused.GetDifference(open), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
+			unfinished.AddSet(slices.DeleteFunc(open.GetDifference(paused), func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }))
 		}
 	}
 	for _, part := range unfinished {
@@ -139,6 +163,26 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 	}
 	slices.SortFunc(sources, compareSources)
 	return slices.Compact(sources)
+}
+
+// findClosedSources returns the epochs of each program of which a later start has read the spool. That start reports only the streams
+// that were in the spool, and the other epochs were saved. Two epochs in one report are of one program.
+func (extent *Extent) findClosedSources() map[Source]bool {
+	isClosed := map[Source]bool{}
+	for _, part := range extent.reported[airClosed] {
+		isClosed[GetSource(part.Stream)] = true
+	}
+	for previousCount := 0; previousCount < len(isClosed); {
+		previousCount = len(isClosed)
+		for _, open := range extent.openReports {
+			if slices.ContainsFunc(open, func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }) {
+				for _, part := range open {
+					isClosed[GetSource(part.Stream)] = true
+				}
+			}
+		}
+	}
+	return isClosed
 }
 
 func hasSource(chunks ranges.Set, source Source) bool {

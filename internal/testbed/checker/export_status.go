@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,7 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 	case export.IsComplete:
 		evaluation.checkCompleteExport(export)
 		evaluation.checkLaterResends(export)
+		evaluation.checkAbsentPeriods(export)
 	case len(export.Awaited) > 0 && !slices.ContainsFunc(export.Awaited, evaluation.canCloseEpoch):
 	case export.IsSettled && hasEnded && len(export.Withheld) == 0 && evaluation.hasEverySavedChunk(export) && !evaluation.canLackSeal():
 		violations.addViolation(WrongExportStatus, export.Time, exportLabel, "has every saved chunk, and is not complete (problems: %q)", export.Problems)
@@ -96,6 +98,56 @@ func (evaluation *evaluation) checkLaterResends(export *Export) {
 			}
 		}
 	}
+}
+
+// checkAbsentPeriods checks that export has an on-air chunk of each period on air that a command started, and of which a later
+// resend brings contactDuration. checkLaterResends cannot see such a period.
+func (evaluation *evaluation) checkAbsentPeriods(export *Export) {
+	type periodID struct {
+		speaker   media.SpeakerID
+		startTime time.Duration
+	}
+	resentDurations, isExported := map[periodID]time.Duration{}, map[periodID]bool{}
+	var resentPeriods []periodID
+	for stream, log := range evaluation.summary.iterateRecordedLogs() {
+		restrictions := evaluation.listRestrictions(stream.Speaker, stream.Kind)
+		for _, frame := range log.Frames {
+			chunk := log.getChunks(frame)[0]
+			startTime := findOnAirStartTime(restrictions, evaluation.meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index))
+			switch period := (periodID{stream.Speaker, startTime}); {
+			case chunk.IsMarked || startTime == plan.Never:
+			case export.Chunks.HasCounter(stream, frame.FirstCounter):
+				isExported[period] = true
+			case chunk.IsSaved && chunk.SaveTime >= export.Time && stream.Kind == media.ThumbnailVideo: // It is sent also in silence.
+				if resentDurations[period] == 0 {
+					resentPeriods = append(resentPeriods, period)
+				}
+				resentDurations[period] += evaluation.meeting.intervals[stream.Kind]
+			}
+		}
+	}
+	for _, period := range resentPeriods {
+		if resentDurations[period] >= contactDuration && !isExported[period] {
+			evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
+				"is complete without speaker %d's period on air from %v, of which %v were resent later", period.speaker, period.startTime, resentDurations[period])
+		}
+	}
+}
+
+// findOnAirStartTime returns the time of the last command that ended one of restrictions before captureTime. It returns plan.Never
+// if there is none, or a restriction can apply at captureTime.
+func findOnAirStartTime(restrictions []restriction, captureTime time.Duration) time.Duration {
+	var startTime time.Duration
+	for _, restriction := range restrictions {
+		if restriction.command != nil && restriction.command.Time > captureTime {
+			continue
+		}
+		if restriction.getEndTime() > captureTime || restriction.reversals[0].LostTime != plan.Never {
+			return plan.Never
+		}
+		startTime = max(startTime, restriction.getEndTime())
+	}
+	return cmp.Or(startTime, plan.Never)
 }
 
 // canVanish reports whether no file need know of a lost chunk of region: two disks were lost other than in a Restore, or

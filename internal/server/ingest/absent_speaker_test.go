@@ -1,0 +1,67 @@
+package ingest_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+const absentSpeakerProblem = "without media or a connection"
+
+func TestBackupFromBeforeAResendIsNotComplete(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.speakers[1].setOffline(true)
+	cluster.RunFor(3 * time.Second)
+	cluster.command(0, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	cluster.speakers[1].setOffline(false)
+	cluster.RunFor(resendTime)
+	cluster.exportBackups(backups).checkStatus(archive.Unverified, "speaker 1 in epoch")
+}
+
+func TestBackupFromBeforeTheResendOfAnOfflineStartIsNotComplete(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	cluster.command(0, moveBackstage, time.Second) // The speaker's last report is off air.
+	publisher.restartOffline()
+	cluster.command(0, moveOnStage, 8*time.Second)
+	endTime := cluster.command(0, endMeeting, 3*time.Second)
+	backups := cluster.takeBackups()
+	publisher.setOffline(false)
+	cluster.RunFor(resendTime)
+	current := cluster.exportAll()
+	current.checkFrames(current.speakers, "the export of the servers", endTime-2*time.Second, endTime-time.Second, media.Audio)
+	cluster.exportBackups(backups).checkStatus(archive.Unverified, absentSpeakerProblem)
+}
+
+func TestBackupNamesASpeakerOnStageWhoNeverReachedAServer(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "absent"}, time.Second)
+	cluster.command(0, endMeeting, 2*time.Second)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, `"absent"`)
+	cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "absent"}, 2*time.Second)
+	cluster.exportAll()
+}
+
+func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {
+	for name, isOffline := range map[string]bool{"connected": false, "disconnected": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startShow(t, 2)
+			publisher := cluster.speakers[1]
+			cluster.command(1, moveBackstage, time.Second)
+			publisher.filterFrame = func(*media.Frame) bool { return false }
+			cluster.command(1, moveOnStage, 2*time.Second)
+			publisher.setOffline(isOffline)
+			cluster.RunFor(3 * time.Second)
+			cluster.command(1, endMeeting, 2*time.Second)
+			expected, problem := archive.Complete, ""
+			if isOffline {
+				expected, problem = archive.Unverified, absentSpeakerProblem
+			}
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, problem)
+		})
+	}
+}

@@ -19,17 +19,16 @@ type recordingBackupCommand struct {
 
 // Run copies the data directory, and then fails unless every recording in the copy is whole and sealed.
 func (command *recordingBackupCommand) Run(ctx context.Context) error {
-	if command.DataDirectory == "" {
-		if command.Config == "" {
-			return errors.New("the data directory is missing, expected --config or --data-directory")
-		}
-		loaded, err := config.LoadServerWithData(command.Config, "")
-		if err != nil {
-			return err
-		}
-		command.DataDirectory = loaded.DataDirectory
+	if command.Config == "" && command.DataDirectory == "" {
+		return errors.New("the data directory is missing, expected --config or --data-directory")
 	}
-	verdict, err := daemon.BackUpDataDirectory(ctx, command.DataDirectory, command.Out, printSealedMeeting)
+	loaded, err := config.LoadServerWithData(command.Config, command.DataDirectory)
+	if err == nil {
+		command.DataDirectory = loaded.DataDirectory
+	} else if command.DataDirectory == "" {
+		return err
+	}
+	verdict, err := daemon.BackUpDataDirectory(ctx, loaded, command.DataDirectory, command.Out, printSealedMeeting)
 	if err != nil {
 		return err
 	}

@@ -26,3 +26,7 @@ type OnAirReport struct {
 	// the last chunk of each, and its prefix up to the last chunk that can have been on air.
 	EarlierChunks ranges.Set
 }
+
+// ClosingReports has the unions of the OnAirReport values that end a period on air: Chunks in the states AirPaused and
+// AirEnded, and EarlierChunks.
+type ClosingReports [3]ranges.Set

@@ -147,10 +147,11 @@ func TestInterruptedBackupIsNoSource(t *testing.T) {
 func TestSealOfSeveralNoticesCountsOnlyWithAllItsChunks(t *testing.T) {
 	run := startMeeting(t, 63, 2, 0, 100)
 	run.RunFor(time.Second)
-	seal := segment.Seal{Origins: []segment.Origin{{Epoch: 1, Region: 2}}}
+	seal := segment.Seal{Origins: []segment.Origin{{Region: 2}}}
 	for index := range uint32(math.MaxUint8) { // This is the most regions of a deployment.
 		seal.Signers = append(seal.Signers, segment.SignerID(index))
 		seal.Chunks.AddCounter(media.StreamID{Speaker: 1, Epoch: 1}, 2*index)
+		seal.Origins[0].Chunks = seal.Chunks
 	}
 	notices, receiver := protocol.SplitSeal(segment.GetMeetingID("earlier"), seal), run.Servers[0].Store
 	for index, notice := range notices {

@@ -26,6 +26,8 @@ type CopyOptions struct {
 	ExcludedDirectories []string
 	// IsRestore sets segment.Ledger.IsRestored for each meeting that can have gone on after Source was written.
 	IsRestore bool
+	// Siblings is what the other servers of the region had before the copy began. The zero value states nothing.
+	Siblings SiblingLogs
 	// WriteFile durably creates the copy of the file at path.
 	WriteFile func(path string, data []byte) error
 	// ReportMeeting gets the name of each meeting whose copy is whole and sealed. It may be nil.
@@ -39,6 +41,9 @@ type copiedMeeting struct {
 	chunks    ranges.Set
 	tombstone segment.Tombstone
 	extent    history.Extent
+	collector history.Collector
+	// state is from the installation's log.
+	state control.MeetingState
 }
 
 type directoryCopy struct {
@@ -47,6 +52,8 @@ type directoryCopy struct {
 	text     copiedText
 	region   string
 	meetings map[segment.MeetingID]*copiedMeeting
+	// installation is the copy of the installation's log.
+	installation control.File
 }
 
 // CopyDirectory backs up or restores a data directory, and checks each meeting's chunks against its ledger. After an error
@@ -66,6 +73,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 			return Verdict{}, err
 		}
 	}
+	job.addKnownMeetings()
 	for _, id := range slices.Sorted(maps.Keys(job.meetings)) {
 		job.checkMeeting(id)
 		if err := job.writeLedger(id); err != nil {
@@ -121,10 +129,11 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	if name.Type == segment.SegmentFile {
 		data, err = DirectorySource{Files: job.Source}.ReadSegment(ctx, "", path)
 		contents, scanError := segment.ScanFile(data)
-		job.getMeeting(name.Meeting).chunks.AddSet(contents.GetChunkSet())
+		meeting := job.getMeeting(name.Meeting)
+		meeting.chunks.AddSet(contents.GetChunkSet())
 		for _, chunk := range contents.Chunks {
-			if history.IsHistoryStream(chunk.Stream) {
-				job.getMeeting(name.Meeting).extent.AddNote(chunk)
+			if meeting.extent.AddChunk(chunk); history.IsHistoryStream(chunk.Stream) {
+				scanError = cmp.Or(scanError, meeting.collector.AddNote(chunk))
 			}
 		}
 		if contents.HasInteriorDamage {
@@ -141,11 +150,10 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	case name.Type == segment.TombstoneFile:
 		job.getMeeting(name.Meeting).tombstone, err = segment.ParseTombstone(data)
 	case control.IsFileName(path):
-		_, _ = fmt.Sscanf(path, "control-%x", &name.Meeting) // IsFileName admits only valid numbers.
-		job.getMeeting(name.Meeting).control.File = data
-		fallthrough
-	case path == control.InstallationFileName:
+		job.getMeeting(getControlMeetingID(path)).control.File = data
 		_, err = control.ParseFile(data)
+	case path == control.InstallationFileName:
+		job.installation, err = control.ParseFile(data)
 	}
 	return data, cmp.Or(err, job.text.addFile(path, data, job.region))
 }
@@ -153,31 +161,42 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	meeting := job.meetings[id]
 	file, _ := control.ParseFile(meeting.control.File) // readFile has reported damage.
-	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, fmt.Sprintf("%016x", uint64(id)))
+	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, meeting.state.Name, job.Siblings.files[id].Meeting, fmt.Sprintf("%016x", uint64(id)))
 	expected, isSealed := ledger.Held, hasSignature(ledger.Seal, job.region)
 	if isSealed || ledger.Seal.Generation == segment.EndedGeneration {
 		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region))
 	}
 	missingCount := expected.GetDifference(meeting.chunks).GetDifference(meeting.tombstone.Chunks).GetCounterCount()
 	undeleted := meeting.chunks.GetUnion(expected).GetUnion(ledger.Seal.Chunks).GetDifference(meeting.tombstone.Chunks)
-	hasRun := file.StartsLive || hasMedia(undeleted) ||
+	hasRun := file.StartsLive || hasMedia(undeleted) || hasMedia(ledger.Missing.GetDifference(meeting.tombstone.Chunks)) ||
 		slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
-	problemCount := len(job.verdict.Problems)
+	unattributedCount := ledger.Seal.GetChunksWithoutOrigin().GetDifference(meeting.chunks).GetDifference(meeting.tombstone.Chunks).GetCounterCount()
+	problemCount, controlProblem := len(job.verdict.Problems), job.findControlProblem(id, file, isSealed)
 	switch {
-	case meeting.tombstone.Scope == segment.WholeMeeting, meeting.tombstone.Scope == segment.ListedChunks && len(undeleted) == 0:
+	case meeting.tombstone.Scope == segment.WholeMeeting, meeting.state.IsDeleted && len(undeleted) == 0:
 		return
 	case missingCount > 0:
 		job.verdict.AddProblem(Incomplete, "meeting %s lacks %d acknowledged chunks; another server of region %s can have them", name, missingCount, job.region)
+	case controlProblem != "":
+		job.verdict.AddProblem(Unverified, "the copy of meeting %s %s; repeat the command once this server has caught up, or use another server of region %s",
+			name, controlProblem, job.region)
+	case meeting.tombstone.Scope == segment.ListedChunks && len(undeleted) == 0:
+		return
 	case !isSealed && hasRun:
 		job.verdict.AddProblem(Unverified, "region %s had not sealed meeting %s at the time of the backup, and can have saved more since", job.region, name)
 	case !isSealed:
-		job.verdict.AddProblem(Complete, "the copy has no recording of meeting %s; if that has been held, use another server of region %s", name, job.region)
+		if job.isSelected(meeting, file.Meeting) {
+			job.verdict.AddProblem(Complete, "the copy has no recording of meeting %s, which had not gone live on this server", name)
+		}
+		job.warnOfRestore(meeting, name)
+		return
+	case unattributedCount > 0:
+		job.verdict.AddProblem(Unverified, "the seal of meeting %s is of an earlier release, and does not tell which region has %d chunks that the copy lacks; "+
+			"back up again while the servers of all regions run this release", name, unattributedCount)
 	case !ledger.Seal.HasRegion(job.region):
 		job.verdict.AddProblem(Complete, "the copy has all that region %s has of meeting %s, whose export is unverified since a restore", job.region, name)
 	default:
-		unfinished := meeting.extent.FindUnfinishedSources(undeleted.GetUnion(meeting.tombstone.Chunks))
-		hasLeft := func(source history.Source) bool { return meeting.hasLeftRegion(source, job.region) }
-		job.verdict.addUnfinishedSources(name, file.Entries, slices.DeleteFunc(unfinished, hasLeft))
+		job.checkSpeakers(meeting, name, file, undeleted.GetUnion(meeting.tombstone.Chunks))
 	}
 	if isSealed {
 		job.text.checkMeeting(&job.verdict, id, name, job.region, ledger.Seal)
@@ -185,22 +204,13 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	if job.ReportMeeting != nil && len(job.verdict.Problems) == problemCount {
 		job.ReportMeeting(name)
 	}
-	if job.IsRestore && meeting.canHaveContinued(job.region) && !meeting.control.hasEnded() {
-		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, and stays unverified if it goes on; hold the event as a new meeting", name)
-	}
+	job.warnOfRestore(meeting, name)
 }
 
-// hasLeftRegion reports whether another region has recorded a later part of each stream of source that the copy has.
-// That region has the source's later reports, so its backup tells whether the source has finished.
-func (meeting *copiedMeeting) hasLeftRegion(source history.Source, region string) bool {
-	seal := meeting.ledger.Seal
-	isOtherOrigin := func(origin segment.Origin) bool {
-		return origin.Epoch == source.Epoch && origin.Region != segment.GetSignerID(region)
+func (job *directoryCopy) warnOfRestore(meeting *copiedMeeting, name string) {
+	if job.IsRestore && meeting.canHaveContinued(job.region) && !meeting.control.hasEnded() && !meeting.state.HasEnded() {
+		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, and stays unverified if it goes on; hold the event as a new meeting", name)
 	}
-	prefixes := slices.DeleteFunc(meeting.chunks.GetPrefixes(), func(prefix ranges.Range) bool { return history.GetSource(prefix.Stream) != source })
-	sealedPrefixes := seal.Chunks.GetPrefixes()
-	endsInCopy := func(prefix ranges.Range) bool { return !sealedPrefixes.HasCounter(prefix.Stream, prefix.End) }
-	return slices.ContainsFunc(seal.Origins, isOtherOrigin) && len(prefixes) > 0 && !slices.ContainsFunc(prefixes, endsInCopy)
 }
 
 // hasSignature reports whether seal lists all chunks that the servers of region hold.

@@ -98,10 +98,11 @@ func (archive *Archive) ReadControlLogs(ctx context.Context) (logs []ControlLog)
 
 func readRecordedEnds(files fs.FS, meeting string) ListedControl {
 	data, _ := fs.ReadFile(files, control.InstallationFileName) // Without these entries, an export withholds what they would date.
-	entries := slices.DeleteFunc(ListedControl{File: data}.getEntries(), func(entry control.Entry) bool {
-		return entry.Kind != control.RecordEnd || entry.Meeting != meeting
-	})
-	return ListedControl{File: control.EncodeFile(control.File{Entries: entries})}
+	return ListedControl{File: control.EncodeFile(control.File{Entries: selectRecordedEnds(ListedControl{File: data}.getEntries(), meeting)})}
+}
+
+func selectRecordedEnds(entries []control.Entry, meeting string) []control.Entry {
+	return slices.DeleteFunc(slices.Clone(entries), func(entry control.Entry) bool { return entry.Kind != control.RecordEnd || entry.Meeting != meeting })
 }
 
 // GetRecordedEnds returns the meeting's name, and its distinct RecordEnd entries on all sources.

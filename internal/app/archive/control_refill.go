@@ -118,15 +118,9 @@ func (refiller *Refiller) mergeAllRegions(ctx context.Context) error {
 // of meetings in which this region took part.
 func (refiller *Refiller) mergeControlLogs(ctx context.Context, region int) error {
 	isOwnRegion := region == int(refiller.ID.Region)
-	token, err := refiller.issueToken()
+	siblings, err := refiller.listOtherServers(region)
 	if err != nil {
 		return err
-	}
-	var siblings []ServerSource
-	for index, server := range refiller.Deployment.Regions[region].IterateServers() {
-		if !isOwnRegion || index != int(refiller.ID.Index) {
-			siblings = append(siblings, ServerSource{Name: server.Name, URL: server.URL, Token: token, Client: refiller.Client})
-		}
 	}
 	listings, names := make([]controlListing, len(siblings)), map[string]control.EntryID{}
 	err = callServers(siblings, func(index int, sibling ServerSource) error {
@@ -163,10 +157,7 @@ func (refiller *Refiller) mergeControlLogs(ctx context.Context, region int) erro
 func (refiller *Refiller) mergeControlLog(ctx context.Context, name string, own control.File, holders []ServerSource, isOwnRegion bool) error {
 	copies := make([]control.File, len(holders))
 	err := callServers(holders, func(index int, holder ServerSource) (err error) {
-		var data []byte
-		if err = holder.sendRequest(ctx, controlTimeout, http.MethodGet, ControlRefillPath+name, nil, newJSONReader(&data)); err == nil {
-			copies[index], err = control.ParseFile(data)
-		}
+		copies[index], err = holder.fetchControlLog(ctx, name)
 		if !isOwnRegion { // The export compares the regions' values.
 			copies[index].StartsLive, copies[index].HasStartedLive = false, false
 		}
@@ -179,4 +170,23 @@ func (refiller *Refiller) mergeControlLog(ctx context.Context, name string, own 
 		refiller.Logger.Info("control log of an earlier meeting was completed from other servers", "file", name)
 	}
 	return err
+}
+
+// listOtherServers returns the servers of region without this one.
+func (refiller *Refiller) listOtherServers(region int) (servers []ServerSource, err error) {
+	token, err := refiller.issueToken()
+	for index, server := range refiller.Deployment.Regions[region].IterateServers() {
+		if region != int(refiller.ID.Region) || index != int(refiller.ID.Index) {
+			servers = append(servers, ServerSource{Name: server.Name, URL: server.URL, Token: token, Client: refiller.Client})
+		}
+	}
+	return servers, err
+}
+
+func (source ServerSource) fetchControlLog(ctx context.Context, name string) (control.File, error) {
+	var data []byte
+	if err := source.sendRequest(ctx, controlTimeout, http.MethodGet, ControlRefillPath+name, nil, newJSONReader(&data)); err != nil {
+		return control.File{}, err
+	}
+	return control.ParseFile(data)
 }

@@ -19,13 +19,38 @@ import (
 const recoveryDirectoryName = "lost+found"
 
 // BackUpDataDirectory copies dataDirectory, whose server may be running, to the new or empty outputDirectory. Both paths are absolute.
-func BackUpDataDirectory(ctx context.Context, dataDirectory, outputDirectory string, reportMeeting func(name string)) (archive.Verdict, error) {
+// With loaded, which may be nil, it also compares the copy with the other servers of the region.
+func BackUpDataDirectory(
+	ctx context.Context, loaded *config.LoadedServer, dataDirectory, outputDirectory string, reportMeeting func(name string),
+) (archive.Verdict, error) {
 	identity, err := archive.ReadIdentity(os.DirFS(dataDirectory))
 	if err != nil {
 		return archive.Verdict{}, fmt.Errorf("%s has no valid identity, expected a server's data directory: %w", dataDirectory, err)
 	}
 	archive.WaitForSeals(ctx, os.DirFS(dataDirectory), identity.GetRegionName())
-	return copyDataDirectory(ctx, dataDirectory, outputDirectory, false, reportMeeting)
+	waitForCurrentMarker(ctx, dataDirectory)
+	options := archive.CopyOptions{ReportMeeting: reportMeeting}
+	var siblingError error
+	if loaded != nil && loaded.Name == identity.GetServerName() {
+		options.Siblings, siblingError = fetchSiblingLogs(ctx, loaded, dataDirectory)
+	}
+	verdict, err := copyDataDirectory(ctx, dataDirectory, outputDirectory, options)
+	if siblingError != nil {
+		verdict.AddProblem(archive.Complete, "the copy was not compared with every other server of the region: %v", siblingError)
+	}
+	return verdict, err
+}
+
+func fetchSiblingLogs(ctx context.Context, loaded *config.LoadedServer, dataDirectory string) (archive.SiblingLogs, error) {
+	trust, err := loadPeerTrust(loaded)
+	if err != nil {
+		return archive.SiblingLogs{}, err
+	}
+	refiller := archive.Refiller{
+		Deployment: &loaded.Deployment.Deployment, ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey, Client: trust.NewClient(), Files: os.DirFS(dataDirectory),
+	}
+	defer refiller.Client.CloseIdleConnections()
+	return refiller.FetchSiblingLogs(ctx)
 }
 
 // RestoreDataDirectory copies backupDirectory to the new or empty data directory of a stopped server. Both paths are absolute.
@@ -38,14 +63,15 @@ func RestoreDataDirectory(ctx context.Context, loaded *config.LoadedServer, back
 		return archive.Verdict{}, fmt.Errorf("%s is a backup of server %s in region %s, expected one of region %s",
 			backupDirectory, identity.GetServerName(), identity.GetRegionName(), expected)
 	}
-	verdict, err := copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, true, reportMeeting)
+	verdict, err := copyDataDirectory(ctx, backupDirectory, loaded.DataDirectory, archive.CopyOptions{IsRestore: true, ReportMeeting: reportMeeting})
 	if identity.GetDeploymentID() != segment.ComputeDeploymentID(&loaded.Deployment.Deployment) {
 		verdict.AddProblem(archive.Complete, "the backup has other keys than the deployment, so the server can refuse it; %s", adoptionHint)
 	}
 	return verdict, err
 }
 
-func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory string, isRestore bool, reportMeeting func(name string)) (archive.Verdict, error) {
+// copyDataDirectory sets the fields of options that describe the two directories.
+func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory string, options archive.CopyOptions) (archive.Verdict, error) {
 	if relativePath, err := filepath.Rel(sourceDirectory, targetDirectory); err == nil && filepath.IsLocal(relativePath) {
 		return archive.Verdict{}, fmt.Errorf("%s is in %s, expected a directory outside it", targetDirectory, sourceDirectory)
 	}
@@ -62,22 +88,20 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 		return archive.Verdict{}, fmt.Errorf("%s has %d entries, expected a new or empty directory; move them away first", targetDirectory, len(entries))
 	}
 	isOutdated := hasFile(filepath.Join(sourceDirectory, outdatedMarkerName))
-	verdict, err := archive.CopyDirectory(ctx, archive.CopyOptions{
-		Source: os.DirFS(sourceDirectory), ExcludedDirectories: []string{rehearsalDirectoryName, recoveryDirectoryName}, IsRestore: isRestore,
-		ReportMeeting: reportMeeting,
-		WriteFile: func(path string, data []byte) error {
-			path = filepath.Join(targetDirectory, filepath.FromSlash(path))
-			if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
-				return err
-			}
-			return durable.CreateFile(path, 0o600, data)
-		},
-	})
+	options.Source, options.ExcludedDirectories = os.DirFS(sourceDirectory), []string{rehearsalDirectoryName, recoveryDirectoryName}
+	options.WriteFile = func(path string, data []byte) error {
+		path = filepath.Join(targetDirectory, filepath.FromSlash(path))
+		if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
+			return err
+		}
+		return durable.CreateFile(path, 0o600, data)
+	}
+	verdict, err := archive.CopyDirectory(ctx, options)
 	if err != nil {
 		return verdict, fmt.Errorf("the copy in %s is unfinished; empty it and repeat the command: %w", targetDirectory, err)
 	}
 	if isOutdated {
-		verdict.AddProblem(archive.Unverified, "the server's disk was full or failing, so the copy can lack whole meetings; use another server of its region")
+		verdict.AddProblem(archive.Unverified, "the server's disk was full or failing, or is new, so the copy can lack whole meetings; use another server of its region")
 	}
 	return verdict, nil
 }

@@ -24,12 +24,20 @@ type serverCredentials struct {
 	signInSecrets *signin.Secrets
 }
 
-func loadCredentials(loaded *config.LoadedServer, logger *slog.Logger) (credentials *serverCredentials, err error) {
-	credentials = &serverCredentials{}
+func loadPeerTrust(loaded *config.LoadedServer) (*httpapi.Trust, error) {
 	// Siblings present the previous chain until they are renewed too.
 	keepsEarlier := loaded.TLS.CAFile == ""
-	if credentials.peerTrust, err = httpapi.LoadTrust(cmp.Or(loaded.TLS.CAFile, loaded.TLS.CertificateFile), keepsEarlier); err != nil {
+	trust, err := httpapi.LoadTrust(cmp.Or(loaded.TLS.CAFile, loaded.TLS.CertificateFile), keepsEarlier)
+	if err != nil {
 		return nil, fmt.Errorf("tls.ca_file, or without it tls.certificate_file, is unusable: %w", err)
+	}
+	return trust, nil
+}
+
+func loadCredentials(loaded *config.LoadedServer, logger *slog.Logger) (credentials *serverCredentials, err error) {
+	credentials = &serverCredentials{}
+	if credentials.peerTrust, err = loadPeerTrust(loaded); err != nil {
+		return nil, err
 	}
 	if credentials.certificates, err = loadCertificates(loaded.TLS, logger); err != nil {
 		return nil, err

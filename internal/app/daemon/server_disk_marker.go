@@ -10,7 +10,7 @@ import (
 )
 
 // A data directory has an empty file with one of these names, since a rename succeeds on a full disk. It is outdatedMarkerName from a
-// failed write until the server has stored what it missed, which can be a whole meeting.
+// failed write, or the first start on the directory, until the server has stored what it missed, which can be a whole meeting.
 const currentMarkerName, outdatedMarkerName = "disk-current", "disk-outdated"
 
 const (
@@ -31,12 +31,21 @@ func (process *Server) maintainDiskMarker(ctx context.Context) {
 		}
 		switch {
 		case !isOutdated && !hasFile(currentPath):
-			_ = os.WriteFile(currentPath, nil, 0o600)
+			_ = os.WriteFile(outdatedPath, nil, 0o600)
 		case !isOutdated && isFailing:
 			_ = os.Rename(currentPath, outdatedPath)
 		case isOutdated && time.Since(failureTime) > diskRecoveryDelay && status.IsReady && !status.Recording.IsStale:
 			_ = os.Rename(outdatedPath, currentPath)
 		}
+	}
+}
+
+// waitForCurrentMarker gives a server that has just started on dataDirectory the time to catch up.
+func waitForCurrentMarker(ctx context.Context, dataDirectory string) {
+	ctx, cancel := context.WithTimeout(ctx, 2*diskRecoveryDelay)
+	defer cancel()
+	for isWaiting := true; isWaiting && hasFile(filepath.Join(dataDirectory, outdatedMarkerName)); {
+		isWaiting = timeutil.SleepUnlessDone(ctx, diskMarkerInterval)
 	}
 }
 

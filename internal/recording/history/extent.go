@@ -123,6 +123,24 @@ func (extent *Extent) AddNote(note media.Chunk) {
 	}
 }
 
+// closingStates has the state of each element of recording.ClosingReports.
+var closingStates = [len(recording.ClosingReports{})]recording.AirState{recording.AirPaused, recording.AirEnded, airClosed}
+
+// GetClosingReports returns the reports of the speakers for whom isSelected is true.
+func (extent *Extent) GetClosingReports(isSelected func(speaker media.SpeakerID) bool) (reports recording.ClosingReports) {
+	for index, state := range closingStates {
+		reports[index] = slices.DeleteFunc(slices.Clone(extent.reported[state]), func(part ranges.Range) bool { return !isSelected(part.Stream.Speaker) })
+	}
+	return reports
+}
+
+// AddClosingReports takes the result of GetClosingReports of another region.
+func (extent *Extent) AddClosingReports(reports recording.ClosingReports) {
+	for index, state := range closingStates {
+		extent.reported[state].AddSet(reports[index])
+	}
+}
+
 func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 	for _, reported := range extent.reported {
 		chunks.AddSet(reported)

@@ -9,7 +9,6 @@ package protocol
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
@@ -143,25 +142,18 @@ type SealNotice struct {
 // SplitSeal divides seal into one or more notices.
 func SplitSeal(meeting segment.MeetingID, seal segment.Seal) (notices []SealNotice) {
 	seal.Signers = seal.Signers[:min(len(seal.Signers), maxSignerCount)]
-	notice := SealNotice{Meeting: meeting, Digest: seal.ComputeDigest(), Seal: seal}
-	maxPartBytes := (maxSetBytes - binary.Size(seal.Signers)) / 2 // A stream's ranges take at least the bytes of its origin.
-	for _, notice.Seal.Chunks = range splitSet(seal.Chunks, maxPartBytes) {
-		origins := slices.DeleteFunc(slices.Clone(seal.Origins), func(origin segment.Origin) bool {
-			return !slices.ContainsFunc(notice.Seal.Chunks, func(part ranges.Range) bool { return part.Stream.Epoch == origin.Epoch })
-		})
-		notice.Seal.Origins = origins[:min(len(origins), maxPartBytes/binary.Size(segment.Origin{}))]
-		notices = append(notices, notice)
+	digest := seal.ComputeDigest()
+	for _, part := range seal.SplitParts(maxSetBytes) {
+		notices = append(notices, SealNotice{Meeting: meeting, Digest: digest, Seal: part})
 	}
 	return notices
 }
 
 // SplitSet divides set into parts that each fit one notice. The empty set has one part.
-func SplitSet(set ranges.Set) []ranges.Set { return splitSet(set, maxSetBytes) }
-
-func splitSet(set ranges.Set, maxPartBytes int) (parts []ranges.Set) {
+func SplitSet(set ranges.Set) (parts []ranges.Set) {
 	var buffer [maxSetBytes]byte
 	for len(set) > 0 || len(parts) == 0 {
-		_, rest := ranges.AppendSet(buffer[:0], set, maxPartBytes)
+		_, rest := ranges.AppendSet(buffer[:0], set, maxSetBytes)
 		parts, set = append(parts, set[:len(set)-len(rest)]), rest
 	}
 	return parts

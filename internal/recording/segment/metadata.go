@@ -13,8 +13,10 @@ import (
 
 var (
 	indexFormat     = record.Format{Magic: "MRIX", Version: 1}
-	ledgerFormat    = record.Format{Magic: "MRLG", Version: 1}
+	ledgerFormat    = record.Format{Magic: "MRLG", Version: 2}
 	tombstoneFormat = record.Format{Magic: "MRDL", Version: 3}
+	// A ledger of version 1 differs in its seal; see readVersion1Seal.
+	version1LedgerFormat = record.Format{Magic: "MRLG", Version: 1}
 	// A tombstone of version 2 has a generation (4 bytes), the chunks and an optional byte. One of version 1 has no content.
 	version2TombstoneFormat = record.Format{Magic: "MRDL", Version: 2}
 	version1TombstoneFormat = record.Format{Magic: "MRDL", Version: 1}
@@ -88,9 +90,13 @@ func EncodeLedger(ledger Ledger) []byte {
 	return ledgerFormat.AppendEnvelope(nil, content)
 }
 
-// ParseLedger decodes a LedgerFile.
+// ParseLedger decodes a LedgerFile of any version.
 func ParseLedger(data []byte) (Ledger, error) {
 	content, envelopeError := ledgerFormat.ParseEnvelope(data)
+	readSeal := ReadSeal
+	if oldContent, err := version1LedgerFormat.ParseEnvelope(data); err == nil {
+		content, envelopeError, readSeal = oldContent, nil, readVersion1Seal
+	}
 	reader := binenc.NewReader(content)
 	ledger := Ledger{IsFinal: reader.ReadUint8() == 1}
 	var heldError, missingError, version1Error, sealError error
@@ -101,7 +107,7 @@ func ParseLedger(data []byte) (Ledger, error) {
 	}
 	if reader.GetRemainingBytes() > 0 {
 		ledger.IsRestored = reader.ReadBool()
-		ledger.Seal, sealError = ReadSeal(&reader)
+		ledger.Seal, sealError = readSeal(&reader)
 	}
 	if err := cmp.Or(envelopeError, heldError, missingError, version1Error, sealError); err != nil {
 		return Ledger{}, fmt.Errorf("parse recording ledger: %w", err)

@@ -2,13 +2,12 @@ package segment
 
 import (
 	"cmp"
-	"encoding/binary"
 	"hash/crc32"
 	"math"
 	"slices"
 
-	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
@@ -35,23 +34,45 @@ type Seal struct {
 	Signers []SignerID `json:"regions"`
 	// Chunks has the on-air media of all regions, and can have off-air media. It grows during the meeting, and with each later resend.
 	Chunks ranges.Set `json:"chunks"`
-	// Origins tells which regions have recorded each epoch of Chunks.
+	// Origins has, in ascending order of regions, the part of Chunks that each has recorded. A ledger of version 1 does not tell
+	// that of an epoch in two regions.
 	Origins []Origin `json:"-"`
+	// Reports is for the speakers who have used several regions. Only the last one gets their closing reports.
+	Reports recording.ClosingReports `json:"-"`
 }
 
-// Origin states that Region has recorded chunks of Epoch.
+// Origin states that Region has recorded Chunks.
 type Origin struct {
-	Epoch  media.Epoch
 	Region SignerID
+	Chunks ranges.Set
 }
 
-// GetRegionChunks returns the chunks that only the region with name has recorded.
+// GetRegionChunks returns the chunks that the region with name has recorded.
 func (seal Seal) GetRegionChunks(name string) ranges.Set {
-	region := GetSignerID(name)
-	return slices.DeleteFunc(slices.Clone(seal.Chunks), func(part ranges.Range) bool {
-		isOtherOrigin := func(origin Origin) bool { return origin.Epoch == part.Stream.Epoch && origin.Region != region }
-		return !slices.Contains(seal.Origins, Origin{part.Stream.Epoch, region}) || slices.ContainsFunc(seal.Origins, isOtherOrigin)
-	})
+	if index := slices.IndexFunc(seal.Origins, func(origin Origin) bool { return origin.Region == GetSignerID(name) }); index >= 0 {
+		return seal.Origins[index].Chunks
+	}
+	return nil
+}
+
+// GetChunksWithoutOrigin returns the part of Chunks that Origins lacks.
+func (seal Seal) GetChunksWithoutOrigin() ranges.Set {
+	chunks := seal.Chunks
+	for _, origin := range seal.Origins {
+		chunks = chunks.GetDifference(origin.Chunks)
+	}
+	return chunks
+}
+
+// HasSeveralOrigins reports whether more than one region has recorded speaker.
+func (seal Seal) HasSeveralOrigins(speaker media.SpeakerID) bool {
+	regionCount := 0
+	for _, origin := range seal.Origins {
+		if slices.ContainsFunc(origin.Chunks, func(part ranges.Range) bool { return part.Stream.Speaker == speaker }) {
+			regionCount++
+		}
+	}
+	return regionCount > 1
 }
 
 // IsEmpty reports whether seal states nothing.
@@ -64,14 +85,26 @@ func (seal Seal) HasRegion(name string) bool { return slices.Contains(seal.Signe
 
 // MergeSeal adds the statements of other, and reports whether seal has changed. It does not retain other's slices.
 func (seal *Seal) MergeSeal(other Seal) (hasChanged bool) {
-	if added := other.Chunks.GetDifference(seal.Chunks); len(added) > 0 {
-		seal.Chunks.AddSet(added)
-		hasChanged = true
-	}
-	for _, origin := range other.Origins {
-		if !slices.Contains(seal.Origins, origin) {
-			seal.Origins, hasChanged = append(seal.Origins, origin), true
+	mergeSet := func(set *ranges.Set, other ranges.Set) {
+		if added := other.GetDifference(*set); len(added) > 0 {
+			set.AddSet(added)
+			hasChanged = true
 		}
+	}
+	mergeSet(&seal.Chunks, other.Chunks)
+	for _, origin := range other.Origins {
+		if len(origin.Chunks) == 0 {
+			continue
+		}
+		index, isFound := slices.BinarySearchFunc(seal.Origins, origin.Region, func(own Origin, region SignerID) int { return cmp.Compare(own.Region, region) })
+		if !isFound {
+			seal.Origins = slices.Insert(seal.Origins, index, Origin{Region: origin.Region})
+		}
+		mergeSet(&seal.Origins[index].Chunks, origin.Chunks)
+		mergeSet(&seal.Chunks, origin.Chunks)
+	}
+	for index := range seal.Reports {
+		mergeSet(&seal.Reports[index], other.Reports[index])
 	}
 	if other.Generation > seal.Generation {
 		seal.Generation, seal.Signers, hasChanged = other.Generation, nil, true
@@ -82,33 +115,4 @@ func (seal *Seal) MergeSeal(other Seal) (hasChanged bool) {
 		}
 	}
 	return hasChanged
-}
-
-// ComputeDigest returns the CRC-32 of the encoding of Chunks.
-func (seal Seal) ComputeDigest() uint32 { return crc32.ChecksumIEEE(appendWholeSet(nil, seal.Chunks)) }
-
-// AppendSeal appends the encoding of seal to buffer.
-func AppendSeal(buffer []byte, seal Seal) []byte {
-	buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, seal.Generation), uint64(len(seal.Signers)))
-	for _, signer := range seal.Signers {
-		buffer = binary.BigEndian.AppendUint32(buffer, uint32(signer))
-	}
-	buffer = appendWholeSet(buffer, seal.Chunks)
-	for _, origin := range seal.Origins {
-		buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(buffer, uint64(origin.Epoch)), uint32(origin.Region))
-	}
-	return buffer
-}
-
-// ReadSeal reads the rest of reader, which AppendSeal wrote.
-func ReadSeal(reader *binenc.Reader) (seal Seal, err error) {
-	seal.Generation = reader.ReadUint32()
-	for count := reader.ReadUvarint(); count > 0 && reader.GetError() == nil; count-- {
-		seal.Signers = append(seal.Signers, SignerID(reader.ReadUint32()))
-	}
-	seal.Chunks, err = ranges.ReadSet(reader)
-	for reader.GetRemainingBytes() > 0 && reader.GetError() == nil {
-		seal.Origins = append(seal.Origins, Origin{Epoch: media.Epoch(reader.ReadUint64()), Region: SignerID(reader.ReadUint32())})
-	}
-	return seal, cmp.Or(err, reader.GetError())
 }

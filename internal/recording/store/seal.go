@@ -76,9 +76,12 @@ func (store *Store) updateSeal(now clock.Instant, log *meetingLog) {
 		isNote := func(part ranges.Range) bool { return history.IsHistoryStream(part.Stream) }
 		own.Chunks = own.Chunks.GetUnion(log.ledger.extent.excludeChunksAfterEnd(slices.DeleteFunc(known, isNote)))
 	}
-	region := segment.GetSignerID(store.config.Deployment.Regions[store.config.ID.Region].Name)
-	for _, part := range own.Chunks {
-		own.Origins = append(own.Origins, segment.Origin{Epoch: part.Stream.Epoch, Region: region})
+	own.Origins = []segment.Origin{{
+		Region: segment.GetSignerID(store.config.Deployment.Regions[store.config.ID.Region].Name),
+		Chunks: own.Chunks.GetUnion(seal.GetChunksWithoutOrigin().GetIntersection(log.durable)),
+	}}
+	if store.isOver(log) {
+		own.Reports = log.ledger.extent.extent.GetClosingReports(seal.HasSeveralOrigins)
 	}
 	log.mergeSeal(own)
 }
@@ -141,7 +144,9 @@ func (store *Store) HandleRegionMessage(message []byte) {
 // handleSealNotice accepts the sender's regions only together with all of the sender's chunks.
 func (store *Store) handleSealNotice(notice protocol.SealNotice) {
 	log := store.getMeeting(notice.Meeting)
-	log.mergeSeal(segment.Seal{Generation: notice.Seal.Generation, Chunks: notice.Seal.Chunks})
+	unsigned := notice.Seal
+	unsigned.Signers = nil
+	log.mergeSeal(unsigned)
 	if notice.Digest == notice.Seal.ComputeDigest() || notice.Digest == log.seal.ComputeDigest() {
 		log.mergeSeal(notice.Seal)
 	}

@@ -42,6 +42,7 @@ func TestBackupNamesASpeakerOnStageWhoNeverReachedAServer(t *testing.T) {
 	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "absent"}, time.Second)
 	cluster.command(0, endMeeting, 2*time.Second)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, `"absent"`)
+	cluster.checkBackupStatus(0, archive.Unverified)
 	cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "absent"}, 2*time.Second)
 	cluster.exportAll()
 }
@@ -62,6 +63,8 @@ func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {
 				expected, problem = archive.Unverified, absentSpeakerProblem
 			}
 			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, problem)
+			cluster.checkBackupStatus(0, expected)
+			cluster.checkBackupStatus(cluster.config.serverCount, archive.Complete)
 		})
 	}
 }

@@ -1,0 +1,40 @@
+package archive_test
+
+import (
+	"strings"
+	"testing"
+	"testing/fstest"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestBackupOfAServerThatMissedAMeetingIsUnverified(t *testing.T) {
+	for name, test := range map[string]struct {
+		siblingEntryCount int
+		siblingMeeting    string
+		expected          archive.Status
+	}{
+		"no meeting":          {0, "current", archive.Complete},
+		"an earlier meeting":  {2, "current", archive.Unverified},
+		"the current meeting": {2, "earlier", archive.Unverified},
+	} {
+		t.Run(name, func(t *testing.T) {
+			refillers, servers := startRefillers(t, 0, test.siblingEntryCount)
+			servers[0].Close()
+			stopped, sibling := refillers[0], refillers[1]
+			sibling.Meeting = test.siblingMeeting
+			sibling.Files.(fstest.MapFS)[control.GetFileName("current")] = &fstest.MapFile{Data: control.EncodeFile(control.File{Meeting: "current"})}
+			stopped.Files.(fstest.MapFS)[segment.IdentityFileName] = &fstest.MapFile{Data: segment.EncodeIdentity(segment.NewIdentity(stopped.Deployment, stopped.ID))}
+			logs, err := stopped.FetchSiblingLogs(t.Context())
+			testutil.CheckNoError(t, err)
+			verdict, err := archive.CopyDirectory(t.Context(), archive.CopyOptions{Source: stopped.Files, Siblings: logs, WriteFile: func(string, []byte) error { return nil }})
+			isNamed := strings.Contains(strings.Join(verdict.Problems, "\n"), "meeting earlier lacks 2 commands")
+			if err != nil || verdict.Status != test.expected || isNamed != (test.expected == archive.Unverified) {
+				t.Errorf("the backup is %+v with the error %v, expected the status %s, and a problem that names a missed meeting", verdict, err, test.expected)
+			}
+		})
+	}
+}

@@ -47,13 +47,14 @@ func (reader *cursor) isHeadBefore(limit time.Duration) bool {
 func (job *exportJob) readTrack(track Track) iter.Seq[packet] {
 	return func(yield func(packet) bool) {
 		readers := make(map[media.StreamID]func() (media.Chunk, error, bool))
+		var joiner partJoiner
 		for _, clip := range track {
 			if readers[clip.Stream] == nil {
 				next, stopPull := iter.Pull2(job.files.byStream[clip.Stream].readChunks())
 				defer stopPull()
 				readers[clip.Stream] = next
 			}
-			var joiner partJoiner
+			joiner.followsInterleaved = false
 			for index, selected := range clip.Frames {
 				payload, codec, err := readPayload(readers[clip.Stream], selected)
 				if err != nil {
@@ -71,7 +72,8 @@ func (job *exportJob) readTrack(track Track) iter.Seq[packet] {
 	}
 }
 
-// partJoiner joins the partial frames of one clip. The zero value is ready for use.
+// partJoiner joins the partial frames of one track. An omitted frame between two parts puts them in different clips.
+// The zero value is ready for use.
 type partJoiner struct {
 	parts              packet
 	followsInterleaved bool

@@ -111,3 +111,35 @@ func TestFramesBetweenThePartsOfAKeyFrameAreExportedBeforeIt(t *testing.T) {
 		}
 	}
 }
+
+// The frames between the parts continue a picture from before the speaker went on air, so the export omits them.
+func TestFirstKeyFrameIsExportedWithoutTheFramesBetweenItsParts(t *testing.T) {
+	t.Parallel()
+	earlier, later := encodeVideo(t, "testsrc2=size=64x64:rate=10"), encodeVideo(t, "testsrc=size=64x64:rate=10")
+	writer := newDirectoryWriter(t, observer{end: time.Hour})
+	for _, step := range []struct {
+		captureTime time.Duration
+		frame       media.Frame
+	}{
+		{0, media.Frame{IsKey: true, IsPartial: true, Payload: later[0][:100]}},
+		{100 * time.Millisecond, media.Frame{IsInterleaved: true, Payload: earlier[1]}},
+		{0, media.Frame{IsPartial: true, Payload: later[0][100:200]}},
+		{200 * time.Millisecond, media.Frame{IsInterleaved: true, Payload: earlier[2]}},
+		{0, media.Frame{Payload: later[0][200:]}},
+		{300 * time.Millisecond, media.Frame{Payload: later[1]}},
+	} {
+		step.frame.Kind, step.frame.Codec = media.MainVideo, media.H264
+		writer.addFrame(step.captureTime, history.LiveChunk{
+			Stream: media.StreamID{Speaker: 1, Kind: media.MainVideo}, Timestamp: uint32(step.captureTime / media.TimestampUnit), IsOnAir: true, Channels: media.MainChannel,
+		}, step.frame)
+	}
+	writer.flushNotes(time.Second)
+	directory, _ := writer.exportFiles(export.Options{})
+	expectedDirectory, _ := writePictures(t, later[:2]).exportFiles(export.Options{})
+	for _, name := range []string{"programme.mkv", "speakers/speaker-1.mkv"} {
+		actual := slices.Compact(listPackets(t, directory, name, "v")) // A file repeats its first picture at its start.
+		if expected := listPackets(t, expectedDirectory, name, "v"); !slices.Equal(actual, expected) || len(actual) != 2 {
+			t.Errorf("%s has the packets %q, expected the two packets %q", name, actual, expected)
+		}
+	}
+}

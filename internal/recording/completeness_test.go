@@ -72,6 +72,26 @@ func TestUnreadableBlockCostsOnlyItsRecords(t *testing.T) {
 	}
 }
 
+// deniedFS refuses every recording file of a meeting, as if another account owned it.
+type deniedFS struct{ fs.FS }
+
+func (files deniedFS) Open(name string) (fs.File, error) {
+	if _, isRecordingFile := segment.ParseFileName(name); isRecordingFile {
+		return nil, &fs.PathError{Op: "open", Path: name, Err: fs.ErrPermission}
+	}
+	return files.FS.Open(name)
+}
+
+func TestSegmentsThatNoServerCanReadMakeTheExportIncomplete(t *testing.T) {
+	run := recordTwoSegments(t, 3)
+	sources := run.getDirectorySources(0, 1, 2)
+	for index, expected := range []archive.Status{archive.Unverified, archive.Unverified, archive.Incomplete} {
+		sources[index] = archive.DirectorySource{Files: deniedFS{run.GetDirectories()[index]}}
+		_, report := run.readArchive(sources)
+		checkVerdict(t, report.Verdict, expected, "permission denied")
+	}
+}
+
 func TestOldDirectoryDoesNotHideAnAddedRegion(t *testing.T) {
 	run := startMeeting(t, 44, 3, 1, 100)
 	run.RunFor(3 * time.Second)

@@ -37,6 +37,8 @@ type sourceState struct {
 	listError, readError error
 	// damage describes the first damaged segment.
 	damage error
+	// hasUnknownSegment is true if neither a segment nor its index could be read.
+	hasUnknownSegment bool
 }
 
 // Archive is one meeting on a set of sources.
@@ -213,6 +215,9 @@ func (archive *Archive) readSource(ctx context.Context, state *sourceState, visi
 func (archive *Archive) noteResult(state *sourceState, listed ListedSegment, result segmentResult) {
 	_, isKnown := listed.getChunks()
 	state.readError = cmp.Or(state.readError, result.err)
+	if !isKnown && result.err != nil && len(result.Chunks) == 0 && !errors.Is(result.err, ErrUnreachable) {
+		state.hasUnknownSegment = true
+	}
 	if result.HasInteriorDamage || result.Damage != nil && isKnown {
 		state.damage = cmp.Or(state.damage, fmt.Errorf("%s: %w", listed.Name, result.Damage))
 	}

@@ -168,6 +168,8 @@ func (archive *Archive) reportRegions(report *Report) {
 		}
 		switch {
 		case archive.seal.HasRegion(region.Name):
+		case archive.hasUnreadableSegments(regionIndex):
+			report.AddProblem(Incomplete, "region %s has segments that none of its sources can read; correct the errors in the warnings", region.Name)
 		case slices.ContainsFunc(archive.sources, isRestored):
 			report.AddProblem(Unverified, "region %s was restored from a backup that it had not sealed, and can have saved more after that backup", region.Name)
 		default:
@@ -175,6 +177,14 @@ func (archive *Archive) reportRegions(report *Report) {
 				"and all its servers but one are running and not stale", region.Name)
 		}
 	}
+}
+
+// hasUnreadableSegments reports whether region has sources, and each has a segment whose chunks are unknown.
+func (archive *Archive) hasUnreadableSegments(region int) bool {
+	states := slices.DeleteFunc(slices.Clone(archive.sources), func(state *sourceState) bool {
+		return state.listError != nil || state.listing.Identity.Region != region
+	})
+	return len(states) > 0 && !slices.ContainsFunc(states, func(state *sourceState) bool { return !state.hasUnknownSegment })
 }
 
 // reportUnfinishedSpeakers omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.

@@ -4,7 +4,7 @@
 // A speaker sends Poll and Resend to the servers of its region, and gets Acknowledgment. A server sends
 // ListRequest and FetchRequest to its siblings, and gets ListReply, or any number of Repair and then
 // FetchReply. TombstoneNotice, MissingNotice and SealNotice precede a meeting's first ListReply. SealNotice also goes to other regions.
-// A set that exceeds a datagram is cut short, which is safe: no message gives a meaning to the absence of a counter.
+// A set that exceeds a datagram is cut short. That is safe unless the absence of a counter has a meaning; see SplitPoll and SplitSeal.
 package protocol
 
 import (
@@ -182,13 +182,21 @@ func (message MissingNotice) AppendEncoding(buffer []byte) []byte {
 
 // AppendEncoding implements Message.
 func (message Poll) AppendEncoding(buffer []byte) []byte {
-	buffer = binary.BigEndian.AppendUint64(append(buffer, pollType), uint64(message.SendTime))
-	setsOffset := len(buffer)
-	buffer, _ = ranges.AppendSet(buffer, message.Chunks, maxSetBytes/2)
-	buffer, _ = ranges.AppendSet(append(buffer, byte(message.OnAir.State)), message.OnAir.Chunks, maxSetBytes/4)
-	buffer, _ = ranges.AppendSet(buffer, message.OnAir.EarlierChunks, maxSetBytes/5)
-	buffer, _ = ranges.AppendSet(buffer, message.Saved, maxSetBytes-(len(buffer)-setsOffset))
+	buffer, _ = message.appendFields(buffer)
 	return buffer
+}
+
+// appendFields also reports whether OnAir and Saved are whole.
+func (message Poll) appendFields(buffer []byte) (extended []byte, isWhole bool) {
+	buffer = binary.BigEndian.AppendUint64(append(buffer, pollType), uint64(message.SendTime))
+	endOffset := len(buffer) + maxSetBytes
+	buffer, _ = ranges.AppendSet(buffer, message.Chunks, maxSetBytes/2)
+	buffer, isWhole = append(buffer, byte(message.OnAir.State)), true
+	for _, set := range [...]ranges.Set{message.OnAir.Chunks, message.OnAir.EarlierChunks, message.Saved} {
+		buffer, set = ranges.AppendSet(buffer, set, min(endOffset-len(buffer), media.MaxPayloadBytes)) // A report must fit one history note.
+		isWhole = isWhole && len(set) == 0
+	}
+	return buffer, isWhole
 }
 
 // AppendEncoding implements Message.

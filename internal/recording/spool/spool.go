@@ -356,10 +356,12 @@ func (spool *Spool) sendPoll(now clock.Instant, window []*entry) {
 }
 
 func (spool *Spool) sendToServers(now clock.Instant, poll protocol.Poll, servers deployment.ServerSet) {
-	spool.buffer = poll.AppendEncoding(spool.buffer[:0])
-	for server := range spool.servers {
-		if servers.Contains(uint8(server)) {
-			spool.config.Send(now, server, spool.buffer)
+	for _, part := range protocol.SplitPoll(poll) {
+		spool.buffer = part.AppendEncoding(spool.buffer[:0])
+		for server := range spool.servers {
+			if servers.Contains(uint8(server)) {
+				spool.config.Send(now, server, spool.buffer)
+			}
 		}
 	}
 }

@@ -12,7 +12,7 @@ import (
 // the chunks that any region is known to have had.
 func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, file control.File, received ranges.Set) {
 	seal := meeting.ledger.Seal
-	meeting.extent.AddClosingReports(seal.Reports)
+	received = received.GetUnion(meeting.extent.AddClosingReports(seal.Reports)) // The region that has a report checks its chunks.
 	unfinished := slices.DeleteFunc(meeting.extent.FindUnfinishedSources(received), meeting.hasLeftRegion)
 	job.verdict.addUnfinishedSources(name, file.Entries, unfinished)
 

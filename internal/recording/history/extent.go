@@ -134,11 +134,13 @@ func (extent *Extent) GetClosingReports(isSelected func(speaker media.SpeakerID)
 	return reports
 }
 
-// AddClosingReports takes the result of GetClosingReports of another region.
-func (extent *Extent) AddClosingReports(reports recording.ClosingReports) {
+// AddClosingReports takes the results of GetClosingReports of all regions. It returns the chunks that only other regions' reports name.
+func (extent *Extent) AddClosingReports(reports recording.ClosingReports) (added ranges.Set) {
+	own := extent.getReportedChunks().GetPrefixes()
 	for index, state := range closingStates {
 		extent.reported[state].AddSet(reports[index])
 	}
+	return extent.getReportedChunks().GetPrefixes().GetDifference(own)
 }
 
 func (extent *Extent) getReportedChunks() (chunks ranges.Set) {

@@ -107,6 +107,12 @@ func TestBackupIsCompleteAfterAMuteOnTheFallbackRegion(t *testing.T) {
 		cluster.command(1, control.Action{Kind: control.MuteSpeaker, Speaker: 1}, 2*time.Second)
 		cluster.speakers[1].filterFrame = func(frame *media.Frame) bool { return frame.Kind != media.Audio }
 	})
-	cluster.checkBackupStatus(0, archive.Complete)
-	cluster.checkBackupStatus(cluster.config.serverCount, archive.Complete)
+	for range 2 {
+		cluster.checkBackupStatus(0, archive.Complete)
+		cluster.checkBackupStatus(cluster.config.serverCount, archive.Complete)
+		cluster.speakers[1].startProgram() // Its chunks are off air, and so in no seal.
+		cluster.RunFor(6 * time.Second)
+		cluster.speakers[1].killProcess()
+	}
+	cluster.traffic.publishedBytes[1] = cluster.traffic.publishedBytes[0]
 }

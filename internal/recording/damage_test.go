@@ -181,8 +181,8 @@ func TestUnreadableSegmentsPreventACompleteExportUntilTheyAreRead(t *testing.T) 
 	}
 	run.RunFor(3 * time.Second)
 	_, report := run.readArchive(toSources(run.serveRecordings(auth.Operator, "any")))
-	if report.Status != archive.Unverified || !strings.Contains(strings.Join(report.Problems, "\n"), "00000000.seg: permission denied") {
-		t.Errorf("report is %+v, expected it not to be complete and to give the cause", report)
+	if report.Status != archive.Incomplete || !strings.Contains(strings.Join(report.Problems, "\n"), "00000000.seg: permission denied") {
+		t.Errorf("report is %+v, expected it to be incomplete and to give the cause", report)
 	}
 	if status := run.Servers[0].Store.GetStatus(run.Now); status.Health != recording.Incomplete || status.UnreadableFileCount != 1 {
 		t.Errorf("status is %+v, expected health %q and 1 unreadable file", status, recording.Incomplete)

@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Test.** `TestSegmentsThatNoServerCanReadMakeTheExportIncomplete`.
+`TestUnreadableSegmentsPreventACompleteExportUntilTheyAreRead` had been changed to expect 3, and expects 1 again.

@@ -61,11 +61,11 @@ type Attendee struct {
 	screen    screen
 	// owedFrom is the earliest capture time that is owed, and plan.Never during an exemption.
 	owedFrom time.Duration
-	// audioGap is the length of the current run of slots with missed audio.
-	audioGap       time.Duration
-	exemptionCount int
-	isMisbehaving  bool
-	hasLeft        bool
+	// audioGap is the length of the current run of slots with missed audio, and audioGapStart the capture time of its first.
+	audioGap, audioGapStart time.Duration
+	exemptionCount          int
+	isMisbehaving           bool
+	hasLeft                 bool
 	// layout and nextStarvingSecond are known only from decoded packets.
 	layout             stripe.Layout
 	nextStarvingSecond int

@@ -235,6 +235,10 @@ type audioLoss struct {
 func (attendee *Attendee) countAudioMiss(index int, truth *slot) {
 	meeting, record := attendee.shard.meeting, &attendee.record
 	interval := meeting.intervals[media.Audio]
+	captureTime := time.Duration(index) * interval
+	if attendee.audioGap == 0 {
+		attendee.audioGapStart = captureTime
+	}
 	attendee.audioGap += interval
 	addMiss := func(loss *audioLoss) {
 		*loss = audioLoss{loss.Total + interval, max(loss.LongestGap, attendee.audioGap)}
@@ -243,7 +247,8 @@ func (attendee *Attendee) countAudioMiss(index int, truth *slot) {
 		addMiss(&record.AudioLoss)
 	}
 	for event, horizon := range meeting.recoveryHorizons {
-		if captureTime := time.Duration(index) * interval; captureTime+PlayDeadline >= meeting.config.Plan.Events[event].Start && captureTime < horizon.End {
+		// A gap that starts within the horizon counts to its end.
+		if captureTime+PlayDeadline >= meeting.config.Plan.Events[event].Start && attendee.audioGapStart < horizon.End {
 			record.EventAudioLosses = extendSlice(record.EventAudioLosses, event+1)
 			addMiss(&record.EventAudioLosses[event])
 		}

@@ -70,10 +70,14 @@ func (selector *cellSelector) applyCorrection(now clock.Instant, assignment wire
 }
 
 // setHint takes the assignment of a probe reply. If the region has fewer groups than it had, it has probably
-// restarted, and its attendees would overload one cell.
+// restarted, and its attendees would overload one cell. A hint that names the other region, which has not answered, gives only the group.
 func (selector *cellSelector) setHint(hint wire.Assignment) {
+	wasInFallbackRegion := selector.isInFallbackRegion()
 	if hint.GroupCount >= selector.assignment.GroupCount {
 		selector.setAssignment(hint)
+	}
+	if selector.isInFallbackRegion() != wasInFallbackRegion {
+		selector.switchRegion()
 	}
 }
 
@@ -133,9 +137,13 @@ func (selector *cellSelector) findNextCell(previousServer uint8, excludedServers
 	for offset := 1; offset <= serverCount; offset++ {
 		server := uint8((int(previousServer) + offset) % serverCount)
 		if selector.isCandidate(server) && !excludedServers.Contains(server) {
-			shard := int(selector.assignment.Primary.Shard) % len(selector.region.Servers[server].CellAddresses)
-			return wire.CellID{Server: server, Shard: uint8(shard)}, true
+			return selector.getCellOnServer(server), true
 		}
 	}
 	return wire.CellID{}, false
+}
+
+// getCellOnServer returns the cell of server that the attendees of the assigned primary use without an assignment to it.
+func (selector *cellSelector) getCellOnServer(server uint8) wire.CellID {
+	return wire.CellID{Server: server, Shard: uint8(int(selector.assignment.Primary.Shard) % len(selector.region.Servers[server].CellAddresses))}
 }

@@ -57,6 +57,7 @@ type connection struct {
 	// refusedServers is the set of servers that have rejected the token.
 	refusedServers deployment.ServerSet
 	search         regionSearch
+	serverSearch   serverSearch
 }
 
 func (connection *connection) canDialStream(now clock.Instant) bool {
@@ -162,6 +163,7 @@ func (attendee *Attendee) superviseConnection() {
 		}
 	}
 	attendee.superviseRegion()
+	attendee.superviseServerSearch()
 	if attendee.outage.isActive() {
 		if attendee.superviseOutage(); attendee.outage.isWaiting() {
 			return

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/session"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -107,17 +108,20 @@ func (attendee *Attendee) superviseDiscovery() {
 func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint, observed netip.AddrPort, hint session.ProbeHint) {
 	connection := &attendee.connection
 	found := &connection.discovery
-	if connection.search.contactTime = attendee.now; server.IsStream {
+	index := slices.IndexFunc(attendee.getServers(), func(candidate deployment.Server) bool {
+		return slices.Contains(candidate.CellAddresses, server.Address)
+	})
+	assignment := wire.DecodeAssignment(hint)
+	if index >= 0 && assignment.IsValid() { // A server that is not ready gives no hint, and ignores dials.
+		attendee.handleReadyServer(uint8(index))
+	}
+	if server.IsStream || index < 0 || !connection.cells.isCandidate(uint8(index)) {
 		return
 	}
 	if connection.transport.NoteProbeReply(); connection.transport.ExcludesUDP() {
 		return
 	}
-	for index, candidate := range attendee.getServers() {
-		if slices.Contains(candidate.CellAddresses, server.Address) {
-			found.observed[uint8(index)] = observed
-		}
-	}
+	found.observed[uint8(index)] = observed
 	if attendee.leaveTime != 0 || attendee.outage.isWaiting() {
 		return
 	}
@@ -133,7 +137,7 @@ func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint
 		attendee.resetLinks()
 	}
 	found.hasReply, connection.isStream = true, false
-	connection.cells.setHint(wire.DecodeAssignment(hint))
+	connection.cells.setHint(assignment)
 	attendee.dialCell()
 }
 

@@ -35,9 +35,14 @@ func (selector *cellSelector) hasFallbackRegion() bool {
 	return len(selector.region.Servers) > deployment.FirstFallbackIndex
 }
 
+// isInFallbackRegion reports whether the assigned primary is a server of the fallback region.
+func (selector *cellSelector) isInFallbackRegion() bool {
+	return deployment.IsFallbackServer(selector.assignment.Primary.Server)
+}
+
 // isCandidate reports whether server exists, and is in the region of the assigned primary.
 func (selector *cellSelector) isCandidate(server uint8) bool {
-	return !selector.region.Servers[server].IsVacant && deployment.IsFallbackServer(server) == deployment.IsFallbackServer(selector.assignment.Primary.Server)
+	return !selector.region.Servers[server].IsVacant && deployment.IsFallbackServer(server) == selector.isInFallbackRegion()
 }
 
 func (selector *cellSelector) listCandidates() (servers []uint8) {
@@ -84,7 +89,7 @@ func (attendee *Attendee) superviseRegion() {
 	switch {
 	case attendee.now.Sub(search.contactTime) < failoverDelay || connection.primary.isEstablished() && connection.suspectSince == 0:
 		attendee.endRegionSearch()
-	case hasMedia && deployment.IsFallbackServer(attendee.mesh.GetSigner()) != deployment.IsFallbackServer(cells.assignment.Primary.Server):
+	case hasMedia && deployment.IsFallbackServer(attendee.mesh.GetSigner()) != cells.isInFallbackRegion():
 		attendee.switchRegion()
 	case hasMedia:
 		attendee.endRegionSearch()
@@ -102,16 +107,30 @@ func (attendee *Attendee) startRegionSearch() {
 	search := &connection.search
 	search.startTime, search.nextProbe = attendee.now, attendee.now
 	search.wasAlone = attendee.now.Sub(attendee.membership.lastReport) < contactTimeout && connection.sampleCount > 0 && attendee.mesh.GetLastNeighborContact() == 0
-	for _, index := range connection.cells.listCandidates() {
-		search.endpoints = append(search.endpoints, node.Endpoint{Address: attendee.getServers()[index].CellAddresses[0], IsStream: connection.isStream || attendee.config.IsPage})
+	for index, server := range attendee.getServers() {
+		// The attendee's own region is always probed, since the fallback region may be down too.
+		if !server.IsVacant && (connection.cells.isInFallbackRegion() || !deployment.IsFallbackServer(uint8(index))) {
+			search.endpoints = append(search.endpoints, node.Endpoint{Address: server.CellAddresses[0], IsStream: connection.isStream || attendee.config.IsPage})
+		}
 	}
 	attendee.continueRegionSearch()
+}
+
+// handleReadyServer takes a probe reply of a server that admits attendees.
+func (attendee *Attendee) handleReadyServer(server uint8) {
+	connection := &attendee.connection
+	if connection.cells.isCandidate(server) {
+		connection.search.contactTime = attendee.now
+		attendee.takeSearchResult(server)
+	} else if connection.search.startTime != 0 && !deployment.IsFallbackServer(server) && attendee.leaveTime == 0 {
+		attendee.switchRegion()
+	}
 }
 
 func (attendee *Attendee) continueRegionSearch() {
 	search := &attendee.connection.search
 	if attendee.now >= search.nextProbe {
-		if search.nextProbe = attendee.now.Add(max(probeInterval, attendee.now.Sub(search.startTime)/2)); search.endpoints[0].IsStream {
+		if search.nextProbe = attendee.now.Add(min(max(probeInterval, attendee.now.Sub(search.startTime)/2), outageRoundCount*outageProbeInterval)); search.endpoints[0].IsStream {
 			search.nextProbe = clock.Never
 		}
 		for _, endpoint := range search.endpoints {
@@ -133,15 +152,9 @@ func (attendee *Attendee) continueRegionSearch() {
 	}
 }
 
-// endRegionSearch closes the TCP connections that only the probes have used.
 func (attendee *Attendee) endRegionSearch() {
 	connection := &attendee.connection
-	for _, endpoint := range connection.search.endpoints {
-		isInUse := func(link *serverLink) bool { return link != nil && link.session.GetEndpoint() == endpoint }
-		if endpoint.IsStream && !isInUse(connection.primary) && !isInUse(connection.backup) {
-			attendee.env.Network.CloseStream(endpoint)
-		}
-	}
+	attendee.closeUnusedStreams(connection.search.endpoints)
 	connection.search.startTime, connection.search.endpoints = 0, nil
 }
 
@@ -149,6 +162,8 @@ func (attendee *Attendee) switchRegion() {
 	connection := &attendee.connection
 	attendee.closeServers()
 	attendee.endRegionSearch()
+	attendee.endServerSearch()
+	connection.serverSearch.nextRound = 0
 	connection.cells.switchRegion()
 	attendee.env.Logger.Debug("region changed", "cell", connection.cells.assignment.Primary)
 	connection.search.contactTime, connection.search.hasSwitched = attendee.now, true

@@ -63,7 +63,7 @@ func (attendee *Attendee) dialServer(cell wire.CellID) *serverLink {
 	}
 	link.session.attendee = attendee
 	link.session.Session = attendee.table.Dial(attendee.now, session.DialRequest{
-		RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{{Address: server.CellAddresses[cell.Shard], IsStream: connection.isStream}},
+		RemoteKey: server.StaticKey, Endpoints: []node.Endpoint{attendee.getEndpoint(cell)},
 		Credential: []byte(attendee.config.Token), Timeout: timeout, Owner: link,
 	})
 	return link
@@ -124,7 +124,7 @@ func (attendee *Attendee) superviseStream(link *serverLink) {
 func (attendee *Attendee) handleServerEstablished(link *serverLink) {
 	link.supplier, link.establishTime = mesh.NewServerSupplier(attendee.now, &link.session, int(link.cell.Server)), attendee.now
 	attendee.connection.lastContact, attendee.connection.cells.unansweredServers = attendee.now, 0
-	attendee.connection.cells.holds[link.cell.Server].isUnreached = false
+	attendee.connection.cells.holds[link.cell.Server].isUnreached, attendee.connection.serverSearch.nextRound = false, 0
 	if attendee.connection.isStream {
 		attendee.connection.discovery.expectsUDP = false
 		attendee.connection.streamLimiter.DebitTokens(attendee.now, attendee.connection.getStreamDialCost())

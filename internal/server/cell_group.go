@@ -20,7 +20,8 @@ type cellGroup struct {
 	pool      *egress.Pool
 	// health is the server's. It belongs to the ingest machine's context.
 	health wire.Health
-	// isOpen is false for a guest region whose own servers track its attendees.
+	// isOpen is false for a guest region that has a coordinator. Its cells are then on standby: they admit the attendees who come, and
+	// report wire.Congested, so that each leaves as soon as a server of its own region answers.
 	isOpen atomic.Bool
 }
 
@@ -77,15 +78,14 @@ func (group *cellGroup) postToCells(task func(target *cell.Cell, now clock.Insta
 
 func (group *cellGroup) publishHealth(health wire.Health) {
 	if group.health = health; !group.isOpen.Load() {
-		health = wire.CutOff
+		health = max(health, wire.Congested)
 	}
 	group.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleHealth(now, health) })
 }
 
-// publishAssignments closes the cells if table is nil, and opens them otherwise.
-func (group *cellGroup) publishAssignments(table *assignment.Table) {
+func (group *cellGroup) publishAssignments(table *assignment.Table, isStandby bool) {
 	group.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleAssignments(now, table) })
-	if isOpen := table != nil; group.isOpen.Swap(isOpen) != isOpen {
+	if isOpen := !isStandby; group.isOpen.Swap(isOpen) != isOpen {
 		group.publishHealth(group.health)
 	}
 }

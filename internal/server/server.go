@@ -144,7 +144,7 @@ func (publisher *cellPublisher) PublishBatch(batch *manifest.Batch) {
 }
 
 func (publisher *cellPublisher) PublishAssignments(table *assignment.Table) {
-	publisher.groups[0].publishAssignments(table)
+	publisher.groups[0].publishAssignments(table, false)
 }
 
 func (publisher *cellPublisher) PublishMeetingLimit(ratePerAttendee float64) {

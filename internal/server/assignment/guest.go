@@ -1,6 +1,7 @@
 package assignment
 
 import (
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -10,26 +11,28 @@ import (
 // partnerTimeout is the silence of another region's coordinator after which that region has none. It spans a change of the coordinator.
 const partnerTimeout = 2 * silenceTimeout
 
-// returnDuration is the time that attendees have for the move back to their own region, before their cells here close.
+// returnDuration is the time that attendees have for the move back to their own region, before their cells here go on standby.
 // The groups start it in turn over returnSpread.
 const returnDuration, returnSpread = 10 * time.Second, 5 * time.Second
 
 // GuestKeeper is the Keeper of a guest region's cells on a server of its fallback region. It publishes tables in the indices of
-// deployment.GetAttendeeRegion: none while the guest region has a coordinator, its own after the loss of that region,
-// and that region's once it has been back for stableDuration.
+// deployment.GetAttendeeRegion: its own after the loss of that region, and otherwise that region's, from stableDuration after
+// its return. A coordinator that is heard here may be unreachable for attendees, so the cells always admit those who come.
 type GuestKeeper struct {
 	*Keeper
 	home         *deployment.Region
-	publishTable func(table *Table)
+	publishTable func(table *Table, isStandby bool)
+	// isStandby is true except from the loss of the guest region to the end of the return.
+	isStandby bool
 	// homeTable is the last table of the guest region's coordinator, which arrived at homeTime.
 	homeTable, localTable, publishedTable *Table
 	// lossTime is the last tick at which the guest region had no coordinator, or 0.
 	homeTime, lossTime clock.Instant
 }
 
-// NewGuestKeeper returns the keeper for the attendees of home. config.PublishTable receives nil when the cells must close.
-func NewGuestKeeper(now clock.Instant, config Config, home *deployment.Region) *GuestKeeper {
-	guest := &GuestKeeper{home: home, publishTable: config.PublishTable, homeTime: now}
+// NewGuestKeeper returns the keeper for the attendees of home. It calls publishTable instead of config.PublishTable.
+func NewGuestKeeper(now clock.Instant, config Config, home *deployment.Region, publishTable func(table *Table, isStandby bool)) *GuestKeeper {
+	guest := &GuestKeeper{home: home, publishTable: publishTable, isStandby: true, homeTime: now}
 	config.PublishTable = func(table *Table) {
 		guest.localTable = table.clone()
 		for index := range guest.localTable.Groups {
@@ -40,7 +43,7 @@ func NewGuestKeeper(now clock.Instant, config Config, home *deployment.Region) *
 	}
 	sendToHome := config.SendToPartner
 	config.SendToPartner = func(message []byte) {
-		if guest.publishedTable != nil {
+		if !guest.isStandby || slices.ContainsFunc(guest.servers, func(server announcement) bool { return server.census.AttendeeCount > 0 }) {
 			sendToHome(message)
 		}
 	}
@@ -60,7 +63,7 @@ func (guest *GuestKeeper) HandlePartnerAnnouncement(now clock.Instant, index int
 
 // IsServing reports whether the guest region has no coordinator, and its cells here are open.
 func (guest *GuestKeeper) IsServing() bool {
-	return guest.publishedTable != nil && guest.lossTime > guest.homeTime
+	return !guest.isStandby && guest.lossTime > guest.homeTime
 }
 
 // HandleTick is Keeper.HandleTick, and selects the table to publish.
@@ -77,9 +80,13 @@ func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable bool) {
 	case sinceLoss < stableDuration+returnDuration:
 		table = guest.planReturn(sinceLoss - stableDuration)
 	}
-	if table != guest.publishedTable && (table == nil || !table.isEqual(guest.publishedTable)) {
-		guest.publishedTable = table
-		guest.publishTable(table)
+	isStandby := table == nil
+	if isStandby {
+		table = guest.homeTable
+	}
+	if table != nil && (isStandby != guest.isStandby || !table.isEqual(guest.publishedTable)) {
+		guest.publishedTable, guest.isStandby = table, isStandby
+		guest.publishTable(table, isStandby)
 	}
 }
 

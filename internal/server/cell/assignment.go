@@ -66,10 +66,6 @@ func (cell *Cell) HandleAssignments(now clock.Instant, table *assignment.Table) 
 }
 
 func (assigner *assigner) setTable(now clock.Instant, table *assignment.Table) {
-	if table == nil { // The cell of a guest region closes.
-		assigner.table = nil
-		return
-	}
 	if assigner.table == nil {
 		assigner.firstTime = now
 	} else if len(table.Groups) > len(assigner.table.Groups) {

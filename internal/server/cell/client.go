@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/link/peerlink"
 	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -80,7 +81,9 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 		return nil, session.ErrIgnore
 	}
 	claims, err := auth.VerifyToken(handler.env.Suite, handler.config.Deployment.GetTokenKeys(), string(credential), handler.env.GetWallTime())
-	if err == nil {
+	if err == nil && claims.Meeting != handler.control.Meeting && deployment.IsFallbackServer(handler.config.Server.Index) {
+		err = session.ErrIgnore // A refusal is final, and the attendee's own region may run that meeting.
+	} else if err == nil {
 		err = handler.checkAdmission(&claims)
 	} else if auth.IsSignedByAny(handler.env.Suite, handler.config.Deployment.DeferredTokenKeys, string(credential)) {
 		err = session.ErrIgnore

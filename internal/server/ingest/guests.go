@@ -18,7 +18,7 @@ type GuestConfig struct {
 	// Pool is their own account, since their bytes are egress of Region.
 	Pool *egress.Pool
 	// PublishAssignments receives each table of the assignment.GuestKeeper.
-	PublishAssignments func(table *assignment.Table)
+	PublishAssignments func(table *assignment.Table, isStandby bool)
 }
 
 type guestRegion struct {
@@ -36,10 +36,10 @@ func (machine *Machine) newGuestRegion(now clock.Instant, guest GuestConfig) gue
 	return guestRegion{GuestConfig: guest, assignments: assignment.NewGuestKeeper(now, assignment.Config{
 		Region:      &deployment.Region{Servers: config.Deployment.GetAttendeeRegion(int(guest.Region)).Servers[deployment.FirstFallbackIndex:]},
 		ServerIndex: int(config.ID.Index), CoreCount: config.CoreCount, Settings: config.Settings.Cells,
-		PublishTable: guest.PublishAssignments, Logger: machine.env.Logger.With("guest_region", home.Name),
+		Logger:                machine.env.Logger.With("guest_region", home.Name),
 		BroadcastAnnouncement: func(message []byte) { broadcast(machine.links.GetSiblings(), message) },
 		SendToPartner:         func(message []byte) { broadcast(machine.links.GetRegionPeers(guest.Region), message) },
-	}, home)}
+	}, home, guest.PublishAssignments)}
 }
 
 // sendToFallbackRegion passes an announcement of this region's coordinator to the servers of its fallback region, if it has one.

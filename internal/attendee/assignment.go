@@ -29,9 +29,11 @@ type serverHold struct {
 
 // cellSelector chooses the cells to dial. It follows the servers' assignment, unless a server there has failed.
 type cellSelector struct {
-	region     *deployment.Region
-	assignment wire.Assignment
-	holds      []serverHold
+	region *deployment.Region
+	// fallbackDigest is that of region.
+	fallbackDigest uint16
+	assignment     wire.Assignment
+	holds          []serverHold
 	// lastServer is the index of the last server dialed.
 	lastServer uint8
 	// unansweredServers is the set of servers dialed on TCP since the attendee last had a session.
@@ -46,7 +48,10 @@ type cellSelector struct {
 // newCellSelector has no valid assignment, and until then the region's first cell as its primary.
 func newCellSelector(region *deployment.Region) cellSelector {
 	first := slices.IndexFunc(region.Servers, func(server deployment.Server) bool { return !server.IsVacant })
-	return cellSelector{region: region, holds: make([]serverHold, len(region.Servers)), assignment: wire.Assignment{Primary: wire.CellID{Server: uint8(first)}}}
+	return cellSelector{
+		region: region, fallbackDigest: region.ComputeFallbackDigest(), holds: make([]serverHold, len(region.Servers)),
+		assignment: wire.Assignment{Primary: wire.CellID{Server: uint8(first)}},
+	}
 }
 
 func (selector *cellSelector) setAssignment(assignment wire.Assignment) {

@@ -40,7 +40,9 @@ type serverLink struct {
 	isShort, isGrowing bool
 	isDraining         bool
 	health             wire.Health
-	path               pathLoss
+	// fallbackDigest is from the last wire.Status that it has sent as the primary.
+	fallbackDigest uint16
+	path           pathLoss
 }
 
 func (link *serverLink) isEstablished() bool { return link != nil && link.supplier != nil }

@@ -24,7 +24,7 @@ type refreshState struct {
 // been added or changed. The owner calls it a few times a second.
 func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 	cells := &attendee.connection.cells
-	if attendee.isStopped() || attendee.isFollowingAssignment() {
+	if attendee.isStopped() || attendee.isFollowingAssignment() && !attendee.hasOutdatedFallbackRegion() {
 		cells.refresh = refreshState{}
 		return false
 	}
@@ -34,6 +34,12 @@ func (attendee *Attendee) TakeDeploymentRequest(now clock.Instant) bool {
 		cells.refresh = refreshState{dueTime: now.Add(delay + time.Duration(attendee.env.Random.Int64N(int64(delay)))), delay: delay}
 	}
 	return isDue
+}
+
+// hasOutdatedFallbackRegion reports whether the primary has another fallback region. Once that is needed, no server can name it.
+func (attendee *Attendee) hasOutdatedFallbackRegion() bool {
+	primary := attendee.connection.primary
+	return primary.isEstablished() && primary.lastStatus != 0 && primary.fallbackDigest != attendee.connection.cells.fallbackDigest
 }
 
 // isFollowingAssignment reports whether the attendee knows its assigned servers, and has the sessions that it should have.

@@ -2,6 +2,8 @@ package deployment
 
 import (
 	"crypto/ed25519"
+	"fmt"
+	"hash/crc32"
 	"slices"
 )
 
@@ -72,6 +74,18 @@ func (deployment *Deployment) GetAttendeeRegion(region int) *Region {
 		view.Servers = slices.Concat(view.Servers, vacancies, deployment.selectCells(fallback, region))
 	}
 	return &view
+}
+
+// ComputeFallbackDigest identifies the cells of the fallback region in a result of GetAttendeeRegion. It is 0 only without one.
+func (region *Region) ComputeFallbackDigest() uint16 {
+	if len(region.Servers) <= FirstFallbackIndex {
+		return 0
+	}
+	var addresses []byte
+	for _, server := range region.Servers[FirstFallbackIndex:] {
+		addresses = fmt.Append(addresses, server.CellAddresses)
+	}
+	return max(uint16(crc32.ChecksumIEEE(addresses)), 1)
 }
 
 // selectCells returns the servers of host with only the cells for the attendees of region.

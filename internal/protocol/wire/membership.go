@@ -98,6 +98,8 @@ type Status struct {
 	RedialSpread time.Duration
 	WaitReason   WaitReason
 	Health       Health
+	// FallbackDigest is deployment.Region.ComputeFallbackDigest of the attendee's region. It is not encoded if it is 0.
+	FallbackDigest uint16
 }
 
 // AppendTo implements Message.
@@ -106,7 +108,10 @@ func (message Status) AppendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(appendInstant(appendInstant(buffer, message.PingTime), message.RegionTime), message.ClockID)
 	buffer = stripe.AppendLayout(append(buffer, byte(message.Standing), byte(message.WaitReason), byte(message.Health)), message.Layout)
 	buffer = appendFlags(buffer, message.HasSpareBudget, message.IsShort, message.IsConserving, message.IsGrowing, message.IsSiteCongested)
-	return finishMessage(appendMilliseconds(buffer, message.RedialSpread), start, StatusType)
+	if buffer = appendMilliseconds(buffer, message.RedialSpread); message.FallbackDigest != 0 {
+		buffer = binary.BigEndian.AppendUint16(buffer, message.FallbackDigest)
+	}
+	return finishMessage(buffer, start, StatusType)
 }
 
 // ParseStatus decodes the body of a Status.
@@ -118,6 +123,9 @@ func ParseStatus(body []byte) (Status, error) {
 		Layout: stripe.ReadLayout(&reader), HasSpareBudget: reader.ReadBool(),
 		IsShort: reader.ReadBool(), IsConserving: reader.ReadBool(), IsGrowing: reader.ReadBool(), IsSiteCongested: reader.ReadBool(),
 		RedialSpread: readMilliseconds(&reader),
+	}
+	if reader.GetRemainingBytes() > 0 {
+		message.FallbackDigest = reader.ReadUint16()
 	}
 	if !message.Layout.IsValid() {
 		return Status{}, fmt.Errorf("parse status: stripe layout is %+v, expected both counts positive and at most %d stripes", message.Layout, stripe.MaxCount)

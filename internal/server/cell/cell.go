@@ -81,7 +81,8 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 		env: env, config: config, now: now, subnets: subnetResolver{config.Subnets}, clients: newClientSet(),
 		sender: peerlink.NewSender(), budget: egress.NewBudget(config.Pool, config.Shard),
 	}
-	shared.servers = config.Deployment.GetAttendeeRegion(int(config.Server.Region)).Servers
+	attendeeRegion := config.Deployment.GetAttendeeRegion(int(config.Server.Region))
+	shared.servers, shared.fallbackDigest = attendeeRegion.Servers, attendeeRegion.ComputeFallbackDigest()
 	cell := &Cell{cellState: shared, nextTick: now.Add(tickInterval)}
 	cell.gate = &egressGate{cellState: shared, Network: env.Network}
 	cell.streams = &streamMeter{cellState: shared, gate: cell.gate}

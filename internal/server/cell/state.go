@@ -24,7 +24,9 @@ type cellState struct {
 	config Config
 	// servers are those that the attendees of this cell use.
 	servers []deployment.Server
-	now     clock.Instant
+	// fallbackDigest is wire.Status.FallbackDigest.
+	fallbackDigest uint16
+	now            clock.Instant
 	// resumeTime is when the packets of the last freeze have been read. A client that has sent nothing since may have
 	// moved to its backup, and is not fed.
 	resumeTime clock.Instant

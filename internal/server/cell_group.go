@@ -15,9 +15,14 @@ import (
 
 // cellGroup is the cells of a server that track the attendees of one region, and their egress account.
 type cellGroup struct {
-	cells     []*cell.Cell
-	mailboxes []node.Mailbox
-	pool      *egress.Pool
+	regionName string
+	// firstShard is the index of its first cell in Server.Cells.
+	firstShard int
+	// handshakePool is that of the Server.
+	handshakePool *atomic.Pointer[egress.Pool]
+	cells         []*cell.Cell
+	mailboxes     []node.Mailbox
+	pool          *egress.Pool
 	// health is the server's. It belongs to the ingest machine's context.
 	health wire.Health
 	// isOpen is false for a guest region that has a coordinator. Its cells are then on standby: they admit the attendees who come, and
@@ -35,7 +40,7 @@ func (server *Server) addCellGroup(now clock.Instant, config Config, region int,
 	if region != int(id.Region) {
 		id, poolConfig.HostPool = deployment.ServerID{Region: uint8(region), Index: deployment.FirstFallbackIndex + id.Index}, server.groups[0].pool
 	}
-	group := &cellGroup{pool: egress.NewPool(now, poolConfig)}
+	group := &cellGroup{regionName: config.Deployment.Regions[region].Name, firstShard: firstShard, handshakePool: &server.handshakePool, pool: egress.NewPool(now, poolConfig)}
 	for shard, env := range cellEnvs[firstShard:endShard] {
 		group.mailboxes = append(group.mailboxes, env.Mailbox)
 		group.cells = append(group.cells, cell.New(now, env, cell.Config{
@@ -49,7 +54,7 @@ func (server *Server) addCellGroup(now clock.Instant, config Config, region int,
 			RequestKeyFrame: func(stream media.StreamID) {
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.RequestKeyFrameForCell(now, stream) })
 			},
-			CertificateBytes: config.CertificateBytes, Pool: group.pool,
+			CertificateBytes: config.CertificateBytes, Pool: group.pool, NoteStreamSession: group.takeOverHandshakes,
 			PublishUsage: func(usage egress.Usage, published egress.PublishedRates) {
 				server.ingestMailbox.Post(func(now clock.Instant) { server.Ingest.HandleCellUsage(now, firstShard+shard, usage, published) })
 			},
@@ -59,16 +64,19 @@ func (server *Server) addCellGroup(now clock.Instant, config Config, region int,
 	return group
 }
 
-// selectHandshakePool returns the account that paces TLS handshakes. A handshake does not tell its region, and during the loss of a
-// guest region nearly all are of that one. The cell that accepts the session pays for it.
-func (server *Server) selectHandshakePool() *egress.Pool {
+// GetViewerShards returns the indices in Cells, from first up to end, that feed a direct viewer whose token names region. Those are the
+// cells of that region while this server stands in for it, and otherwise the server's own. Any goroutine may call it.
+func (server *Server) GetViewerShards(region string) (first, end int) {
+	selected := server.groups[0]
 	for _, group := range server.groups[1:] {
-		if group.isOpen.Load() {
-			return group.pool
+		if group.regionName == region && group.isOpen.Load() {
+			selected = group
 		}
 	}
-	return server.groups[0].pool
+	return selected.firstShard, selected.firstShard + len(selected.cells)
 }
+
+func (group *cellGroup) takeOverHandshakes() { group.handshakePool.Store(group.pool) }
 
 func (group *cellGroup) postToCells(task func(target *cell.Cell, now clock.Instant)) {
 	for shard, mailbox := range group.mailboxes {
@@ -86,6 +94,9 @@ func (group *cellGroup) publishHealth(health wire.Health) {
 func (group *cellGroup) publishAssignments(table *assignment.Table, isStandby bool) {
 	group.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleAssignments(now, table) })
 	if isOpen := !isStandby; group.isOpen.Swap(isOpen) != isOpen {
+		if isOpen {
+			group.takeOverHandshakes()
+		}
 		group.publishHealth(group.health)
 	}
 }

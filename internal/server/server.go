@@ -27,7 +27,11 @@ const HandshakeRetryInterval = 50 * time.Millisecond
 const HandshakeTimeout = 15 * time.Second
 
 // HandshakeTicket is one connection's position in the queue of handshakes.
-type HandshakeTicket = egress.HandshakeTicket
+type HandshakeTicket struct {
+	// pool has the queue. It is nil until the first ReserveHandshake.
+	pool     *egress.Pool
+	position egress.HandshakeTicket
+}
 
 // Config is the input of New.
 type Config struct {
@@ -60,7 +64,10 @@ type Server struct {
 
 	ingestMailbox node.Mailbox
 	// groups has the cells of the server's own region, and then those of each guest region.
-	groups         []*cellGroup
+	groups []*cellGroup
+	// handshakePool is the account that paces new TLS handshakes. A handshake does not tell its region, so it is that of the
+	// group that has last accepted a session on TCP, or has opened since. The cell that accepts the session pays for it.
+	handshakePool  atomic.Pointer[egress.Pool]
 	handshakeBytes int
 	control        atomic.Pointer[control.Snapshot]
 }
@@ -70,6 +77,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 	server := &Server{ingestMailbox: ingestEnv.Mailbox, handshakeBytes: cell.GetHandshakeBytes(config.CertificateBytes)}
 	own := server.addCellGroup(now, config, int(config.ID.Region), ingestEnv, cellEnvs)
 	own.isOpen.Store(true)
+	own.takeOverHandshakes()
 	var guests []ingest.GuestConfig
 	for _, region := range config.Deployment.ListGuestRegions(int(config.ID.Region)) {
 		group := server.addCellGroup(now, config, region, ingestEnv, cellEnvs)
@@ -101,7 +109,10 @@ func (server *Server) Drain() {
 
 // ReserveHandshake reports whether the driver may answer the TLS handshake of ticket now. Any goroutine may call it.
 func (server *Server) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket) bool {
-	return server.selectHandshakePool().ReserveHandshake(now, ticket, server.handshakeBytes)
+	if ticket.pool == nil {
+		ticket.pool = server.handshakePool.Load()
+	}
+	return ticket.pool.ReserveHandshake(now, &ticket.position, server.handshakeBytes)
 }
 
 // GetControl returns the meeting's state in effect, or nil until the server is ready. Any goroutine may call it.

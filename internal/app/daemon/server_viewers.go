@@ -43,13 +43,14 @@ func (outages *viewerOutages) countOutage(subject string) {
 	}
 }
 
-// addViewer admits a direct viewer to the first cell, in random order, whose budget has room for it. That
+// addViewer admits a direct viewer to the first cell for its region, in random order, whose budget has room for it. That
 // cell debits the handshake now, and neither feeds nor counts the viewer before it has connected.
 func (process *Server) addViewer(claims auth.Claims, address netip.Addr, viewer *gateway.Viewer) (gateway.Subscription, error) {
 	viewerConfig := cell.ViewerConfig{Claims: claims, Address: address, Player: viewer, HandleClosed: func(clock.Instant, error) { viewer.Close() }}
 	problem := httpapi.ErrUnavailable
-	for _, shard := range rand.Perm(len(process.CellHosts)) {
-		host, machine := process.CellHosts[shard], process.Machines.Cells[shard]
+	firstShard, endShard := process.Machines.GetViewerShards(claims.Region)
+	for _, offset := range rand.Perm(endShard - firstShard) {
+		host, machine := process.CellHosts[firstShard+offset], process.Machines.Cells[firstShard+offset]
 		var err error = httpapi.ErrUnavailable // A stopped host calls nothing.
 		host.Call(func(now clock.Instant) { err = machine.AdmitViewer(now, viewerConfig) })
 		if err == nil {

@@ -48,6 +48,8 @@ type Config struct {
 	PublishEndedEpoch func(stream media.StreamID)
 	// RequestKeyFrame calls RequestKeyFrameForCell of the server's ingest machine. It may be nil.
 	RequestKeyFrame func(stream media.StreamID)
+	// NoteStreamSession is called for each new session on TCP. It may be nil.
+	NoteStreamSession func()
 	// Pool is the egress account of the server.
 	Pool *egress.Pool
 	// PublishUsage calls HandleCellUsage of the server's ingest machine. It may be nil.

@@ -63,6 +63,9 @@ func (gate *egressGate) accountHandshake(endpoint node.Endpoint) {
 	if endpoint.IsStream {
 		gate.debitSentBytes(gate.getHandshakeBytes())
 		gate.handshakeBytes += gate.getHandshakeBytes()
+		if gate.config.NoteStreamSession != nil {
+			gate.config.NoteStreamSession()
+		}
 	}
 }
 

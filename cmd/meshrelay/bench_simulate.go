@@ -15,9 +15,10 @@ import (
 
 type benchSimulateCommand struct {
 	benchFlags
-	LogNodes    *regexp.Regexp `help:"Log the nodes whose name matches, such as server-europe-0, speaker-3 or attendee-17, at --log-level." placeholder:"REGEXP"`
-	CPUProfile  string         `name:"cpuprofile" help:"Write a CPU profile." placeholder:"FILE" type:"path"`
-	HeapProfile string         `name:"memprofile" help:"Write a heap profile, taken at the end of the measured time." placeholder:"FILE" type:"path"`
+	LogNodes     *regexp.Regexp `help:"Log the nodes whose name matches, such as server-europe-0, speaker-3 or attendee-17, at --log-level." placeholder:"REGEXP"`
+	ReverseProxy bool           `help:"Answer every TLS handshake at once, as a reverse proxy does."`
+	CPUProfile   string         `name:"cpuprofile" help:"Write a CPU profile." placeholder:"FILE" type:"path"`
+	HeapProfile  string         `name:"memprofile" help:"Write a heap profile, taken at the end of the measured time." placeholder:"FILE" type:"path"`
 }
 
 // Run simulates the scenario and writes its report.
@@ -26,7 +27,7 @@ func (command *benchSimulateCommand) Run(ctx context.Context, logger *slog.Logge
 	if err != nil {
 		return err
 	}
-	options := simulator.Options{Plan: run, Settings: relaySettings, LogNodes: command.LogNodes}
+	options := simulator.Options{Plan: run, Settings: relaySettings, LogNodes: command.LogNodes, HasReverseProxy: command.ReverseProxy}
 	if err := os.MkdirAll(command.Out, 0o750); err != nil {
 		return err
 	}

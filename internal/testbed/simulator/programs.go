@@ -68,7 +68,7 @@ type serverProgram struct {
 
 // AdmitHandshake implements link.HandshakePacer. Only attendees wait.
 func (program *serverProgram) AdmitHandshake(now time.Duration, peerIndex int, state *any, retry func(now time.Duration)) bool {
-	if program.simulation.GetNode(peerIndex).role != link.Attendee {
+	if program.simulation.GetNode(peerIndex).role != link.Attendee || program.simulation.options.HasReverseProxy {
 		return true
 	}
 	if *state == nil {

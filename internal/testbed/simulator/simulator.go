@@ -43,6 +43,8 @@ type Options struct {
 	Faults []Fault
 	// ServerPacketCost applies to each machine of a server, which has a processor of its own.
 	ServerPacketCost PacketCost
+	// HasReverseProxy answers every TLS handshake at once, as a reverse proxy does. Otherwise each server paces those of attendees.
+	HasReverseProxy bool
 	// Preemptions applies to every node of a role throughout the run.
 	Preemptions map[link.Role]Preemption
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.

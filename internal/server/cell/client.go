@@ -81,11 +81,12 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 		return nil, session.ErrIgnore
 	}
 	claims, err := auth.VerifyToken(handler.env.Suite, handler.config.Deployment.GetTokenKeys(), string(credential), handler.env.GetWallTime())
-	if err == nil && claims.Meeting != handler.control.Meeting && deployment.IsFallbackServer(handler.config.Server.Index) {
+	switch {
+	case err == nil && claims.Meeting != handler.control.Meeting && deployment.IsFallbackServer(handler.config.Server.Index):
 		err = session.ErrIgnore // A refusal is final, and the attendee's own region may run that meeting.
-	} else if err == nil {
+	case err == nil:
 		err = handler.checkAdmission(&claims)
-	} else if auth.IsSignedByAny(handler.env.Suite, handler.config.Deployment.DeferredTokenKeys, string(credential)) {
+	case auth.IsSignedByAny(handler.env.Suite, handler.config.Deployment.DeferredTokenKeys, string(credential)):
 		err = session.ErrIgnore
 	}
 	if err != nil {

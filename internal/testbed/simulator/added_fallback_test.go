@@ -34,6 +34,6 @@ func TestAttendeesLearnOfAFallbackRegionThatWasSetAfterTheirJoin(t *testing.T) {
 			}})
 		}
 		result, _ := simulateAndCountLogsFrom(t, options, 0)
-		checkAtLeast(t, "audio_on_time from 5 s after the loss", getRegionMean(result, "east", 6, 10, getAudioShare), 0.999)
+		checkAtLeast(t, "audio_on_time from 5 s after the loss", getMeanOfEast(result, 6, 10, getAudioShare), 0.999)
 	})
 }

@@ -41,10 +41,10 @@ func addOutage(options *simulator.Options, duration time.Duration, setOutage fun
 		simulator.Fault{At: start + duration, Apply: func(simulation *simulator.Simulation) { setOutage(simulation, false) }})
 }
 
-// getRegionMean is getMean for one of several regions.
-func getRegionMean(result *checker.Result, region string, start, end int, getFigure func(*checker.TimelinePoint) checker.Figure) checker.Figure {
+// getMeanOfEast is getMean for the region east alone.
+func getMeanOfEast(result *checker.Result, start, end int, getFigure func(*checker.TimelinePoint) checker.Figure) checker.Figure {
 	return getMean(result, start, end, func(point *checker.TimelinePoint) checker.Figure {
-		if point.Region != region {
+		if point.Region != "east" {
 			return 0
 		}
 		return getFigure(point)
@@ -57,8 +57,8 @@ func simulateWithUseOfFallback(t *testing.T, options simulator.Options, maxDurat
 	t.Helper()
 	const tickDuration = 100 * time.Millisecond
 	result := runSimulation(t, options).Result
-	tickCount := int64(result.Violations[checker.CrossRegionPeer.String()])
-	if duration := time.Duration(tickCount) * tickDuration; duration > maxDuration || int64(result.CountViolations()) != tickCount {
+	tickCount := result.Violations[checker.CrossRegionPeer.String()]
+	if duration := time.Duration(tickCount) * tickDuration; duration > maxDuration || result.CountViolations() != tickCount {
 		t.Errorf("attendees used the fallback region for %v and the violations are %v, expected at most %v and no other", duration, result.Violations, maxDuration)
 	}
 	return result
@@ -73,7 +73,7 @@ func TestAttendeesWithAFallbackRegionPlayAfterAnOutageOfTheirLine(t *testing.T) 
 			}
 		})
 		result := simulateWithUseOfFallback(t, options, 7*time.Second)
-		checkAtLeast(t, "audio_on_time from 4 s after the outage", getRegionMean(result, "east", 9, 14, getAudioShare), 0.999)
+		checkAtLeast(t, "audio_on_time from 4 s after the outage", getMeanOfEast(result, 9, 14, getAudioShare), 0.999)
 	})
 }
 
@@ -91,7 +91,7 @@ func TestAttendeeWithAFallbackRegionPlaysAfterALongOutageOfItsNetwork(t *testing
 					simulation.GetNode(options.Plan.GetAttendeeHost(0)).GetHost().SetBlocked(isActive, isActive)
 				})
 				result := runSimulation(t, options).Result // The checker takes the outage for a stall of the region.
-				checkAtLeast(t, "audio_on_time from 5 s after the outage", getRegionMean(result, "east", 16, 20, getAudioShare), 0.999)
+				checkAtLeast(t, "audio_on_time from 5 s after the outage", getMeanOfEast(result, 16, 20, getAudioShare), 0.999)
 			})
 		})
 	}
@@ -115,6 +115,6 @@ func TestAttendeesUseTheFallbackRegionWhileTheyCannotReachTheirServers(t *testin
 			}
 		})
 		result := simulateWithUseOfFallback(t, options, 33*time.Second) // Pages renew their links for up to 11 s after the return.
-		checkAtLeast(t, "audio_on_time from 5 s after the start of the outage", getRegionMean(result, "east", 6, 40, getAudioShare), 0.99)
+		checkAtLeast(t, "audio_on_time from 5 s after the start of the outage", getMeanOfEast(result, 6, 40, getAudioShare), 0.99)
 	})
 }

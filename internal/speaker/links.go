@@ -221,9 +221,13 @@ func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.S
 		link.dialing, link.triesStream = nil, link.triesStream || errors.Is(err, session.ErrDialTimeout)
 	}
 	if refusal, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
+		link.nextDialTime = now.Add(refusalRetryDelay)
+		if (*Speaker)(handler).isFallback(link) { // That region can run another meeting, so only the speaker's own decides.
+			return
+		}
 		if refusal.Reason != handler.refusalReason {
 			handler.env.Logger.Error("server refused the speaker", "reason", refusal.Reason)
 		}
-		handler.refusalReason, link.nextDialTime = refusal.Reason, now.Add(refusalRetryDelay)
+		handler.refusalReason = refusal.Reason
 	}
 }

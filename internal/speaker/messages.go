@@ -20,7 +20,7 @@ func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
 		Epoch: speaker.selectPingEpoch(now, link), ViewDigest: speaker.viewDigest,
 		Kinds: kinds, Warnings: speaker.getWarnings(now), ThumbnailCount: speaker.getThumbnailCount(now),
 		ShedsMain: speaker.streams[media.MainVideo].shedding.isShed, ShedsMiddle: speaker.streams[media.MiddleVideo].shedding.isShed,
-		ControlVersion: speaker.stage.version, RestrictionID: speaker.stage.restrictionID, Clock: speaker.readClock(now, link),
+		ControlVersion: speaker.stage.version, RestrictionIDs: speaker.stage.restrictions.getPingIDs(), Clock: speaker.readClock(now, link),
 		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil, DeclinesVideo: speaker.downlink.isCongested(now),
 	})
 	speaker.sendPacket(now, link, speaker.buffer, sentPacket{})
@@ -114,6 +114,7 @@ func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body
 	if err != nil || !speaker.applyReceipts(now, link, &feedback) {
 		return err
 	}
+	speaker.stage.restrictions.addFeedback(&link.feedback, &feedback, !speaker.isFallback(link))
 	link.feedback, link.feedbackTime, link.nextDialTime = feedback, now, now.Add(responseTimeout)
 	link.calendar.addSample(feedback.SendTime.Sub(now) + time.Duration(speaker.env.GetWallTime().UnixNano()-feedback.UnixNanoseconds))
 	speaker.updateStage(now, &link.feedback)

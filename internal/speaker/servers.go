@@ -57,10 +57,14 @@ func (speaker *Speaker) isFallback(link *serverLink) bool {
 
 // shouldDial reports whether the speaker needs a session to the server of link.
 func (speaker *Speaker) shouldDial(now clock.Instant, link *serverLink) bool {
-	return !speaker.config.Deployment.GetServer(link.id).IsVacant && (!speaker.isFallback(link) || now >= speaker.regionLossTime)
+	return !speaker.config.Deployment.GetServer(link.id).IsVacant && (!speaker.isFallback(link) || speaker.needsFallbackRegion(now))
 }
 
-// updateRegion closes the sessions to the fallback region once the speaker's own forwards again, and can save.
+func (speaker *Speaker) needsFallbackRegion(now clock.Instant) bool {
+	return now >= speaker.regionLossTime || speaker.stage.restrictions.needsFallbackRegion()
+}
+
+// updateRegion closes the sessions to the fallback region once the speaker's own forwards again, can save, and has each restriction.
 func (speaker *Speaker) updateRegion(now clock.Instant) {
 	var responsiveCount int
 	var lastFeedback clock.Instant
@@ -71,7 +75,7 @@ func (speaker *Speaker) updateRegion(now clock.Instant) {
 			speaker.regionLossTime = lastFeedback.Add(speaker.getPingInterval() + 2*maxLag)
 		}
 	}
-	if now >= speaker.regionLossTime || responsiveCount < min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers()) {
+	if speaker.needsFallbackRegion(now) || responsiveCount < min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers()) {
 		return
 	}
 	for _, link := range speaker.links {

@@ -1,12 +1,10 @@
 package speaker
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
-	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
@@ -19,9 +17,9 @@ const airKeyFrameDelay = 20 * time.Millisecond
 // stage is what the speaker knows of the producers' commands. It stays in effect while no server answers.
 type stage struct {
 	state livechunk.StageState
-	// version, backstageCount and restrictionID are of the speakerwire.Feedback that had state.
+	// version and backstageCount are of the speakerwire.Feedback on which state is based.
 	version, backstageCount uint64
-	restrictionID           control.EntryID
+	restrictions            restrictionSet
 	isKnown                 bool
 	gate                    livechunk.Gate
 	// firstKnownTimes has, for each kind, the time from which the state in the first feedback had been in effect.
@@ -74,7 +72,8 @@ func (stage *stage) wasDelayedFromAir(frame *media.Frame) bool {
 }
 
 // updateStage adopts the state of the responsive server with the longest control log, since a server that is cut off
-// from the others still answers. Among logs of equal length, the highest mark wins. latest has just arrived.
+// from the others still answers. Among logs of equal length, the highest mark wins. The restrictions of other logs apply too.
+// latest has just arrived.
 func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedback) {
 	for _, link := range speaker.links {
 		if link.isResponsive(now) && takesPrecedence(&link.feedback, latest) {
@@ -82,9 +81,8 @@ func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedb
 		}
 	}
 	stage := &speaker.stage
-	if speaker.canLackCommand(now, latest) {
-		return
-	}
+	speaker.dropLostRestrictions(now)
+	state := stage.restrictions.restrictState(latest)
 	if !stage.isKnown {
 		onStageTime := now.Add(-time.Duration(latest.OnStageMilliseconds) * time.Millisecond)
 		stage.firstKnownTimes[media.Audio] = onStageTime.Add(time.Duration(latest.UnmuteDelayMilliseconds) * time.Millisecond)
@@ -98,25 +96,15 @@ func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedb
 		stage.applyState(now)
 	}
 	stage.backstageCount = latest.BackstageCount
-	if stage.isKnown && latest.Stage.GetMark(media.MainVideo) < stage.state.GetMark(media.MainVideo) {
+	if stage.isKnown && state.GetMark(media.MainVideo) < stage.state.GetMark(media.MainVideo) {
 		for _, kind := range videoKinds {
 			stream := &speaker.streams[kind]
 			stream.needsKeyFrame, stream.minKeyFrameTime = true, now.Add(airKeyFrameDelay)
 			stream.nextRequestTime = stream.minKeyFrameTime
 		}
 	}
-	stage.state, stage.version, stage.restrictionID, stage.isKnown = latest.Stage, latest.ControlVersion, latest.RestrictionID, true
+	stage.state, stage.version, stage.isKnown = state, latest.ControlVersion, true
 	stage.applyState(now)
-}
-
-// canLackCommand reports whether feedback would lower a mark although its server lacks the command that set it, and a silent
-// server can still have that. A server that restarts with an empty disk can catch up without a pending command.
-func (speaker *Speaker) canLackCommand(now clock.Instant, feedback *speakerwire.Feedback) bool {
-	held, offered := speaker.stage.state, feedback.Stage
-	compareMarks := func(kind media.Kind) int { return cmp.Compare(offered.GetMark(kind), held.GetMark(kind)) }
-	lowersMark := cmp.Or(compareMarks(media.MainVideo), compareMarks(media.Audio)) < 0
-	return lowersMark && speaker.stage.restrictionID != 0 && !feedback.CanLiftRestriction &&
-		slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return speaker.shouldDial(now, link) && !link.isResponsive(now) })
 }
 
 func takesPrecedence(candidate, other *speakerwire.Feedback) bool {

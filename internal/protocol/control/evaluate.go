@@ -59,8 +59,9 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 			snapshot.hasRevokedPseudonym = snapshot.hasRevokedPseudonym || isPseudonym(entry.Text)
 		}
 	}
-	snapshot.speakerCommands = speakerCommands
+	snapshot.speakerCommands, snapshot.restrictions = speakerCommands, map[person][]Restriction{}
 	for target, commands := range speakerCommands {
+		snapshot.restrictions[target] = log.findRestrictions(commands)
 		snapshot.stageStates[target] = stageState{
 			isOnStage: log.evaluateSwitch(commands, startLive, []ActionKind{MoveOnStage}, []ActionKind{MoveBackstage}),
 			isMuted:   !log.evaluateSwitch(commands, startLive, []ActionKind{MoveOnStage, UnmuteSpeaker}, []ActionKind{MoveBackstage, MuteSpeaker}),

@@ -86,6 +86,8 @@ type Snapshot struct {
 	// speakerCommands has each person's stage and mute commands in order, and endID is the last EndMeeting.
 	speakerCommands map[person][]*Entry
 	endID           EntryID
+	// restrictions has those of each person's mutes and moves backstage that no command has lifted, the latest first.
+	restrictions map[person][]Restriction
 	// removalIDs has the last RevokeSubject for each of revokedSubjects.
 	removalIDs       map[string]EntryID
 	revokedSubjects  map[string]bool
@@ -162,36 +164,6 @@ func (snapshot *Snapshot) GetPerson(subject string) SpeakerState {
 		}
 	}
 	return state
-}
-
-// SpeakerHistory summarizes the commands that decide whether one speaker is on air.
-type SpeakerHistory struct {
-	// RestrictionID is the speaker's removal, the meeting's end or else the last command that took the speaker off air, and 0 if there is none.
-	RestrictionID EntryID
-	// HasQueried is true if the queried entry is one of those commands.
-	HasQueried       bool
-	MoveOnStageCount int
-}
-
-// GetSpeakerHistory returns the history of the speaker with the token subject.
-func (snapshot *Snapshot) GetSpeakerHistory(subject string, queriedID EntryID) (history SpeakerHistory) {
-	for _, command := range snapshot.speakerCommands[person{subject: subject}] {
-		if command.Kind == MoveOnStage {
-			history.MoveOnStageCount++
-		} else if !command.Kind.IsOnAir() {
-			history.RestrictionID, history.HasQueried = command.ID, history.HasQueried || command.ID == queriedID
-		}
-	}
-	finalIDs := [...]EntryID{snapshot.endID, snapshot.removalIDs[subject], 0}
-	if snapshot.hasRevokedPseudonym {
-		finalIDs[2] = snapshot.removalIDs[GetPseudonym(subject)]
-	}
-	for _, id := range finalIDs {
-		if id != 0 {
-			history.RestrictionID, history.HasQueried = id, history.HasQueried || id == queriedID
-		}
-	}
-	return history
 }
 
 // GetOnAirTime returns the Time of the last command that put the speaker with subject on air, or for an empty subject the meeting.

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -41,14 +42,25 @@ func (machine *Machine) getConnectionState(speaker *connection) livechunk.StageS
 
 // describeRestriction sets the fields by which a speaker tells a lifted restriction from one that this server lacks.
 func (machine *Machine) describeRestriction(speaker *connection, feedback *speakerwire.Feedback) {
-	history := machine.snapshot.GetSpeakerHistory(speaker.claims.Subject, speaker.ping.RestrictionID)
-	if speaker.restrictionID != speaker.ping.RestrictionID {
-		speaker.restrictionID, speaker.moveOnStageCount = speaker.ping.RestrictionID, history.MoveOnStageCount
-	}
-	feedback.CanLiftRestriction = speaker.restrictionID != 0 && (history.HasQueried || history.MoveOnStageCount > speaker.moveOnStageCount)
-	feedback.BackstageCount = machine.gates.backstageCounts[speaker.claims.Subject]
-	if feedback.Stage.GetMark(media.Audio) != media.OnAir {
-		feedback.RestrictionID = history.RestrictionID
+	snapshot, subject := machine.snapshot, speaker.claims.Subject
+	feedback.Restrictions, feedback.BackstageCount = snapshot.GetRestrictions(subject), machine.gates.backstageCounts[subject]
+	earlierCounts := speaker.moveOnStageCounts
+	speaker.moveOnStageCounts = nil
+	for _, id := range speaker.ping.RestrictionIDs {
+		restriction := control.Restriction{ID: id, Status: snapshot.GetRestrictionStatus(subject, id)}
+		if restriction.Status == control.RestrictionMissing {
+			count := snapshot.CountMovesOnStage(subject)
+			if earlierCount, wasNamed := earlierCounts[id]; wasNamed && earlierCount < count {
+				count, restriction.Status = earlierCount, control.RestrictionOverridden
+			}
+			if speaker.moveOnStageCounts == nil {
+				speaker.moveOnStageCounts = map[control.EntryID]int{}
+			}
+			speaker.moveOnStageCounts[id] = count
+		}
+		if !slices.Contains(feedback.Restrictions, restriction) {
+			feedback.Restrictions = append(feedback.Restrictions, restriction)
+		}
 	}
 }
 

@@ -43,9 +43,8 @@ type connection struct {
 	link   *session.Session
 	// ping is the latest one, which arrived at pingTime.
 	ping speakerwire.Ping
-	// moveOnStageCount is control.SpeakerHistory.MoveOnStageCount from when ping first named restrictionID.
-	restrictionID         control.EntryID
-	moveOnStageCount      int
+	// moveOnStageCounts has control.Snapshot.CountMovesOnStage from when a ping first named each command that the log lacks.
+	moveOnStageCounts     map[control.EntryID]int
 	pingTime, messageTime clock.Instant
 	nextPresenceTime      clock.Instant
 	receipts              speakerwire.Receipts

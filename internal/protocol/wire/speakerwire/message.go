@@ -60,6 +60,9 @@ type ClockReading struct {
 	ErrorBound time.Duration
 }
 
+// MaxRestrictionIDCount bounds Ping.RestrictionIDs, and with it the size of a Feedback.
+const MaxRestrictionIDCount = 16
+
 // Ping elicits a Feedback and tells that the speaker's program runs.
 type Ping struct {
 	// Epoch is 0 until the speaker has chosen one.
@@ -68,9 +71,9 @@ type Ping struct {
 	ViewDigest uint64
 	// ControlVersion is that of the feedback from which the speaker takes its marks.
 	ControlVersion uint64
-	// RestrictionID is that of the same feedback.
-	RestrictionID control.EntryID
-	Clock         ClockReading
+	// RestrictionIDs are the commands whose status the speaker asks for, at most MaxRestrictionIDCount.
+	RestrictionIDs []control.EntryID
+	Clock          ClockReading
 	// Kinds are the streams that the speaker has published recently, or NoSource.
 	Kinds KindSet
 	// ShedsMain and ShedsMiddle are true while the speaker sends too little of that video live for a usable picture.
@@ -113,10 +116,10 @@ func AppendPing(buffer []byte, ping Ping) []byte {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
 	buffer = appendFlags(append(buffer, ping.ThumbnailCount), ping.IsForwarder, ping.HasPlayer, ping.DeclinesVideo, ping.ShedsMain, ping.ShedsMiddle)
-	if ping.RestrictionID == 0 {
-		return buffer
+	for _, id := range ping.RestrictionIDs {
+		buffer = binary.BigEndian.AppendUint64(buffer, uint64(id))
 	}
-	return binary.BigEndian.AppendUint64(buffer, uint64(ping.RestrictionID))
+	return buffer
 }
 
 // ParsePing decodes the body of a PingType message.
@@ -128,8 +131,8 @@ func ParsePing(body []byte) (Ping, error) {
 	ping.Clock.ServerTime, ping.Clock.ErrorBound = clock.Instant(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
 	ping.ThumbnailCount = reader.ReadUint8()
 	readFlags(&reader, &ping.IsForwarder, &ping.HasPlayer, &ping.DeclinesVideo, &ping.ShedsMain, &ping.ShedsMiddle)
-	if reader.GetRemainingBytes() > 0 {
-		ping.RestrictionID = control.EntryID(reader.ReadUint64())
+	for reader.GetRemainingBytes() > 0 && len(ping.RestrictionIDs) < MaxRestrictionIDCount {
+		ping.RestrictionIDs = append(ping.RestrictionIDs, control.EntryID(reader.ReadUint64()))
 	}
 	if err := reader.GetError(); err != nil {
 		return Ping{}, fmt.Errorf("parse ping: %w", err)
@@ -193,10 +196,8 @@ type Feedback struct {
 	// Stage is the speaker's state in the server's control log, whose control.Snapshot.Version is ControlVersion.
 	Stage          livechunk.StageState
 	ControlVersion uint64
-	// RestrictionID is control.SpeakerHistory.RestrictionID while the speaker's audio has a mark, and otherwise 0.
-	RestrictionID control.EntryID
-	// CanLiftRestriction is true if the server has the command that the last ping named, or has since got a move on stage.
-	CanLiftRestriction bool
+	// Restrictions has control.Snapshot.GetRestrictions of that log, and the status of each other command that the last ping named.
+	Restrictions []control.Restriction
 	// BackstageCount is the number of commands in that log that moved the speaker backstage.
 	BackstageCount uint64
 	// OnStageMilliseconds is a lower bound of the time since the speaker's last move on stage and since the meeting went live.
@@ -219,11 +220,10 @@ func AppendFeedback(buffer []byte, feedback *Feedback) []byte {
 	buffer = appendFlags(append(buffer, byte(feedback.Stage.Phase), feedback.ReachableRegionCount), feedback.IsDraining, feedback.IsActiveHeld, feedback.HasThumbnail)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, feedback.Stage.IsOnStage), feedback.Stage.IsMuted)
 	buffer = binary.AppendUvarint(binenc.AppendBool(buffer, feedback.IsHighestEpochRunning), feedback.ControlVersion)
-	countAndFlag := feedback.BackstageCount << 1
-	if feedback.CanLiftRestriction {
-		countAndFlag |= 1
+	buffer = append(binary.AppendUvarint(buffer, feedback.BackstageCount), byte(len(feedback.Restrictions)))
+	for _, restriction := range feedback.Restrictions {
+		buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(restriction.ID)), byte(restriction.Status))
 	}
-	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, countAndFlag), uint64(feedback.RestrictionID))
 	if feedback.OnStageMilliseconds != 0 {
 		buffer = binary.BigEndian.AppendUint32(buffer, feedback.OnStageMilliseconds)
 		if feedback.UnmuteDelayMilliseconds != 0 {
@@ -245,9 +245,11 @@ func ParseFeedback(body []byte) (Feedback, error) {
 	readFlags(&reader, &feedback.IsDraining, &feedback.IsActiveHeld, &feedback.HasThumbnail)
 	feedback.Stage.IsOnStage, feedback.Stage.IsMuted = reader.ReadBool(), reader.ReadBool()
 	feedback.IsHighestEpochRunning, feedback.ControlVersion = reader.ReadBool(), reader.ReadUvarint()
-	countAndFlag := reader.ReadUvarint()
-	feedback.BackstageCount, feedback.CanLiftRestriction = countAndFlag>>1, countAndFlag&1 != 0
-	feedback.RestrictionID = control.EntryID(reader.ReadUvarint())
+	feedback.BackstageCount = reader.ReadUvarint()
+	for range reader.ReadUint8() {
+		feedback.Restrictions = append(feedback.Restrictions,
+			control.Restriction{ID: control.EntryID(reader.ReadUint64()), Status: control.RestrictionStatus(reader.ReadUint8())})
+	}
 	if reader.GetRemainingBytes() > 0 {
 		feedback.OnStageMilliseconds = reader.ReadUint32()
 	}

@@ -1,6 +1,7 @@
 package speakerwire_test
 
 import (
+	"reflect"
 	"testing"
 
 	"example.com/meshrelay/internal/protocol/control"
@@ -20,17 +21,18 @@ func TestReceiptsHoldTheLast64Packets(t *testing.T) {
 }
 
 func FuzzParseMessages(f *testing.F) {
-	f.Add(speakerwire.AppendPing(nil, speakerwire.Ping{Epoch: 1, ViewDigest: 2, Kinds: 3, IsForwarder: true, RestrictionID: 4})[1:])
+	f.Add(speakerwire.AppendPing(nil, speakerwire.Ping{Epoch: 1, ViewDigest: 2, Kinds: 3, IsForwarder: true, RestrictionIDs: []control.EntryID{4, 5}})[1:])
 	f.Add([]byte("any body of at least 49 bytes is a valid feedback."))
+	f.Add(speakerwire.AppendFeedback(nil, &speakerwire.Feedback{Restrictions: []control.Restriction{{ID: 4, Status: control.RestrictionLifted}}, OnStageMilliseconds: 1})[1:])
 	f.Add(speakerwire.AppendView(nil, 9, control.NewSnapshot("meeting", true).GetSpeakerView())[1:])
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if ping, err := speakerwire.ParsePing(body); err == nil {
-			if again, err := speakerwire.ParsePing(speakerwire.AppendPing(nil, ping)[1:]); err != nil || again != ping {
+			if again, err := speakerwire.ParsePing(speakerwire.AppendPing(nil, ping)[1:]); err != nil || !reflect.DeepEqual(again, ping) {
 				t.Fatalf("%+v parses again as %+v with error %v", ping, again, err)
 			}
 		}
 		if feedback, err := speakerwire.ParseFeedback(body); err == nil {
-			if again, err := speakerwire.ParseFeedback(speakerwire.AppendFeedback(nil, &feedback)[1:]); err != nil || again != feedback {
+			if again, err := speakerwire.ParseFeedback(speakerwire.AppendFeedback(nil, &feedback)[1:]); err != nil || !reflect.DeepEqual(again, feedback) {
 				t.Fatalf("%+v parses again as %+v with error %v", feedback, again, err)
 			}
 		}

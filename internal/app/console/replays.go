@@ -1,6 +1,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -110,15 +111,13 @@ func (console *Console) serveReplayStatus(writer http.ResponseWriter, request *h
 	}
 	meeting, isKnown := snapshot.Schedule.FindMeeting(request.PathValue("name"))
 	status := ReplayStatus{State: ReplayUnpublished}
-	switch failure := meeting.Replay.Failure; {
+	switch {
 	case !isKnown && meeting.Name != snapshot.Meeting:
 		return httpapi.NewProblem(http.StatusNotFound, "there is no meeting named %q", meeting.Name)
 	case console.isRecordingGone(snapshot, meeting):
 		status.State = ReplayDeleted
-	case strings.HasPrefix(failure, replay.IncompletePrefix):
-		status = ReplayStatus{State: ReplayIncomplete, Problems: []string{failure}}
-	case failure != "":
-		status = ReplayStatus{State: ReplayFailed, Problems: []string{failure}}
+	case meeting.Replay.Failure != "":
+		status = newFailedReplayStatus(meeting.Replay.Failure)
 	case meeting.Replay.IsRequested():
 		status = console.collectReplayStatus(request.Context(), meeting.Replay)
 	}
@@ -126,12 +125,20 @@ func (console *Console) serveReplayStatus(writer http.ResponseWriter, request *h
 	return nil
 }
 
+func newFailedReplayStatus(failure string) ReplayStatus {
+	if strings.HasPrefix(failure, replay.IncompletePrefix) {
+		return ReplayStatus{State: ReplayIncomplete, Problems: []string{failure}}
+	}
+	return ReplayStatus{State: ReplayFailed, Problems: []string{failure}}
+}
+
 func (console *Console) collectReplayStatus(ctx context.Context, state control.ReplayState) ReplayStatus {
-	status := ReplayStatus{State: ReplayPreparing}
+	status, hasBuilder := ReplayStatus{State: ReplayPreparing}, false
 	for _, server := range console.peers {
 		status.LackingServers = append(status.LackingServers, server.Name)
 	}
 	for _, result := range replayProcedure.callAll(ctx, console, console.getResponsivePeers(), state) {
+		hasBuilder = hasBuilder || result.response.CanBuild
 		status.Progress = replay.SelectFurthest(status.Progress, result.response.Progress)
 		if result.response.IsStored {
 			status.State, status.Problems = ReplayPublished, result.response.Problems
@@ -139,6 +146,10 @@ func (console *Console) collectReplayStatus(ctx context.Context, state control.R
 			status.SentBytes += result.response.SentBytes
 			status.LackingServers = slices.DeleteFunc(status.LackingServers, func(name string) bool { return name == result.server.Name })
 		}
+	}
+	if !hasBuilder && !state.IsPublished() {
+		return newFailedReplayStatus(cmp.Or(state.BuilderFailure,
+			"server "+state.Builder+" took the request and does not answer, and the others cannot read every region; wait for the servers, or publish again"))
 	}
 	return status
 }

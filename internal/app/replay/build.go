@@ -19,6 +19,11 @@ import (
 // IncompletePrefix starts the failure of a build that control.ReplayState.AllowsIncomplete would permit.
 const IncompletePrefix = "parts of the recording are missing: "
 
+// recordingError is a failure that every builder would have, since enough servers were read.
+type recordingError struct{ error }
+
+var errNothingPlayable = errors.New("the recording has no playable picture or sound that was on air")
+
 // FindFFmpeg returns the path of the program that a build on the server with serverName needs.
 func FindFFmpeg(serverName string) (string, error) {
 	path, err := exec.LookPath("ffmpeg")
@@ -48,12 +53,22 @@ func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingS
 	if err != nil {
 		return err
 	}
-	digest, err := library.storeFiles(meeting.Replay, func(directory string) (manifest, string, error) {
+	var lacksSources bool
+	digest, err := library.storeFiles(meeting.Replay, func(directory string) (contents manifest, digest string, err error) {
 		summary, err := library.exportRecording(ctx, meeting, recording, directory)
 		if err != nil {
-			return manifest{}, "", err
+			return contents, "", err
 		}
-		return convertExport(ctx, directory, summary)
+		lacksSources = !summary.IsComplete && !library.hasReadEnoughSources(summary.Servers)
+		if !library.acceptsExport(meeting.Replay, summary.Status, lacksSources) {
+			err = errors.New(IncompletePrefix + strings.Join(summary.Problems, "; "))
+		} else if contents, digest, err = convertExport(ctx, directory, summary); !errors.Is(err, errNothingPlayable) {
+			return contents, digest, err
+		}
+		if !lacksSources {
+			err = recordingError{err}
+		}
+		return contents, "", err
 	})
 	if err == nil {
 		var entries []control.Entry
@@ -63,9 +78,22 @@ func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingS
 		err = library.recordRemovals(meeting, listRemovals(entries))
 	}
 	if err = errors.Join(err, ctx.Err()); err == nil {
-		_, err = library.config.SubmitAction(serverActor, control.NewReplayResult(control.RecordReplay, meeting, digest))
+		result := control.NewReplayResult(control.RecordReplay, meeting, digest)
+		if lacksSources {
+			result = control.NewPartialReplayResult(meeting, digest)
+		}
+		_, err = library.config.SubmitAction(serverActor, result)
 	}
 	return err
+}
+
+// acceptsExport reports whether an export with status becomes the replay. A producer accepts the absence of servers only as
+// the server that took the request sees it, and only for the first build.
+func (library *Library) acceptsExport(replay control.ReplayState, status archive.Status, lacksSources bool) bool {
+	if lacksSources {
+		return replay.AllowsIncomplete && !replay.IsPublished() && replay.Builder == library.getServerName(library.config.ID)
+	}
+	return replay.AllowsIncomplete || status != archive.Incomplete
 }
 
 func (library *Library) exportRecording(ctx context.Context, meeting control.MeetingState, recording *archive.Archive, directory string) (export.Summary, error) {
@@ -73,16 +101,12 @@ func (library *Library) exportRecording(ctx context.Context, meeting control.Mee
 	if err != nil {
 		return export.Summary{}, err
 	}
-	summary, err := export.WriteFiles(ctx, recording, export.Options{
+	return export.WriteFiles(ctx, recording, export.Options{
 		OutputDirectory: directory, Title: library.config.GetTitle(meeting), FFmpegPath: ffmpegPath,
 		ReportProgress: func(stage export.Stage, percent int) {
 			library.progress.Store(meeting.Replay.RequestID, newProgress(stage, percent))
 		},
 	})
-	if err == nil && summary.Status == archive.Incomplete && !meeting.Replay.AllowsIncomplete {
-		err = errors.New(IncompletePrefix + strings.Join(summary.Problems, "; "))
-	}
-	return summary, err
 }
 
 // convertExport removes all files of the export in directory but the mixed programme and its captions, and adds their manifest.
@@ -107,7 +131,7 @@ func convertExport(ctx context.Context, directory string, summary export.Summary
 		}
 	}
 	if contents.Digests[export.MixedFileName] == "" {
-		return contents, "", errors.New("the recording has no playable picture or sound that was on air")
+		return contents, "", errNothingPlayable
 	}
 	path := filepath.Join(directory, manifestFileName)
 	data, err := json.Marshal(contents)

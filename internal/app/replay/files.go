@@ -7,11 +7,14 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"example.com/meshrelay/internal/app/export"
 )
@@ -35,6 +38,9 @@ type manifest struct {
 type storedReplay struct {
 	manifest
 	directory string
+	// fileInfos has each file's size and modification time at verifiedTime, by name.
+	fileInfos    map[string]os.FileInfo
+	verifiedTime time.Time
 	// sentBytes counts what viewers got from this server. savedBytes is its value on disk, and belongs to Library.reconcile.
 	sentBytes  atomic.Uint64
 	savedBytes uint64
@@ -102,11 +108,24 @@ func verifyFiles(ctx context.Context, directory, digest string, prepareFile func
 }
 
 func newStoredReplay(directory string, contents manifest) *storedReplay {
-	stored := &storedReplay{manifest: contents, directory: directory}
+	stored := &storedReplay{manifest: contents, directory: directory, fileInfos: map[string]os.FileInfo{}, verifiedTime: time.Now()}
+	for _, name := range append(slices.Collect(maps.Keys(contents.Digests)), manifestFileName) {
+		stored.fileInfos[name], _ = os.Stat(filepath.Join(directory, name)) // isUnchanged reports a missing file.
+	}
 	data, _ := os.ReadFile(filepath.Join(directory, counterFileName)) // A new replay has none.
 	stored.savedBytes, _ = strconv.ParseUint(string(data), 10, 64)
 	stored.sentBytes.Store(stored.savedBytes)
 	return stored
+}
+
+func (stored *storedReplay) isUnchanged() bool {
+	for name, expected := range stored.fileInfos {
+		actual, err := os.Stat(filepath.Join(stored.directory, name))
+		if err != nil || expected == nil || actual.Size() != expected.Size() || !actual.ModTime().Equal(expected.ModTime()) {
+			return false
+		}
+	}
+	return true
 }
 
 // saveCounter does not sync, since the counter is a statistic. The next call repeats a failed write.

@@ -28,6 +28,8 @@ import (
 const (
 	// reconcileInterval is how long a job can outlast the start of a live meeting.
 	reconcileInterval = 250 * time.Millisecond
+	// scanInterval is the time between two readings of a stored replay, which find changed bytes.
+	scanInterval = 24 * time.Hour
 	// serverActor is the actor of the entries that a Library issues.
 	serverActor = "replay"
 )
@@ -64,6 +66,8 @@ type Library struct {
 	config Config
 	// viewerBytes and copyBytes count the bodies sent to viewers and to other servers.
 	viewerBytes, copyBytes atomic.Uint64
+	// damagedCount counts the replays whose files were found removed or changed.
+	damagedCount atomic.Uint64
 	// stored maps the result of getDirectoryName to a *storedReplay.
 	stored sync.Map
 	// deletedMeetings has the names for which Config.IsMeetingDeleted was true.
@@ -81,7 +85,7 @@ type Library struct {
 	hasAppliedEarlierLog map[string]bool
 }
 
-// job obtains the files of one request. It is cancelled when replay or isBuilder changes.
+// job obtains the files of one request. It is cancelled when their directory's name changes, or isBuilder becomes false.
 type job struct {
 	replay    control.ReplayState
 	isBuilder bool
@@ -94,6 +98,8 @@ type CopyStatus struct {
 	IsStored  bool     `json:"is_stored"`
 	SentBytes uint64   `json:"sent_bytes"`
 	Progress  Progress `json:"progress,omitzero"`
+	// CanBuild is true if the server builds the files, or would after the others have failed.
+	CanBuild bool `json:"can_build"`
 	// Problems are those of an export that is not proven complete.
 	Problems []string `json:"problems,omitempty"`
 }
@@ -108,6 +114,9 @@ func (library *Library) GetSentBytes() (viewerBytes, copyBytes uint64) {
 	return library.viewerBytes.Load(), library.copyBytes.Load()
 }
 
+// GetDamagedCount returns how often a replay's files were found removed or changed since NewLibrary.
+func (library *Library) GetDamagedCount() uint64 { return library.damagedCount.Load() }
+
 // GetStatus returns this server's part in replay.
 func (library *Library) GetStatus(replay control.ReplayState) (status CopyStatus) {
 	if stored := library.findStored(replay); stored != nil {
@@ -115,6 +124,7 @@ func (library *Library) GetStatus(replay control.ReplayState) (status CopyStatus
 	}
 	value, _ := library.progress.Load(replay.RequestID)
 	status.Progress, _ = value.(Progress)
+	status.CanBuild = library.canBuild(replay)
 	return status
 }
 
@@ -127,6 +137,20 @@ func (library *Library) findStored(replay control.ReplayState) *storedReplay {
 	value, _ := library.stored.Load(getDirectoryName(replay))
 	stored, _ := value.(*storedReplay)
 	return stored
+}
+
+// findUnchanged is findStored for files that look as they did when they were verified. It leaves others to the next job, which verifies them.
+func (library *Library) findUnchanged(replay control.ReplayState) *storedReplay {
+	stored := library.findStored(replay)
+	if stored == nil || stored.isUnchanged() {
+		return stored
+	}
+	if library.stored.CompareAndDelete(getDirectoryName(replay), stored) {
+		if _, err := os.Stat(stored.directory); err != nil { // loadFiles counts the others.
+			library.damagedCount.Add(1)
+		}
+	}
+	return nil
 }
 
 func (library *Library) isDeleted(meeting control.MeetingState) bool {
@@ -181,7 +205,9 @@ func (library *Library) reconcile(startJob func(control.MeetingState) *job) (err
 		return !meeting.Replay.IsRequested() || library.isDeleted(meeting)
 	})
 	for _, running := range library.jobs {
-		isCurrent := slices.ContainsFunc(meetings, func(meeting control.MeetingState) bool { return meeting.Replay == running.replay })
+		isCurrent := slices.ContainsFunc(meetings, func(meeting control.MeetingState) bool {
+			return getDirectoryName(meeting.Replay) == getDirectoryName(running.replay)
+		})
 		if !isCurrent || library.isPaused(snapshot) || running.isBuilder && !library.isBuilder(running.replay) {
 			running.cancel()
 		}
@@ -197,7 +223,8 @@ func (library *Library) reconcile(startJob func(control.MeetingState) *job) (err
 			library.hasAppliedEarlierLog[meeting.Name], err = recordError == nil, errors.Join(err, recordError)
 			continue
 		}
-		if !library.isPaused(snapshot) && library.jobs[meeting.Replay.RequestID] == nil && library.findStored(meeting.Replay) == nil {
+		stored := library.findStored(meeting.Replay)
+		if !library.isPaused(snapshot) && library.jobs[meeting.Replay.RequestID] == nil && (stored == nil || time.Since(stored.verifiedTime) >= scanInterval) {
 			library.jobs[meeting.Replay.RequestID] = startJob(meeting)
 		}
 		if meeting.Name == snapshot.Meeting && meeting.Replay.IsPublished() {
@@ -212,7 +239,7 @@ func (library *Library) updateDirectory(meetings []control.MeetingState) (err er
 	isUsed := map[string]bool{}
 	for _, meeting := range meetings {
 		isUsed[getDirectoryName(meeting.Replay)] = true
-		if stored := library.findStored(meeting.Replay); stored != nil {
+		if stored := library.findUnchanged(meeting.Replay); stored != nil {
 			stored.saveCounter()
 		}
 	}
@@ -250,14 +277,4 @@ func (library *Library) listServers() (ids []deployment.ServerID) {
 		}
 	}
 	return ids
-}
-
-// isBuilder reports whether this server is the first reachable one from replay.Builder on. Two builders in a partition only repeat work.
-func (library *Library) isBuilder(replay control.ReplayState) bool {
-	ids := library.listServers()
-	start := max(slices.IndexFunc(ids, func(id deployment.ServerID) bool {
-		return library.config.Deployment.GetServer(id).Name == replay.Builder
-	}), 0)
-	ids = slices.Concat(ids[start:], ids[:start])
-	return !slices.ContainsFunc(ids[:slices.Index(ids, library.config.ID)], library.config.IsReachable)
 }

@@ -28,9 +28,8 @@ func (library *Library) obtainFiles(ctx context.Context, meeting control.Meeting
 	}
 	if errors.Is(err, errNoCopy) && isBuilder {
 		err = library.buildFiles(ctx, meeting)
-		if err != nil && ctx.Err() == nil && !meeting.Replay.IsPublished() {
-			_, submitError := library.config.SubmitAction(serverActor, control.NewReplayResult(control.RecordReplayFailure, meeting, err.Error()))
-			err = errors.Join(err, submitError)
+		if err != nil && !meeting.Replay.IsPublished() {
+			err = errors.Join(err, library.recordFailure(ctx, meeting, err))
 		}
 	}
 	if err == nil || ctx.Err() != nil {
@@ -40,6 +39,21 @@ func (library *Library) obtainFiles(ctx context.Context, meeting control.Meeting
 		library.config.Logger.Warn("replay was not stored", "meeting", meeting.Name, "error", err)
 	}
 	timeutil.SleepUnlessDone(ctx, max(retryFactor*time.Since(startTime), minRetryDelay))
+}
+
+// recordFailure ends the request if cause is a recordingError, and otherwise passes it to the next server. A server that is stopping
+// records nothing, so that it can build again. Its ffmpeg can get the signal first, so this waits for minRetryDelay.
+func (library *Library) recordFailure(ctx context.Context, meeting control.MeetingState, cause error) error {
+	action := control.NewReplayResult(control.RecordReplayFailure, meeting, cause.Error())
+	if _, isFinal := errors.AsType[recordingError](cause); !isFinal {
+		timeutil.SleepUnlessDone(ctx, minRetryDelay)
+		action = control.NewBuilderFailure(meeting, library.getServerName(library.config.ID), cause.Error())
+	}
+	if ctx.Err() != nil || library.config.GetControl() == nil {
+		return nil
+	}
+	_, err := library.config.SubmitAction(serverActor, action)
+	return err
 }
 
 // loadFiles reports whether the disk has the intact files of replay. It removes damaged ones.
@@ -54,6 +68,8 @@ func (library *Library) loadFiles(ctx context.Context, replay control.ReplayStat
 	if err == nil {
 		library.stored.Store(getDirectoryName(replay), newStoredReplay(directory, contents))
 	} else if ctx.Err() == nil {
+		library.stored.Delete(getDirectoryName(replay))
+		library.damagedCount.Add(1)
 		library.config.Logger.Warn("replay is damaged, and is replaced", "directory", directory, "error", errors.Join(err, os.RemoveAll(directory)))
 	}
 	return err == nil

@@ -153,7 +153,7 @@ func (library *Library) serveFile(writer http.ResponseWriter, request *http.Requ
 	if err != nil {
 		return err
 	}
-	stored, name := library.findStored(meeting.Replay), request.PathValue("name")
+	stored, name := library.findUnchanged(meeting.Replay), request.PathValue("name")
 	switch {
 	case stored == nil:
 		return errNotStored

@@ -149,7 +149,7 @@ func (replica *Replica) GetSnapshot() *Snapshot {
 	if replica.snapshot == nil || version != replica.snapshot.Version {
 		replica.snapshot = log.GetSnapshot(replica.config.Meeting, replica.startsLive, log.isInEffect)
 		entries := slices.DeleteFunc(slices.Clone(installation.ordered), func(entry *Entry) bool { return !installation.isInEffect(entry) })
-		replica.snapshot.Version, replica.snapshot.Schedule = version, newSchedule(entries)
+		replica.snapshot.Version, replica.snapshot.Schedule = version, newSchedule(installation.dropWithdrawnPublications(entries))
 		replica.snapshot.Erasures = collectErasures(entries)
 		replica.snapshot.applyRecordedEnd()
 		for _, entry := range entries {

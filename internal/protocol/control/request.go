@@ -92,6 +92,8 @@ func (action Action) Overrides(other Action) bool {
 		return other.Kind == action.Kind && other.Meeting == action.Meeting && other != action
 	case StartMeeting:
 		return other.Kind == action.Kind && other.Meeting != action.Meeting
+	case PublishReplay:
+		return other.Kind == WithdrawReplay && other.Meeting == action.Meeting
 	case SetBanner, SetEgressCap, SetRetention:
 		return other.Kind == action.Kind && other.Text != action.Text
 	default:

@@ -227,3 +227,29 @@ func FuzzParseSelection(f *testing.F) {
 		}
 	})
 }
+
+func TestWithdrawalWinsAgainstAConcurrentPublication(t *testing.T) {
+	publication, withdrawal := control.NewReplayRequest("q0", "lab-1", false), control.Action{Kind: control.WithdrawReplay, Meeting: "q0"}
+	cluster := startMeeting(t, 2, 2)
+	checkRequested := func(expected bool) {
+		t.Helper()
+		cluster.runFor(settleDuration)
+		cluster.checkSnapshots(fmt.Sprint("IsRequested ", expected), func(snapshot *control.Snapshot) bool {
+			meeting, _ := snapshot.Schedule.FindMeeting("q0")
+			return meeting.Replay.IsRequested() == expected
+		})
+	}
+	cluster.servers[0].submit(publication)
+	checkRequested(true)
+	cluster.isolate(cluster.servers[2:]...)
+	cluster.servers[0].submit(withdrawal, publication)
+	cluster.servers[2].submit(withdrawal)
+	cluster.runFor(settleDuration)
+	cluster.heal()
+	checkRequested(false)
+	cluster.servers[0].submit(publication)
+	checkRequested(true)
+	if !publication.Overrides(withdrawal) || withdrawal.Overrides(publication) {
+		t.Error("Overrides is wrong, expected only a publication that waited at a paused server to be refused")
+	}
+}

@@ -151,3 +151,23 @@ func TestFirefoxAndWebKitPlayTheReplay(t *testing.T) {
 		firefox.killReplayServer(cluster)
 	})
 }
+
+// A paused page asks rarely, so it would play its buffer long after a withdrawal.
+func TestPausedReplayDiscardsItsBufferAndContinuesAtItsPosition(t *testing.T) {
+	t.Parallel()
+	cluster, chromium := recordTwoTurns(t), startBrowser(t)
+	producer := chromium.openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims)))
+	producer.pressButton("#publish-replay")
+	producer.confirmDialog()
+	producer.waitForText("#replay-details", "Stored on 3 of 3 servers")
+	viewer := chromium.openPage(issueLink(t, cluster, auth.Claims{Subject: "viewer", Role: auth.Attendee}))
+	viewer.waitForTrue("window.video?.readyState >= 2")
+	viewer.execute("video.pause(); video.currentTime = 4")
+	viewer.waitForTrue("!video.seeking && video.readyState >= 2")
+	viewer.execute(`window.realFetch = fetch;
+		window.fetch = async () => new Response('{"detail": "replays are paused", "is_paused": true}', {status: 503, headers: {"Content-Type": "application/problem+json"}})`)
+	viewer.waitForTrue(`video.dispatchEvent(new Event("waiting")) && notice.textContent.includes("paused")`)
+	viewer.checkTrue("video.readyState === 0")
+	viewer.execute("window.fetch = realFetch")
+	viewer.waitForTrue("video.readyState >= 2 && video.checkVisibility() && Math.abs(video.currentTime - 4) < 0.1")
+}

@@ -52,7 +52,13 @@ async function waitForCheck(video) {
 async function playReplay(player, serverURLs) {
   let [currentURL, currentDigest, errorCount] = ["", "", 0];
   player.video.addEventListener("loadeddata", () => (errorCount = 0));
-  const showFailure = (/** @type {unknown} */ error) => setText("notice", formatError(error));
+  const showFailure = (/** @type {unknown} */ error) => {
+    setText("notice", formatError(error));
+    if (!(error instanceof RequestError && error.problem.is_paused)) return;
+    // The next request is 30 s away, and buffered media must not outlast a withdrawal for that long.
+    player.clearSource();
+    currentDigest = "";
+  };
   for (;;) {
     const others = serverURLs.filter((url) => url !== currentURL);
     const candidates = (player.video.error ? [...others, currentURL] : [currentURL, ...others]).filter(Boolean);

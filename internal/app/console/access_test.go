@@ -106,6 +106,17 @@ func TestOnlyTheRehearsalTokenMayAskToJoin(t *testing.T) {
 	}
 }
 
+func TestRehearsalLinkOfAnyListedPersonIsAccepted(t *testing.T) {
+	t.Parallel()
+	deployment := consoletest.Start(t, smallSpec)
+	for _, claims := range []auth.Claims{{Role: auth.Speaker, Speaker: 1}, {Role: auth.Producer}, {Role: auth.Captioner}} {
+		claims.Meeting = config.RehearsalTokenMeeting
+		if _, err := deployment.GetClient(0, claims).JoinRehearsal(t.Context(), console.AgentIdentity{}); err != nil {
+			t.Errorf("error for %+v is %v, expected none", claims, err)
+		}
+	}
+}
+
 func TestPeerEndpointsNeedAServersSignature(t *testing.T) {
 	t.Parallel()
 	deployment := consoletest.Start(t, smallSpec)

@@ -2,6 +2,7 @@ package console
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -67,7 +68,22 @@ func (console *Console) prepareStart(ctx context.Context, snapshot *control.Snap
 	if err != nil {
 		return control.Action{}, err
 	}
-	return control.Action{Kind: control.StartMeeting, Meeting: meeting.Name, Text: snapshot.Meeting}, console.recordEnd(snapshot)
+	return control.Action{Kind: control.StartMeeting, Meeting: meeting.Name, Text: snapshot.Meeting}, errors.Join(console.recordTitle(snapshot), console.recordEnd(snapshot))
+}
+
+// recordTitle copies the title in the deployment file to the installation's log, since it applies only while its meeting is the current one.
+func (console *Console) recordTitle(snapshot *control.Snapshot) error {
+	meeting, _ := snapshot.Schedule.FindMeeting(snapshot.Meeting)
+	title := console.GetTitle(meeting)
+	if meeting.Title != "" || meeting.IsDeleted || title == meeting.Name {
+		return nil
+	}
+	action := control.Action{Kind: control.ScheduleMeeting, Meeting: meeting.Name, Text: control.TruncateText(title, control.MaxNameBytes)}
+	if !meeting.StartTime.IsZero() {
+		action.StartTime = meeting.StartTime.Unix()
+	}
+	_, err := console.Server.SubmitAction(scheduleActor, action)
+	return err
 }
 
 // checkStart returns why the servers' answers in results forbid the start of meeting, or nil.

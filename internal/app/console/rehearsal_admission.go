@@ -26,7 +26,7 @@ type Admission struct {
 }
 
 func (console *Console) admitAgent(writer http.ResponseWriter, request *http.Request) error {
-	claims, err := httpapi.Authenticate(request, console.Deployment.GetTokenKeys(), auth.Attendee, auth.Relay)
+	claims, err := httpapi.Authenticate(request, console.Deployment.GetTokenKeys(), auth.Attendee, auth.Relay, auth.Speaker, auth.Producer, auth.Captioner, auth.Operator)
 	if err == nil && claims.Role == auth.Relay {
 		err = httpapi.CheckRevocation(claims, console.getMeetingControl())
 	}
@@ -35,6 +35,9 @@ func (console *Console) admitAgent(writer http.ResponseWriter, request *http.Req
 	}
 	if claims.Role != auth.Relay && claims.Meeting != config.RehearsalTokenMeeting {
 		return httpapi.NewProblem(http.StatusForbidden, "the token is for the meeting %q, expected the agents' rehearsal_token", claims.Meeting)
+	}
+	if claims.Role != auth.Relay { // An event's list also has speakers and producers, who rehearse as attendees.
+		claims.Role = auth.Attendee
 	}
 	var identity AgentIdentity
 	if err := httpapi.ReadJSON(writer, request, &identity); err != nil {

@@ -43,6 +43,7 @@ type emptyPeriod struct {
 func (console *Console) RunSchedule(ctx context.Context) {
 	meanDelay, lastFailure := scheduleInterval*time.Duration(len(console.peers)), ""
 	var empty emptyPeriod
+	var delayedMeeting string
 	for console.Rehearsal == nil {
 		delay := meanDelay/2 + rand.N(meanDelay)
 		if !timeutil.SleepUnlessDone(ctx, delay) {
@@ -53,6 +54,11 @@ func (console *Console) RunSchedule(ctx context.Context) {
 		if !status.IsReady || status.IsDraining {
 			empty = emptyPeriod{}
 			continue
+		}
+		// This is no failure, whose scheduleRetryDelay would postpone the record of the end.
+		if due, isFound := findOpeningMeeting(status.Control, time.Now()); isFound && status.Control.Phase == control.Live && due.Name != delayedMeeting {
+			delayedMeeting = due.Name
+			console.Logger.Warn("the schedule is delayed", "due_meeting", due.Name, "live_meeting", status.Control.Meeting)
 		}
 		err := errors.Join(console.endDeletedMeeting(status.Control), console.recordEnd(status.Control),
 			console.startDueMeeting(ctx, status.Control, &empty), console.deleteExpiredMeeting(ctx, status.Control))
@@ -89,11 +95,16 @@ func FindDueMeeting(snapshot *control.Snapshot, now time.Time) (due control.Meet
 		snapshot.Phase == control.Live:
 		return due, false
 	}
+	return findOpeningMeeting(snapshot, now)
+}
+
+// findOpeningMeeting is FindDueMeeting regardless of the current meeting's state.
+func findOpeningMeeting(snapshot *control.Snapshot, now time.Time) (due control.MeetingState, isFound bool) {
 	for _, meeting := range snapshot.Schedule.Meetings {
 		// A switch since the opening time was this start, or an operator's decision against it.
 		openingTime := meeting.StartTime.Add(-OpeningLead)
 		isDue := !now.Before(openingTime) && now.Sub(meeting.StartTime) < maxOpeningDelay && (meeting.SwitchTime.Before(openingTime) || meeting.IsRescheduled)
-		isOpen := !meeting.IsDeleted && !meeting.HasEnded() && meeting.Name != current.Name
+		isOpen := !meeting.IsDeleted && !meeting.HasEnded() && meeting.Name != snapshot.Meeting
 		if isDue && isOpen && (!isFound || meeting.StartTime.Before(due.StartTime)) {
 			due, isFound = meeting, true
 		}

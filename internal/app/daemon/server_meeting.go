@@ -94,10 +94,15 @@ func (process *Server) getMeetingControl() *control.Snapshot {
 	return cmp.Or(process.mode.meetingControl, process.getControl())
 }
 
+// isTitlePending reports whether the meeting is one of the schedule, which the server has yet to read.
+func (process *Server) isTitlePending() bool {
+	return process.mode.selection.Meeting != "" && process.mode.meetingControl == nil && process.Machines.GetControl() == nil
+}
+
 // getTitle returns the meeting's title in the schedule, or else that of the deployment file, which may be empty.
 func (process *Server) getTitle() string {
 	current := process.mode.meeting.Deployment
-	if snapshot := process.getMeetingControl(); snapshot != nil {
+	if snapshot := cmp.Or(process.mode.meetingControl, process.Machines.GetControl()); snapshot != nil {
 		meeting, _ := snapshot.Schedule.FindMeeting(current.Meeting)
 		return cmp.Or(meeting.Title, current.Title)
 	}

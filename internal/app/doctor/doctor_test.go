@@ -128,6 +128,7 @@ func startServer(t *testing.T, path faults) (*config.Cluster, doctor.Config) {
 		writer.WriteHeader(cmp.Or(path.meetingStatus, http.StatusNotFound))
 		_, _ = fmt.Fprint(writer, path.meetingBody)
 	})
+	mux.HandleFunc("POST /api/rehearsal/join", func(writer http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprint(writer, "{}") })
 	mux.HandleFunc("/api/console/session", func(writer http.ResponseWriter, _ *http.Request) {
 		writer.WriteHeader(cmp.Or(path.consoleStatus, http.StatusNotFound))
 		_, _ = fmt.Fprint(writer, `{"detail": "console response"}`)

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/strictyaml"
 	"example.com/meshrelay/internal/base/suite"
@@ -26,9 +27,13 @@ type tokenAnswer struct {
 
 // fetchTokenAnswer asks the server at serverURL, since only servers know the current meeting and the revocations.
 func fetchTokenAnswer(ctx context.Context, checkConfig *Config, client *http.Client, serverURL string) tokenAnswer {
-	claims, err := auth.VerifyToken(suite.Standard{}, checkConfig.Deployment.GetTokenKeys(), checkConfig.Token, time.Time{})
+	claims, err := auth.VerifyToken(suite.Standard{}, auth.SelectTokenKeys(&checkConfig.Deployment.Deployment, checkConfig.Token), checkConfig.Token, time.Time{})
 	if err != nil || claims.Meeting == config.RehearsalTokenMeeting {
 		return tokenAnswer{} // The token of another deployment is not sent.
+	}
+	if claims.Role == auth.Relay { // Its link is for no meeting. A relay polls this endpoint, which checks the revocations.
+		_, err := console.Client{ServerURL: serverURL, Token: checkConfig.Token, HTTPClient: client}.JoinRehearsal(ctx, console.AgentIdentity{Subject: auth.Relay.String()})
+		return classifyTokenError(err)
 	}
 	answer := requestTokenAnswer(ctx, client, serverURL+"/api/meeting", checkConfig.Token, claims.Role)
 	if answer.severity == Warning && claims.Role == auth.Operator {
@@ -40,31 +45,42 @@ func fetchTokenAnswer(ctx context.Context, checkConfig *Config, client *http.Cli
 	return answer
 }
 
+// classifyTokenError returns the answer in err, the result of a request with the token.
+func classifyTokenError(err error) tokenAnswer {
+	problem, isProblem := errors.AsType[*httpapi.Problem](err)
+	switch {
+	case err == nil, isProblem && problem.Extensions["has_replay"] == true:
+		return tokenAnswer{severity: Passed}
+	case !isProblem:
+		return tokenAnswer{}
+	}
+	switch problem.Status {
+	case http.StatusConflict, http.StatusServiceUnavailable: // The meeting has not started, or a rehearsal runs.
+		return tokenAnswer{Warning, problem.Detail}
+	case http.StatusUnauthorized, http.StatusForbidden, http.StatusGone:
+		return tokenAnswer{Failed, problem.Detail}
+	}
+	return tokenAnswer{}
+}
+
 // requestTokenAnswer sends token to endpointURL, and classifies the response.
 func requestTokenAnswer(ctx context.Context, client *http.Client, endpointURL, token string, role auth.Role) tokenAnswer {
 	response, err := httpapi.SendRequest(ctx, client, http.MethodGet, endpointURL, token, nil)
-	if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem {
-		switch problem.Status {
-		case http.StatusConflict, http.StatusServiceUnavailable: // The meeting has not started, or a rehearsal runs.
-			return tokenAnswer{Warning, problem.Detail}
-		case http.StatusUnauthorized, http.StatusForbidden, http.StatusGone:
-			return tokenAnswer{Failed, problem.Detail}
-		}
-	}
 	if err != nil {
-		return tokenAnswer{}
+		return classifyTokenError(err)
 	}
 	defer response.Body.Close()
 	var meeting struct {
-		Refusal  string `json:"refusal"`
-		HasEnded bool   `json:"has_ended"`
+		Refusal   string `json:"refusal"`
+		HasEnded  bool   `json:"has_ended"`
+		HasReplay bool   `json:"has_replay"`
 	}
 	switch err := json.NewDecoder(io.LimitReader(response.Body, strictyaml.MaxDocumentBytes)).Decode(&meeting); {
 	case err != nil:
 		return tokenAnswer{}
 	case meeting.Refusal != "":
 		return tokenAnswer{Failed, meeting.Refusal}
-	case meeting.HasEnded && (role == auth.Attendee || role == auth.Speaker):
+	case meeting.HasEnded && !meeting.HasReplay && (role == auth.Attendee || role == auth.Speaker):
 		return tokenAnswer{Failed, "the meeting has ended"}
 	default:
 		return tokenAnswer{severity: Passed}
@@ -73,7 +89,7 @@ func requestTokenAnswer(ctx context.Context, client *http.Client, endpointURL, t
 
 func checkToken(current *config.Deployment, token string, serverTime time.Time, results []webResult) Finding {
 	const retryRemedy = "Run this check again when a server answers."
-	claims, err := auth.VerifyToken(suite.Standard{}, current.GetTokenKeys(), token, serverTime)
+	claims, err := auth.VerifyToken(suite.Standard{}, auth.SelectTokenKeys(&current.Deployment, token), token, serverTime)
 	if err == nil && claims.Region != "" && claims.Role != auth.Operator {
 		_, err = current.FindRegion(claims.Region)
 	}

@@ -22,6 +22,8 @@ func TestTheServerJudgesALinksMeetingAndRevocation(t *testing.T) {
 		{"scheduled", "q3", http.StatusConflict, `{"detail": "not started"}`, `WARN +token .*but not started`},
 		{"replaced", "all-hands", http.StatusGone, `{"detail": "has ended"}`, `FAIL +token +europe-1: has ended`},
 		{"ended", "all-hands", http.StatusOK, `{"has_ended": true}`, `FAIL +token .*has ended`},
+		{"replay", "all-hands", http.StatusOK, `{"has_ended": true, "has_replay": true}`, `ok +token`},
+		{"earlier replay", "q2", http.StatusGone, `{"detail": "has ended", "has_replay": true}`, `ok +token`},
 		{"revoked", "all-hands", http.StatusOK, `{"refusal": "removed"}`, `FAIL +token .*removed`},
 		{"proxy error", "q3", http.StatusBadGateway, `{}`, `WARN +token .*no server has said`},
 		{"rehearsal", config.RehearsalTokenMeeting, http.StatusForbidden, `{}`, `ok +token .*only for \(rehearsals\)`},
@@ -53,4 +55,20 @@ func TestTheConsoleJudgesAnOperatorsLinkDuringARehearsal(t *testing.T) {
 			assertReport(t, checkConfig, expected)
 		})
 	}
+}
+
+func TestLinksOfARelayAndOfAGuestPass(t *testing.T) {
+	t.Parallel()
+	cluster, checkConfig := startServer(t, faults{meetingStatus: http.StatusForbidden, meetingBody: `{"detail": "this link is for an office relay"}`})
+	var err error
+	checkConfig.Token, err = auth.IssueToken(suite.Standard{}, cluster.AuthorityKey, auth.Claims{Subject: "berlin", Role: auth.Relay, Expiry: auth.NoExpiry})
+	testutil.CheckNoError(t, err)
+	assertReport(t, checkConfig, `ok +token`)
+
+	cluster, checkConfig = startServer(t, faults{meetingStatus: http.StatusOK, meetingBody: `{}`})
+	checkConfig.Token, err = auth.IssueToken(suite.Standard{}, cluster.Servers[0].Secrets.SigningKey, auth.Claims{
+		Meeting: "all-hands", Subject: auth.GuestSubjectPrefix + "1", Role: auth.Speaker, Speaker: auth.FirstGuestSpeakerID, Region: "europe", Expiry: auth.NoExpiry,
+	})
+	testutil.CheckNoError(t, err)
+	assertReport(t, checkConfig, `ok +token`)
 }

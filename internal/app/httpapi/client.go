@@ -56,7 +56,11 @@ func SendRequest(ctx context.Context, client *http.Client, method, url, token st
 		return response, err
 	}
 	defer response.Body.Close()
-	var problem struct{ Detail string }
-	_ = json.NewDecoder(io.LimitReader(response.Body, maxJSONBytes)).Decode(&problem) // A proxy's error page has no detail.
-	return nil, NewProblem(response.StatusCode, "%s", cmp.Or(problem.Detail, "the response status is "+response.Status))
+	var members map[string]any
+	_ = json.NewDecoder(io.LimitReader(response.Body, maxJSONBytes)).Decode(&members) // A proxy's error page has no detail.
+	detail, _ := members["detail"].(string)
+	for _, name := range [...]string{"type", "title", "status", "detail"} { // The others are extensions, as RFC 9457 calls them.
+		delete(members, name)
+	}
+	return nil, &Problem{Status: response.StatusCode, Detail: cmp.Or(detail, "the response status is "+response.Status), Extensions: members}
 }

@@ -19,8 +19,14 @@ func (handler *Handler) assignMeeting(claims *auth.Claims, name string) error {
 	case name == "" && claims.Role == auth.Attendee: // The other roles still use an ended meeting, to resend or read its recording.
 		claims.Meeting = handler.selectAttendeeMeeting(claims.Expiry)
 		return nil
-	case name == "" || strings.EqualFold(name, claims.Meeting):
+	case name == "":
 		return nil
+	case strings.EqualFold(name, claims.Meeting):
+		if claims.Role != auth.Attendee || snapshot == nil || snapshot.Phase != control.Waiting {
+			return nil // The other roles take part in a sound check.
+		}
+		meeting, _ := snapshot.Schedule.FindMeeting(claims.Meeting)
+		return handler.checkStartTime(claims, meeting)
 	case snapshot == nil:
 		return httpapi.ErrUnavailable
 	}
@@ -31,12 +37,17 @@ func (handler *Handler) assignMeeting(claims *auth.Claims, name string) error {
 		return handler.createScheduleProblem(http.StatusNotFound, "there is no meeting named %q; check the link in your invitation", name)
 	}
 	meeting := snapshot.Schedule.Meetings[index]
+	claims.Meeting = meeting.Name
+	return handler.checkStartTime(claims, meeting)
+}
+
+// checkStartTime refuses claims that expire before meeting starts.
+func (handler *Handler) checkStartTime(claims *auth.Claims, meeting control.MeetingState) error {
 	if claims.Role != auth.Operator && meeting.StartTime.After(claims.Expiry) {
 		return handler.createScheduleProblem(http.StatusConflict,
 			"meeting %q starts at %s, and a sign-in lasts only until %s; open this link again nearer the start",
 			meeting.Name, httpapi.FormatTime(meeting.StartTime), httpapi.FormatTime(claims.Expiry))
 	}
-	claims.Meeting = meeting.Name
 	return nil
 }
 

@@ -64,6 +64,24 @@ func TestSignInSelectsTheMeeting(t *testing.T) {
 	}
 }
 
+func TestSoundCheckIssuesNoAttendeesLinkThatExpiresBeforeTheStart(t *testing.T) {
+	for _, test := range []struct {
+		role     auth.Role
+		phase    control.Phase
+		expected string
+	}{{auth.Attendee, control.Waiting, "409"}, {auth.Attendee, control.Live, "http"}, {auth.Speaker, control.Waiting, "http"}} {
+		setup := newFixture(t)
+		setup.snapshot.Store(&control.Snapshot{Meeting: "all-hands", Phase: test.phase, Schedule: control.Schedule{Meetings: []control.MeetingState{
+			{Name: "all-hands", StartTime: time.Now().Add(72 * time.Hour)},
+		}}})
+		setup.provider.QueueUser(providerUser{idToken: buildGroupClaims("zoe@example.com", []any{"panel", "events"})})
+		browser, startURL := setup.newBrowser(), setup.server.URL+signin.StartPath+"?meeting=all-hands&role="+test.role.String()
+		if actual := fetchPage(t, browser, fetchPage(t, browser, fetchPage(t, browser, startURL))); !strings.HasPrefix(actual, test.expected) {
+			t.Errorf("%+v: the result is %q, expected %q", test, actual, test.expected)
+		}
+	}
+}
+
 func TestIsolatedServerRefusesNoMeetingPermanently(t *testing.T) {
 	setup := newFixture(t)
 	setup.isIsolated.Store(true)

@@ -1,0 +1,42 @@
+package systemtest_test
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestMeetingsKeepTheirTitlesAndADelayIsLogged(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer, func(cluster *config.Cluster) { cluster.Deployment.Title = "First title" })
+	servers, run := startServers(t, meeting, cluster), newCommandRunner(t, meeting, "meeting")
+	run(0, "Created", "create", "q2", "--title", "Second title")
+	run(0, "is open", "start", "q2")
+	meeting.name = "q2"
+	waitForMeeting(t, meeting, cluster, 1)
+	producer := waitForMeeting(t, meeting, cluster, 0)
+	run(0, "First title", "list")
+
+	submitActions(t, producer, control.Action{Kind: control.GoLive})
+	run(0, "Created", "create", "q3", "--at", time.Now().UTC().Add(5*time.Minute).Format("2006-01-02 15:04 UTC"))
+	servers[0].waitForLog(t, "the schedule is delayed")
+
+	// Without its sibling, the server does not catch up.
+	killProcesses(t, servers...)
+	meeting.startServer(t, nil, 0)
+	waitForReadiness(t, cluster, 0, http.StatusServiceUnavailable)
+	attendee := newConsoleClient(t, meeting, cluster, 0, "attendee", "zoe")
+	checkStatus(t, attendee, http.MethodGet, "meeting", "", http.StatusServiceUnavailable)
+	meeting.startServer(t, nil, 1)
+	var response struct {
+		Name string `json:"name"`
+	}
+	testutil.WaitUntil(t, "the server describes the meeting", func() bool { return attendee.Call(t.Context(), http.MethodGet, "meeting", nil, &response) == nil })
+	if response.Name != "Second title" {
+		t.Errorf("the first answer has the name %q, expected %q", response.Name, "Second title")
+	}
+}

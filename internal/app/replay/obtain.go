@@ -50,7 +50,7 @@ func (library *Library) recordFailure(ctx context.Context, meeting control.Meeti
 		action = control.NewBuilderFailure(meeting, library.getServerName(library.config.ID), cause.Error())
 	}
 	if ctx.Err() != nil || library.config.GetControl() == nil {
-		return nil
+		return ctx.Err()
 	}
 	_, err := library.config.SubmitAction(serverActor, action)
 	return err

@@ -107,14 +107,15 @@ type startTime struct{ time.Time }
 
 // UnmarshalText implements encoding.TextUnmarshaler. It takes no zone abbreviation, since those are ambiguous.
 func (value *startTime) UnmarshalText(text []byte) (err error) {
-	normal := strings.NewReplacer("UTC", "Z", "T", "", " ", "").Replace(strings.ToUpper(string(text)))
-	if normal == "NONE" {
+	date, clockTime, _ := strings.Cut(strings.TrimSpace(strings.NewReplacer("UTC", "Z", "T", " ").Replace(strings.ToUpper(string(text)))), " ")
+	if date == "NONE" && clockTime == "" {
 		value.Time = time.Time{}
 		return nil
 	}
+	normal := date + " " + strings.ReplaceAll(clockTime, " ", "")
 	for _, clockLayout := range []string{"15:04", "15:04:05"} {
 		for _, zoneLayout := range []string{"", "Z07:00", "Z0700"} {
-			if value.Time, err = time.ParseInLocation(time.DateOnly+clockLayout+zoneLayout, normal, time.Local); err == nil {
+			if value.Time, err = time.ParseInLocation("2006-1-2 "+clockLayout+zoneLayout, normal, time.Local); err == nil {
 				return nil
 			}
 		}

@@ -61,7 +61,7 @@ func (speaker *Speaker) shouldDial(now clock.Instant, link *serverLink) bool {
 }
 
 func (speaker *Speaker) needsFallbackRegion(now clock.Instant) bool {
-	return now >= speaker.regionLossTime || speaker.stage.restrictions.needsFallbackRegion()
+	return speaker.isRegionLost || now >= speaker.regionLossTime || speaker.stage.restrictions.needsFallbackRegion()
 }
 
 // updateRegion closes the sessions to the fallback region once the speaker's own forwards again, can save, and has each restriction.
@@ -75,7 +75,9 @@ func (speaker *Speaker) updateRegion(now clock.Instant) {
 			speaker.regionLossTime = lastFeedback.Add(speaker.getPingInterval() + 2*maxLag)
 		}
 	}
-	if speaker.needsFallbackRegion(now) || responsiveCount < min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers()) {
+	canSave := responsiveCount >= min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers())
+	speaker.isRegionLost = now >= speaker.regionLossTime || speaker.isRegionLost && !canSave
+	if speaker.needsFallbackRegion(now) || !canSave {
 		return
 	}
 	for _, link := range speaker.links {

@@ -88,6 +88,8 @@ type Speaker struct {
 	links []*serverLink
 	// regionLossTime is when the fallback region is dialed, unless a server of the speaker's own responds before.
 	regionLossTime clock.Instant
+	// isRegionLost is true from regionLossTime until enough servers of the speaker's own region respond to save a chunk.
+	isRegionLost bool
 	// forwarder is nil while no server responds. backup equals it while only one does.
 	forwarder, backup *serverLink
 	// feedback is the forwarder's latest.

@@ -56,9 +56,12 @@ func (console *Console) RunSchedule(ctx context.Context) {
 			continue
 		}
 		// This is no failure, whose scheduleRetryDelay would postpone the record of the end.
-		if due, isFound := findOpeningMeeting(status.Control, time.Now()); isFound && status.Control.Phase == control.Live && due.Name != delayedMeeting {
-			delayedMeeting = due.Name
-			console.Logger.Warn("the schedule is delayed", "due_meeting", due.Name, "live_meeting", status.Control.Meeting)
+		now := time.Now()
+		if opening, isFound := findOpeningMeeting(status.Control, now); isFound && opening.Name != delayedMeeting {
+			if _, isDue := FindDueMeeting(status.Control, now); !isDue {
+				delayedMeeting = opening.Name
+				console.Logger.Warn("the schedule is delayed", "due_meeting", opening.Name, "current_meeting", status.Control.Meeting, "phase", status.Control.Phase)
+			}
 		}
 		err := errors.Join(console.endDeletedMeeting(status.Control), console.recordEnd(status.Control),
 			console.startDueMeeting(ctx, status.Control, &empty), console.deleteExpiredMeeting(ctx, status.Control))
@@ -91,11 +94,16 @@ func FindDueMeeting(snapshot *control.Snapshot, now time.Time) (due control.Meet
 	isNear := func(moment time.Time) bool { return now.Sub(moment).Abs() <= OpeningLead }
 	switch {
 	case snapshot.Phase == control.Ended && (!current.HasEnded() || now.Sub(current.EndTime) < resendDuration),
-		snapshot.Phase == control.Waiting && (isNear(current.StartTime) || isNear(current.SwitchTime)),
+		snapshot.Phase == control.Waiting && isNear(current.StartTime),
 		snapshot.Phase == control.Live:
 		return due, false
 	}
-	return findOpeningMeeting(snapshot, now)
+	// A meeting that was just opened may still be empty. It yields at the other's start.
+	due, isFound = findOpeningMeeting(snapshot, now)
+	if snapshot.Phase == control.Waiting && isNear(current.SwitchTime) && now.Before(due.StartTime) {
+		return control.MeetingState{}, false
+	}
+	return due, isFound
 }
 
 // findOpeningMeeting is FindDueMeeting regardless of the current meeting's state.

@@ -32,6 +32,7 @@ func TestFindDueMeeting(t *testing.T) {
 		{name: "current is live", phase: control.Live, meetings: states{due}},
 		{name: "current is about to start", meetings: states{due, {Name: "current", StartTime: at(5)}}},
 		{name: "current was just started", meetings: states{due, {Name: "current", SwitchTime: at(-5)}}},
+		{name: "current was just started, and the start has come", meetings: states{{Name: "next", StartTime: now}, {Name: "current", SwitchTime: at(-5)}}, expected: "next"},
 		{name: "current has just ended", phase: control.Ended, meetings: states{due, {Name: "current", EndTime: now}}},
 		{name: "current has ended", phase: control.Ended, meetings: states{due, {Name: "current", StartTime: at(-9), EndTime: at(-1)}}, expected: "next"},
 	} {

@@ -150,3 +150,19 @@ func TestRefusalOfTheFallbackRegionIsNotFinal(t *testing.T) {
 		}
 	})
 }
+
+func TestSpeakerKeepsSavingInTheFallbackRegionWhileOneServerOfItsOwnIsBack(t *testing.T) {
+	runOnSeeds(t, "a rolling restart", func(t *testing.T, seed uint64) {
+		cluster := startWithFallbackRegion(t, seed)
+		cluster.setHomeRegionBlocked(true)
+		cluster.RunFor(5 * time.Second)
+		cluster.servers[0].link.SetBlocked(false, false)
+		cluster.RunFor(10 * time.Second)
+		for _, server := range cluster.servers[3:] {
+			cluster.restartServer(server, true)
+			cluster.RunFor(5 * time.Second)
+		}
+		cluster.RunFor(5 * time.Second)
+		cluster.checkSaved()
+	})
+}

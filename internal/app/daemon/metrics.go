@@ -52,7 +52,7 @@ func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
 		status.Recording.IsStale, status.Recording.StoredBytes = meeting.IsStale, meeting.StoredBytes
 		status.Recording.MissingChunkCount, status.Recording.UnreadableFileCount = meeting.MissingChunkCount, meeting.UnreadableFileCount
 	}
-	collectRecording(sink, &status, process.text.store.GetHealth(), process.console.GetDamagedReportCount())
+	collectRecording(sink, &status, process.text.store.GetHealth(), process.console.GetDamagedReportCount()+process.replays.GetDamagedCount())
 	for _, peer := range status.Peers {
 		peerSink := sink.addLabel("peer", loaded.Deployment.GetServer(peer.ID).Name)
 		peerSink.putFlag("peer_reachable", "1 while messages pass both ways between this server and the peer.", peer.IsReachable)
@@ -98,7 +98,7 @@ func collectIngest(sink metricSink, status *ingest.Status) {
 	sink.addLabel("machine", "ingest").putInvalidInput(counters.RejectedPacketCount, counters.MalformedMessageCount+status.Recording.MalformedMessageCount)
 }
 
-func collectRecording(sink metricSink, status *ingest.Status, text textlog.Health, damagedReportCount uint64) {
+func collectRecording(sink metricSink, status *ingest.Status, text textlog.Health, otherDamagedCount uint64) {
 	store := &status.Recording
 	sink.putFlag("recording_healthy", "1 if the disk takes writes in time, and no chunk of the current meeting is missing.", store.Health == recording.Healthy && !text.IsFailing)
 	sink.putFlag("recording_stale", "1 from the start until the recording is reconciled with the region's other servers.", store.IsStale)
@@ -106,7 +106,7 @@ func collectRecording(sink metricSink, status *ingest.Status, text textlog.Healt
 	sink.putGauge("recording_pending_bytes", "Size of the chunks that wait for the disk.", float64(store.PendingBytes))
 	sink.putGauge("recording_missing_chunks", "Acknowledged chunks of any meeting that this server lacks.", float64(store.MissingChunkCount))
 	sink.putGauge("recording_unreadable_files", "Segments that this server cannot read.", float64(store.UnreadableFileCount))
-	sink.putCounter("recording_damaged_files_total", "Recording, text and report files that were found damaged or removed.", store.DamagedFileCount+text.DamagedFileCount+damagedReportCount)
+	sink.putCounter("recording_damaged_files_total", "Recording, text, report and replay files that were found damaged or removed.", store.DamagedFileCount+text.DamagedFileCount+otherDamagedCount)
 	sink.putCounters("recording_chunks_total", "Chunks offered to the recording, by outcome. A dropped chunk is sent again.", "outcome", map[string]uint64{
 		"stored": store.StoredChunkCount, "repaired": store.RepairedChunkCount, "dropped": store.DroppedChunkCount,
 	})

@@ -33,3 +33,5 @@ After the host's stalls of up to 0.9 s, the delay returned to its median within 
 | The sender's `-muxdelay 0` and `-omit_video_pes_length 0` | 414 to 117 ms. The first guess, `-pes_payload_size 0`, gained nothing. |
 
 The first version closed ffmpeg's input after an unsupported codec. ffmpeg then flushed the other track, which replaced the working publisher. It is now killed.
+
+The agent now demultiplexes and dates both protocols itself, and runs one ffmpeg for each track. See o1, o2 and v2 in `../bugs`, which also have the current delays.

@@ -61,11 +61,14 @@ type Ingest struct {
 	config  IngestConfig
 	// The requests are separate from mutex, because their caller may run inside PublishFrame.
 	keyFrameRequests, restartRequests [media.KindCount]atomic.Bool
+	publisherCount                    atomic.Uint64
 
 	mutex    sync.Mutex
 	receiver *rtpinput.Receiver
 	session  *session
-	// pending is the newest session until it replaces session.
+	// startedNumber is the publisherNumber of the last session that became the current one.
+	startedNumber uint64
+	// pending is the newest WHIP session until it replaces session.
 	pending  *session
 	feedback chan rtcp.Packet
 	refusal  string
@@ -185,6 +188,7 @@ func (ingest *Ingest) drainPageSession() {
 
 func (ingest *Ingest) addSession(session *session, publisher rtpinput.Publisher) {
 	ingest.mutex.Lock()
+	session.publisherNumber = ingest.publisherCount.Add(1)
 	abandoned := ingest.pending
 	ingest.pending = session
 	isOccupied := ingest.session != nil && ingest.session.isConnected()
@@ -205,15 +209,22 @@ func (ingest *Ingest) addSession(session *session, publisher rtpinput.Publisher)
 	}()
 }
 
-// replaceSession makes session the current one if it is pending.
+// replaceSession makes session the current one if it is pending or local. It ends session if a later publisher has started.
 func (ingest *Ingest) replaceSession(session *session, publisher rtpinput.Publisher) {
 	feedback := make(chan rtcp.Packet, feedbackQueueLength)
 	ingest.mutex.Lock()
-	if ingest.pending != session {
+	if ingest.pending == session {
+		ingest.pending = nil
+	} else if session.connection != nil {
 		ingest.mutex.Unlock()
 		return
 	}
-	ingest.pending = nil
+	if session.publisherNumber < ingest.startedNumber {
+		ingest.mutex.Unlock()
+		session.close()
+		return
+	}
+	ingest.startedNumber = session.publisherNumber
 	previous := ingest.session
 	publisher.IsReplacement = previous != nil && !isChannelClosed(previous.closed)
 	ingest.session, ingest.feedback, ingest.refusal = session, feedback, ""

@@ -23,12 +23,14 @@ type session struct {
 	gateway *Gateway
 	id      string
 	// token must accompany every later request for the session.
-	token        string
-	isPublisher  bool
-	connection   *webrtc.PeerConnection
-	claim        addressClaim
-	receiveTimes receiveTimes
-	acknowledger frameAcknowledger
+	token       string
+	isPublisher bool
+	// publisherNumber increases in the order in which the publishers of an Ingest have arrived.
+	publisherNumber uint64
+	connection      *webrtc.PeerConnection
+	claim           addressClaim
+	receiveTimes    receiveTimes
+	acknowledger    frameAcknowledger
 	// isSameOrigin is true if a page of this program has created the session.
 	isSameOrigin bool
 	// isNACKOnly and omitsCloseNotify are those of the offer.

@@ -49,7 +49,7 @@ func BenchmarkDelay(b *testing.B) {
 	for _, input := range []struct{ name, options string }{
 		{"whip", "-tune zerolatency -profile:v baseline -b:v 1200k -c:a libopus -ac 2 -b:a 48k -f whip {whip}/whip"},
 		{"rtmp", lowDelay + "-f flv rtmp://{rtmp}/live/{key}"},
-		{"srt", lowDelay + "-muxdelay 0 -omit_video_pes_length 0 -f mpegts srt://{srt}?passphrase={key}&latency=20000"},
+		{"srt", lowDelay + "-muxdelay 0 -omit_video_pes_length 0 -f mpegts srt://{srt}?passphrase={key}"},
 		{"srt-defaults", lowDelay + "-f mpegts srt://{srt}?passphrase={key}"},
 		{"rtmp-b-frames", "-c:a aac -ar 44100 -f flv rtmp://{rtmp}/live/{key}"},
 	} {

@@ -4,83 +4,120 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
 	"slices"
 	"time"
 
 	"github.com/abema/go-mp4"
-	"github.com/bluenviron/gortmplib/pkg/message"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
-// The layouts are those of Adobe's Flash Video File Format Specification 10.1, annex E.
+// The layouts are those of Adobe's Flash Video File Format Specification 10.1, annex E, and of Enhanced RTMP v2.
 const (
-	audioTagType, videoTagType        = 8, 9
-	keyFrameFlag, interFrameFlag      = 0x10, 0x20
-	aacFormat                    byte = 0xaf
+	audioTagType, videoTagType = 8, 9
+	// aacFormat and extendedAudioFormat are values of SoundFormat, and avcCodec one of CodecID.
+	aacFormat, extendedAudioFormat, avcCodec = 10, 9, 7
+	aacHeader                                = aacFormat<<4 | 0x0f
+	extendedVideoFlag, frameTypeMask         = 0x80, 0x70
+	commandFrameType                         = 0x50
+	// These are packet types. Other ones up to lastIgnorablePacket have no media.
+	configPacket, framePacket, framePacketWithoutOffset, lastIgnorablePacket = 0, 1, 3, 4
+	// audioHeaderBytes and videoHeaderBytes precede the codec's data in a legacy tag, and extendedHeaderBytes in an enhanced one.
+	audioHeaderBytes, videoHeaderBytes, extendedHeaderBytes = 2, 5, 5
+	// minAACFrameDuration is that of 1,024 samples at 96 kHz.
+	minAACFrameDuration = 10 * time.Millisecond
 )
-
-// flvHeader announces audio and video, and ends with the first PreviousTagSize.
-var flvHeader = []byte("FLV\x01\x05\x00\x00\x00\x09\x00\x00\x00\x00")
 
 var (
-	errVideoCodec = errors.New("the video codec is not H.264")
-	errAudioCodec = errors.New("the audio codec is not AAC")
+	errVideoCodec = errors.New("set it to H.264 and AAC (unsupported video codec)")
+	errAudioCodec = errors.New("set it to H.264 and AAC (the audio codec is not AAC)")
 )
 
-// encodeFLVTag returns nil for a message without media. The library's own reader would hold back the first 2 s.
-func encodeFLVTag(received message.Message) ([]byte, error) {
-	switch typed := received.(type) {
-	case *message.Video:
-		return encodeVideoTag(typed)
-	case *message.Audio:
-		return encodeAudioTag(typed)
-	case *message.VideoExSequenceStart:
-		return nil, errVideoCodec
-	case *message.AudioExSequenceStart, *message.AudioExCodedFrames:
-		return nil, errAudioCodec
-	default:
-		return nil, nil
+// parseAudioTag returns a packet with the body of a legacy tag. Its payload is nil if body has no media.
+func parseAudioTag(body []byte) (inputPacket, error) {
+	if len(body) <= audioHeaderBytes {
+		return inputPacket{}, nil
 	}
-}
-
-func encodeVideoTag(video *message.Video) ([]byte, error) {
-	if video.Codec != message.CodecH264 {
-		return nil, errVideoCodec
-	}
-	payload := video.AU
-	if video.AVCConfig != nil {
-		var buffer bytes.Buffer
-		if _, err := mp4.Marshal(&buffer, video.AVCConfig, mp4.Context{}); err != nil {
-			return nil, err
+	if packetType := body[0] & 0x0f; body[0]>>4 == extendedAudioFormat {
+		switch {
+		case packetType > framePacket && packetType <= lastIgnorablePacket:
+			return inputPacket{}, nil
+		case packetType > framePacket || !bytes.HasPrefix(body[1:], []byte("mp4a")):
+			return inputPacket{}, errAudioCodec
 		}
-		payload = buffer.Bytes()
+		return parseAudioTag(slices.Concat([]byte{aacHeader, packetType}, body[extendedHeaderBytes:]))
 	}
-	flags := byte(interFrameFlag)
-	if video.IsKeyFrame {
-		flags = keyFrameFlag
+	if body[0]>>4 != aacFormat {
+		return inputPacket{}, errAudioCodec
 	}
-	return encodeTag(videoTagType, video.DTS, appendInt24([]byte{flags | video.Codec, byte(video.Type)}, video.PTSDelta.Milliseconds()), payload), nil
+	return inputPacket{kind: audioTrack, isConfig: body[1] == configPacket, duration: minAACFrameDuration, payload: body, container: flvContainer{}}, nil
 }
 
-func encodeAudioTag(audio *message.Audio) (tag []byte, err error) {
-	payload := audio.AU
-	if audio.Codec != message.CodecMPEG4Audio && len(payload) > 0 {
-		return nil, errAudioCodec
+// parseVideoTag is parseAudioTag for video.
+func parseVideoTag(body []byte) (inputPacket, error) {
+	if len(body) <= videoHeaderBytes || body[0]&frameTypeMask == commandFrameType {
+		return inputPacket{}, nil
 	}
-	if audio.AACConfig != nil {
-		payload, err = audio.AACConfig.Marshal()
+	if body[0]&extendedVideoFlag != 0 {
+		return parseEnhancedVideoTag(body)
 	}
-	return encodeTag(audioTagType, audio.DTS, []byte{aacFormat, byte(audio.AACType)}, payload), err
+	if body[0]&0x0f != avcCodec {
+		return inputPacket{}, errVideoCodec
+	}
+	packet, data := inputPacket{kind: videoTrack, isConfig: body[1] == configPacket, payload: body, container: flvContainer{}}, body[videoHeaderBytes:]
+	var units h264.AVCC
+	switch body[1] {
+	case configPacket:
+		config := mp4.AVCDecoderConfiguration{AnyTypeBox: mp4.AnyTypeBox{Type: mp4.BoxTypeAvcC()}}
+		_, _ = mp4.Unmarshal(bytes.NewReader(data), uint64(len(data)), &config, mp4.Context{}) // ffmpeg judges a damaged one.
+		for _, parameterSet := range config.SequenceParameterSets {
+			units = append(units, parameterSet.NALUnit)
+		}
+	case framePacket:
+		packet.presentationOffset = time.Duration(int32(binary.BigEndian.Uint32(body[1:])<<8)>>8) * time.Millisecond
+		_ = units.Unmarshal(data) // ffmpeg judges a damaged frame.
+	default:
+		return inputPacket{}, nil
+	}
+	packet.format = findPictureFormat(units)
+	return packet, nil
 }
 
-// encodeTag returns nil for an empty payload.
-func encodeTag(tagType byte, decodingTime time.Duration, codecHeader, payload []byte) []byte {
-	if len(payload) == 0 {
-		return nil
+func parseEnhancedVideoTag(body []byte) (inputPacket, error) {
+	header, packetType, data := body[0]&frameTypeMask|avcCodec, body[0]&0x0f, body[extendedHeaderBytes:]
+	switch {
+	case packetType > lastIgnorablePacket || !bytes.HasPrefix(body[1:], []byte("avc1")):
+		return inputPacket{}, errVideoCodec
+	case packetType == framePacket:
+		return parseVideoTag(slices.Concat([]byte{header, framePacket}, data))
+	case packetType == framePacketWithoutOffset:
+		return parseVideoTag(slices.Concat([]byte{header, framePacket, 0, 0, 0}, data))
+	default:
+		return parseVideoTag(slices.Concat([]byte{header, packetType, 0, 0, 0}, data))
 	}
-	milliseconds := decodingTime.Milliseconds()
-	header := appendInt24(appendInt24([]byte{tagType}, int64(len(codecHeader)+len(payload))), milliseconds)
-	tag := slices.Concat(header, []byte{byte(milliseconds >> 24), 0, 0, 0}, codecHeader, payload)
-	return binary.BigEndian.AppendUint32(tag, uint32(len(tag)))
+}
+
+// flvContainer is FLV with one track.
+type flvContainer struct{}
+
+func (flvContainer) getInputOptions() string {
+	return "-analyzeduration 1 -f flv" // The analysis would wait for a second track.
+}
+
+func (flvContainer) newWriter(output io.Writer) func(packet inputPacket) error {
+	isStarted := false
+	return func(packet inputPacket) error {
+		var fileHeader []byte
+		if !isStarted {
+			// It ends with the first PreviousTagSize.
+			fileHeader, isStarted = []byte{'F', 'L', 'V', 1, [trackCount]byte{4, 1}[packet.kind], 0, 0, 0, 9, 0, 0, 0, 0}, true
+		}
+		milliseconds := packet.decodingTime.Milliseconds()
+		header := appendInt24(appendInt24([]byte{[trackCount]byte{audioTagType, videoTagType}[packet.kind]}, int64(len(packet.payload))), milliseconds)
+		header = append(header, byte(milliseconds>>24), 0, 0, 0)
+		_, err := output.Write(binary.BigEndian.AppendUint32(slices.Concat(fileHeader, header, packet.payload), uint32(len(header)+len(packet.payload))))
+		return err
+	}
 }
 
 func appendInt24(buffer []byte, value int64) []byte {

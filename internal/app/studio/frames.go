@@ -1,73 +1,91 @@
 package studio
 
 import (
-	"bufio"
-	"io"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts"
-	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/codecs"
-	"github.com/pion/rtcp"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
 
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/base/clock"
 )
 
-// MPEG-TS has the clock rate of video in RTP.
-const videoTicksPerSecond, audioTicksPerSecond = 90_000, 48_000
+const (
+	audioTicksPerSecond = 48_000
+	// minReportedDelay is the least delay of the encoder or of a transcoder that the log names, at most once in reportInterval.
+	minReportedDelay, reportInterval = 2 * time.Second, time.Minute
+	// minVideoBacklog exceeds what a decoder holds back to reorder pictures.
+	minVideoBacklog = maxReorderDelay
+)
 
-// forwardFrames publishes the transcoder's output until it ends, or until ingest ends the session. The previous publisher
-// continues until there is output.
-func forwardFrames(output io.Reader, ingest *gateway.Ingest) (wasReplaced bool) {
-	reader := &mpegts.Reader{R: bufio.NewReader(output)}
-	if reader.Initialize() != nil {
-		return false
-	}
-	publisher := ingest.OpenLocalPublisher()
-	defer publisher.Close()
-	for _, track := range reader.Tracks() {
-		addTrack(publisher, reader, track)
-	}
-	for !publisher.IsClosed() {
-		if reader.Read() != nil {
-			return false
-		}
-	}
-	return true
+// framePublisher passes the transcoders' frames to the gateway, with the times at which their content entered the agent. The
+// previous publisher continues until the first frame.
+type framePublisher struct {
+	publisher *gateway.LocalPublisher
+	timeline  *timeline
+	logger    *slog.Logger
+	// endStream is called once the session has ended.
+	endStream func()
+
+	mutex              sync.Mutex
+	hasAudio, hasVideo bool
+	// pictureTime is the media time of the last picture.
+	pictureTime    time.Duration
+	nextReportTime clock.Instant
 }
 
-func addTrack(publisher gateway.LocalPublisher, reader *mpegts.Reader, track *mpegts.Track) {
-	ssrc := uint32(track.PID)
-	publishFrame := func(tickCount, ticksPerSecond int64, payload []byte) {
-		publisher.CallReceiver(func(now clock.Instant, receiver *rtpinput.Receiver) error {
-			// The reports put all tracks on one clock, so that the video's longer transcoding does not shift it against the audio.
-			ntpTime := uint64(float64(tickCount) / float64(ticksPerSecond) * (1 << 32))
-			err := receiver.HandleFrame(now, ssrc, uint32(tickCount), payload)
-			receiver.HandleSenderReport(now, &rtcp.SenderReport{SSRC: ssrc, RTPTime: uint32(tickCount), NTPTime: ntpTime})
-			return err
-		})
-	}
-	if _, isAudio := track.Codec.(*codecs.Opus); isAudio {
-		publisher.CallReceiver(func(_ clock.Instant, receiver *rtpinput.Receiver) error {
-			receiver.AddAudioTrack(ssrc, 0)
-			return nil
-		})
-		reader.OnDataOpus(track, func(timestamp int64, packets [][]byte) error {
-			tickCount := timestamp * audioTicksPerSecond / videoTicksPerSecond
-			for _, packet := range packets {
-				publishFrame(tickCount, audioTicksPerSecond, packet)
-				tickCount += opus.PacketDuration2(packet)
-			}
-			return nil
-		})
-		return
-	}
-	publisher.CallReceiver(func(_ clock.Instant, receiver *rtpinput.Receiver) error { return receiver.AddVideoTrack(ssrc) })
-	reader.OnDataH264(track, func(timestamp, _ int64, units [][]byte) error {
-		picture, err := h264.AnnexB(units).Marshal()
-		publishFrame(timestamp, videoTicksPerSecond, picture)
-		return err
+func (output *framePublisher) publishFrame(frame outputFrame) {
+	output.mutex.Lock()
+	defer output.mutex.Unlock()
+	output.publisher.CallReceiver(func(now clock.Instant, receiver *rtpinput.Receiver) error {
+		return output.passFrame(now, receiver, frame)
 	})
+	if output.publisher.IsClosed() {
+		output.endStream()
+	}
+}
+
+func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Receiver, frame outputFrame) error {
+	kind, tickCount := videoTrack, convertToTicks(frame.mediaTime)
+	if frame.pid == audioPID {
+		kind, tickCount = audioTrack, tickCount*audioTicksPerSecond/convertToTicks(time.Second)
+	} else {
+		output.pictureTime = frame.mediaTime
+	}
+	if err := output.addTrack(receiver, frame.pid); err != nil {
+		return err
+	}
+	output.logDelay(now, kind, frame.mediaTime)
+	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
+		GetPlayoutTime:  func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
+		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
+		HasVideoBacklog: output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,
+	})
+}
+
+func (output *framePublisher) addTrack(receiver *rtpinput.Receiver, pid uint16) error {
+	if pid == audioPID && !output.hasAudio {
+		output.hasAudio = true
+		receiver.AddAudioTrack(audioPID, 0)
+	} else if pid != audioPID && !output.hasVideo {
+		output.hasVideo = true
+		return errors.Join(receiver.AddVideoTrack(mainPID), receiver.AddVideoTrack(thumbnailPID))
+	}
+	return nil
+}
+
+func (output *framePublisher) logDelay(now clock.Instant, kind trackKind, mediaTime time.Duration) {
+	earliest, latest := output.timeline.getSourceSpan(mediaTime)
+	switch span, backlog := latest.Sub(earliest), output.timeline.getLastTime(kind)-mediaTime; {
+	case now < output.nextReportTime || max(span, backlog) < minReportedDelay:
+		return
+	case span >= minReportedDelay:
+		output.logger.Warn("the encoder is behind the clock, so that much of its media is withheld beside each command: if this lasts, reduce its bit rate and reconnect it",
+			"delay", span.Round(time.Second/10))
+	default:
+		output.logger.Warn("the conversion is behind the encoder, so only the recording gets its frames: if this lasts, reduce the encoder's resolution or close other programs",
+			"delay", backlog.Round(time.Second/10))
+	}
+	output.nextReportTime = now.Add(reportInterval)
 }

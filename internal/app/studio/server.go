@@ -1,7 +1,7 @@
 // Package studio accepts RTMP and SRT from a speaker's encoder.
 //
-// Libraries end and authenticate both protocols. An ffmpeg process for each connection converts the stream to the meeting's formats,
-// since these encoders send AAC, and by default B-frames, rare key frames and no thumbnail.
+// Libraries end and authenticate both protocols. An ffmpeg process for each track converts it to the meeting's formats,
+// since these encoders send AAC, and by default B-frames, rare key frames and no thumbnail. Frames are dated before that conversion.
 package studio
 
 import (
@@ -10,6 +10,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net/netip"
 	"sync"
@@ -18,8 +19,9 @@ import (
 	"example.com/meshrelay/internal/app/gateway"
 )
 
-// idleTimeout ends a connection that sends nothing.
-const idleTimeout = 10 * time.Second
+// handshakeTimeout limits an RTMP client's handshake and commands, and idleTimeout the silence of a publisher. TCP doubles its
+// retransmission timeout, so that an outage of 6.5 to 13 s is a silence of 13 s.
+const handshakeTimeout, idleTimeout = 10 * time.Second, 20 * time.Second
 
 // Addresses are the listeners' addresses. An invalid one disables its protocol.
 type Addresses struct{ RTMP, SRT netip.AddrPort }
@@ -55,6 +57,10 @@ func StartServer(ctx context.Context, config Config) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	return startListeners(ctx, config, ffmpegPath)
+}
+
+func startListeners(ctx context.Context, config Config, ffmpegPath string) (_ *Server, err error) {
 	ctx, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	server := &Server{Config: config, ffmpegPath: ffmpegPath, cancel: cancel}
 	if config.RTMP.IsValid() {
@@ -76,7 +82,8 @@ func (server *Server) DescribeInputs() (lines []string) {
 		lines = append(lines, fmt.Sprintf("RTMP input:    rtmp://%v/live/%s (the last part is the stream key)", server.RTMP, server.StreamKey))
 	}
 	if server.SRT.IsValid() {
-		lines = append(lines, fmt.Sprintf("SRT input:     srt://%v?passphrase=%s&latency=%d", server.SRT, server.StreamKey, minSRTLatency.Microseconds()))
+		// The URL has no latency, whose unit is microseconds in some encoders and milliseconds in others.
+		lines = append(lines, fmt.Sprintf("SRT input:     srt://%v?passphrase=%s", server.SRT, server.StreamKey))
 	}
 	return lines
 }
@@ -91,4 +98,8 @@ func (server *Server) logListenerError(ctx context.Context, protocol string, err
 	if ctx.Err() == nil {
 		server.Logger.Error("the listener has failed; restart the speaker", "protocol", protocol, "error", err)
 	}
+}
+
+func closeWhenDone(ctx context.Context, closer io.Closer) {
+	context.AfterFunc(ctx, func() { _ = closer.Close() }) // Nothing was written that an error could lose.
 }

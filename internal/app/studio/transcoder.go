@@ -2,11 +2,17 @@ package studio
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"os/exec"
 	"strings"
+	"time"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
+	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 )
@@ -31,25 +37,31 @@ func FindTranscoder(ctx context.Context) (string, error) {
 	return command.Path, nil
 }
 
-// getTranscoderArguments converts inputFormat on the standard input to MPEG-TS with Opus, main video and a thumbnail.
-func getTranscoderArguments(inputFormat string, mainBitsPerSecond int) []string {
-	getLayerOptions := func(index, width, height, frameRate, bitsPerSecond int) string {
+// The PIDs of the transcoders' output are also the SSRCs of the receiver's tracks.
+const audioPID, mainPID, thumbnailPID = 0x100, 0x101, 0x102
+
+// getTranscoderArguments converts the track of first, on the standard input, to MPEG-TS with the same timestamps. That has either
+// Opus, or main video and a thumbnail.
+func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
+	getLayerOptions := func(index, pid, width, height, frameRate, bitsPerSecond int) string {
 		// The fps filter would hold each frame until the next. The factor 0.8 allows for the jitter of timestamps.
 		filter := fmt.Sprintf("select='not(between(t-prev_selected_t,0,0.8/%d))',", frameRate) +
-			fmt.Sprintf("scale='min(iw,%d)':'min(ih,%d)':force_original_aspect_ratio=decrease:force_divisible_by=2", width, height)
-		return fmt.Sprintf("-map 0:v:0? -filter:v:%[1]d %[2]s -x264-params:v:%[1]d fps=%[3]d -b:v:%[1]d %[4]d -maxrate:v:%[1]d %[4]d -bufsize:v:%[1]d %[5]d ",
-			index, filter, frameRate, bitsPerSecond, bitsPerSecond/3)
+			fmt.Sprintf("scale='2*max(1,round(min(min(iw*sar,%[1]d),%[2]d*dar)/2))':'2*max(1,round(min(min(ih,%[2]d),%[1]d/dar)/2))',setsar=1", width, height)
+		if first.format.isInterlaced {
+			filter = "yadif=deint=interlaced," + filter // It holds each frame until the next.
+		}
+		return fmt.Sprintf("-map 0:v:0 -streamid %[1]d:%[6]d -filter:v:%[1]d %[2]s -x264-params:v:%[1]d fps=%[3]d -b:v:%[1]d %[4]d -maxrate:v:%[1]d %[4]d -bufsize:v:%[1]d %[5]d ",
+			index, filter, frameRate, bitsPerSecond, bitsPerSecond/3, pid)
 	}
-	if inputFormat == "mpegts" {
-		inputFormat += " -scan_all_pmts 0" // The analysis then ends once the codecs are known.
+	outputOptions := fmt.Sprintf("-map 0:a:0 -streamid 0:%d -c:a libopus -ar 48000 -ac 2 -b:a %d ", audioPID, rtpinput.StereoBitsPerSecond)
+	if first.kind == videoTrack {
+		outputOptions = getLayerOptions(0, mainPID, 1280, 720, 30, mainBitsPerSecond) + getLayerOptions(1, thumbnailPID, 320, 180, 15, rtpinput.ThumbnailBitsPerSecond) +
+			"-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -threads 4 " +
+			"-fps_mode vfr -enc_time_base:v 1:1000 -force_key_frames expr:not(lt(t-prev_forced_t,1.99)) -forced-idr 1 "
 	}
 	// Frame threads, the analysis of the frame rate and the muxer's interleaving would each delay frames.
-	return strings.Fields("-loglevel error -thread_type slice -analyzeduration 1000000 -fpsprobesize 0 -f " + inputFormat + " -i pipe:0 " +
-		getLayerOptions(0, 1280, 720, 30, mainBitsPerSecond) + getLayerOptions(1, 320, 180, 15, rtpinput.ThumbnailBitsPerSecond) +
-		"-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -threads 4 " +
-		"-fps_mode vfr -enc_time_base:v 1:1000 -force_key_frames expr:not(lt(t-prev_forced_t,1.99)) -forced-idr 1 " +
-		fmt.Sprintf("-map 0:a:0? -c:a libopus -ar 48000 -ac 2 -b:a %d ", rtpinput.StereoBitsPerSecond) +
-		"-f mpegts -max_interleave_delta 1 -muxdelay 0 -pes_payload_size 0 -omit_video_pes_length 0 -flush_packets 1 pipe:1")
+	return strings.Fields("-loglevel error -copyts -thread_type slice -fpsprobesize 0 " + first.container.getInputOptions() + " -i pipe:0 " + outputOptions +
+		"-f mpegts -mpegts_copyts 1 -max_interleave_delta 1 -muxdelay 0 -pes_payload_size 0 -omit_video_pes_length 0 -flush_packets 1 pipe:1")
 }
 
 // logHead keeps the first maxLogBytes that are written to it.
@@ -60,57 +72,73 @@ func (head *logHead) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func closeWhenDone(ctx context.Context, closer io.Closer) {
-	context.AfterFunc(ctx, func() { _ = closer.Close() }) // Nothing was written that an error could lose.
+// outputFrame is an Opus packet or an Annex B picture.
+type outputFrame struct {
+	pid       uint16
+	mediaTime time.Duration
+	payload   []byte
 }
 
-// publishStream publishes what copyInput writes, until connection ends or another publisher replaces it, and closes connection.
-// copyInput returns an error only for an unsupported stream.
-func (server *Server) publishStream(ctx context.Context, inputFormat string, connection io.Closer, copyInput func(output io.Writer) error) {
-	server.Logger.Info("encoder connected", "format", inputFormat)
-	if err := server.runTranscoder(ctx, inputFormat, connection, copyInput); err != nil && ctx.Err() == nil {
-		server.Ingest.NoteRefusal(fmt.Errorf("the encoder's stream is unsupported: set it to H.264 and AAC (%w)", err))
-	}
-	server.Logger.Info("encoder disconnected", "format", inputFormat)
+// transcoder is an ffmpeg process that converts one track in one picture format.
+type transcoder struct {
+	input       io.Closer
+	writePacket func(packet inputPacket) error
+	// result receives the outcome once the process has exited and its output is handled.
+	result chan error
 }
 
-func (server *Server) runTranscoder(ctx context.Context, inputFormat string, connection io.Closer, copyInput func(output io.Writer) error) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	closeWhenDone(ctx, connection)
-	command := exec.CommandContext(ctx, server.ffmpegPath, getTranscoderArguments(inputFormat, server.MainBitsPerSecond)...)
+// startTranscoder starts a process for packets like first. getMediaTime returns a time within hours of the frames for handleFrame.
+func (server *Server) startTranscoder(ctx context.Context, first inputPacket, getMediaTime func() time.Duration, handleFrame func(frame outputFrame)) (*transcoder, error) {
+	command := exec.CommandContext(ctx, server.ffmpegPath, getTranscoderArguments(first, server.MainBitsPerSecond)...)
 	var log logHead
 	command.Stderr = &log
 	input, err := command.StdinPipe()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	output, err := command.StdoutPipe()
 	if err == nil {
 		err = command.Start()
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	inputErrors := make(chan error, 1)
+	started := &transcoder{input: input, writePacket: first.container.newWriter(input), result: make(chan error, 1)}
 	go func() {
-		inputError := copyInput(input)
-		if inputError != nil {
-			cancel() // At the end of its input, ffmpeg would flush the supported track, and that would replace the current publisher.
-		} else {
-			_ = input.Close() // It fails only if ffmpeg has exited.
+		readError := readTransportStream(ctx, output, func(*astits.PMTElementaryStream) bool { return true }, func(packet pesPacket) error {
+			mediaTime := convertToDuration(unwrapTicks(packet.presentationTicks, convertToTicks(getMediaTime())))
+			return splitFrames(outputFrame{packet.stream.ElementaryPID, mediaTime, packet.payload}, handleFrame)
+		})
+		_ = output.Close() // After readError, that ends the process.
+		if err := cmp.Or(command.Wait(), readError); err != nil {
+			started.result <- fmt.Errorf("set it to H.264 and AAC (ffmpeg: %s)", strings.Join(strings.Fields(string(log)+" "+err.Error()), " "))
 		}
-		inputErrors <- inputError
+		close(started.result)
 	}()
-	wasReplaced := forwardFrames(output, server.Ingest)
-	if !wasReplaced {
-		_, _ = io.Copy(io.Discard, output) // Wait reports a failure.
-		err = command.Wait()
+	return started, nil
+}
+
+// splitFrames passes each frame in the payload of a PES packet to handleFrame.
+func splitFrames(packet outputFrame, handleFrame func(frame outputFrame)) error {
+	if packet.pid != audioPID {
+		handleFrame(packet)
+		return nil
 	}
-	cancel()
-	_ = command.Wait() // It was either killed or awaited above.
-	if inputError := <-inputErrors; inputError != nil || err == nil {
-		return inputError
+	for len(packet.payload) > 0 {
+		var unit substructs.OpusAccessUnit
+		sizeBytes, err := unit.Unmarshal(packet.payload)
+		if err != nil {
+			return err
+		}
+		handleFrame(outputFrame{audioPID, packet.mediaTime, unit.Packet})
+		packet.mediaTime += time.Duration(opus.PacketDuration2(unit.Packet)) * time.Second / audioTicksPerSecond
+		packet.payload = packet.payload[sizeBytes:]
 	}
-	return fmt.Errorf("ffmpeg: %s", strings.Join(strings.Fields(string(log)+" "+err.Error()), " "))
+	return nil
+}
+
+// finishInput waits until the process has converted all packets and has exited.
+func (process *transcoder) finishInput() error {
+	_ = process.input.Close() // It fails only if ffmpeg has exited.
+	return <-process.result
 }

@@ -31,6 +31,7 @@ type audioTrack struct {
 	level            uint8
 	buffer           reorderBuffer
 	clock            captureClock
+	steps            stepAccount
 	decoder          opus.Decoder
 	samples          [maxOpusSampleCount]float32
 	arrivals         arrivalMonitor
@@ -79,7 +80,7 @@ func (receiver *Receiver) drainAudio(now clock.Instant) error {
 		err := receiver.addAudioPacket(now, audioPacket{
 			frame:     media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: track.level, Payload: packet.Payload},
 			timestamp: packet.Timestamp, duration: track.clock.convertTicks(sampleCount), arrivalTime: packet.arrivalTime, followsLoss: lostCount > 0,
-			socketDelay: packet.socketDelay,
+			socketDelay: packet.socketDelay, dating: packet.dating,
 		})
 		if err != nil {
 			return err

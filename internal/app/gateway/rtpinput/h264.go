@@ -45,6 +45,7 @@ type accessUnit struct {
 	timestamp    uint32
 	arrivalTime  clock.Instant
 	socketDelay  time.Duration
+	dating       *Dating
 	payloadBytes int
 	depacketizer codecs.H264Packet
 	annexB       []byte
@@ -52,7 +53,7 @@ type accessUnit struct {
 
 func (unit *accessUnit) addPacket(packet arrivedPacket) {
 	if !unit.isOpen {
-		*unit = accessUnit{isOpen: true, timestamp: packet.Timestamp, arrivalTime: packet.arrivalTime, socketDelay: packet.socketDelay}
+		*unit = accessUnit{isOpen: true, timestamp: packet.Timestamp, arrivalTime: packet.arrivalTime, socketDelay: packet.socketDelay, dating: packet.dating}
 		unit.isDamaged = !unit.depacketizer.IsPartitionHead(packet.Payload)
 	}
 	unit.payloadBytes += len(packet.Payload)
@@ -61,6 +62,13 @@ func (unit *accessUnit) addPacket(packet arrivedPacket) {
 	}
 	annexB, err := unit.depacketizer.Unmarshal(packet.Payload)
 	unit.annexB, unit.isDamaged = append(unit.annexB, annexB...), err != nil
+}
+
+func (unit *accessUnit) getLatestCaptureTime() clock.Instant {
+	if unit.dating != nil {
+		return unit.dating.getLatestCaptureTime()
+	}
+	return unit.arrivalTime
 }
 
 // pictureParser validates access units and keeps the parameter sets that key frames need.

@@ -32,10 +32,11 @@ type arrivalMonitor struct {
 	// lateSince is the arrival of the first of consecutive late packets, or 0. pauseCount counts from then on.
 	lateSince  clock.Instant
 	pauseCount int
+	evidence   stopEvidence
 }
 
 // addArrival notes a packet that arrived pause later than the previous one implied.
-func (monitor *arrivalMonitor) addArrival(arrivalTime clock.Instant, pause time.Duration, isLate bool) {
+func (monitor *arrivalMonitor) addArrival(arrivalTime clock.Instant, pause, lateness time.Duration) {
 	monitor.drift += pause
 	if monitor.drift > steadyTolerance {
 		monitor.pauseCount++
@@ -43,10 +44,13 @@ func (monitor *arrivalMonitor) addArrival(arrivalTime clock.Instant, pause time.
 	if monitor.steadySince == 0 || monitor.drift.Abs() > steadyTolerance {
 		monitor.drift, monitor.steadySince = 0, arrivalTime
 	}
-	if !isLate {
+	if lateness < stepThreshold {
 		monitor.lateSince = 0
 	} else if monitor.lateSince == 0 {
-		monitor.lateSince, monitor.pauseCount = arrivalTime, 0
+		monitor.lateSince, monitor.pauseCount, monitor.evidence = arrivalTime, 0, stopEvidence{firstPause: pause}
+	}
+	if monitor.lateSince != 0 {
+		monitor.evidence.addArrival(pause, lateness, monitor.isSteady(arrivalTime))
 	}
 }
 
@@ -67,14 +71,22 @@ type audioPacket struct {
 	arrivalTime clock.Instant
 	socketDelay time.Duration
 	followsLoss bool
+	dating      *Dating
 }
 
 func (packet audioPacket) getArrival() frameArrival {
 	return frameArrival{packet.timestamp, packet.getLatestCaptureTime(), packet.socketDelay, packet.followsLoss}
 }
 
-// getLatestCaptureTime uses that the first sample precedes the packet by the packet's duration, up to maxPacketizationDelay.
 func (packet audioPacket) getLatestCaptureTime() clock.Instant {
+	if packet.dating != nil {
+		return packet.dating.getLatestCaptureTime()
+	}
+	return packet.getFirstSampleArrival()
+}
+
+// getFirstSampleArrival uses that the first sample precedes the packet by the packet's duration, up to maxPacketizationDelay.
+func (packet audioPacket) getFirstSampleArrival() clock.Instant {
 	return packet.arrivalTime.Add(-min(packet.duration, maxPacketizationDelay))
 }
 
@@ -84,7 +96,7 @@ func (track *audioTrack) getArrivalPause(packet *audioPacket) time.Duration {
 	if track.previous.arrivalTime == 0 || elapsedTicks < 0 {
 		return 0
 	}
-	return packet.getLatestCaptureTime().Sub(track.previous.getLatestCaptureTime()) - track.clock.convertTicks(elapsedTicks)
+	return packet.getFirstSampleArrival().Sub(track.previous.getFirstSampleArrival()) - track.clock.convertTicks(elapsedTicks)
 }
 
 // hasProcessStalled reports whether a stall of this process has ended within window before now.
@@ -110,15 +122,15 @@ func (track *audioTrack) getLateness(packet *audioPacket) time.Duration {
 // addAudioPacket passes packet to the pacer as soon as its capture time is known.
 func (receiver *Receiver) addAudioPacket(now clock.Instant, packet audioPacket) error {
 	track := receiver.audio
-	pause, isLate := track.getArrivalPause(&packet), track.getLateness(&packet) >= stepThreshold
+	pause, lateness := track.getArrivalPause(&packet), track.getLateness(&packet)
 	track.previous, track.held = packet, append(track.held, packet)
 	receiver.noteArrivalPause(now, packet.arrivalTime, pause)
-	track.arrivals.addArrival(packet.arrivalTime, pause, isLate)
+	track.arrivals.addArrival(packet.arrivalTime, pause, lateness)
 	if track.arrivals.isSteady(packet.arrivalTime) {
 		receiver.pacer.noteSteadyAudio()
 		track.clock.hasExplicitSteps = true
 	}
-	if receiver.pacer.isRealTime && isLate && track.arrivals.hasClockStopped(packet.arrivalTime) {
+	if receiver.pacer.isRealTime && lateness >= stepThreshold && track.arrivals.hasClockStopped(packet.arrivalTime) {
 		return receiver.releaseAudio(now, nil, true)
 	}
 	return receiver.releaseDecidedAudio(now)
@@ -175,10 +187,12 @@ func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clo
 		frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
 		// The source times decide what is on air, so they allow for the whole packet.
 		margin := max(packet.duration-maxPacketizationDelay, 0)
-		frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-margin), latestTimes[count].Add(-margin)
+		uncertainStep := track.steps.updateUnprovedStep(now, &track.clock, receiver.getProvedStop(&track.arrivals.evidence))
 		if track.getLateness(&track.previous) >= stepThreshold {
-			frame.SourceTime = frame.SourceTime.Add(-totalStep) // A packet between two pauses can also precede the first.
+			uncertainStep = max(uncertainStep, totalStep) // A packet between two pauses can also precede the first.
 		}
+		frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-margin-uncertainStep), latestTimes[count].Add(-margin)
+		packet.dating.applySourceSpan(&frame)
 		receiver.updateTrackSkew()
 		err = receiver.pacer.addAudio(now, frame, packet.duration, max(packet.socketDelay, receiver.getProcessStall(now)))
 	}

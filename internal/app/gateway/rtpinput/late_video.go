@@ -22,11 +22,11 @@ type heldPicture struct {
 }
 
 func (picture heldPicture) getArrival() frameArrival {
-	return frameArrival{picture.timestamp, picture.arrivalTime, picture.socketDelay, picture.isDamaged}
+	return frameArrival{picture.timestamp, picture.getLatestCaptureTime(), picture.socketDelay, picture.isDamaged}
 }
 
 func (layer *videoLayer) getLateness(picture *heldPicture) time.Duration {
-	return layer.clock.getLateness(picture.timestamp, picture.arrivalTime)
+	return layer.clock.getLateness(picture.timestamp, picture.getLatestCaptureTime())
 }
 
 func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer) error {
@@ -36,8 +36,8 @@ func (receiver *Receiver) finishAccessUnit(now clock.Instant, layer *videoLayer)
 		layer.frameInterval = interval
 	}
 	pause := picture.arrivalTime.Sub(layer.previous.latestTime) - interval
-	layer.arrivals.addArrival(picture.arrivalTime, pause, layer.getLateness(&picture) >= stepThreshold)
-	layer.held, layer.previous, layer.unit = append(layer.held, picture), picture.getArrival(), accessUnit{}
+	layer.arrivals.addArrival(picture.arrivalTime, pause, layer.getLateness(&picture))
+	layer.held, layer.previous, layer.unit = append(layer.held, picture), frameArrival{timestamp: picture.timestamp, latestTime: picture.arrivalTime}, accessUnit{}
 	layer.marker.finishPicture()
 	err := receiver.releaseVideo(now, layer, false)
 	if len(layer.held) > 0 {

@@ -141,7 +141,7 @@ func (receiver *Receiver) GetOldestHeldTime() clock.Instant {
 	}
 	for _, layer := range receiver.layers {
 		if len(layer.held) > 0 {
-			oldestTime = min(oldestTime, layer.held[0].arrivalTime.Add(-layer.getLateness(&layer.held[0])))
+			oldestTime = min(oldestTime, layer.held[0].getLatestCaptureTime().Add(-layer.getLateness(&layer.held[0])))
 		}
 	}
 	return oldestTime

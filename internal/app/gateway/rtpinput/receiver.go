@@ -17,6 +17,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/pion/rtcp"
@@ -94,7 +95,11 @@ type Receiver struct {
 	// processStallDuration is the length of the stall that ended at processResumeTime.
 	processStallDuration time.Duration
 	sessionStartTime     clock.Instant
-	statistics           Statistics
+	// minPlayoutTime keeps dated frames from overlapping the previous publisher's.
+	minPlayoutTime clock.Instant
+	// isPage and isTranscoded are those of the Publisher, and hasVideoBacklog is that of the last Dating.
+	isPage, isTranscoded, hasVideoBacklog bool
+	statistics                            Statistics
 }
 
 // NewReceiver returns a Receiver without tracks.
@@ -114,6 +119,8 @@ type Publisher struct {
 	IsFile bool
 	// IsPage is true for the speaker page, which starts without a lead.
 	IsPage bool
+	// IsTranscoded is true for an RTMP or SRT encoder.
+	IsTranscoded bool
 	// IsReplacement is true if the previous publisher has not ended its session.
 	IsReplacement bool
 }
@@ -123,7 +130,8 @@ func (receiver *Receiver) StartSession(now clock.Instant, publisher Publisher) {
 	receiver.PublishHeldFrames(now)
 	receiver.audio, receiver.layers, receiver.senderClock, receiver.warnings = nil, nil, minimumFilter{}, warningState{}
 	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = publisher.ParameterSets, 0, 0
-	receiver.sessionStartTime = now
+	receiver.sessionStartTime, receiver.isPage, receiver.isTranscoded, receiver.hasVideoBacklog = now, publisher.IsPage, publisher.IsTranscoded, false
+	receiver.minPlayoutTime = min(max(slices.Max(receiver.pacer.lastTimes[:]), receiver.config.StartTime), now)
 	receiver.pacer.startPublisher(now, publisher)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)
@@ -157,11 +165,14 @@ func (receiver *Receiver) HandlePacket(now clock.Instant, packet *rtp.Packet) er
 
 // HandleQueuedPacket is HandlePacket for a packet that reached this machine at least socketDelay before now.
 func (receiver *Receiver) HandleQueuedPacket(now clock.Instant, packet *rtp.Packet, socketDelay time.Duration) error {
-	arrived := arrivedPacket{packet, now, socketDelay}
+	return receiver.addPacket(now, arrivedPacket{Packet: packet, arrivalTime: now, socketDelay: socketDelay})
+}
+
+func (receiver *Receiver) addPacket(now clock.Instant, packet arrivedPacket) error {
 	receiver.firstPacketTime = cmp.Or(receiver.firstPacketTime, now)
 	receiver.noteArrival(now)
 	if audio := receiver.audio; audio != nil && audio.ssrc == packet.SSRC {
-		audio.buffer.insertPacket(arrived)
+		audio.buffer.insertPacket(packet)
 		return receiver.drainAudio(now)
 	}
 	layer := receiver.findLayer(packet.SSRC)
@@ -169,7 +180,7 @@ func (receiver *Receiver) HandleQueuedPacket(now clock.Instant, packet *rtp.Pack
 		receiver.statistics.MalformedPacketCount++
 		return nil
 	}
-	receiver.requestPackets(layer, layer.buffer.insertPacket(arrived))
+	receiver.requestPackets(layer, layer.buffer.insertPacket(packet))
 	return receiver.drainVideo(now, layer)
 }
 

@@ -18,6 +18,8 @@ type arrivedPacket struct {
 	arrivalTime clock.Instant
 	// socketDelay is for how long the packet had waited for this process at arrivalTime.
 	socketDelay time.Duration
+	// dating is nil unless the caller has dated the packet's frame.
+	dating *Dating
 }
 
 // reorderBuffer restores sequence order and drops duplicates. It waits for a missing packet until

@@ -45,6 +45,7 @@ type videoLayer struct {
 	ssrc     uint32
 	buffer   reorderBuffer
 	clock    captureClock
+	steps    stepAccount
 	unit     accessUnit
 	parser   pictureParser
 	marker   markerUsage
@@ -56,6 +57,8 @@ type videoLayer struct {
 	frameInterval time.Duration
 	// audioOffset is the offset of the audio's clock at the previous picture, or 0.
 	audioOffset time.Duration
+	// audioProvedTotal is the provedTotal of the audio's steps at the previous picture.
+	audioProvedTotal time.Duration
 	// isDecodable is true from a key frame until the next loss.
 	isDecodable     bool
 	lastFrameTime   clock.Instant
@@ -149,9 +152,10 @@ func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, p
 	if payload == nil {
 		return err
 	}
-	frame := media.Frame{Codec: media.H264, IsKey: isKey, SourceTime: layer.clock.getCaptureTime(unit.timestamp, unit.arrivalTime), Payload: payload}
+	frame := media.Frame{Codec: media.H264, IsKey: isKey, SourceTime: layer.clock.getCaptureTime(unit.timestamp, unit.getLatestCaptureTime()), Payload: payload}
 	frame.CaptureTime = layer.queue.adjustCaptureTime(picture.completionTime, frame.SourceTime, unit)
-	frame.SourceTime, frame.LatestSourceTime = frame.SourceTime.Add(-uncertainStep), latestTime
+	frame.SourceTime, frame.LatestSourceTime = frame.SourceTime.Add(-max(uncertainStep, receiver.updateUnprovedVideoStep(now, layer))), latestTime
+	unit.dating.applySourceSpan(&frame)
 	if err := receiver.applyVideoLead(now, layer, &frame); err != nil {
 		return err
 	}
@@ -187,6 +191,10 @@ func (receiver *Receiver) distributeFrame(now clock.Instant, layer *videoLayer, 
 // assignLayer runs at a key frame of layer. The largest live layer is the main video and the smallest
 // is the thumbnail, so one layer serves both while the publisher suspends the other.
 func (receiver *Receiver) assignLayer(now clock.Instant, layer *videoLayer) {
+	if receiver.isTranscoded {
+		receiver.assignTranscodedLayer(layer)
+		return
+	}
 	if source := receiver.main.source; !source.isLive(now) || layer.parser.pixelCount > source.parser.pixelCount {
 		receiver.main.selectSource(layer)
 	}
@@ -225,7 +233,7 @@ func (receiver *Receiver) noteArrival(now clock.Instant) {
 // has crashed must not be repeated, and a repetition would take the capture times of a backlog that follows it.
 func (receiver *Receiver) isAliveSince(now, frameTime clock.Instant) bool {
 	return receiver.lastPacketTime.Sub(frameTime) >= minStallDuration && now.Sub(receiver.lastPacketTime) < publisherTimeout &&
-		now.Sub(receiver.resumeTime) >= backlogTimeout && !receiver.hasHeldVideo()
+		now.Sub(receiver.resumeTime) >= backlogTimeout && !receiver.hasHeldVideo() && !receiver.hasVideoBacklog
 }
 
 // isReceivingLargeFrame reports whether packets of a frame that began before maxTransferDelay still arrive.

@@ -125,7 +125,9 @@ func (output *videoOutput) handleFrame(now clock.Instant, frame media.Frame) (is
 	if output.tokens.GetBalance(now) < 0 || group.publishedCount < group.frameCount {
 		return false
 	}
-	if output.isRepeatDue(now, movingRepeatTimeout) && output.fitsTokens(now) {
+	// No joiner gets a repetition within a backlog. After a command it would be off air, and so make the on-air frames after it undecodable.
+	isBacklog := now.Sub(frame.CaptureTime)-output.pacer.getTotalDelay() >= maxLiveLateness
+	if !isBacklog && output.isRepeatDue(now, movingRepeatTimeout) && output.fitsTokens(now) {
 		// The publisher's next frame would abandon a paced repetition.
 		for output.requestTime != 0 {
 			output.repeatNextFrame(now, frame.CaptureTime)

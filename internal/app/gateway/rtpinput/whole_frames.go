@@ -13,6 +13,10 @@ const wholeFramePacketBytes = 1200
 // HandleFrame continues a track whose RTP packets have ended with a whole Opus packet or Annex B picture. It ignores a
 // frame that those packets have delivered, and retains payload. The caller passes no further RTP packet of the session.
 func (receiver *Receiver) HandleFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte) error {
+	return receiver.addWholeFrame(now, ssrc, timestamp, payload, nil)
+}
+
+func (receiver *Receiver) addWholeFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
 	var buffer *reorderBuffer
 	payloads := [][]byte{payload}
 	if audio := receiver.audio; audio != nil && audio.ssrc == ssrc {
@@ -34,7 +38,7 @@ func (receiver *Receiver) HandleFrame(now clock.Instant, ssrc, timestamp uint32,
 	buffer.packets = nil
 	for index, part := range payloads {
 		header := rtp.Header{SSRC: ssrc, SequenceNumber: buffer.nextSequence, Timestamp: timestamp, Marker: index == len(payloads)-1}
-		if err := receiver.HandlePacket(now, &rtp.Packet{Header: header, Payload: part}); err != nil {
+		if err := receiver.addPacket(now, arrivedPacket{Packet: &rtp.Packet{Header: header, Payload: part}, arrivalTime: now, dating: dating}); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,48 @@
+package rtpinput
+
+import (
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+// Dating is what a caller knows of a frame that it has dated before a transcoder delayed it. Later arrivals can lower the
+// times, so they are functions, which must not block.
+type Dating struct {
+	// GetPlayoutTime replaces the frame's arrival as the upper bound of its CaptureTime.
+	GetPlayoutTime func() clock.Instant
+	// GetSourceSpan returns the earliest and the latest possible capture time.
+	GetSourceSpan func() (earliest, latest clock.Instant)
+	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
+	HasVideoBacklog bool
+	minPlayoutTime  clock.Instant
+}
+
+func (dating *Dating) getLatestCaptureTime() clock.Instant {
+	return max(dating.GetPlayoutTime(), dating.minPlayoutTime)
+}
+
+// HandleDatedFrame is HandleFrame for a publisher with IsTranscoded. It retains dating.
+func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
+	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
+	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
+}
+
+// applySourceSpan sets the source times of frame, unless dating is nil.
+func (dating *Dating) applySourceSpan(frame *media.Frame) {
+	if dating != nil {
+		frame.SourceTime, frame.LatestSourceTime = dating.GetSourceSpan()
+	}
+}
+
+// assignTranscodedLayer takes the first layer as the main video and the other as the thumbnail. Their sizes can be equal, and
+// either can have the first frame.
+func (receiver *Receiver) assignTranscodedLayer(layer *videoLayer) {
+	output := &receiver.thumbnail
+	if layer == receiver.layers[0] {
+		output = &receiver.main
+	}
+	if output.source != layer {
+		output.selectSource(layer)
+		output.isKeyFramesOnly = false
+	}
+}

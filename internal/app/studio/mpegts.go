@@ -1,0 +1,101 @@
+package studio
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
+)
+
+// readMPEGTSPackets passes the packets of the first video and the first audio stream of input to handlePacket.
+func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(packet inputPacket) error) error {
+	var isKindSelected [trackCount]bool
+	var referenceTicks int64
+	hasParameterSet := false
+	isSelected := func(stream *astits.PMTElementaryStream) bool {
+		kind, isMedia := getStreamKind(stream)
+		if !isMedia || isKindSelected[kind] {
+			return false
+		}
+		isKindSelected[kind] = true
+		return true
+	}
+	return readTransportStream(ctx, input, isSelected, func(received pesPacket) error {
+		kind, _ := getStreamKind(received.stream)
+		packet := inputPacket{kind: kind, payload: received.payload, container: mpegtsContainer{received.stream}}
+		if received.hasTimestamps {
+			referenceTicks = unwrapTicks(received.decodingTicks, referenceTicks)
+			packet.decodingTime = convertToDuration(referenceTicks)
+			packet.presentationOffset = convertToDuration(unwrapTicks(received.presentationTicks, referenceTicks) - referenceTicks)
+		} else {
+			packet.isContinuation = true
+		}
+		switch received.stream.StreamType { //nolint:exhaustive // ffmpeg alone parses other codecs.
+		case astits.StreamTypeAACAudio:
+			packet.duration = getADTSDuration(packet.payload)
+		case astits.StreamTypeH264Video:
+			packet.format = findPictureFormat(bytes.Split(packet.payload, []byte{0, 0, 1}))
+			if hasParameterSet = hasParameterSet || packet.format != (pictureFormat{}); !hasParameterSet {
+				return nil // The stream has started between two key frames.
+			}
+		}
+		return handlePacket(packet)
+	})
+}
+
+func getStreamKind(stream *astits.PMTElementaryStream) (kind trackKind, isMedia bool) {
+	if stream.StreamType.IsVideo() {
+		return videoTrack, true
+	}
+	return audioTrack, stream.StreamType.IsAudio() || slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
+		const opusIdentifier = 'O'<<24 | 'p'<<16 | 'u'<<8 | 's'
+		return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil || (descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == opusIdentifier)
+	})
+}
+
+// getADTSDuration returns 0 for a payload that the library cannot parse.
+func getADTSDuration(payload []byte) time.Duration {
+	var frames mpeg4audio.ADTSPackets
+	if frames.Unmarshal(payload) != nil || len(frames) == 0 {
+		return 0
+	}
+	return time.Duration(len(frames)) * mpeg4audio.SamplesPerAccessUnit * time.Second / time.Duration(frames[0].SampleRate)
+}
+
+// mpegtsContainer is MPEG-TS with only stream.
+type mpegtsContainer struct{ stream *astits.PMTElementaryStream }
+
+func (mpegtsContainer) getInputOptions() string {
+	// The analysis ends once the codec is known. The correction would make timestamps before a wrap negative.
+	return "-analyzeduration 1000000 -scan_all_pmts 0 -correct_ts_overflow 0 -f mpegts"
+}
+
+func (format mpegtsContainer) newWriter(output io.Writer) func(packet inputPacket) error {
+	// With this video stream ID the library writes the packet's length, without which ffmpeg waits for the next packet.
+	const pid, audioStreamID, videoStreamID = 0x100, 0xc0, 0xe1
+	buffer, stream := bufio.NewWriter(output), *format.stream
+	muxer := astits.NewMuxer(context.Background(), buffer)
+	stream.ElementaryPID = pid
+	_ = muxer.AddElementaryStream(stream) // It fails only for a duplicate.
+	muxer.SetPCRPID(pid)
+	return func(packet inputPacket) error {
+		getReference := func(mediaTime time.Duration) *astits.ClockReference {
+			return &astits.ClockReference{Base: convertToTicks(mediaTime) & (1<<timestampBitCount - 1)}
+		}
+		fields := &astits.PESOptionalHeader{MarkerBits: 2}
+		if !packet.isContinuation {
+			fields.PTSDTSIndicator = astits.PTSDTSIndicatorBothPresent
+			fields.DTS, fields.PTS = getReference(packet.decodingTime), getReference(packet.decodingTime+packet.presentationOffset)
+		}
+		header := &astits.PESHeader{StreamID: [trackCount]uint8{audioStreamID, videoStreamID}[packet.kind], OptionalHeader: fields}
+		if _, err := muxer.WriteData(&astits.MuxerData{PID: pid, PES: &astits.PESData{Header: header, Data: packet.payload}}); err != nil {
+			return err
+		}
+		return buffer.Flush()
+	}
+}

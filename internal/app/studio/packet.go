@@ -1,0 +1,70 @@
+package studio
+
+import (
+	"io"
+	"time"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// trackKind indexes the tracks of a connection.
+type trackKind int
+
+const (
+	audioTrack trackKind = iota
+	videoTrack
+	trackCount
+)
+
+// inputPacket is an encoder's picture, a run of its audio, or a codec's configuration.
+type inputPacket struct {
+	kind trackKind
+	// isConfig is true for a codec's configuration, and isContinuation for media without a timestamp. Neither has a decodingTime.
+	isConfig, isContinuation bool
+	// decodingTime is on the encoder's clock until timeline.addPacket converts it.
+	decodingTime time.Duration
+	// presentationOffset is the time from decodingTime to the content's start. duration is the content's length, or 0 if it is unknown.
+	presentationOffset, duration time.Duration
+	// format is the zero value unless the packet has a sequence parameter set.
+	format  pictureFormat
+	payload []byte
+	// container writes the packet for ffmpeg.
+	container container
+}
+
+// container is the format of ffmpeg's input, which has one track.
+type container interface {
+	// getInputOptions returns the options with which ffmpeg reads the format without a delay.
+	getInputOptions() string
+	// newWriter returns a function that appends a packet to a new stream in output.
+	newWriter(output io.Writer) func(packet inputPacket) error
+}
+
+// pictureFormat is what a running ffmpeg cannot adapt to.
+type pictureFormat struct {
+	width, height             int
+	aspectRatioIndex          uint8
+	sampleWidth, sampleHeight uint16
+	isInterlaced              bool
+}
+
+// findPictureFormat returns the format in the first valid sequence parameter set among units, or the zero value.
+func findPictureFormat(units [][]byte) pictureFormat {
+	for _, unit := range units {
+		var parameters h264.SPS
+		if !hasUnitType(unit, h264.NALUTypeSPS) || parameters.Unmarshal(unit) != nil {
+			continue
+		}
+		format := pictureFormat{width: parameters.Width(), height: parameters.Height(), isInterlaced: !parameters.FrameMbsOnlyFlag}
+		if usability := parameters.VUI; usability != nil {
+			format.aspectRatioIndex, format.sampleWidth, format.sampleHeight = usability.AspectRatioIdc, usability.SarWidth, usability.SarHeight
+		}
+		return format
+	}
+	return pictureFormat{}
+}
+
+func hasUnitType(unit []byte, unitType h264.NALUType) bool {
+	const typeMask = 0x1f
+	return len(unit) > 0 && h264.NALUType(unit[0]&typeMask) == unitType
+}

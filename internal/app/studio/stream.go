@@ -1,0 +1,128 @@
+package studio
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+)
+
+// The reader runs ahead of the transcoders by up to maxQueuedBytes, and by queueLength packets of a track, so that a slow
+// transcoder does not delay arrivals.
+const maxQueuedBytes, queueLength = 4 * maxPayloadBytes, 4096
+
+// packetSource passes the packets of a connection to handlePacket, until the connection ends or that fails. transportDelay is
+// how long the protocol has held packet back. Any other error names the reason why the stream is unsupported.
+type packetSource func(ctx context.Context, handlePacket func(packet inputPacket, transportDelay time.Duration) error) error
+
+// stream converts and publishes the media of one connection. Each track has a transcoder of its own, since ffmpeg selects its tracks
+// at its start, and outputs nothing until each has a frame.
+type stream struct {
+	server      *Server
+	timeline    *timeline
+	publisher   *framePublisher
+	queuedBytes *semaphore.Weighted
+}
+
+// publishStream publishes the packets of readPackets, until connection ends or another publisher replaces it, and closes connection.
+func (server *Server) publishStream(ctx context.Context, inputFormat string, connection io.Closer, readPackets packetSource) {
+	server.Logger.Info("encoder connected", "format", inputFormat)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	line := &timeline{connectTime: server.Ingest.ReadClock()}
+	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, endStream: cancel}
+	current := &stream{server: server, timeline: line, publisher: publisher, queuedBytes: semaphore.NewWeighted(maxQueuedBytes)}
+	if err := current.convertPackets(ctx, connection, readPackets); err != nil && ctx.Err() == nil {
+		server.Ingest.NoteRefusal(fmt.Errorf("the encoder's stream is unsupported: %w", err))
+	}
+	publisher.publisher.Close()
+	server.Logger.Info("encoder disconnected", "format", inputFormat)
+}
+
+// convertPackets kills the transcoders after an error. At the end of its input, ffmpeg would flush the supported track, and that
+// would replace the current publisher.
+func (current *stream) convertPackets(ctx context.Context, connection io.Closer, readPackets packetSource) error {
+	group, ctx := errgroup.WithContext(ctx)
+	closeWhenDone(ctx, connection)
+	var queues [trackCount]chan inputPacket
+	for kind := range trackCount {
+		queues[kind] = make(chan inputPacket, queueLength)
+		group.Go(func() error { return current.convertTrack(ctx, queues[kind]) })
+	}
+	group.Go(func() error {
+		err := readPackets(ctx, func(packet inputPacket, transportDelay time.Duration) error {
+			current.timeline.addPacket(current.server.Ingest.ReadClock(), transportDelay, &packet)
+			if err := current.queuedBytes.Acquire(ctx, int64(len(packet.payload))); err != nil {
+				return err
+			}
+			select {
+			case queues[packet.kind] <- packet:
+				return nil
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		})
+		if err == nil {
+			close(queues[audioTrack])
+			close(queues[videoTrack])
+		}
+		return err
+	})
+	return group.Wait()
+}
+
+// convertTrack starts a transcoder at the first packet of queue, and another at each change of the picture format.
+func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacket) (err error) {
+	var process *transcoder
+	var config inputPacket
+	var format pictureFormat
+	hasMedia := false
+	finishProcess := func() error {
+		if process == nil {
+			return nil
+		}
+		err := process.finishInput()
+		if process = nil; !hasMedia {
+			return nil // ffmpeg fails on a track without frames.
+		}
+		hasMedia = false
+		return err
+	}
+	for {
+		var packet inputPacket
+		isOpen := false
+		select {
+		case packet, isOpen = <-queue:
+		case <-ctx.Done():
+		}
+		if !isOpen {
+			return finishProcess()
+		}
+		if packet.format != (pictureFormat{}) && packet.format != format {
+			if format, err = packet.format, finishProcess(); err != nil {
+				return err
+			}
+		}
+		if process == nil {
+			getMediaTime := func() time.Duration { return current.timeline.getLastTime(packet.kind) }
+			if process, err = current.server.startTranscoder(ctx, packet, getMediaTime, current.publisher.publishFrame); err != nil {
+				return err
+			}
+			if config.isConfig && !packet.isConfig {
+				config.decodingTime = packet.decodingTime
+				_ = process.writePacket(config) // The next write fails too.
+			}
+		}
+		if hasMedia = hasMedia || !packet.isConfig; packet.isConfig {
+			config = packet
+		}
+		if err := process.writePacket(packet); err != nil {
+			return cmp.Or(process.finishInput(), err)
+		}
+		current.queuedBytes.Release(int64(len(packet.payload)))
+	}
+}

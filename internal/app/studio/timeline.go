@@ -1,0 +1,151 @@
+package studio
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+const (
+	// firstMediaTime keeps media times positive although a track starts before the first one, or a codec adds priming samples.
+	firstMediaTime = time.Minute
+	// driftDivisor is the inverse of the largest rate at which an encoder's clock is slower than the local one.
+	driftDivisor = 1000
+	// A track's timestamps have restarted if they fall by over maxRegression, or get ahead of the clock by over maxAdvance at once.
+	maxRegression, maxAdvance = 100 * time.Millisecond, 2 * time.Second
+	// minTimestampGap is the least gap in the timestamps of all tracks that can make up for an earlier stop of the encoder's clock.
+	minTimestampGap = 500 * time.Millisecond
+	// maxBoundCount limits timeline.bounds. Discarding the oldest only widens a span.
+	maxBoundCount = 1 << 14
+	// transcodingDelay is the usual time from an audio sample's arrival to that of its Opus packet.
+	transcodingDelay = 50 * time.Millisecond
+	// maxReorderDelay limits the part of the playout time that waits for B-frames.
+	maxReorderDelay = 500 * time.Millisecond
+	// maxBackdating is how long before its connection a frame can be placed in the recording.
+	maxBackdating = 2 * time.Second
+)
+
+// timeline dates the media of one connection where it enters the agent. It is safe for concurrent use.
+//
+// It converts the encoder's timestamps to media times, which all tracks share and which never restart. An offset is a local
+// time minus a media time. The least offset of any arrival gives the earliest capture time, so no late arrival raises that.
+// The least offset of a frame and its successors gives the latest one, since an encoder's clock can stop but does not run fast.
+type timeline struct {
+	connectTime clock.Instant
+
+	mutex  sync.Mutex
+	tracks [trackCount]trackTimes
+	// newestTime is the greatest decoding time, or 0. It was reached at arrivalTime.
+	newestTime  time.Duration
+	arrivalTime clock.Instant
+	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
+	minOffset time.Duration
+	// bounds is sorted by media time. The offset of each is the least of the packets from its media time to the next gap.
+	bounds []offsetBound
+	// gapStart is the media time at which the last gap of over minTimestampGap began.
+	gapStart time.Duration
+	// transportDelay is that of the last packet, and reorderDelay the greatest presentation offset.
+	transportDelay, reorderDelay time.Duration
+}
+
+type trackTimes struct {
+	// shift is the media time minus the encoder's timestamp.
+	shift time.Duration
+	// lastTime is the decoding time of the last packet, or 0.
+	lastTime time.Duration
+}
+
+type offsetBound struct{ mediaTime, offset time.Duration }
+
+// addPacket converts the decodingTime of packet to a media time. The transport has delayed it by transportDelay until now.
+func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration, packet *inputPacket) {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	if packet.isConfig || packet.isContinuation {
+		packet.decodingTime = cmp.Or(line.tracks[packet.kind].lastTime, line.newestTime, firstMediaTime)
+		return
+	}
+	arrivalTime, track := now.Add(-transportDelay), &line.tracks[packet.kind]
+	track.shift = line.selectShift(arrivalTime, packet)
+	packet.decodingTime += track.shift
+	endTime := packet.decodingTime + packet.presentationOffset + packet.duration
+	offset := time.Duration(arrivalTime) - endTime
+	if line.newestTime == 0 {
+		line.minOffset = offset
+	}
+	line.minOffset = min(line.minOffset+max(arrivalTime.Sub(line.arrivalTime), 0)/driftDivisor, offset)
+	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
+		line.gapStart = line.bounds[count-1].mediaTime
+	}
+	line.addBound(offsetBound{endTime, offset})
+	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), arrivalTime
+	line.transportDelay, line.reorderDelay = transportDelay, max(line.reorderDelay, min(packet.presentationOffset, maxReorderDelay))
+}
+
+// selectShift returns the shift with which packet continues the timeline. After a restart of the timestamps, the first track
+// continues by its arrival, and the other adopts that shift, which keeps them synchronized.
+func (line *timeline) selectShift(arrivalTime clock.Instant, packet *inputPacket) time.Duration {
+	if line.newestTime == 0 {
+		return firstMediaTime - packet.decodingTime
+	}
+	own, other := line.tracks[packet.kind], line.tracks[trackCount-1-packet.kind]
+	minTime := own.lastTime - maxRegression
+	if own.lastTime == 0 {
+		minTime = line.newestTime - firstMediaTime/2
+	}
+	maxTime := max(line.newestTime, time.Duration(arrivalTime)-line.minOffset) + maxAdvance
+	for _, track := range [...]trackTimes{own, other} {
+		if mediaTime := packet.decodingTime + track.shift; track.lastTime != 0 && mediaTime >= minTime && mediaTime <= maxTime {
+			return track.shift
+		}
+	}
+	return max(line.newestTime+arrivalTime.Sub(line.arrivalTime), own.lastTime+maxRegression/4) - packet.decodingTime
+}
+
+func (line *timeline) findBound(mediaTime time.Duration) int {
+	index, _ := slices.BinarySearchFunc(line.bounds, mediaTime, func(bound offsetBound, target time.Duration) int { return cmp.Compare(bound.mediaTime, target) })
+	return index
+}
+
+func (line *timeline) addBound(added offsetBound) {
+	end := line.findBound(added.mediaTime)
+	if end < len(line.bounds) && line.bounds[end].offset <= added.offset {
+		return
+	}
+	start := end
+	for start > 0 && line.bounds[start-1].offset >= added.offset && line.bounds[start-1].mediaTime > line.gapStart {
+		start--
+	}
+	line.bounds = slices.Replace(line.bounds, start, end, added)
+	line.bounds = line.bounds[max(len(line.bounds)-maxBoundCount, 0):]
+}
+
+// getSourceSpan returns the earliest and the latest time at which the content at mediaTime can have been captured.
+func (line *timeline) getSourceSpan(mediaTime time.Duration) (earliest, latest clock.Instant) {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	latest = line.arrivalTime
+	if index := line.findBound(mediaTime); index < len(line.bounds) {
+		latest = clock.Instant(mediaTime + line.bounds[index].offset)
+	}
+	// 0 is not a time.
+	return max(min(clock.Instant(mediaTime+line.minOffset), latest), 1), max(latest, 1)
+}
+
+// getPlayoutTime returns when the frame at mediaTime would have left a transcoder without a backlog.
+func (line *timeline) getPlayoutTime(mediaTime time.Duration) clock.Instant {
+	_, latest := line.getSourceSpan(mediaTime)
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return max(latest.Add(line.transportDelay+line.reorderDelay+transcodingDelay), line.connectTime.Add(-maxBackdating))
+}
+
+// getLastTime returns the decoding time of the last packet of kind, or 0.
+func (line *timeline) getLastTime(kind trackKind) time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return line.tracks[kind].lastTime
+}

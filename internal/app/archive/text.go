@@ -36,11 +36,18 @@ func (source ServerSource) ReadText(ctx context.Context, meeting string) (data [
 	return data, err
 }
 
-// serveText omits the vote keys, with which a producer could test how a person has voted.
+// redactText omits the vote keys and the computable IDs of voters, with which a producer could test how a person has voted.
+func redactText(data []byte) ([]byte, error) {
+	var mask board.VoterMask
+	return textlog.RedactFile(data, func(name [12]byte, payload []byte) []byte {
+		return mask.MaskRecord(name, board.RedactRecord(payload, nil, true))
+	})
+}
+
 func (api handler) serveText(writer http.ResponseWriter, request *http.Request, _ auth.Claims) error {
 	data, err := DirectorySource{Files: api.Files}.ReadText(request.Context(), request.PathValue("meeting"))
 	if err == nil {
-		data, err = textlog.RedactFile(data, func(payload []byte) []byte { return board.RedactRecord(payload, nil, true) })
+		data, err = redactText(data)
 	}
 	if err != nil {
 		return err
@@ -63,9 +70,13 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 	var failures []error
 	var read []*Listing
 	fileCount, hasIntactFile := 0, false
+	hasServer := slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsRunning })
 	for _, state := range archive.sources {
 		if state.listing.HasText {
 			data, err := state.source.ReadText(ctx, archive.meeting)
+			if err == nil && hasServer && !state.listing.IsRunning {
+				data, err = redactText(data) // A vote must have the same IDs as in the server's copy.
+			}
 			if union.Damage = nil; err == nil {
 				err = union.AddFile(data, visit)
 			}

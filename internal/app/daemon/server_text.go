@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/eventtext"
@@ -47,6 +48,9 @@ func (process *Server) mountText() {
 	process.text.service = eventtext.New(eventtext.Config{
 		Deployment: &loaded.Deployment.Deployment, Meeting: loaded.Deployment.Meeting, Store: process.text.store,
 		IsResuming: cacheResult(consoleServer{process}.IsResuming), PublishItems: process.publishText,
+		HasJustResumed: cacheResult(func() bool {
+			return consoleServer{process}.IsResuming() || consoleServer{process}.GetQueuedDuration(time.Now()) > 0
+		}),
 		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,
 		ReserveResponse: func(byteCount int, isTLS bool) bool {
 			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, isTLS)

@@ -39,6 +39,8 @@ type VoteRequest struct {
 	ID       board.ID `json:"id"`
 	Choice   *int     `json:"choice"`
 	Revision uint32   `json:"revision,omitempty"`
+	// ClientID names the device that counts Revision.
+	ClientID string `json:"client_id,omitempty"`
 }
 
 // admitAttendee wraps an endpoint that the whole audience may call at once. The limit comes first, so that no single person
@@ -89,7 +91,14 @@ func (service *Service) postVote(current call) (any, error) {
 	if body.Choice == nil {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "the vote has no choice, expected a number")
 	}
-	return struct{}{}, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
-		return state.PrepareVote(board.Vote{Target: body.ID, Subject: current.claims.Subject, Choice: *body.Choice, Revision: body.Revision}, time.Now().UnixMilli())
-	})
+	vote := board.Vote{Target: body.ID, Subject: current.claims.Subject, Choice: *body.Choice, Revision: body.Revision, Client: body.ClientID}
+	now := time.Now().UnixMilli()
+	if body.ClientID == "" || body.Revision == 0 {
+		var err error
+		if now, err = service.readRequestTime(); err != nil {
+			return nil, err
+		}
+		vote.Client = board.UnknownClient
+	}
+	return struct{}{}, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) { return state.PrepareVote(vote, now) })
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"net/http"
+	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
@@ -73,9 +74,15 @@ func (service *Service) postCaption(current call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	if body.ID == "" && strings.TrimSpace(body.Text) == "" {
+		return nil, httpapi.NewProblem(http.StatusBadRequest, "the caption has 0 characters, expected 1 to %d, or the id of one to remove", board.MaxCaptionCharacterCount)
+	}
+	if len(subject) > auth.MaxSubjectBytes {
+		return nil, httpapi.NewProblem(http.StatusBadRequest, "speaker has %d bytes, expected at most %d", len(subject), auth.MaxSubjectBytes)
+	}
 	caption := board.Caption{
 		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Revision: body.Revision, Text: body.Text,
-		StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(),
+		StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(), Speaker: subject,
 	}
 	err = service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
 		record, err := state.PrepareCaption(&caption)

@@ -2,6 +2,7 @@ package eventtext
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"math"
 	"strings"
@@ -9,11 +10,21 @@ import (
 
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
 // maxListedCount bounds Overview.Questions.
 const maxListedCount = 100
+
+// closeTimeout is how long the closing of a poll waits for its final totals. The last votes reach all servers within a second.
+const closeTimeout = 3 * time.Second
+
+// PollReceipt is the response to PATCH /api/console/polls. With PendingServers its status is 202. See board.PollStatus.
+type PollReceipt struct {
+	StateRequest[board.PollState]
+	PendingServers []string `json:"pending_servers,omitempty"`
+}
 
 // Overview is the response to GET /api/console/audience.
 type Overview struct {
@@ -66,8 +77,12 @@ func (service *Service) postSettings(current call) (any, error) {
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
+	now, err := service.readRequestTime()
+	if err != nil {
+		return nil, err
+	}
 	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
-		return state.PrepareSettings(body.AcceptsQuestions, time.Now().UnixMilli()), nil
+		return state.PrepareSettings(body.AcceptsQuestions, now), nil
 	})
 }
 
@@ -76,8 +91,12 @@ func (service *Service) patchQuestion(current call) (any, error) {
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
+	now, err := service.readRequestTime()
+	if err != nil {
+		return nil, err
+	}
 	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
-		return state.PrepareDecision(body.ID, body.State, body.Revision)
+		return state.PrepareDecision(body.ID, body.State, body.Revision, now)
 	})
 }
 
@@ -98,9 +117,27 @@ func (service *Service) patchPoll(current call) (any, error) {
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
-	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
-		return state.PreparePollState(body.ID, body.State)
-	})
+	ctx, receipt := current.request.Context(), PollReceipt{StateRequest: body}
+	err := service.saveRecord(ctx, func(state *board.Board) ([]byte, error) { return state.PreparePollState(body.ID, body.State) })
+	if err != nil || body.State != board.Closed && body.State != board.Shared {
+		return receipt, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, closeTimeout)
+	defer cancel()
+	for isWaiting := true; isWaiting; isWaiting = len(receipt.PendingServers) > 0 && timeutil.SleepUnlessDone(ctx, captionInterval) {
+		_ = service.useBoard(func(state *board.Board) error {
+			receipt.PendingServers = state.ListPendingServers(body.ID)
+			return nil
+		})
+	}
+	return receipt, nil
+}
+
+// confirmTotals tells the other servers this one's totals of each closed poll. It needs the mutex, so that no vote follows them.
+func (service *Service) confirmTotals(state *board.Board) {
+	for _, record := range state.PrepareTotals(service.config.Deployment.GetServer(service.config.ID).Name) {
+		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record, textlog.Immediate) // With a full log, the totals stay provisional.
+	}
 }
 
 // dismissRemovedQuestions dismisses the named questions of the people whom a producer has removed. It needs the mutex.
@@ -111,7 +148,7 @@ func (service *Service) dismissRemovedQuestions(state *board.Board, snapshot *co
 	for _, question := range state.ListQuestions(math.MaxInt, func(question board.QuestionStatus) bool {
 		return question.Subject != "" && question.State != board.Dismissed && snapshot.IsRevoked(question.Subject)
 	}) {
-		record, _ := state.PrepareDecision(question.ID, board.Dismissed, nil) // A known question can always be dismissed.
+		record, _ := state.PrepareDecision(question.ID, board.Dismissed, nil, time.Now().UnixMilli()) // A known question can always be dismissed.
 		state.ApplyRecord(record)
 		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record, textlog.Immediate) // With a full log, each server still dismisses it in memory.
 	}

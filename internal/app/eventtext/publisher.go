@@ -18,6 +18,8 @@ const (
 	captionInterval = 50 * time.Millisecond
 	// audienceInterval bounds how often changing vote counts are sent to attendees.
 	audienceInterval = time.Second
+	// totalsInterval bounds how often a server confirms the changing totals of a closed poll.
+	totalsInterval = 200 * time.Millisecond
 )
 
 // Run publishes the attendees' part of the state, and applies removals, until ctx ends.
@@ -28,10 +30,18 @@ func (service *Service) Run(ctx context.Context) {
 		service.repeatWhileReady(ctx, audienceInterval, func(snapshot *control.Snapshot) { service.endRemovedGuests(ctx, snapshot) })
 	})
 	var items, audienceItems []livetext.Item
-	var audienceTime time.Time
+	var audienceTime, totalsTime time.Time
 	service.repeatWhileReady(ctx, captionInterval, func(snapshot *control.Snapshot) {
 		hadItems := len(items) > 0
 		_ = service.useBoard(func(state *board.Board) error {
+			if snapshot != service.captionControl {
+				service.captionControl = snapshot
+				state.JudgeCaptions(snapshot.WasRestricted)
+			}
+			if time.Since(totalsTime) >= totalsInterval {
+				service.confirmTotals(state)
+				totalsTime = time.Now()
+			}
 			if time.Since(audienceTime) >= audienceInterval {
 				service.dismissRemovedQuestions(state, snapshot)
 				audienceItems, audienceTime = state.ListAudienceItems(), time.Now()

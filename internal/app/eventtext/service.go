@@ -36,6 +36,8 @@ type Config struct {
 	GetControl func() *control.Snapshot
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
 	IsResuming func() bool
+	// HasJustResumed is true while a new request can have waited in a socket during a pause of the process. It must be cheap.
+	HasJustResumed func() bool
 	// ReserveResponse debits the egress budget, or returns false.
 	ReserveResponse func(byteCount int, isTLS bool) bool
 	// RunAction adds a command of actor to the control log.
@@ -54,6 +56,8 @@ type Service struct {
 	mutex  sync.Mutex
 	board  *board.Board
 	cursor textlog.Cursor
+	// captionControl is the state by which board judges the captions.
+	captionControl *control.Snapshot
 }
 
 // New returns a service that has read nothing yet.
@@ -109,7 +113,9 @@ func (service *Service) newHandler(handle endpoint, roles ...auth.Role) http.Han
 			return err
 		}
 		body, err := handle(current)
-		if err == nil {
+		if receipt, isPoll := body.(PollReceipt); err == nil && isPoll && len(receipt.PendingServers) > 0 {
+			httpapi.WriteJSONStatus(writer, http.StatusAccepted, body)
+		} else if err == nil {
 			httpapi.WriteJSON(writer, body)
 		}
 		return err
@@ -134,10 +140,29 @@ func (service *Service) authorizeCall(current *call, roles []auth.Role) (err err
 func (service *Service) useBoard(use func(state *board.Board) error) error {
 	service.mutex.Lock()
 	defer service.mutex.Unlock()
-	service.config.Store.GetCurrentLog().ReadRecords(&service.cursor, func() { service.board = board.New() }, func(payload []byte) {
+	service.config.Store.GetCurrentLog().ReadRecords(&service.cursor, service.resetBoard, func(payload []byte) {
 		service.board.ApplyRecord(payload)
 	})
 	return use(service.board)
+}
+
+func (service *Service) resetBoard() {
+	service.board, service.captionControl = board.New(), nil
+	for _, region := range service.config.Deployment.Regions {
+		for _, server := range region.IterateServers() {
+			service.board.Servers = append(service.board.Servers, server.Name)
+		}
+	}
+}
+
+// readRequestTime returns the Unix milliseconds that order a request among those on other servers. It refuses a request that may
+// have waited out a pause, since its sender can have given up and sent a later one.
+func (service *Service) readRequestTime() (int64, error) {
+	now := time.Now()
+	if service.config.HasJustResumed() {
+		return 0, &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server was paused; send this again", RetryAfter: time.Second}
+	}
+	return now.UnixMilli(), nil
 }
 
 // saveRecord appends the result of prepare, and returns once it is saved. An error of prepare that is no *httpapi.Problem has the status 400.

@@ -13,10 +13,8 @@ import (
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/base/csvtable"
+	"example.com/meshrelay/internal/protocol/control"
 )
-
-// minCueDuration keeps a cue that the next one follows at once. Both are then shown together.
-const minCueDuration = time.Second
 
 // cueEscaper also makes "-->" text, which would end a cue.
 var cueEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
@@ -25,6 +23,11 @@ var cueEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
 func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, error) {
 	state, files := board.New(), map[string][]byte{}
 	recording.ReadTextRecords(job.ctx, &job.selection.Verdict, state.ApplyRecord)
+	var entries []control.Entry
+	for _, stored := range recording.ReadControlLogs(job.ctx) {
+		entries = append(entries, stored.Entries...)
+	}
+	state.JudgeCaptions(control.NewLog(entries...).GetSnapshot("", false, nil).WasRestricted)
 	for _, language := range state.ListLanguages() {
 		if data := formatWebVTT(state.ListCaptions(language), job.selection.timeline.ConvertSpan); data != nil {
 			files["captions."+language+".vtt"] = data
@@ -49,11 +52,8 @@ func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, erro
 // formatWebVTT returns the captions that overlap the programme, or nil if none does. convertSpan is history.Timeline.ConvertSpan.
 func formatWebVTT(captions []*board.Caption, convertSpan func(start, end time.Time) (time.Duration, time.Duration)) []byte {
 	var cues bytes.Buffer
-	for index, caption := range captions {
-		endTime := caption.StartTime + caption.DurationMs
-		if index+1 < len(captions) {
-			endTime = min(endTime, max(captions[index+1].StartTime, caption.StartTime+minCueDuration.Milliseconds()))
-		}
+	for index, endTime := range board.ListEndTimes(captions) {
+		caption := captions[index]
 		if start, end := convertSpan(time.UnixMilli(caption.StartTime), time.UnixMilli(endTime)); end > start {
 			fmt.Fprintf(&cues, "\n%s --> %s\n%s\n", formatCueTime(start), formatCueTime(end), cueEscaper.Replace(caption.Text))
 		}
@@ -80,7 +80,7 @@ func listQuestionRows(state *board.Board) [][]string {
 
 func listPollRows(state *board.Board) [][]string {
 	rows := [][]string{{"poll", "question", "answer", "votes"}}
-	for pollIndex, poll := range state.ListPolls() {
+	for pollIndex, poll := range slices.DeleteFunc(state.ListPolls(), func(poll board.PollStatus) bool { return !poll.WasOpened }) {
 		for index, option := range poll.Options {
 			rows = append(rows, []string{strconv.Itoa(pollIndex + 1), poll.Text, option, strconv.Itoa(poll.Counts[index])})
 		}

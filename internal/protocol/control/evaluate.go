@@ -33,6 +33,7 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 		snapshot.Phase = Live
 	}
 	snapshot.bindSpeakers(entries)
+	snapshot.offAirPeriods = map[person][]offAirPeriod{}
 	var pins, banners, caps []*Entry
 	speakerCommands, siteCommands := map[person][]*Entry{}, map[string][]*Entry{}
 	for _, entry := range entries {
@@ -56,12 +57,14 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 			siteCommands[entry.Text] = append(siteCommands[entry.Text], entry)
 		case RevokeSubject:
 			snapshot.revokedSubjects[entry.Text], snapshot.removalIDs[entry.Text] = true, entry.ID
+			snapshot.addOffAirPeriods(person{subject: entry.Text}, offAirPeriod{start: entry.Time})
 			snapshot.hasRevokedPseudonym = snapshot.hasRevokedPseudonym || isPseudonym(entry.Text)
 		}
 	}
 	snapshot.speakerCommands, snapshot.restrictions = speakerCommands, map[person][]Restriction{}
 	for target, commands := range speakerCommands {
 		snapshot.restrictions[target] = log.findRestrictions(commands)
+		snapshot.addOffAirPeriods(target, log.listOffAirPeriods(commands)...)
 		snapshot.stageStates[target] = stageState{
 			isOnStage: log.evaluateSwitch(commands, startLive, []ActionKind{MoveOnStage}, []ActionKind{MoveBackstage}),
 			isMuted:   !log.evaluateSwitch(commands, startLive, []ActionKind{MoveOnStage, UnmuteSpeaker}, []ActionKind{MoveBackstage, MuteSpeaker}),

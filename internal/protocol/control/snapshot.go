@@ -88,6 +88,8 @@ type Snapshot struct {
 	endID           EntryID
 	// restrictions has those of each person's mutes and moves backstage that no command has lifted, the latest first.
 	restrictions map[person][]Restriction
+	// offAirPeriods has the times at which a command kept each person off air.
+	offAirPeriods map[person][]offAirPeriod
 	// removalIDs has the last RevokeSubject for each of revokedSubjects.
 	removalIDs       map[string]EntryID
 	revokedSubjects  map[string]bool
@@ -164,21 +166,6 @@ func (snapshot *Snapshot) GetPerson(subject string) SpeakerState {
 		}
 	}
 	return state
-}
-
-// GetOnAirTime returns the Time of the last command that put the speaker with subject on air, or for an empty subject the meeting.
-// It is zero if that needed no command.
-func (snapshot *Snapshot) GetOnAirTime(subject string) time.Time {
-	onAirTime, isOnStage, isUnmuted := snapshot.liveTime, snapshot.startsLive, snapshot.startsLive
-	for _, command := range snapshot.speakerCommands[person{subject: subject}] {
-		wasOnAir := isOnStage && isUnmuted
-		isOnStage = command.Kind == MoveOnStage || isOnStage && command.Kind != MoveBackstage
-		isUnmuted = command.Kind.IsOnAir()
-		if !wasOnAir && isOnStage && isUnmuted && command.Time.After(onAirTime) {
-			onAirTime = command.Time
-		}
-	}
-	return onAirTime
 }
 
 func (snapshot *Snapshot) getStageState(target person) stageState {

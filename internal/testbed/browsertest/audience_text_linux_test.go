@@ -77,6 +77,8 @@ func TestQuestionsAndPollsOutlastAKilledServer(t *testing.T) {
 	producer.pressLabeledButton("Close voting: Lunch?")
 	producer.pressLabeledButton("Show results: Lunch?")
 	late.waitForText("#polls", "100% (3)")
+	late.waitForText("#polls", "3 votes so far; the result is not final. Your vote for “Salad” is counted, unless you changed it on another device.")
+	producer.waitForText("#polls", "Not final: waiting for europe-") // The killed server can have more votes.
 	late.run(chromedp.EmulateViewport(740, 360))
 	late.saveScreenshot("poll-results-landscape")
 

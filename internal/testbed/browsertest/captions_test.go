@@ -104,3 +104,25 @@ func TestCaptionsReachEveryKindOfPageAndTheExport(t *testing.T) {
 		t.Errorf("the German captions are %q, expected an escaped cue that starts with %q", german, cueStart)
 	}
 }
+
+func TestPastedParagraphIsCaptionedInWholeWordsAndInOrder(t *testing.T) {
+	runInParallel(t)
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2}), startBrowser(t)
+	startClipSpeaker(t, cluster)
+	captioner := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "captioner", Role: auth.Captioner, Region: "europe"}))
+	captioner.click("#join")
+	captioner.selectOption("#caption-form-language", "en")
+	captioner.waitForTrue(`document.activeElement.id === "caption-text"`)
+	var words []string
+	for index := range 60 {
+		words = append(words, fmt.Sprintf("word%03ds", index))
+	}
+	captioner.execute(fmt.Sprintf(`document.querySelector("#caption-text").value = %q`, strings.Join(words, " ")))
+	captioner.run(chromedp.KeyEvent("\r"))
+	captioner.selectOption("#caption-language", "en")
+	captioner.waitForText("#captions", words[len(words)-1])
+	lines := getValue[[]string](captioner, `[...document.querySelectorAll("#captions p")].map((line) => line.textContent)`)
+	if actual, expected := strings.Join(lines, " "), strings.Join(words[22:], " "); actual != expected {
+		t.Errorf("the last two captions are %q, expected %q", actual, expected)
+	}
+}

@@ -21,16 +21,24 @@ const (
 	pollStateKind  byte = 'o'
 	voteKind       byte = 'v'
 	invitationKind byte = 'i'
+	totalKind      byte = 't'
 )
 
 // Board is not safe for concurrent use.
 type Board struct {
-	captions    captionSet
-	settings    settingsRecord
-	questions   map[ID]*questionRecord
-	decisions   map[ID]*decisionRecord
-	polls       map[ID]*pollRecord
-	pollStates  map[ID]PollState
+	// Servers names the servers that must agree on a closed poll's totals.
+	Servers []string
+
+	captions   captionSet
+	settings   settingsRecord
+	questions  map[ID]*questionRecord
+	decisions  map[ID]*decisionSet
+	polls      map[ID]*pollRecord
+	pollStates map[ID]PollState
+	// openedPolls has those that attendees have seen.
+	openedPolls map[ID]bool
+	totals      map[totalRecord]bool
+	voteKeys    map[ID][]voteKey
 	tallies     map[ID]*tally
 	invitations map[ID]Invitation
 }
@@ -38,15 +46,16 @@ type Board struct {
 // New returns the state without records.
 func New() *Board {
 	return &Board{
-		captions: captionSet{byLanguage: map[string]map[string]*Caption{}}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionRecord{},
-		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, tallies: map[ID]*tally{}, invitations: map[ID]Invitation{},
+		captions: captionSet{byLanguage: map[string]map[string]*cue{}, recent: map[*cue]bool{}}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionSet{},
+		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, openedPolls: map[ID]bool{}, totals: map[totalRecord]bool{},
+		voteKeys: map[ID][]voteKey{}, tallies: map[ID]*tally{}, invitations: map[ID]Invitation{},
 	}
 }
 
 // ApplyRecord adds a record. It ignores one of an unknown kind or format, which a later release may have written.
 func (board *Board) ApplyRecord(payload []byte) {
-	if body, isVote := bytes.CutPrefix(payload, []byte{voteKind}); isVote {
-		board.applyVote(body)
+	if vote, isValid := parseVote(payload); isValid {
+		board.applyVote(vote)
 	}
 	applyIfKind(captionKind, payload, board.captions.addCaption)
 	applyIfKind(settingsKind, payload, board.applySettings)
@@ -54,6 +63,7 @@ func (board *Board) ApplyRecord(payload []byte) {
 	applyIfKind(decisionKind, payload, board.applyDecision)
 	applyIfKind(pollKind, payload, board.applyPoll)
 	applyIfKind(pollStateKind, payload, board.applyPollState)
+	applyIfKind(totalKind, payload, func(added *totalRecord) { board.totals[*added] = true })
 	applyIfKind(invitationKind, payload, board.applyInvitation)
 }
 

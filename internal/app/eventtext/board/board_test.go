@@ -61,7 +61,7 @@ func TestAnyOrderAndDuplicatesCountEachPersonOnce(t *testing.T) {
 	state.askQuestion(Question{Text: " Why?\n", Time: 5})
 	state.addRecord(state.PreparePollState(poll, Open))
 	for _, decision := range []QuestionState{Published, Dismissed, Published} {
-		state.addRecord(state.PrepareDecision(question, decision, nil))
+		state.addRecord(state.PrepareDecision(question, decision, nil, 1))
 	}
 	choices, expected := map[string]int{}, make([]int, 3)
 	for range 500 {
@@ -99,11 +99,11 @@ func TestRequestsThatWaitedInAPausedServerOverrideNothing(t *testing.T) {
 		paused.ApplyRecord(record)
 	}
 	state.addRecord(state.PrepareVote(Vote{Target: poll, Choice: 0, Revision: 2}, 1))
-	state.addRecord(state.PrepareDecision(question, Dismissed, new(0)))
+	state.addRecord(state.PrepareDecision(question, Dismissed, new(0), 1))
 	state.addRecord(state.PrepareCaption(&Caption{Language: "en", ID: "1", Revision: 2, Text: "Good morning", PostTime: 1}))
 	delayedVote := Vote{Target: poll, Choice: 1, Revision: 1}
 	state.addRecord(paused.PrepareVote(delayedVote, 9))
-	state.addRecord(paused.PrepareDecision(question, Published, new(0)))
+	state.addRecord(paused.PrepareDecision(question, Published, new(0), 9))
 	state.addRecord(paused.PrepareCaption(&Caption{Language: "en", ID: "1", Revision: 1, Text: "Good", PostTime: 9}))
 	actual := fmt.Sprintln(state.ListPolls()[0].Counts, listAllQuestions(state.Board)[0].State, state.ListCaptions("en")[0].Text)
 	if expected := "[1 0] dismissed Good morning\n"; actual != expected {
@@ -111,14 +111,14 @@ func TestRequestsThatWaitedInAPausedServerOverrideNothing(t *testing.T) {
 	}
 	_, err := state.PrepareVote(delayedVote, 9)
 	testutil.CheckError(t, err, "above 2")
-	_, err = state.PrepareDecision(question, Published, new(0))
+	_, err = state.PrepareDecision(question, Published, new(0), 1)
 	testutil.CheckError(t, err, "dismissed in the meantime")
 }
 
 func TestAttendeesReceiveOnlyWhatProducersHaveReleased(t *testing.T) {
 	state := newFixture(t)
 	for decision, text := range map[QuestionState]string{Published: "visible", Dismissed: "secret 1", Answered: "secret 2"} {
-		state.addRecord(state.PrepareDecision(state.askQuestion(Question{Text: text, Subject: "secret@example.com", Name: "Eve"}), decision, nil))
+		state.addRecord(state.PrepareDecision(state.askQuestion(Question{Text: text, Subject: "secret@example.com", Name: "Eve"}), decision, nil, 1))
 	}
 	state.askQuestion(Question{Text: "secret with the same nonce", Subject: "secret@example.com", Name: "Eve"})
 	state.addPoll("secret draft", "a", "b")
@@ -168,7 +168,7 @@ func TestLongestTextsFitAnItemAndLongerOnesAreRefused(t *testing.T) {
 		t.Errorf("a vote on a pending question returned %v, expected %v", err, ErrUnknown)
 	}
 	state.addRecord(state.PreparePollState(poll, Closed))
-	state.addRecord(state.PrepareDecision(question, Published, nil))
+	state.addRecord(state.PrepareDecision(question, Published, nil, 1))
 	state.addRecord(state.PrepareSettings(false, 1), nil)
 	for expected, err := range map[string]error{
 		"301 characters": getError(state.PrepareQuestion(&Question{Text: repeatText(301)}, testNonce)),

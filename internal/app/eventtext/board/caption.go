@@ -25,12 +25,14 @@ const (
 	maxLanguageBytes = 35
 	// A page shows the last shownCaptionCount captions of its language.
 	shownCaptionCount = 2
+	// minCueDuration keeps a caption in the export that later ones displaced at once.
+	minCueDuration = time.Second
 )
 
 // Caption is one cue. Its times are Unix milliseconds.
 type Caption struct {
 	Language string `json:"language"`
-	// ID is unique within Language. The highest Revision of an ID counts, and then the latest PostTime. An empty Text removes it.
+	// ID is unique within Language. An empty Text removes it. See cue for the post of an ID that counts.
 	ID       string `json:"id"`
 	Revision uint32 `json:"revision,omitempty"`
 	Text     string `json:"text"`
@@ -38,6 +40,8 @@ type Caption struct {
 	StartTime  int64 `json:"start_time"`
 	DurationMs int64 `json:"duration_ms"`
 	PostTime   int64 `json:"post_time"`
+	// Speaker is the subject whose words these are, or empty.
+	Speaker string `json:"speaker,omitempty"`
 }
 
 // getExpiryTime returns when attendees stop seeing the caption. One that is posted late keeps its whole duration.
@@ -46,43 +50,7 @@ func (caption *Caption) getExpiryTime() int64 {
 }
 
 func compareStartTimes(left, right *Caption) int {
-	return cmp.Or(cmp.Compare(left.StartTime, right.StartTime), cmp.Compare(left.ID, right.ID))
-}
-
-type captionSet struct {
-	byLanguage map[string]map[string]*Caption
-	// recent has the captions that were added since the last listCurrentCaptions, or had not expired then.
-	recent []*Caption
-}
-
-func (set *captionSet) addCaption(added *Caption) {
-	if _, err := parseLanguage(added.Language); err != nil {
-		return // The language becomes a file name.
-	}
-	if set.byLanguage[added.Language] == nil {
-		set.byLanguage[added.Language] = map[string]*Caption{}
-	}
-	old := set.byLanguage[added.Language][added.ID]
-	if old == nil || cmp.Or(cmp.Compare(added.Revision, old.Revision), cmp.Compare(added.PostTime, old.PostTime), slices.Compare(encodeJSON(added), encodeJSON(old))) > 0 {
-		set.byLanguage[added.Language][added.ID], set.recent = added, append(set.recent, added)
-	}
-}
-
-// listCurrentCaptions returns each language's latest captions that have started at now and have not expired, in order.
-func (set *captionSet) listCurrentCaptions(now int64) (current []*Caption) {
-	set.recent = slices.DeleteFunc(set.recent, func(caption *Caption) bool {
-		return caption.getExpiryTime() <= now || set.byLanguage[caption.Language][caption.ID] != caption
-	})
-	slices.SortFunc(set.recent, compareStartTimes)
-	counts := map[string]int{}
-	for _, caption := range slices.Backward(set.recent) {
-		if caption.StartTime <= now && counts[caption.Language] < shownCaptionCount {
-			counts[caption.Language]++
-			current = append(current, caption)
-		}
-	}
-	slices.Reverse(current)
-	return current
+	return cmp.Or(cmp.Compare(left.StartTime, right.StartTime), cmp.Compare(left.ID, right.ID), cmp.Compare(left.Language, right.Language))
 }
 
 // parseLanguage returns the canonical form of a BCP 47 tag.
@@ -103,14 +71,15 @@ func (board *Board) PrepareCaption(caption *Caption) (record []byte, err error) 
 	if caption.ID, err = cleanText("id", caption.ID, 1, maxCaptionIDCharacterCount); err != nil {
 		return nil, err
 	}
-	captions, minCount := board.captions.byLanguage[caption.Language], 1
+	captions := board.captions.byLanguage[caption.Language]
 	if captions == nil && len(board.captions.byLanguage) >= MaxLanguageCount {
 		return nil, fmt.Errorf("language is %q, expected one of %q, since a meeting has at most %d", caption.Language, board.ListLanguages(), MaxLanguageCount)
 	}
-	if old := captions[caption.ID]; old != nil {
-		caption.StartTime, caption.PostTime, minCount = cmp.Or(caption.StartTime, old.StartTime), max(caption.PostTime, old.PostTime+1), 0
+	if old := cmp.Or(captions[caption.ID], &cue{}).getCurrentPost(); old != nil {
+		caption.StartTime, caption.PostTime = cmp.Or(caption.StartTime, old.StartTime), max(caption.PostTime, old.PostTime+1)
 	}
-	if caption.Text, err = cleanText("the caption", caption.Text, minCount, MaxCaptionCharacterCount); err != nil {
+	// A removal can overtake its caption, so the ID need not be known.
+	if caption.Text, err = cleanText("the caption", caption.Text, 0, MaxCaptionCharacterCount); err != nil {
 		return nil, err
 	}
 	if caption.DurationMs < 0 || caption.DurationMs > MaxCaptionDuration.Milliseconds() {
@@ -126,8 +95,35 @@ func (board *Board) ListLanguages() []string {
 	return slices.Sorted(maps.Keys(board.captions.byLanguage))
 }
 
-// ListCaptions returns the captions in languageTag that have text, by StartTime.
-func (board *Board) ListCaptions(languageTag string) []*Caption {
-	captions := slices.SortedFunc(maps.Values(board.captions.byLanguage[languageTag]), compareStartTimes)
-	return slices.DeleteFunc(captions, func(caption *Caption) bool { return caption.Text == "" })
+// ListCaptions returns the captions in languageTag that have text, by StartTime. One that grew slowly under its ID is listed in stages.
+func (board *Board) ListCaptions(languageTag string) (captions []*Caption) {
+	for _, next := range board.captions.byLanguage[languageTag] {
+		captions = append(captions, next.listStages()...)
+	}
+	slices.SortFunc(captions, compareStartTimes)
+	return captions
+}
+
+// JudgeCaptions withholds each post, also a later one, whose speaker was off air at some time from its start to its arrival.
+// wasRestricted is control.Snapshot.WasRestricted.
+func (board *Board) JudgeCaptions(wasRestricted func(subject string, start, end time.Time) bool) {
+	board.captions.setRestrictions(wasRestricted)
+}
+
+// ListEndTimes returns, for the result of ListCaptions, the last time at which a page showed each caption.
+func ListEndTimes(captions []*Caption) []int64 {
+	endTimes := make([]int64, len(captions))
+	for index, caption := range captions {
+		endTime := caption.getExpiryTime()
+		for next, coveringCount := index+1, 0; next < len(captions) && captions[next].StartTime < endTime; next++ {
+			if captions[next].getExpiryTime() < endTime {
+				continue
+			}
+			if coveringCount++; coveringCount == shownCaptionCount {
+				endTime, next, coveringCount = captions[next].StartTime, index, 0
+			}
+		}
+		endTimes[index] = min(caption.getExpiryTime(), max(endTime, caption.StartTime+minCueDuration.Milliseconds()))
+	}
+	return endTimes
 }

@@ -7,7 +7,7 @@ import (
 	"fmt"
 )
 
-// minNonceBytes keeps a client's nonce from being guessed, since the vote key is derived from it.
+// minNonceBytes keeps a client's nonce from being guessed, since the ID would then confirm a guess of the author.
 const minNonceBytes = 16
 
 // The errors that callers distinguish. Any other is invalid input.
@@ -37,11 +37,11 @@ func (id *ID) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// deriveIdentity returns the same ID and vote key on every server that receives a retry with nonce and content.
-func deriveIdentity(nonce string, content ...string) (id ID, voteKey []byte, err error) {
+// deriveID returns the same ID on every server that receives a retry with nonce and content.
+func deriveID(nonce string, content ...string) (ID, error) {
 	if len(nonce) < minNonceBytes {
-		return ID{}, nil, fmt.Errorf("nonce has %d characters, expected at least %d random ones", len(nonce), minNonceBytes)
+		return ID{}, fmt.Errorf("nonce has %d characters, expected at least %d random ones", len(nonce), minNonceBytes)
 	}
 	digest := sha256.Sum256(encodeJSON([]any{nonce, content}))
-	return ID(digest[:]), digest[len(id):], nil
+	return ID(digest[:]), nil
 }

@@ -51,6 +51,8 @@ type pollEntry struct {
 	ID     ID        `json:"id"`
 	State  PollState `json:"state"`
 	Counts []int     `json:"counts,omitempty"`
+	// IsProvisional is true while Counts can change.
+	IsProvisional bool `json:"is_provisional,omitempty"`
 }
 
 // contentItem is the immutable part of a question or poll.
@@ -69,7 +71,7 @@ func (board *Board) ListAudienceItems() (items []livetext.Item) {
 	for _, poll := range board.listShownPolls() {
 		entry := pollEntry{ID: poll.ID, State: poll.State}
 		if poll.State == Shared {
-			entry.Counts = poll.Counts
+			entry.Counts, entry.IsProvisional = poll.Counts, len(poll.PendingServers) > 0
 		}
 		index.Polls, items = append(index.Polls, entry), append(items, newItem(poll.ID.String(), contentItem{Text: poll.Text, Options: poll.Options}))
 	}

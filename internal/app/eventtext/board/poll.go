@@ -43,7 +43,7 @@ type Poll struct {
 
 type pollRecord struct {
 	Poll
-	VoteKey []byte `json:"vote_key,omitempty"`
+	voteKey
 }
 
 // PollStatus is a poll and its results.
@@ -52,6 +52,17 @@ type PollStatus struct {
 	State PollState `json:"state"`
 	// Counts has the votes for each of Options.
 	Counts []int `json:"counts"`
+	// WasOpened is false for a draft, also after it was discarded.
+	WasOpened bool `json:"was_opened"`
+	// PendingServers has the servers that have not confirmed Counts after voting has closed. Once it is empty, Counts is final.
+	PendingServers []string `json:"pending_servers,omitempty"`
+}
+
+// totalRecord states that Server takes no more votes on the poll ID, and that its tally had Digest.
+type totalRecord struct {
+	ID     ID     `json:"id"`
+	Server string `json:"server"`
+	Digest uint64 `json:"digest"`
 }
 
 type pollStateRecord struct {
@@ -60,12 +71,16 @@ type pollStateRecord struct {
 }
 
 func (board *Board) applyPoll(added *pollRecord) {
+	board.addVoteKey(added.ID, added.voteKey)
 	if old := board.polls[added.ID]; len(added.Options) <= MaxOptionCount && (old == nil || added.Time < old.Time) {
 		board.polls[added.ID] = added
 	}
 }
 
 func (board *Board) applyPollState(added *pollStateRecord) {
+	if added.State.isShown() {
+		board.openedPolls[added.ID] = true
+	}
 	if slices.Index(pollStates, added.State) > slices.Index(pollStates, board.getPollState(added.ID)) {
 		board.pollStates[added.ID] = added.State
 	}
@@ -87,14 +102,13 @@ func (board *Board) PreparePoll(poll *Poll, nonce string) (record []byte, err er
 			return nil, err
 		}
 	}
-	var voteKey []byte
-	if poll.ID, voteKey, err = deriveIdentity(nonce, poll.Text, strings.Join(poll.Options, "\n")); err != nil {
+	if poll.ID, err = deriveID(nonce, poll.Text, strings.Join(poll.Options, "\n")); err != nil {
 		return nil, err
 	}
 	if board.polls[poll.ID] == nil && len(board.polls) >= MaxPollCount {
 		return nil, fmt.Errorf("%w: the meeting has %d polls, which is the limit", ErrConflict, MaxPollCount)
 	}
-	return encodeRecord(pollKind, pollRecord{*poll, voteKey}), nil
+	return encodeRecord(pollKind, pollRecord{*poll, board.getOrDrawVoteKey(poll.ID)}), nil
 }
 
 // PreparePollState returns the record that advances the poll id to state.
@@ -117,7 +131,10 @@ func (board *Board) ListPolls() []PollStatus {
 	polls := []PollStatus{}
 	for id, record := range board.polls {
 		counts := board.getTally(id).counts
-		polls = append(polls, PollStatus{Poll: record.Poll, State: board.getPollState(id), Counts: counts[:len(record.Options)]})
+		polls = append(polls, PollStatus{
+			Poll: record.Poll, State: board.getPollState(id), Counts: counts[:len(record.Options)],
+			WasOpened: board.openedPolls[id], PendingServers: board.ListPendingServers(id),
+		})
 	}
 	slices.SortFunc(polls, func(left, right PollStatus) int {
 		return cmp.Or(cmp.Compare(left.Time, right.Time), slices.Compare(left.ID[:], right.ID[:]))
@@ -127,4 +144,31 @@ func (board *Board) ListPolls() []PollStatus {
 
 func (board *Board) listShownPolls() []PollStatus {
 	return slices.DeleteFunc(board.ListPolls(), func(poll PollStatus) bool { return !poll.State.isShown() })
+}
+
+// ListPendingServers returns PollStatus.PendingServers of the poll id.
+func (board *Board) ListPendingServers(id ID) (servers []string) {
+	if !board.hasClosed(id) {
+		return nil
+	}
+	for _, server := range board.Servers {
+		if !board.totals[totalRecord{ID: id, Server: server, Digest: board.getTally(id).digest}] {
+			servers = append(servers, server)
+		}
+	}
+	return servers
+}
+
+func (board *Board) hasClosed(id ID) bool {
+	return board.openedPolls[id] && board.getPollState(id) != Open
+}
+
+// PrepareTotals returns the records with which server confirms the present totals of each closed poll, unless it has already.
+func (board *Board) PrepareTotals(server string) (records [][]byte) {
+	for id := range board.openedPolls {
+		if total := (totalRecord{ID: id, Server: server, Digest: board.getTally(id).digest}); board.hasClosed(id) && !board.totals[total] {
+			records = append(records, encodeRecord(totalKind, total))
+		}
+	}
+	return records
 }

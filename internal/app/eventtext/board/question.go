@@ -39,7 +39,7 @@ type Question struct {
 
 type questionRecord struct {
 	Question
-	VoteKey []byte `json:"vote_key,omitempty"`
+	voteKey
 }
 
 // QuestionStatus is a question and what has happened to it.
@@ -47,14 +47,8 @@ type QuestionStatus struct {
 	Question
 	State     QuestionState `json:"state"`
 	VoteCount int           `json:"vote_count"`
-	// Revision counts the decisions.
+	// Revision rises with each decision.
 	Revision int `json:"revision"`
-}
-
-type decisionRecord struct {
-	ID       ID            `json:"id"`
-	State    QuestionState `json:"state"`
-	Revision int           `json:"revision"`
 }
 
 type settingsRecord struct {
@@ -63,15 +57,9 @@ type settingsRecord struct {
 }
 
 func (board *Board) applyQuestion(added *questionRecord) {
+	board.addVoteKey(added.ID, added.voteKey)
 	if old := board.questions[added.ID]; old == nil || added.Text == "" || old.Text != "" && added.Time < old.Time {
 		board.questions[added.ID] = added
-	}
-}
-
-// applyDecision resolves a tie by the alphabetical order of the states, in which Published loses.
-func (board *Board) applyDecision(added *decisionRecord) {
-	if old := board.decisions[added.ID]; old == nil || cmp.Or(cmp.Compare(added.Revision, old.Revision), cmp.Compare(old.State, added.State)) > 0 {
-		board.decisions[added.ID] = added
 	}
 }
 
@@ -82,8 +70,8 @@ func (board *Board) applySettings(added *settingsRecord) {
 }
 
 func (board *Board) getQuestionState(id ID) QuestionState {
-	if decision := board.decisions[id]; decision != nil {
-		return decision.State
+	if decisions := board.decisions[id]; decisions != nil {
+		return decisions.getState()
 	}
 	return Pending
 }
@@ -101,8 +89,7 @@ func (board *Board) PrepareQuestion(question *Question, nonce string) (record []
 	if question.Text, err = cleanText("the question", question.Text, 1, MaxQuestionCharacterCount); err != nil {
 		return nil, err
 	}
-	var voteKey []byte
-	switch question.ID, voteKey, err = deriveIdentity(nonce, question.Text, question.Subject, question.Name); {
+	switch question.ID, err = deriveID(nonce, question.Text, question.Subject, question.Name); {
 	case err != nil:
 		return nil, err
 	case board.questions[question.ID] != nil: // A retry is confirmed also after the questions have closed.
@@ -111,31 +98,7 @@ func (board *Board) PrepareQuestion(question *Question, nonce string) (record []
 	case len(board.questions) >= MaxQuestionCount:
 		return nil, fmt.Errorf("%w: the meeting has %d questions, which is the limit", ErrConflict, MaxQuestionCount)
 	}
-	return encodeRecord(questionKind, questionRecord{*question, voteKey}), nil
-}
-
-// PrepareDecision returns the record that gives the question id the state. Unless seenRevision is nil, it refuses to publish
-// against a later decision.
-func (board *Board) PrepareDecision(id ID, state QuestionState, seenRevision *int) ([]byte, error) {
-	if states := []QuestionState{Published, Answered, Dismissed}; !slices.Contains(states, state) {
-		return nil, fmt.Errorf("state is %.40q, expected one of %q", state, states)
-	}
-	question, err := board.FindQuestion(id)
-	switch {
-	case err != nil:
-		return nil, err
-	case state != Published:
-	case question.State == Published:
-		question.Revision-- // A retry must not outrank a concurrent dismissal.
-	case seenRevision != nil && *seenRevision < question.Revision:
-		return nil, fmt.Errorf("%w: the question was %s in the meantime", ErrConflict, question.State)
-	case len(board.listPublishedQuestions()) >= MaxPublishedCount:
-		return nil, fmt.Errorf("%w: %d questions are published, which is the limit. Mark one as answered first", ErrConflict, MaxPublishedCount)
-	}
-	if seenRevision != nil && state != question.State {
-		question.Revision = max(question.Revision, *seenRevision) // The producer may have seen a decision that this server lacks.
-	}
-	return encodeRecord(decisionKind, decisionRecord{ID: id, State: state, Revision: question.Revision + 1}), nil
+	return encodeRecord(questionKind, questionRecord{*question, board.getOrDrawVoteKey(question.ID)}), nil
 }
 
 // IsQuestionErased is false for a question whose record has not arrived.
@@ -151,8 +114,8 @@ func (board *Board) FindQuestion(id ID) (QuestionStatus, error) {
 		return QuestionStatus{}, ErrUnknown
 	}
 	status := QuestionStatus{Question: record.Question, State: Pending, VoteCount: board.getTally(id).counts[1]}
-	if decision := board.decisions[id]; decision != nil {
-		status.State, status.Revision = decision.State, decision.Revision
+	if decisions := board.decisions[id]; decisions != nil {
+		status.State, status.Revision = decisions.getState(), decisions.revision
 	}
 	return status, nil
 }
@@ -180,8 +143,8 @@ func (board *Board) ListQuestions(maxCount int, isSelected func(question Questio
 }
 
 func (board *Board) listPublishedQuestions() (questions []QuestionStatus) {
-	for id, decision := range board.decisions {
-		if decision.State != Published {
+	for id, decisions := range board.decisions {
+		if decisions.getState() != Published {
 			continue
 		}
 		if question, err := board.FindQuestion(id); err == nil {

@@ -2,51 +2,62 @@ package board
 
 import (
 	"cmp"
-	"crypto/hmac"
-	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"example.com/meshrelay/internal/base/binenc"
 )
 
-// voterID is a MAC of a person's subject under the vote key of one question or poll. It differs for each of those, and names
-// nobody once RedactRecord has removed the key.
-type voterID [12]byte
-
-type ballot struct {
-	time     int64
-	revision uint32
-	choice   uint8
+// voteRecord is the content of a vote. The record of an earlier release ends after the time, and has one voterID.
+type voteRecord struct {
+	ballot
+	target ID
+	voters []voterID
+	// hasSecretIDs is true if nobody can compute voters without a server's disk.
+	hasSecretIDs bool
 }
 
-// tally has each voter's latest ballot, and their sums.
-type tally struct {
-	ballots map[voterID]ballot
-	counts  [MaxOptionCount]int
+func (vote voteRecord) encodePayload() []byte {
+	payload := slices.Concat([]byte{voteKind}, vote.target[:], vote.voters[0][:], []byte{vote.choice})
+	payload = binary.AppendVarint(binary.AppendUvarint(payload, uint64(vote.revision)), vote.time)
+	payload = append(binary.AppendUvarint(payload, uint64(vote.client)), 0)
+	if vote.hasSecretIDs {
+		payload[len(payload)-1] = 1
+	}
+	for _, id := range vote.voters[1:] {
+		payload = append(payload, id[:]...)
+	}
+	return payload
 }
 
-func (board *Board) applyVote(body []byte) {
-	reader := binenc.NewReader(body)
-	target, voter := reader.ReadBytes(len(ID{})), reader.ReadBytes(len(voterID{}))
-	added := ballot{choice: reader.ReadUint8(), revision: uint32(reader.ReadUvarint()), time: reader.ReadVarint()}
-	if reader.GetError() != nil || added.choice >= MaxOptionCount {
-		return
+func parseVote(payload []byte) (vote voteRecord, isValid bool) {
+	if len(payload) == 0 || payload[0] != voteKind {
+		return voteRecord{}, false
 	}
-	votes := board.tallies[ID(target)]
-	if votes == nil {
-		votes = &tally{ballots: map[voterID]ballot{}}
-		board.tallies[ID(target)] = votes
+	reader := binenc.NewReader(payload[1:])
+	readVoter := func() (id voterID) {
+		copy(id[:], reader.ReadBytes(len(id)))
+		return id
 	}
-	if old, hasVoted := votes.ballots[voterID(voter)]; hasVoted {
-		if cmp.Or(cmp.Compare(added.revision, old.revision), cmp.Compare(added.time, old.time), cmp.Compare(added.choice, old.choice)) <= 0 {
-			return
-		}
-		votes.counts[old.choice]--
+	copy(vote.target[:], reader.ReadBytes(len(vote.target)))
+	vote.voters = []voterID{readVoter()}
+	vote.ballot = ballot{choice: reader.ReadUint8(), revision: uint32(reader.ReadUvarint()), time: reader.ReadVarint()}
+	if reader.GetRemainingBytes() > 0 {
+		vote.client, vote.hasSecretIDs = clientTag(reader.ReadUvarint()), reader.ReadUint8() == 1
 	}
-	votes.ballots[voterID(voter)] = added
-	votes.counts[added.choice]++
+	for reader.GetError() == nil && reader.GetRemainingBytes() > 0 {
+		vote.voters = append(vote.voters, readVoter())
+	}
+	return vote, reader.GetError() == nil && vote.choice < MaxOptionCount
+}
+
+func (board *Board) applyVote(vote voteRecord) {
+	if board.tallies[vote.target] == nil {
+		board.tallies[vote.target] = &tally{voters: map[voterID]*voter{}}
+	}
+	board.tallies[vote.target].addVote(vote)
 }
 
 func (board *Board) getTally(target ID) tally {
@@ -56,20 +67,23 @@ func (board *Board) getTally(target ID) tally {
 	return tally{}
 }
 
-// findVoteKey returns the key and the number of choices of a question or poll that takes votes now.
-func (board *Board) findVoteKey(target ID) (voteKey []byte, choiceCount int, err error) {
+// findVoteKeys returns the keys and the number of choices of a question or poll that takes votes now.
+func (board *Board) findVoteKeys(target ID) (keys []voteKey, choiceCount int, err error) {
 	question, state := board.questions[target], board.getQuestionState(target)
 	poll, pollState := board.polls[target], board.getPollState(target)
-	switch {
-	case question != nil && state == Published && question.VoteKey != nil:
-		return question.VoteKey, 2, nil
-	case poll != nil && pollState == Open && poll.VoteKey != nil:
-		return poll.VoteKey, len(poll.Options), nil
+	switch keys = board.voteKeys[target]; {
+	case question != nil && state == Published && question.Text != "" && keys != nil:
+		return keys, 2, nil
+	case poll != nil && pollState == Open && keys != nil:
+		return keys, len(poll.Options), nil
 	case question != nil && state != Pending, poll != nil && pollState != Draft:
 		return nil, 0, fmt.Errorf("%w: voting has closed", ErrConflict)
 	}
 	return nil, 0, ErrUnknown
 }
+
+// UnknownClient is the Vote.Client of a request that names none.
+const UnknownClient = "*"
 
 // Vote is one person's choice.
 type Vote struct {
@@ -77,8 +91,10 @@ type Vote struct {
 	Subject string
 	// Choice is the index of a poll's option. For a question it is 1, or 0 to withdraw the vote.
 	Choice int
-	// Revision orders the person's votes on Target, so that a delayed request cannot override a later one. 0 means the next.
+	// Revision orders the votes of one Client on Target, so that a delayed request cannot override a later one. 0 means the next.
+	// The votes of different clients, and those of UnknownClient, are ordered by time.
 	Revision uint32
+	Client   string
 }
 
 // StaleVoteError reports that the person has a vote with a higher revision than that of the request.
@@ -90,20 +106,32 @@ func (stale StaleVoteError) Error() string {
 
 // PrepareVote returns the record that replaces the person's earlier vote. now is in Unix milliseconds, as are all times of this package.
 func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
-	voteKey, choiceCount, err := board.findVoteKey(vote.Target)
+	keys, choiceCount, err := board.findVoteKeys(vote.Target)
 	if err != nil {
 		return nil, err
 	}
 	if vote.Choice < 0 || vote.Choice >= choiceCount {
 		return nil, fmt.Errorf("choice is %d, expected 0 to %d", vote.Choice, choiceCount-1)
 	}
-	mac := hmac.New(sha256.New, voteKey)
-	mac.Write([]byte(vote.Subject))
-	voter := voterID(mac.Sum(nil))
-	old := board.getTally(vote.Target).ballots[voter]
-	if vote.Revision = cmp.Or(vote.Revision, old.revision+1); vote.Revision < old.revision {
-		return nil, StaleVoteError{old.revision}
+	record := voteRecord{target: vote.Target, hasSecretIDs: true, ballot: ballot{time: now, choice: uint8(vote.Choice)}}
+	var lastRevision uint32
+	for _, key := range keys {
+		id := voterID(key.computeMAC(vote.Subject))
+		record.voters, record.hasSecretIDs = append(record.voters, id), record.hasSecretIDs && key.IsRandom
+		for _, old := range cmp.Or(board.getTally(vote.Target).voters[id], &voter{}).ballots {
+			lastRevision, record.time = max(lastRevision, old.revision), max(record.time, old.time+1)
+		}
 	}
-	record := slices.Concat([]byte{voteKind}, vote.Target[:], voter[:], []byte{byte(vote.Choice)})
-	return binary.AppendVarint(binary.AppendUvarint(record, uint64(vote.Revision)), max(now, old.time+1)), nil
+	if record.revision = cmp.Or(vote.Revision, min(lastRevision, math.MaxUint32-1)+1); record.revision < lastRevision {
+		return nil, StaleVoteError{lastRevision}
+	}
+	switch {
+	case vote.Client == "":
+		record.client = unnamedClient
+	case vote.Client == UnknownClient || !record.hasSecretIDs: // A tag under a computable key would confirm a guess of the voter.
+		record.client = unknownClient
+	default:
+		record.client = clientTag(binary.BigEndian.Uint32(keys[0].computeMAC(vote.Subject, vote.Client))) + unknownClient + 1
+	}
+	return record.encodePayload(), nil
 }

@@ -97,14 +97,19 @@ func scanFile(data []byte, visit func(next entry)) ([]record.Span, error) {
 	return contents.Damage, nil
 }
 
-// RedactFile returns a file with the result of redactRecord for each intact record in data.
-func RedactFile(data []byte, redactRecord func(payload []byte) []byte) ([]byte, error) {
+// RedactFile returns a file with the result of redactRecord for each intact record in data. A record has the same name in each
+// server's file. If data is damaged, so is the end of the result.
+func RedactFile(data []byte, redactRecord func(name [12]byte, payload []byte) []byte) ([]byte, error) {
 	salt := record.Salt(rand.Uint32())
 	redacted := fileFormat.AppendHeader(nil, salt)
-	_, err := scanFile(data, func(next entry) {
-		next.payload = redactRecord(next.payload)
+	damage, err := scanFile(data, func(next entry) {
+		name := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(next.origin)), uint32(next.index))
+		next.payload = redactRecord([12]byte(name), next.payload)
 		redacted = fileFormat.AppendRecord(redacted, salt, encodeEntry(next))
 	})
+	if len(damage) > 0 {
+		redacted = append(redacted, 0)
+	}
 	return redacted, err
 }
 

@@ -2,11 +2,12 @@
 
 import { token } from "./api.js";
 import { originStorage } from "./storage.js";
+import { createRandomID } from "./submitter.js";
 
 // A short part of the token's signature tells links apart, and grants nothing.
 const storageKey = `submissions_${token.slice(-10)}`;
 
-/** @typedef {{questionIDs: string[], choices: Record<string, number>, revision: number}} Submissions questionIDs has no anonymous question. */
+/** @typedef {{questionIDs: string[], choices: Record<string, number>, revision: number, clientID?: string}} Submissions questionIDs has no anonymous question. */
 
 /** @returns {Submissions} */
 export function loadSubmissions() {
@@ -21,10 +22,14 @@ export function updateSubmissions(update) {
 }
 
 /**
- * Returns a revision for a vote, above seenRevision and all that this browser has used.
+ * Returns the fields that order a vote: this browser's ID, and a revision above seenRevision and all that it has used.
  * @param {number} seenRevision
  */
-export function takeVoteRevision(seenRevision) {
-  updateSubmissions((submissions) => (submissions.revision = Math.max(submissions.revision, seenRevision) + 1));
-  return loadSubmissions().revision;
+export function takeVoteOrder(seenRevision) {
+  updateSubmissions((submissions) => {
+    submissions.revision = Math.max(submissions.revision, seenRevision) + 1;
+    submissions.clientID ??= createRandomID();
+  });
+  const { revision, clientID } = loadSubmissions();
+  return { revision, client_id: clientID };
 }

@@ -1,7 +1,7 @@
 // The attendee's panel of polls and published questions.
 
 import { formatError } from "./api.js";
-import { loadSubmissions, takeVoteRevision, updateSubmissions } from "./audience_memory.js";
+import { loadSubmissions, takeVoteOrder, updateSubmissions } from "./audience_memory.js";
 import { bindButton, createElement, getElement, setText, setVisible } from "./dom.js";
 import { bindInvitation } from "./invitation.js";
 import { liveText } from "./live_text.js";
@@ -47,6 +47,7 @@ export class AudiencePanel {
     bindQuestionForm(this.#submitter, this.#participantName);
     bindInvitation(this.#submitter);
     liveText.addEventListener("change", () => this.#renderPanel());
+    addEventListener("storage", () => this.#renderPanel()); // Another tab has voted.
     bindButton("toggle-audience", () => {
       this.#isExpanded = !this.#isExpanded;
       this.#renderPanel();
@@ -72,7 +73,7 @@ export class AudiencePanel {
     };
     try {
       let [sentChoice, seenRevision] = [choice, 0];
-      const getBody = () => ({ id, choice: (sentChoice = this.#unconfirmedChoices.get(id) ?? choice), revision: takeVoteRevision(seenRevision) });
+      const getBody = () => ({ id, choice: (sentChoice = this.#unconfirmedChoices.get(id) ?? choice), ...takeVoteOrder(seenRevision) });
       do {
         // A refusal with a revision means that another device of this person has voted.
         seenRevision = await this.#submitter.submitBody("/api/audience/votes", getBody, showFailure).then(() => 0, (error) => {
@@ -115,10 +116,11 @@ export class AudiencePanel {
    * @param {import("./live_text.js").PollEntry & Content} poll
    * @param {number | undefined} confirmedChoice
    */
-  #renderPoll(card, { id, state, text, options = [], counts }, confirmedChoice) {
+  #renderPoll(card, { id, state, text, options = [], counts, is_provisional: isProvisional }, confirmedChoice) {
     const [heading, container, status] = card.children;
     setContent(heading, { text });
-    const receipt = confirmedChoice === undefined ? "" : `Your vote for “${options[confirmedChoice]}” is counted.`;
+    // The page cannot know of a later vote from another device.
+    const receipt = confirmedChoice === undefined ? "" : `Your vote for “${options[confirmedChoice]}” is counted, unless you changed it on another device.`;
     let note = receipt ? `${receipt} You can still change it.` : "Choose one. Producers see only the totals.";
     if (state === "open") {
       syncChildren(container, [...options.keys()], String, () => Object.assign(createElement("button", ""), { dir: "auto" }), (button, choice) => {
@@ -127,7 +129,7 @@ export class AudiencePanel {
       });
     } else {
       const voteCount = renderPollResults(container, options, counts);
-      note = `${counts ? formatVoteCount(voteCount) : "Voting has closed"}. ${receipt}`;
+      note = `${counts ? formatVoteCount(voteCount) : "Voting has closed"}${isProvisional ? " so far; the result is not final" : ""}. ${receipt}`;
     }
     setContent(status, { text: this.#voteErrors.get(id) ?? (this.#unconfirmedChoices.has(id) ? "Sending your vote" : note) });
   }
@@ -140,7 +142,7 @@ export class AudiencePanel {
   #renderQuestion(item, { id, text, name, voteCount }, confirmedChoice) {
     const [author, button] = item.children[1].children;
     const isPressed = (this.#unconfirmedChoices.get(id) ?? confirmedChoice) === 1;
-    const action = this.#unconfirmedChoices.has(id) ? "Sending" : isPressed ? "Voted" : "Vote";
+    const action = this.#unconfirmedChoices.has(id) ? "Sending" : isPressed ? "Voted here" : "Vote";
     setContent(item.children[0], { text });
     setContent(author, { text: this.#voteErrors.get(id) ?? `${name ?? "Anonymous"} · ${formatVoteCount(voteCount)}` });
     setContent(button, { text: action, label: `${action}: ${text}`, className: "", isPressed, onClick: () => this.#sendVote(id, Number(!isPressed)) });

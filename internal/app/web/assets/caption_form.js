@@ -15,6 +15,8 @@ const maxCharacterCount = 200;
 const pauseMs = 700;
 // The captioner hears the words at least this long after they were spoken.
 const playoutDelayMs = 500;
+// Lines start at least this far apart, which keeps the parts of a pasted paragraph in order.
+const lineSpacingMs = 1000;
 // An older line is no use to attendees, and servers refuse it.
 const maxAgeMs = 50_000;
 
@@ -50,6 +52,17 @@ async function postLine(submitter, line) {
   line.isPosting = false;
 }
 
+/**
+ * Returns the longest start of text that fits a caption, and the rest. Only a word that fits no caption is cut.
+ * @param {string} text
+ */
+function splitCaption(text) {
+  const characters = [...text];
+  const spaceIndex = characters.findLastIndex((character, index) => index <= maxCharacterCount && /\s/.test(character));
+  const count = characters.length > maxCharacterCount && spaceIndex > 0 ? spaceIndex : maxCharacterCount;
+  return [characters.slice(0, count).join(""), characters.slice(count).join("").trimStart()];
+}
+
 /** @param {import("./submitter.js").Submitter} submitter */
 export function bindCaptionForm(submitter) {
   const form = getElement("caption-form", HTMLFormElement);
@@ -59,17 +72,20 @@ export function bindCaptionForm(submitter) {
   select.append(...[...new Set([chosen, ...commonLanguages])].map((tag) => new Option(getLanguageName(tag), tag)));
   /** @type {Line | undefined} */
   let line;
-  let pauseTimer = 0;
+  let [pauseTimer, nextStartTime] = [0, -Infinity];
   const startLine = () => (line ??= {
-    id: createRandomID(), revision: 0, language: select.value, text: "", startTime: performance.now() - playoutDelayMs, editTime: 0, isPosting: false, postedText: "",
+    id: createRandomID(), revision: 0, language: select.value, text: "", editTime: 0, isPosting: false, postedText: "",
+    startTime: Math.max(performance.now() - playoutDelayMs, nextStartTime),
   });
   const postInput = (/** @type {boolean} */ shouldEndLine) => {
     clearTimeout(pauseTimer);
-    const characters = [...input.value.trim()];
-    postLine(submitter, Object.assign(startLine(), { text: characters.slice(0, maxCharacterCount).join(""), editTime: performance.now() }));
-    if (!shouldEndLine && characters.length <= maxCharacterCount) return;
+    const [text, rest] = splitCaption(input.value.trimStart());
+    const current = Object.assign(startLine(), { text: text.trimEnd(), editTime: performance.now() });
+    postLine(submitter, current);
+    if (!shouldEndLine && !rest) return;
+    if (current.text) nextStartTime = current.startTime + lineSpacingMs;
     line = undefined;
-    input.value = characters.slice(maxCharacterCount).join("");
+    input.value = rest;
     if (input.value) postInput(shouldEndLine);
   };
   input.addEventListener("input", (event) => {

@@ -34,7 +34,7 @@ const pollCommands = {
  * @property {boolean} accepts_questions
  * @property {Record<string, number>} question_counts
  * @property {Question[]} questions
- * @property {{id: string, text: string, options: string[], counts: number[], state: keyof typeof pollStateNames}[]} polls
+ * @property {{id: string, text: string, options: string[], counts: number[], state: keyof typeof pollStateNames, pending_servers?: string[]}[]} polls
  * @property {{id: string, question_id: string, question: Question, state: keyof typeof guestStateNames}[]} guests
  * @typedef {{label: string, method: string, path: string, body: object}} Command
  * @typedef {{id: string, text: string, detail: string, commands: Command[], options?: string[], counts?: number[]}} Row
@@ -121,7 +121,10 @@ export class ModerationPanel {
       return { id, text, detail: `${name ?? "Anonymous"}${state === "pending" ? "" : ` · ${formatVoteCount(voteCount)}`}`, commands };
     }));
     const listedPolls = polls.filter((poll) => poll.state !== "hidden" || poll.counts.some(Boolean));
-    this.#renderRows("polls", listedPolls.map((poll) => ({ ...poll, detail: pollStateNames[poll.state], commands: listStateCommands("polls", poll.id, pollCommands[poll.state]) })));
+    this.#renderRows("polls", listedPolls.map((poll) => ({
+      ...poll, detail: pollStateNames[poll.state] + (poll.pending_servers ? ` · Not final: waiting for ${poll.pending_servers.join(", ")}` : ""),
+      commands: listStateCommands("polls", poll.id, pollCommands[poll.state]),
+    })));
   }
 
   /**

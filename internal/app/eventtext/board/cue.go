@@ -1,0 +1,147 @@
+package board
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+const (
+	// maxRemovalCount bounds the removals that a server publishes at one time, within livetext.MaxItemCount.
+	maxRemovalCount = 64
+	// maxStageDuration is the most by which the export shows a word of a growing caption early.
+	maxStageDuration = 4 * time.Second
+)
+
+// cue is the posts of one caption's ID. Of those with a Revision the highest counts, unless one without a Revision is later.
+type cue struct {
+	// posts omits none. allowed omits the words of speakers who were off air.
+	posts, allowed       []*Caption
+	numbered, unnumbered *Caption
+	// A page can show one of posts from startTime until expiryTime.
+	startTime, expiryTime int64
+}
+
+func comparePostTimes(left, right *Caption) int {
+	if left.PostTime != right.PostTime {
+		return cmp.Compare(left.PostTime, right.PostTime)
+	}
+	return slices.Compare(encodeJSON(left), encodeJSON(right))
+}
+
+func (posts *cue) allowPost(added *Caption) {
+	last := &posts.numbered
+	if posts.allowed = append(posts.allowed, added); added.Revision == 0 {
+		last = &posts.unnumbered
+	}
+	if *last == nil || added.Revision > (*last).Revision || added.Revision == (*last).Revision && comparePostTimes(added, *last) > 0 {
+		*last = added
+	}
+}
+
+// getCurrentPost returns nil if no post is allowed.
+func (posts *cue) getCurrentPost() *Caption {
+	if posts.numbered == nil || posts.unnumbered != nil && comparePostTimes(posts.unnumbered, posts.numbered) > 0 {
+		return posts.unnumbered
+	}
+	return posts.numbered
+}
+
+// listStages returns the current post, or nothing after a removal. If it grew for longer than maxStageDuration, the earlier posts
+// with which it begins precede it, so that no word is listed long before it was spoken.
+func (posts *cue) listStages() (stages []*Caption) {
+	current := posts.getCurrentPost()
+	if current == nil || current.Text == "" {
+		return nil
+	}
+	prefixes := slices.DeleteFunc(slices.Clone(posts.allowed), func(post *Caption) bool {
+		return post.Text == "" || post.PostTime >= current.PostTime || !strings.HasPrefix(current.Text, post.Text)
+	})
+	slices.SortFunc(prefixes, comparePostTimes)
+	prefixes = append(prefixes, current)
+	first, startTime := prefixes[0], prefixes[0].StartTime
+	for index, next := range prefixes[1:] {
+		stage := *prefixes[index]
+		if next.PostTime-first.PostTime <= maxStageDuration.Milliseconds() || next.Text == stage.Text {
+			continue
+		}
+		nextStartTime := startTime + next.PostTime - first.PostTime
+		stage.StartTime, stage.PostTime, stage.DurationMs = startTime, startTime, min(stage.getExpiryTime(), nextStartTime)-startTime
+		stages, first, startTime = append(stages, &stage), next, nextStartTime
+	}
+	last := *current
+	if len(stages) > 0 {
+		last.StartTime = startTime
+	}
+	return append(stages, &last)
+}
+
+type captionSet struct {
+	byLanguage map[string]map[string]*cue
+	// recent has the cues that got a post since the last listCurrentCaptions, or had not expired then.
+	recent map[*cue]bool
+	// wasRestricted is the argument of Board.JudgeCaptions, or nil.
+	wasRestricted func(subject string, start, end time.Time) bool
+}
+
+func (set *captionSet) isAllowed(post *Caption) bool {
+	return post.Speaker == "" || post.Text == "" || set.wasRestricted == nil ||
+		!set.wasRestricted(post.Speaker, time.UnixMilli(post.StartTime), time.UnixMilli(max(post.StartTime, post.PostTime)))
+}
+
+func (set *captionSet) addCaption(added *Caption) {
+	if _, err := parseLanguage(added.Language); err != nil {
+		return // The language becomes a file name.
+	}
+	if set.byLanguage[added.Language] == nil {
+		set.byLanguage[added.Language] = map[string]*cue{}
+	}
+	posts := cmp.Or(set.byLanguage[added.Language][added.ID], &cue{startTime: added.StartTime})
+	set.byLanguage[added.Language][added.ID], set.recent[posts] = posts, true
+	posts.posts, posts.startTime, posts.expiryTime = append(posts.posts, added), min(posts.startTime, added.StartTime), max(posts.expiryTime, added.getExpiryTime())
+	if set.isAllowed(added) {
+		posts.allowPost(added)
+	}
+}
+
+func (set *captionSet) setRestrictions(wasRestricted func(subject string, start, end time.Time) bool) {
+	set.wasRestricted = wasRestricted
+	for _, cues := range set.byLanguage {
+		for _, posts := range cues {
+			posts.allowed, posts.numbered, posts.unnumbered = posts.allowed[:0], nil, nil
+			for _, post := range posts.posts {
+				if set.isAllowed(post) {
+					posts.allowPost(post)
+				}
+			}
+		}
+	}
+}
+
+// listCurrentCaptions returns each language's latest captions that have started at now and have not expired, in order. Those
+// without text precede them, and remove what a page may still have of an earlier post.
+func (set *captionSet) listCurrentCaptions(now int64) []*Caption {
+	var unexpired, removals []*Caption
+	for posts := range set.recent {
+		switch current := posts.getCurrentPost(); {
+		case posts.expiryTime <= now:
+			delete(set.recent, posts)
+		case current != nil && current.Text != "" && current.StartTime <= now && now < current.getExpiryTime():
+			unexpired = append(unexpired, current)
+		case posts.startTime <= now:
+			removals = append(removals, &Caption{Language: posts.posts[0].Language, ID: posts.posts[0].ID, StartTime: posts.startTime})
+		}
+	}
+	slices.SortFunc(unexpired, compareStartTimes)
+	slices.SortFunc(removals, compareStartTimes)
+	var shown []*Caption
+	counts := map[string]int{}
+	for _, caption := range slices.Backward(unexpired) {
+		if counts[caption.Language]++; counts[caption.Language] <= shownCaptionCount {
+			shown = append(shown, caption)
+		}
+	}
+	slices.Reverse(shown)
+	return append(removals[max(len(removals)-maxRemovalCount, 0):], shown...)
+}

@@ -1,11 +1,14 @@
-# n-input3 (limit): a standing delay of at most two audio packets is not skipped
+# n-input3: a standing delay of at most two audio packets was not skipped
 
-**Found by** a tester (a model) of encoder input. It predates the fix of n-delivery1.
+**Found by** a tester (a model) of encoder input. It predates the fix of n-delivery1. An audit (by a model) found that its test had been inverted to expect the delay.
 
-**Symptom.** With Opus packets of 120 ms, a queue of 230 ms for 4 s leaves audio at a latency of 790 ms, and 240 ms late in the export.
+**Symptom.** With Opus packets of 120 ms, a queue of 230 ms for 4 s left audio at a latency of 790 ms, and 240 ms late in the export.
 
-**Cause.** `skipDelay` requires over two packet durations, because the export recognizes a skip by the distance of two packets within it.
+**Cause.** `skipDelay` required over two packet durations, because the export recognizes a skip by the distance of two packets within it.
 
-**Fix.** None was attempted. A shorter skip need not contain two packets, so with a lower threshold the export could drop its audio as an overlap.
+**Fix.** A shorter skip starts at a packet, so it holds two as soon as it exceeds one packet's duration.
 
-**Test.** `TestDelayOfUnderTwoPacketsIsNotSkipped` checks that the delay stays within two packets and no audio is lost.
+**What remains.** A delay of at most one packet stays until a pause in the speech: 108 ms after a queue of 110 ms for 10 s. A skip of that size holds one packet, whose overlap the export would drop.
+With the usual packets of 20 ms, such a delay shrinks during sound too.
+
+**Test.** `TestQueueOfUnderTwoPacketsLeavesNoStandingDelay` and `TestSkipOfUnderTwoPacketsIsExportedAtTheTrueTimes`. `TestQueueOfUnderOnePacketLeavesNoStandingDelay` is marked as expected to fail.

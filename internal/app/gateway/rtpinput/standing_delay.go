@@ -78,12 +78,19 @@ func (pacer *pacer) removeStandingDelay(now clock.Instant) {
 // skipDelay reduces the delay of all held and later frames by up to maxDuration.
 func (pacer *pacer) skipDelay(now clock.Instant, maxDuration time.Duration) {
 	duration := min(maxDuration, pacer.standing.gapDuration)
-	// The export recognizes a skip by the distance of two packets within it.
-	if duration <= max(maxSlewDelay, 2*pacer.lastAudioDuration) || now < pacer.skip.endTime || pacer.firstBurst.isHeld() {
+	if duration <= max(maxSlewDelay, pacer.lastAudioDuration) || now < pacer.skip.endTime || pacer.firstBurst.isHeld() {
 		return
 	}
 	pacer.publishDueFrames(now)
-	pacer.skip = delaySkip{endTime: now.Add(duration / (media.SkipCompression - 1)), duration: duration}
+	// The export recognizes a skip by the distance of two packets within it, so a short one starts at a packet.
+	startTime := now
+	if queue := pacer.queues[media.Audio]; duration <= 2*pacer.lastAudioDuration {
+		if len(queue) < 2 {
+			return
+		}
+		startTime = queue[0].CaptureTime
+	}
+	pacer.skip = delaySkip{endTime: startTime.Add(duration / (media.SkipCompression - 1)), duration: duration}
 	pacer.delay -= duration
 	pacer.standing.gapDuration -= duration
 	pacer.skipEnd = max(pacer.skipEnd, pacer.skip.endTime.Add(pacer.lastAudioDuration))

@@ -14,7 +14,7 @@ For WHIP, a step of the capture clock raises the earliest time only if one pause
 
 **Cost.** An RTMP or SRT encoder that falls behind by D and stays there has D withheld beside each command, until it reconnects or 1,000 D have passed. After an unmute, attendees do not hear that part.
 The export names it and exits with 1; in the narrow link's case it named 0.8 s. The log says so from 2 s on. The same holds for WHIP after a step without proof. Media that is sent ahead of the clock, such as
-the first 0.5 s of `ffmpeg -re`, is dated before the connection. Video that waits for a slow transcoder goes only to the recording, where it used to play late.
+the first 0.5 s of `ffmpeg -re`, is dated before the connection. Video that waits for a stalled transcoder goes only to the recording, where it used to play late.
 `BenchmarkDelay` gave 97 ms for RTMP's audio (80 to 87 before) and 710 ms with B-frames (674 before), in one run on a busy machine.
 
 **What failed.** With playout times that were fixed when a frame left ffmpeg, a backlog that arrived in parts was recorded 3.6 s late. They are now evaluated when the receiver releases the frame.
@@ -22,3 +22,7 @@ the first 0.5 s of `ffmpeg -re`, is dated before the connection. Video that wait
 **What remains.** By WHIP, a backlog that drains at about 0.8 to 1.2 times real time after one pause passes for a stopped clock. See n-dating10.
 
 **Test.** `TestEachFrameIsDatedThroughBacklogsStallsAndLateTracks` (100 seeds), and for WHIP `TestSlowBacklogKeepsItsEarliestSourceTimes` (150 seeds).
+
+**A regression of the first version,** found by reading it. With one playout time for both tracks, a track that always arrives later than the other was too late for attendees: audio that a hardware muxer
+sends 0.9 s after its video, or sparse pictures that MPEG-TS holds until the next. A steady lateness of up to 5 s now delays both tracks after about a second, and a sparse picture plays when it is converted.
+Neither changes a source time. `TestTrackThatArrivesSteadilyLaterIsLiveAndSynchronized` and `TestSparsePictureThatIsHeldUntilTheNextIsLive` show it.

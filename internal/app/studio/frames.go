@@ -17,6 +17,8 @@ const (
 	minReportedDelay, reportInterval = 2 * time.Second, time.Minute
 	// minVideoBacklog exceeds what a decoder holds back to reorder pictures.
 	minVideoBacklog = maxReorderDelay
+	// minSparseInterval is the distance of two pictures from which one that a demuxer holds until the next would be too late to play.
+	minSparseInterval = 250 * time.Millisecond
 )
 
 // framePublisher passes the transcoders' frames to the gateway, with the times at which their content entered the agent. The
@@ -33,6 +35,8 @@ type framePublisher struct {
 	// pictureTime is the media time of the last picture.
 	pictureTime    time.Duration
 	nextReportTime clock.Instant
+	// delays is accessed only in calls of the receiver, which the gateway serializes.
+	delays [trackCount]steadyDelay
 }
 
 func (output *framePublisher) publishFrame(frame outputFrame) {
@@ -57,10 +61,20 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 		return err
 	}
 	output.logDelay(now, kind, frame.mediaTime)
+	// A sparse picture plays when it leaves the transcoder, and does not delay the audio.
+	var minPlayoutTime clock.Instant
+	isVideoSparse := output.timeline.getLastInterval(videoTrack) >= minSparseInterval
+	if kind == videoTrack && isVideoSparse {
+		minPlayoutTime = now
+	} else {
+		output.delays[kind].addLateness(now, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime)))
+	}
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
-		GetPlayoutTime:  func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
+		GetPlayoutTime: func() clock.Instant {
+			return max(output.timeline.getPlayoutTime(frame.mediaTime).Add(max(output.delays[audioTrack].delay, output.delays[videoTrack].delay)), minPlayoutTime)
+		},
 		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
-		HasVideoBacklog: output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,
+		HasVideoBacklog: !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,
 	})
 }
 
@@ -78,7 +92,7 @@ func (output *framePublisher) addTrack(receiver *rtpinput.Receiver, pid uint16) 
 func (output *framePublisher) logDelay(now clock.Instant, kind trackKind, mediaTime time.Duration) {
 	earliest, latest := output.timeline.getSourceSpan(mediaTime)
 	switch span, backlog := latest.Sub(earliest), output.timeline.getLastTime(kind)-mediaTime; {
-	case now < output.nextReportTime || max(span, backlog) < minReportedDelay:
+	case now < output.nextReportTime || max(span, backlog-output.timeline.getLastInterval(kind)) < minReportedDelay:
 		return
 	case span >= minReportedDelay:
 		output.logger.Warn("the encoder is behind the clock, so that much of its media is withheld beside each command: if this lasts, reduce its bit rate and reconnect it",

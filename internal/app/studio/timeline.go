@@ -54,8 +54,8 @@ type timeline struct {
 type trackTimes struct {
 	// shift is the media time minus the encoder's timestamp.
 	shift time.Duration
-	// lastTime is the decoding time of the last packet, or 0.
-	lastTime time.Duration
+	// lastTime is the decoding time of the last packet, or 0. lastInterval is its distance from the one before, or 0.
+	lastTime, lastInterval time.Duration
 }
 
 type offsetBound struct{ mediaTime, offset time.Duration }
@@ -81,6 +81,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 		line.gapStart = line.bounds[count-1].mediaTime
 	}
 	line.addBound(offsetBound{endTime, offset})
+	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), arrivalTime
 	line.transportDelay, line.reorderDelay = transportDelay, max(line.reorderDelay, min(packet.presentationOffset, maxReorderDelay))
 }
@@ -148,4 +149,11 @@ func (line *timeline) getLastTime(kind trackKind) time.Duration {
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
 	return line.tracks[kind].lastTime
+}
+
+// getLastInterval returns the distance of the last two packets of kind, or 0.
+func (line *timeline) getLastInterval(kind trackKind) time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return line.tracks[kind].lastInterval
 }

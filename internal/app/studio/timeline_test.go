@@ -61,23 +61,29 @@ type simulatedStudio struct {
 	encoderTime, timestampBase time.Duration
 	isEncoderStopped           bool
 	trackStarts                [trackCount]time.Duration
-	transportDelay             time.Duration
-	link                       simulatedQueue
-	transcoders                [trackCount]simulatedQueue
-	publisher                  *framePublisher
-	receiver                   *rtpinput.Receiver
-	captureTimes               [trackCount][]clock.Instant
-	frames                     [trackCount][]media.Frame
+	frameIntervals             [trackCount]time.Duration
+	// trackDelays is for how long the encoder holds each track's packets, which wait in delayed.
+	trackDelays    [trackCount]time.Duration
+	delayed        []numberedPacket
+	transportDelay time.Duration
+	link           simulatedQueue
+	transcoders    [trackCount]simulatedQueue
+	publisher      *framePublisher
+	receiver       *rtpinput.Receiver
+	captureTimes   [trackCount][]clock.Instant
+	frames         [trackCount][]media.Frame
 	// isAired has, for each of frames, whether gate had it on air when it was published.
 	isAired [trackCount][]bool
-	gate    livechunk.Gate
+	// liveAges has the time from the live time of each of frames to its publication.
+	liveAges [trackCount][]time.Duration
+	gate     livechunk.Gate
 	// changeTimes are the times of the commands, which alternately bring the speaker on air and take them off.
 	changeTimes []clock.Instant
 	pictures    [][]byte
 }
 
 func newSimulatedStudio(t *testing.T) *simulatedStudio {
-	test := &simulatedStudio{t: t, now: simulationStart}
+	test := &simulatedStudio{t: t, now: simulationStart, frameIntervals: frameIntervals}
 	for _, frame := range clip.LoadFrames(0) {
 		if frame.Kind == media.MainVideo {
 			test.pictures = append(test.pictures, frame.Payload)
@@ -89,6 +95,7 @@ func newSimulatedStudio(t *testing.T) *simulatedStudio {
 		}
 		if kind := trackKind(min(frame.Kind, 1)); frame.Repeat == media.Original && frame.Kind != media.ThumbnailVideo {
 			test.frames[kind] = append(test.frames[kind], frame)
+			test.liveAges[kind] = append(test.liveAges[kind], test.now.Sub(frame.GetLiveTime()))
 			test.isAired[kind] = append(test.isAired[kind], test.gate.GetMark(frame.Kind, frame.GetSourceTime()) == media.OnAir)
 		}
 	}})
@@ -111,6 +118,13 @@ func (test *simulatedStudio) toggleStage() {
 func (test *simulatedStudio) advanceTime(duration time.Duration) {
 	for range duration / simulationStep {
 		test.captureFrames()
+		test.delayed = slices.DeleteFunc(test.delayed, func(packet numberedPacket) bool {
+			isDue := test.now.Sub(packet.captureTime) >= test.trackDelays[packet.kind]
+			if isDue {
+				test.link.packets = append(test.link.packets, packet)
+			}
+			return isDue
+		})
 		for _, packet := range test.link.takeDuePackets(2) {
 			test.publisher.timeline.addPacket(test.now, test.transportDelay, &packet.inputPacket)
 			test.transcoders[packet.kind].packets = append(test.transcoders[packet.kind].packets, packet)
@@ -130,14 +144,14 @@ func (test *simulatedStudio) captureFrames() {
 	if test.isEncoderStopped {
 		return
 	}
-	for kind, interval := range frameIntervals {
+	for kind, interval := range test.frameIntervals {
 		if test.encoderTime%interval == 0 && test.encoderTime >= test.trackStarts[kind] {
 			packet := inputPacket{kind: trackKind(kind), decodingTime: test.encoderTime - test.timestampBase, payload: []byte{0xf8, 0xff, 0xfe}}
 			if packet.kind == videoTrack {
 				packet.payload = test.pictures[len(test.captureTimes[kind])%len(test.pictures)]
 			}
 			captureTime := test.now.Add(-test.transportDelay)
-			test.link.packets, test.captureTimes[kind] = append(test.link.packets, numberedPacket{packet, captureTime}), append(test.captureTimes[kind], captureTime)
+			test.delayed, test.captureTimes[kind] = append(test.delayed, numberedPacket{packet, captureTime}), append(test.captureTimes[kind], captureTime)
 		}
 	}
 	test.encoderTime += simulationStep
@@ -311,5 +325,47 @@ func TestBurstWarningOfATranscodedPublisherNamesTheMuxer(t *testing.T) {
 	}
 	if warnings := test.receiver.ListWarnings(test.now); len(warnings) != 1 || !strings.Contains(warnings[0].Text, "-muxdelay 0") {
 		t.Errorf("the warnings are %v, expected one that names -muxdelay 0", warnings)
+	}
+}
+
+// checkLiveAges expects the frames of the last duration to have been published in time for attendees.
+func (test *simulatedStudio) checkLiveAges(duration time.Duration) {
+	test.t.Helper()
+	const maxLiveAge = 200 * time.Millisecond
+	for kind, ages := range test.liveAges {
+		for index, age := range ages {
+			if test.now.Sub(test.captureTimes[kind][index]) < duration && age > maxLiveAge {
+				test.t.Fatalf("frame %d of track %d was published %v after its live time, expected at most %v", index, kind, age, maxLiveAge)
+			}
+		}
+	}
+}
+
+// A hardware encoder's MPEG-TS has its video ahead of its audio by the decoder's buffer.
+func TestTrackThatArrivesSteadilyLaterIsLiveAndSynchronized(t *testing.T) {
+	for kind := range trackCount {
+		test := newSimulatedStudio(t)
+		test.trackDelays[kind] = 900 * time.Millisecond
+		test.advanceTime(10 * time.Second)
+		test.checkLiveAges(7 * time.Second)
+		var offsets [trackCount]time.Duration
+		for kind, frames := range test.frames {
+			offsets[kind] = frames[len(frames)-1].CaptureTime.Sub(test.captureTimes[kind][len(frames)-1])
+		}
+		if skew := offsets[videoTrack] - offsets[audioTrack]; skew.Abs() > maxDatingError {
+			t.Errorf("with track %d late, the video follows the audio by %v, expected at most %v", kind, skew, maxDatingError)
+		}
+		test.checkFrames()
+	}
+}
+
+// In MPEG-TS, a picture can wait for the start of the next one.
+func TestSparsePictureThatIsHeldUntilTheNextIsLive(t *testing.T) {
+	test := newSimulatedStudio(t)
+	test.frameIntervals[videoTrack], test.trackDelays[videoTrack] = 3*time.Second, 3*time.Second
+	test.advanceTime(30 * time.Second)
+	test.checkLiveAges(25 * time.Second)
+	if frames := test.frames[audioTrack]; test.now.Sub(test.captureTimes[audioTrack][len(frames)-1]) > 2*transcodingDelay {
+		t.Errorf("%d of %d audio frames are published, expected that the pictures delay none", len(frames), len(test.captureTimes[audioTrack]))
 	}
 }

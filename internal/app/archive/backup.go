@@ -66,6 +66,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	job := &directoryCopy{
 		CopyOptions: options, verdict: Verdict{Status: Complete}, region: identity.GetRegionName(), meetings: map[segment.MeetingID]*copiedMeeting{},
 	}
+	earlierDigests := GetEarlierLogDigests(options.Source, "")
 	// Ledgers and indexes precede the segments that they describe. The control logs follow those, so that they have every
 	// command about the copied chunks.
 	for _, fileType := range []segment.FileType{segment.LedgerFile, segment.IndexFile, segment.SegmentFile, segment.TombstoneFile, ""} {
@@ -75,6 +76,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	}
 	job.addKnownMeetings()
 	for _, id := range slices.Sorted(maps.Keys(job.meetings)) {
+		job.meetings[id].voidOutdatedSeal(earlierDigests[getControlFileName(id)])
 		job.checkMeeting(id)
 		if err := job.writeLedger(id); err != nil {
 			return Verdict{}, err
@@ -210,6 +212,14 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 func (job *directoryCopy) warnOfRestore(meeting *copiedMeeting, name string) {
 	if job.IsRestore && meeting.canHaveContinued(job.region) && !meeting.control.hasEnded() && !meeting.state.HasEnded() {
 		job.verdict.AddProblem(Complete, "meeting %s had not ended at the time of the backup, and stays unverified if it goes on; hold the event as a new meeting", name)
+	}
+}
+
+// voidOutdatedSeal treats a meeting as resumed if its control log has changed since it had earlierDigest, before the ledger and the
+// segments were copied. Only the seal of an ended meeting is then still valid.
+func (meeting *copiedMeeting) voidOutdatedSeal(earlierDigest control.EntryID) {
+	if seal := &meeting.ledger.Seal; seal.Generation != segment.EndedGeneration && computeLogDigest(meeting.control.getEntries()) != earlierDigest {
+		seal.MergeSeal(segment.Seal{Generation: seal.Generation + 1})
 	}
 }
 

@@ -69,6 +69,8 @@ func getControlMeetingID(name string) (id segment.MeetingID) {
 	return id
 }
 
+func getControlFileName(id segment.MeetingID) string { return fmt.Sprintf("control-%016x", uint64(id)) }
+
 // addKnownMeetings adds the meetings that the installation's log or a sibling names, of which the copy can have no file.
 func (job *directoryCopy) addKnownMeetings() {
 	for _, state := range job.installation.GetSchedule().Meetings {

@@ -44,13 +44,17 @@ func (refiller *Refiller) readEarlierLogs() (map[string]control.File, controlLis
 		data, readError := fs.ReadFile(refiller.Files, name)
 		file, parseError := control.ParseFile(data)
 		if files[name] = file; readError == nil && parseError == nil {
-			listing.Digests[name] = 0
-			for _, entry := range file.Entries {
-				listing.Digests[name] ^= entry.ID
-			}
+			listing.Digests[name] = computeLogDigest(file.Entries)
 		}
 	}
 	return files, listing
+}
+
+func computeLogDigest(entries []control.Entry) (digest control.EntryID) {
+	for _, entry := range entries {
+		digest ^= entry.ID
+	}
+	return digest
 }
 
 // GetEarlierLogDigests returns, by file name, a value for each intact log but that of meeting. It is equal for equal entries.

@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"io/fs"
 	"strings"
 	"testing"
 	"time"
@@ -71,6 +72,44 @@ func TestRestoreMarksAMeetingThatWasOnlyPlanned(t *testing.T) {
 			if err != nil || ledger.IsRestored != expected {
 				t.Errorf("IsRestored of meeting %s on server %d is %t with the error %v, expected %t", name, index, ledger.IsRestored, err, expected)
 			}
+		}
+	}
+}
+
+// changingFS has the files of later once the copy has read a segment.
+type changingFS struct{ current, later fs.FS }
+
+func (files *changingFS) Open(name string) (fs.File, error) {
+	file, err := files.current.Open(name)
+	if strings.HasSuffix(name, ".seg") {
+		files.current = files.later
+	}
+	return file, err
+}
+
+func TestBackupThatSpansAMeetingIsRestoredAsUnverified(t *testing.T) {
+	config := getDefaultConfig()
+	config.startLive, config.speakerRegions, config.regionCount = false, []int{0}, 1
+	cluster := startMeeting(t, config)
+	earlier := cluster.takeBackups()[0]
+	cluster.command(0, moveOnStage, time.Second)
+	cluster.command(0, goLive, 2*time.Second)
+	cluster.command(0, endMeeting, 3*time.Second)
+	ledgerName := segment.FileName{Meeting: segment.GetMeetingID(meetingName), Type: segment.LedgerFile}.String()
+	region := cluster.deployment.Regions[0].Name
+	for name, signers := range map[string][]segment.SignerID{"waiting": nil, "set aside": {segment.GetSignerID(region)}} {
+		ledger, err := segment.ParseLedger(earlier[ledgerName])
+		testutil.CheckNoError(t, err)
+		ledger.Seal.Signers = signers
+		earlier[ledgerName] = segment.EncodeLedger(ledger)
+		backup := disk.Snapshot{}
+		verdict, err := archive.CopyDirectory(t.Context(), archive.CopyOptions{
+			Source: &changingFS{earlier.GetFS(), cluster.takeBackups()[0].GetFS()}, WriteFile: func(path string, data []byte) error { backup[path] = data; return nil },
+		})
+		testutil.CheckNoError(t, err)
+		ledger, err = segment.ParseLedger(cluster.copyBackups([]disk.Snapshot{backup}, true)[0][ledgerName])
+		if err != nil || verdict.Status != archive.Unverified || !ledger.IsRestored || ledger.Seal.HasRegion(region) {
+			t.Errorf("%s: the backup is %+v, and the restored ledger %+v with the error %v, expected an unverified, marked copy without a signature", name, verdict, ledger, err)
 		}
 	}
 }

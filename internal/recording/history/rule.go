@@ -242,7 +242,10 @@ func (rule *Rule) ApplyToSource(source Source) *SourceRule {
 	old := rule.collector.findVersion1Source(source)
 	if old != nil {
 		applied.IsMeasured, placeEntry = true, old.placeEntry
-		startsLive = !slices.ContainsFunc(rule.entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
+		// A programme of version 1 without its GoLive entry started live, whatever the servers did after the upgrade.
+		startsLive = !slices.ContainsFunc(rule.entries, func(entry control.Entry) bool {
+			return entry.Kind == control.GoLive && (entry.IsVersion1 || !rule.collector.HasVersion1Programme())
+		})
 	}
 	var commands []placedCommand
 	person := rule.GetPerson(source)

@@ -85,6 +85,22 @@ func TestVersion1FramesThatALateServerAiredBackstageAreLeftOut(t *testing.T) {
 	}
 }
 
+func TestGoLiveAfterAnUpgradeKeepsTheProgrammeThatStartedLive(t *testing.T) {
+	var collector history.Collector
+	const states = "oooooooo"
+	for _, note := range observeFrames(0, 1, states, "........") {
+		testutil.CheckNoError(t, collector.AddNote(note))
+	}
+	addVersion1Notes(t, &collector, 1, states)
+	goLive := control.Entry{Action: control.Action{Kind: control.GoLive}, ID: 1, Time: time.Unix(7200, 0)}
+	rule := collector.NewRule(history.ControlLog{IsRead: [][]bool{{true}}, Entries: []control.Entry{goLive}}).ApplyToSource(history.GetSource(firstStream))
+	for second := range uint32(len(states)) {
+		if verdict := rule.JudgeFrame(firstStream.Kind, second*timestampsPerSecond+timestampsPerSecond/2, 0); verdict != history.OnAir {
+			t.Errorf("the verdict in second %d is %d, expected %d", second, verdict, history.OnAir)
+		}
+	}
+}
+
 func TestVersion1StillPictureKeepsItsTurnAndEndsNoOther(t *testing.T) {
 	var collector history.Collector
 	// The first stream has one frame a second, the last of them just after the second stream's key frame.

@@ -88,6 +88,7 @@ func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *
 // It then adds the entries of other regions. Only the current meeting's log is replicated otherwise. It returns when ctx ends.
 func (refiller *Refiller) RefillControlLogs(ctx context.Context) {
 	for delay := minControlRetryDelay; ; delay = min(2*delay, maxControlRetryDelay) {
+		refiller.reportDamagedLogs()
 		err := refiller.mergeAllRegions(ctx)
 		if err == nil {
 			delay = controlPassInterval
@@ -96,6 +97,25 @@ func (refiller *Refiller) RefillControlLogs(ctx context.Context) {
 		}
 		if !timeutil.SleepUnlessDone(ctx, delay) {
 			return
+		}
+	}
+}
+
+// reportDamagedLogs counts each log once that is damaged, or has gone since the previous call.
+func (refiller *Refiller) reportDamagedLogs() {
+	files, listing := refiller.readEarlierLogs()
+	if refiller.isLogWhole == nil {
+		refiller.isLogWhole = map[string]bool{}
+	}
+	for name := range files {
+		if _, isKnown := refiller.isLogWhole[name]; !isKnown {
+			refiller.isLogWhole[name] = true
+		}
+	}
+	for name, wasWhole := range refiller.isLogWhole {
+		if _, refiller.isLogWhole[name] = listing.Digests[name]; wasWhole && !refiller.isLogWhole[name] && refiller.DamagedLogCount != nil {
+			refiller.DamagedLogCount.Add(1)
+			refiller.Logger.Error("control log of an earlier meeting is damaged or absent; the other servers restore it", "file", name)
 		}
 	}
 }

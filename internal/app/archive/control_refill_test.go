@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"sync/atomic"
 	"testing"
 	"testing/fstest"
 
@@ -69,5 +70,24 @@ func TestEarlierControlLogIsCopiedFromItsOnlyHolder(t *testing.T) {
 				t.Errorf("the stored log has %d entries, expected 2", len(file.Entries))
 			}
 		})
+	}
+}
+
+func TestDamagedEarlierControlLogIsCountedOnce(t *testing.T) {
+	refillers, _ := startRefillers(t, 2, 2)
+	refiller, ctx := refillers[0], t.Context()
+	stored := refiller.Files.(fstest.MapFS)[control.GetFileName("earlier")]
+	stored.Data, refiller.DamagedLogCount = stored.Data[:len(stored.Data)/2], new(atomic.Uint64)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	attemptCount := 0
+	refiller.StoreControlLog = func(string, control.File) error {
+		if attemptCount++; attemptCount == 2 {
+			cancel()
+		}
+		return control.ErrNotCaughtUp
+	}
+	if refiller.RefillControlLogs(ctx); refiller.DamagedLogCount.Load() != 1 {
+		t.Errorf("DamagedLogCount is %d after %d passes, expected 1", refiller.DamagedLogCount.Load(), attemptCount)
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
@@ -64,6 +65,10 @@ type Refiller struct {
 	// Meeting is the current one. StoreControlLog atomically writes the log of another to Files.
 	Meeting         string
 	StoreControlLog func(name string, file control.File) error
+	// DamagedLogCount counts the logs of earlier meetings that were found damaged or removed. It may be nil.
+	DamagedLogCount *atomic.Uint64
+	// isLogWhole has, by file name, the result of the previous pass of RefillControlLogs.
+	isLogWhole map[string]bool
 }
 
 func (refiller *Refiller) issueToken() (string, error) {

@@ -47,6 +47,7 @@ func (collector serverCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.putCounter("overload_refusals_total", "Visits and TLS handshakes refused for lack of processor time.", process.overload.refusedCount.Load())
 	process.collectMonitor(sink)
 	process.collectReplays(sink)
+	status.ControlHealth.DamagedFileCount += int(process.damagedLogCount.Load())
 	collectIngest(sink, &status)
 	if meeting := process.mode.meetingRecording; process.mode.rehearsal != nil { // The rehearsal's own store starts empty, and so is complete.
 		status.Recording.IsStale, status.Recording.StoredBytes = meeting.IsStale, meeting.StoredBytes

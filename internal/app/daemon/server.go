@@ -75,6 +75,8 @@ type Server struct {
 	isLastToLeave atomic.Bool
 	// earlierLogMutex serializes the writes of the logs of other meetings.
 	earlierLogMutex sync.Mutex
+	// damagedLogCount counts those that were found damaged.
+	damagedLogCount atomic.Uint64
 	// claimsLock is true from the server's claim to its region's lock on reopening.
 	claimsLock atomic.Bool
 	openTime   time.Time

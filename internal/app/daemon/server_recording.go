@@ -48,7 +48,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 	refiller := &archive.Refiller{
 		Deployment: &loaded.Deployment.Deployment, ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey, Client: client,
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger, Meeting: loaded.Deployment.Meeting,
-		StoreControlLog: process.storeEarlierLog,
+		StoreControlLog: process.storeEarlierLog, DamagedLogCount: &process.damagedLogCount,
 	}
 	process.Mux.Handle("GET "+archive.ControlRefillPath+"{name...}", httpapi.HandlerFunc(refiller.ServeControlLogs))
 	process.AddCleanup(startTask(ctx, refiller.RefillControlLogs))

@@ -184,6 +184,7 @@ func (store *Store) writeTombstone(log *meetingLog, done func(err error)) {
 		Data: segment.EncodeTombstone(log.tombstone)}
 	store.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) {
 		log.isTombstoneDirty = log.isTombstoneDirty || result.Err != nil
+		log.storedTombstone = describeMetadata(request.Data, result.Err)
 		done(result.Err)
 	})
 }

@@ -11,7 +11,7 @@ import (
 	"example.com/meshrelay/internal/recording/segment"
 )
 
-var errChangedIdentity = errors.New("the contents have changed")
+var errChangedContents = errors.New("the contents have changed")
 
 // checkIdentityFiles restores each copy of the directory's identity that is damaged or absent. The first call takes
 // the identity from the first valid copy, which the driver has checked against the deployment.
@@ -45,7 +45,7 @@ func (store *Store) restoreIdentityFiles(results []node.DiskResult) {
 		// A copy that a new directory lacks is no damage, and one that a full disk cannot restore is reported once.
 		name := segment.IdentityFileNames[index]
 		if !store.isIdentityUnwritten[index] && (!isFirstCheck || !errors.Is(result.Err, fs.ErrNotExist)) {
-			store.reportDamage(name, 0, cmp.Or(result.Err, errChangedIdentity))
+			store.reportDamage(name, 0, cmp.Or(result.Err, errChangedContents))
 		}
 		store.isIdentityUnwritten[index] = true
 		store.env.Disk.Submit(node.DiskRequest{Operation: node.DiskReplace, Name: name, Data: store.identity},

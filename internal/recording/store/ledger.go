@@ -117,5 +117,6 @@ func (store *Store) writeLedger(log *meetingLog) {
 	log.ledger.isDirty, log.ledger.isWriting = false, true
 	store.env.Disk.Submit(request, func(_ clock.Instant, result node.DiskResult) {
 		log.ledger.isDirty, log.ledger.isWriting = log.ledger.isDirty || result.Err != nil, false
+		log.storedLedger = describeMetadata(request.Data, result.Err)
 	})
 }

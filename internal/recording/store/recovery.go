@@ -65,10 +65,12 @@ func (store *Store) recoverMetadata(now clock.Instant, names []segment.FileName,
 			var tombstone segment.Tombstone
 			tombstone, err = segment.ParseTombstone(result.Data)
 			store.applyTombstone(log, tombstone)
+			log.storedTombstone = describeMetadata(result.Data, err)
 		} else {
 			var ledger segment.Ledger
 			ledger, err = segment.ParseLedger(result.Data)
 			log.seal = sealState{Seal: ledger.Seal, isRestored: ledger.IsRestored}
+			log.storedLedger = describeMetadata(result.Data, err)
 			log.expectChunks(ledger.Missing)
 			log.ledger.version1 = ledger.Version1
 			log.ledger.recovered, log.ledger.isStored, log.ledger.isFinal = ledger.Held, err == nil, ledger.IsFinal

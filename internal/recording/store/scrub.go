@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -100,12 +99,12 @@ func (store *Store) checkFileSizes(done func(now clock.Instant)) {
 	// The disk keeps the order of requests, so the list shows every write that has completed by its callback.
 	store.env.Disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(now clock.Instant, result node.DiskResult) {
 		for _, file := range files {
-			index, isFound := slices.BinarySearchFunc(result.Files, file.name.String(), func(info node.FileInfo, name string) int {
-				return cmp.Compare(info.Name, name)
-			})
-			if result.Err == nil && (!isFound || result.Files[index].SizeBytes < int64(file.durableBytes)) {
+			if info, isFound := findListedFile(result.Files, file.name.String()); result.Err == nil && (!isFound || info.SizeBytes < int64(file.durableBytes)) {
 				store.suspectSegment(file)
 			}
+		}
+		if result.Err == nil {
+			store.checkMetadataFiles(result.Files)
 		}
 		for _, info := range result.Files {
 			name, isValid := segment.ParseFileName(info.Name)

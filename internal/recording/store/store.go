@@ -85,6 +85,8 @@ type meetingLog struct {
 	ledger           ledgerState
 	seal             sealState
 	tombstone        segment.Tombstone
+	// storedLedger and storedTombstone describe the files after the last read or write that has completed.
+	storedLedger, storedTombstone storedMetadata
 	// isTombstoneDirty is true until the tombstone is submitted to the disk.
 	isTombstoneDirty bool
 	// hasForeignSegments is true if the directory has segments that appeared after the start, and are not in segments.

@@ -12,6 +12,7 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/driver/durable"
 	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/segment"
 )
 
@@ -90,6 +91,9 @@ func copyDataDirectory(ctx context.Context, sourceDirectory, targetDirectory str
 	isOutdated := hasFile(filepath.Join(sourceDirectory, outdatedMarkerName))
 	options.Source, options.ExcludedDirectories = os.DirFS(sourceDirectory), []string{rehearsalDirectoryName, recoveryDirectoryName}
 	options.WriteFile = func(path string, data []byte) error {
+		if options.IsRestore && control.IsFileName(path) {
+			data = control.MarkRestoredFile(data)
+		}
 		path = filepath.Join(targetDirectory, filepath.FromSlash(path))
 		if err := durable.CreateDirectory(filepath.Dir(path), 0o700); err != nil {
 			return err

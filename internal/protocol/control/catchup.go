@@ -86,6 +86,7 @@ func (replica *Replica) updateCatchUp(now clock.Instant) {
 		return
 	}
 	replica.chooseStartLive()
+	replica.finishRestore(now)
 	replica.isCaughtUp = true
 	replica.handleChange(now)
 }
@@ -137,11 +138,19 @@ func (replica *Replica) forceStart(now clock.Instant) {
 	}
 	log := replica.logs[meetingLog]
 	issueEntry(log, marker, nil)
+	replica.moveSpeakersBackstage(now, forcedStartActor)
+	replica.commitAllEntries(now)
+}
+
+// moveSpeakersBackstage does nothing in a meeting that starts live, which may have no producer to bring them back.
+func (replica *Replica) moveSpeakersBackstage(now clock.Instant, actor string) {
+	log := replica.logs[meetingLog]
 	for _, speaker := range log.GetSnapshot(replica.config.Meeting, replica.startsLive, nil).GetSpeakers() {
-		// A meeting that starts live may have no producer to bring them back.
 		if speaker.IsOnStage && !replica.startsLive {
-			issueEntry(log, Action{Kind: MoveBackstage, Subject: speaker.Subject, Speaker: speaker.ID}, log.local.received.getHeads(maxParentCount))
+			action := Action{Kind: MoveBackstage, Subject: speaker.Subject, Speaker: speaker.ID}.Normalize()
+			if _, err := replica.issueEntry(now, log, actor, action, log.local.received.getHeads(maxParentCount)); err != nil {
+				replica.env.Logger.Error("entry of a move backstage is invalid", "actor", actor, "error", err)
+			}
 		}
 	}
-	replica.commitAllEntries(now)
 }

@@ -31,6 +31,8 @@ const (
 	provisionalRecord
 	// startedLiveRecord is empty, and stands for File.HasStartedLive.
 	startedLiveRecord
+	// fromBackupRecord is empty, and stands for File.isFromBackup.
+	fromBackupRecord
 )
 
 var fileFormat = record.Format{Magic: "MRCT", Version: 2}
@@ -47,6 +49,8 @@ type File struct {
 	committedIDs map[EntryID]bool
 	// isProvisional marks a file that was written before its server had chosen StartsLive.
 	isProvisional bool
+	// isFromBackup is true from MarkRestoredFile until the server has caught up.
+	isFromBackup bool
 }
 
 // GetFileName returns the name of a meeting's log in a server's data directory.
@@ -73,6 +77,9 @@ func EncodeFile(file File) []byte {
 	}
 	if file.HasStartedLive {
 		payloads = append(payloads, []byte{startedLiveRecord})
+	}
+	if file.isFromBackup {
+		payloads = append(payloads, []byte{fromBackupRecord})
 	}
 	return fileFormat.EncodeFile(payloads)
 }
@@ -125,6 +132,9 @@ func (file *File) addRecord(payload []byte) error {
 	case startedLiveRecord:
 		file.HasStartedLive = true
 		return nil
+	case fromBackupRecord:
+		file.isFromBackup = true
+		return nil
 	case entryRecord, committedEntryRecord:
 		entry, err := readEntry(&reader)
 		if err != nil {
@@ -134,7 +144,7 @@ func (file *File) addRecord(payload []byte) error {
 		file.committedIDs[entry.ID] = recordType == committedEntryRecord
 		return nil
 	default:
-		return fmt.Errorf("record type is %d, expected %d to %d", recordType, descriptionRecord, startedLiveRecord)
+		return fmt.Errorf("record type is %d, expected %d to %d", recordType, descriptionRecord, fromBackupRecord)
 	}
 }
 

@@ -28,6 +28,8 @@ const (
 	restoredFlag
 	// startedLiveFlag is File.HasStartedLive.
 	startedLiveFlag
+	// fromBackupFlag is File.isFromBackup.
+	fromBackupFlag
 )
 
 // Report is a replica's part of a heartbeat.
@@ -70,6 +72,7 @@ func (replica *Replica) getFlags(now clock.Instant) (flags uint16) {
 		!replica.isCaughtUp && replica.hasLog(func(log *replicatedLog) bool { return log.storage.isDamaged }),
 		!replica.isCaughtUp && replica.isStartLiveRestored,
 		replica.logs[meetingLog].storage.hasStartedLive,
+		replica.logs[meetingLog].storage.isFromBackup,
 	} {
 		if isSet {
 			flags |= 1 << index

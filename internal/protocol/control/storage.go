@@ -43,6 +43,8 @@ type storage struct {
 	startsLive, isProvisional bool
 	// hasStartedLive is File.HasStartedLive. It never becomes false again.
 	hasStartedLive bool
+	// isFromBackup is that of File.
+	isFromBackup bool
 }
 
 func (replica *Replica) loadLog(log *replicatedLog) {
@@ -55,6 +57,7 @@ func (replica *Replica) loadLog(log *replicatedLog) {
 		log.mergeFile(file)
 		if log == replica.logs[meetingLog] && !replica.isCaughtUp {
 			log.storage.startsLive, log.storage.isProvisional = file.StartsLive, file.isProvisional || file.Meeting == ""
+			log.storage.isFromBackup = file.isFromBackup
 			replica.restoreStartLive(file)
 		}
 		switch {
@@ -106,7 +109,7 @@ func (replica *Replica) getFile(log *replicatedLog) File {
 	file := File{Entries: copyEntries(log.entries), committedIDs: map[EntryID]bool{}}
 	if log == replica.logs[meetingLog] {
 		file.Meeting, file.StartsLive, file.isProvisional = replica.config.Meeting, log.storage.startsLive, log.storage.isProvisional
-		file.HasStartedLive = log.storage.hasStartedLive
+		file.HasStartedLive, file.isFromBackup = log.storage.hasStartedLive, log.storage.isFromBackup
 	}
 	for index, entry := range log.entries {
 		if log.local.committed.hasIndex(index) {

@@ -1,0 +1,38 @@
+package control
+
+import (
+	"slices"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+// restoreActor is the actor of the entries that finishRestore issues.
+const restoreActor = "restore"
+
+// MarkRestoredFile returns the contents for a meeting's log that a backup has as data. If the meeting was live, they tell the servers that
+// later commands can be lost. A damaged file stays as it is, and so does one of version 1.
+func MarkRestoredFile(data []byte) []byte {
+	file, err := ParseFile(data)
+	if err != nil || file.IsVersion1 || NewLog(file.Entries...).GetSnapshot(file.Meeting, false, nil).Phase != Live {
+		return data
+	}
+	file.isFromBackup = true
+	return EncodeFile(file)
+}
+
+// finishRestore precedes the end of the catch-up. If that rests on a backup, and on no server that kept running, a lost command
+// can have taken any speaker off air. So all go backstage.
+func (replica *Replica) finishRestore(now clock.Instant) {
+	log := replica.logs[meetingLog]
+	hasPeer := func(flags uint16) bool {
+		return slices.ContainsFunc(replica.peers, func(other *peer) bool { return other.matchedFlags&flags != 0 })
+	}
+	usesBackup := log.storage.isFromBackup || hasPeer(fromBackupFlag)
+	if log.storage.isFromBackup {
+		log.storage.isFromBackup, log.storage.isDirty = false, true
+	}
+	if usesBackup && !replica.isContinuous && !hasPeer(caughtUpFlag|continuousFlag) && log.GetSnapshot("", false, nil).Phase == Live {
+		replica.env.Logger.Warn("the meeting was live in the restored backup, and later commands can be lost; check the console")
+		replica.moveSpeakersBackstage(now, restoreActor)
+	}
+}

@@ -223,7 +223,7 @@ func (verdict *Verdict) addAbsentSpeakers(meeting string, subjects []string) {
 func (verdict *Verdict) addUnfinishedSources(meeting string, entries []control.Entry, sources []history.Source) {
 	snapshot := control.NewLog(entries...).GetSnapshot(meeting, false, nil)
 	for _, source := range sources {
-		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRevoked(speaker.Subject) {
+		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRemoved(speaker.Subject) {
 			verdict.unfinishedSources = append(verdict.unfinishedSources, source)
 			verdict.AddProblem(Unverified, "speaker %d in epoch %016x of meeting %s was on air or had unsent media at its last contact; "+
 				"reconnect the computer of %q, which resends it, or remove that speaker, and then repeat the command",

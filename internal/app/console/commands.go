@@ -93,6 +93,9 @@ func (console *Console) submitCommand(writer http.ResponseWriter, request *http.
 		if action.IsBlock = !*wasConnected; action.IsBlock && isAddressList(action.Text) {
 			return httpapi.NewProblem(http.StatusBadRequest, "text is %q, expected one address or the subject of a connected participant", action.Text)
 		}
+		if err := console.removeOtherSubjects(request.Context(), claims.Subject, action.Text); err != nil {
+			return err
+		}
 	}
 	outcome, err := console.runRequest(request.Context(), claims.Subject, control.Request{Action: action, SeenIDs: body.SeenIDs})
 	if err == nil {

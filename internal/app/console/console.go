@@ -90,6 +90,8 @@ type Config struct {
 	HasControlLog func(meeting string) bool
 	// TextStore receives the other servers' captions, questions and votes.
 	TextStore *textlog.Store
+	// ListOtherSubjects returns the subjects that one person has besides subject, as an attendee and as a guest. It may be nil.
+	ListOtherSubjects func(subject string) []string
 	// GetReplayCopy is replay.Library.GetStatus.
 	GetReplayCopy func(state control.ReplayState) replay.CopyStatus
 	Logger        *slog.Logger

@@ -24,3 +24,20 @@ func (console *Console) RunAction(ctx context.Context, actor string, action cont
 	_, err := console.runCommand(context.WithValue(ctx, arrivalTimeKey{}, time.Now()), actor, action)
 	return err
 }
+
+// removeOtherSubjects precedes the removal of subject, whose completion therefore implies that of these.
+func (console *Console) removeOtherSubjects(ctx context.Context, actor, subject string) error {
+	snapshot := console.getMeetingControl()
+	if console.ListOtherSubjects == nil || snapshot == nil {
+		return nil
+	}
+	for _, other := range console.ListOtherSubjects(subject) {
+		if other == actor || snapshot.IsRemoved(other) {
+			continue
+		}
+		if _, err := console.runCommand(ctx, actor, control.Action{Kind: control.RevokeSubject, Text: other}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

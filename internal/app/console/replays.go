@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/app/replay"
@@ -84,6 +85,9 @@ func (console *Console) preparePublication(command meetingCommand) (action contr
 	if console.isRecordingGone(command.snapshot, command.meeting) {
 		return action, httpapi.NewProblem(http.StatusConflict, "the recording of meeting %q is deleted or past its retention", name)
 	}
+	if command.meeting.Replay.IsPublished() { // A new request would take it offline until another build has succeeded.
+		return action, httpapi.NewProblem(http.StatusConflict, "the replay of meeting %q is published; to build it again, withdraw it first", name)
+	}
 	if _, err := replay.FindFFmpeg(console.self.Name); err != nil {
 		return action, httpapi.NewProblem(http.StatusConflict, "%v", err)
 	}
@@ -98,8 +102,8 @@ func prepareViewerRemoval(command meetingCommand) (action control.Action, err er
 		return action, err
 	}
 	subject := auth.NormalizeSubject(body.Subject)
-	if subject == "" || isAddressList(subject) {
-		return action, httpapi.NewProblem(http.StatusBadRequest, "subject is %q, expected one address or subject", body.Subject)
+	if subject == "" || isAddressList(subject) || strings.ContainsFunc(subject, unicode.IsSpace) {
+		return action, httpapi.NewProblem(http.StatusBadRequest, "subject is %q, expected one address or subject, not a name", body.Subject)
 	}
 	return control.Action{Kind: control.RemoveViewer, Meeting: command.meeting.Name, Text: control.GetPseudonym(subject)}, nil
 }

@@ -31,8 +31,9 @@ func (process *Server) mountConsole() {
 		Directory: filepath.Join(loaded.DataDirectory, reportDirectoryName), HTTPClient: client, Logger: process.Logger,
 		Rehearsal: process.mode.rehearsal, MeetingControl: process.mode.meetingControl, ProcessState: process.mode.processState,
 		StopServer: process.requestStop, IsMeetingDeleted: process.isMeetingDeleted, HasControlLog: process.hasControlLog,
-		TextStore:     process.text.store,
-		GetReplayCopy: process.replays.GetStatus,
+		TextStore:         process.text.store,
+		ListOtherSubjects: process.text.service.ListOtherSubjects,
+		GetReplayCopy:     process.replays.GetStatus,
 	})
 	process.console.Mount(process.Mux)
 }

@@ -117,34 +117,60 @@ func (service *Service) readGuest(current call, states ...board.InvitationState)
 // endInvitation revokes the guest's token also if this server knows of none, since another may be issuing it.
 func (service *Service) endInvitation(current call) (any, error) {
 	guest, err := service.readGuest(current, board.Ended)
-	if err == nil {
-		err = service.endGuest(current.request.Context(), current.claims.Subject, guest.Invitation, current.control)
+	if err != nil {
+		return nil, err
 	}
-	return guest.Invitation, err
-}
-
-func (service *Service) endGuest(ctx context.Context, actor string, invitation board.Invitation, snapshot *control.Snapshot) error {
-	if subject := invitation.GetGuestSubject(); !snapshot.IsRevoked(subject) {
-		if err := service.config.RunAction(ctx, actor, control.Action{Kind: control.RevokeSubject, Text: subject}); err != nil {
-			return err
+	ctx := current.request.Context()
+	if subject := guest.GetGuestSubject(); !current.control.IsRevoked(subject) {
+		if err := service.config.RunAction(ctx, current.claims.Subject, control.Action{Kind: control.RevokeSubject, Text: subject, IsReturn: true}); err != nil {
+			return nil, err
 		}
 	}
-	invitation.State = board.Ended
-	return service.saveInvitation(ctx, invitation)
+	return guest.Invitation, service.saveInvitation(ctx, guest.Invitation)
 }
 
-// endRemovedGuests ends the invitations whose attendee or guest a producer has removed. So does an erasure, after which no
-// removal of the attendee could find their invitation.
-func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.Snapshot) {
-	var guests []Guest
-	_ = service.useBoard(func(state *board.Board) error { // The store reports an unreadable log.
-		guests = slices.DeleteFunc(listGuests(state), func(guest Guest) bool {
-			return !state.IsQuestionErased(guest.QuestionID) && !snapshot.IsRevoked(guest.Question.Subject) && !snapshot.IsRevoked(guest.GetGuestSubject())
-		})
+// ListOtherSubjects returns the other subjects of the person with subject: their own as an attendee, and one for each invitation.
+func (service *Service) ListOtherSubjects(subject string) (subjects []string) {
+	_ = service.useBoard(func(state *board.Board) error { // endRemovedGuests makes up for a log that is not readable now.
+		guestSubjects, attendee := map[string][]string{}, subject
+		for _, invitation := range state.ListAllInvitations() {
+			if question, _ := state.FindQuestion(invitation.QuestionID); question.Subject != "" {
+				guestSubjects[question.Subject] = append(guestSubjects[question.Subject], invitation.GetGuestSubject())
+				if invitation.GetGuestSubject() == subject {
+					attendee = question.Subject
+				}
+			}
+		}
+		subjects = slices.DeleteFunc(append(guestSubjects[attendee], attendee), func(other string) bool { return other == subject })
 		return nil
 	})
-	for _, guest := range guests {
-		_ = service.endGuest(ctx, removalActor, guest.Invitation, snapshot) // The next call repeats it.
+	return subjects
+}
+
+// endRemovedGuests removes each guest whose attendee was removed by a server that lacked the invitation, and ends the invitations of
+// revoked guests. An erasure counts as a removal, since none could find the invitation afterwards.
+func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.Snapshot) {
+	var removedSubjects []string
+	var endedInvitations []board.Invitation
+	_ = service.useBoard(func(state *board.Board) error { // The store reports an unreadable log.
+		for _, invitation := range state.ListAllInvitations() {
+			question, _ := state.FindQuestion(invitation.QuestionID)
+			subject := invitation.GetGuestSubject()
+			if !snapshot.IsRemoved(subject) && (state.IsQuestionErased(invitation.QuestionID) || snapshot.IsRevoked(question.Subject)) {
+				removedSubjects = append(removedSubjects, subject)
+			} else if snapshot.IsRevoked(subject) && invitation.State != board.Ended {
+				invitation.State = board.Ended
+				endedInvitations = append(endedInvitations, invitation)
+			}
+		}
+		return nil
+	})
+	// The next call repeats what fails.
+	for _, subject := range removedSubjects {
+		_ = service.config.RunAction(ctx, removalActor, control.Action{Kind: control.RevokeSubject, Text: subject})
+	}
+	for _, invitation := range endedInvitations {
+		_ = service.saveInvitation(ctx, invitation)
 	}
 }
 

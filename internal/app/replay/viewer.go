@@ -3,6 +3,7 @@ package replay
 import (
 	"cmp"
 	"crypto/ed25519"
+	"encoding/hex"
 	"io"
 	"maps"
 	"net/http"
@@ -24,7 +25,7 @@ const (
 	// PlaybackPath answers a participant's token with a Playback.
 	PlaybackPath   = "/api/replay/playback"
 	filePathPrefix = "/api/replay/files/"
-	// ticketLifetime bounds the use of a file's URL after the key of its viewer's link is retired. The page then gets a new URL.
+	// ticketLifetime bounds the use of a file's URL by whoever finds it in a log. The page then gets a new URL.
 	ticketLifetime = 4 * time.Hour
 	// accessCheckInterval is how long a response can outlast a removal, a withdrawal or the start of a live meeting.
 	accessCheckInterval = 100 * time.Millisecond
@@ -122,7 +123,9 @@ func (library *Library) servePlayback(writer http.ResponseWriter, request *http.
 		return errNotStored
 	}
 	expiry := slices.MinFunc([]time.Time{claims.Expiry, time.Now().Add(ticketLifetime)}, time.Time.Compare)
-	ticket, err := auth.IssueToken(suite.Standard{}, library.config.SigningKey, auth.Claims{Meeting: claims.Meeting, Subject: claims.Subject, Role: auth.Attendee, Expiry: expiry})
+	ticket, err := auth.IssueToken(suite.Standard{}, library.config.SigningKey, auth.Claims{
+		Meeting: claims.Meeting, Subject: claims.Subject, Role: auth.Attendee, Expiry: expiry, Name: library.findSignerName(httpapi.GetBearerToken(request)),
+	})
 	if err != nil {
 		return err
 	}
@@ -139,11 +142,32 @@ func (library *Library) servePlayback(writer http.ResponseWriter, request *http.
 	return nil
 }
 
+// getSignerName is the Name in a ticket whose link has a signature of key.
+func getSignerName(key ed25519.PublicKey) string { return hex.EncodeToString(key[:8]) }
+
+// findSignerName returns getSignerName of the key that has signed token, or "".
+func (library *Library) findSignerName(token string) string {
+	keys := library.config.Deployment.GetTokenKeys()
+	for index, key := range keys {
+		// The caller has verified token, so the last key needs no second check.
+		if index == len(keys)-1 || auth.IsSignedByAny(suite.Standard{}, keys[index:index+1], token) {
+			return getSignerName(key)
+		}
+	}
+	return ""
+}
+
 func (library *Library) serveFile(writer http.ResponseWriter, request *http.Request) error {
 	key, _ := library.config.SigningKey.Public().(ed25519.PublicKey)
 	claims, err := auth.VerifyToken(suite.Standard{}, []ed25519.PublicKey{key}, request.URL.Query().Get("ticket"), time.Now())
 	if err != nil {
 		return httpapi.NewProblem(http.StatusUnauthorized, "ticket: %v", err)
+	}
+	if claims.Role != auth.Attendee { // This key also signs the tokens of guests.
+		return httpapi.NewProblem(http.StatusUnauthorized, "ticket: role is %v, expected a ticket from %s", claims.Role, PlaybackPath)
+	}
+	if !slices.ContainsFunc(library.config.Deployment.GetTokenKeys(), func(key ed25519.PublicKey) bool { return getSignerName(key) == claims.Name }) {
+		return httpapi.NewProblem(http.StatusUnauthorized, "ticket: the key of its link is retired")
 	}
 	connlimit.ProtectRequest(request.Context())
 	if err := httpapi.DelayRequest(request, library.config.IsResuming); err != nil {

@@ -16,12 +16,17 @@ const (
 	FirstGuestSpeakerID media.SpeakerID = 3072
 )
 
+// IsGuest reports whether claims have the form of a guest's.
+func IsGuest(claims Claims) bool {
+	return claims.Role == Speaker && claims.Speaker >= FirstGuestSpeakerID && strings.HasPrefix(claims.Subject, GuestSubjectPrefix) && !IsAddress(claims.Subject)
+}
+
 // SelectTokenKeys returns the keys that may have signed token: those of servers.GetTokenKeys, and for a guest's claims also
 // those of the servers of its region.
 func SelectTokenKeys(servers *deployment.Deployment, token string) []ed25519.PublicKey {
 	keys := slices.Clip(servers.GetTokenKeys())
 	claims, err := ReadClaims(token)
-	if err != nil || claims.Role != Speaker || claims.Speaker < FirstGuestSpeakerID || !strings.HasPrefix(claims.Subject, GuestSubjectPrefix) || IsAddress(claims.Subject) {
+	if err != nil || !IsGuest(claims) {
 		return keys
 	}
 	for _, region := range servers.Regions {

@@ -160,6 +160,8 @@ type Action struct {
 	StartTime int64 `json:"start_time,omitempty"`
 	// IsBlock marks a RevokeSubject whose issuer found nobody connected with that subject. It changes only the description.
 	IsBlock bool `json:"is_block,omitempty"`
+	// IsReturn marks a RevokeSubject that returns a guest to the audience. The guest's program may still send what it captured before.
+	IsReturn bool `json:"-"`
 }
 
 // Normalize returns action with its subjects in normal form, and without the fields that its kind does not use.
@@ -181,6 +183,7 @@ func (action Action) Normalize() Action {
 		normal.StartTime = action.StartTime
 	case RevokeSubject, RevokeOperator:
 		normal.Text, normal.IsBlock = auth.NormalizeSubject(action.Text), action.IsBlock && action.Kind == RevokeSubject
+		normal.IsReturn = action.IsReturn && action.Kind == RevokeSubject
 	}
 	return normal
 }

@@ -20,8 +20,8 @@ const (
 	maxParentCount = 48
 	// maxEntryBytes lets an entry fit one datagram.
 	maxEntryBytes = 1100
-	// blockFlag encodes Action.IsBlock in the byte of the start mode.
-	blockFlag byte = 0x40
+	// blockFlag and returnFlag encode Action.IsBlock and Action.IsReturn in the byte of the start mode.
+	blockFlag, returnFlag byte = 0x40, 0x20
 )
 
 // EntryID is the start of the SHA-256 hash of an entry's encoding. A removal is hashed as it is after an erasure.
@@ -131,6 +131,9 @@ func appendEntry(buffer []byte, entry *Entry) []byte {
 	if entry.IsBlock {
 		marker |= blockFlag
 	}
+	if entry.IsReturn {
+		marker |= returnFlag
+	}
 	if len(entry.ClockBounds) > 0 {
 		buffer = appendClockBounds(append(buffer, marker|clockBoundsFlag), entry.ClockBounds)
 	} else {
@@ -155,6 +158,9 @@ func readVersion1Fields(reader *binenc.Reader) *Entry {
 func readEntry(reader *binenc.Reader) (*Entry, error) {
 	entry := readVersion1Fields(reader)
 	marker := reader.ReadUint8()
+	if marker&returnFlag != 0 && marker != version1Marker|returnFlag {
+		marker, entry.IsReturn = marker&^returnFlag, true
+	}
 	if marker&blockFlag != 0 && marker != version1Marker|blockFlag {
 		marker, entry.IsBlock = marker&^blockFlag, true
 	}

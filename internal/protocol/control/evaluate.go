@@ -27,7 +27,8 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 	}
 	snapshot := &Snapshot{
 		Version: uint64(len(entries)), Meeting: meeting, startsLive: startLive, removalIDs: map[string]EntryID{}, bindings: map[media.SpeakerID][]binding{},
-		stageStates: map[person]stageState{}, revokedSubjects: map[string]bool{}, revokedOperators: map[string]bool{}, disabledSites: map[string]bool{},
+		returnedGuests: map[string]bool{},
+		stageStates:    map[person]stageState{}, revokedSubjects: map[string]bool{}, revokedOperators: map[string]bool{}, disabledSites: map[string]bool{},
 	}
 	if startLive {
 		snapshot.Phase = Live
@@ -56,6 +57,7 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 		case DisablePeering, EnablePeering:
 			siteCommands[entry.Text] = append(siteCommands[entry.Text], entry)
 		case RevokeSubject:
+			snapshot.returnedGuests[entry.Text] = entry.IsReturn && (snapshot.returnedGuests[entry.Text] || !snapshot.revokedSubjects[entry.Text])
 			snapshot.revokedSubjects[entry.Text], snapshot.removalIDs[entry.Text] = true, entry.ID
 			snapshot.addOffAirPeriods(person{subject: entry.Text}, offAirPeriod{start: entry.Time})
 			snapshot.hasRevokedPseudonym = snapshot.hasRevokedPseudonym || isPseudonym(entry.Text)

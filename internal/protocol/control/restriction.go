@@ -10,7 +10,8 @@ type RestrictionStatus uint8
 
 // Speakers receive these values.
 const (
-	// RestrictionMutes, RestrictionKeepsBackstage and RestrictionEndsMeeting are in effect. A removal keeps the speaker backstage.
+	// RestrictionMutes, RestrictionKeepsBackstage and RestrictionEndsMeeting are in effect. A removal keeps the speaker backstage,
+	// and a return to the audience ends the meeting for that guest.
 	RestrictionMutes RestrictionStatus = iota
 	RestrictionKeepsBackstage
 	RestrictionEndsMeeting
@@ -58,7 +59,9 @@ func (snapshot *Snapshot) GetRestrictions(subject string) (restrictions []Restri
 	if removalID == 0 && snapshot.hasRevokedPseudonym {
 		removalID = snapshot.removalIDs[GetPseudonym(subject)]
 	}
-	if removalID != 0 {
+	if snapshot.IsReturned(subject) {
+		restrictions = append(restrictions, Restriction{removalID, RestrictionEndsMeeting})
+	} else if removalID != 0 {
 		restrictions = append(restrictions, Restriction{removalID, RestrictionKeepsBackstage})
 	}
 	var counts [RestrictionLifted]int

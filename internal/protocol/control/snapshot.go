@@ -94,8 +94,10 @@ type Snapshot struct {
 	removalIDs       map[string]EntryID
 	revokedSubjects  map[string]bool
 	revokedOperators map[string]bool
-	disabledSites    map[string]bool
-	view             []byte
+	// returnedGuests is true for those of revokedSubjects whose every RevokeSubject has IsReturn.
+	returnedGuests map[string]bool
+	disabledSites  map[string]bool
+	view           []byte
 }
 
 // GetEgressCap returns the cap in effect, as a share of delivery. An operator can only raise the configured one.
@@ -109,6 +111,14 @@ func (snapshot *Snapshot) StartsLive() bool { return snapshot.startsLive }
 // IsRevoked reports whether a producer has removed the participant with the token subject.
 func (snapshot *Snapshot) IsRevoked(subject string) bool {
 	return snapshot.revokedSubjects[subject] || snapshot.hasRevokedPseudonym && snapshot.revokedSubjects[GetPseudonym(subject)]
+}
+
+// IsReturned reports whether subject is that of a guest whose turn has ended, and whom nobody has removed. IsRevoked is then true too.
+func (snapshot *Snapshot) IsReturned(subject string) bool { return snapshot.returnedGuests[subject] }
+
+// IsRemoved reports whether the servers take nothing from the speaker with subject, not even what was captured on air.
+func (snapshot *Snapshot) IsRemoved(subject string) bool {
+	return snapshot.IsRevoked(subject) && !snapshot.IsReturned(subject)
 }
 
 // IsOperatorRevoked reports whether the operator's and relay's tokens with subject are revoked for all meetings.

@@ -69,3 +69,6 @@ func ParseView(encoded []byte) (View, error) {
 	}
 	return view, nil
 }
+
+// GetEndedView returns the encoded View for a guest whose turn has ended.
+func GetEndedView() []byte { return encodeView(&Snapshot{Phase: Ended}, false) }

@@ -22,7 +22,7 @@ const maxReadingAge = time.Second
 func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool) []string {
 	subjects, contactEnds, hasNotes := map[string]bool{}, map[Source]uint32{}, map[ClockID]bool{}
 	for _, entry := range rule.entries {
-		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRevoked(entry.Subject) {
+		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRemoved(entry.Subject) {
 			subjects[entry.Subject] = true
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 func (speaker *connection) hasReturnFeed(now clock.Instant) bool {
-	return speaker.ping.HasPlayer && speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout
+	return speaker.ping.HasPlayer && !speaker.isReturned && speaker.ping.IsForwarder && now.Sub(speaker.pingTime) < forwarderTimeout
 }
 
 // sendThumbnail sends a chunk of a thumbnail, which can be from backstage, if the return feed of speaker has it.

@@ -64,6 +64,8 @@ type connection struct {
 	gate               livechunk.Gate
 	nextEpochCheckTime clock.Instant
 	cues               []pendingCue
+	// isReturned is true for a guest who may only send the rest of their turn.
+	isReturned bool
 }
 
 func (machine *Machine) acceptSpeaker(token string) (any, error) {
@@ -81,12 +83,12 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 		return nil, fmt.Errorf("token is for meeting %q, expected %q", claims.Meeting, machine.config.Meeting)
 	case !machine.isReady():
 		return nil, session.ErrIgnore
-	case machine.snapshot.IsRevoked(claims.Subject):
+	case machine.snapshot.IsRemoved(claims.Subject):
 		return nil, fmt.Errorf("a producer has removed %q from the meeting", claims.Subject)
 	case claims.Role == auth.Producer:
 		claims.Speaker = 0
 	}
-	return &connection{claims: claims}, nil
+	return &connection{claims: claims, isReturned: machine.snapshot.IsReturned(claims.Subject)}, nil
 }
 
 func (machine *Machine) addConnection(now clock.Instant, speaker *connection, link *session.Session) {
@@ -111,10 +113,15 @@ func (machine *Machine) addConnection(now clock.Instant, speaker *connection, li
 	machine.env.Logger.Info("speaker connected", "speaker", speaker.claims.Speaker, "address", link.GetEndpoint().Address)
 }
 
-// updateConnections closes silent and revoked speakers' sessions, and sends the delayed feedback.
+// isExpiredGuest reports whether speaker is a guest whose token has expired. Other speakers keep the sessions that they have.
+func (machine *Machine) isExpiredGuest(speaker *connection) bool {
+	return auth.IsGuest(speaker.claims) && !machine.env.GetWallTime().Before(speaker.claims.Expiry)
+}
+
+// updateConnections closes silent, removed and expired speakers' sessions, and sends the delayed feedback.
 func (machine *Machine) updateConnections(now clock.Instant) {
 	machine.connections = slices.DeleteFunc(machine.connections, func(speaker *connection) bool {
-		if speaker.link.IsEstablished() && now.Sub(speaker.messageTime) < connectionTimeout && !machine.snapshot.IsRevoked(speaker.claims.Subject) {
+		if speaker.link.IsEstablished() && now.Sub(speaker.messageTime) < connectionTimeout && !machine.snapshot.IsRemoved(speaker.claims.Subject) && !machine.isExpiredGuest(speaker) {
 			return false
 		}
 		machine.table.Close(speaker.link)
@@ -122,6 +129,7 @@ func (machine *Machine) updateConnections(now clock.Instant) {
 		return true
 	})
 	for _, speaker := range machine.connections {
+		speaker.isReturned = machine.snapshot.IsReturned(speaker.claims.Subject)
 		if speaker.unreportedPacketCount > 0 {
 			machine.sendFeedback(now, speaker)
 		}
@@ -215,7 +223,12 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 	}
 	speaker.ping, speaker.pingTime = ping, now
 	if digest := machine.replica.GetDigest(); ping.IsForwarder && ping.ViewDigest != digest {
-		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, machine.replica.GetSnapshot().GetSpeakerView()) // machine.snapshot can be older than digest.
+		snapshot := machine.replica.GetSnapshot() // machine.snapshot can be older than digest.
+		view := snapshot.GetSpeakerView()
+		if snapshot.IsReturned(speaker.claims.Subject) {
+			view = control.GetEndedView()
+		}
+		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, view)
 		machine.table.Send(speaker.link, machine.buffer)
 	}
 	if ping.Epoch == 0 {

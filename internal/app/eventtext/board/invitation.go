@@ -33,7 +33,7 @@ type Invitation struct {
 	State      InvitationState `json:"state"`
 }
 
-// GetGuestSubject returns the subject under which the author speaks. Its removal leaves them in the audience.
+// GetGuestSubject returns the subject under which the author speaks.
 func (invitation Invitation) GetGuestSubject() string {
 	return fmt.Sprintf("%s%x", auth.GuestSubjectPrefix, invitation.ID[:4])
 }
@@ -53,10 +53,14 @@ func (board *Board) FindInvitation(id ID) (Invitation, error) {
 	return invitation, nil
 }
 
+// ListAllInvitations returns the invitations in any state, ordered by ID.
+func (board *Board) ListAllInvitations() []Invitation {
+	return slices.SortedFunc(maps.Values(board.invitations), func(left, right Invitation) int { return slices.Compare(left.ID[:], right.ID[:]) })
+}
+
 // ListInvitations returns the invitations that have not ended, ordered by ID.
 func (board *Board) ListInvitations() []Invitation {
-	invitations := slices.SortedFunc(maps.Values(board.invitations), func(left, right Invitation) int { return slices.Compare(left.ID[:], right.ID[:]) })
-	return slices.DeleteFunc(invitations, func(invitation Invitation) bool { return invitation.State == Ended })
+	return slices.DeleteFunc(board.ListAllInvitations(), func(invitation Invitation) bool { return invitation.State == Ended })
 }
 
 // PrepareInvitation returns the record of a new invitation, or of a later state of a known one.

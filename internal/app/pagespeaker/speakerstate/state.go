@@ -26,6 +26,8 @@ type State struct {
 	SessionID    string          `json:"session_id"`
 	IsPublishing bool            `json:"is_publishing"`
 	IsStopping   bool            `json:"is_stopping"`
+	// IsFinished is true once the meeting has ended for the speaker, and the servers have all its media and know that none follows.
+	IsFinished bool `json:"is_finished"`
 	// SavedUntil is Unix time in milliseconds, or 0. Both durations are whole seconds.
 	SavedUntil int64             `json:"saved_until_ms"`
 	SavedLag   int64             `json:"saved_lag_ms"`
@@ -40,6 +42,7 @@ func Describe(now clock.Instant, status *speaker.Status, oldestHeldTime clock.In
 		State: status.State, View: status.View, IsOnStage: status.IsOnStage, IsMuted: status.IsMuted, IsActive: status.IsActive, HasThumbnail: status.HasThumbnail,
 		SavedLag: status.Recording.Lag.Truncate(time.Second).Milliseconds(), Warnings: listWarnings(status), Cues: status.Cues,
 	}
+	state.IsFinished = status.Phase == control.Ended && oldestHeldTime == clock.Never && status.Recording.UnsavedBytes == 0 && !status.Recording.IsAirStatePending
 	if status.IsActiveHeld {
 		state.HeldSpeaker = status.ActiveSpeaker
 	}

@@ -54,7 +54,7 @@ export class ReplayPanel {
       const input = getElement("replay-subject", HTMLInputElement);
       const subject = input.value;
       const removal = { title: `Remove ${subject}?`, text: "Their link no longer plays this replay. This cannot be undone.", label: "Remove", isDangerous: true };
-      if (await this.#submitCommand(removal, "POST", "/removals", { subject }, `${subject} is removed.`)) input.value = "";
+      if (await this.#submitCommand(removal, "POST", "/removals", { subject }, `No link that was issued to exactly ${subject} plays this replay now. A different spelling is not affected.`)) input.value = "";
     });
   }
 

@@ -1,9 +1,16 @@
 // Asks for the attendee's consent when a producer invites them on air.
 
-import { formatError, token } from "./api.js";
+import { formatError, sendRequest, token } from "./api.js";
 import { loadSubmissions } from "./audience_memory.js";
 import { bindButton, setText, setVisible } from "./dom.js";
 import { liveText } from "./live_text.js";
+
+const originTimeoutMs = 2000;
+
+/** Reports whether this page's origin is a server that answers. A guest stays there if so, since it stores their choices and receipts. */
+function isOriginAvailable() {
+  return sendRequest("/api/options", { signal: AbortSignal.timeout(originTimeoutMs) }).then(() => true, () => false);
+}
 
 /** @param {import("./submitter.js").Submitter} submitter */
 export function bindInvitation(submitter) {
@@ -20,7 +27,8 @@ export function bindInvitation(submitter) {
     const body = { id: invitationID, state };
     const link = await submitter.submitBody("/api/audience/replies", () => body, showFailure);
     setVisible("invitation", false);
-    if (link.token) location.assign(`${link.server_url}/speaker#${new URLSearchParams({ token: link.token, attendee_token: token })}`);
+    if (!link.token) return;
+    location.assign(`${(await isOriginAvailable()) ? "" : link.server_url}/speaker#${new URLSearchParams({ token: link.token, attendee_token: token })}`);
   };
   bindButton("accept-invitation", () => sendReply("accepted").catch(showFailure));
   bindButton("decline-invitation", () => sendReply("declined").catch(showFailure));

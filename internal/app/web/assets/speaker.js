@@ -131,7 +131,7 @@ class SpeakerPage {
     if (state.state === "superseded" && previous?.state !== "superseded" && state.session_id) this.#leave();
     if (state.is_stopping) this.#leave();
     if (state.view.phase === "ended" || state.state === "refused") this.#endCapture();
-    if (state.state === "refused" && previous?.state !== "refused") returnToAudience();
+    if ((state.state === "refused" && previous?.state !== "refused") || (state.is_finished && !previous?.is_finished)) returnToAudience();
     if (!previous) this.#openStudio();
     renderControls(this.#capture, this.#hasOtherPublisher());
   }

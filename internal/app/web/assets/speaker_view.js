@@ -1,6 +1,6 @@
 // Draws the speaker page.
 
-import { formatError } from "./api.js";
+import { formatError, linkParameters } from "./api.js";
 import { createElement, getElement, setPill, setText, setVisible } from "./dom.js";
 import { getSpeakerName } from "./tile.js";
 
@@ -19,6 +19,7 @@ const savedLagWarningMs = 5000;
  * @property {string} session_id The source's session, or empty.
  * @property {boolean} is_publishing
  * @property {boolean} is_stopping The user is stopping the program.
+ * @property {boolean} [is_finished] The meeting has ended for this speaker, and the servers have everything.
  * @property {number} saved_until_ms Unix time, or 0 if unknown.
  * @property {number} saved_lag_ms
  * @property {string[] | null} warnings
@@ -33,6 +34,7 @@ const savedLagWarningMs = 5000;
  */
 function describeState(state, isMicrophoneOn, isJoined) {
   if (!state) return ["Offline", "warning", "The meshrelay speaker program on this computer is not answering. Start it, or open your link again."];
+  if (state.view.phase === "ended" && linkParameters.has("attendee_token")) return ["Ended", "neutral", "Your turn has ended. You return to the audience once it is saved."];
   if (state.view.phase === "ended") return ["Ended", "neutral", "The meeting has ended."];
   if (state.state === "refused") return ["Refused", "warning", "You are not in the meeting. Ask its organizer for help."];
   if (state.state === "superseded") return ["Joined elsewhere", "warning", "Your link is or was in use in another place. Join to take over."];

@@ -1,0 +1,14 @@
+# O11, O12: a guest and their attendee were removed separately, and an expiry disconnected nobody
+
+**Found by** a tester (a model) of text and the replay.
+
+**Causes.** A loop copied an attendee's removal to the guest once a second, and nothing copied it the other way. Only a handshake checked a token's expiry.
+
+**Fix.** The server that takes a removal first removes the person's other subjects, which it finds in the invitations. The requested entry follows those, so its completion implies theirs.
+The loop remains for an invitation that this server lacks, as in a partition. Ingest machines close a guest's session at the expiry.
+
+**Cost.** A removal of a guest takes two commands in turn. What a guest has not sent at the expiry is not recorded, and the export says so.
+
+**What remains.** If the server lacks the invitation, removing the guest's subject leaves the attendee, and removing the attendee takes up to 1 s more after the partition. An expired guest's invitation stays listed until a producer ends it.
+
+**Test.** `TestRemovalOfAGuestOrOfTheAttendeeRemovesBoth`, `TestGuestIsDisconnectedAtTheExpiry`.

@@ -1,0 +1,16 @@
+# S8: Return to the audience lost the guest's unsent media
+
+**Found by** a tester (a model) of the clients.
+
+**Symptom.** After an outage or on a narrow uplink, 12 of 17 s of a guest's turn were missing, and the export exited with 0.
+
+**Cause.** A return was a removal of the guest's subject. Servers take nothing from a removed speaker, and the export does not wait for one. The log could not tell the two apart.
+
+**Fix.** The entry records that it is a return. The guest is off air from then on, as before. The ingest machines still admit the guest's program, send it no media and no names, and tell it that the meeting has ended.
+The page returns to the audience once the servers have its media and its closing report. Until then the export exits with 3.
+
+Moving the guest backstage and revoking later was rejected: the guest would hear the green room for as long as their program claimed to have unsent media.
+
+**Cost.** A control entry has one more flag, which 1203d532 cannot read. Its returns stay removals. A guest who never reconnects keeps the export at 3 until they are removed.
+
+**Test.** `TestReturnedGuestSendsTheRestOfTheirTurn`, `TestReturnedGuestReceivesNothingAndCanBeRemoved`.

@@ -8,8 +8,8 @@
 
 **Fix.** Each region seals the text log of every meeting, also an empty one, with a record that lists what all its servers, or all but one, hold. A backup needs that record and all that it lists. An export needs it, or the logs of all servers but one. The file `text-sealing` tells such a directory from that of an earlier release, which keeps the earlier rule.
 
-**Test.** `TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt`, and `seal_test.go` in `textlog`.
+**Test.** `TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt`, `TestRegionThatIsRestoredWithoutItsTextStaysUnverified`, and `seal_test.go` in `textlog`.
 
-**Cost.** A backup waits up to 6 s more. A vote that is in flight at the end can get 503. Servers that are restored from a backup whose status was 3 for its text seal what they have, so only the backup and the restore report that loss.
+**Cost.** A backup waits up to 6 s more. A vote that is in flight at the end can get 503. A region that is restored from a backup without a seal of the text adds none, so that meeting stays unverified unless another region has the seal.
 
 **Rejected.** The vector in the recording's seal: that travels in datagrams and is made in the simulated core, which has no text. One seal for each server: a backup would have to know the region's members at that time.

@@ -244,6 +244,7 @@ func (meeting *copiedMeeting) canHaveContinued(region string) bool {
 func (job *directoryCopy) writeLedger(id segment.MeetingID) error {
 	ledger := job.meetings[id].ledger
 	ledger.IsRestored = ledger.IsRestored || job.IsRestore && job.meetings[id].canHaveContinued(job.region)
+	ledger.IsRestored = ledger.IsRestored || job.IsRestore && isFinalSeal(ledger.Seal, job.region) && job.text.lacksSeal(id, ledger.Seal)
 	if ledger.IsEmpty() {
 		return nil
 	}

@@ -135,7 +135,8 @@ func hasAllButOneServer(listings []*Listing, index int, region segment.RegionNam
 	for server, name := range region.Servers {
 		if slices.ContainsFunc(listings, func(listing *Listing) bool {
 			isOver := listing.IsOver || listing.Control.hasEnded() || listing.Seal.HasRegion(region.Name)
-			return listing.Identity.Region == index && listing.Identity.Server == server && isOver && listing.IsReconciled == listing.IsRunning
+			isUnproved := listing.IsRestored && isFinalSeal(listing.Seal, region.Name)
+			return !isUnproved && listing.Identity.Region == index && listing.Identity.Server == server && isOver && listing.IsReconciled == listing.IsRunning
 		}) {
 			readCount++
 		} else if name != segment.VacantName {

@@ -57,7 +57,7 @@ func waitForTextSeals(ctx context.Context, files fs.FS, region string, deadline 
 		return
 	}
 	isPending := func(meeting string) bool {
-		seal := readSeal(files, meeting)
+		seal := readLedgerFile(files, meeting).Seal
 		data, _ := fs.ReadFile(files, textlog.GetFilePath(meeting)) // CopyDirectory reports a failure.
 		summary, _ := textlog.SummarizeFile(data, region)
 		return hasSignature(seal, region) && (summary.MissingCount > 0 || !summary.HasSeal(seal.Generation)) && !IsMeetingDeleted(files, meeting)
@@ -69,15 +69,32 @@ func waitForTextSeals(ctx context.Context, files fs.FS, region string, deadline 
 	}
 }
 
-func readSeal(files fs.FS, meeting string) segment.Seal {
+func readLedgerFile(files fs.FS, meeting string) segment.Ledger {
 	data, _ := fs.ReadFile(files, getFileName(meeting, segment.LedgerFile)) // The recording store repairs a ledger.
 	ledger, _ := segment.ParseLedger(data)
-	return ledger.Seal
+	return ledger
+}
+
+// lacksSeal reports whether the text of a meeting whose recording has seal should have a seal in the copy, and has none.
+func (text *copiedText) lacksSeal(id segment.MeetingID, seal segment.Seal) bool {
+	return text.isSealing && !text.logs[id].HasSeal(seal.Generation)
+}
+
+// isFinalSeal reports whether region has sealed the recording of a meeting that has ended. Only the text can then be the reason
+// for segment.Ledger.IsRestored.
+func isFinalSeal(seal segment.Seal, region string) bool {
+	return seal.Generation == segment.EndedGeneration && seal.HasRegion(region)
+}
+
+// IsRestoredWithoutTextSeal reports whether region was restored from a backup that did not prove the text of meeting whole.
+func IsRestoredWithoutTextSeal(files fs.FS, meeting, region string) bool {
+	ledger := readLedgerFile(files, meeting)
+	return ledger.IsRestored && isFinalSeal(ledger.Seal, region)
 }
 
 // ReadSealGeneration returns the generation of the seal of meeting in the data directory files, or 0 if it has none.
 func ReadSealGeneration(files fs.FS, meeting string) uint32 {
-	return readSeal(files, meeting).Generation
+	return readLedgerFile(files, meeting).Seal.Generation
 }
 
 // ListEarlierMeetings returns the meetings other than current that have a control log in the data directory files.

@@ -108,6 +108,7 @@ func (process *Server) newTextSealing() *textlog.SealConfig {
 		return nil // The server that follows the rehearsal seals.
 	}
 	files, current := os.DirFS(process.Config.DataDirectory), process.Config.Deployment.Meeting
+	region := process.Config.Deployment.Regions[process.Config.ID.Region].Name
 	listStoredMeetings := sync.OnceValue(func() []string { return archive.ListEarlierMeetings(files, current) })
 	return &textlog.SealConfig{
 		ListEarlierMeetings: func() []string {
@@ -130,6 +131,7 @@ func (process *Server) newTextSealing() *textlog.SealConfig {
 			if state, _ := snapshot.Schedule.FindMeeting(meeting); meeting != current && !state.HasEnded() {
 				closure.Generation = archive.ReadSealGeneration(files, meeting)
 			}
+			closure.IsUnproved = archive.IsRestoredWithoutTextSeal(files, meeting, region)
 			return closure
 		},
 	}

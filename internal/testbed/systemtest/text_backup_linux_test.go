@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
@@ -59,4 +60,29 @@ func TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt(t *testing.T)
 		summary, _ := textlog.SummarizeFile(data, "lab")
 		return summary.Damage == nil && summary.MissingCount == 0 && readServerMetric(t, cluster, 0, "meshrelay_recording_damaged_files_total") == 1
 	})
+}
+
+func TestRegionThatIsRestoredWithoutItsTextStaysUnverified(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	servers := startServers(t, meeting, cluster)
+	producer, directory, backupDirectory := waitForMeeting(t, meeting, cluster, 0), meeting.getDataDirectory("lab-1"), t.TempDir()
+	openPoll(t, producer)
+	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
+	testutil.WaitUntil(t, "the ledger has the end", func() bool { return archive.ReadSealGeneration(os.DirFS(directory), "q1") > 0 })
+	runCommand(t, "", executable, "recording", "backup", "--data-directory", directory, "--out", backupDirectory)
+	testutil.CheckNoError(t, os.Remove(filepath.Join(backupDirectory, textlog.GetFilePath("q1"))))
+	killProcesses(t, servers...)
+	for _, server := range cluster.Servers {
+		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(server.Name)))
+		startProcess(t, nil, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, server.Name), "--from", backupDirectory).
+			expectExit(t, 3, "no seal of the captions")
+	}
+	for _, server := range startServers(t, meeting, cluster) {
+		server.waitForLog(t, "recording reconciled with all siblings")
+	}
+	// The backup waits for a seal, so the servers have had the time to add one before the export.
+	startProcess(t, nil, "recording", "backup", "--data-directory", directory, "--out", t.TempDir()).expectExit(t, 3, "no seal of the captions")
+	startProcess(t, nil, "recording", "export", issueLink(t, meeting.directory, "operator", "olga"), "--no-mp4", "--out", t.TempDir()).
+		expectExit(t, 3, "has not sealed the captions")
 }

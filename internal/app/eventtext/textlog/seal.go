@@ -38,6 +38,8 @@ type Closure struct {
 	Generation uint32 `json:"generation"`
 	// IsStale is true while the server may have a lost or old disk.
 	IsStale bool `json:"is_stale"`
+	// IsUnproved is true after a restore from a backup without a seal of the log. The region then adds none.
+	IsUnproved bool `json:"is_unproved,omitempty"`
 }
 
 func (closure Closure) hasEnded() bool { return closure.Generation == segment.EndedGeneration }
@@ -183,7 +185,8 @@ func (store *Store) querySiblings(ctx context.Context, log *Log, own Closure) (h
 			openCount++
 		}
 	}
-	return held, openCount == 0 || openCount == 1 && !hasStaleServer
+	isUnproved := own.IsUnproved || slices.ContainsFunc(replies, func(reply PushReply) bool { return reply.Closure.IsUnproved })
+	return held, !isUnproved && (openCount == 0 || openCount == 1 && !hasStaleServer)
 }
 
 // isFinal reports whether the log needs no further seal.

@@ -1,7 +1,10 @@
 // Sends captions, questions and votes to the servers of this page's region. Each counts once, however often it is sent.
 
-import { postJSON, retry } from "./api.js";
-import { shuffleServers } from "./regions.js";
+import { postJSON, RequestError, retry } from "./api.js";
+import { findAnsweringServer, shuffleServers } from "./regions.js";
+
+// After this time without a response, the page checks whether its server answers at all.
+const probeDelayMs = 1000;
 
 /** Returns 128 random bits as text. Unlike crypto.randomUUID, it needs no HTTPS. */
 export function createRandomID() {
@@ -29,10 +32,24 @@ export class Submitter {
     return retry(async () => {
       const urls = (this.#serverURLs ??= shuffleServers(await this.#findRegion()).filter(Boolean));
       const [url] = urls;
-      return postJSON(url + path, getBody()).catch((error) => {
-        if (urls[0] === url && error.status !== 429) urls.push(...urls.splice(0, 1));
-        throw error;
+      let timer = 0;
+      const abandonment = new Promise((_, reject) => {
+        timer = setTimeout(async () => {
+          const answeringURL = await findAnsweringServer([url, ...urls.filter((other) => other !== url)]);
+          if (!timer || answeringURL === url) return;
+          urls.push(...urls.splice(0, urls.indexOf(answeringURL)));
+          reject(new Error("the server does not answer"));
+        }, probeDelayMs);
       });
+      try {
+        return await Promise.race([postJSON(url + path, getBody()), abandonment]);
+      } catch (error) {
+        if (urls[0] === url && !(error instanceof RequestError && error.status === 429)) urls.push(...urls.splice(0, 1));
+        throw error;
+      } finally {
+        clearTimeout(timer);
+        timer = 0;
+      }
     }, handleFailure, signal);
   }
 }

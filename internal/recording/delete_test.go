@@ -194,3 +194,24 @@ func TestDeletionFreesAFullDisk(t *testing.T) {
 		t.Error("the disk has no tombstone after it has room again, expected one")
 	}
 }
+
+func TestFinalDeletionHasRemovedTheChunksFromAfterItsPreparationWhenItReturns(t *testing.T) {
+	run := startMeeting(t, 65, 2, 1, 100)
+	run.RunFor(2 * time.Second)
+	deletion := store.Deletion{Chunks: run.published.GetPrefixes()}
+	run.RunFor(time.Second)
+	run.finishPublishing(1100 * time.Millisecond)
+	server, isDone := run.Servers[0], false
+	server.CallMachine(func() {
+		server.Store.CommitDeletion("all-hands", deletion, func(err error) {
+			testutil.CheckNoError(t, err)
+			isDone = true
+			if found := run.readChunks(server.Disk.TakeSnapshot().GetFS()); len(found) > 0 {
+				t.Errorf("the disk has the chunks %v, expected none", found)
+			}
+		})
+	})
+	if run.RunFor(time.Second); !isDone {
+		t.Error("the deletion has not returned after 1 s, expected a result")
+	}
+}

@@ -114,6 +114,7 @@ type pendingDeletion struct {
 func (store *Store) CommitDeletion(meeting string, deletion Deletion, done func(err error)) {
 	log := store.getMeeting(segment.GetMeetingID(meeting))
 	store.mergeTombstone(log, deletion.GetTombstone())
+	store.deleteUnlistedChunks(log)
 	store.deletions = append(store.deletions, pendingDeletion{log: log, done: done})
 	store.scrub.listTime = 0
 	store.wakeScrub()

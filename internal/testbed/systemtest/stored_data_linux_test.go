@@ -1,0 +1,225 @@
+package systemtest_test
+
+import (
+	"bytes"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/eventtext"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/ranges"
+	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+// storedKind is one kind of data in a server's directory.
+type storedKind struct {
+	name     string
+	patterns []string
+	// hasData reports whether files have what the test has stored of this kind. It is nil for files that hold no data of their own.
+	hasData func(files fs.FS) bool
+	// isDeleted is true if the deletion of the meeting removes the files.
+	isDeleted bool
+}
+
+const storedQuestion, sharingKindName = "Is this stored?", "sharing choices"
+
+func (kind storedKind) listFiles(files fs.FS) (paths []string) {
+	for _, pattern := range kind.patterns {
+		matches, _ := fs.Glob(files, pattern) // The patterns are valid.
+		paths = append(paths, matches...)
+	}
+	return paths
+}
+
+// matchFiles returns a hasData that needs a file with pattern, and isWhole of each.
+func matchFiles(pattern string, isWhole func(data []byte) bool) func(files fs.FS) bool {
+	return func(files fs.FS) bool {
+		paths := storedKind{patterns: []string{pattern}}.listFiles(files)
+		return len(paths) > 0 && !slices.ContainsFunc(paths, func(path string) bool {
+			data, err := fs.ReadFile(files, path)
+			return err != nil || !isWhole(data)
+		})
+	}
+}
+
+// listStoredKinds describes the ended meeting q1, whose sealed chunks are sealed and whose replay is video, and its cleared sound check.
+func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind {
+	newKind := func(name, pattern string, isDeleted bool, isWhole func(data []byte) bool, otherPatterns ...string) storedKind {
+		return storedKind{name: name, patterns: append([]string{pattern}, otherPatterns...), hasData: matchFiles(pattern, isWhole), isDeleted: isDeleted}
+	}
+	hasEntry := func(kind control.ActionKind) func(data []byte) bool {
+		return func(data []byte) bool {
+			file, err := control.ParseFile(data)
+			return err == nil && slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == kind })
+		}
+	}
+	ledgerName := segment.FileName{Meeting: segment.GetMeetingID("q1"), Type: segment.LedgerFile}.String()
+	return []storedKind{
+		{name: "media", patterns: []string{"rec-*.seg", "rec-*.idx"}, isDeleted: true, hasData: func(files fs.FS) bool {
+			var found ranges.Set
+			err := archive.ReadDirectories(t.Context(), "q1", []fs.FS{files}, func(chunk media.Chunk) error {
+				found.AddCounter(chunk.Stream, chunk.Counter)
+				return nil
+			})
+			return err == nil && len(sealed.GetDifference(found)) == 0
+		}},
+		newKind("ledgers", ledgerName, true, func(data []byte) bool {
+			ledger, err := segment.ParseLedger(data)
+			return err == nil && ledger.Seal.HasRegion("lab") && len(sealed.GetDifference(ledger.Seal.Chunks)) == 0
+		}, "rec-*.ledger"),
+		newKind("tombstones", "rec-*.deleted", false, func(data []byte) bool { _, err := segment.ParseTombstone(data); return err == nil }),
+		newKind("identity", segment.IdentityFileName, false, func(data []byte) bool { _, err := segment.ParseIdentity(data); return err == nil }, segment.IdentityFileNames[1]),
+		newKind("installation's log", control.InstallationFileName, false, hasEntry(control.RecordReplay)),
+		newKind("control logs", control.GetFileName("q1"), false, hasEntry(control.EndMeeting), "control-????????????????"),
+		newKind("text", textlog.GetFilePath("q1"), true, func(data []byte) bool {
+			summary, _ := textlog.SummarizeFile(data, "lab")
+			return summary.Damage == nil && summary.MissingCount == 0 && bytes.Contains(data, []byte(storedQuestion))
+		}, "text/*"),
+		{name: "reports", patterns: []string{"reports/*"}, isDeleted: true, hasData: func(files fs.FS) bool {
+			return slices.ContainsFunc(storedKind{patterns: []string{"reports/q1*.report"}}.listFiles(files), func(path string) bool {
+				data, _ := fs.ReadFile(files, path) // An unreadable file has no attendee.
+				return bytes.Contains(data, []byte("attendee-1"))
+			})
+		}},
+		newKind("replays", "replays/*/*.mp4", true, func(data []byte) bool { return bytes.Equal(data, video) }, "replays/*/*"),
+		newKind(sharingKindName, "server-only/*", false, func([]byte) bool { return true }),
+		{name: "markers", patterns: []string{"disk-current", "disk-outdated", textlog.MarkerPath}},
+	}
+}
+
+func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
+	t.Parallel()
+	testutil.FindProgram(t, "ffmpeg")
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 3, requireProducer)
+	servers, operatorLink := startServers(t, meeting, cluster), meeting.issueLink(t, "operator", "olga")
+	video := storeEveryKind(t, meeting, cluster)
+	getFiles := func(index int) fs.FS { return os.DirFS(meeting.getDataDirectory(cluster.Servers[index].Name)) }
+	listing, err := archive.DirectorySource{Files: getFiles(0)}.ListFiles(t.Context(), "q1")
+	if testutil.CheckNoError(t, err); len(listing.Seal.Chunks) == 0 {
+		t.Fatal("the seal has no chunks, expected the speaker's")
+	}
+	kinds := listStoredKinds(t, listing.Seal.Chunks, video)
+	// Nothing copies the sharing choices between servers.
+	replicatedKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind storedKind) bool { return kind.name == sharingKindName })
+	waitForKinds := func(operation string, kinds []storedKind, files fs.FS) {
+		t.Helper()
+		for _, kind := range kinds {
+			testutil.WaitUntil(t, "the "+kind.name+" are whole after "+operation, func() bool { return kind.hasData == nil || kind.hasData(files) })
+		}
+	}
+	for index := range servers {
+		waitForKinds("the meeting", kinds, getFiles(index))
+		checkFilesAreClaimed(t, kinds, getFiles(index))
+	}
+
+	for _, kind := range replicatedKinds {
+		if kind.hasData != nil {
+			path := filepath.Join(meeting.getDataDirectory("lab-1"), kind.listFiles(getFiles(0))[0])
+			testutil.CheckNoError(t, os.Truncate(path, 10))
+		}
+	}
+	waitForKinds("damage", kinds, getFiles(0))
+
+	newCommandRunner(t, meeting, "drain")(0, "has drained", "lab-3")
+	servers[2].expectExit(t, 0, "")
+	testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory("lab-3")))
+	servers[2] = meeting.startServer(t, nil, 2)
+	waitForKinds("a drain and a refill", replicatedKinds, getFiles(2))
+
+	backupDirectory := t.TempDir()
+	runCommand(t, "", executable, "recording", "backup", "--config", config.GetServerConfigPath(meeting.directory, "lab-1"), "--out", backupDirectory)
+	waitForKinds("a backup", kinds, os.DirFS(backupDirectory))
+	hasRefilledChoices := matchFiles("server-only/*", func([]byte) bool { return true })(getFiles(2))
+	killProcesses(t, servers...)
+	for _, server := range cluster.Servers {
+		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(server.Name)))
+		runCommand(t, "", executable, "recording", "restore", "--config", config.GetServerConfigPath(meeting.directory, server.Name), "--from", backupDirectory)
+	}
+	startServers(t, meeting, cluster)
+	runCommand(t, "", executable, "recording", "export", "--meeting", "q1", "--no-mp4", "--out", t.TempDir(), operatorLink)
+
+	if !meeting.hasFileWithText("lab-1", "eve@example.com") {
+		t.Error("no file names eve@example.com before the erasure, expected the text log")
+	}
+	runCommand(t, "", executable, "erase", "eve@example.com", operatorLink)
+	for index, server := range cluster.Servers {
+		waitForKinds("a restore and an erasure", kinds, getFiles(index))
+		if meeting.hasFileWithText(server.Name, "eve@example.com") {
+			t.Errorf("a file of %s names eve@example.com after the erasure, expected none", server.Name)
+		}
+	}
+
+	runCommand(t, "", executable, "recording", "delete", "--meeting", "q1", "--yes", operatorLink)
+	for index := range servers {
+		for _, kind := range kinds {
+			if paths := kind.listFiles(getFiles(index)); kind.isDeleted && len(paths) > 0 || !kind.isDeleted && kind.hasData != nil && !kind.hasData(getFiles(index)) {
+				t.Errorf("the %s of server %d are in %q after the deletion, expected their removal: %t", kind.name, index, paths, kind.isDeleted)
+			}
+		}
+		checkFilesAreClaimed(t, kinds, getFiles(index))
+	}
+	t.Run("refill of the sharing choices", func(t *testing.T) {
+		if bug := knownbug.ExpectFailure(t, "n-sharing1", "has no sharing choice"); !hasRefilledChoices {
+			bug.Error("the refilled server has no sharing choice, expected that of its siblings")
+		}
+	})
+}
+
+// storeEveryKind holds and publishes the meeting q1, and returns the replay's video.
+func storeEveryKind(t *testing.T, meeting *meeting, cluster *config.Cluster) []byte {
+	t.Helper()
+	producer, operatorLink := waitForMeeting(t, meeting, cluster, 0), meeting.issueLink(t, "operator", "olga")
+	speaker := meeting.startSpeaker(t, nil)
+	testutil.WaitUntil(t, "the sound check is recorded", func() bool { return readServerMetric(t, cluster, 0, "meshrelay_recording_stored_bytes") > 10_000 })
+	speaker.sendTermination(t)
+	speaker.expectExit(t, 0, "")
+	testutil.WaitUntil(t, "the sound check is idle and cleared", func() bool {
+		command := startProcess(t, nil, "recording", "clear", "--meeting", "q1", "--yes", operatorLink)
+		testutil.Receive(t, "the command to exit", command.exited)
+		return command.command.ProcessState.Success()
+	})
+	attendee := meeting.startAttendee(t, nil)
+	recordClips(t, meeting, cluster, producer, time.Second)
+	testutil.WaitUntil(t, "a report has the attendee", func() bool { return meeting.hasFileWithText("lab-1", "attendee-1") })
+	attendee.sendTermination(t)
+	_, err := submitText(t.Context(), producer, http.MethodPost, "console/audience", eventtext.SettingsRequest{AcceptsQuestions: true})
+	testutil.CheckNoError(t, err)
+	for subject, text := range map[string]string{"val": storedQuestion, "eve@example.com": "Is this erased?"} {
+		question := eventtext.QuestionRequest{Text: text, Nonce: "0123456789abcdef"}
+		_, err = submitText(t.Context(), newConsoleClient(t, meeting, cluster, 1, "attendee", subject), http.MethodPost, "audience/questions", question)
+		testutil.CheckNoError(t, err)
+	}
+	for index := range cluster.Servers {
+		checkStatus(t, newConsoleClient(t, meeting, cluster, index, "attendee", "val"), http.MethodPost, "server-only", "", http.StatusNoContent)
+	}
+	submitActions(t, producer, control.Action{Kind: control.EndMeeting})
+	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))
+	video, _ := downloadReplay(t, newConsoleClient(t, meeting, cluster, 0, "attendee", "val"))
+	return video
+}
+
+// checkFilesAreClaimed ignores hidden files, which are locks, keys and unfinished writes, and which no backup copies.
+func checkFilesAreClaimed(t *testing.T, kinds []storedKind, files fs.FS) {
+	t.Helper()
+	testutil.CheckNoError(t, fs.WalkDir(files, ".", func(path string, entry fs.DirEntry, err error) error {
+		isClaimed := func(kind storedKind) bool {
+			return slices.ContainsFunc(kind.patterns, func(pattern string) bool { isMatch, _ := filepath.Match(pattern, path); return isMatch })
+		}
+		if err == nil && !entry.IsDir() && entry.Name()[0] != '.' && !slices.ContainsFunc(kinds, isClaimed) {
+			t.Errorf("the data directory has %s, expected only files of a kind in listStoredKinds", path)
+		}
+		return err
+	}))
+}

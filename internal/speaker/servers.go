@@ -8,16 +8,20 @@ import (
 	"example.com/meshrelay/internal/protocol/deployment"
 )
 
-// SetDeployment replaces Config.Deployment by one with the same regions. The speaker dials new servers, and keeps its
-// sessions until they fall silent.
+// SetDeployment replaces Config.Deployment by one with the same regions. The speaker dials new servers, and closes its
+// sessions to those that are retired or have another key, since no export reads them.
 func (speaker *Speaker) SetDeployment(_ clock.Instant, servers *deployment.Deployment) {
 	updated := *servers
 	updated.Regions = slices.Clone(servers.Regions)
-	// A session to a retired server may outlast its entry, so no list gets shorter.
+	// Each index keeps its link, so no list gets shorter.
 	for _, link := range speaker.links {
 		region := &updated.Regions[link.id.Region]
 		for region.Servers = slices.Clip(region.Servers); len(region.Servers) <= int(link.id.Index); {
 			region.Servers = append(region.Servers, deployment.Server{IsVacant: true})
+		}
+		if updated.GetServer(link.id).StaticKey != speaker.config.Deployment.GetServer(link.id).StaticKey {
+			speaker.abandonChunks(link)
+			speaker.closeLink(link)
 		}
 	}
 	speaker.config.Deployment = &updated
@@ -85,12 +89,16 @@ func (speaker *Speaker) updateRegion(now clock.Instant) {
 		if !speaker.isFallback(link) || !isOpen || link == speaker.forwarder || link == speaker.backup || link.inFlightBytes > 0 {
 			continue
 		}
-		for _, open := range [...]*session.Session{link.session, link.dialing} {
-			if open != nil {
-				speaker.table.Close(open)
-			}
-		}
-		speaker.env.Network.CloseStream(speaker.getStreamEndpoint(link))
-		*link = serverLink{id: link.id}
+		speaker.closeLink(link)
 	}
+}
+
+func (speaker *Speaker) closeLink(link *serverLink) {
+	for _, open := range [...]*session.Session{link.session, link.dialing} {
+		if open != nil {
+			speaker.table.Close(open)
+		}
+	}
+	speaker.env.Network.CloseStream(speaker.getStreamEndpoint(link))
+	*link = serverLink{id: link.id}
 }

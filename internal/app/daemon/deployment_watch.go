@@ -51,6 +51,20 @@ func (watch *deploymentWatch) followSpeaker(machine *speaker.Speaker) {
 	}
 }
 
+// fetchSuccessor is fetchDeployment that first asks a random one of servers. A retired server that still runs publishes its old
+// deployment for ever, so the link's server must not always come first.
+func (source *deploymentSource) fetchSuccessor(ctx context.Context, servers []deployment.Server) (*config.Deployment, error) {
+	if source.isFile {
+		return source.fetchDeployment(ctx, "")
+	}
+	preferred := &deploymentSource{client: source.client, clock: source.clock}
+	for _, server := range shuffleCopy(servers) {
+		preferred.locations = append(preferred.locations, server.URL)
+	}
+	preferred.locations = append(preferred.locations, source.locations...)
+	return preferred.fetchDeployment(ctx, "")
+}
+
 // startWatching runs until stop is called. It does nothing for a participant without a source.
 func (watch *deploymentWatch) startWatching(host *native.Host, logger *slog.Logger) (stop func()) {
 	source, region := watch.participant.source, watch.participant.Region
@@ -61,8 +75,8 @@ func (watch *deploymentWatch) startWatching(host *native.Host, logger *slog.Logg
 			if !isDue {
 				continue
 			}
-			fetched, err := source.fetchDeployment(ctx, "")
 			current := watch.current.Load()
+			fetched, err := source.fetchSuccessor(ctx, current.Regions[region].ListServers())
 			if err != nil || current.CheckSuccessor(fetched) != nil {
 				continue
 			}

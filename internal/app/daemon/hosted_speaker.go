@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/speaker"
 )
 
@@ -25,9 +26,9 @@ type hostedSpeaker struct {
 
 	mutex    sync.Mutex
 	isClosed bool
-	// token and subject are those of agent.
-	token, subject string
-	agent          *SpeakerAgent
+	// claims are those of agent.
+	claims auth.Claims
+	agent  *SpeakerAgent
 	// isRunning turns false before agent begins to stop.
 	isRunning atomic.Bool
 	// stopAgent returns once agent has stopped. It is nil before the first start.
@@ -46,7 +47,7 @@ func hasEnded(status speaker.Status) bool {
 	return status.State == speaker.Refused || status.State == speaker.Superseded
 }
 
-// startAgent returns the URL of participant's speaker agent, which replaces that of another token.
+// startAgent returns the URL of participant's speaker agent, which replaces that of another speaker, meeting or region.
 func (hosted *hostedSpeaker) startAgent(ctx context.Context, participant *Participant, options SpeakerOptions) (string, error) {
 	hosted.mutex.Lock()
 	defer hosted.mutex.Unlock()
@@ -54,7 +55,9 @@ func (hosted *hostedSpeaker) startAgent(ctx context.Context, participant *Partic
 		return "", errAgentStopping
 	}
 	if hosted.stopAgent != nil {
-		if hosted.isRunning.Load() && hosted.token == participant.Token && !hasEnded(hosted.agent.GetStatus()) {
+		running, next := hosted.claims, participant.Claims
+		isSame := running.Subject == next.Subject && running.Speaker == next.Speaker && running.Meeting == next.Meeting && running.Region == next.Region
+		if hosted.isRunning.Load() && isSame && !hasEnded(hosted.agent.GetStatus()) {
 			return hosted.agent.URL, nil
 		}
 		if err := hosted.checkReplacement(participant); err != nil {
@@ -67,7 +70,7 @@ func (hosted *hostedSpeaker) startAgent(ctx context.Context, participant *Partic
 	if err != nil {
 		return "", err
 	}
-	hosted.token, hosted.subject, hosted.agent = participant.Token, participant.Claims.Subject, agent
+	hosted.claims, hosted.agent = participant.Claims, agent
 	hosted.isRunning.Store(true)
 	hosted.stopAgent = startTask(ctx, func(ctx context.Context) {
 		hosted.waitUntilIdle(ctx, agent)
@@ -80,7 +83,7 @@ func (hosted *hostedSpeaker) startAgent(ctx context.Context, participant *Partic
 // checkReplacement returns an error while another person than next uses the agent, or the agent is saving that person's media.
 func (hosted *hostedSpeaker) checkReplacement(next *Participant) error {
 	switch status := hosted.agent.GetStatus(); {
-	case !hosted.isRunning.Load() || hosted.subject == next.Claims.Subject || status.State == speaker.Refused:
+	case !hosted.isRunning.Load() || hosted.claims.Subject == next.Claims.Subject || status.State == speaker.Refused:
 	case hosted.agent.pages.IsInUse():
 		return errors.New("another speaker's page or encoder is open on this computer; close it")
 	case status.Recording.UnsavedBytes > 0 && status.Recording.CanSave():

@@ -1,0 +1,65 @@
+package daemon_test
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
+	t.Parallel()
+	cluster := writeCluster(t, nil, "europe")
+	var published [2][]byte
+	var fetchCounts [2]atomic.Int64
+	servers := cluster.Deployment.Regions[0].Servers
+	for index := range servers {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			if request.URL.Path == config.DeploymentPath {
+				fetchCounts[index].Add(1)
+				_, _ = writer.Write(published[index])
+			}
+		}))
+		t.Cleanup(server.Close)
+		servers[index].URL = server.URL
+	}
+	var err error
+	published[0], err = cluster.Deployment.Encode()
+	testutil.CheckNoError(t, err)
+	retired := servers[0]
+	servers[0] = deployment.Server{IsVacant: true}
+	published[1], err = cluster.Deployment.Encode()
+	testutil.CheckNoError(t, err)
+	servers[0], cluster.Agent.Servers = retired, []string{retired.URL}
+
+	speaker, err := daemon.StartSpeaker(cluster.resolveParticipant(t, speakerClaims), daemon.SpeakerOptions{DataDirectory: t.TempDir()}, discardLogger)
+	testutil.CheckNoError(t, err)
+	defer speaker.Stop()
+	testutil.WaitUntil(t, "the speaker asks the remaining server", func() bool { return fetchCounts[1].Load() >= 3 })
+}
+
+func TestSecondLinkOfASpeakerKeepsTheHostedProgram(t *testing.T) {
+	t.Parallel()
+	cluster := writeCluster(t, nil, "europe")
+	cluster.startServers(t)
+	agent := cluster.startIdleAgent(t, 0)
+	var urls []string
+	for _, name := range []string{"Ann", "Ann Lee"} {
+		claims := speakerClaims
+		claims.Name = name
+		link, err := config.ParseLink(cluster.issueLink(t, claims))
+		testutil.CheckNoError(t, err)
+		url, err := agent.StartSpeaker(t.Context(), link.Token, "")
+		testutil.CheckNoError(t, err)
+		urls = append(urls, url)
+	}
+	// Each start selects a new port.
+	if urls[0] != urls[1] {
+		t.Errorf("the programs have the URLs %q, expected one program", urls)
+	}
+}

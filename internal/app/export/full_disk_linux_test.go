@@ -1,6 +1,7 @@
 package export_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -15,8 +16,18 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// TestFailedWriteLeavesNoCutOffFile is not parallel, because it limits the size of the whole process's files.
+// TestFailedWriteLeavesNoCutOffFile runs in a child process, because it limits the size of the whole process's files. Those of the
+// parent include the log that the go command keeps for its cache.
 func TestFailedWriteLeavesNoCutOffFile(t *testing.T) {
+	const childVariable = "MESHRELAY_TEST_FILE_SIZE_LIMIT"
+	if os.Getenv(childVariable) == "" {
+		command := exec.CommandContext(t.Context(), os.Args[0], "-test.v", "-test.run=^"+t.Name()+"$")
+		command.Env = append(os.Environ(), childVariable+"=1")
+		if output, err := command.CombinedOutput(); err != nil || !bytes.Contains(output, []byte("--- PASS")) {
+			t.Errorf("the child process ended with the error %v, expected a pass:\n%s", err, output)
+		}
+		return
+	}
 	var original syscall.Rlimit
 	testutil.CheckNoError(t, syscall.Getrlimit(syscall.RLIMIT_FSIZE, &original))
 	signal.Ignore(syscall.SIGXFSZ)

@@ -122,6 +122,14 @@ func (attendee *Attendee) scheduleBackup() {
 	}
 }
 
+// deferNextBackup follows a failover. The floor must first pay for the media of all who have moved, and a reverse proxy answers
+// their handshakes at once.
+func (attendee *Attendee) deferNextBackup() {
+	if connection := &attendee.connection; connection.isStream && connection.standbyTime != 0 {
+		connection.standbyTime = attendee.now.Add(connection.redialSpread + attendee.getRandomDuration(connection.redialSpread))
+	}
+}
+
 // isBackupSuperfluous reports whether the backup has lost the race with the primary's dial, and has cost no TLS handshake yet.
 func (attendee *Attendee) isBackupSuperfluous() bool {
 	connection := &attendee.connection

@@ -64,6 +64,7 @@ func (attendee *Attendee) supervisePrimary() {
 		}
 		if hasFailed {
 			attendee.saveLossVerdict()
+			attendee.deferNextBackup()
 		}
 		attendee.dropFailedServer(attendee.promoteBackup())
 		return

@@ -42,6 +42,8 @@ type membership struct {
 	roundTrip time.Duration
 	// countTime is when delivery was last reported.
 	countTime clock.Instant
+	// wasPaying is true if that delivery was at least payingBytes.
+	wasPaying bool
 	// hasReportedSitePath is true if the last Report had a SiteRoundTrip.
 	hasReportedSitePath bool
 	// isReportPending is true until the primary has answered the last Report.
@@ -90,6 +92,10 @@ func (attendee *Attendee) superviseMembership() {
 	}
 	switch elapsed := attendee.now.Sub(member.lastReport); {
 	case attendee.state == Connecting && elapsed < min(joinTimeout, reportInterval):
+	case attendee.isHoldingDelivery():
+		if primary := attendee.connection.primary; primary.lastPing < member.nextReport {
+			attendee.sendPing(primary)
+		}
 	case attendee.state == Connecting || attendee.now >= member.nextReport:
 		attendee.sendReport()
 	case member.isReportPending && elapsed >= attendee.getRoundTrip()+answerSlack && attendee.connection.suspectSince == 0 && !attendee.connection.isStream:
@@ -98,6 +104,17 @@ func (attendee *Attendee) superviseMembership() {
 	case (isChanged || attendee.quality.maxLevel != member.reportedLevel) && elapsed >= uplinkReportInterval:
 		attendee.sendReport()
 	}
+}
+
+// isHoldingDelivery reports whether a due delivery report waits until the primary answers or is replaced, since the media shows that
+// it may have failed. The report would be lost with it, and is all the credit with which the backup can go on feeding the seeds.
+func (attendee *Attendee) isHoldingDelivery() bool {
+	member, primary := &attendee.membership, attendee.connection.primary
+	isDue := attendee.state == Joined && attendee.now >= member.nextReport && attendee.now.Sub(member.countTime) < maxCountAge-uplinkReportInterval
+	if !isDue || !member.wasPaying || primary.supplier.Link.LastReceive >= member.nextReport || primary.isShort || primary.isGrowing || attendee.isConserving() {
+		return false
+	}
+	return attendee.connection.suspectSince != 0 || attendee.mesh.GetManifestAge() > failoverDelay/2 || attendee.mesh.GetSigner() != primary.cell.Server
 }
 
 // sendReport sends a Report and a Ping in one packet, after a Join until the cell has confirmed it.
@@ -126,7 +143,7 @@ func (attendee *Attendee) sendReport() {
 			attendee.scheduleBackup()
 		}
 		attendee.quality.addSecond(attendee.now, member.level, counts)
-		report.DeliveredBytes = counts.DeliveredBytes
+		report.DeliveredBytes, member.wasPaying = counts.DeliveredBytes, counts.DeliveredBytes >= payingBytes
 	}
 	report.Reception = attendee.playout.GetReception(attendee.now)
 	report.Reception.Peering = member.peering.updatePeering(attendee.now, attendee.mesh.GetCounters())

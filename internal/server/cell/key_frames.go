@@ -1,10 +1,16 @@
 package cell
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/store"
+	"example.com/meshrelay/internal/server/egress"
 )
+
+// failoverKeyFrameWindow is how long after the join of a failed cell's seed the cell may ask for key frames. It spans the first reports of its subtree.
+const failoverKeyFrameWindow = 500 * time.Millisecond
 
 // keyFrameTimes holds the capture time of the newest key frame of each channel.
 type keyFrameTimes [media.ChannelCount]clock.Instant
@@ -39,4 +45,14 @@ func (rescuer *rescuer) isWithheld(attendee *client, entry *store.Entry) bool {
 	}
 	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.EstimateWeight(entry.Stripes.GetFirst()) == 1)
 	return isLeaf || rescuer.planner.isYieldingFloor() || !rescuer.keyFrames.isDecodable(entry, attendee.videoGapEnd)
+}
+
+// canResumeVideoAfterFailover reports whether seeds whose video was refused have just joined, and the budget can now pay for a key frame
+// to all seeds. Their credit comes from what they played before the failure, and ends before the next regular key frame could earn more.
+func (cell *Cell) canResumeVideoAfterFailover() bool {
+	if elapsed := cell.now.Sub(cell.members.lastOrphanJoin); elapsed <= 0 || elapsed >= failoverKeyFrameWindow {
+		return false
+	}
+	seedLoad := cell.tracker.GetSeedLoad()
+	return !cell.budget.IsOnFloor() && cell.budget.GetRate() > 2*seedLoad && cell.budget.GetSpareBytes(cell.now, egress.SeedPriority) > seedLoad/2
 }

@@ -29,11 +29,13 @@ const (
 // memberRegistry turns clients into members of the tracker, and passes on their reports, faults and signals.
 type memberRegistry struct {
 	*cellState
-	assigner   *assigner
-	audience   *audience
-	directives *directiveSender
-	gate       *egressGate
-	planner    *loadPlanner
+	// lastOrphanJoin is the last first Join of a failed cell's seed to which this one had refused video.
+	lastOrphanJoin clock.Instant
+	assigner       *assigner
+	audience       *audience
+	directives     *directiveSender
+	gate           *egressGate
+	planner        *loadPlanner
 	// arrivalCount counts the attendees that have entered the region since the last tick.
 	arrivalCount int
 }
@@ -65,7 +67,13 @@ type membership struct {
 
 func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, report *wire.Report) {
 	members.audience.noteReport(attendee, join, report)
+	// The first report of a session is of what the attendee has played elsewhere, whatever level this cell can give it.
+	previousLevel := stripe.AudioLevel
 	if join != nil && !attendee.hasSentJoin {
+		previousLevel = min(join.Level, stripe.FullLevel)
+		if attendee.claimsSeed && attendee.wasVideoLeaseRefused {
+			members.lastOrphanJoin = members.now
+		}
 		attendee.hasSentJoin = true
 		if join.IsArrival && !attendee.isOfficeRelay {
 			members.arrivalCount++
@@ -92,7 +100,7 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 	}
 	attendee.lastReport = members.now
 	if !attendee.isOfficeRelay {
-		attendee.site.DeliveredBytes += uint64(members.ledger.CreditDelivery(&attendee.account, attendee.member.GetLevel(), report.DeliveredBytes))
+		attendee.site.DeliveredBytes += uint64(members.ledger.CreditDelivery(&attendee.account, max(attendee.member.GetLevel(), previousLevel), report.DeliveredBytes))
 	}
 	if version := members.control.Version + 1; report.ViewVersion != version && members.now.Sub(attendee.lastView) >= minViewInterval {
 		view, priority := members.control.GetView(), egress.PicturePriority

@@ -26,13 +26,15 @@ func (feeder *feeder) pushAudio(supplier *tracker.Member) {
 	}
 }
 
-// requestKeyFrames asks for a key frame of each thumbnail in parsed while the tracker expects most members to wait for one.
+// requestKeyFrames asks for a key frame of each thumbnail in parsed while the tracker expects most members to wait for one,
+// and of all its video after a failover.
 func (cell *Cell) requestKeyFrames(parsed *manifest.Manifest) {
-	if cell.config.RequestKeyFrame == nil || !cell.tracker.NeedsKeyFrames() {
+	needsAllVideo := cell.canResumeVideoAfterFailover()
+	if cell.config.RequestKeyFrame == nil || !needsAllVideo && !cell.tracker.NeedsKeyFrames() {
 		return
 	}
 	for index := range parsed.Runs {
-		if stream := parsed.Runs[index].Stream; stream.Kind == media.ThumbnailVideo || stream.Kind == media.ScreenThumbnail {
+		if stream := parsed.Runs[index].Stream; stream.Kind == media.ThumbnailVideo || stream.Kind == media.ScreenThumbnail || needsAllVideo && stream.Kind != media.Audio {
 			cell.config.RequestKeyFrame(stream)
 		}
 	}

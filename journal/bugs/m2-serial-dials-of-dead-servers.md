@@ -19,6 +19,8 @@ Longest gap, simulated:
 | The same, 3 of 6 and 4 of 8 | 9.1 s | 1.4 to 1.6 s |
 | The same, 8 of 16 | 9.1 s, the end of the run | 1.8 to 2.1 s |
 
+On real sockets the longest gap of the 150 pages was 0.2 s, in one run.
+
 **Not chosen.** Shorter dial timeouts lose the position in a live server's queue. Probing all servers at once costs a handshake on each.
 
 **Test.** `TestLossOfSeveralServersCostsUnderThreeSecondsOfAudio`.

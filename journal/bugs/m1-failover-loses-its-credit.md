@@ -29,7 +29,16 @@ Simulated, the scenario of the find, in the 11 s after the loss. Each row includ
 | 3 | Proxy, 44 and 1; paced, 1 | 1, 1, 1 | 2.6, 1.1, 1.1 s | 7, 7, 7 |
 | 4 | The same | 1, 1, 1 | 1.3, 1.1, 1.1 s | 7, 3, 3 |
 
-Steps 1 and 2 were not measured apart.
+Steps 1 and 2 were not measured apart. On the new seed 902 behind a proxy, audio was under 90% for 1 s, and main under 50% for 8 s.
+
+Other faults, against 1203d532, on the new seeds 901 and 902:
+
+| Run | Worst second of audio before | After | Longest gap before | After |
+| --- | --- | --- | --- | --- |
+| 450 pages, two of three servers fail 3 s apart | 28%, 71% | 90%, 96% | 7.9, 8.8 s | 3.0, 6.8 s |
+| 450 pages, each server pauses for 2 s, 2.5 s apart | 19%, 54% | 79%, 90% | 2.2, 2.1 s | **6.8**, 2.2 s |
+
+The longer gap of seed 901 was not traced. `server-stalls` (India at scale 0.012, 50 s) has the same audio and egress within 0.2 points, and 0.3 points more main video.
 
 **Not chosen.** Reporting an unanswered delivery again. The primary may have minted its credit, so the cap would no longer follow from conservation.
 

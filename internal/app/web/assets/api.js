@@ -220,3 +220,10 @@ export function formatError(error) {
 export function registerLinkWorker() {
   navigator.serviceWorker?.register("/link_worker.js").catch(() => {});
 }
+
+/** Lets this page's own requests use the link worker too, for a page that waits for its meeting. */
+export function useLinkWorker() {
+  if (navigator.serviceWorker?.controller) return;
+  registerLinkWorker();
+  void navigator.serviceWorker?.ready.then(({ active }) => active?.postMessage("claim"));
+}

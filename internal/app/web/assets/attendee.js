@@ -1,7 +1,7 @@
 // The attendee page. From a server it runs the attendee core itself, and from the agent it plays the agent's mesh.
 // Where neither works, it plays from a server by WHEP.
 
-import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, token } from "./api.js";
+import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, token, useLinkWorker } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { AudiencePanel } from "./audience_panel.js";
 import { watchMeeting } from "./backup.js";
@@ -133,6 +133,7 @@ async function offerSignIn() {
 function showDelay(error) {
   const problem = error instanceof RequestError ? error.problem : {};
   if (!problem.meeting_title) return showSlate("Connecting", formatError(error), true);
+  useLinkWorker();
   document.title = problem.meeting_title;
   showSlate(problem.meeting_title, `${describeStart(problem.start_time)} You can leave this page open, or come back with the same link.`);
 }

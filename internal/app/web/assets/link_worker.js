@@ -11,6 +11,14 @@ const pagePaths = ["/", "/console", "/speaker", "/replay"];
 const startPaths = ["/api/meeting", "/api/console/session", "/api/replay"];
 
 /**
+ * Reports whether response is a reverse proxy's own. A server's 503 has a retry hint.
+ * @param {Response} response
+ */
+function isProxyFailure({ status, headers }) {
+  return status === 502 || status === 504 || (status === 503 && !headers.has("Retry-After"));
+}
+
+/**
  * Returns the first usable response of origins, which are asked in turn, or else the outcome of the first.
  * @param {Request} request
  * @param {string[]} origins
@@ -20,10 +28,12 @@ const startPaths = ["/api/meeting", "/api/console/session", "/api/replay"];
 async function fetchFirstResponse(request, origins, firstTimeoutMs) {
   const { pathname } = new URL(request.url);
   const authorization = request.headers.get("Authorization");
+  // A busy server answers only a request for HTML with a page that reloads itself.
+  const headers = { ...(authorization && { authorization }), ...(request.mode === "navigate" && { accept: "text/html" }) };
   const controllers = new Map(origins.map((origin) => [origin, new AbortController()]));
   const fetchFrom = async (/** @type {string} */ origin) => {
     if (origin === location.origin) return { origin, response: await fetch(request) };
-    const response = await fetch(origin + pathname, { headers: authorization ? { authorization } : {}, signal: controllers.get(origin)?.signal });
+    const response = await fetch(origin + pathname, { headers, signal: controllers.get(origin)?.signal });
     // A copy has the request's URL, so the page keeps its origin.
     return { origin, response: new Response(response.body, response) };
   };
@@ -39,7 +49,7 @@ async function fetchFirstResponse(request, origins, firstTimeoutMs) {
       if (hasResponse) throw new Error("an earlier server has answered");
       pendingCount++;
       const outcome = await (outcomes[index] = fetchFrom(origin)).finally(() => pendingCount--);
-      if ([502, 504].includes(outcome.response.status)) throw new Error(`the reverse proxy of ${origin} reaches no server`);
+      if (isProxyFailure(outcome.response)) throw new Error(`the reverse proxy of ${origin} reaches no server`);
       if (!hasResponse) controllers.forEach((controller, other) => other !== origin && controller.abort());
       hasResponse = true;
       return outcome;
@@ -57,13 +67,16 @@ function startWorker(serverURLs) {
   let lastOrigin;
   // The servers of a region are listed together, and fail together.
   const shuffledURLs = serverURLs.map((url) => ({ url, key: Math.random() })).sort((left, right) => left.key - right.key).map(({ url }) => url);
+  // A page that waits for its meeting asks to use the worker without a reload.
+  addEventListener("message", () => /** @type {any} */ (globalThis).clients.claim());
   addEventListener("fetch", (/** @type {Event & {request?: Request, respondWith?: (response: Promise<Response>) => void}} */ event) => {
     const { request } = event;
     if (request?.method !== "GET") return;
     const { origin, pathname } = new URL(request.url);
     const isPage = request.mode === "navigate" && pagePaths.includes(pathname);
-    const isFile = origin === location.origin && (pathname.startsWith("/assets/") || startPaths.includes(pathname));
-    if (!isPage && (!isFile || lastOrigin === origin)) return;
+    // A page repeats its start request until the meeting opens, so an earlier answer of the origin proves nothing.
+    const isFile = origin === location.origin && (startPaths.includes(pathname) || (pathname.startsWith("/assets/") && lastOrigin !== origin));
+    if (!isPage && !isFile) return;
     const origins = new Set([isPage ? origin : (lastOrigin ?? origin), ...shuffledURLs]);
     event.respondWith?.(fetchFirstResponse(request, [...origins], !isPage && lastOrigin ? busyTimeoutMs : originTimeoutMs).then((outcome) => {
       lastOrigin = outcome.origin;

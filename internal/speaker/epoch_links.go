@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
 	"example.com/meshrelay/internal/recording/epochlog"
@@ -26,24 +27,29 @@ type epochLinks struct {
 	nextSendTime clock.Instant
 	// messageCount counts the messages while any server answered. backlogCount is its value when the spool last had chunks of earlier starts.
 	messageCount, backlogCount int
-	// standbyEpoch is an offline epoch without frames. A program that is standing by uses it in its pings while it sends the
-	// links, so that they lead to an epoch with a clock reading.
+	// standbyEpoch is an offline epoch without frames. A program that is standing by uses it in its pings, so that the
+	// links lead to an epoch with a clock reading: those of earlier starts, and that of a later join without a server.
 	standbyEpoch media.Epoch
+}
+
+func (speaker *Speaker) getEpochState() epochlog.State {
+	return epochlog.State{
+		Epoch:      cmp.Or(speaker.provisional.epoch, speaker.epoch, speaker.offlineEpoch, speaker.epochLinks.standbyEpoch),
+		OriginTime: speaker.originTime, ControlVersion: speaker.stage.version, IsUnannounced: speaker.isAnnounced && speaker.epoch > speaker.highestEpoch,
+		IsProvisional: speaker.provisional.epoch != 0,
+	}
 }
 
 // updateEpochLinks stores the current epoch, and sends the next group of links.
 func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	state := &speaker.epochLinks
+	canJoin := !speaker.isMonitor && speaker.stage.state.Phase != control.Ended
 	if !speaker.isStandingBy() {
 		state.standbyEpoch = 0
-	} else if state.log.NeedsEpoch() {
+	} else if state.log.NeedsEpoch() || canJoin && state.standbyEpoch == 0 {
 		state.standbyEpoch = speaker.createOfflineEpoch()
 	}
-	epoch := cmp.Or(speaker.provisional.epoch, speaker.epoch, speaker.offlineEpoch, state.standbyEpoch)
-	state.log.SetState(now, epochlog.State{
-		Epoch: epoch, OriginTime: speaker.originTime, ControlVersion: speaker.stage.version, IsUnannounced: speaker.isAnnounced && speaker.epoch > speaker.highestEpoch,
-		IsProvisional: speaker.provisional.epoch != 0,
-	})
+	state.log.SetState(now, speaker.getEpochState())
 	if now < state.nextSendTime || speaker.forwarder == nil {
 		return
 	}
@@ -53,7 +59,9 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 		state.backlogCount = state.messageCount
 	}
 	if state.messageCount >= state.backlogCount+epochLinkRepeatCount*len(groups) {
-		state.standbyEpoch = 0
+		if !canJoin {
+			state.standbyEpoch = 0
+		}
 		return
 	}
 	message := []byte{speakerwire.EpochLinksType}

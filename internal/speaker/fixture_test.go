@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/base/suite"
@@ -18,6 +19,7 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/protocol/wire/speakerwire"
+	"example.com/meshrelay/internal/recording/epochlog"
 	"example.com/meshrelay/internal/speaker"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/standin"
@@ -66,6 +68,9 @@ type stubServer struct {
 	link      *session.Session
 	// clockEpochs has the epochs of the pings with a clock reading.
 	clockEpochs map[media.Epoch]bool
+	epochLinks  []epochlog.Link
+	// otherEpoch is 0, or that of another running program.
+	otherEpoch media.Epoch
 }
 
 // port is the node.Network of one address.
@@ -106,10 +111,17 @@ func (server *stubServer) HandleMessage(now clock.Instant, link *session.Session
 		server.clockEpochs[server.ping.Epoch] = server.clockEpochs[server.ping.Epoch] || server.ping.Clock.ServerTime != 0
 	case speakerwire.ChunkType:
 		server.liveCount++
+	case speakerwire.EpochLinksType:
+		for reader := binenc.NewReader(message[1:]); reader.GetRemainingBytes() > 0; {
+			server.epochLinks = append(server.epochLinks, epochlog.ReadLink(&reader))
+		}
 	}
 	feedback := speakerwire.Feedback{
 		Receipts: server.receipts, SendTime: now, MinGeneration: 1, HighestEpoch: server.ping.Epoch,
 		Stage: server.stage, ControlVersion: server.version,
+	}
+	if server.otherEpoch > feedback.HighestEpoch {
+		feedback.HighestEpoch, feedback.IsHighestEpochRunning = server.otherEpoch, true
 	}
 	server.table.Send(link, speakerwire.AppendFeedback(nil, &feedback))
 }
@@ -142,7 +154,7 @@ func newFixture(t *testing.T, stage livechunk.StageState) *fixture {
 	getEnvironment := func(address netip.AddrPort) node.Environment {
 		return node.Environment{
 			Network: port{result, address}, Disk: result, Suite: standin.Suite{}, Entropy: entropy, Random: rand.New(entropy),
-			GetWallTime: func() time.Time { return time.Unix(0, int64(result.Now)) }, Logger: slog.New(slog.DiscardHandler),
+			GetWallTime: func() time.Time { return time.Unix(0, int64(result.Now)) }, Logger: slog.New(slog.DiscardHandler), BootID: 1,
 		}
 	}
 	servers := &deployment.Deployment{Regions: []deployment.Region{{Servers: []deployment.Server{

@@ -102,7 +102,7 @@ func (speaker *Speaker) releaseHeldFrames(now clock.Instant) {
 // canStartFirstEpoch reports whether the generation is known, and the forwarder has a clock reading of any offline epoch.
 func (speaker *Speaker) canStartFirstEpoch(now clock.Instant) bool {
 	forwarder := speaker.forwarder
-	if speaker.epoch != 0 || forwarder == nil || now < speaker.epochTime || speaker.isStandingBy() {
+	if speaker.epoch != 0 || forwarder == nil || now < speaker.epochTime || speaker.isStandingBy() || speaker.isSuperseded {
 		return false
 	}
 	return speaker.offlineEpoch == 0 || forwarder.offlinePingTime != 0 && forwarder.acknowledgedTime.Sub(forwarder.offlinePingTime) >= epochDelay

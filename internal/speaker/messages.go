@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -129,11 +130,12 @@ func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body
 	if !speaker.isAnnounced && speaker.epoch != 0 && feedback.HighestEpoch == speaker.epoch {
 		speaker.releaseHeldFrames(now)
 	}
-	switch {
-	case speaker.epoch == 0 || feedback.HighestEpoch <= speaker.epoch || speaker.isSuperseded:
+	switch ownEpoch := cmp.Or(speaker.epoch, speaker.steppedEpoch); {
+	case ownEpoch == 0 || feedback.HighestEpoch <= ownEpoch || speaker.isSuperseded:
 	case !feedback.IsHighestEpochRunning && !speaker.isIdle:
-		// Players drop this program's epoch, although the other program has ended.
-		speaker.startEpoch(now)
+		if speaker.epoch != 0 { // Players drop this program's epoch, although the other program has ended.
+			speaker.startEpoch(now)
+		}
 	default:
 		speaker.isSuperseded = true
 		speaker.env.Logger.Error("a later program publishes with the same speaker ID", "speaker", speaker.id)

@@ -71,6 +71,8 @@ type Config struct {
 	ThumbnailPlayers []media.Player
 	// IsIdle starts the speaker without a source. The owner then calls SetSourceConnected.
 	IsIdle bool
+	// HasEarlierLoss is that of spool.Config.
+	HasEarlierLoss bool
 	// LacksUDP is true in a page. Every dial then includes the TCP fallback.
 	LacksUDP bool
 }
@@ -120,6 +122,8 @@ type Speaker struct {
 	provisional provisionalEpoch
 	// offlineEpoch numbers the frames while epoch is 0 and they are no longer held. Otherwise it is 0.
 	offlineEpoch media.Epoch
+	// steppedEpoch is the last one that HandleClockStep has ended.
+	steppedEpoch media.Epoch
 
 	// highestEpoch is the highest that any server has reported. isIdle is true without a source.
 	highestEpoch         media.Epoch
@@ -157,7 +161,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 		}
 		speaker.streams[kind].limit = ratelimit.New(now, bitrate, burstBytes, burstBytes)
 	}
-	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, Send: speaker.sendRecordingMessage}
+	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, Send: speaker.sendRecordingMessage, HasEarlierLoss: config.HasEarlierLoss}
 	spoolConfig.IsUplinkNarrow, spoolConfig.GetAirState = speaker.uplink.isNarrow, speaker.getAirState
 	spoolConfig.IsLiveWaiting = func() bool {
 		// Only live chunks update the window's loss share, so it is out of date once video has stopped.

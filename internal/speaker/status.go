@@ -88,13 +88,13 @@ type Status struct {
 func (speaker *Speaker) getState() State {
 	switch {
 	case speaker.isSuperseded, speaker.isStandingBy() && speaker.forwarder != nil && speaker.feedback.IsHighestEpochRunning &&
-		!speaker.feedback.HighestEpoch.IsOffline(): // An offline epoch supersedes no program, and can be the standbyEpoch of this one.
+		speaker.feedback.HighestEpoch != speaker.steppedEpoch && !speaker.feedback.HighestEpoch.IsOffline(): // An offline epoch supersedes no program, and can be the standbyEpoch of this one.
 		return Superseded
 	case speaker.forwarder != nil && (speaker.isAnnounced || speaker.isStandingBy()):
 		return Connected
 	case speaker.refusalReason != "":
 		return Refused
-	case speaker.isAnnounced:
+	case speaker.isAnnounced || speaker.steppedEpoch != 0:
 		return Reconnecting
 	default:
 		return Connecting

@@ -77,16 +77,18 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	if err != nil {
 		return nil, err
 	}
+	lossMarker := newLossMarker(spoolDirectory, options.DataDirectory)
+	hasEarlierLoss := lossMarker.removeFiles()
 	machine := speaker.New(native.ReadClock(), host.GetEnvironment(), speaker.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token, Settings: participant.Deployment.Settings,
 		RequestKeyFrame: options.RequestKeyFrame, RestartRepetition: options.RestartRepetition, Observer: options.Observer, Player: options.Player, IsIdle: options.isIdle,
-		ThumbnailPlayers: options.thumbnailPlayers,
+		ThumbnailPlayers: options.thumbnailPlayers, HasEarlierLoss: hasEarlierLoss,
 	})
 	host.Start(machine)
 	logger.Info("speaker started", "meeting", participant.Deployment.Meeting, "region", participant.getRegionName(), "speaker", participant.Claims.Speaker, "spool_directory", spoolDirectory)
 	agent := &Speaker{Host: host, Machine: machine, spoolDirectory: spoolDirectory, canTakeOver: options.isIdle, logger: logger}
-	agent.watch, agent.lossMarker = watch, newLossMarker(spoolDirectory, options.DataDirectory)
-	if agent.hasEarlierLoss = agent.lossMarker.removeFiles(); agent.hasEarlierLoss {
+	agent.watch, agent.lossMarker, agent.hasEarlierLoss = watch, lossMarker, hasEarlierLoss
+	if hasEarlierLoss {
 		logger.Warn("an earlier start lost unsaved media that the spool could not store, so the recording can lack it", "spool_directory", spoolDirectory)
 	}
 	watch.followSpeaker(machine)

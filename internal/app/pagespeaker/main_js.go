@@ -30,8 +30,11 @@ type core struct {
 	// keyFrameRequestTimes has the requests that wait for a picture which is captured after them. An earlier one can be off air.
 	keyFrameRequestTimes map[media.Kind]clock.Instant
 	audioClock           encoding.AudioClock
-	silence              encoding.SilenceFilter
-	quality              encoding.Quality
+	audioQueue           encoding.AudioQueue
+	// stepTime is the end of the last step of the clock. A frame that was in an encoder then has no known time, and is dropped.
+	stepTime clock.Instant
+	silence  encoding.SilenceFilter
+	quality  encoding.Quality
 }
 
 func main() {
@@ -64,8 +67,9 @@ func startCore(options js.Value) any {
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
 		Deployment: servers, Region: config.Region, Token: options.Get("token").String(), Settings: config.Settings,
 		RequestKeyFrame: started.requestKeyFrame,
-		Player:          players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true,
+		Player:          players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true, HasEarlierLoss: options.Get("hasEarlierLoss").Truthy(),
 	})
+	host.HandleClockStep = started.handleClockStep
 	host.Start(started.machine)
 	return map[string]any{
 		"setConfig": started.exportMethod(started.setConfig), "setSourceConnected": started.exportMethod(started.setSourceConnected),
@@ -87,6 +91,12 @@ func (core *core) exportMethod(method func(now clock.Instant, arguments []js.Val
 	})
 }
 
+func (core *core) handleClockStep(previousTime, now clock.Instant) {
+	core.publishScheduledFrames(previousTime, (*encoding.Scheduler).TakeAllFrames)
+	core.machine.HandleClockStep(previousTime, now)
+	core.stepTime, core.audioClock, core.audioQueue = now, encoding.AudioClock{}, encoding.AudioQueue{}
+}
+
 func (core *core) setConfig(now clock.Instant, arguments []js.Value) any {
 	if next, err := pageconfig.Parse(arguments[0].String()); err == nil { // The page repeats the call.
 		core.servers.Regions = next.Regions
@@ -98,6 +108,7 @@ func (core *core) setConfig(now clock.Instant, arguments []js.Value) any {
 func (core *core) setSourceConnected(now clock.Instant, arguments []js.Value) any {
 	core.publishScheduledFrames(now, (*encoding.Scheduler).TakeAllFrames)
 	core.machine.SetSourceConnected(now, arguments[0].Bool())
+	core.audioQueue = encoding.AudioQueue{} // The time without a source is no stall.
 	return nil
 }
 
@@ -147,16 +158,19 @@ func (core *core) publishScheduledFrames(now clock.Instant, takeFrames func(*enc
 
 func (core *core) publishFrames(now clock.Instant, frames []media.Frame) {
 	for _, frame := range frames {
-		_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
+		if frame.CaptureTime >= core.stepTime {
+			_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
+		}
 	}
 }
 
 func (core *core) publishAudio(now clock.Instant, arguments []js.Value) any {
 	latestTime, position := core.host.Clock.FromPageTime(arguments[1].Float()), time.Duration(arguments[2].Int())*time.Millisecond
 	frame := media.Frame{Kind: media.Audio, Codec: media.Opus, IsKey: true, Level: uint8(arguments[3].Int()), CaptureTime: core.audioClock.GetCaptureTime(position, latestTime)}
+	setSourceSpan(&frame, core.audioQueue.GetSourceTime(frame.CaptureTime))
 	if core.silence.AdmitPacket(frame.CaptureTime, frame.Level) {
 		frame.Payload = copyBytes(arguments[0])
-		_ = core.machine.PublishFrame(now, frame) // The status tells the page why frames are dropped.
+		core.publishFrames(now, []media.Frame{frame})
 	}
 	return nil
 }
@@ -179,6 +193,7 @@ func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
 	encoded, err := json.Marshal(map[string]any{
 		"state":           speakerstate.Describe(now, &status, clock.Never),
 		"unwritten_bytes": status.Recording.MaxUnwrittenBytes,
+		"can_lose_media":  status.Recording.DiscardedChunkCount > 0 || status.Recording.DiskError != "" && status.Recording.MaxUnwrittenBytes > 0,
 		"levels":          status.Levels,
 		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[core.region].CountServers(),
 		"quality_share":   core.quality.UpdateShare(now, status.IsCongested),

@@ -11,7 +11,7 @@ import (
 const minSuspendDuration = time.Second
 
 // Clock is the page's monotonic clock plus the time spent in suspend, which that clock omits on Linux and macOS.
-// A forward step of the calendar time looks the same, and costs the attendee one join.
+// A forward step of the calendar time looks the same. It costs an attendee one join, and ends a speaker's epoch.
 type Clock struct {
 	performance js.Value
 	// originMilliseconds is performance.timeOrigin.
@@ -34,13 +34,14 @@ func (pageClock *Clock) Read() clock.Instant {
 	return clock.Instant(pageClock.performance.Call("now").Float() * float64(time.Millisecond)).Add(pageClock.offset)
 }
 
-// addSuspendedTime advances the clock by the duration of a suspend since the last call.
-func (pageClock *Clock) addSuspendedTime() {
+// addSuspendedTime advances the clock by the duration of a suspend since the last call, and returns it.
+func (pageClock *Clock) addSuspendedTime() (added time.Duration) {
 	now, calendarTime := pageClock.Read(), time.Now().Round(0)
 	if gap := calendarTime.Sub(pageClock.lastCheckedTime) - now.Sub(pageClock.lastCheck); gap >= minSuspendDuration {
-		pageClock.offset, now = pageClock.offset+gap, now.Add(gap)
+		pageClock.offset, now, added = pageClock.offset+gap, now.Add(gap), gap
 	}
 	pageClock.lastCheck, pageClock.lastCheckedTime = now, calendarTime
+	return added
 }
 
 // ToPageTime converts instant to milliseconds on the clock performance.timeOrigin + performance.now().

@@ -18,7 +18,10 @@ import (
 
 // Host drives one machine. It implements node.Network and node.Mailbox.
 type Host struct {
-	Clock   *Clock
+	Clock *Clock
+	// HandleClockStep may be nil. It runs in the machine's context, before any other call that follows a step of Clock.
+	HandleClockStep func(previousTime, now clock.Instant)
+
 	servers *deployment.Deployment
 	machine node.Machine
 	streams map[netip.AddrPort]*stream
@@ -45,7 +48,9 @@ func NewHost(servers *deployment.Deployment) *Host {
 	host.sendArray = js.Global().Get("Uint8Array").New(maxSendBytes)
 	host.timerCallback = js.FuncOf(func(js.Value, []js.Value) any {
 		host.timerDeadline = clock.Never
-		host.Clock.addSuspendedTime()
+		if host.HandleClockStep == nil {
+			host.Clock.addSuspendedTime()
+		}
 		host.Call(func(clock.Instant) {})
 		return nil
 	})
@@ -58,6 +63,7 @@ func (host *Host) GetEnvironment() node.Environment {
 		Network: host, Mailbox: host, Suite: suite.Standard{}, Entropy: cryptorand.Reader,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), GetWallTime: time.Now, ReadClock: host.Clock.Read,
 		GetStreamState: host.getStreamState, RetainBytes: bytes.Clone, Logger: slog.New(slog.DiscardHandler),
+		BootID: rand.Uint64(), // Each host's clock has its own origin.
 	}
 }
 
@@ -84,8 +90,13 @@ func (host *Host) Call(task func(now clock.Instant)) {
 	if host.isStopped {
 		return
 	}
-	now := host.Clock.Read()
 	clear(host.backlogs)
+	if host.HandleClockStep != nil {
+		if step := host.Clock.addSuspendedTime(); step > 0 {
+			host.HandleClockStep(host.Clock.lastCheck.Add(-step), host.Clock.lastCheck)
+		}
+	}
+	now := host.Clock.Read()
 	task(now)
 	if now >= host.machine.GetNextDeadline() {
 		host.machine.HandleTimeout(now)

@@ -107,6 +107,7 @@ func (log *Log) handleRead(_ clock.Instant, result node.DiskResult) {
 	if err = cmp.Or(result.Err, err); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		log.env.Logger.Warn("record of earlier starts is damaged or unreadable; an export may withhold their offline media", "file", log.fileName, "error", err)
 	}
+	var loaded []programStart
 	for _, payload := range payloads[max(len(payloads)-maxStartCount, 0):] {
 		reader := binenc.NewReader(payload)
 		start := programStart{
@@ -114,9 +115,10 @@ func (log *Log) handleRead(_ clock.Instant, result node.DiskResult) {
 			startTime: clock.Instant(reader.ReadUint64()), endTime: clock.Instant(reader.ReadUint64()), wallOffset: time.Duration(reader.ReadUint64()),
 		}
 		if reader.GetError() == nil {
-			log.earlier = append(log.earlier, start)
+			loaded = append(loaded, start)
 		}
 	}
+	log.earlier = append(loaded, log.earlier...) // EndClock can precede the read.
 }
 
 // SetState writes the file if state has changed or a write is due. It ignores a state without an epoch.
@@ -129,17 +131,7 @@ func (log *Log) SetState(now clock.Instant, state State) {
 	if state != log.writtenState || state.Epoch.IsOffline() {
 		log.nextWriteTime = now.Add(writeInterval)
 	}
-	if log.current.epoch == 0 {
-		log.current.wallOffset = time.Duration(log.env.GetWallTime().UnixNano()) - now.Sub(0)
-	}
-	if (log.current.epoch.IsOffline() && !log.writtenState.IsProvisional || log.writtenState.IsUnannounced) && state.Epoch != log.current.epoch {
-		// The only readings of the offline epoch's clock can be lost with a server's memory, so it gets a link like an earlier start.
-		// An unannounced epoch has no reading.
-		log.current.endTime = now
-		log.earlier = log.listStarts()
-		log.current.startTime = now
-	}
-	log.current.epoch, log.current.originTime, log.current.endTime = state.Epoch, state.OriginTime, now
+	log.updateStarts(now, state)
 	log.writtenState, log.isBusy = state, true
 	var payloads [][]byte
 	for _, start := range log.listStarts() {
@@ -155,6 +147,29 @@ func (log *Log) SetState(now clock.Instant, state State) {
 			log.nextWriteTime = now.Add(writeInterval)
 		}
 	})
+}
+
+func (log *Log) updateStarts(now clock.Instant, state State) {
+	if log.current.epoch == 0 {
+		log.current.wallOffset = time.Duration(log.env.GetWallTime().UnixNano()) - now.Sub(0)
+	}
+	if (log.current.epoch.IsOffline() && !log.writtenState.IsProvisional || log.writtenState.IsUnannounced) && state.Epoch != log.current.epoch {
+		// The only readings of the offline epoch's clock can be lost with a server's memory, so it gets a link like an earlier start.
+		// An unannounced epoch has no reading.
+		log.current.endTime = now
+		log.earlier = log.listStarts()
+		log.current.startTime = now
+	}
+	log.current.epoch, log.current.originTime, log.current.endTime = state.Epoch, state.OriginTime, now
+}
+
+// EndClock ends the current start in state at endTime. The next one begins at now, and the time between the two is unknown.
+func (log *Log) EndClock(endTime, now clock.Instant, state State) {
+	if state.Epoch != 0 {
+		log.updateStarts(endTime, state)
+	}
+	log.earlier = log.listStarts()
+	log.current, log.writtenState = programStart{bootID: log.env.Random.Uint64(), startTime: now}, State{}
 }
 
 // listStarts adds the current start to the end of each branch.

@@ -78,6 +78,9 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 		return report
 	}
 	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.files.getEarlierChunks()}
+	if spool.config.HasEarlierLoss {
+		report.EarlierChunks = nil
+	}
 	isUnread := func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 }
 	if spool.files.isListing || slices.ContainsFunc(spool.files.files, isUnread) {
 		report.State, report.EarlierChunks = recording.AirOpen, nil

@@ -5,6 +5,8 @@ import { originStorage, tabStorage } from "./storage.js";
 
 const frameRate = 30;
 const soundStartTimeoutMs = 1000;
+// A cancelled share cannot be told from a refused one, so its message is shown only this long.
+const shareErrorDurationMs = 10_000;
 // From this rate of main video on, in bit/s, the camera is asked for 1080p instead of 720p.
 const minFullHDBitrate = 2_400_000;
 // H.264 level 3.1 would allow only 720p, but every WebRTC decoder accepts 1080p, which keeps text legible.
@@ -109,6 +111,7 @@ export class Capture extends EventTarget {
   /** @type {Partial<Record<Source, MediaStreamAudioSourceNode>>} */
   #soundInputs = {};
   #soundStartTime = 0;
+  #shareErrorTimer = 0;
   /** @type {Partial<Record<Source, symbol>>} The only pending request of each source whose track will be used. */
   #requests = {};
   nameCard;
@@ -224,6 +227,7 @@ export class Capture extends EventTarget {
    */
   async #openSource(source, notice = "") {
     if (this.isClosed) return;
+    if (source === "screen") clearTimeout(this.#shareErrorTimer);
     const request = Symbol(source);
     this.#requests[source] = request;
     const previousID = notice ? undefined : this.tracks[source]?.getSettings().deviceId;
@@ -241,6 +245,7 @@ export class Capture extends EventTarget {
       this.#setTrack(source, track, hasOwnSound ? "This screen's sound is not shared. Share a browser tab to include sound." : notice, hasOwnSound ? undefined : soundTrack);
     } catch (error) {
       if (this.#requests[source] !== request) return;
+      if (source === "screen") this.#shareErrorTimer = setTimeout(() => (this.errors.screen = ""), shareErrorDurationMs);
       if (!previousID) return this.#closeSource(source, describeOpenError(source, error));
       storeChoice(source, previousID);
       await this.#openSource(source, `That ${source} does not start, so the previous one stays in use.`);

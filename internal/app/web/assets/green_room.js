@@ -5,12 +5,17 @@ import { tabStorage } from "./storage.js";
 import { findThumbnailIndexes, getSpeakerName } from "./tile.js";
 
 const dismissedKey = "dismissed-cue";
+// A server sends a cue once, so the tab keeps the latest maxCueCount for a reload.
+const cuesKey = "cues";
+const maxCueCount = 8;
 
 export class GreenRoom {
   #program;
   #title = document.title;
   /** @type {{id: number, text: string}[]} */
   #cues = [];
+  /** @type {{id: number, text: string}[]} They include the dismissed ones. */
+  #receivedCues = JSON.parse(tabStorage.getItem(cuesKey) ?? "[]");
   /** @type {MediaStreamTrack | undefined} A shared screen or window, which can include this page. */
   #screen;
   /** @type {MediaStreamTrack | undefined} The #screen of which the user has said that it does not. */
@@ -34,7 +39,9 @@ export class GreenRoom {
     this.#screen = screen?.getSettings().displaySurface === "browser" ? undefined : screen;
     // The first picture is captured before the browser's dialog returns.
     const isHidden = (isOn.screen && !screen) || (this.#screen !== undefined && this.#screen !== this.#safeScreen);
-    const cues = state?.cues ?? [];
+    const newCues = (state?.cues ?? []).filter(({ id }) => !this.#receivedCues.some((known) => known.id === id));
+    const cues = (this.#receivedCues = [...this.#receivedCues, ...newCues].slice(-maxCueCount));
+    if (newCues.length > 0) tabStorage.setItem(cuesKey, JSON.stringify(cues));
     this.#cues = cues.slice(cues.findIndex(({ id }) => String(id) === tabStorage.getItem(dismissedKey)) + 1);
     // The tab's title is all that a speaker sees of this page while another tab has the slides.
     const title = this.#cues.length > 0 ? `● Cue – ${this.#title}` : this.#title;
@@ -58,7 +65,11 @@ export class GreenRoom {
       tile.show(isShown ? getSpeakerName(names, speakerID) : "", true, talkingIDs.includes(speakerID));
       tile.element.style.order = index === 0 ? "" : String(speakerID);
     });
-    setText("monitor-empty", state?.is_active ? "You are the active speaker" : pictures[0] ? "" : "No other speaker is on screen");
+    if (state?.is_standby || (state?.state !== "connected" && state?.state !== "superseded")) {
+      setText("monitor-empty", state?.is_standby ? "Another tab shows and plays the other speakers, until you join here" : "The other speakers are not received now");
+      return setText("talking", "");
+    }
+    setText("monitor-empty", state.is_active ? "You are the active speaker" : pictures[0] ? "" : "No other speaker is on screen");
     setText("talking", talkingIDs.length > 0 ? `Talking: ${talkingIDs.map((id) => getSpeakerName(names, id)).sort().join(", ")}` : "Nobody else is talking");
   }
 }

@@ -8,6 +8,8 @@ import { SpeakerLink } from "./speaker_link.js";
 const leaveDurationMs = 400;
 // In Firefox that report does not leave an unloading page. resend_worker.js sends it, unless the whole browser exits.
 const canSaveWhileUnloading = !navigator.userAgent.includes("Gecko/");
+// From this age of unsaved media on, the page asks for persistent storage.
+const persistenceLagMs = 5000;
 
 export class PageProgram {
   #link = new SpeakerLink();
@@ -18,6 +20,8 @@ export class PageProgram {
   #audioChannel = new MessageChannel();
   #sessionCount = 0;
   #leaveTime = -Infinity;
+  /** @type {Promise<boolean> | undefined} */
+  #persistenceRequest;
 
   /**
    * @param {import("./speaker.js").Meeting} meeting
@@ -43,7 +47,11 @@ export class PageProgram {
     });
     if (!canSaveWhileUnloading) this.#registerResendWorker();
     const source = { bitrates: this.#meeting.bitrates, audioPort: this.#audioChannel.port2 };
-    await this.#link.runWorker("/assets/speaker_worker.js", this.#region, ({ state }) => handleState(state), source);
+    await this.#link.runWorker("/assets/speaker_worker.js", this.#region, ({ state }) => {
+      // A browser that lacks space deletes the storage of closed sites, unless it is persistent. Firefox asks the user for that.
+      if (state.saved_lag_ms > persistenceLagMs) this.#persistenceRequest ??= navigator.storage?.persist().catch(() => false);
+      handleState(state);
+    }, source);
   }
 
   /** Browsers refuse a service worker without HTTPS, and some in a private window. Its scope has no page. */
@@ -73,7 +81,7 @@ export class PageProgram {
     /** @type {Record<string, MediaStreamTrack | undefined>} */
     const sentTracks = {};
     const sendTracks = () => {
-      this.#sendCommand({ isMicrophoneOff: !capture.isOn.microphone });
+      this.#sendCommand({ offStates: { microphone: !capture.isOn.microphone, camera: !capture.isOn.camera } });
       for (const [name, track] of Object.entries({ camera: capture.tracks.camera, screen: capture.tracks.screen, nameCard: capture.nameCard })) {
         if (track === sentTracks[name] || track?.readyState === "ended") continue;
         sentTracks[name] = track;

@@ -24,8 +24,8 @@ export class PictureReader {
   #offsets = [];
   #timestamp = Infinity;
   #answerTime = getPageTime();
-  #stallStartTime = 0;
-  #drainEndTime = 0;
+  /** @type {{startTime: number, drainEndTime: number}[]} */
+  #stalls = [];
   #silenceMs = 0;
   #isPolling = false;
   #isClosed = false;
@@ -72,7 +72,7 @@ export class PictureReader {
    */
   #detectStall(startTime, now) {
     if (now - startTime <= maxDelayMs) return false;
-    [this.#stallStartTime, this.#drainEndTime] = [Math.min(this.#getDrainedTime(now), startTime), now + drainDurationMs];
+    this.#stalls = [...this.#stalls.filter(({ drainEndTime }) => now < drainEndTime), { startTime, drainEndTime: now + drainDurationMs }];
     return true;
   }
 
@@ -81,7 +81,7 @@ export class PictureReader {
    * @param {number} now
    */
   #getDrainedTime(now) {
-    return now < this.#drainEndTime ? this.#stallStartTime : now;
+    return Math.min(now, ...this.#stalls.filter(({ drainEndTime }) => now < drainEndTime).map(({ startTime }) => startTime));
   }
 
   /** @param {VideoFrame | null} picture */

@@ -1,6 +1,7 @@
 // A service worker that outlives a speaker's closed tab. It runs the core without a source, which sends the spool and reports
 // that no more media follows. An export is unverified without that report.
 
+import { readLossMarker } from "./loss_marker.js";
 import { runModule } from "./peer_core.js";
 import { startSpeakerCore } from "./speaker_core.js";
 import { SpoolDirectory } from "./spool_directory.js";
@@ -33,7 +34,8 @@ async function resendSpool({ config, token, spoolName, moduleURL }) {
   await runModule(await WebAssembly.compile(await (await fetch(moduleURL)).arrayBuffer()));
   const signal = AbortSignal.timeout(timeoutMs);
   await navigator.locks.request(getLockName(spoolName), { signal }, async () => {
-    const core = startSpeakerCore({ config, token, directory: new SpoolDirectory(spoolName), tileCount: 1, onFrame: () => {} });
+    const hasEarlierLoss = await readLossMarker(spoolName);
+    const core = startSpeakerCore({ config, token, directory: new SpoolDirectory(spoolName), hasEarlierLoss, tileCount: 1, onFrame: () => {} });
     for (let savedMs = 0; savedMs < reportDurationMs && !signal.aborted && !(await hasSpeakerPage()); await sleep(pollIntervalMs)) {
       /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
       const { state } = JSON.parse(core.getStatus());

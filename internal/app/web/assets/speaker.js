@@ -7,7 +7,7 @@ import { findMissingFeature } from "./frame_player.js";
 import { GreenRoom } from "./green_room.js";
 import { openAgent, quotedLink } from "./handoff.js";
 import { selectRegion } from "./regions.js";
-import { isReloadWhileJoined, maxInterruptionMs, rememberJoined } from "./speaker_return.js";
+import { isReloadWhileJoined, isReloadWhileSharing, maxInterruptionMs, rememberJoined } from "./speaker_return.js";
 import { LevelMeter, renderControls, renderDevices, renderState } from "./speaker_view.js";
 import { Tile } from "./tile.js";
 
@@ -46,6 +46,8 @@ class SpeakerPage {
   /** @type {AbortController | undefined} Set while the user has joined. */
   #publishing;
   #publishError = "";
+  /** True from a reload that has ended a screen share until the next share or the leave. */
+  #hasLostShare = isReloadWhileSharing;
   #lastTickTime = Date.now();
   #meeting;
   #program;
@@ -133,7 +135,7 @@ class SpeakerPage {
     if (state.view.phase === "ended" || state.state === "refused") this.#endCapture();
     if ((state.state === "refused" && previous?.state !== "refused") || (state.is_finished && !previous?.is_finished)) returnToAudience();
     if (!previous) this.#openStudio();
-    renderControls(this.#capture, this.#hasOtherPublisher());
+    renderControls(this.#capture, this.#hasOtherPublisher(), state.publisher_off_states);
   }
 
   /** Reports whether another page, an encoder or another computer publishes for this speaker. */
@@ -173,7 +175,8 @@ class SpeakerPage {
     if (!this.#publishing) return;
     this.#publishing.abort();
     this.#publishing = undefined;
-    rememberJoined(false);
+    this.#hasLostShare = false;
+    rememberJoined(false, false);
     this.#capture.setOn("screen", false);
   }
 
@@ -190,15 +193,19 @@ class SpeakerPage {
 
   #render() {
     const hasOtherPublisher = this.#hasOtherPublisher();
-    renderControls(this.#capture, hasOtherPublisher);
+    renderControls(this.#capture, hasOtherPublisher, this.#lastState?.publisher_off_states);
     const previewName = this.#capture.tracks.screen ? "Your screen" : `${this.#meeting.participant_name} (you)`;
     this.#preview.show(hasOtherPublisher ? "Preview, not what is sent" : previewName, true, false);
     this.#inset.show(this.#capture.isPresenting ? "You" : "", true, false);
-    rememberJoined(this.#publishing !== undefined);
+    this.#hasLostShare &&= !this.#capture.tracks.screen;
+    rememberJoined(this.#publishing !== undefined, this.#capture.tracks.screen !== undefined);
     const warnings = [this.#publishError, ...this.#program.listWarnings(), ...Object.values(this.#capture.errors)];
-    if (this.#capture.tracks.camera?.muted || this.#program.isCameraStopped?.()) warnings.push("Your camera has stopped, so the others do not see you. Turn it off and on, or select another");
+    if (this.#hasLostShare && this.#publishing) warnings.push("The reload ended your screen share, so the others no longer see your screen. Select Share screen to go on");
+    const isCameraStopped = this.#capture.tracks.camera?.muted || this.#program.isCameraStopped?.();
+    if (isCameraStopped) warnings.push("Your camera has stopped, so the others do not see you. Turn it off and on, or select another");
     if (this.#publishing && this.#capture.isSoundBlocked) warnings.push("Select Turn on sound, so that the others can hear you");
-    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings, this.#capture.isPresenting);
+    const hasPicture = this.#capture.isOn.screen || (this.#capture.isOn.camera && !isCameraStopped) || hasOtherPublisher;
+    renderState(this.#state, this.#capture.isOn.microphone || hasOtherPublisher, this.#publishing !== undefined, warnings, this.#capture.isPresenting, hasPicture);
     this.#meter.render();
     const joinButton = getElement("join", HTMLButtonElement);
     setText("join", this.#publishing ? "Leave" : "Join the meeting");

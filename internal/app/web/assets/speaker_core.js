@@ -8,6 +8,7 @@ import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {string} config The JSON text of a `pageconfig.Config`.
  * @property {string} token
  * @property {import("./spool_directory.js").SpoolDirectory} [directory] A producer's monitor has none.
+ * @property {boolean} [hasEarlierLoss] The result of readLossMarker.
  * @property {number} tileCount The main picture and the thumbnails.
  * @property {(frame: import("./frame_playback.js").Frame) => void} onFrame Receives the other speakers. Must neither throw nor call the core.
  */
@@ -16,6 +17,7 @@ import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
  * @typedef {object} SpeakerCoreStatus
  * @property {import("./speaker_view.js").SpeakerState} state Without the fields that describe the source.
  * @property {number} unwritten_bytes The unsaved media that is only in memory.
+ * @property {boolean} can_lose_media Whether unsaved media was discarded, or is only in memory because the spool cannot be written.
  * @property {number} quality_share The result of `encoding.Quality.UpdateShare`.
  * @property {{speaker: number, level: number}[] | null} levels For a producer, in -dBov.
  * @property {boolean} lacks_server The owner then calls `setConfig` more often.

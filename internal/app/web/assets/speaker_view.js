@@ -24,34 +24,42 @@ const savedLagWarningMs = 5000;
  * @property {number} saved_lag_ms
  * @property {string[] | null} warnings
  * @property {{id: number, text: string}[] | null} [cues]
+ * @property {boolean} [is_standby] Another tab of this browser runs the program, so this one receives no media.
+ * @property {OffStates} [publisher_off_states] Those of that tab, while it publishes.
  */
+
+/** @typedef {{microphone: boolean, camera: boolean}} OffStates */
 
 /**
  * @param {SpeakerState | undefined} state
  * @param {boolean} isMicrophoneOn
  * @param {boolean} isJoined This page publishes, or reconnects without a click.
+ * @param {boolean} hasPicture Whether a camera or a screen is sent, and not the name card.
  * @returns {[string, "neutral" | "live" | "good" | "warning", string]} The pill's text and tone, and an explanation.
  */
-function describeState(state, isMicrophoneOn, isJoined) {
+function describeState(state, isMicrophoneOn, isJoined, hasPicture) {
   if (!state) return ["Offline", "warning", "The meshrelay speaker program on this computer is not answering. Start it, or open your link again."];
   if (state.view.phase === "ended" && linkParameters.has("attendee_token")) return ["Ended", "neutral", "Your turn has ended. You return to the audience once it is saved."];
   if (state.view.phase === "ended") return ["Ended", "neutral", "The meeting has ended."];
   if (state.state === "refused") return ["Refused", "warning", "You are not in the meeting. Ask its organizer for help."];
-  if (state.state === "superseded") return ["Joined elsewhere", "warning", "Your link is or was in use in another place. Join to take over."];
+  const onAirNote = state.is_on_stage && state.view.phase === "live" ? "The meeting is live, and joining puts you on air at once." : "";
+  if (state.state === "superseded") return ["Joined elsewhere", "warning", `Your link is or was in use in another place. Join to take over. ${onAirNote}`.trim()];
   if (state.state === "connecting") return ["Connecting", "warning", "Connecting to the servers."];
   if (state.state === "reconnecting") return ["Reconnecting", "warning", "Nobody receives you now. What you send is kept for the recording."];
+  const seen = hasPicture ? "you" : "your initials";
+  const reception = isMicrophoneOn ? (hasPicture ? "see and hear you" : "hear you and see your initials") : `see ${seen}`;
   // Media can be published before the event that reports it arrives.
-  if (!state.is_publishing && (isJoined || state.session_id)) return ["Joining", "warning", "Your sound and picture are connecting. Others may already see and hear you."];
-  const joinEffect = state.is_on_stage && state.view.phase === "live" ? "The meeting is live, and joining puts you on air at once." : "You then start off air.";
-  if (!state.is_publishing) return ["Not joined", "neutral", `Nobody sees or hears you until you join. ${joinEffect}`];
-  if (!state.is_on_stage) return ["Backstage", "good", "Only other speakers and producers see and hear you. A producer brings you on stage."];
+  if (!state.is_publishing && (isJoined || state.session_id)) return ["Joining", "warning", `Your sound and picture are connecting. Others may already ${reception}.`];
+  if (!state.is_publishing) return ["Not joined", "neutral", `Nobody sees or hears you until you join. ${onAirNote || "You then start off air."}`];
+  const microphoneNote = isMicrophoneOn ? "" : " Your microphone is off.";
+  if (!state.is_on_stage) return ["Backstage", "good", `Only other speakers and producers ${reception}.${microphoneNote} A producer brings you on stage.`];
   if (state.view.phase === "waiting") return ["On stage, not live yet", "good", "Attendees see a waiting slate until the producer goes live."];
-  if (state.is_muted) return ["Live", "live", "Attendees do not hear you, because a producer has muted you. They may see you."];
-  if (!isMicrophoneOn) return ["Live", "live", "Attendees do not hear you, because your microphone is off. They may see you."];
-  if (state.is_active) return ["Live", "live", "You are on the attendees' main screen."];
-  if (!state.held_speaker) return ["Live", "live", "Attendees hear you, and see you on the main screen when you talk."];
+  if (state.is_muted) return ["Live", "live", `Attendees do not hear you, because a producer has muted you. They may see ${seen}.`];
+  if (!isMicrophoneOn) return ["Live", "live", `Attendees do not hear you, because your microphone is off. They may see ${seen}.`];
+  if (state.is_active) return ["Live", "live", `${hasPicture ? "You are" : "Your initials are"} on the attendees' main screen.`];
+  if (!state.held_speaker) return ["Live", "live", `Attendees hear you, and see ${seen} on the main screen when you talk.`];
   const heldName = getSpeakerName(state.view.speaker_names, state.held_speaker);
-  return ["Live", "live", `Attendees hear you, and ${state.has_thumbnail ? "see you in a small picture" : "do not see you"}. ${heldName} stays on their main screen.`];
+  return ["Live", "live", `Attendees hear you, and ${state.has_thumbnail ? `see ${seen} in a small picture` : "do not see you"}. ${heldName} stays on their main screen.`];
 }
 
 /**
@@ -60,9 +68,10 @@ function describeState(state, isMicrophoneOn, isJoined) {
  * @param {boolean} isJoined This page publishes, or reconnects without a click.
  * @param {string[]} pageWarnings
  * @param {boolean} [isPresenting]
+ * @param {boolean} [hasPicture]
  */
-export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPresenting) {
-  const [text, tone, explanation] = describeState(state, isMicrophoneOn, isJoined);
+export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPresenting, hasPicture = true) {
+  const [text, tone, explanation] = describeState(state, isMicrophoneOn, isJoined, hasPicture);
   setPill("phase", text, tone);
   const screenNote = state?.is_active ? " They see your screen, whoever talks." : " Your screen is still shared, and can be shown at any time.";
   setText("explanation", explanation + (isPresenting && tone === "live" ? screenNote : ""));
@@ -80,12 +89,14 @@ export function renderState(state, isMicrophoneOn, isJoined, pageWarnings, isPre
 
 /**
  * @param {import("./capture.js").Capture} capture
- * @param {boolean} hasOtherPublisher This page cannot know what another publisher sends, so it shows no source as off.
+ * @param {boolean} hasOtherPublisher A source then shows as off only if it is off in otherOffStates too.
+ * @param {OffStates} [otherOffStates] They are known only of another tab of this browser.
  */
-export function renderControls(capture, hasOtherPublisher) {
+export function renderControls(capture, hasOtherPublisher, otherOffStates) {
+  const isOff = (/** @type {keyof OffStates} */ source) => !capture.isOn[source] && (!hasOtherPublisher || otherOffStates?.[source] === true);
   const pressedStates = {
-    mute: !capture.isOn.microphone && !hasOtherPublisher,
-    "camera-off": !capture.isOn.camera && !hasOtherPublisher,
+    mute: isOff("microphone"),
+    "camera-off": isOff("camera"),
     share: capture.isOn.screen,
   };
   for (const [id, isPressed] of Object.entries(pressedStates)) {

@@ -1,6 +1,7 @@
 // The worker that runs the speaker core with its encoders, decoders and spool. None depends on the main thread's timers.
 
 import { FramePlayback } from "./frame_playback.js";
+import { LossMarker, readLossMarker } from "./loss_marker.js";
 import { AudioPublisher, getAudioEncoderConfig } from "./speaker_audio.js";
 import { runSpeakerWorker, startSpeakerCore } from "./speaker_core.js";
 import { getVideoEncoderConfig, VideoPublisher } from "./speaker_video.js";
@@ -25,7 +26,7 @@ const statusIntervalMs = 100;
  * @property {string} [sessionID] Starts to publish, or stops if it is empty.
  * @property {import("./speaker_video.js").VideoChange} [video]
  * @property {string} [config]
- * @property {boolean} [isMicrophoneOff]
+ * @property {import("./speaker_view.js").OffStates} [offStates]
  */
 
 /** @typedef {import("./peer_worker.js").WorkerEvent & {speakerStatus?: import("./speaker_core.js").SpeakerCoreStatus}} SpeakerEvent */
@@ -33,8 +34,20 @@ const statusIntervalMs = 100;
 /** @type {import("./speaker_view.js").SpeakerState} The state while another tab has the spool. */
 const standbyState = {
   state: "superseded", view: { phase: "waiting", banner: "", speaker_names: null }, is_on_stage: false, is_muted: false, is_active: false, session_id: "",
-  is_publishing: false, is_stopping: false, saved_until_ms: 0, saved_lag_ms: 0, warnings: null,
+  is_publishing: false, is_stopping: false, saved_until_ms: 0, saved_lag_ms: 0, warnings: null, is_standby: true,
 };
+
+/**
+ * Returns the state of a tab whose spool another tab has. That one supersedes it only while it publishes.
+ * @param {import("./speaker_view.js").SpeakerState} owner
+ * @param {boolean} hasSameToken
+ * @returns {import("./speaker_view.js").SpeakerState}
+ */
+function describeStandby(owner, hasSameToken) {
+  const { view, is_on_stage, is_muted, publisher_off_states } = owner;
+  const state = owner.state === "refused" ? (hasSameToken ? "refused" : "connecting") : owner.session_id ? "superseded" : owner.state;
+  return { ...standbyState, state, view, is_on_stage, is_muted, publisher_off_states };
+}
 
 class SpeakerWorker {
   #start;
@@ -42,13 +55,16 @@ class SpeakerWorker {
   #lock;
   /** Carries the owner's state to the other tabs, which must release their devices when the meeting ends. */
   #stateChannel;
+  /** @type {import("./speaker_view.js").SpeakerState} */
   #standbyState = standbyState;
   /** @type {import("./speaker_core.js").SpeakerCore | undefined} Exists while this tab has the spool. */
   #core;
   /** @type {{audio: AudioPublisher, video: VideoPublisher} | undefined} */
   #publishers;
+  /** @type {LossMarker | undefined} Exists with #core, unless an earlier start has lost media. The marker then stays set. */
+  #lossMarker;
   #sessionID = "";
-  #isMicrophoneOff = false;
+  #offStates = { microphone: false, camera: false };
   /** @type {import("./speaker_video.js").VideoChange} It waits for #publishers. */
   #pendingVideo = {};
 
@@ -58,14 +74,14 @@ class SpeakerWorker {
     this.#playback = new FramePlayback(start.playback, () => {}, () => {}); // Its notice reports a failing decoder.
     this.#lock = new SpoolLock(start.spoolName, (handover, loss) => this.#runCore(handover, loss));
     this.#stateChannel = new BroadcastChannel(`meshrelay speaker ${start.spoolName}`);
-    this.#stateChannel.onmessage = ({ data }) => (this.#standbyState = { ...standbyState, view: data.view, state: data.state === "refused" && data.token === start.token ? "refused" : "superseded" });
+    this.#stateChannel.onmessage = ({ data }) => (this.#standbyState = describeStandby(data, data.token === start.token));
     start.audioPort.onmessage = ({ data }) => this.#publishers?.audio.addBlock(data);
     setInterval(() => this.#postStatus(), statusIntervalMs);
   }
 
   /** @param {SpeakerCommand} command */
-  handleCommand({ sessionID, video, config, isMicrophoneOff }) {
-    this.#isMicrophoneOff = isMicrophoneOff ?? this.#isMicrophoneOff;
+  handleCommand({ sessionID, video, config, offStates }) {
+    this.#offStates = offStates ?? this.#offStates;
     if (config !== undefined) this.#core?.setConfig(config);
     this.#start.config = config ?? this.#start.config;
     if (sessionID !== undefined) {
@@ -82,9 +98,12 @@ class SpeakerWorker {
    * @param {AbortSignal} loss
    */
   async #runCore(handover, loss) {
+    const hasEarlierLoss = await readLossMarker(this.#start.spoolName);
+    if (handover.aborted || loss.aborted) return;
     const { config, token, spoolName, tileCount } = this.#start;
+    const lossMarker = (this.#lossMarker = hasEarlierLoss ? undefined : new LossMarker(spoolName));
     const directory = new SpoolDirectory(spoolName);
-    const core = (this.#core = startSpeakerCore({ config, token, directory, tileCount, onFrame: (frame) => this.#playback.addFrame(frame) }));
+    const core = (this.#core = startSpeakerCore({ config, token, directory, hasEarlierLoss, tileCount, onFrame: (frame) => this.#playback.addFrame(frame) }));
     loss.addEventListener("abort", () => core.stopCore());
     this.#updatePublishers();
     await new Promise((resolve) => handover.addEventListener("abort", resolve));
@@ -92,6 +111,8 @@ class SpeakerWorker {
     this.#stopPublishing();
     this.#core = undefined;
     while (!loss.aborted && JSON.parse(core.getStatus()).unwritten_bytes > 0) await new Promise((resolve) => setTimeout(resolve, statusIntervalMs));
+    if (!loss.aborted) await lossMarker?.setValue(JSON.parse(core.getStatus()).can_lose_media);
+    lossMarker?.close();
     core.stopCore();
   }
 
@@ -120,12 +141,14 @@ class SpeakerWorker {
     /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
     const status = JSON.parse(this.#core.getStatus());
     this.#publishers?.video.setQualityShare(status.quality_share);
-    this.#core.setMicrophoneOff(this.#isMicrophoneOff && this.#publishers !== undefined);
+    this.#core.setMicrophoneOff(this.#offStates.microphone && this.#publishers !== undefined);
     const failures = Object.entries(this.#publishers ?? {}).filter(([, { isFailing }]) => isFailing);
     const warnings = failures.map(([kind]) => `this browser cannot encode your ${kind}, so nobody receives it. Try another browser`);
+    void this.#lossMarker?.setValue(status.can_lose_media);
+    if (!this.#lossMarker) warnings.push("this computer could not store unsaved media before an earlier page was closed, so the recording lacks part of it");
     Object.assign(status.state, { session_id: this.#sessionID, is_publishing: this.#publishers !== undefined, warnings: [...warnings, ...(status.state.warnings ?? [])] });
     postMessage({ speakerStatus: { ...status, isCameraStopped: this.#publishers?.video.isCameraStopped } });
-    this.#stateChannel.postMessage({ ...status.state, token: this.#start.token });
+    this.#stateChannel.postMessage({ ...status.state, token: this.#start.token, publisher_off_states: this.#publishers && this.#offStates });
   }
 }
 

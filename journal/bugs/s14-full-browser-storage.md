@@ -1,0 +1,16 @@
+# S14: media that a full browser storage lost was not named
+
+**Found by** a tester (a model) of the clients.
+
+**Symptom.** The storage filled during an outage, and the tab was closed. The next page showed no warning, and the export exited with 0 although it lacked 12 s.
+
+**Cause.** The next start reported the end of the spool's files as the end of the earlier page's media. Nothing recorded that more had been in memory.
+
+**Fix.** The page allocates one byte in the origin's file system when it starts, and overwrites it while media is only in memory because of a failed write. A start
+that finds it set warns, and does not report the earlier epochs as closed, so the export names the speaker and does not exit with 0. The agent's marker now has
+that effect too. When unsaved media is over 5 s old, the page asks for persistent storage.
+
+**Cost.** Firefox asks the user about persistent storage during an outage. The export names the speaker, but not the length of the gap.
+A copy-on-write file system that is full can refuse the overwrite too.
+
+**Test.** `TestMediaThatAClosedTabCouldNotStoreIsNamed`.

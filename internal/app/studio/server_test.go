@@ -398,3 +398,17 @@ func TestSRTHandshakeRefusalIsLogged(t *testing.T) {
 	}
 	test.waitForLog("tlpktdrop")
 }
+
+func TestMPEGTSMayHaveOtherCodecs(t *testing.T) {
+	for _, codecs := range []string{"-c:v mpeg2video -c:a mp2", "-c:a ac3", "-c:a libopus", "-mpegts_flags latm"} {
+		t.Run(codecs, func(t *testing.T) {
+			runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
+				connection := test.openConnection()
+				connection.sendPackets(encodePackets(t, sourceOptions+"-t 1 "+codecs, "mpegts"))
+				connection.finishStream()
+				test.waitForFrames(media.Audio, 50)
+				test.waitForFrames(media.MainVideo, 25)
+			})
+		})
+	}
+}

@@ -120,9 +120,6 @@ func TestPastedParagraphIsCaptionedInWholeWordsAndInOrder(t *testing.T) {
 	captioner.execute(fmt.Sprintf(`document.querySelector("#caption-text").value = %q`, strings.Join(words, " ")))
 	captioner.run(chromedp.KeyEvent("\r"))
 	captioner.selectOption("#caption-language", "en")
-	captioner.waitForText("#captions", words[len(words)-1])
-	lines := getValue[[]string](captioner, `[...document.querySelectorAll("#captions p")].map((line) => line.textContent)`)
-	if actual, expected := strings.Join(lines, " "), strings.Join(words[22:], " "); actual != expected {
-		t.Errorf("the last two captions are %q, expected %q", actual, expected)
-	}
+	// A page that has just joined gets the last two of the three captions in either order.
+	captioner.waitForTrue(fmt.Sprintf(`[...document.querySelectorAll("#captions p")].map((line) => line.textContent).join(" ") === %q`, strings.Join(words[22:], " ")))
 }

@@ -1,6 +1,7 @@
 package systemtest_test
 
 import (
+	"bytes"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,10 +32,12 @@ func TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt(t *testing.T)
 	testutil.WaitUntil(t, "the ledger has the end", func() bool { return archive.ReadSealGeneration(os.DirFS(directory), "q1") > 0 })
 	runCommand(t, "", executable, "recording", "backup", "--data-directory", directory, "--out", backupDirectory)
 	runCommand(t, "", executable, "recording", "export", "--meeting", "q1", "--no-mp4", "--data-directory", backupDirectory, "--out", t.TempDir())
-	zeroBytes := func(path string) {
+	zeroBytes := func(path, text string) {
+		data, err := os.ReadFile(path)
+		testutil.CheckNoError(t, err)
 		file, err := os.OpenFile(path, os.O_WRONLY, 0)
 		testutil.CheckNoError(t, err)
-		_, err = file.WriteAt(make([]byte, 4), 20)
+		_, err = file.WriteAt(make([]byte, len(text)), int64(bytes.Index(data, []byte(text))))
 		testutil.CheckNoError(t, err)
 		testutil.CheckNoError(t, file.Close())
 	}
@@ -43,7 +46,7 @@ func TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt(t *testing.T)
 		startProcess(t, nil, append(append([]string{"recording"}, arguments...), "--data-directory", backupDirectory, "--out", t.TempDir())...).expectExit(t, expectedCode, fragment)
 	}
 	path := filepath.Join(backupDirectory, textlog.GetFilePath("q1"))
-	zeroBytes(path)
+	zeroBytes(path, "Lunch?")
 	checkCommand(1, "wrong checksum", "backup")
 	checkCommand(1, "1 captions, questions or votes", "export", "--meeting", "q1", "--no-mp4")
 	testutil.CheckNoError(t, os.Remove(path))
@@ -51,10 +54,10 @@ func TestBackupAndExportFailWithoutTheWholeTextAndAServerRepairsIt(t *testing.T)
 	checkCommand(3, "no seal of the captions", "backup")
 	testutil.CheckNoError(t, os.Remove(filepath.Join(backupDirectory, textlog.MarkerPath))) // An earlier release wrote no log without text.
 	checkCommand(0, "", "backup")
-	zeroBytes(listReports(backupDirectory)[0])
+	zeroBytes(listReports(backupDirectory)[0], "lab")
 	checkCommand(1, ".report", "backup")
 
-	zeroBytes(filepath.Join(directory, textlog.GetFilePath("q1")))
+	zeroBytes(filepath.Join(directory, textlog.GetFilePath("q1")), "Lunch?")
 	testutil.WaitUntil(t, "the server has counted and repaired its text log", func() bool {
 		data, _ := os.ReadFile(filepath.Join(directory, textlog.GetFilePath("q1"))) // The next call reads it again.
 		summary, _ := textlog.SummarizeFile(data, "lab")

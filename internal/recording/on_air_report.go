@@ -1,6 +1,12 @@
 package recording
 
-import "example.com/meshrelay/internal/recording/ranges"
+import (
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/ranges"
+)
+
+// EmptySpoolKind is that of no recorded stream. In OnAirReport.EarlierChunks it names an epoch whose start left nothing in the spool.
+const EmptySpoolKind = media.Kind(media.RecordedKindCount)
 
 // AirState tells whether a speaker's program can have on-air chunks beyond those of an OnAirReport.
 type AirState uint8

@@ -46,7 +46,8 @@ func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	canJoin := !speaker.isMonitor && speaker.stage.state.Phase != control.Ended
 	if !speaker.isStandingBy() {
 		state.standbyEpoch = 0
-	} else if state.log.NeedsEpoch() || canJoin && state.standbyEpoch == 0 {
+	} else if state.log.NeedsEpoch() || (canJoin || speaker.config.HasEarlierLoss) && state.standbyEpoch == 0 {
+		// After a loss, this epoch keeps a later start from closing the previous one.
 		state.standbyEpoch = speaker.createOfflineEpoch()
 	}
 	state.log.SetState(now, speaker.getEpochState())

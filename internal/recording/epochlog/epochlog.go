@@ -77,6 +77,8 @@ type Log struct {
 	fileName string
 	earlier  []programStart
 	current  programStart
+	// previousEpoch is the last one in the file at this start.
+	previousEpoch media.Epoch
 	// writtenState is the state of the latest write. It is repeated at nextWriteTime.
 	writtenState  State
 	nextWriteTime clock.Instant
@@ -117,6 +119,9 @@ func (log *Log) handleRead(_ clock.Instant, result node.DiskResult) {
 		if reader.GetError() == nil {
 			loaded = append(loaded, start)
 		}
+	}
+	if len(loaded) > 0 {
+		log.previousEpoch = loaded[len(loaded)-1].epoch
 	}
 	log.earlier = append(loaded, log.earlier...) // EndClock can precede the read.
 }
@@ -204,6 +209,9 @@ func (log *Log) GetLinks() (links []Link) {
 
 // GetStartTime returns when the program started, or left its offline epoch.
 func (log *Log) GetStartTime() clock.Instant { return log.current.startTime }
+
+// GetPreviousEpoch returns the latest epoch of the last earlier start that had one, or 0.
+func (log *Log) GetPreviousEpoch() media.Epoch { return log.previousEpoch }
 
 // NeedsEpoch reports whether the previous start ended in an offline epoch, and the current one has no epoch to link it to.
 func (log *Log) NeedsEpoch() bool {

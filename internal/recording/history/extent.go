@@ -147,13 +147,15 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 	for _, reported := range extent.reported {
 		chunks.AddSet(reported)
 	}
-	return chunks
+	return slices.DeleteFunc(chunks, isEmptySpoolMark)
 }
+
+func isEmptySpoolMark(part ranges.Range) bool { return part.Stream.Kind == recording.EmptySpoolKind }
 
 // FindUnfinishedSources returns the sources that were on air at their last report, or have reported a chunk that held lacks.
 func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) {
 	// A crash can lose reported chunks, and a later start also reports the off-air chunks after the meeting's end.
-	closed, ended := extent.reported[airClosed].GetPrefixes(), extent.reported[recording.AirEnded]
+	closed, ended := slices.DeleteFunc(extent.reported[airClosed].GetPrefixes(), isEmptySpoolMark), extent.reported[recording.AirEnded]
 	// A spool lacks the saved chunks, so a source with a report of its own can have been on air up to the spool's chunks.
 	ownReports := extent.reported[recording.AirOpen].GetUnion(extent.reported[recording.AirPaused])
 	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })

@@ -5,6 +5,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
@@ -18,10 +19,16 @@ func (queue *fileQueue) noteEarlierChunk(chunk media.Chunk) {
 }
 
 // getEarlierChunks returns recording.OnAirReport.EarlierChunks.
-func (queue *fileQueue) getEarlierChunks() ranges.Set {
+func (spool *Spool) getEarlierChunks() ranges.Set {
+	queue := &spool.files
 	chunks := slices.Clone(queue.earlierOnAirChunks)
 	for _, prefix := range queue.earlierChunks {
 		chunks.AddCounter(prefix.Stream, prefix.End-1)
+	}
+	if spool.config.GetPreviousEpoch != nil && len(chunks) == 0 && queue.damagedCount == 0 {
+		if epoch := spool.config.GetPreviousEpoch(); epoch != 0 {
+			chunks.AddCounter(media.StreamID{Speaker: spool.config.Speaker, Epoch: epoch, Kind: recording.EmptySpoolKind}, 0)
+		}
 	}
 	return chunks
 }

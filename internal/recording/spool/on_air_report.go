@@ -77,7 +77,7 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 	if spool.config.GetAirState == nil || now < spool.savedReportTime && !air.isPending && now.Sub(air.changeTime) >= reportRepeatDuration {
 		return report
 	}
-	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.files.getEarlierChunks()}
+	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.getEarlierChunks()}
 	if spool.config.HasEarlierLoss {
 		report.EarlierChunks = nil
 	}

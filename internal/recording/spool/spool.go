@@ -58,6 +58,8 @@ type Config struct {
 	IsUplinkNarrow func() bool
 	// GetAirState tells whether a frame that is captured now can be on air. If it is nil, polls have no recording.OnAirReport.
 	GetAirState func() recording.AirState
+	// GetPreviousEpoch returns the latest epoch of the previous start on this disk, or 0. It may be nil.
+	GetPreviousEpoch func() media.Epoch
 	// HasEarlierLoss is true if an earlier start had chunks that reached no disk. Its files then do not show where its media ended.
 	HasEarlierLoss bool
 	// NoteAcknowledgment reports that a server holds the chunks durably. It may be nil.

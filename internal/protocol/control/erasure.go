@@ -4,6 +4,8 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"strings"
+
+	"example.com/meshrelay/internal/protocol/auth"
 )
 
 func isPseudonym(subject string) bool { return isPrefixedHex(subject, "erased-", 24) }
@@ -27,16 +29,21 @@ func GetPseudonym(subject string) string {
 // Erasures is the set of the pseudonyms of all erased people. It only grows.
 type Erasures map[string]bool
 
-// RedactSubject replaces *subject by its pseudonym if it is erased, and reports whether that changed it.
-func (erasures Erasures) RedactSubject(subject *string) bool {
+// HasSubject reports whether subject is erased. An erasure names the normalized subject, and stored data can have another spelling.
+func (erasures Erasures) HasSubject(subject string) bool {
 	if len(erasures) == 0 {
 		return false
 	}
-	pseudonym := GetPseudonym(*subject)
-	if !erasures[pseudonym] || pseudonym == *subject {
+	normalized := auth.NormalizeSubject(subject)
+	return erasures[GetPseudonym(subject)] || normalized != subject && erasures[GetPseudonym(normalized)]
+}
+
+// RedactSubject replaces *subject by its pseudonym if it is erased, and reports whether that changed it.
+func (erasures Erasures) RedactSubject(subject *string) bool {
+	if !erasures.HasSubject(*subject) || isPseudonym(*subject) {
 		return false
 	}
-	*subject = pseudonym
+	*subject = GetPseudonym(*subject)
 	return true
 }
 

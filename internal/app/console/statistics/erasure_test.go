@@ -32,6 +32,26 @@ func TestErasureRemovesThePublicIPAddress(t *testing.T) {
 	checkOutput(false)
 }
 
+func TestErasureFindsASubjectThatWasStoredWithoutNormalization(t *testing.T) {
+	server := newRun("europe-1", startSecond)
+	server.addSeconds(5,
+		cell.Attendee{Subject: "mailto:eve@example.com", Name: "Eve Adams"},
+		cell.Attendee{Subject: "Eve@example.com.", Name: "Eve Adams"},
+		cell.Attendee{Subject: "page-1", Name: "mailto:eve@example.com"},
+		cell.Attendee{Subject: "mailto:bo@example.com", Name: "Bo"})
+	server.SetErasures(control.Erasures{control.GetPseudonym("eve@example.com"): true})
+	namesBySubject := map[string]string{}
+	for _, record := range server.GetPart(statistics.Projection{}).Attendees {
+		namesBySubject[record.Subject] = record.Name
+		if strings.Contains(strings.ToLower(record.Subject+record.Name), "eve") {
+			t.Errorf("a record has subject %q and name %q, expected a pseudonym without a name", record.Subject, record.Name)
+		}
+	}
+	if len(namesBySubject) != 4 || namesBySubject["mailto:bo@example.com"] != "Bo" {
+		t.Errorf("the records are %v, expected 4, with that of Bo unchanged", namesBySubject)
+	}
+}
+
 func TestErasureFindsThePagesOfARehearsalLink(t *testing.T) {
 	longSubject := strings.Repeat("eve", 85)
 	server := newRun("europe-1", startSecond)

@@ -34,7 +34,7 @@ func (record *AttendeeRecord) redactPageSubject(erasures control.Erasures) bool 
 	if !isPage { // In a stored record with only the page's ID, a link without a name has its subject as the name.
 		linkSubject, isPage = record.Name, strings.HasPrefix(record.Subject, pageIDPrefix)
 	}
-	if !isPage || !erasures[control.GetPseudonym(linkSubject)] {
+	if !isPage || !erasures.HasSubject(linkSubject) {
 		return false
 	}
 	record.Subject = control.GetPseudonym(record.Subject)

@@ -69,12 +69,20 @@ func FetchAgentDeployment(ctx context.Context, agent config.Agent) (*config.Depl
 
 // fetchDeployment returns the deployment of the file, or else of a server, if possible one that accepts token.
 func (source *deploymentSource) fetchDeployment(ctx context.Context, token string) (*config.Deployment, error) {
+	return source.fetchPreferredDeployment(ctx, func(published *config.Deployment) bool { return acceptsToken(published, token) })
+}
+
+// deploymentFilter reports whether a server's answer can be current.
+type deploymentFilter func(published *config.Deployment) bool
+
+// fetchPreferredDeployment returns the deployment of the file, or else of a server, if possible one that passes isPreferred.
+func (source *deploymentSource) fetchPreferredDeployment(ctx context.Context, isPreferred deploymentFilter) (*config.Deployment, error) {
 	defer source.client.CloseIdleConnections() // A server would hold one for every attendee.
 	fetch := source.fetchPublishedDeployment
 	if source.isFile {
 		fetch = source.loadPinnedDeployment
 	}
-	fetched, err := fetch(ctx, token)
+	fetched, err := fetch(ctx, isPreferred)
 	if err == nil {
 		source.clock.setServerURLs(fetched.GetServerURLs())
 	}
@@ -85,11 +93,11 @@ func (source *deploymentSource) fetchFromLocation(ctx context.Context, location 
 	return config.FetchDeployment(ctx, source.clock.getObservingClient(), location)
 }
 
-func (source *deploymentSource) fetchPublishedDeployment(ctx context.Context, token string) (*config.Deployment, error) {
+func (source *deploymentSource) fetchPublishedDeployment(ctx context.Context, isPreferred deploymentFilter) (*config.Deployment, error) {
 	// The given servers may have been retired since.
 	isGiven := func(serverURL string) bool { return slices.Contains(source.locations, serverURL) }
 	locations := slices.Concat(source.locations, slices.DeleteFunc(shuffleCopy(source.clock.getServerURLs()), isGiven))
-	return source.fetchFromServers(ctx, locations, token)
+	return source.fetchFromServers(ctx, locations, isPreferred)
 }
 
 // acceptsToken reports whether token is empty, or is signed for the meeting of published.
@@ -98,11 +106,11 @@ func acceptsToken(published *config.Deployment, token string) bool {
 	return token == "" || err == nil && claims.Meeting == published.Meeting
 }
 
-// fetchFromServers returns the first answer of serverURLs. If that does not accept token, its server may have missed the start
-// of a meeting or a new key, so an answer of another server that accepts token replaces it.
-func (source *deploymentSource) fetchFromServers(ctx context.Context, serverURLs []string, token string) (*config.Deployment, error) {
+// fetchFromServers returns the first answer of serverURLs. If that fails isPreferred, its server may have missed the start
+// of a meeting or a new key, so an answer of another server that passes replaces it.
+func (source *deploymentSource) fetchFromServers(ctx context.Context, serverURLs []string, isPreferred deploymentFilter) (*config.Deployment, error) {
 	first, err := httpapi.TryServers(ctx, serverURLs, source.fetchFromLocation)
-	if err != nil || acceptsToken(first, token) {
+	if err != nil || isPreferred(first) {
 		return first, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, meetingRequestTimeout)
@@ -111,8 +119,8 @@ func (source *deploymentSource) fetchFromServers(ctx context.Context, serverURLs
 	accepting, _ := httpapi.TryServers(ctx, serverURLs[:min(len(serverURLs), maxComparedServerCount)], // After an error, first stands.
 		func(ctx context.Context, serverURL string) (*config.Deployment, error) {
 			other, err := source.fetchFromLocation(ctx, serverURL)
-			if err == nil && !acceptsToken(other, token) {
-				return nil, fmt.Errorf("the deployment of %s does not accept the token", serverURL)
+			if err == nil && !isPreferred(other) {
+				return nil, fmt.Errorf("the deployment of %s has another meeting or other keys than expected", serverURL)
 			}
 			return other, err
 		})
@@ -121,14 +129,14 @@ func (source *deploymentSource) fetchFromServers(ctx context.Context, serverURLs
 
 // loadPinnedDeployment returns the file's deployment with the meeting that its servers last published. The keys, the addresses
 // and the settings are always the file's.
-func (source *deploymentSource) loadPinnedDeployment(ctx context.Context, token string) (*config.Deployment, error) {
+func (source *deploymentSource) loadPinnedDeployment(ctx context.Context, isPreferred deploymentFilter) (*config.Deployment, error) {
 	pinned, err := source.fetchFromLocation(ctx, source.locations[0])
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, meetingRequestTimeout)
 	defer cancel()
-	published, err := source.fetchFromServers(ctx, shuffleCopy(pinned.GetServerURLs()), token)
+	published, err := source.fetchFromServers(ctx, shuffleCopy(pinned.GetServerURLs()), isPreferred)
 	if err == nil && published.AuthorityKey.Equal(pinned.AuthorityKey) {
 		source.published.Store(published)
 	}

@@ -32,6 +32,10 @@ type officeRelay struct {
 	logger  *slog.Logger
 	// current is nil until the first join.
 	current *Attendee
+	// refusedMeeting is the last meeting that the relay's region refused, until the relay joins it. A server that still
+	// publishes it may have missed the start of the next.
+	refusedMeeting string
+	servers        relayServerFile
 }
 
 // RunOfficeRelay supplies this machine's office with every meeting until ctx ends or the servers refuse credential, a link or
@@ -54,6 +58,12 @@ func RunOfficeRelay(ctx context.Context, agent config.Agent, credential string, 
 	}
 	agent.UploadLimit = 0 // That of a shared agent.yaml is for laptops.
 	relay := &officeRelay{agent: agent, source: source, token: token, lanRate: lanRate, logger: logger}
+	relay.servers = newRelayServerFile(token)
+	storedURLs, err := relay.servers.loadURLs()
+	if err != nil {
+		logger.Warn("relay cannot read its list of servers", "error", err)
+	}
+	source.clock.setServerURLs(storedURLs)
 	defer relay.stopMachine()
 	return relay.followMeetings(ctx)
 }
@@ -67,8 +77,13 @@ func (relay *officeRelay) followMeetings(ctx context.Context) error {
 			status = relay.current.GetStatus()
 		}
 		isJoined := status.State == attendee.Joined && !status.AreServersSilent
+		if status.State == attendee.Refused {
+			relay.refusedMeeting = relay.current.Participant.Deployment.Meeting
+		}
 		if isJoined && relay.current != joined {
-			joined = relay.current
+			if joined = relay.current; joined.Participant.Deployment.Meeting == relay.refusedMeeting {
+				relay.refusedMeeting = ""
+			}
 			relay.logger.Info("relay joined", "meeting", joined.Participant.Deployment.Meeting, "uses_fallback", status.IsStream)
 		}
 		if time.Now().Before(retryTime) || isJoined && time.Now().Before(refreshTime) {
@@ -92,13 +107,16 @@ func (relay *officeRelay) followMeetings(ctx context.Context) error {
 
 // joinCurrentMeeting replaces the machine unless it is that of the servers' meeting and settings.
 func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
-	published, err := relay.source.fetchDeployment(ctx, "")
+	published, err := relay.source.fetchPreferredDeployment(ctx, func(answer *config.Deployment) bool { return answer.Meeting != relay.refusedMeeting })
 	if err != nil {
 		return err
 	}
 	admission, err := relay.requestAdmission(ctx, published)
 	if err != nil {
 		return err
+	}
+	if err := relay.servers.storeURLs(published.GetServerURLs()); err != nil {
+		relay.logger.Warn("relay cannot store its list of servers, so a restart needs the link's server", "error", err)
 	}
 	next := Participant{
 		Agent: relay.agent, Deployment: published, Token: auth.SelectMeeting(relay.token, published.Meeting),

@@ -92,6 +92,8 @@ type Config struct {
 	TextStore *textlog.Store
 	// ListOtherSubjects returns the subjects that one person has besides subject, as an attendee and as a guest. It may be nil.
 	ListOtherSubjects func(subject string) []string
+	// Choices is copied between all servers. It may be nil.
+	Choices ChoiceStore
 	// GetReplayCopy is replay.Library.GetStatus.
 	GetReplayCopy func(state control.ReplayState) replay.CopyStatus
 	Logger        *slog.Logger
@@ -150,6 +152,9 @@ func (console *Console) Run(ctx context.Context) {
 	tasks.Go(func() { console.runSampler(ctx) })
 	tasks.Go(func() { console.runSaver(ctx) })
 	tasks.Go(func() { console.runPartHandover(ctx) })
+	for _, other := range console.getPeersExceptSelf() {
+		tasks.Go(func() { console.runChoiceReplication(ctx, other) })
+	}
 	tasks.Go(func() { console.guardRehearsal(ctx) })
 	for _, other := range console.peers {
 		if other == console.self {

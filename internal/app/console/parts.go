@@ -89,7 +89,7 @@ func (console *Console) copyParts(ctx context.Context, sibling *peer, inventory 
 	return err
 }
 
-// copyPartsNow returns nil once this server has stored all Parts that the sibling named serverName held at the call.
+// copyPartsNow returns nil once this server has stored all Parts and sharing choices that the sibling named serverName held at the call.
 func (console *Console) copyPartsNow(serverName string) (struct{}, error) {
 	siblings := console.listSiblings()
 	index := slices.IndexFunc(siblings, func(sibling *peer) bool { return sibling.Name == serverName })
@@ -99,7 +99,8 @@ func (console *Console) copyPartsNow(serverName string) (struct{}, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
 	defer cancel()
 	inventory, err := headersProcedure.call(ctx, console, siblings[index], struct{}{})
-	if err = cmp.Or(err, console.copyParts(ctx, siblings[index], inventory)); err != nil {
+	_, choicesErr := console.copyChoices(ctx, siblings[index], "")
+	if err = cmp.Or(err, console.copyParts(ctx, siblings[index], inventory), choicesErr); err != nil {
 		return struct{}{}, httpapi.NewProblem(http.StatusServiceUnavailable, "%v", err)
 	}
 	return struct{}{}, nil

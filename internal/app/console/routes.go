@@ -66,6 +66,7 @@ func (console *Console) Mount(mux *http.ServeMux) {
 	headersProcedure.mountHandler(console, mux)
 	partProcedure.mountHandler(console, mux)
 	copyProcedure.mountHandler(console, mux)
+	choicesProcedure.mountHandler(console, mux)
 	erasureProcedure.mountHandler(console, mux)
 	cueProcedure.mountHandler(console, mux)
 	textProcedure.mountHandler(console, mux)

@@ -33,6 +33,7 @@ func (process *Server) mountConsole() {
 		StopServer: process.requestStop, IsMeetingDeleted: process.isMeetingDeleted, HasControlLog: process.hasControlLog,
 		TextStore:         process.text.store,
 		ListOtherSubjects: process.text.service.ListOtherSubjects,
+		Choices:           process.getServerOnlyDirectory(),
 		GetReplayCopy:     process.replays.GetStatus,
 	})
 	process.console.Mount(process.Mux)

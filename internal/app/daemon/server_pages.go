@@ -46,10 +46,25 @@ func (process *Server) mountPages() error {
 			isInRegion := func(peer ingest.PeerStatus) bool { return int(peer.ID.Region) == region }
 			return region != int(loaded.ID.Region) && len(reachable) > 0 && !slices.ContainsFunc(reachable, isInRegion)
 		},
-		// The choices outlast a rehearsal, whose directory is removed.
-		ServerOnlyDirectory: filepath.Join(process.mode.meeting.DataDirectory, "server-only"),
+		ServerOnlyDirectory: string(process.getServerOnlyDirectory()),
 	})
 	return nil
+}
+
+// serverOnlyDirectory is web.ServerSiteConfig.ServerOnlyDirectory as a console.ChoiceStore.
+type serverOnlyDirectory string
+
+// getServerOnlyDirectory is that of the meeting, since the choices outlast a rehearsal, whose directory is removed.
+func (process *Server) getServerOnlyDirectory() serverOnlyDirectory {
+	return serverOnlyDirectory(filepath.Join(process.mode.meeting.DataDirectory, "server-only"))
+}
+
+func (directory serverOnlyDirectory) ListChoices() (map[string]time.Time, error) {
+	return web.ListServerOnlyChoices(string(directory))
+}
+
+func (directory serverOnlyDirectory) MergeChoices(choices map[string]time.Time) error {
+	return web.MergeServerOnlyChoices(string(directory), choices)
 }
 
 // cacheResult returns a function that calls getValue at most once per statusCacheDuration.

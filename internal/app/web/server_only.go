@@ -1,54 +1,14 @@
 package web
 
 import (
-	"errors"
-	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"time"
 
 	"example.com/meshrelay/internal/app/httpapi"
-	"example.com/meshrelay/internal/driver/durable"
-	"example.com/meshrelay/internal/protocol/control"
 )
 
 // serverOnlyRetryDelay is when a page repeats a choice that the disk has refused.
 const serverOnlyRetryDelay = time.Minute
-
-// serverOnlyStore has an empty file for each subject that has selected "Sharing: off, servers only". A browser
-// shares no storage between servers without a common domain, so the page gives that choice to every server.
-type serverOnlyStore struct{ directory string }
-
-// getPath uses the pseudonym, so that an erasure of subject needs no change here.
-func (store serverOnlyStore) getPath(subject string) string {
-	return filepath.Join(store.directory, control.GetPseudonym(subject))
-}
-
-func (store serverOnlyStore) hasSubject(subject string) bool {
-	_, err := os.Stat(store.getPath(subject))
-	return err == nil
-}
-
-func (store serverOnlyStore) addSubject(subject string) error {
-	if err := durable.CreateDirectory(store.directory, 0o700); err != nil {
-		return err
-	}
-	if err := os.WriteFile(store.getPath(subject), nil, 0o600); err != nil {
-		return err
-	}
-	return durable.SyncDirectory(store.directory)
-}
-
-func (store serverOnlyStore) removeSubject(subject string) error {
-	if err := os.Remove(store.getPath(subject)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := durable.SyncDirectory(store.directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
-}
 
 // mountServerOnly serves the choice of the token's subject.
 func (site *serverSite) mountServerOnly(mux *http.ServeMux) {

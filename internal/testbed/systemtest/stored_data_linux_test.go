@@ -19,7 +19,6 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -33,7 +32,7 @@ type storedKind struct {
 	isDeleted bool
 }
 
-const storedQuestion, sharingKindName = "Is this stored?", "sharing choices"
+const storedQuestion = "Is this stored?"
 
 func (kind storedKind) listFiles(files fs.FS) (paths []string) {
 	for _, pattern := range kind.patterns {
@@ -94,7 +93,7 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 			})
 		}},
 		newKind("replays", "replays/*/*.mp4", true, func(data []byte) bool { return bytes.Equal(data, video) }, "replays/*/*"),
-		newKind(sharingKindName, "server-only/*", false, func([]byte) bool { return true }),
+		newKind("sharing choices", "server-only/*", false, func([]byte) bool { return true }),
 		{name: "markers", patterns: []string{"disk-current", "disk-outdated", textlog.MarkerPath}},
 	}
 }
@@ -111,8 +110,6 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 		t.Fatal("the seal has no chunks, expected the speaker's")
 	}
 	kinds := listStoredKinds(t, listing.Seal.Chunks, video)
-	// Nothing copies the sharing choices between servers.
-	replicatedKinds := slices.DeleteFunc(slices.Clone(kinds), func(kind storedKind) bool { return kind.name == sharingKindName })
 	waitForKinds := func(operation string, kinds []storedKind, files fs.FS) {
 		t.Helper()
 		for _, kind := range kinds {
@@ -124,7 +121,7 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 		checkFilesAreClaimed(t, kinds, getFiles(index))
 	}
 
-	for _, kind := range replicatedKinds {
+	for _, kind := range kinds {
 		if kind.hasData != nil {
 			path := filepath.Join(meeting.getDataDirectory("lab-1"), kind.listFiles(getFiles(0))[0])
 			testutil.CheckNoError(t, os.Truncate(path, 10))
@@ -136,12 +133,11 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 	servers[2].expectExit(t, 0, "")
 	testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory("lab-3")))
 	servers[2] = meeting.startServer(t, nil, 2)
-	waitForKinds("a drain and a refill", replicatedKinds, getFiles(2))
+	waitForKinds("a drain and a refill", kinds, getFiles(2))
 
 	backupDirectory := t.TempDir()
 	runCommand(t, "", executable, "recording", "backup", "--config", config.GetServerConfigPath(meeting.directory, "lab-1"), "--out", backupDirectory)
 	waitForKinds("a backup", kinds, os.DirFS(backupDirectory))
-	hasRefilledChoices := matchFiles("server-only/*", func([]byte) bool { return true })(getFiles(2))
 	killProcesses(t, servers...)
 	for _, server := range cluster.Servers {
 		testutil.CheckNoError(t, os.RemoveAll(meeting.getDataDirectory(server.Name)))
@@ -170,11 +166,6 @@ func TestEveryKindOfStoredDataPassesThroughEveryOperation(t *testing.T) {
 		}
 		checkFilesAreClaimed(t, kinds, getFiles(index))
 	}
-	t.Run("refill of the sharing choices", func(t *testing.T) {
-		if bug := knownbug.ExpectFailure(t, "n-sharing1", "has no sharing choice"); !hasRefilledChoices {
-			bug.Error("the refilled server has no sharing choice, expected that of its siblings")
-		}
-	})
 }
 
 // storeEveryKind holds and publishes the meeting q1, and returns the replay's video.

@@ -37,7 +37,7 @@ func runRelayUntilJoined(t *testing.T, agent config.Agent, token string) {
 	}()
 	defer func() {
 		cancel()
-		<-result
+		testutil.CheckNoError(t, <-result)
 	}()
 	testutil.WaitUntil(t, "the relay has joined", detector.hasJoined.Load)
 }

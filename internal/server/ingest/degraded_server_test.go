@@ -55,7 +55,11 @@ func TestServerWithACongestedDownlinkLosesItsReadiness(t *testing.T) {
 }
 
 func TestServersStayReadyIfAllDownlinksAreCongested(t *testing.T) {
-	cluster := startMeeting(t, getSingleSpeakerConfig())
+	runOnSeeds(t, "region 1", 10, checkReadyWithCongestedDownlinks)
+}
+
+func checkReadyWithCongestedDownlinks(t *testing.T, seed uint64) {
+	cluster := startMeeting(t, getSingleSpeakerConfig().setSeed(seed))
 	for index := range 3 {
 		cluster.limitDownlink(cluster.getServer(1, index), 300*time.Millisecond)
 		cluster.checkAllReady(200 * time.Millisecond)

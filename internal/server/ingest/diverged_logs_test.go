@@ -16,12 +16,6 @@ var (
 	unmuteFirstSpeaker = control.Action{Kind: control.UnmuteSpeaker, Speaker: 1}
 )
 
-func runOnSeeds(t *testing.T, name string, runTest func(t *testing.T, seed uint64)) {
-	for seed := range uint64(3) {
-		t.Run(fmt.Sprint(name, ", seed ", seed+1), func(t *testing.T) { runTest(t, seed+1) })
-	}
-}
-
 // checkAudioAired runs for 2 s, and expects the audio of speaker 1 from its first second to be aired, or none of it.
 func (cluster *cluster) checkAudioAired(isExpected bool, description string) {
 	cluster.t.Helper()
@@ -59,7 +53,7 @@ func TestLongerLogDoesNotLiftARestriction(t *testing.T) {
 		"a concurrent move on stage":  {after: []control.Action{moveBackstage, moveOnStage}},
 	} {
 		for _, restriction := range []control.Action{muteFirstSpeaker, moveBackstage} {
-			runOnSeeds(t, fmt.Sprint(restriction.Kind, ", ", name), func(t *testing.T, seed uint64) {
+			runOnSeeds(t, fmt.Sprint(restriction.Kind, ", ", name), 3, func(t *testing.T, seed uint64) {
 				config := getSingleRegionConfig(1)
 				config.seed = seed
 				cluster := startMeeting(t, config)
@@ -86,7 +80,7 @@ func TestLongerLogDoesNotLiftARestriction(t *testing.T) {
 }
 
 func TestOutdatedServerDoesNotRestoreALiftedMute(t *testing.T) {
-	runOnSeeds(t, "a new program", func(t *testing.T, seed uint64) {
+	runOnSeeds(t, "a new program", 3, func(t *testing.T, seed uint64) {
 		config := getSingleRegionConfig(1)
 		config.seed = seed
 		cluster := startMeeting(t, config)
@@ -111,7 +105,7 @@ func TestOutdatedServerDoesNotRestoreALiftedMute(t *testing.T) {
 
 func TestReturnFromTheFallbackRegionKeepsARestriction(t *testing.T) {
 	for _, restriction := range []control.Action{muteFirstSpeaker, moveBackstage, endMeeting} {
-		runOnSeeds(t, restriction.Kind.String(), func(t *testing.T, seed uint64) {
+		runOnSeeds(t, restriction.Kind.String(), 3, func(t *testing.T, seed uint64) {
 			cluster := startWithFallbackRegion(t, seed)
 			cluster.setHomeRegionBlocked(true)
 			for _, home := range cluster.servers[:3] { // A partition would also keep the speaker from the fallback region.
@@ -136,7 +130,7 @@ func TestReturnFromTheFallbackRegionKeepsARestriction(t *testing.T) {
 }
 
 func TestRefusalOfTheFallbackRegionIsNotFinal(t *testing.T) {
-	runOnSeeds(t, "another meeting", func(t *testing.T, seed uint64) {
+	runOnSeeds(t, "another meeting", 3, func(t *testing.T, seed uint64) {
 		cluster := startWithFallbackRegion(t, seed)
 		publisher := cluster.speakers[1]
 		publisher.cutPower()
@@ -152,7 +146,7 @@ func TestRefusalOfTheFallbackRegionIsNotFinal(t *testing.T) {
 }
 
 func TestSpeakerKeepsSavingInTheFallbackRegionWhileOneServerOfItsOwnIsBack(t *testing.T) {
-	runOnSeeds(t, "a rolling restart", func(t *testing.T, seed uint64) {
+	runOnSeeds(t, "a rolling restart", 3, func(t *testing.T, seed uint64) {
 		cluster := startWithFallbackRegion(t, seed)
 		cluster.setHomeRegionBlocked(true)
 		cluster.RunFor(5 * time.Second)

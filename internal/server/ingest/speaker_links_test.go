@@ -79,8 +79,8 @@ func TestNarrowUplinkWithoutUDPCarriesMostAudio(t *testing.T) {
 
 func TestSpeakerWithANarrowDownlinkHearsAndIsHeard(t *testing.T) {
 	for _, queue := range []time.Duration{50 * time.Millisecond, 700 * time.Millisecond, 2 * time.Second} {
-		t.Run(fmt.Sprintf("queue of %v", queue), func(t *testing.T) {
-			cluster := startMeeting(t, getSingleRegionConfig(2))
+		runOnSeeds(t, fmt.Sprintf("queue of %v", queue), 10, func(t *testing.T, seed uint64) {
+			cluster := startMeeting(t, getSingleRegionConfig(2).setSeed(seed))
 			cluster.pinSpeaker(1)
 			panelist, access := cluster.speakers[2], speakerAccess
 			access.Downlink, access.Queue, panelist.isTalking = 1e6, queue, true

@@ -227,8 +227,8 @@ func TestImpairedUplink(t *testing.T) {
 // Two copies of audio, the pings, the polls and the resends alone need more than these uplinks carry.
 func TestNarrowUplinkCarriesAudio(t *testing.T) {
 	for _, narrow := range []link.Access{{Uplink: 300e3, Queue: 800 * time.Millisecond}, {Uplink: 300e3, Queue: 2 * time.Second}, {Uplink: 200e3, Queue: 800 * time.Millisecond}} {
-		t.Run(fmt.Sprintf("%v bit/s with a queue of %v", narrow.Uplink, narrow.Queue), func(t *testing.T) {
-			cluster := startMeeting(t, getSingleRegionConfig(1))
+		runOnSeeds(t, fmt.Sprintf("%v bit/s with a queue of %v", narrow.Uplink, narrow.Queue), 10, func(t *testing.T, seed uint64) {
+			cluster := startMeeting(t, getSingleRegionConfig(1).setSeed(seed))
 			publisher, access := cluster.speakers[1], speakerAccess
 			access.Uplink, access.Queue = narrow.Uplink, narrow.Queue
 			publisher.link.SetAccess(cluster.Now, access)

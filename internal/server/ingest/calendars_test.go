@@ -45,7 +45,11 @@ func (cluster *cluster) checkAudioTimeErrorRange(start, minError, maxError time.
 
 // newAudioCluster returns two regions and one speaker without video, who has not started.
 func newAudioCluster(t *testing.T, forwardDelay, returnDelay time.Duration) *cluster {
-	cluster := newCluster(t, getSingleSpeakerConfig())
+	return newSeededAudioCluster(t, getSingleSpeakerConfig().seed, forwardDelay, returnDelay)
+}
+
+func newSeededAudioCluster(t *testing.T, seed uint64, forwardDelay, returnDelay time.Duration) *cluster {
+	cluster := newCluster(t, getSingleSpeakerConfig().setSeed(seed))
 	cluster.setBackboneDelays(forwardDelay, returnDelay)
 	cluster.speakers[1].filterFrame = func(frame *media.Frame) bool { return frame.Kind == media.Audio }
 	return cluster
@@ -103,7 +107,11 @@ func TestNoCalendarDatesAudioLateBehindAVaryingQueue(t *testing.T) {
 }
 
 func TestDistantSpeakerWithAnImpairedLinkHasTrueCaptureTimes(t *testing.T) {
-	cluster, access := newAudioCluster(t, shortDelay, shortDelay), speakerAccess
+	runOnSeeds(t, "a wall clock error of 1 min", 10, checkCaptureTimesOnImpairedLink)
+}
+
+func checkCaptureTimesOnImpairedLink(t *testing.T, seed uint64) {
+	cluster, access := newSeededAudioCluster(t, seed, shortDelay, shortDelay), speakerAccess
 	access.Delay, access.Jitter, access.Loss, cluster.speakers[1].wallStep = 150*time.Millisecond, 8*time.Millisecond, 0.02, -time.Minute
 	cluster.speakers[1].link.SetAccess(0, access)
 	cluster.startSpeakers()

@@ -2,6 +2,7 @@ package speaker
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -75,14 +76,15 @@ func (speaker *Speaker) updateTransport(now clock.Instant) {
 	}
 }
 
-// isOnlyOnStreams reports whether no server responds or is being dialed over UDP.
+// isOnlyOnStreams reports whether a server responds over TCP, and none that responds uses UDP or is being dialed.
+// The silence of all servers says nothing about UDP.
 func (speaker *Speaker) isOnlyOnStreams(now clock.Instant) bool {
 	for _, link := range speaker.links {
 		if link.isResponsive(now) && (link.dialing != nil || !link.session.GetEndpoint().IsStream) {
 			return false
 		}
 	}
-	return true
+	return slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return link.isResponsive(now) })
 }
 
 func (speaker *Speaker) sendTestProbe() {

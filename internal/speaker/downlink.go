@@ -8,9 +8,11 @@ import (
 )
 
 const (
-	// The downlink is congested once all feedback of downlinkQueueDuration has waited downlinkQueueDelay. The packets
-	// behind a stall or one key frame arrive together.
+	// The downlink is congested once feedback waits downlinkQueueDelay in a queue that has stood for downlinkQueueDuration. The
+	// packets behind a stall or one key frame arrive together.
 	downlinkQueueDelay, downlinkQueueDuration = 180 * time.Millisecond, 200 * time.Millisecond
+	// A queue stands while all feedback waits minDownlinkQueueDelay, so the time in which it grows counts.
+	minDownlinkQueueDelay = downlinkQueueDelay / 3
 	// A queue that is too short for that shows as a loss of over 1/downlinkLossDivisor in a downlinkLossPeriod.
 	downlinkLossDivisor, downlinkLossPeriod = 8, 2 * time.Second
 	// maxCountedGap bounds the consecutive lost packets that count, since an outage is no congestion.
@@ -21,7 +23,7 @@ const (
 
 // downlinkMonitor decides when the speaker declines the other speakers' video, so that their audio and the feedback arrive.
 type downlinkMonitor struct {
-	// queueStart is the arrival of the first of the consecutive packets that waited downlinkQueueDelay, or 0.
+	// queueStart is the arrival of the first of the consecutive packets that waited minDownlinkQueueDelay, or 0.
 	queueStart clock.Instant
 	// The counts cover the forwarder's packets since periodStart.
 	periodStart              clock.Instant
@@ -38,12 +40,12 @@ func (downlink *downlinkMonitor) isCongested(now clock.Instant) bool { return no
 // addDelay takes the excess delays of the forwarder's feedback and of the packet that it acknowledges. A longer route raises both.
 func (downlink *downlinkMonitor) addDelay(now clock.Instant, returnDelay, uplinkDelay time.Duration) {
 	downlink.baseDelay = min(downlink.baseDelay, max(returnDelay, 0))
-	switch {
-	case returnDelay-max(downlink.baseDelay, uplinkDelay) < downlinkQueueDelay:
+	switch queueDelay := returnDelay - max(downlink.baseDelay, uplinkDelay); {
+	case queueDelay < minDownlinkQueueDelay:
 		downlink.queueStart = 0
 	case downlink.queueStart == 0:
 		downlink.queueStart = now
-	case now.Sub(downlink.queueStart) >= downlinkQueueDuration:
+	case queueDelay >= downlinkQueueDelay && now.Sub(downlink.queueStart) >= downlinkQueueDuration:
 		downlink.pauseVideo(now)
 	}
 }

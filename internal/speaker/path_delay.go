@@ -101,6 +101,9 @@ func (path *pathDelayEstimator) finishWindow() {
 		drift = min(max(change, -maxDrift), maxDrift)
 		path.floor += drift
 		path.score = max(path.score+1-float64(path.lostCount)/float64(max(path.packetCount, 1))/maxFloorLoss, minFloorScore)
+	case change.Abs() <= floorTolerance+path.jitter:
+		// Jitter can delay all samples of a window, so this one is no evidence of a queue, and the floor may be too high.
+		path.floor = min(path.floor, window.upper)
 	case path.score > 1:
 		path.score--
 	default:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
@@ -117,6 +118,24 @@ func checkCaptureTimesOnImpairedLink(t *testing.T, seed uint64) {
 	cluster.startSpeakers()
 	cluster.RunFor(40 * time.Second)
 	cluster.checkAudioTimes(6 * time.Second)
+}
+
+// Each lost packet lowers the score of the floor, so a loss of 5% delays its acceptance.
+func TestDistantSpeakerWithModerateLossSoonHasTrueCaptureTimes(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "Z2", "is dated early")
+	runOnSeeds(t, "a wall clock error of 1 min", 5, func(t *testing.T, seed uint64) {
+		cluster, access := newSeededAudioCluster(t, seed, shortDelay, shortDelay), speakerAccess
+		access.Delay, access.Jitter, access.Loss, cluster.speakers[1].wallStep = 150*time.Millisecond, 8*time.Millisecond, 0.05, -time.Minute
+		cluster.speakers[1].link.SetAccess(0, access)
+		cluster.startSpeakers()
+		cluster.RunFor(10 * time.Second)
+		cluster.checkNoAudioIsDatedLate(0)
+		for _, frame := range cluster.servers[0].cells.getFrames(audioChannel) {
+			if timeError := frame.captureTime - frame.manifestTime; frame.captureTime >= 6*time.Second && timeError > 25*time.Millisecond {
+				bug.BindSubtest(t).Fatalf("the audio of %v is dated early by %v, expected at most 25ms", frame.captureTime, timeError)
+			}
+		}
+	})
 }
 
 func TestDistantSpeakerHasTrueCaptureTimesAfterServersRestart(t *testing.T) {

@@ -10,7 +10,7 @@
 speaker recorded "on TCP because UDP does not answer" while all its sessions were on UDP. It then tested UDP with trains of 330 kbit/s, which filled the uplink
 and failed for as long as it stayed narrow. Any outage of 600 ms set that state, and the first train that passed replaced all sessions, which lost 2 audio frames.
 
-**Fix.** That state needs a server that responds over TCP. **Cost.** None known.
+**Fix.** That state needs a server that responds over TCP. All three uplinks pass on seeds 1 to 30. **Cost.** None known.
 
 ## A growing downlink queue was noticed late
 
@@ -39,4 +39,8 @@ The tests of full and varying queues date nothing late on seeds 1 to 6, before a
 **Still open.** Each lost packet lowers the score, so acceptance can take over 6 s: on 1 of seeds 1 to 40 at 2% loss, and usually at 5%
 (`TestDistantSpeakerWithModerateLossSoonHasTrueCaptureTimes`, marked). Loss is what tells a full queue from a path; see [f13-distant-speaker.md](f13-distant-speaker.md).
 
-`TestServersStayReadyIfAllDownlinksAreCongested` failed on one seed in the audit. It passed on all ten before these fixes, and no cause was found.
+## Open: a server withdraws just before its downlink recovers
+
+`TestServersStayReadyIfAllDownlinksAreCongested` failed on one seed in the audit. It passes on seeds 1 to 10, before and after these fixes, and fails on 17 and 26 of 1 to 30.
+The test restores the three downlinks 1 s apart, and the last server withdraws after about 0.9 s as the only congested one. That may be right, since
+`TestServerWithACongestedDownlinkLosesItsReadiness` expects such a server to withdraw. No fix was tried, and the test is unchanged.

@@ -39,6 +39,14 @@ type Cursor struct {
 	unowed secondRange
 	// reducedShare is the played share of the thumbnail in the last counted second.
 	reducedShare float64
+	partial      partialSeconds
+}
+
+// partialSeconds sums the uncounted seconds at the ends of an outage in which main video was played. Its frame interval converts
+// frameCount to time, and a restarted server knows that only after two consecutive frames.
+type partialSeconds struct {
+	owedMilliseconds, maxOnTimeMilliseconds uint64
+	frameCount                              int
 }
 
 // CountReception returns the counts of those seconds of reception that cursor has not passed, and advances it.
@@ -54,7 +62,19 @@ func (meter *Meter) CountReception(cursor *Cursor, reception *wire.Reception) (c
 	for ; cursor.nextSecond < min(reception.FirstSecond+int64(len(reception.Seconds)), lastSecond+1); cursor.nextSecond++ {
 		counts.Add(meter.countReportedSecond(cursor, reception.Seconds[cursor.nextSecond-reception.FirstSecond:]))
 	}
+	counts.Add(meter.takePartialSeconds(cursor))
 	return counts
+}
+
+// takePartialSeconds returns the counts of cursor.partial and resets it, unless the frame interval is unknown.
+func (meter *Meter) takePartialSeconds(cursor *Cursor) Counts {
+	partial, interval := cursor.partial, meter.picture.interval
+	if interval <= 0 {
+		return Counts{}
+	}
+	cursor.partial = partialSeconds{}
+	shown := min(partial.maxOnTimeMilliseconds, uint64(time.Duration(partial.frameCount)*interval/time.Millisecond))
+	return Counts{PictureOwedMilliseconds: partial.owedMilliseconds, PictureOnTimeMilliseconds: shown, MainOnTimeMilliseconds: shown}
 }
 
 // isOutage reports whether this server was down in the second with number, and the attendee played nothing in it.
@@ -72,11 +92,16 @@ func (meter *Meter) countReportedSecond(cursor *Cursor, seconds []wire.PlayedSec
 	if (precedesOutage || cursor.lacksAudio) && played.AudioCount > 0 {
 		counts.AudioOwedChunks = max(counts.AudioOwedChunks, uint64(math.Round(meter.audio.getChunksPerSecond())))
 	}
-	if (precedesOutage || cursor.lacksPicture) && !played.IsStarting && meter.sources.HasActiveSpeaker {
+	if (precedesOutage || cursor.lacksPicture) && !played.IsStarting && (meter.sources.HasActiveSpeaker || played.HasPicture()) {
 		counts.PictureOwedMilliseconds, cursor.unowed.end = 1000, min(cursor.unowed.end, cursor.nextSecond)
-		if interval := meter.picture.interval; interval > 0 && played.ReducedCount == 0 && played.MiddleCount == 0 {
-			shown := min(counts.MainOnTimeMilliseconds, uint64(time.Duration(played.MainCount)*interval/time.Millisecond))
-			counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = shown, shown
+		if played.ReducedCount == 0 && played.MiddleCount == 0 {
+			if partial := &cursor.partial; played.MainCount > 0 {
+				partial.owedMilliseconds += counts.PictureOwedMilliseconds
+				partial.maxOnTimeMilliseconds += counts.MainOnTimeMilliseconds
+				partial.frameCount += int(played.MainCount)
+				counts.PictureOwedMilliseconds = 0
+			}
+			counts.PictureOnTimeMilliseconds, counts.MainOnTimeMilliseconds = 0, 0
 		}
 	}
 	cursor.lacksAudio = isOutage

@@ -5,8 +5,8 @@
 **Cause.** HTML lets a media element delay the load event until it has a frame. If the page's script created its video element before the logo had arrived, and no speaker was on air, the document stayed `interactive`.
 A page of four lines shows it every time. The page itself worked, and the tests' driver waited for an event that need not come.
 
-**Fix.** The driver waits for the scripts, style sheets and images instead.
+**Fix.** The player gives its video element a track only after the load event or with the first picture. The driver waits for the scripts, style sheets and images.
 
-**What remains.** Such a tab shows its loading indicator until the first picture.
+**What remains.** A page that plays by WHEP creates other media elements, which can keep its loading indicator until the first frame.
 
-**Test.** `TestPageWhoseVideoHasNoFrameCountsAsLoaded` times out with the earlier driver.
+**Test.** `TestAttendeePageFinishesLoadingWithNobodyOnAir`. `TestPageWhoseVideoHasNoFrameCountsAsLoaded` times out with the earlier driver.

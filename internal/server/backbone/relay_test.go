@@ -140,7 +140,7 @@ func TestNarrowLinkWithAShortQueueKeepsAudioAndThumbnails(t *testing.T) {
 func TestNarrowLinkWithAQueueOfAFewPacketsKeepsAudioAndThumbnails(t *testing.T) {
 	for _, link := range []bottleneck{{bitrate: 1e6, maxQueueDelay: 30 * time.Millisecond}, {bitrate: 1.2e6, maxQueueDelay: 10 * time.Millisecond}} {
 		t.Run(fmt.Sprint(link.maxQueueDelay), func(t *testing.T) {
-			checkAudioBehindShortQueue(t, knownbug.ExpectFailure(t, "n-delivery6", `got 0\.9\d+ of the audio|of the thumbnail`), longDelay, link)
+			checkAudioBehindShortQueue(t, knownbug.ExpectFailure(t, "n-delivery6", `got 0\.9\d+ of the audio|got 0\.[4-8]\d+ of the thumbnail`), longDelay, link)
 		})
 	}
 }

@@ -40,7 +40,7 @@ func TestFullHDSpeakerReachesANarrowDownlinkAtTheMiddleQuality(t *testing.T) {
 	narrow.waitForWidth(bug, fullWidth, 5)
 	for _, step := range []struct{ kbps, width, frameCount int }{{1500, middleWidth, 45}, {500, thumbnailWidth, 5}, {50_000, fullWidth, 5}} {
 		home.limitDownlink(step.kbps, queueTime)
-		narrow.waitForWidth(bug, step.width, step.frameCount)
+		narrow.waitForWidth(t, step.width, step.frameCount)
 		wide.waitForWidth(bug, fullWidth, 5)
 	}
 	for _, attendee := range meeting.attendees {

@@ -23,13 +23,15 @@ export function findMissingFeature(otherFeatures = []) {
  * Returns a tile and the target that the worker draws it on. In Chromium a canvas costs half as much again as a track. A thumbnail
  * still gets one, for the reason in track_canvas.js.
  * @param {boolean} isReduced
+ * @param {Promise<unknown>} attachment Resolves when the tile's video element may get its track.
  * @returns {{tile: Tile, target: import("./video_decoding.js").VideoTarget}}
  */
-function createVideoOutput(isReduced) {
+function createVideoOutput(isReduced, attachment) {
   const tile = new Tile();
   if (TrackGenerator && !isReduced) {
     const track = new TrackGenerator({ kind: "video" });
-    Object.assign(tile.video, { muted: true, autoplay: true, playsInline: true, srcObject: new MediaStream([track]) });
+    Object.assign(tile.video, { muted: true, autoplay: true, playsInline: true });
+    void attachment.then(() => (tile.video.srcObject = new MediaStream([track])));
     return { tile, target: track.writable };
   }
   const canvas = createElement("canvas", "");
@@ -64,7 +66,12 @@ export class FramePlayer {
 
   /** @param {number} tileCount */
   constructor(tileCount) {
-    const outputs = Array.from({ length: tileCount }, (_, index) => createVideoOutput(index > 0));
+    // A video element without a frame delays the document's load event, so the track follows that event or the first picture.
+    let attachTrack = () => {};
+    const attachment = new Promise((resolve) => (attachTrack = () => resolve(undefined)));
+    if (document.readyState === "complete") attachTrack();
+    else addEventListener("load", attachTrack, { once: true });
+    const outputs = Array.from({ length: tileCount }, (_, index) => createVideoOutput(index > 0, attachment));
     this.tiles = outputs.map(({ tile }) => tile);
     const { signal } = this.#lifetime;
     const { port1: videoPort, port2: port } = new MessageChannel();
@@ -79,6 +86,7 @@ export class FramePlayer {
       // Chromium's Energy Saver freezes a silent hidden tab unless it holds a lock.
       if (this.#report === emptyReport) navigator.locks?.request("meshrelay attendee", { mode: "shared" }, () => closed).catch(() => {});
       this.#report = data;
+      if (this.#report.sources.pictures.some(Boolean)) attachTrack();
       this.#reportTime = performance.now();
       this.#sendOutputState();
     };

@@ -10,6 +10,6 @@
 
 **Test.** `TestLastVoteCountsAcrossAPartitionAndADelayedOneOfTheSameClientDoesNot`, `TestDismissalEndsOnlyByAPublicationWhoseProducerHadSeenIt` and `TestHugeRevisionBlocksNoLaterDecision`.
 
-**Cost.** Votes of two devices across a partition need synchronized clocks. Decisions, and votes without `client_id`, get 503 for about a second after a pause.
+**Cost.** Votes of two devices across a partition need synchronized clocks. Decisions, and votes without `client_id`, get 503 for about a second after a pause of 1 s or more. Refusing after any stall of 300 ms failed `TestPhoneFitsItsControlsAndAnswersPollInFullScreen` under load, and no page gives up that soon.
 
 **Rejected.** Time alone: a delayed request would override its sender's next one. A hash of each decision as its identity: the unconfirmed first copy of a retried dismissal would undo a later publication.

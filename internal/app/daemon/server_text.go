@@ -19,6 +19,9 @@ import (
 	"example.com/meshrelay/internal/recording/segment"
 )
 
+// minAbandonmentDelay is the least time after which a page gives a request up and can send a later one: probeDelayMs in submitter.js.
+const minAbandonmentDelay = time.Second
+
 // serverText is a server's captions, questions and polls.
 type serverText struct {
 	store   *textlog.Store
@@ -48,8 +51,9 @@ func (process *Server) mountText() {
 	process.text.service = eventtext.New(eventtext.Config{
 		Deployment: &loaded.Deployment.Deployment, Meeting: loaded.Deployment.Meeting, Store: process.text.store,
 		IsResuming: cacheResult(consoleServer{process}.IsResuming), PublishItems: process.publishText,
-		HasJustResumed: cacheResult(func() bool {
-			return consoleServer{process}.IsResuming() || consoleServer{process}.GetQueuedDuration(time.Now()) > 0
+		HasJustResumed: cacheResult(func() (hasResumed bool) {
+			process.IngestHost.Call(func(now clock.Instant) { hasResumed = process.Machines.Ingest.GetRecentPause(now) >= minAbandonmentDelay })
+			return hasResumed
 		}),
 		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,
 		ReserveResponse: func(byteCount int, isTLS bool) bool {

@@ -36,7 +36,8 @@ type Config struct {
 	GetControl func() *control.Snapshot
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
 	IsResuming func() bool
-	// HasJustResumed is true while a new request can have waited in a socket during a pause of the process. It must be cheap.
+	// HasJustResumed is true while a new request can have waited in a socket during a pause that its sender may not have waited out.
+	// It must be cheap.
 	HasJustResumed func() bool
 	// ReserveResponse debits the egress budget, or returns false.
 	ReserveResponse func(byteCount int, isTLS bool) bool

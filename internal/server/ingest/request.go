@@ -84,6 +84,17 @@ func (machine *Machine) GetQueuedDuration(now clock.Instant, age time.Duration) 
 	return now.Sub(machine.resume.pauseTime)
 }
 
+// GetRecentPause returns the length of the pause that a request which arrives now can have waited out, or 0.
+func (machine *Machine) GetRecentPause(now clock.Instant) time.Duration {
+	if unnoticed := now.Sub(machine.eventTime); unnoticed > pauseThreshold {
+		return unnoticed
+	}
+	if state := &machine.resume; state.isPending || now < state.windowEnd {
+		return state.wakeTime.Sub(state.pauseTime)
+	}
+	return 0
+}
+
 // SubmitRequest is SubmitAction for a request that the process read age ago. It also refuses with ErrResuming, after which the
 // caller may retry, ErrCutOff, control.ErrActorRevoked, control.ErrRateLimited and control.ErrConflict.
 func (machine *Machine) SubmitRequest(now clock.Instant, actor string, request control.Request, age time.Duration) (control.EntryID, error) {

@@ -5,7 +5,7 @@
 **Causes.** A starting server answered `/api/meeting` before it had the schedule, and a page keeps its first answer. The first meeting's title was only in the deployment file, which
 applies while that meeting is current. A live meeting made the schedule find nothing due, so there was no failure to log.
 
-**Fix.** A starting server answers 503 for a meeting of the schedule. A start first copies the current meeting's title to the installation's log, which costs one entry. Each server logs a meeting that a live one delays, once.
+**Fix.** A starting server takes the title from its stored log. Answering 503 instead was tried: a tester (a model) showed that pages then could not open while their link's server was cut off. A start first copies the current meeting's title to the installation's log, which costs one entry. Each server logs a meeting that a live one delays, once.
 
 **What remains.** An export from backups alone still takes the meeting's name as its title, unless `--title` is given.
 

@@ -13,7 +13,7 @@ After `systemctl restart` of the builder, ffmpeg's exit failed the request for g
 - A failure ends the request only if it is about the recording, and the export read that many servers. Any other is logged with the server's name, and the next server builds. That covers a full disk and a missing ffmpeg.
 - A server that is stopping logs nothing.
 - A result says whether its builder lacked servers. Such a result never replaces another, and any other replaces it.
-- The console shows a failure only while no server that answers can build.
+- The console shows a failure only while no server that answers can build. It then says that the request stands, and offers Withdraw: a tester (a model) saw a replay publish itself after "Not published".
 
 **Cost.** An ffmpeg that fails on every server is now tried on each, 1 s apart. While a region is lost, an export that cannot be verified needs **Publish with gaps**.
 Entries of 1203d532 keep their meaning.

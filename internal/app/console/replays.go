@@ -35,6 +35,8 @@ type ReplayRequest struct {
 type ReplayStatus struct {
 	State    string          `json:"state"`
 	Progress replay.Progress `json:"progress,omitzero"`
+	// IsWaiting is true for a failure whose request stands, so that a server that can build it later publishes the replay.
+	IsWaiting bool `json:"is_waiting,omitempty"`
 	// Problems has the cause of a failure, or the warnings of the export.
 	Problems []string `json:"problems,omitempty"`
 	// CopyCount is the number of servers that have confirmed a copy, and SentBytes what viewers got from those.
@@ -152,8 +154,9 @@ func (console *Console) collectReplayStatus(ctx context.Context, state control.R
 		}
 	}
 	if !hasBuilder && !state.IsPublished() {
-		return newFailedReplayStatus(cmp.Or(state.BuilderFailure,
+		status = newFailedReplayStatus(cmp.Or(state.BuilderFailure,
 			"server "+state.Builder+" took the request and does not answer, and the others cannot read every region; wait for the servers, or publish again"))
+		status.IsWaiting = true
 	}
 	return status
 }

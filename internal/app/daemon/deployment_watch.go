@@ -2,12 +2,15 @@ package daemon
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/driver/native"
@@ -25,6 +28,8 @@ const speakerRetryInterval = time.Second
 type deploymentWatch struct {
 	participant *Participant
 	current     atomic.Pointer[config.Deployment]
+	// earlierKeys has the servers' keys in every deployment that was current before.
+	earlierKeys map[[32]byte]bool
 	// interval is the time between two calls of isDue, which may be nil. isDue and apply run in the machine's context.
 	interval time.Duration
 	isDue    func(now clock.Instant) bool
@@ -32,7 +37,7 @@ type deploymentWatch struct {
 }
 
 func newDeploymentWatch(participant *Participant) *deploymentWatch {
-	watch := &deploymentWatch{participant: participant}
+	watch := &deploymentWatch{participant: participant, earlierKeys: map[[32]byte]bool{}}
 	watch.current.Store(participant.Deployment)
 	return watch
 }
@@ -51,18 +56,45 @@ func (watch *deploymentWatch) followSpeaker(machine *speaker.Speaker) {
 	}
 }
 
-// fetchSuccessor is fetchDeployment that first asks a random one of servers. A retired server that still runs publishes its old
-// deployment for ever, so the link's server must not always come first.
-func (source *deploymentSource) fetchSuccessor(ctx context.Context, servers []deployment.Server) (*config.Deployment, error) {
+// fetchSuccessor returns the deployment of a random server of current, if possible in the participant's region. A retired server that
+// still runs publishes its old deployment for ever, so the link's server comes last, and cannot bring a retired one back.
+func (watch *deploymentWatch) fetchSuccessor(ctx context.Context, current *config.Deployment) (*config.Deployment, error) {
+	source := watch.participant.source
 	if source.isFile {
 		return source.fetchDeployment(ctx, "")
 	}
-	preferred := &deploymentSource{client: source.client, clock: source.clock}
-	for _, server := range shuffleCopy(servers) {
-		preferred.locations = append(preferred.locations, server.URL)
+	defer source.client.CloseIdleConnections()
+	var serverURLs []string
+	for _, server := range shuffleCopy(current.Regions[watch.participant.Region].ListServers()) {
+		serverURLs = append(serverURLs, server.URL)
 	}
-	preferred.locations = append(preferred.locations, source.locations...)
-	return preferred.fetchDeployment(ctx, "")
+	otherURLs := slices.DeleteFunc(shuffleCopy(current.GetServerURLs()), func(url string) bool { return slices.Contains(serverURLs, url) })
+	fetched, err := httpapi.TryServers(ctx, append(serverURLs, otherURLs...), source.fetchFromLocation)
+	currentKeys := listServerKeys(current)
+	if err != nil {
+		fetched, err = httpapi.TryServers(ctx, source.locations, source.fetchFromLocation)
+		isRetired := func(key [32]byte) bool { return watch.earlierKeys[key] && !slices.Contains(currentKeys, key) }
+		if err == nil && slices.ContainsFunc(listServerKeys(fetched), isRetired) {
+			err = errors.New("the deployment lists a retired server")
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range currentKeys {
+		watch.earlierKeys[key] = true
+	}
+	source.clock.setServerURLs(fetched.GetServerURLs())
+	return fetched, nil
+}
+
+func listServerKeys(servers *config.Deployment) (keys [][32]byte) {
+	for _, region := range servers.Regions {
+		for _, server := range region.IterateServers() {
+			keys = append(keys, server.StaticKey)
+		}
+	}
+	return keys
 }
 
 // startWatching runs until stop is called. It does nothing for a participant without a source.
@@ -76,7 +108,7 @@ func (watch *deploymentWatch) startWatching(host *native.Host, logger *slog.Logg
 				continue
 			}
 			current := watch.current.Load()
-			fetched, err := source.fetchSuccessor(ctx, current.Regions[region].ListServers())
+			fetched, err := watch.fetchSuccessor(ctx, current)
 			if err != nil || current.CheckSuccessor(fetched) != nil {
 				continue
 			}

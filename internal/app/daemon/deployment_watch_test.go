@@ -1,6 +1,8 @@
 package daemon_test
 
 import (
+	"bytes"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
@@ -12,15 +14,26 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
+// changeCounter counts the log lines about a change of an agent's servers.
+type changeCounter struct{ atomic.Int64 }
+
+func (counter *changeCounter) Write(line []byte) (int, error) {
+	counter.Add(int64(bytes.Count(line, []byte("servers have changed"))))
+	return len(line), nil
+}
+
 func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
 	t.Parallel()
 	cluster := writeCluster(t, nil, "europe")
 	var published [2][]byte
 	var fetchCounts [2]atomic.Int64
+	var isSecondDown atomic.Bool
 	servers := cluster.Deployment.Regions[0].Servers
 	for index := range servers {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-			if request.URL.Path == config.DeploymentPath {
+			if index == 1 && isSecondDown.Load() {
+				writer.WriteHeader(http.StatusBadGateway)
+			} else if request.URL.Path == config.DeploymentPath {
 				fetchCounts[index].Add(1)
 				_, _ = writer.Write(published[index])
 			}
@@ -37,10 +50,17 @@ func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
 	testutil.CheckNoError(t, err)
 	servers[0], cluster.Agent.Servers = retired, []string{retired.URL}
 
-	speaker, err := daemon.StartSpeaker(cluster.resolveParticipant(t, speakerClaims), daemon.SpeakerOptions{DataDirectory: t.TempDir()}, discardLogger)
+	var changes changeCounter
+	speaker, err := daemon.StartSpeaker(cluster.resolveParticipant(t, speakerClaims), daemon.SpeakerOptions{DataDirectory: t.TempDir()}, slog.New(slog.NewTextHandler(&changes, nil)))
 	testutil.CheckNoError(t, err)
 	defer speaker.Stop()
 	testutil.WaitUntil(t, "the speaker asks the remaining server", func() bool { return fetchCounts[1].Load() >= 3 })
+	isSecondDown.Store(true)
+	expectedCount := fetchCounts[0].Load() + 3
+	testutil.WaitUntil(t, "the speaker asks the retired server", func() bool { return fetchCounts[0].Load() >= expectedCount })
+	if count := changes.Load(); count != 1 {
+		t.Errorf("the speaker changed its servers %d times, expected 1", count)
+	}
 }
 
 func TestSecondLinkOfASpeakerKeepsTheHostedProgram(t *testing.T) {

@@ -55,12 +55,14 @@ type Server struct {
 	// Mux serves the server's URL. See mountRoutes.
 	Mux *http.ServeMux
 
-	mode     serverMode
-	console  *console.Console
-	monitor  *monitor.Monitor
-	text     serverText
-	replays  *replay.Library
-	overload *overloadControl
+	mode    serverMode
+	console *console.Console
+	monitor *monitor.Monitor
+	text    serverText
+	replays *replay.Library
+	// getStoredTitle is readStoredTitle with a cache.
+	getStoredTitle func() string
+	overload       *overloadControl
 	// viewerOutages has the direct viewers that are cut off or have left.
 	viewerOutages viewerOutages
 	// stopRequests receives an operator's request for a drain, as the result of Serve.
@@ -91,6 +93,7 @@ func openServer(ctx context.Context, mode serverMode, logger *slog.Logger) (*Ser
 		Config: mode.getConfig(), Logger: logger.With("server", mode.meeting.Name), Mux: http.NewServeMux(), mode: mode, openTime: time.Now(),
 		stopRequests: make(chan error, 1), overload: newOverloadControl(),
 	}
+	process.getStoredTitle = cacheResult(process.readStoredTitle)
 	process.subnets.Store(process.Config.Subnets)
 	for _, step := range []func(ctx context.Context) error{process.openMachines, process.mountRoutes, process.openListeners} {
 		if err := step(ctx); err != nil {

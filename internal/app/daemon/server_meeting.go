@@ -16,9 +16,20 @@ import (
 // readSelection returns the meeting that the stored installation's log selects. If the file is old or damaged, the server opens
 // an earlier meeting, in which it cannot catch up, and learns the selection from the others.
 func readSelection(dataDirectory string) control.Selection {
+	return readInstallationLog(dataDirectory).GetSelection()
+}
+
+func readInstallationLog(dataDirectory string) *control.File {
 	data, _ := os.ReadFile(filepath.Join(dataDirectory, control.InstallationFileName)) // The replica reports a failure.
 	file, _ := control.ParseFile(data)
-	return file.GetSelection()
+	return &file
+}
+
+// readStoredTitle returns the title in the stored schedule, for a server that has not caught up. A page keeps its first answer.
+func (process *Server) readStoredTitle() string {
+	schedule := readInstallationLog(process.mode.meeting.DataDirectory).GetSchedule()
+	meeting, _ := schedule.FindMeeting(process.mode.meeting.Deployment.Meeting)
+	return meeting.Title
 }
 
 // selectMeeting returns loaded with the meeting of selection instead of that of the deployment file.
@@ -94,11 +105,6 @@ func (process *Server) getMeetingControl() *control.Snapshot {
 	return cmp.Or(process.mode.meetingControl, process.getControl())
 }
 
-// isTitlePending reports whether the meeting is one of the schedule, which the server has yet to read.
-func (process *Server) isTitlePending() bool {
-	return process.mode.selection.Meeting != "" && process.mode.meetingControl == nil && process.Machines.GetControl() == nil
-}
-
 // getTitle returns the meeting's title in the schedule, or else that of the deployment file, which may be empty.
 func (process *Server) getTitle() string {
 	current := process.mode.meeting.Deployment
@@ -106,7 +112,7 @@ func (process *Server) getTitle() string {
 		meeting, _ := snapshot.Schedule.FindMeeting(current.Meeting)
 		return cmp.Or(meeting.Title, current.Title)
 	}
-	return current.Title
+	return cmp.Or(process.getStoredTitle(), current.Title)
 }
 
 func (process *Server) hasControlLog(meeting string) bool {

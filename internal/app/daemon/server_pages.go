@@ -31,7 +31,7 @@ func (process *Server) mountPages() error {
 	getPeers := cacheResult(func() []ingest.PeerStatus { return process.GetIngestStatus().Peers })
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
 		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
-		GetControl: process.getControl, GetTitle: process.getTitle, IsTitlePending: process.isTitlePending, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
+		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AuthenticateReplayViewer:  process.authenticateReplayViewer,
 		IsResuming:                cacheResult(consoleServer{process}.IsResuming),

@@ -52,7 +52,9 @@ func (process *Server) mountText() {
 		Deployment: &loaded.Deployment.Deployment, Meeting: loaded.Deployment.Meeting, Store: process.text.store,
 		IsResuming: cacheResult(consoleServer{process}.IsResuming), PublishItems: process.publishText,
 		HasJustResumed: cacheResult(func() (hasResumed bool) {
-			process.IngestHost.Call(func(now clock.Instant) { hasResumed = process.Machines.Ingest.GetRecentPause(now) >= minAbandonmentDelay })
+			process.IngestHost.Call(func(now clock.Instant) {
+				hasResumed = process.Machines.Ingest.GetRecentPause(now) >= minAbandonmentDelay
+			})
 			return hasResumed
 		}),
 		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,

@@ -48,8 +48,6 @@ type ServerSiteConfig struct {
 	GetRegions func() []deployment.Region
 	// GetTitle returns the title that replaces that of Deployment, or "".
 	GetTitle func() string
-	// IsTitlePending reports whether GetTitle does not know the title yet. It may be nil.
-	IsTitlePending func() bool
 	// AddViewer admits a direct viewer within the egress budget, or returns an *httpapi.Problem.
 	AddViewer func(claims auth.Claims, address netip.Addr, viewer *gateway.Viewer) (gateway.Subscription, error)
 	// Text, unless it is nil, is sent to direct viewers while ReserveTextBytes debits the egress budget.
@@ -113,9 +111,6 @@ func (site *serverSite) serveMeeting(writer http.ResponseWriter, request *http.R
 	claims, err := site.authenticateRequest(request, auth.Attendee, auth.Speaker, auth.Producer, auth.Captioner, auth.Operator, auth.Relay)
 	if err != nil {
 		return err
-	}
-	if site.IsTitlePending != nil && site.IsTitlePending() { // A page keeps the first answer.
-		return httpapi.ErrUnavailable
 	}
 	response := newMeetingResponse(site.Deployment, claims)
 	response.Name = cmp.Or(site.GetTitle(), response.Name)

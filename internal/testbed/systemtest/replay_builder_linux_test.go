@@ -100,6 +100,10 @@ func TestServersThatLackARegionDoNotDecideTheReplay(t *testing.T) {
 	ended := recordEndedMeeting(t, "while kill -0 $PPID; do sleep 0.1; done", console.ReplayRequest{AllowsIncomplete: true})
 	killProcesses(t, ended.servers["lab-2"], ended.servers["lab-1"])
 	ended.waitForReplayState(t, 2, func(state string) bool { return state == console.ReplayFailed })
+	var status console.ReplayStatus
+	if err := ended.newClient(t, 2, "producer").Call(t.Context(), http.MethodGet, replayPath, nil, &status); err != nil || !status.IsWaiting {
+		t.Errorf("the status is %+v with the error %v, expected it to say that the request stands", status, err)
+	}
 	ended.startServer(t, "lab-1")
 	ended.startServer(t, "lab-2")
 	ended.checkWholeReplay(t)

@@ -30,12 +30,10 @@ func TestMeetingsKeepTheirTitlesAndADelayIsLogged(t *testing.T) {
 	meeting.startServer(t, nil, 0)
 	waitForReadiness(t, cluster, 0, http.StatusServiceUnavailable)
 	attendee := newConsoleClient(t, meeting, cluster, 0, "attendee", "zoe")
-	checkStatus(t, attendee, http.MethodGet, "meeting", "", http.StatusServiceUnavailable)
-	meeting.startServer(t, nil, 1)
 	var response struct {
 		Name string `json:"name"`
 	}
-	testutil.WaitUntil(t, "the server describes the meeting", func() bool { return attendee.Call(t.Context(), http.MethodGet, "meeting", nil, &response) == nil })
+	testutil.CheckNoError(t, attendee.Call(t.Context(), http.MethodGet, "meeting", nil, &response))
 	if response.Name != "Second title" {
 		t.Errorf("the first answer has the name %q, expected %q", response.Name, "Second title")
 	}

@@ -20,6 +20,7 @@ const stateTexts = {
 /**
  * @typedef {object} ReplayStatus
  * @property {keyof stateTexts} state
+ * @property {boolean} [is_waiting] The failed request stands.
  * @property {{stage: string, percent: number}} [progress]
  * @property {string[]} [problems]
  * @property {number} copy_count
@@ -28,8 +29,9 @@ const stateTexts = {
  */
 
 /** @param {ReplayStatus} status */
-function describeDetails({ state, progress, copy_count: copyCount, sent_bytes: sentBytes, lacking_servers: lacking = [] }) {
+function describeDetails({ state, is_waiting: isWaiting, progress, copy_count: copyCount, sent_bytes: sentBytes, lacking_servers: lacking = [] }) {
   if (state === "preparing") return progress ? formatError(`${progress.stage.replace("chunks", "the recording")}: ${progress.percent}%`) : "This waits while a meeting is live.";
+  if (isWaiting) return "It is published without another click if a server that returns can build it. Select Withdraw to prevent that.";
   if (state !== "published") return "";
   return `Stored on ${copyCount} of ${copyCount + lacking.length} servers, which have sent ${formatWithPrefix(sentBytes, "B")} to viewers.`;
 }
@@ -103,7 +105,7 @@ export class ReplayPanel {
     setText("replay-problems", problemText && status.state === "published" ? `When it was built: ${problemText}` : problemText);
     setVisible("publish-replay", !isRequested && status.state !== "deleted");
     setVisible("publish-incomplete", status.state === "incomplete");
-    setVisible("withdraw-replay", isRequested);
+    setVisible("withdraw-replay", isRequested || status.is_waiting === true);
     setVisible("replay-removal-form", isRequested);
     setVisible("watch-replay", this.#canWatch && status.state === "published");
     // A new tab does not have this one's storage.

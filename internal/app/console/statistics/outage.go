@@ -2,7 +2,9 @@ package statistics
 
 import (
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -10,8 +12,8 @@ import (
 const minOutageSeconds = 5
 
 // listOutages returns a warning for each interval in which no server of region recorded, and before which people were present.
-// endSecond is the end of the report.
-func listOutages(region string, regionParts []*Part, people audience, endSecond int64) (warnings []string) {
+// audiences holds the people of each region. endSecond is the end of the report.
+func listOutages(region string, regionParts []*Part, audiences map[string]audience, endSecond int64) (warnings []string) {
 	var spans []Span
 	for _, part := range regionParts {
 		spans = append(spans, part.LiveSpans...)
@@ -20,15 +22,56 @@ func listOutages(region string, regionParts []*Part, people audience, endSecond 
 		spans = append(spans, Span{endSecond, endSecond + 1})
 	}
 	spans = mergeSpans(spans)
-	presence := people.getOccupancy()
 	for index := 1; index < len(spans); index++ {
-		start, end := spans[index-1][1], spans[index][0]
-		if count := presence.sumSeconds(start-minOutageSeconds, start); count > 0 && end-start >= minOutageSeconds {
-			warnings = append(warnings, fmt.Sprintf(
-				"No server of %s has figures for %d s from %s, so its attendees probably received nothing. "+
-					"The on-time shares count that time as missed for agents that reconnected.",
-				region, end-start, time.Unix(start, 0).UTC().Format(time.RFC3339)))
+		outage := Span{spans[index-1][1], spans[index][0]}
+		if outage[1]-outage[0] < minOutageSeconds {
+			continue
+		}
+		var subjects []string
+		for subject, record := range audiences[region] {
+			if record.sumSecondsIn(Span{outage[0] - minOutageSeconds, outage[0]}) > 0 {
+				subjects = append(subjects, subject)
+			}
+		}
+		if len(subjects) > 0 {
+			warnings = append(warnings, describeOutage(region, outage, subjects, audiences))
 		}
 	}
 	return warnings
+}
+
+// describeOutage returns the warning for an outage of region. subjects were present at its start.
+func describeOutage(region string, outage Span, subjects []string, audiences map[string]audience) string {
+	const consequence = "probably received nothing. The on-time shares count that time as missed for agents that reconnected."
+	summary := fmt.Sprintf("No server of %s has figures for %d s from %s", region, outage[1]-outage[0], time.Unix(outage[0], 0).UTC().Format(time.RFC3339))
+	sentences, servedSubjects := []string{summary + "."}, map[string]bool{}
+	for _, host := range slices.Sorted(maps.Keys(audiences)) {
+		var guestCount, guestSeconds int64
+		for _, subject := range subjects {
+			if record := audiences[host][subject]; record != nil && host != region {
+				if seconds := record.sumSecondsIn(outage); seconds > 0 {
+					guestCount, guestSeconds, servedSubjects[subject] = guestCount+1, guestSeconds+seconds, true
+				}
+			}
+		}
+		if guestCount > 0 {
+			sentences = append(sentences, fmt.Sprintf("%d of its %d attendees used the servers of %s, for %d s on average, and the figures of %[3]s include them.",
+				guestCount, len(subjects), host, guestSeconds/guestCount))
+		}
+	}
+	if len(servedSubjects) == 0 {
+		return summary + ", so its attendees " + consequence
+	}
+	if len(servedSubjects) < len(subjects) {
+		sentences = append(sentences, "The others "+consequence)
+	}
+	return strings.Join(sentences, " ")
+}
+
+// sumSecondsIn returns the seconds of interval in which the person was present.
+func (record *AttendeeRecord) sumSecondsIn(interval Span) (seconds int64) {
+	for _, span := range record.Spans {
+		seconds += max(min(span[1], interval[1])-max(span[0], interval[0]), 0)
+	}
+	return seconds
 }

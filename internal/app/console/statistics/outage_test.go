@@ -39,3 +39,35 @@ func TestAbsentAudienceAndFailoverAreNoOutage(t *testing.T) {
 		t.Errorf("warnings are %q, expected none", warnings)
 	}
 }
+
+func TestOutageWarningNamesTheRegionThatTheAttendeesUsed(t *testing.T) {
+	ann, bob, eve := cell.Attendee{Subject: "ann"}, cell.Attendee{Subject: "bob"}, cell.Attendee{Subject: "eve"}
+	const prefix = "No server of europe has figures for 40 s from 2027-01-15T08:00:21Z"
+	const fallback = " used the servers of america, for 36 s on average, and the figures of america include them."
+	const loss = " probably received nothing. The on-time shares count that time as missed for agents that reconnected."
+	testCases := []struct {
+		name     string
+		guests   []cell.Attendee
+		expected string
+	}{
+		{"all", []cell.Attendee{ann, bob}, prefix + ". 2 of its 2 attendees" + fallback},
+		{"some", []cell.Attendee{ann}, prefix + ". 1 of its 2 attendees" + fallback + " The others" + loss},
+		{"none", nil, prefix + ", so its attendees" + loss},
+	}
+	for _, testCase := range testCases {
+		t.Run(testCase.name, func(t *testing.T) {
+			before, after, host := newRun("europe-1", startSecond), newRun("europe-1", startSecond+60), newRun("america-1", startSecond)
+			host.Recorder = statistics.NewRecorder(period, nil, "america", "america-1")
+			before.addSeconds(20, ann, bob)
+			after.addSeconds(20, ann, bob)
+			// Neither the host's own attendee nor a presence outside the outage counts.
+			host.addSeconds(10, eve, bob)
+			host.addSeconds(14, eve)
+			host.addSeconds(46, append(testCase.guests, eve)...)
+			host.addSeconds(10, eve)
+			if warnings := buildReport(before, after, host).Warnings; !slices.Equal(warnings, []string{testCase.expected}) {
+				t.Errorf("warnings are %q, expected only %q", warnings, testCase.expected)
+			}
+		})
+	}
+}

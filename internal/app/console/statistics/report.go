@@ -123,11 +123,15 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 		report.AddActions(part.Actions)
 	}
 	parts = selectPartsWithSamples(parts)
-	everyone, partsByRegion := audience{}, map[string][]*Part{}
+	everyone, audiences, partsByRegion := audience{}, map[string]audience{}, map[string][]*Part{}
 	for _, part := range parts {
 		partsByRegion[part.Region] = append(partsByRegion[part.Region], part)
+		if audiences[part.Region] == nil {
+			audiences[part.Region] = audience{}
+		}
 		for index := range part.Attendees {
 			everyone.addRecord(part, &part.Attendees[index])
+			audiences[part.Region].addRecord(part, &part.Attendees[index])
 		}
 	}
 	total := selectSeries(parts, Scope{}, everyone)
@@ -136,7 +140,8 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 		report.Start, report.End = time.Unix(total.firstSecond, 0).UTC(), time.Unix(total.lastSecond+1, 0).UTC()
 	}
 	for _, region := range slices.Sorted(maps.Keys(partsByRegion)) {
-		report.addRegion(parts, region, partsByRegion[region])
+		report.Warnings = append(report.Warnings, listOutages(region, partsByRegion[region], audiences, report.End.Unix())...)
+		report.addRegion(parts, region, partsByRegion[region], audiences[region])
 	}
 	return report
 }
@@ -188,8 +193,8 @@ func (report *Report) AddActions(added Actions) {
 	}
 }
 
-func (report *Report) addRegion(parts []*Part, region string, regionParts []*Part) {
-	people, sites, faultSeconds := audience{}, map[string]audience{}, map[string]uint64{}
+func (report *Report) addRegion(parts []*Part, region string, regionParts []*Part, people audience) {
+	sites, faultSeconds := map[string]audience{}, map[string]uint64{}
 	addSite := func(name string) audience {
 		if sites[name] == nil {
 			sites[name] = audience{}
@@ -201,14 +206,12 @@ func (report *Report) addRegion(parts []*Part, region string, regionParts []*Par
 			addSite(name)
 		}
 		for index := range part.Attendees {
-			people.addRecord(part, &part.Attendees[index])
 			addSite(part.Attendees[index].Site).addRecord(part, &part.Attendees[index])
 		}
 		for health, seconds := range part.RecordingFaultSeconds {
 			faultSeconds[part.Server+": "+health] += seconds
 		}
 	}
-	report.Warnings = append(report.Warnings, listOutages(region, regionParts, people, report.End.Unix())...)
 	row := buildRow(parts, Scope{Region: region}, people, report.CapShare)
 	for _, fault := range slices.Sorted(maps.Keys(faultSeconds)) {
 		row.RecordingFaults = append(row.RecordingFaults, fmt.Sprintf("%s for %d s", fault, faultSeconds[fault]))

@@ -64,3 +64,20 @@ func TestGuestIsDisconnectedAtTheExpiry(t *testing.T) {
 		t.Errorf("state is %v after the expiry, expected %v", state, speaker.Refused)
 	}
 }
+
+func TestRecordingIsCompleteAfterAGuestExpiresOnAir(t *testing.T) {
+	const lifetime = 20 * time.Second
+	cluster := newCluster(t, getSingleRegionConfig(1))
+	guest := cluster.speakers[1]
+	guest.id = auth.FirstGuestSpeakerID
+	guest.token = cluster.issueToken(auth.Claims{Role: auth.Speaker, Speaker: guest.id, Subject: "guest-1", Expiry: startWallTime.Add(lifetime)})
+	cluster.startSpeakers()
+	cluster.RunFor(lifetime - time.Second - cluster.Now)
+	if status := guest.getStatus(); status.Phase != control.Ended || status.View.Phase != control.Ended {
+		t.Errorf("the status is %+v 1 s before the expiry, expected an ended meeting", status)
+	}
+	cluster.RunFor(5 * time.Second)
+	cluster.command(0, endMeeting, 3*time.Second)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+	cluster.checkBackupStatus(0, archive.Complete)
+}

@@ -37,7 +37,11 @@ type sourceGate struct {
 }
 
 func (machine *Machine) getConnectionState(speaker *connection) livechunk.StageState {
-	return livechunk.NewStageState(machine.snapshot, machine.snapshot.GetPerson(speaker.claims.Subject))
+	state := livechunk.NewStageState(machine.snapshot, machine.snapshot.GetPerson(speaker.claims.Subject))
+	if machine.isExpiringGuest(speaker.claims, guestUploadDuration) {
+		state.Phase = control.Ended
+	}
+	return state
 }
 
 // describeRestriction sets the fields by which a speaker tells a lifted restriction from one that this server lacks.

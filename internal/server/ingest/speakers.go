@@ -35,6 +35,9 @@ const (
 	limitFactor = 2
 	// limitBurstBytes admits a frame of the largest size.
 	limitBurstBytes = media.MaxFrameChunkCount * media.MaxBodyBytes
+	// guestUploadDuration is the time from the end of a guest's turn to the expiry of their token. In it their program sends
+	// the rest of the turn and the closing report, without which the recording is unverified.
+	guestUploadDuration = 5 * time.Second
 )
 
 // connection is the session of one speaker program, or of a producer's monitor.
@@ -88,7 +91,7 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 	case claims.Role == auth.Producer:
 		claims.Speaker = 0
 	}
-	return &connection{claims: claims, isReturned: machine.snapshot.IsReturned(claims.Subject)}, nil
+	return &connection{claims: claims, isReturned: machine.hasTurnEnded(claims)}, nil
 }
 
 func (machine *Machine) addConnection(now clock.Instant, speaker *connection, link *session.Session) {
@@ -113,15 +116,20 @@ func (machine *Machine) addConnection(now clock.Instant, speaker *connection, li
 	machine.env.Logger.Info("speaker connected", "speaker", speaker.claims.Speaker, "address", link.GetEndpoint().Address)
 }
 
-// isExpiredGuest reports whether speaker is a guest whose token has expired. Other speakers keep the sessions that they have.
-func (machine *Machine) isExpiredGuest(speaker *connection) bool {
-	return auth.IsGuest(speaker.claims) && !machine.env.GetWallTime().Before(speaker.claims.Expiry)
+// isExpiringGuest reports whether claims are a guest's and expire within duration. Other speakers keep the sessions that they have.
+func (machine *Machine) isExpiringGuest(claims auth.Claims, duration time.Duration) bool {
+	return auth.IsGuest(claims) && !machine.env.GetWallTime().Add(duration).Before(claims.Expiry)
+}
+
+// hasTurnEnded reports whether claims are those of a guest who may only send the rest of their turn.
+func (machine *Machine) hasTurnEnded(claims auth.Claims) bool {
+	return machine.snapshot.IsReturned(claims.Subject) || machine.isExpiringGuest(claims, guestUploadDuration)
 }
 
 // updateConnections closes silent, removed and expired speakers' sessions, and sends the delayed feedback.
 func (machine *Machine) updateConnections(now clock.Instant) {
 	machine.connections = slices.DeleteFunc(machine.connections, func(speaker *connection) bool {
-		if speaker.link.IsEstablished() && now.Sub(speaker.messageTime) < connectionTimeout && !machine.snapshot.IsRemoved(speaker.claims.Subject) && !machine.isExpiredGuest(speaker) {
+		if speaker.link.IsEstablished() && now.Sub(speaker.messageTime) < connectionTimeout && !machine.snapshot.IsRemoved(speaker.claims.Subject) && !machine.isExpiringGuest(speaker.claims, 0) {
 			return false
 		}
 		machine.table.Close(speaker.link)
@@ -129,7 +137,7 @@ func (machine *Machine) updateConnections(now clock.Instant) {
 		return true
 	})
 	for _, speaker := range machine.connections {
-		speaker.isReturned = machine.snapshot.IsReturned(speaker.claims.Subject)
+		speaker.isReturned = machine.hasTurnEnded(speaker.claims)
 		if speaker.unreportedPacketCount > 0 {
 			machine.sendFeedback(now, speaker)
 		}
@@ -222,10 +230,14 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 		speaker.nextPresenceTime, speaker.sourceEndTime = now, now // The program may be about to exit.
 	}
 	speaker.ping, speaker.pingTime = ping, now
-	if digest := machine.replica.GetDigest(); ping.IsForwarder && ping.ViewDigest != digest {
+	digest, isExpiring := machine.replica.GetDigest(), machine.isExpiringGuest(speaker.claims, guestUploadDuration)
+	if isExpiring {
+		digest = ^digest // The view changes without a log entry.
+	}
+	if ping.IsForwarder && ping.ViewDigest != digest {
 		snapshot := machine.replica.GetSnapshot() // machine.snapshot can be older than digest.
 		view := snapshot.GetSpeakerView()
-		if snapshot.IsReturned(speaker.claims.Subject) {
+		if isExpiring || snapshot.IsReturned(speaker.claims.Subject) {
 			view = control.GetEndedView()
 		}
 		machine.buffer = speakerwire.AppendView(machine.buffer[:0], digest, view)

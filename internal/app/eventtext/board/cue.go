@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 )
 
 const (
@@ -48,15 +49,34 @@ func (posts *cue) getCurrentPost() *Caption {
 	return posts.numbered
 }
 
+// unspacedScripts are written without spaces between words.
+var unspacedScripts = []*unicode.RangeTable{unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lao, unicode.Khmer, unicode.Myanmar, unicode.Tibetan}
+
+func isWordSeparator(character rune) bool {
+	return unicode.IsSpace(character) || unicode.In(character, unspacedScripts...)
+}
+
+// hasWordPrefix reports whether text begins with prefix, and does not extend its last word or number, as "1.5" extends "1".
+func hasWordPrefix(text, prefix string) bool {
+	suffix, isPrefix := strings.CutPrefix(text, prefix)
+	if !isPrefix || strings.TrimRightFunc(prefix, isWordSeparator) != prefix {
+		return isPrefix
+	}
+	if index := strings.IndexFunc(suffix, isWordSeparator); index >= 0 {
+		suffix = suffix[:index]
+	}
+	return !strings.ContainsFunc(suffix, func(character rune) bool { return unicode.In(character, unicode.Letter, unicode.Number, unicode.Mark) })
+}
+
 // listStages returns the current post, or nothing after a removal. If it grew for longer than maxStageDuration, the earlier posts
-// with which it begins precede it, so that no word is listed long before it was spoken.
+// with whose words it begins precede it, so that no word is listed long before it was spoken.
 func (posts *cue) listStages() (stages []*Caption) {
 	current := posts.getCurrentPost()
 	if current == nil || current.Text == "" {
 		return nil
 	}
 	prefixes := slices.DeleteFunc(slices.Clone(posts.allowed), func(post *Caption) bool {
-		return post.Text == "" || post.PostTime >= current.PostTime || !strings.HasPrefix(current.Text, post.Text)
+		return post.Text == "" || post.PostTime >= current.PostTime || !hasWordPrefix(current.Text, post.Text)
 	})
 	slices.SortFunc(prefixes, comparePostTimes)
 	prefixes = append(prefixes, current)

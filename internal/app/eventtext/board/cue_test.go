@@ -78,3 +78,20 @@ func TestCuesCoverTheTimeForWhichAPageShowedThem(t *testing.T) {
 		checkUnion(t, expected, describeCues, state)
 	}
 }
+
+func TestReplacedCaptionIsAStageOnlyIfItsWordsRemain(t *testing.T) {
+	for _, test := range []struct {
+		first, second    string
+		expectedCueCount int
+	}{
+		{"rose by 1", "rose by 15", 1}, {"rose by 1", "rose by 1.5", 1}, {"rose by 1.", "rose by 1.5", 1}, {"we can", "we can't", 1}, {"増加は1", "増加は15です", 1},
+		{"rose by 1", "rose by 1 point", 2}, {"it rose", "it rose, then fell", 2}, {"売上は", "売上は15です", 2}, {"増加は15", "増加は15です", 2},
+	} {
+		state := newFixture(t)
+		state.postCaption(Caption{ID: "1", Text: test.first, PostTime: 1000, DurationMs: 3000})
+		state.postCaption(Caption{ID: "1", Text: test.second, PostTime: 7000, DurationMs: 3000})
+		if len(state.ListCaptions("en")) != test.expectedCueCount {
+			t.Errorf("the cues of %q and %q are %v, expected %d", test.first, test.second, describeCues(state.Board), test.expectedCueCount)
+		}
+	}
+}

@@ -54,6 +54,8 @@ type directoryCopy struct {
 	meetings map[segment.MeetingID]*copiedMeeting
 	// installation is the copy of the installation's log.
 	installation control.File
+	// removalEntries has the removals in the copied logs of all meetings.
+	removalEntries []control.Entry
 }
 
 // CopyDirectory backs up or restores a data directory, and checks each meeting's chunks against its ledger. After an error
@@ -153,7 +155,9 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 		job.getMeeting(name.Meeting).tombstone, err = segment.ParseTombstone(data)
 	case control.IsFileName(path):
 		job.getMeeting(getControlMeetingID(path)).control.File = data
-		_, err = control.ParseFile(data)
+		var file control.File
+		file, err = control.ParseFile(data)
+		job.removalEntries = append(job.removalEntries, selectRemovalEntries(file.Entries)...)
 	case path == control.InstallationFileName:
 		job.installation, err = control.ParseFile(data)
 	}
@@ -201,7 +205,7 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		job.checkSpeakers(meeting, name, file, undeleted.GetUnion(meeting.tombstone.Chunks))
 	}
 	if isSealed {
-		job.text.checkMeeting(&job.verdict, id, name, job.region, ledger.Seal)
+		job.text.checkMeeting(&job.verdict, id, name, job.region, meeting)
 	}
 	if job.ReportMeeting != nil && len(job.verdict.Problems) == problemCount {
 		job.ReportMeeting(name)
@@ -244,7 +248,7 @@ func (meeting *copiedMeeting) canHaveContinued(region string) bool {
 func (job *directoryCopy) writeLedger(id segment.MeetingID) error {
 	ledger := job.meetings[id].ledger
 	ledger.IsRestored = ledger.IsRestored || job.IsRestore && job.meetings[id].canHaveContinued(job.region)
-	ledger.IsRestored = ledger.IsRestored || job.IsRestore && isFinalSeal(ledger.Seal, job.region) && job.text.lacksSeal(id, ledger.Seal)
+	ledger.IsRestored = ledger.IsRestored || job.IsRestore && isFinalSeal(ledger.Seal, job.region) && job.text.lacksSeal(id, job.meetings[id])
 	if ledger.IsEmpty() {
 		return nil
 	}

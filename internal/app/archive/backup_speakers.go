@@ -14,7 +14,8 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 	seal := meeting.ledger.Seal
 	received = received.GetUnion(meeting.extent.AddClosingReports(seal.Reports)) // The region that has a report checks its chunks.
 	unfinished := slices.DeleteFunc(meeting.extent.FindUnfinishedSources(received), meeting.hasLeftRegion)
-	job.verdict.addUnfinishedSources(name, file.Entries, unfinished)
+	removals := findLaterRemovals(file.Entries, job.removalEntries)
+	job.verdict.addUnfinishedSources(name, file.Entries, removals, unfinished)
 
 	rule := meeting.collector.NewRule(history.ControlLog{
 		Entries: file.Entries, StartsLive: file.StartsLive, HasStartedLive: file.HasStartedLive,
@@ -31,7 +32,7 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 		})
 	}
 	absent := rule.FindAbsentSpeakers(&meeting.extent, slices.ContainsFunc(meeting.tombstone.Chunks, isHistory))
-	job.verdict.addAbsentSpeakers(name, slices.DeleteFunc(absent, isOfOtherRegion))
+	job.verdict.addAbsentSpeakers(name, removals, slices.DeleteFunc(absent, isOfOtherRegion))
 }
 
 // hasLeftRegion reports whether another region has recorded a later part of each stream of source that the copy has.

@@ -29,6 +29,12 @@ func (listed ListedControl) hasEnded() bool {
 	return slices.ContainsFunc(listed.getEntries(), func(entry control.Entry) bool { return entry.Kind == control.EndMeeting })
 }
 
+// predatesText reports whether the log names no meeting, as in version 1. Only a release without text has run that meeting.
+func (listed ListedControl) predatesText() bool {
+	file, err := control.ParseFile(listed.File)
+	return listed.File != nil && err == nil && file.Meeting == ""
+}
+
 // ControlLog is one source's copy of the meeting's control log.
 type ControlLog struct {
 	control.File

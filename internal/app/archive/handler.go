@@ -43,6 +43,8 @@ type HandlerConfig struct {
 	Mailbox node.Mailbox
 	// ListReportKeys returns this server's part of store.Deletion.ReportKeys.
 	ListReportKeys func(meeting string) []string
+	// IsTextStale is textlog.Store.IsStale. It may be nil.
+	IsTextStale func(meeting string) bool
 	// RecordEnd adds the end of meeting to the installation's log, so that a deleted meeting cannot run again.
 	RecordEnd func(actor, meeting string) error
 	// IsRehearsing is true if GetControl and Store describe a rehearsal.
@@ -115,12 +117,13 @@ func (api handler) serveListing(writer http.ResponseWriter, request *http.Reques
 	if err != nil {
 		return err
 	}
+	isTextStale := api.IsTextStale != nil && api.IsTextStale(meeting)
 	listing, err := listSegments(api.Files, meeting)
 	if err != nil {
 		return err
 	}
 	listing.Identity, listing.IsReconciled, listing.Inventory, listing.HasLedger = api.Identity, live.IsReconciled, live.Inventory, true
-	listing.IsRunning = true
+	listing.IsRunning, listing.IsTextStale = true, isTextStale
 	if err := api.addControlInMemory(request.Context(), meeting, &listing); err != nil {
 		return err
 	}

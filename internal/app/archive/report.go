@@ -196,7 +196,7 @@ func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
 	isOver := archive.isOver(report)
 	if isOver {
 		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
-		report.addUnfinishedSources(archive.meeting, entries, archive.extent.FindUnfinishedSources(received))
+		report.addUnfinishedSources(archive.meeting, entries, archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received))
 	}
 }
 
@@ -207,23 +207,23 @@ func (archive *Archive) isOver(report *Report) bool {
 // ReportAbsentSpeakers adds to report, the result of ReadChunks, the speakers whom rule has on air without a closing record.
 func (archive *Archive) ReportAbsentSpeakers(report *Report, rule *history.Rule) {
 	if archive.isOver(report) {
-		report.addAbsentSpeakers(archive.meeting, rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory)))
+		report.addAbsentSpeakers(archive.meeting, archive.getLaterRemovals(), rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory)))
 	}
 }
 
-func (verdict *Verdict) addAbsentSpeakers(meeting string, subjects []string) {
-	for _, subject := range subjects {
+func (verdict *Verdict) addAbsentSpeakers(meeting string, removals laterRemovals, subjects []string) {
+	for _, subject := range slices.DeleteFunc(subjects, removals.hasSubject) {
 		verdict.AddProblem(Unverified, "speaker %q was on air in meeting %s without media or a connection, and can have captured it offline; "+
 			"reconnect that speaker's computer, which resends it, or remove that speaker, and then repeat the command", subject, meeting)
 	}
 }
 
-// addUnfinishedSources makes verdict Unverified for each of sources, unless entries has the removal of its speaker, from whom
+// addUnfinishedSources makes verdict Unverified for each of sources, unless entries or removals has the removal of its speaker, from whom
 // servers accept no resend.
-func (verdict *Verdict) addUnfinishedSources(meeting string, entries []control.Entry, sources []history.Source) {
+func (verdict *Verdict) addUnfinishedSources(meeting string, entries []control.Entry, removals laterRemovals, sources []history.Source) {
 	snapshot := control.NewLog(entries...).GetSnapshot(meeting, false, nil)
 	for _, source := range sources {
-		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRemoved(speaker.Subject) {
+		if speaker := snapshot.GetSpeakerAt(source.Speaker, source.Epoch); !snapshot.IsRemoved(speaker.Subject) && !removals.hasSubject(speaker.Subject) {
 			verdict.unfinishedSources = append(verdict.unfinishedSources, source)
 			verdict.AddProblem(Unverified, "speaker %d in epoch %016x of meeting %s was on air or had unsent media at its last contact; "+
 				"reconnect the computer of %q, which resends it, or remove that speaker, and then repeat the command",

@@ -29,11 +29,15 @@ type Listing struct {
 	HasLedger bool            `json:"has_ledger"`
 	Segments  []ListedSegment `json:"segments"`
 	Control   ListedControl   `json:"control"`
-	// HasText is true if the meeting has a text log. SealsText is textlog.IsSealingDirectory.
+	// HasText is true if the meeting has a text log. SealsText is true if that log is to get a seal, even if it is empty.
 	HasText   bool `json:"has_text,omitempty"`
 	SealsText bool `json:"seals_text,omitempty"`
+	// IsTextStale is textlog.Store.IsStale of a running server.
+	IsTextStale bool `json:"is_text_stale,omitempty"`
 	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
 	RecordedEnds ListedControl `json:"recorded_ends"`
+	// LaterRemovals has the pseudonyms of the meeting's speakers who were removed from a later meeting.
+	LaterRemovals []string `json:"later_removals,omitempty"`
 }
 
 // ListedSegment is one segment of a Listing.
@@ -106,7 +110,8 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 	tombstone := readTombstone(files, meeting)
 	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
 		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}, HasText: hasTextLog(files, meeting)}
-	listing.SealsText = textlog.IsSealingDirectory(files)
+	listing.SealsText = textlog.IsSealingDirectory(files) && (listing.HasText || !listing.Control.predatesText())
+	listing.LaterRemovals = findLaterRemovals(listing.Control.getEntries(), readRemovalEntries(files, meeting))
 	meetingID := segment.GetMeetingID(meeting)
 	var indexName segment.FileName
 	var indexData []byte

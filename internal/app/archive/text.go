@@ -135,7 +135,7 @@ func hasAllButOneServer(listings []*Listing, index int, region segment.RegionNam
 	for server, name := range region.Servers {
 		if slices.ContainsFunc(listings, func(listing *Listing) bool {
 			isOver := listing.IsOver || listing.Control.hasEnded() || listing.Seal.HasRegion(region.Name)
-			isUnproved := listing.IsRestored && isFinalSeal(listing.Seal, region.Name)
+			isUnproved := listing.IsTextStale || listing.IsRestored && isFinalSeal(listing.Seal, region.Name)
 			return !isUnproved && listing.Identity.Region == index && listing.Identity.Server == server && isOver && listing.IsReconciled == listing.IsRunning
 		}) {
 			readCount++

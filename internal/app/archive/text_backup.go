@@ -37,13 +37,13 @@ func (text *copiedText) addFile(path string, data []byte, region string) error {
 	return err
 }
 
-// checkMeeting adds a problem unless the copy has all text that region has confirmed of a meeting whose recording has seal.
-func (text *copiedText) checkMeeting(verdict *Verdict, id segment.MeetingID, name, region string, seal segment.Seal) {
+// checkMeeting adds a problem unless the copy has all text that region has confirmed of meeting, whose recording it has sealed.
+func (text *copiedText) checkMeeting(verdict *Verdict, id segment.MeetingID, name, region string, meeting *copiedMeeting) {
 	switch summary := text.logs[id]; {
 	case summary.MissingCount > 0:
 		verdict.AddProblem(Incomplete, "meeting %s lacks %d captions, questions or votes; another server of region %s can have them", name, summary.MissingCount, region)
-	case summary.HasSeal(seal.Generation):
-	case text.isSealing:
+	case summary.HasSeal(meeting.ledger.Seal.Generation):
+	case text.lacksSeal(id, meeting):
 		verdict.AddProblem(Unverified, "the copy has no seal of the captions, questions and votes of meeting %s; "+
 			"repeat the command once this server has caught up, or use another server of region %s", name, region)
 	case summary.Damage != nil:
@@ -75,9 +75,10 @@ func readLedgerFile(files fs.FS, meeting string) segment.Ledger {
 	return ledger
 }
 
-// lacksSeal reports whether the text of a meeting whose recording has seal should have a seal in the copy, and has none.
-func (text *copiedText) lacksSeal(id segment.MeetingID, seal segment.Seal) bool {
-	return text.isSealing && !text.logs[id].HasSeal(seal.Generation)
+// lacksSeal reports whether the text of meeting, whose recording is sealed, should have a seal in the copy, and has none.
+func (text *copiedText) lacksSeal(id segment.MeetingID, meeting *copiedMeeting) bool {
+	summary, hasLog := text.logs[id]
+	return text.isSealing && !summary.HasSeal(meeting.ledger.Seal.Generation) && (hasLog || !meeting.control.predatesText())
 }
 
 // isFinalSeal reports whether region has sealed the recording of a meeting that has ended. Only the text can then be the reason

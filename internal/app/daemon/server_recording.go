@@ -34,6 +34,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger,
 		GetControlFile: process.Machines.Ingest.GetControlFile, RecordEnd: process.recordEnd, IsRehearsing: process.mode.rehearsal != nil,
 		ListReportKeys: func(meeting string) []string { return process.console.ListReportKeys(meeting) },
+		IsTextStale:    func(meeting string) bool { return process.text.store.IsStale(meeting) },
 		DeleteReports: func() error {
 			return errors.Join(process.console.RemoveDeletedReports(), process.text.store.ApplyPolicies(), process.replays.RemoveDeleted())
 		},

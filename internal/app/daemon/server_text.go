@@ -134,6 +134,7 @@ func (process *Server) newTextSealing() *textlog.SealConfig {
 				return textlog.Closure{}
 			}
 			closure := textlog.Closure{IsClosed: true, Generation: segment.EndedGeneration, IsStale: process.GetIngestStatus().Recording.IsStale}
+			closure.IsStale = closure.IsStale || process.text.store.IsStale(meeting)
 			if state, _ := snapshot.Schedule.FindMeeting(meeting); meeting != current && !state.HasEnded() {
 				closure.Generation = archive.ReadSealGeneration(files, meeting)
 			}

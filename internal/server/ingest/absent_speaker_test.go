@@ -68,3 +68,32 @@ func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {
 		})
 	}
 }
+
+func TestRemovalFromALaterMeetingAcceptsTheLossOfASpeaker(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	cluster.command(0, control.Action{Kind: control.MoveOnStage, Subject: "absent"}, time.Second)
+	cluster.speakers[1].setOffline(true)
+	cluster.command(0, endMeeting, 3*time.Second)
+	for _, test := range []struct {
+		subjects []string
+		offset   time.Duration
+		expected archive.Status
+		problem  string
+	}{
+		{[]string{"absent", "speaker-1"}, -time.Hour, archive.Unverified, absentSpeakerProblem},
+		{[]string{"speaker-1"}, time.Hour, archive.Unverified, absentSpeakerProblem},
+		{[]string{"absent"}, time.Hour, archive.Unverified, "speaker 1 in epoch"},
+		{[]string{"absent", "speaker-1"}, time.Hour, archive.Complete, ""},
+	} {
+		backups, other := cluster.takeBackups(), control.File{Meeting: "other"}
+		for _, subject := range test.subjects {
+			other.Entries = append(other.Entries, control.Entry{Action: control.Action{Kind: control.RevokeSubject, Text: subject}, Time: startWallTime.Add(test.offset)})
+		}
+		backups[0][control.GetFileName(other.Meeting)] = control.EncodeFile(other)
+		cluster.exportBackups(backups).checkStatus(test.expected, test.problem)
+		verdict, err := archive.CopyDirectory(t.Context(), archive.CopyOptions{Source: backups[0].GetFS(), WriteFile: func(string, []byte) error { return nil }})
+		if err != nil || verdict.Status != test.expected {
+			t.Errorf("the backup is %+v with the error %v after removals of %q, expected the status %s", verdict, err, test.subjects, test.expected)
+		}
+	}
+}

@@ -41,6 +41,8 @@ type Push struct {
 	Entries [][]byte `json:"entries"`
 	// Held is the sender's.
 	Held Vector `json:"held"`
+	// RequestsHoldings asks only for PushReply.Holdings.
+	RequestsHoldings bool `json:"requests_holdings,omitempty"`
 }
 
 // PushReply is the state of the receiver's log.
@@ -51,10 +53,16 @@ type PushReply struct {
 	IsDeleted   bool   `json:"is_deleted"`
 	// Closure is that of the time of Durable.
 	Closure Closure `json:"closure,omitzero"`
+	// Holdings has the records of all meetings.
+	Holdings Holdings `json:"holdings,omitempty"`
 }
 
 // HandlePush adds the records of push, and waits up to diskTimeout until they are durable.
 func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply, err error) {
+	if push.RequestsHoldings {
+		reply.Holdings, _ = store.GetHoldings()
+		return reply, nil
+	}
 	log, isNew := store.getOrAddLog(push.Meeting)
 	if isNew {
 		_ = store.ApplyPolicies() // Run reports a failure.

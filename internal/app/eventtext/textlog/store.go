@@ -86,11 +86,13 @@ type Store struct {
 
 	mutex sync.Mutex
 	logs  map[string]*Log
+	// siblingHoldings has what each other server of the region held at its first reply to this store.
+	siblingHoldings map[string]Holdings
 }
 
 // NewStore lists the stored logs. The owner calls Run.
 func NewStore(config Config) *Store {
-	store := &Store{config: config, logs: map[string]*Log{}}
+	store := &Store{config: config, logs: map[string]*Log{}, siblingHoldings: map[string]Holdings{}}
 	store.incarnation.Store(rand.Uint64())
 	for peerIndex := range config.Peers {
 		store.senders = append(store.senders, newSender(store, peerIndex))
@@ -144,6 +146,11 @@ func (store *Store) Run(ctx context.Context) {
 	}
 	if store.config.Sealing != nil {
 		tasks.Go(func() { store.runSealer(ctx) })
+		for _, peer := range store.config.Peers {
+			if store.config.isSibling(peer) {
+				tasks.Go(func() { store.fetchSiblingHoldings(ctx, peer) })
+			}
+		}
 	}
 	tasks.Go(func() { store.runVerifier(ctx) })
 	for isRunning := true; isRunning; {

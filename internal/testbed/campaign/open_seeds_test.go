@@ -58,3 +58,11 @@ func TestPageOnTCPRegainsThePictureAtTheCapAfterServerStalls(t *testing.T) {
 func TestTwoComputersOfOneSpeakerRecordEachFrameOnce(t *testing.T) {
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign10", `problems\n  wrong_chunk: .* expected it once\nexpected none$`), 5003095)
 }
+
+func TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend(t *testing.T) {
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign11", `problems\n  wrong_deletion: .* which was saved before a complete deletion\nexpected none$`), 5103195)
+}
+
+func TestOfflineEpochAndASecondProgramRecordEachFrameOnce(t *testing.T) {
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign12", `problems\n  wrong_chunk: .* expected it once\nexpected none$`), 5103137)
+}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/recording/segment"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -131,5 +132,27 @@ func TestQuorumSurvivesTheLossOfOneDiskInEachRegion(t *testing.T) {
 		if actual := config.hasQuorum(isHolder(test.own), isHolder); actual != test.isExpected {
 			t.Errorf("%s confirms with %s: %t, expected %t", test.own, test.holders, actual, test.isExpected)
 		}
+	}
+}
+
+func TestSealedLogThatAllServersLostIsNotSealedAgain(t *testing.T) {
+	bug := knownbug.ExpectFailure(t, "n-text-sealed-again", `^an empty log is proved whole`)
+	var hasSealAgain bool
+	runSealingCluster(t, func(t *testing.T, cluster *testCluster) {
+		testutil.CheckNoError(t, cluster.saveRecord("a", "vote"))
+		cluster.setClosure(endedClosure, serverNames...)
+		cluster.checkSealedServers(segment.EndedGeneration, serverNames...)
+		for _, name := range serverNames {
+			cluster.stopServer(name)
+			testutil.CheckNoError(t, os.Remove(cluster.getPath(name)))
+		}
+		cluster.restartServers(testMeeting)
+		cluster.checkFiles()
+		data, _ := os.ReadFile(cluster.getPath("a")) // An absent file proves nothing.
+		summary, _ := SummarizeFile(data, "")
+		hasSealAgain = hasSealAgain || summary.MissingCount == 0 && summary.HasSeal(segment.EndedGeneration)
+	})
+	if hasSealAgain {
+		bug.Error("an empty log is proved whole, expected no seal without the confirmed vote")
 	}
 }

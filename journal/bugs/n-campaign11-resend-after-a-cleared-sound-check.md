@@ -1,0 +1,12 @@
+# n-campaign11: A spool brought back part of a cleared sound check
+
+**Found by** campaign seed 5103195, which fails on 1203d532 too.
+
+**Symptom.** `wrong_deletion`: the recording holds chunks that were saved before a complete deletion of the sound check.
+
+**Cause.** A region is restored from an earlier backup, and all disks are full before that, so no server knows of the later chunks. Their speaker is down during the deletion.
+The tombstone of a sound check lists the counters that the servers know (`PrepareDeletion`), and the speaker later resends those beyond them. The trial passes without the restore,
+and without the full disks and the meeting's other commands. The last step is from reading the code.
+
+**Open.** No fix was tried. The tombstone cannot cover whole streams, since the same epoch can go on into the live meeting. It needs the time of the deletion on each speaker's clock.
+The chunks are off air. `TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend` is marked.

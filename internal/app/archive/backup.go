@@ -67,6 +67,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	}
 	job := &directoryCopy{
 		CopyOptions: options, verdict: Verdict{Status: Complete}, region: identity.GetRegionName(), meetings: map[segment.MeetingID]*copiedMeeting{},
+		text: copiedText{expected: options.Siblings.text},
 	}
 	earlierDigests := GetEarlierLogDigests(options.Source, "")
 	// Ledgers and indexes precede the segments that they describe. The control logs follow those, so that they have every

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/segment"
 )
@@ -19,6 +20,8 @@ const siblingTimeout = 5 * time.Second
 type SiblingLogs struct {
 	// files has the union of the siblings' control logs of each meeting, unless the data directory had the same entries.
 	files map[segment.MeetingID]control.File
+	// text has the union of the siblings' captions, questions and votes. No seal lists a decision from after a meeting's end.
+	text textlog.Holdings
 	// haveAllAnswered is true if files lacks no log of a sibling.
 	haveAllAnswered bool
 }
@@ -34,6 +37,7 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 	}
 	_, own := refiller.readEarlierLogs()
 	answers := make([]map[string]control.File, len(siblings))
+	submissions := make([]textlog.Holdings, len(siblings))
 	err = callServers(siblings, func(index int, sibling ServerSource) error {
 		var listing controlListing
 		if err := sibling.sendRequest(ctx, controlTimeout, http.MethodGet, ControlRefillPath, nil, newJSONReader(&listing)); err != nil {
@@ -43,7 +47,7 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 			digest, isWhole := own.Digests[name]
 			return !control.IsFileName(name) || isWhole && digest == listing.Digests[name]
 		})
-		answers[index] = map[string]control.File{}
+		answers[index], submissions[index] = map[string]control.File{}, listing.TextSubmissions
 		for _, name := range append([]string{control.GetFileName(listing.Meeting)}, names...) {
 			file, err := sibling.fetchControlLog(ctx, name)
 			if err != nil {
@@ -53,13 +57,15 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 		}
 		return nil
 	})
-	logs := SiblingLogs{files: map[segment.MeetingID]control.File{}, haveAllAnswered: err == nil}
-	for _, files := range answers {
+	logs := SiblingLogs{files: map[segment.MeetingID]control.File{}, text: textlog.Holdings{}, haveAllAnswered: err == nil}
+	for index, files := range answers {
+		logs.text.AddHoldings(submissions[index])
 		for name, file := range files {
 			id := getControlMeetingID(name)
 			logs.files[id] = control.MergeFiles(logs.files[id], file)
 		}
 	}
+	waitForText(ctx, refiller.Files, logs.text)
 	return logs, err
 }
 

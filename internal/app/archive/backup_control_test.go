@@ -6,6 +6,7 @@ import (
 	"testing/fstest"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -36,5 +37,26 @@ func TestBackupOfAServerThatMissedAMeetingIsUnverified(t *testing.T) {
 				t.Errorf("the backup is %+v with the error %v, expected the status %s, and a problem that names a missed meeting", verdict, err, test.expected)
 			}
 		})
+	}
+}
+
+func TestBackupWithoutTheTextOfASiblingIsUnverified(t *testing.T) {
+	for expected, vector := range map[archive.Status]textlog.Vector{archive.Complete: {}, archive.Unverified: {1: 1}} {
+		refillers, servers := startRefillers(t, 2, 2)
+		servers[0].Close()
+		stopped, sibling := refillers[0], refillers[1]
+		sibling.GetTextSubmissions = func() textlog.Holdings { return textlog.Holdings{"earlier": vector} }
+		sibling.Files.(fstest.MapFS)[control.GetFileName("current")] = &fstest.MapFile{Data: control.EncodeFile(control.File{Meeting: "current"})}
+		files, identity := stopped.Files.(fstest.MapFS), segment.NewIdentity(stopped.Deployment, stopped.ID)
+		files[segment.IdentityFileName] = &fstest.MapFile{Data: segment.EncodeIdentity(identity)}
+		ledger := segment.Ledger{Seal: segment.Seal{Generation: segment.EndedGeneration, Signers: []segment.SignerID{segment.GetSignerID(identity.GetRegionName())}}}
+		files[segment.FileName{Meeting: segment.GetMeetingID("earlier"), Type: segment.LedgerFile}.String()] = &fstest.MapFile{Data: segment.EncodeLedger(ledger)}
+		logs, err := stopped.FetchSiblingLogs(t.Context())
+		testutil.CheckNoError(t, err)
+		verdict, err := archive.CopyDirectory(t.Context(), archive.CopyOptions{Source: files, Siblings: logs, WriteFile: func(string, []byte) error { return nil }})
+		isNamed := strings.Contains(strings.Join(verdict.Problems, "\n"), "decisions that other servers have")
+		if err != nil || verdict.Status != expected || isNamed != (expected == archive.Unverified) {
+			t.Errorf("the backup is %+v with the error %v if a sibling has the text %v, expected the status %s", verdict, err, vector, expected)
+		}
 	}
 }

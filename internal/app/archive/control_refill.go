@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
@@ -32,6 +33,8 @@ type controlListing struct {
 	Meeting string `json:"meeting"`
 	// Digests has, by file name, a value that is equal for equal entries.
 	Digests map[string]control.EntryID `json:"digests"`
+	// TextSubmissions describes the text logs of all meetings.
+	TextSubmissions textlog.Holdings `json:"text_submissions,omitempty"`
 }
 
 // readEarlierLogs returns the intact entries of each log but the current meeting's, and the listing of the whole ones.
@@ -71,6 +74,9 @@ func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *
 	name := request.PathValue("name")
 	if name == "" {
 		_, listing := refiller.readEarlierLogs()
+		if refiller.GetTextSubmissions != nil {
+			listing.TextSubmissions = refiller.GetTextSubmissions()
+		}
 		httpapi.WriteJSON(writer, listing)
 		return nil
 	}

@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/clock/timeutil"
@@ -65,6 +66,8 @@ type Refiller struct {
 	// Meeting is the current one. StoreControlLog atomically writes the log of another to Files.
 	Meeting         string
 	StoreControlLog func(name string, file control.File) error
+	// GetTextSubmissions is textlog.Store.GetSubmissions. It may be nil.
+	GetTextSubmissions func() textlog.Holdings
 	// DamagedLogCount counts the logs of earlier meetings that were found damaged or removed. It may be nil.
 	DamagedLogCount *atomic.Uint64
 	// isLogWhole has, by file name, the result of the previous pass of RefillControlLogs.

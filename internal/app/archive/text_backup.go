@@ -18,6 +18,8 @@ type copiedText struct {
 	// isSealing is textlog.IsSealingDirectory.
 	isSealing bool
 	logs      map[segment.MeetingID]textlog.Summary
+	// expected is what the other servers of the region had before the copy began.
+	expected textlog.Holdings
 }
 
 // addFile verifies the file at path if it is a text log or a report.
@@ -42,6 +44,9 @@ func (text *copiedText) checkMeeting(verdict *Verdict, id segment.MeetingID, nam
 	switch summary := text.logs[id]; {
 	case summary.MissingCount > 0:
 		verdict.AddProblem(Incomplete, "meeting %s lacks %d captions, questions or votes; another server of region %s can have them", name, summary.MissingCount, region)
+	case !summary.IncludesVector(text.expected[name]):
+		verdict.AddProblem(Unverified, "the copy of meeting %s lacks captions, questions, votes or decisions that other servers have; "+
+			"repeat the command once this server has caught up, or use another server of region %s", name, region)
 	case summary.HasSeal(meeting.ledger.Seal.Generation):
 	case text.lacksSeal(id, meeting):
 		verdict.AddProblem(Unverified, "the copy has no seal of the captions, questions and votes of meeting %s; "+
@@ -64,6 +69,20 @@ func waitForTextSeals(ctx context.Context, files fs.FS, region string, deadline 
 	}
 	for _, meeting := range ListEarlierMeetings(files, "") {
 		for time.Now().Before(deadline) && ctx.Err() == nil && isPending(meeting) {
+			timeutil.SleepUnlessDone(ctx, sealPollInterval)
+		}
+	}
+}
+
+// waitForText waits until ctx ends for the data directory files to have expected, which a running server can still be receiving.
+func waitForText(ctx context.Context, files fs.FS, expected textlog.Holdings) {
+	isPending := func(meeting string) bool {
+		data, _ := fs.ReadFile(files, textlog.GetFilePath(meeting)) // CopyDirectory reports a failure.
+		summary, _ := textlog.SummarizeFile(data, "")
+		return !summary.IncludesVector(expected[meeting]) && !IsMeetingDeleted(files, meeting)
+	}
+	for meeting := range expected {
+		for ctx.Err() == nil && isPending(meeting) {
 			timeutil.SleepUnlessDone(ctx, sealPollInterval)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
@@ -50,6 +51,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		Deployment: &loaded.Deployment.Deployment, ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey, Client: client,
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger, Meeting: loaded.Deployment.Meeting,
 		StoreControlLog: process.storeEarlierLog, DamagedLogCount: &process.damagedLogCount,
+		GetTextSubmissions: func() textlog.Holdings { return process.text.store.GetSubmissions() },
 	}
 	process.Mux.Handle("GET "+archive.ControlRefillPath+"{name...}", httpapi.HandlerFunc(refiller.ServeControlLogs))
 	process.AddCleanup(startTask(ctx, refiller.RefillControlLogs))

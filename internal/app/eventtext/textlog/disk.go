@@ -72,6 +72,7 @@ func (log *Log) loadFile() {
 	}
 	previous := log.held
 	log.records, log.held, log.recordCount, log.seals, log.file = recordSet{}, Vector{}, 0, nil, fileState{verifyTime: log.file.verifyTime}
+	log.submitted = Vector{}
 	log.mergeFile(log.readFile())
 	if !log.held.includesVector(previous) {
 		log.store.incarnation.Add(1)
@@ -309,6 +310,7 @@ func (log *Log) removeFile() error {
 	log.mutex.Lock()
 	log.policy, log.generation = Policy{IsDeleted: true}, log.generation+1
 	log.records, log.held, log.durable, log.file = recordSet{}, Vector{}, Vector{}, fileState{}
+	log.submitted = Vector{}
 	log.peerCounts, log.openCounts = map[string]int{}, map[string]int{}
 	log.mutex.Unlock()
 	err := os.Remove(log.getPath())

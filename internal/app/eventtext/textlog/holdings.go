@@ -38,3 +38,20 @@ func (store *Store) GetHoldings() (held, durable Holdings) {
 	}
 	return held, durable
 }
+
+// GetSubmissions returns the records that the store has, without the seals that follow the last other record of their origin.
+func (store *Store) GetSubmissions() Holdings {
+	submissions := Holdings{}
+	for _, log := range store.listLogs() {
+		log.mutex.Lock()
+		if log.held == nil {
+			log.loadFile()
+		}
+		submissions[log.meeting] = Vector{}
+		for origin, count := range log.submitted {
+			submissions[log.meeting][origin] = min(count, log.held[origin])
+		}
+		log.mutex.Unlock()
+	}
+	return submissions
+}

@@ -30,7 +30,9 @@ type Log struct {
 	// records is nil while the log is not loaded. held describes it, and durable the file.
 	records       recordSet
 	held, durable Vector
-	recordCount   int
+	// submitted ends after each origin's last record that is no seal.
+	submitted   Vector
+	recordCount int
 	// origin is that of this server's new records. Each load has its own, so no index is used twice.
 	origin Origin
 	// generation rises when a record changes or disappears.
@@ -132,6 +134,8 @@ func (log *Log) addEntry(added entry) (isNew bool) {
 	log.held[added.origin], log.recordCount = count, log.recordCount+1
 	if parsed, isSeal := parseSeal(added.payload); isSeal {
 		log.seals = append(log.seals, parsed)
+	} else {
+		log.submitted[added.origin] = max(log.submitted[added.origin], added.index+1)
 	}
 	return true
 }

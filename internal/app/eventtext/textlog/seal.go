@@ -92,15 +92,27 @@ type Summary struct {
 
 	region string
 	seals  []seal
+	// lengths ends after each origin's last record.
+	lengths Vector
 }
 
 // SummarizeFile returns an error only for a file of another format.
 func SummarizeFile(data []byte, region string) (Summary, error) {
 	var union Union
 	err := union.AddFile(data, func([]byte) {})
+	lengths := Vector{}
+	for origin, payloads := range union.records {
+		lengths[origin] = len(payloads)
+	}
 	return Summary{
 		MissingCount: union.CountMissingRecords(region), Damage: union.Damage, HasInteriorDamage: union.HasInteriorDamage, region: region, seals: union.seals,
+		lengths: lengths,
 	}, err
+}
+
+// IncludesVector reports whether the file has the records of expected, other than those in MissingCount.
+func (summary Summary) IncludesVector(expected Vector) bool {
+	return summary.lengths.includesVector(expected)
 }
 
 // HasSeal is Union.HasSeal.

@@ -36,3 +36,25 @@ func TestStoreIsStaleUntilItHasTheRecordsOfAllSiblings(t *testing.T) {
 		})
 	}
 }
+
+func TestSubmissionsHaveALateDecisionAndNoSeal(t *testing.T) {
+	runSealingCluster(t, func(t *testing.T, cluster *testCluster) {
+		testutil.CheckNoError(t, cluster.saveRecord("a", "question"))
+		time.Sleep(settleDuration)
+		data, err := os.ReadFile(cluster.getPath("c"))
+		testutil.CheckNoError(t, err)
+		unsealed, err := SummarizeFile(data, "")
+		testutil.CheckNoError(t, err)
+		cluster.setClosure(endedClosure, serverNames...)
+		cluster.checkSealedServers(endedClosure.Generation, serverNames...)
+		server := cluster.getServer("a")
+		if submissions := server.GetSubmissions(); !unsealed.IncludesVector(submissions[testMeeting]) {
+			t.Errorf("the submissions are %v, expected only the question", submissions)
+		}
+		_, err = server.GetCurrentLog().AppendRecord([]byte("decision"), Immediate)
+		testutil.CheckNoError(t, err)
+		if submissions := server.GetSubmissions(); unsealed.IncludesVector(submissions[testMeeting]) {
+			t.Errorf("the submissions are %v, expected also the decision", submissions)
+		}
+	})
+}

@@ -2,6 +2,7 @@ package speaker
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -222,7 +223,8 @@ func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.S
 	}
 	if refusal, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
 		link.nextDialTime = now.Add(refusalRetryDelay)
-		if (*Speaker)(handler).isFallback(link) { // That region can run another meeting, so only the speaker's own decides.
+		// The fallback region can run another meeting or have other keys. It finds a removal only in the speaker's own meeting.
+		if (*Speaker)(handler).isFallback(link) && !strings.HasPrefix(refusal.Reason, speakerwire.RemovalRefusalPrefix) {
 			return
 		}
 		if refusal.Reason != handler.refusalReason {

@@ -12,3 +12,6 @@ selection. A device that is unplugged while it is on stays off through a reload,
 **Cost.** A speaker whose stored device is gone, or whose browser has changed its IDs, must select one again.
 
 **Test.** `TestSpeakerPageReopensTheSelectedDevices`.
+
+**A regression of this fix,** found by a tester (a model): without the permission, Chromium refuses a missing stored device before any prompt and lists no other. The page now asks for any device, stops it unsent, and
+tries the stored one again (`TestMissingStoredCameraDoesNotPreventThePermission`).

@@ -11,6 +11,8 @@ The page returns to the audience once the servers have its media and its closing
 
 Moving the guest backstage and revoking later was rejected: the guest would hear the green room for as long as their program claimed to have unsent media.
 
-**Cost.** A control entry has one more flag, which 1203d532 cannot read. Its returns stay removals. A guest who never reconnects keeps the export at 3 until they are removed.
+**Cost.** A control entry has one more flag, which 1203d532 cannot read. Its returns stay removals. A guest who never reconnects keeps the export at 3 until their subject `guest-ID` is removed, which leaves the attendee (`TestRemovalOfAReturnedGuestLeavesTheAttendee`).
+
+**What remains.** A tester (a model) closed the guest's tab during an outage. Only the speaker page resends a spool, and the person's link no longer leads there, so that part is lost, with exit status 3.
 
 **Test.** `TestReturnedGuestSendsTheRestOfTheirTurn`, `TestReturnedGuestReceivesNothingAndCanBeRemoved`.

@@ -6,6 +6,6 @@
 
 **Cause.** Any server's refusal put the speaker in the state `Refused`, which the agent takes as final.
 
-**Fix.** Only the speaker's own region decides that. The cost is that a removed speaker whose region is down sees "Reconnecting" until it returns.
+**Fix.** Of the fallback region's refusals, only a removal counts. The first version ignored that too, and a tester (a model) showed a removed speaker going on air again at home. It costs nothing.
 
-**Test.** `TestRefusalOfTheFallbackRegionIsNotFinal`.
+**Test.** `TestRefusalOfTheFallbackRegionIsNotFinal`, `TestRemovalOnTheFallbackRegionIsFinal`.

@@ -28,7 +28,8 @@ func (console *Console) RunAction(ctx context.Context, actor string, action cont
 // removeOtherSubjects precedes the removal of subject, whose completion therefore implies that of these.
 func (console *Console) removeOtherSubjects(ctx context.Context, actor, subject string) error {
 	snapshot := console.getMeetingControl()
-	if console.ListOtherSubjects == nil || snapshot == nil {
+	// The removal of a returned guest only gives up the rest of their turn.
+	if console.ListOtherSubjects == nil || snapshot == nil || snapshot.IsReturned(subject) {
 		return nil
 	}
 	for _, other := range console.ListOtherSubjects(subject) {

@@ -160,3 +160,15 @@ func TestSpeakerKeepsSavingInTheFallbackRegionWhileOneServerOfItsOwnIsBack(t *te
 		cluster.checkSaved()
 	})
 }
+
+func TestRemovalOnTheFallbackRegionIsFinal(t *testing.T) {
+	runOnSeeds(t, "the home region is lost", 3, func(t *testing.T, seed uint64) {
+		cluster := startWithFallbackRegion(t, seed)
+		cluster.setHomeRegionBlocked(true)
+		cluster.RunFor(5 * time.Second)
+		cluster.command(1, control.Action{Kind: control.RevokeSubject, Text: "speaker-1"}, 5*time.Second)
+		if state := cluster.speakers[1].getStatus().State; state != speaker.Refused {
+			t.Errorf("state is %v, expected %v", state, speaker.Refused)
+		}
+	})
+}

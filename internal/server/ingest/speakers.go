@@ -87,7 +87,7 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 	case !machine.isReady():
 		return nil, session.ErrIgnore
 	case machine.snapshot.IsRemoved(claims.Subject):
-		return nil, fmt.Errorf("a producer has removed %q from the meeting", claims.Subject)
+		return nil, fmt.Errorf("%s %q from the meeting", speakerwire.RemovalRefusalPrefix, claims.Subject)
 	case claims.Role == auth.Producer:
 		claims.Speaker = 0
 	}

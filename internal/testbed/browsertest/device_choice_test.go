@@ -69,3 +69,21 @@ func TestSourcesStayOffThroughAReloadAfterAnotherTabTurnedThemOn(t *testing.T) {
 	first.checkStaysTrue(`getSentKinds() === ""`)
 	first.waitForTrue(isShownOff)
 }
+
+func TestMissingStoredCameraDoesNotPreventThePermission(t *testing.T) {
+	runInParallel(t)
+	// As before a prompt, cameras are listed only after a request that names none.
+	const withoutPermission = `for (const storage of [localStorage, sessionStorage]) storage.camera = "unplugged";
+		const {mediaDevices} = navigator, [getUserMedia, enumerateDevices] = ["getUserMedia", "enumerateDevices"].map((name) => mediaDevices[name].bind(mediaDevices));
+		let isPermitted = false;
+		mediaDevices.getUserMedia = (constraints) => {
+			isPermitted ||= Boolean(constraints.video && !constraints.video.deviceId);
+			return getUserMedia(constraints);
+		};
+		mediaDevices.enumerateDevices = async () => (await enumerateDevices()).filter(({kind}) => isPermitted || kind !== "videoinput")`
+	studio := startBrowser(t).openPage(startDirectRelay(t).getSpeakerLink(), captureProbeScript, withoutPermission)
+	studio.waitForText("#warnings", "The selected camera is not connected")
+	studio.waitForTrue(`getSentKinds() === "audio" && document.querySelector("#camera").selectedOptions[0].text === "Select a camera"`)
+	studio.selectLastDevice("camera")
+	studio.waitForTrue(`getSentKinds() === "audio,video"`)
+}

@@ -54,6 +54,30 @@ func TestRemovalOfAGuestOrOfTheAttendeeRemovesBoth(t *testing.T) {
 	}
 }
 
+func TestRemovalOfAReturnedGuestLeavesTheAttendee(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackMeeting(t, 2)
+	startServers(t, meeting, cluster)
+	producer, attendee := waitForMeeting(t, meeting, cluster, 0), newConsoleClient(t, meeting, cluster, 0, "attendee", "eve")
+	_, err := submitText(t.Context(), producer, http.MethodPost, "console/audience", eventtext.SettingsRequest{AcceptsQuestions: true})
+	testutil.CheckNoError(t, err)
+	claims, err := auth.ReadClaims(inviteGuest(t, producer, attendee).Token)
+	testutil.CheckNoError(t, err)
+	var audience struct {
+		Guests []eventtext.Guest `json:"guests"`
+	}
+	testutil.CheckNoError(t, producer.Call(t.Context(), http.MethodGet, "console/audience", nil, &audience))
+	_, err = submitText(t.Context(), producer, http.MethodPatch, "console/invitations", eventtext.StateRequest[board.InvitationState]{ID: audience.Guests[0].ID, State: board.Ended})
+	testutil.CheckNoError(t, err)
+	submitActions(t, producer, control.Action{Kind: control.RevokeSubject, Text: claims.Subject})
+	var response struct {
+		Refusal string `json:"refusal"`
+	}
+	if err := attendee.Call(t.Context(), http.MethodGet, "meeting", nil, &response); err != nil || response.Refusal != "" {
+		t.Errorf("the attendee has the refusal %q and the error %v, expected none", response.Refusal, err)
+	}
+}
+
 func TestReplayRefusesAGuestsTokenANameAndASecondPublication(t *testing.T) {
 	t.Parallel()
 	testutil.FindProgram(t, "ffmpeg")

@@ -82,6 +82,23 @@ function requestStream(source, deviceID, canPresent, cameraHeight) {
 }
 
 /**
+ * requestStream that first obtains a missing permission. Without it, Chromium refuses an absent device before any prompt, and
+ * lists none to select instead.
+ * @type {(...parameters: Parameters<typeof requestStream>) => Promise<MediaStream>}
+ */
+async function requestPermittedStream(source, deviceID, ...options) {
+  try {
+    return await requestStream(source, deviceID, ...options);
+  } catch (error) {
+    if (!(error instanceof DOMException && error.name === "OverconstrainedError")) throw error;
+    const kind = source === "camera" ? "videoinput" : "audioinput";
+    if ((await navigator.mediaDevices.enumerateDevices()).some((device) => device.kind === kind && device.deviceId)) throw error;
+    for (const track of (await requestStream(source, null, ...options)).getTracks()) track.stop();
+    return requestStream(source, deviceID, ...options);
+  }
+}
+
+/**
  * @param {Source} source
  * @param {unknown} error
  */
@@ -234,7 +251,7 @@ export class Capture extends EventTarget {
     // Some systems cannot open a second camera or microphone while the first is open.
     this.tracks[source]?.stop();
     try {
-      const stream = await requestStream(source, tabStorage.getItem(source), this.#canPresent, this.#cameraHeight);
+      const stream = await requestPermittedStream(source, tabStorage.getItem(source), this.#canPresent, this.#cameraHeight);
       if (this.#requests[source] !== request) return stream.getTracks().forEach((track) => track.stop());
       const [soundTrack] = stream.getAudioTracks();
       const [track = soundTrack] = stream.getVideoTracks();

@@ -60,6 +60,9 @@ type ClockReading struct {
 	ErrorBound time.Duration
 }
 
+// RemovalRefusalPrefix starts the reason for which a server refuses the session of a removed speaker.
+const RemovalRefusalPrefix = "a producer has removed"
+
 // MaxRestrictionIDCount bounds Ping.RestrictionIDs, and with it the size of a Feedback.
 const MaxRestrictionIDCount = 16
 

@@ -6,7 +6,7 @@
 
 **Cause.** Each first cell that started with `#` was a comment.
 
-**Fix.** `csvtable.CheckErrorValue` recognizes the form of error values: capitals that end in `!` or `?`, two capitals around a slash, and four values without punctuation.
+**Fix.** `csvtable.CheckErrorValue` recognizes the form of error values: capitals that end in `!` or `?`, two capitals around a slash, capitals joined by `_`, and four values without punctuation. So is a row whose first cell is `########`.
 Such a row is refused with its line number. The cost is that a comment such as `#TODO!` needs a space after its `#`.
 
 **Test.** `TestSpreadsheetErrorIsNoComment`, `TestSpreadsheetErrorInAnAddressListIsRefused`.

@@ -7,7 +7,7 @@ import (
 
 // errorValuePattern matches the error values of spreadsheets in any language, such as #N/A, #REF!, #NAME?, #¡VALOR! and #Н/Д.
 // The alternatives at its end are those without punctuation.
-var errorValuePattern = regexp.MustCompile(`^#(?:[¡¿]?\p{Lu}[\p{Lu}\d_/. ]*[!?]|\p{Lu}/\p{Lu}|NV|YOK|GETTING_DATA|HIÁNYZIK)$`)
+var errorValuePattern = regexp.MustCompile(`^#(?:[¡¿]?\p{Lu}[\p{Lu}\d_/. ]*[!?]|\p{Lu}/\p{Lu}|\p{Lu}+(?:_\p{Lu}+)+|NV|YOK|HIÁNYZIK|SAKNAS)$`)
 
 // CheckErrorValue returns an error if cell is what a spreadsheet saves for a failed formula. Such a cell starts with #, and is no comment.
 func CheckErrorValue(cell string) error {

@@ -76,6 +76,8 @@ func Parse(name, text string, columns []Column) (*Table, error) {
 		isComment := strings.HasPrefix(record[0], "#") && (found.positions[0] != 0 || !columns[0].recognizesValue(record[0]))
 		switch row.Err = CheckErrorValue(record[0]); {
 		case row.Err != nil:
+		case len(record) > 1 && strings.HasPrefix(record[0], "###") && strings.Trim(record[0], "#") == "":
+			row.Err = fmt.Errorf("first cell is %.20q, as a spreadsheet shows a value that it cannot display; expected the value", record[0])
 		case isComment && (len(record) == 1 || found.positions[0] == 0):
 			continue
 		case isComment:

@@ -14,8 +14,6 @@ const (
 	firstMediaTime = time.Minute
 	// driftDivisor is the inverse of the largest rate at which an encoder's clock is slower than the local one.
 	driftDivisor = 1000
-	// A track's timestamps have restarted if they fall by over maxRegression, or get ahead of the clock by over maxAdvance at once.
-	maxRegression, maxAdvance = 100 * time.Millisecond, 2 * time.Second
 	// minTimestampGap is the least gap in the timestamps of all tracks that can make up for an earlier stop of the encoder's clock.
 	minTimestampGap = 500 * time.Millisecond
 	// maxBoundCount limits timeline.bounds. Discarding the oldest only widens a span.
@@ -43,6 +41,7 @@ type timeline struct {
 	arrivalTime clock.Instant
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
 	minOffset time.Duration
+	pace      arrivalPace
 	// bounds is sorted by media time. The offset of each is the least of the packets from its media time to the next gap.
 	bounds []offsetBound
 	// gapStart is the media time at which the last gap of over minTimestampGap began.
@@ -52,8 +51,11 @@ type timeline struct {
 }
 
 type trackTimes struct {
-	// shift is the media time minus the encoder's timestamp.
-	shift time.Duration
+	// shift is the media time minus the encoder's timestamp. previousShift is that of the packet before the last.
+	shift, previousShift time.Duration
+	// arrivalTime and lastDuration are those of the last packet.
+	arrivalTime  clock.Instant
+	lastDuration time.Duration
 	// lastTime is the decoding time of the last packet, or 0. lastInterval is its distance from the one before, or 0.
 	lastTime, lastInterval time.Duration
 }
@@ -69,7 +71,10 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 		return
 	}
 	arrivalTime, track := now.Add(-transportDelay), &line.tracks[packet.kind]
-	track.shift = line.selectShift(arrivalTime, packet)
+	track.shift, track.previousShift = line.selectShift(arrivalTime, packet), track.shift
+	if track.arrivalTime, track.lastDuration = arrivalTime, packet.duration; track.lastTime == 0 {
+		track.previousShift = track.shift
+	}
 	packet.decodingTime += track.shift
 	endTime := packet.decodingTime + packet.presentationOffset + packet.duration
 	offset := time.Duration(arrivalTime) - endTime
@@ -77,6 +82,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 		line.minOffset = offset
 	}
 	line.minOffset = min(line.minOffset+max(arrivalTime.Sub(line.arrivalTime), 0)/driftDivisor, offset)
+	line.pace.addOffset(arrivalTime, line.minOffset)
 	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
 		line.gapStart = line.bounds[count-1].mediaTime
 	}
@@ -84,26 +90,6 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), arrivalTime
 	line.transportDelay, line.reorderDelay = transportDelay, max(line.reorderDelay, min(packet.presentationOffset, maxReorderDelay))
-}
-
-// selectShift returns the shift with which packet continues the timeline. After a restart of the timestamps, the first track
-// continues by its arrival, and the other adopts that shift, which keeps them synchronized.
-func (line *timeline) selectShift(arrivalTime clock.Instant, packet *inputPacket) time.Duration {
-	if line.newestTime == 0 {
-		return firstMediaTime - packet.decodingTime
-	}
-	own, other := line.tracks[packet.kind], line.tracks[trackCount-1-packet.kind]
-	minTime := own.lastTime - maxRegression
-	if own.lastTime == 0 {
-		minTime = line.newestTime - firstMediaTime/2
-	}
-	maxTime := max(line.newestTime, time.Duration(arrivalTime)-line.minOffset) + maxAdvance
-	for _, track := range [...]trackTimes{own, other} {
-		if mediaTime := packet.decodingTime + track.shift; track.lastTime != 0 && mediaTime >= minTime && mediaTime <= maxTime {
-			return track.shift
-		}
-	}
-	return max(line.newestTime+arrivalTime.Sub(line.arrivalTime), own.lastTime+maxRegression/4) - packet.decodingTime
 }
 
 func (line *timeline) findBound(mediaTime time.Duration) int {

@@ -59,9 +59,11 @@ type simulatedStudio struct {
 	now clock.Instant
 	// encoderTime has run since the encoder's start, and timestampBase is subtracted from it in the timestamps.
 	encoderTime, timestampBase time.Duration
-	isEncoderStopped           bool
-	trackStarts                [trackCount]time.Duration
-	frameIntervals             [trackCount]time.Duration
+	// timestampErrors is added to the timestamps of each track.
+	timestampErrors  [trackCount]time.Duration
+	isEncoderStopped bool
+	trackStarts      [trackCount]time.Duration
+	frameIntervals   [trackCount]time.Duration
 	// trackDelays is for how long the encoder holds each track's packets, which wait in delayed.
 	trackDelays    [trackCount]time.Duration
 	delayed        []numberedPacket
@@ -146,7 +148,7 @@ func (test *simulatedStudio) captureFrames() {
 	}
 	for kind, interval := range test.frameIntervals {
 		if test.encoderTime%interval == 0 && test.encoderTime >= test.trackStarts[kind] {
-			packet := inputPacket{kind: trackKind(kind), decodingTime: test.encoderTime - test.timestampBase, payload: []byte{0xf8, 0xff, 0xfe}}
+			packet := inputPacket{kind: trackKind(kind), decodingTime: test.encoderTime - test.timestampBase + test.timestampErrors[kind], payload: []byte{0xf8, 0xff, 0xfe}}
 			if packet.kind == videoTrack {
 				packet.payload = test.pictures[len(test.captureTimes[kind])%len(test.pictures)]
 			}

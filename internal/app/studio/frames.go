@@ -65,17 +65,22 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	var minPlayoutTime clock.Instant
 	isVideoSparse := output.timeline.getLastInterval(videoTrack) >= minSparseInterval
 	if kind == videoTrack && isVideoSparse {
-		minPlayoutTime = now
+		minPlayoutTime = now.Add(-output.getSteadyDelay())
 	} else {
 		output.delays[kind].addLateness(now, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime)))
 	}
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
 		GetPlayoutTime: func() clock.Instant {
-			return max(output.timeline.getPlayoutTime(frame.mediaTime).Add(max(output.delays[audioTrack].delay, output.delays[videoTrack].delay)), minPlayoutTime)
+			return max(output.timeline.getPlayoutTime(frame.mediaTime), minPlayoutTime)
 		},
+		LiveDelay:       output.getSteadyDelay(),
 		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
 		HasVideoBacklog: !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,
 	})
+}
+
+func (output *framePublisher) getSteadyDelay() time.Duration {
+	return max(output.delays[audioTrack].delay, output.delays[videoTrack].delay)
 }
 
 func (output *framePublisher) addTrack(receiver *rtpinput.Receiver, pid uint16) error {

@@ -1,6 +1,8 @@
 package rtpinput
 
 import (
+	"time"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -12,6 +14,8 @@ type Dating struct {
 	GetPlayoutTime func() clock.Instant
 	// GetSourceSpan returns the earliest and the latest possible capture time.
 	GetSourceSpan func() (earliest, latest clock.Instant)
+	// LiveDelay is added to media.Frame.LiveDelay of all tracks from now on.
+	LiveDelay time.Duration
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
 	minPlayoutTime  clock.Instant
@@ -24,6 +28,7 @@ func (dating *Dating) getLatestCaptureTime() clock.Instant {
 // HandleDatedFrame is HandleFrame for a publisher with IsTranscoded. It retains dating.
 func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
 	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
+	receiver.pacer.setAddedLiveDelay(dating.LiveDelay)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }
 

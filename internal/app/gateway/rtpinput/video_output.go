@@ -169,9 +169,9 @@ func (output *videoOutput) handleStillPicture(now clock.Instant) {
 	switch group := &output.group; {
 	case output.tokens.GetBalance(now) < 0:
 	case group.repeatedCount == 0 && group.publishedCount < len(group.frames):
-		output.publishOriginal(now, group.copyFrame(group.publishedCount, group.publishedCount, now))
+		output.publishOriginal(now, group.copyFrame(group.publishedCount, group.publishedCount, output.pacer.getPresentTime(now)))
 	case output.isRepeatDue(now, stillRepeatTimeout):
-		output.repeatNextFrame(now, now)
+		output.repeatNextFrame(now, output.pacer.getPresentTime(now))
 	}
 }
 
@@ -180,9 +180,9 @@ func (output *videoOutput) keepAlive(now clock.Instant) {
 	switch group := &output.group; {
 	case now.Sub(output.publishTime) < media.KeepAliveInterval || group.publishedCount == 0:
 	case group.repeatedCount > 0:
-		output.repeatNextFrame(now, now)
+		output.repeatNextFrame(now, output.pacer.getPresentTime(now))
 	default:
-		output.publishFrame(now, media.Frame{Codec: media.H264, Repeat: media.RepeatPart, CaptureTime: now, Payload: keepAlivePayload}, 0)
+		output.publishFrame(now, media.Frame{Codec: media.H264, Repeat: media.RepeatPart, CaptureTime: output.pacer.getPresentTime(now), Payload: keepAlivePayload}, 0)
 	}
 }
 

@@ -27,6 +27,7 @@ type framePublisher struct {
 	publisher *gateway.LocalPublisher
 	timeline  *timeline
 	logger    *slog.Logger
+	readClock func() clock.Instant
 	// endStream is called once the session has ended.
 	endStream func()
 
@@ -40,6 +41,9 @@ type framePublisher struct {
 }
 
 func (output *framePublisher) publishFrame(frame outputFrame) {
+	for output.timeline.getStartHold(output.readClock()) > 0 {
+		time.Sleep(rtpinput.TimeoutInterval)
+	}
 	output.mutex.Lock()
 	defer output.mutex.Unlock()
 	output.publisher.CallReceiver(func(now clock.Instant, receiver *rtpinput.Receiver) error {

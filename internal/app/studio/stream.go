@@ -34,7 +34,7 @@ func (server *Server) publishStream(ctx context.Context, inputFormat string, con
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	line := &timeline{connectTime: server.Ingest.ReadClock()}
-	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, endStream: cancel}
+	publisher := &framePublisher{publisher: server.Ingest.NewLocalPublisher(), timeline: line, logger: server.Logger, readClock: server.Ingest.ReadClock, endStream: cancel}
 	current := &stream{server: server, timeline: line, publisher: publisher, queuedBytes: semaphore.NewWeighted(maxQueuedBytes)}
 	if err := current.convertPackets(ctx, connection, readPackets); err != nil && ctx.Err() == nil {
 		server.Ingest.NoteRefusal(fmt.Errorf("the encoder's stream is unsupported: %w", err))

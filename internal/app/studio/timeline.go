@@ -130,6 +130,13 @@ func (line *timeline) getPlayoutTime(mediaTime time.Duration) clock.Instant {
 	return max(latest.Add(line.transportDelay+line.reorderDelay+transcodingDelay), line.connectTime.Add(-maxBackdating))
 }
 
+// getStartHold returns the least time from now for which no frame may be published, or 0.
+func (line *timeline) getStartHold(now clock.Instant) time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return max(line.pace.holdEnd.Add(line.transportDelay).Sub(now), 0)
+}
+
 // getLastTime returns the decoding time of the last packet of kind, or 0.
 func (line *timeline) getLastTime(kind trackKind) time.Duration {
 	line.mutex.Lock()

@@ -132,6 +132,9 @@ func (test *simulatedStudio) advanceTime(duration time.Duration) {
 			test.transcoders[packet.kind].packets = append(test.transcoders[packet.kind].packets, packet)
 		}
 		for kind := range trackCount {
+			if test.publisher.timeline.getStartHold(test.now) > 0 {
+				break
+			}
 			for _, packet := range test.transcoders[kind].takeDuePackets(1) {
 				frame := outputFrame{[trackCount]uint16{audioPID, mainPID}[kind], packet.decodingTime, packet.payload}
 				testutil.CheckNoError(test.t, test.publisher.passFrame(test.now, test.receiver, frame))

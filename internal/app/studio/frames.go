@@ -71,7 +71,7 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	if kind == videoTrack && isVideoSparse {
 		minPlayoutTime = now.Add(-output.getSteadyDelay())
 	} else {
-		output.delays[kind].addLateness(now, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime)))
+		output.delays[kind].addLateness(now, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime)), output.timeline.getMuxerJitter())
 	}
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
 		GetPlayoutTime: func() clock.Instant {

@@ -2,6 +2,7 @@ package studio
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 )
@@ -21,5 +22,31 @@ func TestSteadyDelayLeavesTheRecordingUnchanged(t *testing.T) {
 			test.checkFrames()
 			test.checkCaptureTimes()
 		})
+	}
+}
+
+// A muxer sends its complete audio packets with each picture, so a varying remainder of a burst waits for the next.
+func TestAudioInBurstsOfLongPacketsIsRecordedWithoutGaps(t *testing.T) {
+	const packetDuration = 360 * time.Millisecond
+	test := newSimulatedStudio(t)
+	test.frameIntervals[videoTrack], test.audioPacketDuration = time.Second, packetDuration
+	test.trackDelays = [trackCount]time.Duration{time.Hour, time.Second}
+	for burstIndex := range time.Duration(30) {
+		test.advanceTime(time.Second - simulationStep)
+		test.trackDelays[audioTrack] = burstIndex * time.Second % packetDuration
+		test.advanceTime(simulationStep)
+		test.trackDelays[audioTrack] = time.Hour
+	}
+	frames, captureTimes := test.frames[audioTrack], test.captureTimes[audioTrack]
+	if minCount := int(28 * time.Second / frameIntervals[audioTrack]); len(frames) < minCount {
+		t.Fatalf("there are %d audio frames, expected at least %d", len(frames), minCount)
+	}
+	for index, frame := range frames {
+		if gap := frame.CaptureTime.Sub(frames[0].CaptureTime) - captureTimes[index].Sub(captureTimes[0]); gap > maxDatingError {
+			t.Fatalf("the recording has %v of silence before frame %d, expected at most %v", gap, index, maxDatingError)
+		}
+	}
+	if age := slices.Max(test.liveAges[audioTrack][len(frames)/2:]); age > 300*time.Millisecond {
+		t.Errorf("audio was published up to %v after its live time, expected at most 300ms", age)
 	}
 }

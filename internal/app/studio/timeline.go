@@ -22,6 +22,8 @@ const (
 	transcodingDelay = 50 * time.Millisecond
 	// maxReorderDelay limits the part of the playout time that waits for B-frames.
 	maxReorderDelay = 500 * time.Millisecond
+	// maxMuxingDelay limits timeline.muxingDelay.
+	maxMuxingDelay = time.Second
 	// maxBackdating is how long before its connection a frame can be placed in the recording.
 	maxBackdating = 2 * time.Second
 )
@@ -46,8 +48,11 @@ type timeline struct {
 	bounds []offsetBound
 	// gapStart is the media time at which the last gap of over minTimestampGap began.
 	gapStart time.Duration
-	// transportDelay is that of the last packet, and reorderDelay the greatest presentation offset.
-	transportDelay, reorderDelay time.Duration
+	// transportDelay is that of the last packet.
+	transportDelay time.Duration
+	// muxingDelay is how much audio a muxer can hold back from a burst: the packet that it fills, and one in its output buffer.
+	// Audio is also behind a reordered picture by its presentation offset.
+	muxingDelay, maxPresentationOffset time.Duration
 }
 
 type trackTimes struct {
@@ -89,7 +94,8 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	line.addBound(offsetBound{endTime, offset})
 	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), arrivalTime
-	line.transportDelay, line.reorderDelay = transportDelay, max(line.reorderDelay, min(packet.presentationOffset, maxReorderDelay))
+	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(packet.presentationOffset, maxSteadyDelay))
+	line.muxingDelay = max(line.muxingDelay, min(2*packet.duration, maxMuxingDelay))
 }
 
 func (line *timeline) findBound(mediaTime time.Duration) int {
@@ -124,10 +130,18 @@ func (line *timeline) getSourceSpan(mediaTime time.Duration) (earliest, latest c
 
 // getPlayoutTime returns when the frame at mediaTime would have left a transcoder without a backlog.
 func (line *timeline) getPlayoutTime(mediaTime time.Duration) clock.Instant {
-	_, latest := line.getSourceSpan(mediaTime)
+	earliest, latest := line.getSourceSpan(mediaTime)
+	latest = max(latest.Add(-line.getMuxerJitter()), earliest)
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
-	return max(latest.Add(line.transportDelay+line.reorderDelay+transcodingDelay), line.connectTime.Add(-maxBackdating))
+	return max(latest.Add(line.transportDelay+min(line.maxPresentationOffset, maxReorderDelay)+transcodingDelay), line.connectTime.Add(-maxBackdating))
+}
+
+// getMuxerJitter returns the lateness that the encoder's muxer explains, and that thus is no stop of its clock.
+func (line *timeline) getMuxerJitter() time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return line.muxingDelay + line.maxPresentationOffset
 }
 
 // getStartHold returns the least time from now for which no frame may be published, or 0.

@@ -64,6 +64,8 @@ type simulatedStudio struct {
 	isEncoderStopped bool
 	trackStarts      [trackCount]time.Duration
 	frameIntervals   [trackCount]time.Duration
+	// audioPacketDuration is the duration that each audio packet declares, around its frame at the end.
+	audioPacketDuration time.Duration
 	// trackDelays is for how long the encoder holds each track's packets, which wait in delayed.
 	trackDelays    [trackCount]time.Duration
 	delayed        []numberedPacket
@@ -154,6 +156,8 @@ func (test *simulatedStudio) captureFrames() {
 			packet := inputPacket{kind: trackKind(kind), decodingTime: test.encoderTime - test.timestampBase + test.timestampErrors[kind], payload: []byte{0xf8, 0xff, 0xfe}}
 			if packet.kind == videoTrack {
 				packet.payload = test.pictures[len(test.captureTimes[kind])%len(test.pictures)]
+			} else {
+				packet.presentationOffset, packet.duration = -test.audioPacketDuration, test.audioPacketDuration
 			}
 			captureTime := test.now.Add(-test.transportDelay)
 			test.delayed, test.captureTimes[kind] = append(test.delayed, numberedPacket{packet, captureTime}), append(test.captureTimes[kind], captureTime)

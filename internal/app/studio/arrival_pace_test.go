@@ -4,11 +4,14 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // startInitialBacklog captures 6 s before the connection, the first 5 s of them off air, and then sends at speedPercent.
 func startInitialBacklog(t *testing.T, speedPercent time.Duration) *simulatedStudio {
 	test := newSimulatedStudio(t)
+	test.selectLoudAudio()
 	test.link.speedPercent = 0
 	test.advanceTime(5 * time.Second)
 	test.toggleStage()
@@ -25,5 +28,40 @@ func TestBacklogFromBeforeTheConnectionHasTrueSourceTimes(t *testing.T) {
 			test.checkFrames()
 			test.checkSpans(0)
 		})
+	}
+}
+
+func TestSlowBacklogFromBeforeTheConnectionHasTrueSourceTimes(t *testing.T) {
+	bug, test := knownbug.ExpectFailure(t, "n-input4", "^the first frame is dated"), startInitialBacklog(t, 110)
+	test.advanceTime(70 * time.Second)
+	if timeError := test.frames[audioTrack][0].GetSourceTime().Sub(test.captureTimes[audioTrack][0]); timeError > maxDatingError {
+		bug.Errorf("the first frame is dated %v after its capture, expected at most %v", timeError, maxDatingError)
+	}
+}
+
+// checkLastDelay expects the last audio frame to play within a second of its capture.
+func (test *simulatedStudio) checkLastDelay(t testing.TB) {
+	t.Helper()
+	index := len(test.frames[audioTrack]) - 1
+	if delay := test.frames[audioTrack][index].GetLiveTime().Sub(test.captureTimes[audioTrack][index]); delay > time.Second {
+		t.Errorf("the last frame plays %v after its capture, expected at most 1s", delay)
+	}
+}
+
+func TestBacklogFromBeforeTheConnectionLeavesNoDelay(t *testing.T) {
+	test := startInitialBacklog(t, 100_000)
+	test.advanceTime(30 * time.Second)
+	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", "^the last frame plays"))
+}
+
+func TestHoldOfTheFirstFramesIsBounded(t *testing.T) {
+	for speedPercent, expectedHold := range map[time.Duration]time.Duration{100: startHoldTimeout, 200: maxStartHold} {
+		line, now := &timeline{}, simulationStart
+		for ; now == simulationStart || line.getStartHold(now) > 0; now = now.Add(simulationStep) {
+			line.addPacket(now, 0, &inputPacket{decodingTime: now.Sub(simulationStart) * speedPercent / 100})
+		}
+		if hold := now.Sub(simulationStart); hold != expectedHold {
+			t.Errorf("at %d%% of real time the hold lasts %v, expected %v", speedPercent, hold, expectedHold)
+		}
 	}
 }

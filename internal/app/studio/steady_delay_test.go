@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestSteadyDelayLeavesTheRecordingUnchanged(t *testing.T) {
@@ -49,4 +51,33 @@ func TestAudioInBurstsOfLongPacketsIsRecordedWithoutGaps(t *testing.T) {
 	if age := slices.Max(test.liveAges[audioTrack][len(frames)/2:]); age > 300*time.Millisecond {
 		t.Errorf("audio was published up to %v after its live time, expected at most 300ms", age)
 	}
+}
+
+func TestSparsePictureThatIsHeldUntilTheNextIsRecordedAtItsTimestamp(t *testing.T) {
+	bug, test := knownbug.ExpectFailure(t, "n-input6", "^the last picture is recorded"), newSimulatedStudio(t)
+	test.frameIntervals[videoTrack], test.trackDelays[videoTrack] = time.Second, time.Second
+	test.advanceTime(10 * time.Second)
+	index := len(test.frames[videoTrack]) - 1
+	if offset := test.frames[videoTrack][index].CaptureTime.Sub(test.captureTimes[videoTrack][index]); offset > transcodingDelay+maxDatingError {
+		bug.Errorf("the last picture is recorded %v after its capture, expected about %v", offset, transcodingDelay)
+	}
+}
+
+func TestBacklogOfAudioInBurstsLeavesNoDelay(t *testing.T) {
+	const burstInterval = 200 * time.Millisecond
+	test := newSimulatedStudio(t)
+	test.selectLoudAudio()
+	for burstIndex := range 200 {
+		test.endFaults()
+		if burstIndex >= 30 && burstIndex < 70 {
+			test.link.speedPercent = 50
+		} else if burstIndex >= 70 {
+			test.link.speedPercent = 200
+		}
+		test.link.speedPercent *= burstInterval / simulationStep
+		test.advanceTime(simulationStep)
+		test.link.speedPercent = 0
+		test.advanceTime(burstInterval - simulationStep)
+	}
+	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", "^the last frame plays"))
 }

@@ -82,12 +82,13 @@ type simulatedStudio struct {
 	liveAges [trackCount][]time.Duration
 	gate     livechunk.Gate
 	// changeTimes are the times of the commands, which alternately bring the speaker on air and take them off.
-	changeTimes []clock.Instant
-	pictures    [][]byte
+	changeTimes  []clock.Instant
+	pictures     [][]byte
+	audioPayload []byte
 }
 
 func newSimulatedStudio(t *testing.T) *simulatedStudio {
-	test := &simulatedStudio{t: t, now: simulationStart, frameIntervals: frameIntervals}
+	test := &simulatedStudio{t: t, now: simulationStart, frameIntervals: frameIntervals, audioPayload: []byte{0xf8, 0xff, 0xfe}}
 	for _, frame := range clip.LoadFrames(0) {
 		if frame.Kind == media.MainVideo {
 			test.pictures = append(test.pictures, frame.Payload)
@@ -112,6 +113,12 @@ func newSimulatedStudio(t *testing.T) *simulatedStudio {
 
 func (test *simulatedStudio) endFaults() {
 	test.isEncoderStopped, test.link.speedPercent, test.transcoders[audioTrack].speedPercent, test.transcoders[videoTrack].speedPercent = false, 100_000, 5000, 400
+}
+
+// selectLoudAudio replaces the silence, during which a delay shrinks.
+func (test *simulatedStudio) selectLoudAudio() {
+	frames := slices.DeleteFunc(slices.Clone(clip.LoadFrames(0)), func(frame clip.Frame) bool { return frame.Kind != media.Audio })
+	test.audioPayload = slices.MinFunc(frames, func(first, second clip.Frame) int { return int(first.Level) - int(second.Level) }).Payload
 }
 
 func (test *simulatedStudio) toggleStage() {
@@ -153,7 +160,7 @@ func (test *simulatedStudio) captureFrames() {
 	}
 	for kind, interval := range test.frameIntervals {
 		if test.encoderTime%interval == 0 && test.encoderTime >= test.trackStarts[kind] {
-			packet := inputPacket{kind: trackKind(kind), decodingTime: test.encoderTime - test.timestampBase + test.timestampErrors[kind], payload: []byte{0xf8, 0xff, 0xfe}}
+			packet := inputPacket{kind: trackKind(kind), decodingTime: test.encoderTime - test.timestampBase + test.timestampErrors[kind], payload: test.audioPayload}
 			if packet.kind == videoTrack {
 				packet.payload = test.pictures[len(test.captureTimes[kind])%len(test.pictures)]
 			} else {

@@ -14,7 +14,7 @@ type Dating struct {
 	GetPlayoutTime func() clock.Instant
 	// GetSourceSpan returns the earliest and the latest possible capture time.
 	GetSourceSpan func() (earliest, latest clock.Instant)
-	// LiveDelay is added to media.Frame.LiveDelay of all tracks from now on.
+	// LiveDelay is the least time from the playout time to the live time, for all tracks from now on.
 	LiveDelay time.Duration
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
@@ -28,7 +28,7 @@ func (dating *Dating) getLatestCaptureTime() clock.Instant {
 // HandleDatedFrame is HandleFrame for a publisher with IsTranscoded. It retains dating.
 func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
 	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
-	receiver.pacer.setAddedLiveDelay(dating.LiveDelay)
+	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }
 

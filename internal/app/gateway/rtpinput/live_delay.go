@@ -108,18 +108,18 @@ func (pacer *pacer) expireBurstDelay(now clock.Instant, isSilent bool) {
 	}
 }
 
-// setAddedLiveDelay lets the live path skip the frames that overlap after a reduction of addedLiveDelay.
-func (pacer *pacer) setAddedLiveDelay(delay time.Duration) {
-	if delay < pacer.addedLiveDelay {
+// setMinLiveDelay lets the live path skip the frames that overlap after a reduction of minLiveDelay.
+func (pacer *pacer) setMinLiveDelay(delay time.Duration) {
+	if delay < pacer.minLiveDelay {
 		pacer.skipEnd = max(pacer.skipEnd, slices.Max(pacer.lastLiveTimes[:]).Add(pacer.lastAudioDuration-delay))
 	}
-	pacer.addedLiveDelay = delay
+	pacer.minLiveDelay = delay
 }
 
 // applyLiveDelay keeps the live times of each kind increasing. After a reduction of the delay, the live path skips
 // the audio that would overlap. It takes the video of that time at once, unless that exceeds maxLiveLateness.
 func (pacer *pacer) applyLiveDelay(frame *media.Frame) {
-	liveTime, lastTime := frame.CaptureTime.Add(pacer.liveDelay+pacer.addedLiveDelay), pacer.lastLiveTimes[frame.Kind]
+	liveTime, lastTime := frame.CaptureTime.Add(pacer.getTotalDelay()-pacer.delay), pacer.lastLiveTimes[frame.Kind]
 	if end := pacer.firstBurst.catchUpEnd; end != 0 {
 		liveTime = frame.CaptureTime.Add(max(end.Sub(frame.CaptureTime), 0) / (catchUpDivisor + 1))
 	}

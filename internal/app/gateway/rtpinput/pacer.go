@@ -26,8 +26,8 @@ type pacer struct {
 	delay time.Duration
 	// liveDelay is media.Frame.LiveDelay. It keeps bursts from being late, and can change without harm to the recording.
 	liveDelay time.Duration
-	// addedLiveDelay is Dating.LiveDelay, or 0.
-	addedLiveDelay time.Duration
+	// minLiveDelay is Dating.LiveDelay, or 0. delay counts towards it.
+	minLiveDelay time.Duration
 	// lastLiveTimes has the live time of the last frame of each kind that was published for the live path.
 	lastLiveTimes [media.RecordedKindCount]clock.Instant
 	// hasDelayedFrames is true until the live time of every published frame has come.
@@ -61,12 +61,12 @@ type pacer struct {
 }
 
 func (pacer *pacer) getTotalDelay() time.Duration {
-	return pacer.delay + pacer.liveDelay + pacer.addedLiveDelay
+	return max(pacer.delay, pacer.minLiveDelay) + pacer.liveDelay
 }
 
 // getPresentTime returns the capture time of a frame that is generated at now, and that later frames of the publisher follow.
 func (pacer *pacer) getPresentTime(now clock.Instant) clock.Instant {
-	return now.Add(-pacer.addedLiveDelay)
+	return now.Add(-max(pacer.minLiveDelay-pacer.delay, 0))
 }
 
 // addAudio adapts the delay to frame, which lasts duration and has waited up to processDelay for this process, and adds it.

@@ -132,7 +132,7 @@ func (receiver *Receiver) StartSession(now clock.Instant, publisher Publisher) {
 	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = publisher.ParameterSets, 0, 0
 	receiver.sessionStartTime, receiver.isPage, receiver.isTranscoded, receiver.hasVideoBacklog = now, publisher.IsPage, publisher.IsTranscoded, false
 	receiver.minPlayoutTime = min(max(slices.Max(receiver.pacer.lastTimes[:]), receiver.config.StartTime), now)
-	receiver.pacer.setAddedLiveDelay(0)
+	receiver.pacer.setMinLiveDelay(0)
 	receiver.pacer.startPublisher(now, publisher)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)

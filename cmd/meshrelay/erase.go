@@ -35,5 +35,6 @@ func (command *eraseCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("the erasure is pending, and goes on as servers return; run this command again to confirm it:\n%w", errors.Join(failures...))
 	}
 	fmt.Printf("No report or removal on any server names %s. Any that did now has %s.\n", command.Subject, result.Pseudonym)
+	fmt.Println("A guest speaker stays named in the control log and the recording, and by their display name in reports.")
 	return nil
 }

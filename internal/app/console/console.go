@@ -207,7 +207,9 @@ func (console *Console) takeSample(second, tick int64) {
 }
 
 func (console *Console) getActions(snapshot *control.Snapshot) statistics.Actions {
-	return statistics.Actions{Log: console.Server.GetAuditLog(), Speakers: snapshot.GetSpeakers()}
+	actions := statistics.Actions{Log: console.Server.GetAuditLog(), Speakers: snapshot.GetSpeakers()}
+	actions.RedactSubjects(snapshot.Erasures)
+	return actions
 }
 
 // saveOwnPart also applies the deletions that this server has learned from another.

@@ -6,18 +6,33 @@ import (
 	"net/netip"
 	"slices"
 
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
 // redact replaces each erased person by a pseudonym without a name or an IP address, which keeps all figures. It reports whether part changed.
 func (part *Part) redact(erasures control.Erasures) (hasChanged bool) {
 	for index := range part.Attendees {
-		if record := &part.Attendees[index]; erasures.RedactSubject(&record.Subject) || record.redactPageSubject(erasures) {
+		record := &part.Attendees[index]
+		// A record that already has the pseudonym gets the IP address again with each sample.
+		hasNewIP := len(erasures) > 0 && record.PublicIP.IsValid() && control.GetPseudonym(record.Subject) == record.Subject
+		if hasNewIP || erasures.RedactSubject(&record.Subject) || record.redactPageSubject(erasures) {
 			record.Name, record.PublicIP, hasChanged = "", netip.Addr{}, true
 		}
 	}
-	part.Log = slices.Clone(part.Log) // Copies of a Part share it.
-	return erasures.RedactEntries(part.Log) || hasChanged
+	return part.RedactSubjects(erasures) || hasChanged
+}
+
+// RedactSubjects replaces erased subjects in removals and in the names of guests, and reports whether actions changed.
+// A guest whose link has no name is named by their subject as an attendee.
+func (actions *Actions) RedactSubjects(erasures control.Erasures) (hasChanged bool) {
+	actions.Log, actions.Speakers = slices.Clone(actions.Log), slices.Clone(actions.Speakers) // Copies of a Part share them.
+	for index := range actions.Speakers {
+		if speaker := &actions.Speakers[index]; auth.IsGuest(auth.Claims{Role: auth.Speaker, Speaker: speaker.ID, Subject: speaker.Subject}) {
+			hasChanged = erasures.RedactSubject(&speaker.Name) || hasChanged
+		}
+	}
+	return erasures.RedactEntries(actions.Log) || hasChanged
 }
 
 // ApplyErasures redacts a Part from a server that may lack some of erasures.

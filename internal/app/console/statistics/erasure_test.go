@@ -3,10 +3,12 @@ package statistics_test
 import (
 	"encoding/json"
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/app/console/statistics"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/server/cell"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -71,5 +73,38 @@ func TestErasureFindsThePagesOfARehearsalLink(t *testing.T) {
 	}
 	if len(namesBySubject) != 5 || namesBySubject["bo@example.com/page-5"] != "Bo" {
 		t.Errorf("the records are %v, expected 5, with that of Bo unchanged", namesBySubject)
+	}
+}
+
+func TestErasedAttendeeWhoStaysGetsNoPublicIPAddress(t *testing.T) {
+	server := newRun("europe-1", startSecond)
+	server.SetErasures(control.Erasures{control.GetPseudonym("eve"): true})
+	for range 2 {
+		server.addSeconds(5, cell.Attendee{Subject: "eve", Sharing: cell.AddressHidden, PublicIP: netip.MustParseAddr("198.51.100.7")})
+		if records := server.GetPart(statistics.Projection{}).Attendees; len(records) != 1 || records[0].PublicIP.IsValid() {
+			t.Errorf("the records are %+v, expected one without an IP address", records)
+		}
+	}
+}
+
+func TestErasureRedactsAStoredIPAddressAndTheAddressThatNamesAGuest(t *testing.T) {
+	const subject = "eve@example.com"
+	pseudonym := control.GetPseudonym(subject)
+	speakers := []control.SpeakerState{
+		{ID: 1, Subject: subject, Name: subject},
+		{ID: auth.FirstGuestSpeakerID, Subject: "guest-1", Name: subject},
+		{ID: auth.FirstGuestSpeakerID + 1, Subject: "guest-2", Name: "bo@example.com"},
+	}
+	expected := slices.Clone(speakers)
+	expected[1].Name = pseudonym
+	part := &statistics.Part{}
+	part.Speakers = speakers
+	part.Attendees = []statistics.AttendeeRecord{{Subject: pseudonym, PublicIP: netip.MustParseAddr("198.51.100.7")}}
+	part.ApplyErasures(control.Erasures{pseudonym: true})
+	if !slices.Equal(part.Speakers, expected) || speakers[1].Name != subject {
+		t.Errorf("the speakers are %+v and the shared slice is %+v, expected %+v and no change", part.Speakers, speakers, expected)
+	}
+	if address := part.Attendees[0].PublicIP; address.IsValid() {
+		t.Errorf("the record of the pseudonym has the IP address %v, expected none", address)
 	}
 }

@@ -257,7 +257,7 @@ func (recorder *Recorder) addPresence(attendee cell.Attendee, second int64) {
 func (recorder *Recorder) SetActions(actions Actions) {
 	recorder.mutex.Lock()
 	defer recorder.mutex.Unlock()
-	recorder.erasures.RedactEntries(actions.Log)
+	actions.RedactSubjects(recorder.erasures)
 	if len(actions.Log) > 0 && !reflect.DeepEqual(actions, recorder.part.Actions) {
 		recorder.part.Actions = actions
 		recorder.part.Sequence++

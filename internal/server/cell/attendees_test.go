@@ -78,3 +78,27 @@ func TestOfficeRelayIsNoAttendeeAndEarnsNothing(t *testing.T) {
 		t.Errorf("statistics are %+v with the audience %v, expected only egress", statistics, listAttendees(meeting))
 	}
 }
+
+func TestOnlyAnOfficeRelayIsRefusedWhenItsTokenExpires(t *testing.T) {
+	meeting := servertest.StartMeeting(t, 1)
+	expiry := time.Date(2030, 1, 1, 0, 0, 10, 0, time.UTC) // 10 s after the calendar time of servertest.
+	expiring := meeting.StartAttendee(meeting.IssueToken(auth.Claims{Subject: "berlin", Role: auth.Relay, Expiry: expiry}))
+	permanent := meeting.StartAttendee(meeting.IssueToken(auth.Claims{Subject: "paris", Role: auth.Relay, Expiry: auth.NoExpiry}))
+	person := meeting.StartAttendee(meeting.IssueToken(auth.Claims{Subject: "ann", Role: auth.Attendee, Expiry: expiry}))
+	checkAudio := func(expected [3]bool) {
+		t.Helper()
+		readCounts := func() []int {
+			return []int{int(expiring.FrameCounts[media.Audio]), int(permanent.FrameCounts[media.Audio]), int(person.FrameCounts[media.Audio])}
+		}
+		meeting.RunFor(7 * time.Second)
+		earlierCounts := readCounts()
+		meeting.RunFor(2 * time.Second)
+		for index, count := range readCounts() {
+			if (count > earlierCounts[index]) != expected[index] {
+				t.Errorf("client %d received %d audio frames in 2s, expected any: %t", index, count-earlierCounts[index], expected[index])
+			}
+		}
+	}
+	checkAudio([3]bool{true, true, true})
+	checkAudio([3]bool{false, true, true})
+}

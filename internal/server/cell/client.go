@@ -61,6 +61,8 @@ type client struct {
 	isRevoked                   bool
 	// isOfficeRelay is true for the role auth.Relay, which is not part of the audience.
 	isOfficeRelay bool
+	// tokenLifetime is the remaining validity of its token at the handshake.
+	tokenLifetime time.Duration
 	// wasToldShort is the IsShort of its last Status.
 	wasToldShort bool
 	// isServerFed is from its last Ping.
@@ -72,6 +74,11 @@ type client struct {
 // that it does not receive.
 func (attendee *client) admitReply(now clock.Instant) bool {
 	return attendee.replyLimiter.ConsumeTokens(now, replyInterval, replyBurst*replyInterval)
+}
+
+// isExpiredRelay reports whether the client is an office relay whose token has expired. People keep the sessions that they have.
+func (attendee *client) isExpiredRelay(now clock.Instant) bool {
+	return attendee.isOfficeRelay && now.Sub(attendee.establishTime) >= attendee.tokenLifetime
 }
 
 type sessionHandler struct{ *Cell }
@@ -92,7 +99,9 @@ func (handler sessionHandler) AcceptSession(_ clock.Instant, _ node.Endpoint, _ 
 	if err != nil {
 		return nil, err
 	}
-	return &client{subject: claims.Subject, name: claims.Name, isOfficeRelay: claims.Role == auth.Relay}, nil
+	return &client{
+		subject: claims.Subject, name: claims.Name, isOfficeRelay: claims.Role == auth.Relay, tokenLifetime: claims.Expiry.Sub(handler.env.GetWallTime()),
+	}, nil
 }
 
 func (handler sessionHandler) HandleEstablished(now clock.Instant, established *session.Session) {
@@ -213,6 +222,9 @@ func (cell *Cell) sweepClients() {
 	for range (len(cell.clients.list) + ticksPerSweep - 1) / ticksPerSweep {
 		cell.sweepIndex = (cell.sweepIndex + len(cell.clients.list) - 1) % len(cell.clients.list)
 		attendee := cell.clients.list[cell.sweepIndex]
+		if attendee.isExpiredRelay(cell.now) {
+			cell.members.enforcePolicy(attendee)
+		}
 		if cell.now.Sub(attendee.link.LastReceive) > clientTimeout {
 			cell.removeClient(attendee, true)
 		} else if cell.now.Sub(attendee.lastReport) > attendee.getMemberTimeout() {

@@ -188,7 +188,8 @@ func (members *memberRegistry) removeMember(attendee *client) {
 }
 
 func (members *memberRegistry) enforcePolicy(attendee *client) {
-	if members.control.IsRevoked(attendee.subject) || attendee.isOfficeRelay && members.control.IsOperatorRevoked(attendee.subject) {
+	if members.control.IsRevoked(attendee.subject) || attendee.isOfficeRelay && members.control.IsOperatorRevoked(attendee.subject) ||
+		attendee.isExpiredRelay(members.now) {
 		attendee.isRevoked, attendee.granted = true, 0
 		members.removeMember(attendee)
 	} else if attendee.member != nil && attendee.isSiteDisabled != members.control.IsPeeringDisabled(attendee.site.Name) {

@@ -16,6 +16,7 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/recording/store"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/recordingtest"
 	"example.com/meshrelay/internal/testbed/simulator/disk"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -126,5 +127,26 @@ func TestVersion1DeletionAppliesToARestoredVersion1Disk(t *testing.T) {
 	region.RunFor(6 * time.Second)
 	testutil.CheckNoError(t, archive.ReadDirectories(t.Context(), "all-hands", region.GetDirectories(), func(chunk media.Chunk) error {
 		return fmt.Errorf("chunk %d of %v is stored, expected none of the deleted meeting", chunk.Counter, chunk.Stream)
+	}))
+}
+
+func TestVersion1DeletionAppliesToAVersion1Spool(t *testing.T) {
+	region := recordingtest.NewRegion(2, 2, 1)
+	getTombstoneName := func(meeting string) string {
+		return segment.FileName{Meeting: segment.GetMeetingID(meeting), Type: segment.TombstoneFile}.String()
+	}
+	for _, server := range region.Servers {
+		server.ReplaceDisk(disk.Snapshot{getTombstoneName("all-hands"): loadGoldenDisk(t, "server")[getTombstoneName("rehearsal")]})
+		server.StartProcess()
+	}
+	region.Speakers[0].ReplaceDisk(loadGoldenDisk(t, "speaker"))
+	region.Speakers[0].StartProcess()
+	region.RunFor(6 * time.Second)
+	bug := knownbug.ExpectFailure(t, "n-deletion2", "of the deleted recording is stored")
+	testutil.CheckNoError(t, archive.ReadDirectories(t.Context(), "all-hands", region.GetDirectories(), func(chunk media.Chunk) error {
+		if slices.Equal(chunk.Body, getGoldenBody(chunk.Counter)) {
+			bug.Errorf("chunk %d of the deleted recording is stored, expected none, since an export can only withhold it", chunk.Counter)
+		}
+		return nil
 	}))
 }

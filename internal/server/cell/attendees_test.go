@@ -88,7 +88,7 @@ func TestOnlyAnOfficeRelayIsRefusedWhenItsTokenExpires(t *testing.T) {
 	checkAudio := func(expected [3]bool) {
 		t.Helper()
 		readCounts := func() []int {
-			return []int{int(expiring.FrameCounts[media.Audio]), int(permanent.FrameCounts[media.Audio]), int(person.FrameCounts[media.Audio])}
+			return []int{expiring.FrameCounts[media.Audio], permanent.FrameCounts[media.Audio], person.FrameCounts[media.Audio]}
 		}
 		meeting.RunFor(7 * time.Second)
 		earlierCounts := readCounts()

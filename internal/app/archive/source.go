@@ -32,6 +32,8 @@ type Listing struct {
 	// HasText is true if the meeting has a text log. SealsText is true if that log is to get a seal, even if it is empty.
 	HasText   bool `json:"has_text,omitempty"`
 	SealsText bool `json:"seals_text,omitempty"`
+	// WasTextSealed is textlog.HasSealMarker.
+	WasTextSealed bool `json:"was_text_sealed,omitempty"`
 	// IsTextStale is textlog.Store.IsStale of a running server.
 	IsTextStale bool `json:"is_text_stale,omitempty"`
 	// RecordedEnds has only the meeting's RecordEnd entries of the installation's log.
@@ -111,6 +113,7 @@ func listSegments(files fs.FS, meeting string) (Listing, error) {
 	listing := Listing{Control: readControlFile(files, meeting), RecordedEnds: readRecordedEnds(files, meeting), IsDeleted: tombstone.Scope == segment.WholeMeeting,
 		HasTombstone: tombstone.Scope != segment.NoDeletion, Inventory: store.Inventory{Deleted: tombstone.Chunks}, HasText: hasTextLog(files, meeting)}
 	listing.SealsText = textlog.IsSealingDirectory(files) && (listing.HasText || !listing.Control.predatesText())
+	listing.WasTextSealed = textlog.HasSealMarker(files, meeting)
 	listing.LaterRemovals = findLaterRemovals(listing.Control.getEntries(), readRemovalEntries(files, meeting))
 	meetingID := segment.GetMeetingID(meeting)
 	var indexName segment.FileName

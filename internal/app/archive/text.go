@@ -105,6 +105,9 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 		case !hasAllButOneServer(read, index, region):
 			verdict.AddProblem(Unverified, "region %s has not sealed the captions, questions and votes in any source; "+
 				"expected its seal, or the text of all its servers but one from after the meeting", region.Name)
+		case archive.wasTextSealed(index):
+			verdict.AddProblem(Unverified, "region %s has sealed the captions, questions and votes, and no source has that seal; "+
+				"expected a server or backup whose text is intact", region.Name)
 		}
 	}
 	switch { // A saved record is on two servers.
@@ -114,6 +117,13 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 	case fileCount > 0 && !hasIntactFile:
 		verdict.AddProblem(Unverified, "the file of the captions, questions and votes is damaged on every server that was read")
 	}
+}
+
+// wasTextSealed reports whether a source of the region at index had its final seal of the text.
+func (archive *Archive) wasTextSealed(index int) bool {
+	return slices.ContainsFunc(archive.sources, func(state *sourceState) bool {
+		return state.listing.WasTextSealed && state.listing.Identity.Region == index
+	})
 }
 
 // isTextSealExpected is false if the sources of the region at index, or all sources if it has none, are of a release without

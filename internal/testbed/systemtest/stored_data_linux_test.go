@@ -94,7 +94,7 @@ func listStoredKinds(t *testing.T, sealed ranges.Set, video []byte) []storedKind
 		}},
 		newKind("replays", "replays/*/*.mp4", true, func(data []byte) bool { return bytes.Equal(data, video) }, "replays/*/*"),
 		newKind("sharing choices", "server-only/*", false, func([]byte) bool { return true }),
-		{name: "markers", patterns: []string{"disk-current", "disk-outdated", textlog.MarkerPath}},
+		{name: "markers", patterns: []string{"disk-current", "disk-outdated", textlog.MarkerPath, textlog.GetSealMarkerPath("") + "*"}},
 	}
 }
 

@@ -313,6 +313,7 @@ func (log *Log) removeFile() error {
 	log.submitted = Vector{}
 	log.peerCounts, log.openCounts = map[string]int{}, map[string]int{}
 	log.mutex.Unlock()
+	_ = os.Remove(log.getSealMarkerPath()) // It is empty, and Store.ApplyPolicies repeats this.
 	err := os.Remove(log.getPath())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -38,7 +38,8 @@ type Closure struct {
 	Generation uint32 `json:"generation"`
 	// IsStale is true while the server may have a lost or old disk.
 	IsStale bool `json:"is_stale"`
-	// IsUnproved is true after a restore from a backup without a seal of the log. The region then adds none.
+	// IsUnproved is true after a restore from a backup without a seal of the log, or if the log has lost its final seal.
+	// The region then adds none.
 	IsUnproved bool `json:"is_unproved,omitempty"`
 }
 
@@ -150,6 +151,9 @@ func (store *Store) sealLog(ctx context.Context, meeting string) (isClosed bool)
 	log := store.logs[meeting]
 	store.mutex.Unlock()
 	if ctx.Err() != nil || log != nil && log.isFinal() {
+		if ctx.Err() == nil {
+			log.writeSealMarker()
+		}
 		return true
 	}
 	closure := store.config.Sealing.GetClosure(meeting)
@@ -160,9 +164,11 @@ func (store *Store) sealLog(ctx context.Context, meeting string) (isClosed bool)
 	if isNew {
 		_ = store.ApplyPolicies() // Run reports a failure.
 	}
-	if !log.setClosure(closure) {
+	wasSealed := HasSealMarker(os.DirFS(store.config.DataDirectory), meeting)
+	if !log.setClosure(closure, wasSealed) {
 		return true
 	}
+	closure.IsUnproved = closure.IsUnproved || wasSealed
 	if expected, isKnown := store.querySiblings(ctx, log, closure); isKnown && log.appendSeal(expected) {
 		if store.wakeSenders(Immediate); meeting != store.config.Meeting {
 			for _, peerSender := range store.senders {
@@ -209,8 +215,8 @@ func (log *Log) isFinal() bool {
 }
 
 // setClosure reports whether the log lacks a seal of that generation. A server whose file is unreadable stays open, and so
-// takes no part in a seal.
-func (log *Log) setClosure(closure Closure) (needsSeal bool) {
+// takes no part in a seal. wasSealed is HasSealMarker.
+func (log *Log) setClosure(closure Closure, wasSealed bool) (needsSeal bool) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	if log.held == nil {
@@ -222,8 +228,10 @@ func (log *Log) setClosure(closure Closure) (needsSeal bool) {
 	if !log.closure.hasEnded() {
 		log.closedIndex = log.held[log.origin]
 	}
+	needsSeal = !hasSeal(log.seals, log.store.config.Region, closure.Generation)
 	log.closure = closure
-	return !hasSeal(log.seals, log.store.config.Region, closure.Generation)
+	log.closure.IsUnproved = closure.IsUnproved || wasSealed && needsSeal
+	return needsSeal
 }
 
 // appendSeal seals all that the log holds, if that includes expected.

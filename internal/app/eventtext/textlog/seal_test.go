@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/recording/segment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -136,8 +135,6 @@ func TestQuorumSurvivesTheLossOfOneDiskInEachRegion(t *testing.T) {
 }
 
 func TestSealedLogThatAllServersLostIsNotSealedAgain(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "n-text-sealed-again", `^an empty log is proved whole`)
-	var hasSealAgain bool
 	runSealingCluster(t, func(t *testing.T, cluster *testCluster) {
 		testutil.CheckNoError(t, cluster.saveRecord("a", "vote"))
 		cluster.setClosure(endedClosure, serverNames...)
@@ -147,12 +144,6 @@ func TestSealedLogThatAllServersLostIsNotSealedAgain(t *testing.T) {
 			testutil.CheckNoError(t, os.Remove(cluster.getPath(name)))
 		}
 		cluster.restartServers(testMeeting)
-		cluster.checkFiles()
-		data, _ := os.ReadFile(cluster.getPath("a")) // An absent file proves nothing.
-		summary, _ := SummarizeFile(data, "")
-		hasSealAgain = hasSealAgain || summary.MissingCount == 0 && summary.HasSeal(segment.EndedGeneration)
+		cluster.checkSealedServers(0)
 	})
-	if hasSealAgain {
-		bug.Error("an empty log is proved whole, expected no seal without the confirmed vote")
-	}
 }

@@ -86,6 +86,9 @@ func (attendee *Attendee) takeSearchResult(server uint8) {
 	if !slices.Contains(connection.serverSearch.endpoints, attendee.getEndpoint(cell)) || !attendee.isSearchNeeded() || attendee.leaveTime != 0 {
 		return
 	}
+	if connection.refusedServers.Contains(server) {
+		return // Its replies would renew lastContact, and so keep a dead primary, without end.
+	}
 	if !connection.hasLinkTo(server) {
 		attendee.dropFailedServer(connection.backup)
 		connection.backup = attendee.dialServer(cell)

@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** `TestSourcesStayOffThroughAReloadAfterAnotherTabTurnedThemOn`.
+
+A tester (a model) found one more path: after a disconnection and a reload, selecting a camera cleared the stored off state and left the camera off, so the next reload turned it on.
+The state is now cleared only where the source turns on. `TestSpeakerPageReopensTheSelectedDevices` ends with these steps.

@@ -47,6 +47,12 @@ func TestSpeakerPageReopensTheSelectedDevices(t *testing.T) {
 	studio.execute(`capturedTracks.findLast(({kind}) => kind === "video").dispatchEvent(new Event("ended"))`)
 	studio.run(reloadDocument())
 	studio.waitForTrue(getPressedExpression("camera-off") + ` && getSentKinds() === "audio"`)
+	studio.waitForTrue(`document.querySelector("#camera").options.length === 2`)
+	studio.selectLastDevice("camera")
+	studio.checkTrue(getPressedExpression("camera-off"))
+	studio.run(reloadDocument())
+	studio.waitForTrue(`getSentKinds().includes("audio")`)
+	studio.checkTrue(getPressedExpression("camera-off"))
 }
 
 func TestSourcesStayOffThroughAReloadAfterAnotherTabTurnedThemOn(t *testing.T) {

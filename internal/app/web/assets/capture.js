@@ -55,7 +55,7 @@ export const deviceSources = /** @type {const} */ (["microphone", "camera"]);
 
 /** @param {Source} source */
 const getOffKey = (source) => `${source}-off`;
-/** The off state of a source whose device was disconnected while it was on. Selecting a device ends it. */
+/** The off state of a source whose device was disconnected while it was on. Selecting a device ends it, unless the page was reloaded. */
 const disconnectedValue = "disconnected";
 
 /**
@@ -195,7 +195,7 @@ export class Capture extends EventTarget {
   selectDevice(source, deviceID) {
     storeChoice(source, deviceID);
     const offKey = getOffKey(source);
-    if (tabStorage.getItem(offKey) === disconnectedValue) tabStorage.setItem(offKey, "");
+    if (tabStorage.getItem(offKey) === disconnectedValue && this.hasFailed(source)) tabStorage.setItem(offKey, "");
     this.isOn[source] ||= this.hasFailed(source) && !tabStorage.getItem(offKey);
     if (this.isOn[source] || source === "microphone") void this.#openSource(source);
   }

@@ -23,3 +23,5 @@ Its test failed 4 of 30 runs at a load average of about 200, for an unknown reas
 
 - An aborted `pipeTo` and a closed encoder leaked nothing in 4 trials each. Outside the product, blocking either thread during the transfer leaked nothing either.
 - Copying only a picture that has been still for a while avoids the cost, but would leave a few frames a second while another frame is open.
+
+The fix that is in the code is in [n-camera2](n-camera2-frozen-camera.md).

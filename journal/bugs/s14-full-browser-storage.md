@@ -14,3 +14,5 @@ that effect too. When unsaved media is over 5 s old, the page asks for persisten
 A copy-on-write file system that is full can refuse the overwrite too.
 
 **Test.** `TestMediaThatAClosedTabCouldNotStoreIsNamed`.
+
+**Open.** A tester (a model) filled the disk before the link was first opened, so the page could not store its marker either. After a restart of the browser it showed a green "Saved up to" and no warning, in 2 of 3 runs. The export exited with 3. No test is marked.

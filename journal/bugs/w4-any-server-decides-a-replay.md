@@ -19,3 +19,5 @@ After `systemctl restart` of the builder, ffmpeg's exit failed the request for g
 Entries of 1203d532 keep their meaning.
 
 **Test.** `TestServersThatLackARegionDoNotDecideTheReplay`, `TestNextServerBuildsTheReplayIfFFmpegFailsAndACutCopyIsReplaced`, `TestBuildThatLackedServersNeverReplacesAWholeOne`.
+
+**Open.** A tester (a model) found two more cases. The server that takes Publish with gaps publishes its partial view although another server reaches every region. And `isBuilder` defers to an earlier server that is reachable but cannot build, until the partition ends. Both need each server to know which others can build. No test is marked.

@@ -22,3 +22,5 @@ covered all tests.
 **Cost.** After an outage of its own, an attendee can be fed from the fallback region for a moment. The guest account has a floor of its own, so a region whose
 attendees are split between both can use two floors, as it already could in a partition. The checker knows only outages of servers, and counts those packets
 as `cross_region_peer`, as it did before; the tests bound their time instead.
+
+**Open.** A tester (a model) cut the link between the two regions, and then an attendee's network. The fallback region hears no coordinator of the home region, so its guest cells are open and not on standby. An attendee whose primary answers never probes its own region, and plays nothing until the link returns. 1203d532 has this too. No fix was tried, and no test is marked.

@@ -32,7 +32,7 @@ func TestBacklogFromBeforeTheConnectionHasTrueSourceTimes(t *testing.T) {
 }
 
 func TestSlowBacklogFromBeforeTheConnectionHasTrueSourceTimes(t *testing.T) {
-	bug, test := knownbug.ExpectFailure(t, "n-input4", "^the first frame is dated"), startInitialBacklog(t, 110)
+	bug, test := knownbug.ExpectFailure(t, "n-input4", `^the first frame is dated [0-6](\.\d+)?s`), startInitialBacklog(t, 110)
 	test.advanceTime(70 * time.Second)
 	if timeError := test.frames[audioTrack][0].GetSourceTime().Sub(test.captureTimes[audioTrack][0]); timeError > maxDatingError {
 		bug.Errorf("the first frame is dated %v after its capture, expected at most %v", timeError, maxDatingError)
@@ -51,7 +51,7 @@ func (test *simulatedStudio) checkLastDelay(t testing.TB) {
 func TestBacklogFromBeforeTheConnectionLeavesNoDelay(t *testing.T) {
 	test := startInitialBacklog(t, 100_000)
 	test.advanceTime(30 * time.Second)
-	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", "^the last frame plays"))
+	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", `^the last frame plays [1-4](\.\d+)?s`))
 }
 
 func TestHoldOfTheFirstFramesIsBounded(t *testing.T) {

@@ -54,7 +54,7 @@ func TestAudioInBurstsOfLongPacketsIsRecordedWithoutGaps(t *testing.T) {
 }
 
 func TestSparsePictureThatIsHeldUntilTheNextIsRecordedAtItsTimestamp(t *testing.T) {
-	bug, test := knownbug.ExpectFailure(t, "n-input6", "^the last picture is recorded"), newSimulatedStudio(t)
+	bug, test := knownbug.ExpectFailure(t, "n-input6", `^the last picture is recorded [12](\.\d+)?s`), newSimulatedStudio(t)
 	test.frameIntervals[videoTrack], test.trackDelays[videoTrack] = time.Second, time.Second
 	test.advanceTime(10 * time.Second)
 	index := len(test.frames[videoTrack]) - 1
@@ -79,5 +79,5 @@ func TestBacklogOfAudioInBurstsLeavesNoDelay(t *testing.T) {
 		test.link.speedPercent = 0
 		test.advanceTime(burstInterval - simulationStep)
 	}
-	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", "^the last frame plays"))
+	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", `^the last frame plays [1-4](\.\d+)?s`))
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/export"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 )
@@ -43,8 +44,10 @@ func TestBackupNamesASpeakerOnStageWhoNeverReachedAServer(t *testing.T) {
 	cluster.command(0, endMeeting, 2*time.Second)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, `"absent"`)
 	cluster.checkBackupStatus(0, archive.Unverified)
+	cluster.selectFrames(export.SelectionOptions{}, cluster.servers...).checkStatus(archive.Unverified, `"absent"`)
 	cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "absent"}, 2*time.Second)
 	cluster.exportAll()
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
 }
 
 func TestBackupNamesASpeakerWithoutMediaOnlyIfDisconnectedOnAir(t *testing.T) {

@@ -122,7 +122,7 @@ func checkCaptureTimesOnImpairedLink(t *testing.T, seed uint64) {
 
 // Each lost packet lowers the score of the floor, so a loss of 5% delays its acceptance.
 func TestDistantSpeakerWithModerateLossSoonHasTrueCaptureTimes(t *testing.T) {
-	bug := knownbug.ExpectFailure(t, "Z2", "is dated early")
+	bug := knownbug.ExpectFailure(t, "Z2", `is dated early by 1[0-6]\d\.\d+ms`)
 	runOnSeeds(t, "a wall clock error of 1 min", 5, func(t *testing.T, seed uint64) {
 		cluster, access := newSeededAudioCluster(t, seed, shortDelay, shortDelay), speakerAccess
 		access.Delay, access.Jitter, access.Loss, cluster.speakers[1].wallStep = 150*time.Millisecond, 8*time.Millisecond, 0.05, -time.Minute

@@ -13,3 +13,6 @@
 **What remains.** A directory does not record this state. An export from the directories of both servers that lacked the text still counts them as read, although their backups exit with 3.
 
 **Test.** `TestStoreIsStaleUntilItHasTheRecordsOfAllSiblings`, `TestServerWithStaleTextDoesNotCountAsRead`.
+
+**A regression of this fix.** Each change of meeting opened a new store, which asked again. With one server down, the next meeting's text stayed stale and its export exited with 3
+(`TestMeetingThatStartsWithAServerDownExportsAsComplete`, in CI). The replies now last for the process.

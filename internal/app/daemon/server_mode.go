@@ -14,6 +14,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/segment"
@@ -37,7 +38,8 @@ type serverMode struct {
 	credentials         *serverCredentials
 	// pendingReload is what the files say if configured still has some old keys, and otherwise nil.
 	pendingReload *config.LoadedServer
-	// siblingKeys, directoryLock and processState are the same in all modes of a process.
+	// siblingKeys, siblingText, directoryLock and processState are the same in all modes of a process.
+	siblingText   *textlog.SiblingHoldings
 	siblingKeys   *siblingKeyWatch
 	directoryLock *native.DirectoryLock
 	processState  *console.ProcessState
@@ -117,7 +119,7 @@ type ServerOptions struct {
 // RunServer serves the meeting until ctx ends, and then drains for at most options.DrainTimeout. For another
 // meeting, a rehearsal or a changed configuration it closes the server, and opens a new one on the same addresses.
 func RunServer(ctx context.Context, loaded *config.LoadedServer, options ServerOptions, logger *slog.Logger) error {
-	mode := serverMode{configured: loaded, processState: &console.ProcessState{}}
+	mode := serverMode{configured: loaded, processState: &console.ProcessState{}, siblingText: &textlog.SiblingHoldings{}}
 	err := runWithExitTimeout(ctx, mode.processState, logger, func(isServing *atomic.Bool) error {
 		options.isServing = isServing
 		return runServerModes(ctx, mode, options, logger)
@@ -178,7 +180,7 @@ func runServerMode(ctx context.Context, mode serverMode, options ServerOptions, 
 	next = serverMode{
 		configured: mode.configured, credentials: mode.credentials, directoryLock: mode.directoryLock, processState: mode.processState,
 		identity: mode.identity, selection: mode.selection, handover: mode.handover, recordingHandover: mode.recordingHandover,
-		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys,
+		pendingReload: mode.pendingReload, siblingKeys: mode.siblingKeys, siblingText: mode.siblingText,
 	}
 	process, err := openServer(ctx, mode, logger)
 	if err != nil {

@@ -43,7 +43,7 @@ func (process *Server) mountText() {
 	}
 	process.text.store = textlog.NewStore(textlog.Config{
 		DataDirectory: loaded.DataDirectory, Meeting: loaded.Deployment.Meeting, Peers: peers, GetPolicies: process.getTextPolicies, Logger: process.Logger,
-		Region: loaded.Deployment.Regions[loaded.ID.Region].Name, PeerRegions: peerRegions, Sealing: process.newTextSealing(),
+		Region: loaded.Deployment.Regions[loaded.ID.Region].Name, PeerRegions: peerRegions, Sealing: process.newTextSealing(), SiblingHoldings: process.mode.siblingText,
 		SendPush: func(ctx context.Context, peer string, push textlog.Push) (textlog.PushReply, error) {
 			return process.console.SendTextPush(ctx, peer, push)
 		},

@@ -1,6 +1,7 @@
 package textlog
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"errors"
@@ -23,7 +24,9 @@ const policyInterval = time.Second
 
 // Config is the input of NewStore. Its functions are safe for concurrent use.
 type Config struct {
-	DataDirectory string
+	// SiblingHoldings is shared by the stores of one process. With nil the store has its own.
+	SiblingHoldings *SiblingHoldings
+	DataDirectory   string
 	// Meeting is the one that the server runs. Only its log stays in memory.
 	Meeting string
 	// Peers names the deployment's other servers.
@@ -86,13 +89,13 @@ type Store struct {
 
 	mutex sync.Mutex
 	logs  map[string]*Log
-	// siblingHoldings has what each other server of the region held at its first reply to this store.
-	siblingHoldings map[string]Holdings
+
+	siblingHoldings *SiblingHoldings
 }
 
 // NewStore lists the stored logs. The owner calls Run.
 func NewStore(config Config) *Store {
-	store := &Store{config: config, logs: map[string]*Log{}, siblingHoldings: map[string]Holdings{}}
+	store := &Store{config: config, logs: map[string]*Log{}, siblingHoldings: cmp.Or(config.SiblingHoldings, &SiblingHoldings{})}
 	store.incarnation.Store(rand.Uint64())
 	for peerIndex := range config.Peers {
 		store.senders = append(store.senders, newSender(store, peerIndex))

@@ -2,6 +2,7 @@ package datachannel
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/wire"
@@ -13,14 +14,18 @@ const (
 	// Without an answer, discovery starts again after minDiscoveryInterval, and then after twice as long each time. A browser
 	// repeats its requests for about that long.
 	minDiscoveryInterval = 10 * time.Second
+	// A gathering that completes within maxAnsweredGatheringDuration has had answers. No WebRTC stack gives up on a STUN server that soon.
+	maxAnsweredGatheringDuration = 3 * time.Second
 )
 
 // Network is what a page can find out about its network.
 type Network struct {
-	// Reachability is never wire.Open, since a page cannot tell that it has no NAT.
+	// Reachability is never wire.Open, since a browser answers only the peers that it has been told of.
 	Reachability wire.Reachability
 	// PublicIP is invalid if no STUN server has answered, and LocalIP if the browser hides it.
 	PublicIP, LocalIP netip.Addr
+	// omitsReflexive is true if PublicIP is that of a host candidate, for which the browser reports no reflexive one.
+	omitsReflexive bool
 }
 
 type discovery struct {
@@ -63,13 +68,34 @@ func (table *Table) openDiscoveryAssociation() {
 	current.association.deadline = table.now.Add(current.interval)
 }
 
-func (table *Table) updateDiscovery() {
+// addOmittedAddress adds to target.local.Observed the host candidate that STUN servers see unchanged. A browser that does not hide
+// its addresses omits that reflexive candidate as redundant (RFC 8445, section 5.1.3). It reports whether it has added one.
+func (table *Table) addOmittedAddress(target *association) bool {
+	local, network := &target.local, table.discovery.network
+	isObserved := func(host wire.HostCandidate) bool { return network.omitsReflexive && host.IP == network.PublicIP }
+	if target == table.discovery.association {
+		hasAnswers := local.IsComplete && table.now.Sub(target.startTime) < maxAnsweredGatheringDuration
+		isObserved = func(host wire.HostCandidate) bool {
+			return hasAnswers && slices.ContainsFunc(target.stunServers, func(server netip.AddrPort) bool { return server.Addr().Unmap().Is4() == host.IP.Is4() })
+		}
+	}
+	for _, host := range local.Description.Hosts {
+		if len(local.Observed) == 0 && host.IP.IsValid() && isObserved(host) {
+			local.Observed = append(local.Observed, netip.AddrPortFrom(host.IP, host.Port))
+			return true
+		}
+	}
+	return false
+}
+
+func (table *Table) updateDiscovery(omitsReflexive bool) {
 	current := &table.discovery
 	local, network := &current.association.local, &current.network
 	network.LocalIP = local.Description.Hosts[0].IP
 	if len(local.Observed) == 0 {
 		return
 	}
+	network.omitsReflexive = omitsReflexive
 	if !current.hasAnswer {
 		current.hasAnswer, current.association.deadline = true, table.now.Add(answerTimeout)
 	}

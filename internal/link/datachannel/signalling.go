@@ -77,8 +77,9 @@ func (table *Table) HandleGathering(id AssociationID, gathering *Gathering) {
 		return
 	}
 	target.local = Gathering{Description: gathering.Description, Observed: slices.Clone(gathering.Observed), IsComplete: gathering.IsComplete}
+	omitsReflexive := table.addOmittedAddress(target)
 	if target == table.discovery.association {
-		table.updateDiscovery()
+		table.updateDiscovery(omitsReflexive)
 	} else if target.link != nil {
 		table.advanceSignalling(target)
 	}

@@ -23,6 +23,7 @@ func (speaker *Speaker) sendPing(now clock.Instant, link *serverLink) {
 		ShedsMain: speaker.streams[media.MainVideo].shedding.isShed, ShedsMiddle: speaker.streams[media.MiddleVideo].shedding.isShed,
 		ControlVersion: speaker.stage.version, RestrictionIDs: speaker.stage.restrictions.getPingIDs(), Clock: speaker.readClock(now, link),
 		IsForwarder: link == speaker.forwarder && !speaker.isSuperseded, HasPlayer: speaker.config.Player != nil, DeclinesVideo: speaker.downlink.isCongested(now),
+		Presentation: speaker.presentation.getReport(now),
 	})
 	speaker.sendPacket(now, link, speaker.buffer, sentPacket{})
 	if link.session != nil {

@@ -145,6 +145,7 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	firstCounter := stream.nextCounter
 	stream.nextCounter += uint32(len(frame.bodies))
 	mark := speaker.stage.getFrameMark(&frame.Frame)
+	speaker.presentation.addFrame(&frame.Frame, mark)
 	isLive = isLive && !frame.IsRecordingOnly && (mark != media.OnAir || !speaker.stage.precedesKnownState(&frame.Frame))
 	if mark != media.OnAir && speaker.stage.wasDelayedFromAir(&frame.Frame) {
 		mark, isLive = media.OnAir, false

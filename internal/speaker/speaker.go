@@ -115,6 +115,7 @@ type Speaker struct {
 	epochTime, originTime clock.Instant
 	minGeneration         uint32
 	streams               [media.KindCount]stream
+	presentation          presentation
 	// heldFrames wait until isAnnounced, which a server's feedback with the epoch sets. heldBytes is the size of their payloads.
 	isAnnounced bool
 	heldFrames  []splitFrame

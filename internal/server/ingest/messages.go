@@ -18,8 +18,8 @@ const (
 	recordingType
 	// transferType is a message of egress.Pool, between siblings.
 	transferType
-	// presenceType is a speaker's audio stream ID, region, speakerwire.KindSet and media.Warnings. It stands in
-	// for the chunks of a speaker who has nothing to send.
+	// presenceType is a speaker's audio stream ID, region, speakerwire.KindSet, media.Warnings and, if there is one,
+	// speakerwire.Presentation. It stands in for the chunks of a speaker who has nothing to send.
 	presenceType
 	// keyFrameRequestType is a stream ID, to the speaker's region.
 	keyFrameRequestType
@@ -86,10 +86,13 @@ func (machine *Machine) broadcastRecordingMessage(now clock.Instant, message []b
 }
 
 // broadcastPresence sends one presence message to each other region and to the siblings.
-func (machine *Machine) broadcastPresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet) {
-	machine.notePresence(now, source, kinds)
+func (machine *Machine) broadcastPresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet, presentation speakerwire.Presentation) {
+	machine.notePresence(now, source, kinds, presentation)
 	machine.buffer = media.AppendStreamID(append(machine.buffer[:0], presenceType), source.Caches[media.Audio].GetStream())
 	machine.buffer = append(machine.buffer, source.Region, byte(kinds), byte(source.Warnings))
+	if presentation.Number != 0 {
+		machine.buffer = speakerwire.AppendPresentation(machine.buffer, presentation)
+	}
 	machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buffer)
 	machine.sendToOtherRegions(now, machine.buffer)
 }
@@ -102,8 +105,9 @@ func (machine *Machine) sendToOtherRegions(now clock.Instant, message []byte) {
 	}
 }
 
-func (machine *Machine) notePresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet) {
+func (machine *Machine) notePresence(now clock.Instant, source *backbone.Source, kinds speakerwire.KindSet, presentation speakerwire.Presentation) {
 	machine.layout.NotePresence(now, source.Speaker, source.Epoch, kinds.HasKind)
+	machine.layout.NotePresentation(now, source.Speaker, presentation.Number, presentation.Age)
 	if kinds == speakerwire.NoSource {
 		machine.layout.NoteNoSource(now, source.Speaker)
 	}
@@ -120,6 +124,10 @@ func (machine *Machine) handlePresence(now clock.Instant, peer *backbone.Peer, m
 		return err
 	}
 	region, kinds, warnings := reader.ReadUint8(), speakerwire.KindSet(reader.ReadUint8()), media.Warnings(reader.ReadUint8())
+	var presentation speakerwire.Presentation
+	if reader.GetRemainingBytes() > 0 {
+		presentation = speakerwire.ReadPresentation(&reader)
+	}
 	if regionCount := len(machine.config.Deployment.Regions); reader.GetError() != nil || int(region) >= regionCount {
 		return fmt.Errorf("presence has %d bytes and region %d, expected a region below %d", len(message), region, regionCount)
 	}
@@ -129,7 +137,7 @@ func (machine *Machine) handlePresence(now clock.Instant, peer *backbone.Peer, m
 	if source := machine.relay.NoteEpoch(now, stream.Speaker, stream.Epoch, region); source != nil {
 		source.Warnings, source.WarningTime = warnings, now
 		source.NoteRegion(now, region)
-		machine.notePresence(now, source, kinds)
+		machine.notePresence(now, source, kinds, presentation)
 	}
 	return nil
 }

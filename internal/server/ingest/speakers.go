@@ -264,10 +264,10 @@ func (machine *Machine) handlePing(now clock.Instant, speaker *connection, body 
 		isIdle = isIdle || (ping.Kinds.HasKind(media.Kind(kind)) && now.Sub(cache.GetArrivalTime()) > presenceInterval)
 	}
 	isShed := source.ShedTime != 0 && now.Sub(source.ShedTime) < layout.PresenceTimeout
-	if (isIdle || isShed || ping.Warnings != 0) && now >= speaker.nextPresenceTime {
+	if (isIdle || isShed || ping.Warnings != 0 || ping.Presentation.Number != 0) && now >= speaker.nextPresenceTime {
 		speaker.nextPresenceTime = now.Add(presenceInterval)
 		source.Warnings, source.WarningTime = ping.Warnings, now
-		machine.broadcastPresence(now, source, ping.Kinds)
+		machine.broadcastPresence(now, source, ping.Kinds, ping.Presentation)
 	}
 	return machine.bindSpeaker(now, speaker, ping.Epoch)
 }

@@ -13,7 +13,7 @@ func (layout *Layout) GetActiveSpeaker() media.SpeakerID { return layout.selecti
 // IsActiveHeld reports whether the active speaker keeps the main channel whoever talks.
 func (layout *Layout) IsActiveHeld() bool {
 	active := layout.GetActiveSpeaker()
-	return active != 0 && (active == layout.control.PinnedSpeaker || layout.findSpeaker(active).presentation.startTime != 0)
+	return active != 0 && (active == layout.control.PinnedSpeaker || layout.findSpeaker(active).presentation.isRunning)
 }
 
 // HasThumbnail reports whether a thumbnail channel shows or awaits id.

@@ -91,6 +91,7 @@ type Ping struct {
 	DeclinesVideo bool
 	// ThumbnailCount is how many other speakers' thumbnails that media includes, also from backstage.
 	ThumbnailCount uint8
+	Presentation   Presentation
 }
 
 // appendFlags appends one byte whose bit n is flags[n].
@@ -118,7 +119,11 @@ func AppendPing(buffer []byte, ping Ping) []byte {
 	for _, field := range [...]uint64{ping.ControlVersion, uint64(ping.Clock.EpochTime), uint64(ping.Clock.ServerTime), uint64(ping.Clock.ErrorBound)} {
 		buffer = binary.AppendUvarint(buffer, field)
 	}
-	buffer = appendFlags(append(buffer, ping.ThumbnailCount), ping.IsForwarder, ping.HasPlayer, ping.DeclinesVideo, ping.ShedsMain, ping.ShedsMiddle)
+	isPresenting := ping.Presentation.Number != 0
+	buffer = appendFlags(append(buffer, ping.ThumbnailCount), ping.IsForwarder, ping.HasPlayer, ping.DeclinesVideo, ping.ShedsMain, ping.ShedsMiddle, isPresenting)
+	if isPresenting {
+		buffer = AppendPresentation(buffer, ping.Presentation)
+	}
 	for _, id := range ping.RestrictionIDs {
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(id))
 	}
@@ -133,7 +138,11 @@ func ParsePing(body []byte) (Ping, error) {
 	ping.ControlVersion, ping.Clock.EpochTime = reader.ReadUvarint(), time.Duration(reader.ReadUvarint())
 	ping.Clock.ServerTime, ping.Clock.ErrorBound = clock.Instant(reader.ReadUvarint()), time.Duration(reader.ReadUvarint())
 	ping.ThumbnailCount = reader.ReadUint8()
-	readFlags(&reader, &ping.IsForwarder, &ping.HasPlayer, &ping.DeclinesVideo, &ping.ShedsMain, &ping.ShedsMiddle)
+	var isPresenting bool
+	readFlags(&reader, &ping.IsForwarder, &ping.HasPlayer, &ping.DeclinesVideo, &ping.ShedsMain, &ping.ShedsMiddle, &isPresenting)
+	if isPresenting {
+		ping.Presentation = ReadPresentation(&reader)
+	}
 	for reader.GetRemainingBytes() > 0 && len(ping.RestrictionIDs) < MaxRestrictionIDCount {
 		ping.RestrictionIDs = append(ping.RestrictionIDs, control.EntryID(reader.ReadUint64()))
 	}

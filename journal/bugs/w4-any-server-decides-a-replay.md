@@ -9,15 +9,15 @@ After `systemctl restart` of the builder, ffmpeg's exit failed the request for g
 
 **Fix.**
 
-- A server takes over only if it reaches all but one server of each region, which together have every saved chunk. The server that took the request builds regardless, so a producer learns of a lost region and can accept the gaps.
+- A server takes over only if it reaches all but one server of each region, which together have every saved chunk. The server that took the request builds without them only if no server that it reaches has them, so a producer learns of a lost region and can accept the gaps.
+- A server asks those before it whether they reach enough servers. Without that, a tester (a model) saw a cut-off requester publish its partial view, and all wait for a cut-off server.
 - A failure ends the request only if it is about the recording, and the export read that many servers. Any other is logged with the server's name, and the next server builds. That covers a full disk and a missing ffmpeg.
 - A server that is stopping logs nothing.
 - A result says whether its builder lacked servers. Such a result never replaces another, and any other replaces it.
 - The console shows a failure only while no server that answers can build. It then says that the request stands, and offers Withdraw: a tester (a model) saw a replay publish itself after "Not published".
 
 **Cost.** An ffmpeg that fails on every server is now tried on each, 1 s apart. While a region is lost, an export that cannot be verified needs **Publish with gaps**.
+Each waiting server sends one request a second during a build. A replay whose gaps a producer accepted is not rebuilt when the lost region returns.
 Entries of 1203d532 keep their meaning.
 
-**Test.** `TestServersThatLackARegionDoNotDecideTheReplay`, `TestNextServerBuildsTheReplayIfFFmpegFailsAndACutCopyIsReplaced`, `TestBuildThatLackedServersNeverReplacesAWholeOne`.
-
-**Open.** A tester (a model) found two more cases. The server that takes Publish with gaps publishes its partial view although another server reaches every region. And `isBuilder` defers to an earlier server that is reachable but cannot build, until the partition ends. Both need each server to know which others can build. No test is marked.
+**Test.** `TestServersThatLackARegionDoNotDecideTheReplay`, `TestNextServerBuildsTheReplayIfFFmpegFailsAndACutCopyIsReplaced`, `TestBuildThatLackedServersNeverReplacesAWholeOne`, `TestFirstServerThatReachesEveryRegionBuilds`.

@@ -24,6 +24,9 @@ type recordingError struct{ error }
 
 var errNothingPlayable = errors.New("the recording has no playable picture or sound that was on air")
 
+// errBetterBuilder ends a build that has lost sources since its start.
+var errBetterBuilder = errors.New("this server has lost a region that another server reaches")
+
 // FindFFmpeg returns the path of the program that a build on the server with serverName needs.
 func FindFFmpeg(serverName string) (string, error) {
 	path, err := exec.LookPath("ffmpeg")
@@ -60,6 +63,9 @@ func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingS
 			return contents, "", err
 		}
 		lacksSources = !summary.IsComplete && !library.hasReadEnoughSources(summary.Servers)
+		if lacksSources && !library.isBuilder(ctx, meeting.Replay) {
+			return contents, "", errBetterBuilder
+		}
 		if !library.acceptsExport(meeting.Replay, summary.Status, lacksSources) {
 			err = errors.New(IncompletePrefix + strings.Join(summary.Problems, "; "))
 		} else if contents, digest, err = convertExport(ctx, directory, summary); !errors.Is(err, errNothingPlayable) {

@@ -1,12 +1,17 @@
 package replay
 
 import (
+	"context"
+	"net/http"
 	"slices"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 )
+
+const readinessPath = "/api/replay-builder"
 
 func (library *Library) getServerName(id deployment.ServerID) string {
 	return library.config.Deployment.GetServer(id).Name
@@ -37,21 +42,54 @@ func (library *Library) hasReadEnoughSources(servers []archive.ServerReport) boo
 	})
 }
 
-// canBuild reports whether this server builds replay once no earlier one does. Only the server that took the request builds
+// reachesEnoughSources is hasEnoughSources for this server and those whose heartbeats it gets.
+func (library *Library) reachesEnoughSources() bool {
+	return library.hasEnoughSources(func(id deployment.ServerID) bool { return id == library.config.ID || library.config.IsReachable(id) })
+}
+
+// canBuild reports whether this server builds replay once no other one does. Only the server that took the request builds
 // without enough sources, so that the producer learns of a lost region, and a cut-off server decides nothing.
 func (library *Library) canBuild(replay control.ReplayState) bool {
 	name := library.getServerName(library.config.ID)
-	isReachable := func(id deployment.ServerID) bool { return id == library.config.ID || library.config.IsReachable(id) }
-	return !replay.HasBuilderFailed(name) && (name == replay.Builder || library.hasEnoughSources(isReachable))
+	return !replay.HasBuilderFailed(name) && (name == replay.Builder || library.reachesEnoughSources())
 }
 
-// isBuilder reports whether this server can build, and is the first reachable one from replay.Builder on that has not failed.
-// Two builders in a partition only repeat work.
-func (library *Library) isBuilder(replay control.ReplayState) bool {
+// isBuilder reports whether this server can build, and no better one does. Those that reach enough sources come first, in the
+// deployment's order from replay.Builder on. Two builders in a partition only repeat work.
+func (library *Library) isBuilder(ctx context.Context, replay control.ReplayState) bool {
+	if !library.canBuild(replay) {
+		return false
+	}
 	ids := library.listServers()
 	start := max(slices.IndexFunc(ids, func(id deployment.ServerID) bool { return library.getServerName(id) == replay.Builder }), 0)
-	ids = slices.Concat(ids[start:], ids[:start])
-	return library.canBuild(replay) && !slices.ContainsFunc(ids[:slices.Index(ids, library.config.ID)], func(id deployment.ServerID) bool {
-		return library.config.IsReachable(id) && !replay.HasBuilderFailed(library.getServerName(id))
+	if ids = slices.Concat(ids[start:], ids[:start]); library.reachesEnoughSources() {
+		ids = ids[:slices.Index(ids, library.config.ID)]
+	}
+	return !slices.ContainsFunc(ids, func(id deployment.ServerID) bool {
+		return id != library.config.ID && library.config.IsReachable(id) && !replay.HasBuilderFailed(library.getServerName(id)) && library.queryReadiness(ctx, id)
 	})
+}
+
+// queryReadiness reports whether the server with id answers that it could build a whole replay.
+func (library *Library) queryReadiness(ctx context.Context, id deployment.ServerID) bool {
+	token, err := library.issueServerToken()
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, copyIdleTimeout)
+	defer cancel()
+	response, err := httpapi.SendRequest(ctx, library.config.Client, http.MethodGet, library.config.Deployment.GetServer(id).URL+readinessPath, token, nil)
+	return err == nil && response.Body.Close() == nil
+}
+
+// serveReadiness answers queryReadiness.
+func (library *Library) serveReadiness(writer http.ResponseWriter, request *http.Request) error {
+	if err := library.checkServerToken(request); err != nil {
+		return err
+	}
+	if library.config.IsRehearsing || library.config.GetControl() == nil || !library.reachesEnoughSources() {
+		return httpapi.NewProblem(http.StatusConflict, "this server is starting, draining or rehearsing, or does not reach enough servers of each region")
+	}
+	writer.WriteHeader(http.StatusNoContent)
+	return nil
 }

@@ -93,10 +93,17 @@ func (library *Library) downloadFile(ctx context.Context, sourceURL, path string
 	return errors.Join(err, file.Close())
 }
 
-// serveCopy also serves files that this server has yet to verify, since the caller checks their digests.
-func (library *Library) serveCopy(writer http.ResponseWriter, request *http.Request) error {
+func (library *Library) checkServerToken(request *http.Request) error {
 	if !archive.HasReplayToken(request, library.config.Deployment) {
 		return httpapi.NewProblem(http.StatusUnauthorized, "the request has no valid token, expected one that a server of this deployment has signed")
+	}
+	return nil
+}
+
+// serveCopy also serves files that this server has yet to verify, since the caller checks their digests.
+func (library *Library) serveCopy(writer http.ResponseWriter, request *http.Request) error {
+	if err := library.checkServerToken(request); err != nil {
+		return err
 	}
 	file, err := os.OpenInRoot(library.config.Directory, filepath.Join(request.PathValue("directory"), request.PathValue("name")))
 	if err != nil {

@@ -85,12 +85,12 @@ type Library struct {
 	hasAppliedEarlierLog map[string]bool
 }
 
-// job obtains the files of one request. It is cancelled when their directory's name changes, or isBuilder becomes false.
+// job obtains the files of one request. It is cancelled when their directory's name changes, or canBuild becomes false.
 type job struct {
-	replay    control.ReplayState
-	isBuilder bool
-	cancel    context.CancelFunc
-	isDone    atomic.Bool
+	replay   control.ReplayState
+	canBuild bool
+	cancel   context.CancelFunc
+	isDone   atomic.Bool
 }
 
 // CopyStatus is one server's part in a replay.
@@ -168,11 +168,11 @@ func (library *Library) Run(ctx context.Context) {
 	defer jobs.Wait()
 	startJob := func(meeting control.MeetingState) *job {
 		jobCtx, cancel := context.WithCancel(ctx)
-		started := &job{replay: meeting.Replay, isBuilder: library.isBuilder(meeting.Replay), cancel: cancel}
+		started := &job{replay: meeting.Replay, canBuild: library.canBuild(meeting.Replay), cancel: cancel}
 		jobs.Go(func() {
 			defer started.isDone.Store(true)
 			defer cancel()
-			library.obtainFiles(jobCtx, meeting, started.isBuilder)
+			library.obtainFiles(jobCtx, meeting, started.canBuild)
 		})
 		return started
 	}
@@ -208,7 +208,7 @@ func (library *Library) reconcile(startJob func(control.MeetingState) *job) (err
 		isCurrent := slices.ContainsFunc(meetings, func(meeting control.MeetingState) bool {
 			return getDirectoryName(meeting.Replay) == getDirectoryName(running.replay)
 		})
-		if !isCurrent || library.isPaused(snapshot) || running.isBuilder && !library.isBuilder(running.replay) {
+		if !isCurrent || library.isPaused(snapshot) || running.canBuild && !library.canBuild(running.replay) {
 			running.cancel()
 		}
 	}

@@ -17,8 +17,8 @@ import (
 // disk costs little bandwidth, and a server that starts is asked again soon.
 const retryFactor, minRetryDelay = 4, time.Second
 
-// obtainFiles makes one attempt to store the meeting's replay: from the disk, from another server or, if isBuilder, from the recording.
-func (library *Library) obtainFiles(ctx context.Context, meeting control.MeetingState, isBuilder bool) {
+// obtainFiles makes one attempt to store the meeting's replay: from the disk, from another server or, if canBuild and it is the builder, from the recording.
+func (library *Library) obtainFiles(ctx context.Context, meeting control.MeetingState, canBuild bool) {
 	if meeting.Replay.IsPublished() && library.loadFiles(ctx, meeting.Replay) {
 		return
 	}
@@ -26,9 +26,9 @@ func (library *Library) obtainFiles(ctx context.Context, meeting control.Meeting
 	if meeting.Replay.IsPublished() {
 		err = library.copyFiles(ctx, meeting.Replay)
 	}
-	if errors.Is(err, errNoCopy) && isBuilder {
+	if errors.Is(err, errNoCopy) && canBuild && library.isBuilder(ctx, meeting.Replay) {
 		err = library.buildFiles(ctx, meeting)
-		if err != nil && !meeting.Replay.IsPublished() {
+		if err != nil && !errors.Is(err, errBetterBuilder) && !meeting.Replay.IsPublished() {
 			err = errors.Join(err, library.recordFailure(ctx, meeting, err))
 		}
 	}

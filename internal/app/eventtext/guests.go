@@ -2,7 +2,6 @@ package eventtext
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/binary"
 	"net/http"
 	"slices"
@@ -50,11 +49,10 @@ func listGuests(state *board.Board) []Guest {
 	return guests
 }
 
-// newInvitation draws an unused speaker ID at random, since servers share no counter. Speaker is 0 if all are used.
-func newInvitation(questionID board.ID, others []board.Invitation, snapshot *control.Snapshot) board.Invitation {
+// newInvitation derives an unused speaker ID from the invitation's, since servers share no counter. Speaker is 0 if all are used.
+func newInvitation(questionID board.ID, state *board.Board, snapshot *control.Snapshot) board.Invitation {
 	const idCount = media.MaxSpeakerID + 1 - auth.FirstGuestSpeakerID
-	invitation := board.Invitation{QuestionID: questionID, State: board.Invited}
-	_, _ = rand.Read(invitation.ID[:]) // It never fails.
+	invitation, others := state.NewInvitation(questionID), state.ListInvitations()
 	for offset := range idCount {
 		id := auth.FirstGuestSpeakerID + (media.SpeakerID(binary.BigEndian.Uint16(invitation.ID[:]))+offset)%idCount
 		if !snapshot.HasSpeaker(id) && !slices.ContainsFunc(others, func(other board.Invitation) bool { return other.Speaker == id }) {
@@ -76,7 +74,7 @@ func (service *Service) postInvitation(current call) (any, error) {
 	}
 	var invitation board.Invitation
 	if err := service.useBoard(func(state *board.Board) error {
-		invitation = newInvitation(body.QuestionID, state.ListInvitations(), current.control)
+		invitation = newInvitation(body.QuestionID, state, current.control)
 		_, err := state.PrepareInvitation(invitation)
 		return err
 	}); err != nil {

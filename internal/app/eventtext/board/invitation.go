@@ -1,6 +1,8 @@
 package board
 
 import (
+	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
@@ -38,8 +40,20 @@ func (invitation Invitation) GetGuestSubject() string {
 	return fmt.Sprintf("%s%x", auth.GuestSubjectPrefix, invitation.ID[:4])
 }
 
+// NewInvitation returns the next invitation for the question with questionID, without a Speaker. Servers that get a retry before
+// each other's record return the same one.
+func (board *Board) NewInvitation(questionID ID) Invitation {
+	for index := 0; ; index++ {
+		digest := sha256.Sum256(encodeJSON([]any{questionID, index}))
+		if _, isKnown := board.invitations[ID(digest[:])]; !isKnown {
+			return Invitation{ID: ID(digest[:]), QuestionID: questionID, State: Invited}
+		}
+	}
+}
+
 func (board *Board) applyInvitation(added *Invitation) {
-	if slices.Index(invitationStates, added.State) > slices.Index(invitationStates, board.invitations[added.ID].State) {
+	old := board.invitations[added.ID]
+	if cmp.Or(slices.Index(invitationStates, added.State)-slices.Index(invitationStates, old.State), cmp.Compare(old.Speaker, added.Speaker)) > 0 {
 		board.invitations[added.ID] = *added
 	}
 }

@@ -10,6 +10,10 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // forkFixture returns another server's copy of state.
@@ -150,4 +154,36 @@ func TestResultIsProvisionalUntilEveryServerHasConfirmedTheSameTotals(t *testing
 	checkPending("eu-1")
 	confirmTotals(europe, "eu-1")
 	checkPending()
+}
+
+func TestInvitationThatIsRetriedOnAnotherServerExistsOnce(t *testing.T) {
+	first := newFixture(t)
+	question := first.askQuestion(Question{Text: "Why?", Name: "Eve", Subject: "eve"})
+	second := first.forkFixture()
+	for index, side := range []*fixture{first, second} {
+		invitation := side.NewInvitation(question)
+		invitation.Speaker = auth.FirstGuestSpeakerID + media.SpeakerID(index)
+		side.addRecord(side.PrepareInvitation(invitation))
+	}
+	expected := first.ListInvitations()
+	checkUnion(t, fmt.Sprint(expected), func(state *Board) any { return state.ListInvitations() }, first, second)
+
+	expected[0].State = Ended
+	first.addRecord(first.PrepareInvitation(expected[0]))
+	first.addRecord(first.PrepareInvitation(first.NewInvitation(question)))
+	if next := first.ListInvitations(); len(next) != 1 || next[0].GetGuestSubject() == expected[0].GetGuestSubject() {
+		t.Errorf("the invitations after the end of %v are %v, expected one with another subject", expected[0], next)
+	}
+}
+
+func TestPersonWhoVotesOnBothCopiesOfARetriedPollCountsOnce(t *testing.T) {
+	first, second := newFixture(t), newFixture(t)
+	for index, side := range []*fixture{first, second} {
+		side.addRecord(side.PrepareVote(Vote{Target: side.openPoll(), Subject: "eve", Choice: index, Client: "laptop"}, int64(1+index)))
+	}
+	first.mergeFixture(second)
+	bug := knownbug.ExpectFailure(t, "n-text1", `counts are \[1 1\]`)
+	if counts := first.ListPolls()[0].Counts; !slices.Equal(counts, []int{0, 1}) {
+		bug.Errorf("the counts are %v, expected [0 1]", counts)
+	}
 }

@@ -2,8 +2,12 @@
 
 **Found by** a tester (a model) who followed the manual.
 
-**Symptom.** `diagnose` blames a distant server that is down for an attendee with full video. An export from backups alone has the meeting's name as its title.
+**Symptom.** `diagnose` blamed a distant server that was down for an attendee with full video.
 
-**Cause.** Not examined. The backup's advice, the row's other half, is fixed with S5.
+**Cause.** Every problem of a link or a speaker counted as a possible cause for every attendee.
 
-**Open.** No fix was tried, and no test is marked.
+**Fix.** A link to another region counts only if a speaker on stage is there, and it loses packets or was the last link to that region. A speaker counts only on stage. The backup's advice, the row's other half, is fixed with S5.
+
+**Cost.** None.
+
+**Test.** `TestOnlyProblemsOnThePathOfOnAirMediaAffectAttendees`.

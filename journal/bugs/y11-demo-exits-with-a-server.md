@@ -2,8 +2,12 @@
 
 **Found by** a tester (a model) who used the pages.
 
-**Symptom.** `demo` exits if one of its servers is killed, and a speaker's link that is issued in its directory has the ID of a running speaker.
+**Symptom.** `demo` exited if one of its servers was killed, and a speaker's link that was issued in its directory had the ID of a running speaker. By reading, a guest's or such a speaker's frames also counted as `wrong_chunk`.
 
-**Cause.** Not examined.
+**Cause.** The demo took every exit of a server for a crash, and numbered its speakers without `speakers.csv`. Its audit expected to have observed every speaker but the page's.
 
-**Open.** No fix was tried, and no test is marked.
+**Fix.** Only an exit status above 0 ends the demo. It records its speakers in the file, and checks later speakers as it does the page's.
+
+**Cost.** The region of such a speaker is unknown to the audit, so their bytes count toward each region's allowance on the backbone.
+
+**Test.** `TestDemoOutlastsAKilledServerAndReservesItsSpeakerIDs`, `TestGuestsFramesAreCheckedOnlyForOrder`.

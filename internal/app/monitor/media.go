@@ -61,13 +61,28 @@ func getLossShare(first, last ingest.LossCounts) float64 {
 func (check *mediaCheck) findLinkProblems(first, last *mediaSample) (problems []Problem) {
 	for index, peer := range last.Peers[:min(len(first.Peers), len(last.Peers))] {
 		name := check.Server.Deployment.GetServer(peer.ID).Name
+		var problem Problem
 		if share := getLossShare(first.Peers[index].Loss, peer.Loss); !peer.IsReachable {
-			problems = append(problems, newProblem(LinkDown, name, "The link to %s is down.", name))
+			problem = newProblem(LinkDown, name, "The link to %s is down.", name)
 		} else if share > maxLossShare {
-			problems = append(problems, newProblem(LinkLoss, name, "The link to %s loses %.0f%% of its packets.", name, 100*share))
+			problem = newProblem(LinkLoss, name, "The link to %s loses %.0f%% of its packets.", name, 100*share)
+		} else {
+			continue
 		}
+		problem.isOffMediaPath = peer.ID.Region != check.Server.ID.Region && !last.dependsOnLink(peer)
+		problems = append(problems, problem)
 	}
 	return problems
+}
+
+// dependsOnLink reports whether on-air media of another region uses the link to peer, or has no other link.
+func (sample *mediaSample) dependsOnLink(peer ingest.PeerStatus) bool {
+	hasSpeaker := slices.ContainsFunc(sample.Speakers, func(speaker ingest.SpeakerStatus) bool {
+		return speaker.IsOnStage && speaker.Region == int(peer.ID.Region)
+	})
+	return hasSpeaker && (peer.IsReachable || !slices.ContainsFunc(sample.Peers, func(other ingest.PeerStatus) bool {
+		return other.IsReachable && other.ID.Region == peer.ID.Region
+	}))
 }
 
 // findSpeakerProblems judges the speakers who publish to this region.
@@ -78,7 +93,7 @@ func (check *mediaCheck) findSpeakerProblems(first, last *mediaSample) (problems
 		if speaker.Region != int(check.Server.ID.Region) {
 			continue
 		}
-		name, lossShare := cmp.Or(speaker.Name, speaker.Subject), 0.0
+		name, lossShare, firstIndex := cmp.Or(speaker.Name, speaker.Subject), 0.0, len(problems)
 		if index := slices.IndexFunc(first.Speakers, func(earlier ingest.SpeakerStatus) bool { return earlier.ID == speaker.ID }); index >= 0 {
 			lossShare = getLossShare(first.Speakers[index].Uplink, speaker.Uplink)
 		}
@@ -96,6 +111,9 @@ func (check *mediaCheck) findSpeakerProblems(first, last *mediaSample) (problems
 		}
 		if texts := (speaker.WarningFlags &^ media.CongestionWarning).ListTexts(); len(texts) > 0 {
 			problems = append(problems, newProblem(SpeakerEncoder, name, "%s: %s.", name, strings.Join(texts, ". ")))
+		}
+		for index := firstIndex; index < len(problems); index++ {
+			problems[index].isOffMediaPath = !speaker.IsOnStage
 		}
 	}
 	return problems

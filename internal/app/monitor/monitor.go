@@ -55,6 +55,8 @@ type Problem struct {
 	Kind    Kind   `json:"kind"`
 	Subject string `json:"subject"`
 	Detail  string `json:"detail"`
+	// isOffMediaPath is true for a link or a speaker through which no on-air media has to pass.
+	isOffMediaPath bool
 }
 
 // AffectsSite reports whether the problem can spoil the media of an attendee of site, which is empty outside the subnet map.
@@ -62,7 +64,7 @@ func (problem Problem) AffectsSite(site string) bool {
 	if problem.Kind == EgressCap || problem.Kind == SitePeersBlocked {
 		return problem.Subject == cmp.Or(site, unmappedSite)
 	}
-	return slices.Contains([]Kind{SpeakerUplink, SpeakerEncoder, LinkDown, LinkLoss}, problem.Kind)
+	return !problem.isOffMediaPath && slices.Contains([]Kind{SpeakerUplink, SpeakerEncoder, LinkDown, LinkLoss}, problem.Kind)
 }
 
 func newProblem(kind Kind, subject, format string, arguments ...any) Problem {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/server/ingest"
 )
@@ -35,7 +36,7 @@ func TestOnlyAServerOutsideTheMajorityReportsItsConfiguration(t *testing.T) {
 	if problems := compareConfigurations(current.Configuration, map[string]Description{"b": current, "c": stale}); len(problems) != 0 {
 		t.Errorf("problems of a current server are %v, expected none", problems)
 	}
-	expected := Problem{ConfigurationDiffers, "title", `title is "Q1" here, and "Q2" on a, b.`}
+	expected := Problem{Kind: ConfigurationDiffers, Subject: "title", Detail: `title is "Q1" here, and "Q2" on a, b.`}
 	if problems := compareConfigurations(stale.Configuration, map[string]Description{"a": current, "b": current}); len(problems) != 1 || problems[0] != expected {
 		t.Errorf("problems of a stale server are %v, expected %v", problems, expected)
 	}
@@ -86,6 +87,32 @@ func TestASpeakerWhoLeavesBetweenTwoRoundsIsNotReported(t *testing.T) {
 		sample.Control, sample.Speakers = control.NewSnapshot("q1", true), []ingest.SpeakerStatus{speaker}
 		if problems := check.findSpeakerProblems(sample, sample); len(problems) != 0 {
 			t.Errorf("problems are %v, expected none", problems)
+		}
+	}
+}
+
+func TestOnlyProblemsOnThePathOfOnAirMediaAffectAttendees(t *testing.T) {
+	servers := &config.Deployment{}
+	servers.Regions = []deployment.Region{{Servers: []deployment.Server{{Name: "eu-1"}}}, {Servers: []deployment.Server{{Name: "us-1"}, {Name: "us-2"}}}}
+	check := mediaCheck{Monitor: New(Config{Server: &config.LoadedServer{Deployment: servers}})}
+	for _, test := range []struct {
+		isOnStage, isSecondReachable bool
+		expected                     string
+	}{{true, true, "Ann"}, {true, false, "us-1 us-2 Ann"}, {false, false, ""}} {
+		sample := &mediaSample{}
+		sample.Peers = []ingest.PeerStatus{{ID: deployment.ServerID{Region: 1}}, {ID: deployment.ServerID{Region: 1, Index: 1}, IsReachable: test.isSecondReachable}}
+		sample.Speakers = []ingest.SpeakerStatus{
+			{SpeakerState: control.SpeakerState{ID: 1, Name: "Ann", IsOnStage: test.isOnStage}, IsLate: true},
+			{SpeakerState: control.SpeakerState{ID: 2, Name: "Bo", IsOnStage: test.isOnStage}, Region: 1},
+		}
+		var subjects []string
+		for _, problem := range append(check.findLinkProblems(sample, sample), check.findSpeakerProblems(sample, sample)...) {
+			if problem.AffectsSite("") {
+				subjects = append(subjects, problem.Subject)
+			}
+		}
+		if actual := strings.Join(subjects, " "); actual != test.expected {
+			t.Errorf("%+v: the problems of %q affect attendees, expected those of %q", test, actual, test.expected)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -15,6 +16,7 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/app/signin/roster"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/settings"
@@ -97,6 +99,7 @@ func Start(ctx context.Context, demoConfig Config) (*Meeting, error) {
 		func() error { return meeting.startStudio(ctx) },
 		func() error { return meeting.startSpeakers(clipCtx) },
 		func() error { return meeting.startAttendees(ctx) },
+		meeting.reserveSpeakerIDs,
 		meeting.issueServerLinks,
 		func() error { return meeting.startText(clipCtx) },
 		func() error { return meeting.waitUntilPlaying(ctx) },
@@ -127,6 +130,13 @@ func (meeting *Meeting) startSpeakers(ctx context.Context) error {
 		meeting.clips.Go(func() { meeting.playClip(ctx, index, agent) })
 	}
 	return nil
+}
+
+// reserveSpeakerIDs makes `meshrelay token` give other IDs to further speakers.
+func (meeting *Meeting) reserveSpeakerIDs() error {
+	speakers := meeting.cluster.Speakers
+	meeting.audit.SetLastSpeakerID(speakers[len(speakers)-1].Speaker)
+	return roster.RecordSpeakers(filepath.Join(meeting.config.Directory, roster.SpeakersFileName), speakers)
 }
 
 func (meeting *Meeting) startAttendees(ctx context.Context) error {
@@ -176,7 +186,7 @@ func (meeting *Meeting) waitUntilPlaying(ctx context.Context) error {
 }
 
 // Run holds the meeting until ctx ends, stops it, and returns what the audit found. It fails early if a
-// server ends by itself.
+// server crashes, and goes on without one that is stopped or killed.
 func (meeting *Meeting) Run(ctx context.Context) (*Result, error) {
 	ticker := time.NewTicker(checkInterval)
 	defer ticker.Stop()
@@ -188,8 +198,8 @@ func (meeting *Meeting) Run(ctx context.Context) (*Result, error) {
 		}
 		for index, process := range meeting.cluster.Processes {
 			// Outside Linux an interrupt also reaches the servers.
-			if err := process.GetExitError(); err != nil && ctx.Err() == nil {
-				return nil, fmt.Errorf("%s: %w", meeting.cluster.Servers[index].Name, err)
+			if process.HasCrashed() && ctx.Err() == nil {
+				return nil, fmt.Errorf("%s: %w", meeting.cluster.Servers[index].Name, process.GetExitError())
 			}
 		}
 		for region, agents := range meeting.attendees {

@@ -66,6 +66,21 @@ func LoadSpeakerIDs(path string) (map[string]media.SpeakerID, error) {
 	return ids, nil
 }
 
+// RecordSpeakers adds the subjects of speakers to the file at path. It fails if that would give one of them another ID.
+func RecordSpeakers(path string, speakers []auth.Claims) error {
+	var assigned []*auth.Claims
+	for _, claims := range speakers {
+		assigned = append(assigned, &claims)
+	}
+	if err := assignSpeakerIDs(path, assigned); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(assigned, speakers, func(actual *auth.Claims, expected auth.Claims) bool { return actual.Speaker == expected.Speaker }) {
+		return fmt.Errorf("%s has other speakers, expected a new file", path)
+	}
+	return nil
+}
+
 // assignSpeakerIDs sets the ID of each speaker from the file at path. A new subject gets the highest
 // ID plus 1, which is on disk before any token carries it: two speakers with one ID would supersede
 // each other. The temporary file is also the lock against a concurrent assignment.

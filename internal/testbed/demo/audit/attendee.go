@@ -60,7 +60,7 @@ func (attendee *Attendee) PlayFrame(now clock.Instant, frame *media.PlayedFrame)
 	audit.report.PlayedFrameCounts[frame.Stream.Kind]++
 	attendee.hasAudio = attendee.hasAudio || frame.Stream.Kind == media.Audio
 	attendee.hasPicture = attendee.hasPicture || frame.Channels&media.PictureChannels != 0
-	if frame.Stream.Speaker == audit.page.id {
+	if audit.isUnobserved(frame.Stream.Speaker) {
 		audit.page.playTime = now
 		return
 	}

@@ -53,6 +53,18 @@ func (meeting *history) saveFirstChunk(servers ...deployment.ServerID) {
 	meeting.speaker.NoteChunksSaved(captureTime, stream, 0, 1)
 }
 
+func TestGuestsFramesAreCheckedOnlyForOrder(t *testing.T) {
+	meeting := newHistory(t)
+	meeting.SetLastSpeakerID(stream.Speaker)
+	for _, counter := range []uint32{0, 1, 1} {
+		meeting.attendee.PlayFrame(captureTime, &media.PlayedFrame{Stream: media.StreamID{Epoch: 5, Speaker: 3072}, FirstCounter: counter, Payloads: [][]byte{{1}}})
+	}
+	meeting.playFrame(0, 9, 0)
+	if actual, expected := meeting.GetReport().Violations, (map[checker.Violation]int{checker.Order: 1, checker.WrongChunk: 1}); !maps.Equal(actual, expected) {
+		t.Errorf("the violations are %v, expected %v", actual, expected)
+	}
+}
+
 func TestAuditCatchesEachFaultyHistory(t *testing.T) {
 	type violations = map[checker.Violation]int
 	first, second, foreign := deployment.ServerID{}, deployment.ServerID{Index: 1}, deployment.ServerID{Region: 1, Index: 2}

@@ -26,10 +26,28 @@ func (audit *Audit) GetPagePlayTime() clock.Instant {
 	return audit.page.playTime
 }
 
+// unknownRegion is the region of a speaker above the ID of SetLastSpeakerID.
+const unknownRegion = -1
+
+// SetLastSpeakerID names the highest ID of the meeting's own speakers. Guests and holders of later links are checked as the page's speaker is.
+func (audit *Audit) SetLastSpeakerID(id media.SpeakerID) {
+	audit.mutex.Lock()
+	defer audit.mutex.Unlock()
+	audit.lastSpeakerID = id
+}
+
+func (audit *Audit) isUnobserved(id media.SpeakerID) bool {
+	return id == audit.page.id || audit.lastSpeakerID != 0 && id > audit.lastSpeakerID
+}
+
 // adoptStoredChunk takes the first stored copy of a chunk as what was sent.
 func (audit *Audit) adoptStoredChunk(chunk media.Chunk) {
 	if audit.streams[chunk.Stream] == nil {
-		audit.streams[chunk.Stream] = &sentStream{region: audit.page.region}
+		region := unknownRegion
+		if chunk.Stream.Speaker == audit.page.id {
+			region = audit.page.region
+		}
+		audit.streams[chunk.Stream] = &sentStream{region: region}
 	}
 	sent := audit.streams[chunk.Stream]
 	for len(sent.chunks) <= int(chunk.Counter) {

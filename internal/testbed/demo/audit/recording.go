@@ -97,7 +97,7 @@ func (audit *Audit) CheckRecording(ctx context.Context, meeting string, director
 }
 
 func (audit *Audit) noteStoredChunk(server deployment.ServerID, chunk media.Chunk) {
-	if chunk.Stream.Speaker == audit.page.id {
+	if audit.isUnobserved(chunk.Stream.Speaker) {
 		audit.adoptStoredChunk(chunk)
 	}
 	sent := audit.findChunk(chunk.Stream, chunk.Counter)

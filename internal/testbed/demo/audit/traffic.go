@@ -42,7 +42,7 @@ func (audit *Audit) CheckBackbone(sourceRegion int, wireBytes int64, duration ti
 	defer audit.mutex.Unlock()
 	var payloadBytes int64
 	for _, sent := range audit.streams {
-		if sent.region == sourceRegion {
+		if sent.region == sourceRegion || sent.region == unknownRegion {
 			payloadBytes += sent.payloadBytes
 		}
 	}

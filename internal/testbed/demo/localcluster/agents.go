@@ -9,13 +9,15 @@ import (
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/speaker"
 )
 
 // AddSpeaker returns the claims of a speaker with the next speaker ID.
 func (cluster *Cluster) AddSpeaker(name string, region int) auth.Claims {
-	cluster.speakerCount++
-	return auth.Claims{Subject: name, Name: name, Role: auth.Speaker, Speaker: cluster.speakerCount, Region: cluster.Deployment.Regions[region].Name}
+	claims := auth.Claims{Subject: name, Name: name, Role: auth.Speaker, Speaker: media.SpeakerID(len(cluster.Speakers) + 1), Region: cluster.Deployment.Regions[region].Name}
+	cluster.Speakers = append(cluster.Speakers, claims)
+	return claims
 }
 
 // StartSpeaker starts a speaker agent in this process, with the next speaker ID, and returns it with the

@@ -13,7 +13,6 @@ import (
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/deployment"
-	"example.com/meshrelay/internal/protocol/media"
 )
 
 const tokenLifetime = 24 * time.Hour
@@ -42,10 +41,11 @@ type Config struct {
 type Cluster struct {
 	*config.Cluster
 	// Processes is in the order of Servers.
-	Processes             []*Process
-	Backbone              *Backbone
+	Processes []*Process
+	Backbone  *Backbone
+	// Speakers has the results of AddSpeaker.
+	Speakers              []auth.Claims
 	directory, executable string
-	speakerCount          media.SpeakerID
 }
 
 // Start writes the configuration, starts the servers and waits until they are ready. The caller calls Stop.

@@ -77,6 +77,11 @@ func (process *Process) GetExitError() error {
 	}
 }
 
+// HasCrashed reports whether the process has ended with an error of its own, and not by a signal or a drain.
+func (process *Process) HasCrashed() bool {
+	return process.GetExitError() != nil && process.command.ProcessState.ExitCode() > 0
+}
+
 func (process *Process) readLogTail() []byte {
 	log, _ := os.ReadFile(process.logPath) // The log only adds detail to another error.
 	return log[max(len(log)-logTailBytes, 0):]

@@ -33,7 +33,8 @@ var actionKinds = map[Kind]control.ActionKind{
 }
 
 const (
-	// restoreDeadline is when the speakers must be on air again. Their media is owed from 2 s later, which ends the recoveryTime.
+	// restoreDeadline is when the speakers must be on air again, counted from Meeting.Uptime. Their media is owed from 2 s later, which
+	// ends the recoveryTime.
 	restoreDeadline     = faultTime + recoveryTime - 2*time.Second
 	restorePollInterval = 100 * time.Millisecond
 )
@@ -51,7 +52,7 @@ func (fault Fault) getRequest() simulator.Request {
 }
 
 // addCommand schedules the command, and tells the checker whose media it can keep from the attendees.
-func (fault Fault) addCommand(options *simulator.Options) {
+func (fault Fault) addCommand(options *simulator.Options, uptime time.Duration) {
 	options.HasCommands, options.StartsWaiting = true, options.StartsWaiting || fault.Kind == StartWaiting
 	if fault.Kind != StartWaiting {
 		options.Faults = append(options.Faults, simulator.Fault{At: fault.Start, Apply: func(simulation *simulator.Simulation) {
@@ -62,7 +63,7 @@ func (fault Fault) addCommand(options *simulator.Options) {
 			}
 		}})
 	}
-	period := checker.Period{Start: fault.Start, End: restoreDeadline}
+	period := checker.Period{Start: fault.Start, End: uptime + restoreDeadline}
 	switch fault.Kind {
 	case StartWaiting:
 		period.Start = 0
@@ -108,7 +109,7 @@ func (restorer *stageRestorer) advance(simulation *simulator.Simulation) {
 			producer.InsistOnCommand(request)
 		}
 	}
-	if next := simulation.GetTime() + restorePollInterval; next <= restoreDeadline {
+	if next := simulation.GetTime() + restorePollInterval; next <= restorer.trial.Meeting.Uptime+restoreDeadline {
 		simulation.AddFault(simulator.Fault{At: next, Apply: restorer.advance})
 	}
 }

@@ -21,7 +21,10 @@
 //   - Servers: Partition of the region in one or both directions; cut links between some servers; wall clocks wrong by
 //     25 s; power loss, pause or full disk on all of a region's servers; restart of all servers in any order.
 //   - Regions: From seed 4,000,000 on, in half the trials: an early end, backups at any time, and restores of a region
-//     from them. From 5,000,000 on, also pages, a stall or restart of all servers, and a mass reload.
+//     from them. From 5,000,000 on, also pages, a stall or restart of all servers, and a mass reload. From 6,000,000 on,
+//     also firewalled offices, the loss of all servers but one, the loss of one or both directions between a region's
+//     participants and its servers, outages of single attendees, and fallback regions. Three in four of the trials with
+//     a fallback region start their faults after 24 s, and all times below are that much later.
 //   - Speakers and attendees: Congested link, new address.
 //   - Speakers: A second program with the same token. From seed 1,000,000 on, also still screens, and speakers who
 //     start talking together.

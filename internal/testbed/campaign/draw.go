@@ -75,6 +75,10 @@ func DrawTrial(seed uint64) (*Trial, error) {
 	if seed >= FirstPageSeed {
 		drawer.addRegionFault()
 	}
+	if seed >= FirstOutageSeed {
+		drawer.addOutages()
+		drawer.delayFaults(meeting.Uptime)
+	}
 	return &Trial{Meeting: meeting, Plan: run, Faults: drawer.faults}, nil
 }
 

@@ -37,6 +37,9 @@ const (
 	// CutLink drops the packets between two servers, and CutFromServers those between one server and all others.
 	CutLink        Kind = "cut_link"
 	CutFromServers Kind = "cut_from_servers"
+	// BlockToServers drops a host's packets to all servers of its region, and BlockFromServers their packets to it.
+	BlockToServers   Kind = "block_to_servers"
+	BlockFromServers Kind = "block_from_servers"
 	// Partition separates the host's region from all others, and OneWayPartition drops the packets from
 	// the host's region to the Peer's.
 	Partition       Kind = "partition"
@@ -123,10 +126,10 @@ func (kind Kind) stopsProgram() bool {
 	return kind == Crash || kind == PowerLoss || kind == OldDisk || kind == EmptyDisk || kind == Leave
 }
 
-// addToOptions schedules the fault. index is unique among the faults of options.
-func (fault Fault) addToOptions(options *simulator.Options, index int) {
+// addToOptions schedules the fault. index is unique among the faults of options. uptime is Meeting.Uptime.
+func (fault Fault) addToOptions(options *simulator.Options, index int, uptime time.Duration) {
 	if fault.Kind.isCommand() {
-		fault.addCommand(options)
+		fault.addCommand(options, uptime)
 		return
 	}
 	addAction := func(at time.Duration, apply func(simulation *simulator.Simulation)) {
@@ -219,6 +222,17 @@ func (fault Fault) setActive(simulation *simulator.Simulation, run *plan.Plan, i
 	case CutLink:
 		Fault{Kind: BlockPeer, Peer: fault.Peer}.setLinkFault(target.GetHost(), run, isActive)
 		Fault{Kind: BlockPeer, Peer: fault.Host}.setLinkFault(simulation.GetNode(fault.Peer).GetHost(), run, isActive)
+	case BlockToServers, BlockFromServers:
+		for host, server := range run.Servers {
+			if server.Region != target.GetHost().GetInfo().Region {
+				continue
+			}
+			sender, receiver := fault.Host, host
+			if fault.Kind == BlockFromServers {
+				sender, receiver = receiver, sender
+			}
+			Fault{Kind: BlockPeer, Peer: receiver}.setLinkFault(simulation.GetNode(sender).GetHost(), run, isActive)
+		}
 	case ClockAhead, ClockBehind:
 		if isActive == (fault.Kind == ClockAhead) {
 			target.StepWallClock(clockSkew)

@@ -29,12 +29,18 @@ type Region struct {
 	AttendeeCount, SpeakerCount, ServerCount int
 	// IsOverloaded puts most attendees behind proxies, so that the egress cap limits their video.
 	IsOverloaded bool
+	// HasFirewalledOffices puts most attendees in offices without outside UDP.
+	HasFirewalledOffices bool
+	// FallbackRegion is the name of the fallback region, or empty.
+	FallbackRegion string
 }
 
 // Meeting holds the values that differ between the scenarios of trials.
 type Meeting struct {
 	Seed uint64
-	// Warmup contains the faults and the recovery from them. Duration is the time that must be good.
+	// Uptime precedes the faults.
+	Uptime time.Duration
+	// Warmup contains the Uptime, the faults and the recovery from them. Duration is the time that must be good.
 	Warmup, Duration          time.Duration
 	Regions                   []Region
 	BackboneDelay, TurnLength time.Duration
@@ -77,6 +83,9 @@ func drawMeeting(seed uint64, random *rand.Rand) Meeting {
 	}
 	if seed >= FirstPageSeed {
 		meeting.PagePercent = drawElement(random, 0, 50, 90, 100)
+	}
+	if seed >= FirstOutageSeed {
+		meeting.addFallbackRegionsAndOffices(random)
 	}
 	return meeting
 }

@@ -115,11 +115,11 @@ func (trial *Trial) Run(ctx context.Context, options simulator.Options) *Verdict
 	isNotAboutQuality := func(problem Problem) bool {
 		return problem.Kind != "liveness_main" && problem.Kind != "liveness_thumbnails"
 	}
-	if len(verdict.Problems) == 0 || slices.ContainsFunc(verdict.Problems, isNotAboutQuality) || trial.Meeting.Warmup != faultTime+recoveryTime {
+	if len(verdict.Problems) == 0 || slices.ContainsFunc(verdict.Problems, isNotAboutQuality) || trial.Meeting.Warmup != trial.Meeting.Uptime+faultTime+recoveryTime {
 		return verdict
 	}
 	extended := *trial
-	extended.Meeting.Warmup = faultTime + qualityRecoveryTime
+	extended.Meeting.Warmup = trial.Meeting.Uptime + faultTime + qualityRecoveryTime
 	var err error
 	if extended.Plan, err = extended.Meeting.BuildPlan(); err != nil {
 		verdict.addProblem("error", "%v", err)
@@ -134,8 +134,12 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 	options.Plan, options.WorkerCount, options.Faults = trial.Plan, 1, slices.Clone(options.Faults)
 	options.Settings.Cells = cmp.Or(trial.Meeting.Cells, options.Settings.Cells)
 	options.SourceOutages = slices.Clone(options.SourceOutages)
+	uptime := trial.Meeting.Uptime
+	if trial.Meeting.hasFallbackRegion() {
+		options.AccessOutages = []checker.Period{{Start: uptime, End: uptime + faultTime}}
+	}
 	for index, fault := range trial.Faults {
-		fault.addToOptions(&options, index)
+		fault.addToOptions(&options, index, uptime)
 	}
 	options.Faults = append(options.Faults, simulator.Fault{At: trial.Plan.End + checker.DrainTime - time.Microsecond, Apply: trial.cutAllPower})
 	options.Faults = append(options.Faults, simulator.Fault{At: trial.Plan.End, Apply: func(simulation *simulator.Simulation) {
@@ -145,7 +149,7 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 	}})
 	restorer := &stageRestorer{trial: trial}
 	if options.HasCommands {
-		options.Faults = append(options.Faults, simulator.Fault{At: faultTime, Apply: restorer.advance})
+		options.Faults = append(options.Faults, simulator.Fault{At: uptime + faultTime, Apply: restorer.advance})
 	}
 	verdict := &Verdict{Seed: trial.Meeting.Seed}
 	outcome, err := simulator.Run(ctx, options)
@@ -164,7 +168,7 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 		verdict.addProblem("error", "%s", warning)
 	}
 	if options.HasCommands && !restorer.isDone {
-		verdict.addProblem("liveness_commands", "a command is pending or refused at %v, expected all to be complete", restoreDeadline)
+		verdict.addProblem("liveness_commands", "a command is pending or refused at %v, expected all to be complete", uptime+restoreDeadline)
 	}
 	trial.checkLiveness(verdict)
 	return verdict

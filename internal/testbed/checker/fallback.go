@@ -39,8 +39,12 @@ func (shard *Shard) noteCrossRegionPacket(now time.Duration, from, to Host, wire
 	sums.FallbackTicks[tick]++
 }
 
-// listFallbackPeriods returns the times from each loss of all servers of region until fallbackGrace after the first has returned.
+// listFallbackPeriods returns the times from each loss of all servers of region until fallbackGrace after the first has returned,
+// and Config.AccessOutages with the same grace.
 func (evaluation *evaluation) listFallbackPeriods(region int) (periods []Period) {
+	for _, outage := range evaluation.meeting.config.AccessOutages {
+		periods = append(periods, Period{outage.Start, outage.End + fallbackGrace})
+	}
 	outages := evaluation.summary.ServerOutages
 	for _, last := range outages {
 		if int(last.Server.Region) != region || evaluation.countWorkingServers(region, last.Start) > 0 {

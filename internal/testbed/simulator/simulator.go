@@ -49,6 +49,8 @@ type Options struct {
 	Preemptions map[link.Role]Preemption
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
 	SourceOutages []checker.SourceOutage
+	// AccessOutages is checker.Config.AccessOutages.
+	AccessOutages []checker.Period
 	// SpareSpeakers adds one host for each element, with the token of the speaker at that index and a
 	// disk of its own. Their host indexes follow the plan's, and only a Fault starts them.
 	SpareSpeakers []int
@@ -139,6 +141,7 @@ func newSimulation(options Options) (*Simulation, error) {
 	run := options.Plan
 	checkerConfig := checker.NewConfig(run)
 	checkerConfig.SourceOutages = append(checkerConfig.SourceOutages, options.SourceOutages...)
+	checkerConfig.AccessOutages = options.AccessOutages
 	checkerConfig.StartsWaiting = checkerConfig.StartsWaiting || options.StartsWaiting
 	checkerConfig.HasCommands = checkerConfig.HasCommands || options.HasCommands || options.StartsWaiting
 	meeting, err := checker.NewMeeting(checkerConfig)

@@ -12,4 +12,7 @@
 //   - Pages: None, half, nine in ten or all of the attendees.
 //   - Events: Up to three faults or join bursts. In every second workload, all servers also stall or restart, or up to
 //     half of the attendees reload.
+//   - From seed 1,000,000 on: In a third, most attendees are in offices without outside UDP. Half have a fallback region,
+//     and their faults start after 24 s or more. Each loses all servers but one, one direction of some attendees' links, or
+//     the link of one attendee for up to 20 s.
 package workload

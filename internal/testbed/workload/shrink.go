@@ -30,6 +30,7 @@ func (workload *Workload) listSimplifications() (candidates []*Workload) {
 	}
 	addCandidate(workload.Media != referenceMedia, func(candidate *Workload) { candidate.Media = referenceMedia })
 	addCandidate(workload.PagePercent > 0, func(candidate *Workload) { candidate.PagePercent = 0 })
+	addCandidate(workload.HasFallbackRegion, func(candidate *Workload) { candidate.HasFallbackRegion = false })
 	addCandidate(workload.ChurnPercent > 0, func(candidate *Workload) { candidate.ChurnPercent = 0 })
 	addCandidate(workload.PlannedAttendeeCount > workload.AttendeeCount, func(candidate *Workload) {
 		candidate.PlannedAttendeeCount = candidate.AttendeeCount

@@ -61,7 +61,9 @@ type Workload struct {
 	ChurnPercent            int
 	// PagePercent is the share of the attendees that run in a page.
 	PagePercent int
-	Events      []Event
+	// HasFallbackRegion makes the other region the fallback region of the audience.
+	HasFallbackRegion bool
+	Events            []Event
 }
 
 // GetFirstJudgedSecond returns the second of the measured time from which the due quality is expected.

@@ -102,6 +102,8 @@ type Attendee struct {
 	state    State
 	// hasOverdueVideo and hasDirectives are work for the end of the current event.
 	hasOverdueVideo, hasDirectives bool
+	// lastAudioTime is the arrival of the last audio chunk.
+	lastAudioTime clock.Instant
 
 	sender     *peerlink.Sender
 	connection connection

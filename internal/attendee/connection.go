@@ -58,6 +58,7 @@ type connection struct {
 	refusedServers deployment.ServerSet
 	search         regionSearch
 	serverSearch   serverSearch
+	homeSearch     homeSearch
 }
 
 func (connection *connection) canDialStream(now clock.Instant) bool {
@@ -163,6 +164,7 @@ func (attendee *Attendee) superviseConnection() {
 		}
 	}
 	attendee.superviseRegion()
+	attendee.superviseHomeSearch()
 	attendee.superviseServerSearch()
 	if attendee.outage.isActive() {
 		if attendee.superviseOutage(); attendee.outage.isWaiting() {

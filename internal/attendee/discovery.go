@@ -113,6 +113,7 @@ func (attendee *Attendee) handleProbeReply(_ clock.Instant, server node.Endpoint
 	})
 	assignment := wire.DecodeAssignment(hint)
 	if index >= 0 && assignment.IsValid() { // A server that is not ready gives no hint, and ignores dials.
+		attendee.noteHomeAnswer(uint8(index), assignment)
 		attendee.handleReadyServer(uint8(index))
 	}
 	if server.IsStream || index < 0 || !connection.cells.isCandidate(uint8(index)) {

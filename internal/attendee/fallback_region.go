@@ -45,9 +45,14 @@ func (selector *cellSelector) isCandidate(server uint8) bool {
 	return !selector.region.Servers[server].IsVacant && deployment.IsFallbackServer(server) == selector.isInFallbackRegion()
 }
 
-func (selector *cellSelector) listCandidates() (servers []uint8) {
-	for index := range selector.region.Servers {
-		if selector.isCandidate(uint8(index)) {
+func (selector *cellSelector) listCandidates() []uint8 {
+	return selector.listServers(selector.isInFallbackRegion())
+}
+
+// listServers returns the servers of the fallback region if isFallback is true, and otherwise those of the attendee's own.
+func (selector *cellSelector) listServers(isFallback bool) (servers []uint8) {
+	for index, server := range selector.region.Servers {
+		if !server.IsVacant && deployment.IsFallbackServer(uint8(index)) == isFallback {
 			servers = append(servers, uint8(index))
 		}
 	}
@@ -68,7 +73,7 @@ func (selector *cellSelector) switchRegion() {
 }
 
 // superviseRegion changes between the attendee's region and its fallback region when no server answers. The return from
-// a fallback region that works is an ordinary move, which its cells assign.
+// a fallback region that works is an ordinary move, which its cells assign or a homeSearch starts.
 func (attendee *Attendee) superviseRegion() {
 	connection := &attendee.connection
 	search, cells := &connection.search, &connection.cells

@@ -77,6 +77,7 @@ func (attendee *Attendee) routeClosed(linkOwner any, err error) {
 }
 
 func (handler eventHandler) NoteAudio(stream media.StreamID, counter uint32, entry *store.Entry) {
+	handler.lastAudioTime = handler.now
 	handler.playout.NoteAudio(handler.now, stream, counter, entry)
 }
 
@@ -101,7 +102,7 @@ func (handler eventHandler) HandleControl(from *mesh.Supplier, messageType wire.
 		return wire.Dispatch(body, wire.ParseStatus, func(status wire.Status) { handler.handleStatus(link, status) })
 	case wire.AssignmentType:
 		return wire.Dispatch(body, wire.ParseAssignment, func(assignment wire.Assignment) {
-			if link == handler.connection.primary {
+			if link == handler.connection.primary && !handler.isReturningHome() {
 				handler.connection.cells.applyCorrection(handler.now, assignment)
 			}
 		})

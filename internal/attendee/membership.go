@@ -182,7 +182,7 @@ func (attendee *Attendee) handleStatus(link *serverLink, status wire.Status) {
 	attendee.countBackupAnswer(link, attendee.now.Sub(status.PingTime))
 	if link == connection.primary {
 		attendee.playout.ConfirmReception(status.PingTime)
-		link.fallbackDigest = status.FallbackDigest
+		link.fallbackDigest, link.isHomeUnreachable = status.FallbackDigest, status.IsHomeUnreachable
 		link.lastStatus, connection.isConserving, connection.redialSpread = attendee.now, status.IsConserving, status.RedialSpread
 		attendee.mesh.SetConserving(attendee.isConserving())
 	}

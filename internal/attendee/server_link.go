@@ -42,7 +42,9 @@ type serverLink struct {
 	health             wire.Health
 	// fallbackDigest is from the last wire.Status that it has sent as the primary.
 	fallbackDigest uint16
-	path           pathLoss
+	// isHomeUnreachable is from that wire.Status too.
+	isHomeUnreachable bool
+	path              pathLoss
 }
 
 func (link *serverLink) isEstablished() bool { return link != nil && link.supplier != nil }

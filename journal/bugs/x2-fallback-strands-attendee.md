@@ -23,4 +23,23 @@ covered all tests.
 attendees are split between both can use two floors, as it already could in a partition. The checker knows only outages of servers, and counts those packets
 as `cross_region_peer`, as it did before; the tests bound their time instead.
 
-**Open.** A tester (a model) cut the link between the two regions, and then an attendee's network. The fallback region hears no coordinator of the home region, so its guest cells are open and not on standby. An attendee whose primary answers never probes its own region, and plays nothing until the link returns. 1203d532 has this too. No fix was tried, and no test is marked.
+## A fallback region that is cut off from the home region
+
+**Found by** a tester (a model) of the first fix. 1203d532 has it too.
+
+**Symptom.** The link between the two regions is cut, and then an attendee's network for some seconds. It played nothing until the link returned.
+
+**Cause.** The fallback region hears no coordinator of the home region, so its guest cells are open and assign their own table. Only they started a return,
+and an attendee whose primary answers never probed its own region.
+
+**Fix.** Such a cell says so in each `Status` (`IsHomeUnreachable`). The attendee then probes its own region's servers in turn (`home_search.go`), and after an
+answer moves there as in any move: the primary stays until the new one answers. With audio it first waits 2 s, in which a fallback region that does hear the
+home region clears the flag and moves the groups in turn as before.
+
+**What failed.** The age of the newest manifest does not show missing media, since a server without speakers signs empty manifests. The arrival of audio does.
+
+**Test.** `TestAttendeesLeaveAFallbackRegionThatIsCutOffFromTheirOwn`: no audio before. Now it returns within 2 s of the repair, or within 5 s if the fallback region has a speaker.
+
+**Cost.** One optional byte in `Status`. While a region is lost, each of its attendees probes one of its servers every 1 to 2 s on UDP, and on TCP with a backoff up to 30 s,
+so after a long outage a page can take that long for each server that is still down. In a partition an attendee gets what its own region has, as without a fallback region,
+also if the only speaker is on the other side.

@@ -100,6 +100,9 @@ type Status struct {
 	Health       Health
 	// FallbackDigest is deployment.Region.ComputeFallbackDigest of the attendee's region. It is not encoded if it is 0.
 	FallbackDigest uint16
+	// IsHomeUnreachable is true in a cell of the fallback region that hears no coordinator of the attendee's own region, and so
+	// cannot assign the return. It follows FallbackDigest, and is not encoded if it is false.
+	IsHomeUnreachable bool
 }
 
 // AppendTo implements Message.
@@ -108,8 +111,11 @@ func (message Status) AppendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(appendInstant(appendInstant(buffer, message.PingTime), message.RegionTime), message.ClockID)
 	buffer = stripe.AppendLayout(append(buffer, byte(message.Standing), byte(message.WaitReason), byte(message.Health)), message.Layout)
 	buffer = appendFlags(buffer, message.HasSpareBudget, message.IsShort, message.IsConserving, message.IsGrowing, message.IsSiteCongested)
-	if buffer = appendMilliseconds(buffer, message.RedialSpread); message.FallbackDigest != 0 {
+	if buffer = appendMilliseconds(buffer, message.RedialSpread); message.FallbackDigest != 0 || message.IsHomeUnreachable {
 		buffer = binary.BigEndian.AppendUint16(buffer, message.FallbackDigest)
+	}
+	if message.IsHomeUnreachable {
+		buffer = appendFlags(buffer, true)
 	}
 	return finishMessage(buffer, start, StatusType)
 }
@@ -127,6 +133,7 @@ func ParseStatus(body []byte) (Status, error) {
 	if reader.GetRemainingBytes() > 0 {
 		message.FallbackDigest = reader.ReadUint16()
 	}
+	message.IsHomeUnreachable = reader.GetRemainingBytes() > 0 && reader.ReadBool()
 	if !message.Layout.IsValid() {
 		return Status{}, fmt.Errorf("parse status: stripe layout is %+v, expected both counts positive and at most %d stripes", message.Layout, stripe.MaxCount)
 	}

@@ -80,6 +80,10 @@ func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable bool) {
 	case sinceLoss < stableDuration+returnDuration:
 		table = guest.planReturn(sinceLoss - stableDuration)
 	}
+	if table != nil && guest.lossTime > guest.homeTime {
+		table = table.clone()
+		table.IsHomeUnreachable = true
+	}
 	isStandby := table == nil
 	if isStandby {
 		table = guest.homeTable

@@ -48,6 +48,8 @@ type SplitSite struct {
 type Table struct {
 	Groups     []Placement
 	SplitSites []SplitSite
+	// IsHomeUnreachable is wire.Status.IsHomeUnreachable. Only a GuestKeeper sets it, and it is not announced.
+	IsHomeUnreachable bool
 }
 
 // Applicant is what a cell knows of an attendee.
@@ -106,5 +108,6 @@ func (table *Table) clone() *Table {
 }
 
 func (table *Table) isEqual(other *Table) bool {
-	return other != nil && slices.Equal(table.Groups, other.Groups) && slices.Equal(table.SplitSites, other.SplitSites)
+	return other != nil && slices.Equal(table.Groups, other.Groups) && slices.Equal(table.SplitSites, other.SplitSites) &&
+		table.IsHomeUnreachable == other.IsHomeUnreachable
 }

@@ -36,7 +36,7 @@ func (meeting *Meeting) hasFallbackRegion() bool {
 }
 
 // addOutages adds one or two faults to the first region: the loss of several of its servers, the loss of one or both directions between
-// them and its attendees or all its participants, or an outage of a single attendee. A third meet a partition of the region.
+// them and its attendees or all its participants, or an outage of a single attendee. A third meet a CutBackbone.
 func (drawer *faultDrawer) addOutages() {
 	random := drawer.random
 	drawFirstRegionHost := func(role link.Role) int {
@@ -63,7 +63,7 @@ func (drawer *faultDrawer) addOutages() {
 			drawer.appendFault(drawElement(random, Isolate, BlockOutgoing, BlockIncoming), attendee, attendee, start, end)
 		}
 		if random.IntN(3) == 0 {
-			drawer.appendFault(Partition, server, server, start-drawer.drawDuration(3*time.Second), faultTime)
+			drawer.appendFault(CutBackbone, server, server, start-drawer.drawDuration(3*time.Second), faultTime)
 		}
 	}
 }

@@ -37,6 +37,9 @@ const (
 	// CutLink drops the packets between two servers, and CutFromServers those between one server and all others.
 	CutLink        Kind = "cut_link"
 	CutFromServers Kind = "cut_from_servers"
+	// CutBackbone drops the packets between the servers of the host's region and those of all others. Unlike in a Partition, its
+	// participants still reach their fallback region.
+	CutBackbone Kind = "cut_backbone"
 	// BlockToServers drops a host's packets to all servers of its region, and BlockFromServers their packets to it.
 	BlockToServers   Kind = "block_to_servers"
 	BlockFromServers Kind = "block_from_servers"
@@ -222,6 +225,15 @@ func (fault Fault) setActive(simulation *simulator.Simulation, run *plan.Plan, i
 	case CutLink:
 		Fault{Kind: BlockPeer, Peer: fault.Peer}.setLinkFault(target.GetHost(), run, isActive)
 		Fault{Kind: BlockPeer, Peer: fault.Host}.setLinkFault(simulation.GetNode(fault.Peer).GetHost(), run, isActive)
+	case CutBackbone:
+		region := run.Servers[fault.Host].Region
+		for host, server := range run.Servers {
+			for peer, other := range run.Servers {
+				if server.Region == region && other.Region != region {
+					Fault{Kind: CutLink, Host: host, Peer: peer}.setActive(simulation, run, isActive)
+				}
+			}
+		}
 	case BlockToServers, BlockFromServers:
 		for host, server := range run.Servers {
 			if server.Region != target.GetHost().GetInfo().Region {

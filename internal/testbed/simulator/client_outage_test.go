@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/simulator"
 )
 
@@ -39,6 +40,19 @@ func addOutage(options *simulator.Options, duration time.Duration, setOutage fun
 	options.Faults = append(options.Faults,
 		simulator.Fault{At: start, Apply: func(simulation *simulator.Simulation) { setOutage(simulation, true) }},
 		simulator.Fault{At: start + duration, Apply: func(simulation *simulator.Simulation) { setOutage(simulation, false) }})
+}
+
+// setHomeServersBlocked selects whether the packets between the attendee at index and the servers of east are dropped.
+func setHomeServersBlocked(simulation *simulator.Simulation, run *plan.Plan, index int, isBlocked bool) {
+	setBlocked := (*link.Host).UnblockPeer
+	if isBlocked {
+		setBlocked = (*link.Host).BlockPeer
+	}
+	for server := range run.Scenario.Regions[0].ServerCount {
+		attendeeHost, serverHost := run.GetAttendeeHost(index), run.GetServerHost(0, server)
+		setBlocked(simulation.GetNode(attendeeHost).GetHost(), serverHost)
+		setBlocked(simulation.GetNode(serverHost).GetHost(), attendeeHost)
+	}
 }
 
 // getMeanOfEast is getMean for the region east alone.
@@ -102,16 +116,8 @@ func TestAttendeesUseTheFallbackRegionWhileTheyCannotReachTheirServers(t *testin
 	runForClientsAndSeeds(t, 3, func(t *testing.T, settings string) {
 		options := newOptions(parseScenario(t, settings+settledFallbackSettings+"duration: 40s\n"))
 		addOutage(&options, 15*time.Second, func(simulation *simulator.Simulation, isActive bool) {
-			setBlocked := (*link.Host).UnblockPeer
-			if isActive {
-				setBlocked = (*link.Host).BlockPeer
-			}
 			for attendee := range options.Plan.Attendees {
-				for server := range options.Plan.Scenario.Regions[0].ServerCount {
-					attendeeHost, serverHost := options.Plan.GetAttendeeHost(attendee), options.Plan.GetServerHost(0, server)
-					setBlocked(simulation.GetNode(attendeeHost).GetHost(), serverHost)
-					setBlocked(simulation.GetNode(serverHost).GetHost(), attendeeHost)
-				}
+				setHomeServersBlocked(simulation, options.Plan, attendee, isActive)
 			}
 		})
 		result := simulateWithUseOfFallback(t, options, 33*time.Second) // Pages renew their links for up to 11 s after the return.

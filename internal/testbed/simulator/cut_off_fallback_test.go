@@ -1,0 +1,56 @@
+package simulator_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/checker"
+	"example.com/meshrelay/internal/testbed/plan"
+	"example.com/meshrelay/internal/testbed/simulator"
+)
+
+// newCutOffFallbackOptions returns a meeting with a speaker in east, whose servers lose their links to west at the end of the warmup.
+// Attendees still reach both regions. fallbackSpeakerCount speakers are in west, and all speakers always talk.
+func newCutOffFallbackOptions(t *testing.T, settings string, attendeeCount, fallbackSpeakerCount int) simulator.Options {
+	t.Helper()
+	source := parseScenario(t, settings+settledFallbackSettings+"duration: 17s\n")
+	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.Regions[1].SpeakerCount = attendeeCount, 1, fallbackSpeakerCount
+	options := newOptions(source)
+	run := options.Plan
+	options.AccessOutages = []checker.Period{{Start: source.Warmup, End: source.Warmup + time.Second}}
+	for _, speaker := range run.Speakers {
+		options.SourceOutages = append(options.SourceOutages,
+			checker.SourceOutage{Period: checker.Period{Start: source.Warmup, End: plan.Never}, Speaker: speaker.ID, Region: 1 - speaker.Region})
+	}
+	options.Faults = []simulator.Fault{{At: source.Warmup, Apply: func(simulation *simulator.Simulation) {
+		for index := range run.Speakers {
+			simulation.GetNode(run.GetSpeakerHost(index)).IsAlwaysTalking = true
+		}
+		for host, server := range run.Servers {
+			for peer, other := range run.Servers {
+				if server.Region != other.Region {
+					simulation.GetNode(host).GetHost().BlockPeer(peer)
+				}
+			}
+		}
+	}}}
+	return options
+}
+
+func TestAttendeesLeaveAFallbackRegionThatIsCutOffFromTheirOwn(t *testing.T) {
+	for _, size := range []struct{ attendeeCount, fallbackSpeakerCount int }{{1, 0}, {12, 0}, {12, 1}} {
+		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
+			runForClientsAndSeeds(t, 2, func(t *testing.T, settings string) {
+				options := newCutOffFallbackOptions(t, settings, size.attendeeCount, size.fallbackSpeakerCount)
+				addOutage(&options, 6*time.Second, func(simulation *simulator.Simulation, isActive bool) {
+					for index := range options.Plan.Attendees {
+						setHomeServersBlocked(simulation, options.Plan, index, isActive)
+					}
+				})
+				result := runSimulation(t, options).Result
+				checkAtLeast(t, "audio_on_time from 5 s after the outage", getMeanOfEast(result, 12, 17, getAudioShare), 0.999)
+			})
+		})
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media/manifest"
@@ -53,6 +54,8 @@ type Config struct {
 	Handover  *control.Handover
 	// CoreCount is assignment.Config.CoreCount.
 	CoreCount int
+	// FindGuestSigner is that of ingest.Config.
+	FindGuestSigner auth.GuestSignerLookup
 }
 
 var healthByAvailability = [...]wire.Health{ingest.Available: wire.Healthy, ingest.Isolated: wire.Isolated, ingest.Standby: wire.Congested, ingest.Unavailable: wire.CutOff}
@@ -87,7 +90,7 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 	server.Ingest = ingest.New(now, ingestEnv, ingest.Config{
 		Deployment: config.Deployment, ID: config.ID, Secrets: config.Secrets, Settings: config.Settings,
 		Meeting: config.Meeting, StartLive: config.StartLive, StartPolicy: config.StartPolicy, Selection: config.Selection, Handover: config.Handover,
-		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: own.pool, Guests: guests,
+		Cells: (*cellPublisher)(server), CoreCount: config.CoreCount, Pool: own.pool, Guests: guests, FindGuestSigner: config.FindGuestSigner,
 		PublishAvailability: func(availability ingest.Availability) {
 			for _, group := range server.groups {
 				group.publishHealth(healthByAvailability[availability])

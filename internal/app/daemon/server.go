@@ -144,8 +144,9 @@ func (process *Server) openMachines(context.Context) (err error) {
 	process.Machines = server.New(native.ReadClock(), server.Config{
 		Deployment: loaded.GetDeploymentView(), ID: loaded.ID, Secrets: loaded.Secrets, CertificateBytes: certificateBytes,
 		Settings: loaded.Deployment.Settings, Meeting: loaded.Deployment.Meeting, StartLive: loaded.StartLive,
-		Subnets:   process.mode.applyDisabledSites(loaded.Subnets),
-		CoreCount: runtime.GOMAXPROCS(0), StartPolicy: loaded.StartPolicy, Selection: process.mode.selection, Handover: process.mode.getHandover(),
+		Subnets:         process.mode.applyDisabledSites(loaded.Subnets),
+		FindGuestSigner: process.findGuestSigner,
+		CoreCount:       runtime.GOMAXPROCS(0), StartPolicy: loaded.StartPolicy, Selection: process.mode.selection, Handover: process.mode.getHandover(),
 	}, process.IngestHost.GetEnvironment(), cellEnvironments)
 	return nil
 }

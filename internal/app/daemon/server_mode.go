@@ -146,6 +146,10 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 	var stopKeyWatch func()
 	mode.siblingKeys, stopKeyWatch = startSiblingKeyWatch(ctx, mode, logger.With("server", loaded.Name))
 	defer stopKeyWatch()
+	if running := mode.siblingKeys.findRunningKeys(); running != nil && mode.pendingReload == nil {
+		logger.Warn(pendingKeysMessage, "server", loaded.Name)
+		mode.configured, mode.pendingReload = running, loaded
+	}
 	mode.selection = readSelection(loaded.DataDirectory)
 	for usable := mode; ctx.Err() == nil; {
 		if isStopping, shouldRestart := mode.processState.GetStopRequest(); isStopping {

@@ -30,7 +30,8 @@ func (process *Server) mountPages() error {
 	process.webRTCPort = webRTC.GetSharedPort()
 	getPeers := cacheResult(func() []ingest.PeerStatus { return process.GetIngestStatus().Peers })
 	web.MountServerSite(process.Mux, web.ServerSiteConfig{
-		Deployment: loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
+		FindGuestSigner: process.readGuestSigner,
+		Deployment:      loaded.Deployment, GetSubnets: process.GetSubnets, Gateway: webRTC, HasSignIn: loaded.SignIn.Issuer != "",
 		GetControl: process.getControl, GetTitle: process.getTitle, AddViewer: process.addViewer, GetRegions: process.getPublishedRegions,
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AuthenticateReplayViewer:  process.authenticateReplayViewer,

@@ -4,6 +4,8 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,33 +20,39 @@ const (
 	siblingKeyPollInterval = time.Second
 	// siblingKeyWatchTimeout exceeds the length of a meeting. It bounds how long two stolen servers can confirm each other's keys.
 	siblingKeyWatchTimeout = 12 * time.Hour
-	// firstKeyPollTimeout bounds how long an unresponsive sibling delays the start of a server.
+	// firstKeyPollTimeout bounds how long an unresponsive sibling delays the restart of a server in a live meeting.
 	firstKeyPollTimeout = 250 * time.Millisecond
 )
 
 // siblingKeyWatch tracks the keys that the siblings of a newly started server use. With an empty disk in a key replacement it has only
-// the new keys, with which participants could not connect to the siblings before the meeting's end.
+// the new keys, with which neither it nor participants could connect to the rekeyed servers before the meeting's end.
 type siblingKeyWatch struct {
 	loaded *config.LoadedServer
 	client *http.Client
-	// responses has the region's servers as each sibling last published them. An entry outlasts that sibling's reopening.
-	responses [][]deployment.Server
-	// overrides maps the index of a sibling to its confirmed entry, if that has other keys than loaded.
-	overrides atomic.Pointer[map[int]deployment.Server]
+	// responses has the deployment as each sibling last published it, or nil. An entry outlasts that sibling's reopening.
+	responses []*config.Deployment
+	// overrides maps another server to its confirmed entry, if that has other keys than loaded.
+	overrides atomic.Pointer[map[deployment.ServerID]deployment.Server]
+	// isOwnKeyPending is true if a sibling has published other keys for this server than loaded has.
+	isOwnKeyPending atomic.Bool
 }
 
 // startSiblingKeyWatch polls until no sibling publishes other keys than loaded, and at most for siblingKeyWatchTimeout.
 func startSiblingKeyWatch(ctx context.Context, mode serverMode, logger *slog.Logger) (watch *siblingKeyWatch, stop func()) {
 	loaded, client := mode.configured, mode.credentials.peerTrust.NewClient()
 	watch = &siblingKeyWatch{loaded: loaded, client: client}
-	watch.responses = make([][]deployment.Server, len(watch.getConfiguredServers()))
-	watch.overrides.Store(new(map[int]deployment.Server))
-	firstPoll, finishFirstPoll := context.WithTimeout(ctx, firstKeyPollTimeout)
+	watch.responses = make([]*config.Deployment, len(watch.getConfiguredServers()))
+	watch.overrides.Store(new(map[deployment.ServerID]deployment.Server))
+	timeout := firstKeyPollTimeout
+	if _, err := os.Stat(filepath.Join(loaded.DataDirectory, runningDeploymentFileName)); err != nil {
+		timeout += lockProbeTimeout // Only the first poll can tell the keys for its own links.
+	}
+	firstPoll, finishFirstPoll := context.WithTimeout(ctx, timeout)
 	defer finishFirstPoll()
 	stop = startTask(ctx, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, siblingKeyWatchTimeout)
 		defer cancel()
-		defer watch.overrides.Store(new(map[int]deployment.Server))
+		defer watch.overrides.Store(new(map[deployment.ServerID]deployment.Server))
 		defer client.CloseIdleConnections()
 		hasOtherKeys := watch.pollSiblings(ctx)
 		if finishFirstPoll(); hasOtherKeys {
@@ -62,25 +70,64 @@ func (watch *siblingKeyWatch) getConfiguredServers() []deployment.Server {
 	return watch.loaded.Deployment.Regions[watch.loaded.ID.Region].Servers
 }
 
-// pollSiblings updates overrides, and reports whether any response has another key for a sibling than loaded. An override needs
-// the responses of the key's owner and of a second server, so a compromised server cannot keep its own old key trusted.
+// pollSiblings updates overrides, and reports whether any response has another key for another server than loaded.
 func (watch *siblingKeyWatch) pollSiblings(ctx context.Context) (hasOtherKeys bool) {
 	watch.fetchResponses(ctx)
-	overrides := make(map[int]deployment.Server)
-	for index, configured := range watch.getConfiguredServers() {
-		for publisherIndex, servers := range watch.responses {
-			if !watch.isSibling(index) || index >= len(servers) || servers[index].Name != configured.Name || hasSameKeys(servers[index], configured) {
+	overrides := make(map[deployment.ServerID]deployment.Server)
+	for regionIndex, region := range watch.loaded.Deployment.Regions {
+		for index, configured := range region.IterateServers() {
+			id := deployment.ServerID{Region: uint8(regionIndex), Index: uint8(index)}
+			entries := watch.listOtherEntries(configured)
+			if id == watch.loaded.ID {
+				watch.isOwnKeyPending.Store(len(entries) > 0)
 				continue
 			}
-			ownerResponse := watch.responses[index]
-			hasOtherKeys = true
-			if publisherIndex != index && index < len(ownerResponse) && hasSameKeys(ownerResponse[index], servers[index]) {
-				overrides[index] = servers[index]
+			hasOtherKeys = hasOtherKeys || len(entries) > 0
+			if confirmed, isConfirmed := watch.findConfirmedEntry(id, entries); isConfirmed {
+				overrides[id] = confirmed
 			}
 		}
 	}
 	watch.overrides.Store(&overrides)
 	return hasOtherKeys
+}
+
+// listOtherEntries returns the published entries of a server that have other keys than configured, by the index of their publisher.
+func (watch *siblingKeyWatch) listOtherEntries(configured *deployment.Server) map[int]deployment.Server {
+	entries := map[int]deployment.Server{}
+	for publisherIndex, published := range watch.responses {
+		if published == nil {
+			continue
+		}
+		if id, isListed := published.FindServer(configured.Name); isListed && !hasSameKeys(*published.GetServer(id), *configured) {
+			entries[publisherIndex] = *published.GetServer(id)
+		}
+	}
+	return entries
+}
+
+// findConfirmedEntry returns the one of entries that two siblings publish for the server id, so that a compromised server cannot keep
+// its own old key trusted. If that server is a sibling, it must be one of the two.
+func (watch *siblingKeyWatch) findConfirmedEntry(id deployment.ServerID, entries map[int]deployment.Server) (confirmed deployment.Server, isConfirmed bool) {
+	for firstIndex, first := range entries {
+		for secondIndex, second := range entries {
+			if firstIndex != secondIndex && hasSameKeys(first, second) && (id.Region != watch.loaded.ID.Region || firstIndex == int(id.Index)) {
+				return first, true
+			}
+		}
+	}
+	return confirmed, false
+}
+
+// findRunningKeys returns loaded with the confirmed keys. It is nil if there is none, or if the siblings lack this server's own new key.
+func (watch *siblingKeyWatch) findRunningKeys() *config.LoadedServer {
+	if len(*watch.overrides.Load()) == 0 || watch.isOwnKeyPending.Load() {
+		return nil
+	}
+	running := new(*watch.loaded)
+	running.Deployment = new(*running.Deployment)
+	running.Deployment.Regions = watch.applyOverrides(running.Deployment.Regions)
+	return running
 }
 
 func (watch *siblingKeyWatch) isSibling(index int) bool {
@@ -106,7 +153,7 @@ func (watch *siblingKeyWatch) fetchResponses(ctx context.Context) {
 
 func (watch *siblingKeyWatch) setResponse(index int, published *config.Deployment) {
 	if watch.loaded.Deployment.CheckSuccessor(published) == nil {
-		watch.responses[index] = published.Regions[watch.loaded.ID.Region].Servers
+		watch.responses[index] = published
 	}
 }
 
@@ -115,12 +162,11 @@ func (watch *siblingKeyWatch) applyOverrides(regions []deployment.Region) []depl
 	if watch == nil {
 		return regions
 	}
-	regionIndex := watch.loaded.ID.Region
-	for index, confirmed := range *watch.overrides.Load() {
-		if servers := slices.Clone(regions[regionIndex].Servers); index < len(servers) && hasSameKeys(servers[index], watch.getConfiguredServers()[index]) {
-			servers[index].StaticKey, servers[index].SigningKey = confirmed.StaticKey, confirmed.SigningKey
+	for id, confirmed := range *watch.overrides.Load() {
+		if servers := slices.Clone(regions[id.Region].Servers); int(id.Index) < len(servers) && hasSameKeys(servers[id.Index], *watch.loaded.Deployment.GetServer(id)) {
+			servers[id.Index].StaticKey, servers[id.Index].SigningKey = confirmed.StaticKey, confirmed.SigningKey
 			regions = slices.Clone(regions)
-			regions[regionIndex].Servers = servers
+			regions[id.Region].Servers = servers
 		}
 	}
 	return regions

@@ -2,6 +2,7 @@ package daemon
 
 import (
 	"context"
+	"crypto/ed25519"
 	"os"
 	"slices"
 	"sync"
@@ -73,6 +74,15 @@ func (process *Server) mountText() {
 		},
 	})
 	process.text.service.Mount(process.Mux)
+}
+
+// findGuestSigner and readGuestSigner can be bound before mountText.
+func (process *Server) findGuestSigner(token string) ed25519.PublicKey {
+	return process.text.service.FindGuestSigner(token)
+}
+
+func (process *Server) readGuestSigner(token string) ed25519.PublicKey {
+	return process.text.service.ReadGuestSigner(token)
 }
 
 func (process *Server) startText(ctx context.Context) {

@@ -190,5 +190,8 @@ func (service *Service) replyToInvitation(current call) (any, error) {
 		Region: config.Deployment.Regions[config.ID.Region].Name, Role: auth.Speaker, Speaker: guest.Speaker,
 		Expiry: slices.MinFunc([]time.Time{current.claims.Expiry, time.Now().Add(guestTokenLifetime)}, time.Time.Compare),
 	})
+	if err == nil {
+		err = service.saveGuestToken(current.request.Context(), token)
+	}
 	return GuestLink{ServerURL: config.Deployment.GetServer(config.ID).URL, Token: token}, err
 }

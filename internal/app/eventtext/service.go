@@ -10,6 +10,7 @@ import (
 	"errors"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
@@ -59,6 +60,8 @@ type Service struct {
 	cursor textlog.Cursor
 	// captionControl is the state by which board judges the captions.
 	captionControl *control.Snapshot
+	// guestSigners holds the board.GuestSigners of board.
+	guestSigners atomic.Value
 }
 
 // New returns a service that has read nothing yet.
@@ -144,6 +147,7 @@ func (service *Service) useBoard(use func(state *board.Board) error) error {
 	service.config.Store.GetCurrentLog().ReadRecords(&service.cursor, service.resetBoard, func(payload []byte) {
 		service.board.ApplyRecord(payload)
 	})
+	service.guestSigners.Store(service.board.GetGuestSigners())
 	return use(service.board)
 }
 

@@ -30,6 +30,8 @@ type ServerSiteConfig struct {
 	// GetSubnets returns the subnet map in effect, which may be nil.
 	GetSubnets func() *subnet.Map
 	Gateway    *gateway.Gateway
+	// FindGuestSigner may be nil.
+	FindGuestSigner auth.GuestSignerLookup
 	// HasSignIn makes the page offer sign-in to those without a valid link.
 	HasSignIn bool
 	// ServerOnlyDirectory stores who has selected "Sharing: off, servers only". It is created when needed.
@@ -100,7 +102,7 @@ func getRemoteAddress(request *http.Request) netip.Addr {
 
 // authenticateRequest returns the claims of a token with one of roles in the current meeting. An operator's is for all meetings.
 func (site *serverSite) authenticateRequest(request *http.Request, roles ...auth.Role) (auth.Claims, error) {
-	claims, err := httpapi.Authenticate(request, auth.SelectTokenKeys(&site.Deployment.Deployment, httpapi.GetBearerToken(request)), roles...)
+	claims, err := httpapi.Authenticate(request, site.FindGuestSigner.SelectTokenKeys(&site.Deployment.Deployment, httpapi.GetBearerToken(request)), roles...)
 	if err == nil && claims.Role != auth.Operator {
 		err = httpapi.AddAlternativeServers(httpapi.CheckScheduledMeeting(claims, site.Deployment.Meeting, site.GetControl), site.ListAlternativeServerURLs)
 	}

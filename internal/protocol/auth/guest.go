@@ -38,3 +38,24 @@ func SelectTokenKeys(servers *deployment.Deployment, token string) []ed25519.Pub
 	}
 	return keys
 }
+
+// GuestSignerLookup returns the key with which a server is recorded to have signed a guest's token, or nil.
+type GuestSignerLookup func(token string) ed25519.PublicKey
+
+// SelectTokenKeys adds the recorded signer of a guest's token, which may be retired, to the result of the function of that name.
+// findSigner may be nil.
+func (findSigner GuestSignerLookup) SelectTokenKeys(servers *deployment.Deployment, token string) []ed25519.PublicKey {
+	keys := SelectTokenKeys(servers, token)
+	if findSigner != nil && IsGuestToken(token) {
+		if signer := findSigner(token); signer != nil {
+			keys = append(keys, signer)
+		}
+	}
+	return keys
+}
+
+// IsGuestToken reports whether token has the form of a guest's. It does not verify token.
+func IsGuestToken(token string) bool {
+	claims, err := ReadClaims(token)
+	return err == nil && IsGuest(claims)
+}

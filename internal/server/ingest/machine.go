@@ -7,6 +7,7 @@ import (
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/link/session"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/livetext"
@@ -61,6 +62,8 @@ type Config struct {
 	PublishAvailability func(availability Availability)
 	// CoreCount is assignment.Config.CoreCount.
 	CoreCount int
+	// FindGuestSigner must not block. It may be nil.
+	FindGuestSigner auth.GuestSignerLookup
 	// PublishSources passes each change to the cells. It may be nil.
 	PublishSources func(sources owed.Sources)
 	// Pool is the egress account that the cells draw from.

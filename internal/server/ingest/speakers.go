@@ -72,8 +72,11 @@ type connection struct {
 }
 
 func (machine *Machine) acceptSpeaker(token string) (any, error) {
-	claims, err := auth.VerifyToken(machine.env.Suite, auth.SelectTokenKeys(machine.config.Deployment, token), token, machine.env.GetWallTime())
+	keys := machine.config.FindGuestSigner.SelectTokenKeys(machine.config.Deployment, token)
+	claims, err := auth.VerifyToken(machine.env.Suite, keys, token, machine.env.GetWallTime())
 	switch {
+	case err != nil && auth.IsGuestToken(token) && !auth.IsSignedByAny(machine.env.Suite, keys, token):
+		return nil, session.ErrIgnore // A refusal ends the guest's turn, and this server may not have read the token's record yet.
 	case err != nil && auth.IsSignedByAny(machine.env.Suite, machine.config.Deployment.DeferredTokenKeys, token):
 		return nil, session.ErrIgnore
 	case err != nil:

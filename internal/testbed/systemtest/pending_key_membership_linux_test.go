@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"testing"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -19,10 +18,9 @@ func TestAddedServerLinksToAServerWithPendingKeys(t *testing.T) {
 	meeting.startServer(t, nil, 3)
 	waitForServer(t, addedURL)
 	waitForReadiness(t, cluster, 1, http.StatusOK)
-	bug := knownbug.ExpectFailure(t, "n-rekey1", "has not yet fetched")
 	drain := startProcess(t, nil, "drain", "lab-1", meeting.issueLink(t, "operator", "olga"), "--timeout=10s")
 	testutil.Receive(t, "the drain to exit", drain.exited)
 	if code := drain.command.ProcessState.ExitCode(); code != 0 {
-		bug.Errorf("the exit code of drain is %d with the output %q, expected 0", code, drain.readLog(t))
+		t.Errorf("the exit code of drain is %d with the output %q, expected 0", code, drain.readLog(t))
 	}
 }

@@ -22,6 +22,7 @@ const (
 	voteKind       byte = 'v'
 	invitationKind byte = 'i'
 	totalKind      byte = 't'
+	guestTokenKind byte = 'g'
 )
 
 // Board is not safe for concurrent use.
@@ -41,6 +42,8 @@ type Board struct {
 	voteKeys    map[ID][]voteKey
 	tallies     map[ID]*tally
 	invitations map[ID]Invitation
+	// guestSigners is immutable, and replaced by each new token.
+	guestSigners GuestSigners
 }
 
 // New returns the state without records.
@@ -65,6 +68,7 @@ func (board *Board) ApplyRecord(payload []byte) {
 	applyIfKind(pollStateKind, payload, board.applyPollState)
 	applyIfKind(totalKind, payload, func(added *totalRecord) { board.totals[*added] = true })
 	applyIfKind(invitationKind, payload, board.applyInvitation)
+	applyIfKind(guestTokenKind, payload, board.applyGuestToken)
 }
 
 // IsAudienceRecord is true for a question or a vote, which the whole audience can send at once.

@@ -46,7 +46,7 @@ var examples = [...]struct {
 	wire.PingType:            {adaptParser(wire.ParsePing), wire.Ping{SendTime: 1 << 50, IsToPrimary: true, PrefersBackup: true, Assignment: wire.Assignment{GroupCount: 1}}},
 	wire.HealthType:          {adaptParser(wire.ParseHealth), wire.CutOff},
 	wire.AssignmentType:      {adaptParser(wire.ParseAssignment), wire.DecodeAssignment([...]byte{1, 2, 3, 4, 5, 6})},
-	wire.StatusType:          {adaptParser(wire.ParseStatus), wire.Status{IsHomeUnreachable: true, PingTime: 7, RegionTime: 6, ClockID: 5, HasSpareBudget: true, IsConserving: true, RedialSpread: time.Second, Standing: wire.MemberStanding, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}}},
+	wire.StatusType:          {adaptParser(wire.ParseStatus), wire.Status{PingTime: 7, RegionTime: 6, ClockID: 5, HasSpareBudget: true, IsConserving: true, RedialSpread: time.Second, Standing: wire.MemberStanding, Layout: stripe.Layout{ThumbnailCount: 2, MainCount: 4}}},
 	wire.JoinType: {adaptParser(wire.ParseJoin), wire.Join{
 		ID: 9, Reachability: wire.Cone, LocalAddress: netip.MustParseAddrPort("192.0.2.1:4000"), PrefixBits: 24, IsReturning: true, Level: stripe.FullLevel,
 		Suppliers: [stripe.MaxCount]wire.PeerID{wire.ServerSupplier, 15: wire.GetPeerID(peerKey)},

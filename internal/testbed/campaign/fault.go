@@ -226,25 +226,9 @@ func (fault Fault) setActive(simulation *simulator.Simulation, run *plan.Plan, i
 		Fault{Kind: BlockPeer, Peer: fault.Peer}.setLinkFault(target.GetHost(), run, isActive)
 		Fault{Kind: BlockPeer, Peer: fault.Host}.setLinkFault(simulation.GetNode(fault.Peer).GetHost(), run, isActive)
 	case CutBackbone:
-		region := run.Servers[fault.Host].Region
-		for host, server := range run.Servers {
-			for peer, other := range run.Servers {
-				if server.Region == region && other.Region != region {
-					Fault{Kind: CutLink, Host: host, Peer: peer}.setActive(simulation, run, isActive)
-				}
-			}
-		}
+		fault.setBackboneCut(simulation, run, isActive)
 	case BlockToServers, BlockFromServers:
-		for host, server := range run.Servers {
-			if server.Region != target.GetHost().GetInfo().Region {
-				continue
-			}
-			sender, receiver := fault.Host, host
-			if fault.Kind == BlockFromServers {
-				sender, receiver = receiver, sender
-			}
-			Fault{Kind: BlockPeer, Peer: receiver}.setLinkFault(simulation.GetNode(sender).GetHost(), run, isActive)
-		}
+		fault.setServersBlocked(simulation, run, isActive)
 	case ClockAhead, ClockBehind:
 		if isActive == (fault.Kind == ClockAhead) {
 			target.StepWallClock(clockSkew)
@@ -269,6 +253,30 @@ func (fault Fault) setActive(simulation *simulator.Simulation, run *plan.Plan, i
 		}
 	default:
 		fault.setLinkFault(target.GetHost(), run, isActive)
+	}
+}
+
+func (fault Fault) setBackboneCut(simulation *simulator.Simulation, run *plan.Plan, isActive bool) {
+	region := run.Servers[fault.Host].Region
+	for host, server := range run.Servers {
+		for peer, other := range run.Servers {
+			if server.Region == region && other.Region != region {
+				Fault{Kind: CutLink, Host: host, Peer: peer}.setActive(simulation, run, isActive)
+			}
+		}
+	}
+}
+
+func (fault Fault) setServersBlocked(simulation *simulator.Simulation, run *plan.Plan, isActive bool) {
+	region := simulation.GetNode(fault.Host).GetHost().GetInfo().Region
+	for host, server := range run.Servers {
+		sender, receiver := fault.Host, host
+		if fault.Kind == BlockFromServers {
+			sender, receiver = receiver, sender
+		}
+		if server.Region == region {
+			Fault{Kind: BlockPeer, Peer: receiver}.setLinkFault(simulation.GetNode(sender).GetHost(), run, isActive)
+		}
 	}
 }
 

@@ -145,6 +145,9 @@ func (speaker *Speaker) numberFrame(now clock.Instant, frame splitFrame, isLive 
 	firstCounter := stream.nextCounter
 	stream.nextCounter += uint32(len(frame.bodies))
 	mark := speaker.stage.getFrameMark(&frame.Frame)
+	if frame.GetSourceTime() < speaker.originTime && speaker.stage.precedesKnownState(&frame.Frame) {
+		mark = media.Backstage // No timestamp can express its source time, so an export would judge it by a later one.
+	}
 	speaker.presentation.addFrame(&frame.Frame, mark)
 	isLive = isLive && !frame.IsRecordingOnly && (mark != media.OnAir || !speaker.stage.precedesKnownState(&frame.Frame))
 	if mark != media.OnAir && speaker.stage.wasDelayedFromAir(&frame.Frame) {

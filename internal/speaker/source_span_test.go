@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -21,5 +22,34 @@ func TestLateFrameThatMayFollowTheCommandIsMarked(t *testing.T) {
 		if actual := fixture.numbered[0].Mark; actual != expected {
 			t.Errorf("with a span of %v the mark is %d, expected %d", span, actual, expected)
 		}
+	}
+}
+
+func TestFrameFromBeforeTheProgramAndItsTimeOnAirIsMarked(t *testing.T) {
+	fixture := newFixture(t, onAir)
+	fixture.RunFor(time.Second)
+	frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, SourceTime: fixture.Now.Add(-30 * time.Second), Payload: make([]byte, 100)}
+	testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
+	if actual := fixture.numbered[0].Mark; actual == media.OnAir {
+		t.Errorf("the mark is %d, expected one that is off air", actual)
+	}
+}
+
+func TestOnAirStartFollowsTheCommands(t *testing.T) {
+	fixture := newFixture(t, onAir)
+	fixture.RunFor(time.Second)
+	if age := fixture.Now.Sub(fixture.speaker.GetStatus(fixture.Now).OnAirStart); age < time.Second/2 {
+		t.Errorf("OnAirStart is %v ago, expected the first feedback, at least 500ms ago", age)
+	}
+	fixture.setStage(backstage)
+	fixture.RunFor(time.Second)
+	if start := fixture.speaker.GetStatus(fixture.Now).OnAirStart; start != clock.Never {
+		t.Errorf("backstage, OnAirStart is %d, expected clock.Never", start)
+	}
+	commandTime := fixture.Now
+	fixture.setStage(onAir)
+	fixture.RunFor(time.Second)
+	if start := fixture.speaker.GetStatus(fixture.Now).OnAirStart; start < commandTime || start > fixture.Now {
+		t.Errorf("OnAirStart is %v after the command, expected 0s to 1s", start.Sub(commandTime))
 	}
 }

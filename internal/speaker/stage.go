@@ -22,6 +22,8 @@ type stage struct {
 	restrictions            restrictionSet
 	isKnown                 bool
 	gate                    livechunk.Gate
+	// firstFeedbackTime is when isKnown became true.
+	firstFeedbackTime clock.Instant
 	// firstKnownTimes has, for each kind, the time from which the state in the first feedback had been in effect.
 	firstKnownTimes [media.KindCount]clock.Instant
 	// onAirPeriods has the times in which each kind was known to be on air. A running period ends at clock.Never.
@@ -44,6 +46,19 @@ func (stage *stage) applyState(now clock.Instant) {
 		} else if wasOnAir && !isOnAir {
 			periods[len(periods)-1].end = now
 		}
+	}
+}
+
+// getOnAirStart returns since when all kinds have been on air, or clock.Never. Audio is off air whenever video is.
+func (stage *stage) getOnAirStart() clock.Instant {
+	periods := stage.onAirPeriods[media.Audio]
+	switch last := len(periods) - 1; {
+	case last < 0 || periods[last].end != clock.Never:
+		return clock.Never
+	case periods[last].start == stage.firstFeedbackTime:
+		return stage.firstKnownTimes[media.Audio]
+	default:
+		return periods[last].start
 	}
 }
 
@@ -84,6 +99,7 @@ func (speaker *Speaker) updateStage(now clock.Instant, latest *speakerwire.Feedb
 	speaker.dropLostRestrictions(now)
 	state := stage.restrictions.restrictState(latest)
 	if !stage.isKnown {
+		stage.firstFeedbackTime = now
 		onStageTime := now.Add(-time.Duration(latest.OnStageMilliseconds) * time.Millisecond)
 		stage.firstKnownTimes[media.Audio] = onStageTime.Add(time.Duration(latest.UnmuteDelayMilliseconds) * time.Millisecond)
 		for _, kind := range videoKinds {

@@ -56,6 +56,8 @@ type Status struct {
 	View control.View
 	// IsLive is true if attendees can receive this speaker: Connected, on stage and in the Live phase.
 	IsLive, IsOnStage, IsMuted bool
+	// OnAirStart is since when audio and video have been on air, or clock.Never.
+	OnAirStart clock.Instant
 	// ActiveSpeaker is 0 if no speaker has main video.
 	ActiveSpeaker media.SpeakerID
 	// IsActive is true if that is this speaker. IsActiveHeld and HasThumbnail are those of speakerwire.Feedback.
@@ -170,6 +172,7 @@ func (speaker *Speaker) GetStatus(now clock.Instant) Status {
 		status.View.Phase = stage.Phase // The first view can follow the feedback that makes the state Connected.
 	}
 	status.IsLive = status.State == Connected && status.IsOnStage && status.Phase == control.Live
+	status.OnAirStart = speaker.stage.getOnAirStart()
 	status.MaxBitrates = speaker.config.Settings.Speaker.GetMaxBitrates()
 	status.IsRateLimited, status.IsPictureWithheld = speaker.isRateLimited(now), speaker.isPictureWithheld(now)
 	status.IsCongested, status.DeclinesVideo = speaker.isCongested(now, media.MainVideo), speaker.downlink.isCongested(now)

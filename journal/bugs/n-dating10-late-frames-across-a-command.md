@@ -10,8 +10,6 @@
 1 s after the mute. Both deliver the same timestamp at the same time. Any rule that exports A's frame exports B's muted one, as n-older7 showed on real processes.
 So the promise of complete files and that of no off-air media cannot both hold, and the second wins. `--include-withheld` writes the named frames.
 
-**The silent case.** By RTMP and SRT, a backlog that never catches up keeps its span, so the export names it (O1). By WHIP, one pause and then a constant lateness still counts as a stopped clock.
-If it was a backlog, its on-air frames before a mute are omitted without a report, and its muted frames before an unmute are aired. Keeping the span there too was not done: a WHIP
-publisher whose microphone was unplugged for a minute would lose a minute after every later unmute, and `TestVideoAfterAPauseOfAllTracksHasItsTrueTime` expects the opposite of the same packets.
+**The silent case** is [fixed](n-dating10-standing-backlog-by-whip.md): a backlog that never catches up keeps its span, so the export names it.
 
-**Test.** `TestLateFramesFromBeforeAMuteAreWithheldAndReported`. `TestBacklogThatNeverCatchesUpKeepsItsEarliestSourceTimes` is marked as expected to fail.
+**Test.** `TestLateFramesFromBeforeAMuteAreWithheldAndReported`.

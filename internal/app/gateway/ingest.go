@@ -5,6 +5,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -31,7 +32,8 @@ type IngestConfig struct {
 	PublishFrame func(frame media.Frame)
 	// SetSourceConnected, unless it is nil, gets true before each session's first frame, and false after the last session's last.
 	SetSourceConnected func(isConnected bool)
-	// MainBitsPerSecond is that of rtpinput.Config.
+	// GetOnAirStart and MainBitsPerSecond are those of rtpinput.Config.
+	GetOnAirStart     func() clock.Instant
 	MainBitsPerSecond int
 }
 
@@ -80,8 +82,9 @@ type Ingest struct {
 func (gateway *Gateway) NewIngest(config IngestConfig) *Ingest {
 	ingest := &Ingest{gateway: gateway, config: config}
 	ingest.receiver = rtpinput.NewReceiver(rtpinput.Config{
-		PublishFrame: config.PublishFrame,
-		StartTime:    gateway.config.ReadClock(),
+		PublishFrame:  config.PublishFrame,
+		GetOnAirStart: config.GetOnAirStart,
+		StartTime:     gateway.config.ReadClock(),
 		SendFeedback: func(packet rtcp.Packet) {
 			select {
 			case ingest.feedback <- packet:
@@ -266,7 +269,7 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 	ticker := time.NewTicker(rtpinput.TimeoutInterval)
 	defer ticker.Stop()
 	logger := ingest.gateway.config.Logger
-	var loggedWarnings media.Warnings
+	var loggedWarnings []media.Warnings
 	for {
 		select {
 		case <-session.closed:
@@ -298,12 +301,12 @@ func (ingest *Ingest) runTimers(session *session, feedback <-chan rtcp.Packet) {
 }
 
 // logNewWarnings logs the warnings whose kind is not in previous, and returns the kinds of all.
-func logNewWarnings(logger *slog.Logger, warnings []rtpinput.Warning, previous media.Warnings, isPage bool) (current media.Warnings) {
+func logNewWarnings(logger *slog.Logger, warnings []rtpinput.Warning, previous []media.Warnings, isPage bool) (current []media.Warnings) {
 	for _, warning := range warnings {
-		if previous&warning.Kind == 0 {
+		if !slices.Contains(previous, warning.Kind) {
 			logger.Warn("the encoder's settings degrade the meeting", "reason", warning.GetText(isPage))
 		}
-		current |= warning.Kind
+		current = append(current, warning.Kind)
 	}
 	return current
 }

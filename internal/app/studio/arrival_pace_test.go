@@ -31,11 +31,44 @@ func TestBacklogFromBeforeTheConnectionHasTrueSourceTimes(t *testing.T) {
 	}
 }
 
+// checkOnAirFrames expects every frame that was captured well after the last command to be on air.
+func (test *simulatedStudio) checkOnAirFrames() {
+	test.t.Helper()
+	for kind, captureTimes := range test.captureTimes {
+		for index, captureTime := range captureTimes {
+			if age := captureTime.Sub(test.getOnAirStart()); age > maxDatingError && !test.isAired[kind][index] {
+				test.t.Fatalf("frame %d of track %d is off air, expected on air %v after the command", index, kind, age)
+			}
+		}
+	}
+}
+
 func TestSlowBacklogFromBeforeTheConnectionHasTrueSourceTimes(t *testing.T) {
-	bug, test := knownbug.ExpectFailure(t, "n-input4", `^the first frame is dated [0-6](\.\d+)?s`), startInitialBacklog(t, 110)
-	test.advanceTime(70 * time.Second)
-	if timeError := test.frames[audioTrack][0].GetSourceTime().Sub(test.captureTimes[audioTrack][0]); timeError > maxDatingError {
-		bug.Errorf("the first frame is dated %v after its capture, expected at most %v", timeError, maxDatingError)
+	for _, speedPercent := range []time.Duration{110, 115, 130} {
+		t.Run(fmt.Sprint(int(speedPercent)), func(t *testing.T) {
+			test := startInitialBacklog(t, speedPercent)
+			test.advanceTime(70 * time.Second)
+			if test.checkFrames(); speedPercent > 110 { // The slowest outlasts the hold.
+				test.checkOnAirFrames()
+			}
+		})
+	}
+}
+
+func TestBacklogFromBeforeTheConnectionThatPausesHasTrueSourceTimes(t *testing.T) {
+	for _, pause := range []time.Duration{300 * time.Millisecond, time.Second, 2 * time.Second} {
+		t.Run(pause.String(), func(t *testing.T) {
+			test := startInitialBacklog(t, 400)
+			for range 2 {
+				test.advanceTime(500 * time.Millisecond)
+				test.link.speedPercent = 0
+				test.advanceTime(pause)
+				test.link.speedPercent = 800
+			}
+			test.advanceTime(10 * time.Second)
+			test.checkFrames()
+			test.checkOnAirFrames()
+		})
 	}
 }
 

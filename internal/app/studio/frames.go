@@ -77,6 +77,7 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 		GetPlayoutTime: func() clock.Instant {
 			return max(output.timeline.getPlayoutTime(frame.mediaTime), minPlayoutTime)
 		},
+		GetInitialQueue: output.timeline.getInitialQueue,
 		LiveDelay:       output.getSteadyDelay(),
 		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
 		HasVideoBacklog: !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/base/clock"
 )
 
@@ -44,6 +45,9 @@ type timeline struct {
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
 	minOffset time.Duration
 	pace      arrivalPace
+	// fall is the total by which minOffset has fallen.
+	fall         time.Duration
+	initialQueue rtpinput.InitialQueue
 	// bounds is sorted by media time. The offset of each is the least of the packets from its media time to the next gap.
 	bounds []offsetBound
 	// gapStart is the media time at which the last gap of over minTimestampGap began.
@@ -86,7 +90,9 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	if line.newestTime == 0 {
 		line.minOffset = offset
 	}
+	line.fall += max(line.minOffset-offset, 0)
 	line.minOffset = min(line.minOffset+max(arrivalTime.Sub(line.arrivalTime), 0)/driftDivisor, offset)
+	line.initialQueue.AddArrival(now, line.fall, offset-line.minOffset, startHoldTimeout)
 	line.pace.addOffset(arrivalTime, line.minOffset)
 	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
 		line.gapStart = line.bounds[count-1].mediaTime
@@ -149,6 +155,12 @@ func (line *timeline) getStartHold(now clock.Instant) time.Duration {
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
 	return max(line.pace.holdEnd.Add(line.transportDelay).Sub(now), 0)
+}
+
+func (line *timeline) getInitialQueue() rtpinput.InitialQueue {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return line.initialQueue
 }
 
 // getLastTime returns the decoding time of the last packet of kind, or 0.

@@ -94,7 +94,7 @@ func newSimulatedStudio(t *testing.T) *simulatedStudio {
 			test.pictures = append(test.pictures, frame.Payload)
 		}
 	}
-	test.receiver = rtpinput.NewReceiver(rtpinput.Config{SendFeedback: func(rtcp.Packet) {}, PublishFrame: func(frame media.Frame) {
+	test.receiver = rtpinput.NewReceiver(rtpinput.Config{GetOnAirStart: test.getOnAirStart, SendFeedback: func(rtcp.Packet) {}, PublishFrame: func(frame media.Frame) {
 		if age := test.now.Sub(frame.GetLiveTime()); frame.Repeat != media.Original && age > time.Second {
 			t.Errorf("a repetition is %v old, expected none within a backlog", age)
 		}
@@ -124,6 +124,13 @@ func (test *simulatedStudio) selectLoudAudio() {
 func (test *simulatedStudio) toggleStage() {
 	test.changeTimes = append(test.changeTimes, test.now)
 	test.gate.SetState(test.now, livechunk.StageState{Phase: control.Live, IsOnStage: len(test.changeTimes)%2 == 1})
+}
+
+func (test *simulatedStudio) getOnAirStart() clock.Instant {
+	if count := len(test.changeTimes); count%2 == 1 {
+		return test.changeTimes[count-1]
+	}
+	return clock.Never
 }
 
 func (test *simulatedStudio) advanceTime(duration time.Duration) {

@@ -75,6 +75,7 @@ func NewSpeakerSite(siteConfig SpeakerSiteConfig) *SpeakerSite {
 	mux.Handle("GET /api/events", httpapi.HandlerFunc(site.serveEvents))
 	site.Ingest = siteConfig.Gateway.NewIngest(gateway.IngestConfig{
 		Authorize: site.authorizeSpeaker, PublishFrame: siteConfig.PublishFrame, SetSourceConnected: siteConfig.SetSourceConnected,
+		GetOnAirStart:     func() clock.Instant { return siteConfig.GetStatus().OnAirStart },
 		MainBitsPerSecond: siteConfig.Deployment.Settings.Speaker.Bitrate,
 	})
 	remoteMux := http.NewServeMux()

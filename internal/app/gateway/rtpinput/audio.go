@@ -31,7 +31,6 @@ type audioTrack struct {
 	level            uint8
 	buffer           reorderBuffer
 	clock            captureClock
-	steps            stepAccount
 	decoder          opus.Decoder
 	samples          [maxOpusSampleCount]float32
 	arrivals         arrivalMonitor

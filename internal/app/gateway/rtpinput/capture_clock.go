@@ -58,7 +58,8 @@ type captureClock struct {
 	// hasExplicitSteps is true if the caller detects a stopped media clock, and then calls setOffset.
 	hasExplicitSteps bool
 	// lead is how much further the media time has advanced than the capture time.
-	lead time.Duration
+	lead  time.Duration
+	floor offsetFloor
 	// The last sender report has senderTime at senderTimestamp. senderTime is 0 before the first, which can precede the first frame.
 	senderTime      clock.Instant
 	senderTimestamp uint32

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
-	"example.com/meshrelay/internal/protocol/media"
 )
 
 // Dating is what a caller knows of a frame that it has dated before a transcoder delayed it. Later arrivals can lower the
@@ -14,6 +13,8 @@ type Dating struct {
 	GetPlayoutTime func() clock.Instant
 	// GetSourceSpan returns the earliest and the latest possible capture time.
 	GetSourceSpan func() (earliest, latest clock.Instant)
+	// GetInitialQueue returns the state of the encoder's arrivals.
+	GetInitialQueue func() InitialQueue
 	// LiveDelay is the least time from the playout time to the live time, for all tracks from now on.
 	LiveDelay time.Duration
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
@@ -30,13 +31,6 @@ func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp ui
 	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
 	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
-}
-
-// applySourceSpan sets the source times of frame, unless dating is nil.
-func (dating *Dating) applySourceSpan(frame *media.Frame) {
-	if dating != nil {
-		frame.SourceTime, frame.LatestSourceTime = dating.GetSourceSpan()
-	}
 }
 
 // assignTranscodedLayer takes the first layer as the main video and the other as the thumbnail. Their sizes can be equal, and

@@ -32,7 +32,6 @@ type arrivalMonitor struct {
 	// lateSince is the arrival of the first of consecutive late packets, or 0. pauseCount counts from then on.
 	lateSince  clock.Instant
 	pauseCount int
-	evidence   stopEvidence
 }
 
 // addArrival notes a packet that arrived pause later than the previous one implied.
@@ -47,10 +46,7 @@ func (monitor *arrivalMonitor) addArrival(arrivalTime clock.Instant, pause, late
 	if lateness < stepThreshold {
 		monitor.lateSince = 0
 	} else if monitor.lateSince == 0 {
-		monitor.lateSince, monitor.pauseCount, monitor.evidence = arrivalTime, 0, stopEvidence{firstPause: pause}
-	}
-	if monitor.lateSince != 0 {
-		monitor.evidence.addArrival(pause, lateness, monitor.isSteady(arrivalTime))
+		monitor.lateSince, monitor.pauseCount = arrivalTime, 0
 	}
 }
 
@@ -187,12 +183,12 @@ func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clo
 		frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
 		// The source times decide what is on air, so they allow for the whole packet.
 		margin := max(packet.duration-maxPacketizationDelay, 0)
-		uncertainStep := track.steps.updateUnprovedStep(now, &track.clock, receiver.getProvedStop(&track.arrivals.evidence))
+		var uncertainStep time.Duration
 		if track.getLateness(&track.previous) >= stepThreshold {
-			uncertainStep = max(uncertainStep, totalStep) // A packet between two pauses can also precede the first.
+			uncertainStep = totalStep // A packet between two pauses can also precede the first.
 		}
-		frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-margin-uncertainStep), latestTimes[count].Add(-margin)
-		packet.dating.applySourceSpan(&frame)
+		frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-margin), latestTimes[count].Add(-margin)
+		receiver.applyEarliestTime(now, &frame, &track.clock, packet.dating, uncertainStep)
 		receiver.updateTrackSkew()
 		err = receiver.pacer.addAudio(now, frame, packet.duration, max(packet.socketDelay, receiver.getProcessStall(now)))
 	}

@@ -44,8 +44,13 @@ func TestVideoAfterAPauseOfAllTracksHasItsTrueTime(t *testing.T) {
 			test.checkCount(media.MainVideo, senders[1].frameIndex)
 			test.checkCaptureTimes(test.frames[media.MainVideo][mainCount:], expectedTime, videoInterval)
 			test.checkCaptureTimes(test.frames[media.ThumbnailVideo][thumbnailCount:], expectedTime, videoInterval)
-			if offset := test.frames[media.MainVideo][mainCount].SourceTime.Sub(expectedTime); offset.Abs() > 10*time.Millisecond {
+			// Without a backlog that catches up, the frame can also have waited throughout the pause.
+			first := test.frames[media.MainVideo][mainCount]
+			if offset := first.SourceTime.Sub(startTime.Add(sendDuration)); offset.Abs() > 10*time.Millisecond {
 				t.Errorf("SourceTime of the first resumed frame has an error of %v, expected at most 10ms", offset)
+			}
+			if offset := first.LatestSourceTime.Sub(expectedTime); offset.Abs() > videoInterval {
+				t.Errorf("LatestSourceTime of the first resumed frame has an error of %v, expected at most %v", offset, videoInterval)
 			}
 		})
 	}

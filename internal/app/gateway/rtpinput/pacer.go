@@ -20,8 +20,12 @@ const (
 // pacer is the jitter buffer for encoders that do not send in real time. It holds each frame until its time has come,
 // and delays all kinds alike, which keeps lip sync.
 type pacer struct {
-	publishFrame func(frame media.Frame)
-	startTime    clock.Instant
+	publishFrame  func(frame media.Frame)
+	getOnAirStart func() clock.Instant
+	startTime     clock.Instant
+	// onAirStart is the result of getOnAirStart at onAirReadTime.
+	onAirStart, onAirReadTime clock.Instant
+	initialQueue              InitialQueue
 	// delay is part of the capture times. It is the least with which media that is ahead of the clock does not overlap.
 	delay time.Duration
 	// liveDelay is media.Frame.LiveDelay. It keeps bursts from being late, and can change without harm to the recording.
@@ -112,15 +116,18 @@ func (pacer *pacer) publishDueFrames(now clock.Instant) {
 	if pacer.updateFirstBurst(now); pacer.firstBurst.isHeld() {
 		return
 	}
-	pacer.publishFramesUntil(now, false)
+	pacer.publishFramesUntil(now, now, false)
 	pacer.hasDelayedFrames = slices.Max(pacer.lastLiveTimes[:]) > now
 }
 
-func (pacer *pacer) publishFramesUntil(endTime clock.Instant, isRecordingOnly bool) {
+func (pacer *pacer) publishFramesUntil(now, endTime clock.Instant, isRecordingOnly bool) {
 	for kind, queue := range pacer.queues {
 		dueCount := 0
 		for ; dueCount < len(queue) && pacer.skip.compressTime(queue[dueCount].CaptureTime) <= endTime && pacer.publishedTimes[kind] < endTime; dueCount++ {
 			frame := &queue[dueCount]
+			if pacer.holdForInitialQueue(now, frame) {
+				break
+			}
 			pacer.skip.compressFrame(frame)
 			frame.CaptureTime = min(max(frame.CaptureTime, pacer.publishedTimes[kind].Add(media.TimestampUnit)), endTime)
 			pacer.publishedTimes[kind] = frame.CaptureTime

@@ -35,7 +35,7 @@ func (pacer *pacer) endEpoch(now clock.Instant) {
 	if !pacer.isFile {
 		pacer.skipDelay(now, min(pacer.delay, pacer.lastTimes[media.Audio].Add(pacer.lastAudioDuration).Sub(now)))
 	}
-	pacer.publishFramesUntil(now.Add(maxReplacedBacklog), true)
+	pacer.publishFramesUntil(now, now.Add(maxReplacedBacklog), true)
 	clear(pacer.queues[:])
 	clear(pacer.lastTimes[:])
 	clear(pacer.publishedTimes[:])
@@ -44,6 +44,7 @@ func (pacer *pacer) endEpoch(now clock.Instant) {
 
 // refusePublisher discards the frames that are ahead of the clock beyond maxRefusedBacklog.
 func (pacer *pacer) refusePublisher(now clock.Instant) {
+	pacer.initialQueue.endTime = 0
 	pacer.finishFirstBurst(now)
 	if pacer.delay > maxRefusedBacklog {
 		pacer.skipDelay(now, pacer.delay)
@@ -60,6 +61,7 @@ func (pacer *pacer) refusePublisher(now clock.Instant) {
 func (pacer *pacer) resetTiming(now clock.Instant) {
 	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd, pacer.standing, pacer.skew = 0, 0, 0, standingDelay{}, trackSkew{}
 	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
+	pacer.initialQueue = InitialQueue{}
 	for kind, liveTime := range pacer.lastLiveTimes {
 		pacer.lastLiveTimes[kind] = min(liveTime, now) // The speaker skips the delayed frames of a replaced source.
 	}

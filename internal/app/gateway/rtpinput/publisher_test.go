@@ -52,6 +52,8 @@ type fixture struct {
 	epochChangeCount int
 	// hasEpochEnded is true from a frame ahead of the clock, which only a replaced publisher's backlog may have, until the next epoch.
 	hasEpochEnded bool
+	// onAirStart is since when the speaker has been on air.
+	onAirStart clock.Instant
 }
 
 func newFixture(t *testing.T) *fixture { return newFixtureAtRate(t, 0) }
@@ -60,6 +62,7 @@ func newFixtureAtRate(t *testing.T, mainBitsPerSecond int) *fixture {
 	test := &fixture{t: t, now: startTime}
 	test.receiver = rtpinput.NewReceiver(rtpinput.Config{
 		MainBitsPerSecond: mainBitsPerSecond,
+		GetOnAirStart:     func() clock.Instant { return test.onAirStart },
 		PublishFrame: func(frame media.Frame) {
 			if frame.StartsEpoch {
 				clear(test.lastCaptureTimes[:])

@@ -47,13 +47,15 @@ const (
 	maxVideoLayerCount = 4
 )
 
-// Config connects a Receiver to its caller. Neither function may block or call the Receiver.
+// Config connects a Receiver to its caller. No function may block or call the Receiver.
 type Config struct {
 	// PublishFrame receives each frame from its capture time on, and applies its LiveDelay. The payload is immutable.
 	// Only the last frames of an epoch come earlier, with IsRecordingOnly.
 	PublishFrame func(frame media.Frame)
 	// SendFeedback sends an RTCP packet to the publisher.
 	SendFeedback func(packet rtcp.Packet)
+	// GetOnAirStart, unless it is nil, returns since when all kinds have been on air, or clock.Never.
+	GetOnAirStart func() clock.Instant
 	// StartTime is the earliest time to which a publisher's first burst is backdated.
 	StartTime clock.Instant
 	// MainBitsPerSecond is the main video rate that publishers are asked for, or 0 for the default.
@@ -105,7 +107,7 @@ type Receiver struct {
 // NewReceiver returns a Receiver without tracks.
 func NewReceiver(config Config) *Receiver {
 	config.MainBitsPerSecond = cmp.Or(config.MainBitsPerSecond, MainBitsPerSecond)
-	receiver := &Receiver{config: config, pacer: pacer{publishFrame: config.PublishFrame, startTime: config.StartTime}}
+	receiver := &Receiver{config: config, pacer: pacer{publishFrame: config.PublishFrame, getOnAirStart: config.GetOnAirStart, startTime: config.StartTime}}
 	receiver.main = newVideoOutput(&receiver.pacer, media.MainVideo, MainBitsPerSecond)
 	receiver.thumbnail = newVideoOutput(&receiver.pacer, media.ThumbnailVideo, maxThumbnailBitsPerSecond)
 	return receiver
@@ -264,6 +266,7 @@ func (receiver *Receiver) PublishHeldFrames(now clock.Instant) {
 	for _, layer := range receiver.layers {
 		_ = receiver.releaseVideo(now, layer, true)
 	}
+	receiver.abandonInitialQueue(now)
 	receiver.pacer.publishDueFrames(now)
 }
 

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // queuedLink carries the frames of an encoder whose clock started at startTime and never stops.
@@ -35,6 +35,12 @@ func (link *queuedLink) carryFrames(duration time.Duration, speedPercent time.Du
 
 func newQueuedLink(t *testing.T, kinds ...media.Kind) *queuedLink {
 	link := &queuedLink{test: newFixture(t)}
+	link.addSenders(kinds)
+	link.carryFrames(3*time.Second, 100)
+	return link
+}
+
+func (link *queuedLink) addSenders(kinds []media.Kind) {
 	for _, kind := range kinds {
 		if kind == media.Audio {
 			link.senders = append(link.senders, link.test.addVoiceSender())
@@ -42,8 +48,6 @@ func newQueuedLink(t *testing.T, kinds ...media.Kind) *queuedLink {
 			link.senders = append(link.senders, link.test.addSender(kind, 0, 0))
 		}
 	}
-	link.carryFrames(3*time.Second, 100)
-	return link
 }
 
 // getSourceErrors returns by how much any frame's capture precedes its SourceTime and follows its LatestSourceTime, and the last frame's span.
@@ -84,13 +88,24 @@ func TestSlowBacklogKeepsItsEarliestSourceTimes(t *testing.T) {
 	}
 }
 
-// The packets are those of an encoder whose clock has stopped, for which TestVideoAfterAPauseOfAllTracksHasItsTrueTime expects the opposite.
+// The packets are those of an encoder whose clock has stopped.
 func TestBacklogThatNeverCatchesUpKeepsItsEarliestSourceTimes(t *testing.T) {
-	link := newQueuedLink(t, media.Audio)
-	link.carryFrames(2*time.Second, 0)
-	link.carryFrames(10*time.Second, 100)
-	mark := knownbug.ExpectFailure(t, "n-dating10", "before its source time")
-	if beforeEarliest, _, _ := link.getSourceErrors(link.senders[0]); beforeEarliest > media.MaxErrorBound {
-		mark.Errorf("audio was captured up to %v before its source time, expected at most %v", beforeEarliest, media.MaxErrorBound)
+	for _, kinds := range [][]media.Kind{{media.Audio}, {media.MainVideo}, {media.Audio, media.MainVideo}} {
+		for _, speedPercent := range []time.Duration{85, 99, 100, 105, 115} {
+			for _, stallDuration := range []time.Duration{0, 300 * time.Millisecond, 3 * time.Second} {
+				link := newQueuedLink(t, kinds...)
+				link.carryFrames(stallDuration, 0)
+				link.carryFrames(time.Minute, speedPercent)
+				for _, sender := range link.senders {
+					if beforeEarliest, afterLatest, _ := link.getSourceErrors(sender); max(beforeEarliest, afterLatest) > media.MaxErrorBound {
+						t.Errorf("at %d%% after a stall of %v, %v was captured up to %v before its source time and %v after its latest one, expected at most %v each",
+							speedPercent, stallDuration, sender.kind, beforeEarliest, afterLatest, media.MaxErrorBound)
+					}
+				}
+				if warnings := link.test.getWarnings(); speedPercent == 100 && strings.Contains(warnings, "reconnect the encoder") != (stallDuration > 2*time.Second) {
+					t.Errorf("after a stall of %v the warnings are %q, expected one to reconnect only from 2s on", stallDuration, warnings)
+				}
+			}
+		}
 	}
 }

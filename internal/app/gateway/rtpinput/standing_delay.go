@@ -78,7 +78,7 @@ func (pacer *pacer) removeStandingDelay(now clock.Instant) {
 // skipDelay reduces the delay of all held and later frames by up to maxDuration.
 func (pacer *pacer) skipDelay(now clock.Instant, maxDuration time.Duration) {
 	duration := min(maxDuration, pacer.standing.gapDuration)
-	if duration <= max(maxSlewDelay, pacer.lastAudioDuration) || now < pacer.skip.endTime || pacer.firstBurst.isHeld() {
+	if duration <= max(maxSlewDelay, pacer.lastAudioDuration) || now < pacer.skip.endTime || pacer.firstBurst.isHeld() || pacer.mayQueueBeOffAir(now, now) {
 		return
 	}
 	pacer.publishDueFrames(now)

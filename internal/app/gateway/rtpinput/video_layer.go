@@ -45,7 +45,6 @@ type videoLayer struct {
 	ssrc     uint32
 	buffer   reorderBuffer
 	clock    captureClock
-	steps    stepAccount
 	unit     accessUnit
 	parser   pictureParser
 	marker   markerUsage
@@ -57,8 +56,6 @@ type videoLayer struct {
 	frameInterval time.Duration
 	// audioOffset is the offset of the audio's clock at the previous picture, or 0.
 	audioOffset time.Duration
-	// audioProvedTotal is the provedTotal of the audio's steps at the previous picture.
-	audioProvedTotal time.Duration
 	// isDecodable is true from a key frame until the next loss.
 	isDecodable     bool
 	lastFrameTime   clock.Instant
@@ -154,8 +151,8 @@ func (receiver *Receiver) processPicture(now clock.Instant, layer *videoLayer, p
 	}
 	frame := media.Frame{Codec: media.H264, IsKey: isKey, SourceTime: layer.clock.getCaptureTime(unit.timestamp, unit.getLatestCaptureTime()), Payload: payload}
 	frame.CaptureTime = layer.queue.adjustCaptureTime(picture.completionTime, frame.SourceTime, unit)
-	frame.SourceTime, frame.LatestSourceTime = frame.SourceTime.Add(-max(uncertainStep, receiver.updateUnprovedVideoStep(now, layer))), latestTime
-	unit.dating.applySourceSpan(&frame)
+	frame.LatestSourceTime = latestTime
+	receiver.applyEarliestTime(now, &frame, &layer.clock, unit.dating, uncertainStep)
 	if err := receiver.applyVideoLead(now, layer, &frame); err != nil {
 		return err
 	}

@@ -23,6 +23,7 @@ const (
 
 // Warning is a publisher's setting that degrades its media.
 type Warning struct {
+	// Kind is 0 for a warning that producers do not get.
 	Kind media.Warnings
 	// Text tells the speaker the cause and the effect, and after a colon the setting to change.
 	Text string
@@ -41,6 +42,9 @@ func (warning Warning) GetText(isPage bool) string {
 type warningState struct {
 	mainRate, thumbnailRate                  rateMonitor
 	keyFrameTime, undecodableTime, burstTime clock.Instant
+	// lateness is by how much a track was last behind the clock, at lateTime.
+	lateness time.Duration
+	lateTime clock.Instant
 	// undecodableSince is the first of the unusable pictures since the last decodable one, or 0.
 	undecodableSince clock.Instant
 }
@@ -90,6 +94,12 @@ func (state *warningState) notePacing(now clock.Instant, pacer *pacer) {
 	}
 }
 
+func (state *warningState) noteLateness(now clock.Instant, lateness time.Duration) {
+	if lateness >= warningDelay {
+		state.lateness, state.lateTime = lateness, now
+	}
+}
+
 // ListWarnings describes the publisher's settings that have recently degraded its media.
 func (receiver *Receiver) ListWarnings(now clock.Instant) (warnings []Warning) {
 	state := &receiver.warnings
@@ -125,6 +135,10 @@ func (receiver *Receiver) ListWarnings(now clock.Instant) (warnings []Warning) {
 			remedy = "send each audio frame at once, over a steady network and on a computer that is not overloaded (ffmpeg with SRT: -muxdelay 0)"
 		}
 		warnings = append(warnings, Warning{media.BurstWarning, fmt.Sprintf("the encoder sends its audio in bursts, so attendees %s: %s", effect, remedy)})
+	}
+	if isRecent(state.lateTime) {
+		warnings = append(warnings, Warning{Text: fmt.Sprintf(
+			"the encoder's timestamps are %.0f s behind the clock, so that much of its media is withheld each time you go on air: reconnect the encoder", state.lateness.Seconds())})
 	}
 	return warnings
 }

@@ -1,0 +1,27 @@
+# n-input4: a slow or pausing queue from before the connection aired muted speech
+
+**Found by** a tester (a model) of the encoders' fixes. See [o1-backlog-from-before-the-connection.md](o1-backlog-from-before-the-connection.md).
+
+**Symptom.** An encoder connected with 6 s of earlier media. By WHIP, or at under 1.2 times real time, with a pause or for over 15 s, its muted part was aired and exported.
+
+**Cause.** A frame was published with the least delay so far, while that was still falling. Only RTMP and SRT waited, and only for a fast and even fall.
+
+**Fix.** `InitialQueue` follows the fall for every protocol, also through pauses of up to 3 s, and when it starts later. The missing fact was whether it matters: the speaker now tells the receiver since when it is on air.
+If that is under a minute, or it is off air, the pacer holds the frames until the fall ends, and lowers their earliest capture times with it. Otherwise no frame waits.
+A frame that has waited for a minute, or whose connection ends first, gets a span of a minute. A frame from before both the program's start and its time on air is marked, since no timestamp can express its source time.
+
+On real processes, a WHIP queue of 6 s at 4 times real time with 5 s of backstage audio exported 5.1 s to 35.0 s. An RTMP queue of 2 s at 1.15 times with 1.5 s muted exported 1.6 s to 35.9 s. The viewer heard nothing earlier.
+
+**Cost.** Within a minute of going on air, a WHIP connection's first frames wait 0.12 s or more, and attendees miss what arrives while a queue drains: 12 s in the RTMP case. The recording has it.
+The lead of a WHIP file without `source=file` is dated before its connection, as by RTMP. The latest capture times are not lowered, so the export names the off-air part of a queue and exits with 1.
+
+**What has no fix.** Encoder A is live. Encoder B has a queue of 6 s, and sends it in real time. Both deliver the same packets at the same times, and no protocol carries a capture time on a clock that the agent knows.
+A's first frame must play, so B's does. The same holds for B's frames up to the moment at which it speeds up, and for those before a pause that outlasts any hold.
+
+**What was decided.** A fall of under 1/13 of the elapsed time is not held. ffmpeg makes up for its handshake at 1.05 times real time, for up to 20 s. Holding that would silence the documented command whenever it starts soon after going on air.
+
+**Rejected.** A span of a minute without a hold withholds on-air frames for good. A correction in the export leaves the live leak, and cannot tell two publishers of one epoch apart.
+
+**Tests.** `TestQueueFromBeforeTheSessionHasTrueSourceTimes`, `TestQueueThatOutlastsItsSessionIsNotDatedAfterItsCapture`, `TestSlowBacklogFromBeforeTheConnectionHasTrueSourceTimes` and
+`TestBacklogFromBeforeTheConnectionThatPausesHasTrueSourceTimes`. For the other direction, `TestQueueDelaysNoFrameWithoutACommandNearIt` and `TestPublisherNearRealTimeIsLiveFromItsFirstFrameAfterACommand`.
+Marked: `TestQueueAtTheRateOfFFmpegsCatchUpHasTrueSourceTimes`.

@@ -45,6 +45,9 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 			}
 		case EndMeeting:
 			snapshot.Phase, snapshot.endID = Ended, entry.ID
+			if snapshot.endTime.IsZero() || entry.Time.Before(snapshot.endTime) {
+				snapshot.endTime = entry.Time
+			}
 		case PinSpeaker, UnpinSpeaker:
 			pins = append(pins, entry)
 		case MuteSpeaker, UnmuteSpeaker, MoveOnStage, MoveBackstage:

@@ -44,8 +44,11 @@ func (log *Log) listOffAirPeriods(commands []*Entry) (periods []offAirPeriod) {
 }
 
 // WasRestricted reports whether a mute, a move backstage or a removal applied to the speaker with subject at some time from start to
-// end. It compares whole milliseconds of the servers' calendars.
+// end, or the meeting had ended. An empty subject asks only for the latter. It compares whole milliseconds of the servers' calendars.
 func (snapshot *Snapshot) WasRestricted(subject string, start, end time.Time) bool {
+	if hasEnded := !snapshot.endTime.IsZero() && snapshot.endTime.UnixMilli() < end.UnixMilli(); hasEnded || subject == "" {
+		return hasEnded
+	}
 	overlaps := func(period offAirPeriod) bool {
 		return period.start.UnixMilli() <= end.UnixMilli() && (!period.isLifted || start.UnixMilli() < period.end.UnixMilli())
 	}

@@ -78,6 +78,8 @@ type Snapshot struct {
 	raisedCap                       float64
 	// liveTime is the Time of the first GoLive, or zero if the meeting started live.
 	liveTime time.Time
+	// endTime is the earliest Time of an EndMeeting, or zero.
+	endTime time.Time
 	// bindings has each ID that an entry names. An ID's bindings are ordered by firstEpoch.
 	bindings    map[media.SpeakerID][]binding
 	stageStates map[person]stageState

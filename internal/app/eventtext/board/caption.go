@@ -104,7 +104,7 @@ func (board *Board) ListCaptions(languageTag string) (captions []*Caption) {
 	return captions
 }
 
-// JudgeCaptions withholds each post, also a later one, whose speaker was off air at some time from its start to its arrival.
+// JudgeCaptions withholds each post, also a later one, whose speaker or meeting was off air at some time from its start to its arrival.
 // wasRestricted is control.Snapshot.WasRestricted.
 func (board *Board) JudgeCaptions(wasRestricted func(subject string, start, end time.Time) bool) {
 	board.captions.setRestrictions(wasRestricted)

@@ -106,7 +106,7 @@ type captionSet struct {
 }
 
 func (set *captionSet) isAllowed(post *Caption) bool {
-	return post.Speaker == "" || post.Text == "" || set.wasRestricted == nil ||
+	return post.Text == "" || set.wasRestricted == nil ||
 		!set.wasRestricted(post.Speaker, time.UnixMilli(post.StartTime), time.UnixMilli(max(post.StartTime, post.PostTime)))
 }
 

@@ -5,6 +5,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/meshrelay/internal/protocol/control"
 )
 
 func (state *fixture) postCaption(caption Caption) {
@@ -55,6 +57,19 @@ func TestWordsOfASpeakerWhoWasOffAirAreWithheldOnceThatIsKnown(t *testing.T) {
 	actual := fmt.Sprint(describeCues(state.Board), state.ListCaptionItems(time.UnixMilli(2400), 1))
 	if strings.Contains(actual, "secret") || strings.Count(actual, "on air") != 2 || strings.Count(actual, "reply") != 2 {
 		t.Errorf("the cues and items are %s, expected only the words that were on air in both", actual)
+	}
+}
+
+func TestWordsAfterTheEndOfTheMeetingAreWithheld(t *testing.T) {
+	for _, speaker := range []string{"ann", ""} {
+		state := newFixture(t)
+		state.postCaption(Caption{ID: "1", Text: "thank you", Speaker: speaker, PostTime: 1000, DurationMs: 3000})
+		state.postCaption(Caption{ID: "1", Text: "thank you, secret", Speaker: speaker, PostTime: 2100, DurationMs: 3000})
+		log := control.NewLog(control.Entry{ID: 1, Action: control.Action{Kind: control.EndMeeting}, Time: time.UnixMilli(2000)})
+		state.JudgeCaptions(log.GetSnapshot("", true, nil).WasRestricted)
+		if actual, expected := fmt.Sprint(describeCues(state.Board)), "[1000-4000 thank you;]"; actual != expected {
+			t.Errorf("the cues of the speaker %q are %s, expected %s", speaker, actual, expected)
+		}
 	}
 }
 

@@ -49,6 +49,8 @@ type Log struct {
 	progress chan struct{}
 	// catchUpDeadline is zero once the log has had all records of another server.
 	catchUpDeadline time.Time
+	// catchUpTargets has what each other server held at its first reply. Later records need not end, so they are not awaited.
+	catchUpTargets map[string]Vector
 }
 
 // Cursor is a reader's position. The zero value precedes all records.
@@ -199,11 +201,11 @@ func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byt
 	return entries
 }
 
-// notePeerVector ends the catch-up once the log includes peerHeld, and otherwise extends it. It needs the mutex.
+// notePeerVector ends the catch-up once the log includes peerHeld or one of catchUpTargets, and otherwise extends it. It needs the mutex.
 func (log *Log) notePeerVector(peerHeld Vector) {
 	switch {
-	case log.held.includesVector(peerHeld):
-		log.catchUpDeadline = time.Time{}
+	case log.held.includesVector(peerHeld), slices.ContainsFunc(slices.Collect(maps.Values(log.catchUpTargets)), log.held.includesVector):
+		log.catchUpDeadline, log.catchUpTargets = time.Time{}, nil
 	case time.Now().Before(log.catchUpDeadline):
 		log.catchUpDeadline = time.Now().Add(catchUpTimeout)
 	}
@@ -215,6 +217,9 @@ func (log *Log) noteReply(peer string, reply PushReply) {
 	log.peerCounts[peer] = reply.Durable[log.origin]
 	if !reply.Closure.hasEnded() {
 		log.openCounts[peer] = reply.Durable[log.origin]
+	}
+	if _, isKnown := log.catchUpTargets[peer]; !isKnown && log.catchUpTargets != nil {
+		log.catchUpTargets[peer] = reply.Held
 	}
 	log.notePeerVector(reply.Held)
 	log.signalProgress()

@@ -130,7 +130,7 @@ func (store *Store) getOrAddLog(meeting string) (log *Log, isNew bool) {
 	}
 	log = &Log{store: store, meeting: meeting, progress: make(chan struct{})}
 	if store.logs[meeting] = log; len(store.senders) > 0 {
-		log.catchUpDeadline = time.Now().Add(catchUpTimeout)
+		log.catchUpDeadline, log.catchUpTargets = time.Now().Add(catchUpTimeout), map[string]Vector{}
 	}
 	return log, true
 }

@@ -221,6 +221,23 @@ func TestRestartedServerIsNotCaughtUpWithoutTheMissedRecords(t *testing.T) {
 	})
 }
 
+func TestRestartedServerCatchesUpWhileAnUnreachableOneGoesOnWriting(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *testCluster) {
+		cluster.changeState(func() { cluster.isBlocked = func(from, to string) bool { return from != "b" && to != "b" } })
+		cluster.stopServer("c")
+		for index := range 50 {
+			if index == 10 {
+				cluster.startServer("c", testMeeting)
+			}
+			testutil.CheckNoError(t, cluster.saveRecord("a", "caption"))
+			time.Sleep(400 * time.Millisecond)
+		}
+		if !cluster.getServer("c").GetCurrentLog().IsCaughtUp() {
+			t.Error("the log is not caught up 16 s after its start, expected it to be")
+		}
+	})
+}
+
 func TestEarlierMeetingIsRefilledRedactedAndDeleted(t *testing.T) {
 	runCluster(t, func(t *testing.T, cluster *testCluster) {
 		testutil.CheckNoError(t, cluster.saveRecord("a", "from eve"))

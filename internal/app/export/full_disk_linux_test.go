@@ -48,8 +48,18 @@ func TestFailedWriteLeavesNoCutOffFile(t *testing.T) {
 }
 
 func TestFailedFFmpegLeavesNoCutOffMP4(t *testing.T) {
+	checkFailedFFmpeg(t, "#!/bin/sh\ntrap '' XFSZ\nulimit -f 8\nexec '%s' \"$@\"\n")
+}
+
+// ffmpeg 5 exits with 0 if only the end of its file was not written.
+func TestFFmpegThatHidesItsFailureLeavesNoCutOffMP4(t *testing.T) {
+	checkFailedFFmpeg(t, "#!/bin/sh\ntrap '' XFSZ\nulimit -f 8\n'%s' \"$@\"\nexit 0\n")
+}
+
+// checkFailedFFmpeg exports with the script that scriptFormat makes of ffmpeg's path.
+func checkFailedFFmpeg(t *testing.T, scriptFormat string) {
 	directory, scriptPath := t.TempDir(), filepath.Join(t.TempDir(), "ffmpeg")
-	script := fmt.Sprintf("#!/bin/sh\ntrap '' XFSZ\nulimit -f 8\nexec '%s' \"$@\"\n", testutil.FindProgram(t, "ffmpeg"))
+	script := fmt.Sprintf(scriptFormat, testutil.FindProgram(t, "ffmpeg"))
 	testutil.CheckNoError(t, os.WriteFile(scriptPath, []byte(script), 0o700))
 	options := export.Options{OutputDirectory: directory, FFmpegPath: scriptPath}
 	_, err := export.WriteFiles(t.Context(), writeOverlappingVoices(t, 0).openArchive(), options)

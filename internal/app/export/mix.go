@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -69,7 +70,10 @@ func (job *exportJob) writeMixedFile(programme *MediaFile, voices []*MediaFile, 
 			job.reportProgress(MixingStage, int64(time.Duration(microseconds)*time.Microsecond), int64(job.selection.Duration))
 		}
 	}
-	if err := command.Wait(); err != nil {
+	if err = command.Wait(); err == nil {
+		err = checkWholeMP4(filepath.Join(job.options.OutputDirectory, workDirectory, MixedFileName))
+	}
+	if err != nil {
 		const maxMessageBytes = 1000
 		message := bytes.TrimSpace(errorOutput.Bytes())
 		// A wrapped exec.ExitError would become this program's exit status.

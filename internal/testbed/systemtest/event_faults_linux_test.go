@@ -20,7 +20,6 @@ import (
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/app/eventtext"
-	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/base/suite"
@@ -55,20 +54,17 @@ func (event *faultyEvent) newClient(serverIndex int, role auth.Role, subject str
 }
 
 // submitRequest repeats a POST request on one server after another until it is confirmed, as a page does.
-func (event *faultyEvent) submitRequest(firstServerIndex int, role auth.Role, subject, path string, body any) (id board.ID) {
+func (event *faultyEvent) submitRequest(firstServerIndex int, role auth.Role, subject, path string, body any) {
 	var err error
 	for attempt, deadline := 0, time.Now().Add(testutil.Timeout); time.Now().Before(deadline); attempt++ {
-		var receipt struct{ ID string }
-		if err = event.newClient(firstServerIndex+attempt, role, subject).Call(event.t.Context(), http.MethodPost, path, body, &receipt); err == nil {
-			_ = id.UnmarshalText([]byte(receipt.ID)) // Only questions and polls have such an ID.
-			return id
+		if err = event.newClient(firstServerIndex+attempt, role, subject).Call(event.t.Context(), http.MethodPost, path, body, &struct{}{}); err == nil {
+			return
 		}
 		if !timeutil.SleepUnlessDone(event.t.Context(), 100*time.Millisecond) {
-			return id
+			return
 		}
 	}
 	event.t.Errorf("POST %s with %+v failed with %v, expected a confirmation within %v", path, body, err, testutil.Timeout)
-	return id
 }
 
 // startTextClients sends questions, changing votes and captions until ctx ends. A request that has begun is still confirmed.

@@ -7,11 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 )
-
-// catchUpTimeout is how long a log waits for the records that other servers may have. It exceeds two roundIntervals.
-const catchUpTimeout = 5 * time.Second
 
 // The errors of AppendRecord that no retry resolves.
 var (
@@ -47,10 +43,6 @@ type Log struct {
 	seals       []seal
 	// progress is closed and replaced when durable or peerCounts changes.
 	progress chan struct{}
-	// catchUpDeadline is zero once the log has had all records of another server.
-	catchUpDeadline time.Time
-	// catchUpTargets has what each other server held at its first reply. Later records need not end, so they are not awaited.
-	catchUpTargets map[string]Vector
 }
 
 // Cursor is a reader's position. The zero value precedes all records.
@@ -77,13 +69,6 @@ func (log *Log) ReadRecords(cursor *Cursor, reset func(), visit func(payload []b
 		}
 		cursor.read[origin] = count
 	}
-}
-
-// IsCaughtUp is false while a server that has just started may lack records that others have.
-func (log *Log) IsCaughtUp() bool {
-	log.mutex.Lock()
-	defer log.mutex.Unlock()
-	return !time.Now().Before(log.catchUpDeadline)
 }
 
 // CountRecords returns the number of records that the log holds.
@@ -201,16 +186,6 @@ func (log *Log) encodeEntries(from, limit Vector, maxBytes int) (entries [][]byt
 	return entries
 }
 
-// notePeerVector ends the catch-up once the log includes peerHeld or one of catchUpTargets, and otherwise extends it. It needs the mutex.
-func (log *Log) notePeerVector(peerHeld Vector) {
-	switch {
-	case log.held.includesVector(peerHeld), slices.ContainsFunc(slices.Collect(maps.Values(log.catchUpTargets)), log.held.includesVector):
-		log.catchUpDeadline, log.catchUpTargets = time.Time{}, nil
-	case time.Now().Before(log.catchUpDeadline):
-		log.catchUpDeadline = time.Now().Add(catchUpTimeout)
-	}
-}
-
 func (log *Log) noteReply(peer string, reply PushReply) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
@@ -218,10 +193,6 @@ func (log *Log) noteReply(peer string, reply PushReply) {
 	if !reply.Closure.hasEnded() {
 		log.openCounts[peer] = reply.Durable[log.origin]
 	}
-	if _, isKnown := log.catchUpTargets[peer]; !isKnown && log.catchUpTargets != nil {
-		log.catchUpTargets[peer] = reply.Held
-	}
-	log.notePeerVector(reply.Held)
 	log.signalProgress()
 }
 
@@ -242,6 +213,5 @@ func (log *Log) acceptPush(push Push) (Vector, error) {
 		}
 		log.acceptEntry(added)
 	}
-	log.notePeerVector(push.Held)
 	return maps.Clone(log.held), nil
 }

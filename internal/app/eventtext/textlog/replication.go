@@ -39,8 +39,8 @@ const (
 type Push struct {
 	Meeting string   `json:"meeting"`
 	Entries [][]byte `json:"entries"`
-	// Held is the sender's.
-	Held Vector `json:"held"`
+	// IsCatchUpQuery asks only for PushReply.Held and PushReply.IsCaughtUp, and creates no log.
+	IsCatchUpQuery bool `json:"is_catch_up_query,omitempty"`
 	// RequestsHoldings asks only for PushReply.Holdings.
 	RequestsHoldings bool `json:"requests_holdings,omitempty"`
 }
@@ -51,6 +51,7 @@ type PushReply struct {
 	Held        Vector `json:"held"`
 	Durable     Vector `json:"durable"`
 	IsDeleted   bool   `json:"is_deleted"`
+	IsCaughtUp  bool   `json:"is_caught_up,omitempty"`
 	// Closure is that of the time of Durable.
 	Closure Closure `json:"closure,omitzero"`
 	// Holdings has the records of all meetings.
@@ -59,6 +60,9 @@ type PushReply struct {
 
 // HandlePush adds the records of push, and waits up to diskTimeout until they are durable.
 func (store *Store) HandlePush(ctx context.Context, push Push) (reply PushReply, err error) {
+	if push.IsCatchUpQuery {
+		return store.answerCatchUpQuery(push.Meeting), nil
+	}
 	if push.RequestsHoldings {
 		reply.Holdings, _ = store.GetHoldings()
 		return reply, nil
@@ -177,8 +181,8 @@ func (sender *sender) runRound(ctx context.Context) error {
 	for _, log := range sender.store.listLogs() {
 		limit := sender.settled[log.meeting]
 		held, _ := log.getVectors()
-		if log.meeting != sender.store.config.Meeting {
-			limit = held // No server sends these by itself.
+		if log.meeting != sender.store.config.Meeting || len(limit) == 0 {
+			limit = held // No server sends the records of an earlier meeting or process by itself.
 		}
 		if sender.settled[log.meeting] = held; len(held) == 0 || hasAsked && sender.hasSaved(log, limit) {
 			continue
@@ -218,7 +222,6 @@ func (sender *sender) sendPush(ctx context.Context, log *Log, limit Vector) erro
 			return errors.New("the log no longer holds the records to send")
 		}
 	}
-	push.Held, _ = log.getVectors()
 	reply, err := sender.store.config.SendPush(ctx, sender.peer, push)
 	if err != nil {
 		return err

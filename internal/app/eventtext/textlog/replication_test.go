@@ -18,18 +18,23 @@ func TestBulkRecordsShareOnePushPerIntervalAndDelayNoImmediateRecord(t *testing.
 		const peerCount, recordCount, recordInterval = 29, 1000, time.Millisecond
 		var pushCount atomic.Int64
 		var peerVectors sync.Map
+		var store *Store
 		config := Config{
 			DataDirectory: t.TempDir(), Meeting: testMeeting, Logger: slog.New(slog.DiscardHandler), GetPolicies: func() func(string) Policy { return nil },
 			SendPush: func(_ context.Context, peer string, push Push) (PushReply, error) {
+				if push.IsCatchUpQuery {
+					return PushReply{}, nil
+				}
+				held := store.readHeld(push.Meeting)
 				pushCount.Add(1)
-				peerVectors.Store(peer, push.Held)
-				return PushReply{Held: push.Held, Durable: push.Held}, nil
+				peerVectors.Store(peer, held)
+				return PushReply{Held: held, Durable: held}, nil
 			},
 		}
 		for index := range peerCount {
 			config.Peers = append(config.Peers, fmt.Sprint(index))
 		}
-		store := NewStore(config)
+		store = NewStore(config)
 		var running sync.WaitGroup
 		running.Go(func() { store.Run(t.Context()) })
 		t.Cleanup(running.Wait)

@@ -185,7 +185,6 @@ func (store *Store) querySiblings(ctx context.Context, log *Log, own Closure) (h
 	ctx, cancel := context.WithTimeout(ctx, siblingTimeout)
 	defer cancel()
 	push := Push{Meeting: log.meeting}
-	push.Held, _ = log.getVectors()
 	replies := make([]PushReply, len(store.config.Peers))
 	var queries sync.WaitGroup
 	for index, peer := range store.config.Peers {

@@ -80,6 +80,7 @@ type Store struct {
 	// incarnation changes whenever the store may hold less than it has reported.
 	incarnation atomic.Uint64
 	isClosed    atomic.Bool
+	isCaughtUp  atomic.Bool
 	// policyMutex serializes ApplyPolicies.
 	policyMutex sync.Mutex
 	// directoryMutex is held while the directory has a temporary file of this process.
@@ -97,6 +98,7 @@ type Store struct {
 func NewStore(config Config) *Store {
 	store := &Store{config: config, logs: map[string]*Log{}, siblingHoldings: cmp.Or(config.SiblingHoldings, &SiblingHoldings{})}
 	store.incarnation.Store(rand.Uint64())
+	store.isCaughtUp.Store(len(config.Peers) == 0)
 	for peerIndex := range config.Peers {
 		store.senders = append(store.senders, newSender(store, peerIndex))
 	}
@@ -129,9 +131,7 @@ func (store *Store) getOrAddLog(meeting string) (log *Log, isNew bool) {
 		return log, false
 	}
 	log = &Log{store: store, meeting: meeting, progress: make(chan struct{})}
-	if store.logs[meeting] = log; len(store.senders) > 0 {
-		log.catchUpDeadline, log.catchUpTargets = time.Now().Add(catchUpTimeout), map[string]Vector{}
-	}
+	store.logs[meeting] = log
 	return log, true
 }
 
@@ -155,6 +155,7 @@ func (store *Store) Run(ctx context.Context) {
 			}
 		}
 	}
+	tasks.Go(func() { store.runCatchUp(ctx) })
 	tasks.Go(func() { store.runVerifier(ctx) })
 	for isRunning := true; isRunning; {
 		isRunning = timeutil.SleepUnlessDone(ctx, policyInterval)

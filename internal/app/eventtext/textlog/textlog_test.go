@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,6 +39,8 @@ type testCluster struct {
 	t         *testing.T
 	directory string
 	urgency   Urgency
+	// lacksPolicies is true while the servers wait for the control log.
+	lacksPolicies atomic.Bool
 
 	mutex     sync.Mutex
 	servers   map[string]testServer
@@ -108,6 +111,9 @@ func (cluster *testCluster) startServer(name, meeting string) {
 			return target.HandlePush(ctx, push)
 		},
 		GetPolicies: func() func(string) Policy {
+			if cluster.lacksPolicies.Load() {
+				return nil
+			}
 			return func(string) (policy Policy) {
 				cluster.changeState(func() { policy = cluster.policy })
 				return policy
@@ -236,6 +242,34 @@ func TestRestartedServerCatchesUpWhileAnUnreachableOneGoesOnWriting(t *testing.T
 			t.Error("the log is not caught up 16 s after its start, expected it to be")
 		}
 	})
+}
+
+func TestServerWithAnOldLogIsNotCaughtUpAfterARestartOfAllServers(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"others start soon": time.Second, "others start late": 7 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, cluster *testCluster) {
+				testutil.CheckNoError(t, cluster.saveRecord("a", "opening"))
+				cluster.checkFiles("opening")
+				cluster.stopServer("c")
+				testutil.CheckNoError(t, cluster.saveRecord("a", "closing"))
+				cluster.stopServer("a")
+				cluster.stopServer("b")
+				testutil.CheckNoError(t, os.Remove(cluster.getPath("b")))
+				cluster.lacksPolicies.Store(true)
+				cluster.startServer("b", testMeeting)
+				cluster.startServer("c", testMeeting)
+				time.Sleep(delay)
+				cluster.startServer("a", testMeeting)
+				cluster.lacksPolicies.Store(false)
+				for !cluster.getServer("c").GetCurrentLog().IsCaughtUp() {
+					time.Sleep(batchInterval)
+				}
+				if actual := cluster.readRecords("c"); len(actual) != 2 {
+					t.Errorf("the log has %q when it is caught up, expected both records", actual)
+				}
+			})
+		})
+	}
 }
 
 func TestEarlierMeetingIsRefilledRedactedAndDeleted(t *testing.T) {

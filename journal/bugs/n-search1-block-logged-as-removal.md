@@ -10,4 +10,7 @@ Found by a tester (a model) of the console.
 
 **Test.** `TestSearchIgnoresWidthAndSpaces` and `TestStoredLogTellsABlockFromARemoval`.
 
-**Cost.** A block in a log of an earlier release still reads as a removal. A removal reads as a block if the participant's server does not answer the lookup; it takes effect all the same.
+**Cost.** A block in a log of an earlier release still reads as a removal. That entry has no bit from which the difference could be told.
+
+**J-17.** A removal read as a block if the participant's server did not answer the second lookup. The console now states in its request that its search has found the person.
+Another client that omits this still gets "nobody was found connected". `TestRemovalOfAFoundParticipantIsNoBlockAfterTheirServerHasFailed` shows it.

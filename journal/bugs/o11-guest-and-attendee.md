@@ -9,6 +9,9 @@ The loop remains for an invitation that this server lacks, as in a partition. In
 
 **Cost.** A removal of a guest takes two commands in turn. What a guest has not sent at the expiry is not recorded, and the export says so.
 
-**What remains.** If the server lacks the invitation, removing the guest's subject leaves the attendee, and removing the attendee takes up to 1 s more after the partition. An expired guest's invitation stays listed until a producer ends it.
+**Second fix.** If the server lacked the invitation, removing the guest's subject left the attendee. The loop now completes that direction too. It needs the fact that the first revocation was no return,
+so the snapshot keeps it. An invitation that has ended is exempt, since 1203d532 logged a return as a removal.
 
-**Test.** `TestRemovalOfAGuestOrOfTheAttendeeRemovesBoth`, `TestGuestIsDisconnectedAtTheExpiry`.
+**What remains.** If the server lacks the invitation, the other subject is removed up to 1 s after a server has both. An expired guest's invitation stays listed, as not connected, until a producer ends it.
+
+**Test.** `TestRemovalOfAGuestOrOfTheAttendeeRemovesBoth`, `TestGuestIsDisconnectedAtTheExpiry`, `TestRemovalOfAGuestByAServerWithoutTheInvitationReachesTheAttendee`.

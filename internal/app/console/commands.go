@@ -79,7 +79,11 @@ func (console *Console) getPendingCommands(entries []control.Entry) []CommandOut
 
 // submitCommand answers 200 for a complete command, 202 for a pending one, and an error for one that changed nothing.
 func (console *Console) submitCommand(writer http.ResponseWriter, request *http.Request, claims auth.Claims) error {
-	var body control.Request
+	var body struct {
+		control.Request
+		// WasConnected states that the sender's search has found the subject, whose server may no longer answer.
+		WasConnected bool `json:"was_connected"`
+	}
 	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
 		return err
 	}
@@ -89,7 +93,7 @@ func (console *Console) submitCommand(writer http.ResponseWriter, request *http.
 	}
 	var wasConnected *bool
 	if action.Kind == control.RevokeSubject {
-		wasConnected = new(console.isConnected(request.Context(), action.Text))
+		wasConnected = new(body.WasConnected || console.isConnected(request.Context(), action.Text))
 		if action.IsBlock = !*wasConnected; action.IsBlock && isAddressList(action.Text) {
 			return httpapi.NewProblem(http.StatusBadRequest, "text is %q, expected one address or the subject of a connected participant", action.Text)
 		}

@@ -1,6 +1,9 @@
 package console
 
 import (
+	"slices"
+
+	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
@@ -34,13 +37,28 @@ type controlState struct {
 	IsIsolated bool `json:"is_isolated,omitempty"`
 }
 
+// addReplayCommands inserts the commands on the replay of period, which the installation's log holds, into log by their times.
+func addReplayCommands(log []control.Entry, snapshot *control.Snapshot, period statistics.Period) []control.Entry {
+	if period.Rehearsal != "" {
+		return log
+	}
+	for _, command := range snapshot.ListReplayCommands(period.Meeting) {
+		index := len(log)
+		for index > 0 && log[index-1].Meeting == "" && log[index-1].Kind != control.EndMeeting && log[index-1].Time.After(command.Time) {
+			index--
+		}
+		log = slices.Insert(log, index, command)
+	}
+	return log
+}
+
 func (console *Console) getControlState() (any, error) {
 	status := console.Server.GetIngestStatus()
 	snapshot := status.Control
 	if snapshot == nil {
 		return nil, httpapi.ErrUnavailable
 	}
-	log := console.Server.GetAuditLog()
+	log := addReplayCommands(console.Server.GetAuditLog(), snapshot, console.period)
 	state := controlState{
 		Server: console.self.Name, Meeting: console.period.Meeting, Phase: snapshot.Phase, Banner: snapshot.Banner, PinnedSpeaker: snapshot.PinnedSpeaker, ActiveSpeaker: status.ActiveSpeaker,
 		Speakers: status.Speakers, DisabledSites: snapshot.GetDisabledSites(), RemovedSubjects: snapshot.GetRevokedSubjects(),

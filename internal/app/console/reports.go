@@ -73,6 +73,9 @@ func (console *Console) buildReport(request *http.Request, claims auth.Claims) (
 	if snapshot := console.Server.GetIngestStatus().Control; snapshot != nil && period == console.period {
 		report.AddActions(console.getActions(snapshot)) // The Parts may lack the last second.
 	}
+	if snapshot := console.getMeetingControl(); snapshot != nil && len(report.Log) > 0 {
+		report.Log = addReplayCommands(report.Log, snapshot, period)
+	}
 	return report, nil
 }
 

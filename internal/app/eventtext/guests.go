@@ -145,8 +145,15 @@ func (service *Service) ListOtherSubjects(subject string) (subjects []string) {
 	return subjects
 }
 
-// endRemovedGuests removes each guest whose attendee was removed by a server that lacked the invitation, and ends the invitations of
-// revoked guests. An erasure counts as a removal, since none could find the invitation afterwards.
+// isAttendeeLeftOver reports whether a producer has removed the guest of invitation, and attendee is still admitted. No producer removes
+// themself. Protocol versions without Action.IsReturn logged a return as a removal, and ended the invitation with it.
+func isAttendeeLeftOver(invitation board.Invitation, attendee string, snapshot *control.Snapshot) bool {
+	remover, isRemoved := snapshot.FindRemover(invitation.GetGuestSubject())
+	return invitation.State != board.Ended && isRemoved && attendee != "" && remover != attendee && !snapshot.IsRevoked(attendee)
+}
+
+// endRemovedGuests completes each removal of a guest or of their attendee by a server that lacked the invitation, and then ends the
+// invitations of revoked guests. An erasure counts as a removal, since none could find the invitation afterwards.
 func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.Snapshot) {
 	var removedSubjects []string
 	var endedInvitations []board.Invitation
@@ -156,6 +163,8 @@ func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.
 			subject := invitation.GetGuestSubject()
 			if !snapshot.IsRemoved(subject) && (state.IsQuestionErased(invitation.QuestionID) || snapshot.IsRevoked(question.Subject)) {
 				removedSubjects = append(removedSubjects, subject)
+			} else if isAttendeeLeftOver(invitation, question.Subject, snapshot) {
+				removedSubjects = append(removedSubjects, question.Subject)
 			} else if snapshot.IsRevoked(subject) && invitation.State != board.Ended {
 				invitation.State = board.Ended
 				endedInvitations = append(endedInvitations, invitation)

@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"fmt"
 	"math"
 	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 )
@@ -57,6 +59,10 @@ type StateRequest[State ~string] struct {
 }
 
 func (service *Service) getOverview(current call) (any, error) {
+	log := service.config.Store.GetCurrentLog()
+	if err := httpapi.DelayRequest(current.request, func() bool { return !log.IsCaughtUp() }); err != nil {
+		return nil, err
+	}
 	parameters := current.request.URL.Query()
 	selectedState, query := board.QuestionState(parameters.Get("state")), strings.ToLower(parameters.Get("query"))
 	overview := Overview{QuestionCounts: map[board.QuestionState]int{}}
@@ -96,6 +102,10 @@ func (service *Service) patchQuestion(current call) (any, error) {
 		return nil, err
 	}
 	return body, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
+		// dismissRemovedQuestions would undo the decision.
+		if question, _ := state.FindQuestion(body.ID); body.State != board.Dismissed && question.Subject != "" && current.control.IsRevoked(question.Subject) {
+			return nil, fmt.Errorf("%w: the question's author has been removed from the meeting, so it stays dismissed", board.ErrConflict)
+		}
 		return state.PrepareDecision(body.ID, body.State, body.Revision, now)
 	})
 }

@@ -27,8 +27,8 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 	}
 	snapshot := &Snapshot{
 		Version: uint64(len(entries)), Meeting: meeting, startsLive: startLive, removalIDs: map[string]EntryID{}, bindings: map[media.SpeakerID][]binding{},
-		returnedGuests: map[string]bool{},
-		stageStates:    map[person]stageState{}, revokedSubjects: map[string]bool{}, revokedOperators: map[string]bool{}, disabledSites: map[string]bool{},
+		returnedGuests: map[string]bool{}, firstRemovers: map[string]string{},
+		stageStates: map[person]stageState{}, revokedSubjects: map[string]bool{}, revokedOperators: map[string]bool{}, disabledSites: map[string]bool{},
 	}
 	if startLive {
 		snapshot.Phase = Live
@@ -60,6 +60,9 @@ func (log *Log) GetSnapshot(meeting string, startLive bool, isIncluded func(entr
 		case DisablePeering, EnablePeering:
 			siteCommands[entry.Text] = append(siteCommands[entry.Text], entry)
 		case RevokeSubject:
+			if !entry.IsReturn && !snapshot.revokedSubjects[entry.Text] {
+				snapshot.firstRemovers[entry.Text] = entry.Actor
+			}
 			snapshot.returnedGuests[entry.Text] = entry.IsReturn && (snapshot.returnedGuests[entry.Text] || !snapshot.revokedSubjects[entry.Text])
 			snapshot.revokedSubjects[entry.Text], snapshot.removalIDs[entry.Text] = true, entry.ID
 			snapshot.addOffAirPeriods(person{subject: entry.Text}, offAirPeriod{start: entry.Time})

@@ -150,7 +150,7 @@ func (replica *Replica) GetSnapshot() *Snapshot {
 		replica.snapshot = log.GetSnapshot(replica.config.Meeting, replica.startsLive, log.isInEffect)
 		entries := slices.DeleteFunc(slices.Clone(installation.ordered), func(entry *Entry) bool { return !installation.isInEffect(entry) })
 		replica.snapshot.Version, replica.snapshot.Schedule = version, newSchedule(installation.dropWithdrawnPublications(entries))
-		replica.snapshot.Erasures = collectErasures(entries)
+		replica.snapshot.Erasures, replica.snapshot.replayCommands = collectErasures(entries), collectReplayCommands(entries)
 		replica.snapshot.applyRecordedEnd()
 		for _, entry := range entries {
 			replica.selection.applyEntry(entry)

@@ -98,6 +98,10 @@ type Snapshot struct {
 	revokedOperators map[string]bool
 	// returnedGuests is true for those of revokedSubjects whose every RevokeSubject has IsReturn.
 	returnedGuests map[string]bool
+	// firstRemovers has the actor of each subject's first RevokeSubject, unless that has IsReturn.
+	firstRemovers map[string]string
+	// replayCommands has the publications, withdrawals and removals of viewers of all meetings.
+	replayCommands []Entry
 	disabledSites  map[string]bool
 	view           []byte
 }
@@ -121,6 +125,17 @@ func (snapshot *Snapshot) IsReturned(subject string) bool { return snapshot.retu
 // IsRemoved reports whether the servers take nothing from the speaker with subject, not even what was captured on air.
 func (snapshot *Snapshot) IsRemoved(subject string) bool {
 	return snapshot.IsRevoked(subject) && !snapshot.IsReturned(subject)
+}
+
+// FindRemover returns the actor who removed subject. isFound is false if nobody has, or if subject had returned to the audience before.
+func (snapshot *Snapshot) FindRemover(subject string) (actor string, isFound bool) {
+	actor, isFound = snapshot.firstRemovers[subject]
+	return actor, isFound
+}
+
+// ListReplayCommands returns the users' commands on the replay of meeting, the oldest first and without their Text.
+func (snapshot *Snapshot) ListReplayCommands(meeting string) []Entry {
+	return slices.DeleteFunc(slices.Clone(snapshot.replayCommands), func(entry Entry) bool { return entry.Meeting != meeting })
 }
 
 // IsOperatorRevoked reports whether the operator's and relay's tokens with subject are revoked for all meetings.

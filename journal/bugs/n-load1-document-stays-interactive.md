@@ -7,6 +7,8 @@ A page of four lines shows it every time. The page itself worked, and the tests'
 
 **Fix.** The player gives its video element a track only after the load event or with the first picture. The driver waits for the scripts, style sheets and images.
 
-**What remains.** A page that plays by WHEP creates other media elements, which can keep its loading indicator until the first frame.
+A WHEP player has no sign of its first frame before its elements have their tracks, so its session waits for the load event instead, for at most 2 s.
 
-**Test.** `TestAttendeePageFinishesLoadingWithNobodyOnAir`. `TestPageWhoseVideoHasNoFrameCountsAsLoaded` times out with the earlier driver.
+**Cost.** That wait, on a page whose logo is slow. After it, the loading indicator can still stay until the first frame.
+
+**Test.** `TestAttendeePageFinishesLoadingWithNobodyOnAir`, `TestWHEPPageFinishesLoadingWithNobodyOnAir`. `TestPageWhoseVideoHasNoFrameCountsAsLoaded` times out with the earlier driver.

@@ -18,8 +18,9 @@ func TestPictureOfASpeakerWhoLeftTheStageEndsBeforeThePlayersTimeout(t *testing.
 		new AttendeeView().selectSource(testSource);
 	})`)
 	viewer.waitForText("#stage", "Ann")
-	viewer.execute("testSource.meeting.speaker_names = {}")
-	viewer.waitForText("#stage", "Speaker 1")
+	viewer.execute(`testSource.meeting.speaker_names = {}; testSource.description = "rendered"`)
+	viewer.waitForTrue(`document.querySelector("#source").textContent === "rendered"`)
+	viewer.waitForText("#stage", "Ann")
 	viewer.execute("frameTime += 500; clockTime += 2000")
 	viewer.waitForText("#slate", "Waiting for a speaker")
 	// A view that is full omits the names of some speakers on stage, whose frames go on.

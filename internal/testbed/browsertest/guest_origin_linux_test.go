@@ -30,3 +30,21 @@ func TestGuestStaysOnTheOriginOfTheirLink(t *testing.T) {
 	ann.waitForText("#slate-detail", "Nobody can see or hear you")
 	ann.checkTrue(fmt.Sprintf("location.origin === %q", origin))
 }
+
+func TestGuestStaysOnTheOriginOfALinkWhoseServerIsDown(t *testing.T) {
+	runInParallel(t)
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 3}), startBrowser(t)
+	settings := eventtext.SettingsRequest{AcceptsQuestions: true}
+	testutil.CheckNoError(t, newProducerClient(t, cluster).Call(t.Context(), http.MethodPost, "console/audience", settings, &settings))
+	producer, ann := browser.openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims))), browser.openPage(issueLink(t, cluster, askerClaims))
+	ann.click("#join")
+	ann.askQuestion("May I?", false)
+	ann.execute("await navigator.serviceWorker.ready")
+	origin := getValue[string](ann, "location.origin")
+	producer.pressLabeledButton("Invite on air: May I?")
+	ann.waitForText("#invitation", "invites you")
+	cluster.Processes[0].Kill()
+	ann.pressButton("#accept-invitation")
+	ann.waitForText("#explanation", "off air")
+	ann.checkTrue(fmt.Sprintf("location.origin === %q", origin))
+}

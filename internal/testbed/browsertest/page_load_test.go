@@ -24,3 +24,33 @@ func TestAttendeePageFinishesLoadingWithNobodyOnAir(t *testing.T) {
 	viewer.waitForTrue(`window.stateAtPlayer && document.readyState === "complete"`)
 	viewer.checkTrue(`stateAtPlayer === "interactive"`)
 }
+
+func TestWHEPPageFinishesLoadingWithNobodyOnAir(t *testing.T) {
+	runInParallel(t)
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
+	// A frame whose document is open keeps the page loading until it has created its player.
+	viewer := startBrowser(t).openPage(issueLink(t, cluster, viewerClaims), withoutWebCodecs, `if (window === top) addEventListener("DOMContentLoaded", () => {
+			const {contentDocument} = document.body.appendChild(Object.assign(document.createElement("iframe"), {hidden: true}));
+			contentDocument.open();
+			new MutationObserver(() => {
+				if (window.stateAtPlayer || !document.querySelector("audio")) return;
+				window.stateAtPlayer = document.readyState;
+				contentDocument.close();
+			}).observe(document.body, {childList: true});
+		})`)
+	viewer.click("#join")
+	viewer.waitForText("#phase", "Live")
+	viewer.waitForTrue(`document.readyState === "complete"`)
+	viewer.checkTrue(`stateAtPlayer === "interactive"`)
+}
+
+func TestSpeakerPageSaysWhyItIsStillLoading(t *testing.T) {
+	runInParallel(t)
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
+	// The servers stop answering once the page has its meeting.
+	speaker := startBrowser(t).openPage(issueLink(t, cluster, cluster.AddSpeaker("Ann", 0)), `const sendRequest = fetch;
+		window.fetch = (url, options) => window.areServersUp || String(url).endsWith("/api/meeting") ? sendRequest(url, options) : Promise.reject(new TypeError("Failed to fetch"))`)
+	speaker.waitForText("#loading", "The servers do not answer")
+	speaker.execute("areServersUp = true")
+	speaker.waitForText("#join", "Join the meeting")
+}

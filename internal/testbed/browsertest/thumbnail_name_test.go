@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/driver/native"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/demo/clip"
 )
@@ -13,6 +14,7 @@ import (
 func TestThumbnailOfKeyFramesChangesItsPictureWithItsName(t *testing.T) {
 	runInParallel(t)
 	relay := startDirectRelay(t)
+	relay.setView(control.View{Phase: control.Live, SpeakerNames: map[media.SpeakerID]string{2: "Speaker 2", 3: "Speaker 3"}})
 	viewer := startBrowser(t).openPage(relay.getAttendeeLink())
 	viewer.waitForText("#phase", "Live")
 	var payloads [2][]byte

@@ -10,6 +10,7 @@ import { showCaptions } from "./captions.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
+import { pollMeeting } from "./meeting_poll.js";
 import { PeerSource } from "./peer_source.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
@@ -63,21 +64,32 @@ async function watchThroughAgent(meeting) {
 }
 
 /**
- * Shows the lobby until the user joins. That click lets the page play sound.
+ * Shows the lobby until the user joins, or the meeting ends, and returns whether they have joined. That click lets the page play sound.
  * @param {Meeting} meeting
  */
-function waitInLobby(meeting) {
+async function waitInLobby(meeting) {
   showSlate(meeting.name, `You are joining as ${meeting.participant_name}. Nobody can see or hear you.`);
   setVisible("join", true);
   getElement("join", HTMLButtonElement).focus();
-  return new Promise((resolve) => {
-    bindButton("join", () => {
-      setVisible("join", false);
-      setVisible("sharing-note", false);
-      showSlate("Connecting", "", true);
-      resolve(undefined);
-    });
-  });
+  const poll = new AbortController();
+  const click = new Promise((resolve) => bindButton("join", () => resolve(undefined)));
+  const end = await Promise.race([click, pollMeeting(meeting.regions, ({ has_ended: hasEnded }) => hasEnded, poll.signal)]);
+  poll.abort();
+  setVisible("join", false);
+  setVisible("sharing-note", false);
+  if (end) showEnd();
+  else showSlate("Connecting", "", true);
+  return !end;
+}
+
+/**
+ * Shows a link to the replay once that is published.
+ * @param {Meeting} meeting
+ */
+async function offerReplay(meeting) {
+  if (!meeting.has_replay) await pollMeeting(meeting.regions, ({ has_replay: hasReplay }) => hasReplay);
+  getElement("replay-link", HTMLAnchorElement).href = `/replay#${linkParameters}`;
+  setVisible("replay-link", true);
 }
 
 /**
@@ -99,7 +111,7 @@ async function watchInPage(meeting, region) {
   };
   applyChoice();
   if (sharing) sharing.handleChange = applyChoice;
-  if (!tabStorage.getItem("joined")) await waitInLobby(meeting);
+  if (!tabStorage.getItem("joined") && !(await waitInLobby(meeting))) return;
   tabStorage.setItem("joined", "true");
   startText(meeting, () => region);
   const createServerSource = () => Object.assign(new ServerSource(tileCount, region), { reason: missingFeature });
@@ -160,8 +172,9 @@ async function startPage() {
   if (meeting.role === "speaker") return location.replace(`/speaker#${linkParameters}`);
   // A producer needs this page's link to the console, which links to the replay.
   if (meeting.has_replay && meeting.role !== "producer") return openReplay();
-  if (meeting.has_ended) return showEnd();
-  return watchInPage(meeting, selectRegion(meeting.regions, meeting.region));
+  if (meeting.has_ended) showEnd();
+  else await watchInPage(meeting, selectRegion(meeting.regions, meeting.region));
+  return offerReplay(meeting);
 }
 
 // A page that enters the back/forward cache has left the meeting.

@@ -16,6 +16,9 @@ const pictureTimeoutMs = 4000;
 const talkerTimeoutMs = 2000;
 // The last frames of a speaker play within this time after their name has left the stage.
 const departureDelayMs = 1000;
+// A name comes with the answer to the core's next report, which can be after the speaker's first frames.
+const nameTimeoutMs = 3000;
+const pendingName = "…";
 
 /**
  * @typedef {object} MeetingView
@@ -26,7 +29,7 @@ const departureDelayMs = 1000;
 
 /**
  * @typedef {Pick<import("./player.js").Player, "isConnected" | "isSoundBlocked" | "startSound" | "setVolume" | "getSources"> &
- *   {tiles: import("./tile.js").Tile[], notice?: string}} SourcePlayer The first tile is the active speaker's.
+ *   {tiles: import("./tile.js").Tile[], notice?: string, handleSpeakerChange?: () => void}} SourcePlayer The first tile is the active speaker's.
  */
 
 /**
@@ -77,8 +80,10 @@ export class AttendeeView {
   /** Since when the stage has shown its speaker. */
   #stageSpeaker = { speakerID: 0, time: -Infinity };
   #lastTalker = { speakerID: 0, time: -Infinity };
-  /** @type {Map<number, number>} When the meeting last named each speaker as on stage. */
-  #stageTimes = new Map();
+  /** @type {Map<number, {name: string, time: number}>} How and when the meeting last named each speaker as on stage. */
+  #stageNames = new Map();
+  /** @type {Map<number, number>} Since when each speaker has played without a name. */
+  #unnamedTimes = new Map();
   /** The last talker whom no tile showed. */
   #unseenTalker = { speakerID: 0, time: -Infinity };
 
@@ -97,6 +102,7 @@ export class AttendeeView {
     this.#source = source;
     this.#player = source.player;
     source.player.setVolume(this.#volume);
+    source.player.handleSpeakerChange = () => this.#source && this.#render(this.#source);
     const [main, ...thumbnails] = source.player.tiles.map((tile) => tile.element);
     if (!main.isConnected) {
       getElement("slate", HTMLElement).before(main);
@@ -114,6 +120,7 @@ export class AttendeeView {
   close() {
     clearInterval(this.#timer);
     this.#hideSource();
+    this.#source = undefined;
     hideMeeting();
     setVisible("phase", false);
   }
@@ -178,11 +185,14 @@ export class AttendeeView {
    */
   #renderTiles(source, isLive) {
     const now = performance.now();
-    for (const id of Object.keys(source.meeting?.speaker_names ?? {})) this.#stageTimes.set(Number(id), now);
+    for (const [id, name] of Object.entries(source.meeting?.speaker_names ?? {})) {
+      this.#stageNames.set(Number(id), { name, time: now });
+      this.#unnamedTimes.delete(Number(id));
+    }
     const { pictures: received, talkingIDs } = isLive ? source.player.getSources() : { pictures: [], talkingIDs: [] };
     // Later media shows that the name is missing only because the meeting's state is full or out of date.
     const hasDeparted = (/** @type {number} */ speakerID, /** @type {number} */ mediaTime) => {
-      const endTime = (this.#stageTimes.get(speakerID) ?? Infinity) + departureDelayMs;
+      const endTime = (this.#stageNames.get(speakerID)?.time ?? Infinity) + departureDelayMs;
       return mediaTime <= endTime && endTime < now;
     };
     const pictures = received.map((picture) => (picture && hasDeparted(picture.speakerID, now - picture.ageMs) ? undefined : picture));
@@ -201,15 +211,28 @@ export class AttendeeView {
       const isDuplicate = (picture?.speakerID === main?.speakerID && !isPresenter) || pictures.slice(1).some((other) => other?.speakerID === picture?.speakerID && Number(other?.ageMs) < Number(picture?.ageMs));
       const speakerID = index === 0 ? stageID : isDuplicate ? 0 : (picture?.speakerID ?? 0);
       unseenIDs.delete(speakerID);
-      tile.show(getSpeakerName(source.meeting?.speaker_names, speakerID), picture !== undefined, talkingIDs.includes(speakerID));
+      tile.show(this.#getName(speakerID, now), picture !== undefined, talkingIDs.includes(speakerID));
     });
     const isAudioOnly = stageID !== 0 && now - this.#lastPictureTime > pictureTimeoutMs;
     const quality = source.player.notice || (main?.isReduced ? "Video quality is reduced" : isAudioOnly ? "Sound only: video is not available now" : "");
     // The name outlasts the pauses between words, so that a screen reader announces it once.
     if (unseenIDs.size > 0) this.#unseenTalker = { speakerID: [...unseenIDs][0], time: now };
     const { speakerID: unseenID, time: unseenTime } = this.#unseenTalker;
-    const hasUnseenTalker = now - unseenTime < talkerTimeoutMs && unseenID !== stageID;
-    setText("notice", [hasUnseenTalker && `${getSpeakerName(source.meeting?.speaker_names, unseenID)} is talking`, quality].filter(Boolean).join(" · "));
+    const unseenName = now - unseenTime < talkerTimeoutMs && unseenID !== stageID ? this.#getName(unseenID, now) : "";
+    setText("notice", [unseenName && unseenName !== pendingName && `${unseenName} is talking`, quality].filter(Boolean).join(" · "));
     return stageID !== 0;
+  }
+
+  /**
+   * Returns the label of a speaker who plays at now. It is a number only if the meeting's state lacks the name for long.
+   * @param {number} speakerID 0 gives "".
+   * @param {number} now
+   */
+  #getName(speakerID, now) {
+    const known = this.#stageNames.get(speakerID);
+    if (known && now - known.time < nameTimeoutMs) return known.name;
+    const unnamedTime = this.#unnamedTimes.get(speakerID) ?? now;
+    this.#unnamedTimes.set(speakerID, unnamedTime);
+    return speakerID && now - unnamedTime < nameTimeoutMs ? pendingName : getSpeakerName(undefined, speakerID);
   }
 }

@@ -2,7 +2,7 @@
 
 import { formatError } from "./api.js";
 import { loadSubmissions, takeVoteOrder, updateSubmissions } from "./audience_memory.js";
-import { bindButton, createElement, getElement, setText, setVisible } from "./dom.js";
+import { bindButton, createElement, getElement, ignoreRepeatedClicks, setText, setVisible } from "./dom.js";
 import { bindInvitation } from "./invitation.js";
 import { liveText } from "./live_text.js";
 import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
@@ -46,6 +46,7 @@ export class AudiencePanel {
   bindControls() {
     bindQuestionForm(this.#submitter, this.#participantName);
     bindInvitation(this.#submitter);
+    ignoreRepeatedClicks((button) => !button.closest("#questions")); // The second click would withdraw the vote.
     liveText.addEventListener("change", () => this.#renderPanel());
     addEventListener("storage", () => this.#renderPanel()); // Another tab has voted.
     bindButton("toggle-audience", () => {

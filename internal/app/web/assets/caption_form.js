@@ -72,6 +72,8 @@ export function bindCaptionForm(submitter) {
   select.append(...[...new Set([chosen, ...commonLanguages])].map((tag) => new Option(getLanguageName(tag), tag)));
   /** @type {Line | undefined} */
   let line;
+  /** @type {{line: Line, inputText: string} | undefined} The previous line and its text in the field, if it ended by itself. */
+  let wrapped;
   let [pauseTimer, nextStartTime] = [0, -Infinity];
   const startLine = () => (line ??= {
     id: createRandomID(), revision: 0, language: select.value, text: "", editTime: 0, isPosting: false, postedText: "",
@@ -84,25 +86,38 @@ export function bindCaptionForm(submitter) {
     postLine(submitter, current);
     if (!shouldEndLine && !rest) return;
     if (current.text) nextStartTime = current.startTime + lineSpacingMs;
+    wrapped = { line: current, inputText: input.value.slice(0, input.value.length - rest.length) };
     line = undefined;
     input.value = rest;
     if (input.value) postInput(shouldEndLine);
   };
+  const endLine = () => {
+    postInput(true);
+    wrapped = undefined;
+  };
+  // The captioner may not have seen the line end, so Backspace continues there.
+  input.addEventListener("keydown", (event) => {
+    if (event.key !== "Backspace" || event.isComposing || input.value || !wrapped || performance.now() - wrapped.line.editTime > maxAgeMs) return;
+    if (line) postInput(false);
+    [line, input.value] = [wrapped.line, wrapped.inputText];
+    wrapped = undefined;
+  });
   input.addEventListener("input", (event) => {
     startLine();
     clearTimeout(pauseTimer);
     if (/** @type {InputEvent} */ (event).isComposing) return;
-    if (/\s$/.test(input.value)) postInput(input.value.length > lineCharacterCount);
+    const isDeletion = /** @type {InputEvent} */ (event).inputType?.startsWith("delete");
+    if (/\s$/.test(input.value)) postInput(input.value.length > lineCharacterCount && !isDeletion);
     else pauseTimer = setTimeout(postInput, pauseMs, false);
   });
   input.addEventListener("compositionend", () => postInput(input.value.length > lineCharacterCount));
   select.addEventListener("change", () => {
     originStorage.setItem(languageKey, select.value);
-    postInput(true);
+    endLine();
   });
   form.addEventListener("submit", (event) => {
     event.preventDefault();
-    postInput(true);
+    endLine();
   });
   form.hidden = false;
   input.focus();

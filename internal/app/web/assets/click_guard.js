@@ -10,7 +10,7 @@ const responseTimeoutMs = 5000;
  * @property {string | null} label
  * @property {DOMRect} bounds
  * @property {number} clickTime The time of the last accepted click, until the label changes.
- * @property {number} labelTime The time at which the user's own click changed the label, until the next click.
+ * @property {number} labelTime The time at which the user's own click changed the label or moved the button under the pointer, until the next click.
  * @property {boolean} hasChangedUnderPointer
  * @property {boolean} hasChangedInFocus
  */
@@ -37,6 +37,8 @@ export function guardButtons(selector, handleRefusal) {
     const [now, previousStates] = [performance.now(), states];
     replacedButtons = replacedButtons.filter(({ endTime }) => now - endTime < reactionTimeMs);
     states = new Map();
+    // A user who clicks a row away expects the next one in its position.
+    const isOwnRemoval = [...previousStates].some(([button, { clickTime }]) => !button.isConnected && now - clickTime <= responseTimeoutMs);
     for (const button of document.querySelectorAll(selector)) {
       const [label, bounds] = [button.getAttribute("aria-label"), button.getBoundingClientRect()];
       const previous = previousStates.get(button) ?? { label, bounds: new DOMRect(), clickTime: -Infinity, labelTime: -Infinity, hasChangedUnderPointer: false, hasChangedInFocus: false };
@@ -44,10 +46,12 @@ export function guardButtons(selector, handleRefusal) {
       if (hasForeignLabel || bounds.x !== previous.bounds.x || bounds.y !== previous.bounds.y) {
         replacedButtons.push({ label: hasForeignLabel ? previous.label : label, bounds: previous.bounds, endTime: now });
       }
+      const hasArrived = containsPoint(bounds, pointer) && !containsPoint(previous.bounds, pointer);
+      const isOwnChange = (label !== previous.label && !hasForeignLabel) || (hasArrived && isOwnRemoval);
       states.set(button, {
         label, bounds, clickTime: label === previous.label ? previous.clickTime : -Infinity,
-        labelTime: label === previous.label || hasForeignLabel ? previous.labelTime : now,
-        hasChangedUnderPointer: containsPoint(bounds, pointer) && (previous.hasChangedUnderPointer || hasForeignLabel || !containsPoint(previous.bounds, pointer)),
+        labelTime: isOwnChange ? now : previous.labelTime,
+        hasChangedUnderPointer: containsPoint(bounds, pointer) && (previous.hasChangedUnderPointer || hasForeignLabel || (hasArrived && !isOwnRemoval)),
         hasChangedInFocus: button === document.activeElement && (previous.hasChangedInFocus || hasForeignLabel),
       });
     }

@@ -2,7 +2,7 @@
 
 import { guardButtons } from "./click_guard.js";
 import { followStreams, getPageURL, showError, startPage } from "./console_api.js";
-import { ControlPanel } from "./console_control.js";
+import { ControlPanel, listAdmittedSpeakers } from "./console_control.js";
 import { bindCueForm, renderCueForm } from "./console_cues.js";
 import { MeetingsPanel } from "./console_meetings.js";
 import { ModerationPanel } from "./console_moderation.js";
@@ -37,10 +37,11 @@ await startPage(async (session) => {
     "control/events": (/** @type {import("./console_control.js").ControlState} */ state) => {
       if (state.meeting !== session.meeting) return location.assign(getPageURL("/console"));
       control.render(state);
-      const speakers = (control.canModerate() && state.phase !== "ended" && state.speakers) || [];
+      const speakers = control.canModerate() && state.phase !== "ended" ? listAdmittedSpeakers(state) : [];
       monitor.setState(speakers.length > 0 ? state : undefined);
       renderCueForm(speakers);
       if (session.role === "producer") replay.setMeetings(state.phase === "ended" ? [{ name: session.meeting, title: session.title }] : []);
+      moderation.speakers = speakers;
       moderation.setActive(control.canModerate() && state.phase !== "ended");
       showConnected();
       statistics.renderSites();

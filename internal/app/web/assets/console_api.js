@@ -5,6 +5,8 @@ import { announceTab, reopenDelayMs, watchOtherTabs } from "./console_tabs.js";
 import { setText, setVisible } from "./dom.js";
 
 const sessionPath = "/api/console/session";
+// The link worker would answer sessionPath for a dead origin from another server. It leaves a request with a query alone.
+const probePath = `${sessionPath}?probe`;
 const failoverDelayMs = 500;
 // An isolated server may be the last that runs, so its response counts after this delay.
 const isolatedServerDelayMs = 500;
@@ -84,7 +86,7 @@ const isConnected = (session) => !session.connectivity.is_isolated;
  */
 async function openSession() {
   const first = await getJSONWithFailover(location.origin, sessionPath);
-  const selected = (!isConnected(first.body) && (await findAlternativeResponse(first.body.server_urls, sessionPath, isConnected))) || first;
+  const selected = (!isConnected(first.body) && (await findAlternativeResponse(first.body.server_urls, probePath, isConnected))) || first;
   serverURL = selected.serverURL;
   return selected.body;
 }
@@ -92,7 +94,7 @@ async function openSession() {
 /** Makes the server that answers first the current one. */
 async function selectServer() {
   const probeServer = async (/** @type {string} */ url) => {
-    if (!isConnected(await getJSON(url + sessionPath))) await sleep(isolatedServerDelayMs);
+    if (!isConnected(await getJSON(url + probePath))) await sleep(isolatedServerDelayMs);
     return url;
   };
   // A server that refuses the token gives the cause in the next attempt.
@@ -181,7 +183,7 @@ async function waitForConnectedServer(isIsolated, signal) {
   for (;;) {
     await sleep(isolationProbeIntervalMs);
     if (signal.aborted) return undefined;
-    const response = isIsolated() && (await findAlternativeResponse(serverURLs.filter((url) => url !== serverURL), sessionPath, isConnected));
+    const response = isIsolated() && (await findAlternativeResponse(serverURLs.filter((url) => url !== serverURL), probePath, isConnected));
     if (response && isIsolated()) return response.serverURL;
   }
 }

@@ -35,6 +35,14 @@ const notConnectedText = "Not connected";
 /** @type {string[]} The latest commands that the page has shown or given. A server refuses a command that overrides a later one. */
 let seenIDs = [];
 
+/**
+ * Returns the speakers without those who were removed or have returned to the audience.
+ * @param {ControlState} state
+ */
+export function listAdmittedSpeakers({ speakers, removed_subjects: removedSubjects }) {
+  return speakers?.filter(({ subject }) => !removedSubjects?.includes(subject)) ?? [];
+}
+
 /** @param {{kind: string, subject?: string, speaker?: number, text?: string}} action */
 export function applyAction(action) {
   const sentIDs = seenIDs;
@@ -194,18 +202,24 @@ export class ControlPanel {
     const matches = await response.json();
     if (searchIndex !== this.#searchCount) return;
     const unansweredCount = Number(response.headers.get("Unanswered-Servers"));
+    // Only an address, or a subject of one word, can be told from a name.
+    const canBlock = query.includes("@") || !/\s/.test(query);
+    const blockAdvice = canBlock ? "If this is the exact address in someone's link, you can block it." : "A name cannot be blocked. Search for the person's address, which Reports lists if they have attended.";
     setText("search-status", [
-      matches.length === 0 && "No connected participant matches. If this is the exact address in someone's link, you can block it.",
+      matches.length === 0 && `No connected participant matches. ${blockAdvice}`,
       response.headers.get("Has-More-Matches") === "true" && `These are the first ${matches.length} matches. Type more to find the others.`,
       unansweredCount > 0 && `${unansweredCount} of the servers did not answer, so their participants are missing.`,
     ].filter(Boolean).join(" "));
-    this.#matches = matches.length > 0 ? matches : [{ subject: query, name: "", region: notConnectedText, site: "", is_speaker: false }];
+    this.#matches = matches.length > 0 || !canBlock ? matches : [{ subject: query, name: "", region: notConnectedText, site: "", is_speaker: false }];
     this.#renderParticipants();
   }
 
-  /** @param {string} subject */
-  async #revokeSubject(subject) {
-    const outcome = await (await callServer("POST", "actions", { kind: "revoke_subject", text: subject })).json();
+  /**
+   * @param {string} subject
+   * @param {boolean} wasConnected
+   */
+  async #revokeSubject(subject, wasConnected) {
+    const outcome = await (await callServer("POST", "actions", { kind: "revoke_subject", text: subject, was_connected: wasConnected })).json();
     this.#normalSubjects.set(subject, outcome.text);
     this.#renderParticipants();
   }
@@ -214,13 +228,15 @@ export class ControlPanel {
     const createRow = () => createElement("li", "", createPerson(), createElement("button", ""));
     syncChildren(getElement("participants", HTMLElement), this.#matches, (match) => match.subject, createRow, (row, { subject, name, region, site, is_speaker, devices = [] }) => {
       const isRemoved = this.state?.removed_subjects?.includes(this.#normalSubjects.get(subject) ?? subject) ?? false;
-      const [verb, result] = region === notConnectedText ? ["Block", "Blocked"] : ["Remove", "Removed"];
-      updatePerson(row.children[0], name || subject, [name !== "" && name !== subject && subject, is_speaker && "Speaker", region, site, ...devices.map(describeDevice)]);
-      const effect = region === notConnectedText
-        ? `Nobody is connected as ${subject}. A link with exactly this address will be refused for this meeting.`
-        : `The links of ${subject} stop working for this meeting, and peers disconnect within seconds.`;
+      const isConnected = region !== notConnectedText;
+      const [verb, result] = isConnected ? ["Remove", "Removed"] : ["Block", "Blocked"];
+      const nameWarning = !isConnected && !subject.includes("@") && "This is no email address. A person with this name is not blocked by it, and can join again.";
+      updatePerson(row.children[0], name || subject, [name !== "" && name !== subject && subject, is_speaker && "Speaker", region, site, nameWarning, ...devices.map(describeDevice)]);
+      const effect = isConnected
+        ? `The links of ${subject} stop working for this meeting, and peers disconnect within seconds.`
+        : `Nobody is connected as ${subject}. ${nameWarning || "A link with exactly this address will be refused for this meeting."}`;
       const question = { title: `${verb} ${name || subject}?`, text: `${effect} This cannot be undone.`, label: verb, isDangerous: true };
-      const onClick = async () => (await askConfirmation(question)) && runCommand(() => this.#revokeSubject(subject));
+      const onClick = async () => (await askConfirmation(question)) && runCommand(() => this.#revokeSubject(subject, isConnected));
       const text = isRemoved ? result : verb;
       setContent(row.children[1], { text, label: `${text} ${name || subject}`, className: "is-small is-danger", onClick });
       row.children[1].toggleAttribute("disabled", isRemoved);
@@ -270,7 +286,7 @@ export class ControlPanel {
   render(state) {
     this.state = state;
     seenIDs = state.seen_ids;
-    const [speakers, log, isRehearsal] = [state.speakers ?? [], state.log ?? [], state.rehearsal !== ""];
+    const [speakers, log, isRehearsal] = [listAdmittedSpeakers(state), state.log ?? [], state.rehearsal !== ""];
     if (isRehearsal) setPill("phase", "Rehearsal", "warning");
     else setPill("phase", { waiting: "Not live yet", live: "Live", ended: "Ended" }[state.phase], state.phase === "live" ? "live" : "neutral");
     const notice = { waiting: "Attendees see the waiting slate. Bring speakers on stage, then go live.", live: "", ended: "The meeting has ended. Its report is under Reports." }[state.phase];
@@ -289,6 +305,6 @@ export class ControlPanel {
     syncChildren(getElement("speakers", HTMLElement), speakers, (speaker) => String(speaker.id), createRow, (row, speaker) => this.#updateSpeaker(row, speaker, state));
     this.#renderParticipants();
     this.#renderPending(state.pending);
-    renderLog(log, speakers, state.pending);
+    renderLog(log, state.speakers ?? [], state.pending);
   }
 }

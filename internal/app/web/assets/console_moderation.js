@@ -1,6 +1,7 @@
 // The console's panels for questions, invited attendees and polls.
 
 import { callServer, pollServer, runCommand } from "./console_api.js";
+import { askConfirmation } from "./console_control.js";
 import { createElement, getElement, setText, setVisible } from "./dom.js";
 import { createUserText, formatVoteCount, renderPollResults } from "./poll_results.js";
 import { createRandomID } from "./submitter.js";
@@ -10,7 +11,7 @@ const pollIntervalMs = 1000;
 // The Go constant eventtext.maxListedCount.
 const maxListedCount = 100;
 const questionStateNames = { pending: "To review", published: "Published", answered: "Answered", dismissed: "Dismissed" };
-const guestStateNames = { invited: "Invited, no reply yet", declined: "Declined", accepted: "Accepted. Bring them on stage under Speakers." };
+const guestStateNames = { invited: "Invited, no reply yet", declined: "Declined", accepted: "Accepted, but not connected as a speaker" };
 const pollStateNames = { draft: "Draft", open: "Open", closed: "Closed", shared: "Results shown", hidden: "Hidden" };
 /** @type {Record<string, Record<string, string>>} For each state, the labels of the commands by the state that they set. */
 const questionCommands = {
@@ -35,8 +36,8 @@ const pollCommands = {
  * @property {Record<string, number>} question_counts
  * @property {Question[]} questions
  * @property {{id: string, text: string, options: string[], counts: number[], state: keyof typeof pollStateNames, pending_servers?: string[]}[]} polls
- * @property {{id: string, question_id: string, question: Question, state: keyof typeof guestStateNames}[]} guests
- * @typedef {{label: string, method: string, path: string, body: object}} Command
+ * @property {{id: string, question_id: string, question: Question, speaker: number, state: keyof typeof guestStateNames}[]} guests
+ * @typedef {{label: string, method: string, path: string, body: object, confirmation?: Parameters<typeof askConfirmation>[0]}} Command
  * @typedef {{id: string, text: string, detail: string, commands: Command[], options?: string[], counts?: number[]}} Row
  */
 
@@ -51,7 +52,26 @@ function listStateCommands(path, id, labels, revision) {
   return Object.entries(labels).map(([state, label]) => ({ label, method: "PATCH", path, body: { id, state, revision } }));
 }
 
+/**
+ * @param {Overview["guests"][number]} guest
+ * @param {import("./console_control.js").Speaker[]} speakers
+ */
+function describeGuest(guest, speakers) {
+  const speaker = speakers.find(({ id }) => id === guest.speaker);
+  if (guest.state !== "accepted" || !speaker?.is_present) return guestStateNames[guest.state];
+  return speaker.is_on_stage ? "On stage" : "Accepted. Bring them on stage under Speakers.";
+}
+
+/** @param {Overview["polls"][number]} poll */
+function listPollCommands({ id, state }) {
+  const confirmation = { title: "Hide the poll without its results?", text: "Attendees have not seen the results, and a hidden poll cannot be shown again.", label: "Hide", isDangerous: true };
+  const commands = listStateCommands("polls", id, pollCommands[state]);
+  return commands.map((command) => (state === "closed" && command.label === pollCommands.closed.hidden ? { ...command, confirmation } : command));
+}
+
 export class ModerationPanel {
+  /** @type {import("./console_control.js").Speaker[]} */
+  speakers = [];
   #stateSelect = getElement("question-state", HTMLSelectElement);
   #queryInput = getElement("question-query", HTMLInputElement);
   #isActive = false;
@@ -85,7 +105,8 @@ export class ModerationPanel {
   }
 
   /** @param {Omit<Command, "label">} command */
-  async #sendCommand({ method, path, body }) {
+  async #sendCommand({ method, path, body, confirmation }) {
+    if (confirmation && !(await askConfirmation(confirmation))) return false;
     const isDone = await runCommand(() => callServer(method, path, body));
     this.#loadOverview();
     return isDone;
@@ -109,9 +130,9 @@ export class ModerationPanel {
     Object.entries(questionStateNames).forEach(([state, name], index) => setContent(this.#stateSelect.options[index], { text: `${name} (${counts[state] ?? 0})` }));
     const emptyNote = acceptsQuestions ? "No questions here." : "Attendees cannot ask questions now.";
     setText("questions-note", questions.length === maxListedCount ? `These are the oldest ${maxListedCount}.` : questions.length === 0 ? emptyNote : "");
-    this.#renderRows("guests", guests.map(({ id, question, state }) => ({
-      id, text: question.name ?? "Erased attendee", detail: guestStateNames[state],
-      commands: listStateCommands("invitations", id, { ended: state === "accepted" ? "Return to the audience" : "End invitation" }),
+    this.#renderRows("guests", guests.map((guest) => ({
+      id: guest.id, text: guest.question.name ?? "Erased attendee", detail: describeGuest(guest, this.speakers),
+      commands: listStateCommands("invitations", guest.id, { ended: guest.state === "accepted" ? "Return to the audience" : "End invitation" }),
     })));
     this.#renderRows("questions", questions.map(({ id, text, name, state, revision, vote_count: voteCount }) => {
       const commands = listStateCommands("questions", id, questionCommands[state], revision);
@@ -123,7 +144,7 @@ export class ModerationPanel {
     const listedPolls = polls.filter((poll) => poll.state !== "hidden" || poll.counts.some(Boolean));
     this.#renderRows("polls", listedPolls.map((poll) => ({
       ...poll, detail: pollStateNames[poll.state] + (poll.pending_servers ? ` · Not final: waiting for ${poll.pending_servers.join(", ")}` : ""),
-      commands: listStateCommands("polls", poll.id, pollCommands[poll.state]),
+      commands: listPollCommands(poll),
     })));
   }
 

@@ -1,14 +1,33 @@
 // The console's monitor: the programme, and each speaker's picture and sound level.
 
-import { formatError, getJSONWithFailover, retry } from "./api.js";
+import { formatError, getJSONWithFailover, retry, sleep, useLinkWorker } from "./api.js";
 import { createElement, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
-import { selectRegion } from "./regions.js";
+import { pingServer, selectRegion } from "./regions.js";
 import { SpeakerLink } from "./speaker_link.js";
 import { findThumbnailIndexes, getSpeakerName } from "./tile.js";
 import { setContent, syncChildren } from "./widgets.js";
 
 const meterRangeDecibels = 60;
+// A link that is not connected has its region probed at this interval. A worker that has failed is replaced after it.
+const probeIntervalMs = 3000;
+
+/**
+ * Reports whether a server of region answers.
+ * @param {import("./regions.js").Region} region
+ */
+function isRegionAnswering(region) {
+  return Promise.any(region.server_urls.filter(Boolean).map((url) => pingServer(url))).then(() => true, () => false);
+}
+
+/**
+ * Returns the producer's region if that answers, and otherwise the first one that does.
+ * @param {import("./attendee.js").Meeting} meeting
+ */
+async function selectAnsweringRegion({ regions, region: assignedName }) {
+  const assigned = regions.find(({ name }) => name === assignedName);
+  return assigned && (await isRegionAnswering(assigned)) ? assigned : selectRegion(regions, "", true);
+}
 
 export class MonitorPanel {
   #mode = getElement("monitor-mode", HTMLSelectElement);
@@ -18,6 +37,7 @@ export class MonitorPanel {
   #link;
 
   constructor() {
+    useLinkWorker(); // Only this page's origin may supply the workers' scripts, also after its server has failed.
     this.#mode.addEventListener("change", () => {
       this.setState(this.#state);
       this.#link?.player.startSound();
@@ -47,12 +67,35 @@ export class MonitorPanel {
   /** @param {SpeakerLink} link */
   async #runLink(link) {
     this.#showOnlyNote("Connecting");
+    const showError = (/** @type {unknown} */ error) => link === this.#link && this.#showOnlyNote(formatError(error));
     try {
       /** @type {import("./attendee.js").Meeting} */
-      const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), () => {})).body;
-      await link.runWorker("/assets/monitor_worker.js", await selectRegion(meeting.regions, meeting.region, true), (status) => this.#render(link, status));
+      const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showError)).body;
+      const region = await selectAnsweringRegion(meeting);
+      if (this.#mode.value !== "silent" && link === this.#link) link.player.startSound();
+      await Promise.race([link.runWorker("/assets/monitor_worker.js", region, (status) => this.#render(link, status), showError), this.#waitForRegionLoss(link, meeting, region)]);
     } catch (error) {
-      if (link === this.#link) this.#showOnlyNote(formatError(error));
+      showError(error);
+      if (!link.status) return; // Another attempt would repeat a failure to start.
+      await sleep(probeIntervalMs);
+    }
+    if (link !== this.#link) return;
+    link.close();
+    this.#link = undefined;
+    this.setState(this.#state);
+  }
+
+  /**
+   * Resolves once link has been replaced, or once it is not connected and only other regions than its own answer.
+   * @param {SpeakerLink} link
+   * @param {import("./attendee.js").Meeting} meeting
+   * @param {import("./regions.js").Region} region
+   */
+  async #waitForRegionLoss(link, meeting, region) {
+    while (link === this.#link) {
+      await sleep(probeIntervalMs);
+      if (link.status?.state.state === "connected" || (await isRegionAnswering(region))) continue;
+      if (await Promise.all(meeting.regions.filter((other) => other !== region).map(isRegionAnswering)).then((answers) => answers.includes(true))) return;
     }
   }
 

@@ -1,7 +1,7 @@
 // The console's card that publishes and withdraws the replay of an ended meeting.
 
 import { formatError, token } from "./api.js";
-import { callServer, getPageURL, readServer, runCommand } from "./console_api.js";
+import { callServer, getPageURL, pollServer, readServer, runCommand } from "./console_api.js";
 import { askConfirmation } from "./console_control.js";
 import { bindButton, getElement, setText, setVisible } from "./dom.js";
 import { formatWithPrefix } from "./figures.js";
@@ -40,12 +40,14 @@ export class ReplayPanel {
   #select = getElement("replay-meeting", HTMLSelectElement);
   #isRefreshing = false;
   #canWatch;
+  /** @type {{id: string, successText: string} | undefined} The last command, while some server has not confirmed it. */
+  #pendingCommand;
 
   /** @param {import("./console_api.js").Session} session */
   constructor(session) {
     this.#canWatch = session.role === "producer";
     this.#select.addEventListener("change", () => this.#refreshStatus());
-    setInterval(() => document.hidden || this.#refreshStatus(), refreshIntervalMs);
+    setInterval(() => document.hidden || Promise.all([this.#refreshStatus(), this.#refreshOutcome()]), refreshIntervalMs);
     const publication = { title: "Publish the replay?", text: "Everybody with a link to this meeting can watch what was on air, except those who were removed.", label: "Publish" };
     bindButton("publish-replay", () => this.#submitCommand(publication, "POST", "", {}));
     bindButton("publish-incomplete", () => this.#submitCommand(publication, "POST", "", { allow_incomplete: true }));
@@ -83,10 +85,24 @@ export class ReplayPanel {
   async #submitCommand(question, method, pathSuffix, body, successText = "") {
     const path = this.#getPath() + pathSuffix;
     return (await askConfirmation(question)) && runCommand(async () => {
-      const { unapplied_servers: servers } = await (await callServer(method, path, body)).json();
-      setText("replay-outcome", servers?.length ? `Not yet confirmed by ${servers.join(", ")}. The command takes effect there when they reconnect.` : successText);
+      this.#renderOutcome(await (await callServer(method, path, body)).json(), successText);
       await this.#refreshStatus();
     });
+  }
+
+  /**
+   * @param {import("./console_control.js").Outcome} outcome
+   * @param {string} successText
+   */
+  #renderOutcome({ id, unapplied_servers: servers }, successText) {
+    this.#pendingCommand = servers?.length ? { id, successText } : undefined;
+    setText("replay-outcome", servers?.length ? `Not yet confirmed by ${servers.join(", ")}. The command takes effect there when they reconnect.` : successText);
+  }
+
+  async #refreshOutcome() {
+    const command = this.#pendingCommand;
+    const outcome = command && (await pollServer(`actions/${command.id}`).catch(() => undefined)); // The top bar shows a lost connection.
+    if (outcome && command === this.#pendingCommand) this.#renderOutcome(outcome, command.successText);
   }
 
   async #refreshStatus() {

@@ -63,6 +63,23 @@ function listProblems(region) {
   return problems;
 }
 
+/**
+ * Reports whether the console's server has polled all servers of region. Until then its figures are too low.
+ * @param {RegionState} region
+ */
+const isComplete = (region) => region.servers.every((server) => server.state !== "connecting");
+
+/**
+ * Returns columns whose figures are blank in the rows that are not complete.
+ * @template T
+ * @param {(row: T) => boolean} isRowComplete
+ * @param {import("./widgets.js").Column<T>[]} columns
+ * @returns {import("./widgets.js").Column<T>[]}
+ */
+function hideIncompleteFigures(isRowComplete, columns) {
+  return columns.map((column) => ({ ...column, getContent: (row) => (isRowComplete(row) ? column.getContent(row) : "–") }));
+}
+
 /** @param {ScopeState} scope */
 function hasProblem(scope) {
   return scope.refusal_rate > 0 || [figures.describeAudio, figures.describeVideo, figures.describeSent, figures.describeReduced].some((describe) => describe(scope).tone);
@@ -99,7 +116,6 @@ export class StatisticsPanel {
       while (points[0].time < state.time - recentSeconds) points.shift();
       this.#recent.set(getScopeKey(scope), points);
     };
-    const isComplete = (/** @type {RegionState} */ region) => region.servers.every((server) => server.state !== "connecting");
     if (state.regions.every(isComplete)) addPoint({}, state.total);
     for (const region of state.regions.filter(isComplete)) {
       addPoint({ region: region.name }, region);
@@ -132,17 +148,19 @@ export class StatisticsPanel {
   #renderTiles({ total, regions }) {
     const servers = regions.flatMap((region) => region.servers);
     const tones = regions.map((region) => describeRecording(region).tone ?? "");
-    /** @type {import("./figures.js").Tone} */
-    const tone = /** @type {const} */ (["bad", "warning", ""]).find((candidate) => tones.includes(candidate)) ?? "good";
-    const recording = { text: { bad: "At risk", warning: "Degraded", "": "Checking", good: "Healthy" }[tone], tone };
-    renderTiles([
+    /** @type {"bad" | "warning" | "good"} */
+    const tone = /** @type {const} */ (["bad", "warning"]).find((candidate) => tones.includes(candidate)) ?? "good";
+    const recording = { text: { bad: "At risk", warning: "Degraded", good: "Healthy" }[tone], tone };
+    /** @type {Parameters<typeof renderTiles>[0]} */
+    const tiles = [
       { title: "Audience", value: { text: formatCount(total.attendee_count) }, detail: `${formatCount(total.sharing_counts[0])} can share` },
       { title: "Server egress", value: { text: formatRate(total.egress_rate), tone: figures.describeCapUse(total).tone }, detail: figures.describeCap(total, this.control.session.cap_share) },
       { title: "Audio on time", value: figures.describeAudio(total), detail: `Of what was owed in the last 5 s${figures.formatSentDetail(total.whep_audio_sent)}` },
       { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video${figures.formatSentDetail(total.whep_video_sent)}` },
       { title: "Refusals", value: { text: `${formatCount(total.refusal_rate)}/s`, tone: total.refusal_rate > 0 ? "warning" : "" }, detail: "Rescues and viewers not served" },
       { title: "Recording", value: recording, detail: `${servers.filter((server) => server.recording.health === "healthy").length} of ${servers.length} disks healthy` },
-    ]);
+    ];
+    renderTiles(regions.every(isComplete) ? tiles : tiles.map(({ title }) => ({ title, value: { text: "Checking" }, detail: "Asking the servers" })));
   }
 
   /** @param {LiveState} state */
@@ -178,11 +196,13 @@ export class StatisticsPanel {
   #renderRegions(state) {
     renderTable("regions", [
       { title: "Region", isText: true, getContent: (region) => this.#describeScopeButton(region.name, { region: region.name }) },
-      { title: "Audience", getContent: (region) => formatCount(region.attendee_count) },
-      { title: "Egress", getContent: (region) => formatRate(region.egress_rate) },
-      { title: "Of delivered", getContent: (region) => formatShare(region.egress_share) },
-      { title: "Of cap", getContent: figures.describeCapUse },
-      ...qualityColumns,
+      ...hideIncompleteFigures(isComplete, [
+        { title: "Audience", getContent: (region) => formatCount(region.attendee_count) },
+        { title: "Egress", getContent: (region) => formatRate(region.egress_rate) },
+        { title: "Of delivered", getContent: (region) => formatShare(region.egress_share) },
+        { title: "Of cap", getContent: figures.describeCapUse },
+        ...qualityColumns,
+      ]),
       { title: "Recording", getContent: describeRecording },
     ], state.regions, (region) => region.name);
   }
@@ -200,15 +220,17 @@ export class StatisticsPanel {
   renderSites() {
     const filter = getElement("site-filter", HTMLInputElement).value.trim().toLowerCase();
     const needsProblem = getElement("only-problems", HTMLInputElement).checked;
-    const sites = (this.state?.regions ?? []).flatMap((region) => region.sites.map((site) => ({ ...site, region: region.name, label: site.name || figures.unmappedSiteName })));
+    const sites = (this.state?.regions ?? []).flatMap((region) => region.sites.map((site) => ({ ...site, region: region.name, isComplete: isComplete(region), label: site.name || figures.unmappedSiteName })));
     const matches = sites.filter((site) => `${site.label} ${site.region}`.toLowerCase().includes(filter) && (!needsProblem || hasProblem(site)));
     const shown = matches.slice(0, maxSiteRowCount);
     renderTable("sites", [
       { title: "Site", isText: true, getContent: (site) => this.#describeScopeButton(site.label, { region: site.region, site: site.name }) },
       { title: "Region", getContent: (site) => site.region },
-      { title: "Audience", getContent: (site) => formatCount(site.attendee_count) },
-      { title: "Egress", getContent: (site) => formatRate(site.egress_rate) },
-      ...qualityColumns,
+      ...hideIncompleteFigures((/** @type {(typeof sites)[number]} */ site) => site.isComplete, [
+        { title: "Audience", getContent: (site) => formatCount(site.attendee_count) },
+        { title: "Egress", getContent: (site) => formatRate(site.egress_rate) },
+        ...qualityColumns,
+      ]),
       { title: "Cannot share", isText: true, getContent: (site) => figures.describeObstacle(site.sharing_counts, this.control.session.reasons) },
       { title: "Peering", getContent: (site) => this.#describePeering(site.name) },
     ], shown, (site) => getScopeKey({ region: site.region, site: site.name }));

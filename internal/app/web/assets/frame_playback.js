@@ -74,7 +74,7 @@ export class FramePlayback {
    * @param {(error: Error) => void} reportFailure Called if the browser's audio decoder fails on valid input, or the video worker hangs.
    */
   constructor({ videoPort, port }, reportLoss, reportFailure) {
-    this.#video = new VideoPlayback(videoPort, reportFailure);
+    this.#video = new VideoPlayback(videoPort, reportFailure, () => port.postMessage(this.#buildReport()));
     port.onmessage = (/** @type {MessageEvent<OutputState>} */ { data }) => {
       this.#clock.outputLatencyMs = data.latencyMs;
       this.#isAwaitingGesture = data.isAwaitingGesture;
@@ -83,14 +83,12 @@ export class FramePlayback {
     /** @type {Promise<unknown> | undefined} */
     let decoderCheck;
     setInterval(() => {
-      const speakers = [...this.#speakers.values()];
-      for (const speaker of speakers) speaker.checkProgress();
-      const isAudioFailing = speakers.some((speaker) => speaker.isFailing);
+      for (const speaker of this.#speakers.values()) speaker.checkProgress();
       // A speaker's invalid packets must not move the whole audience to the servers.
-      if (isAudioFailing) decoderCheck ??= checkAudioDecoder().then(() => (decoderCheck = undefined), reportFailure);
+      if (this.#isAudioFailing()) decoderCheck ??= checkAudioDecoder().then(() => (decoderCheck = undefined), reportFailure);
       if (this.#isAwaitingGesture) this.#mixerInput.clearFrames();
       reportLoss(this.#mixerInput.takeLostCount(), this.#video.isPictureLost);
-      port.postMessage(this.#buildReport(isAudioFailing));
+      port.postMessage(this.#buildReport());
       this.#video.pollTiles({ outputLatencyMs: this.#clock.outputLatencyMs, isAudioLate: this.#isAudioLate });
       this.#isAudioLate = false;
     }, reportIntervalMs);
@@ -109,17 +107,18 @@ export class FramePlayback {
     speaker.addFrame(frame, this.#mixerInput.addFrame());
   }
 
-  /**
-   * @param {boolean} isAudioFailing
-   * @returns {PlaybackReport}
-   */
-  #buildReport(isAudioFailing) {
+  #isAudioFailing() {
+    return [...this.#speakers.values()].some((speaker) => speaker.isFailing);
+  }
+
+  /** @returns {PlaybackReport} */
+  #buildReport() {
     const now = getPageTime();
     const pictures = this.#video.tiles.map(({ picture }) => (picture && now - picture.time < videoTimeoutMs ? { ...picture, ageMs: now - picture.time } : undefined));
     const talkers = [...this.#speakers].filter(([, { talkTime }]) => now - talkTime < talkingTimeoutMs);
     talkers.sort(([, left], [, right]) => right.talkTime - left.talkTime);
     const isVideoFailing = this.#video.tiles.some((tile) => tile.isFailing && now - tile.inputTime < videoTimeoutMs);
-    const failed = [isAudioFailing && "sound", isVideoFailing && "video"].filter(Boolean).join(" and ");
+    const failed = [this.#isAudioFailing() && "sound", isVideoFailing && "video"].filter(Boolean).join(" and ");
     return {
       sources: { pictures, talkingIDs: talkers.map(([speakerID]) => speakerID) },
       mediaAgeMs: now - this.#lastFrameTime,

@@ -58,6 +58,8 @@ const emptyReport = { sources: { pictures: [], talkingIDs: [] }, mediaAgeMs: Inf
 
 export class FramePlayer {
   isConnected = false;
+  /** Called when a tile has begun to show another speaker. */
+  handleSpeakerChange = () => {};
   #channel = new MessageChannel();
   #output = new AudioOutput((mixerPort) => this.#sendOutputState(mixerPort));
   #report = emptyReport;
@@ -85,10 +87,12 @@ export class FramePlayer {
     this.#channel.port1.onmessage = ({ data }) => {
       // Chromium's Energy Saver freezes a silent hidden tab unless it holds a lock.
       if (this.#report === emptyReport) navigator.locks?.request("meshrelay attendee", { mode: "shared" }, () => closed).catch(() => {});
+      const previousPictures = this.#report.sources.pictures;
       this.#report = data;
       if (this.#report.sources.pictures.some(Boolean)) attachTrack();
       this.#reportTime = performance.now();
       this.#sendOutputState();
+      if (this.#report.sources.pictures.some((picture, index) => picture?.speakerID !== previousPictures[index]?.speakerID)) this.handleSpeakerChange();
     };
   }
 

@@ -7,8 +7,10 @@ import { liveText } from "./live_text.js";
 
 const originTimeoutMs = 2000;
 
-/** Reports whether this page's origin is a server that answers. A guest stays there if so, since it stores their choices and receipts. */
-function isOriginAvailable() {
+/** Reports whether this page's origin can open the speaker page. A guest stays there if so, since it stores their choices and receipts. */
+async function isOriginAvailable() {
+  const linkWorker = await navigator.serviceWorker?.getRegistration("/speaker").catch(() => undefined);
+  if (linkWorker?.active) return true;
   return sendRequest("/api/options", { signal: AbortSignal.timeout(originTimeoutMs) }).then(() => true, () => false);
 }
 

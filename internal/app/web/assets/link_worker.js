@@ -72,10 +72,10 @@ function startWorker(serverURLs) {
   addEventListener("fetch", (/** @type {Event & {request?: Request, respondWith?: (response: Promise<Response>) => void}} */ event) => {
     const { request } = event;
     if (request?.method !== "GET") return;
-    const { origin, pathname } = new URL(request.url);
+    const { origin, pathname, search } = new URL(request.url);
     const isPage = request.mode === "navigate" && pagePaths.includes(pathname);
     // A page repeats its start request until the meeting opens, so an earlier answer of the origin proves nothing.
-    const isFile = origin === location.origin && (startPaths.includes(pathname) || (pathname.startsWith("/assets/") && lastOrigin !== origin));
+    const isFile = origin === location.origin && (startPaths.includes(pathname + search) || (pathname.startsWith("/assets/") && lastOrigin !== origin));
     if (!isPage && !isFile) return;
     const origins = new Set([isPage ? origin : (lastOrigin ?? origin), ...shuffledURLs]);
     event.respondWith?.(fetchFirstResponse(request, [...origins], !isPage && lastOrigin ? busyTimeoutMs : originTimeoutMs).then((outcome) => {

@@ -36,7 +36,7 @@ export class PageProgram {
 
   /** @type {import("./speaker.js").Program["runProgram"]} */
   async runProgram(capture, handleState) {
-    await retry(() => this.#connectAudio(capture.sound), () => {});
+    await retry(() => this.#connectAudio(capture.sound), () => handleState(undefined));
     this.player.startSound();
     addEventListener("beforeunload", (event) => {
       const state = this.#link.status?.state;
@@ -51,7 +51,7 @@ export class PageProgram {
       // A browser that lacks space deletes the storage of closed sites, unless it is persistent. Firefox asks the user for that.
       if (state.saved_lag_ms > persistenceLagMs) this.#persistenceRequest ??= navigator.storage?.persist().catch(() => false);
       handleState(state);
-    }, source);
+    }, () => handleState(undefined), source);
   }
 
   /** Browsers refuse a service worker without HTTPS, and some in a private window. Its scope has no page. */

@@ -1,5 +1,6 @@
 // Plays a WHEP endpoint: the active speaker, thumbnails and up to three voices.
 
+import { sleep } from "./api.js";
 import { discardAudioBacklogs } from "./audio_backlog.js";
 import { createElement } from "./dom.js";
 import { createTrackCanvas } from "./track_canvas.js";
@@ -13,6 +14,8 @@ const videoTimeoutMs = 4000;
 const stillTimeoutMs = 250;
 const talkingTimeoutMs = 700;
 const talkingLevel = 0.01;
+// A media element without a frame delays the document's load event, so a session waits for that event for up to this time.
+const loadTimeoutMs = 2000;
 
 /**
  * @typedef {object} Picture
@@ -96,7 +99,7 @@ export class Player {
   constructor(videoElements) {
     this.#videos = videoElements.map((element, index) => new Output(Object.assign(element, { muted: true, autoplay: true, playsInline: true }), index > 0));
     this.#audios = Array.from({ length: audioTrackCount }, () => new Output(document.body.appendChild(createElement("audio", ""))));
-    for (const { element } of this.#audios) element.srcObject = new MediaStream();
+    if (document.readyState === "complete") for (const { element } of this.#audios) element.srcObject = new MediaStream();
     this.startSound();
   }
 
@@ -107,6 +110,7 @@ export class Player {
    * @param {() => void} [handleConnected]
    */
   async play(endpointURL, signal, handleConnected) {
+    if (document.readyState !== "complete") await Promise.race([new Promise((resolve) => addEventListener("load", resolve, { once: true })), sleep(loadTimeoutMs)]);
     const connection = createConnection();
     this.#connection = connection;
     this.isConnected = false;

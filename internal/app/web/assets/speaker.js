@@ -125,6 +125,7 @@ class SpeakerPage {
     const previous = this.#lastState;
     // The agent exits after a refusal, whose reason stays on the page.
     if (state || previous?.state !== "refused") this.#state = state;
+    if (!state && !previous) setText("loading", `${this.#meeting.is_agent ? "The speaker program does" : "The servers do"} not answer. This page tries again by itself.`);
     if (!state) return;
     this.#leaveAfterSleep();
     this.#lastState = state;

@@ -18,18 +18,20 @@ export class SpeakerLink {
   status;
   /** @type {import("./resend_worker.js").ResendRequest | undefined} Exists once the core runs. */
   resendRequest;
-  #isClosed = false;
+  #lifetime = new AbortController();
 
   /**
    * Runs the worker until it fails.
    * @param {string} scriptPath
    * @param {import("./regions.js").Region} region
    * @param {(status: import("./speaker_core.js").SpeakerCoreStatus) => void} handleStatus
+   * @param {(error: unknown) => void} handleDelay Receives each failure of the downloads, which are repeated.
    * @param {Pick<import("./speaker_worker.js").SpeakerStart, "bitrates" | "audioPort">} [source] A monitor has none.
    */
-  async runWorker(scriptPath, region, handleStatus, source) {
-    const { response, moduleURL, worker, failure } = await retry(() => loadWorker(region, () => createWorker(scriptPath), source ? "" : "&monitor"), () => {});
-    if (this.#isClosed) return worker.terminate();
+  async runWorker(scriptPath, region, handleStatus, handleDelay, source) {
+    const { signal } = this.#lifetime;
+    const { response, moduleURL, worker, failure } = await retry(() => loadWorker(region, () => createWorker(scriptPath), source ? "" : "&monitor"), handleDelay, signal);
+    if (signal.aborted) return worker.terminate();
     this.worker = worker;
     this.resendRequest = { config: response.config, token, spoolName: response.spool_name, moduleURL };
     await new Promise((_, reject) => {
@@ -61,7 +63,7 @@ export class SpeakerLink {
   }
 
   close() {
-    this.#isClosed = true;
+    this.#lifetime.abort();
     this.worker?.terminate();
     this.worker = undefined;
     this.player.close();

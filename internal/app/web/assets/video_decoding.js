@@ -35,6 +35,7 @@ export class TileVideo {
   inputTime = -Infinity;
   #clock;
   #renderFrame;
+  #handleSpeakerChange;
   #decoder = new RecoveringVideoDecoder((decoded, frame) => this.#scheduleFrame(decoded, frame));
   #channels = 0;
   /** @type {WeakSet<import("./frame_playback.js").Frame>} */
@@ -50,8 +51,10 @@ export class TileVideo {
   /**
    * @param {VideoTarget} target
    * @param {import("./playback_clock.js").PlaybackClock} clock
+   * @param {() => void} [handleSpeakerChange] Called when the tile has begun to show another speaker.
    */
-  constructor(target, clock) {
+  constructor(target, clock, handleSpeakerChange) {
+    this.#handleSpeakerChange = handleSpeakerChange;
     this.#renderFrame = createRenderer(target);
     this.#isCanvas = !(target instanceof WritableStream);
     this.#clock = clock;
@@ -126,7 +129,9 @@ export class TileVideo {
       this.#hasRenderError = false;
       this.#showTime = getPageTime();
       if (this.#showTime - startTime > maxDrawDurationMs) this.throttleDrawing();
+      const previousID = this.picture?.speakerID;
       this.picture = { speakerID: frame.speakerId, isReduced: frame.kind !== "main", time: this.#showTime };
+      if (frame.speakerId !== previousID) this.#handleSpeakerChange?.();
     } catch {
       this.#hasRenderError = true;
       decoded.close();

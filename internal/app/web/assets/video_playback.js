@@ -5,7 +5,7 @@ const stalledPollCount = 5;
 const failedPollCount = 300;
 
 export class VideoPlayback {
-  /** @type {import("./video_worker.js").TileState[]} As of the last answered poll. */
+  /** @type {import("./video_worker.js").TileState[]} As of the last answered poll or change of a speaker. */
   tiles = [];
   #port;
   #reportFailure;
@@ -14,13 +14,15 @@ export class VideoPlayback {
   /**
    * @param {MessagePort} port
    * @param {(error: Error) => void} reportFailure
+   * @param {() => void} handleSpeakerChange
    */
-  constructor(port, reportFailure) {
+  constructor(port, reportFailure, handleSpeakerChange) {
     this.#port = port;
     this.#reportFailure = reportFailure;
-    port.onmessage = ({ data: tiles }) => {
+    port.onmessage = ({ data: { isAnswer, tiles } }) => {
       this.tiles = tiles;
-      this.#unansweredPollCount--;
+      if (isAnswer) this.#unansweredPollCount--;
+      else handleSpeakerChange();
     };
   }
 

@@ -14,7 +14,11 @@ import { TileVideo } from "./video_decoding.js";
 /** @param {MessageEvent<{videoTargets: import("./video_decoding.js").VideoTarget[], port: MessagePort}>} event The active speaker's target is first. */
 onmessage = ({ data: { videoTargets, port } }) => {
   const clock = new PlaybackClock();
-  const tiles = videoTargets.map((target) => new TileVideo(target, clock));
+  const postTiles = (/** @type {boolean} */ isAnswer) => {
+    port.postMessage({ isAnswer, tiles: tiles.map(({ picture, inputTime, isFailing, isPictureLost }) => ({ picture, inputTime, isFailing, isPictureLost })) });
+  };
+  // A tile's name must change with its picture, and cannot wait for a poll.
+  const tiles = videoTargets.map((target) => new TileVideo(target, clock, () => postTiles(false)));
   port.onmessage = (/** @type {MessageEvent<VideoCommand>} */ { data: { frame, poll } }) => {
     if (frame) {
       clock.playoutDelayMs = frame.playoutDelayMs;
@@ -27,7 +31,7 @@ onmessage = ({ data: { videoTargets, port } }) => {
       tile.checkProgress();
       if (poll.isAudioLate) tile.throttleDrawing();
     }
-    port.postMessage(tiles.map(({ picture, inputTime, isFailing, isPictureLost }) => ({ picture, inputTime, isFailing, isPictureLost })));
+    postTiles(true);
   };
 };
 postMessage({ hasScripts: true });

@@ -114,6 +114,9 @@ export function renderLog(entries, speakers, pending = []) {
       enable_peering: `turned on peering in ${text}`,
       revoke_subject: is_block ? `blocked links for “${text}”; nobody was found connected with one` : `removed ${guestName ? `the guest ${guestName} from the speakers` : text}`,
       set_egress_cap: text ? `raised the egress cap to ${text}` : "restored the configured egress cap",
+      publish_replay: "asked to publish the replay",
+      withdraw_replay: "withdrew the replay",
+      remove_viewer: "removed a viewer from the replay",
       force_start: `of ${text}: earlier commands may be missing`,
     }[kind] ?? kind;
   };

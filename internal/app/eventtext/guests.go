@@ -161,11 +161,12 @@ func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.
 		for _, invitation := range state.ListAllInvitations() {
 			question, _ := state.FindQuestion(invitation.QuestionID)
 			subject := invitation.GetGuestSubject()
-			if !snapshot.IsRemoved(subject) && (state.IsQuestionErased(invitation.QuestionID) || snapshot.IsRevoked(question.Subject)) {
+			switch {
+			case !snapshot.IsRemoved(subject) && (state.IsQuestionErased(invitation.QuestionID) || snapshot.IsRevoked(question.Subject)):
 				removedSubjects = append(removedSubjects, subject)
-			} else if isAttendeeLeftOver(invitation, question.Subject, snapshot) {
+			case isAttendeeLeftOver(invitation, question.Subject, snapshot):
 				removedSubjects = append(removedSubjects, question.Subject)
-			} else if snapshot.IsRevoked(subject) && invitation.State != board.Ended {
+			case snapshot.IsRevoked(subject) && invitation.State != board.Ended:
 				invitation.State = board.Ended
 				endedInvitations = append(endedInvitations, invitation)
 			}

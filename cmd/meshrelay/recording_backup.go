@@ -51,8 +51,8 @@ func (command *recordingRestoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return reportCopy(verdict, fmt.Sprintf("Restored %s to %s. The server's account must own it. Start server %s, and repeat the deletions, "+
-		"erasures and revocations since the backup.", command.From, loaded.DataDirectory, loaded.Name))
+	return reportCopy(verdict, fmt.Sprintf("Restored %s to %s. The server's account must own it. Start server %s, and repeat the ends of meetings, "+
+		"deletions, erasures and revocations since the backup.", command.From, loaded.DataDirectory, loaded.Name))
 }
 
 func reportCopy(verdict archive.Verdict, result string) error {

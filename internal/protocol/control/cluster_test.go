@@ -54,6 +54,7 @@ type testServer struct {
 	// meeting is that of the configuration.
 	meeting, runningMeeting string
 	policy                  control.StartPolicy
+	startsLive              bool
 	// heartbeatTimes has the arrival of each other server's last heartbeat.
 	heartbeatTimes map[*testServer]clock.Instant
 	// handover lasts as long as the process.
@@ -191,7 +192,7 @@ func (server *testServer) startReplica(selection control.Selection) {
 		GetWallTime: func() time.Time { return time.Unix(1e9, int64(cluster.now)).Add(server.wallStep) },
 	}, control.Config{
 		Deployment: cluster.deployment, ID: server.id, Incarnation: cluster.random.Uint64(), Meeting: server.runningMeeting,
-		StartPolicy: server.policy, Transport: server, Selection: selection, Handover: server.handover,
+		StartLive: server.startsLive, StartPolicy: server.policy, Transport: server, Selection: selection, Handover: server.handover,
 	})
 	server.replica = replica
 }

@@ -13,7 +13,7 @@ const restoreActor = "restore"
 // later commands can be lost. A damaged file stays as it is, and so does one of version 1.
 func MarkRestoredFile(data []byte) []byte {
 	file, err := ParseFile(data)
-	if err != nil || file.IsVersion1 || NewLog(file.Entries...).GetSnapshot(file.Meeting, false, nil).Phase != Live {
+	if err != nil || file.IsVersion1 || NewLog(file.Entries...).GetSnapshot(file.Meeting, file.StartsLive, nil).Phase != Live {
 		return data
 	}
 	file.isFromBackup = true
@@ -31,8 +31,22 @@ func (replica *Replica) finishRestore(now clock.Instant) {
 	if log.storage.isFromBackup {
 		log.storage.isFromBackup, log.storage.isDirty = false, true
 	}
-	if usesBackup && !replica.isContinuous && !hasPeer(caughtUpFlag|continuousFlag) && log.GetSnapshot("", false, nil).Phase == Live {
+	if usesBackup && !replica.isContinuous && !hasPeer(caughtUpFlag|continuousFlag) && log.GetSnapshot("", replica.startsLive, nil).Phase == Live {
 		replica.env.Logger.Warn("the meeting was live in the restored backup, and later commands can be lost; check the console")
+		if replica.startsLive {
+			replica.revokeStartLive(now)
+		}
 		replica.moveSpeakersBackstage(now, restoreActor)
 	}
+}
+
+// revokeStartLive keeps the meeting live, and makes its speakers join backstage. A backup does not name those who joined after it.
+func (replica *Replica) revokeStartLive(now clock.Instant) {
+	log := replica.logs[meetingLog]
+	replica.startsLive, replica.snapshot = false, nil // The entry records this value, which then decides on all servers.
+	replica.markStartedLive()
+	if _, err := replica.issueEntry(now, log, restoreActor, Action{Kind: GoLive}, log.local.received.getHeads(maxParentCount)); err != nil {
+		replica.env.Logger.Error("entry that keeps a restored meeting live is invalid", "error", err)
+	}
+	replica.setStartLive(false)
 }

@@ -10,6 +10,6 @@
 
 **Cost.** A backup waits up to 5 s for those records. The listing between servers has one more optional field.
 
-**What remains.** A backup without `--config`, or without an answer of a sibling, cannot know of them. A restore does not repeat the backup's status.
+**Later.** n-text3 covers a backup without `--config`, and the restore.
 
 **Test.** `TestBackupWithoutTheTextOfASiblingIsUnverified`, `TestSubmissionsHaveALateDecisionAndNoSeal`.

@@ -10,7 +10,7 @@
 
 **Cost.** One request to each sibling at the start. A push, its reply and a listing have one more optional field each.
 
-**What remains.** A directory does not record this state. An export from the directories of both servers that lacked the text still counts them as read, although their backups exit with 3.
+**Later.** A directory does not record this state; see n-text3.
 
 **Test.** `TestStoreIsStaleUntilItHasTheRecordsOfAllSiblings`, `TestServerWithStaleTextDoesNotCountAsRead`.
 

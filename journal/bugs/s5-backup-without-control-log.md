@@ -11,7 +11,7 @@ A server that was stopped for a whole meeting omitted it, with 0. An unused firs
 has commands that the copy lacks. A new disk has the marker `disk-outdated` until its server has caught up. Only the meeting that the server was running gets a warning.
 
 Exit status 3 for every stopped server was rejected, since a cold backup could never reach 0. So a stopped server's backup with only `--data-directory`, or with no sibling running,
-still cannot know of a later meeting.
+could not know of a later meeting. n-text3 changed that.
 
 **Cost.** A backup waits up to 5 s for an unreachable sibling, and up to 6 s for an outdated disk. A replaced server gives 3 until it has reconciled with all siblings.
 

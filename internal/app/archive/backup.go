@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/recording/history"
@@ -67,7 +68,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	}
 	job := &directoryCopy{
 		CopyOptions: options, verdict: Verdict{Status: Complete}, region: identity.GetRegionName(), meetings: map[segment.MeetingID]*copiedMeeting{},
-		text: copiedText{expected: options.Siblings.text},
+		text: copiedText{expected: options.Siblings.text, isRestore: options.IsRestore},
 	}
 	earlierDigests := GetEarlierLogDigests(options.Source, "")
 	// Ledgers and indexes precede the segments that they describe. The control logs follow those, so that they have every
@@ -77,6 +78,10 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 			return Verdict{}, err
 		}
 	}
+	if err := job.writeSiblingReports(); err != nil {
+		return Verdict{}, err
+	}
+	job.checkInstallationLog()
 	job.addKnownMeetings()
 	for _, id := range slices.Sorted(maps.Keys(job.meetings)) {
 		job.meetings[id].voidOutdatedSeal(earlierDigests[getControlFileName(id)])
@@ -112,6 +117,8 @@ func (job *directoryCopy) copyFiles(ctx context.Context, fileType segment.FileTy
 		case entry.IsDir() && slices.Contains(job.ExcludedDirectories, path):
 			return fs.SkipDir
 		case name.Type != fileType || entry.IsDir() || strings.HasPrefix(entry.Name(), ".") || slices.Contains(segment.IdentityFileNames[:], path):
+			return nil
+		case job.Siblings.reports[path].data != nil:
 			return nil
 		}
 		data, err := job.readFile(ctx, path, name)
@@ -162,13 +169,17 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	case path == control.InstallationFileName:
 		job.installation, err = control.ParseFile(data)
 	}
-	return data, cmp.Or(err, job.text.addFile(path, data, job.region))
+	err = cmp.Or(err, job.text.addFile(path, data, job.region))
+	if meeting, isLog := textlog.ParseFilePath(path); isLog && err == nil && hasSignature(job.getMeeting(segment.GetMeetingID(meeting)).ledger.Seal, job.region) {
+		return job.text.addExpectation(meeting, data)
+	}
+	return data, err
 }
 
 func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	meeting := job.meetings[id]
 	file, _ := control.ParseFile(meeting.control.File) // readFile has reported damage.
-	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, meeting.state.Name, job.Siblings.files[id].Meeting, fmt.Sprintf("%016x", uint64(id)))
+	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, meeting.state.Name, job.Siblings.logs[getControlFileName(id)].Meeting, fmt.Sprintf("%016x", uint64(id)))
 	expected, isSealed := ledger.Held, hasSignature(ledger.Seal, job.region)
 	if isSealed || ledger.Seal.Generation == segment.EndedGeneration {
 		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region))
@@ -179,9 +190,11 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
 	unattributedCount := ledger.Seal.GetChunksWithoutOrigin().GetDifference(meeting.chunks).GetDifference(meeting.tombstone.Chunks).GetCounterCount()
 	problemCount, controlProblem := len(job.verdict.Problems), job.findControlProblem(id, file, isSealed)
-	switch {
-	case meeting.tombstone.Scope == segment.WholeMeeting, meeting.state.IsDeleted && len(undeleted) == 0:
+	if meeting.tombstone.Scope == segment.WholeMeeting || meeting.state.IsDeleted && len(undeleted) == 0 {
 		return
+	}
+	job.text.compareMeeting(&job.verdict, id, name, job.region)
+	switch {
 	case missingCount > 0:
 		job.verdict.AddProblem(Incomplete, "meeting %s lacks %d acknowledged chunks; another server of region %s can have them", name, missingCount, job.region)
 	case controlProblem != "":

@@ -102,7 +102,7 @@ func ReadClaim(files fs.FS, meeting string, servers *deployment.Deployment, id d
 func hasServerFiles(files fs.FS) bool {
 	entries, _ := fs.ReadDir(files, ".") // A directory that cannot be listed fails when it is opened.
 	return slices.ContainsFunc(entries, func(entry fs.DirEntry) bool {
-		return strings.HasPrefix(entry.Name(), "rec-") || strings.HasPrefix(entry.Name(), "control-") || entry.Name() == "reports"
+		return strings.HasPrefix(entry.Name(), "rec-") || strings.HasPrefix(entry.Name(), "control-") || entry.Name() == ReportDirectoryName
 	})
 }
 

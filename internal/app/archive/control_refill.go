@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	// ControlRefillPath serves a controlListing to other servers, and under it each listed file.
+	// ControlRefillPath serves a controlListing to other servers, and under it each listed file, the holdings and the reports.
 	ControlRefillPath = RefillPath + "/control/"
 	// controlPassInterval bounds how long a log that was damaged or restored later differs between siblings.
 	controlPassInterval = 30 * time.Second
@@ -33,8 +32,6 @@ type controlListing struct {
 	Meeting string `json:"meeting"`
 	// Digests has, by file name, a value that is equal for equal entries.
 	Digests map[string]control.EntryID `json:"digests"`
-	// TextSubmissions describes the text logs of all meetings.
-	TextSubmissions textlog.Holdings `json:"text_submissions,omitempty"`
 }
 
 // readEarlierLogs returns the intact entries of each log but the current meeting's, and the listing of the whole ones.
@@ -74,11 +71,11 @@ func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *
 	name := request.PathValue("name")
 	if name == "" {
 		_, listing := refiller.readEarlierLogs()
-		if refiller.GetTextSubmissions != nil {
-			listing.TextSubmissions = refiller.GetTextSubmissions()
-		}
 		httpapi.WriteJSON(writer, listing)
 		return nil
+	}
+	if name == holdingsName || isReportPath(name) {
+		return refiller.serveHoldings(writer, request, name)
 	}
 	if !control.IsFileName(name) {
 		return httpapi.NewProblem(http.StatusNotFound, "name is %q, expected that of a meeting's control log", name)

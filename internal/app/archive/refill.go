@@ -68,6 +68,12 @@ type Refiller struct {
 	StoreControlLog func(name string, file control.File) error
 	// GetTextSubmissions is textlog.Store.GetSubmissions. It may be nil.
 	GetTextSubmissions func() textlog.Holdings
+	// MeetingFiles is the data directory, which differs from Files during a rehearsal. With nil it is Files.
+	MeetingFiles fs.FS
+	// SaveReport writes this server's latest figures to MeetingFiles. It may be nil.
+	SaveReport func()
+	// OpenLocalDirectory returns the data directory of the sibling named server if that is on this host, and otherwise nil. It may be nil.
+	OpenLocalDirectory func(server string) fs.FS
 	// DamagedLogCount counts the logs of earlier meetings that were found damaged or removed. It may be nil.
 	DamagedLogCount *atomic.Uint64
 	// isLogWhole has, by file name, the result of the previous pass of RefillControlLogs.

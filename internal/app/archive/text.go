@@ -104,7 +104,7 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 			isProved = false
 		case !hasAllButOneServer(read, index, region):
 			verdict.AddProblem(Unverified, "region %s has not sealed the captions, questions and votes in any source; "+
-				"expected its seal, or the text of all its servers but one from after the meeting", region.Name)
+				"expected its seal, or the text from after the meeting of all its directories or all running servers but one", region.Name)
 		case archive.wasTextSealed(index):
 			verdict.AddProblem(Unverified, "region %s has sealed the captions, questions and votes, and no source has that seal; "+
 				"expected a server or backup whose text is intact", region.Name)
@@ -139,19 +139,28 @@ func (archive *Archive) isTextSealExpected(index int) bool {
 }
 
 // hasAllButOneServer reports whether listings has that many servers of the region at index, and at least one, from a time at which
-// they took no more submissions. One of them then has each record that the region has confirmed.
+// they took no more submissions. One of them then has each record that the region has confirmed. A directory does not record whether
+// its text was stale, so it counts only if all servers were read.
 func hasAllButOneServer(listings []*Listing, index int, region segment.RegionNames) bool {
-	readCount, unreadCount := 0, 0
+	serverCount, readCount, runningCount := 0, 0, 0
 	for server, name := range region.Servers {
-		if slices.ContainsFunc(listings, func(listing *Listing) bool {
+		isRead, isRunning := false, false
+		for _, listing := range listings {
 			isOver := listing.IsOver || listing.Control.hasEnded() || listing.Seal.HasRegion(region.Name)
 			isUnproved := listing.IsTextStale || listing.IsRestored && isFinalSeal(listing.Seal, region.Name)
-			return !isUnproved && listing.Identity.Region == index && listing.Identity.Server == server && isOver && listing.IsReconciled == listing.IsRunning
-		}) {
+			if !isUnproved && listing.Identity.Region == index && listing.Identity.Server == server && isOver && listing.IsReconciled == listing.IsRunning {
+				isRead, isRunning = true, isRunning || listing.IsRunning
+			}
+		}
+		if isRead || name != segment.VacantName {
+			serverCount++
+		}
+		if isRead {
 			readCount++
-		} else if name != segment.VacantName {
-			unreadCount++
+		}
+		if isRunning {
+			runningCount++
 		}
 	}
-	return readCount > 0 && unreadCount <= 1
+	return readCount > 0 && (readCount == serverCount || runningCount == serverCount-1)
 }

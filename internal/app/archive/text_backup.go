@@ -20,6 +20,8 @@ type copiedText struct {
 	logs      map[segment.MeetingID]textlog.Summary
 	// expected is what the other servers of the region had before the copy began.
 	expected textlog.Holdings
+	// isRestore is CopyOptions.IsRestore.
+	isRestore bool
 }
 
 // addFile verifies the file at path if it is a text log or a report.
@@ -39,14 +41,33 @@ func (text *copiedText) addFile(path string, data []byte, region string) error {
 	return err
 }
 
+// addExpectation returns the copy of data, the text log of meeting that addFile has accepted. If it lacks records of other servers, the copy lists them.
+func (text *copiedText) addExpectation(meeting string, data []byte) ([]byte, error) {
+	if text.logs[segment.GetMeetingID(meeting)].IncludesVector(text.expected[meeting]) {
+		return data, nil
+	}
+	return textlog.AddExpectation(data, text.expected[meeting])
+}
+
+// compareMeeting adds a problem if the copy lacks text that other servers have of a meeting in any phase.
+func (text *copiedText) compareMeeting(verdict *Verdict, id segment.MeetingID, name, region string) {
+	switch summary := text.logs[id]; {
+	case !summary.IncludesVector(text.expected[name]):
+		verdict.AddProblem(Unverified, "the copy of meeting %s lacks captions, questions, votes or decisions that other servers have; "+
+			"repeat the command once this server has caught up, or use another server of region %s", name, region)
+	case summary.LacksExpectedRecords() && text.isRestore:
+		verdict.AddProblem(Unverified, "the backup of meeting %s lacks captions, questions, votes or decisions that other servers had; "+
+			"use the backup of another server of region %s", name, region)
+	}
+}
+
 // checkMeeting adds a problem unless the copy has all text that region has confirmed of meeting, whose recording it has sealed.
 func (text *copiedText) checkMeeting(verdict *Verdict, id segment.MeetingID, name, region string, meeting *copiedMeeting) {
 	switch summary := text.logs[id]; {
 	case summary.MissingCount > 0:
 		verdict.AddProblem(Incomplete, "meeting %s lacks %d captions, questions or votes; another server of region %s can have them", name, summary.MissingCount, region)
-	case !summary.IncludesVector(text.expected[name]):
-		verdict.AddProblem(Unverified, "the copy of meeting %s lacks captions, questions, votes or decisions that other servers have; "+
-			"repeat the command once this server has caught up, or use another server of region %s", name, region)
+	case summary.LacksExpectedRecords() && !text.isRestore && summary.HasSeal(meeting.ledger.Seal.Generation):
+		verdict.AddProblem(Complete, "the copy has all text that region %s has of meeting %s, whose export is incomplete since a restore", region, name)
 	case summary.HasSeal(meeting.ledger.Seal.Generation):
 	case text.lacksSeal(id, meeting):
 		verdict.AddProblem(Unverified, "the copy has no seal of the captions, questions and votes of meeting %s; "+

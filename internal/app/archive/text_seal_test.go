@@ -33,3 +33,16 @@ func TestServerWithStaleTextDoesNotCountAsRead(t *testing.T) {
 		}
 	}
 }
+
+func TestDirectoriesWithoutATextSealCountOnlyIfAllServersWereRead(t *testing.T) {
+	region := segment.RegionNames{Name: "eu", Servers: []string{"a", "b", segment.VacantName, "c"}}
+	var listings []*Listing
+	for _, server := range []int{0, 1, 3} {
+		listing := &Listing{}
+		listing.IsOver, listing.Identity.Server = true, server
+		listings = append(listings, listing)
+		if actual := hasAllButOneServer(listings, 0, region); actual != (len(listings) == 3) {
+			t.Errorf("hasAllButOneServer is %t for %d of 3 directories, expected %t", actual, len(listings), !actual)
+		}
+	}
+}

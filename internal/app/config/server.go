@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strconv"
 
@@ -54,7 +55,9 @@ type TLS struct {
 // LoadedServer is a server's configuration, with paths and listen addresses resolved, and the files that it names.
 type LoadedServer struct {
 	Server
-	ID deployment.ServerID
+	// Path is the absolute path of the file.
+	Path string
+	ID   deployment.ServerID
 	// Deployment has the advertised addresses. See GetDeploymentView.
 	Deployment *Deployment
 	Secrets    deployment.ServerSecrets
@@ -98,6 +101,9 @@ func LoadServer(path string) (*LoadedServer, error) {
 		return nil
 	})
 	if err != nil {
+		return nil, err
+	}
+	if loaded.Path, err = filepath.Abs(path); err != nil {
 		return nil, err
 	}
 	loaded.Listen.applyDefaults(loaded.Deployment.GetServer(loaded.ID), len(loaded.ServerAddresses) > 0 || loaded.hasPeerOfOtherFamily())

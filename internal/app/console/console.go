@@ -223,6 +223,11 @@ func (console *Console) saveOwnPart() error {
 	return console.store.SavePart(console.recorder.GetPart(statistics.Projection{}))
 }
 
+// SaveReport writes the figures that this server has sampled until now.
+func (console *Console) SaveReport() {
+	_ = console.saveOwnPart() // runSaver repeats and reports a failed write.
+}
+
 func (console *Console) runSaver(ctx context.Context) {
 	for hasFailed := false; timeutil.SleepUnlessDone(ctx, saveInterval); {
 		console.store.VerifyNextFile()

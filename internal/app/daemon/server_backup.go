@@ -20,7 +20,7 @@ import (
 const recoveryDirectoryName = "lost+found"
 
 // BackUpDataDirectory copies dataDirectory, whose server may be running, to the new or empty outputDirectory. Both paths are absolute.
-// With loaded, which may be nil, it also compares the copy with the other servers of the region.
+// It compares the copy with the other servers of the region, which loaded names. With nil, it reads the file with which the server last started.
 func BackUpDataDirectory(
 	ctx context.Context, loaded *config.LoadedServer, dataDirectory, outputDirectory string, reportMeeting func(name string),
 ) (archive.Verdict, error) {
@@ -32,26 +32,16 @@ func BackUpDataDirectory(
 	waitForCurrentMarker(ctx, dataDirectory)
 	options := archive.CopyOptions{ReportMeeting: reportMeeting}
 	var siblingError error
-	if loaded != nil && loaded.Name == identity.GetServerName() {
-		options.Siblings, siblingError = fetchSiblingLogs(ctx, loaded, dataDirectory)
-	}
+	options.Siblings, siblingError = fetchSiblingLogs(ctx, loaded, identity, dataDirectory)
 	verdict, err := copyDataDirectory(ctx, dataDirectory, outputDirectory, options)
-	if siblingError != nil {
+	switch {
+	case !options.Siblings.IsSufficient:
+		verdict.AddProblem(archive.Unverified, "the copy can lack meetings and commands that this server has missed; "+
+			"repeat the command while another server of region %s runs and has caught up: %v", identity.GetRegionName(), siblingError)
+	case siblingError != nil:
 		verdict.AddProblem(archive.Complete, "the copy was not compared with every other server of the region: %v", siblingError)
 	}
 	return verdict, err
-}
-
-func fetchSiblingLogs(ctx context.Context, loaded *config.LoadedServer, dataDirectory string) (archive.SiblingLogs, error) {
-	trust, err := loadPeerTrust(loaded)
-	if err != nil {
-		return archive.SiblingLogs{}, err
-	}
-	refiller := archive.Refiller{
-		Deployment: &loaded.Deployment.Deployment, ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey, Client: trust.NewClient(), Files: os.DirFS(dataDirectory),
-	}
-	defer refiller.Client.CloseIdleConnections()
-	return refiller.FetchSiblingLogs(ctx)
 }
 
 // RestoreDataDirectory copies backupDirectory to the new or empty data directory of a stopped server. Both paths are absolute.

@@ -20,7 +20,7 @@ import (
 )
 
 // reportDirectoryName is the subdirectory of the data directory that holds the reports.
-const reportDirectoryName = "reports"
+const reportDirectoryName = archive.ReportDirectoryName
 
 func (process *Server) mountConsole() {
 	loaded := process.mode.meeting

@@ -6,12 +6,13 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 )
 
 // A data directory has an empty file with one of these names, since a rename succeeds on a full disk. It is outdatedMarkerName from a
 // failed write, or the first start on the directory, until the server has stored what it missed, which can be a whole meeting.
-const currentMarkerName, outdatedMarkerName = "disk-current", "disk-outdated"
+const currentMarkerName, outdatedMarkerName = "disk-current", archive.OutdatedMarkerName
 
 const (
 	diskMarkerInterval = 200 * time.Millisecond

@@ -142,6 +142,7 @@ func runServerModes(ctx context.Context, mode serverMode, options ServerOptions,
 	if mode.identity, err = claimDataDirectory(ctx, mode, logger.With("server", loaded.Name)); err != nil && ctx.Err() == nil {
 		return err
 	}
+	storeConfigPath(mode, logger.With("server", loaded.Name))
 	mode.configured, mode.pendingReload = restoreRunningKeys(loaded, logger.With("server", loaded.Name))
 	var stopKeyWatch func()
 	mode.siblingKeys, stopKeyWatch = startSiblingKeyWatch(ctx, mode, logger.With("server", loaded.Name))

@@ -52,6 +52,7 @@ func (process *Server) mountRecordingRoutes(ctx context.Context) {
 		Files: files, Store: recordingStore, Mailbox: process.IngestHost, Logger: process.Logger, Meeting: loaded.Deployment.Meeting,
 		StoreControlLog: process.storeEarlierLog, DamagedLogCount: &process.damagedLogCount,
 		GetTextSubmissions: func() textlog.Holdings { return process.text.store.GetSubmissions() },
+		MeetingFiles:       os.DirFS(process.mode.meeting.DataDirectory), SaveReport: func() { process.console.SaveReport() },
 	}
 	process.Mux.Handle("GET "+archive.ControlRefillPath+"{name...}", httpapi.HandlerFunc(refiller.ServeControlLogs))
 	process.AddCleanup(startTask(ctx, refiller.RefillControlLogs))

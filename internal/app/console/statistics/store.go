@@ -138,6 +138,17 @@ func VerifyFile(path string, data []byte) (err error) {
 	return err
 }
 
+// ParseHeader returns the Header in data, or an error unless that is the intact file of a Part whose name ends filePath.
+func ParseHeader(filePath string, data []byte) (header Header, err error) {
+	if data, err = fileFormat.DecodeDocument(data); err == nil {
+		err = json.NewDecoder(bytes.NewReader(data)).Decode(&header)
+	}
+	if expected := string(header.GetFileKey()) + fileExtension; err == nil && filepath.Base(filePath) != expected {
+		err = fmt.Errorf("report file is %s, expected the name %s", filePath, expected)
+	}
+	return header, err
+}
+
 // VerifyNextFile reads one file, each in turn, so that damage is found while a copy exists. It also removes the files of
 // interrupted saves, which no erasure would reach.
 func (store *Store) VerifyNextFile() {

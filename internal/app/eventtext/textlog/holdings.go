@@ -1,6 +1,11 @@
 package textlog
 
-import "maps"
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+)
 
 // Holdings has the Vector of each meeting.
 type Holdings map[string]Vector
@@ -54,4 +59,33 @@ func (store *Store) GetSubmissions() Holdings {
 		log.mutex.Unlock()
 	}
 	return submissions
+}
+
+// ReadSubmissions returns what Store.GetSubmissions would for the data directory files.
+func ReadSubmissions(files fs.FS) (Holdings, error) {
+	listed, err := fs.ReadDir(files, DirectoryName)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	submissions := Holdings{}
+	for _, file := range listed {
+		meeting, isLog := ParseFilePath(DirectoryName + "/" + file.Name())
+		if !isLog {
+			continue
+		}
+		submitted := Vector{}
+		data, err := fs.ReadFile(files, GetFilePath(meeting))
+		if err == nil {
+			_, err = scanFile(data, func(next entry) {
+				if _, isSeal := parseSeal(next.payload); !isSeal {
+					submitted[next.origin] = max(submitted[next.origin], next.index+1)
+				}
+			})
+		}
+		if err != nil {
+			return nil, fmt.Errorf("read text log of meeting %s: %w", meeting, err)
+		}
+		submissions[meeting] = submitted
+	}
+	return submissions, nil
 }

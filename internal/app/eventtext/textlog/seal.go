@@ -74,6 +74,22 @@ func parseSeal(payload []byte) (parsed seal, isSeal bool) {
 	return parsed, true
 }
 
+// encodeSeal returns the payloads of a seal, which get consecutive indexes of one origin.
+func encodeSeal(region string, generation uint32, held Vector) (payloads [][]byte) {
+	origins := slices.Sorted(maps.Keys(held))
+	for isPartial := true; isPartial; {
+		count := min(len(origins), maxSealOriginCount)
+		isPartial = count < len(origins)
+		part := seal{Region: region, Generation: generation, Held: Vector{}, IsPartial: isPartial}
+		for _, origin := range origins[:count] {
+			part.Held[origin] = held[origin]
+		}
+		encoded, _ := json.Marshal(part) // It is plain data.
+		payloads, origins = append(payloads, append([]byte{sealKind}, encoded...)), origins[count:]
+	}
+	return payloads
+}
+
 func hasSeal(seals []seal, region string, generation uint32) bool {
 	return slices.ContainsFunc(seals, func(next seal) bool { return !next.IsPartial && next.Region == region && next.Generation >= generation })
 }
@@ -244,17 +260,8 @@ func (log *Log) appendSeal(expected Vector) (isAdded bool) {
 	if log.loadFile(); !log.held.includesVector(previous) || hasSeal(log.seals, log.store.config.Region, log.closure.Generation) {
 		return false
 	}
-	origins := slices.Sorted(maps.Keys(previous))
-	for isPartial := true; isPartial; {
-		count := min(len(origins), maxSealOriginCount)
-		isPartial = count < len(origins)
-		part := seal{Region: log.store.config.Region, Generation: log.closure.Generation, Held: Vector{}, IsPartial: isPartial}
-		for _, origin := range origins[:count] {
-			part.Held[origin] = previous[origin]
-		}
-		encoded, _ := json.Marshal(part) // It is plain data.
-		log.acceptEntry(entry{origin: log.origin, index: log.held[log.origin], payload: append([]byte{sealKind}, encoded...)})
-		origins = origins[count:]
+	for _, payload := range encodeSeal(log.store.config.Region, log.closure.Generation, previous) {
+		log.acceptEntry(entry{origin: log.origin, index: log.held[log.origin], payload: payload})
 	}
 	return true
 }

@@ -158,6 +158,7 @@ func (speaker *Speaker) getRecordingStatus(now clock.Instant) spool.Status {
 	if speaker.getState() != Refused {
 		status.UnsavedBytes += int64(speaker.heldBytes)
 		status.MaxUnwrittenBytes += int64(speaker.heldBytes)
+		status.HasUnwrittenOnAirMedia = status.HasUnwrittenOnAirMedia || speaker.heldBytes > 0
 	}
 	return status
 }

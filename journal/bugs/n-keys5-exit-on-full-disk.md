@@ -14,4 +14,4 @@ It leaves an empty file outside the spool directory, which needs no free block. 
 
 **Cost.** A disk that has not finished its last write after 3 s gives exit status 1 too.
 
-**Limit.** After SIGKILL, or on a disk without a free inode, there is no such file.
+**Limit.** On a disk without a free inode there is no such file. n-spool1 added SIGKILL, and keeps the file.

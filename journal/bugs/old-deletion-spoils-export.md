@@ -1,4 +1,4 @@
-# n-deletion2: A sound check that df5f54c deleted makes the export incomplete (open)
+# n-deletion2: A sound check that df5f54c deleted makes the export incomplete
 
 **Found by** a tester (a model) of the operator's tools.
 
@@ -6,4 +6,12 @@
 
 **Cause (read).** That release keeps saved chunks in the spool after a stop, its tombstone lists no chunks, and its deletion removed the notes that dated the epoch.
 
-**State.** No fix was attempted, and `TestVersion1DeletionAppliesToAVersion1Spool` is marked. A fix needs to tell a chunk of that release from a later one, so that the tombstone can cover it.
+**Fix.** An export and a backup count an epoch as deleted if the meeting has a tombstone, version 1 named its speaker, and the epoch precedes both the speaker's first later binding and the start of every server
+in the history. The tester's steps now give 0 and 0.
+
+**Cost.** None measured.
+
+**Open.** The servers still store the resent chunks until the meeting is deleted, and `TestVersion1DeletionAppliesToAVersion1Spool` stays marked. The spool's files of that release equal today's.
+Deleting whatever a spool without an epoch log resends was rejected: a lost epoch log would then destroy on-air media.
+
+**Test.** `TestOnlyEpochsFromBeforeTheUpgradeCountAsDeletedByVersion1`.

@@ -79,6 +79,9 @@ func Open(ctx context.Context, meeting string, sources []Source) (*Archive, erro
 		hasFiles = hasFiles || len(state.listing.Segments) > 0 || len(state.listing.Acknowledged) > 0
 		isDeleted = isDeleted || state.listing.HasTombstone
 	}
+	if isDeleted {
+		archive.deleted.AddSet(selectVersion1Epochs(archive.listEntries(), archive.seal.Chunks.GetUnion(archive.acknowledged)))
+	}
 	switch {
 	case isDeleted && !hasMedia(archive.getExpectedChunks()):
 		return nil, fmt.Errorf("meeting %q: %w", meeting, ErrDeleted)

@@ -180,6 +180,9 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 	meeting := job.meetings[id]
 	file, _ := control.ParseFile(meeting.control.File) // readFile has reported damage.
 	ledger, name := &meeting.ledger, cmp.Or(file.Meeting, meeting.state.Name, job.Siblings.logs[getControlFileName(id)].Meeting, fmt.Sprintf("%016x", uint64(id)))
+	if meeting.tombstone.Scope != segment.NoDeletion {
+		meeting.tombstone.Chunks.AddSet(selectVersion1Epochs(file.Entries, meeting.chunks.GetUnion(ledger.Seal.Chunks)))
+	}
 	expected, isSealed := ledger.Held, hasSignature(ledger.Seal, job.region)
 	if isSealed || ledger.Seal.Generation == segment.EndedGeneration {
 		expected = expected.GetUnion(ledger.Seal.GetRegionChunks(job.region))

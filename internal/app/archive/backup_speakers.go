@@ -13,7 +13,7 @@ import (
 func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, file control.File, received ranges.Set) {
 	seal := meeting.ledger.Seal
 	received = received.GetUnion(meeting.extent.AddClosingReports(seal.Reports)) // The region that has a report checks its chunks.
-	unfinished := slices.DeleteFunc(meeting.extent.FindUnfinishedSources(received), meeting.hasLeftRegion)
+	unfinished := slices.DeleteFunc(meeting.extent.FindUnfinishedSources(received, awaitedMarks(seal)), meeting.hasLeftRegion)
 	removals := findLaterRemovals(file.Entries, job.removalEntries)
 	job.verdict.addUnfinishedSources(name, file.Entries, removals, unfinished)
 
@@ -31,8 +31,12 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 			return rule.GetPerson(history.GetSource(part.Stream)).Subject == subject
 		})
 	}
-	absent := rule.FindAbsentSpeakers(&meeting.extent, slices.ContainsFunc(meeting.tombstone.Chunks, isHistory))
-	job.verdict.addAbsentSpeakers(name, removals, slices.DeleteFunc(absent, isOfOtherRegion))
+	absent := rule.FindAbsentSpeakers(&meeting.extent, slices.ContainsFunc(meeting.tombstone.Chunks, isHistory), awaitedMarks(seal))
+	absent = slices.DeleteFunc(absent, isOfOtherRegion)
+	job.verdict.addAbsentSpeakers(name, removals, slices.Clone(absent))
+	if job.IsRestore {
+		markAwaitedSpeakers(&meeting.ledger.Seal, unfinished, absent)
+	}
 }
 
 // hasLeftRegion reports whether another region has recorded a later part of each stream of source that the copy has.

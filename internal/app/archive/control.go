@@ -35,6 +35,14 @@ func (listed ListedControl) predatesText() bool {
 	return listed.File != nil && err == nil && file.Meeting == ""
 }
 
+// listEntries returns the entries of the meeting's control log on each source.
+func (archive *Archive) listEntries() (entries []control.Entry) {
+	for _, state := range archive.sources {
+		entries = append(entries, state.listing.Control.getEntries()...)
+	}
+	return entries
+}
+
 // ControlLog is one source's copy of the meeting's control log.
 type ControlLog struct {
 	control.File

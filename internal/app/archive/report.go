@@ -189,14 +189,9 @@ func (archive *Archive) hasUnreadableSegments(region int) bool {
 
 // reportUnfinishedSpeakers omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
 func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
-	var entries []control.Entry
-	for _, state := range archive.sources {
-		entries = append(entries, state.listing.Control.getEntries()...)
-	}
-	isOver := archive.isOver(report)
-	if isOver {
+	if archive.isOver(report) {
 		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
-		report.addUnfinishedSources(archive.meeting, entries, archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received))
+		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received, awaitedMarks(archive.seal)))
 	}
 }
 
@@ -207,7 +202,8 @@ func (archive *Archive) isOver(report *Report) bool {
 // ReportAbsentSpeakers adds to report, the result of ReadChunks, the speakers whom rule has on air without a closing record.
 func (archive *Archive) ReportAbsentSpeakers(report *Report, rule *history.Rule) {
 	if archive.isOver(report) {
-		report.addAbsentSpeakers(archive.meeting, archive.getLaterRemovals(), rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory)))
+		absent := rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory), awaitedMarks(archive.seal))
+		report.addAbsentSpeakers(archive.meeting, archive.getLaterRemovals(), absent)
 	}
 }
 

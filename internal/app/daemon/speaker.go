@@ -58,7 +58,9 @@ type Speaker struct {
 	stopWatching   func()
 	lossMarker     lossMarker
 	lossError      error
-	// hasEarlierLoss is true if the previous start has left lossMarker.
+	// stopMarking ends maintainLossMarker.
+	stopMarking func()
+	// hasEarlierLoss is true if an earlier start has left lossMarker, which then stays.
 	hasEarlierLoss bool
 }
 
@@ -78,7 +80,7 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 		return nil, err
 	}
 	lossMarker := newLossMarker(spoolDirectory, options.DataDirectory)
-	hasEarlierLoss := lossMarker.removeFiles()
+	hasEarlierLoss := lossMarker.hasFile()
 	machine := speaker.New(native.ReadClock(), host.GetEnvironment(), speaker.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token, Settings: participant.Deployment.Settings,
 		RequestKeyFrame: options.RequestKeyFrame, RestartRepetition: options.RestartRepetition, Observer: options.Observer, Player: options.Player, IsIdle: options.isIdle,
@@ -91,6 +93,7 @@ func StartSpeaker(participant *Participant, options SpeakerOptions, logger *slog
 	if hasEarlierLoss {
 		logger.Warn("an earlier start lost unsaved media that the spool could not store, so the recording can lack it", "spool_directory", spoolDirectory)
 	}
+	agent.stopMarking = startTask(context.Background(), agent.maintainLossMarker)
 	watch.followSpeaker(machine)
 	agent.stopWatching = watch.startWatching(host, logger)
 	return agent, nil
@@ -149,6 +152,7 @@ func (agent *Speaker) Stop() {
 	waitUntil(saveTimeout, func() bool { return agent.GetStatus().Recording.UnsavedBytes == 0 })
 	waitUntil(airStateTimeout, func() bool { return !agent.GetStatus().Recording.IsAirStatePending })
 	<-pingsSent
+	agent.stopMarking()
 	status := agent.GetStatus()
 	switch recording := status.Recording; {
 	case recording.MaxUnwrittenBytes > 0:
@@ -159,7 +163,10 @@ func (agent *Speaker) Stop() {
 			"unsaved_bytes", recording.UnsavedBytes, "spool_directory", agent.spoolDirectory)
 	}
 	if status.Recording.MaxUnwrittenBytes > 0 || status.Recording.HasOverflowed {
-		agent.recordLoss()
+		agent.lossError = errMediaLost
+	}
+	if err := agent.setLossMarker(status.Recording.HasUnwrittenOnAirMedia || status.Recording.HasOverflowed); err != nil {
+		agent.logger.Warn("the next start cannot report the loss", "error", err)
 	}
 	agent.logger.Info("speaker stopped", "saved_chunk_count", status.Recording.SavedChunkCount, "retransmitted_chunk_count", status.RetransmittedChunkCount,
 		"limited_frame_count", status.LimitedFrameCount, "key_frame_request_count", status.KeyFrameRequestCounts[media.MainVideo],

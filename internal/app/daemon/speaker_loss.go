@@ -1,14 +1,19 @@
 package daemon
 
 import (
+	"context"
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
+
+	"example.com/meshrelay/internal/base/clock/timeutil"
+	"example.com/meshrelay/internal/recording/spool"
 )
 
 var errMediaLost = errors.New("unsaved media was lost because the spool could not store it, so the recording can lack it")
 
-// lossMarker lists the possible paths of the file that tells the next start of errMediaLost. The file is empty and outside
+// lossMarker lists the possible paths of the file that tells later starts of errMediaLost. The file is empty and outside
 // the spool directory, because a full disk can have no block for contents or for a new directory.
 type lossMarker []string
 
@@ -41,11 +46,27 @@ func (marker lossMarker) removeFiles() (wasPresent bool) {
 	return wasPresent
 }
 
-// recordLoss sets the result of GetLossError, and warns the next start.
-func (agent *Speaker) recordLoss() {
-	agent.lossError = errMediaLost
-	if err := agent.lossMarker.createFile(); err != nil {
-		agent.logger.Warn("the next start cannot report the loss", "error", err)
+func (marker lossMarker) hasFile() bool { return slices.ContainsFunc(marker, hasFile) }
+
+// setLossMarker creates or removes the marker, unless an earlier start has left it.
+func (agent *Speaker) setLossMarker(isSet bool) error {
+	switch {
+	case agent.hasEarlierLoss:
+	case isSet:
+		return agent.lossMarker.createFile()
+	default:
+		agent.lossMarker.removeFiles()
+	}
+	return nil
+}
+
+// maintainLossMarker keeps the marker set until ctx ends for as long as a crash would lose on-air media that the spool could not store.
+func (agent *Speaker) maintainLossMarker(ctx context.Context) {
+	for isSet := false; timeutil.SleepUnlessDone(ctx, spool.WriteInterval); {
+		status := agent.GetStatus().Recording
+		if canLose := status.CanLoseOnAirMedia(); canLose != isSet && agent.setLossMarker(canLose) == nil { // The next interval repeats a failure.
+			isSet = canLose
+		}
 	}
 }
 

@@ -193,7 +193,7 @@ func (core *core) getStatus(now clock.Instant, _ []js.Value) any {
 	encoded, err := json.Marshal(map[string]any{
 		"state":           speakerstate.Describe(now, &status, clock.Never),
 		"unwritten_bytes": status.Recording.MaxUnwrittenBytes,
-		"can_lose_media":  status.Recording.DiscardedChunkCount > 0 || status.Recording.DiskError != "" && status.Recording.MaxUnwrittenBytes > 0,
+		"can_lose_media":  status.Recording.CanLoseOnAirMedia(),
 		"levels":          status.Levels,
 		"lacks_server":    status.ConnectedServerCount < core.servers.Regions[core.region].CountServers(),
 		"quality_share":   core.quality.UpdateShare(now, status.IsCongested),

@@ -18,8 +18,8 @@ const maxReadingAge = time.Second
 // FindAbsentSpeakers returns the subjects whose last period on air has no closing record: a command started it, extent has no
 // on-air frame of it, and their program was not connected when it ended or since. Each can have captured media offline, of which
 // no report tells. The servers take none from a speaker whom a producer has removed.
-// If hasDeletedHistory, a command counts only if its issuer's notes remain.
-func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool) []string {
+// If hasDeletedHistory, a command counts only if its issuer's notes remain. For a subject in restored, only an on-air frame counts.
+func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool, restored RestoredSpeakers) []string {
 	subjects, contactEnds, hasNotes := map[string]bool{}, map[Source]uint32{}, map[ClockID]bool{}
 	for _, entry := range rule.entries {
 		if entry.Subject != "" && entry.Kind.IsOnAir() && !rule.final.IsRemoved(entry.Subject) {
@@ -27,8 +27,8 @@ func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool) []s
 		}
 	}
 	for _, part := range extent.reported[recording.AirEnded] {
-		if !IsHistoryStream(part.Stream) {
-			delete(subjects, rule.GetPerson(GetSource(part.Stream)).Subject)
+		if subject := rule.GetPerson(GetSource(part.Stream)).Subject; !IsHistoryStream(part.Stream) && !restored.HasSubject(subject) {
+			delete(subjects, subject)
 		}
 	}
 	for _, author := range rule.collector.observers {
@@ -53,7 +53,8 @@ func (rule *Rule) FindAbsentSpeakers(extent *Extent, hasDeletedHistory bool) []s
 			return true
 		}
 		// A meeting that was set aside has no end, and its speakers cannot connect again.
-		return hasLaterTimestamp(extent.lastOnAirTimestamps, subject, start) || hasLaterTimestamp(contactEnds, subject, cmp.Or(end, start))
+		return hasLaterTimestamp(extent.lastOnAirTimestamps, subject, start) ||
+			!restored.HasSubject(subject) && hasLaterTimestamp(contactEnds, subject, cmp.Or(end, start))
 	})
 }
 

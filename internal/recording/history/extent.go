@@ -152,8 +152,15 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 
 func isEmptySpoolMark(part ranges.Range) bool { return part.Stream.Kind == recording.EmptySpoolKind }
 
+// RestoredSpeakers has the speakers who were unfinished or absent in a backup that was restored. The servers can have saved more of
+// their media after that backup, so a spool without it proves nothing.
+type RestoredSpeakers interface {
+	HasSpeaker(speaker media.SpeakerID) bool
+	HasSubject(subject string) bool
+}
+
 // FindUnfinishedSources returns the sources that were on air at their last report, or have reported a chunk that held lacks.
-func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) {
+func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSpeakers) (sources []Source) {
 	// A crash can lose reported chunks, and a later start also reports the off-air chunks after the meeting's end.
 	closed, ended := slices.DeleteFunc(extent.reported[airClosed].GetPrefixes(), isEmptySpoolMark), extent.reported[recording.AirEnded]
 	// A spool lacks the saved chunks, so a source with a report of its own can have been on air up to the spool's chunks.
@@ -161,7 +168,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })
 	expected.AddSet(extent.getReportedChunks())
 	unfinished := limitSources(limitSources(expected, closed), ended).GetDifference(held)
-	paused, isClosed := extent.reported[recording.AirPaused].GetUnion(ended), extent.findClosedSources()
+	paused, isClosed := extent.reported[recording.AirPaused].GetUnion(ended), extent.findClosedSources(restored)
 	// A server that missed a pause notes no report of the next period on air, but the chunks show it.
 	unreported := extent.onAirChunks.GetDifference(paused)
 	isExempt := func(part ranges.Range) bool {
@@ -189,15 +196,21 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set) (sources []Source) 
 
 // findClosedSources returns the epochs of each program of which a later start has read the spool. That start reports only the streams
 // that were in the spool, and the other epochs were saved. Two epochs in one report are of one program.
-func (extent *Extent) findClosedSources() map[Source]bool {
+// A speaker in restored closes only the epochs that it has resent.
+func (extent *Extent) findClosedSources(restored RestoredSpeakers) map[Source]bool {
 	isClosed := map[Source]bool{}
 	for _, part := range extent.reported[airClosed] {
-		isClosed[GetSource(part.Stream)] = true
+		if !isEmptySpoolMark(part) || !restored.HasSpeaker(part.Stream.Speaker) {
+			isClosed[GetSource(part.Stream)] = true
+		}
+	}
+	isClosedByProgram := func(part ranges.Range) bool {
+		return isClosed[GetSource(part.Stream)] && !restored.HasSpeaker(part.Stream.Speaker)
 	}
 	for previousCount := 0; previousCount < len(isClosed); {
 		previousCount = len(isClosed)
 		for _, open := range extent.openReports {
-			if slices.ContainsFunc(open, func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }) {
+			if slices.ContainsFunc(open, isClosedByProgram) {
 				for _, part := range open {
 					isClosed[GetSource(part.Stream)] = true
 				}

@@ -9,11 +9,16 @@ import (
 	"example.com/meshrelay/internal/recording/ranges"
 )
 
-// noteEarlierChunk counts all of an offline epoch as on air, because no server has a report of its earlier chunks.
+// canBeOnAir counts all of an offline epoch as on air, because no server has a report of its earlier chunks.
+func canBeOnAir(chunk media.Chunk) bool {
+	header, _, _ := media.ParseBody(chunk.Body)
+	return header.Mark == media.OnAir || chunk.Stream.Epoch.IsOffline()
+}
+
 func (queue *fileQueue) noteEarlierChunk(chunk media.Chunk) {
 	prefix := ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1}
 	queue.earlierChunks.AddRange(prefix)
-	if header, _, _ := media.ParseBody(chunk.Body); header.Mark == media.OnAir || chunk.Stream.Epoch.IsOffline() {
+	if canBeOnAir(chunk) {
 		queue.earlierOnAirChunks.AddRange(prefix)
 	}
 }

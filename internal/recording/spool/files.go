@@ -45,6 +45,8 @@ type file struct {
 	isDeferred bool
 	// unsavedCount is 0 for a file of an earlier start that is not loaded yet.
 	unsavedCount int
+	// onAirCount is the part of unsavedCount for which canBeOnAir is true.
+	onAirCount int
 	// needsRewrite is true after a failed write, which leaves the file's contents unknown.
 	isLoaded, isOnDisk, hasUnwrittenEntries, needsRewrite, isDropped bool
 }
@@ -73,7 +75,9 @@ type fileQueue struct {
 	discardedCount    uint64
 	damagedCount      int
 	hasOverflowed     bool
-	diskError         string
+	// hasUnreadEarlierFile is true if a file of an earlier start is unreadable, so that the others do not show where its media ended.
+	hasUnreadEarlierFile bool
+	diskError            string
 }
 
 func (queue *fileQueue) startListing(env node.Environment, config Config) {
@@ -149,6 +153,9 @@ func (queue *fileQueue) addEntry(added *entry) {
 	queue.entries[id] = added
 	added.file.entries = append(added.file.entries, added)
 	added.file.unsavedCount++
+	if canBeOnAir(added.chunk) {
+		added.file.onAirCount++
+	}
 	added.file.unsavedBytes += int64(len(added.chunk.Body))
 	queue.residentBytes += int64(len(added.chunk.Body))
 }
@@ -163,6 +170,9 @@ func (queue *fileQueue) markSaved(saved *entry) {
 	queue.saved.AddCounter(saved.chunk.Stream, saved.chunk.Counter)
 	saved.isSaved = true
 	saved.file.unsavedCount--
+	if canBeOnAir(saved.chunk) {
+		saved.file.onAirCount--
+	}
 	saved.file.unsavedBytes -= int64(len(saved.chunk.Body))
 }
 
@@ -285,11 +295,12 @@ func (queue *fileQueue) loadFile(target *file) {
 			return
 		}
 		expectedCount := target.unsavedCount
-		target.isLoaded, target.unsavedCount, target.unsavedBytes = true, 0, 0
+		target.isLoaded, target.unsavedCount, target.onAirCount, target.unsavedBytes = true, 0, 0, 0
 		contents, err := segment.ScanFile(result.Data)
 		if err = cmp.Or(result.Err, err); err != nil {
 			queue.noteDiskResult("read", err)
 			queue.noteDamage(target.name, err)
+			queue.hasUnreadEarlierFile = queue.hasUnreadEarlierFile || target.firstAddTime == 0
 			target.isOnDisk = false // Leaves the file for the next start.
 			queue.discardedCount += uint64(max(expectedCount, 1))
 			return
@@ -386,6 +397,10 @@ func (queue *fileQueue) getMaxUnwrittenBytes() (total int64) {
 		}
 	}
 	return total
+}
+
+func (source *file) hasUnwrittenOnAirEntries() bool {
+	return source.hasUnwrittenEntries && source.onAirCount > 0
 }
 
 // getOldestCaptureTime returns a time before which no unsaved chunk of a file of this start was captured.

@@ -78,7 +78,7 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 		return report
 	}
 	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.getEarlierChunks()}
-	if spool.config.HasEarlierLoss {
+	if spool.config.HasEarlierLoss || spool.files.hasUnreadEarlierFile {
 		report.EarlierChunks = nil
 	}
 	isUnread := func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 }

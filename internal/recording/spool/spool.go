@@ -13,6 +13,7 @@
 package spool
 
 import (
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -79,6 +80,8 @@ type Status struct {
 	UnsavedBytes int64
 	// MaxUnwrittenBytes is an upper bound on the part of UnsavedBytes that is only in memory.
 	MaxUnwrittenBytes int64
+	// HasUnwrittenOnAirMedia is true if some of that part can have been on air.
+	HasUnwrittenOnAirMedia bool
 	// SavedChunkCount, ResentChunkCount and DiscardedChunkCount count since the start.
 	SavedChunkCount, ResentChunkCount, DiscardedChunkCount, MalformedMessageCount uint64
 	// HasOverflowed is true once chunks were discarded at the limit of the spool's memory or files.
@@ -92,6 +95,12 @@ type Status struct {
 	Servers []recording.Health
 	// DiskError is the last failure of the speaker's own disk, or empty.
 	DiskError string
+}
+
+// CanLoseOnAirMedia reports whether media that can have been on air is discarded, or only in memory because of a failed write.
+// A later start must then get Config.HasEarlierLoss.
+func (status *Status) CanLoseOnAirMedia() bool {
+	return status.DiscardedChunkCount > 0 || status.DiskError != "" && status.HasUnwrittenOnAirMedia
 }
 
 // CanSave reports whether enough servers are healthy for the unsaved chunks to become saved.
@@ -384,6 +393,7 @@ func (spool *Spool) getPollTime() clock.Instant {
 func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status := spool.status
 	status.UnsavedBytes, status.MaxUnwrittenBytes = spool.files.getUnsavedBytes(), spool.files.getMaxUnwrittenBytes()
+	status.HasUnwrittenOnAirMedia = slices.ContainsFunc(spool.files.files, (*file).hasUnwrittenOnAirEntries)
 	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
 	status.DamagedFileCount, status.HasOverflowed = spool.files.damagedCount, spool.files.hasOverflowed
 	status.IsAirStatePending = spool.air.isPending || spool.getNextAirState(now) != spool.air.state

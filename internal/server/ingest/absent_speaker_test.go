@@ -100,3 +100,39 @@ func TestRemovalFromALaterMeetingAcceptsTheLossOfASpeaker(t *testing.T) {
 		}
 	}
 }
+
+func TestReconnectionAfterARestoreDoesNotHideALostResend(t *testing.T) {
+	for name, test := range map[string]struct{ startsOffline, resendsBeforeRestore bool }{
+		"lost resend": {false, true}, "lost resend of an offline start": {true, true}, "later resend": {false, false}, "later resend of an offline start": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			publisher := cluster.speakers[1]
+			if test.startsOffline {
+				cluster.command(0, moveBackstage, time.Second)
+				publisher.restartOffline()
+				cluster.command(0, moveOnStage, 5*time.Second)
+			}
+			publisher.setOffline(true)
+			cluster.RunFor(3 * time.Second)
+			cluster.command(0, endMeeting, 3*time.Second)
+			backups := cluster.takeBackups()
+			publisher.filterFrame = func(*media.Frame) bool { return false }
+			publisher.setOffline(!test.resendsBeforeRestore)
+			cluster.RunFor(resendTime + 12*time.Second) // The spool removes its last file after 10 s.
+			files := publisher.disk.TakeSnapshot()
+			publisher.killProcess()
+			publisher.disk.RestoreSnapshot(files) // The simulated disk would undo the last removal.
+			cluster.restoreFirstRegion(cluster.copyBackups(backups, true))
+			publisher.setOffline(false)
+			publisher.startProgram()
+			cluster.RunFor(resendTime)
+			expected := archive.Complete
+			if test.resendsBeforeRestore {
+				expected = archive.Unverified
+			}
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
+			cluster.checkBackupStatus(1, expected)
+		})
+	}
+}

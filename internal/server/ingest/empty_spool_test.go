@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/base/record"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -34,5 +36,44 @@ func TestRestartClosesAnEpochThatLeftAnEmptySpoolButNotALostOne(t *testing.T) {
 			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
 			cluster.checkBackupStatus(0, expected)
 		})
+	}
+}
+
+func TestRestartDoesNotCloseAnEpochWhoseLastSpoolFileIsUnreadable(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	publisher.setOffline(true)
+	cluster.RunFor(12 * time.Second)
+	publisher.killProcess()
+	cluster.command(0, endMeeting, time.Second)
+	files := publisher.disk.TakeSnapshot()
+	lastName := slices.Max(slices.Collect(maps.Keys(files)))
+	intact := files[lastName]
+	files[lastName] = record.Format{Magic: "MRSG", Version: 99}.AppendHeader(nil, 1)
+	publisher.setOffline(false)
+	for _, expected := range []archive.Status{archive.Unverified, archive.Complete} {
+		publisher.disk.RestoreSnapshot(files)
+		publisher.startProgram()
+		cluster.RunFor(2 * resendTime)
+		cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
+		publisher.killProcess()
+		files = publisher.disk.TakeSnapshot()
+		files[lastName] = intact
+	}
+}
+
+func TestOnlyOnAirMediaThatTheDiskRefusesCanBeLost(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	for _, action := range []control.Action{moveBackstage, moveOnStage} {
+		publisher.setOffline(false)
+		cluster.command(0, action, resendTime)
+		publisher.setOffline(true)
+		publisher.disk.IsFull = true
+		cluster.RunFor(2 * time.Second)
+		status := publisher.machine.GetStatus(publisher.process.readClock()).Recording
+		if expected := action.Kind == control.MoveOnStage; status.CanLoseOnAirMedia() != expected || status.MaxUnwrittenBytes == 0 {
+			t.Errorf("the status after %v is %+v, expected unwritten bytes and a CanLoseOnAirMedia of %t", action.Kind, status, expected)
+		}
 	}
 }

@@ -43,6 +43,18 @@ func TestSpeakerWarnsOfTheLossOfItsPreviousStart(t *testing.T) {
 	speaker.waitForLog(t, warning)
 }
 
+func TestSpeakerWarnsAtEachStartAfterACrashOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	meeting, _ := writeLoopbackMeeting(t, 2)
+	meeting.startServer(t, nil, 0).waitForLog(t, "server started") // Saving needs two servers.
+	// The first start is killed once the marker exists, and the second once it has warned.
+	const script = `mount -t tmpfs -o size=4k none "$0" || exit; cat /dev/zero >"$0/filler"; export HOME="$0" XDG_CONFIG_HOME= TMPDIR="$0"
+		setpriv --pdeathsig KILL "$@" & until find "$0" -name '*.lost' | grep -q .; do sleep 0.1; done; kill -KILL $!; wait; mount -o remount,size=8m "$0"
+		setpriv --pdeathsig KILL "$@" 2>"$0/log" & until grep -qs 'earlier start' "$0/log"; do sleep 0.1; done; kill -KILL $!; wait; exec "$@"`
+	prefix := []string{"unshare", "--map-root-user", "--mount", "sh", "-c", script, t.TempDir()}
+	startProcess(t, prefix, "speaker", "--synthetic", meeting.issueLink(t, "speaker", "speaker")).waitForLog(t, "an earlier start lost unsaved media")
+}
+
 func TestSpeakerStartsOnAFullDisk(t *testing.T) {
 	t.Parallel()
 	meeting, cluster := writeLoopbackMeeting(t, 2)

@@ -147,3 +147,27 @@ func TestSealedLogThatAllServersLostIsNotSealedAgain(t *testing.T) {
 		cluster.checkSealedServers(0)
 	})
 }
+
+func TestCorruptedSealProvesNothingAndIsRepaired(t *testing.T) {
+	runSealingCluster(t, func(t *testing.T, cluster *testCluster) {
+		testutil.CheckNoError(t, cluster.saveRecord("a", "vote"))
+		cluster.setClosure(endedClosure, serverNames...)
+		cluster.checkSealedServers(segment.EndedGeneration, serverNames...)
+		data, err := os.ReadFile(cluster.getPath("a"))
+		testutil.CheckNoError(t, err)
+		malformed, err := RedactFile(data, func(_ [12]byte, payload []byte) []byte { return payload[:len(payload)-1] })
+		testutil.CheckNoError(t, err)
+		corrupted := []byte(strings.ReplaceAll(string(data), `"held"`, `"hold"`))
+		for name, contents := range map[string][]byte{"a wrong checksum": corrupted, "invalid JSON": malformed} {
+			if summary, err := SummarizeFile(contents, ""); err != nil || summary.HasSeal(0) {
+				t.Errorf("a file whose seals have %s gives %+v with the error %v, expected no seal", name, summary, err)
+			}
+		}
+		cluster.stopServer("a")
+		testutil.CheckNoError(t, os.WriteFile(cluster.getPath("a"), corrupted, 0o600))
+		cluster.checkSealedServers(segment.EndedGeneration, "b", "c")
+		cluster.startServer("a", testMeeting)
+		cluster.checkSealedServers(segment.EndedGeneration, serverNames...)
+		cluster.checkFiles("vote")
+	})
+}

@@ -1,0 +1,67 @@
+package systemtest_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/meshrelay/internal/app/config"
+	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+// checkVersion3Export exports sources with the exit status 0, and compares the media and the text with the released program's export.
+func (files *releasedFiles) checkVersion3Export(directory string, sources ...string) {
+	t := files.t
+	t.Helper()
+	startProcess(t, nil, append([]string{"recording", "export", "--meeting=all-hands", "--no-mp4", "--out", files.getPath(directory)}, sources...)...).expectExit(t, 0, "")
+	files.checkExport(directory, "export", false)
+	for _, name := range []string{"/questions.csv", "/polls.csv", "/captions.en.vtt"} {
+		if actual, expected := files.readText(directory+name), files.readText("export"+name); actual != expected {
+			t.Errorf("%s%s is %q, expected %q", directory, name, actual, expected)
+		}
+	}
+}
+
+func TestVersion3DirectoriesExportWhole(t *testing.T) {
+	t.Parallel()
+	files := copyReleasedFiles(t, "version3")
+	files.checkVersion3Export("offline", "--data-directory", files.getPath("backup"), "--data-directory", files.getPath("deployment/servers/europe-2/data"))
+}
+
+func TestVersion3FilesAndBackupOpenWhole(t *testing.T) {
+	t.Parallel()
+	for name, isRestored := range map[string]bool{"upgraded": false, "restored": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			files := copyReleasedFiles(t, "version3")
+			for index := 1; isRestored && index <= 3; index++ {
+				server := fmt.Sprint("europe-", index)
+				testutil.CheckNoError(t, os.RemoveAll(files.getPath("deployment/servers/"+server+"/data")))
+				startProcess(t, nil, "recording", "restore", "--config", config.GetServerConfigPath(files.getPath("deployment"), server), "--from", files.getPath("backup")).
+					expectExit(t, 0, "all-hands is whole and sealed")
+			}
+			servers := files.startServers()
+			files.checkVersion3Export("online", files.readText("operator.link"))
+			startProcess(t, nil, "recording", "backup", "--data-directory", files.getPath("deployment/servers/europe-2/data"), "--out", files.getPath("new-backup")).
+				expectExit(t, 0, "all-hands is whole and sealed")
+
+			_, token, _ := strings.Cut(files.readText("attendee.link"), "#token=")
+			video, _ := downloadReplay(t, console.Client{ServerURL: "http://" + files.network + "1:7480", Token: token, HTTPClient: http.DefaultClient})
+			paths, err := filepath.Glob(files.getPath("backup/replays/*/programme.mp4"))
+			testutil.CheckNoError(t, err)
+			expected, err := os.ReadFile(paths[0])
+			if testutil.CheckNoError(t, err); !bytes.Equal(video, expected) {
+				t.Errorf("the replay has %d bytes, expected the %d of the released program's", len(video), len(expected))
+			}
+			if choices, _ := filepath.Glob(files.getPath("new-backup/server-only/*")); len(choices) != 1 { // The pattern is valid.
+				t.Errorf("the new backup has the sharing choices %q, expected the attendee's", choices)
+			}
+			checkNoLoggedErrors(t, servers)
+		})
+	}
+}

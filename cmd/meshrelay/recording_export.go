@@ -84,6 +84,9 @@ func (command *recordingExportCommand) openArchive(ctx context.Context) (*archiv
 		if len(sources) == 0 || command.Meeting == "" {
 			return nil, errors.New("link is missing, expected a producer's or an operator's link, or --data-directory and --meeting")
 		}
+		for _, directory := range command.DataDirectory {
+			command.Title = cmp.Or(command.Title, archive.ReadTitle(os.DirFS(directory), command.Meeting))
+		}
 		command.Title = cmp.Or(command.Title, command.Meeting)
 		return archive.Open(ctx, command.Meeting, sources)
 	}

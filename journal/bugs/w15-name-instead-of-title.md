@@ -7,6 +7,6 @@ applies while that meeting is current. A live meeting made the schedule find not
 
 **Fix.** A starting server takes the title from its stored log. Answering 503 instead was tried: a tester (a model) showed that pages then could not open while their link's server was cut off. A start first copies the current meeting's title to the installation's log, which costs one entry. Each server logs a meeting that a live one delays, once.
 
-**What remains.** An export from backups alone still takes the meeting's name as its title, unless `--title` is given.
+**Later (W17).** An export from directories reads the title in the installation's log, which gets it at the end too. `TestExportOfABackupHasTheTitleOfItsMeeting` shows it.
 
 **Test.** `TestMeetingsKeepTheirTitlesAndADelayIsLogged`.

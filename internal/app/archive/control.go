@@ -115,6 +115,15 @@ func readRecordedEnds(files fs.FS, meeting string) ListedControl {
 	return ListedControl{File: control.EncodeFile(control.File{Entries: selectRecordedEnds(ListedControl{File: data}.getEntries(), meeting)})}
 }
 
+// ReadTitle returns the title of meeting in the installation's log of the data directory files, or "".
+func ReadTitle(files fs.FS, meeting string) string {
+	data, _ := fs.ReadFile(files, control.InstallationFileName) // Another directory can have the title.
+	file, _ := control.ParseFile(data)
+	schedule := file.GetSchedule()
+	state, _ := schedule.FindMeeting(meeting)
+	return state.Title
+}
+
 func selectRecordedEnds(entries []control.Entry, meeting string) []control.Entry {
 	return slices.DeleteFunc(slices.Clone(entries), func(entry control.Entry) bool { return entry.Kind != control.RecordEnd || entry.Meeting != meeting })
 }

@@ -127,11 +127,15 @@ func (console *Console) checkStart(results []peerResult[occupancy], snapshot *co
 	return nil
 }
 
-// recordEnd copies the end of the current meeting to the installation's log, unless that has it or the meeting has not ended.
+// recordEnd copies the end and the title of the current meeting to the installation's log, unless that has the end or the meeting has not ended.
+// An export from directories reads the title there.
 func (console *Console) recordEnd(snapshot *control.Snapshot) error {
 	if meeting, _ := snapshot.Schedule.FindMeeting(snapshot.Meeting); snapshot.Phase != control.Ended || meeting.HasEnded() {
 		return nil
 	}
 	_, err := console.Server.SubmitAction(scheduleActor, control.Action{Kind: control.RecordEnd, Meeting: snapshot.Meeting})
-	return err
+	if err != nil {
+		return err
+	}
+	return console.recordTitle(snapshot)
 }

@@ -2,9 +2,11 @@ package systemtest_test
 
 import (
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -37,4 +39,17 @@ func TestMeetingsKeepTheirTitlesAndADelayIsLogged(t *testing.T) {
 	if response.Name != "Second title" {
 		t.Errorf("the first answer has the name %q, expected %q", response.Name, "Second title")
 	}
+}
+
+func TestExportOfABackupHasTheTitleOfItsMeeting(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab"}, 2, requireProducer, func(cluster *config.Cluster) { cluster.Deployment.Title = "First title" })
+	startServers(t, meeting, cluster)
+	holdMeeting(t, meeting, cluster).sendTermination(t)
+	submitActions(t, waitForMeeting(t, meeting, cluster, 0), control.Action{Kind: control.EndMeeting})
+	files := os.DirFS(meeting.getDataDirectory("lab-1"))
+	testutil.WaitUntil(t, "lab-1 has stored the end and the title", func() bool { return archive.ReadSealGeneration(files, "q1") > 0 && archive.ReadTitle(files, "q1") != "" })
+	backupDirectory, outputDirectory := meeting.checkBackup(t, "lab-1", 0, "q1 is whole"), t.TempDir()
+	runCommand(t, "", executable, "recording", "export", "--meeting=q1", "--no-mp4", "--data-directory", backupDirectory, "--out", outputDirectory)
+	expectText(t, "export.json", runCommand(t, "", "cat", outputDirectory+"/export.json"), `"title": *"First title"`)
 }

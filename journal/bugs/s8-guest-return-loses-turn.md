@@ -13,6 +13,10 @@ Moving the guest backstage and revoking later was rejected: the guest would hear
 
 **Cost.** A control entry has one more flag, which 1203d532 cannot read. Its returns stay removals. A guest who never reconnects keeps the export at 3 until their subject `guest-ID` is removed, which leaves the attendee (`TestRemovalOfAReturnedGuestLeavesTheAttendee`).
 
-**What remains.** A tester (a model) closed the guest's tab during an outage. Only the speaker page resends a spool, and the person's link no longer leads there, so that part is lost, with exit status 3.
+**The closed tab.** A tester (a model) closed the guest's tab during an outage. Only the speaker page resent a spool, and the person's link no longer led there, so that part was lost, with exit status 3.
 
 **Test.** `TestReturnedGuestSendsTheRestOfTheirTurn`, `TestReturnedGuestReceivesNothingAndCanBeRemoved`.
+
+**Fix of the closed tab.** A guest's speaker page stores its request for the resend worker until the turn has finished, and the attendee page of that origin passes it on, also after the meeting's end.
+Leading the link back to the speaker page was rejected: a second tab for watching would become a speaker page. The guest's token, which lasts at most 3 hours, is then in `localStorage`.
+A guest who uses another browser or returns later still needs the removal. `TestAttendeePageSendsWhatAGuestsKilledTabHasLeft` shows it.

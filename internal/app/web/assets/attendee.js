@@ -14,7 +14,7 @@ import { pollMeeting } from "./meeting_poll.js";
 import { PeerSource } from "./peer_source.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
-import { tabStorage } from "./storage.js";
+import { originStorage, tabStorage } from "./storage.js";
 import { Submitter } from "./submitter.js";
 import { ServerSource } from "./whep_source.js";
 
@@ -158,6 +158,7 @@ async function startPage() {
   if (!token && (await offerSignIn())) return showSlate("Welcome", "Sign in, or open the personal link from your invitation.");
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
   if (location.pathname === "/speak") return startSpeaking();
+  if (originStorage.getItem("guest-turns")?.startsWith("[{")) await import("./guest_turns.js").then(({ resendTurns }) => resendTurns()).catch(() => {});
   /** @type {Meeting} */
   const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showDelay)).body;
   if (meeting.refusal && meeting.role === "attendee") throw new Error(meeting.refusal);

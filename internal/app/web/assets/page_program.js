@@ -1,7 +1,9 @@
 // The speaker program that runs in this page. The core is in speaker_worker.js.
 
-import { retry } from "./api.js";
+import { linkParameters, retry } from "./api.js";
+import { addTurn, removeTurn } from "./guest_turns.js";
 import { servePictures } from "./picture_server.js";
+import { registerResendWorker } from "./resend_client.js";
 import { SpeakerLink } from "./speaker_link.js";
 
 // In this time the core saves its last media, and reports that no more follows. An export is unverified without that report.
@@ -19,6 +21,7 @@ export class PageProgram {
   #region;
   #audioChannel = new MessageChannel();
   #sessionCount = 0;
+  #isTurnStored = false;
   #leaveTime = -Infinity;
   /** @type {Promise<boolean> | undefined} */
   #persistenceRequest;
@@ -45,22 +48,34 @@ export class PageProgram {
     addEventListener("pagehide", () => {
       while (canSaveWhileUnloading && performance.now() < this.#leaveTime + leaveDurationMs); // The worker ends when this handler returns.
     });
-    if (!canSaveWhileUnloading) this.#registerResendWorker();
+    if (!canSaveWhileUnloading) void this.#registerResendWorker();
     const source = { bitrates: this.#meeting.bitrates, audioPort: this.#audioChannel.port2 };
     await this.#link.runWorker("/assets/speaker_worker.js", this.#region, ({ state }) => {
+      this.#updateGuestTurn(state);
       // A browser that lacks space deletes the storage of closed sites, unless it is persistent. Firefox asks the user for that.
       if (state.saved_lag_ms > persistenceLagMs) this.#persistenceRequest ??= navigator.storage?.persist().catch(() => false);
       handleState(state);
     }, () => handleState(undefined), source);
   }
 
-  /** Browsers refuse a service worker without HTTPS, and some in a private window. Its scope has no page. */
-  #registerResendWorker() {
-    navigator.serviceWorker?.register("/resend_worker.js", { type: "module", scope: "/resend/" }).then((registration) => {
-      addEventListener("pagehide", () => {
-        if (this.#sessionCount > 0) (registration.active ?? registration.waiting ?? registration.installing)?.postMessage(this.#link.resendRequest);
-      });
-    }, () => {});
+  async #registerResendWorker() {
+    const sendRequest = await registerResendWorker();
+    addEventListener("pagehide", () => {
+      if (this.#sessionCount > 0) void sendRequest?.(this.#link.resendRequest);
+    });
+  }
+
+  /**
+   * Lets the attendee page of a guest send the spool if this page closes before the turn has finished.
+   * @param {import("./speaker_core.js").SpeakerCoreStatus["state"]} state
+   */
+  #updateGuestTurn(state) {
+    const request = this.#link.resendRequest;
+    const isUnfinished = !state.is_finished && state.state !== "refused";
+    if (!request || !linkParameters.has("attendee_token") || this.#sessionCount === 0 || isUnfinished === this.#isTurnStored) return;
+    this.#isTurnStored = isUnfinished;
+    if (isUnfinished) addTurn(request);
+    else removeTurn(request.spoolName);
   }
 
   /** @param {AudioNode} sound */

@@ -27,8 +27,11 @@ async function hasSpeakerPage() {
   return pages.some(({ url }) => new URL(url).pathname === "/speaker");
 }
 
-/** @param {ResendRequest} request */
-async function resendSpool({ config, token, spoolName, moduleURL }) {
+/**
+ * @param {ResendRequest} request
+ * @param {MessagePort | undefined} replyPort Gets a message once the servers have the spool and the report, or refuse the speaker.
+ */
+async function resendSpool({ config, token, spoolName, moduleURL }, replyPort) {
   await sleep(startDelayMs);
   if (await hasSpeakerPage()) return;
   await runModule(await WebAssembly.compile(await (await fetch(moduleURL)).arrayBuffer()));
@@ -36,15 +39,17 @@ async function resendSpool({ config, token, spoolName, moduleURL }) {
   await navigator.locks.request(getLockName(spoolName), { signal }, async () => {
     const hasEarlierLoss = await readLossMarker(spoolName);
     const core = startSpeakerCore({ config, token, directory: new SpoolDirectory(spoolName), hasEarlierLoss, tileCount: 1, onFrame: () => {} });
-    for (let savedMs = 0; savedMs < reportDurationMs && !signal.aborted && !(await hasSpeakerPage()); await sleep(pollIntervalMs)) {
+    let savedMs = 0;
+    for (; savedMs < reportDurationMs && !signal.aborted && !(await hasSpeakerPage()); await sleep(pollIntervalMs)) {
       /** @type {import("./speaker_core.js").SpeakerCoreStatus} */
       const { state } = JSON.parse(core.getStatus());
-      if (state.state === "connected" && state.saved_until_ms) savedMs += pollIntervalMs;
+      if (state.state === "refused" || (state.state === "connected" && (state.saved_until_ms || !state.saved_lag_ms))) savedMs += pollIntervalMs;
     }
+    if (savedMs >= reportDurationMs) replyPort?.postMessage(true);
     core.stopCore();
   });
 }
 
 addEventListener("message", (/** @type {MessageEvent<ResendRequest> & {waitUntil?: (task: Promise<void>) => void}} */ event) => {
-  event.waitUntil?.(resendSpool(event.data));
+  event.waitUntil?.(resendSpool(event.data, event.ports[0]));
 });

@@ -48,7 +48,9 @@ func TestExportOfABackupHasTheTitleOfItsMeeting(t *testing.T) {
 	holdMeeting(t, meeting, cluster).sendTermination(t)
 	submitActions(t, waitForMeeting(t, meeting, cluster, 0), control.Action{Kind: control.EndMeeting})
 	files := os.DirFS(meeting.getDataDirectory("lab-1"))
-	testutil.WaitUntil(t, "lab-1 has stored the end and the title", func() bool { return archive.ReadSealGeneration(files, "q1") > 0 && archive.ReadTitle(files, "q1") != "" })
+	testutil.WaitUntil(t, "lab-1 has stored the end and the title", func() bool {
+		return archive.ReadSealGeneration(files, "q1") > 0 && archive.ReadTitle(files, "q1") != ""
+	})
 	backupDirectory, outputDirectory := meeting.checkBackup(t, "lab-1", 0, "q1 is whole"), t.TempDir()
 	runCommand(t, "", executable, "recording", "export", "--meeting=q1", "--no-mp4", "--data-directory", backupDirectory, "--out", outputDirectory)
 	expectText(t, "export.json", runCommand(t, "", "cat", outputDirectory+"/export.json"), `"title": *"First title"`)

@@ -9,9 +9,12 @@
 **Fix.** A speaker closes the session to a server that is retired or has another key. An agent asks a random server of its region first, and so no longer asks a retired one once it has learned of that.
 A second tester (a model) made the agent return to it by stopping the others for 12 s. The link's server is now asked only if no current one answers, and an answer with a retired key is ignored.
 
-**Cost.** A speaker that alternately hears from reloaded and other servers fails over each time, until all are reloaded.
+That guard left a server that had not been reloaded able to bring a retired one back, and a page took the fastest answer, which could always be the retired server's.
+A deployment that lacks a server is either newer or older, so no rule on keys can order two. `retire-server` now writes the name to `retired_servers`, which replaces the guard.
+Agents and speakers' pages ignore any answer that lists a server that they know as retired.
 
-**What remains.** A speaker's agent learns of a retirement after 10 s times a few draws, and a page later or at its next load. A server that has not been reloaded can bring a retired one back until it is, since deployments have no order. A retired server that lies can keep an agent by publishing a deployment of only itself.
-The tester also saw the export withhold 65 s of another region's speaker while agents stayed on the retired server. That was not traced.
+**Cost.** A new optional key of `deployment.yaml`. A retired name cannot be used again, and undoing a retirement by hand needs a restart of the speakers.
 
-**Test.** `TestRetiredServerThatStillRunsSavesNothing`, `TestSpeakerLearnsThatTheServerOfItsLinkIsRetired`.
+**What remains.** A speaker sends to a retired server until it learns of the retirement: an agent after 1 to 10 s times a few draws, a page within 20 s. A retired server that lies can keep a speaker by publishing a deployment of only itself.
+
+**Test.** `TestRetiredServerThatStillRunsSavesNothing`, `TestSpeakerLearnsThatTheServerOfItsLinkIsRetired`, `TestSpeakersPageIgnoresTheServerListOfARetiredServer`.

@@ -30,17 +30,20 @@ type Deployment struct {
 	// LinkURL is the origin that all servers share, or empty.
 	LinkURL  string
 	Settings settings.Settings
+	// RetiredServers has the names of all servers that were retired.
+	RetiredServers []string
 }
 
 type deploymentFile struct {
-	fileHeader   `yaml:",inline"`
-	Meeting      string          `yaml:"meeting" comment:"Name of the first meeting. A token is valid for one meeting, and each meeting has its own recording. Once meshrelay meeting has started another, the servers ignore this key."`
-	Title        string          `yaml:"title" comment:"What the pages call the meeting, such as 'Q3 all-hands'. Empty shows its name."`
-	LinkURL      string          `yaml:"link_url,omitempty" comment:"Base URL of meeting links. Its host name resolves to every server, and every server's certificate has that name."`
-	AuthorityKey key             `yaml:"authority_key" comment:"Public key that identifies the deployment. It verifies tokens unless token_keys is set."`
-	TokenKeys    []key           `yaml:"token_keys,omitempty" comment:"Public keys that verify tokens, the latest first. meshrelay deployment rotate-key writes them."`
-	Regions      []regionEntry   `yaml:"regions"`
-	Settings     changedSettings `yaml:"settings,omitempty"`
+	fileHeader     `yaml:",inline"`
+	Meeting        string          `yaml:"meeting" comment:"Name of the first meeting. A token is valid for one meeting, and each meeting has its own recording. Once meshrelay meeting has started another, the servers ignore this key."`
+	Title          string          `yaml:"title" comment:"What the pages call the meeting, such as 'Q3 all-hands'. Empty shows its name."`
+	LinkURL        string          `yaml:"link_url,omitempty" comment:"Base URL of meeting links. Its host name resolves to every server, and every server's certificate has that name."`
+	AuthorityKey   key             `yaml:"authority_key" comment:"Public key that identifies the deployment. It verifies tokens unless token_keys is set."`
+	TokenKeys      []key           `yaml:"token_keys,omitempty" comment:"Public keys that verify tokens, the latest first. meshrelay deployment rotate-key writes them."`
+	Regions        []regionEntry   `yaml:"regions"`
+	RetiredServers []string        `yaml:"retired_servers,omitempty" comment:"Names of retired servers. Speakers ignore an older file that lists one, so no name is used again."`
+	Settings       changedSettings `yaml:"settings,omitempty"`
 }
 
 type regionEntry struct {
@@ -94,7 +97,7 @@ func decodeDeployment(document *strictyaml.Document) (*Deployment, error) {
 		return nil, err
 	}
 	decoded := &Deployment{Meeting: file.Meeting, Title: file.Title, Settings: settings.Settings(file.Settings)}
-	decoded.LinkURL = strings.TrimRight(file.LinkURL, "/")
+	decoded.LinkURL, decoded.RetiredServers = strings.TrimRight(file.LinkURL, "/"), file.RetiredServers
 	decoded.AuthorityKey = file.AuthorityKey[:]
 	for _, tokenKey := range file.TokenKeys {
 		decoded.TokenKeys = append(decoded.TokenKeys, tokenKey[:])
@@ -131,7 +134,7 @@ func (source *Deployment) Encode() ([]byte, error) {
 
 func (source *Deployment) convertToFile() *deploymentFile {
 	file := &deploymentFile{fileHeader: fileHeader{FormatVersion}, Meeting: source.Meeting, Title: source.Title, AuthorityKey: key(source.AuthorityKey), Settings: changedSettings(source.Settings)}
-	file.LinkURL = source.LinkURL
+	file.LinkURL, file.RetiredServers = source.LinkURL, source.RetiredServers
 	for _, tokenKey := range source.TokenKeys {
 		file.TokenKeys = append(file.TokenKeys, key(tokenKey))
 	}
@@ -160,6 +163,14 @@ func (source *Deployment) FindServer(name string) (id deployment.ServerID, isFou
 		}
 	}
 	return deployment.ServerID{}, false
+}
+
+// ListsAnyServer reports whether the deployment has a server with one of names.
+func (source *Deployment) ListsAnyServer(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool {
+		_, isListed := source.FindServer(name)
+		return isListed
+	})
 }
 
 // GetRegionNames returns the names of the regions, in order.
@@ -234,6 +245,12 @@ func (file *deploymentFile) validate() error {
 			if err := cmp.Or(entry.validate(entryPath, firstUses), firstUses.checkUnique(entryPath+"id", keyPath, strconv.Itoa(entry.ID))); err != nil {
 				return err
 			}
+		}
+	}
+	for index, name := range file.RetiredServers {
+		keyPath := fmt.Sprint("retired_servers.", index)
+		if err := cmp.Or(CheckName(keyPath, name), firstUses.checkUnique(keyPath, "server", name)); err != nil {
+			return err
 		}
 	}
 	return cmp.Or(file.resolveFallbackRegions(), file.Settings.validate())

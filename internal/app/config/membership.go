@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/driver/durable"
@@ -72,7 +73,8 @@ func (directory *Directory) AddServer(ctx context.Context, regionName, host, nam
 func (directory *Directory) isNameUsed(name string) bool {
 	_, isListed := directory.Deployment.FindServer(name)
 	_, err := os.Lstat(filepath.Dir(GetServerConfigPath(directory.Path, name)))
-	return isListed || err == nil
+	isRetired := slices.ContainsFunc(directory.Deployment.RetiredServers, func(retired string) bool { return strings.EqualFold(retired, name) })
+	return isListed || isRetired || err == nil
 }
 
 // assignFreePorts returns the first addresses on host that no server of the deployment has, and their position.
@@ -133,6 +135,7 @@ func (directory *Directory) RetireServer(name string) (retired deployment.Server
 		return retired, 0, fmt.Errorf("%s is the only server of region %s, and has its only recordings; add another first", name, region.Name)
 	}
 	retired, region.Servers[id.Index] = region.Servers[id.Index], deployment.Server{IsVacant: true}
+	directory.Deployment.RetiredServers = append(directory.Deployment.RetiredServers, retired.Name)
 	return retired, region.CountServers(), directory.WriteDeployment()
 }
 

@@ -2,7 +2,7 @@ package daemon
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"log/slog"
 	"reflect"
 	"slices"
@@ -28,8 +28,6 @@ const speakerRetryInterval = time.Second
 type deploymentWatch struct {
 	participant *Participant
 	current     atomic.Pointer[config.Deployment]
-	// earlierKeys has the servers' keys in every deployment that was current before.
-	earlierKeys map[[32]byte]bool
 	// interval is the time between two calls of isDue, which may be nil. isDue and apply run in the machine's context.
 	interval time.Duration
 	isDue    func(now clock.Instant) bool
@@ -37,7 +35,7 @@ type deploymentWatch struct {
 }
 
 func newDeploymentWatch(participant *Participant) *deploymentWatch {
-	watch := &deploymentWatch{participant: participant, earlierKeys: map[[32]byte]bool{}}
+	watch := &deploymentWatch{participant: participant}
 	watch.current.Store(participant.Deployment)
 	return watch
 }
@@ -57,7 +55,7 @@ func (watch *deploymentWatch) followSpeaker(machine *speaker.Speaker) {
 }
 
 // fetchSuccessor returns the deployment of a random server of current, if possible in the participant's region. A retired server that
-// still runs publishes its old deployment for ever, so the link's server comes last, and cannot bring a retired one back.
+// still runs publishes its old deployment for ever, so the link's server comes last. No server can bring a retired one back.
 func (watch *deploymentWatch) fetchSuccessor(ctx context.Context, current *config.Deployment) (*config.Deployment, error) {
 	source := watch.participant.source
 	if source.isFile {
@@ -69,32 +67,22 @@ func (watch *deploymentWatch) fetchSuccessor(ctx context.Context, current *confi
 		serverURLs = append(serverURLs, server.URL)
 	}
 	otherURLs := slices.DeleteFunc(shuffleCopy(current.GetServerURLs()), func(url string) bool { return slices.Contains(serverURLs, url) })
-	fetched, err := httpapi.TryServers(ctx, append(serverURLs, otherURLs...), source.fetchFromLocation)
-	currentKeys := listServerKeys(current)
-	if err != nil {
-		fetched, err = httpapi.TryServers(ctx, source.locations, source.fetchFromLocation)
-		isRetired := func(key [32]byte) bool { return watch.earlierKeys[key] && !slices.Contains(currentKeys, key) }
-		if err == nil && slices.ContainsFunc(listServerKeys(fetched), isRetired) {
-			err = errors.New("the deployment lists a retired server")
+	fetchCurrent := func(ctx context.Context, location string) (*config.Deployment, error) {
+		fetched, err := source.fetchFromLocation(ctx, location)
+		if err == nil && fetched.ListsAnyServer(current.RetiredServers) {
+			return nil, fmt.Errorf("the deployment of %s lists one of the retired servers %q", location, current.RetiredServers)
 		}
+		return fetched, err
+	}
+	fetched, err := httpapi.TryServers(ctx, append(serverURLs, otherURLs...), fetchCurrent)
+	if err != nil {
+		fetched, err = httpapi.TryServers(ctx, source.locations, fetchCurrent)
 	}
 	if err != nil {
 		return nil, err
 	}
-	for _, key := range currentKeys {
-		watch.earlierKeys[key] = true
-	}
 	source.clock.setServerURLs(fetched.GetServerURLs())
 	return fetched, nil
-}
-
-func listServerKeys(servers *config.Deployment) (keys [][32]byte) {
-	for _, region := range servers.Regions {
-		for _, server := range region.IterateServers() {
-			keys = append(keys, server.StaticKey)
-		}
-	}
-	return keys
 }
 
 // startWatching runs until stop is called. It does nothing for a participant without a source.

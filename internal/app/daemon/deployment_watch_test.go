@@ -27,7 +27,7 @@ func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
 	cluster := writeCluster(t, nil, "europe")
 	var published [2][]byte
 	var fetchCounts [2]atomic.Int64
-	var isSecondDown atomic.Bool
+	var isSecondDown, isSecondOutdated atomic.Bool
 	servers := cluster.Deployment.Regions[0].Servers
 	for index := range servers {
 		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
@@ -35,7 +35,11 @@ func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
 				writer.WriteHeader(http.StatusBadGateway)
 			} else if request.URL.Path == config.DeploymentPath {
 				fetchCounts[index].Add(1)
-				_, _ = writer.Write(published[index])
+				if isSecondOutdated.Load() {
+					_, _ = writer.Write(published[0])
+				} else {
+					_, _ = writer.Write(published[index])
+				}
 			}
 		}))
 		t.Cleanup(server.Close)
@@ -45,10 +49,10 @@ func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
 	published[0], err = cluster.Deployment.Encode()
 	testutil.CheckNoError(t, err)
 	retired := servers[0]
-	servers[0] = deployment.Server{IsVacant: true}
+	servers[0], cluster.Deployment.RetiredServers = deployment.Server{IsVacant: true}, []string{retired.Name}
 	published[1], err = cluster.Deployment.Encode()
 	testutil.CheckNoError(t, err)
-	servers[0], cluster.Agent.Servers = retired, []string{retired.URL}
+	servers[0], cluster.Deployment.RetiredServers, cluster.Agent.Servers = retired, nil, []string{retired.URL}
 
 	var changes changeCounter
 	speaker, err := daemon.StartSpeaker(cluster.resolveParticipant(t, speakerClaims), daemon.SpeakerOptions{DataDirectory: t.TempDir()}, slog.New(slog.NewTextHandler(&changes, nil)))
@@ -58,6 +62,10 @@ func TestSpeakerLearnsThatTheServerOfItsLinkIsRetired(t *testing.T) {
 	isSecondDown.Store(true)
 	expectedCount := fetchCounts[0].Load() + 3
 	testutil.WaitUntil(t, "the speaker asks the retired server", func() bool { return fetchCounts[0].Load() >= expectedCount })
+	isSecondOutdated.Store(true)
+	isSecondDown.Store(false)
+	expectedCount = fetchCounts[1].Load() + 3
+	testutil.WaitUntil(t, "the speaker asks a server that has not been reloaded", func() bool { return fetchCounts[1].Load() >= expectedCount })
 	if count := changes.Load(); count != 1 {
 		t.Errorf("the speaker changed its servers %d times, expected 1", count)
 	}

@@ -17,6 +17,9 @@ type peerResponse struct {
 	RuntimeURL string `json:"runtime_url"`
 	// Config is the text of a pageconfig.Config. JavaScript would round its 64-bit numbers.
 	Config string `json:"config"`
+	// ServerNames has the servers of Config. A page ignores a later response that has one of RetiredServers.
+	ServerNames    []string `json:"server_names"`
+	RetiredServers []string `json:"retired_servers,omitempty"`
 	// SpoolName names a speaker's directory in the browser's storage.
 	SpoolName string `json:"spool_name,omitempty"`
 }
@@ -36,6 +39,12 @@ func (site *serverSite) servePeer(writer http.ResponseWriter, request *http.Requ
 		return fmt.Errorf("encode page configuration: %w", err)
 	}
 	response := peerResponse{ModuleURL: bundle.GetModulePath(), RuntimeURL: bundle.GetRuntimePath(), Config: string(encoded)}
+	response.RetiredServers = site.Deployment.RetiredServers
+	for _, region := range site.Deployment.Regions {
+		for _, server := range region.IterateServers() {
+			response.ServerNames = append(response.ServerNames, server.Name)
+		}
+	}
 	if claims.Role == auth.Speaker || request.URL.Query().Has("monitor") {
 		response.ModuleURL, response.SpoolName = bundle.GetSpeakerModulePath(), site.Deployment.GetSpoolName(claims.Speaker)
 	}

@@ -3,6 +3,7 @@
 import { findAlternativeResponse, retry, sleep, token } from "./api.js";
 import { createWorker, getPeerPath, loadWorker } from "./core_loading.js";
 import { FramePlayer } from "./frame_player.js";
+import { acceptServerList } from "./retired_servers.js";
 
 // speakerwire.MaxThumbnailCount.
 const thumbnailCount = 24;
@@ -55,7 +56,7 @@ export class SpeakerLink {
       await sleep(urgentRefreshIntervalMs);
       if (!this.status?.lacks_server && waitedMs < refreshIntervalMs) continue;
       waitedMs = 0;
-      const response = await findAlternativeResponse(region.server_urls.filter(Boolean), getPeerPath(region.name));
+      const response = await findAlternativeResponse(region.server_urls.filter(Boolean), getPeerPath(region.name), acceptServerList);
       if (!response || !this.resendRequest) continue;
       this.resendRequest.config = response.body.config;
       this.worker?.postMessage({ config: response.body.config });

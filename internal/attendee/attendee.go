@@ -47,7 +47,7 @@ type Config struct {
 	DataChannels datachannel.Driver
 	// IsPage is true for an attendee without a UDP socket, whose links to neighbors are all data channels. It needs DataChannels.
 	IsPage bool
-	// IsRegionLost starts the attendee in the fallback region, if it has one. A server of another region has told it so.
+	// IsRegionLost starts the attendee in the fallback region, if it has one. Its owner has learned that by HTTP.
 	IsRegionLost bool
 }
 

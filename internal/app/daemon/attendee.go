@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"context"
 	"log/slog"
 	"time"
 
@@ -49,7 +50,7 @@ func (status AttendeeStatus) LogValue() slog.Value {
 
 // StartAttendee starts to join, and hands the playout to each of players. The caller calls Stop.
 func StartAttendee(participant *Participant, logger *slog.Logger, players ...media.Player) (*Attendee, error) {
-	watch := newDeploymentWatch(participant)
+	watch, isRegionLost := newDeploymentWatch(participant), participant.isRegionLost(context.Background())
 	host, err := participant.openHost("", watch.current.Load, logger)
 	if err != nil {
 		return nil, err
@@ -63,7 +64,7 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 	agent.machine = attendee.New(native.ReadClock(), env, attendee.Config{
 		Deployment: &participant.Deployment.Deployment, Region: participant.Region, Token: participant.Token,
 		Settings: participant.Deployment.Settings, Player: &agent.player, UploadLimit: int64(participant.Agent.UploadLimit),
-		DataChannels: agent.channels, LANRate: participant.lanRate,
+		DataChannels: agent.channels, LANRate: participant.lanRate, IsRegionLost: isRegionLost,
 	})
 	agent.channels.Events = agent.machine
 	host.Start(agent.machine)

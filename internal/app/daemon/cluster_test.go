@@ -32,10 +32,17 @@ type testCluster struct {
 // writeCluster writes the files of regions with two servers each. editCluster may be nil.
 func writeCluster(t *testing.T, editCluster func(*testCluster), regionNames ...string) *testCluster {
 	t.Helper()
-	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: regionNames, ServersPerRegion: 2})
+	return writeClusterWithFallback(t, editCluster, nil, regionNames...)
+}
+
+// writeClusterWithFallback is writeCluster with localcluster.Config.FallbackRegions.
+func writeClusterWithFallback(t *testing.T, editCluster func(*testCluster), fallbackRegions []string, regionNames ...string) *testCluster {
+	t.Helper()
+	spec, err := localcluster.BuildSpec(localcluster.Config{Meeting: "q1", RegionNames: regionNames, ServersPerRegion: 2, FallbackRegions: fallbackRegions})
 	testutil.CheckNoError(t, err)
 	files, err := config.NewCluster(spec)
 	testutil.CheckNoError(t, err)
+	testutil.CheckNoError(t, files.Deployment.SetFallbackRegions(fallbackRegions))
 	cluster := &testCluster{Cluster: &localcluster.Cluster{Cluster: files}, directory: t.TempDir()}
 	var certificate config.TLS
 	certificate.CertificateFile, certificate.KeyFile, _ = testutil.WriteCertificate(t)

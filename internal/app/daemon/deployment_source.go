@@ -35,6 +35,8 @@ type deploymentSource struct {
 	clock     *serverClock
 	// published is the servers' last answer to an agent with a file, or nil.
 	published atomic.Pointer[config.Deployment]
+	// lastLocation is the last one that has returned a deployment, or nil.
+	lastLocation atomic.Pointer[string]
 }
 
 // newDeploymentSource also returns the token of credential, which is a link, a token or empty.
@@ -90,7 +92,11 @@ func (source *deploymentSource) fetchPreferredDeployment(ctx context.Context, is
 }
 
 func (source *deploymentSource) fetchFromLocation(ctx context.Context, location string) (*config.Deployment, error) {
-	return config.FetchDeployment(ctx, source.clock.getObservingClient(), location)
+	fetched, err := config.FetchDeployment(ctx, source.clock.getObservingClient(), location)
+	if err == nil {
+		source.lastLocation.Store(&location)
+	}
+	return fetched, err
 }
 
 func (source *deploymentSource) fetchPublishedDeployment(ctx context.Context, isPreferred deploymentFilter) (*config.Deployment, error) {

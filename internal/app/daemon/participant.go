@@ -10,6 +10,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/netip"
+	"sync"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
@@ -29,6 +30,9 @@ const (
 	// probedServerCount servers of each region are asked, so that one failed server sends nobody to another region.
 	probedServerCount = 2
 )
+
+// errAssignmentUnknown is the answer of a server that runs another meeting, or is not ready.
+var errAssignmentUnknown = errors.New("the server cannot tell the participant's region")
 
 // Participant is everything that an agent needs to join a meeting.
 type Participant struct {
@@ -116,21 +120,32 @@ func (participant *Participant) findRegionName(ctx context.Context) (string, err
 	ctx, cancel := context.WithTimeout(ctx, regionProbeTimeout)
 	defer cancel()
 	answers := make(chan string, probedServerCount*len(regions))
+	// A server that cannot tell the assignment still shows which region is near.
+	nearRegions := make(chan string, probedServerCount*len(regions))
+	var requests sync.WaitGroup
 	for _, region := range regions {
 		for _, server := range shuffleCopy(region.ListServers())[:min(probedServerCount, region.CountServers())] {
-			go func() {
+			requests.Go(func() {
 				if name, err := participant.fetchAssignedRegion(ctx, server.URL); err == nil {
 					answers <- cmp.Or(name, region.Name)
+				} else if errors.Is(err, errAssignmentUnknown) {
+					nearRegions <- region.Name
 				}
-			}()
+			})
 		}
 	}
-	select {
-	case name := <-answers:
+	go func() {
+		requests.Wait()
+		close(nearRegions)
+		if name, isPresent := <-nearRegions; isPresent {
+			answers <- name
+		}
+		close(answers)
+	}()
+	if name, isPresent := <-answers; isPresent {
 		return name, nil
-	case <-ctx.Done():
-		return "", fmt.Errorf("find the nearest region (or name one with --region): no server answered within %v: %w", regionProbeTimeout, ctx.Err())
 	}
+	return "", fmt.Errorf("find the nearest region (or name one with --region): no server answered within %v", regionProbeTimeout)
 }
 
 // fetchAssignedRegion returns the region that a server assigns to the participant, or "" if it assigns
@@ -149,8 +164,12 @@ func (participant *Participant) fetchAssignedRegion(ctx context.Context, serverU
 	var meeting struct {
 		Region string `json:"region"`
 	}
-	if response.StatusCode != http.StatusUnauthorized && response.StatusCode != http.StatusForbidden {
-		err = json.NewDecoder(io.LimitReader(response.Body, strictyaml.MaxDocumentBytes)).Decode(&meeting)
+	if response.StatusCode == http.StatusUnauthorized || response.StatusCode == http.StatusForbidden {
+		return "", nil
+	}
+	err = json.NewDecoder(io.LimitReader(response.Body, strictyaml.MaxDocumentBytes)).Decode(&meeting)
+	if err == nil && response.StatusCode != http.StatusOK {
+		return "", errAssignmentUnknown
 	}
 	return meeting.Region, err
 }

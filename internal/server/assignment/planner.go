@@ -38,11 +38,12 @@ func (planner *planner) planTable(now clock.Instant, previous *Table, servers []
 		censuses[index] = server.census
 	}
 	census := sumCensuses(censuses)
+	groupCount := planner.selectGroupCount(now, len(plan.Groups), census.AttendeeCount, servers)
 	if now < planner.partnerExpiry && !slices.ContainsFunc(servers, func(server announcement) bool { return server.isStable }) {
 		plan.Groups = nil // The groups are still in the other region, and the first table had them all on the first server to start.
 	}
 	plan.replaceUnavailableCells()
-	plan.resizeGroups(planner.selectGroupCount(now, len(plan.Groups), census.AttendeeCount, servers))
+	plan.resizeGroups(groupCount)
 	plan.splitLargeSites(census.LargestSites)
 	if plan.isEqual(previous) && now.Sub(planner.changeTime) >= moveInterval {
 		plan.improveBalance()

@@ -13,5 +13,30 @@ unreachable region, so the attendee takes only its group from it. While guests a
 
 **Cost.** Those attendees keep dialing their own region, and have no backup in the fallback region.
 
-**What remains.** A newcomer cannot tell such an outage from a queue of handshakes, and waits 15 s. Direct viewers are not fed by cells on standby.
-The console does not name a region that is served this way. It was tested with 12 attendees only.
+## Two floors
+
+**Found by** campaign seed 6000037 and two random workloads, as `egress_cap` for up to 11 s after a restart of a region or the loss of two of its servers.
+
+**Cause.** The guest account and the region's own each minted the whole floor.
+
+**Fix.** The two coordinators already exchange announcements, which now carry their region's attendee count. While both have attendees, the guest account mints
+its share of the count, from 10% to 75%, and the region's own the rest. Credit needs no change, since each side's counts only above the whole floor.
+An idle guest account still mints all of it, so a failover starts as fast as before.
+
+**What failed.** Half for each kept the cap too, but turned the workload with 31 of 372 pages in the fallback region into an `audio_stall`.
+
+**Test.** `TestRegionThatIsSplitBetweenItsServersAndItsFallbackRegionUsesOneFloor`: over the cap for 19 to 20 of 24 s before, and never now.
+
+**Cost.** The second floor paid for audio. In a workload of 95 attendees on weak uplinks, audio during the split fell from 99% to about 93% for 8 s.
+
+## Newcomers
+
+An agent now asks by HTTP first ([n-region2](n-region2-agent-waits-for-the-fallback-region.md)), which waits in no queue of handshakes.
+
+## What remains
+
+- In a partition neither side can tell whether the other is sending, and a fallback region must assume that it is not, or a failover would have no budget. Halving both floors
+  for good would fix that, and halve what the floor carries. `TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff` is marked. By reading, the windows that span the start of a split can also count more than one floor.
+- A page that is new cannot tell such an outage from a queue of handshakes, and waits 15 s. Firefox's HTTP requests wait in that queue too.
+- A direct viewer is fed by the fallback region's own cells while the guest cells are on standby, and so is charged to that region.
+- The console does not name a region that is served this way.

@@ -1,7 +1,6 @@
 package assignment
 
 import (
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -43,7 +42,7 @@ func NewGuestKeeper(now clock.Instant, config Config, home *deployment.Region, p
 	}
 	sendToHome := config.SendToPartner
 	config.SendToPartner = func(message []byte) {
-		if !guest.isStandby || slices.ContainsFunc(guest.servers, func(server announcement) bool { return server.census.AttendeeCount > 0 }) {
+		if !guest.isStandby || guest.countAttendees() > 0 {
 			sendToHome(message)
 		}
 	}
@@ -56,7 +55,7 @@ func (guest *GuestKeeper) HandlePartnerAnnouncement(now clock.Instant, index int
 	state, err := parseAnnouncement(message, guest.home, index)
 	if err == nil && state.table != nil {
 		guest.homeTable, guest.homeTime = state.table, now
-		guest.planner.setPartnerTable(now, state.table)
+		guest.planner.setPartnerTable(now, state)
 	}
 	return err
 }

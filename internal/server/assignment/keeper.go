@@ -30,8 +30,8 @@ type Config struct {
 	CoreCount int
 	// BroadcastAnnouncement passes message to HandleAnnouncement of the region's other servers. It must not retain it.
 	BroadcastAnnouncement func(message []byte)
-	// SendToPartner passes the coordinator's message to the keepers that assign the same attendees in
-	// another region. It may be nil, and must not retain message.
+	// SendToPartner passes the coordinator's message, with the attendee count of all servers, to the keepers that assign the same
+	// attendees in another region. It may be nil, and must not retain message.
 	SendToPartner func(message []byte)
 	// PublishTable is called with each new table.
 	PublishTable func(table *Table)
@@ -111,6 +111,9 @@ func (keeper *Keeper) HandleTick(now clock.Instant, isAvailable bool) {
 	keeper.buffer = own.appendTo(keeper.buffer[:0])
 	keeper.config.BroadcastAnnouncement(keeper.buffer)
 	if keeper.config.SendToPartner != nil && keeper.findCoordinator() == keeper.config.ServerIndex {
+		regionState := *own
+		regionState.census = Census{AttendeeCount: keeper.countAttendees()}
+		keeper.buffer = regionState.appendTo(keeper.buffer[:0])
 		keeper.config.SendToPartner(keeper.buffer)
 	}
 }
@@ -119,7 +122,7 @@ func (keeper *Keeper) HandleTick(now clock.Instant, isAvailable bool) {
 func (keeper *Keeper) HandleFallbackAnnouncement(now clock.Instant, fallback *deployment.Region, index int, message []byte) error {
 	state, err := parseAnnouncement(message, fallback, index)
 	if err == nil && state.table != nil {
-		keeper.planner.setPartnerTable(now, state.table)
+		keeper.planner.setPartnerTable(now, state)
 	}
 	return err
 }

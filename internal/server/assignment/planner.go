@@ -20,9 +20,10 @@ const (
 // planner is the coordinator's part of a Keeper.
 type planner struct {
 	settings settings.Cells
-	// partnerGroupCount is the number of groups that the same attendees have in another region. It applies until partnerExpiry.
-	partnerGroupCount int
-	partnerExpiry     clock.Instant
+	// partnerGroupCount is the number of groups that the same attendees have in another region, and partnerAttendeeCount the number
+	// who are there. They apply until partnerExpiry.
+	partnerGroupCount, partnerAttendeeCount int
+	partnerExpiry                           clock.Instant
 	// changeTime is when the table last changed, and smallSince since when the audience has allowed a merge, or 0.
 	changeTime, smallSince clock.Instant
 }
@@ -51,9 +52,10 @@ func (planner *planner) planTable(now clock.Instant, previous *Table, servers []
 	return plan.Table
 }
 
-// setPartnerTable provides for the groups of table, so that each arrives whole and keeps its links.
-func (planner *planner) setPartnerTable(now clock.Instant, table *Table) {
-	planner.partnerGroupCount, planner.partnerExpiry = len(table.Groups), now.Add(partnerTimeout)
+// setPartnerTable provides for the groups of partner's table, so that each arrives whole and keeps its links.
+func (planner *planner) setPartnerTable(now clock.Instant, partner announcement) {
+	planner.partnerGroupCount, planner.partnerExpiry = len(partner.table.Groups), now.Add(partnerTimeout)
+	planner.partnerAttendeeCount = partner.census.AttendeeCount
 }
 
 // selectGroupCount returns a member of the series 1, the number of servers, and its doublings.

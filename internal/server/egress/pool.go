@@ -89,6 +89,8 @@ type Pool struct {
 	handshakes handshakeQueue
 	// isYielding is true while the server leaves its floor to a sibling; see yieldingRatio.
 	isYielding bool
+	// cededFloorShare is the argument of CedeFloor.
+	cededFloorShare float64
 	// lastFloorClaim is the last slot in which its cells did not wait for another server's credit.
 	lastFloorClaim clock.Instant
 	// These three are from the last reports of the cells.

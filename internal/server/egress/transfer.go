@@ -184,7 +184,7 @@ func (pool *Pool) mintFloor(attendeeCount int) (ownFloor float64) {
 		return 0
 	}
 	pool.mintedSlot = pool.history.slotIndex
-	ownFloor = floorUsage * floorBytesPerSecond * SlotDuration.Seconds() / float64(len(pool.siblings))
+	ownFloor = (1 - pool.cededFloorShare) * floorUsage * floorBytesPerSecond * SlotDuration.Seconds() / float64(len(pool.siblings))
 	for age := range slotCount {
 		slot := pool.history.getSlot(age)
 		slot.advancedFloor, slot.floor = slot.advancedFloor+advancedFloorShare*ownFloor, slot.floor+(1-advancedFloorShare)*ownFloor

@@ -15,6 +15,8 @@ const (
 	FirstOutageSeed = 6_000_000
 	// settledUptime exceeds the 20 s after a start in which a fallback region treats its guest region as returning.
 	settledUptime = 24 * time.Second
+	// maxFallbackDelay is the one-way delay to a fallback region, which must be on the same continent.
+	maxFallbackDelay = 70 * time.Millisecond
 )
 
 // addFallbackRegionsAndOffices gives two thirds of the meetings with several regions one fallback region or a cycle of them, mostly
@@ -26,7 +28,7 @@ func (meeting *Meeting) addFallbackRegionsAndOffices(random *rand.Rand) {
 			regions[index].FallbackRegion = fmt.Sprint("region", (index+1)%len(regions))
 		}
 		meeting.Uptime = selectIf(random.IntN(4) > 0, settledUptime)
-		meeting.Warmup += meeting.Uptime
+		meeting.Warmup, meeting.BackboneDelay = meeting.Warmup+meeting.Uptime, min(meeting.BackboneDelay, maxFallbackDelay)
 	}
 	regions[0].HasFirewalledOffices = !regions[0].IsOverloaded && random.IntN(3) == 0
 }

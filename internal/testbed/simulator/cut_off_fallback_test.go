@@ -11,19 +11,25 @@ import (
 )
 
 // newCutOffFallbackOptions returns a meeting with a speaker in east, whose servers lose their links to west at the end of the warmup.
-// Attendees still reach both regions. fallbackSpeakerCount speakers are in west, and all speakers always talk.
+// Attendees still reach both regions. fallbackSpeakerCount speakers are in west.
 func newCutOffFallbackOptions(t *testing.T, settings string, attendeeCount, fallbackSpeakerCount int) simulator.Options {
 	t.Helper()
 	source := parseScenario(t, settings+settledFallbackSettings+"duration: 17s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.Regions[1].SpeakerCount = attendeeCount, 1, fallbackSpeakerCount
 	options := newOptions(source)
-	run := options.Plan
 	options.AccessOutages = []checker.Period{{Start: source.Warmup, End: source.Warmup + time.Second}}
+	addBackboneCut(&options)
+	return options
+}
+
+// addBackboneCut drops the packets between the servers of east and west from the end of the warmup on, and makes all speakers talk.
+func addBackboneCut(options *simulator.Options) {
+	run := options.Plan
 	for _, speaker := range run.Speakers {
 		options.SourceOutages = append(options.SourceOutages,
-			checker.SourceOutage{Period: checker.Period{Start: source.Warmup, End: plan.Never}, Speaker: speaker.ID, Region: 1 - speaker.Region})
+			checker.SourceOutage{Period: checker.Period{Start: run.Scenario.Warmup, End: plan.Never}, Speaker: speaker.ID, Region: 1 - speaker.Region})
 	}
-	options.Faults = []simulator.Fault{{At: source.Warmup, Apply: func(simulation *simulator.Simulation) {
+	options.Faults = append(options.Faults, simulator.Fault{At: run.Scenario.Warmup, Apply: func(simulation *simulator.Simulation) {
 		for index := range run.Speakers {
 			simulation.GetNode(run.GetSpeakerHost(index)).IsAlwaysTalking = true
 		}
@@ -34,8 +40,7 @@ func newCutOffFallbackOptions(t *testing.T, settings string, attendeeCount, fall
 				}
 			}
 		}
-	}}}
-	return options
+	}})
 }
 
 func TestAttendeesLeaveAFallbackRegionThatIsCutOffFromTheirOwn(t *testing.T) {

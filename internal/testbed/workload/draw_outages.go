@@ -12,6 +12,8 @@ const (
 	FirstOutageSeed = 1_000_000
 	// settledWarmupSeconds exceeds the 20 s after a start in which a fallback region treats its guest region as returning.
 	settledWarmupSeconds = 24
+	// maxFallbackDelay is the one-way delay to a fallback region, which must be on the same continent.
+	maxFallbackDelay = 70 * time.Millisecond
 	// maxAttendeeOutageSeconds exceeds the time after which an attendee without neighbors tries its fallback region.
 	maxAttendeeOutageSeconds = 20
 )
@@ -25,7 +27,7 @@ func (random generator) addOutages(workload *Workload) {
 		})
 	}
 	if workload.HasFallbackRegion = random.IntN(2) == 0; workload.HasFallbackRegion {
-		workload.WarmupSeconds = max(workload.WarmupSeconds, settledWarmupSeconds)
+		workload.WarmupSeconds, workload.BackboneDelay = max(workload.WarmupSeconds, settledWarmupSeconds), min(workload.BackboneDelay, maxFallbackDelay)
 	}
 	workload.Events = append(workload.Events, random.drawOutage(workload)...)
 }

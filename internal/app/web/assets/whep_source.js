@@ -21,6 +21,9 @@ const agentPingTimeoutMs = 1500;
 const stallCheckIntervalMs = 100;
 // While its server is isolated or unresponsive, the page probes the others at this interval.
 const serverProbeIntervalMs = 1000;
+// In the fallback region, the page probes its own servers after 1 to 2 times this interval. It doubles with each return, since
+// those servers may answer and still not deliver media.
+const minHomeProbeIntervalMs = 5000;
 
 /**
  * @typedef {object} StreamEvent An event of /api/events.
@@ -165,6 +168,9 @@ export class ServerSource extends EndpointSource {
   #versionMismatch = "";
   /** @type {string[]} The region's servers. */
   #urls = [];
+  /** @type {string[]} Those of #urls that are not in the fallback region. */
+  #homeURLs = [];
+  #homeProbeIntervalMs = minHomeProbeIntervalMs;
   #nextServerIndex = 0;
   #pathLoss = new PathLossMonitor();
   /** The lossy server that the page has left, until it plays from another. */
@@ -191,6 +197,7 @@ export class ServerSource extends EndpointSource {
   async watch(signal) {
     const region = await this.#region;
     this.#urls = shuffleServers(region);
+    this.#homeURLs = region.server_urls;
     this.#regionName = region.name;
     if (signal.aborted) return;
     this.outageTimer = new OutageTimer(this.player, signal);
@@ -240,6 +247,7 @@ export class ServerSource extends EndpointSource {
       abort();
     };
     const probeTimer = setInterval(leaveUnusableServer, stallCheckIntervalMs);
+    if (!this.#homeURLs.includes(url)) void this.#returnToHomeRegion(controller);
     const handleEvent = (/** @type {StreamEvent} */ event) => {
       isIsolated = Boolean(event.is_isolated);
       if (this.#protocolVersion) this.#versionMismatch = describeVersionMismatch(this.#protocolVersion, event.protocol_version);
@@ -251,6 +259,22 @@ export class ServerSource extends EndpointSource {
       signal.removeEventListener("abort", abort);
       clearInterval(probeTimer);
       abort();
+    }
+  }
+
+  /**
+   * Aborts session, which is with the fallback region, once a server of the page's own is available. No server ends it, and
+   * that region may be cut off from the speakers.
+   * @param {AbortController} session
+   */
+  async #returnToHomeRegion(session) {
+    while (!session.signal.aborted) {
+      await sleep(this.#homeProbeIntervalMs * (1 + Math.random()));
+      const availableURL = session.signal.aborted ? undefined : await findAvailableServer(this.#homeURLs);
+      if (availableURL === undefined || session.signal.aborted) continue;
+      this.#homeProbeIntervalMs *= 2;
+      this.#nextServerIndex = this.#urls.indexOf(availableURL);
+      session.abort();
     }
   }
 }

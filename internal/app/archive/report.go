@@ -189,7 +189,8 @@ func (archive *Archive) hasUnreadableSegments(region int) bool {
 
 // reportUnfinishedSpeakers omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
 func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
-	if archive.isOver(report) {
+	isOver := archive.isOver(report)
+	if isOver {
 		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
 		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received, awaitedMarks(archive.seal)))
 	}

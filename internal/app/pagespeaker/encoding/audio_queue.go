@@ -27,15 +27,19 @@ type queuedSound struct{ start, end clock.Instant }
 
 // GetSourceTime takes each result of AudioClock.GetCaptureTime, and returns the earliest time from which that block's sound can stem.
 func (queue *AudioQueue) GetSourceTime(captureTime clock.Instant) clock.Instant {
+	// The page renders the blocks of a stall in a burst, while the queue still refills. So only the time between blocks drains it.
+	for index := range queue.gaps {
+		gap := &queue.gaps[index]
+		gap.start = gap.start.Add(min(captureTime.Sub(queue.captureTime), blockDuration))
+	}
+	queue.gaps = slices.DeleteFunc(queue.gaps, func(gap queuedSound) bool { return gap.start >= gap.end })
 	if start := queue.captureTime.Add(blockDuration); queue.captureTime != 0 && captureTime.Sub(start) > maxBufferDelay {
 		queue.gaps = append(queue.gaps, queuedSound{start, min(captureTime, start.Add(maxQueueDuration))})
 	}
 	queue.captureTime = captureTime
 	sourceTime := captureTime
-	for index := range queue.gaps {
-		gap := &queue.gaps[index]
-		sourceTime, gap.start = min(sourceTime, gap.start), gap.start.Add(blockDuration)
+	for _, gap := range queue.gaps {
+		sourceTime = min(sourceTime, gap.start)
 	}
-	queue.gaps = slices.DeleteFunc(queue.gaps, func(gap queuedSound) bool { return gap.start >= gap.end })
 	return sourceTime
 }

@@ -39,3 +39,19 @@ func TestSoundAfterAStallCanStemFromItsStart(t *testing.T) {
 		}
 	}
 }
+
+// Chromium renders about 30 blocks within 150 ms after a stall, and those that follow still have older sound.
+func TestBurstAfterAStallDoesNotDrainTheQueue(t *testing.T) {
+	const blockDuration, stallDuration, queuedDuration = 20 * time.Millisecond, 3500 * time.Millisecond, 500 * time.Millisecond
+	var audioClock encoding.AudioClock
+	var queue encoding.AudioQueue
+	queue.GetSourceTime(audioClock.GetCaptureTime(0, startTime))
+	resumeTime := startTime.Add(stallDuration)
+	for index := range time.Duration(100) {
+		elapsed := max(index*4*time.Millisecond, (index-30)*blockDuration)
+		sourceTime := queue.GetSourceTime(audioClock.GetCaptureTime((index+1)*blockDuration, resumeTime.Add(elapsed)))
+		if isQueued := sourceTime < resumeTime; (elapsed < queuedDuration && !isQueued) || (elapsed > 2*queuedDuration && isQueued) {
+			t.Fatalf("block %d, %v after the stall, has a source time %v after it, expected one before it only up to about %v", index, elapsed, sourceTime.Sub(resumeTime), queuedDuration)
+		}
+	}
+}

@@ -163,3 +163,24 @@ func TestLateFramesFromBeforeAMuteAreWithheldAndReported(t *testing.T) {
 	result = cluster.exportWithWithheld()
 	result.checkFrames(result.speakers, "the speaker's file", muteTime, muteTime+span-maxErrorBound, media.Audio)
 }
+
+func TestDelayedAudioOfAMuteThatTheSpeakerMissedIsNotAired(t *testing.T) {
+	const delay = 3 * time.Second
+	for _, outage := range []time.Duration{0, 30 * time.Second} { // The longer one ends the sessions.
+		t.Run(outage.String(), func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			publisher := cluster.speakers[1]
+			publisher.setSourceSpan(delay, everyKind...)
+			cluster.RunFor(2 * delay)
+			publisher.link.SetBlocked(true, true)
+			cluster.RunFor(outage)
+			muteTime, unmuteTime := cluster.command(0, muteAction, 2*time.Second), cluster.command(0, unmuteAction, 100*time.Millisecond)
+			publisher.link.SetBlocked(false, false)
+			cluster.RunFor(3 * delay)
+			cluster.checkNothingAnnounced(1, muteTime+delay, unmuteTime+delay-maxErrorBound, media.Audio)
+			if count := cluster.countAnnouncedFrames(1, media.Audio, unmuteTime+delay, cluster.Now); count == 0 {
+				t.Error("no audio from after the unmute was announced, expected some")
+			}
+		})
+	}
+}

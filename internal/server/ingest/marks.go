@@ -77,6 +77,14 @@ func (gates *stageGates) describeTimeOnStage(now clock.Instant, subject string, 
 	feedback.UnmuteDelayMilliseconds = feedback.OnStageMilliseconds - min(getMillisecondsSince(gates.unmuteTimes), feedback.OnStageMilliseconds)
 }
 
+// applyLastUnmute makes a new gate restrict audio from before the last unmute of subject, who can have missed the mute.
+func (gates *stageGates) applyLastUnmute(gate *livechunk.Gate, subject string) {
+	if unmuteTime, wasUnmuted := gates.unmuteTimes[subject]; wasUnmuted {
+		gate.SetState(unmuteTime, livechunk.StageState{Phase: control.Live, IsOnStage: true, IsMuted: true})
+		gate.SetState(unmuteTime, livechunk.StageState{Phase: control.Live, IsOnStage: true})
+	}
+}
+
 // updateGates applies a new snapshot.
 func (machine *Machine) updateGates(now clock.Instant) {
 	gates, snapshot := &machine.gates, machine.snapshot
@@ -164,13 +172,13 @@ func (machine *Machine) getSourceGate(now clock.Instant, source *backbone.Source
 // markSpeakerChunk adds this server's mark before chunk leaves it, for servers that lack the command. The stored body
 // cannot change, so the history gets the mark if this server's log is longer than the one that the speaker follows.
 func (machine *Machine) markSpeakerChunk(now clock.Instant, speaker *connection, chunk *livechunk.Chunk) {
-	chunk.Mark = max(chunk.Mark, speaker.gate.GetMark(chunk.Stream.Kind, chunk.CaptureTime))
 	isAhead := machine.snapshot.Version > speaker.ping.ControlVersion
 	sourceTime, timestamp := chunk.CaptureTime, chunk.Header.Timestamp
 	if chunk.Header.Repeat == media.Original {
 		sourceTime = sourceTime.Add(-time.Duration(chunk.Header.SourceAge) * media.TimestampUnit)
 		timestamp = chunk.Header.GetSourceTimestamp()
 	}
+	chunk.Mark = max(chunk.Mark, speaker.gate.GetMark(chunk.Stream.Kind, sourceTime))
 	if isAhead && chunk.Stream.Kind.IsRecorded() && chunk.Header.Mark == media.OnAir && speaker.gate.IsCapturedOffAir(chunk.Stream.Kind, sourceTime) {
 		machine.recording.GetHistoryRecorder().NoteMarkedFrame(now, chunk.Stream, timestamp, machine.snapshot.GetRestrictionIDs(speaker.claims.Subject))
 	}

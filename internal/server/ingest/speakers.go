@@ -99,6 +99,7 @@ func (machine *Machine) acceptSpeaker(token string) (any, error) {
 
 func (machine *Machine) addConnection(now clock.Instant, speaker *connection, link *session.Session) {
 	speaker.link, speaker.messageTime = link, now
+	machine.gates.applyLastUnmute(&speaker.gate, speaker.claims.Subject)
 	speaker.gate.SetState(now, machine.getConnectionState(speaker))
 	for kind, bitrate := range machine.config.Settings.Speaker.GetMaxBitrates() {
 		burstBytes := limitFactor * bitrate / 8

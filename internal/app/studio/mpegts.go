@@ -9,25 +9,17 @@ import (
 	"time"
 
 	"github.com/asticode/go-astits"
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
 // readMPEGTSPackets passes the packets of the first video and the first audio stream of input to handlePacket.
 func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(packet inputPacket) error) error {
-	var isKindSelected [trackCount]bool
 	var referenceTicks int64
-	hasParameterSet := false
-	isSelected := func(stream *astits.PMTElementaryStream) bool {
-		kind, isMedia := getStreamKind(stream)
-		if !isMedia || isKindSelected[kind] {
-			return false
-		}
-		isKindSelected[kind] = true
-		return true
-	}
-	return readTransportStream(ctx, input, isSelected, func(received pesPacket) error {
+	hasParameterSet, isDecodable := false, false
+	return readTransportStream(ctx, input, selectFirstStreams, func(received pesPacket) error {
 		kind, _ := getStreamKind(received.stream)
-		packet := inputPacket{kind: kind, payload: received.payload, container: mpegtsContainer{received.stream}}
+		packet := inputPacket{kind: kind, payload: received.payload, container: mpegtsContainer{received.stream}, age: received.age, isAdded: received.isAdded}
 		if received.hasTimestamps {
 			referenceTicks = unwrapTicks(received.decodingTicks, referenceTicks)
 			packet.decodingTime = convertToDuration(referenceTicks)
@@ -39,13 +31,27 @@ func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(p
 		case astits.StreamTypeAACAudio:
 			packet.duration = getADTSDuration(packet.payload)
 		case astits.StreamTypeH264Video:
-			packet.format = findPictureFormat(bytes.Split(packet.payload, []byte{0, 0, 1}))
-			if hasParameterSet = hasParameterSet || packet.format != (pictureFormat{}); !hasParameterSet {
-				return nil // The stream has started between two key frames.
+			units := bytes.Split(packet.payload, []byte{0, 0, 1})
+			packet.format = findPictureFormat(units)
+			hasParameterSet = hasParameterSet || packet.format != (pictureFormat{})
+			isKey := packet.format != (pictureFormat{}) || slices.ContainsFunc(units, func(unit []byte) bool { return hasUnitType(unit, h264.NALUTypeIDR) })
+			if isDecodable = hasParameterSet && (isKey || (isDecodable && !received.followsLoss)); !isDecodable {
+				return nil // A decoder would fill in the last picture that it has, which can be off air.
 			}
 		}
 		return handlePacket(packet)
 	})
+}
+
+// selectFirstStreams returns the first stream of each kind.
+func selectFirstStreams(streams []*astits.PMTElementaryStream) (selected []*astits.PMTElementaryStream) {
+	var isKindSelected [trackCount]bool
+	for _, stream := range streams {
+		if kind, isMedia := getStreamKind(stream); isMedia && !isKindSelected[kind] {
+			selected, isKindSelected[kind] = append(selected, stream), true
+		}
+	}
+	return selected
 }
 
 func getStreamKind(stream *astits.PMTElementaryStream) (kind trackKind, isMedia bool) {

@@ -21,10 +21,14 @@ type inputPacket struct {
 	kind trackKind
 	// isConfig is true for a codec's configuration, and isContinuation for media without a timestamp. Neither has a decodingTime.
 	isConfig, isContinuation bool
+	// isAdded is true if the connection did not declare the track at its start.
+	isAdded bool
 	// decodingTime is on the encoder's clock until timeline.addPacket converts it.
 	decodingTime time.Duration
 	// presentationOffset is the time from decodingTime to the content's start. duration is the content's length, or 0 if it is unknown.
 	presentationOffset, duration time.Duration
+	// age is for how long the demuxer has held the complete packet.
+	age time.Duration
 	// format is the zero value unless the packet has a sequence parameter set.
 	format  pictureFormat
 	payload []byte
@@ -32,7 +36,7 @@ type inputPacket struct {
 	container container
 }
 
-// container is the format of ffmpeg's input, which has one track.
+// container is the format of ffmpeg's input, which has one track. Its values are comparable, and another one needs another process.
 type container interface {
 	// getInputOptions returns the options with which ffmpeg reads the format without a delay.
 	getInputOptions() string

@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -85,10 +86,37 @@ func (server *Server) logSRTRefusals(ctx context.Context, entries <-chan srt.Log
 func (server *Server) serveSRT(ctx context.Context, connection srt.Conn) {
 	monitor := &srtMonitor{connection: connection, logger: server.Logger}
 	server.publishStream(ctx, "mpegts", connection, func(ctx context.Context, handlePacket func(inputPacket, time.Duration) error) error {
-		return readMPEGTSPackets(ctx, connection, func(received inputPacket) error {
+		return readMPEGTSPackets(ctx, &srtReader{connection: connection}, func(received inputPacket) error {
 			return handlePacket(received, monitor.updateLatency(server.Ingest.ReadClock()))
 		})
 	})
+}
+
+// srtReader returns the data of a connection, with lossMarker in place of lost packets. The continuity counters of MPEG-TS have
+// only 4 bits.
+type srtReader struct {
+	connection   srt.Conn
+	buffer       bytes.Buffer
+	isStarted    bool
+	nextSequence uint32
+}
+
+// Read implements io.Reader.
+func (reader *srtReader) Read(output []byte) (int, error) {
+	for reader.buffer.Len() == 0 {
+		received, err := reader.connection.ReadPacket()
+		if err != nil {
+			return 0, err
+		}
+		sequence := received.Header().PacketSequenceNumber
+		if reader.isStarted && sequence.Val() != reader.nextSequence {
+			reader.buffer.Write(lossMarker[:])
+		}
+		reader.buffer.Write(received.Data())
+		reader.isStarted, reader.nextSequence = true, sequence.Inc().Val()
+		received.Decommission()
+	}
+	return reader.buffer.Read(output)
 }
 
 // srtMonitor reads a connection's negotiated latency, and logs if that does not suit the path.
@@ -112,7 +140,7 @@ func (monitor *srtMonitor) updateLatency(now clock.Instant) time.Duration {
 		monitor.logger.Warn("the SRT latency delays you by that much: remove it from the URL, or give it in the encoder's unit", "latency", latency)
 	}
 	if droppedCount := statistics.Accumulated.PktRecvDrop; droppedCount > monitor.droppedCount && now >= monitor.nextReportTime {
-		monitor.logger.Warn("SRT has lost packets, which damages picture and sound: set the encoder's latency to at least 4 round trips",
+		monitor.logger.Warn("SRT has lost packets, which interrupts the sound and stops the picture until the next key frame: set the encoder's latency to at least 4 round trips",
 			"lost_packets", droppedCount-monitor.droppedCount, "latency", latency, "round_trip_ms", int(statistics.Instantaneous.MsRTT))
 		monitor.droppedCount, monitor.nextReportTime = droppedCount, now.Add(reportInterval)
 	}

@@ -75,11 +75,12 @@ func (current *stream) convertPackets(ctx context.Context, connection io.Closer,
 	return group.Wait()
 }
 
-// convertTrack starts a transcoder at the first packet of queue, and another at each change of the picture format.
+// convertTrack starts a transcoder at the first packet of queue, and another at each change of the picture format or the container.
 func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacket) (err error) {
 	var process *transcoder
 	var config inputPacket
 	var format pictureFormat
+	var lastContainer container
 	hasMedia := false
 	finishProcess := func() error {
 		if process == nil {
@@ -102,8 +103,8 @@ func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacke
 		if !isOpen {
 			return finishProcess()
 		}
-		if packet.format != (pictureFormat{}) && packet.format != format {
-			if format, err = packet.format, finishProcess(); err != nil {
+		if cmp.Or(packet.format, format) != format || packet.container != lastContainer {
+			if format, lastContainer, err = cmp.Or(packet.format, format), packet.container, finishProcess(); err != nil {
 				return err
 			}
 		}

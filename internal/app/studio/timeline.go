@@ -79,7 +79,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 		packet.decodingTime = cmp.Or(line.tracks[packet.kind].lastTime, line.newestTime, firstMediaTime)
 		return
 	}
-	arrivalTime, track := now.Add(-transportDelay), &line.tracks[packet.kind]
+	arrivalTime, track := now.Add(-transportDelay-packet.age), &line.tracks[packet.kind]
 	track.shift, track.previousShift = line.selectShift(arrivalTime, packet), track.shift
 	if track.arrivalTime, track.lastDuration = arrivalTime, packet.duration; track.lastTime == 0 {
 		track.previousShift = track.shift
@@ -99,7 +99,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	}
 	line.addBound(offsetBound{endTime, offset})
 	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
-	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), arrivalTime
+	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), max(line.arrivalTime, arrivalTime)
 	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(packet.presentationOffset, maxSteadyDelay))
 	line.muxingDelay = max(line.muxingDelay, min(2*packet.duration, maxMuxingDelay))
 }

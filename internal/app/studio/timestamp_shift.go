@@ -23,7 +23,9 @@ func (line *timeline) selectShift(arrivalTime clock.Instant, packet *inputPacket
 	minTime, shifts := own.lastTime-maxRegression, []time.Duration{own.shift, own.previousShift, other.shift}
 	continuedTime := line.newestTime + arrivalTime.Sub(line.arrivalTime)
 	if own.lastTime == 0 {
-		minTime, shifts = line.newestTime-firstMediaTime/2, shifts[2:]
+		if minTime, shifts = line.newestTime-firstMediaTime/2, shifts[2:]; packet.isAdded {
+			minTime = continuedTime - maxAdvance // The timestamps can have restarted with it.
+		}
 	} else if continuedTime = min(continuedTime, own.lastTime+arrivalTime.Sub(own.arrivalTime)); other.lastTime == 0 {
 		shifts = shifts[:2]
 	}

@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"io"
 	"os/exec"
+	"slices"
 	"strings"
 	"time"
 
-	"github.com/asticode/go-astits"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/opus"
 	"github.com/bluenviron/mediacommon/v2/pkg/formats/mpegts/substructs"
 
@@ -45,7 +45,8 @@ const audioPID, mainPID, thumbnailPID = 0x100, 0x101, 0x102
 func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
 	getLayerOptions := func(index, pid, width, height, frameRate, bitsPerSecond int) string {
 		// The fps filter would hold each frame until the next. The factor 0.8 allows for the jitter of timestamps.
-		filter := fmt.Sprintf("select='not(between(t-prev_selected_t,0,0.8/%d))',", frameRate) +
+		// A cut is always selected, since the video can pause after it.
+		filter := fmt.Sprintf("select='not(between(t-prev_selected_t,0,0.8/%d))+gt(scene,0.02)',", frameRate) +
 			fmt.Sprintf("scale='2*max(1,round(min(min(iw*sar,%[1]d),%[2]d*dar)/2))':'2*max(1,round(min(min(ih,%[2]d),%[1]d/dar)/2))',setsar=1", width, height)
 		if first.format.isInterlaced {
 			filter = "yadif=deint=interlaced," + filter // It holds each frame until the next.
@@ -105,7 +106,7 @@ func (server *Server) startTranscoder(ctx context.Context, first inputPacket, ge
 	}
 	started := &transcoder{input: input, writePacket: first.container.newWriter(input), result: make(chan error, 1)}
 	go func() {
-		readError := readTransportStream(ctx, output, func(*astits.PMTElementaryStream) bool { return true }, func(packet pesPacket) error {
+		readError := readTransportStream(ctx, output, slices.Clone, func(packet pesPacket) error {
 			mediaTime := convertToDuration(unwrapTicks(packet.presentationTicks, convertToTicks(getMediaTime())))
 			return splitFrames(outputFrame{packet.stream.ElementaryPID, mediaTime, packet.payload}, handleFrame)
 		})

@@ -3,11 +3,13 @@ package studio
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/asticode/go-astits"
@@ -17,6 +19,7 @@ import (
 const (
 	transportPacketBytes = astits.MpegTsPacketSize
 	syncByte             = 0x47
+	errorFlag            = 0x80
 	timestampBitCount    = 33
 	// pesFixedBytes precede the data that PES_packet_length counts, and pesHeaderBytes the optional fields.
 	pesFixedBytes, pesHeaderBytes = 6, 9
@@ -27,6 +30,12 @@ const (
 	maxPayloadBytes = 1 << 24
 )
 
+// lossMarker is a null packet with the transport error indicator, by which a transport reports that it has lost packets of any stream.
+var lossMarker = [transportPacketBytes]byte{syncByte, errorFlag | 0x1f, 0xff, 0x10}
+
+// continuationHeader starts a PES packet without a length and timestamps.
+var continuationHeader = [pesHeaderBytes]byte{0, 0, 1, 0xe0, 0, 0, 0x80, 0, 0}
+
 var errNoTrack = errors.New("it is not MPEG-TS with video or audio: set the format to MPEG-TS with H.264 and AAC (ffmpeg: -f mpegts)")
 
 // pesPacket is a packet of an elementary stream. Its timestamps have timestampBitCount bits.
@@ -35,6 +44,12 @@ type pesPacket struct {
 	presentationTicks, decodingTicks int64
 	hasTimestamps                    bool
 	payload                          []byte
+	// followsLoss is true if data of the stream is missing before it.
+	followsLoss bool
+	// isAdded is true if the first table did not have the stream.
+	isAdded bool
+	// age is the time since its last part was read.
+	age time.Duration
 }
 
 // convertToDuration and convertToTicks convert between a duration and the 90 kHz clock.
@@ -61,23 +76,28 @@ type pesAssembler struct {
 
 type pesBuffer struct {
 	stream *astits.PMTElementaryStream
-	// data is empty between two PES packets.
-	data []byte
+	// data is empty between two PES packets. Its last part was read at readTime.
+	data     []byte
+	readTime time.Time
+	// counter is the continuity counter of the last transport packet, unless readTime is zero.
+	counter              byte
+	followsLoss, isAdded bool
 }
 
-// readTransportStream passes the packets of the streams that isSelected accepts to handlePacket, until input ends or that fails.
-// It returns nil for an error of input.
-func readTransportStream(ctx context.Context, input io.Reader, isSelected func(stream *astits.PMTElementaryStream) bool, handlePacket func(packet pesPacket) error) error {
+// readTransportStream passes the packets of the streams that selectStreams returns to handlePacket, until input ends or that fails.
+// selectStreams gets the streams of each table of the first program. It returns nil for an error of input.
+func readTransportStream(ctx context.Context, input io.Reader, selectStreams func(streams []*astits.PMTElementaryStream) []*astits.PMTElementaryStream, handlePacket func(packet pesPacket) error) error {
 	assembler := &pesAssembler{input: bufio.NewReader(input), handlePacket: handlePacket, buffers: map[uint16]*pesBuffer{}}
 	demuxer := astits.NewDemuxer(ctx, assembler, astits.DemuxerOptPacketSize(transportPacketBytes))
+	var programNumber uint16
 	for assembler.err == nil && ctx.Err() == nil {
-		data, err := demuxer.NextData()
-		if err != nil || data.PMT == nil {
-			continue // A damaged table is repeated.
-		}
-		for _, stream := range data.PMT.ElementaryStreams {
-			if assembler.buffers[stream.ElementaryPID] == nil && isSelected(stream) {
-				assembler.buffers[stream.ElementaryPID] = &pesBuffer{stream: stream}
+		switch data, err := demuxer.NextData(); {
+		case err != nil: // A damaged table is repeated.
+		case data.PAT != nil && !slices.ContainsFunc(data.PAT.Programs, func(program *astits.PATProgram) bool { return program.ProgramNumber == programNumber }):
+			programNumber = 0
+		case data.PMT != nil && (programNumber == 0 || data.PMT.ProgramNumber == programNumber):
+			if streams := selectStreams(data.PMT.ElementaryStreams); len(streams) > 0 {
+				programNumber, assembler.err = data.PMT.ProgramNumber, cmp.Or(assembler.err, assembler.setStreams(streams))
 			}
 		}
 	}
@@ -93,6 +113,32 @@ func readTransportStream(ctx context.Context, input io.Reader, isSelected func(s
 		}
 	}
 	return nil
+}
+
+// setStreams keeps the buffer of each stream whose PID and type are unchanged, and ends the others.
+func (assembler *pesAssembler) setStreams(streams []*astits.PMTElementaryStream) (err error) {
+	isAdded := len(assembler.buffers) > 0
+	for pid, buffer := range assembler.buffers {
+		if !slices.ContainsFunc(streams, func(stream *astits.PMTElementaryStream) bool {
+			return stream.ElementaryPID == pid && stream.StreamType == buffer.stream.StreamType
+		}) {
+			err = cmp.Or(err, assembler.flushBuffer(buffer))
+			delete(assembler.buffers, pid)
+		}
+	}
+	for _, stream := range streams {
+		if assembler.buffers[stream.ElementaryPID] == nil {
+			assembler.buffers[stream.ElementaryPID] = &pesBuffer{stream: stream, followsLoss: true, isAdded: isAdded}
+		}
+	}
+	return err
+}
+
+// handleLoss ends the PES packet of buffer, whose remainder is then skipped.
+func (assembler *pesAssembler) handleLoss(buffer *pesBuffer) error {
+	err := assembler.flushBuffer(buffer)
+	buffer.followsLoss = true
+	return err
 }
 
 // Read returns one transport packet. output has at least transportPacketBytes.
@@ -116,6 +162,12 @@ func (assembler *pesAssembler) Read(output []byte) (int, error) {
 		if sizeBytes == 1 {
 			continue
 		}
+		if packet[1]&errorFlag != 0 {
+			for _, buffer := range assembler.buffers {
+				assembler.err = cmp.Or(assembler.err, assembler.handleLoss(buffer))
+			}
+			continue
+		}
 		buffer := assembler.buffers[binary.BigEndian.Uint16(packet[1:])&0x1fff]
 		if buffer == nil {
 			return copy(output, packet), nil
@@ -127,11 +179,20 @@ func (assembler *pesAssembler) Read(output []byte) (int, error) {
 
 func (assembler *pesAssembler) addTransportPacket(buffer *pesBuffer, packet []byte) error {
 	isStart, hasAdaptationField, hasPayload := packet[1]&0x40 != 0, packet[3]&0x20 != 0, packet[3]&0x10 != 0
-	payload := packet[4:]
+	payload, counter, isPadded := packet[4:], packet[3]&0x0f, false
 	if hasAdaptationField {
+		isPadded = hasStuffing(payload)
 		payload = payload[min(1+int(payload[0]), len(payload)):]
 	}
-	if !hasPayload || (!isStart && len(buffer.data) == 0) {
+	if !hasPayload {
+		return nil
+	}
+	if !buffer.readTime.IsZero() && (counter-buffer.counter)&0x0f > 1 {
+		if err := assembler.handleLoss(buffer); err != nil {
+			return err
+		}
+	}
+	if buffer.counter = counter; !isStart && len(buffer.data) == 0 {
 		return nil
 	}
 	if isStart {
@@ -139,16 +200,38 @@ func (assembler *pesAssembler) addTransportPacket(buffer *pesBuffer, packet []by
 			return err
 		}
 	}
-	if buffer.data = append(buffer.data, payload...); len(buffer.data) > maxPayloadBytes {
+	if buffer.data, buffer.readTime = append(buffer.data, payload...), time.Now(); len(buffer.data) > maxPayloadBytes {
 		return fmt.Errorf("a frame has over %d bytes: reduce the bit rate", maxPayloadBytes)
 	}
-	if len(buffer.data) >= pesFixedBytes {
-		if length := int(binary.BigEndian.Uint16(buffer.data[4:])); length != 0 && len(buffer.data) >= pesFixedBytes+length {
-			buffer.data = buffer.data[:pesFixedBytes+length]
-			return assembler.flushBuffer(buffer)
-		}
+	if len(buffer.data) <= pesHeaderBytes {
+		return nil
+	}
+	switch length := int(binary.BigEndian.Uint16(buffer.data[4:])); {
+	case length != 0 && len(buffer.data) >= pesFixedBytes+length:
+		buffer.data = buffer.data[:pesFixedBytes+length]
+		return assembler.flushBuffer(buffer)
+	case length == 0 && isPadded && len(buffer.data) > pesHeaderBytes+int(buffer.data[8]):
+		// Muxers pad the last part of a PES packet, which would otherwise wait for the next one. Any further part continues it.
+		err := assembler.flushBuffer(buffer)
+		buffer.data = slices.Clone(continuationHeader[:])
+		return err
 	}
 	return nil
+}
+
+// hasStuffing reports whether an adaptation field is longer than its content, which can be its flags and a clock reference.
+func hasStuffing(field []byte) bool {
+	const clockFlag, otherFieldFlags, clockBytes = 0x10, 0x0f, 6
+	switch length, flags := int(field[0]), field[1]; {
+	case length == 0:
+		return true
+	case flags&otherFieldFlags != 0:
+		return false
+	case flags&clockFlag != 0:
+		return length > 1+clockBytes
+	default:
+		return length > 1 || flags == 0
+	}
 }
 
 // flushBuffer skips a packet whose header is damaged.
@@ -159,7 +242,8 @@ func (assembler *pesAssembler) flushBuffer(buffer *pesBuffer) error {
 		return nil
 	}
 	fields, hasPresentationTime, hasDecodingTime := data[pesHeaderBytes:][:data[8]], data[7]&0x80 != 0, data[7]&0x40 != 0
-	packet := pesPacket{stream: buffer.stream, payload: data[pesHeaderBytes+len(fields):], hasTimestamps: hasPresentationTime && len(fields) >= timestampBytes}
+	packet := pesPacket{stream: buffer.stream, isAdded: buffer.isAdded, payload: data[pesHeaderBytes+len(fields):], hasTimestamps: hasPresentationTime && len(fields) >= timestampBytes}
+	packet.age, packet.followsLoss, buffer.followsLoss = time.Since(buffer.readTime), buffer.followsLoss, false
 	if packet.hasTimestamps {
 		packet.presentationTicks = parseTimestamp(fields)
 		packet.decodingTicks = packet.presentationTicks

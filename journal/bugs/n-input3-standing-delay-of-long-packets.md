@@ -8,7 +8,9 @@
 
 **Fix.** A shorter skip starts at a packet, so it holds two as soon as it exceeds one packet's duration.
 
-**What remains.** A delay of at most one packet stays until a pause in the speech: 108 ms after a queue of 110 ms for 10 s. A skip of that size holds one packet, whose overlap the export would drop.
-With the usual packets of 20 ms, such a delay shrinks during sound too.
+**Second fix.** A delay of at most one packet stayed until a pause in the speech: 108 ms after a queue of 110 ms for 10 s. A skip of that size holds one packet, whose overlap the export would drop.
+The pacer now extends such a delay to a packet and 40 ms, and skips all of it 2 s later. The export closes that gap again, and its last packet went from 107 ms late to 0 ms.
 
-**Test.** `TestQueueOfUnderTwoPacketsLeavesNoStandingDelay` and `TestSkipOfUnderTwoPacketsIsExportedAtTheTrueTimes`. `TestQueueOfUnderOnePacketLeavesNoStandingDelay` is marked as expected to fail.
+**Cost.** Attendees get one gap of under a packet, and miss a packet.
+
+**Test.** `TestQueueOfUnderTwoPacketsLeavesNoStandingDelay`, `TestQueueOfUnderOnePacketLeavesNoStandingDelay`, `TestSkipOfUnderTwoPacketsIsExportedAtTheTrueTimes` and `TestStandingDelayOfUnderOnePacketIsNotInTheExport`.

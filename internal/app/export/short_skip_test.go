@@ -16,8 +16,16 @@ import (
 )
 
 func TestSkipOfUnderTwoPacketsIsExportedAtTheTrueTimes(t *testing.T) {
+	checkShortSkips(t, 150*time.Millisecond, 4*time.Second)
+}
+
+func TestStandingDelayOfUnderOnePacketIsNotInTheExport(t *testing.T) {
+	checkShortSkips(t, 50*time.Millisecond, 10*time.Second)
+}
+
+func checkShortSkips(t *testing.T, minQueueDelay, queueDuration time.Duration) {
 	const startTime, packetCount, packetDuration = clock.Instant(time.Minute), 200, 120 * time.Millisecond
-	for queueDelay := 150 * time.Millisecond; queueDelay <= 250*time.Millisecond; queueDelay += 20 * time.Millisecond {
+	for queueDelay := minQueueDelay; queueDelay <= 250*time.Millisecond; queueDelay += 20 * time.Millisecond {
 		writer := newDirectoryWriter(t, observer{end: time.Hour})
 		receiver := rtpinput.NewReceiver(rtpinput.Config{SendFeedback: func(rtcp.Packet) {}, PublishFrame: func(frame media.Frame) {
 			captureTime := time.Duration(frame.CaptureTime)
@@ -29,7 +37,7 @@ func TestSkipOfUnderTwoPacketsIsExportedAtTheTrueTimes(t *testing.T) {
 		testutil.CheckNoError(t, header.SetExtension(1, []byte{20}))
 		getArrivalTime := func() clock.Instant {
 			offset := time.Duration(header.SequenceNumber) * packetDuration
-			if offset >= 8*time.Second && offset < 12*time.Second {
+			if offset >= 8*time.Second && offset < 8*time.Second+queueDuration {
 				offset += queueDelay
 			}
 			return startTime.Add(offset)

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // startInitialBacklog captures 6 s before the connection, the first 5 s of them off air, and then sends at speedPercent.
@@ -82,9 +80,13 @@ func (test *simulatedStudio) checkLastDelay(t testing.TB) {
 }
 
 func TestBacklogFromBeforeTheConnectionLeavesNoDelay(t *testing.T) {
-	test := startInitialBacklog(t, 100_000)
-	test.advanceTime(30 * time.Second)
-	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", `^the last frame plays [1-4](\.\d+)?s`))
+	for _, speedPercent := range []time.Duration{115, 200, 100_000} {
+		t.Run(fmt.Sprint(int(speedPercent)), func(t *testing.T) {
+			test := startInitialBacklog(t, speedPercent)
+			test.advanceTime(30*time.Second + 600*time.Second/(speedPercent-100))
+			test.checkLastDelay(t)
+		})
+	}
 }
 
 func TestHoldOfTheFirstFramesIsBounded(t *testing.T) {

@@ -34,7 +34,9 @@ type framePublisher struct {
 	mutex              sync.Mutex
 	hasAudio, hasVideo bool
 	// pictureTime is the media time of the last picture.
-	pictureTime    time.Duration
+	pictureTime time.Duration
+	// pictureDelay is its lateness if it was sparse. It then plays when it leaves the transcoder, and does not delay the audio.
+	pictureDelay   time.Duration
 	nextReportTime clock.Instant
 	// delays is accessed only in calls of the receiver, which the gateway serializes.
 	delays [trackCount]steadyDelay
@@ -65,18 +67,19 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 		return err
 	}
 	output.logDelay(now, kind, frame.mediaTime)
-	// A sparse picture plays when it leaves the transcoder, and does not delay the audio.
-	var minPlayoutTime clock.Instant
-	isVideoSparse := output.timeline.getLastInterval(videoTrack) >= minSparseInterval
+	isVideoSparse, lateness := output.timeline.getLastInterval(videoTrack) >= minSparseInterval, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime))
+	if kind == videoTrack {
+		output.pictureDelay = 0
+	}
 	if kind == videoTrack && isVideoSparse {
-		minPlayoutTime = now.Add(-output.getSteadyDelay())
+		output.pictureDelay = max(lateness, 0)
 	} else {
-		output.delays[kind].addLateness(now, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime)), output.timeline.getMuxerJitter())
+		output.delays[kind].addLateness(now, lateness, output.timeline.getMuxerJitter())
 	}
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
-		GetPlayoutTime: func() clock.Instant {
-			return max(output.timeline.getPlayoutTime(frame.mediaTime), minPlayoutTime)
-		},
+		GetPlayoutTime:  func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
+		PictureDelay:    output.pictureDelay,
+		IsVideoSparse:   isVideoSparse,
 		GetInitialQueue: output.timeline.getInitialQueue,
 		LiveDelay:       output.getSteadyDelay(),
 		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 func TestSteadyDelayLeavesTheRecordingUnchanged(t *testing.T) {
@@ -48,18 +46,18 @@ func TestAudioInBurstsOfLongPacketsIsRecordedWithoutGaps(t *testing.T) {
 			t.Fatalf("the recording has %v of silence before frame %d, expected at most %v", gap, index, maxDatingError)
 		}
 	}
-	if age := slices.Max(test.liveAges[audioTrack][len(frames)/2:]); age > 300*time.Millisecond {
+	if age := slices.Max(test.liveAges[audioTrack]); age > 300*time.Millisecond {
 		t.Errorf("audio was published up to %v after its live time, expected at most 300ms", age)
 	}
 }
 
 func TestSparsePictureThatIsHeldUntilTheNextIsRecordedAtItsTimestamp(t *testing.T) {
-	bug, test := knownbug.ExpectFailure(t, "n-input6", `^the last picture is recorded [12](\.\d+)?s`), newSimulatedStudio(t)
+	test := newSimulatedStudio(t)
 	test.frameIntervals[videoTrack], test.trackDelays[videoTrack] = time.Second, time.Second
 	test.advanceTime(10 * time.Second)
 	index := len(test.frames[videoTrack]) - 1
 	if offset := test.frames[videoTrack][index].CaptureTime.Sub(test.captureTimes[videoTrack][index]); offset > transcodingDelay+maxDatingError {
-		bug.Errorf("the last picture is recorded %v after its capture, expected about %v", offset, transcodingDelay)
+		t.Errorf("the last picture is recorded %v after its capture, expected about %v", offset, transcodingDelay)
 	}
 }
 
@@ -79,5 +77,5 @@ func TestBacklogOfAudioInBurstsLeavesNoDelay(t *testing.T) {
 		test.link.speedPercent = 0
 		test.advanceTime(burstInterval - simulationStep)
 	}
-	test.checkLastDelay(knownbug.ExpectFailure(t, "n-input5", `^the last frame plays [1-4](\.\d+)?s`))
+	test.checkLastDelay(t)
 }

@@ -26,7 +26,7 @@ const (
 	// maxMuxingDelay limits timeline.muxingDelay.
 	maxMuxingDelay = time.Second
 	// maxBackdating is how long before its connection a frame can be placed in the recording.
-	maxBackdating = 2 * time.Second
+	maxBackdating = time.Minute
 )
 
 // timeline dates the media of one connection where it enters the agent. It is safe for concurrent use.

@@ -17,6 +17,9 @@ type Dating struct {
 	GetInitialQueue func() InitialQueue
 	// LiveDelay is the least time from the playout time to the live time, for all tracks from now on.
 	LiveDelay time.Duration
+	// PictureDelay is the same for the video alone, if IsVideoSparse. A demuxer holds each picture until the next one.
+	PictureDelay  time.Duration
+	IsVideoSparse bool
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
 	minPlayoutTime  clock.Instant
@@ -30,6 +33,8 @@ func (dating *Dating) getLatestCaptureTime() clock.Instant {
 func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
 	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
 	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
+	receiver.pacer.pictureDelay = dating.PictureDelay
+	receiver.pacer.isSlideStart = dating.IsVideoSparse && now.Sub(receiver.sessionStartTime) < slideStartDuration
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }
 

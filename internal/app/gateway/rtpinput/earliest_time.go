@@ -55,7 +55,7 @@ func (receiver *Receiver) applyEarliestTime(now clock.Instant, frame *media.Fram
 			return // Its lead is no queue of earlier captures.
 		}
 		queue.AddArrival(now, max(queue.fall, floor.fall), now.Sub(frame.SourceTime), minRTPQueueWindow)
-		if receiver.setInitialQueue(now, queue); pacer.mayQueueBeOffAir(now, frame.SourceTime) {
+		if receiver.setInitialQueue(now, queue); !queue.hasEnded && pacer.mayQueueBeOffAir(now, frame.SourceTime) {
 			frame.SourceTime = frame.SourceTime.Add(floor.fall - queue.fall) // Another track's part of the queue can be read first.
 		}
 	}

@@ -85,6 +85,9 @@ func (receiver *Receiver) setInitialQueue(now clock.Instant, queue InitialQueue)
 	fall := queue.fall - receiver.pacer.initialQueue.fall
 	if receiver.pacer.initialQueue = queue; fall > 0 {
 		receiver.lowerSourceTimes(now, fall)
+		if !queue.hasEnded {
+			receiver.pacer.standing.noteInitialQueue(fall)
+		}
 	}
 }
 

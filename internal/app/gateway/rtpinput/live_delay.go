@@ -21,6 +21,8 @@ const (
 	minBurstDelayDuration = time.Second
 	// slideDelayTimeout is for how much longer the delay of a source with slides shrinks only during silence.
 	slideDelayTimeout = time.Minute
+	// Within slideStartDuration, audio beside sparse video can be up to maxSlideDelay late before burstCount bursts have shown that.
+	slideStartDuration, maxSlideDelay = 10 * time.Second, 5 * time.Second
 )
 
 // burst is a run of audio packets after a pause in their arrival that their timestamps do not explain.
@@ -113,13 +115,22 @@ func (pacer *pacer) setMinLiveDelay(delay time.Duration) {
 	if delay < pacer.minLiveDelay {
 		pacer.skipEnd = max(pacer.skipEnd, slices.Max(pacer.lastLiveTimes[:]).Add(pacer.lastAudioDuration-delay))
 	}
+	if pacer.isSlideStart { // liveDelay has stood in for it.
+		pacer.liveDelay = max(pacer.liveDelay-max(delay-pacer.minLiveDelay, 0), 0)
+	}
 	pacer.minLiveDelay = delay
 }
 
 // applyLiveDelay keeps the live times of each kind increasing. After a reduction of the delay, the live path skips
 // the audio that would overlap. It takes the video of that time at once, unless that exceeds maxLiveLateness.
-func (pacer *pacer) applyLiveDelay(frame *media.Frame) {
+func (pacer *pacer) applyLiveDelay(now clock.Instant, frame *media.Frame) {
 	liveTime, lastTime := frame.CaptureTime.Add(pacer.getTotalDelay()-pacer.delay), pacer.lastLiveTimes[frame.Kind]
+	if lateness := now.Sub(liveTime); frame.Kind != media.Audio {
+		liveTime = max(liveTime, frame.CaptureTime.Add(pacer.pictureDelay-pacer.delay))
+	} else if pacer.isSlideStart && !pacer.isRealTime && lateness >= minBurstDuration && pacer.liveDelay+lateness <= maxSlideDelay {
+		pacer.liveDelay, liveTime = pacer.liveDelay+lateness, now
+		pacer.slideDelay, pacer.burstDelayEnd = max(pacer.slideDelay, minBurstDuration), now.Add(slideStartDuration)
+	}
 	if end := pacer.firstBurst.catchUpEnd; end != 0 {
 		liveTime = frame.CaptureTime.Add(max(end.Sub(frame.CaptureTime), 0) / (catchUpDivisor + 1))
 	}

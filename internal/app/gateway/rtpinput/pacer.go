@@ -32,6 +32,9 @@ type pacer struct {
 	liveDelay time.Duration
 	// minLiveDelay is Dating.LiveDelay, or 0. delay counts towards it.
 	minLiveDelay time.Duration
+	// pictureDelay is Dating.PictureDelay, or 0. isSlideStart is true for sparse video within slideStartDuration.
+	pictureDelay time.Duration
+	isSlideStart bool
 	// lastLiveTimes has the live time of the last frame of each kind that was published for the live path.
 	lastLiveTimes [media.RecordedKindCount]clock.Instant
 	// hasDelayedFrames is true until the live time of every published frame has come.
@@ -51,8 +54,8 @@ type pacer struct {
 	burstDelayEnd clock.Instant
 	// slideDelay is the longest total delay that bursts with a low video frame rate have needed, or 0.
 	slideDelay time.Duration
-	// isFile is Publisher.IsFile.
-	isFile bool
+	// isFile and isTranscoded are those of the Publisher.
+	isFile, isTranscoded bool
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
 	standing   standingDelay
@@ -68,9 +71,9 @@ func (pacer *pacer) getTotalDelay() time.Duration {
 	return max(pacer.delay, pacer.minLiveDelay) + pacer.liveDelay
 }
 
-// getPresentTime returns the capture time of a frame that is generated at now, and that later frames of the publisher follow.
+// getPresentTime returns the capture time of a picture that is generated at now, and that later pictures of the publisher follow.
 func (pacer *pacer) getPresentTime(now clock.Instant) clock.Instant {
-	return now.Add(-max(pacer.minLiveDelay-pacer.delay, 0))
+	return now.Add(-max(max(pacer.minLiveDelay, pacer.pictureDelay)-pacer.delay, 0))
 }
 
 // addAudio adapts the delay to frame, which lasts duration and has waited up to processDelay for this process, and adds it.
@@ -133,7 +136,7 @@ func (pacer *pacer) publishFramesUntil(now, endTime clock.Instant, isRecordingOn
 			pacer.publishedTimes[kind] = frame.CaptureTime
 			frame.IsRecordingOnly = frame.IsRecordingOnly || isRecordingOnly
 			frame.StartsEpoch, pacer.startsEpoch = pacer.startsEpoch, false
-			pacer.applyLiveDelay(frame)
+			pacer.applyLiveDelay(now, frame)
 			pacer.publishFrame(*frame)
 		}
 		pacer.queues[kind] = slices.Delete(queue, 0, dueCount)

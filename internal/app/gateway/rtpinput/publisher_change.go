@@ -27,6 +27,7 @@ func (pacer *pacer) startPublisher(now clock.Instant, publisher Publisher) {
 		pacer.endEpoch(now)
 	}
 	pacer.resetTiming(now)
+	pacer.isTranscoded = publisher.IsTranscoded
 	pacer.isFile, pacer.standing.previousEnd = publisher.IsFile, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
 }
 
@@ -61,7 +62,7 @@ func (pacer *pacer) refusePublisher(now clock.Instant) {
 func (pacer *pacer) resetTiming(now clock.Instant) {
 	pacer.liveDelay, pacer.slideDelay, pacer.skipEnd, pacer.standing, pacer.skew = 0, 0, 0, standingDelay{}, trackSkew{}
 	pacer.delay, pacer.bursts, pacer.burstRun, pacer.firstBurst, pacer.isRealTime = 0, [burstCount]burst{}, burstRun{}, firstBurst{}, false
-	pacer.initialQueue = InitialQueue{}
+	pacer.initialQueue, pacer.pictureDelay, pacer.isSlideStart = InitialQueue{}, 0, false
 	for kind, liveTime := range pacer.lastLiveTimes {
 		pacer.lastLiveTimes[kind] = min(liveTime, now) // The speaker skips the delayed frames of a replaced source.
 	}

@@ -99,9 +99,9 @@ type Receiver struct {
 	sessionStartTime     clock.Instant
 	// minPlayoutTime keeps dated frames from overlapping the previous publisher's.
 	minPlayoutTime clock.Instant
-	// isPage and isTranscoded are those of the Publisher, and hasVideoBacklog is that of the last Dating.
-	isPage, isTranscoded, hasVideoBacklog bool
-	statistics                            Statistics
+	// isPage is that of the Publisher, and hasVideoBacklog that of the last Dating.
+	isPage, hasVideoBacklog bool
+	statistics              Statistics
 }
 
 // NewReceiver returns a Receiver without tracks.
@@ -132,7 +132,7 @@ func (receiver *Receiver) StartSession(now clock.Instant, publisher Publisher) {
 	receiver.PublishHeldFrames(now)
 	receiver.audio, receiver.layers, receiver.senderClock, receiver.warnings = nil, nil, minimumFilter{}, warningState{}
 	receiver.parameterSets, receiver.nextKeyFrameTime, receiver.firstPacketTime = publisher.ParameterSets, 0, 0
-	receiver.sessionStartTime, receiver.isPage, receiver.isTranscoded, receiver.hasVideoBacklog = now, publisher.IsPage, publisher.IsTranscoded, false
+	receiver.sessionStartTime, receiver.isPage, receiver.hasVideoBacklog = now, publisher.IsPage, false
 	receiver.minPlayoutTime = min(max(slices.Max(receiver.pacer.lastTimes[:]), receiver.config.StartTime), now)
 	receiver.pacer.setMinLiveDelay(0)
 	receiver.pacer.startPublisher(now, publisher)

@@ -9,7 +9,6 @@ import (
 
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -51,10 +50,10 @@ func TestQueueOfUnderTwoPacketsLeavesNoStandingDelay(t *testing.T) {
 	}
 }
 
-// The export recognizes a skip by two packets within it, and would drop the audio of a shorter one.
 func TestQueueOfUnderOnePacketLeavesNoStandingDelay(t *testing.T) {
-	mark := knownbug.ExpectFailure(t, "n-input3", "leaves a delay")
-	if delay := getStandingDelay(t, 110*time.Millisecond, 10*time.Second); delay > audioInterval {
-		mark.Errorf("a queue of 110ms leaves a delay of %v, expected at most %v", delay, audioInterval)
+	for queueDelay := 50 * time.Millisecond; queueDelay < 150*time.Millisecond; queueDelay += 10 * time.Millisecond {
+		if delay := getStandingDelay(t, queueDelay, 10*time.Second); delay > audioInterval {
+			t.Errorf("a queue of %v leaves a delay of %v, expected at most %v", queueDelay, delay, audioInterval)
+		}
 	}
 }

@@ -21,6 +21,8 @@ type standingDelay struct {
 	// gapDuration is the time without audio, before and between this publisher's packets, into which the export can expand a skip.
 	// A longer skip would shift the media of earlier publishers.
 	gapDuration time.Duration
+	// spareGap is the rest of the time before the first packet. It counts as far as the publisher has shown an initial queue.
+	spareGap time.Duration
 	// previousEnd is the end of the earlier publishers' media.
 	previousEnd clock.Instant
 	hasAudio    bool
@@ -42,8 +44,15 @@ func (pacer *pacer) noteAudioTime(captureTime clock.Instant, processDelay time.D
 		standing.gapDuration += captureTime.Sub(pacer.lastTimes[media.Audio]) - pacer.lastAudioDuration
 	} else {
 		standing.gapDuration = min(captureTime.Sub(standing.previousEnd), maxInitialQueueDelay+processDelay)
+		standing.spareGap = captureTime.Sub(standing.previousEnd) - standing.gapDuration
 	}
 	standing.gapDuration, standing.hasAudio = max(standing.gapDuration, 0), true
+}
+
+// noteInitialQueue takes a further fall of the least delay.
+func (standing *standingDelay) noteInitialQueue(fall time.Duration) {
+	usable := min(fall, standing.spareGap)
+	standing.gapDuration, standing.spareGap = standing.gapDuration+usable, standing.spareGap-usable
 }
 
 // noteSteadyAudio records that the publisher sends in real time.
@@ -51,7 +60,7 @@ func (pacer *pacer) noteSteadyAudio() { pacer.isRealTime, pacer.burstRun = true,
 
 // getNeededDelay returns the delay that the publisher's next burst can need.
 func (pacer *pacer) getNeededDelay(now clock.Instant) time.Duration {
-	if !pacer.isRealTime {
+	if !pacer.isRealTime && !pacer.isTranscoded { // The delay has none of a dated publisher's bursts.
 		return pacer.delay
 	}
 	needed := pacer.getBurstDuration(now)
@@ -71,7 +80,19 @@ func (pacer *pacer) removeStandingDelay(now clock.Instant) {
 	if !pacer.isFile && now.Sub(standing.windowStart) >= standingWindow {
 		previousDelay := pacer.delay
 		pacer.skipDelay(now, standing.minExcess)
+		if pacer.delay == previousDelay {
+			pacer.padDelay(standing.minExcess)
+		}
 		standing.windowStart, standing.minExcess = now, excess-(previousDelay-pacer.delay)
+	}
+}
+
+// padDelay extends an excess delay that is too short for a skip, which needs two packets, by a gap in the audio. The next window skips both.
+func (pacer *pacer) padDelay(excess time.Duration) {
+	padding := pacer.lastAudioDuration + maxSlewDelay - excess
+	if excess > maxSlewDelay && padding > 0 && pacer.lastAudioDuration > maxSlewDelay && excess <= pacer.standing.gapDuration+maxPacketizationDelay {
+		pacer.delay, pacer.lastTimes[media.Audio] = pacer.delay+padding, pacer.lastTimes[media.Audio].Add(padding)
+		pacer.standing.gapDuration += padding
 	}
 }
 

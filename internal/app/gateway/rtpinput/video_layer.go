@@ -188,7 +188,7 @@ func (receiver *Receiver) distributeFrame(now clock.Instant, layer *videoLayer, 
 // assignLayer runs at a key frame of layer. The largest live layer is the main video and the smallest
 // is the thumbnail, so one layer serves both while the publisher suspends the other.
 func (receiver *Receiver) assignLayer(now clock.Instant, layer *videoLayer) {
-	if receiver.isTranscoded {
+	if receiver.pacer.isTranscoded {
 		receiver.assignTranscodedLayer(layer)
 		return
 	}

@@ -131,7 +131,7 @@ func (receiver *Receiver) ListWarnings(now clock.Instant) (warnings []Warning) {
 			effect = "may miss parts that the recording has"
 		}
 		remedy := "use a source of at least 10 video frames a second, on a computer that is not overloaded (ffmpeg: convert a file with -vf fps=30 before you send it)"
-		if receiver.isTranscoded {
+		if receiver.pacer.isTranscoded {
 			remedy = "send each audio frame at once, over a steady network and on a computer that is not overloaded (ffmpeg with SRT: -muxdelay 0)"
 		}
 		warnings = append(warnings, Warning{media.BurstWarning, fmt.Sprintf("the encoder sends its audio in bursts, so attendees %s: %s", effect, remedy)})

@@ -6,7 +6,7 @@
 
 **Cause.** The demo took every exit of a server for a crash, and numbered its speakers without `speakers.csv`. Its audit expected to have observed every speaker but the page's.
 
-**Fix.** Only an exit status above 0 ends the demo. It records its speakers in the file, and checks later speakers as it does the page's.
+**Fix.** Only an exit status above 0 ends the demo, and its summary names the other servers that ended. It records its speakers in the file, and checks later speakers as it does the page's.
 
 **Cost.** The region of such a speaker is unknown to the audit, so their bytes count toward each region's allowance on the backbone.
 

@@ -47,7 +47,7 @@ func TestDemoOutlastsAKilledServerAndReservesItsSpeakerIDs(t *testing.T) {
 	testutil.CheckNoError(t, syscall.Kill(findChildProcess(t, command.Process.Pid, "asia-3"), syscall.SIGKILL))
 	time.Sleep(2 * time.Second) // The demo looks at its servers twice a second.
 	testutil.CheckNoError(t, command.Process.Signal(os.Interrupt))
-	if err := command.Wait(); err != nil || !strings.Contains(readOutput(), "No promise was broken") {
+	if err := command.Wait(); err != nil || !strings.Contains(readOutput(), "Stopped:  asia-3\nNo promise was broken") {
 		t.Errorf("the demo ended with %v, expected success:\n%s", err, readOutput())
 	}
 }

@@ -82,7 +82,7 @@ func zeroFile(t *testing.T, path string) {
 // Destroying two of a region's three recordings loses saved chunks, which the demo must notice.
 func TestDemoExitsWithItsVerdict(t *testing.T) {
 	runInParallel(t)
-	if output, err := exec.CommandContext(t.Context(), getProgram(t), "demo", "--duration", "1s").CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(t.Context(), getProgram(t), "demo", "--duration", "1s").CombinedOutput(); err != nil || strings.Contains(string(output), "Stopped:") {
 		t.Fatalf("the demo ended with %v, expected success:\n%s", err, output)
 	}
 	directory := filepath.Join(t.TempDir(), "demo")
@@ -95,7 +95,7 @@ func TestDemoExitsWithItsVerdict(t *testing.T) {
 		}
 	}
 	testutil.CheckNoError(t, command.Process.Signal(os.Interrupt))
-	if err := command.Wait(); err == nil || !strings.Contains(readOutput(), "saved_chunk_lost") {
+	if err := command.Wait(); err == nil || !strings.Contains(readOutput(), "saved_chunk_lost") || strings.Contains(readOutput(), "Stopped:") {
 		t.Errorf("the demo ended with %v, expected it to report saved_chunk_lost:\n%s", err, readOutput())
 	}
 }
@@ -125,7 +125,7 @@ func TestDemoCarriesCameraAndMicrophoneThroughTheMesh(t *testing.T) {
 	publisher.saveScreenshot("demo-speaker")
 
 	testutil.CheckNoError(t, command.Process.Signal(os.Interrupt))
-	if err := command.Wait(); err != nil || !strings.Contains(readOutput(), "No promise was broken") {
+	if err := command.Wait(); err != nil || !strings.Contains(readOutput(), "No promise was broken") || strings.Contains(readOutput(), "Stopped:") {
 		t.Errorf("the demo ended with %v, expected success:\n%s", err, readOutput())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +20,7 @@ import (
 	"example.com/meshrelay/internal/app/signin/roster"
 	"example.com/meshrelay/internal/driver/native"
 	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/settings"
 	"example.com/meshrelay/internal/testbed/demo/audit"
 	"example.com/meshrelay/internal/testbed/demo/clip"
@@ -75,6 +77,8 @@ type Meeting struct {
 	// attendees is indexed by region. viewer is the one behind Links.WatchWithAgent.
 	attendees [][]*daemon.AttendeeAgent
 	viewer    *daemon.AttendeeAgent
+	// endedServers names the servers that were stopped or killed during Run.
+	endedServers []string
 
 	stopClips context.CancelFunc
 	clips     sync.WaitGroup
@@ -134,9 +138,18 @@ func (meeting *Meeting) startSpeakers(ctx context.Context) error {
 
 // reserveSpeakerIDs makes `meshrelay token` give other IDs to further speakers.
 func (meeting *Meeting) reserveSpeakerIDs() error {
-	speakers := meeting.cluster.Speakers
-	meeting.audit.SetLastSpeakerID(speakers[len(speakers)-1].Speaker)
-	return roster.RecordSpeakers(filepath.Join(meeting.config.Directory, roster.SpeakersFileName), speakers)
+	return roster.RecordSpeakers(meeting.getSpeakersPath(), meeting.cluster.Speakers)
+}
+
+func (meeting *Meeting) getSpeakersPath() string {
+	return filepath.Join(meeting.config.Directory, roster.SpeakersFileName)
+}
+
+// readLaterSpeakers tells the audit of the speakers that `meshrelay token` has added.
+func (meeting *Meeting) readLaterSpeakers() error {
+	ids, err := roster.LoadSpeakerIDs(meeting.getSpeakersPath())
+	meeting.audit.SetLaterSpeakers(slices.DeleteFunc(slices.Collect(maps.Values(ids)), func(id media.SpeakerID) bool { return int(id) <= len(meeting.cluster.Speakers) }))
+	return err
 }
 
 func (meeting *Meeting) startAttendees(ctx context.Context) error {
@@ -196,10 +209,17 @@ func (meeting *Meeting) Run(ctx context.Context) (*Result, error) {
 			return meeting.finishMeeting(context.WithoutCancel(ctx))
 		case <-ticker.C:
 		}
+		if err := meeting.readLaterSpeakers(); err != nil {
+			return nil, err
+		}
 		for index, process := range meeting.cluster.Processes {
 			// Outside Linux an interrupt also reaches the servers.
-			if process.HasCrashed() && ctx.Err() == nil {
-				return nil, fmt.Errorf("%s: %w", meeting.cluster.Servers[index].Name, process.GetExitError())
+			switch name, err := meeting.cluster.Servers[index].Name, process.GetExitError(); {
+			case err == nil || ctx.Err() != nil || slices.Contains(meeting.endedServers, name):
+			case process.HasCrashed():
+				return nil, fmt.Errorf("%s: %w", name, err)
+			default:
+				meeting.endedServers = append(meeting.endedServers, name)
 			}
 		}
 		for region, agents := range meeting.attendees {

@@ -35,10 +35,12 @@ type Result struct {
 	audit.Report
 	// Total covers all attendees, and Viewer the one behind Links.WatchWithAgent.
 	Total, Viewer Traffic
+	// EndedServers names those that were stopped or killed before the end.
+	EndedServers []string
 }
 
 func (meeting *Meeting) finishMeeting(ctx context.Context) (*Result, error) {
-	result := &Result{Total: sumTraffic(slices.Concat(meeting.attendees...)...), Viewer: sumTraffic(meeting.viewer)}
+	result := &Result{Total: sumTraffic(slices.Concat(meeting.attendees...)...), Viewer: sumTraffic(meeting.viewer), EndedServers: meeting.endedServers}
 	meeting.Close()
 	if err := meeting.audit.CheckRecording(ctx, meeting.cluster.Deployment.Meeting, meeting.cluster.GetDataDirectories()); err != nil {
 		return nil, err
@@ -61,6 +63,9 @@ func (result *Result) WriteSummary(writer io.Writer) {
 	fmt.Fprintf(writer, "Mesh:     %.0f%% of all attendees' bytes and %.0f%% of the viewer's came from other attendees\n",
 		result.Total.getPeerPercent(), result.Viewer.getPeerPercent())
 	fmt.Fprintf(writer, "Recorded: %d of %d chunks saved\n", result.SavedChunkCount, result.SentChunkCount)
+	if len(result.EndedServers) > 0 {
+		fmt.Fprintf(writer, "Stopped:  %s\n", strings.Join(result.EndedServers, ", "))
+	}
 }
 
 // GetError returns nil if no promise was broken.

@@ -63,8 +63,8 @@ type Audit struct {
 	egress    map[int][]egressSample
 	report    Report
 	page      pageSpeaker
-	// lastSpeakerID is the argument of SetLastSpeakerID, or 0.
-	lastSpeakerID media.SpeakerID
+	// laterSpeakerIDs is the argument of SetLaterSpeakers.
+	laterSpeakerIDs []media.SpeakerID
 }
 
 // New returns an empty history.

@@ -55,11 +55,13 @@ func (meeting *history) saveFirstChunk(servers ...deployment.ServerID) {
 
 func TestGuestsFramesAreCheckedOnlyForOrder(t *testing.T) {
 	meeting := newHistory(t)
-	meeting.SetLastSpeakerID(stream.Speaker)
+	meeting.SetLaterSpeakers([]media.SpeakerID{7})
 	for _, counter := range []uint32{0, 1, 1} {
 		meeting.attendee.PlayFrame(captureTime, &media.PlayedFrame{Stream: media.StreamID{Epoch: 5, Speaker: 3072}, FirstCounter: counter, Payloads: [][]byte{{1}}})
 	}
-	meeting.playFrame(0, 9, 0)
+	for _, id := range []media.SpeakerID{7, 8} {
+		meeting.attendee.PlayFrame(captureTime, &media.PlayedFrame{Stream: media.StreamID{Epoch: 5, Speaker: id}, Payloads: [][]byte{{1}}})
+	}
 	if actual, expected := meeting.GetReport().Violations, (map[checker.Violation]int{checker.Order: 1, checker.WrongChunk: 1}); !maps.Equal(actual, expected) {
 		t.Errorf("the violations are %v, expected %v", actual, expected)
 	}

@@ -1,7 +1,10 @@
 package audit
 
 import (
+	"slices"
+
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -26,18 +29,18 @@ func (audit *Audit) GetPagePlayTime() clock.Instant {
 	return audit.page.playTime
 }
 
-// unknownRegion is the region of a speaker above the ID of SetLastSpeakerID.
+// unknownRegion is the region of a guest, or of one of SetLaterSpeakers.
 const unknownRegion = -1
 
-// SetLastSpeakerID names the highest ID of the meeting's own speakers. Guests and holders of later links are checked as the page's speaker is.
-func (audit *Audit) SetLastSpeakerID(id media.SpeakerID) {
+// SetLaterSpeakers names the speakers whose links were issued after the start. They and guests are checked as the page's speaker is.
+func (audit *Audit) SetLaterSpeakers(ids []media.SpeakerID) {
 	audit.mutex.Lock()
 	defer audit.mutex.Unlock()
-	audit.lastSpeakerID = id
+	audit.laterSpeakerIDs = ids
 }
 
 func (audit *Audit) isUnobserved(id media.SpeakerID) bool {
-	return id == audit.page.id || audit.lastSpeakerID != 0 && id > audit.lastSpeakerID
+	return id == audit.page.id || id >= auth.FirstGuestSpeakerID || slices.Contains(audit.laterSpeakerIDs, id)
 }
 
 // adoptStoredChunk takes the first stored copy of a chunk as what was sent.

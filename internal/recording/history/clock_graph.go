@@ -40,7 +40,7 @@ func newEdge(target ClockID, orderings []ordering) edge {
 	slices.SortFunc(orderings, func(left, right ordering) int {
 		return cmp.Or(cmp.Compare(left.from, right.from), cmp.Compare(left.to, right.to))
 	})
-	kept := orderings[:0]
+	var kept []ordering
 	for _, next := range orderings {
 		for len(kept) > 0 && next.getLatest(kept[len(kept)-1].from) <= kept[len(kept)-1].to {
 			kept = kept[:len(kept)-1]
@@ -158,13 +158,30 @@ func newClockGraph(observers []*observer, byEpoch observerMap, entries []control
 		for arrival := range author.arrivals {
 			addOrdering(arrival.clock, arrival.issueTime, author.clock, arrival.localTime)
 		}
+	}
+	orderings.addPredecessors(observers, byEpoch)
+	return clockGraph{forward: newUpperBounds(orderings.forward), backward: newUpperBounds(orderings.backward)}
+}
+
+// addPredecessors states that each start of a server follows the notes of its predecessors, unless the other orderings show that
+// it does not. A retired server can still run while a new one has its ID.
+func (orderings clockOrderings) addPredecessors(observers []*observer, byEpoch observerMap) {
+	measured := newUpperBounds(orderings.forward)
+	for _, author := range observers {
+		var latestStarts map[ClockID]*path
 		for _, epoch := range author.predecessors {
-			if earlier := byEpoch[epoch]; earlier != nil && earlier.hasClock && earlier.server == author.server {
-				addOrdering(earlier.clock, earlier.lastNoteTime, author.clock, author.startTime)
+			earlier := byEpoch[epoch]
+			if earlier == nil || !earlier.hasClock || earlier.server != author.server {
+				continue
+			}
+			if latestStarts == nil {
+				latestStarts = measured.findLatest(author.clock, author.startTime)
+			}
+			if start := latestStarts[earlier.clock]; start == nil || start.latest >= earlier.lastNoteTime {
+				orderings.addOrdering(earlier.clock, earlier.lastNoteTime, author.clock, author.startTime)
 			}
 		}
 	}
-	return clockGraph{forward: newUpperBounds(orderings.forward), backward: newUpperBounds(orderings.backward)}
 }
 
 // event is one instant with its bounds on every clock.

@@ -7,6 +7,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/wire"
 )
 
 // An attendee that cannot follow its assignment asks for the deployment after 1 to 2 times minRefreshDelay, which outlasts the
@@ -45,9 +46,11 @@ func (attendee *Attendee) hasOutdatedFallbackRegion() bool {
 // isFollowingAssignment reports whether the attendee knows its assigned servers, and has the sessions that it should have.
 func (attendee *Attendee) isFollowingAssignment() bool {
 	connection := &attendee.connection
+	// A healthy primary assigns only servers that it hears. An isolated one is then a retired server, whose index another has now.
+	isPrimaryHealthy := connection.primary.isEstablished() && connection.primary.health == wire.Healthy
 	hasSession := func(server uint8) bool {
 		return slices.ContainsFunc([]*serverLink{connection.primary, connection.backup}, func(link *serverLink) bool {
-			return link.isEstablished() && link.cell.Server == server
+			return link.isEstablished() && link.cell.Server == server && (link.health != wire.Isolated || !isPrimaryHealthy)
 		})
 	}
 	assignment := connection.cells.latest

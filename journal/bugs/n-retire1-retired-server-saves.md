@@ -15,6 +15,29 @@ Agents and speakers' pages ignore any answer that lists a server that they know 
 
 **Cost.** A new optional key of `deployment.yaml`. A retired name cannot be used again, and undoing a retirement by hand needs a restart of the speakers.
 
-**What remains.** A speaker sends to a retired server until it learns of the retirement: an agent after 1 to 10 s times a few draws, a page within 20 s. A retired server that lies can keep a speaker by publishing a deployment of only itself.
+**What remains.** A speaker sends to a retired server until it learns of the retirement: within 20 s of the reload. A retired server that lies can keep a speaker by publishing a deployment of only itself.
 
 **Test.** `TestRetiredServerThatStillRunsSavesNothing`, `TestSpeakerLearnsThatTheServerOfItsLinkIsRetired`, `TestSpeakersPageIgnoresTheServerListOfARetiredServer`.
+
+## The withheld minute
+
+**Symptom.** A server is retired and runs on, and its successor gets its ID. The export withheld the last 52 to 71 s of every speaker, in all regions.
+
+**Cause.** The export dates commands by a graph of orderings between clocks. It took each other history stream of the same server ID on a disk for an earlier start, which ended before this one began.
+The two had run side by side. That ordering contradicted the readings by their overlap, and a contradiction widens every bound that can pass through it.
+
+**Fix.** The ordering is left out if the readings refute it. No format changes, so the tester's stored recording now exports whole, with status 0.
+
+**Test.** `TestCommandIsDatedWhileARetiredServerRunsBesideItsSuccessor`.
+
+## Attendees that never learned
+
+**Symptom.** In the same run, once the other two servers were replaced too, the region's agents stayed on the retired server and played nothing.
+
+**Cause.** An attendee fetches the deployment only if it cannot follow its assignment. The retired server answered for its successor's index, so the attendee thought that it did.
+
+**Fix.** A healthy primary assigns only servers that it hears, so a session to an isolated one does not count. Agents and pages also ask their servers in turn, since the retired one gives its old list.
+
+**Test.** `TestAttendeeRequestsTheDeploymentIfOnlyItsBackupIsIsolated`.
+
+**Limit.** An attendee that loses all its other known servers before it has learned stays on the retired one.

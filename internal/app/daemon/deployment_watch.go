@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
+	"math/rand/v2"
 	"reflect"
 	"slices"
 	"sync/atomic"
@@ -28,6 +30,8 @@ const speakerRetryInterval = time.Second
 type deploymentWatch struct {
 	participant *Participant
 	current     atomic.Pointer[config.Deployment]
+	// serverOffset selects the server that fetchSuccessor asks first. It starts at random, which spreads the agents.
+	serverOffset int
 	// interval is the time between two calls of isDue, which may be nil. isDue and apply run in the machine's context.
 	interval time.Duration
 	isDue    func(now clock.Instant) bool
@@ -35,7 +39,7 @@ type deploymentWatch struct {
 }
 
 func newDeploymentWatch(participant *Participant) *deploymentWatch {
-	watch := &deploymentWatch{participant: participant}
+	watch := &deploymentWatch{participant: participant, serverOffset: rand.IntN(math.MaxInt16)}
 	watch.current.Store(participant.Deployment)
 	return watch
 }
@@ -54,7 +58,7 @@ func (watch *deploymentWatch) followSpeaker(machine *speaker.Speaker) {
 	}
 }
 
-// fetchSuccessor returns the deployment of a random server of current, if possible in the participant's region. A retired server that
+// fetchSuccessor returns the deployment of the servers of current in turn, if possible in the participant's region. A retired server that
 // still runs publishes its old deployment for ever, so the link's server comes last. No server can bring a retired one back.
 func (watch *deploymentWatch) fetchSuccessor(ctx context.Context, current *config.Deployment) (*config.Deployment, error) {
 	source := watch.participant.source
@@ -63,8 +67,10 @@ func (watch *deploymentWatch) fetchSuccessor(ctx context.Context, current *confi
 	}
 	defer source.client.CloseIdleConnections()
 	var serverURLs []string
-	for _, server := range shuffleCopy(current.Regions[watch.participant.Region].ListServers()) {
-		serverURLs = append(serverURLs, server.URL)
+	servers := current.Regions[watch.participant.Region].ListServers()
+	watch.serverOffset++
+	for index := range servers {
+		serverURLs = append(serverURLs, servers[(watch.serverOffset+index)%len(servers)].URL)
 	}
 	otherURLs := slices.DeleteFunc(shuffleCopy(current.GetServerURLs()), func(url string) bool { return slices.Contains(serverURLs, url) })
 	fetchCurrent := func(ctx context.Context, location string) (*config.Deployment, error) {

@@ -7,6 +7,7 @@ import { FramePlayer } from "./frame_player.js";
 import { liveText } from "./live_text.js";
 import { hostPeerLinks } from "./peer_links.js";
 import { shuffleServers } from "./regions.js";
+import { acceptServerList } from "./retired_servers.js";
 
 const workerPath = "/assets/peer_worker.js";
 // This time spans a key frame interval.
@@ -134,11 +135,13 @@ export class PeerSource {
     worker.postMessage(start, [...this.player.getTransferables(), ...(linkPort ? [linkPort] : [])]);
   }
 
-  /** Gives the core the region's current servers. After a failure it asks again. */
+  /** Gives the core the region's current servers. After a failure it asks again, and the next server first, since one may be retired. */
   async #refreshConfig() {
     for (const serverURL of [...this.#serverURLs, ""]) {
       const response = await getJSON(serverURL + getPeerPath(this.#regionName)).catch(() => undefined);
-      if (response) return this.#sendCommand({ config: response.config });
+      if (!response || !acceptServerList(response)) continue;
+      if (serverURL) this.#serverURLs = [...this.#serverURLs.filter((other) => other !== serverURL), serverURL];
+      return this.#sendCommand({ config: response.config });
     }
   }
 

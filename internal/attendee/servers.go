@@ -54,6 +54,9 @@ func (attendee *Attendee) isFollowingAssignment() bool {
 		})
 	}
 	assignment := connection.cells.latest
+	if backup := connection.backup; assignment.IsValid() && assignment.Backup.Server == assignment.Primary.Server && backup.isEstablished() && backup.health == wire.Healthy {
+		return false // The primary does not hear that server, so it may be retired itself.
+	}
 	hasSessions := hasSession(assignment.Primary.Server) && (hasSession(assignment.Backup.Server) || attendee.isBackupDeferred())
 	return attendee.state == Joined && (!assignment.IsValid() || assignment == connection.cells.assignment && (hasSessions || attendee.isWaitingForAdmission()))
 }

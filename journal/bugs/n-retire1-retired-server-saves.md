@@ -36,8 +36,9 @@ The two had run side by side. That ordering contradicted the readings by their o
 
 **Cause.** An attendee fetches the deployment only if it cannot follow its assignment. The retired server answered for its successor's index, so the attendee thought that it did.
 
-**Fix.** A healthy primary assigns only servers that it hears, so a session to an isolated one does not count. Agents and pages also ask their servers in turn, since the retired one gives its old list.
+**Fix.** A healthy primary assigns only servers that it hears, so a session to an isolated one does not count. That alone failed on real servers: the retired one stayed healthy on its links to a region
+that had not reopened yet, and kept its attendees. So they also fetch if their primary assigns no other server while their backup is healthy. Agents and pages also ask their servers in turn, since the retired one gives its old list.
 
-**Test.** `TestAttendeeRequestsTheDeploymentIfOnlyItsBackupIsIsolated`.
+**Test.** `TestAttendeeRequestsTheDeploymentIfItsTwoServersDisagree`.
 
 **Limit.** An attendee that loses all its other known servers before it has learned stays on the retired one.

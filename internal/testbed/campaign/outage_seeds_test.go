@@ -1,0 +1,39 @@
+package campaign_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestOutageSeedsDrawFallbackRegionsOfficesAndAccessFaults(t *testing.T) {
+	const faultTime = 16 * time.Second
+	kinds := map[campaign.Kind]bool{}
+	var settledFallbackCount, officeCount int
+	for offset := range uint64(100) {
+		trial, err := campaign.DrawTrial(campaign.FirstOutageSeed + offset)
+		testutil.CheckNoError(t, err)
+		first, uptime := trial.Meeting.Regions[0], trial.Meeting.Uptime
+		if first.FallbackRegion != "" && uptime > 20*time.Second {
+			settledFallbackCount++
+		}
+		if first.HasFirewalledOffices {
+			officeCount++
+		}
+		for _, fault := range trial.Faults {
+			if kinds[fault.Kind] = true; fault.Start <= uptime || fault.End > uptime+faultTime {
+				t.Errorf("seed %d drew %+v, expected a period within %v after the uptime of %v", trial.Meeting.Seed, fault, faultTime, uptime)
+			}
+		}
+	}
+	if settledFallbackCount < 20 || officeCount < 20 {
+		t.Errorf("100 seeds drew %d settled fallback regions and %d regions of offices, expected at least 20 of each", settledFallbackCount, officeCount)
+	}
+	for _, kind := range []campaign.Kind{campaign.CutBackbone, campaign.BlockToServers, campaign.BlockFromServers} {
+		if !kinds[kind] {
+			t.Errorf("100 seeds drew no %s, expected some", kind)
+		}
+	}
+}

@@ -30,6 +30,8 @@ type epochLinks struct {
 	// standbyEpoch is an offline epoch without frames. A program that is standing by uses it in its pings, so that the
 	// links lead to an epoch with a clock reading: those of earlier starts, and that of a later join without a server.
 	standbyEpoch media.Epoch
+	// hasHadStandbyEpoch is true once standbyEpoch was set.
+	hasHadStandbyEpoch bool
 }
 
 func (speaker *Speaker) getEpochState() epochlog.State {
@@ -44,11 +46,12 @@ func (speaker *Speaker) getEpochState() epochlog.State {
 func (speaker *Speaker) updateEpochLinks(now clock.Instant) {
 	state := &speaker.epochLinks
 	canJoin := !speaker.isMonitor && speaker.stage.state.Phase != control.Ended
+	// After the end, one epoch dates the earlier starts and shows the contact. After a loss, it also keeps a later start from closing the previous one.
+	followsEarlierStart := !state.hasHadStandbyEpoch && (state.log.GetPreviousEpoch() != 0 || speaker.config.HasEarlierLoss)
 	if !speaker.isStandingBy() {
 		state.standbyEpoch = 0
-	} else if state.log.NeedsEpoch() || (canJoin || speaker.config.HasEarlierLoss) && state.standbyEpoch == 0 {
-		// After a loss, this epoch keeps a later start from closing the previous one.
-		state.standbyEpoch = speaker.createOfflineEpoch()
+	} else if state.log.NeedsEpoch() || (canJoin || followsEarlierStart) && state.standbyEpoch == 0 {
+		state.standbyEpoch, state.hasHadStandbyEpoch = speaker.createOfflineEpoch(), true
 	}
 	state.log.SetState(now, speaker.getEpochState())
 	if now < state.nextSendTime || speaker.forwarder == nil {

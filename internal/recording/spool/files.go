@@ -77,6 +77,10 @@ type fileQueue struct {
 	hasOverflowed     bool
 	// hasUnreadEarlierFile is true if a file of an earlier start is unreadable, so that the others do not show where its media ended.
 	hasUnreadEarlierFile bool
+	// While keepsEarlierFiles, keptNames gets the saved files of earlier starts, which stay on the disk. After a crash, only they tell
+	// the next start what to report.
+	keepsEarlierFiles bool
+	keptNames         []string
 	diskError            string
 }
 
@@ -88,7 +92,7 @@ func (queue *fileQueue) startListing(env node.Environment, config Config) {
 	if env.Disk == nil {
 		return
 	}
-	queue.isListing = true
+	queue.isListing, queue.keepsEarlierFiles = true, config.GetAirState != nil
 	env.Disk.Submit(node.DiskRequest{Operation: node.DiskList}, func(now clock.Instant, result node.DiskResult) {
 		queue.isListing, queue.startTime = false, now
 		queue.noteDiskResult("list", result.Err)
@@ -195,9 +199,21 @@ func (queue *fileQueue) dropFile(target *file) {
 		queue.current = nil
 	}
 	if target.isOnDisk {
-		// A file that outlives a failed removal is loaded, found saved and removed after the next start.
-		queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: target.name}, func(clock.Instant, node.DiskResult) {})
+		queue.removeFile(target.name)
 	}
+}
+
+// removeFile ignores a failure, since the next start loads the file, finds it saved and removes it.
+func (queue *fileQueue) removeFile(name string) {
+	queue.env.Disk.Submit(node.DiskRequest{Operation: node.DiskRemove, Name: name}, func(clock.Instant, node.DiskResult) {})
+}
+
+// releaseEarlierFiles ends keepsEarlierFiles.
+func (queue *fileQueue) releaseEarlierFiles() {
+	for _, name := range queue.keptNames {
+		queue.removeFile(name)
+	}
+	queue.keepsEarlierFiles, queue.keptNames = false, nil
 }
 
 func (queue *fileQueue) discardAll() {
@@ -205,6 +221,7 @@ func (queue *fileQueue) discardAll() {
 		queue.dropFile(target)
 	}
 	queue.files = nil
+	queue.releaseEarlierFiles()
 }
 
 // maintainFiles removes saved files, keeps memory within its bound, and starts the next read or write.
@@ -227,6 +244,9 @@ func (queue *fileQueue) maintainFiles(now clock.Instant) {
 		isResident := isInBacklog || index < backlogFileCount
 		switch {
 		case isClosed && target.unsavedCount == 0:
+			if queue.keepsEarlierFiles && target.firstAddTime == 0 && target.isOnDisk {
+				queue.keptNames, target.isOnDisk = append(queue.keptNames, target.name), false
+			}
 			queue.dropFile(target)
 		case index < len(queue.files)-maxFileCount:
 			queue.hasOverflowed = true

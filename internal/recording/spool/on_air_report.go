@@ -28,12 +28,36 @@ type airReporter struct {
 	// isPending is true from changeTime until requiredCopyCount servers have stored the state. durableServers has each.
 	isPending      bool
 	durableServers deployment.ServerSet
+	// hasReadSpool is true once all files of earlier starts were read.
+	hasReadSpool bool
 }
 
 func (air *airReporter) setState(now clock.Instant, state recording.AirState) {
 	if state != air.state {
-		air.state, air.changeTime, air.isPending, air.durableServers = state, now, true, 0
+		air.state = state
+		air.markPending(now)
 	}
+}
+
+func (air *airReporter) markPending(now clock.Instant) {
+	air.changeTime, air.isPending, air.durableServers = now, true, 0
+}
+
+// updateEarlierReport makes the report pending once it has the earlier starts, and lets their files go once that is stored.
+func (spool *Spool) updateEarlierReport(now clock.Instant) {
+	air, queue := &spool.air, &spool.files
+	if !air.hasReadSpool && !queue.hasUnreadFiles() {
+		if air.hasReadSpool = true; queue.keepsEarlierFiles && len(spool.getEarlierChunks()) > 0 {
+			air.markPending(now)
+		}
+	}
+	if air.hasReadSpool && !air.isPending {
+		queue.releaseEarlierFiles()
+	}
+}
+
+func (queue *fileQueue) hasUnreadFiles() bool {
+	return queue.isListing || slices.ContainsFunc(queue.files, func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 })
 }
 
 func (spool *Spool) markReportDurable(server int, reply protocol.Acknowledgment) {
@@ -81,8 +105,7 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 	if spool.config.HasEarlierLoss || spool.files.hasUnreadEarlierFile {
 		report.EarlierChunks = nil
 	}
-	isUnread := func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 }
-	if spool.files.isListing || slices.ContainsFunc(spool.files.files, isUnread) {
+	if spool.files.hasUnreadFiles() {
 		report.State, report.EarlierChunks = recording.AirOpen, nil
 		if air.isPending { // An answer to this poll does not confirm air.state.
 			air.changeTime = now

@@ -321,6 +321,7 @@ func (spool *Spool) HandleTimeout(now clock.Instant) {
 	if now >= spool.getPollTime() {
 		spool.recheckDeferredChunks(now)
 		spool.files.maintainFiles(now)
+		spool.updateEarlierReport(now)
 		spool.pollServers(now)
 	}
 	if now >= spool.resendTime {

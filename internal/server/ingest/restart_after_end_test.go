@@ -1,0 +1,69 @@
+package ingest_test
+
+import (
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+// startIdleProgram starts a program without a source, and runs it for duration.
+func (publisher *testSpeaker) startIdleProgram(duration time.Duration) {
+	publisher.filterFrame = func(*media.Frame) bool { return false }
+	publisher.setOffline(false)
+	publisher.startProgram()
+	publisher.process.runTask(func(now clock.Instant) { publisher.machine.SetSourceConnected(now, false) })
+	publisher.cluster.RunFor(duration)
+}
+
+func TestStartAfterTheEndDatesAnEpochThatNoServerSaw(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	publisher.setOffline(true)
+	cluster.RunFor(time.Second)
+	hasReconnected := false
+	publisher.filterFrame = func(frame *media.Frame) bool {
+		frame.StartsEpoch, hasReconnected = !hasReconnected, true
+		return true
+	}
+	reconnectionTime := cluster.Now
+	cluster.RunFor(5 * time.Second)
+	publisher.killProcess()
+	cluster.command(0, endMeeting, 2*time.Second)
+	publisher.startIdleProgram(2 * resendTime)
+	result := cluster.exportBackups(cluster.takeBackups())
+	result.checkStatus(archive.Complete, "")
+	result.checkFrames(result.speakers, "the export", reconnectionTime+time.Second, reconnectionTime+4*time.Second, media.Audio)
+}
+
+func TestStartAfterTheEndClearsAnAbsentSpeaker(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	cluster.command(0, moveBackstage, 2*time.Second)
+	publisher.killProcess()
+	cluster.RunFor(2 * time.Second)
+	cluster.command(0, moveOnStage, 2*time.Second)
+	cluster.command(0, endMeeting, 2*time.Second)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, absentSpeakerProblem)
+	publisher.startIdleProgram(2 * resendTime)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+}
+
+func TestSecondCrashSoonAfterARestartLeavesNoOpenEpoch(t *testing.T) {
+	for delay := 50 * time.Millisecond; delay <= time.Second; delay += 150 * time.Millisecond {
+		t.Run(delay.String(), func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			publisher := cluster.speakers[1]
+			for _, duration := range []time.Duration{delay, 3 * time.Second} {
+				files := publisher.disk.TakeSnapshot()
+				publisher.killProcess()
+				publisher.disk.RestoreSnapshot(files) // The simulated disk would undo the last removal.
+				publisher.startIdleProgram(duration)
+			}
+			cluster.command(0, endMeeting, 3*time.Second)
+			cluster.checkBackupStatus(0, archive.Complete)
+		})
+	}
+}

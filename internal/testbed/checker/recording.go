@@ -63,11 +63,8 @@ func (evaluation *evaluation) checkRecording() {
 		}
 	}
 	for stream, log := range summary.Sent {
-		switch {
-		case log.IsProvisional && !log.IsRestored:
-			evaluation.checkHeldOnce(stream, recordingLabel, summary.isRecorded)
-		case log.IsRestored && summary.Export != nil:
-			evaluation.checkHeldOnce(stream, programmeLabel, summary.Export.Programme.HasCounter)
+		if log.IsProvisional {
+			evaluation.checkProvisionalStream(stream, log)
 		}
 		region := meeting.getSpeakerRegion(stream.Speaker)
 		recorded, promisedFrom := summary.Recorded[stream], evaluation.findLastDoubleDiskLoss(region)
@@ -92,18 +89,31 @@ func (summary *Summary) isRecorded(stream media.StreamID, counter uint32) bool {
 	return int(counter) < len(summary.Recorded[stream]) && summary.Recorded[stream][counter].IsPresent
 }
 
-// checkHeldOnce checks that no other stream of holder has a part of a frame that it has in provisional.
-func (evaluation *evaluation) checkHeldOnce(provisional media.StreamID, holder label, hasChunk chunkPredicate) {
+// checkProvisionalStream checks that no other stream repeats a frame of provisional. A restored disk and another computer's
+// capture of the same instant may repeat it in the recording, but not in the programme.
+func (evaluation *evaluation) checkProvisionalStream(provisional media.StreamID, log *streamLog) {
+	summary := evaluation.summary
+	for stream, other := range summary.Sent {
+		switch {
+		case stream == provisional || stream.Speaker != provisional.Speaker || stream.Kind != provisional.Kind:
+		case !log.IsRestored && other.Computer == log.Computer:
+			evaluation.checkHeldOnce(provisional, stream, recordingLabel, summary.isRecorded)
+		case summary.Export != nil:
+			evaluation.checkHeldOnce(provisional, stream, programmeLabel, summary.Export.Programme.HasCounter)
+		}
+	}
+}
+
+// checkHeldOnce checks that holder has no part of a frame in both streams.
+func (evaluation *evaluation) checkHeldOnce(provisional, stream media.StreamID, holder label, hasChunk chunkPredicate) {
 	summary := evaluation.summary
 	indices := summary.listHeldFrames(provisional, hasChunk)
-	for stream := range summary.Sent {
-		if len(indices) == 0 || stream == provisional || stream.Speaker != provisional.Speaker || stream.Kind != provisional.Kind {
-			continue
-		}
-		for _, index := range summary.listHeldFrames(stream, hasChunk) {
-			if slices.Contains(indices, index) {
-				summary.Violations.addViolation(WrongChunk, evaluation.meeting.GetEndTime(), holder, "holds frame %d in %v and in %v, expected it once", index, provisional, stream)
-			}
+	if len(indices) == 0 {
+		return
+	}
+	for _, index := range summary.listHeldFrames(stream, hasChunk) {
+		if slices.Contains(indices, index) {
+			summary.Violations.addViolation(WrongChunk, evaluation.meeting.GetEndTime(), holder, "holds frame %d in %v and in %v, expected it once", index, provisional, stream)
 		}
 	}
 }

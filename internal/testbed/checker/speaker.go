@@ -37,6 +37,8 @@ type streamLog struct {
 	PayloadBytes int64
 	// StartTime is when the first frame was numbered. A program holds its frames until it has reached a server.
 	StartTime time.Duration
+	// Computer is that of the Speaker that sent the stream.
+	Computer int
 	// IsProvisional is true for frames that a program wrote ahead, and did not withdraw before it ended.
 	IsProvisional bool
 	// IsRestored is true for withdrawn provisional frames that an old copy of the disk has brought back.
@@ -69,10 +71,16 @@ func (summary *Summary) iterateRecordedLogs() iter.Seq2[media.StreamID, *streamL
 	}
 }
 
-// Speaker is the speaker.Observer of all programs that one speaker runs.
+// Speaker is the speaker.Observer of all programs that one speaker runs on one computer.
 type Speaker struct {
-	shard *Shard
-	host  Host
+	shard    *Shard
+	host     Host
+	computer int
+}
+
+// AddComputer returns the same speaker's observer on another computer, which has its own camera and disk. computer is above 0.
+func (speaker *Speaker) AddComputer(computer int) *Speaker {
+	return &Speaker{shard: speaker.shard, host: speaker.host, computer: computer}
 }
 
 // AddSpeaker returns the observer of the speaker with id.
@@ -101,7 +109,7 @@ func (speaker *Speaker) NoteFrameSent(_ clock.Instant, stream media.StreamID, fi
 		return
 	}
 	if len(log.Frames) == 0 {
-		log.StartTime = speaker.shard.getTime()
+		log.StartTime, log.Computer = speaker.shard.getTime(), speaker.computer
 	}
 	log.Frames = append(log.Frames, numberedFrame{descriptor.Index, firstCounter, uint16(len(bodies)), descriptor.IsKey})
 	log.PayloadBytes += int64(len(frame.Payload))

@@ -69,3 +69,32 @@ func TestRestoredDiskExcusesADuplicateOnlyOutsideTheProgramme(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherComputerExcusesADuplicateOnlyOutsideTheProgramme(t *testing.T) {
+	for name, test := range map[string]struct{ isOtherComputer, isInProgramme, expectViolation bool }{
+		"another computer":                  {isOtherComputer: true},
+		"another computer, and shown twice": {isOtherComputer: true, isInProgramme: true, expectViolation: true},
+		"the same computer":                 {expectViolation: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newCommandHistory(t)
+			saveFrame, speaker := h.saveFrame, h.speakers[0]
+			if test.isOtherComputer {
+				speaker = speaker.AddComputer(1)
+			}
+			h.saveFrame = func(frame *sentFrame) {
+				if saveFrame(frame); !isAudioAt(frame, goLiveTime+time.Second) {
+					return
+				}
+				stream := media.StreamID{Epoch: media.NewEpoch(0, 1), Speaker: 1, Kind: media.Audio}
+				speaker.NoteProvisionalFrame(0, stream, 0, &media.Frame{Payload: frame.Payloads[0]}, frame.bodies)
+				if h.shard.NoteRecordedChunk(media.Chunk{Stream: stream, Body: frame.bodies[0]}); test.isInProgramme {
+					h.export.Programme.AddCounter(stream, 0)
+				}
+			}
+			if count := h.evaluateCommands().Violations[checker.WrongChunk.String()]; (count > 0) != test.expectViolation {
+				t.Errorf("the count of %v is %d, expected a violation: %t", checker.WrongChunk, count, test.expectViolation)
+			}
+		})
+	}
+}

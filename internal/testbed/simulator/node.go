@@ -75,6 +75,8 @@ func (simulation *Simulation) initializeNode(host int, owner *shard) (err error)
 		target.disk, target.clock, target.speaker = simulation.newDisk(target.random), run.Speakers[target.index].Clock, simulation.nodes[tokenHost].speaker
 		if target.speaker == nil {
 			target.speaker = owner.checker.AddSpeaker(run.Speakers[target.index].ID)
+		} else {
+			target.speaker = target.speaker.AddComputer(host)
 		}
 	case link.Attendee:
 		target.clock = run.Attendees[target.index].Clock

@@ -11,4 +11,5 @@ without waiting for the disk. The kernel can still hold a thread that is inside 
 
 **Test.** `TestClosingAListenerClosesItsUnprotectedConnections` and `TestServerExitsWhileItsDiskIsStalled`.
 
-**Cost.** On such a disk the exit equals a crash, and loses up to 5 s of the server's figures.
+**Cost.** On such a disk the exit equals a crash, and lost up to 5 s of the server's figures (J-6). A stopping server now has its siblings copy them from its memory,
+so at most its last second is lost. `TestStoppingServerLeavesItsLatestFiguresWithASibling` shows that. It costs one request to each sibling.

@@ -9,4 +9,6 @@ The tombstone of a sound check lists the counters that the servers know (`Prepar
 and without the full disks and the meeting's other commands. The last step is from reading the code.
 
 **Open.** No fix was tried. The tombstone cannot cover whole streams, since the same epoch can go on into the live meeting. It needs the time of the deletion on each speaker's clock.
-The chunks are off air. `TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend` is marked.
+Deleting the rest of each listed epoch that a later start closes without an on-air chunk was considered, and not built: a speaker who was offline across the deletion leaves the same
+chunks and reports, and their later backstage media must be recorded. An exact fix needs a tombstone with a timestamp for each epoch.
+The chunks are off air, and a second `recording clear` removes them. `TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend` is marked.

@@ -7,4 +7,6 @@
 **Cause.** The trial passes without its second program of that speaker, which runs from 8.0 to 10.1 s. It looks like n-campaign10: the synthetic cameras number frames by time,
 so two computers capture "frame 137". The frames were not traced to their programs.
 
-**Open.** For the reason in n-campaign10, the checker is unchanged. `TestOfflineEpochAndASecondProgramRecordEachFrameOnce` is marked.
+**Fix.** That of n-campaign10. The seed passes once the checker tells the computers apart, which shows that the frames came from two.
+
+**Test.** `TestOfflineEpochAndASecondProgramRecordEachFrameOnce`.

@@ -15,4 +15,6 @@ A copy-on-write file system that is full can refuse the overwrite too.
 
 **Test.** `TestMediaThatAClosedTabCouldNotStoreIsNamed`.
 
-**Open.** A tester (a model) filled the disk before the link was first opened, so the page could not store its marker either. After a restart of the browser it showed a green "Saved up to" and no warning, in 2 of 3 runs. The export exited with 3. No test is marked.
+**Open.** A tester (a model) filled the disk before the link was first opened, so the page could not store its marker either. After a restart of the browser it showed a green "Saved up to" and no warning, in 2 of 3 runs. The export exited with 3.
+Such a browser stores nothing, so its next page equals the first one on a new computer. Only the servers could tell it of the open epoch, which needs a new field in their acknowledgments; that was not built.
+`TestPageNamesALossThatLeftNothingInItsStorage` is marked. Since n-spool1, a loss of only off-air media gives no warning.

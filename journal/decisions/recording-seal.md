@@ -72,7 +72,7 @@ It now excuses a deletion only if it overlaps the time from the backup to the re
 - No file can know of a speaker who begins to publish while offline.
 - If a region loses two disks other than by `recording restore`, and no other region or connected speaker knew of the chunks, it seals the remainder.
   That includes the last second before the loss, and every loss from before this release.
-- A backup knows only its own disk. If its server was stopped for a whole meeting, or its file system refuses a rename too, the command exits with 0 and does not list the meeting.
+- A backup knew only its own disk, until bugs/n-text3.
 - Of seeds 5,002,000 to 5,003,999, none gave a false 0. One gave a false 1, since a restored region's signature listed lost off-air chunks; that is fixed.
   Three gave a false 3 (n-backup3).
-- A region's backup still awaits a speaker who has moved to another region if one of that speaker's streams has no later on-air chunk there.
+- A region's backup awaited a speaker who had moved to another region if one of that speaker's streams had no later on-air chunk there, until bugs/s20.

@@ -110,9 +110,14 @@ func (console *Console) copyPartsNow(serverName string) (struct{}, error) {
 func (console *Console) runPartHandover(ctx context.Context) {
 	for timeutil.SleepUnlessDone(ctx, time.Second) {
 		if console.getLocalStatus().IsDraining {
-			copyProcedure.callAll(ctx, console, console.listSiblings(), console.self.Name) // The next sample repeats a failed copy.
+			console.HandOverParts(ctx) // The next sample repeats a failed copy.
 		}
 	}
+}
+
+// HandOverParts returns once each sibling has copied this server's Parts from its memory, or has failed to, or ctx ends.
+func (console *Console) HandOverParts(ctx context.Context) {
+	copyProcedure.callAll(ctx, console, console.listSiblings(), console.self.Name)
 }
 
 // isDeleted reports whether the report of period went with its meeting's recording. A rehearsal's report

@@ -221,6 +221,9 @@ func (process *Server) drainServer(timeout time.Duration) {
 	process.Logger.Info("server is draining", "timeout", timeout)
 	process.isDraining.Store(true)
 	process.Machines.Drain()
+	if !process.isLastToLeave.Load() { // A stalled disk would lose the figures since the last save.
+		defer startTask(context.Background(), process.console.HandOverParts)()
+	}
 	handoverTime := min(timeout, ingestHandoverDuration)
 	time.Sleep(handoverTime)
 	var remainingCount int

@@ -81,7 +81,7 @@ type fileQueue struct {
 	// the next start what to report.
 	keepsEarlierFiles bool
 	keptNames         []string
-	diskError            string
+	diskError         string
 }
 
 func (queue *fileQueue) startListing(env node.Environment, config Config) {

@@ -56,7 +56,7 @@ func TestPageOnTCPRegainsThePictureAtTheCapAfterServerStalls(t *testing.T) {
 }
 
 func TestTwoComputersOfOneSpeakerRecordEachFrameOnce(t *testing.T) {
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign10", `problems\n  wrong_chunk: .* expected it once\nexpected none$`), 5003095)
+	checkSeedsPass(t, 5003095)
 }
 
 func TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend(t *testing.T) {
@@ -64,5 +64,5 @@ func TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend(t *testing.T) {
 }
 
 func TestOfflineEpochAndASecondProgramRecordEachFrameOnce(t *testing.T) {
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign12", `problems\n  wrong_chunk: .* expected it once\nexpected none$`), 5103137)
+	checkSeedsPass(t, 5103137)
 }

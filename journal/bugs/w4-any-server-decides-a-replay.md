@@ -11,6 +11,7 @@ After `systemctl restart` of the builder, ffmpeg's exit failed the request for g
 
 - A server takes over only if it reaches all but one server of each region, which together have every saved chunk. The server that took the request builds without them only if no server that it reaches has them, so a producer learns of a lost region and can accept the gaps.
 - A server asks those before it whether they reach enough servers. Without that, a tester (a model) saw a cut-off requester publish its partial view, and all wait for a cut-off server.
+  A requester whose export lacked servers comes last too, since heartbeats can pass where HTTP does not.
 - A failure ends the request only if it is about the recording, and the export read that many servers. Any other is logged with the server's name, and the next server builds. That covers a full disk and a missing ffmpeg.
 - A server that is stopping logs nothing.
 - A result says whether its builder lacked servers. Such a result never replaces another, and any other replaces it.

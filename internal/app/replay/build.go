@@ -63,7 +63,7 @@ func (library *Library) buildFiles(ctx context.Context, meeting control.MeetingS
 			return contents, "", err
 		}
 		lacksSources = !summary.IsComplete && !library.hasReadEnoughSources(summary.Servers)
-		if lacksSources && !library.isBuilder(ctx, meeting.Replay) {
+		if lacksSources && library.defersPartialExport(ctx, meeting.Replay) {
 			return contents, "", errBetterBuilder
 		}
 		if !library.acceptsExport(meeting.Replay, summary.Status, lacksSources) {

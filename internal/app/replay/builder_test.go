@@ -76,3 +76,13 @@ func TestFirstServerThatReachesEveryRegionBuilds(t *testing.T) {
 		})
 	}
 }
+
+func TestRequesterWhoseExportLackedSourcesBuildsLast(t *testing.T) {
+	libraries, replay := startLibraries(t, nil), newRequestedReplay(nil)
+	if !libraries[0].defersPartialExport(t.Context(), replay) || libraries[0].isBuilder(t.Context(), replay) || !libraries[1].isBuilder(t.Context(), replay) {
+		t.Error("eu-1 keeps the request, expected it to pass to eu-2")
+	}
+	if libraries[0].defersPartialExport(t.Context(), newRequestedReplay([]string{"eu-2", "eu-3", "us-1", "us-2", "us-3"})) {
+		t.Error("eu-1 defers after all others have failed, expected it to publish with gaps")
+	}
+}

@@ -75,6 +75,8 @@ type Library struct {
 	// progress maps the control.EntryID of a request to the Progress of its build. That of a successful build stays, since
 	// other servers ask for it until they learn the result.
 	progress sync.Map
+	// requestsLackingSources has the IDs, as text, of the requests that this server took and exported without enough sources.
+	requestsLackingSources sync.Map
 	// verificationMutex makes a starting server read one replay at a time.
 	verificationMutex sync.Mutex
 

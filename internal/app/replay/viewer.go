@@ -64,7 +64,7 @@ func (library *Library) Mount(mux *http.ServeMux) {
 	mux.Handle("OPTIONS /api/replay/", httpapi.NoContentHandler)
 	for pattern, handler := range map[string]httpapi.HandlerFunc{
 		PlaybackPath: library.servePlayback, filePathPrefix + "{digest}/{name}": library.serveFile, copyPathPrefix + "{directory}/{name}": library.serveCopy,
-		readinessPath: library.serveReadiness,
+		readinessPathPrefix + "{request}": library.serveReadiness,
 	} {
 		mux.Handle("GET "+pattern, httpapi.AllowCrossOrigin(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 			queue.ServeRequest(handler, writer, request)

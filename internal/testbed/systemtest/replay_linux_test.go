@@ -115,7 +115,7 @@ func TestReplayHasOnlyOnAirMediaAndOutlastsItsMeeting(t *testing.T) {
 	})
 	ticketHolder := viewer
 	_, ticketHolder.Token, _ = strings.Cut(videoPath, "ticket=")
-	for _, path := range []string{"meeting", playbackPath, "recordings/q1", "replay-copy/a/b", "replay-builder", strings.TrimSuffix(videoPath, ticketHolder.Token)} {
+	for _, path := range []string{"meeting", playbackPath, "recordings/q1", "replay-copy/a/b", "replay-builder/a", strings.TrimSuffix(videoPath, ticketHolder.Token)} {
 		waitForStatus(t, ticketHolder, path, http.StatusUnauthorized)
 	}
 	_, removedPath := downloadReplay(t, removedAfterEnd)

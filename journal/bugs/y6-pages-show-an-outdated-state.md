@@ -10,7 +10,7 @@
 | The main picture had the wrong name for 0.5 s | Three timers of 200 ms in turn carried the speaker's ID from the video worker to the label. | A change of speaker is pushed through all three. |
 | "Speaker 3652" | A name comes with the answer to the next report, after the first frames. It also goes before the last ones. | The label is "…" for up to 3 s, and a name outlasts its speaker's stay by as long. |
 | The lobby missed the end, and the end missed the replay | Those pages have no connection. | While visible they ask every 10 to 20 s. The end shows a link to the replay. |
-| A speaker's page said only "Loading" | Failures before the program's first state were dropped. | It says that the servers do not answer. |
+| A speaker's page said only "Loading" | Failures before the program's first state were dropped, and a paused server also holds the page's scripts. | It says that the servers do not answer, after 4 s also without a script. |
 | The list of actions omitted replay commands | They are in the installation's log. | The snapshot keeps them, and the console and the report merge them in. |
 | "Not yet confirmed" stayed | It was the command's first answer. | The page polls the outcome. |
 | Warnings pushed the controls away, "Turn on sound" covered captions, a cue covered the top bar, and columns were cut off at 1,280 px | Layout. | The warnings scroll, captions move above the button, the cue stays below the bar, and cells wrap. |

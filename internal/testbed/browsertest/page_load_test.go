@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"strings"
 	"testing"
 
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
@@ -47,8 +48,10 @@ func TestWHEPPageFinishesLoadingWithNobodyOnAir(t *testing.T) {
 func TestSpeakerPageSaysWhyItIsStillLoading(t *testing.T) {
 	runInParallel(t)
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
+	browser, link := startBrowser(t), issueLink(t, cluster, cluster.AddSpeaker("Ann", 0))
+	browser.openPage(strings.Replace(link, "/#", "/speaker#", 1), "window.fetch = () => new Promise(() => {})").waitForText("#loading", "slow or does not answer")
 	// The servers stop answering once the page has its meeting.
-	speaker := startBrowser(t).openPage(issueLink(t, cluster, cluster.AddSpeaker("Ann", 0)), `const sendRequest = fetch;
+	speaker := browser.openPage(link, `const sendRequest = fetch;
 		window.fetch = (url, options) => window.areServersUp || String(url).endsWith("/api/meeting") ? sendRequest(url, options) : Promise.reject(new TypeError("Failed to fetch"))`)
 	speaker.waitForText("#loading", "The servers do not answer")
 	speaker.execute("areServersUp = true")

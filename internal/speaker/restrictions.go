@@ -57,6 +57,13 @@ func (set *restrictionSet) addFeedback(previous, feedback *speakerwire.Feedback,
 	}
 }
 
+// addStored adds a restriction of the previous start, unless a server has reported it already.
+func (set *restrictionSet) addStored(stored heldRestriction) {
+	if !set.liftedIDs[stored.ID] && !slices.ContainsFunc(set.held, func(held heldRestriction) bool { return held.ID == stored.ID }) {
+		set.held = append(set.held, stored)
+	}
+}
+
 func (set *restrictionSet) liftRestriction(id control.EntryID) {
 	if set.liftedIDs == nil {
 		set.liftedIDs = map[control.EntryID]bool{}

@@ -86,6 +86,8 @@ type Speaker struct {
 	table      *session.Table
 	spool      *spool.Spool
 	epochLinks epochLinks
+	// restrictionFile has a part of stage.restrictions.
+	restrictionFile restrictionFile
 	// links has one element for each server of the region and of its fallback region.
 	links []*serverLink
 	// regionLossTime is when the fallback region is dialed, unless a server of the speaker's own responds before.
@@ -180,6 +182,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	speaker.addLinks()
 	speaker.regionLossTime = now.Add(dialTimeout + minConnectTimeout) // UDP is tried first, and then TCP.
 	speaker.epochLinks.log = epochlog.New(now, env, claims)
+	speaker.loadRestrictions(claims)
 	return speaker
 }
 
@@ -202,6 +205,7 @@ func (speaker *Speaker) HandleTimeout(now clock.Instant) {
 		speaker.limitHeldFrames(now)
 		speaker.writeHeldFrames(now)
 		speaker.updateEpochLinks(now)
+		speaker.storeRestrictions(now)
 		for kind := range speaker.streams {
 			speaker.streams[kind].silence += tickInterval
 		}

@@ -40,6 +40,7 @@ var (
 type directoryDescription struct {
 	segment.Identity
 	// EpochDigests identifies the media that the server holds of the meeting in the query, by default of its current one.
+	// Only a claim of segment.UnnamedDeployment compares them, so a directory that never had that ID omits them.
 	EpochDigests []string `json:"epoch_digests"`
 }
 
@@ -196,8 +197,11 @@ func (claim *Claim) readChunks(ctx context.Context) ranges.Set {
 func NewIdentityHandler(identity segment.Identity, getChunks func(meeting string) ranges.Set) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		writer.Header().Set("Cache-Control", "no-store")
-		digests := getEpochDigests(getChunks(request.URL.Query().Get("meeting")))
-		httpapi.WriteJSON(writer, directoryDescription{Identity: identity, EpochDigests: digests})
+		description := directoryDescription{Identity: identity}
+		if slices.Contains(identity.Deployments, segment.UnnamedDeployment) {
+			description.EpochDigests = getEpochDigests(getChunks(request.URL.Query().Get("meeting")))
+		}
+		httpapi.WriteJSON(writer, description)
 	})
 }
 

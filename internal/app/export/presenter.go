@@ -2,6 +2,7 @@ package export
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"example.com/meshrelay/internal/protocol/media"
@@ -23,7 +24,7 @@ func findPresentingTimes(track Track, kind media.Kind) (times ranges.Set) {
 	return times
 }
 
-// inset is a presenter's camera, which the MP4 shows in a corner during times.
+// inset is a presenter's camera, which the MP4 shows below the screen during times.
 type inset struct {
 	path  string
 	times ranges.Set
@@ -58,6 +59,13 @@ func buildPictureFilter(width, height int, insets []inset, firstInputIndex int) 
 	filter := fmt.Appendf(nil, "[0:v]scale=%d:%d:%s,pad=%[1]d:%d:-1:-1,setsar=1", width, height, keepAspect)
 	if len(insets) > 0 {
 		filter = append(filter, ",fps=30"...) // A still screen has too few frames for a face.
+		var conditions []string
+		for _, camera := range insets {
+			conditions = append(conditions, formatTimeCondition(camera.times))
+		}
+		// The screen shrinks to the rows above the inset.
+		filter = fmt.Appendf(filter, ",split[full][screen];[screen]scale=-2:%d,setsar=1,pad=%d:%d:ow-iw:0[reduced];[full][reduced]overlay=enable='%s'",
+			max(height-height/insetDivisor-marginPixels, 2)&^1, width, height, strings.Join(conditions, "+"))
 	}
 	for index, camera := range insets {
 		filter = fmt.Appendf(filter, "[base%d];[%[1]d:v]scale=%d:%d:%s[inset%[1]d];[base%[1]d][inset%[1]d]", firstInputIndex+index, width/insetDivisor, height/insetDivisor, keepAspect)

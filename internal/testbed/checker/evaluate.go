@@ -58,7 +58,7 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 
 	total := evaluation.selectAudience(scenario.Any, scenario.Any)
 	result := &Result{
-		Violations: map[string]int64{}, Examples: map[string][]Example{}, Regions: map[string]Figures{}, Classes: map[string]Figures{},
+		Regions: map[string]Figures{}, Classes: map[string]Figures{},
 		Total: total.computeFigures(), TotalTimeline: total.buildTimeline("total"), Backbone: evaluation.checkBackbone(),
 		UnsavedChunkCounts: evaluation.countUnsavedChunks(), SpeakerBytes: summary.SpeakerBytes, EmulatorLagP99: summary.EmulatorLag.getPercentile(0.99),
 	}
@@ -86,13 +86,28 @@ func (meeting *Meeting) Evaluate(summary *Summary) *Result {
 		regions = []*audience{total}
 	}
 	result.Events = evaluation.measureRecoveries(regions)
-	for violation, entry := range summary.Violations {
+	result.setViolations(&summary.Violations)
+	return result
+}
+
+// EvaluatePartial is Evaluate for a summary that lacks shards. The result has only the violations that the others counted
+// themselves, since a comparison with an absent log would report every chunk in it.
+func (meeting *Meeting) EvaluatePartial(summary *Summary) *Result {
+	var counted violationLog
+	counted.mergeLog(&summary.Violations)
+	result := meeting.Evaluate(summary)
+	result.setViolations(&counted)
+	return result
+}
+
+func (result *Result) setViolations(log *violationLog) {
+	result.Violations, result.Examples = map[string]int64{}, map[string][]Example{}
+	for violation, entry := range log {
 		name := Violation(violation).String()
 		if result.Violations[name] = entry.Count; entry.Count > 0 {
 			result.Examples[name] = entry.Examples
 		}
 	}
-	return result
 }
 
 func (meeting *Meeting) isServerFed(class uint8) bool {

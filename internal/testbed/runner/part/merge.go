@@ -63,12 +63,15 @@ func Merge(paths []string) (*report.Report, error) {
 	if latest := slices.MaxFunc(parts, func(left, right *Part) int { return cmp.Compare(left.StartDelay, right.StartDelay) }); latest.StartDelay > maxStartDelay {
 		problems = slices.Insert(problems, 0, fmt.Sprintf("worker %d was ready %v after the start time, expected at most %v", latest.Statistics.Worker, latest.StartDelay.Round(time.Millisecond), maxStartDelay))
 	}
+	evaluate := meeting.Evaluate
 	if missing := listMissingWorkers(parts); len(missing) > 0 {
-		problems = slices.Insert(problems, 0, fmt.Sprintf("the parts of %d workers are missing, among them %v", len(missing), missing[:min(len(missing), maxListedCount)]))
+		evaluate = meeting.EvaluatePartial
+		problems = slices.Insert(problems, 0, fmt.Sprintf("the parts of %d workers are missing, among them %v, so the checks that compare workers' records are omitted",
+			len(missing), missing[:min(len(missing), maxListedCount)]))
 	} else if lostShare > maxLostShare {
 		problems = slices.Insert(problems, 0, fmt.Sprintf("real sockets lost %.2f%% of the packets, expected at most %v%%", lostShare*100, maxLostShare*100))
 	}
-	merged := report.New(report.DescribeRun(report.ModeSockets, &source, parts[0].Settings, extra), meeting.Evaluate(summary))
+	merged := report.New(report.DescribeRun(report.ModeSockets, &source, parts[0].Settings, extra), evaluate(summary))
 	for _, problem := range problems[:min(len(problems), maxListedCount)] {
 		merged.MarkInvalid(problem)
 	}

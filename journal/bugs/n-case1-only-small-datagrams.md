@@ -31,3 +31,7 @@ so neither a congested office nor a server's limit counts. Four such rounds move
 | Pad every handshake between agents | A restart of all servers opened 160 links where its test allows 75, and an office's failover stalled. The cause was not traced. |
 
 **Tests.** `TestAttendeeLeavesUDPThatCarriesOnlySmallDatagrams`, `TestAttendeeLeavesUDPThatCarriesProbesButNoHandshake` and `TestOnlyASizeLimitEndsUDP`. The four real agents were not run again.
+
+**Rerun (Z7).** The four real agents played 99.6% to 100% from 25 s on, all on TCP, in each cell of the table above.
+A first rerun gave 0% to 39% for most. Its harness was wrong: a veth pair passes a segmented send as one packet, so the filter dropped the padded probe together with the first small one,
+and 7 of 8 replies never complete a round. `gso_max_segs 1` on the interfaces ends that. The table's figures may have the same error. A wider suspicion of the path was tried before that was found, and removed.

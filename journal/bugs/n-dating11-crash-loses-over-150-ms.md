@@ -33,3 +33,6 @@ restored from a copy made while they were held (campaign seeds 543653 and 910070
 
 Media ahead of the clock is dated after the crash. That is a condition in the manual, and
 `TestMediaAheadOfTheClockIsPublishedWithin150MillisecondsOfItsCaptureTime` replaces the marked test.
+
+**Rerun (Z7).** A real agent without a server was killed 1.2 s into its first frames, and the export lacked at most the last 64 ms in two runs. That part is fixed.
+One whose ffmpeg was 2 s ahead of the clock lost those 2 s. That part is open, and `TestMediaAheadOfTheClockReachesTheSpoolWithin150MillisecondsOfItsArrival` is expected to fail.

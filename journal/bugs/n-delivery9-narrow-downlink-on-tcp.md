@@ -32,3 +32,6 @@ of the runs, the second leaves a recovered link to holds of up to 2 minutes, and
 TCP cannot withdraw what it has accepted, so a fix probably needs a trial that raises its rate in steps.
 
 **Test.** `TestNarrowDownlinkOnTCPKeepsAudio` passes. The emulated TCP lost under 1% of the audio there, much less than the kernel's.
+
+**Rerun (Z7).** Real agents on TCP behind queues of 50 ms, one run: a fall to 600, 1,000 and 1,300 kbit/s cost 0, 0.46 and 0 s of audio. In the next 45 s they lost none and played 14 to 15 frames/s,
+as did one that joined on 600 kbit/s. The loss at the moment of narrowing stays open: `TestDownlinkOnTCPThatNarrowsBehindAShallowQueueKeepsAudio` loses 0.9 s and is expected to fail.

@@ -18,3 +18,6 @@ Whether the narrow agent reached the full level in those runs was not checked.
 **Fix.** None was tried.
 
 **Later.** [A speaker says when it sheds](../decisions/announced-shedding.md) supersedes the status above.
+
+**Rerun (Z7).** With the tester's links on real processes, 9 turns passed from the shedding speaker to the other. The wide agent's longest time without a main frame was 0.46 to 0.67 s,
+each from the pin to the first frame, which includes the playout delay. It then played 30 frames/s. The freeze is gone.

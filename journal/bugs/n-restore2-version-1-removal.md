@@ -31,3 +31,7 @@ So three pairs of histories leave equal files:
 
 The first pair needs no rare fault: a region without speakers, cut off until the speaker was disconnected, left 7 s from after the removal in 4 of 4 exports on real processes.
 Withholding it was tried, and caused n-archive2. The export is whole for the first two pairs, as that of df5f54c was, and withholds for the third.
+
+**Rerun (Z7).** df5f54c recorded the first pair on real processes, and today's servers exported 350 audio frames from after the removal, with exit status 0.
+`TestVersion1RemovalAppliesToASpeakerWhomNoServerMissed` has the first two pairs, and is expected to fail. It replaces the test of the remainder, which had been deleted.
+No rule on these files can pass it together with the unmarked cases. The export would need `speakers.csv` as another input.

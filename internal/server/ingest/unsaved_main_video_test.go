@@ -81,3 +81,22 @@ func TestProgrammeHasTheThumbnailOfASpeakerWithoutMainVideoOnAir(t *testing.T) {
 	}
 	result.checkProgrammeVideo(2, media.ThumbnailVideo, start+2*time.Second, start+8*time.Second)
 }
+
+func TestProgrammeKeepsTheSpeakerWhenSheddingStartsInTheirTurn(t *testing.T) {
+	runOnSeeds(t, "uplink narrows", 3, func(t *testing.T, seed uint64) {
+		config := getSingleRegionConfig(2)
+		config.seed = seed
+		cluster := startMeeting(t, config)
+		start := cluster.command(0, control.Action{Kind: control.PinSpeaker, Speaker: 2}, 5*time.Second)
+		cluster.speakers[2].limitUplink(800e3)
+		narrowTime := cluster.Now
+		cluster.RunFor(12 * time.Second)
+		result := cluster.selectFrames(export.SelectionOptions{}, cluster.servers...)
+		result.checkProgrammeVideo(2, media.ThumbnailVideo, narrowTime+2*time.Second, cluster.Now-2*time.Second)
+		for frame := range result.programme {
+			if frame.stream.Kind != media.Audio && frame.stream.Speaker != 2 && frame.captureTime > start+time.Second {
+				t.Fatalf("the programme has %v, captured at %v, expected only speaker 2", frame.chunkID, frame.captureTime)
+			}
+		}
+	})
+}

@@ -9,10 +9,19 @@ import (
 // getAirState tells whether a frame that is captured now can be on air.
 func (speaker *Speaker) getAirState() recording.AirState {
 	switch state := speaker.stage.state; {
+	case speaker.isEncoderBehindAirEnd():
+		return recording.AirOpen
 	case state.Phase == control.Ended:
 		return recording.AirEnded
 	case speaker.isIdle || speaker.isSuperseded || speaker.stage.isKnown && state.GetMark(media.MainVideo) != media.OnAir:
 		return recording.AirPaused
 	}
 	return recording.AirOpen
+}
+
+// isEncoderBehindAirEnd reports whether a connected encoder can still have a backlog from the last time on air.
+func (speaker *Speaker) isEncoderBehindAirEnd() bool {
+	periods, audio, video := speaker.stage.onAirPeriods[media.MainVideo], &speaker.streams[media.Audio], &speaker.streams[media.MainVideo]
+	return !speaker.isIdle && !speaker.isSuperseded && (audio.isFromEncoder || video.isFromEncoder) && len(periods) > 0 &&
+		max(audio.captureTime, video.captureTime) < periods[len(periods)-1].end
 }

@@ -5,7 +5,11 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/livechunk"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
+	"example.com/meshrelay/internal/speaker"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -51,5 +55,29 @@ func TestOnAirStartFollowsTheCommands(t *testing.T) {
 	fixture.RunFor(time.Second)
 	if start := fixture.speaker.GetStatus(fixture.Now).OnAirStart; start < commandTime || start > fixture.Now {
 		t.Errorf("OnAirStart is %v after the command, expected 0s to 1s", start.Sub(commandTime))
+	}
+}
+
+func TestSpeakerHasNotFinishedWhileItsEncoderIsBehindTheEnd(t *testing.T) {
+	for name, finish := range map[string]func(fixture *fixture){
+		"caught up": func(fixture *fixture) {
+			frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, LatestSourceTime: fixture.Now, Payload: make([]byte, 100)}
+			testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
+		},
+		"disconnected": func(fixture *fixture) { fixture.speaker.SetSourceConnected(fixture.Now, false) },
+	} {
+		fixture := newFixture(t, onAir)
+		fixture.RunFor(time.Second)
+		frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, LatestSourceTime: fixture.Now, Payload: make([]byte, 100)}
+		testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
+		fixture.RunFor(time.Second)
+		fixture.setStage(livechunk.StageState{Phase: control.Ended, IsOnStage: true})
+		fixture.RunFor(3 * time.Second)
+		if state := speaker.GetAirState(fixture.speaker); state != recording.AirOpen || !fixture.speaker.GetStatus(fixture.Now).Recording.IsAirStatePending {
+			t.Errorf("with a backlog the state is %v, expected a pending AirOpen", state)
+		}
+		if finish(fixture); speaker.GetAirState(fixture.speaker) != recording.AirEnded {
+			t.Errorf("once the encoder has %s the state is %v, expected AirEnded", name, speaker.GetAirState(fixture.speaker))
+		}
 	}
 }

@@ -147,6 +147,7 @@ func getUndelayedTime(frame *media.Frame) clock.Instant {
 // getRecordingStatus adds to the spool's status the frames that have yet to reach the spool.
 func (speaker *Speaker) getRecordingStatus(now clock.Instant) spool.Status {
 	status := speaker.spool.GetStatus(now)
+	status.IsAirStatePending = status.IsAirStatePending || (speaker.stage.state.Phase == control.Ended && speaker.isEncoderBehindAirEnd())
 	for kind := range media.RecordedKindCount {
 		if stream := &speaker.streams[kind]; stream.frameTime != 0 && stream.silence < maxDeliveryDelay {
 			status.SavedUpTo = min(status.SavedUpTo, stream.captureTime)

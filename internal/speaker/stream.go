@@ -38,6 +38,8 @@ type stream struct {
 	// captureTime is that of the latest frame. silence is the time since its delivery, without pauses of this program.
 	captureTime clock.Instant
 	silence     time.Duration
+	// isFromEncoder is true if that frame was dated by its arrival, so that older ones can still be on their way.
+	isFromEncoder bool
 	// isLimited is true from a frame above the rate limit until a key frame passes.
 	isLimited bool
 	// isInterrupted is true from a frame that was numbered and not sent live until the next key frame.
@@ -61,6 +63,7 @@ func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame) (isBackl
 		stream.needsKeyFrame = true
 	}
 	stream.frameTime, stream.captureTime, stream.silence = now, getUndelayedTime(frame), 0
+	stream.isFromEncoder = frame.LatestSourceTime != 0
 	age := now.Sub(frame.GetLiveTime())
 	if age >= maxQueueAge {
 		stream.backlogTime = now

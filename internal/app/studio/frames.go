@@ -79,12 +79,23 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
 		GetPlayoutTime:  func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
 		PictureDelay:    output.pictureDelay,
+		ReplacedTime:    output.getReplacedTime(),
 		IsVideoSparse:   isVideoSparse,
 		GetInitialQueue: output.timeline.getInitialQueue,
 		LiveDelay:       output.getSteadyDelay(),
 		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
 		HasVideoBacklog: !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,
 	})
+}
+
+// getReplacedTime returns 0 unless a later picture than the last converted one has arrived.
+func (output *framePublisher) getReplacedTime() clock.Instant {
+	const timestampResolution = 2 * time.Millisecond
+	if output.pictureTime == 0 || output.timeline.getNewestPictureTime()-output.pictureTime < timestampResolution {
+		return 0
+	}
+	earliest, _ := output.timeline.getSourceSpan(output.pictureTime)
+	return earliest
 }
 
 func (output *framePublisher) getSteadyDelay() time.Duration {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 func TestSteadyDelayLeavesTheRecordingUnchanged(t *testing.T) {
@@ -78,4 +80,23 @@ func TestBacklogOfAudioInBurstsLeavesNoDelay(t *testing.T) {
 		test.advanceTime(burstInterval - simulationStep)
 	}
 	test.checkLastDelay(t)
+}
+
+func TestPictureWhoseSuccessorIsInTheTranscoderIsNotRepeatedAsCurrent(t *testing.T) {
+	for _, isHeld := range []bool{false, true} {
+		test := newSimulatedStudio(t)
+		test.pictures, test.frameIntervals[videoTrack] = test.pictures[:1], 3*time.Second
+		test.advanceTime(4 * time.Second)
+		if isHeld {
+			test.transcoders[videoTrack].speedPercent = 0
+		}
+		test.advanceTime(3 * time.Second)
+		test.frameIntervals[videoTrack] = time.Hour
+		test.toggleStage()
+		test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+		test.advanceTime(3 * time.Second)
+		if isAired := test.lastRepetition.GetSourceTime() >= test.getOnAirStart(); test.lastRepetition.CaptureTime == 0 || isAired == isHeld {
+			t.Errorf("with a held picture %t, the repetition at %d is on air %t, expected the opposite", isHeld, test.lastRepetition.CaptureTime, isAired)
+		}
+	}
 }

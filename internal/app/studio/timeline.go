@@ -23,6 +23,8 @@ const (
 	transcodingDelay = 50 * time.Millisecond
 	// maxReorderDelay limits the part of the playout time that waits for B-frames.
 	maxReorderDelay = 500 * time.Millisecond
+	// maxReorderCount is by how many frame intervals H.264 can send a picture ahead.
+	maxReorderCount = 17
 	// maxMuxingDelay limits timeline.muxingDelay.
 	maxMuxingDelay = time.Second
 	// maxBackdating is how long before its connection a frame can be placed in the recording.
@@ -42,6 +44,8 @@ type timeline struct {
 	// newestTime is the greatest decoding time, or 0. It was reached at arrivalTime.
 	newestTime  time.Duration
 	arrivalTime clock.Instant
+	// newestPictureTime is the greatest presentation time of a picture, or 0.
+	newestPictureTime time.Duration
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
 	minOffset time.Duration
 	pace      arrivalPace
@@ -85,7 +89,15 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 		track.previousShift = track.shift
 	}
 	packet.decodingTime += track.shift
-	endTime := packet.decodingTime + packet.presentationOffset + packet.duration
+	presentationOffset := packet.presentationOffset
+	if packet.kind == videoTrack {
+		line.newestPictureTime = max(line.newestPictureTime, packet.decodingTime+presentationOffset)
+		// A file is sent by decoding times, so the first pictures after a pause in its video arrive before that pause.
+		if presentationOffset > max(maxReorderDelay, maxReorderCount*(packet.decodingTime-cmp.Or(track.lastTime, packet.decodingTime))) {
+			presentationOffset = 0
+		}
+	}
+	endTime := packet.decodingTime + presentationOffset + packet.duration
 	offset := time.Duration(arrivalTime) - endTime
 	if line.newestTime == 0 {
 		line.minOffset = offset
@@ -100,7 +112,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	line.addBound(offsetBound{endTime, offset})
 	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), max(line.arrivalTime, arrivalTime)
-	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(packet.presentationOffset, maxSteadyDelay))
+	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(presentationOffset, maxSteadyDelay))
 	line.muxingDelay = max(line.muxingDelay, min(2*packet.duration, maxMuxingDelay))
 }
 
@@ -161,6 +173,12 @@ func (line *timeline) getInitialQueue() rtpinput.InitialQueue {
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
 	return line.initialQueue
+}
+
+func (line *timeline) getNewestPictureTime() time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return line.newestPictureTime
 }
 
 // getLastTime returns the decoding time of the last packet of kind, or 0.

@@ -76,6 +76,8 @@ type simulatedStudio struct {
 	receiver       *rtpinput.Receiver
 	captureTimes   [trackCount][]clock.Instant
 	frames         [trackCount][]media.Frame
+	// lastRepetition is the last repeated key frame of the main video.
+	lastRepetition media.Frame
 	// isAired has, for each of frames, whether gate had it on air when it was published.
 	isAired [trackCount][]bool
 	// liveAges has the time from the live time of each of frames to its publication.
@@ -97,6 +99,9 @@ func newSimulatedStudio(t *testing.T) *simulatedStudio {
 	test.receiver = rtpinput.NewReceiver(rtpinput.Config{GetOnAirStart: test.getOnAirStart, SendFeedback: func(rtcp.Packet) {}, PublishFrame: func(frame media.Frame) {
 		if age := test.now.Sub(frame.GetLiveTime()); frame.Repeat != media.Original && age > time.Second {
 			t.Errorf("a repetition is %v old, expected none within a backlog", age)
+		}
+		if frame.Repeat != media.Original && frame.IsKey && frame.Kind == media.MainVideo {
+			test.lastRepetition = frame
 		}
 		if kind := trackKind(min(frame.Kind, 1)); frame.Repeat == media.Original && frame.Kind != media.ThumbnailVideo {
 			test.frames[kind] = append(test.frames[kind], frame)
@@ -390,5 +395,23 @@ func TestSparsePictureThatIsHeldUntilTheNextIsLive(t *testing.T) {
 	test.checkLiveAges(25 * time.Second)
 	if frames := test.frames[audioTrack]; test.now.Sub(test.captureTimes[audioTrack][len(frames)-1]) > 2*transcodingDelay {
 		t.Errorf("%d of %d audio frames are published, expected that the pictures delay none", len(frames), len(test.captureTimes[audioTrack]))
+	}
+}
+
+func TestReorderedPictureFromAfterAPauseDatesNoAudio(t *testing.T) {
+	const interval, pause = 40 * time.Millisecond, 5 * time.Second
+	line := &timeline{}
+	for mediaTime := time.Duration(0); mediaTime < 3*pause; mediaTime += interval {
+		now, audio, picture := simulationStart.Add(mediaTime), inputPacket{decodingTime: mediaTime}, inputPacket{kind: videoTrack, decodingTime: mediaTime}
+		if mediaTime == pause {
+			picture.presentationOffset = pause
+		}
+		if mediaTime <= pause || mediaTime >= 2*pause {
+			line.addPacket(now, 0, &picture)
+		}
+		line.addPacket(now, 0, &audio)
+		if earliest, latest := line.getSourceSpan(audio.decodingTime); max(now.Sub(earliest), now.Sub(latest)) > maxDatingError {
+			t.Fatalf("at %v, audio is dated from %v to %v after its arrival, expected 0s", mediaTime, earliest.Sub(now), latest.Sub(now))
+		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	maxOpusSampleCount = 5760
 	// audioReorderTimeout repairs packets that swap inside one burst, and delays nothing else audibly.
 	audioReorderTimeout = 5 * time.Millisecond
+	// minOutagePacketCount consecutive losses are an outage of the path, which the video has had too.
+	minOutagePacketCount = 2
 	// A packet whose root mean square frequency is below maxNoiseFrequency, in Hz, has the weight noiseWeight in an average level.
 	// Single levels of such narrow-band noise vary as much as those of speech, and would take the turn.
 	maxNoiseFrequency, noiseWeight = 200, 0.1
@@ -60,6 +62,9 @@ func (receiver *Receiver) drainAudio(now clock.Instant) error {
 			break
 		}
 		receiver.statistics.LostPacketCount += uint64(lostCount)
+		if lostCount >= minOutagePacketCount {
+			receiver.noteMissingPicture(track.previous.arrivalTime) // No later packet of a still picture would show its loss.
+		}
 		if len(packet.Payload) == 0 {
 			continue // A padding packet.
 		}

@@ -22,7 +22,9 @@ type Dating struct {
 	IsVideoSparse bool
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
-	minPlayoutTime  clock.Instant
+	// ReplacedTime is 0, or from when on a picture that the transcoder still holds can have replaced its last one.
+	ReplacedTime   clock.Instant
+	minPlayoutTime clock.Instant
 }
 
 func (dating *Dating) getLatestCaptureTime() clock.Instant {
@@ -35,6 +37,7 @@ func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp ui
 	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
 	receiver.pacer.pictureDelay = dating.PictureDelay
 	receiver.pacer.isSlideStart = dating.IsVideoSparse && now.Sub(receiver.sessionStartTime) < slideStartDuration
+	defer receiver.noteMissingPicture(dating.ReplacedTime)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }
 

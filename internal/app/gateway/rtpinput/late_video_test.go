@@ -49,8 +49,8 @@ func TestVideoAfterAPauseOfAllTracksHasItsTrueTime(t *testing.T) {
 			if offset := first.SourceTime.Sub(startTime.Add(sendDuration)); offset.Abs() > 10*time.Millisecond {
 				t.Errorf("SourceTime of the first resumed frame has an error of %v, expected at most 10ms", offset)
 			}
-			if offset := first.LatestSourceTime.Sub(expectedTime); offset.Abs() > videoInterval {
-				t.Errorf("LatestSourceTime of the first resumed frame has an error of %v, expected at most %v", offset, videoInterval)
+			if offset := first.LatestSourceTime.Sub(expectedTime); offset.Abs() > 10*time.Millisecond {
+				t.Errorf("LatestSourceTime of the first resumed frame has an error of %v, expected at most 10ms", offset)
 			}
 		})
 	}

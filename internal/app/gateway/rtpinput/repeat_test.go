@@ -182,3 +182,20 @@ func TestSwitchToAStillScreenOfFewFramesTakesUnderTwoSeconds(t *testing.T) {
 func TestSwitchToAStillScreenOfOneMegabyteTakesUnderSevenSeconds(t *testing.T) {
 	checkStillScreenArrivesAfterASwitch(t, 28, 7*time.Second)
 }
+
+func TestSlideFromBeforeAnOutageIsNotRepeatedAsCurrent(t *testing.T) {
+	for _, lostCount := range []int{0, 1, 150} {
+		show := newSlideShow(t)
+		show.showSlide(10_000, 3*time.Second)
+		outageTime := show.now
+		for range lostCount {
+			show.audio.packetizeNext()
+			show.advanceTime(audioInterval)
+		}
+		show.waitWithRequests(10 * time.Second)
+		frames := slices.DeleteFunc(show.frames[media.MainVideo], func(frame publishedFrame) bool { return !frame.IsKey })
+		if age := frames[len(frames)-1].GetSourceTime().Sub(outageTime); (age <= 0) != (lostCount > 1) || age < -videoInterval {
+			t.Errorf("after %d lost audio packets, the last repetition is dated %v after them, expected just before them only for an outage", lostCount, age)
+		}
+	}
+}

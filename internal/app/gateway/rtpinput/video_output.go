@@ -1,6 +1,7 @@
 package rtpinput
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -52,12 +53,15 @@ type pictureGroup struct {
 	sizeBytes  int
 	// publishedCount frames have been published, and repeatedCount of them in the running repetition.
 	publishedCount, repeatedCount int
+	// replacedTime is 0, or from when on a picture that has not arrived can have replaced the last frame.
+	replacedTime clock.Instant
 	// restartCount is the restarts since the last complete repetition.
 	restartCount int
 }
 
 func (group *pictureGroup) addFrame(frame media.Frame) {
 	group.frameCount++
+	group.replacedTime = 0
 	group.sizeBytes += len(frame.Payload)
 	if frame.IsKey || (group.frameCount <= media.MaxRepeatFrameCount && group.sizeBytes <= media.MaxRepeatBytes) {
 		group.frames = append(group.frames, frame)
@@ -68,11 +72,18 @@ func (group *pictureGroup) addFrame(frame media.Frame) {
 // at oldestIndex was replaced, so that a slide that was shown only backstage stays off air.
 func (group *pictureGroup) copyFrame(index, oldestIndex int, captureTime clock.Instant) media.Frame {
 	frame := group.frames[index]
-	frame.CaptureTime, frame.SourceTime = captureTime, 0
+	frame.CaptureTime, frame.SourceTime = captureTime, group.replacedTime
 	if oldestIndex+1 < group.frameCount {
 		frame.SourceTime = group.frames[min(oldestIndex+1, len(group.frames)-1)].GetSourceTime()
 	}
 	return frame
+}
+
+// noteMissingPicture records that a picture after the last one can have been captured from sourceTime on.
+func (receiver *Receiver) noteMissingPicture(sourceTime clock.Instant) {
+	for _, group := range [...]*pictureGroup{&receiver.main.group, &receiver.thumbnail.group} {
+		group.replacedTime = cmp.Or(group.replacedTime, sourceTime)
+	}
 }
 
 func newVideoOutput(pacer *pacer, kind media.Kind, bitsPerSecond int) videoOutput {

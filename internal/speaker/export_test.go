@@ -1,0 +1,4 @@
+package speaker
+
+// GetAirState exposes getAirState to the tests.
+var GetAirState = (*Speaker).getAirState

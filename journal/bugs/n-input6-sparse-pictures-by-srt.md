@@ -13,6 +13,6 @@ With ffmpeg as the sender, the pictures are now within 10 ms of their sound in t
 
 **Cost.** A stall in those 10 s stays as a live delay for about a minute, or until the speaker pauses.
 
-**What remains.** ffmpeg's parser still holds one picture. If the sender does not delay its audio as much, attendees see the picture one interval late. The recording is right.
+ffmpeg's parser [releases a picture after 150 ms](outdated-slide-is-repeated.md).
 
 **Tests.** `TestSparsePictureThatIsHeldUntilTheNextIsRecordedAtItsTimestamp`, and `TestAudioInBurstsOfLongPacketsIsRecordedWithoutGaps`, which now checks the live times from the first frame on.

@@ -13,6 +13,10 @@ import (
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
+// pictureTerminator is an H.264 delimiter and a slice with the undefined picture parameter set 255, which the decoder discards.
+// Without the slice, the parser would join the delimiter to the next picture, which would lose its timestamp.
+var pictureTerminator = []byte{0, 0, 0, 1, 0x09, 0xf0, 0, 0, 0, 1, 0x01, 0xc0, 0x20, 0x1f, 0xff, 0xff, 0xff, 0x80}
+
 // readMPEGTSPackets passes the packets of the first video and the first audio stream of input to handlePacket.
 func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(packet inputPacket) error) error {
 	var referenceTicks int64
@@ -32,7 +36,7 @@ func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(p
 			packet.duration = getADTSDuration(packet.payload)
 		case astits.StreamTypeH264Video:
 			units := bytes.Split(packet.payload, []byte{0, 0, 1})
-			packet.format = findPictureFormat(units)
+			packet.format, packet.terminator = findPictureFormat(units), pictureTerminator
 			hasParameterSet = hasParameterSet || packet.format != (pictureFormat{})
 			isKey := packet.format != (pictureFormat{}) || slices.ContainsFunc(units, func(unit []byte) bool { return hasUnitType(unit, h264.NALUTypeIDR) })
 			if isDecodable = hasParameterSet && (isKey || (isDecodable && !received.followsLoss)); !isDecodable {

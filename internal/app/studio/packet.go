@@ -32,6 +32,8 @@ type inputPacket struct {
 	// format is the zero value unless the packet has a sequence parameter set.
 	format  pictureFormat
 	payload []byte
+	// terminator is nil, or a payload that makes ffmpeg's parser release this packet if no other follows.
+	terminator []byte
 	// container writes the packet for ffmpeg.
 	container container
 }

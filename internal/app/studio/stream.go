@@ -15,6 +15,9 @@ import (
 // transcoder does not delay arrivals.
 const maxQueuedBytes, queueLength = 4 * maxPayloadBytes, 4096
 
+// terminatorTimeout is the pause after which a picture gets its inputPacket.terminator.
+const terminatorTimeout = 150 * time.Millisecond
+
 // packetSource passes the packets of a connection to handlePacket, until the connection ends or that fails. transportDelay is
 // how long the protocol has held packet back. Any other error names the reason why the stream is unsupported.
 type packetSource func(ctx context.Context, handlePacket func(packet inputPacket, transportDelay time.Duration) error) error
@@ -78,9 +81,8 @@ func (current *stream) convertPackets(ctx context.Context, connection io.Closer,
 // convertTrack starts a transcoder at the first packet of queue, and another at each change of the picture format or the container.
 func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacket) (err error) {
 	var process *transcoder
-	var config inputPacket
+	var config, previous inputPacket
 	var format pictureFormat
-	var lastContainer container
 	hasMedia := false
 	finishProcess := func() error {
 		if process == nil {
@@ -94,17 +96,12 @@ func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacke
 		return err
 	}
 	for {
-		var packet inputPacket
-		isOpen := false
-		select {
-		case packet, isOpen = <-queue:
-		case <-ctx.Done():
-		}
+		packet, isOpen := receivePacket(ctx, queue, process, previous)
 		if !isOpen {
 			return finishProcess()
 		}
-		if cmp.Or(packet.format, format) != format || packet.container != lastContainer {
-			if format, lastContainer, err = cmp.Or(packet.format, format), packet.container, finishProcess(); err != nil {
+		if cmp.Or(packet.format, format) != format || packet.container != previous.container {
+			if format, err = cmp.Or(packet.format, format), finishProcess(); err != nil {
 				return err
 			}
 		}
@@ -124,6 +121,25 @@ func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacke
 		if err := process.writePacket(packet); err != nil {
 			return cmp.Or(process.finishInput(), err)
 		}
+		previous = packet
 		current.queuedBytes.Release(int64(len(packet.payload)))
+	}
+}
+
+// receivePacket waits for the packet after previous, whose terminator it writes to process in a pause.
+func receivePacket(ctx context.Context, queue <-chan inputPacket, process *transcoder, previous inputPacket) (packet inputPacket, isOpen bool) {
+	var pauseTimeout <-chan time.Time
+	if previous.terminator != nil && len(queue) == 0 {
+		pauseTimeout = time.After(terminatorTimeout)
+	}
+	for {
+		select {
+		case packet, isOpen = <-queue:
+			return packet, isOpen
+		case <-pauseTimeout:
+			_ = process.writePacket(inputPacket{kind: previous.kind, isContinuation: true, payload: previous.terminator}) // The next write fails too.
+		case <-ctx.Done():
+			return inputPacket{}, false
+		}
 	}
 }

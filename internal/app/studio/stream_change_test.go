@@ -110,3 +110,19 @@ func TestCutBeforeAPauseOfTheVideoIsPublished(t *testing.T) {
 		}
 	})
 }
+
+func TestPictureInMPEGTSIsPublishedBeforeTheNextArrives(t *testing.T) {
+	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
+		const pictureCount = 5
+		connection := test.openConnection()
+		for index, packet := range encodePackets(t, fmt.Sprintf("%s-an -r 5 -frames:v %d", sourceOptions, pictureCount), "mpegts") {
+			connection.sendPackets([]inputPacket{packet})
+			test.waitForFrames(media.MainVideo, index+1)
+		}
+		connection.finishStream()
+		frames := test.waitForFrames(media.MainVideo, pictureCount)
+		if distance := frames[pictureCount-1].GetSourceTime().Sub(frames[pictureCount-2].GetSourceTime()); distance < 100*time.Millisecond {
+			t.Errorf("the last two pictures are %v apart, expected about 200ms", distance)
+		}
+	})
+}

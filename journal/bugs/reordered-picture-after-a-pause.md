@@ -11,3 +11,5 @@
 **Cost.** None known. A pause of under 0.6 s still has that effect, by its own length.
 
 **Test.** `TestReorderedPictureFromAfterAPauseDatesNoAudio`.
+
+**What remains.** A file with B-frames is still dated early by its ordinary reordering: 0.45 s at 5 pictures a second by SRT. That bound is right for a live source, which cannot send a picture before it captures it.

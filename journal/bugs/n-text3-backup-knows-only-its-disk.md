@@ -16,6 +16,10 @@ revocations, erasures, deletions, planned meetings, the questions of a waiting m
 - A copy that lacks a sibling's text gets a record that lists it. The record replicates like any other, so an export exits with 1 until some source has that text.
 - Without a seal of the text, an export needs all directories of the region: a directory does not record whether its text was stale.
 
+**A tester (a model) of this fix found two more.** During a rehearsal the siblings refused the request, so a whole backup exited with 3; the test had passed by reading their directories on the same host.
+And a stopped server's backup exited with 0 without the later resend of a speaker who had been on air only offline. The copy's seal now gets the chunks in its siblings' seals,
+so it exits with 1, also after a restore (`TestBackupWithoutALateResendIsIncompleteAlsoAfterARestore`).
+
 **Rejected.** A note at an orderly stop that the server was current: the others can start later without it, and its disk is then the same.
 
 **Cost.** With three servers on separate hosts, a backup exits with 3 while the other two are stopped or unreachable, also if it is whole. A sibling of an earlier release counts as not read.

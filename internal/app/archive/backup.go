@@ -85,6 +85,7 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 	job.addKnownMeetings()
 	for _, id := range slices.Sorted(maps.Keys(job.meetings)) {
 		job.meetings[id].voidOutdatedSeal(earlierDigests[getControlFileName(id)])
+		job.addSiblingChunks(id)
 		job.checkMeeting(id)
 		if err := job.writeLedger(id); err != nil {
 			return Verdict{}, err

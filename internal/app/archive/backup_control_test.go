@@ -8,6 +8,8 @@ import (
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -58,5 +60,29 @@ func TestBackupWithoutTheTextOfASiblingIsUnverified(t *testing.T) {
 		if err != nil || verdict.Status != expected || isNamed != (expected == archive.Unverified) {
 			t.Errorf("the backup is %+v with the error %v if a sibling has the text %v, expected the status %s", verdict, err, vector, expected)
 		}
+	}
+}
+
+func TestBackupWithoutALateResendIsIncompleteAlsoAfterARestore(t *testing.T) {
+	refillers, servers := startRefillers(t, 2, 2)
+	servers[0].Close()
+	stopped := refillers[0]
+	files, identity := stopped.Files.(fstest.MapFS), segment.NewIdentity(stopped.Deployment, stopped.ID)
+	files[segment.IdentityFileName] = &fstest.MapFile{Data: segment.EncodeIdentity(identity)}
+	region, name := segment.GetSignerID(identity.GetRegionName()), segment.FileName{Meeting: segment.GetMeetingID("earlier"), Type: segment.LedgerFile}.String()
+	ledger := segment.Ledger{Seal: segment.Seal{Generation: segment.EndedGeneration, Signers: []segment.SignerID{region}}}
+	files[name] = &fstest.MapFile{Data: segment.EncodeLedger(ledger)}
+	ledger.Seal.MergeSeal(segment.Seal{Origins: []segment.Origin{{Region: region, Chunks: ranges.Set{{Stream: media.StreamID{Speaker: 1, Epoch: 1}, End: 5}}}}})
+	refillers[1].Files.(fstest.MapFS)[name] = &fstest.MapFile{Data: segment.EncodeLedger(ledger)}
+	logs, err := stopped.FetchSiblingLogs(t.Context())
+	testutil.CheckNoError(t, err)
+	for _, options := range []archive.CopyOptions{{Siblings: logs}, {IsRestore: true}} {
+		copied := fstest.MapFS{}
+		options.Source, options.WriteFile = files, func(path string, data []byte) error { copied[path] = &fstest.MapFile{Data: data}; return nil }
+		verdict, err := archive.CopyDirectory(t.Context(), options)
+		if err != nil || verdict.Status != archive.Incomplete || !strings.Contains(strings.Join(verdict.Problems, "\n"), "lacks 5 acknowledged chunks") {
+			t.Errorf("the copy is %+v with the error %v if IsRestore is %t, expected 5 missing chunks", verdict, err, options.IsRestore)
+		}
+		files = copied
 	}
 }

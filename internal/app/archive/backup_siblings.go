@@ -24,6 +24,8 @@ const siblingTimeout = 5 * time.Second
 type SiblingLogs struct {
 	// logs has the union of their control logs, by file name.
 	logs map[string]heldLog
+	// origins has the segment.Seal.Origins of all their ledgers of each meeting.
+	origins map[segment.MeetingID][]segment.Origin
 	// text has the union of their captions, questions and votes. No seal lists a decision from after a meeting's end.
 	text textlog.Holdings
 	// reports has, by path, the contents of each report that is absent or older in the data directory.
@@ -66,7 +68,8 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 		_, ownError = own.fetchHoldings(ctx) // The request makes a running server save its report.
 	}
 	requests.Wait()
-	logs, sequences := SiblingLogs{logs: map[string]heldLog{}, text: textlog.Holdings{}, reports: map[string]fetchedReport{}}, readReportSequences(refiller.Files)
+	logs := SiblingLogs{logs: map[string]heldLog{}, origins: map[segment.MeetingID][]segment.Origin{}, text: textlog.Holdings{}, reports: map[string]fetchedReport{}}
+	sequences := readReportSequences(refiller.Files)
 	unreadCount, hasOutdatedSibling := 0, false
 	for index, answer := range answers {
 		if answer.err == nil {
@@ -101,6 +104,10 @@ func (refiller *Refiller) fetchAnswer(ctx context.Context, sibling ServerSource)
 // addAnswer also fetches each report that is later than in sequences, which it updates.
 func (logs *SiblingLogs) addAnswer(ctx context.Context, answer siblingAnswer, sequences map[string]uint64) error {
 	logs.text.AddHoldings(answer.held.Text)
+	for id, data := range answer.held.Ledgers {
+		ledger, _ := segment.ParseLedger(data) // A damaged ledger states nothing.
+		logs.origins[id] = append(logs.origins[id], ledger.Seal.Origins...)
+	}
 	for name, log := range answer.held.Logs {
 		if known := logs.logs[name]; known.Meeting != "" {
 			log.Meeting = known.Meeting
@@ -144,6 +151,14 @@ func (logs *SiblingLogs) waitForCommands(ctx context.Context, files fs.FS) {
 		if !slices.ContainsFunc(slices.Collect(maps.Keys(logs.logs)), func(name string) bool { return logs.countLackedCommands(name, held[name].IDs) > 0 }) {
 			return
 		}
+	}
+}
+
+// addSiblingChunks adds to a seal of the copy what the region has recorded since, so that its lack shows also after a restore.
+func (job *directoryCopy) addSiblingChunks(id segment.MeetingID) {
+	if seal := &job.meetings[id].ledger.Seal; hasSignature(*seal, job.region) {
+		isOfOtherRegion := func(origin segment.Origin) bool { return origin.Region != segment.GetSignerID(job.region) }
+		seal.MergeSeal(segment.Seal{Origins: slices.DeleteFunc(slices.Clone(job.Siblings.origins[id]), isOfOtherRegion)})
 	}
 }
 

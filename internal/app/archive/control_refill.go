@@ -74,7 +74,7 @@ func (refiller *Refiller) ServeControlLogs(writer http.ResponseWriter, request *
 		httpapi.WriteJSON(writer, listing)
 		return nil
 	}
-	if name == holdingsName || isReportPath(name) {
+	if IsHoldingsPath(ControlRefillPath + name) {
 		return refiller.serveHoldings(writer, request, name)
 	}
 	if !control.IsFileName(name) {

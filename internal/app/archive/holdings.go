@@ -7,11 +7,13 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"strings"
 
 	"example.com/meshrelay/internal/app/console/statistics"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/recording/segment"
 )
 
 const (
@@ -23,10 +25,12 @@ const (
 	holdingsName = "holdings"
 )
 
-// holdings describes what a data directory has besides the chunks, which the seals list.
+// holdings describes what a data directory has.
 type holdings struct {
 	// Logs has the intact entries of each control log, by file name.
 	Logs map[string]heldLog `json:"logs"`
+	// Ledgers has the contents of each ledger. A late resend adds chunks to its seal.
+	Ledgers map[segment.MeetingID][]byte `json:"ledgers"`
 	// Text is as textlog.Store.GetSubmissions.
 	Text textlog.Holdings `json:"text"`
 	// Reports has the statistics.Header.Sequence of each intact report, by path.
@@ -80,10 +84,21 @@ func readReportSequences(files fs.FS) map[string]uint64 {
 	return sequences
 }
 
+func readLedgers(files fs.FS) map[segment.MeetingID][]byte {
+	ledgers := map[segment.MeetingID][]byte{}
+	paths, _ := fs.Glob(files, "rec-*."+string(segment.LedgerFile)) // The pattern is valid.
+	for _, ledgerPath := range paths {
+		if name, isValid := segment.ParseFileName(ledgerPath); isValid {
+			ledgers[name.Meeting], _ = fs.ReadFile(files, ledgerPath) // A backup of that directory reports an unreadable file.
+		}
+	}
+	return ledgers
+}
+
 // readHoldings omits holdings.Text, which a running server has in memory.
 func readHoldings(files fs.FS) holdings {
 	_, err := fs.Stat(files, OutdatedMarkerName)
-	return holdings{Logs: readHeldLogs(files), Reports: readReportSequences(files), IsOutdated: !errors.Is(err, fs.ErrNotExist)}
+	return holdings{Logs: readHeldLogs(files), Ledgers: readLedgers(files), Reports: readReportSequences(files), IsOutdated: !errors.Is(err, fs.ErrNotExist)}
 }
 
 func (source DirectorySource) fetchHoldings(context.Context) (held holdings, err error) {
@@ -109,6 +124,12 @@ func (source ServerSource) fetchReport(ctx context.Context, reportPath string) (
 
 func isReportPath(name string) bool {
 	return fs.ValidPath(name) && path.Dir(name) == ReportDirectoryName
+}
+
+// IsHoldingsPath reports whether urlPath is that of a backup's request, which a server also answers during a rehearsal.
+func IsHoldingsPath(urlPath string) bool {
+	name, isBelow := strings.CutPrefix(urlPath, ControlRefillPath)
+	return isBelow && (name == holdingsName || isReportPath(name))
 }
 
 // serveHoldings answers a backup in this server's region. name is holdingsName or the path of a report.

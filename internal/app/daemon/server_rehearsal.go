@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
 	"example.com/meshrelay/internal/app/httpapi"
@@ -39,7 +40,7 @@ func (process *Server) getHandler() http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		claims, err := auth.ReadClaims(httpapi.GetBearerToken(request))
 		isForMeeting := err == nil && claims.Role != auth.Relay && claims.Meeting != process.Config.Deployment.Meeting && claims.Meeting != config.RehearsalTokenMeeting
-		if isForMeeting && !strings.HasPrefix(request.URL.Path, console.APIPathPrefix) {
+		if isForMeeting && !strings.HasPrefix(request.URL.Path, console.APIPathPrefix) && !archive.IsHoldingsPath(request.URL.Path) {
 			refuse.ServeHTTP(writer, request)
 			return
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -196,7 +197,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 
 // findClosedSources returns the epochs of each program of which a later start has read the spool. That start reports only the streams
 // that were in the spool, and the other epochs were saved. Two epochs in one report are of one program.
-// A speaker in restored closes only the epochs that it has resent.
+// A speaker in restored closes only the epochs that it has resent, and those that had ended at a report, which has all their on-air chunks.
 func (extent *Extent) findClosedSources(restored RestoredSpeakers) map[Source]bool {
 	isClosed := map[Source]bool{}
 	for _, part := range extent.reported[airClosed] {
@@ -204,14 +205,15 @@ func (extent *Extent) findClosedSources(restored RestoredSpeakers) map[Source]bo
 			isClosed[GetSource(part.Stream)] = true
 		}
 	}
-	isClosedByProgram := func(part ranges.Range) bool {
-		return isClosed[GetSource(part.Stream)] && !restored.HasSpeaker(part.Stream.Speaker)
-	}
 	for previousCount := 0; previousCount < len(isClosed); {
 		previousCount = len(isClosed)
 		for _, open := range extent.openReports {
-			if slices.ContainsFunc(open, isClosedByProgram) {
-				for _, part := range open {
+			if !slices.ContainsFunc(open, func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }) {
+				continue
+			}
+			latest := slices.MaxFunc(open, func(left, right ranges.Range) int { return cmp.Compare(left.Stream.Epoch, right.Stream.Epoch) })
+			for _, part := range open {
+				if part.Stream.Epoch != latest.Stream.Epoch || !restored.HasSpeaker(part.Stream.Speaker) {
 					isClosed[GetSource(part.Stream)] = true
 				}
 			}

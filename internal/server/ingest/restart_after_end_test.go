@@ -67,3 +67,20 @@ func TestSecondCrashSoonAfterARestartLeavesNoOpenEpoch(t *testing.T) {
 		})
 	}
 }
+
+func TestResendAfterARestoreClosesTheEarlierEpochsOfItsProgram(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher, hasReconnected := cluster.speakers[1], false
+	publisher.filterFrame = func(frame *media.Frame) bool {
+		frame.StartsEpoch, hasReconnected = !hasReconnected, true
+		return true
+	}
+	cluster.RunFor(22 * time.Second) // The spool then has no file of the first epoch.
+	publisher.setOffline(true)
+	cluster.RunFor(3 * time.Second)
+	publisher.killProcess()
+	cluster.command(0, endMeeting, 3*time.Second)
+	cluster.restoreFirstRegion(cluster.copyBackups(cluster.takeBackups(), true))
+	publisher.startIdleProgram(2 * resendTime)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+}

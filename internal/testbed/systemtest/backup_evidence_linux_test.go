@@ -126,5 +126,8 @@ func TestBackupDuringARehearsalComparesTheMeetings(t *testing.T) {
 			return len(paths) > 0
 		})
 	}
+	for _, name := range []string{"lab-2", "lab-3"} { // The backup then finds their directories no more than those of other hosts.
+		testutil.CheckNoError(t, os.Remove(config.GetServerConfigPath(meeting.directory, name)))
+	}
 	meeting.checkBackup(t, "lab-1", 0, "Backed up")
 }

@@ -8,6 +8,9 @@ import (
 // EmptySpoolKind is that of no recorded stream. In OnAirReport.EarlierChunks it names an epoch whose start left nothing in the spool.
 const EmptySpoolKind = media.Kind(media.RecordedKindCount)
 
+// LostSpoolCounter is the counter of EmptySpoolKind which instead states that the start of that epoch, or an earlier one, has lost on-air media.
+const LostSpoolCounter = 1
+
 // AirState tells whether a speaker's program can have on-air chunks beyond those of an OnAirReport.
 type AirState uint8
 

@@ -153,6 +153,10 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 
 func isEmptySpoolMark(part ranges.Range) bool { return part.Stream.Kind == recording.EmptySpoolKind }
 
+func isLossMark(part ranges.Range) bool {
+	return isEmptySpoolMark(part) && part.End > recording.LostSpoolCounter
+}
+
 // RestoredSpeakers has the speakers who were unfinished or absent in a backup that was restored. The servers can have saved more of
 // their media after that backup, so a spool without it proves nothing.
 type RestoredSpeakers interface {
@@ -186,6 +190,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 			unfinished.AddSet(slices.DeleteFunc(open.GetDifference(paused), func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }))
 		}
 	}
+	unfinished.AddSet(slices.DeleteFunc(slices.Clone(extent.reported[airClosed]), func(part ranges.Range) bool { return !isLossMark(part) }))
 	for _, part := range unfinished {
 		if !IsHistoryStream(part.Stream) {
 			sources = append(sources, GetSource(part.Stream))
@@ -201,7 +206,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 func (extent *Extent) findClosedSources(restored RestoredSpeakers) map[Source]bool {
 	isClosed := map[Source]bool{}
 	for _, part := range extent.reported[airClosed] {
-		if !isEmptySpoolMark(part) || !restored.HasSpeaker(part.Stream.Speaker) {
+		if !isEmptySpoolMark(part) || !isLossMark(part) && !restored.HasSpeaker(part.Stream.Speaker) {
 			isClosed[GetSource(part.Stream)] = true
 		}
 	}

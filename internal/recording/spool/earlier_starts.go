@@ -1,6 +1,7 @@
 package spool
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -36,6 +37,16 @@ func (spool *Spool) getEarlierChunks() ranges.Set {
 		}
 	}
 	return chunks
+}
+
+// getLossMark replaces getEarlierChunks after a loss, which can be that of an epoch of which no server knows.
+func (spool *Spool) getLossMark() (mark ranges.Set) {
+	epoch := media.NewEpoch(0, 1) // A full disk can also lack the epoch log.
+	if spool.config.GetPreviousEpoch != nil {
+		epoch = cmp.Or(spool.config.GetPreviousEpoch(), epoch)
+	}
+	mark.AddCounter(media.StreamID{Speaker: spool.config.Speaker, Epoch: epoch, Kind: recording.EmptySpoolKind}, recording.LostSpoolCounter)
+	return mark
 }
 
 // HasEarlierChunks reports whether chunks of an earlier start, or from before startTime, can be unsaved.

@@ -102,7 +102,9 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 		return report
 	}
 	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.getEarlierChunks()}
-	if spool.config.HasEarlierLoss || spool.files.hasUnreadEarlierFile {
+	if spool.config.HasEarlierLoss {
+		report.EarlierChunks = spool.getLossMark()
+	} else if spool.files.hasUnreadEarlierFile {
 		report.EarlierChunks = nil
 	}
 	if spool.files.hasUnreadFiles() {

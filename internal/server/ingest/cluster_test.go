@@ -78,6 +78,8 @@ type testServer struct {
 }
 
 type testSpeaker struct {
+	// hasEarlierLoss is that of the next start.
+	hasEarlierLoss bool
 	host
 	cluster *cluster
 	id      media.SpeakerID
@@ -238,6 +240,7 @@ func (publisher *testSpeaker) startProgram() {
 	publisher.startProcess(func(now clock.Instant, env node.Environment) node.Machine {
 		publisher.machine = speaker.New(now, env, speaker.Config{
 			Deployment: cluster.deployment, Region: publisher.region, Token: publisher.token, Settings: cluster.config.settings, Observer: publisher, Player: publisher,
+			HasEarlierLoss:    publisher.hasEarlierLoss,
 			RestartRepetition: func(kind media.Kind) { publisher.restartCounts[kind]++ },
 			RequestKeyFrame: func(_ clock.Instant, kind media.Kind) {
 				if publisher.keyRequestCounts[kind]++; !publisher.ignoresKeyRequests {

@@ -1,12 +1,16 @@
 package ingest_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/base/record"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // startIdleProgram starts a program without a source, and runs it for duration.
@@ -83,4 +87,35 @@ func TestResendAfterARestoreClosesTheEarlierEpochsOfItsProgram(t *testing.T) {
 	cluster.restoreFirstRegion(cluster.copyBackups(cluster.takeBackups(), true))
 	publisher.startIdleProgram(2 * resendTime)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+}
+
+func TestStartThatKnowsOfALossDoesNotClearAnAbsentSpeaker(t *testing.T) {
+	for name, isUnreadable := range map[string]bool{"full disk": false, "unreadable spool": true} {
+		t.Run(name, func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			publisher := cluster.speakers[1]
+			cluster.command(0, moveBackstage, time.Second)
+			publisher.restartOffline()
+			cluster.command(0, moveOnStage, 5*time.Second)
+			publisher.killProcess()
+			cluster.command(0, endMeeting, 2*time.Second)
+			files := publisher.disk.TakeSnapshot()
+			for name := range files {
+				if strings.HasSuffix(name, ".seg") {
+					if files[name] = (record.Format{Magic: "MRSG", Version: 99}).AppendHeader(nil, 1); !isUnreadable {
+						delete(files, name)
+					}
+				}
+			}
+			publisher.disk.RestoreSnapshot(files)
+			publisher.hasEarlierLoss = !isUnreadable
+			publisher.startIdleProgram(2 * resendTime)
+			if isUnreadable {
+				cluster.t = knownbug.ExpectFailure(t, "n-spool4", `^the backup of server 0 is \{Status:complete `)
+			}
+			cluster.checkBackupStatus(0, archive.Unverified)
+			cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "speaker-1"}, 2*time.Second)
+			cluster.checkBackupStatus(0, archive.Complete)
+		})
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -36,4 +37,9 @@ func TestOutageSeedsDrawFallbackRegionsOfficesAndAccessFaults(t *testing.T) {
 			t.Errorf("100 seeds drew no %s, expected some", kind)
 		}
 	}
+}
+
+func TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage1", `problems\n  wrong_export_status: .* export has every saved chunk, and is not complete .*\nexpected none$`), 6001214)
 }

@@ -1,0 +1,18 @@
+# n-outage1: what the first runs of the outage seeds showed
+
+**Found by** 278 trials of the campaign (from 6001000 and 6002000), and 28 workloads of up to 200 attendees (from 1001000). Earlier runs found [two floors](x4-home-servers-unreachable.md),
+[n-fallback2](n-fallback2-pages-leave-a-working-region.md) and [n-fallback3](n-fallback3-restarted-regions-swap-group-counts.md).
+
+**Open.** In seed 6001214, a speaker cannot reach its servers across the end and a backup, and restarts; that backup is then restored. The export has every saved chunk, and still asks
+for that speaker's computer. It was not traced. `TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn` is marked.
+
+**Four trials fail where the checker assumes that participants use their own region.** That is inferred from their reduced faults. The checker is unchanged, so these seeds still fail.
+
+| Seed | Violation | What happened |
+| --- | --- | --- |
+| 6001067, 6001127 | `off_air_played` for under 70 ms | A command is given in the attendees' own region while they play from the fallback region, which gets it one delay later. |
+| 6001167 | `off_air_played` for seconds | A speaker hears only its fallback region, which a partition keeps from the end. That region's attendees play the speaker until the end arrives. |
+| 6002048 | `saved_chunk_lost` | The fallback region is restored from a backup, and loses the 0.7 s that it saved for a guest speaker afterwards. The export names them. |
+
+**Workloads.** 15 of 28 failed, with and without a fallback region. Thirteen only missed a quality limit, one of them also that of audio (98.5%). Two of those without main video lacked it before their faults too.
+Seed 1001008 has n-fallback2, and 1001036 exceeds the cap in 25 windows.

@@ -10,6 +10,9 @@
 
 **Cost.** A loss in an offline start counts also if the speaker was backstage. The mark uses an existing field.
 
-**Open.** If every spool file of such a speaker is unreadable, the export still exits with 0 until a later start has read them. That start would have to withdraw the mark, and reports only grow. It was not built.
+A start after the end takes its epoch (n-spool2) only once it has read the whole spool. Without that, n-spool2 had made an unreadable spool clear the speaker
+(`TestStartAfterTheEndWithAnUnreadableSpoolClearsNoAbsentSpeaker`).
+
+**Open.** If every spool file of such a speaker is unreadable, and the lost start was offline or the next one precedes the end, the export still exits with 0 until a later start has read them. That start would have to withdraw the mark, and reports only grow. It was not built.
 
 **Test.** `TestStartThatKnowsOfALossDoesNotClearAnAbsentSpeaker`, whose unreadable case is marked.

@@ -20,3 +20,5 @@ Moving the guest backstage and revoking later was rejected: the guest would hear
 **Fix of the closed tab.** A guest's speaker page stores its request for the resend worker until the turn has finished, and the attendee page of that origin passes it on, also after the meeting's end.
 Leading the link back to the speaker page was rejected: a second tab for watching would become a speaker page. The guest's token, which lasts at most 3 hours, is then in `localStorage`.
 A guest who uses another browser or returns later still needs the removal. `TestAttendeePageSendsWhatAGuestsKilledTabHasLeft` shows it.
+
+**Open.** A tester (a model) killed the whole browser within the first half minute of a turn. Chromium had not yet written `localStorage`, so nothing resent the spool, and the export exited with 3. IndexedDB would be durable at once; that was not built.

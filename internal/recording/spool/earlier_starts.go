@@ -49,6 +49,11 @@ func (spool *Spool) getLossMark() (mark ranges.Set) {
 	return mark
 }
 
+// HasReadEarlierFiles reports whether every file of the earlier starts was read without an error.
+func (spool *Spool) HasReadEarlierFiles() bool {
+	return spool.air.hasReadSpool && !spool.files.hasUnreadEarlierFile
+}
+
 // HasEarlierChunks reports whether chunks of an earlier start, or from before startTime, can be unsaved.
 func (spool *Spool) HasEarlierChunks(now, startTime clock.Instant) bool {
 	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)

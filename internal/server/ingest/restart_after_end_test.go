@@ -1,6 +1,8 @@
 package ingest_test
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,6 +55,21 @@ func TestStartAfterTheEndClearsAnAbsentSpeaker(t *testing.T) {
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, absentSpeakerProblem)
 	publisher.startIdleProgram(2 * resendTime)
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Complete, "")
+}
+
+func TestStartAfterTheEndWithAnUnreadableSpoolClearsNoAbsentSpeaker(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	cluster.command(0, moveBackstage, 2*time.Second)
+	publisher.killProcess()
+	cluster.RunFor(2 * time.Second)
+	cluster.command(0, moveOnStage, 2*time.Second)
+	cluster.command(0, endMeeting, 2*time.Second)
+	files := publisher.disk.TakeSnapshot()
+	files[slices.Max(slices.Collect(maps.Keys(files)))] = record.Format{Magic: "MRSG", Version: 99}.AppendHeader(nil, 1)
+	publisher.disk.RestoreSnapshot(files)
+	publisher.startIdleProgram(2 * resendTime)
+	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, absentSpeakerProblem)
 }
 
 func TestSecondCrashSoonAfterARestartLeavesNoOpenEpoch(t *testing.T) {

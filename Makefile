@@ -28,6 +28,7 @@ test: test-tools
 	go test -timeout 30m $$(go list ./... | grep -Ev '$(REAL_TIME_PATTERN)')
 	go test -timeout 30m ./internal/testbed/campaign -run CatchesPlantedBugs -planted
 	go test -timeout 30m -count 1 ./internal/testbed/runner
+	go test -timeout 5m -count 1 ./internal/testbed/promisetest -run EgressNearTheRatio -promises
 	go test -timeout 60m -p $(REAL_TIME_JOB_COUNT) -count 1 $$(go list ./... | grep -E '$(REAL_TIME_PATTERN)' | grep -v /runner)
 
 test-tools:

@@ -88,7 +88,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Cell {
 	cell := &Cell{cellState: shared, nextTick: now.Add(tickInterval)}
 	cell.gate = &egressGate{cellState: shared, Network: env.Network}
 	cell.streams = &streamMeter{cellState: shared, gate: cell.gate}
-	cell.planner = &loadPlanner{cellState: shared, gate: cell.gate, streams: cell.streams, efficiency: 1, meetingRate: math.Inf(1)}
+	cell.planner = &loadPlanner{cellState: shared, gate: cell.gate, streams: cell.streams, efficiency: 1, meetingRate: math.Inf(1), ration: videoRation{cellState: shared}}
 	cell.audience = &audience{cellState: shared, sites: map[string]*SiteStatistics{}}
 	cell.timeline = &timelineSigner{cellState: shared}
 	cell.assigner = &assigner{cellState: shared}
@@ -114,9 +114,10 @@ func (cell *Cell) resumeAfterFreeze(freezeTime clock.Instant) {
 		if attendee.isMoving(freezeTime) {
 			attendee.moveTime = cell.now
 		}
-		cell.noteVideoGap(attendee)
+		attendee.noteVideoGap(cell.region.ToRegionTime(cell.now).Add(-maxBacklogAge))
 	}
 	cell.gate.lastAudioSeedDrop = cell.now
+	cell.planner.noteInterruption(freezeTime)
 	cell.planner.updateFunding()
 }
 
@@ -159,6 +160,7 @@ func (cell *Cell) runTick() {
 	cell.store.ExpireMedia(cell.region.ToRegionTime(cell.now))
 	cell.planner.deliveredRate, cell.planner.reportCount = cell.ledger.AdvanceSlot(cell.now)
 	cell.planner.updateFunding()
+	cell.planner.ration.updateSelection(cell.planner.funding.state == funded)
 	cell.publishUsage()
 	if cell.tickCount%ticksPerSecond == 0 {
 		cell.planner.updateForecast()

@@ -87,7 +87,7 @@ func (feeder *feeder) updateExcerptSavings() {
 func (rescuer *rescuer) lacksAllVideo(attendee *client) bool {
 	if attendee.member != nil {
 		return attendee.member.GetReachability() == wire.Blocked && !attendee.member.HasSiteNeighbor() && attendee.height == 0 &&
-			(rescuer.budget.IsVideoBlocked(rescuer.now) || rescuer.planner.funding.isAwaitingCredit())
+			(rescuer.budget.IsVideoBlocked(rescuer.now) || rescuer.planner.funding.isAwaitingCredit() || rescuer.planner.ration.isShort)
 	}
 	return attendee.isServerFed && attendee.height == 0 && attendee.wasVideoLeaseRefused && attendee.granted&^stripe.Manifests == 0
 }

@@ -59,8 +59,9 @@ type subscription struct {
 	demandExpiry clock.Instant
 	// pushEnd is the time until which the client is sent audio that it has not demanded.
 	pushEnd clock.Instant
-	// videoGapEnd is the region time before which the client and its subtree lack all video.
-	videoGapEnd clock.Instant
+	// videoGapEnds holds, for each class of stripes, the region time before which the client and its subtree lack that video.
+	videoGapEnds [stripe.LevelCount]clock.Instant
+	rationShare
 	// lastUnpaidTime is when the budget last failed to pay for a planned chunk.
 	lastUnpaidTime clock.Instant
 	videoPacer     peerlink.VideoPacer
@@ -146,6 +147,7 @@ func (feeder *feeder) countPublished(entry *store.Entry) {
 		feeder.keyFrames.noteKeyFrame(entry)
 	}
 	if header.Index == 0 {
+		noteCaptureTime(feeder.newestFrames[:], entry)
 		feeder.tracker.NoteFrame(entry.Channels, int(header.Count)*len(payload))
 	}
 	for level := range stripe.Level(stripe.LevelCount) {
@@ -158,6 +160,7 @@ func (feeder *feeder) countPublished(entry *store.Entry) {
 func (feeder *feeder) feedClient(attendee *client, record *store.Record, isActive bool) {
 	wasSuspended := attendee.isSuspended
 	if attendee.isSuspended = attendee.link.LastReceive < feeder.resumeTime; attendee.isSuspended {
+		feeder.queueItems(attendee)
 		return
 	}
 	unsentBytes, lacksDigests := feeder.getUnsentBytes(attendee), feeder.rescuer.lacksAllVideo(attendee)
@@ -189,6 +192,24 @@ func (feeder *feeder) feedClient(attendee *client, record *store.Record, isActiv
 	}
 }
 
+// queueItems keeps the video of the batch for a suspended client. The first key frame after a freeze can precede its next packet.
+func (feeder *feeder) queueItems(attendee *client) {
+	for _, item := range feeder.items {
+		if item.stripes&attendee.granted != 0 && len(attendee.backlog) < maxBacklogCount {
+			attendee.backlog = append(attendee.backlog, item.key)
+		}
+	}
+}
+
+// noteMissedChunk records that attendee is not sent entry, so that a videoRation spends nothing on the frames that depend on it.
+func (feeder *feeder) noteMissedChunk(attendee *client, entry *store.Entry) {
+	for index := range (entry.Stripes & attendee.granted).IterateIndices() {
+		if feeder.planner.ration.isActive && feeder.canDecode(attendee, index, entry) {
+			attendee.videoGapEnds[feeder.store.Layout.GetClass(index)] = entry.CaptureTime + 1
+		}
+	}
+}
+
 func (feeder *feeder) getKeepaliveInterval(attendee *client) time.Duration {
 	if attendee.wasToldShort && feeder.planner.funding.isAwaitingCredit() {
 		return wire.ShortStatusInterval
@@ -208,6 +229,9 @@ func (feeder *feeder) sendBacklog(attendee *client, unsentBytes int) int {
 		if entry == nil || entry.CaptureTime.Add(feeder.store.GetChunkGrace(key)) < oldest {
 			if entry != nil && feeder.now.Sub(attendee.lastUnpaidTime) < tickInterval && attendee.member != nil && !feeder.planner.funding.isHoldingPlan() {
 				feeder.tracker.NoteUnpaidChunk(attendee.member, entry.Stripes)
+			}
+			if entry != nil {
+				feeder.noteMissedChunk(attendee, entry)
 			}
 			return true
 		}
@@ -251,8 +275,11 @@ func (feeder *feeder) sendStandingChunk(attendee *client, key media.ChunkKey, st
 	if stripes &= attendee.granted; stripes == 0 {
 		return true
 	}
-	if feeder.planner.funding.isAwaitingCredit() && feeder.rescuer.isWithheld(attendee, feeder.store.FindEntry(key)) {
-		return true
+	if feeder.planner.ration.isActive || feeder.planner.funding.isAwaitingCredit() {
+		if entry := feeder.store.FindEntry(key); feeder.rescuer.isWithheld(attendee, entry) {
+			feeder.noteMissedChunk(attendee, entry)
+			return true
+		}
 	}
 	if !attendee.videoPacer.CanSend(feeder.now) {
 		return false
@@ -261,6 +288,11 @@ func (feeder *feeder) sendStandingChunk(attendee *client, key media.ChunkKey, st
 	case cause == wire.LeaseCause:
 		feeder.sendLeasedChunk(attendee, item, stripes.GetFirst(), body)
 		return true
+	case cause == wire.SeedCause && feeder.planner.ration.isActive:
+		if !feeder.planner.ration.hasRoom(attendee, stripes.GetFirst()) {
+			return false
+		}
+		priority = egress.SeedPriority
 	case cause == wire.SeedCause && attendee.member.EstimateWeight(stripes.GetFirst()) < tracker.EarningWeight:
 		priority = egress.JoinPriority
 		if feeder.tracker.IsExpendable(attendee.member, stripes.GetFirst()) {

@@ -104,16 +104,35 @@ func (planner *loadPlanner) updateFunding() {
 	}
 }
 
+// noteInterruption follows a freeze that began at interruptionTime, or the failure of the cell that members have come from. Their
+// delivery has paid for the plan until then, so it stays while the videoRation restores that.
+func (planner *loadPlanner) noteInterruption(interruptionTime clock.Instant) {
+	if planner.ration.startRation(interruptionTime) {
+		planner.funding = funding{state: settling, waitStart: planner.now, lastShortfall: planner.now}
+		planner.ration.updateSelection(false)
+		planner.tracker.SetLimits(planner.getLimits()) // Joins and removals precede the next tick.
+	}
+}
+
+// noteTakeover precedes the membership of a seed of another cell.
+func (planner *loadPlanner) noteTakeover() {
+	if planner.ration.startTime == 0 || planner.now.Sub(planner.ration.startTime) >= maxCreditWait {
+		planner.noteInterruption(planner.now)
+	}
+}
+
 // measureDeficit returns the time of the floor that the seeds have lacked in this tick, or maxSeedDeficit after maxShortage.
 func (planner *loadPlanner) measureDeficit(hasStopped bool) time.Duration {
 	if !hasStopped || !planner.gate.isShort() {
 		planner.lastHealthy = planner.now
 	}
 	switch {
-	case planner.now.Sub(planner.resumeTime) < creditDelay:
-		return 0 // The plan paid for itself before the freeze, and the answers to all clients take the floor only once.
+	case planner.now.Sub(max(planner.resumeTime, planner.ration.startTime)) < creditDelay:
+		return 0 // The plan paid for itself before the interruption, and the answers to all clients take the floor only once.
 	case planner.now.Sub(planner.lastHealthy) >= maxShortage:
 		return maxSeedDeficit
+	case planner.ration.isActive:
+		return 0 // It is meant to leave seeds without video.
 	case planner.now.Sub(planner.gate.lastSeedDrop) <= tickInterval:
 		return time.Duration(max(planner.tracker.GetSeedLoad()/planner.getUsableFloorRate()-1, 0) * float64(tickInterval))
 	default:
@@ -147,7 +166,7 @@ func (planner *loadPlanner) getSeedReserve() float64 {
 // the seeds its acknowledgment.
 func (planner *loadPlanner) isDeferringRequests() bool {
 	lacksCredit := planner.funding.state == awaitingCredit || planner.funding.state == unfunded
-	return planner.isAwaitingReturns() || lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
+	return planner.isAwaitingReturns() || planner.ration.isShort || lacksCredit && (planner.now.Sub(planner.resumeTime) < creditDelay || planner.budget.GetSpareBytes(planner.now, egress.SubtreeRepairPriority) <= 0)
 }
 
 // hasLostDelivery reports whether the cell lacks the credit of all members, and not only that of newcomers.

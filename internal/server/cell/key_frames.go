@@ -1,27 +1,30 @@
 package cell
 
 import (
-	"time"
+	"cmp"
+	"slices"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
-	"example.com/meshrelay/internal/server/egress"
 )
-
-// failoverKeyFrameWindow is how long after the join of a failed cell's seed the cell may ask for key frames. It spans the first reports of its subtree.
-const failoverKeyFrameWindow = 500 * time.Millisecond
 
 // keyFrameTimes holds the capture time of the newest key frame of each channel.
 type keyFrameTimes [media.ChannelCount]clock.Instant
 
-func (times *keyFrameTimes) noteKeyFrame(entry *store.Entry) {
+func (times *keyFrameTimes) noteKeyFrame(entry *store.Entry) { noteCaptureTime(times[:], entry) }
+
+// noteCaptureTime raises the elements of times for the channels of entry to its capture time.
+func noteCaptureTime(times []clock.Instant, entry *store.Entry) {
 	for channel := range times {
 		if entry.Channels>>channel&1 != 0 {
 			times[channel] = max(times[channel], entry.CaptureTime)
 		}
 	}
 }
+
+func (times *keyFrameTimes) getMainTime() clock.Instant { return times[0] }
 
 // isDecodable reports whether a receiver that lacks all video captured before gapEnd can decode the frame of entry.
 func (times *keyFrameTimes) isDecodable(entry *store.Entry, gapEnd clock.Instant) bool {
@@ -33,26 +36,53 @@ func (times *keyFrameTimes) isDecodable(entry *store.Entry, gapEnd clock.Instant
 	return false
 }
 
-// noteVideoGap records that attendee has played no video that was captured earlier than a chunk that can still be on time.
-func (shared *cellState) noteVideoGap(attendee *client) {
-	attendee.videoGapEnd = shared.region.ToRegionTime(shared.now).Add(-maxBacklogAge)
+// classChannels holds the channels that the stripes of each class carry.
+var classChannels = [stripe.LevelCount]media.ChannelSet{
+	stripe.PictureLevel: media.FallbackChannel, stripe.ThumbnailLevel: media.ThumbnailChannels,
+	stripe.MiddleLevel: media.MiddleChannel, stripe.FullLevel: media.MainChannel,
 }
 
-// isWithheld reports whether entry is not sent to attendee, since the cell awaits credit and the chunk would earn none.
+// noteVideoGap records that the client has played no video that was captured before the region time gapEnd.
+func (attendee *client) noteVideoGap(gapEnd clock.Instant) {
+	for class := range attendee.videoGapEnds {
+		attendee.videoGapEnds[class] = gapEnd
+	}
+}
+
+// canDecode reports whether attendee has been sent all that entry, which is on the stripe at index, depends on.
+func (shared *cellState) canDecode(attendee *client, index int, entry *store.Entry) bool {
+	return shared.keyFrames.isDecodable(entry, attendee.videoGapEnds[shared.store.Layout.GetClass(index)])
+}
+
+// lacksKeyFrame reports whether the stripe at index carries video that attendee cannot decode before the next key frame.
+// A channel without frames since the gap, such as the thumbnail of an absent speaker, needs none.
+func (shared *cellState) lacksKeyFrame(attendee *client, index int) bool {
+	class := shared.store.Layout.GetClass(index)
+	for channel, keyTime := range shared.keyFrames {
+		if gapEnd := attendee.videoGapEnds[class]; classChannels[class]>>channel&1 != 0 && keyTime < gapEnd && shared.newestFrames[channel] >= gapEnd {
+			return true
+		}
+	}
+	return false
+}
+
+// isWithheld reports whether entry is not sent to attendee, since the cell lacks credit and the chunk would earn none, or less than others.
 func (rescuer *rescuer) isWithheld(attendee *client, entry *store.Entry) bool {
-	if !rescuer.planner.funding.isAwaitingCredit() {
+	planner, index := rescuer.planner, cmp.Or(entry.Stripes&attendee.granted, entry.Stripes).GetFirst()
+	if planner.ration.isActive {
+		if seed := attendee.findSeed(index); (seed.unselected & seed.getPlannedStripes()).Contains(index) || !rescuer.canDecode(seed, index, entry) {
+			return true
+		}
+	}
+	if !planner.funding.isAwaitingCredit() {
 		return false
 	}
 	isLeaf := attendee.height == 0 && (attendee.member == nil || attendee.member.EstimateWeight(entry.Stripes.GetFirst()) == 1)
-	return isLeaf || rescuer.planner.isYieldingFloor() || !rescuer.keyFrames.isDecodable(entry, attendee.videoGapEnd)
+	return isLeaf || planner.isYieldingFloor() || !rescuer.canDecode(attendee, index, entry)
 }
 
-// canResumeVideoAfterFailover reports whether seeds whose video was refused have just joined, and the budget can now pay for a key frame
-// to all seeds. Their credit comes from what they played before the failure, and ends before the next regular key frame could earn more.
-func (cell *Cell) canResumeVideoAfterFailover() bool {
-	if elapsed := cell.now.Sub(cell.members.lastOrphanJoin); elapsed <= 0 || elapsed >= failoverKeyFrameWindow {
-		return false
-	}
-	seedLoad := cell.tracker.GetSeedLoad()
-	return !cell.budget.IsOnFloor() && cell.budget.GetRate() > 2*seedLoad && cell.budget.GetSpareBytes(cell.now, egress.SeedPriority) > seedLoad/2
+// isQueuedForSeed reports whether the chunk at key, on stripes, waits for the ration of the seed above attendee. Each member of the
+// subtree would otherwise be sent its own copy first.
+func (rescuer *rescuer) isQueuedForSeed(attendee *client, key media.ChunkKey, stripes stripe.Mask) bool {
+	return rescuer.planner.ration.isActive && slices.Contains(attendee.findSeed(stripes.GetFirst()).backlog, key)
 }

@@ -29,13 +29,11 @@ const (
 // memberRegistry turns clients into members of the tracker, and passes on their reports, faults and signals.
 type memberRegistry struct {
 	*cellState
-	// lastOrphanJoin is the last first Join of a failed cell's seed to which this one had refused video.
-	lastOrphanJoin clock.Instant
-	assigner       *assigner
-	audience       *audience
-	directives     *directiveSender
-	gate           *egressGate
-	planner        *loadPlanner
+	assigner   *assigner
+	audience   *audience
+	directives *directiveSender
+	gate       *egressGate
+	planner    *loadPlanner
 	// arrivalCount counts the attendees that have entered the region since the last tick.
 	arrivalCount int
 }
@@ -71,15 +69,15 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 	previousLevel := stripe.AudioLevel
 	if join != nil && !attendee.hasSentJoin {
 		previousLevel = min(join.Level, stripe.FullLevel)
-		if attendee.claimsSeed && attendee.wasVideoLeaseRefused {
-			members.lastOrphanJoin = members.now
+		if attendee.claimsSeed && !join.IsArrival && !join.IsReturning {
+			members.planner.noteTakeover()
 		}
 		attendee.hasSentJoin = true
 		if join.IsArrival && !attendee.isOfficeRelay {
 			members.arrivalCount++
 		}
 		if join.IsArrival || join.IsReturning {
-			attendee.videoGapEnd = members.region.ToRegionTime(members.now)
+			attendee.noteVideoGap(members.region.ToRegionTime(members.now))
 		}
 	}
 	isRepeated := members.now.Sub(attendee.lastReport) < minReportInterval

@@ -47,19 +47,25 @@ type loadPlanner struct {
 	// lastIdle is the last tick at which nothing was published.
 	lastIdle clock.Instant
 	funding  funding
+	ration   videoRation
 }
 
 // updateLimits gives the tracker its limits for one tick.
 func (planner *loadPlanner) updateLimits() {
-	planner.tracker.SetLimits(tracker.Limits{
+	planner.tracker.SetLimits(planner.getLimits())
+	planner.tracker.SetIdleShare(planner.budget.GetIdleShare())
+	planner.superviseLoad()
+}
+
+func (planner *loadPlanner) getLimits() tracker.Limits {
+	return tracker.Limits{
 		AdmissionRate: planner.getAdmissionLimit(), FloorRate: planner.budget.GetFloorRate(), Backoff: planner.overload.backoff,
 		FeedRate: planner.getFeedLimit(), SeedOnlyRate: planner.getSeedOnlyRate(), AudioBackoff: planner.overload.audioBackoff,
 		IsUnfunded: planner.funding.state == unfunded && planner.budget.IsOnFloor(), IsHoldingPlan: planner.funding.isHoldingPlan() && planner.lastIdle < planner.now,
+		IsRestoringVideo: planner.ration.isActive && planner.funding.isHoldingPlan() && (planner.ration.isShort || planner.budget.IsOnFloor()),
 		IsAwaitingCredit: planner.funding.isAwaitingCredit(), IsOnFloor: planner.budget.IsOnFloor(), QueuedCount: planner.budget.GetQueuedCount(),
 		ProcessorRate: planner.budget.GetProcessorLimit(), Efficiency: planner.efficiency, IsOverloaded: planner.overload.backoff == maxBackoff, KeptAudioRate: planner.getKeptAudioRate(),
-	})
-	planner.tracker.SetIdleShare(planner.budget.GetIdleShare())
-	planner.superviseLoad()
+	}
 }
 
 // getExpectedDelivery returns the payload per second that the audience plays at the stripe rates of getRate.

@@ -184,7 +184,8 @@ func (rescuer *rescuer) rescueChunk(attendee *client, key media.ChunkKey, cause 
 	entry, reason := rescuer.store.FindEntry(key), wire.Unavailable
 	if entry != nil && entry.Stripes != 0 && entry.Body != nil {
 		item, isAdmitted := store.GetChunkItem(key), false
-		if reason = wire.OverBudget; !rescuer.isWithheld(attendee, entry) && rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) {
+		if reason = wire.OverBudget; !rescuer.isWithheld(attendee, entry) && !rescuer.isQueuedForSeed(attendee, key, entry.Stripes) &&
+			rescuer.hasRoomForVideo(attendee, rescuer.getUnsentBytes(attendee)) {
 			reason, isAdmitted = rescuer.admitRescue(attendee, entry.Stripes.GetFirst(), peerlink.GetWireBytes(item, entry.Body), false)
 		}
 		if isAdmitted {
@@ -281,7 +282,9 @@ func (rescuer *rescuer) refuseRequest(attendee *client, refusal wire.Refusal) {
 		}
 	}
 	if refusal.Stripes&^stripe.Manifests != 0 {
-		attendee.wasVideoLeaseRefused = true
+		if attendee.wasVideoLeaseRefused = true; attendee.member == nil {
+			attendee.noteVideoGap(rescuer.region.ToRegionTime(rescuer.now))
+		}
 	}
 	state, maxHint := &attendee.videoBackoff, maxRetryHint
 	if refusal.Stripes&stripe.Manifests != 0 {

@@ -11,6 +11,7 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
+	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -48,10 +49,12 @@ type cellState struct {
 	store     store.Store
 	excerpts  excerpts
 	keyFrames keyFrameTimes
-	tracker   *tracker.Tracker
-	budget    *egress.Budget
-	ledger    egress.Ledger
-	counters  Counters
+	// newestFrames holds the capture time of the newest frame of each channel.
+	newestFrames [media.ChannelCount]clock.Instant
+	tracker      *tracker.Tracker
+	budget       *egress.Budget
+	ledger       egress.Ledger
+	counters     Counters
 }
 
 func (shared *cellState) beginEvent(now clock.Instant) {

@@ -60,7 +60,8 @@ func (cell *Cell) publishUsage() {
 		ViewerWeight: cell.getViewerWeight(), HasGroup: cell.assigner.hasGroup(), HasMembers: cell.tracker.GetMemberCount() > 0,
 		IsAwaitingReturns: cell.planner.isAwaitingReturns(), SeedReserveBytes: cell.planner.getSeedReserve() + cell.planner.getPrecedingAudioReserve(),
 		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
-		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(),
+		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(), VideoRates: cell.planner.ration.rates,
+		IsRationing: cell.planner.ration.isActive,
 	})
 	cell.members.arrivalCount = 0
 	if cell.env.GetBusyTime != nil {

@@ -69,7 +69,11 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 	if pool.isAwaitingReturns && pool.reserves.seedBytes > 0 {
 		spareShare = returningSpareShare
 	}
-	roomBytes := max(min(failoverFloorShare*floorBytes, spareBytes), (spareBytes-pool.backlogBytes)*spareShare)
+	failoverBytes := spareBytes
+	if pool.isRationing {
+		failoverBytes = pool.reserves.getSpareBytes(&pool.room, SeedPriority) // Members of the failed server may have no audio without a session.
+	}
+	roomBytes := max(min(failoverFloorShare*floorBytes, failoverBytes), (spareBytes-pool.backlogBytes)*spareShare)
 	roomBytes = min(roomBytes, float64(pool.getMaxHandshakeCount()*byteCount))
 	if pool.isYielding {
 		roomBytes = 0

@@ -50,6 +50,9 @@ type CellUsage struct {
 	IsAwaitingReturns bool
 	// PlannedRate is the planned egress in bytes per second. AudioRate and SeedRate are parts of it.
 	PlannedRate, AudioRate, SeedRate float64
+	// IsRationing is true while the cell selects its video by Budget.GetVideoLimit. VideoRates then holds all that it has planned.
+	IsRationing bool
+	VideoRates  RankedRates
 	// QueuedBytes have been debited, and still wait in the queues of TCP connections.
 	QueuedBytes float64
 	// OverheadBytes forecasts the acknowledgments and retransmissions of those connections, which are debited once they are sent.
@@ -93,10 +96,10 @@ type Pool struct {
 	cededFloorShare float64
 	// lastFloorClaim is the last slot in which its cells did not wait for another server's credit.
 	lastFloorClaim clock.Instant
-	// These three are from the last reports of the cells.
-	reserves          reserves
-	backlogBytes      float64
-	isAwaitingReturns bool
+	// These four are from the last reports of the cells.
+	reserves                       reserves
+	backlogBytes                   float64
+	isAwaitingReturns, isRationing bool
 	// lastAudioRefusal is a clock.Instant. It is read without the mutex, since it takes effect between two grants.
 	lastAudioRefusal *atomic.Int64
 }
@@ -134,7 +137,7 @@ func (pool *Pool) sumCells() (sum CellUsage) {
 		sum.OverheadBytes, sum.EssentialRate = sum.OverheadBytes+usage.OverheadBytes, sum.EssentialRate+usage.EssentialRate
 		sum.SeedReserveBytes, sum.BacklogBytes = sum.SeedReserveBytes+usage.SeedReserveBytes, sum.BacklogBytes+usage.BacklogBytes
 		sum.ViewerWeight, sum.HasGroup = sum.ViewerWeight+usage.ViewerWeight, sum.HasGroup || usage.HasGroup
-		sum.IsAwaitingReturns = sum.IsAwaitingReturns || usage.IsAwaitingReturns
+		sum.IsAwaitingReturns, sum.IsRationing = sum.IsAwaitingReturns || usage.IsAwaitingReturns, sum.IsRationing || usage.IsRationing
 		sum.PlannedRate, sum.SeedRate = sum.PlannedRate+usage.PlannedRate, sum.SeedRate+usage.SeedRate
 	}
 	return sum
@@ -167,6 +170,8 @@ type rates struct {
 	reserves           reserves
 	// isFloorBooked and isAwaitingReturns are the results of the methods of Budget.
 	isFloorBooked, isAwaitingReturns bool
+	// serverAudioRate is the sum of CellUsage.AudioRate.
+	serverAudioRate float64
 	// queuedCount is the number of handshakes that wait at the server.
 	queuedCount int
 }
@@ -194,8 +199,8 @@ func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rat
 	}
 	pool.handshakes.expireTickets(now)
 	result.reserves, result.queuedCount = pool.reserves, len(pool.handshakes.tickets)
-	result.reserves.audioRate = usage.AudioRate
-	pool.isAwaitingReturns, result.isAwaitingReturns = sum.IsAwaitingReturns, sum.IsAwaitingReturns
+	result.reserves.audioRate, result.serverAudioRate = usage.AudioRate, sum.AudioRate
+	pool.isAwaitingReturns, result.isAwaitingReturns, pool.isRationing = sum.IsAwaitingReturns, sum.IsAwaitingReturns, sum.IsRationing
 	precedingRate := pool.sumPrecedingSeedRates(now, shard)
 	result.isFloorBooked = precedingRate > usage.SeedRate/2 && precedingRate+usage.SeedRate > startingSeedShare*floorBytesPerSecond
 	return result

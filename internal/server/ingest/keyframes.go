@@ -15,14 +15,15 @@ const (
 	keyFrameRetryInterval = 200 * time.Millisecond
 	// lossRequestInterval bounds the key frames that one server's losses cost all attendees.
 	lossRequestInterval = 2 * time.Second
-	// cellRequestInterval bounds those of thumbnails while a cell's members find new suppliers, one after another.
+	// cellRequestInterval bounds those for members that have new suppliers, or whose video the budget has interrupted. A key frame that
+	// a loss has caused may have come too early for them.
 	cellRequestInterval = time.Second
 )
 
 type keyFrameState struct {
 	// arrivalTime is when the stream's last key frame began to arrive.
-	arrivalTime                          clock.Instant
-	nextRequestTime, nextLossRequestTime clock.Instant
+	arrivalTime                                               clock.Instant
+	nextRequestTime, nextLossRequestTime, nextCellRequestTime clock.Instant
 }
 
 func (machine *Machine) getKeyFrameState(stream media.StreamID) *keyFrameState {
@@ -47,14 +48,17 @@ func (machine *Machine) requestAwaitedKeyFrames(now clock.Instant) {
 	}
 }
 
-// RequestKeyFrameForCell asks the speaker for a key frame of the thumbnail stream, at most once in cellRequestInterval.
+// RequestKeyFrameForCell asks the speaker for a key frame of stream, at most once in cellRequestInterval.
 func (machine *Machine) RequestKeyFrameForCell(now clock.Instant, stream media.StreamID) {
-	machine.requestKeyFrameAfterLoss(now, stream, cellRequestInterval)
+	if state := machine.getKeyFrameState(stream); now >= state.nextCellRequestTime {
+		state.nextCellRequestTime = now.Add(cellRequestInterval)
+		machine.requestKeyFrame(now, stream)
+	}
 }
 
-func (machine *Machine) requestKeyFrameAfterLoss(now clock.Instant, stream media.StreamID, interval time.Duration) {
+func (machine *Machine) requestKeyFrameAfterLoss(now clock.Instant, stream media.StreamID) {
 	if state := machine.getKeyFrameState(stream); now >= state.nextLossRequestTime {
-		state.nextLossRequestTime = now.Add(interval)
+		state.nextLossRequestTime = now.Add(lossRequestInterval)
 		machine.requestKeyFrame(now, stream)
 	}
 }

@@ -43,7 +43,7 @@ func (sink *relaySink) IsStreamNeeded(stream media.StreamID) bool {
 
 func (sink *relaySink) HandleLoss(now clock.Instant, source *backbone.Source, kind media.Kind) {
 	if kind != media.Audio {
-		(*Machine)(sink).requestKeyFrameAfterLoss(now, source.Caches[kind].GetStream(), lossRequestInterval)
+		(*Machine)(sink).requestKeyFrameAfterLoss(now, source.Caches[kind].GetStream())
 	}
 }
 

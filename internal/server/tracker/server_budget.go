@@ -123,6 +123,8 @@ type Limits struct {
 	IsOnFloor, IsAwaitingCredit bool
 	// IsHoldingPlan is true until the members have had the time to report after that. No load is shed meanwhile.
 	IsHoldingPlan bool
+	// IsRestoringVideo is true while a held plan lacks video after a freeze or a failover. Reports and the allowance are then outdated.
+	IsRestoringVideo bool
 	// IsUnfunded is true once the plan has failed to earn it. No overload is tolerated then.
 	IsUnfunded bool
 	// QueuedCount is the number of connections that wait for the budget to pay for their handshake.

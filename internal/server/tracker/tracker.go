@@ -131,6 +131,8 @@ func (tracker *Tracker) placePendingNodes() {
 		case tracker.placement.placeNode(pending):
 		case pending.tree.index == stripe.Base:
 			tracker.admission.enqueueMember(pending.member)
+		case tracker.budget.limits.IsRestoringVideo:
+			tracker.deferred = append(tracker.deferred, pending) // A demotion would outlast the shortage.
 		case pending.isAwaitingRelay(tracker.topology.now) && !pending.member.site.hasSettledRelay(tracker.topology.now):
 			tracker.deferred = append(tracker.deferred, pending)
 		case tracker.topology.isNew(pending) && len(pending.children) == 0:

@@ -45,21 +45,21 @@ access_classes:
   - {name: proxy, share: 5%, uplink: 10Mbps, downlink: 40Mbps, delay: 18ms, jitter: 3ms, loss: 0.2%, queue: 100ms, nat: udp_blocked}
 events: [{at: 1s, action: kill_server, server: {region: east, index: 0}}]`, nil, func(t *testing.T, result *checker.Result) {
 		checkAtLeast(t, "audio_on_time from 1 s after the failure", getMeanOfEast(result, 2, 8, getAudioShare), 0.95)
+		checkAtLeast(t, "main_on_time from 2 s after the failure", getMeanOfEast(result, 3, 8, getMainShare), 0.8)
 	})
 }
 
 // Small groups and shallow trees make the seeds cost several times the floor.
 func TestRegionWithManySeedsRecoversFromAPauseOfAllServers(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "n-stalls1", "^(audio|main)_on_time from")
 	simulateSetups(t, `warmup: 28s
 duration: 9s
 regions:
   - {name: east, attendees: 700, planned_attendees: 3000, speakers: 1, servers: 3, diameter: 25ms}
   - {name: west, attendees: 0, speakers: 4, servers: 2, diameter: 25ms}
 events:`+formatServerEvents(0, 3, "at: 1s, for: 1500ms, action: pause_server"), []string{"cells.max_group_size=200", "mesh.lag_target=30ms"}, func(t *testing.T, result *checker.Result) {
-		checkAtLeast(bug.BindSubtest(t), "audio_on_time from 3 s after the pause", getMeanOfEast(result, 6, 9, getAudioShare), 0.99)
-		checkAtLeast(bug.BindSubtest(t), "main_on_time from 3 s after the pause", getMeanOfEast(result, 6, 9, getMainShare), 0.9)
+		checkAtLeast(t, "audio_on_time from 3 s after the pause", getMeanOfEast(result, 6, 9, getAudioShare), 0.99)
+		checkAtLeast(t, "main_on_time from 3 s after the pause", getMeanOfEast(result, 6, 9, getMainShare), 0.9)
 	})
 }
 

@@ -1,0 +1,24 @@
+package cell
+
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/media/stripe"
+	"example.com/meshrelay/internal/protocol/store"
+)
+
+func TestOnlyChannelsWithFramesAfterAGapNeedAKeyFrame(t *testing.T) {
+	const gapEnd, thumbnailIndex, mainIndex = 100, stripe.Fallback + 1, stripe.Fallback + 2
+	shared, attendee := &cellState{}, &client{}
+	shared.store.Layout = stripe.Layout{ThumbnailCount: 1, MainCount: 1}
+	attendee.noteVideoGap(gapEnd)
+	frame := &store.Entry{Channels: media.MainChannel, CaptureTime: gapEnd + 1}
+	noteCaptureTime(shared.newestFrames[:], frame)
+	if lacksMain, lacksThumbnail := shared.lacksKeyFrame(attendee, mainIndex), shared.lacksKeyFrame(attendee, thumbnailIndex); !lacksMain || lacksThumbnail {
+		t.Errorf("lacksKeyFrame is %t for main video and %t for absent thumbnails, expected true and false", lacksMain, lacksThumbnail)
+	}
+	if shared.keyFrames.noteKeyFrame(frame); shared.lacksKeyFrame(attendee, mainIndex) {
+		t.Error("lacksKeyFrame is true after a key frame of main video, expected false")
+	}
+}

@@ -42,9 +42,43 @@ The longer gap of seed 901 was not traced. `server-stalls` (India at scale 0.012
 
 **Not chosen.** Reporting an unanswered delivery again. The primary may have minted its credit, so the cap would no longer follow from conservation.
 
-**Test.** `TestFirewalledOfficesKeepTheirAudioThroughAFailover`, in both setups. It checks the audio only.
+**Test.** `TestFirewalledOfficesKeepTheirAudioThroughAFailover`, in both setups.
 
 **Cost.** One more ping and `Status` for a report that is held. A large group on TCP has no backup for some seconds after a failover. A failover can cost each speaker an extra key frame.
 
-**What remains.** Main video takes 3 to 8 s to return, not 2 s. With 500 pages in offices of 10, and a loss 15 s after the start, the region still falls to its floor: audio is
-under 90% for most of the next 12 s, as before. A cell that is unfunded plans with half of its allowance, and leaves members waiting who had audio. The fix was not run on real sockets, which needs 20 idle cores.
+## Video, and offices of 10
+
+Main video then still took 3 to 8 s to return. With 500 pages in offices of 10, audio stayed under 90% for most of 12 s.
+
+**Cause.**
+1. The backup demoted the members that joined before their credit, and one dropped chunk made it unfunded. That is the cause of [M3](m3-pause-of-all-servers-with-many-seeds.md).
+2. The backups had transferred 90% of their floor to the primary, which counted it in advance and took it along. For 5 s they had 0.5 MB/s, and the audio costs 0.7.
+3. Members counted withheld video as late, and lowered their own level after 4 s. An office whose entry did so lost its copy.
+
+**Fix.**
+1. A takeover starts the ration of M3, which replaces step 4 above.
+2. While the region's credit is over nine times its floor, a server without a group keeps its advanced floor. Keeping it on every server cost the test of M3 11 points of main video or more on one seed, or step 3 did.
+3. **Not kept:** no chunk counts as late while the cell defers requests. `TestRegionOfWeakUplinksPlaysMostThumbnails` then had 98.9% of the picture, and expects 99%. Step 2 hides that cause in a running meeting.
+
+Simulated, in seconds after the loss. Each figure is one run, and each row includes those above it. The rows of step 2 still had step 3, and every server kept its floor.
+
+| Scenario | Step | Seeds | Audio under 90% | Main under 50% | Egress |
+| --- | --- | --- | --- | --- | --- |
+| The find | Before | 1, 44 | 1, 1 | 5, 3 | 11.1%, 11.6% |
+| | 1 | 1, 44, 2, 7 | 1, 1, 0, 0 | 1 each | 10.2% to 10.4% |
+| | 3 and 2 | 44 | 0 | 1 | 10.0% |
+| Offices of 10, after 30 s | Before | 2 | 5 | 11, to the end | 17.3% |
+| | 1 | 1, 2 | 1, 1 | 2, 10 | 13.6%, 14.0% |
+| | 3 | 2, 3 | 1, 4 | 5, 7 | 12.5%, 11.6% |
+| | 2 | 1, 2, 3 | 0, 1, 0 | 1 each | 13.9% to 14.3% |
+| Offices of 10, after 15 s | Before | 1, 2 | 11, 8, and down to 11% | 14, to the end | 17.3%, 15.8% |
+| | 1 | 1, 2 | 1, 9 | 9, 9 | 12.5%, 12.1% |
+| | 3 | 1, 2 | 1, 9, and at least 83% after the first | 8, 11 | 12.5%, 11.6% |
+
+**Test.** The test above now checks main video too. `TestSmallFirewalledOfficesKeepTheirAudioAndRegainVideoAfterAFailover` is new. Both pass on the final version.
+
+**Cost.** That of M3. A primary with all attendees has up to 3.4 MB less headroom for a burst, and after a pause of all servers it borrows that floor. With one group of 700 pages, main video then
+reached 90% in the same second as with the transfer.
+
+**What remains.** Within about 20 s of the start, the region's credit is not yet nine times its floor, and the primary still holds the backups' floor. Until that window has passed, the 0.5 MB/s
+cannot pay for all audio. With offices of 10, 8% to 17% of it is then missing for up to 10 s, mostly for those on TCP, and main video for up to 11 s. Step 2 was not run in that scenario.

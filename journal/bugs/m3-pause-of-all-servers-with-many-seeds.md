@@ -29,7 +29,7 @@ Simulated, the case's scenario with a warmup of 24 or 28 s. The figures are seco
 | No demotion | 2, 3, 5, 6 | 2 | 3 or 4 | 1.7 to 2.3 s |
 
 The test's scenario then still had main under 50% for 6 and 5 s on seeds 2 and 3. Its first key frame went to all copies alike, and earned less than the floor. Leaving more to the copies
-that earn more gave 4 and 5 s, and counting only the audio that is sent 3 s. On the new seeds 7 and 8 it was 5 and 3 s. With the backups' floor of [M1](m1-failover-loses-its-credit.md), seeds 1 and 2 had 3 and 4 s.
+that earn more gave 4 and 5 s, and counting only the audio that is sent 3 s. On the new seeds 7 and 8 it was 5 and 3 s. On seed 7, main video was 89% from 3.5 s after the pause, just under the limit of the test.
 
 **What failed.**
 - Rationing in every region. 120 attendees live on their floor, and `TestRollingPauseKeepsTheAudio` lost the audio of those on TCP.

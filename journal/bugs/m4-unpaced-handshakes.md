@@ -9,6 +9,16 @@
 **Done.** `bench simulate --reverse-proxy` leaves them unpaced. It shows [M1](m1-failover-loses-its-credit.md)'s `audio_stall`, and in the first 6 s of such an opening 12% of the
 audio against 25% with pacing. After a failover, pages now spread their handshakes themselves.
 
-**Not done.** No attempt was made on the opening. A proxy has sent its handshake before the server sees the connection, so the server could only delay the WebSocket's upgrade and what follows it.
+**Why no server can fix it.** A proxy has sent its handshake before the server sees the connection. In a trace of 300 joins a second, control took 0.72 to 0.91 MB/s, or 2.5 kB for each join, of
+which the handshake is at least 1.7 kB. Three new servers have 40% of their floor for 4 s, which is 0.76 MB/s. With pacing, they spend that on 80 joins a second and their links. Without it, the
+handshakes alone take two thirds, and the first credit comes 4 s later. Delaying the upgrade would save the other third at most, and would leave the handshake's bytes unpaid until then, against the cap.
+No such attempt was made.
+
+| Second of the opening, seed 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Audio with paced handshakes, in percent | 30 | 17 | 22 | 29 | 36 | 63 | 98 | 99 |
+| Behind a reverse proxy | 12 | 10 | 15 | 17 | 26 | 44 | 63 | 95 |
+
+Only pages could spread their first dials, and they know nothing of the budget before one. Not tried: a hint in the page's configuration.
 
 **Test.** `TestOpeningBehindAReverseProxyGivesAsMuchAudioAsWithPacedHandshakes`, marked as expected to fail.

@@ -25,6 +25,8 @@
 //
 //   - The part of the floor that belongs to a stopped or unreachable server stays unused, because it may be sending
 //     behind a partition.
+//   - While a region's credit is over nine times its floor, a server without a group keeps the part of its floor that counts
+//     in advance, for the members of a sibling that fails.
 //   - A server that starts may use only 40% of its part of the floor for 4 s, because its predecessor may have spent
 //     the rest in advance. It gets the floor of its downtime if the file active-until in its data directory and three
 //     returning attendees both show that.

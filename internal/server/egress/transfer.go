@@ -26,6 +26,9 @@ const (
 	floorUsage = 0.95
 	// keptFloorShare of a server's part of the floor is never transferred. It answers probes and first handshakes.
 	keptFloorShare = 0.1
+	// While the region's credit is ampleCreditRatio times its floor, the credit that leads a window pays for its bursts. A server
+	// without a group then keeps its advanced floor, which is all that it has for the members of a failed server until they report.
+	ampleCreditRatio = 9
 	// idleWeight is added to the weight of every server, so that an empty region divides its floor evenly.
 	idleWeight = 1.0
 )
@@ -142,6 +145,9 @@ func (pool *Pool) DistributeIncome(now clock.Instant, buffer []byte) []byte {
 		advancedRate += max(region.AudioRate-floorBytesPerSecond/2, 0)
 	}
 	advancedShare := min(advancedRate/floorBytesPerSecond, advancedFloorShare)
+	if !own.HasGroup && pool.history.getIncomeRate().regionCredit > ampleCreditRatio*pool.history.getRegionFloorRate() {
+		sharedFloor, advancedShare = min(sharedFloor, (1-advancedFloorShare-keptFloorShare)*ownFloor), 0
+	}
 	pool.room.capBytes -= sharedFloor // addIncome computes the room again.
 	kept := income{credit: credit, regionCredit: credit}
 	for index := range pool.siblings {

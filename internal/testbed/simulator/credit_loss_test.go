@@ -49,6 +49,26 @@ events: [{at: 1s, action: kill_server, server: {region: east, index: 0}}]`, nil,
 	})
 }
 
+// Each office earns little more than twice its cost, so the backup cannot wait for credit to pay for the audio.
+func TestSmallFirewalledOfficesKeepTheirAudioAndRegainVideoAfterAFailover(t *testing.T) {
+	t.Parallel()
+	simulateSetups(t, `warmup: 26s
+duration: 8s
+regions:
+  - {name: east, attendees: 500, speakers: 1, servers: 3, diameter: 25ms}
+  - {name: west, attendees: 0, speakers: 4, servers: 2, diameter: 25ms}
+access_classes:
+  - {name: office, share: 65%, uplink: 40Mbps, downlink: 80Mbps, delay: 2ms, jitter: 2ms, loss: 0.2%, queue: 50ms, nat: udp_blocked, site: {size: 10, uplink: 10Mbps, downlink: 30Mbps}}
+  - {name: public, share: 7%, uplink: 50Mbps, downlink: 200Mbps, delay: 3ms, jitter: 1ms, loss: 0.1%, queue: 40ms}
+  - {name: home, share: 18%, uplink: 30Mbps, downlink: 100Mbps, delay: 6ms, jitter: 2ms, loss: 0.2%, queue: 100ms, nat: cone}
+  - {name: mobile, share: 5%, uplink: 5Mbps, downlink: 25Mbps, delay: 20ms, jitter: 8ms, loss: 1%, queue: 300ms, nat: symmetric}
+  - {name: proxy, share: 5%, uplink: 10Mbps, downlink: 40Mbps, delay: 18ms, jitter: 3ms, loss: 0.2%, queue: 100ms, nat: udp_blocked}
+events: [{at: 1s, action: kill_server, server: {region: east, index: 0}}]`, nil, func(t *testing.T, result *checker.Result) {
+		checkAtLeast(t, "audio_on_time from 1 s after the failure", getMeanOfEast(result, 2, 8, getAudioShare), 0.97)
+		checkAtLeast(t, "main_on_time from 2 s after the failure", getMeanOfEast(result, 3, 8, getMainShare), 0.7)
+	})
+}
+
 // Small groups and shallow trees make the seeds cost several times the floor.
 func TestRegionWithManySeedsRecoversFromAPauseOfAllServers(t *testing.T) {
 	t.Parallel()

@@ -41,3 +41,6 @@ The replay now has no error. `TestFileKeepsLipSyncInEachReadOrderOfItsFirstBurst
 Replayed as undeclared, 29 of the 540 are wrong before and after, since a live source does not wait.
 
 **Open.** With stalls of 0.7 to 1.6 s, at a load of 100 on 32 cores, 7 real sessions of the fixed build were still wrong by 53 to 409 ms. That test stays marked.
+
+**Rerun (Z7).** Without `source=file`, 78 sessions of real ffmpeg with offsets of 0 and 280 ms either way all had their first 40 pictures within 50 ms of the sound, on 6 busy cores.
+The replay's read orders did not occur there. An undeclared file has no hold, so a stall can still cause them, which the known issue covers.

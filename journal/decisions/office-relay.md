@@ -69,7 +69,8 @@ another member, and both seeds play 100%. Why the thumbnails starve is unknown. 
 
 A page's first dial to a stalled relay timed out. The tracker took that for a network without a LAN and split the site, and probes merged it again only after their backoff:
 9 s after a stall of 2 s or 12 s, in 3 of 20 simulated timings. A dial now shows nothing about the network if the relay was silent or joined during it, and all 20 are back at one copy within 5 s.
-It was not repeated with Chromium. The test is `TestPagesReturnToAnOfficeRelayThatStalledDuringTheirFirstDials`.
+With Chromium, a relay was stopped for over 4 s while two pages joined, and in 6 of 6 trials both drew from it within 4.4 s of its return, of which the check took 4 s.
+Whether the stall preceded the first page's dial was not recorded. The test is `TestPagesReturnToAnOfficeRelayThatStalledDuringTheirFirstDials`.
 
 ## Not kept: a failover allowance for a pending supplier
 

@@ -26,4 +26,10 @@ func TestPictureOfASpeakerWhoLeftTheStageEndsBeforeThePlayersTimeout(t *testing.
 	// A view that is full omits the names of some speakers on stage, whose frames go on.
 	viewer.execute("frameTime = clockTime")
 	viewer.waitForTrue(`document.querySelector("#slate").hidden`)
+	// The last name expires after 3 s, and so does the placeholder for a pending name.
+	viewer.waitForText("#stage", "Ann")
+	viewer.execute("frameTime = clockTime += 1100")
+	viewer.waitForText("#stage", "…")
+	viewer.execute("frameTime = clockTime += 3100")
+	viewer.waitForText("#stage", "Speaker 1")
 }

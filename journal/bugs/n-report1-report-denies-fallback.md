@@ -15,3 +15,5 @@ and that this region's figures include them. It says "received nothing" only of 
 
 **Not fixed.** Those attendees still count under the region that served them, live and in the report, so both regions list them. The total counts each person once.
 Moving them needs a server's figures to be kept for each region that it serves, which changes the stored format.
+
+`TestAttendeeInAFallbackRegionCountsOnlyInTheirOwn` is marked. No test shows the second that the share of the picture can count too much.

@@ -42,3 +42,5 @@ that had not reopened yet, and kept its attendees. So they also fetch if their p
 **Test.** `TestAttendeeRequestsTheDeploymentIfItsTwoServersDisagree`.
 
 **Limit.** An attendee that loses all its other known servers before it has learned stays on the retired one.
+
+`TestAttendeeWithOnlyARetiredServerLearnsOfThatFromAnotherRegion` is marked: an agent takes the first answer, and so never asks another region. No test shows the 20 s of a speaker.

@@ -15,3 +15,5 @@ so the snapshot keeps it. An invitation that has ended is exempt, since 1203d532
 **What remains.** If the server lacks the invitation, the other subject is removed up to 1 s after a server has both. An expired guest's invitation stays listed, as not connected, until a producer ends it.
 
 **Test.** `TestRemovalOfAGuestOrOfTheAttendeeRemovesBoth`, `TestGuestIsDisconnectedAtTheExpiry`, `TestRemovalOfAGuestByAServerWithoutTheInvitationReachesTheAttendee`.
+
+`TestInvitationOfAnExpiredGuestIsNotListed` is marked. No record holds the expiry of the token, so a fix changes the format of the text log. None was tried.

@@ -15,3 +15,5 @@ After a pause of 150 ms, H.264 in MPEG-TS also gets a delimiter and an undecodab
 or if a picture without a length ends exactly with a transport packet, as about 1 in 184 does.
 
 **Tests.** `TestPictureWhoseSuccessorIsInTheTranscoderIsNotRepeatedAsCurrent`, `TestSlideFromBeforeAnOutageIsNotRepeatedAsCurrent` and `TestPictureInMPEGTSIsPublishedBeforeTheNextArrives`.
+
+**Marked as n-input7.** `TestSlideWhoseSuccessorWasLostAloneIsNotRepeatedAsCurrent` and `TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext`. No test shows the slide that stays in ffmpeg.

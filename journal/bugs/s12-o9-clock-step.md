@@ -18,3 +18,5 @@ take the speaker's ID from the computer on which they have joined since.
 for the page, which then asks for a new Join.
 
 **Tests.** `TestStepsOfASpeakersClockWithholdNothing`, `TestClockStepEndsTheEpochWithoutAnExactLink` and `TestClockStepDoesNotTakeTheIDBackFromALaterProgram`.
+
+`TestSpeakerPageStaysJoinedWhenItsClockIsSetForward` is marked. `TestSpeakerPageLeavesAfterALongSleepThatItsSessionSurvives` imitates a sleep by the same step, so a fix that asks the servers must also advance their clocks there.

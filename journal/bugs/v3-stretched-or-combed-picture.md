@@ -11,3 +11,5 @@
 **Limit.** The scan is known only for H.264. By WHIP, video is not converted, and stays as it is sent.
 
 **Test.** `TestPictureKeepsItsShape` and `TestInterlacedPictureIsNotCombed`.
+
+`TestAnamorphicPictureKeepsItsShapeInTheMP4` is marked for the limit. No test shows an interlaced picture by WHIP.

@@ -14,3 +14,5 @@ also for the links. The server still compares it with the address of the page's 
 **What remains.** Such a page still counts as blocked if its gathering does not complete: while one of the servers that it asks is down, or if a second network interface reaches none. The browser reports an answer in no other way.
 
 **Test.** `TestPageWithoutANATIsNotBlocked`, `TestGatheringThatEndsWithoutAnAnswerIsBlocked`.
+
+`TestPageWithoutANATIsNotBlockedWhileAServerIsDown` is marked for what remains. Its gathering is synthetic, and equals that of a blocked page, so a fix needs more evidence, such as one gathering for each server.

@@ -13,6 +13,7 @@ import (
 
 	"example.com/meshrelay/internal/app/eventtext/board"
 	"example.com/meshrelay/internal/app/eventtext/textlog"
+	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -32,7 +33,7 @@ func newServiceWithInvitation(t *testing.T, state board.InvitationState, peers .
 	})
 	t.Cleanup(func() { store.Run(newCanceledContext(t)) }) // It returns once the log is written.
 	service := New(Config{Store: store, Deployment: &deployment.Deployment{}, HasJustResumed: func() bool { return false }, GetControl: func() *control.Snapshot { return nil }})
-	question, invitation := board.Question{Text: "May I?", Subject: authorSubject}, board.Invitation{ID: board.ID{1}, State: state}
+	question, invitation := board.Question{Text: "May I?", Subject: authorSubject}, board.Invitation{ID: board.ID{1}, Speaker: auth.FirstGuestSpeakerID, State: state}
 	for _, prepare := range []func(*board.Board) ([]byte, error){
 		func(current *board.Board) ([]byte, error) { return current.PrepareSettings(true, 1), nil },
 		func(current *board.Board) ([]byte, error) {

@@ -1,0 +1,103 @@
+package studio
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+// Until the demultiplexer passes a slide on, its predecessor is repeated as the current one.
+func TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext(t *testing.T) {
+	t.Parallel()
+	data := runFFmpeg(t, nil, sourceOptions+"-an -frames:v 1 -f mpegts pipe:1")
+	// The adaptation field of the last packet becomes trailing zero bytes, which H.264 permits after a NAL unit.
+	const headerBytes, adaptationFlag, pause = 4, 0x20, 10 * time.Second
+	if last := data[len(data)-transportPacketBytes:]; last[3]&adaptationFlag != 0 {
+		payloadBytes := copy(last[headerBytes:], last[headerBytes+1+int(last[headerBytes]):])
+		clear(last[headerBytes+payloadBytes:])
+		last[3] &^= adaptationFlag
+	}
+	var delays []time.Duration
+	synctest.Test(t, func(t *testing.T) {
+		idleReader, writer := io.Pipe()
+		time.AfterFunc(pause, func() { _ = writer.Close() })
+		startTime := time.Now()
+		testutil.CheckNoError(t, readMPEGTSPackets(t.Context(), io.MultiReader(bytes.NewReader(data), idleReader), func(inputPacket) error {
+			delays = append(delays, time.Since(startTime))
+			return nil
+		}))
+	})
+	if len(delays) != 1 {
+		t.Fatalf("there are %d pictures, expected 1", len(delays))
+	}
+	if bug := knownbug.ExpectFailure(t, "n-input7", "^the picture is demultiplexed 10s after"); delays[0] > time.Second {
+		bug.Errorf("the picture is demultiplexed %v after its arrival, expected at most 1s", delays[0])
+	}
+}
+
+// ffmpeg sends a file by decoding times, so each picture arrives before the audio of its presentation time.
+func TestAudioOfAFileWithBFramesIsNotDatedEarly(t *testing.T) {
+	t.Parallel()
+	line, maxError := &timeline{}, time.Duration(0)
+	for _, packet := range encodePackets(t, sourceOptions+"-r 5 -t 4 -x264-params bframes=1:b-adapt=0", "flv") {
+		now := simulationStart.Add(packet.decodingTime)
+		if line.addPacket(now, 0, &packet); packet.kind == audioTrack && !packet.isConfig {
+			earliest, _ := line.getSourceSpan(packet.decodingTime)
+			maxError = max(maxError, now.Sub(earliest).Round(time.Millisecond))
+		}
+	}
+	if bug := knownbug.ExpectFailure(t, "n-input9", `^audio is dated up to [34]\d\dms before`); maxError > maxDatingError {
+		bug.Errorf("audio is dated up to %v before it was sent, expected at most %v", maxError, maxDatingError)
+	}
+}
+
+func TestStandingBacklogKeepsItsEarliestSourceTime(t *testing.T) {
+	const interval, backlog, duration = 100 * time.Millisecond, 2 * time.Second, 10 * time.Minute
+	line, datingError := &timeline{}, time.Duration(0)
+	for mediaTime := time.Duration(0); mediaTime <= duration; mediaTime += interval {
+		captureTime, packet := simulationStart.Add(mediaTime), inputPacket{decodingTime: mediaTime}
+		line.addPacket(captureTime.Add(min(max(mediaTime-10*time.Second, 0), backlog)), 0, &packet)
+		earliest, _ := line.getSourceSpan(packet.decodingTime)
+		datingError = earliest.Sub(captureTime).Round(time.Millisecond)
+	}
+	if bug := knownbug.ExpectFailure(t, "n-input9", `^the earliest source time is 5\d\dms after`); datingError > maxDatingError {
+		bug.Errorf("the earliest source time is %v after the capture, expected at most %v with a backlog of %v for %v", datingError, maxDatingError, backlog, duration)
+	}
+}
+
+// With -re, ffmpeg 9 sends the audio of a pause in a file's video at once, and then waits until the next picture is due.
+func TestFileWhoseVideoPausesIsLiveAndSynchronized(t *testing.T) {
+	const sceneDuration, pause, maxLiveAge = time.Second, 3 * time.Second, 200 * time.Millisecond
+	test := newSimulatedStudio(t)
+	test.selectLoudAudio()
+	for range 4 * (sceneDuration + pause) / simulationStep {
+		test.frameIntervals[videoTrack] = frameIntervals[videoTrack]
+		if test.encoderTime%(sceneDuration+pause) >= sceneDuration {
+			test.frameIntervals[videoTrack] = time.Hour
+		}
+		// The simulation captures in real time, so a file's lead is a delay of everything else.
+		test.trackDelays = [trackCount]time.Duration{pause, pause}
+		if test.encoderTime > 0 && test.encoderTime%(sceneDuration+pause) == 0 {
+			test.trackDelays = [trackCount]time.Duration{simulationStep, simulationStep}
+		}
+		test.advanceTime(simulationStep)
+	}
+	bug := knownbug.ExpectFailure(t, "n-input8", `^(audio is published|a picture is recorded) up to [23](\.\d+)?s after`)
+	if age := slices.Max(test.liveAges[audioTrack]); age > maxLiveAge {
+		bug.Errorf("audio is published up to %v after its live time, expected at most %v", age, maxLiveAge)
+	}
+	var maxSkew time.Duration
+	for index, picture := range test.frames[videoTrack] {
+		audioIndex, _ := slices.BinarySearch(test.captureTimes[audioTrack], test.captureTimes[videoTrack][index])
+		maxSkew = max(maxSkew, picture.CaptureTime.Sub(test.frames[audioTrack][audioIndex].CaptureTime))
+	}
+	if maxSkew > maxDatingError {
+		bug.Errorf("a picture is recorded up to %v after its sound, expected at most %v", maxSkew, maxDatingError)
+	}
+}

@@ -1,0 +1,10 @@
+# n-isolated1: a healthy server briefly reports itself as isolated
+
+**Found by** other seeds of `TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested`.
+
+**Symptom.** While the uplinks of both its siblings are congested, a server is `Isolated` for about 10 ms. Of the seeds 0 to 59, four show it with a queue of 700 ms, and one with 300 ms.
+With 300 ms, seeds 0 and 3 also make a congested sibling unready, as cut off. That has no marked test.
+
+**Open.** The cause was not traced, and no fix was tried.
+
+**Test.** `TestServerIsNotIsolatedByTheCongestedUplinksOfItsSiblings` is marked.

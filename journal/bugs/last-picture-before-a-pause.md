@@ -13,3 +13,6 @@
 **Cost.** One comparison of each picture per layer, and a further frame at each cut.
 
 **Test.** `TestCutBeforeAPauseOfTheVideoIsPublished`.
+
+**Regression of the first fix.** A tester (a model) found that motion with repeated pictures counted as cuts, which doubled the thumbnail's rate and froze it. A cut now needs twice the recent peak score,
+so one that follows strong motion can still be dropped. `TestMotionWithRepeatedPicturesKeepsTheThumbnailsFrameRate`.

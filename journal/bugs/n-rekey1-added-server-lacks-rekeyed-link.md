@@ -8,8 +8,9 @@
 
 **Fix.** A server without stored keys starts with those that two siblings confirm, for any region, and treats its file's as pending, as after a reload.
 It does not if its own key is one of the pending ones, since it lacks the old private key.
+The owner of a key in another region must publish it too. Without that, a tester (a model) saw three restarted siblings confirm each other's copy of a replaced key for good.
 
-**Test.** `TestAddedServerLinksToAServerWithPendingKeys`, whose mark is removed.
+**Test.** `TestAddedServerLinksToAServerWithPendingKeys`, whose mark is removed. `TestNoRegionPublishesAReplacedKeyAfterARollingRestart`.
 
 **Cost.** Outside a live meeting, a sibling that drops packets delays a start by 1 s instead of 250 ms.
 

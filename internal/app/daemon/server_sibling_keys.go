@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -31,6 +32,8 @@ type siblingKeyWatch struct {
 	client *http.Client
 	// responses has the deployment as each sibling last published it, or nil. An entry outlasts that sibling's reopening.
 	responses []*config.Deployment
+	// ownerEntries has the entry that each server of another region last published for itself.
+	ownerEntries map[deployment.ServerID]deployment.Server
 	// overrides maps another server to its confirmed entry, if that has other keys than loaded.
 	overrides atomic.Pointer[map[deployment.ServerID]deployment.Server]
 	// isOwnKeyPending is true if a sibling has published other keys for this server than loaded has.
@@ -40,7 +43,7 @@ type siblingKeyWatch struct {
 // startSiblingKeyWatch polls until no sibling publishes other keys than loaded, and at most for siblingKeyWatchTimeout.
 func startSiblingKeyWatch(ctx context.Context, mode serverMode, logger *slog.Logger) (watch *siblingKeyWatch, stop func()) {
 	loaded, client := mode.configured, mode.credentials.peerTrust.NewClient()
-	watch = &siblingKeyWatch{loaded: loaded, client: client}
+	watch = &siblingKeyWatch{loaded: loaded, client: client, ownerEntries: map[deployment.ServerID]deployment.Server{}}
 	watch.responses = make([]*config.Deployment, len(watch.getConfiguredServers()))
 	watch.overrides.Store(new(map[deployment.ServerID]deployment.Server))
 	timeout := firstKeyPollTimeout
@@ -88,8 +91,37 @@ func (watch *siblingKeyWatch) pollSiblings(ctx context.Context) (hasOtherKeys bo
 			}
 		}
 	}
+	watch.dropDisownedEntries(ctx, overrides)
 	watch.overrides.Store(&overrides)
 	return hasOtherKeys
+}
+
+// dropDisownedEntries removes from overrides the servers of other regions that do not publish those keys themselves. The siblings
+// publish their own overrides, and would otherwise go on confirming each other's.
+func (watch *siblingKeyWatch) dropDisownedEntries(ctx context.Context, overrides map[deployment.ServerID]deployment.Server) {
+	ctx, cancel := context.WithTimeout(ctx, lockProbeTimeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	var mutex sync.Mutex
+	for id := range overrides {
+		if id.Region == watch.loaded.ID.Region {
+			continue
+		}
+		requests.Go(func() {
+			owner := watch.loaded.Deployment.GetServer(id)
+			if published, err := config.FetchDeployment(ctx, watch.client, owner.URL); err == nil {
+				if publishedID, isListed := published.FindServer(owner.Name); isListed {
+					mutex.Lock()
+					defer mutex.Unlock()
+					watch.ownerEntries[id] = *published.GetServer(publishedID)
+				}
+			}
+		})
+	}
+	requests.Wait()
+	maps.DeleteFunc(overrides, func(id deployment.ServerID, confirmed deployment.Server) bool {
+		return id.Region != watch.loaded.ID.Region && !hasSameKeys(watch.ownerEntries[id], confirmed)
+	})
 }
 
 // listOtherEntries returns the published entries of a server that have other keys than configured, by the index of their publisher.

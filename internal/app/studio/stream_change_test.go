@@ -111,6 +111,19 @@ func TestCutBeforeAPauseOfTheVideoIsPublished(t *testing.T) {
 	})
 }
 
+func TestMotionWithRepeatedPicturesKeepsTheThumbnailsFrameRate(t *testing.T) {
+	const source = "-f lavfi -i testsrc2=s=480x270:r=30,scroll=h=0.005,fps=60 -t 2 -c:v libx264 -preset ultrafast -tune zerolatency -pix_fmt yuv420p"
+	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
+		connection := test.openConnection()
+		connection.sendPackets(encodePackets(t, source, "flv"))
+		connection.finishStream()
+		frames := test.waitForFrames(media.ThumbnailVideo, 25)
+		if duration := frames[24].GetSourceTime().Sub(frames[0].GetSourceTime()); duration < 1400*time.Millisecond {
+			t.Errorf("25 thumbnail pictures span %v, expected about 1.6s at 15 a second", duration)
+		}
+	})
+}
+
 func TestPictureInMPEGTSIsPublishedBeforeTheNextArrives(t *testing.T) {
 	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
 		const pictureCount = 5

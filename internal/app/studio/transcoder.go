@@ -45,8 +45,8 @@ const audioPID, mainPID, thumbnailPID = 0x100, 0x101, 0x102
 func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
 	getLayerOptions := func(index, pid, width, height, frameRate, bitsPerSecond int) string {
 		// The fps filter would hold each frame until the next. The factor 0.8 allows for the jitter of timestamps.
-		// A cut is always selected, since the video can pause after it.
-		filter := fmt.Sprintf("select='not(between(t-prev_selected_t,0,0.8/%d))+gt(scene,0.02)',", frameRate) +
+		// A cut is always selected, since the video can pause after it. Its score is twice the recent peak in variable 0, so motion is none.
+		filter := fmt.Sprintf("select='st(1,gt(scene,max(0.02,2*ld(0))));st(0,max(scene,0.97*ld(0)));ld(1)+not(between(t-prev_selected_t,0,0.8/%d))',", frameRate) +
 			fmt.Sprintf("scale='2*max(1,round(min(min(iw*sar,%[1]d),%[2]d*dar)/2))':'2*max(1,round(min(min(ih,%[2]d),%[1]d/dar)/2))',setsar=1", width, height)
 		if first.format.isInterlaced {
 			filter = "yadif=deint=interlaced," + filter // It holds each frame until the next.

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -22,5 +23,34 @@ func TestAddedServerLinksToAServerWithPendingKeys(t *testing.T) {
 	testutil.Receive(t, "the drain to exit", drain.exited)
 	if code := drain.command.ProcessState.ExitCode(); code != 0 {
 		t.Errorf("the exit code of drain is %d with the output %q, expected 0", code, drain.readLog(t))
+	}
+}
+
+func TestNoRegionPublishesAReplacedKeyAfterARollingRestart(t *testing.T) {
+	t.Parallel()
+	meeting, cluster := writeLoopbackRegions(t, []string{"lab", "far"}, 3, requireProducer)
+	servers := make([]*process, len(cluster.Servers))
+	restartServers := func(waitsForEach bool) {
+		for index, server := range cluster.Servers {
+			if servers[index] != nil {
+				killProcesses(t, servers[index])
+			}
+			if servers[index] = startProcess(t, nil, "server", "--config", config.GetServerConfigPath(meeting.directory, server.Name)); waitsForEach {
+				waitForServer(t, cluster.Deployment.GetServer(server.ID).URL)
+			}
+		}
+		for _, server := range cluster.Servers {
+			waitForServer(t, cluster.Deployment.GetServer(server.ID).URL)
+		}
+	}
+	restartServers(false)
+	runCommand(t, "", executable, "deployment", "replace-key", meeting.directory, "far-3")
+	restartServers(true)
+	replacedID := cluster.Servers[5].ID
+	for _, server := range cluster.Servers {
+		testutil.WaitUntil(t, server.Name+" publishes the new key", func() bool {
+			published, err := config.FetchDeployment(t.Context(), http.DefaultClient, cluster.Deployment.GetServer(server.ID).URL)
+			return err == nil && published.GetServer(replacedID).StaticKey != cluster.Deployment.GetServer(replacedID).StaticKey
+		})
 	}
 }

@@ -25,3 +25,6 @@ A's first frame must play, so B's does. The same holds for B's frames up to the 
 **Tests.** `TestQueueFromBeforeTheSessionHasTrueSourceTimes`, `TestQueueThatOutlastsItsSessionIsNotDatedAfterItsCapture`, `TestSlowBacklogFromBeforeTheConnectionHasTrueSourceTimes` and
 `TestBacklogFromBeforeTheConnectionThatPausesHasTrueSourceTimes`. For the other direction, `TestQueueDelaysNoFrameWithoutACommandNearIt` and `TestPublisherNearRealTimeIsLiveFromItsFirstFrameAfterACommand`.
 Marked: `TestQueueAtTheRateOfFFmpegsCatchUpHasTrueSourceTimes`.
+
+**Regression of the fix.** A tester (a model) found that a longer run of B-frames counted as a draining queue: a file with 2 pictures a second went silent for 4.5 s, and then stayed 7 s late.
+The queue is now measured by decoding times. `TestLongerRunOfBFramesIsNoInitialQueue`.

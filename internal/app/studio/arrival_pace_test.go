@@ -100,3 +100,15 @@ func TestHoldOfTheFirstFramesIsBounded(t *testing.T) {
 		}
 	}
 }
+
+func TestLongerRunOfBFramesIsNoInitialQueue(t *testing.T) {
+	const interval = 500 * time.Millisecond
+	line := &timeline{}
+	for index, reorderCount := range []time.Duration{2, 2, 2, 3, 1, 2, 5, 2, 0, 1, 2} {
+		decodingTime := time.Duration(index) * interval
+		line.addPacket(simulationStart.Add(decodingTime), 0, &inputPacket{kind: videoTrack, decodingTime: decodingTime, presentationOffset: reorderCount * interval})
+	}
+	if line.fall > time.Millisecond {
+		t.Errorf("the least delay has fallen by %v, expected no fall for a file that is sent in real time", line.fall)
+	}
+}

@@ -49,9 +49,9 @@ type timeline struct {
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
 	minOffset time.Duration
 	pace      arrivalPace
-	// fall is the total by which minOffset has fallen.
-	fall         time.Duration
-	initialQueue rtpinput.InitialQueue
+	// minSendOffset is minOffset by decoding times, which a longer run of B-frames does not lower. fall is the total by which it has fallen.
+	minSendOffset, fall time.Duration
+	initialQueue        rtpinput.InitialQueue
 	// bounds is sorted by media time. The offset of each is the least of the packets from its media time to the next gap.
 	bounds []offsetBound
 	// gapStart is the media time at which the last gap of over minTimestampGap began.
@@ -99,12 +99,13 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	}
 	endTime := packet.decodingTime + presentationOffset + packet.duration
 	offset := time.Duration(arrivalTime) - endTime
+	sendOffset, drift := offset+presentationOffset, max(arrivalTime.Sub(line.arrivalTime), 0)/driftDivisor
 	if line.newestTime == 0 {
-		line.minOffset = offset
+		line.minOffset, line.minSendOffset = offset, sendOffset
 	}
-	line.fall += max(line.minOffset-offset, 0)
-	line.minOffset = min(line.minOffset+max(arrivalTime.Sub(line.arrivalTime), 0)/driftDivisor, offset)
-	line.initialQueue.AddArrival(now, line.fall, offset-line.minOffset, startHoldTimeout)
+	line.fall += max(line.minSendOffset-sendOffset, 0)
+	line.minOffset, line.minSendOffset = min(line.minOffset+drift, offset), min(line.minSendOffset+drift, sendOffset)
+	line.initialQueue.AddArrival(now, line.fall, sendOffset-line.minSendOffset, startHoldTimeout)
 	line.pace.addOffset(arrivalTime, line.minOffset)
 	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
 		line.gapStart = line.bounds[count-1].mediaTime

@@ -24,6 +24,15 @@ func (queue *fileQueue) noteEarlierChunk(chunk media.Chunk) {
 	}
 }
 
+// getLatestEarlierSource returns the on-air chunks that were read of the highest epoch. Two epochs in a report would count as one program's.
+func (queue *fileQueue) getLatestEarlierSource() ranges.Set {
+	var latest media.Epoch
+	for _, prefix := range queue.earlierOnAirChunks {
+		latest = max(latest, prefix.Stream.Epoch)
+	}
+	return slices.DeleteFunc(slices.Clone(queue.earlierOnAirChunks), func(prefix ranges.Range) bool { return prefix.Stream.Epoch != latest })
+}
+
 // getEarlierChunks returns recording.OnAirReport.EarlierChunks.
 func (spool *Spool) getEarlierChunks() ranges.Set {
 	queue := &spool.files

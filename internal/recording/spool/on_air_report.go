@@ -109,6 +109,9 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 	}
 	if spool.files.hasUnreadFiles() {
 		report.State, report.EarlierChunks = recording.AirOpen, nil
+		if len(report.Chunks) == 0 { // A report without a source would leave the recording finished while most of it is still here.
+			report.Chunks = spool.files.getLatestEarlierSource()
+		}
 		if air.isPending { // An answer to this poll does not confirm air.state.
 			air.changeTime = now
 		}

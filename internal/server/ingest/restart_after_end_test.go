@@ -72,6 +72,39 @@ func TestStartAfterTheEndWithAnUnreadableSpoolClearsNoAbsentSpeaker(t *testing.T
 	cluster.exportBackups(cluster.takeBackups()).checkStatus(archive.Unverified, absentSpeakerProblem)
 }
 
+func TestInterruptedResendIsNamedAsUnfinished(t *testing.T) {
+	cluster, _ := startShow(t, 1)
+	publisher := cluster.speakers[1]
+	cluster.command(0, moveBackstage, 3*time.Second)
+	publisher.killProcess()
+	publisher.startProgram() // This start has an epoch, and no frame on air.
+	cluster.RunFor(2 * resendTime)
+	publisher.filterFrame = func(*media.Frame) bool { return false }
+	publisher.process.runTask(func(now clock.Instant) { publisher.machine.SetSourceConnected(now, false) })
+	cluster.command(0, moveOnStage, 3*time.Second)
+	publisher.setOffline(true)
+	cluster.RunFor(time.Second)
+	publisher.process.runTask(func(now clock.Instant) { publisher.machine.SetSourceConnected(now, true) })
+	hasReconnected, startTime := false, cluster.Now
+	publisher.filterFrame = func(frame *media.Frame) bool {
+		frame.StartsEpoch, hasReconnected = !hasReconnected, true
+		return true
+	}
+	cluster.RunFor(40 * time.Second)
+	publisher.killProcess()
+	cluster.command(0, endMeeting, 2*time.Second)
+	publisher.startIdleProgram(4 * time.Second)
+	publisher.killProcess()
+	cluster.RunFor(2 * resendTime)
+	if problems := cluster.exportBackups(cluster.takeBackups()).Problems; !strings.Contains(strings.Join(problems, "\n"), "had unsent media") {
+		t.Errorf("the export has the problems %q, expected one that names the unsent media", problems)
+	}
+	publisher.startIdleProgram(time.Minute)
+	result := cluster.exportBackups(cluster.takeBackups())
+	result.checkStatus(archive.Complete, "")
+	result.checkFrames(result.speakers, "the export", startTime+time.Second, startTime+39*time.Second, media.Audio)
+}
+
 func TestSecondCrashSoonAfterARestartLeavesNoOpenEpoch(t *testing.T) {
 	for delay := 50 * time.Millisecond; delay <= time.Second; delay += 150 * time.Millisecond {
 		t.Run(delay.String(), func(t *testing.T) {

@@ -19,9 +19,9 @@ func (speaker *Speaker) getAirState() recording.AirState {
 	return recording.AirOpen
 }
 
-// isEncoderBehindAirEnd reports whether a connected encoder can still have a backlog from the last time on air.
+// isEncoderBehindAirEnd reports whether a connected encoder or its transcoder can still have a backlog from the last time on air.
 func (speaker *Speaker) isEncoderBehindAirEnd() bool {
 	periods, audio, video := speaker.stage.onAirPeriods[media.MainVideo], &speaker.streams[media.Audio], &speaker.streams[media.MainVideo]
 	return !speaker.isIdle && !speaker.isSuperseded && (audio.isFromEncoder || video.isFromEncoder) && len(periods) > 0 &&
-		max(audio.captureTime, video.captureTime) < periods[len(periods)-1].end
+		min(max(audio.captureTime, video.captureTime), max(audio.convertedTime, video.convertedTime)) < periods[len(periods)-1].end
 }

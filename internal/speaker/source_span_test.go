@@ -81,3 +81,31 @@ func TestSpeakerHasNotFinishedWhileItsEncoderIsBehindTheEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder(t *testing.T) {
+	for _, isStillTranscoding := range []bool{false, true} {
+		fixture := newFixture(t, onAir)
+		checkAirState := func(pendingVideoTime clock.Instant, expected recording.AirState) {
+			t.Helper()
+			fixture.RunFor(time.Second)
+			frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, LatestSourceTime: fixture.Now, PendingVideoTime: pendingVideoTime, Payload: make([]byte, 100)}
+			testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
+			if state := speaker.GetAirState(fixture.speaker); state != expected {
+				t.Errorf("with PendingVideoTime %d the state is %v, expected %v", pendingVideoTime, state, expected)
+			}
+		}
+		checkAirState(0, recording.AirOpen)
+		stallTime := fixture.Now
+		fixture.RunFor(time.Second)
+		fixture.setStage(livechunk.StageState{Phase: control.Ended, IsOnStage: true})
+		fixture.RunFor(2 * time.Second)
+		checkAirState(stallTime, recording.AirOpen)
+		if isStillTranscoding {
+			checkAirState(fixture.Now, recording.AirEnded)
+		} else {
+			checkAirState(0, recording.AirEnded)
+		}
+		// Video that resumes after a pause reports its last picture from before the end.
+		checkAirState(stallTime, recording.AirEnded)
+	}
+}

@@ -1,6 +1,7 @@
 package speaker
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -40,6 +41,8 @@ type stream struct {
 	silence     time.Duration
 	// isFromEncoder is true if that frame was dated by its arrival, so that older ones can still be on their way.
 	isFromEncoder bool
+	// convertedTime is the latest captureTime before which no picture was left in the gateway's transcoder.
+	convertedTime clock.Instant
 	// isLimited is true from a frame above the rate limit until a key frame passes.
 	isLimited bool
 	// isInterrupted is true from a frame that was numbered and not sent live until the next key frame.
@@ -64,6 +67,7 @@ func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame) (isBackl
 	}
 	stream.frameTime, stream.captureTime, stream.silence = now, getUndelayedTime(frame), 0
 	stream.isFromEncoder = frame.LatestSourceTime != 0
+	stream.convertedTime = max(stream.convertedTime, min(stream.captureTime, cmp.Or(frame.PendingVideoTime, clock.Never)))
 	age := now.Sub(frame.GetLiveTime())
 	if age >= maxQueueAge {
 		stream.backlogTime = now

@@ -11,3 +11,17 @@
 **Cost.** The export exits with 3 until a silent encoder catches up or its connection times out, and for as long after the end as an encoder is behind the clock.
 
 **Test.** `TestSpeakerHasNotFinishedWhileItsEncoderIsBehindTheEnd`.
+
+## Video in the agent's transcoder
+
+**Found by** a tester (a model) of the fixes.
+
+**Symptom.** The video transcoder was paused from second 5 to 11, and the meeting ended at second 9. The export was complete with video up to 4.7 s. A later one had 8.7 s.
+
+**Cause.** Audio has its own transcoder and reached the end. The speaker could not tell a backlog of the video from a pause.
+
+**Fix.** Each frame carries `PendingVideoTime` from the gateway to the speaker, which waits until that has reached the end too.
+
+**Open.** The last pictures before a pause do not count if they span under 0.5 s, or are slides at 4 a second or fewer, since a demuxer or a decoder can hold those until the next picture.
+
+**Tests.** `TestAudioReportsVideoThatIsInTheTranscoder`, `TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder`.

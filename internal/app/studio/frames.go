@@ -76,15 +76,17 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	} else {
 		output.delays[kind].addLateness(now, lateness, output.timeline.getMuxerJitter())
 	}
+	hasVideoBacklog := !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
-		GetPlayoutTime:  func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
-		PictureDelay:    output.pictureDelay,
-		ReplacedTime:    output.getReplacedTime(),
-		IsVideoSparse:   isVideoSparse,
-		GetInitialQueue: output.timeline.getInitialQueue,
-		LiveDelay:       output.getSteadyDelay(),
-		GetSourceSpan:   func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
-		HasVideoBacklog: !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog,
+		GetPlayoutTime:   func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
+		PictureDelay:     output.pictureDelay,
+		ReplacedTime:     output.getReplacedTime(),
+		IsVideoSparse:    isVideoSparse,
+		GetInitialQueue:  output.timeline.getInitialQueue,
+		LiveDelay:        output.getSteadyDelay(),
+		GetSourceSpan:    func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
+		HasVideoBacklog:  hasVideoBacklog,
+		PendingVideoTime: output.getPendingVideoTime(hasVideoBacklog),
 	})
 }
 
@@ -96,6 +98,20 @@ func (output *framePublisher) getReplacedTime() clock.Instant {
 	}
 	earliest, _ := output.timeline.getSourceSpan(output.pictureTime)
 	return earliest
+}
+
+// getPendingVideoTime returns 0 unless the transcoder has pictures that it will output without further input. After a pause of the
+// video, the few that a demuxer or a decoder holds do not count.
+func (output *framePublisher) getPendingVideoTime(hasVideoBacklog bool) clock.Instant {
+	videoTime := output.timeline.getLastTime(videoTrack)
+	isArriving := videoTime != 0 && output.timeline.getLastTime(audioTrack)-videoTime <= minVideoBacklog
+	switch {
+	case isArriving && output.pictureTime == 0:
+		return 1 // The earliest time.
+	case isArriving || hasVideoBacklog:
+		return output.getReplacedTime()
+	}
+	return 0
 }
 
 func (output *framePublisher) getSteadyDelay() time.Duration {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
 )
 
@@ -98,5 +99,43 @@ func TestPictureWhoseSuccessorIsInTheTranscoderIsNotRepeatedAsCurrent(t *testing
 		if isAired := test.lastRepetition.GetSourceTime() >= test.getOnAirStart(); test.lastRepetition.CaptureTime == 0 || isAired == isHeld {
 			t.Errorf("with a held picture %t, the repetition at %d is on air %t, expected the opposite", isHeld, test.lastRepetition.CaptureTime, isAired)
 		}
+	}
+}
+
+func TestAudioReportsVideoThatIsInTheTranscoder(t *testing.T) {
+	for _, testCase := range []struct {
+		name string
+		// The transcoder is stalled while video arrives for arrivalDuration. The video then pauses for pauseDuration.
+		arrivalDuration, pauseDuration time.Duration
+		hasVideo, isPending            bool
+	}{
+		{"short stall", 300 * time.Millisecond, 0, true, true},
+		{"long stall", 4 * time.Second, 0, true, true},
+		{"backlog before a pause", 2 * time.Second, 2 * time.Second, true, true},
+		{"reordered pictures before a pause", 120 * time.Millisecond, time.Second, true, false},
+		{"pause", 0, time.Second, true, false},
+		{"no video", time.Second, 0, false, false},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			test := newSimulatedStudio(t)
+			if !testCase.hasVideo {
+				test.trackStarts[videoTrack] = time.Hour
+			}
+			test.advanceTime(4 * time.Second)
+			stallTime := test.now
+			test.transcoders[videoTrack].speedPercent = 0
+			test.advanceTime(testCase.arrivalDuration)
+			test.trackStarts[videoTrack] = time.Hour
+			test.advanceTime(testCase.pauseDuration)
+			getPendingTime := func() clock.Instant { return test.frames[audioTrack][len(test.frames[audioTrack])-1].PendingVideoTime }
+			if pendingTime := getPendingTime(); (pendingTime != 0) != testCase.isPending || (testCase.isPending && pendingTime.Sub(stallTime).Abs() > maxDatingError) {
+				t.Errorf("PendingVideoTime is %d, expected the stall at %d if isPending (%t), or else 0", pendingTime, stallTime, testCase.isPending)
+			}
+			test.endFaults()
+			test.advanceTime(3 * time.Second)
+			if pendingTime := getPendingTime(); pendingTime != 0 {
+				t.Errorf("PendingVideoTime is %d after the backlog, expected 0", pendingTime)
+			}
+		})
 	}
 }

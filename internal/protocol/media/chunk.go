@@ -63,6 +63,8 @@ type Frame struct {
 	SourceTime clock.Instant
 	// LatestSourceTime is 0, or the latest time at which a frame that arrived late can have been captured.
 	LatestSourceTime clock.Instant
+	// PendingVideoTime is 0, or the source time after which pictures are still in the gateway's transcoder.
+	PendingVideoTime clock.Instant
 	Repeat           Repeat
 	// IsRecordingOnly is true for a frame that the live path skips to reduce a delay.
 	IsRecordingOnly bool

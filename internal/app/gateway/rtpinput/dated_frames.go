@@ -23,8 +23,10 @@ type Dating struct {
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
 	// ReplacedTime is 0, or from when on a picture that the transcoder still holds can have replaced its last one.
-	ReplacedTime   clock.Instant
-	minPlayoutTime clock.Instant
+	ReplacedTime clock.Instant
+	// PendingVideoTime is that of media.Frame, for all frames that are published from now on.
+	PendingVideoTime clock.Instant
+	minPlayoutTime   clock.Instant
 }
 
 func (dating *Dating) getLatestCaptureTime() clock.Instant {
@@ -35,7 +37,7 @@ func (dating *Dating) getLatestCaptureTime() clock.Instant {
 func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
 	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
 	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
-	receiver.pacer.pictureDelay = dating.PictureDelay
+	receiver.pacer.pictureDelay, receiver.pacer.pendingVideoTime = dating.PictureDelay, dating.PendingVideoTime
 	receiver.pacer.isSlideStart = dating.IsVideoSparse && now.Sub(receiver.sessionStartTime) < slideStartDuration
 	defer receiver.noteMissingPicture(dating.ReplacedTime)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)

@@ -11,3 +11,5 @@
 **Cost.** After a server's restart, audio that was captured before it is not aired if the speaker was ever unmuted. That is at most the encoder's delay.
 
 **Test.** `TestDelayedAudioOfAMuteThatTheSpeakerMissedIsNotAired`, with and without a new session.
+
+**A second tester** (a model) found the same if `move_on_stage` ended the mute: up to 3.8 s were aired. That command now counts as an unmute for a muted subject. `TestDelayedAudioOfAMissedMuteThatAMoveOnStageEndedIsNotAired` shows it.

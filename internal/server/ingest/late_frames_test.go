@@ -165,6 +165,14 @@ func TestLateFramesFromBeforeAMuteAreWithheldAndReported(t *testing.T) {
 }
 
 func TestDelayedAudioOfAMuteThatTheSpeakerMissedIsNotAired(t *testing.T) {
+	checkMissedMuteIsNotAired(t, unmuteAction)
+}
+
+func TestDelayedAudioOfAMissedMuteThatAMoveOnStageEndedIsNotAired(t *testing.T) {
+	checkMissedMuteIsNotAired(t, control.Action{Kind: control.MoveOnStage, Speaker: 1})
+}
+
+func checkMissedMuteIsNotAired(t *testing.T, unmuteAction control.Action) {
 	const delay = 3 * time.Second
 	for _, outage := range []time.Duration{0, 30 * time.Second} { // The longer one ends the sessions.
 		t.Run(outage.String(), func(t *testing.T) {

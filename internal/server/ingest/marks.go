@@ -26,8 +26,9 @@ type stageGates struct {
 	backstageCounts map[string]uint64
 	// onStageTimes has the arrival time of the last move on stage by subject. The key "" applies to everybody, and includes going live.
 	onStageTimes map[string]clock.Instant
-	// unmuteTimes has the arrival time of the last unmute by subject.
-	unmuteTimes map[string]clock.Instant
+	// unmuteTimes has the arrival time of the last unmute by subject. A move on stage is one for a subject in mutedSubjects.
+	unmuteTimes   map[string]clock.Instant
+	mutedSubjects map[string]bool
 }
 
 // sourceGate follows the person who publishes epoch, the latest one of a speaker ID.
@@ -90,7 +91,7 @@ func (machine *Machine) updateGates(now clock.Instant) {
 	gates, snapshot := &machine.gates, machine.snapshot
 	if gates.bySpeaker == nil {
 		gates.bySpeaker, gates.unboundSubjects, gates.backstageCounts = map[media.SpeakerID]*sourceGate{}, map[string]bool{}, map[string]uint64{}
-		gates.onStageTimes, gates.unmuteTimes = map[string]clock.Instant{}, map[string]clock.Instant{}
+		gates.onStageTimes, gates.unmuteTimes, gates.mutedSubjects = map[string]clock.Instant{}, map[string]clock.Instant{}, map[string]bool{}
 	}
 	entries := machine.replica.GetEntriesFrom(gates.entryCount)
 	gates.entryCount += len(entries)
@@ -102,8 +103,12 @@ func (machine *Machine) updateGates(now clock.Instant) {
 		if entry.Kind == control.MoveOnStage {
 			gates.onStageTimes[entry.Subject] = now
 		}
-		if entry.Kind == control.UnmuteSpeaker {
+		if entry.Kind == control.MuteSpeaker {
+			gates.mutedSubjects[entry.Subject] = true
+		}
+		if entry.Kind == control.UnmuteSpeaker || (entry.Kind == control.MoveOnStage && gates.mutedSubjects[entry.Subject]) {
 			gates.unmuteTimes[entry.Subject] = now
+			delete(gates.mutedSubjects, entry.Subject)
 		}
 		if entry.Kind == control.GoLive {
 			gates.onStageTimes[""] = now

@@ -36,6 +36,7 @@ type officeRelay struct {
 	// publishes it may have missed the start of the next.
 	refusedMeeting string
 	servers        relayServerFile
+	storeRetryTime time.Time
 }
 
 // RunOfficeRelay supplies this machine's office with every meeting until ctx ends or the servers refuse credential, a link or
@@ -86,6 +87,9 @@ func (relay *officeRelay) followMeetings(ctx context.Context) error {
 			}
 			relay.logger.Info("relay joined", "meeting", joined.Participant.Deployment.Meeting, "uses_fallback", status.IsStream)
 		}
+		if isJoined {
+			relay.storeServers() // The machine's deploymentWatch learns of new ones.
+		}
 		if time.Now().Before(retryTime) || isJoined && time.Now().Before(refreshTime) {
 			return nil
 		}
@@ -115,9 +119,7 @@ func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := relay.servers.storeURLs(published.GetServerURLs()); err != nil {
-		relay.logger.Warn("relay cannot store its list of servers, so a restart needs the link's server", "error", err)
-	}
+	relay.storeServers()
 	next := Participant{
 		Agent: relay.agent, Deployment: published, Token: auth.SelectMeeting(relay.token, published.Meeting),
 		HTTPClient: relay.source.client, source: relay.source, lanRate: relay.lanRate,
@@ -136,6 +138,17 @@ func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
 	relay.stopMachine()
 	relay.current, err = StartAttendee(participant, relay.logger)
 	return err
+}
+
+// storeServers stores the URLs of the last fetched deployment. It repeats a failed write only after relayRefreshInterval.
+func (relay *officeRelay) storeServers() {
+	if time.Now().Before(relay.storeRetryTime) {
+		return
+	}
+	if err := relay.servers.storeURLs(relay.source.clock.getServerURLs()); err != nil {
+		relay.storeRetryTime = time.Now().Add(relayRefreshInterval)
+		relay.logger.Warn("relay cannot store its list of servers, so a restart needs the link's server", "error", err)
+	}
 }
 
 // requestAdmission checks the token with any server. The result has a token only during a rehearsal.

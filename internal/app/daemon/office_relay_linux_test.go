@@ -5,6 +5,9 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -27,8 +30,8 @@ func (detector *joinDetector) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// runRelayUntilJoined runs a relay until it has joined.
-func runRelayUntilJoined(t *testing.T, agent config.Agent, token string) {
+// runRelayUntilJoined runs a relay until it has joined, and each of checks has returned.
+func runRelayUntilJoined(t *testing.T, agent config.Agent, token string, checks ...func()) {
 	t.Helper()
 	ctx, cancel := context.WithCancel(t.Context())
 	detector, result := new(joinDetector), make(chan error)
@@ -40,18 +43,19 @@ func runRelayUntilJoined(t *testing.T, agent config.Agent, token string) {
 		testutil.CheckNoError(t, <-result)
 	}()
 	testutil.WaitUntil(t, "the relay has joined", detector.hasJoined.Load)
+	for _, check := range checks {
+		check()
+	}
 }
 
-// startRelayCluster starts the servers and the only server that the relay is given, which publishes meeting unless that is empty.
-func startRelayCluster(t *testing.T, meeting string) (given *httptest.Server, agent config.Agent, token string) {
+// startRelayCluster starts the servers and the only server that the relay is given, which publishes the deployment after editAnswer.
+func startRelayCluster(t *testing.T, editAnswer func(answer *config.Deployment)) (given *httptest.Server, agent config.Agent, token string) {
 	t.Helper()
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
 	cluster := writeCluster(t, nil, "europe")
 	cluster.startServers(t)
 	answer := *cluster.Deployment
-	if meeting != "" {
-		answer.Meeting = meeting
-	}
+	editAnswer(&answer)
 	published, err := answer.Encode()
 	testutil.CheckNoError(t, err)
 	given = httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { _, _ = writer.Write(published) }))
@@ -63,13 +67,33 @@ func startRelayCluster(t *testing.T, meeting string) (given *httptest.Server, ag
 }
 
 func TestRelayJoinsWhileItsGivenServerPublishesAnEarlierMeeting(t *testing.T) {
-	_, agent, token := startRelayCluster(t, "earlier")
+	_, agent, token := startRelayCluster(t, func(answer *config.Deployment) { answer.Meeting = "earlier" })
 	runRelayUntilJoined(t, agent, token)
 }
 
 func TestRestartedRelayJoinsWhileItsGivenServerIsDown(t *testing.T) {
-	given, agent, token := startRelayCluster(t, "")
+	given, agent, token := startRelayCluster(t, func(*config.Deployment) {})
 	runRelayUntilJoined(t, agent, token)
 	given.Close()
 	runRelayUntilJoined(t, agent, token)
+}
+
+func TestRelayStoresAServerThatItLearnsAfterItsJoin(t *testing.T) {
+	var addedURL string
+	_, agent, token := startRelayCluster(t, func(answer *config.Deployment) {
+		answer.Regions = slices.Clone(answer.Regions)
+		region := &answer.Regions[0]
+		addedURL, region.Servers = region.Servers[1].URL, region.Servers[:1]
+	})
+	profile, err := os.UserConfigDir()
+	testutil.CheckNoError(t, err)
+	runRelayUntilJoined(t, agent, token, func() {
+		testutil.WaitUntil(t, "the relay has stored "+addedURL, func() bool {
+			paths, _ := filepath.Glob(filepath.Join(profile, "meshrelay", "relay", "servers-*.txt"))
+			return slices.ContainsFunc(paths, func(path string) bool {
+				data, _ := os.ReadFile(path)
+				return slices.Contains(strings.Fields(string(data)), addedURL)
+			})
+		})
+	})
 }

@@ -42,4 +42,4 @@ home region clears the flag and moves the groups in turn as before.
 
 **Cost.** One optional byte in `Status`. While a region is lost, each of its attendees probes one of its servers every 1 to 2 s on UDP, and on TCP with a backoff up to 30 s,
 so after a long outage a page can take that long for each server that is still down. In a partition an attendee gets what its own region has, as without a fallback region,
-also if the only speaker is on the other side.
+unless all speakers are on the other side ([n-fallback6](n-fallback6-return-to-a-region-without-media.md)).

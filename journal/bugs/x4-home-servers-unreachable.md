@@ -20,7 +20,7 @@ unreachable region, so the attendee takes only its group from it. While guests a
 **Cause.** The guest account and the region's own each minted the whole floor.
 
 **Fix.** The two coordinators already exchange announcements, which now carry their region's attendee count. While both have attendees, the guest account mints
-its share of the count, from 10% to 75%, and the region's own the rest. Credit needs no change, since each side's counts only above the whole floor.
+its share of the count, from 30% to 70% ([n-fallback5](n-fallback5-lone-guest-loses-main-video.md)), and the region's own the rest. Credit needs no change, since each side's counts only above the whole floor.
 An idle guest account still mints all of it, so a failover starts as fast as before.
 
 **What failed.** Half for each kept the cap too, but turned the workload with 31 of 372 pages in the fallback region into an `audio_stall`.

@@ -101,7 +101,7 @@ type Status struct {
 	// FallbackDigest is deployment.Region.ComputeFallbackDigest of the attendee's region. It is not encoded if it is 0.
 	FallbackDigest uint16
 	// IsHomeUnreachable is true in a cell of the fallback region that hears no coordinator of the attendee's own region, and so
-	// cannot assign the return. It follows FallbackDigest, and is not encoded if it is false.
+	// cannot assign the return, unless it has all speakers. It follows FallbackDigest, and is not encoded if it is false.
 	IsHomeUnreachable bool
 }
 

@@ -2,9 +2,9 @@ package assignment
 
 import "example.com/meshrelay/internal/base/clock"
 
-// The fallback region's share of a region's floor is its share of the attendees, within these bounds. The lower one pays for one
-// copy of the media, and the rest of the upper one for the handshakes of those who return.
-const minGuestFloorShare, maxGuestFloorShare = 0.1, 0.75
+// The fallback region's share of a region's floor is its share of the attendees, within these bounds. They leave each side enough for
+// one copy of the media, which a single attendee needs as much as a tree does.
+const minGuestFloorShare, maxGuestFloorShare = 0.3, 0.7
 
 // computeGuestFloorShare returns 0 if guestCount is 0.
 func computeGuestFloorShare(guestCount, homeCount int) float64 {

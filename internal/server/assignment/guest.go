@@ -65,8 +65,9 @@ func (guest *GuestKeeper) IsServing() bool {
 	return !guest.isStandby && guest.lossTime > guest.homeTime
 }
 
-// HandleTick is Keeper.HandleTick, and selects the table to publish.
-func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable bool) {
+// HandleTick is Keeper.HandleTick, and selects the table to publish. With hasAllSpeakers, the guest region has no media that this
+// one lacks, so attendees are not told to search for it.
+func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable, hasAllSpeakers bool) {
 	guest.Keeper.HandleTick(now, isAvailable)
 	if now.Sub(guest.homeTime) > partnerTimeout {
 		guest.lossTime = now
@@ -79,7 +80,7 @@ func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable bool) {
 	case sinceLoss < stableDuration+returnDuration:
 		table = guest.planReturn(sinceLoss - stableDuration)
 	}
-	if table != nil && guest.lossTime > guest.homeTime {
+	if table != nil && guest.lossTime > guest.homeTime && !hasAllSpeakers {
 		table = table.clone()
 		table.IsHomeUnreachable = true
 	}

@@ -16,7 +16,8 @@ const (
 	// The seeds that start a region's delivery may cost startingSeedShare of its floor. Handshakes and the other seeds' audio need the rest.
 	startingSeedShare = 0.5
 	// However few its members are, a cell needs one copy of the media. So its weight is at least minMeshWeightShare of that of
-	// the region's direct viewers, if there are any, within minCopyWeight and maxCopyWeight.
+	// the region's direct viewers, if there are any, within minCopyWeight and maxCopyWeight. A part of the floor is too small for idle
+	// cells to have much of it, so minCopyWeight applies after CedeFloor too.
 	minMeshWeightShare, minCopyWeight, maxCopyWeight = 0.25, 10, 200
 )
 
@@ -180,7 +181,7 @@ type rates struct {
 func (pool *Pool) reportUsage(now clock.Instant, shard int, usage CellUsage) rates {
 	pool.lockAt(now)
 	defer pool.mutex.Unlock()
-	if viewerWeight := pool.sumCells().ViewerWeight + pool.siblingViewerWeight; usage.HasMembers && viewerWeight > 0 {
+	if viewerWeight := pool.sumCells().ViewerWeight + pool.siblingViewerWeight; usage.HasMembers && (viewerWeight > 0 || pool.cededFloorShare > 0) {
 		usage.Weight = max(usage.Weight, minCopyWeight, min(minMeshWeightShare*viewerWeight, maxCopyWeight))
 	}
 	pool.cells[shard], pool.deliveredBytes = usage, pool.deliveredBytes+usage.DeliveredBytes

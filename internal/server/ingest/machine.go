@@ -232,7 +232,7 @@ func (machine *Machine) handleTick(now clock.Instant) {
 	isAvailable := machine.availability.value != Unavailable && !machine.isDraining
 	machine.assignments.HandleTick(now, isAvailable)
 	for _, guest := range machine.guests {
-		guest.assignments.HandleTick(now, isAvailable)
+		guest.assignments.HandleTick(now, isAvailable, machine.hasAllSpeakers(now, guest.Region))
 	}
 	machine.updateEgress(now)
 }

@@ -53,3 +53,9 @@ func (machine *Machine) mayHaveAbsentSpeaker(now clock.Instant, region uint8) bo
 		return owed.IsAudible(machine.snapshot, state.ID) && isAbsent(machine.relay.GetSource(state.ID))
 	})
 }
+
+// hasAllSpeakers reports whether a speaker is present, and no audible one may be at the servers of guestRegion. A speaker that has
+// left this region may have returned to that one.
+func (machine *Machine) hasAllSpeakers(now clock.Instant, guestRegion uint8) bool {
+	return machine.layout.GetActiveSpeaker() != 0 && !machine.mayHaveAbsentSpeaker(now, guestRegion) && !machine.mayHaveAbsentSpeaker(now, machine.config.ID.Region)
+}

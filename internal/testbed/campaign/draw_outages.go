@@ -3,7 +3,6 @@ package campaign
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/testbed/link"
@@ -31,10 +30,6 @@ func (meeting *Meeting) addFallbackRegionsAndOffices(random *rand.Rand) {
 		meeting.Warmup, meeting.BackboneDelay = meeting.Warmup+meeting.Uptime, min(meeting.BackboneDelay, maxFallbackDelay)
 	}
 	regions[0].HasFirewalledOffices = !regions[0].IsOverloaded && random.IntN(3) == 0
-}
-
-func (meeting *Meeting) hasFallbackRegion() bool {
-	return slices.ContainsFunc(meeting.Regions, func(region Region) bool { return region.FallbackRegion != "" })
 }
 
 // addOutages adds one or two faults to the first region: the loss of several of its servers, the loss of one or both directions between

@@ -135,9 +135,7 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 	options.Settings.Cells = cmp.Or(trial.Meeting.Cells, options.Settings.Cells)
 	options.SourceOutages = slices.Clone(options.SourceOutages)
 	uptime := trial.Meeting.Uptime
-	if trial.Meeting.hasFallbackRegion() {
-		options.AccessOutages = []checker.Period{{Start: uptime, End: uptime + faultTime}}
-	}
+	options.AccessOutages = trial.listAccessOutages()
 	for index, fault := range trial.Faults {
 		fault.addToOptions(&options, index, uptime)
 	}

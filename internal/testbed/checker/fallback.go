@@ -12,6 +12,12 @@ import (
 // fallbackGrace is the time after the return of a region's servers in which its attendees may still use the fallback region.
 const fallbackGrace = 30 * time.Second
 
+// AccessOutage is a period in which a fault keeps participants of the region at index Region from all its servers, although one may work.
+type AccessOutage struct {
+	Period
+	Region int
+}
+
 // ownServers has the results of findServerIndex for a region's own servers.
 const ownServers deployment.ServerSet = 1<<deployment.FirstFallbackIndex - 1
 
@@ -40,10 +46,12 @@ func (shard *Shard) noteCrossRegionPacket(now time.Duration, from, to Host, wire
 }
 
 // listFallbackPeriods returns the times from each loss of all servers of region until fallbackGrace after the first has returned,
-// and Config.AccessOutages with the same grace.
+// and its Config.AccessOutages with the same grace.
 func (evaluation *evaluation) listFallbackPeriods(region int) (periods []Period) {
 	for _, outage := range evaluation.meeting.config.AccessOutages {
-		periods = append(periods, Period{outage.Start, outage.End + fallbackGrace})
+		if outage.Region == region {
+			periods = append(periods, Period{outage.Start, outage.End + fallbackGrace})
+		}
 	}
 	outages := evaluation.summary.ServerOutages
 	for _, last := range outages {

@@ -51,9 +51,9 @@ type SourceOutage struct {
 type Config struct {
 	Plan          *plan.Plan
 	SourceOutages []SourceOutage
-	// AccessOutages are the periods in which faults can keep participants from all servers of their region, although one works.
+	// AccessOutages permit the use of a fallback region.
 	// They may then use their fallback region.
-	AccessOutages []Period
+	AccessOutages []AccessOutage
 	// StartsWaiting is true if the meeting begins before it is live, with every speaker backstage. HasCommands is true
 	// if the driver calls Shard.NoteCommands.
 	StartsWaiting, HasCommands bool

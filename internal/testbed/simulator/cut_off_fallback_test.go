@@ -17,7 +17,7 @@ func newCutOffFallbackOptions(t *testing.T, settings string, attendeeCount, fall
 	source := parseScenario(t, settings+settledFallbackSettings+"duration: 17s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.Regions[1].SpeakerCount = attendeeCount, 1, fallbackSpeakerCount
 	options := newOptions(source)
-	options.AccessOutages = []checker.Period{{Start: source.Warmup, End: source.Warmup + time.Second}}
+	options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: source.Warmup + time.Second}}}
 	addBackboneCut(&options)
 	return options
 }
@@ -55,7 +55,27 @@ func TestAttendeesLeaveAFallbackRegionThatIsCutOffFromTheirOwn(t *testing.T) {
 				})
 				result := runSimulation(t, options).Result
 				checkAtLeast(t, "audio_on_time from 5 s after the outage", getMeanOfEast(result, 12, 17, getAudioShare), 0.999)
+				checkNoViolations(t, result)
 			})
 		})
 	}
+}
+
+func TestAttendeesStayInACutOffFallbackRegionThatHasAllSpeakers(t *testing.T) {
+	runForClientsAndSeeds(t, 2, func(t *testing.T, settings string) {
+		source := parseScenario(t, settings+settledFallbackSettings+"duration: 22s\n")
+		options := newOptions(source)
+		options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: source.Warmup + 9*time.Second}}}
+		addBackboneCut(&options)
+		// From 8 s on the media is due, since the attendees have reached the speaker's region.
+		options.SourceOutages[0].End = source.Warmup + 8*time.Second
+		addOutage(&options, 8*time.Second, func(simulation *simulator.Simulation, isActive bool) {
+			for index := range options.Plan.Attendees {
+				setHomeServersBlocked(simulation, options.Plan, index, isActive)
+			}
+		})
+		result := runSimulation(t, options).Result
+		checkAtLeast(t, "audio_on_time after the outage", getMeanOfEast(result, 10, 22, getAudioShare), 0.999)
+		checkNoViolations(t, result)
+	})
 }

@@ -50,7 +50,7 @@ type Options struct {
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
 	SourceOutages []checker.SourceOutage
 	// AccessOutages is checker.Config.AccessOutages.
-	AccessOutages []checker.Period
+	AccessOutages []checker.AccessOutage
 	// SpareSpeakers adds one host for each element, with the token of the speaker at that index and a
 	// disk of its own. Their host indexes follow the plan's, and only a Fault starts them.
 	SpareSpeakers []int

@@ -14,6 +14,13 @@ import (
 // tickDuration is the time for which the checker counts one violation of the cap or of the regions' separation.
 const tickDuration = 100 * time.Millisecond
 
+func checkNoViolations(t *testing.T, result *checker.Result) {
+	t.Helper()
+	if result.CountViolations() > 0 {
+		t.Errorf("the violations are %v, expected none: %+v", result.Violations, result.Examples)
+	}
+}
+
 // simulateSplitRegion cuts every second attendee of a region that needs its whole floor off from its servers, for 24 s. It also returns
 // for how long windows exceeded the cap. editOptions may add faults.
 func simulateSplitRegion(t *testing.T, seed int, editOptions func(options *simulator.Options)) (*checker.Result, time.Duration) {
@@ -22,7 +29,7 @@ func simulateSplitRegion(t *testing.T, seed int, editOptions func(options *simul
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.AccessClasses[0].IsReceiveOnly = 40, 1, true
 	source.AccessClasses[0].NAT = scenario.NATSymmetric
 	options := newOptions(source)
-	options.AccessOutages = []checker.Period{{Start: source.Warmup, End: options.Plan.End}}
+	options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: options.Plan.End}}}
 	addOutage(&options, 24*time.Second, func(simulation *simulator.Simulation, isActive bool) {
 		for index := 0; index < len(options.Plan.Attendees); index += 2 {
 			setHomeServersBlocked(simulation, options.Plan, index, isActive)
@@ -37,19 +44,23 @@ func TestRegionThatIsSplitBetweenItsServersAndItsFallbackRegionUsesOneFloor(t *t
 	for seed := 1; seed <= 3; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			result, duration := simulateSplitRegion(t, seed, func(*simulator.Options) {})
+			result, _ := simulateSplitRegion(t, seed, func(*simulator.Options) {})
 			checkAtLeast(t, "audio_on_time from 6 s after the split", getMeanOfEast(result, 7, 24, getAudioShare), 0.999)
-			if duration > 0 {
-				t.Errorf("egress exceeded the cap for %v, expected never", duration)
-			}
+			checkNoViolations(t, result)
 		})
 	}
 }
 
 func TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff(t *testing.T) {
 	t.Parallel()
-	bug := knownbug.ExpectFailure(t, "X4", "^egress exceeded the cap")
-	if _, duration := simulateSplitRegion(t, 1, addBackboneCut); duration > 0 {
+	bug := knownbug.ExpectFailure(t, "X4", `^egress exceeded the cap for \d+ms,`)
+	result, duration := simulateSplitRegion(t, 1, addBackboneCut)
+	// The half in west cannot hear the speaker of east by any path, which the checker counts as a stall of the region.
+	const maxStallCount = 5
+	if stallCount := result.Violations[checker.AudioStall.String()]; stallCount > maxStallCount || result.CountViolations() != stallCount+result.Violations[checker.EgressCap.String()] {
+		t.Errorf("the violations are %v, expected only egress_cap and at most %d audio_stall", result.Violations, maxStallCount)
+	}
+	if duration > 0 {
 		bug.Errorf("egress exceeded the cap for %v, expected never", duration)
 	}
 }
@@ -62,5 +73,32 @@ func TestLastServerOfARegionKeepsManyPagesFromTheFallbackRegion(t *testing.T) {
 	result := runSimulation(t, newOptions(source)).Result
 	if tickCount := result.Violations[checker.CrossRegionPeer.String()]; tickCount > 0 {
 		bug.Errorf("attendees used the fallback region for %v, expected never", time.Duration(tickCount)*tickDuration)
+	}
+}
+
+func TestLoneAttendeeOnEitherSideOfASplitRegionPlaysMainVideo(t *testing.T) {
+	for _, size := range []struct{ homeCount, guestCount int }{{12, 1}, {1, 6}} {
+		t.Run(fmt.Sprintf("%+v", size), func(t *testing.T) {
+			runForClientsAndSeeds(t, 1, func(t *testing.T, settings string) {
+				source := parseScenario(t, settings+settledFallbackSettings+"duration: 25s\n")
+				source.Regions[0].AttendeeCount, source.Regions[1].ServerCount = size.homeCount+size.guestCount, 3
+				options := newOptions(source)
+				run := options.Plan
+				options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: run.End}}}
+				addOutage(&options, 24*time.Second, func(simulation *simulator.Simulation, isActive bool) {
+					for guest := range size.guestCount {
+						setHomeServersBlocked(simulation, run, guest, isActive)
+						for other := size.guestCount; isActive && other < len(run.Attendees); other++ {
+							simulation.GetNode(run.GetAttendeeHost(guest)).GetHost().BlockPeer(run.GetAttendeeHost(other))
+							simulation.GetNode(run.GetAttendeeHost(other)).GetHost().BlockPeer(run.GetAttendeeHost(guest))
+						}
+					}
+				})
+				result := runSimulation(t, options).Result
+				// An attendee that loses all neighbors too waits for its own network first.
+				checkAtLeast(t, "main_on_time from 19 s after the split", getMeanOfEast(result, 20, 25, getMainShare), 0.995)
+				checkNoViolations(t, result)
+			})
+		})
 	}
 }

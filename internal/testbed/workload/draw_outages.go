@@ -16,6 +16,10 @@ const (
 	maxFallbackDelay = 70 * time.Millisecond
 	// maxAttendeeOutageSeconds exceeds the time after which an attendee without neighbors tries its fallback region.
 	maxAttendeeOutageSeconds = 20
+	// blockedRate is that of a lost direction, in bit/s.
+	blockedRate = 1000
+	// audienceRegion is the index of the region that has the attendees.
+	audienceRegion = 0
 )
 
 // addOutages gives a third of the workloads firewalled offices, half a fallback region, and each one fault of drawOutage.
@@ -50,4 +54,12 @@ func (random generator) drawOutage(workload *Workload) []Event {
 		keys := fmt.Sprintf("action: degrade, select: {count: 1, order: %s}, loss: 100%%, for: %ds", drawChoice(random, "random", "top_uploaders"), length)
 		return []Event{{Start: start, End: start + length, Keys: keys}}
 	}
+}
+
+// blocksAccess reports whether event pauses attendees, or leaves a direction of their links no more than blockedRate.
+func blocksAccess(event scenario.Event) bool {
+	isBlocked := func(rate *scenario.Rate) bool { return rate != nil && *rate <= blockedRate }
+	access := event.Access
+	return event.Action == scenario.ActionPause ||
+		event.Action == scenario.ActionDegrade && (isBlocked(access.Uplink) || isBlocked(access.Downlink) || access.Loss != nil && *access.Loss == 1)
 }

@@ -33,8 +33,8 @@ func (workload *Workload) Simulate(ctx context.Context, options simulator.Option
 	options.Plan = plan.New(source)
 	options.AccessOutages = nil
 	for _, event := range options.Plan.Events {
-		if workload.HasFallbackRegion && (event.Action == scenario.ActionDegrade || event.Action == scenario.ActionPause) {
-			options.AccessOutages = append(options.AccessOutages, checker.Period{Start: event.Start, End: event.End})
+		if blocksAccess(event.Event) {
+			options.AccessOutages = append(options.AccessOutages, checker.AccessOutage{Period: checker.Period{Start: event.Start, End: event.End}, Region: audienceRegion})
 		}
 	}
 	outcome, err := simulator.Run(ctx, options)

@@ -11,11 +11,21 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// Only this page cannot reach its servers, so none of them and none of the fallback region starts its return.
-func TestDirectViewerReturnsFromTheFallbackRegion(t *testing.T) {
-	runInParallel(t)
+// interceptAnswers lists the page's connections. While isMediaBlocked is true, their answers name no candidate.
+const interceptAnswers = `
+	window.connections = [];
+	window.isMediaBlocked = false;
+	const {setRemoteDescription} = RTCPeerConnection.prototype;
+	RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {
+		connections.push(this);
+		return setRemoteDescription.call(this, {type, sdp: isMediaBlocked ? sdp.replace(/^a=candidate:.*\r\n/gm, "") : sdp});
+	};`
+
+// startViewerInFallbackRegion returns a page that plays, and whose requests to its own servers fail while isHomeBlocked is true.
+func startViewerInFallbackRegion(t *testing.T) (viewer *page, expected picture) {
 	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"west", "east"}, ServersPerRegion: 2, FallbackRegions: []string{"west=east"}})
-	expected, serverURLs := startClipSpeaker(t, cluster), cluster.Deployment.GetServerURLs()
+	expected = startClipSpeaker(t, cluster)
+	serverURLs := cluster.Deployment.GetServerURLs()
 	token, err := cluster.IssueToken(auth.Claims{Subject: "viewer", Role: auth.Attendee, Region: "west"})
 	testutil.CheckNoError(t, err)
 	blockHomeServers := fmt.Sprintf(`
@@ -24,11 +34,30 @@ func TestDirectViewerReturnsFromTheFallbackRegion(t *testing.T) {
 		const fetchFromServer = window.fetch;
 		window.fetch = (url, options) => isHomeBlocked && isHomeURL(url) ? Promise.reject(new TypeError("Failed to fetch")) : fetchFromServer(url, options);`,
 		strings.Join(serverURLs[:2], " "))
-	viewer := startBrowser(t).openPage(config.FormatLink(serverURLs[2], token), withoutWebCodecs, recordSessions+blockHomeServers)
+	viewer = startBrowser(t).openPage(config.FormatLink(serverURLs[2], token), withoutWebCodecs, recordSessions+blockHomeServers+interceptAnswers)
 	viewer.click("#join")
 	viewer.waitForPicture("#stage", expected)
 	viewer.checkTrue("!isHomeURL(sessions.at(-1).url)")
+	viewer.execute("window.fallbackConnection = connections.at(-1)")
+	return viewer, expected
+}
+
+// Only this page cannot reach its servers, so none of them and none of the fallback region starts its return.
+func TestDirectViewerReturnsFromTheFallbackRegion(t *testing.T) {
+	runInParallel(t)
+	viewer, expected := startViewerInFallbackRegion(t)
 	viewer.execute("isHomeBlocked = false")
-	viewer.waitForTrue("isHomeURL(sessions.at(-1).url)")
+	viewer.waitForTrue("fallbackConnection.connectionState === 'closed' && isHomeURL(sessions.at(-1).url) && connections.at(-1).connectionState === 'connected'")
 	viewer.waitForPicture("#stage", expected)
+}
+
+func TestDirectViewerKeepsItsSessionWhileItsOwnServersAnswerOnlyByHTTP(t *testing.T) {
+	runInParallel(t)
+	viewer, expected := startViewerInFallbackRegion(t)
+	viewer.execute("isHomeBlocked = false, isMediaBlocked = true")
+	viewer.waitForTrue("isHomeURL(sessions.at(-1).url) && connections.at(-1) !== fallbackConnection")
+	viewer.checkTrue("fallbackConnection.connectionState === 'connected'")
+	viewer.waitForTrue("connections.at(-1).connectionState === 'closed'")
+	viewer.waitForPicture("#stage", expected)
+	viewer.checkTrue("fallbackConnection.connectionState === 'connected'")
 }

@@ -2,6 +2,7 @@
 
 import { formatError, isPermanentError, RequestError, retry, sleep, streamState } from "./api.js";
 import { liveText } from "./live_text.js";
+import { probeMediaPath } from "./media_probe.js";
 import { OutageTimer } from "./outage_timer.js";
 import { PathLossMonitor } from "./path_loss.js";
 import { PingMonitor } from "./ping_monitor.js";
@@ -21,9 +22,12 @@ const agentPingTimeoutMs = 1500;
 const stallCheckIntervalMs = 100;
 // While its server is isolated or unresponsive, the page probes the others at this interval.
 const serverProbeIntervalMs = 1000;
-// In the fallback region, the page probes its own servers after 1 to 2 times this interval. It doubles with each return, since
-// those servers may answer and still not deliver media.
+// In the fallback region, the page probes its own servers after 1 to 2 times this interval. It doubles with each trial session,
+// up to the maximum.
 const minHomeProbeIntervalMs = 5000;
+const maxHomeProbeIntervalMs = 40_000;
+// While its own session has had media within this time, a trial session must deliver media within as much.
+const trialMediaTimeoutMs = 3000;
 
 /**
  * @typedef {object} StreamEvent An event of /api/events.
@@ -263,8 +267,8 @@ export class ServerSource extends EndpointSource {
   }
 
   /**
-   * Aborts session, which is with the fallback region, once a server of the page's own is available. No server ends it, and
-   * that region may be cut off from the speakers.
+   * Aborts session, which is with the fallback region, once a server of the page's own serves it as well. No server ends it, and
+   * either region may be cut off from the speakers.
    * @param {AbortController} session
    */
   async #returnToHomeRegion(session) {
@@ -272,7 +276,12 @@ export class ServerSource extends EndpointSource {
       await sleep(this.#homeProbeIntervalMs * (1 + Math.random()));
       const availableURL = session.signal.aborted ? undefined : await findAvailableServer(this.#homeURLs);
       if (availableURL === undefined || session.signal.aborted) continue;
-      this.#homeProbeIntervalMs *= 2;
+      if (this.meeting?.phase === "live") {
+        this.#homeProbeIntervalMs = Math.min(2 * this.#homeProbeIntervalMs, maxHomeProbeIntervalMs);
+        const path = await probeMediaPath(`${availableURL}${this.player.path}`, trialMediaTimeoutMs, session.signal);
+        const isUsable = path.hasMedia || (path.isConnected && this.player.getMediaAgeMs() > trialMediaTimeoutMs);
+        if (!isUsable || session.signal.aborted) continue;
+      }
       this.#nextServerIndex = this.#urls.indexOf(availableURL);
       session.abort();
     }

@@ -6,6 +6,8 @@
 
 **Cause.** Only a join stored the list, and a joined relay does not join again while the meeting is live.
 
-**Fix.** A joined relay stores the servers of its last fetched deployment whenever they change.
+**Fix.** The relay also stores each deployment that its machine learns, and none that lists a server which it knows to be retired.
+
+**What failed.** Without the second rule, a rejoin fetched the old list from the link's retired server and stored that. No Go test covers that rule.
 
 **Test.** `TestRelayStoresAServerThatItLearnsAfterItsJoin`.

@@ -25,6 +25,7 @@ type Attendee struct {
 	player       countingPlayer
 	logger       *slog.Logger
 	stopWatching func()
+	watch        *deploymentWatch
 }
 
 // AttendeeStatus is the machine's status and what it has handed to the players.
@@ -55,7 +56,7 @@ func StartAttendee(participant *Participant, logger *slog.Logger, players ...med
 	if err != nil {
 		return nil, err
 	}
-	agent := &Attendee{Participant: participant, host: host, player: countingPlayer{players: players}, logger: logger}
+	agent := &Attendee{Participant: participant, host: host, watch: watch, player: countingPlayer{players: players}, logger: logger}
 	env := host.GetEnvironment()
 	if participant.WrapNetwork != nil {
 		env.Network = participant.WrapNetwork(env)

@@ -36,7 +36,8 @@ type officeRelay struct {
 	// publishes it may have missed the start of the next.
 	refusedMeeting string
 	servers        relayServerFile
-	storeRetryTime time.Time
+	// retiredServers is from the last stored deployment.
+	retiredServers []string
 }
 
 // RunOfficeRelay supplies this machine's office with every meeting until ctx ends or the servers refuse credential, a link or
@@ -72,10 +73,15 @@ func RunOfficeRelay(ctx context.Context, agent config.Agent, credential string, 
 func (relay *officeRelay) followMeetings(ctx context.Context) error {
 	var retryTime, refreshTime time.Time
 	var joined *Attendee
+	var learned *config.Deployment
 	return pollUntilError(ctx, func() error {
 		var status AttendeeStatus
 		if relay.current != nil {
 			status = relay.current.GetStatus()
+			if latest := relay.current.watch.current.Load(); latest != learned && latest != relay.current.Participant.Deployment {
+				learned = latest
+				relay.storeServers(latest)
+			}
 		}
 		isJoined := status.State == attendee.Joined && !status.AreServersSilent
 		if status.State == attendee.Refused {
@@ -86,9 +92,6 @@ func (relay *officeRelay) followMeetings(ctx context.Context) error {
 				relay.refusedMeeting = ""
 			}
 			relay.logger.Info("relay joined", "meeting", joined.Participant.Deployment.Meeting, "uses_fallback", status.IsStream)
-		}
-		if isJoined {
-			relay.storeServers() // The machine's deploymentWatch learns of new ones.
 		}
 		if time.Now().Before(retryTime) || isJoined && time.Now().Before(refreshTime) {
 			return nil
@@ -119,7 +122,7 @@ func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	relay.storeServers()
+	relay.storeServers(published)
 	next := Participant{
 		Agent: relay.agent, Deployment: published, Token: auth.SelectMeeting(relay.token, published.Meeting),
 		HTTPClient: relay.source.client, source: relay.source, lanRate: relay.lanRate,
@@ -140,13 +143,13 @@ func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
 	return err
 }
 
-// storeServers stores the URLs of the last fetched deployment. It repeats a failed write only after relayRefreshInterval.
-func (relay *officeRelay) storeServers() {
-	if time.Now().Before(relay.storeRetryTime) {
+// storeServers stores the URLs of fetched, unless it is outdated: a retired server that still runs publishes its old deployment for ever.
+func (relay *officeRelay) storeServers(fetched *config.Deployment) {
+	if fetched.ListsAnyServer(relay.retiredServers) {
 		return
 	}
-	if err := relay.servers.storeURLs(relay.source.clock.getServerURLs()); err != nil {
-		relay.storeRetryTime = time.Now().Add(relayRefreshInterval)
+	relay.retiredServers = fetched.RetiredServers
+	if err := relay.servers.storeURLs(fetched.GetServerURLs()); err != nil {
 		relay.logger.Warn("relay cannot store its list of servers, so a restart needs the link's server", "error", err)
 	}
 }

@@ -11,14 +11,16 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// interceptAnswers lists the page's connections. While isMediaBlocked is true, their answers name no candidate.
+// interceptAnswers lists the page's connections. While isMediaBlocked is true, the answers of its own servers name no candidate.
 const interceptAnswers = `
 	window.connections = [];
 	window.isMediaBlocked = false;
+	window.listOpenConnections = (isHome) => connections.filter((other) => other.isHome === isHome && other.connectionState !== "closed");
 	const {setRemoteDescription} = RTCPeerConnection.prototype;
 	RTCPeerConnection.prototype.setRemoteDescription = function ({type, sdp}) {
+		this.isHome = isHomeURL(sessions.at(-1).url);
 		connections.push(this);
-		return setRemoteDescription.call(this, {type, sdp: isMediaBlocked ? sdp.replace(/^a=candidate:.*\r\n/gm, "") : sdp});
+		return setRemoteDescription.call(this, {type, sdp: isMediaBlocked && this.isHome ? sdp.replace(/^a=candidate:.*\r\n/gm, "") : sdp});
 	};`
 
 // startViewerInFallbackRegion returns a page that plays, and whose requests to its own servers fail while isHomeBlocked is true.
@@ -38,7 +40,6 @@ func startViewerInFallbackRegion(t *testing.T) (viewer *page, expected picture) 
 	viewer.click("#join")
 	viewer.waitForPicture("#stage", expected)
 	viewer.checkTrue("!isHomeURL(sessions.at(-1).url)")
-	viewer.execute("window.fallbackConnection = connections.at(-1)")
 	return viewer, expected
 }
 
@@ -47,7 +48,7 @@ func TestDirectViewerReturnsFromTheFallbackRegion(t *testing.T) {
 	runInParallel(t)
 	viewer, expected := startViewerInFallbackRegion(t)
 	viewer.execute("isHomeBlocked = false")
-	viewer.waitForTrue("fallbackConnection.connectionState === 'closed' && isHomeURL(sessions.at(-1).url) && connections.at(-1).connectionState === 'connected'")
+	viewer.waitForTrue("listOpenConnections(false).length === 0 && listOpenConnections(true)[0]?.connectionState === 'connected'")
 	viewer.waitForPicture("#stage", expected)
 }
 
@@ -55,9 +56,8 @@ func TestDirectViewerKeepsItsSessionWhileItsOwnServersAnswerOnlyByHTTP(t *testin
 	runInParallel(t)
 	viewer, expected := startViewerInFallbackRegion(t)
 	viewer.execute("isHomeBlocked = false, isMediaBlocked = true")
-	viewer.waitForTrue("isHomeURL(sessions.at(-1).url) && connections.at(-1) !== fallbackConnection")
-	viewer.checkTrue("fallbackConnection.connectionState === 'connected'")
-	viewer.waitForTrue("connections.at(-1).connectionState === 'closed'")
+	// The fallback region may itself renew the session once, when its guest cells go on standby 20 s after the start.
+	viewer.waitForTrue("listOpenConnections(true).length > 0 && listOpenConnections(false)[0]?.connectionState === 'connected'")
+	viewer.waitForTrue("listOpenConnections(true).length === 0 && listOpenConnections(false)[0]?.connectionState === 'connected'")
 	viewer.waitForPicture("#stage", expected)
-	viewer.checkTrue("fallbackConnection.connectionState === 'connected'")
 }

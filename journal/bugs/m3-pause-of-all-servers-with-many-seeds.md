@@ -57,3 +57,6 @@ receive those. Attendees whom only servers reach lose their audio for about a se
 
 **What remains.** Main video needs two or three rounds of 1.5 s from a key frame to its credit, so it reaches 90% from 2 to 5 s after the pause. An encoder that ignores requests adds up to its key frame
 interval to each round. That was not measured.
+
+**On real sockets,** with 700 pages on 21 cores and three new seeds, audio was under 90% for 2 s in each run, and main video under 50% for 3, 4 and 6 s. One run before the fix also met the limits (3 s and 3 s).
+A tester (a model) measured that attendees on TCP regain a picture about 2 s later than before.

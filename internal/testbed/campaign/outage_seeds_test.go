@@ -43,3 +43,23 @@ func TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn(t *test
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage1", `problems\n  wrong_export_status: .* export has every saved chunk, and is not complete .*\nexpected none$`), 6001214)
 }
+
+func TestFallbackRegionStopsPlayingAtAnEndInTheHomeRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage2", `problems\n  off_air_played: count is \d; .* after end_meeting at 16s\nexpected none$`), 6100021)
+}
+
+func TestRestoreOfAFallbackRegionKeepsWhatItSavedForAnotherRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage3", `problems\n  saved_chunk_lost: count is \d{1,3}; at 7\.8\d+ s .*\nexpected none$`), 6100206)
+}
+
+func TestProgrammeHasTheKeyFrameOfTheOnlyPicture(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign8", `problems\n  on_air_not_exported: count is 1; .* programme lacks the key frame .*\nexpected none$`), 6100102)
+}
+
+func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 6100323)
+}

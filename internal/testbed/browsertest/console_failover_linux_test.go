@@ -59,11 +59,11 @@ func TestConsoleShowsNoPartialFigureAndFitsALaptop(t *testing.T) {
 	producer.saveScreenshot("console-laptop")
 	producer.checkTrue(`[...document.querySelectorAll(".table-frame")].every((frame) => frame.scrollWidth <= frame.clientWidth)`)
 
-	// A figure is true also if an alert names a further server that it omits.
+	// A figure above 0 is true also if an alert names a further server that it omits.
 	producer.execute(`window.audiences = new Set();
 		const tile = document.querySelector("#tiles strong");
 		const omitsOtherServer = () => /Server (?!north-america-1 )\S+ does not answer/.test(document.querySelector("#alerts").textContent);
-		new MutationObserver(() => omitsOtherServer() || audiences.add(tile.textContent)).observe(tile, {childList: true})`)
+		new MutationObserver(() => omitsOtherServer() && tile.textContent !== "0" || audiences.add(tile.textContent)).observe(tile, {childList: true})`)
 	deployment.Nodes[0].Freeze()
 	producer.waitForText("#tiles", "17,000")
 	if actual := getValue[[]string](producer, `[...audiences].filter((text) => !["18,000", "17,000", "Checking"].includes(text))`); len(actual) > 0 {

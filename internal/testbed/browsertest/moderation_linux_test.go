@@ -122,7 +122,7 @@ func TestVoteInvitationAndGuestShowTheirTrueState(t *testing.T) {
 		ann.checkTrue(`(({top, bottom}) => top >= 0 && bottom <= innerHeight)(document.querySelector("#cue-panel").getBoundingClientRect())`)
 	}
 	// The page would ask before it leaves with unsaved media.
-	ann.execute(`Event.prototype.preventDefault = () => {}`)
+	ann.execute(`BeforeUnloadEvent.prototype.preventDefault = () => {}`)
 	ann.pressButton("#leave-stage")
 	producer.waitForText("#guests", "not connected as a speaker")
 	producer.pressLabeledButton("Return to the audience: Ann")

@@ -63,3 +63,8 @@ func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 6100323)
 }
+
+func TestExportHasWhatWasOnAirWhileARegionLostTwoDisksInTurn(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage5", `problems\n  on_air_not_exported: count is \d{1,3}; at 34\.7\d+ s export lacks speaker-2/.*\nexpected none$`), 6000010)
+}

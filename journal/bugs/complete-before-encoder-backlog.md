@@ -25,3 +25,6 @@
 **Open.** The last pictures before a pause do not count if they span under 0.5 s, or are slides at 4 a second or fewer, since a demuxer or a decoder can hold those until the next picture.
 
 **Tests.** `TestAudioReportsVideoThatIsInTheTranscoder`, `TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder`.
+
+**Open (n-input11).** A WHIP encoder that is killed counts as connected until its timeout. After a kill 1.5 s before the end, a whole export exited with 3 at 4, 8 and 14 s after the end, and with 0 at 34 s.
+Before this fix it exited with 0 at 4 s. The fix stays, since the false 0 was worse. No test is marked.

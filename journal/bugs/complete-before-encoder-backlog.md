@@ -26,5 +26,4 @@
 
 **Tests.** `TestAudioReportsVideoThatIsInTheTranscoder`, `TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder`.
 
-**Open (n-input11).** A WHIP encoder that is killed counts as connected until its timeout. After a kill 1.5 s before the end, a whole export exited with 3 at 4, 8 and 14 s after the end, and with 0 at 34 s.
-Before this fix it exited with 0 at 4 s. The fix stays, since the false 0 was worse. No test is marked.
+Its regression for a killed WHIP encoder is [n-input11](n-input11-export-waits-for-a-killed-encoder.md).

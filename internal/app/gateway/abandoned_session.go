@@ -18,11 +18,15 @@ func (ingest *Ingest) CloseAbandonedSession(hasPage func() bool) {
 	ingest.mutex.Lock()
 	session := ingest.session
 	ingest.mutex.Unlock()
-	if session == nil || !session.isSameOrigin {
-		return
+	if session != nil && session.isSameOrigin {
+		ingest.closeSilentSession(session, hasPage)
 	}
+}
+
+// closeSilentSession ends session once no media arrives, unless hasPublisher returns true before that.
+func (ingest *Ingest) closeSilentSession(session *session, hasPublisher func() bool) {
 	var lastPacketTime clock.Instant
-	for unchangedCount := 0; !hasPage() && !isChannelClosed(session.closed); unchangedCount++ {
+	for unchangedCount := 0; !hasPublisher() && !isChannelClosed(session.closed); unchangedCount++ {
 		ingest.callReceiver(session, func(clock.Instant) error {
 			if packetTime := ingest.receiver.GetLastPacketTime(); packetTime != lastPacketTime {
 				lastPacketTime, unchangedCount = packetTime, 0

@@ -239,6 +239,9 @@ func (ingest *Ingest) replaceSession(session *session, publisher rtpinput.Publis
 	}
 	ingest.gateway.config.Logger.Info("publisher session started")
 	go ingest.runTimers(session, feedback)
+	if session.connection != nil && !session.isSameOrigin {
+		go ingest.closeSessionAtEncoderExit(session)
+	}
 }
 
 // NoteRefusal shows err to the speaker and the producers. It also logs it, because encoders such as ffmpeg do not show a response's body.

@@ -143,9 +143,9 @@ func (service *Service) patchPoll(current call) (any, error) {
 	return receipt, nil
 }
 
-// confirmTotals tells the other servers this one's totals of each closed poll. It needs the mutex, so that no vote follows them.
+// confirmTotals tells the other servers this one's totals of each closed poll, and the voters that it has linked. It needs the mutex, so that no vote follows them.
 func (service *Service) confirmTotals(state *board.Board) {
-	for _, record := range state.PrepareTotals(service.config.Deployment.GetServer(service.config.ID).Name) {
+	for _, record := range append(state.PrepareVoterLinks(), state.PrepareTotals(service.config.Deployment.GetServer(service.config.ID).Name)...) {
 		_, _ = service.config.Store.GetCurrentLog().AppendRecord(record, textlog.Immediate) // With a full log, the totals stay provisional.
 	}
 }

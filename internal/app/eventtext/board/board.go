@@ -23,6 +23,7 @@ const (
 	invitationKind byte = 'i'
 	totalKind      byte = 't'
 	guestTokenKind byte = 'g'
+	voterLinkKind  byte = 'l'
 )
 
 // Board is not safe for concurrent use.
@@ -41,6 +42,8 @@ type Board struct {
 	totals      map[totalRecord]bool
 	voteKeys    map[ID][]voteKey
 	tallies     map[ID]*tally
+	// voterLinks is true for a link that has a record, and false for one that only the vote keys show.
+	voterLinks  map[voterLink]bool
 	invitations map[ID]Invitation
 	// guestSigners is immutable, and replaced by each new token.
 	guestSigners GuestSigners
@@ -51,7 +54,7 @@ func New() *Board {
 	return &Board{
 		captions: captionSet{byLanguage: map[string]map[string]*cue{}, recent: map[*cue]bool{}}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionSet{},
 		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, openedPolls: map[ID]bool{}, totals: map[totalRecord]bool{},
-		voteKeys: map[ID][]voteKey{}, tallies: map[ID]*tally{}, invitations: map[ID]Invitation{},
+		voteKeys: map[ID][]voteKey{}, tallies: map[ID]*tally{}, voterLinks: map[voterLink]bool{}, invitations: map[ID]Invitation{},
 	}
 }
 
@@ -67,6 +70,7 @@ func (board *Board) ApplyRecord(payload []byte) {
 	applyIfKind(pollKind, payload, board.applyPoll)
 	applyIfKind(pollStateKind, payload, board.applyPollState)
 	applyIfKind(totalKind, payload, func(added *totalRecord) { board.totals[*added] = true })
+	applyIfKind(voterLinkKind, payload, board.applyVoterLink)
 	applyIfKind(invitationKind, payload, board.applyInvitation)
 	applyIfKind(guestTokenKind, payload, board.applyGuestToken)
 }

@@ -13,7 +13,6 @@ import (
 
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // forkFixture returns another server's copy of state.
@@ -182,8 +181,7 @@ func TestPersonWhoVotesOnBothCopiesOfARetriedPollCountsOnce(t *testing.T) {
 		side.addRecord(side.PrepareVote(Vote{Target: side.openPoll(), Subject: "eve", Choice: index, Client: "laptop"}, int64(1+index)))
 	}
 	first.mergeFixture(second)
-	bug := knownbug.ExpectFailure(t, "n-text1", `counts are \[1 1\]`)
 	if counts := first.ListPolls()[0].Counts; !slices.Equal(counts, []int{0, 1}) {
-		bug.Errorf("the counts are %v, expected [0 1]", counts)
+		t.Errorf("the counts are %v, expected [0 1]", counts)
 	}
 }

@@ -63,12 +63,17 @@ type tally struct {
 	counts [MaxOptionCount]int
 	// digest is equal on servers that count the same ballots.
 	digest uint64
+	// pseudonyms has that of each vote, by the vote's first ID. idsByPseudonym has their plaintexts once there are several keys.
+	pseudonyms     map[voterID]encryptedPseudonym
+	idsByPseudonym map[pseudonym]voterID
 }
 
-// addVote also unites the voters that have one of the IDs of vote.
-func (votes *tally) addVote(vote voteRecord) {
+func (votes *tally) addVote(vote voteRecord) { votes.uniteVoters(vote.voters, vote.ballot) }
+
+// uniteVoters makes one voter of those that have one of ids, and adds ballots to it.
+func (votes *tally) uniteVoters(ids []voterID, ballots ...ballot) {
 	var person *voter
-	for _, id := range vote.voters {
+	for _, id := range ids {
 		switch other := votes.voters[id]; {
 		case other == nil || other == person:
 		case person == nil:
@@ -83,8 +88,10 @@ func (votes *tally) addVote(vote voteRecord) {
 		}
 	}
 	person = cmp.Or(person, &voter{})
-	votes.assignIDs(person, vote.voters)
-	person.addBallot(vote.ballot)
+	votes.assignIDs(person, ids)
+	for _, added := range ballots {
+		person.addBallot(added)
+	}
 	votes.countVoter(person, 1)
 }
 
@@ -98,6 +105,9 @@ func (votes *tally) assignIDs(person *voter, ids []voterID) {
 
 // countVoter adds the latest ballot of person to the sums, or with a sign of -1 subtracts it.
 func (votes *tally) countVoter(person *voter, sign int) {
+	if len(person.ballots) == 0 { // A link can precede the votes.
+		return
+	}
 	latest := slices.MaxFunc(person.ballots, compareBallotTimes)
 	votes.counts[latest.choice] += sign
 	votes.digest += uint64(sign) * latest.computeDigest()

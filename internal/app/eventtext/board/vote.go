@@ -17,14 +17,26 @@ type voteRecord struct {
 	voters []voterID
 	// hasSecretIDs is true if nobody can compute voters without a server's disk.
 	hasSecretIDs bool
+	// pseudonym is zero without hasSecretIDs, and in the record of an earlier release.
+	pseudonym encryptedPseudonym
 }
+
+// The flags of a vote's record. The pseudonym follows them.
+const (
+	secretIDsFlag = 1 << iota
+	pseudonymFlag
+)
 
 func (vote voteRecord) encodePayload() []byte {
 	payload := slices.Concat([]byte{voteKind}, vote.target[:], vote.voters[0][:], []byte{vote.choice})
 	payload = binary.AppendVarint(binary.AppendUvarint(payload, uint64(vote.revision)), vote.time)
-	payload = append(binary.AppendUvarint(payload, uint64(vote.client)), 0)
-	if vote.hasSecretIDs {
-		payload[len(payload)-1] = 1
+	switch payload = binary.AppendUvarint(payload, uint64(vote.client)); {
+	case vote.pseudonym != encryptedPseudonym{}:
+		payload = append(append(payload, secretIDsFlag|pseudonymFlag), vote.pseudonym[:]...)
+	case vote.hasSecretIDs:
+		payload = append(payload, secretIDsFlag)
+	default:
+		payload = append(payload, 0)
 	}
 	for _, id := range vote.voters[1:] {
 		payload = append(payload, id[:]...)
@@ -45,7 +57,11 @@ func parseVote(payload []byte) (vote voteRecord, isValid bool) {
 	vote.voters = []voterID{readVoter()}
 	vote.ballot = ballot{choice: reader.ReadUint8(), revision: uint32(reader.ReadUvarint()), time: reader.ReadVarint()}
 	if reader.GetRemainingBytes() > 0 {
-		vote.client, vote.hasSecretIDs = clientTag(reader.ReadUvarint()), reader.ReadUint8() == 1
+		vote.client = clientTag(reader.ReadUvarint())
+		flags := reader.ReadUint8()
+		if vote.hasSecretIDs = flags&secretIDsFlag != 0; flags&pseudonymFlag != 0 {
+			copy(vote.pseudonym[:], reader.ReadBytes(len(vote.pseudonym)))
+		}
 	}
 	for reader.GetError() == nil && reader.GetRemainingBytes() > 0 {
 		vote.voters = append(vote.voters, readVoter())
@@ -54,10 +70,18 @@ func parseVote(payload []byte) (vote voteRecord, isValid bool) {
 }
 
 func (board *Board) applyVote(vote voteRecord) {
-	if board.tallies[vote.target] == nil {
-		board.tallies[vote.target] = &tally{voters: map[voterID]*voter{}}
+	votes := board.getOrAddTally(vote.target)
+	if votes.addVote(vote); vote.pseudonym != (encryptedPseudonym{}) {
+		votes.pseudonyms[vote.voters[0]] = vote.pseudonym
+		board.matchPseudonym(vote.target, vote.voters[0])
 	}
-	board.tallies[vote.target].addVote(vote)
+}
+
+func (board *Board) getOrAddTally(target ID) *tally {
+	if board.tallies[target] == nil {
+		board.tallies[target] = &tally{voters: map[voterID]*voter{}, pseudonyms: map[voterID]encryptedPseudonym{}, idsByPseudonym: map[pseudonym]voterID{}}
+	}
+	return board.tallies[target]
 }
 
 func (board *Board) getTally(target ID) tally {
@@ -124,6 +148,9 @@ func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
 	}
 	if record.revision = cmp.Or(vote.Revision, min(lastRevision, math.MaxUint32-1)+1); record.revision < lastRevision {
 		return nil, StaleVoteError{lastRevision}
+	}
+	if record.hasSecretIDs {
+		record.pseudonym = keys[0].encryptPseudonym(vote.Subject)
 	}
 	switch {
 	case vote.Client == "":

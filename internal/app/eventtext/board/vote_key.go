@@ -15,7 +15,7 @@ const voteKeyBytes = 20
 type voterID [12]byte
 
 // voteKey is part of the record of a question or poll. Servers that get a retry before each other's record draw different keys,
-// so a vote has a voterID for each.
+// so a vote has a voterID for each that its server knows, and a pseudonym for the others.
 type voteKey struct {
 	Key []byte `json:"vote_key,omitempty"`
 	// IsRandom is false for the key of an earlier release, which the sender can compute from their nonce.
@@ -38,6 +38,9 @@ func (board *Board) addVoteKey(id ID, added voteKey) {
 	index, isKnown := slices.BinarySearchFunc(keys, added, func(left, right voteKey) int { return bytes.Compare(left.Key, right.Key) })
 	if added.Key != nil && !isKnown {
 		board.voteKeys[id] = slices.Insert(keys, index, added)
+		for voter := range board.getTally(id).pseudonyms {
+			board.matchPseudonym(id, voter)
+		}
 	}
 }
 

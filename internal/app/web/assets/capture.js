@@ -305,10 +305,21 @@ export class Capture extends EventTarget {
     this.#soundInputs[source]?.mediaStream.getTracks()[0].stop();
     this.#soundInputs[source] = soundTrack && this.#audioContext.createMediaStreamSource(new MediaStream([soundTrack]));
     this.#soundInputs[source]?.connect(this.sound);
+    if (source === "screen") this.#setOutputDeviceOpen(!soundTrack);
     this.startSound();
     this.errors[source] = error;
     delete this.#requests[source];
     this.#applyState();
+  }
+
+  /**
+   * The context plays nothing, and uses the output device only as its clock. While this page stalls, Chromium waits for that output
+   * and so delays a shared tab's. Its capture then resamples the tab's sound, which is up to 3.4% off pitch for seconds.
+   * @param {boolean} isOpen
+   */
+  #setOutputDeviceOpen(isOpen) {
+    const context = /** @type {AudioContext & {setSinkId?: (sinkID: string | {type: "none"}) => Promise<void>}} */ (this.#audioContext);
+    context.setSinkId?.(isOpen ? "" : { type: "none" }).catch(() => {}); // The previous clock stays in use.
   }
 
   #applyState() {

@@ -58,6 +58,12 @@ func (process *Server) mountText() {
 			})
 			return hasResumed
 		}),
+		GetQueuedDuration: func(age time.Duration) (duration time.Duration) {
+			process.IngestHost.Call(func(now clock.Instant) {
+				duration = max(process.Machines.Ingest.GetRecentPause(now), process.Machines.Ingest.GetQueuedDuration(now, age))
+			})
+			return duration
+		},
 		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,
 		ReserveResponse: func(byteCount int, isTLS bool) bool {
 			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, isTLS)

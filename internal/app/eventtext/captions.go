@@ -80,6 +80,14 @@ func (service *Service) postCaption(current call) (any, error) {
 	if len(subject) > auth.MaxSubjectBytes {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "speaker has %d bytes, expected at most %d", len(subject), auth.MaxSubjectBytes)
 	}
+	// Without start_time, only the request's arrival dates the words, and that can precede now by queuedDuration.
+	var queuedDuration time.Duration
+	if body.StartTime.IsZero() && !isRemoval {
+		if _, err := service.readRequestTime(); err != nil {
+			return nil, err
+		}
+		queuedDuration = service.config.GetQueuedDuration(time.Since(current.readTime))
+	}
 	caption := board.Caption{
 		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Revision: body.Revision, Text: body.Text,
 		StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(), Speaker: subject,
@@ -90,8 +98,12 @@ func (service *Service) postCaption(current call) (any, error) {
 			return nil, err
 		}
 		// The clock of the command's server can be ahead of now.
-		if earlyMs := min(current.control.GetOnAirTime(subject).UnixMilli(), now.UnixMilli()) - caption.StartTime; earlyMs > 0 && !isRemoval {
+		earlyMs := min(current.control.GetOnAirTime(subject).UnixMilli(), now.UnixMilli()) - caption.StartTime
+		if earlyMs > 0 && !isRemoval {
 			return nil, httpapi.NewProblem(http.StatusConflict, "the caption starts %d ms before its speaker or the meeting went on air, expected only words spoken on air", earlyMs)
+		}
+		if queuedDuration > 0 && earlyMs+queuedDuration.Milliseconds() > 0 {
+			return nil, errPaused
 		}
 		return record, service.limits.admitRequest(native.ReadClock(), captionLimit, caption.Language)
 	})

@@ -25,6 +25,8 @@ import (
 // saveTimeout exceeds a TLS handshake and two pushes on the longest link.
 const saveTimeout = 4 * time.Second
 
+var errPaused = &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server was paused; send this again", RetryAfter: time.Second}
+
 // Config is the input of New. Its functions are safe for concurrent use.
 type Config struct {
 	Deployment *deployment.Deployment
@@ -40,6 +42,8 @@ type Config struct {
 	// HasJustResumed is true while a new request can have waited in a socket during a pause that its sender may not have waited out.
 	// It must be cheap.
 	HasJustResumed func() bool
+	// GetQueuedDuration returns the time since the start of a pause of any length that a request, read age ago, can have waited out, or 0.
+	GetQueuedDuration func(age time.Duration) time.Duration
 	// ReserveResponse debits the egress budget, or returns false.
 	ReserveResponse func(byteCount int, isTLS bool) bool
 	// RunAction adds a command of actor to the control log.
@@ -73,6 +77,8 @@ type call struct {
 	request *http.Request
 	claims  auth.Claims
 	control *control.Snapshot
+	// readTime precedes the wait for the commands that the server missed in a pause.
+	readTime time.Time
 }
 
 func (current call) readBody(target any) error {
@@ -112,7 +118,7 @@ func (service *Service) Mount(mux *http.ServeMux) {
 
 func (service *Service) newHandler(handle endpoint, roles ...auth.Role) http.Handler {
 	return httpapi.AllowCrossOrigin(httpapi.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) error {
-		current := call{writer: writer, request: request}
+		current := call{writer: writer, request: request, readTime: time.Now()}
 		if err := service.authorizeCall(&current, roles); err != nil {
 			return err
 		}
@@ -165,7 +171,7 @@ func (service *Service) resetBoard() {
 func (service *Service) readRequestTime() (int64, error) {
 	now := time.Now()
 	if service.config.HasJustResumed() {
-		return 0, &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server was paused; send this again", RetryAfter: time.Second}
+		return 0, errPaused
 	}
 	return now.UnixMilli(), nil
 }

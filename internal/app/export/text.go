@@ -29,7 +29,14 @@ func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, erro
 	}
 	state.JudgeCaptions(control.NewLog(entries...).GetSnapshot("", false, nil).WasRestricted)
 	for _, language := range state.ListLanguages() {
-		if data := formatWebVTT(state.ListCaptions(language), job.selection.timeline.ConvertSpan); data != nil {
+		captions, convertSpan := state.ListCaptions(language), job.selection.timeline.ConvertSpan
+		if job.selection.StartTime.IsZero() { // No frame was on air, so the first caption starts the timeline.
+			convertSpan = func(start, end time.Time) (time.Duration, time.Duration) {
+				origin := time.UnixMilli(captions[0].StartTime)
+				return start.Sub(origin), end.Sub(origin)
+			}
+		}
+		if data := formatWebVTT(captions, convertSpan); data != nil {
 			files["captions."+language+".vtt"] = data
 		}
 	}
@@ -49,7 +56,7 @@ func (job *exportJob) writeTextFiles(recording *archive.Archive) ([]string, erro
 	return names, nil
 }
 
-// formatWebVTT returns the captions that overlap the programme, or nil if none does. convertSpan is history.Timeline.ConvertSpan.
+// formatWebVTT returns the captions whose span convertSpan does not make empty, or nil without any. See history.Timeline.ConvertSpan.
 func formatWebVTT(captions []*board.Caption, convertSpan func(start, end time.Time) (time.Duration, time.Duration)) []byte {
 	var cues bytes.Buffer
 	for index, endTime := range board.ListEndTimes(captions) {

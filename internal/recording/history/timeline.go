@@ -77,19 +77,35 @@ func (timeline *Timeline) buildSections(onAir ranges.Set) {
 // GetProgrammeTime returns the time of the frame of stream with timestamp, which is within BuildTimeline's onAir.
 func (timeline *Timeline) GetProgrammeTime(stream media.StreamID, timestamp uint32) time.Duration {
 	commonTime, _ := timeline.common.translateTimestamp(GetSource(stream), timestamp)
-	index := sort.Search(len(timeline.sections)-1, func(index int) bool { return timeline.sections[index+1].start > commonTime })
-	found := timeline.sections[index]
+	found := timeline.sections[timeline.findSection(commonTime)]
 	return max(min(commonTime, found.end)-found.shift, 0).Truncate(time.Millisecond)
 }
 
-// ConvertSpan returns the programme times of the calendar times from start to end. They are equal if all of it is outside the programme.
+// ConvertSpan returns the programme times of the calendar times from start to end, at least a millisecond apart. A span that overlaps
+// the programme is clipped to it. Any other is at 0 if it precedes the first frame, within the shortenedPause of its pause, or after
+// Duration. The timeline must have a frame.
 func (timeline *Timeline) ConvertSpan(start, end time.Time) (programmeStart, programmeEnd time.Duration) {
-	for _, candidate := range timeline.sections {
-		if first, last := max(time.Duration(start.UnixNano()), candidate.start), min(time.Duration(end.UnixNano()), candidate.end); first < last {
-			return (first - candidate.shift).Truncate(time.Millisecond), (last - candidate.shift).Truncate(time.Millisecond)
-		}
+	first, last := time.Duration(start.UnixNano()), time.Duration(end.UnixNano())
+	if index := slices.IndexFunc(timeline.sections, func(next section) bool { return max(first, next.start) < min(last, next.end) }); index >= 0 {
+		first, last = max(first, timeline.sections[index].start), min(last, timeline.sections[index].end)
 	}
-	return 0, 0
+	programmeStart = timeline.convertTime(first)
+	return programmeStart, max(timeline.convertTime(last), programmeStart+time.Millisecond)
+}
+
+func (timeline *Timeline) convertTime(commonTime time.Duration) time.Duration {
+	index := timeline.findSection(commonTime)
+	found := timeline.sections[index]
+	if index+1 < len(timeline.sections) && commonTime > found.end {
+		share := float64(commonTime-found.end) / float64(timeline.sections[index+1].start-found.end)
+		commonTime = found.end + time.Duration(share*float64(shortenedPause))
+	}
+	return max(commonTime-found.shift, 0).Truncate(time.Millisecond)
+}
+
+// findSection returns the index of the last section that starts at or before commonTime, or 0.
+func (timeline *Timeline) findSection(commonTime time.Duration) int {
+	return sort.Search(len(timeline.sections)-1, func(index int) bool { return timeline.sections[index+1].start > commonTime })
 }
 
 // newShot returns the programme times of the timestamps in part.

@@ -254,7 +254,6 @@ func TestEventIsStoredWholeUnderFaults(t *testing.T) {
 	event.runFaults()
 	stopText()
 	textClients.Wait()
-	time.Sleep(commandMargin) // A caption has a cue only if the programme goes on after its start.
 	event.changeStage(4, control.EndMeeting, func() {})
 	stopMedia()
 	mediaClients.Wait()

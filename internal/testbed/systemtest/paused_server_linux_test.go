@@ -23,7 +23,12 @@ func queueCommand(t *testing.T, client console.Client, body string) net.Conn {
 
 func queueRequest(t *testing.T, client console.Client, path, body string) net.Conn {
 	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, client.ServerURL+"/api/console/"+path, strings.NewReader(body))
+	return queueAPIRequest(t, client, http.MethodPost, "console/"+path, body)
+}
+
+func queueAPIRequest(t *testing.T, client console.Client, method, path, body string) net.Conn {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, client.ServerURL+"/api/"+path, strings.NewReader(body))
 	testutil.CheckNoError(t, err)
 	request.Header.Set("Authorization", "Bearer "+client.Token)
 	connection, err := new(net.Dialer).DialContext(t.Context(), "tcp", request.URL.Host)

@@ -6,7 +6,7 @@
 
 **Cause.** Without `start_time` a caption is dated by its arrival, and the server read its clock after the pause.
 
-**Fix.** After a pause of 1 s or more the server refuses such a caption with 503, as it does a vote that only its clock would order. After a shorter one it refuses only if the speaker or the meeting
+**Fix.** After a pause of 1 s or more the server refuses captions with 503, as it does votes. After a shorter one it refuses such a caption only if the speaker or the meeting
 went on air within the time that the request can have waited. Removals are always taken.
 
 **Cost.** For a second after such a pause, a sender must repeat its captions. The captioner's page does. Delays under 300 ms, and those in the network, are not seen; `start_time` covers them.

@@ -92,12 +92,11 @@ func (service *Service) postVote(current call) (any, error) {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "the vote has no choice, expected a number")
 	}
 	vote := board.Vote{Target: body.ID, Subject: current.claims.Subject, Choice: *body.Choice, Revision: body.Revision, Client: body.ClientID}
-	now := time.Now().UnixMilli()
+	now, err := service.readRequestTime() // Only that time orders the votes of different clients.
+	if err != nil {
+		return nil, err
+	}
 	if body.ClientID == "" || body.Revision == 0 {
-		var err error
-		if now, err = service.readRequestTime(); err != nil {
-			return nil, err
-		}
 		vote.Client = board.UnknownClient
 	}
 	return struct{}{}, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) { return state.PrepareVote(vote, now) })

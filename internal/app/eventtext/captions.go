@@ -58,7 +58,11 @@ func (body *CaptionRequest) getStartTime(now time.Time) (int64, error) {
 }
 
 func (service *Service) postCaption(current call) (any, error) {
-	var body CaptionRequest
+	var body struct {
+		CaptionRequest
+		// Revision is nil without one, since a sender can count from 0.
+		Revision *uint32 `json:"revision"`
+	}
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
@@ -80,17 +84,20 @@ func (service *Service) postCaption(current call) (any, error) {
 	if len(subject) > auth.MaxSubjectBytes {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "speaker has %d bytes, expected at most %d", len(subject), auth.MaxSubjectBytes)
 	}
+	if _, err := service.readRequestTime(); err != nil && !isRemoval {
+		return nil, err
+	}
 	// Without start_time, only the request's arrival dates the words, and that can precede now by queuedDuration.
 	var queuedDuration time.Duration
 	if body.StartTime.IsZero() && !isRemoval {
-		if _, err := service.readRequestTime(); err != nil {
-			return nil, err
-		}
 		queuedDuration = service.config.GetQueuedDuration(time.Since(current.readTime))
 	}
 	caption := board.Caption{
-		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Revision: body.Revision, Text: body.Text,
+		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text,
 		StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(), Speaker: subject,
+	}
+	if body.Revision != nil {
+		caption.Revision, caption.HasRevision = *body.Revision, true
 	}
 	err = service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) {
 		record, err := state.PrepareCaption(&caption)

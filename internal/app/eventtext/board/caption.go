@@ -35,7 +35,9 @@ type Caption struct {
 	// ID is unique within Language. An empty Text removes it. See cue for the post of an ID that counts.
 	ID       string `json:"id"`
 	Revision uint32 `json:"revision,omitempty"`
-	Text     string `json:"text"`
+	// HasRevision tells a Revision of 0 from none.
+	HasRevision bool   `json:"has_revision,omitempty"`
+	Text        string `json:"text"`
 	// StartTime is when the words were spoken.
 	StartTime  int64 `json:"start_time"`
 	DurationMs int64 `json:"duration_ms"`
@@ -43,6 +45,8 @@ type Caption struct {
 	// Speaker is the subject whose words these are, or empty.
 	Speaker string `json:"speaker,omitempty"`
 }
+
+func (caption *Caption) isNumbered() bool { return caption.Revision > 0 || caption.HasRevision }
 
 // getExpiryTime returns when attendees stop seeing the caption. One that is posted late keeps its whole duration.
 func (caption *Caption) getExpiryTime() int64 {

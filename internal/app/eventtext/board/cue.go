@@ -17,11 +17,19 @@ const (
 
 // cue is the posts of one caption's ID. Of those with a Revision the highest counts, unless one without a Revision is later.
 type cue struct {
-	// posts omits none. allowed omits the words of speakers who were off air.
-	posts, allowed       []*Caption
+	// posts omits only the later copies of a retried one. allowed also omits the words of speakers who were off air.
+	posts, allowed []*Caption
+	// postIndexes has the index in posts of each that has a Revision.
+	postIndexes          map[postContent]int
 	numbered, unnumbered *Caption
 	// A page can show one of posts from startTime until expiryTime.
 	startTime, expiryTime int64
+}
+
+// postContent is equal in the copies of a retried post.
+type postContent struct {
+	revision uint32
+	text     string
 }
 
 func comparePostTimes(left, right *Caption) int {
@@ -33,7 +41,7 @@ func comparePostTimes(left, right *Caption) int {
 
 func (posts *cue) allowPost(added *Caption) {
 	last := &posts.numbered
-	if posts.allowed = append(posts.allowed, added); added.Revision == 0 {
+	if posts.allowed = append(posts.allowed, added); !added.isNumbered() {
 		last = &posts.unnumbered
 	}
 	if *last == nil || added.Revision > (*last).Revision || added.Revision == (*last).Revision && comparePostTimes(added, *last) > 0 {
@@ -117,11 +125,30 @@ func (set *captionSet) addCaption(added *Caption) {
 	if set.byLanguage[added.Language] == nil {
 		set.byLanguage[added.Language] = map[string]*cue{}
 	}
-	posts := cmp.Or(set.byLanguage[added.Language][added.ID], &cue{startTime: added.StartTime})
+	posts := cmp.Or(set.byLanguage[added.Language][added.ID], &cue{startTime: added.StartTime, postIndexes: map[postContent]int{}})
 	set.byLanguage[added.Language][added.ID], set.recent[posts] = posts, true
-	posts.posts, posts.startTime, posts.expiryTime = append(posts.posts, added), min(posts.startTime, added.StartTime), max(posts.expiryTime, added.getExpiryTime())
-	if set.isAllowed(added) {
+	posts.startTime, posts.expiryTime = min(posts.startTime, added.StartTime), max(posts.expiryTime, added.getExpiryTime())
+	if added.isNumbered() {
+		// Of the copies of a retried post, the earliest has waited least, and so has the true time.
+		content := postContent{added.Revision, added.Text}
+		if index, isCopy := posts.postIndexes[content]; isCopy {
+			posts.posts[index] = slices.MinFunc([]*Caption{posts.posts[index], added}, comparePostTimes)
+			set.judgePosts(posts)
+			return
+		}
+		posts.postIndexes[content] = len(posts.posts)
+	}
+	if posts.posts = append(posts.posts, added); set.isAllowed(added) {
 		posts.allowPost(added)
+	}
+}
+
+func (set *captionSet) judgePosts(posts *cue) {
+	posts.allowed, posts.numbered, posts.unnumbered = posts.allowed[:0], nil, nil
+	for _, post := range posts.posts {
+		if set.isAllowed(post) {
+			posts.allowPost(post)
+		}
 	}
 }
 
@@ -129,12 +156,7 @@ func (set *captionSet) setRestrictions(wasRestricted func(subject string, start,
 	set.wasRestricted = wasRestricted
 	for _, cues := range set.byLanguage {
 		for _, posts := range cues {
-			posts.allowed, posts.numbered, posts.unnumbered = posts.allowed[:0], nil, nil
-			for _, post := range posts.posts {
-				if set.isAllowed(post) {
-					posts.allowPost(post)
-				}
-			}
+			set.judgePosts(posts)
 		}
 	}
 }

@@ -28,10 +28,13 @@ func compareBallotTimes(left, right ballot) int {
 	return cmp.Or(cmp.Compare(left.time, right.time), cmp.Compare(left.revision, right.revision), cmp.Compare(left.choice, right.choice))
 }
 
-// supersedes orders two ballots of one client.
+// supersedes orders two ballots of one client. A named client repeats a revision only in a retry, whose earliest copy has the true time.
 func (vote ballot) supersedes(old ballot) bool {
 	if vote.client != unknownClient && vote.revision != old.revision {
 		return vote.revision > old.revision
+	}
+	if vote.client > unknownClient {
+		return compareBallotTimes(vote, old) < 0
 	}
 	return compareBallotTimes(vote, old) > 0
 }

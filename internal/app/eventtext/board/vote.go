@@ -121,7 +121,7 @@ type Vote struct {
 	Client   string
 }
 
-// StaleVoteError reports that the person has a vote with a higher revision than that of the request.
+// StaleVoteError reports that the person has a vote with a higher revision than that of the request, or another choice under the same.
 type StaleVoteError struct{ Revision uint32 }
 
 func (stale StaleVoteError) Error() string {
@@ -139,12 +139,14 @@ func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
 	}
 	record := voteRecord{target: vote.Target, hasSecretIDs: true, ballot: ballot{time: now, choice: uint8(vote.Choice)}}
 	var lastRevision uint32
+	var oldBallots []ballot
 	for _, key := range keys {
 		id := voterID(key.computeMAC(vote.Subject))
 		record.voters, record.hasSecretIDs = append(record.voters, id), record.hasSecretIDs && key.IsRandom
-		for _, old := range cmp.Or(board.getTally(vote.Target).voters[id], &voter{}).ballots {
-			lastRevision, record.time = max(lastRevision, old.revision), max(record.time, old.time+1)
-		}
+		oldBallots = append(oldBallots, cmp.Or(board.getTally(vote.Target).voters[id], &voter{}).ballots...)
+	}
+	for _, old := range oldBallots {
+		lastRevision, record.time = max(lastRevision, old.revision), max(record.time, old.time+1)
 	}
 	if record.revision = cmp.Or(vote.Revision, min(lastRevision, math.MaxUint32-1)+1); record.revision < lastRevision {
 		return nil, StaleVoteError{lastRevision}
@@ -159,6 +161,11 @@ func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
 		record.client = unknownClient
 	default:
 		record.client = clientTag(binary.BigEndian.Uint32(keys[0].computeMAC(vote.Subject, vote.Client))) + unknownClient + 1
+		if slices.ContainsFunc(oldBallots, func(old ballot) bool {
+			return old.client == record.client && old.revision == record.revision && old.choice != record.choice
+		}) {
+			return nil, StaleVoteError{lastRevision}
+		}
 	}
 	return record.encodePayload(), nil
 }

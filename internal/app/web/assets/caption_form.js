@@ -84,6 +84,7 @@ export function bindCaptionForm(submitter) {
     const [text, rest] = splitCaption(input.value.trimStart());
     const current = Object.assign(startLine(), { text: text.trimEnd(), editTime: performance.now() });
     postLine(submitter, current);
+    if (!current.text) line = undefined; // The next words can follow a long pause, so they start their own line.
     if (!shouldEndLine && !rest) return;
     if (current.text) nextStartTime = current.startTime + lineSpacingMs;
     wrapped = { line: current, inputText: input.value.slice(0, input.value.length - rest.length) };
@@ -107,7 +108,7 @@ export function bindCaptionForm(submitter) {
     clearTimeout(pauseTimer);
     if (/** @type {InputEvent} */ (event).isComposing) return;
     const isDeletion = /** @type {InputEvent} */ (event).inputType?.startsWith("delete");
-    if (/\s$/.test(input.value)) postInput(input.value.length > lineCharacterCount && !isDeletion);
+    if (/(^|\s)$/.test(input.value)) postInput(input.value.length > lineCharacterCount && !isDeletion);
     else pauseTimer = setTimeout(postInput, pauseMs, false);
   });
   input.addEventListener("compositionend", () => postInput(input.value.length > lineCharacterCount));

@@ -1,6 +1,7 @@
 // The private part of the speaker page: the other speakers, and the producers' cues.
 
 import { bindButton, createElement, getElement, setText, setVisible } from "./dom.js";
+import { ScreenShares } from "./screen_shares.js";
 import { tabStorage } from "./storage.js";
 import { findThumbnailIndexes, getSpeakerName } from "./tile.js";
 
@@ -20,6 +21,7 @@ export class GreenRoom {
   #screen;
   /** @type {MediaStreamTrack | undefined} The #screen of which the user has said that it does not. */
   #safeScreen;
+  #shares = new ScreenShares();
 
   /** @param {import("./speaker.js").Program} program */
   constructor(program) {
@@ -28,7 +30,10 @@ export class GreenRoom {
     getElement("monitor-stage", HTMLElement).prepend(main);
     getElement("green-room", HTMLElement).append(...thumbnails);
     bindButton("dismiss-cues", () => tabStorage.setItem(dismissedKey, String(this.#cues.at(-1)?.id)));
-    bindButton("show-private", () => (this.#safeScreen = this.#screen));
+    bindButton("show-private", () => {
+      this.#safeScreen = this.#screen;
+      this.#shares.ignoreOtherShares();
+    });
   }
 
   /**
@@ -38,7 +43,9 @@ export class GreenRoom {
   render(state, { isOn, tracks: { screen } }) {
     this.#screen = screen?.getSettings().displaySurface === "browser" ? undefined : screen;
     // The first picture is captured before the browser's dialog returns.
-    const isHidden = (isOn.screen && !screen) || (this.#screen !== undefined && this.#screen !== this.#safeScreen);
+    const isSelecting = isOn.screen && !screen;
+    this.#shares.updateShares(isSelecting || this.#screen !== undefined);
+    const isHidden = isSelecting || (this.#screen !== undefined && this.#screen !== this.#safeScreen) || this.#shares.hasOtherShare;
     const newCues = (state?.cues ?? []).filter(({ id }) => !this.#receivedCues.some((known) => known.id === id));
     const cues = (this.#receivedCues = [...this.#receivedCues, ...newCues].slice(-maxCueCount));
     if (newCues.length > 0) tabStorage.setItem(cuesKey, JSON.stringify(cues));
@@ -50,7 +57,7 @@ export class GreenRoom {
     setVisible("cue-panel", texts.length > 0);
     if (list.textContent !== texts.join("")) list.replaceChildren(...texts.map((text) => Object.assign(createElement("p", "", text), { dir: "auto" })));
     setVisible("green-room", !isHidden);
-    setVisible("privacy-panel", isHidden);
+    setVisible("privacy-panel", isHidden && this.#shares.isKnown);
     setText("privacy-note", `${this.#cues.length > 0 ? "You have a cue. " : ""}Cues and backstage pictures are hidden, because your shared screen could show them.`);
     this.#renderSpeakers(state);
   }

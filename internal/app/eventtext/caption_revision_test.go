@@ -1,0 +1,32 @@
+package eventtext
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestDelayedCaptionWithRevision0ReplacesNothing(t *testing.T) {
+	service, _ := newServiceWithInvitation(t, board.Invited)
+	service.config.GetQueuedDuration = func(time.Duration) time.Duration { return 0 }
+	for _, fields := range []string{
+		`"id": "a", "revision": 2, "text": "We will not"`, `"id": "a", "revision": 0, "text": "We will"`,
+		`"id": "b", "revision": 1, "text": ""`, `"id": "b", "revision": 0, "text": "retracted"`,
+	} {
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(`{"language": "en", `+fields+`}`))
+		_, err := service.postCaption(call{request: request, control: control.NewSnapshot("q3", true)})
+		testutil.CheckNoError(t, err)
+	}
+	testutil.CheckNoError(t, service.useBoard(func(state *board.Board) error {
+		if captions := state.ListCaptions("en"); len(captions) != 1 || captions[0].Text != "We will not" {
+			t.Errorf("there are %d captions, the first being %+v, expected only revision 2 of a", len(captions), captions[0])
+		}
+		return nil
+	}))
+}

@@ -1,0 +1,36 @@
+package browsertest
+
+import (
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+
+	"example.com/meshrelay/internal/protocol/auth"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
+)
+
+func TestCaptionAfterAnEmptyFieldStartsWhenItIsTyped(t *testing.T) {
+	runInParallel(t)
+	const recordPosts = `const sendRequest = fetch;
+		window.startTimes = {};
+		window.fetch = (url, options) => {
+			const caption = String(url).endsWith("/api/captions") && JSON.parse(options.body);
+			if (caption) startTimes[caption.text] = performance.now() - caption.age_ms;
+			return sendRequest(url, options);
+		};`
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2}), startBrowser(t)
+	captioner := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "captioner", Role: auth.Captioner, Region: "europe"}), recordPosts)
+	captioner.click("#join")
+	captioner.waitForTrue(`document.activeElement.id === "caption-text"`)
+	for text, earlierKeys := range map[string]string{"Erased": "So \b\b\b", "Space": " "} {
+		captioner.run(chromedp.KeyEvent(earlierKeys))
+		time.Sleep(2 * time.Second) // The captioner's pause.
+		typingTime := getValue[float64](captioner, `performance.now()`)
+		captioner.run(chromedp.KeyEvent(text + "\r"))
+		captioner.waitForTrue(`"` + text + `" in startTimes`)
+		if earlyMs := typingTime - getValue[float64](captioner, `startTimes.`+text); earlyMs > 1000 {
+			t.Errorf("the caption %q starts %.0f ms before it was typed, expected the playout delay of 500 ms", text, earlyMs)
+		}
+	}
+}

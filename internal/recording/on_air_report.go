@@ -11,6 +11,18 @@ const EmptySpoolKind = media.Kind(media.RecordedKindCount)
 // LostSpoolCounter is the counter of EmptySpoolKind which instead states that the start of that epoch, or an earlier one, has lost on-air media.
 const LostSpoolCounter = 1
 
+// SpoolStartKind is that of no recorded stream. In OnAirReport.EarlierChunks, its epoch is the random ID of the start that wrote some
+// files of the spool.
+const SpoolStartKind = EmptySpoolKind + 1
+
+// The counters of SpoolStartKind.
+const (
+	// UnreadStartCounter states that a file of that start is unread, and can have on-air media of an epoch that no report names.
+	UnreadStartCounter = iota
+	// ReadStartCounter withdraws UnreadStartCounter: the same report describes all files of that start.
+	ReadStartCounter
+)
+
 // AirState tells whether a speaker's program can have on-air chunks beyond those of an OnAirReport.
 type AirState uint8
 
@@ -32,7 +44,7 @@ type OnAirReport struct {
 	// Chunks has a prefix of each stream: at least its first chunk, and all chunks up to the last one that was on air.
 	Chunks ranges.Set
 	// EarlierChunks describes the streams that earlier starts left in the spool, once the program has read all of it. It has
-	// the last chunk of each, and its prefix up to the last chunk that can have been on air.
+	// the last chunk of each, and its prefix up to the last chunk that can have been on air. Until then it has only UnreadStartCounter marks.
 	EarlierChunks ranges.Set
 }
 

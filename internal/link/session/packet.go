@@ -7,7 +7,7 @@ import (
 )
 
 // ProtocolVersion covers this package's packets and every message that a session carries.
-const ProtocolVersion = 9
+const ProtocolVersion = 10
 
 const (
 	// OverheadBytes is what a transport packet adds to its plaintext.

@@ -148,7 +148,14 @@ func (extent *Extent) getReportedChunks() (chunks ranges.Set) {
 	for _, reported := range extent.reported {
 		chunks.AddSet(reported)
 	}
-	return slices.DeleteFunc(chunks, isEmptySpoolMark)
+	return slices.DeleteFunc(chunks, isMark)
+}
+
+func isMark(part ranges.Range) bool { return !part.Stream.Kind.IsRecorded() }
+
+// isUnreadMark reports whether part names a start with unread spool files, of which no later start has reported the contents.
+func isUnreadMark(part ranges.Range) bool {
+	return part.Stream.Kind == recording.SpoolStartKind && part.End <= recording.ReadStartCounter
 }
 
 func isEmptySpoolMark(part ranges.Range) bool { return part.Stream.Kind == recording.EmptySpoolKind }
@@ -167,7 +174,7 @@ type RestoredSpeakers interface {
 // FindUnfinishedSources returns the sources that were on air at their last report, or have reported a chunk that held lacks.
 func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSpeakers) (sources []Source) {
 	// A crash can lose reported chunks, and a later start also reports the off-air chunks after the meeting's end.
-	closed, ended := slices.DeleteFunc(extent.reported[airClosed].GetPrefixes(), isEmptySpoolMark), extent.reported[recording.AirEnded]
+	closed, ended := slices.DeleteFunc(extent.reported[airClosed].GetPrefixes(), isMark), extent.reported[recording.AirEnded]
 	// A spool lacks the saved chunks, so a source with a report of its own can have been on air up to the spool's chunks.
 	ownReports := extent.reported[recording.AirOpen].GetUnion(extent.reported[recording.AirPaused])
 	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })
@@ -190,7 +197,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 			unfinished.AddSet(slices.DeleteFunc(open.GetDifference(paused), func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }))
 		}
 	}
-	unfinished.AddSet(slices.DeleteFunc(slices.Clone(extent.reported[airClosed]), func(part ranges.Range) bool { return !isLossMark(part) }))
+	unfinished.AddSet(slices.DeleteFunc(slices.Clone(extent.reported[airClosed]), func(part ranges.Range) bool { return !isLossMark(part) && !isUnreadMark(part) }))
 	for _, part := range unfinished {
 		if !IsHistoryStream(part.Stream) {
 			sources = append(sources, GetSource(part.Stream))
@@ -206,7 +213,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 func (extent *Extent) findClosedSources(restored RestoredSpeakers) map[Source]bool {
 	isClosed := map[Source]bool{}
 	for _, part := range extent.reported[airClosed] {
-		if !isEmptySpoolMark(part) || !isLossMark(part) && !restored.HasSpeaker(part.Stream.Speaker) {
+		if !isMark(part) || isEmptySpoolMark(part) && !isLossMark(part) && !restored.HasSpeaker(part.Stream.Speaker) {
 			isClosed[GetSource(part.Stream)] = true
 		}
 	}

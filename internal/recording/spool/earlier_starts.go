@@ -2,7 +2,9 @@ package spool
 
 import (
 	"cmp"
+	"hash/crc32"
 	"slices"
+	"strings"
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media"
@@ -33,9 +35,28 @@ func (queue *fileQueue) getLatestEarlierSource() ranges.Set {
 	return slices.DeleteFunc(slices.Clone(queue.earlierOnAirChunks), func(prefix ranges.Range) bool { return prefix.Stream.Epoch != latest })
 }
 
-// getEarlierChunks returns recording.OnAirReport.EarlierChunks.
+// getStartEpoch returns an offline epoch that is equal for the files of one start, whose names differ only after their last hyphen.
+func getStartEpoch(fileName string) media.Epoch {
+	return media.NewEpoch(0, max(crc32.ChecksumIEEE([]byte(fileName[:strings.LastIndex(fileName, "-")])), 1))
+}
+
+// getQueuedStartMarks returns the recording.UnreadStartCounter marks of the files that are read only once earlier ones are resent.
+func (queue *fileQueue) getQueuedStartMarks() (marks ranges.Set) {
+	backlog := queue.getBacklogFiles()
+	for _, stored := range queue.files {
+		if stored.isUnread() && !slices.Contains(backlog, stored) {
+			marks.AddCounter(stored.start, recording.UnreadStartCounter)
+		}
+	}
+	return marks
+}
+
+// getEarlierChunks returns recording.OnAirReport.EarlierChunks once no file waits to be read.
 func (spool *Spool) getEarlierChunks() ranges.Set {
 	queue := &spool.files
+	if len(queue.unreadableStarts) > 0 {
+		return queue.unreadableStarts
+	}
 	chunks := slices.Clone(queue.earlierOnAirChunks)
 	for _, prefix := range queue.earlierChunks {
 		chunks.AddCounter(prefix.Stream, prefix.End-1)
@@ -45,7 +66,7 @@ func (spool *Spool) getEarlierChunks() ranges.Set {
 			chunks.AddCounter(media.StreamID{Speaker: spool.config.Speaker, Epoch: epoch, Kind: recording.EmptySpoolKind}, 0)
 		}
 	}
-	return chunks
+	return chunks.GetUnion(queue.earlierStarts)
 }
 
 // getLossMark replaces getEarlierChunks after a loss, which can be that of an epoch of which no server knows.
@@ -60,7 +81,7 @@ func (spool *Spool) getLossMark() (mark ranges.Set) {
 
 // HasReadEarlierFiles reports whether every file of the earlier starts was read without an error.
 func (spool *Spool) HasReadEarlierFiles() bool {
-	return spool.air.hasReadSpool && !spool.files.hasUnreadEarlierFile
+	return spool.air.hasReadSpool && len(spool.files.unreadableStarts) == 0
 }
 
 // HasEarlierChunks reports whether chunks of an earlier start, or from before startTime, can be unsaved.

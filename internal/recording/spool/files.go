@@ -10,6 +10,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/recording"
 	"example.com/meshrelay/internal/recording/ranges"
 	"example.com/meshrelay/internal/recording/segment"
 )
@@ -34,6 +35,8 @@ const (
 type file struct {
 	name string
 	salt segment.Salt
+	// start is the stream of the marks of the earlier start that wrote the file.
+	start media.StreamID
 	// entries is empty unless isLoaded. It may include saved entries until the next maintainFiles.
 	entries []*entry
 	// firstAddTime is 0 for a file of an earlier start.
@@ -75,8 +78,9 @@ type fileQueue struct {
 	discardedCount    uint64
 	damagedCount      int
 	hasOverflowed     bool
-	// hasUnreadEarlierFile is true if a file of an earlier start is unreadable, so that the others do not show where its media ended.
-	hasUnreadEarlierFile bool
+	// earlierStarts has the recording.ReadStartCounter mark of each earlier start that has left a file. unreadableStarts has the
+	// recording.UnreadStartCounter mark of those with an unreadable one, whose other files do not show where their media ended.
+	earlierStarts, unreadableStarts ranges.Set
 	// While keepsEarlierFiles, keptNames gets the saved files of earlier starts, which stay on the disk. After a crash, only they tell
 	// the next start what to report.
 	keepsEarlierFiles bool
@@ -102,7 +106,9 @@ func (queue *fileQueue) startListing(env node.Environment, config Config) {
 		var earlier []*file
 		for _, info := range result.Files {
 			if strings.HasPrefix(info.Name, queue.namePrefix) && strings.HasSuffix(info.Name, ".seg") {
-				earlier = append(earlier, &file{name: info.Name, unsavedBytes: max(info.SizeBytes, 1), isOnDisk: true})
+				start := media.StreamID{Speaker: config.Speaker, Epoch: getStartEpoch(info.Name), Kind: recording.SpoolStartKind}
+				queue.earlierStarts.AddCounter(start, recording.ReadStartCounter)
+				earlier = append(earlier, &file{name: info.Name, start: start, unsavedBytes: max(info.SizeBytes, 1), isOnDisk: true})
 			}
 		}
 		queue.files = append(earlier, queue.files...)
@@ -320,7 +326,9 @@ func (queue *fileQueue) loadFile(target *file) {
 		if err = cmp.Or(result.Err, err); err != nil {
 			queue.noteDiskResult("read", err)
 			queue.noteDamage(target.name, err)
-			queue.hasUnreadEarlierFile = queue.hasUnreadEarlierFile || target.firstAddTime == 0
+			if target.firstAddTime == 0 {
+				queue.unreadableStarts.AddCounter(target.start, recording.UnreadStartCounter)
+			}
 			target.isOnDisk = false // Leaves the file for the next start.
 			queue.discardedCount += uint64(max(expectedCount, 1))
 			return

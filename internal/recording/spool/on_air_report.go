@@ -51,14 +51,16 @@ func (spool *Spool) updateEarlierReport(now clock.Instant) {
 			air.markPending(now)
 		}
 	}
-	if air.hasReadSpool && !air.isPending {
+	if air.hasReadSpool && !air.isPending && len(queue.unreadableStarts) == 0 {
 		queue.releaseEarlierFiles()
 	}
 }
 
 func (queue *fileQueue) hasUnreadFiles() bool {
-	return queue.isListing || slices.ContainsFunc(queue.files, func(stored *file) bool { return !stored.isLoaded && stored.unsavedCount == 0 })
+	return queue.isListing || slices.ContainsFunc(queue.files, (*file).isUnread)
 }
+
+func (source *file) isUnread() bool { return !source.isLoaded && source.unsavedCount == 0 }
 
 func (spool *Spool) markReportDurable(server int, reply protocol.Acknowledgment) {
 	if air := &spool.air; air.isPending && reply.IsReportDurable && reply.SendTime > air.changeTime {
@@ -98,19 +100,21 @@ func (spool *Spool) getNextAirState(now clock.Instant) recording.AirState {
 func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirReport) {
 	air := &spool.air
 	air.setState(now, spool.getNextAirState(now))
-	if spool.config.GetAirState == nil || now < spool.savedReportTime && !air.isPending && now.Sub(air.changeTime) >= reportRepeatDuration {
+	isDue := now >= spool.savedReportTime || air.isPending || now.Sub(air.changeTime) < reportRepeatDuration || !air.hasReadSpool
+	if spool.config.GetAirState == nil || !isDue {
 		return report
 	}
 	report = recording.OnAirReport{State: air.state, Chunks: air.chunks, EarlierChunks: spool.getEarlierChunks()}
 	if spool.config.HasEarlierLoss {
 		report.EarlierChunks = spool.getLossMark()
-	} else if spool.files.hasUnreadEarlierFile {
-		report.EarlierChunks = nil
 	}
 	if spool.files.hasUnreadFiles() {
-		report.State, report.EarlierChunks = recording.AirOpen, nil
+		report.State, report.EarlierChunks = recording.AirOpen, spool.files.unreadableStarts
 		if len(report.Chunks) == 0 { // A report without a source would leave the recording finished while most of it is still here.
 			report.Chunks = spool.files.getLatestEarlierSource()
+		}
+		if len(report.Chunks) == 0 {
+			report.EarlierChunks = report.EarlierChunks.GetUnion(spool.files.getQueuedStartMarks())
 		}
 		if air.isPending { // An answer to this poll does not confirm air.state.
 			air.changeTime = now

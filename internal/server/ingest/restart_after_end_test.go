@@ -12,7 +12,6 @@ import (
 	"example.com/meshrelay/internal/base/record"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
-	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
 // startIdleProgram starts a program without a source, and runs it for duration.
@@ -160,9 +159,6 @@ func TestStartThatKnowsOfALossDoesNotClearAnAbsentSpeaker(t *testing.T) {
 			publisher.disk.RestoreSnapshot(files)
 			publisher.hasEarlierLoss = !isUnreadable
 			publisher.startIdleProgram(2 * resendTime)
-			if isUnreadable {
-				cluster.t = knownbug.ExpectFailure(t, "n-spool4", `^the backup of server 0 is \{Status:complete `)
-			}
 			cluster.checkBackupStatus(0, archive.Unverified)
 			cluster.command(0, control.Action{Kind: control.RevokeSubject, Text: "speaker-1"}, 2*time.Second)
 			cluster.checkBackupStatus(0, archive.Complete)

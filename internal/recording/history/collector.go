@@ -96,7 +96,9 @@ func (collector *Collector) AddNote(note media.Chunk) error {
 	case kind == markedNote:
 		return collector.readMarkedNote(&reader)
 	case kind == turnNote:
-		return author.readTurnNote(&reader)
+		return author.readTurnNote(&reader, nil)
+	case kind == guestTurnNote:
+		return author.readTurnNote(&reader, readGuestCounts(&reader))
 	}
 	set, err := ranges.ReadSet(&reader)
 	if err != nil {

@@ -38,6 +38,8 @@ const (
 	endNote
 	// isolationNote is empty, and has a stream of its own. Only stored recordings have it.
 	isolationNote
+	// guestTurnNote has the number of the server's attendees from each other region, and then the fields of a turnNote.
+	guestTurnNote
 	noteTypeCount
 )
 

@@ -19,16 +19,18 @@ type Shot struct {
 
 // audienceStep is an audienceSample in programme time.
 type audienceStep struct {
-	start         time.Duration
-	attendeeCount int
+	start time.Duration
+	// guestCount is the part of attendeeCount that is of the preferred region, at a server of its fallback region.
+	attendeeCount, guestCount int
 }
 
 // view is the picture of one observer. advanceTo consumes its shots and steps, which are sorted.
 type view struct {
-	region        int
-	shots         []Shot
-	steps         []audienceStep
-	attendeeCount int
+	region int
+	shots  []Shot
+	steps  []audienceStep
+	// audience is the last consumed step.
+	audience audienceStep
 }
 
 // advanceTo reports whether the observer had a picture at programmeTime, which is then that of shots[0].
@@ -37,13 +39,14 @@ func (view *view) advanceTo(programmeTime time.Duration) bool {
 		view.shots = view.shots[1:]
 	}
 	for ; len(view.steps) > 0 && view.steps[0].start <= programmeTime; view.steps = view.steps[1:] {
-		view.attendeeCount = view.steps[0].attendeeCount
+		view.audience = view.steps[0]
 	}
 	return len(view.shots) > 0 && view.shots[0].Start <= programmeTime
 }
 
-// buildShots takes, at each time, the picture of the first region among observers that had one.
-func (timeline *Timeline) buildShots(observers []*observer) {
+// buildShots takes, at each time, the picture of the servers of preferredRegion and of those that served its attendees. If they
+// had none, it takes that of the first region among observers that had one.
+func (timeline *Timeline) buildShots(observers []*observer, preferredRegion int) {
 	hasMainVideo := make(map[Source]bool)
 	for _, author := range observers {
 		author.turns.AddSet(timeline.findVersion1Turns(author))
@@ -54,7 +57,7 @@ func (timeline *Timeline) buildShots(observers []*observer) {
 	var views, showing []*view
 	var boundaries []time.Duration
 	for _, author := range observers {
-		added := timeline.newView(author, hasMainVideo)
+		added := timeline.newView(author, hasMainVideo, preferredRegion)
 		views = append(views, added)
 		for _, shot := range added.shots {
 			boundaries = append(boundaries, shot.Start, shot.End)
@@ -67,28 +70,50 @@ func (timeline *Timeline) buildShots(observers []*observer) {
 	for boundaries = slices.Compact(boundaries); len(boundaries) > 1; boundaries = boundaries[1:] {
 		showing = showing[:0]
 		for _, candidate := range views {
-			if candidate.advanceTo(boundaries[0]) && (len(showing) == 0 || candidate.region == showing[0].region) {
+			if candidate.advanceTo(boundaries[0]) {
 				showing = append(showing, candidate)
 			}
 		}
 		if len(showing) > 0 {
-			timeline.appendShot(Shot{Stream: selectStream(showing), Start: boundaries[0], End: boundaries[1]})
+			timeline.appendShot(Shot{Stream: selectStream(listVotes(showing, preferredRegion)), Start: boundaries[0], End: boundaries[1]})
 		}
 	}
 }
 
-// selectStream returns the picture that the most attendees got. Among equals it is that of the most servers, and then the first.
-func selectStream(showing []*view) (selected media.StreamID) {
-	var mostAttendees, mostServers int
+// vote is the picture of one server, and the number of attendees that count for it.
+type vote struct {
+	stream        media.StreamID
+	attendeeCount int
+}
+
+// listVotes returns the votes of those of showing, which is not empty, that decide the picture.
+func listVotes(showing []*view, preferredRegion int) (votes []vote) {
+	region := showing[0].region
+	if slices.ContainsFunc(showing, func(candidate *view) bool { return candidate.audience.guestCount > 0 }) {
+		region = preferredRegion
+	}
 	for _, candidate := range showing {
+		if candidate.region == region {
+			votes = append(votes, vote{candidate.shots[0].Stream, candidate.audience.attendeeCount})
+		} else if candidate.audience.guestCount > 0 {
+			votes = append(votes, vote{candidate.shots[0].Stream, candidate.audience.guestCount})
+		}
+	}
+	return votes
+}
+
+// selectStream returns the picture that the most attendees got. Among equals it is that of the most servers, and then the first.
+func selectStream(votes []vote) (selected media.StreamID) {
+	var mostAttendees, mostServers int
+	for _, candidate := range votes {
 		var attendeeCount, serverCount int
-		for _, other := range showing {
-			if other.shots[0].Stream == candidate.shots[0].Stream {
+		for _, other := range votes {
+			if other.stream == candidate.stream {
 				attendeeCount, serverCount = attendeeCount+other.attendeeCount, serverCount+1
 			}
 		}
 		if cmp.Or(cmp.Compare(attendeeCount, mostAttendees), cmp.Compare(serverCount, mostServers)) > 0 {
-			selected, mostAttendees, mostServers = candidate.shots[0].Stream, attendeeCount, serverCount
+			selected, mostAttendees, mostServers = candidate.stream, attendeeCount, serverCount
 		}
 	}
 	return selected
@@ -103,7 +128,7 @@ func (timeline *Timeline) appendShot(shot Shot) {
 }
 
 // newView returns the picture of author. A thumbnail counts only for a source without main video.
-func (timeline *Timeline) newView(author *observer, hasMainVideo map[Source]bool) *view {
+func (timeline *Timeline) newView(author *observer, hasMainVideo map[Source]bool, preferredRegion int) *view {
 	result := &view{region: author.region}
 	var turns []Shot
 	for _, part := range author.turns {
@@ -126,11 +151,13 @@ func (timeline *Timeline) newView(author *observer, hasMainVideo map[Source]bool
 	}
 	for _, sample := range author.audience {
 		if timeline.common[GetSource(sample.stream)] != nil {
-			result.steps = append(result.steps, audienceStep{timeline.GetProgrammeTime(sample.stream, sample.timestamp), sample.attendeeCount})
+			result.steps = append(result.steps, audienceStep{
+				start: timeline.GetProgrammeTime(sample.stream, sample.timestamp), attendeeCount: sample.attendeeCount, guestCount: sample.guestCounts[preferredRegion],
+			})
 		}
 	}
 	slices.SortFunc(result.steps, func(left, right audienceStep) int {
-		return cmp.Or(cmp.Compare(left.start, right.start), cmp.Compare(right.attendeeCount, left.attendeeCount))
+		return cmp.Or(cmp.Compare(left.start, right.start), cmp.Compare(right.attendeeCount, left.attendeeCount), cmp.Compare(right.guestCount, left.guestCount))
 	})
 	return result
 }

@@ -49,7 +49,7 @@ func (collector *Collector) BuildTimeline(preferredRegion int, onAir ranges.Set)
 	}
 	if len(onAir) > 0 {
 		timeline.buildSections(onAir)
-		timeline.buildShots(observers)
+		timeline.buildShots(observers, preferredRegion)
 	}
 	return timeline
 }

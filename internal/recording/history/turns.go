@@ -24,10 +24,22 @@ type turnRecorder struct {
 	// shown has the timestamps of the turns since the last note. minAttendeeCount is the least attendeeCount during them.
 	shown                           ranges.Set
 	attendeeCount, minAttendeeCount int
+	// guestCounts has, by the index of another region, the part of attendeeCount that uses this server as a fallback.
+	// minGuestCounts has the least values during shown.
+	guestCounts, minGuestCounts []int
 }
 
 // SetAttendeeCount records how many attendees get this server's picture from now on.
 func (recorder *Recorder) SetAttendeeCount(count int) { recorder.turns.attendeeCount = count }
+
+// SetGuestCount records how many of those attendees are of region, which is not the server's.
+func (recorder *Recorder) SetGuestCount(region uint8, count int) {
+	turns := &recorder.turns
+	for len(turns.guestCounts) <= int(region) {
+		turns.guestCounts, turns.minGuestCounts = append(turns.guestCounts, 0), append(turns.minGuestCounts, 0)
+	}
+	turns.guestCounts[region] = count
+}
 
 // InterruptTurn ends the turn, because the server shows nobody or can have missed a switch.
 func (recorder *Recorder) InterruptTurn() { clear(recorder.turns.current[:]) }
@@ -84,11 +96,35 @@ func (turns *turnRecorder) addRange(shown ranges.Range) {
 	if len(turns.shown) == 0 || turns.attendeeCount < turns.minAttendeeCount {
 		turns.minAttendeeCount = turns.attendeeCount
 	}
+	for region, count := range turns.guestCounts {
+		if len(turns.shown) == 0 || count < turns.minGuestCounts[region] {
+			turns.minGuestCounts[region] = count
+		}
+	}
 	turns.shown.AddRange(shown)
 }
 
 func (turns *turnRecorder) encodeHeader() []byte {
-	return binary.AppendUvarint([]byte{noteVersion, byte(turnNote)}, uint64(turns.minAttendeeCount))
+	var guests []byte
+	for region, count := range turns.minGuestCounts {
+		if count > 0 {
+			guests = append(binary.AppendUvarint(guests, uint64(count)), byte(region))
+		}
+	}
+	header := []byte{noteVersion, byte(turnNote)}
+	if len(guests) > 0 {
+		header = slices.Concat([]byte{noteVersion, byte(guestTurnNote)}, guests, []byte{0})
+	}
+	return binary.AppendUvarint(header, uint64(turns.minAttendeeCount))
+}
+
+// readGuestCounts reads the pairs of a count and a region that start a guestTurnNote, up to the count 0.
+func readGuestCounts(reader *binenc.Reader) map[int]int {
+	counts := map[int]int{}
+	for count := reader.ReadUvarint(); count != 0; count = reader.ReadUvarint() {
+		counts[int(reader.ReadUint8())] = int(min(count, math.MaxInt32))
+	}
+	return counts
 }
 
 // audienceSample says that attendeeCount attendees got an observer's picture from timestamp of stream on.
@@ -96,10 +132,12 @@ type audienceSample struct {
 	stream        media.StreamID
 	timestamp     uint32
 	attendeeCount int
+	// guestCounts has, by region, those of another region than the observer's.
+	guestCounts map[int]int
 }
 
 // readTurnNote reads the part of a turnNote that follows its type.
-func (author *observer) readTurnNote(reader *binenc.Reader) error {
+func (author *observer) readTurnNote(reader *binenc.Reader, guestCounts map[int]int) error {
 	attendeeCount := int(min(reader.ReadUvarint(), math.MaxInt32))
 	shown, err := ranges.ReadSet(reader)
 	if err != nil {
@@ -107,7 +145,7 @@ func (author *observer) readTurnNote(reader *binenc.Reader) error {
 	}
 	author.turns.AddSet(shown)
 	for _, part := range shown {
-		author.audience = append(author.audience, audienceSample{stream: part.Stream, timestamp: part.First, attendeeCount: attendeeCount})
+		author.audience = append(author.audience, audienceSample{stream: part.Stream, timestamp: part.First, attendeeCount: attendeeCount, guestCounts: guestCounts})
 	}
 	return nil
 }

@@ -49,13 +49,17 @@ func (machine *Machine) noteLiveChunk(now clock.Instant, chunk *livechunk.Chunk,
 		recorder.InterruptTurn()
 	}
 	// The cells still count attendees that have left a paused or unavailable server.
-	attendeeCount := 0
-	if machine.availability.value != Unavailable && now.Sub(state.outageTime) >= joinDuration {
-		for _, count := range state.attendeeCounts {
-			attendeeCount += count
+	hasAudience := machine.availability.value != Unavailable && now.Sub(state.outageTime) >= joinDuration
+	countAttendees := func(firstShard, endShard int) (attendeeCount int) {
+		for shard := firstShard; hasAudience && shard < min(endShard, len(state.attendeeCounts)); shard++ {
+			attendeeCount += state.attendeeCounts[shard]
 		}
+		return attendeeCount
 	}
-	recorder.SetAttendeeCount(attendeeCount)
+	recorder.SetAttendeeCount(countAttendees(0, len(state.attendeeCounts)))
+	for _, guest := range machine.guests {
+		recorder.SetGuestCount(guest.Region, countAttendees(machine.config.Deployment.GetShardRange(machine.config.ID, int(guest.Region))))
+	}
 	machine.recording.NoteLiveChunk(now, history.LiveChunk{
 		Stream: chunk.Stream, Timestamp: chunk.Header.Timestamp, CaptureTime: chunk.CaptureTime, IsOnAir: chunk.Mark == media.OnAir, Channels: channels,
 		LiveDelay: time.Duration(chunk.Header.LiveDelay) * media.TimestampUnit, IsBackdated: chunk.Header.GetSourceTimestamp() > chunk.Header.Timestamp,

@@ -49,14 +49,14 @@ func TestFallbackRegionStopsPlayingAtAnEndInTheHomeRegion(t *testing.T) {
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage2", `problems\n  off_air_played: count is \d; .* after end_meeting at 16s\nexpected none$`), 6100021)
 }
 
-func TestRestoreOfAFallbackRegionKeepsWhatItSavedForAnotherRegion(t *testing.T) {
+func TestRestoreOfAFallbackRegionLosesOnlyWhatItSavedAfterTheBackup(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage3", `problems\n  saved_chunk_lost: count is \d{1,3}; at 7\.8\d+ s .*\nexpected none$`), 6100206)
+	checkSeedsPass(t, 6100206)
 }
 
 func TestProgrammeHasTheKeyFrameOfTheOnlyPicture(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign8", `problems\n  on_air_not_exported: count is 1; .* programme lacks the key frame .*\nexpected none$`), 6100102)
+	checkSeedsPass(t, 6100102)
 }
 
 func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
@@ -64,7 +64,7 @@ func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 6100323)
 }
 
-func TestExportHasWhatWasOnAirWhileARegionLostTwoDisksInTurn(t *testing.T) {
+func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage5", `problems\n  on_air_not_exported: count is \d{1,3}; at 34\.7\d+ s export lacks speaker-2/.*\nexpected none$`), 6000010)
+	checkSeedsPass(t, 6000010)
 }

@@ -18,8 +18,9 @@ type Command struct {
 	Kind control.ActionKind
 	// Target is the speaker or attendee that the command names, if any.
 	Target Host
-	// Time is when the server accepted it.
-	Time time.Duration
+	// Time is when a server of the region at index Region accepted it.
+	Time   time.Duration
+	Region int
 	// Predecessors has the indexes of the earlier commands that the server knew then.
 	Predecessors []int
 	// AppliedTimes has, for each region, when each of its servers was first reported to apply the command, or was down while

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -158,7 +159,7 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 // programme must cover.
 func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected *coverage) {
 	meeting, summary := evaluation.meeting, evaluation.summary
-	log, promisedFrom := summary.Sent[stream], evaluation.findLastDoubleDiskLoss(meeting.getSpeakerRegion(stream.Speaker))
+	log, getPromiseStart := summary.Sent[stream], evaluation.newPromiseStartFunc(meeting.getSpeakerRegion(stream.Speaker))
 	exemptions, markedExemptions := evaluation.listExemptions(stream)
 	isDated := evaluation.findContactTime(stream, 0, datingDuration) != plan.Never
 	isWithheld := len(exemptions) > 0 && summary.Export.Withheld[stream]
@@ -169,14 +170,17 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 		if chunks[0].IsMarked {
 			periods, markTime = markedExemptions, max(captureTime, log.StartTime)
 		}
-		isOwed := (frame.IsKey || hasReference) && captureTime >= promisedFrom && !evaluation.isDeletable(captureTime) &&
-			!slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return !chunk.IsSaved }) &&
+		isOwed := (frame.IsKey || hasReference) && !evaluation.isDeletable(captureTime) &&
+			!slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return !chunk.IsSaved || captureTime < getPromiseStart(chunk) }) &&
 			!slices.ContainsFunc(periods, func(period Period) bool { return period.containsTime(markTime) })
 		isExported := summary.Export.SpeakerFiles.HasCounter(stream, frame.FirstCounter)
 		if isOwed && !isExported && (!isDated || evaluation.canLoseClockReadings(stream, captureTime)) {
 			isOwed = !isWithheld && !slices.ContainsFunc(periods, func(period Period) bool {
 				return captureTime >= period.Start-unnamedBoundExcess && captureTime-unnamedBoundExcess < period.End
 			})
+		}
+		if isOwed && !isExported && isWithheld && evaluation.precedesUndatedCommand(stream, captureTime) {
+			isOwed = false
 		}
 		if isOwed && !isExported {
 			summary.Violations.addViolation(OnAirNotExported, captureTime, exportLabel,
@@ -198,6 +202,36 @@ func (evaluation *evaluation) canLoseClockReadings(stream media.StreamID, captur
 		slices.ContainsFunc(evaluation.summary.ServerOutages, func(outage ServerOutage) bool {
 			return outage.IsRestart && outage.End > captureTime && outage.Start < contactTime
 		})
+}
+
+// precedesUndatedCommand reports whether captureTime lies between the restart of all servers of another region and a command
+// that this region then issued against stream, and did not pass to the speaker's region before all its servers restarted again.
+// Each start has a new clock, so only wall clocks can tell how long after the first restarts the command was issued.
+func (evaluation *evaluation) precedesUndatedCommand(stream media.StreamID, captureTime time.Duration) bool {
+	speakerRegion := evaluation.meeting.getSpeakerRegion(stream.Speaker)
+	return slices.ContainsFunc(evaluation.listRestrictions(stream.Speaker, stream.Kind), func(restriction restriction) bool {
+		command := restriction.command
+		if command == nil || command.Region == speakerRegion || captureTime > command.Time {
+			return false
+		}
+		firstRestart := evaluation.findRestartOfAllServers(command.Region, Period{0, command.Time})
+		return firstRestart <= captureTime &&
+			evaluation.findRestartOfAllServers(command.Region, Period{command.Time, command.AppliedTimes[speakerRegion]}) != plan.Never
+	})
+}
+
+// findRestartOfAllServers returns the start of the shortest final part of period in which each server of region stops, or plan.Never.
+func (evaluation *evaluation) findRestartOfAllServers(region int, period Period) time.Duration {
+	lastStops := map[uint8]time.Duration{}
+	for _, outage := range evaluation.summary.ServerOutages {
+		if outage.IsRestart && int(outage.Server.Region) == region && period.containsTime(outage.Start) {
+			lastStops[outage.Server.Index] = max(lastStops[outage.Server.Index], outage.Start)
+		}
+	}
+	if len(lastStops) < evaluation.meeting.scenario.Regions[region].ServerCount {
+		return plan.Never
+	}
+	return slices.Min(slices.Collect(maps.Values(lastStops)))
 }
 
 // listExemptions returns the periods in which frames of stream need not be exported: around and after a command that took

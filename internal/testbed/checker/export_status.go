@@ -73,7 +73,9 @@ func (evaluation *evaluation) checkCompleteExport(export *Export) {
 				if chunk.IsMarked || export.Chunks.HasCounter(stream, counter) || evaluation.isDeletable(captureTime) {
 					continue
 				}
-				if export.Sealed.HasCounter(stream, counter) || chunk.IsSaved && chunk.SaveTime < export.Time && !evaluation.canVanish(region, captureTime, chunk.SaveTime) {
+				mustKnow := func(saver int) bool { return !evaluation.canVanish(saver, captureTime, chunk.SaveTime) }
+				if export.Sealed.HasCounter(stream, counter) ||
+					chunk.IsSaved && chunk.SaveTime < export.Time && slices.ContainsFunc(evaluation.meeting.listSavingRegions(region, chunk), mustKnow) {
 					evaluation.summary.Violations.addViolation(WrongExportStatus, export.Time, exportLabel,
 						"is complete without %v counter %d, which was saved at %v", stream, counter, chunk.SaveTime)
 				}

@@ -8,6 +8,7 @@ import (
 	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/speaker/synthetic"
+	"example.com/meshrelay/internal/testbed/plan"
 	"example.com/meshrelay/internal/testbed/scenario"
 )
 
@@ -67,7 +68,7 @@ func (evaluation *evaluation) checkRecording() {
 			evaluation.checkProvisionalStream(stream, log)
 		}
 		region := meeting.getSpeakerRegion(stream.Speaker)
-		recorded, promisedFrom := summary.Recorded[stream], evaluation.findLastDoubleDiskLoss(region)
+		recorded, getPromiseStart := summary.Recorded[stream], evaluation.newPromiseStartFunc(region)
 		for counter, chunk := range log.Chunks {
 			if !chunk.IsSaved || counter < len(recorded) && recorded[counter].IsPresent {
 				continue
@@ -75,7 +76,7 @@ func (evaluation *evaluation) checkRecording() {
 			frame, _ := log.findFrame(uint32(counter))
 			captureTime := meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
 			hasIntactCopy := chunk.AcknowledgedBy&^evaluation.findLostDisks(region, captureTime) != 0
-			if (captureTime >= promisedFrom || hasIntactCopy) && !evaluation.isDeletable(captureTime) {
+			if (captureTime >= getPromiseStart(chunk) || hasIntactCopy) && !evaluation.isDeletable(captureTime) {
 				summary.Violations.addViolation(SavedChunkLost, captureTime, recordingLabel, "lacks %v counter %d, which the servers %08b acknowledged", stream, counter, chunk.AcknowledgedBy)
 			}
 		}
@@ -136,6 +137,34 @@ func (evaluation *evaluation) findLostDisks(region int, since time.Duration) (se
 		}
 	}
 	return servers
+}
+
+// listSavingRegions returns those of region and its fallback region of which savedCopyCount servers have acknowledged chunk, a chunk
+// of a speaker of region. Without any, it returns region.
+func (meeting *Meeting) listSavingRegions(region int, chunk sentChunk) []int {
+	switch fallback := meeting.scenario.Regions[region].FallbackRegion; {
+	case (chunk.AcknowledgedBy &^ ownServers).CountServers() < savedCopyCount:
+		return []int{region}
+	case (chunk.AcknowledgedBy & ownServers).CountServers() < savedCopyCount:
+		return []int{*fallback}
+	default:
+		return []int{region, *fallback}
+	}
+}
+
+// newPromiseStartFunc returns a function that gives the capture time from which a region that saved chunk, of a speaker of region, must keep it.
+func (evaluation *evaluation) newPromiseStartFunc(region int) func(chunk sentChunk) time.Duration {
+	var lossTimes []time.Duration
+	for index := range evaluation.meeting.scenario.Regions {
+		lossTimes = append(lossTimes, evaluation.findLastDoubleDiskLoss(index))
+	}
+	return func(chunk sentChunk) time.Duration {
+		start := plan.Never
+		for _, saver := range evaluation.meeting.listSavingRegions(region, chunk) {
+			start = min(start, lossTimes[saver])
+		}
+		return start
+	}
 }
 
 // findLastDoubleDiskLoss returns when region last lost a disk within 60 s of another server's, or 0.

@@ -117,6 +117,7 @@ func (producer *Producer) submitCommand(server *Node, request Request) (isAccept
 		}
 	}
 	command := checker.NewCommand(request.Kind, target, simulation.GetTime(), len(run.Scenario.Regions))
+	command.Region = int(server.host.GetInfo().Region)
 	var id control.EntryID
 	server.callIngest(func(now clock.Instant, machine *ingest.Machine) {
 		for index, earlier := range producer.ids {

@@ -25,6 +25,13 @@ func newLossMarker(spoolDirectory, dataDirectory string) lossMarker {
 		// It comes first, since the next start can select another default spool directory.
 		marker = append(lossMarker{filepath.Join(profile, name)}, marker...)
 	}
+	// A disk that is read-only or has no free inode takes none of those. The runtime directory is in memory, and lasts until a reboot.
+	if root, err := createTemporarySpoolRoot(); err == nil {
+		marker = append(marker, filepath.Join(root, name))
+	}
+	if root := os.Getenv("XDG_RUNTIME_DIR"); filepath.IsAbs(root) {
+		marker = append(marker, filepath.Join(root, name))
+	}
 	return marker
 }
 

@@ -2,6 +2,7 @@ package export
 
 import (
 	"cmp"
+	"hash/crc32"
 	"maps"
 	"math"
 	"slices"
@@ -58,6 +59,8 @@ type indexedStream struct {
 	id       media.StreamID
 	frames   []Frame
 	counters ranges.Set
+	// checksums has, by counter, that of the first chunk's payload of each frame below maxHeldCounter.
+	checksums map[uint32]uint32
 }
 
 // findFrame returns the index of the first frame at or after programmeTime.
@@ -128,6 +131,12 @@ func (index frameIndex) addChunk(chunk media.Chunk) {
 	if header.Index != 0 {
 		return
 	}
+	if chunk.Counter < maxHeldCounter {
+		if stream.checksums == nil {
+			stream.checksums = map[uint32]uint32{}
+		}
+		stream.checksums[chunk.Counter] = crc32.ChecksumIEEE(payload)
+	}
 	added := Frame{
 		FirstCounter: chunk.Counter, Timestamp: header.Timestamp, ChunkCount: header.Count,
 		sourceTimestamp: header.GetSourceTimestamp(), sourceSpan: header.SourceSpan, isInterleaved: header.IsInterleaved,
@@ -167,14 +176,25 @@ func (index frameIndex) getSources() []*indexedSource {
 // dateFrames gives each frame its programme time, which never decreases in a stream. It returns the sources that have frames.
 func dateFrames(sources []*indexedSource, timeline *history.Timeline) []*indexedSource {
 	for _, source := range sources {
-		source.start, source.end = math.MaxInt64, 0
 		for kind := range source.streams {
 			stream := &source.streams[kind]
 			var frameTime time.Duration
 			for index := range stream.frames {
 				frameTime = max(frameTime, timeline.GetProgrammeTime(stream.id, stream.frames[index].Timestamp))
 				stream.frames[index].milliseconds = uint32(frameTime.Milliseconds())
-				source.start, source.end = min(source.start, frameTime), max(source.end, frameTime)
+			}
+		}
+	}
+	return keepSourcesWithFrames(sources)
+}
+
+// keepSourcesWithFrames sets the start and the end of each of sources, and returns those that have frames.
+func keepSourcesWithFrames(sources []*indexedSource) []*indexedSource {
+	for _, source := range sources {
+		source.start, source.end = math.MaxInt64, 0
+		for _, stream := range source.streams {
+			if count := len(stream.frames); count > 0 {
+				source.start, source.end = min(source.start, stream.frames[0].GetTime()), max(source.end, stream.frames[count-1].GetTime())
 			}
 		}
 	}

@@ -118,7 +118,7 @@ func SelectFrames(
 	}
 	timeline := collector.BuildTimeline(options.Region, onAir)
 	selection.StartTime, selection.Duration, selection.timeline = timeline.StartTime, timeline.Duration, timeline
-	sources = dateFrames(sources, timeline)
+	sources = removeProvisionalFrames(dateFrames(sources, timeline))
 	speakerFiles := selectSpeakerFiles(sources)
 	voice, voiceWindows := selectVoice(speakerFiles, timeline.Duration)
 	selection.Chapters = findChapters(voice, sources)

@@ -12,15 +12,16 @@ import (
 // the chunks that any region is known to have had.
 func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, file control.File, received ranges.Set) {
 	seal := meeting.ledger.Seal
+	rule := meeting.collector.NewRule(history.ControlLog{
+		Entries: file.Entries, StartsLive: file.StartsLive, HasStartedLive: file.HasStartedLive,
+		Meeting: name, RecordedEnds: selectRecordedEnds(job.installation.Entries, name),
+	})
+	received = received.GetUnion(rule.FindChunksAfterEnd(&meeting.extent))
 	received = received.GetUnion(meeting.extent.AddClosingReports(seal.Reports)) // The region that has a report checks its chunks.
 	unfinished := slices.DeleteFunc(meeting.extent.FindUnfinishedSources(received, awaitedMarks(seal)), meeting.hasLeftRegion)
 	removals := findLaterRemovals(file.Entries, job.removalEntries)
 	job.verdict.addUnfinishedSources(name, file.Entries, removals, unfinished)
 
-	rule := meeting.collector.NewRule(history.ControlLog{
-		Entries: file.Entries, StartsLive: file.StartsLive, HasStartedLive: file.HasStartedLive,
-		Meeting: name, RecordedEnds: selectRecordedEnds(job.installation.Entries, name),
-	})
 	// Only the regions to which a speaker has connected note its clock.
 	isOfOtherRegion := func(subject string) bool {
 		sources := rule.ListConnectedSources(subject)

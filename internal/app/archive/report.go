@@ -148,7 +148,6 @@ func (archive *Archive) buildReport() Report {
 	report.GapChunkCount = exported.GetPrefixes().GetDifference(exported).GetDifference(archive.deleted).GetCounterCount()
 	archive.reportRegions(&report)
 	report.HasWholeSeal = report.Status == Complete
-	archive.reportUnfinishedSpeakers(&report)
 	return report
 }
 
@@ -187,22 +186,16 @@ func (archive *Archive) hasUnreadableSegments(region int) bool {
 	return len(states) > 0 && !slices.ContainsFunc(states, func(state *sourceState) bool { return !state.hasUnknownSegment })
 }
 
-// reportUnfinishedSpeakers omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
-func (archive *Archive) reportUnfinishedSpeakers(report *Report) {
-	isOver := archive.isOver(report)
-	if isOver {
-		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
-		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received, awaitedMarks(archive.seal)))
-	}
-}
-
 func (archive *Archive) isOver(report *Report) bool {
 	return report.HasWholeSeal || slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.Control.hasEnded() })
 }
 
-// ReportAbsentSpeakers adds to report, the result of ReadChunks, the speakers whom rule has on air without a closing record.
-func (archive *Archive) ReportAbsentSpeakers(report *Report, rule *history.Rule) {
+// ReportSpeakers adds to report, the result of ReadChunks, the unfinished speakers, and those whom rule has on air without a closing
+// record. It omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
+func (archive *Archive) ReportSpeakers(report *Report, rule *history.Rule) {
 	if archive.isOver(report) {
+		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks()).GetUnion(rule.FindChunksAfterEnd(&archive.extent))
+		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received, awaitedMarks(archive.seal)))
 		absent := rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory), awaitedMarks(archive.seal))
 		report.addAbsentSpeakers(archive.meeting, archive.getLaterRemovals(), absent)
 	}

@@ -109,7 +109,7 @@ func SelectFrames(
 	log := selection.readControlLog(ctx, recording, &collector)
 	log.Meeting, log.RecordedEnds = recording.GetRecordedEnds()
 	rule := collector.NewRule(log)
-	recording.ReportAbsentSpeakers(&selection.Report, rule)
+	recording.ReportSpeakers(&selection.Report, rule)
 	var onAir ranges.Set
 	sources := index.getSources()
 	for _, source := range sources {

@@ -90,6 +90,8 @@ type Extent struct {
 	// timestamp of those chunks.
 	onAirChunks         ranges.Set
 	lastOnAirTimestamps map[Source]uint32
+	// offAirCounters has the lowest counter of the other chunks in each second of each stream.
+	offAirCounters map[streamSecond]uint32
 }
 
 // AddChunk takes any chunk of the meeting, a note or media. It ignores a malformed one.
@@ -103,6 +105,8 @@ func (extent *Extent) AddChunk(chunk media.Chunk) {
 		source := GetSource(chunk.Stream)
 		extent.lastOnAirTimestamps[source] = max(extent.lastOnAirTimestamps[source], header.Timestamp)
 		extent.onAirChunks.AddRange(ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1})
+	} else if err == nil {
+		extent.addOffAirChunk(chunk, header)
 	}
 }
 

@@ -41,7 +41,7 @@ func TestOutageSeedsDrawFallbackRegionsOfficesAndAccessFaults(t *testing.T) {
 
 func TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage1", `problems\n  wrong_export_status: .* export has every saved chunk, and is not complete .*\nexpected none$`), 6001214)
+	checkSeedsPass(t, 6001214)
 }
 
 func TestFallbackRegionStopsPlayingAtAnEndInTheHomeRegion(t *testing.T) {

@@ -43,6 +43,9 @@ type copiedMeeting struct {
 	tombstone segment.Tombstone
 	extent    history.Extent
 	collector history.Collector
+	// tombstoneFile is the contents of the source's tombstone, or nil. hasDeletedData is true if the siblings have deleted more of the copy.
+	tombstoneFile  []byte
+	hasDeletedData bool
 	// state is from the installation's log.
 	state control.MeetingState
 }
@@ -78,11 +81,11 @@ func CopyDirectory(ctx context.Context, options CopyOptions) (Verdict, error) {
 			return Verdict{}, err
 		}
 	}
-	if err := job.writeSiblingReports(); err != nil {
-		return Verdict{}, err
-	}
 	job.checkInstallationLog()
 	job.addKnownMeetings()
+	if err := cmp.Or(job.writeTombstones(), job.writeSiblingReports(), job.writeSiblingChoices()); err != nil {
+		return Verdict{}, err
+	}
 	for _, id := range slices.Sorted(maps.Keys(job.meetings)) {
 		job.meetings[id].voidOutdatedSeal(earlierDigests[getControlFileName(id)])
 		job.addSiblingChunks(id)
@@ -119,7 +122,7 @@ func (job *directoryCopy) copyFiles(ctx context.Context, fileType segment.FileTy
 			return fs.SkipDir
 		case name.Type != fileType || entry.IsDir() || strings.HasPrefix(entry.Name(), ".") || slices.Contains(segment.IdentityFileNames[:], path):
 			return nil
-		case job.Siblings.reports[path].data != nil:
+		case job.Siblings.reports[path].data != nil || job.Siblings.serverOnlyPaths[path]:
 			return nil
 		}
 		data, err := job.readFile(ctx, path, name)
@@ -130,7 +133,7 @@ func (job *directoryCopy) copyFiles(ctx context.Context, fileType segment.FileTy
 			}
 			job.verdict.AddProblem(status, "%s: %v", path, err)
 		}
-		if data == nil || fileType == segment.LedgerFile {
+		if data == nil || fileType == segment.LedgerFile || fileType == segment.TombstoneFile {
 			return nil
 		}
 		return job.WriteFile(path, data)
@@ -161,6 +164,7 @@ func (job *directoryCopy) readFile(ctx context.Context, path string, name segmen
 	case name.Type == segment.LedgerFile:
 		job.getMeeting(name.Meeting).ledger, err = segment.ParseLedger(data)
 	case name.Type == segment.TombstoneFile:
+		job.getMeeting(name.Meeting).tombstoneFile = data
 		job.getMeeting(name.Meeting).tombstone, err = segment.ParseTombstone(data)
 	case control.IsFileName(path):
 		job.getMeeting(getControlMeetingID(path)).control.File = data
@@ -194,6 +198,10 @@ func (job *directoryCopy) checkMeeting(id segment.MeetingID) {
 		slices.ContainsFunc(file.Entries, func(entry control.Entry) bool { return entry.Kind == control.GoLive })
 	unattributedCount := ledger.Seal.GetChunksWithoutOrigin().GetDifference(meeting.chunks).GetDifference(meeting.tombstone.Chunks).GetCounterCount()
 	problemCount, controlProblem := len(job.verdict.Problems), job.findControlProblem(id, file, isSealed)
+	if meeting.hasDeletedData {
+		job.verdict.AddProblem(Unverified, "the copy has data of meeting %s that other servers have deleted, and that a restored server deletes; "+
+			"repeat the command once this server has caught up, or use another server of region %s", name, job.region)
+	}
 	if meeting.tombstone.Scope == segment.WholeMeeting || meeting.state.IsDeleted && len(undeleted) == 0 {
 		return
 	}

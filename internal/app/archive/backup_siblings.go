@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -26,6 +27,10 @@ type SiblingLogs struct {
 	logs map[string]heldLog
 	// origins has the segment.Seal.Origins of all their ledgers of each meeting.
 	origins map[segment.MeetingID][]segment.Origin
+	// tombstones has the union of their tombstones of each meeting.
+	tombstones map[segment.MeetingID]segment.Tombstone
+	// serverOnlyPaths has the union of their holdings.ServerOnlyPaths.
+	serverOnlyPaths map[string]bool
 	// text has the union of their captions, questions and votes. No seal lists a decision from after a meeting's end.
 	text textlog.Holdings
 	// reports has, by path, the contents of each report that is absent or older in the data directory.
@@ -68,7 +73,10 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 		_, ownError = own.fetchHoldings(ctx) // The request makes a running server save its report.
 	}
 	requests.Wait()
-	logs := SiblingLogs{logs: map[string]heldLog{}, origins: map[segment.MeetingID][]segment.Origin{}, text: textlog.Holdings{}, reports: map[string]fetchedReport{}}
+	logs := SiblingLogs{
+		logs: map[string]heldLog{}, origins: map[segment.MeetingID][]segment.Origin{}, tombstones: map[segment.MeetingID]segment.Tombstone{},
+		serverOnlyPaths: map[string]bool{}, text: textlog.Holdings{}, reports: map[string]fetchedReport{},
+	}
 	sequences := readReportSequences(refiller.Files)
 	unreadCount, hasOutdatedSibling := 0, false
 	for index, answer := range answers {
@@ -107,6 +115,16 @@ func (logs *SiblingLogs) addAnswer(ctx context.Context, answer siblingAnswer, se
 	for id, data := range answer.held.Ledgers {
 		ledger, _ := segment.ParseLedger(data) // A damaged ledger states nothing.
 		logs.origins[id] = append(logs.origins[id], ledger.Seal.Origins...)
+	}
+	for id, data := range answer.held.Tombstones {
+		tombstone, _ := segment.ParseTombstone(data) // A damaged tombstone states nothing.
+		tombstone.Merge(logs.tombstones[id])
+		logs.tombstones[id] = tombstone
+	}
+	for _, choicePath := range answer.held.ServerOnlyPaths {
+		if name, isBelow := strings.CutPrefix(choicePath, ServerOnlyDirectoryName+"/"); isBelow && control.GetPseudonym(name) == name {
+			logs.serverOnlyPaths[choicePath] = true
+		}
 	}
 	for name, log := range answer.held.Logs {
 		if known := logs.logs[name]; known.Meeting != "" {
@@ -160,6 +178,16 @@ func (job *directoryCopy) addSiblingChunks(id segment.MeetingID) {
 		isOfOtherRegion := func(origin segment.Origin) bool { return origin.Region != segment.GetSignerID(job.region) }
 		seal.MergeSeal(segment.Seal{Origins: slices.DeleteFunc(slices.Clone(job.Siblings.origins[id]), isOfOtherRegion)})
 	}
+}
+
+// writeSiblingChoices adds the selections of "servers only" that other servers have to the copy.
+func (job *directoryCopy) writeSiblingChoices() error {
+	for choicePath := range job.Siblings.serverOnlyPaths {
+		if err := job.WriteFile(choicePath, nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // writeSiblingReports adds the reports of other servers to the copy, unless their meeting is deleted.

@@ -21,6 +21,8 @@ const (
 	OutdatedMarkerName = "disk-outdated"
 	// ReportDirectoryName is the directory of a statistics.Store in a data directory.
 	ReportDirectoryName = "reports"
+	// ServerOnlyDirectoryName is the directory of the sharing choices in a data directory.
+	ServerOnlyDirectoryName = "server-only"
 	// holdingsName follows ControlRefillPath in the request for a server's holdings.
 	holdingsName = "holdings"
 )
@@ -31,6 +33,10 @@ type holdings struct {
 	Logs map[string]heldLog `json:"logs"`
 	// Ledgers has the contents of each ledger. A late resend adds chunks to its seal.
 	Ledgers map[segment.MeetingID][]byte `json:"ledgers"`
+	// Tombstones has the contents of each tombstone.
+	Tombstones map[segment.MeetingID][]byte `json:"tombstones"`
+	// ServerOnlyPaths has the empty file of each subject that has selected "servers only".
+	ServerOnlyPaths []string `json:"server_only_paths"`
 	// Text is as textlog.Store.GetSubmissions.
 	Text textlog.Holdings `json:"text"`
 	// Reports has the statistics.Header.Sequence of each intact report, by path.
@@ -84,21 +90,26 @@ func readReportSequences(files fs.FS) map[string]uint64 {
 	return sequences
 }
 
-func readLedgers(files fs.FS) map[segment.MeetingID][]byte {
-	ledgers := map[segment.MeetingID][]byte{}
-	paths, _ := fs.Glob(files, "rec-*."+string(segment.LedgerFile)) // The pattern is valid.
-	for _, ledgerPath := range paths {
-		if name, isValid := segment.ParseFileName(ledgerPath); isValid {
-			ledgers[name.Meeting], _ = fs.ReadFile(files, ledgerPath) // A backup of that directory reports an unreadable file.
+// readMeetingFiles returns the contents of each meeting's file of fileType.
+func readMeetingFiles(files fs.FS, fileType segment.FileType) map[segment.MeetingID][]byte {
+	contents := map[segment.MeetingID][]byte{}
+	paths, _ := fs.Glob(files, "rec-*."+string(fileType)) // The pattern is valid.
+	for _, filePath := range paths {
+		if name, isValid := segment.ParseFileName(filePath); isValid {
+			contents[name.Meeting], _ = fs.ReadFile(files, filePath) // A backup of that directory reports an unreadable file.
 		}
 	}
-	return ledgers
+	return contents
 }
 
 // readHoldings omits holdings.Text, which a running server has in memory.
 func readHoldings(files fs.FS) holdings {
 	_, err := fs.Stat(files, OutdatedMarkerName)
-	return holdings{Logs: readHeldLogs(files), Ledgers: readLedgers(files), Reports: readReportSequences(files), IsOutdated: !errors.Is(err, fs.ErrNotExist)}
+	serverOnlyPaths, _ := fs.Glob(files, ServerOnlyDirectoryName+"/[^.]*") // The pattern is valid.
+	return holdings{
+		Logs: readHeldLogs(files), Ledgers: readMeetingFiles(files, segment.LedgerFile), Tombstones: readMeetingFiles(files, segment.TombstoneFile),
+		ServerOnlyPaths: serverOnlyPaths, Reports: readReportSequences(files), IsOutdated: !errors.Is(err, fs.ErrNotExist),
+	}
 }
 
 func (source DirectorySource) fetchHoldings(context.Context) (held holdings, err error) {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"example.com/meshrelay/internal/app/archive"
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/web"
 	"example.com/meshrelay/internal/driver/native"
@@ -57,7 +58,7 @@ type serverOnlyDirectory string
 
 // getServerOnlyDirectory is that of the meeting, since the choices outlast a rehearsal, whose directory is removed.
 func (process *Server) getServerOnlyDirectory() serverOnlyDirectory {
-	return serverOnlyDirectory(filepath.Join(process.mode.meeting.DataDirectory, "server-only"))
+	return serverOnlyDirectory(filepath.Join(process.mode.meeting.DataDirectory, archive.ServerOnlyDirectoryName))
 }
 
 func (directory serverOnlyDirectory) ListChoices() (map[string]time.Time, error) {

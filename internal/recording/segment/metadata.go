@@ -139,6 +139,15 @@ func EncodeTombstone(tombstone Tombstone) []byte {
 	return tombstoneFormat.AppendEnvelope(nil, appendWholeSet([]byte{byte(tombstone.Scope)}, tombstone.Chunks))
 }
 
+// Merge adds other to the tombstone, and reports whether that has changed it. It does not modify the memory of the earlier Chunks.
+func (tombstone *Tombstone) Merge(other Tombstone) (hasChanged bool) {
+	if other.Scope <= tombstone.Scope && len(other.Chunks.GetDifference(tombstone.Chunks)) == 0 {
+		return false
+	}
+	tombstone.Scope, tombstone.Chunks = max(tombstone.Scope, other.Scope), tombstone.Chunks.GetUnion(other.Chunks)
+	return true
+}
+
 // ParseTombstone decodes a TombstoneFile of any version.
 func ParseTombstone(data []byte) (Tombstone, error) {
 	if _, err := version1TombstoneFormat.ParseEnvelope(data); err == nil {

@@ -13,8 +13,8 @@ import (
 const (
 	// maxHeldCounter exceeds the counters of a provisional epoch, which holds seconds of media or spool.MaxProvisionalBytes.
 	maxHeldCounter = 8192
-	// maxDuplicateSkew bounds the difference between the programme times of a frame's two versions.
-	maxDuplicateSkew = time.Second
+	// maxDuplicateSkew bounds the difference between the programme times of a frame's two versions, which have one clock.
+	maxDuplicateSkew = media.MaxErrorBound
 )
 
 // frameContent is equal for both versions of a frame.

@@ -3,8 +3,14 @@
 **Found by** 278 trials of the campaign (from 6001000 and 6002000), and 28 workloads of up to 200 attendees (from 1001000). Earlier runs found [two floors](x4-home-servers-unreachable.md),
 [n-fallback2](n-fallback2-pages-leave-a-working-region.md) and [n-fallback3](n-fallback3-restarted-regions-swap-group-counts.md).
 
-**Open.** In seed 6001214, a speaker cannot reach its servers across the end and a backup, and restarts; that backup is then restored. The export has every saved chunk, and still asks
-for that speaker's computer. It was not traced. `TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn` is marked.
+**Symptom.** In seed 6001214, a speaker cannot reach its servers across the end and a backup, and restarts; that backup is then restored. The export had every saved chunk, and still asked
+for that speaker's computer.
+
+**Cause.** The restore lost the speaker's report of the end, and some off-air chunks from after the end. A later start reported the last chunks in its spool, so the export expected all before them.
+
+**Fix.** The export and the backup place the end on the speaker's clock, and expect no chunk that follows an off-air chunk from after it. `TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn` was marked, and passes.
+
+**Cost.** One map entry for each second of an off-air stream, during an export or a backup.
 
 **Four trials fail where the checker assumes that participants use their own region.** That is inferred from their reduced faults. The checker is unchanged, so these seeds still fail.
 

@@ -13,6 +13,17 @@
 A start after the end takes its epoch (n-spool2) only once it has read the whole spool. Without that, n-spool2 had made an unreadable spool clear the speaker
 (`TestStartAfterTheEndWithAnUnreadableSpoolClearsNoAbsentSpeaker`).
 
-**Open.** If every spool file of such a speaker is unreadable, and the lost start was offline or the next one precedes the end, the export still exits with 0 until a later start has read them. That start would have to withdraw the mark, and reports only grow. It was not built.
+**An unreadable spool.** If every spool file of such a speaker was unreadable, no report named the epoch, and the export exited with 0 until a later start had read them. Reports only grow, so
+the start now reports a mark for each earlier start with an unreadable file, and a start that has read all files of that one reports a second mark which withdraws it.
+The protocol version is 10, since an earlier server would take the marks for unsent chunks.
 
-**Test.** `TestStartThatKnowsOfALossDoesNotClearAnAbsentSpeaker`, whose unreadable case is marked.
+Reading the code for that fix showed two more bugs, and the new tests confirmed both.
+
+- A start reads its spool two files at a time. While those had only backstage media, the export exited with 0 although on-air media followed. The files in that queue get the first mark too.
+- A start with one unreadable file removed the files of other starts without closing their epochs, so the status stayed 3 for good. It now keeps them.
+
+**Cost of the marks.** About 14 bytes in a report for each earlier start with files. The status is 3 while over 20 s of an earlier start's backstage media are resent, and until the speaker is removed if a file stays unreadable.
+A spool that cannot be listed at all still counts as that of another computer: a browser that denies storage gives that error at every start.
+
+**Test.** `TestStartThatKnowsOfALossDoesNotClearAnAbsentSpeaker`, `TestUnreadableOfflineSpoolKeepsTheExportUnverifiedUntilItIsRead`, `TestResendOfOffAirMediaDoesNotHideTheOnAirMediaBehindIt`,
+`TestUnreadableFileOfOneStartLeavesTheOtherStartsClosable`.

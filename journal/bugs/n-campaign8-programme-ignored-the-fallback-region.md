@@ -1,0 +1,13 @@
+# n-campaign8: the programme showed a picture that no attendee saw
+
+**Found by** the campaign, in seed 6100102. Its cause differs from that of [the earlier seeds](n-campaign8-switch-to-a-congested-speaker.md).
+
+**Symptom.** After all servers of the first region had restarted, the programme had one speaker for 4 s while that region's attendees saw another.
+
+**Cause.** The attendees played from the fallback region. The programme took the picture of the region's own servers whenever they had one, although they had no attendee.
+
+**Fix.** A server notes how many of its attendees are of each other region. Its picture counts for that region with that number. Preferring any region that has attendees was rejected: `--region` would then have no effect for one without.
+
+**Cost.** A new type of history note, which a server writes only while it has such attendees. An earlier release cannot export that recording.
+
+**Test.** `TestProgrammeFollowsARegionsAttendeesToItsFallbackRegion`, and the seed in `TestProgrammeHasTheKeyFrameOfTheOnlyPicture`.

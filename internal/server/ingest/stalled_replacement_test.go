@@ -10,6 +10,30 @@ import (
 	"example.com/meshrelay/internal/protocol/media"
 )
 
+// capture identifies a frame in any epoch.
+type capture struct {
+	kind media.Kind
+	time time.Duration
+}
+
+// countCaptures returns how often the speakers' files have each frame. A thumbnail's file repeats the audio, which does not count.
+func (result *exported) countCaptures() (counts map[capture]int, hasOverlapFile bool) {
+	counts = map[capture]int{}
+	for _, file := range result.Files[1:] { // The first is the programme.
+		hasOverlapFile = hasOverlapFile || strings.Contains(file.Name, "overlap")
+		tracks := []export.Track{file.Video, file.Audio}
+		if file.IsThumbnail {
+			tracks = tracks[:1]
+		}
+		for _, track := range tracks {
+			for stream, frame := range track.IterateFrames() {
+				counts[capture{stream.Kind, result.cluster.sent[chunkID{stream, frame.FirstCounter}].captureTime}]++
+			}
+		}
+	}
+	return counts, hasOverlapFile
+}
+
 // The disk keeps the provisional version of the held frames, and the servers get the final one.
 func TestCrashDuringADiskStallExportsEachHeldFrameOnce(t *testing.T) {
 	for name, finalDuration := range map[string]time.Duration{"the final version is saved": 5 * time.Second, "a part of it is saved": 900 * time.Millisecond} {
@@ -28,25 +52,7 @@ func TestCrashDuringADiskStallExportsEachHeldFrameOnce(t *testing.T) {
 			publisher.startProgram()
 			cluster.RunFor(resendTime)
 
-			type capture struct {
-				kind media.Kind
-				time time.Duration
-			}
-			counts, hasOverlapFile := map[capture]int{}, false
-			for _, file := range cluster.exportAll().Files {
-				hasOverlapFile = hasOverlapFile || strings.Contains(file.Name, "overlap")
-				tracks := []export.Track{file.Video, file.Audio}
-				if file.IsThumbnail {
-					tracks = tracks[:1]
-				}
-				for _, track := range tracks {
-					for stream, frame := range track.IterateFrames() {
-						if file.Name != export.ProgrammeName {
-							counts[capture{stream.Kind, cluster.sent[chunkID{stream, frame.FirstCounter}].captureTime}]++
-						}
-					}
-				}
-			}
+			counts, hasOverlapFile := cluster.exportAll().countCaptures()
 			isWhole := finalDuration > time.Second
 			if isWhole && hasOverlapFile {
 				t.Error("the export has an overlap file, expected none")

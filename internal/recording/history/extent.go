@@ -86,6 +86,8 @@ type Extent struct {
 	reported reportedChunks
 	// openReports has the chunks of each note of the state recording.AirOpen.
 	openReports []ranges.Set
+	// abandonedSpeakers has the results of HasAbandonedSource since the last report.
+	abandonedSpeakers map[media.SpeakerID]bool
 	// onAirChunks has the prefix of each stream up to its last chunk that is marked as on air. lastOnAirTimestamps has the latest
 	// timestamp of those chunks.
 	onAirChunks         ranges.Set
@@ -120,6 +122,7 @@ func (extent *Extent) AddNote(note media.Chunk) {
 		state := recording.AirState(reader.ReadUint8())
 		if chunks, err := ranges.ReadSet(&reader); err == nil && state <= airClosed {
 			extent.reported[state].AddSet(chunks)
+			extent.abandonedSpeakers = nil
 			if state == recording.AirOpen {
 				extent.openReports = append(extent.openReports, chunks)
 			}
@@ -193,11 +196,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 	}
 	unfinished.AddSet(slices.DeleteFunc(unreported, isExempt))
 	for _, open := range extent.openReports {
-		// Any further chunk of a source shows that its report is the later one.
-		isOfProgram := func(further ranges.Range) bool { return hasSource(open, GetSource(further.Stream)) }
-		// The reports of one program only grow, also when it changes its epoch.
-		isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
-		if !slices.ContainsFunc(paused.GetDifference(open), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport) {
+		if extent.isLastReport(open, paused) {
 			unfinished.AddSet(slices.DeleteFunc(open.GetDifference(paused), func(part ranges.Range) bool { return isClosed[GetSource(part.Stream)] }))
 		}
 	}
@@ -209,6 +208,15 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 	}
 	slices.SortFunc(sources, compareSources)
 	return slices.Compact(sources)
+}
+
+// isLastReport reports whether no report of its program follows open. paused has the reports of the other states.
+func (extent *Extent) isLastReport(open, paused ranges.Set) bool {
+	// Any further chunk of a source shows that its report is the later one.
+	isOfProgram := func(further ranges.Range) bool { return hasSource(open, GetSource(further.Stream)) }
+	// The reports of one program only grow, also when it changes its epoch.
+	isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
+	return !slices.ContainsFunc(paused.GetDifference(open), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport)
 }
 
 // findClosedSources returns the epochs of each program of which a later start has read the spool. That start reports only the streams

@@ -55,6 +55,13 @@ func (reader *fieldReader) readOnAirReport() recording.OnAirReport {
 	return recording.OnAirReport{State: state, Chunks: reader.readSet(), EarlierChunks: reader.readSet()}
 }
 
+func (reader *fieldReader) readAcknowledgment() Acknowledgment {
+	message := Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), Durable: reader.readSet(), Missing: reader.readSet()}
+	flags := reader.ReadUint8()
+	message.IsReportDurable, message.HasAbandonedSource = flags&reportDurableFlag != 0, flags&abandonedSourceFlag != 0
+	return message
+}
+
 func (reader *fieldReader) readMeeting() segment.MeetingID {
 	return segment.MeetingID(reader.ReadUint64())
 }
@@ -68,8 +75,7 @@ func ParseMessage(data []byte) (Message, error) {
 		message = Poll{SendTime: clock.Instant(reader.ReadUint64()), Chunks: reader.readSet(), OnAir: reader.readOnAirReport(),
 			Saved: reader.readSet()}
 	case acknowledgmentType:
-		message = Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), Durable: reader.readSet(),
-			Missing: reader.readSet(), IsReportDurable: reader.ReadBool()}
+		message = reader.readAcknowledgment()
 	case resendType:
 		message = Resend{Chunk: reader.readChunk()}
 	case listRequestType:

@@ -67,7 +67,15 @@ type Acknowledgment struct {
 	Durable, Missing ranges.Set
 	// IsReportDurable is true if the server's disk has every Poll.OnAir that it needs to keep.
 	IsReportDurable bool
+	// HasAbandonedSource is history.Extent.HasAbandonedSource for the speaker.
+	HasAbandonedSource bool
 }
+
+// The bits of an Acknowledgment's last byte.
+const (
+	reportDurableFlag = 1 << iota
+	abandonedSourceFlag
+)
 
 // Resend carries a chunk for the recording only.
 type Resend struct{ Chunk media.Chunk }
@@ -204,7 +212,14 @@ func (message Acknowledgment) AppendEncoding(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, acknowledgmentType, byte(message.Health)), uint64(message.SendTime))
 	buffer, _ = ranges.AppendSet(buffer, message.Durable, maxSetBytes/2)
 	buffer, _ = ranges.AppendSet(buffer, message.Missing, maxSetBytes/2)
-	return binenc.AppendBool(buffer, message.IsReportDurable)
+	var flags byte
+	if message.IsReportDurable {
+		flags |= reportDurableFlag
+	}
+	if message.HasAbandonedSource {
+		flags |= abandonedSourceFlag
+	}
+	return append(buffer, flags)
 }
 
 // AppendEncoding implements Message.

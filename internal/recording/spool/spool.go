@@ -13,6 +13,7 @@
 package spool
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -91,6 +92,8 @@ type Status struct {
 	DamagedFileCount int
 	// IsAirStatePending is true until two servers have stored the current result of Config.GetAirState.
 	IsAirStatePending bool
+	// HasAbandonedSource is true if another program of this speaker has stopped on air, and its spool has not reached the servers.
+	HasAbandonedSource bool
 	// Servers has the health of each server of the region that takes the chunks.
 	Servers []recording.Health
 	// DiskError is the last failure of the speaker's own disk, or empty.
@@ -137,6 +140,8 @@ type entry struct {
 type serverState struct {
 	health    recording.Health
 	replyTime clock.Instant
+	// abandonedSourceTime is since when every reply has had HasAbandonedSource, or 0.
+	abandonedSourceTime clock.Instant
 }
 
 // Spool tracks a speaker's chunks until they are saved.
@@ -225,7 +230,11 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 	if now.Sub(reply.SendTime) > protocol.AcknowledgmentLifetime {
 		return
 	}
-	spool.servers[server] = serverState{health: reply.Health, replyTime: now}
+	state := serverState{health: reply.Health, replyTime: now}
+	if reply.HasAbandonedSource {
+		state.abandonedSourceTime = cmp.Or(spool.servers[server].abandonedSourceTime, now)
+	}
+	spool.servers[server] = state
 	if isFallback := spool.fallbackServers.Contains(uint8(server)); isFallback != spool.pacer.isFallback && reply.SendTime > spool.pacer.latestSendTime {
 		spool.pacer = resendPacer{isFallback: isFallback} // The longer route is no queue.
 	}
@@ -398,6 +407,7 @@ func (spool *Spool) GetStatus(now clock.Instant) Status {
 	status.DiscardedChunkCount, status.DiskError = spool.files.discardedCount, spool.files.diskError
 	status.DamagedFileCount, status.HasOverflowed = spool.files.damagedCount, spool.files.hasOverflowed
 	status.IsAirStatePending = spool.air.isPending || spool.getNextAirState(now) != spool.air.state
+	status.HasAbandonedSource = spool.hasAbandonedSource(now)
 	oldestTime, isOfEarlierStart := spool.files.getOldestCaptureTime(now)
 	status.Lag = now.Sub(oldestTime)
 	if !isOfEarlierStart && status.DiscardedChunkCount == 0 && status.DamagedFileCount == 0 {

@@ -198,7 +198,7 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 	case protocol.Poll:
 		isForeign := func(part ranges.Range) bool { return part.Stream.Speaker != speaker }
 		if !slices.ContainsFunc(slices.Concat(request.Chunks, request.Saved, request.OnAir.Chunks, request.OnAir.EarlierChunks), isForeign) {
-			return store.answerPoll(now, request)
+			return store.answerPoll(now, speaker, request)
 		}
 	case protocol.Resend:
 		if _, _, err := media.ParseBody(request.Chunk.Body); err == nil && request.Chunk.Stream.Speaker == speaker {
@@ -210,7 +210,7 @@ func (store *Store) HandleSpeakerMessage(now clock.Instant, speaker media.Speake
 	return nil
 }
 
-func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
+func (store *Store) answerPoll(now clock.Instant, speaker media.SpeakerID, poll protocol.Poll) []byte {
 	store.current.expectChunks(poll.Saved)
 	store.current.sealSavedChunks(poll)
 	store.recorder.NoteOnAirReport(now, poll.OnAir)
@@ -221,7 +221,8 @@ func (store *Store) answerPoll(now clock.Instant, poll protocol.Poll) []byte {
 		Durable: poll.Chunks.GetDifference(store.current.getLackedChunks(poll.Chunks)),
 		Missing: poll.Chunks.GetDifference(store.current.accepted),
 
-		IsReportDurable: store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),
+		IsReportDurable:    store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),
+		HasAbandonedSource: !store.current.isDeleted() && store.current.ledger.extent.extent.HasAbandonedSource(speaker),
 	}.AppendEncoding(store.buffer[:0])
 	return store.buffer
 }

@@ -75,6 +75,10 @@ func listWarnings(status *speaker.Status) []string {
 	if status.Recording.DamagedFileCount > 0 {
 		warnings = append(warnings, "unsaved media on this computer was damaged, so part of it may be missing from the recording")
 	}
+	if status.Recording.HasAbandonedSource {
+		warnings = append(warnings, "an earlier page or program of yours stopped on air, so the recording may lack its last part. "+
+			"If that was another browser or computer, open your link there again without joining")
+	}
 	for index, health := range status.Recording.Servers {
 		if health != recording.Healthy && health != recording.Unreachable {
 			warnings = append(warnings, fmt.Sprintf("recording server %d reports: %v", index+1, health))

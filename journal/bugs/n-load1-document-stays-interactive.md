@@ -9,6 +9,8 @@ A page of four lines shows it every time. The page itself worked, and the tests'
 
 A WHEP player has no sign of its first frame before its elements have their tracks, so its session waits for the load event instead, for at most 2 s.
 
-**Cost.** That wait, on a page whose logo is slow. After it, the loading indicator can still stay until the first frame.
+The attendee page's logo is lazy, so it does not delay that event.
 
-**Test.** `TestAttendeePageFinishesLoadingWithNobodyOnAir`, `TestWHEPPageFinishesLoadingWithNobodyOnAir`. `TestPageWhoseVideoHasNoFrameCountsAsLoaded` times out with the earlier driver.
+**Cost.** None measured.
+
+**Test.** `TestAttendeePageFinishesLoadingWithNobodyOnAir`, `TestWHEPPageFinishesLoadingWithNobodyOnAir`, `TestWHEPPageFinishesLoadingWithoutItsLogo`. `TestPageWhoseVideoHasNoFrameCountsAsLoaded` times out with the earlier driver.

@@ -12,8 +12,12 @@ The loop remains for an invitation that this server lacks, as in a partition. In
 **Second fix.** If the server lacked the invitation, removing the guest's subject left the attendee. The loop now completes that direction too. It needs the fact that the first revocation was no return,
 so the snapshot keeps it. An invitation that has ended is exempt, since 1203d532 logged a return as a removal.
 
-**What remains.** If the server lacks the invitation, the other subject is removed up to 1 s after a server has both. An expired guest's invitation stays listed, as not connected, until a producer ends it.
+**What remains.** If the server lacks the invitation, the other subject is removed up to 1 s after a server has both.
 
 **Test.** `TestRemovalOfAGuestOrOfTheAttendeeRemovesBoth`, `TestGuestIsDisconnectedAtTheExpiry`, `TestRemovalOfAGuestByAServerWithoutTheInvitationReachesTheAttendee`.
 
-`TestInvitationOfAnExpiredGuestIsNotListed` is marked. No record holds the expiry of the token, so a fix changes the format of the text log. None was tried.
+**The expired guest** stayed listed, since no record held the expiry. The record of a token now has it and the invitation, and the loop returns such a guest to the audience. One whose token was issued before this change stays listed.
+`TestInvitationOfAnExpiredGuestIsNotListed`.
+
+**The sharing choice** of a guest from an agent's page stayed on that origin. It now travels with the guest's link, and the server's page stores it. They still return to that page, which can resend their spool
+and works if the agent has stopped. `TestGuestFromAnAgentsPageKeepsTheirSharingChoice`.

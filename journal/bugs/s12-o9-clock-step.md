@@ -14,9 +14,10 @@ against a command is withheld and named.
 **Rejected.** Not adding the advance moves the error to real suspends. Starting the next generation at once, as for an encoder's restart, would let a laptop that wakes
 take the speaker's ID from the computer on which they have joined since.
 
-**Cost.** At a step the page reconnects and sends a key frame, and drops the frames that were in its encoders. A step of over 30 s while joined still counts as a sleep
-for the page, which then asks for a new Join.
+**Cost.** At a step the page reconnects and sends a key frame, and drops the frames that were in its encoders.
 
 **Tests.** `TestStepsOfASpeakersClockWithholdNothing`, `TestClockStepEndsTheEpochWithoutAnExactLink` and `TestClockStepDoesNotTakeTheIDBackFromALaterProgram`.
 
-`TestSpeakerPageStaysJoinedWhenItsClockIsSetForward` is marked. `TestSpeakerPageLeavesAfterALongSleepThatItsSessionSurvives` imitates a sleep by the same step, so a fix that asks the servers must also advance their clocks there.
+**A step of over 30 s while joined** counted as a sleep, so the page asked for a new Join. It still stops at once. Then it compares `performance.now` with the clock of its server, or with the agent's clock since boot,
+both of which run during a sleep, and joins again with its screen share if under 30 s have passed. Without an answer in 3 s it stays out. The step costs one request and a new session.
+`TestSpeakerPageStaysJoinedWhenItsClockIsSetForward`. Two tests imitated passing time by `Date.now` alone, which is now a step; they also advance the agent's clock or `performance.now`.

@@ -21,4 +21,8 @@ Moving the guest backstage and revoking later was rejected: the guest would hear
 Leading the link back to the speaker page was rejected: a second tab for watching would become a speaker page. The guest's token, which lasts at most 3 hours, is then in `localStorage`.
 A guest who uses another browser or returns later still needs the removal. `TestAttendeePageSendsWhatAGuestsKilledTabHasLeft` shows it.
 
-**Open.** A tester (a model) killed the whole browser within the first half minute of a turn. Chromium had not yet written `localStorage`, so nothing resent the spool, and the export exited with 3. IndexedDB would be durable at once; that was not built.
+**The killed browser.** A tester (a model) killed the whole browser within the first half minute of a turn. Chromium had not yet written `localStorage`, so nothing resent the spool, and the export exited with 3.
+The request is now in the spool's own database, whose writes are durable at once. Every attendee page asks whether that database exists, without waiting for the answer. A request in `localStorage` is no longer read.
+`TestAttendeePageSendsWhatAGuestsKilledBrowserHasLeft`.
+
+**A later return has no fix.** After 3 hours the guest's token has expired (TX13), and no other credential may publish as that speaker. The export names the guest.

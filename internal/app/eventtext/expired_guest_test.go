@@ -15,7 +15,6 @@ import (
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/deployment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -33,15 +32,23 @@ func TestInvitationOfAnExpiredGuestIsNotListed(t *testing.T) {
 			claims:  auth.Claims{Subject: authorSubject, Expiry: time.Now().Add(2 * guestTokenLifetime)}, control: snapshot,
 		})
 		testutil.CheckNoError(t, err)
-		time.Sleep(guestTokenLifetime + time.Minute)
+		time.Sleep(guestTokenLifetime - time.Minute)
 		service.endRemovedGuests(t.Context(), snapshot)
+		testutil.CheckNoError(t, service.useBoard(func(state *board.Board) error {
+			if count := len(listGuests(state)); count != 1 {
+				t.Errorf("%d invitations are listed before the expiry, expected 1", count)
+			}
+			return nil
+		}))
+		time.Sleep(2 * time.Minute)
+		service.endRemovedGuests(t.Context(), snapshot)
+		time.Sleep(time.Second) // The log's writer ends.
 		testutil.CheckNoError(t, service.useBoard(func(state *board.Board) error {
 			guests = listGuests(state)
 			return nil
 		}))
 	})
-	bug := knownbug.ExpectFailure(t, "O11", "^an invitation is listed as accepted after")
 	for _, guest := range guests {
-		bug.Errorf("an invitation is listed as %s after its token has expired, expected none", guest.State)
+		t.Errorf("an invitation is listed as %s after its token has expired, expected none", guest.State)
 	}
 }

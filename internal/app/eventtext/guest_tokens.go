@@ -3,13 +3,16 @@ package eventtext
 import (
 	"context"
 	"crypto/ed25519"
+	"time"
 
 	"example.com/meshrelay/internal/app/eventtext/board"
 )
 
-func (service *Service) saveGuestToken(ctx context.Context, token string) error {
+func (service *Service) saveGuestToken(ctx context.Context, token string, invitationID board.ID, expiry time.Time) error {
 	signer := service.config.Deployment.GetServer(service.config.ID).SigningKey
-	return service.saveRecord(ctx, func(*board.Board) ([]byte, error) { return board.EncodeGuestToken(token, signer), nil })
+	return service.saveRecord(ctx, func(*board.Board) ([]byte, error) {
+		return board.EncodeGuestToken(token, signer, invitationID, expiry.UnixMilli()), nil
+	})
 }
 
 // FindGuestSigner is an auth.GuestSignerLookup that never blocks. It knows the records up to the last use of the board.

@@ -19,7 +19,7 @@ import (
 const (
 	// guestTokenLifetime bounds the access of a guest whose invitation no producer ends.
 	guestTokenLifetime = 3 * time.Hour
-	// removalActor is the actor of the command that removes a guest after the attendee behind it.
+	// removalActor is the actor of the command that removes a guest after the attendee behind it, or returns an expired one.
 	removalActor = "meshrelay"
 )
 
@@ -118,13 +118,18 @@ func (service *Service) endInvitation(current call) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ctx := current.request.Context()
-	if subject := guest.GetGuestSubject(); !current.control.IsRevoked(subject) {
-		if err := service.config.RunAction(ctx, current.claims.Subject, control.Action{Kind: control.RevokeSubject, Text: subject, IsReturn: true}); err != nil {
-			return nil, err
+	return guest.Invitation, service.returnGuest(current.request.Context(), current.claims.Subject, guest.Invitation, current.control)
+}
+
+// returnGuest returns the guest of invitation to the audience by a command of actor, and then ends invitation.
+func (service *Service) returnGuest(ctx context.Context, actor string, invitation board.Invitation, snapshot *control.Snapshot) error {
+	if subject := invitation.GetGuestSubject(); !snapshot.IsRevoked(subject) {
+		if err := service.config.RunAction(ctx, actor, control.Action{Kind: control.RevokeSubject, Text: subject, IsReturn: true}); err != nil {
+			return err
 		}
 	}
-	return guest.Invitation, service.saveInvitation(ctx, guest.Invitation)
+	invitation.State = board.Ended
+	return service.saveInvitation(ctx, invitation)
 }
 
 // ListOtherSubjects returns the other subjects of the person with subject: their own as an attendee, and one for each invitation.
@@ -153,7 +158,7 @@ func isAttendeeLeftOver(invitation board.Invitation, attendee string, snapshot *
 }
 
 // endRemovedGuests completes each removal of a guest or of their attendee by a server that lacked the invitation, and then ends the
-// invitations of revoked guests. An erasure counts as a removal, since none could find the invitation afterwards.
+// invitations of revoked or expired guests. An erasure counts as a removal, since none could find the invitation afterwards.
 func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.Snapshot) {
 	var removedSubjects []string
 	var endedInvitations []board.Invitation
@@ -166,8 +171,8 @@ func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.
 				removedSubjects = append(removedSubjects, subject)
 			case isAttendeeLeftOver(invitation, question.Subject, snapshot):
 				removedSubjects = append(removedSubjects, question.Subject)
-			case snapshot.IsRevoked(subject) && invitation.State != board.Ended:
-				invitation.State = board.Ended
+			case invitation.State == board.Ended:
+			case snapshot.IsRevoked(subject), snapshot.Phase != control.Ended && state.HasGuestExpired(invitation.ID, time.Now().UnixMilli()):
 				endedInvitations = append(endedInvitations, invitation)
 			}
 		}
@@ -178,7 +183,7 @@ func (service *Service) endRemovedGuests(ctx context.Context, snapshot *control.
 		_ = service.config.RunAction(ctx, removalActor, control.Action{Kind: control.RevokeSubject, Text: subject})
 	}
 	for _, invitation := range endedInvitations {
-		_ = service.saveInvitation(ctx, invitation)
+		_ = service.returnGuest(ctx, removalActor, invitation, snapshot)
 	}
 }
 
@@ -195,13 +200,13 @@ func (service *Service) replyToInvitation(current call) (any, error) {
 		return GuestLink{}, err
 	}
 	config, name := &service.config, guest.Question.Name
+	expiry := slices.MinFunc([]time.Time{current.claims.Expiry, time.Now().Add(guestTokenLifetime)}, time.Time.Compare)
 	token, err := auth.IssueToken(suite.Standard{}, config.SigningKey, auth.Claims{
 		Meeting: config.Meeting, Subject: guest.GetGuestSubject(), Name: strings.ToValidUTF8(name[:min(len(name), auth.MaxNameBytes)], ""),
-		Region: config.Deployment.Regions[config.ID.Region].Name, Role: auth.Speaker, Speaker: guest.Speaker,
-		Expiry: slices.MinFunc([]time.Time{current.claims.Expiry, time.Now().Add(guestTokenLifetime)}, time.Time.Compare),
+		Region: config.Deployment.Regions[config.ID.Region].Name, Role: auth.Speaker, Speaker: guest.Speaker, Expiry: expiry,
 	})
 	if err == nil {
-		err = service.saveGuestToken(current.request.Context(), token)
+		err = service.saveGuestToken(current.request.Context(), token, guest.ID, expiry)
 	}
 	return GuestLink{ServerURL: config.Deployment.GetServer(config.ID).URL, Token: token}, err
 }

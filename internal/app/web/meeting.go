@@ -31,6 +31,9 @@ type meetingResponse struct {
 	Region   string           `json:"region"`
 	Regions  []regionResponse `json:"regions,omitempty"`
 	Bitrates map[string]int   `json:"bitrates,omitempty"`
+	// ClockMs is a clock that a speaker's page compares with its own. It runs during that computer's sleep, and a step of that
+	// computer's wall clock does not change it.
+	ClockMs int64 `json:"clock_ms,omitempty"`
 	// HostURL is SpeakerSiteConfig.HostURL.
 	HostURL string `json:"host_url,omitempty"`
 	// Refusal tells why a server admits the token nowhere else, and HasEnded that its meeting has ended. The doctor reads both.
@@ -79,6 +82,7 @@ func newMeetingResponse(current *config.Deployment, claims auth.Claims) meetingR
 		}
 	}
 	if claims.Role == auth.Speaker {
+		response.ClockMs = time.Now().UnixMilli()
 		response.Bitrates = map[string]int{
 			"audio": rtpinput.AudioBitsPerSecond, "main": current.Settings.Speaker.Bitrate, "thumbnail": rtpinput.ThumbnailBitsPerSecond,
 			"middle": current.Settings.Speaker.GetMiddleBitrate(), "screen_thumbnail": rtpinput.ThumbnailBitsPerSecond,

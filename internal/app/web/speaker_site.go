@@ -143,6 +143,7 @@ func (site *SpeakerSite) serveMeeting(writer http.ResponseWriter, request *http.
 	}
 	response := newMeetingResponse(site.config.Deployment, claims)
 	response.IsAgent, response.HostURL, response.ThumbnailCount = true, site.config.HostURL, media.MaxThumbnailCount
+	response.ClockMs = time.Duration(site.config.ReadClock()).Milliseconds()
 	httpapi.WriteJSON(writer, response)
 	return nil
 }

@@ -53,6 +53,8 @@ func (player *directPlayer) PlayFrame(now clock.Instant, frame *media.PlayedFram
 // directRelay stands between a real speaker site and a real attendee site in place of the relay, so a
 // test can set every state that the pages show.
 type directRelay struct {
+	// sleepDuration advances the clock of the speaker's agent, as a sleep of its computer does.
+	sleepDuration               atomic.Int64
 	speakerURL, attendeeURL     string
 	speakerToken, attendeeToken string
 	speakerSite                 *web.SpeakerSite
@@ -96,7 +98,8 @@ func startDirectRelay(t *testing.T) *directRelay {
 	relay.speakerToken = issueToken(auth.Claims{Subject: "speaker", Name: "Speaker One", Role: auth.Speaker, Speaker: 1})
 	relay.attendeeToken = issueToken(auth.Claims{Subject: "attendee", Role: auth.Attendee})
 	relay.speakerSite = web.NewSpeakerSite(web.SpeakerSiteConfig{
-		Deployment: cluster.Deployment, Speaker: 1, Gateway: webRTC, Monitor: &gateway.Fanout{}, ReadClock: native.ReadClock,
+		Deployment: cluster.Deployment, Speaker: 1, Gateway: webRTC, Monitor: &gateway.Fanout{},
+		ReadClock:     func() clock.Instant { return native.ReadClock().Add(time.Duration(relay.sleepDuration.Load())) },
 		GetServerTime: relay.GetServerTime,
 		PublishFrame:  func(frame media.Frame) { relay.playFrame(1, frame) },
 		GetStatus: func() (status speaker.Status) {

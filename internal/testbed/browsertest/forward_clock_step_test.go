@@ -3,23 +3,28 @@ package browsertest
 import (
 	"testing"
 
-	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
-// Only the servers' clocks tell this step from a sleep. A fix must also make them advance in TestSpeakerPageLeavesAfterALongSleepThatItsSessionSurvives.
+// Only the clock of the agent or the server tells this step from a sleep.
 func TestSpeakerPageStaysJoinedWhenItsClockIsSetForward(t *testing.T) {
 	runInParallel(t)
-	publisher := startBrowser(t).openPage(startDirectRelay(t).getSpeakerLink(), getDeviceScript(screenColor.String(), 1000))
-	publisher.waitForText("#phase", "Not joined")
-	publisher.click("#join")
-	publisher.waitForText("#phase", "Live")
-	publisher.execute(`const readClock = Date.now; Date.now = () => readClock() + 50_000; setTimeout(() => window.hasWaited = true, 2000)`)
-	const hasLeft = `document.querySelector("#warnings").textContent.includes("this computer was asleep")`
-	publisher.waitForTrue("window.hasWaited === true || " + hasLeft)
-	bug := knownbug.ExpectFailure(t, "S12", "^the page has left the meeting as after a sleep")
-	if getValue[bool](publisher, hasLeft) {
-		bug.Errorf("the page has left the meeting as after a sleep, expected it to stay joined after a step of 50s")
-		return
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2}), startBrowser(t)
+	for _, link := range []string{startDirectRelay(t).getSpeakerLink(), issueLink(t, cluster, annClaims)} {
+		publisher := browser.openPage(link, getDeviceScript(screenColor.String(), 1000))
+		publisher.waitForText("#phase", "Not joined")
+		publisher.click("#join")
+		publisher.waitForText("#phase", "Live")
+		publisher.pressButton("#share")
+		publisher.waitForText("#preview-stage", "Your screen")
+		publisher.execute(`const readClock = Date.now; Date.now = () => readClock() + 50_000; setTimeout(() => window.hasWaited = true, 2000)`)
+		const hasLeft = `document.querySelector("#warnings").textContent.includes("this computer was asleep")`
+		publisher.waitForTrue("window.hasWaited === true || " + hasLeft)
+		if getValue[bool](publisher, hasLeft) {
+			t.Fatal("the page has left the meeting as after a sleep, expected it to stay joined after a step of 50s")
+		}
+		publisher.waitForText("#phase", "Live")
+		publisher.waitForText("#preview-stage", "Your screen")
+		publisher.closePage()
 	}
-	publisher.waitForText("#phase", "Live")
 }

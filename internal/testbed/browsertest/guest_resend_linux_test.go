@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/chromedp/chromedp"
+
 	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
@@ -17,8 +19,27 @@ import (
 
 func TestAttendeePageSendsWhatAGuestsKilledTabHasLeft(t *testing.T) {
 	runInParallel(t)
+	only := startBrowser(t)
+	checkGuestResend(t, only, func() *browser {
+		only.killTabs()
+		return only
+	})
+}
+
+func TestAttendeePageSendsWhatAGuestsKilledBrowserHasLeft(t *testing.T) {
+	runInParallel(t)
+	profile := chromedp.UserDataDir(t.TempDir())
+	first := startBrowser(t, profile)
+	checkGuestResend(t, first, func() *browser {
+		first.killProcesses(func(string) bool { return true })
+		return startBrowser(t, profile)
+	})
+}
+
+// checkGuestResend calls killPage during an outage of a guest in browser, and opens their link in its result.
+func checkGuestResend(t *testing.T, browser *browser, killPage func() *browser) {
 	const outageDuration, minFrameCount = 3 * time.Second, 10
-	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2}), startBrowser(t)
+	cluster := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2})
 	settings := eventtext.SettingsRequest{AcceptsQuestions: true}
 	testutil.CheckNoError(t, newProducerClient(t, cluster).Call(t.Context(), http.MethodPost, "console/audience", settings, &settings))
 	link := issueLink(t, cluster, askerClaims)
@@ -38,11 +59,12 @@ func TestAttendeePageSendsWhatAGuestsKilledTabHasLeft(t *testing.T) {
 	}
 	ann.execute(`devices.color = "` + screenColor.String() + `"`)
 	time.Sleep(outageDuration)
-	browser.killTabs()
+	browser = killPage()
 
 	testutil.CheckNoError(t, cluster.StartProcesses(t.Context()))
 	submitAction(t, newProducerClient(t, cluster), control.Action{Kind: control.EndMeeting})
-	browser.openPage(link).waitForTrue(`localStorage.getItem("guest-turns") === "[]"`)
+	browser.openPage(link).execute(`const turns = new (await import("/assets/spool_directory.js")).SpoolDirectory("guest turns");
+		while ((await turns.listFiles()).length > 0) await new Promise((resolve) => setTimeout(resolve, 100))`)
 	directory, operatorLink := t.TempDir(), issueLink(t, cluster, auth.Claims{Subject: "operator", Role: auth.Operator})
 	if output, err := exec.CommandContext(t.Context(), getProgram(t), "recording", "export", operatorLink, "--no-mp4", "--out", directory).CombinedOutput(); err != nil {
 		t.Fatalf("the export ended with %v, expected the exit status 0: %s", err, output)

@@ -24,9 +24,11 @@ func TestOpenPagesFollowTheEndAndTheReplay(t *testing.T) {
 	viewer := browser.openPage(issueLink(t, cluster, viewerClaims), fastPollScript)
 	viewer.waitForText("#join", "Join the meeting")
 	// A report needs an audience.
-	attendee, _, err := cluster.StartAttendee(t.Context(), "stayer", 0, daemon.AttendeeOptions{}, quietLogger)
+	attendee, agentLink, err := cluster.StartAttendee(t.Context(), "stayer", 0, daemon.AttendeeOptions{}, quietLogger)
 	testutil.CheckNoError(t, err)
 	t.Cleanup(attendee.Stop)
+	agentViewer := browser.openPage(agentLink, fastPollScript)
+	agentViewer.waitForText("#phase", "Live")
 	agent, _, err := cluster.StartSpeaker(t.Context(), "Speaker A", 0, nil, quietLogger)
 	testutil.CheckNoError(t, err)
 	testutil.WaitUntil(t, "the speaker is on air", func() bool { return agent.GetStatus().IsLive })
@@ -39,9 +41,11 @@ func TestOpenPagesFollowTheEndAndTheReplay(t *testing.T) {
 	viewer.checkTrue(`!document.querySelector("#join").checkVisibility() && !document.querySelector("#replay-link").checkVisibility()`)
 
 	testutil.CheckNoError(t, client.Call(t.Context(), http.MethodPost, "console/replays/all-hands", console.ReplayRequest{}, &struct{}{}))
-	viewer.click("#replay-link")
-	viewer.waitForTrue("window.video?.readyState >= 2")
-	viewer.closePage()
+	for _, opened := range []*page{viewer, agentViewer} {
+		opened.click("#replay-link")
+		opened.waitForTrue("window.video?.readyState >= 2")
+		opened.closePage()
+	}
 
 	producer := browser.openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims)))
 	producer.waitForText("#replay-details", "Stored on 3 of 3 servers")

@@ -35,10 +35,15 @@ func (page *page) waitUntilSavedAdvances() {
 // killTabs ends the processes of all tabs, so that no handler runs.
 func (browser *browser) killTabs() {
 	browser.t.Helper()
+	browser.killProcesses(func(processType string) bool { return processType == "renderer" })
+}
+
+func (browser *browser) killProcesses(isSelected func(processType string) bool) {
+	browser.t.Helper()
 	result, err := chromedp.CallBrowser(browser.ctx, systeminfo.GetProcessInfo, struct{}{})
 	testutil.CheckNoError(browser.t, err)
 	for _, process := range result.ProcessInfo {
-		if process.Type == "renderer" {
+		if isSelected(process.Type) {
 			_ = syscall.Kill(int(process.ID), syscall.SIGKILL) // A spare process can have ended.
 		}
 	}

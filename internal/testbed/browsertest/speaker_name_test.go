@@ -14,12 +14,21 @@ import (
 // The page's periodic rendering is stopped and its clock stands still, so only the change of the picture can change the name.
 func TestMainPictureChangesItsNameAtOnceAndShowsNoNumberForALateName(t *testing.T) {
 	runInParallel(t)
+	checkNameChange(t, "")
+}
+
+func TestMainPictureByWHEPChangesItsNameAtOnce(t *testing.T) {
+	runInParallel(t)
+	checkNameChange(t, withoutWebCodecs)
+}
+
+func checkNameChange(t *testing.T, setupScript string) {
 	const stoppableTimersScript = `const setTimer = setInterval;
 		window.setInterval = (run, ...rest) => setTimer(() => window.areTimersStopped || run(), ...rest)`
 	relay := startDirectRelay(t)
 	names := map[media.SpeakerID]string{1: "Ann", 2: "Bo"}
 	relay.setView(control.View{Phase: control.Live, SpeakerNames: names})
-	viewer := startBrowser(t).openPage(relay.getAttendeeLink(), stoppableTimersScript)
+	viewer := startBrowser(t).openPage(relay.getAttendeeLink(), setupScript, stoppableTimersScript)
 	viewer.waitForText("#phase", "Live")
 	keyFrames := make(chan []byte, 1)
 	go clip.Play(t.Context(), 0, native.ReadClock, func(frame media.Frame) {

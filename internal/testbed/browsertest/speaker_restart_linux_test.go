@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/protocol/auth"
@@ -80,6 +81,8 @@ func TestSpeakerPageJoinsAgainOnlyAfterAShortInterruption(t *testing.T) {
 	// The page's clock advances only while requests fail, by interruptionMs.
 	const interruptionScript = `let clockTime = Date.now(), failureCount = 0, interruptionMs = 0, publishing;
 		Date.now = () => clockTime;
+		const startTime = clockTime, readPageTime = performance.now.bind(performance);
+		performance.now = () => readPageTime() + clockTime - startTime;
 		const sendRequest = fetch, {addTransceiver} = RTCPeerConnection.prototype;
 		RTCPeerConnection.prototype.addTransceiver = function (track, options) {
 			if (options?.direction === "sendonly") publishing = this;
@@ -153,10 +156,12 @@ func checkSessionWithoutNetwork(t *testing.T, reporter testing.TB, setupScript s
 
 func TestSpeakerPageLeavesAfterALongSleepThatItsSessionSurvives(t *testing.T) {
 	runInParallel(t)
-	publisher := startBrowser(t).openPage(startDirectRelay(t).getSpeakerLink(), getDeviceScript(screenColor.String(), 1000))
+	relay := startDirectRelay(t)
+	publisher := startBrowser(t).openPage(relay.getSpeakerLink(), getDeviceScript(screenColor.String(), 1000))
 	publisher.waitForText("#phase", "Not joined")
 	publisher.click("#join")
 	publisher.waitForText("#phase", "Live")
+	relay.sleepDuration.Store(int64(50 * time.Second))
 	publisher.execute("const readClock = Date.now; Date.now = () => readClock() + 50_000")
 	publisher.waitForText("#warnings", "this computer was asleep")
 	publisher.waitForText("#phase", "Not joined")

@@ -47,6 +47,8 @@ type Board struct {
 	invitations map[ID]Invitation
 	// guestSigners is immutable, and replaced by each new token.
 	guestSigners GuestSigners
+	// guestExpiryTimes has the latest expiry of each invitation's tokens.
+	guestExpiryTimes map[ID]int64
 }
 
 // New returns the state without records.
@@ -55,6 +57,7 @@ func New() *Board {
 		captions: captionSet{byLanguage: map[string]map[string]*cue{}, recent: map[*cue]bool{}}, questions: map[ID]*questionRecord{}, decisions: map[ID]*decisionSet{},
 		polls: map[ID]*pollRecord{}, pollStates: map[ID]PollState{}, openedPolls: map[ID]bool{}, totals: map[totalRecord]bool{},
 		voteKeys: map[ID][]voteKey{}, tallies: map[ID]*tally{}, voterLinks: map[voterLink]bool{}, invitations: map[ID]Invitation{},
+		guestExpiryTimes: map[ID]int64{},
 	}
 }
 

@@ -11,6 +11,9 @@ import (
 type guestTokenRecord struct {
 	Digest []byte            `json:"digest"`
 	Signer ed25519.PublicKey `json:"signer"`
+	// ExpiryTime is 0 in the record of an earlier release, which names no invitation.
+	InvitationID ID    `json:"invitation_id"`
+	ExpiryTime   int64 `json:"expiry_time"`
 }
 
 // GuestSigners maps the SHA-256 digest of each issued guest's token to the key that signed it.
@@ -21,10 +24,10 @@ func (signers GuestSigners) FindSigner(token string) ed25519.PublicKey {
 	return signers[sha256.Sum256([]byte(token))]
 }
 
-// EncodeGuestToken returns the record of a token that signer has signed. It does not reveal the token.
-func EncodeGuestToken(token string, signer ed25519.PublicKey) []byte {
+// EncodeGuestToken returns the record of a token that signer has signed for the invitation with invitationID. It does not reveal the token.
+func EncodeGuestToken(token string, signer ed25519.PublicKey, invitationID ID, expiryTime int64) []byte {
 	digest := sha256.Sum256([]byte(token))
-	return encodeRecord(guestTokenKind, guestTokenRecord{Digest: digest[:], Signer: signer})
+	return encodeRecord(guestTokenKind, guestTokenRecord{Digest: digest[:], Signer: signer, InvitationID: invitationID, ExpiryTime: expiryTime})
 }
 
 func (board *Board) applyGuestToken(added *guestTokenRecord) {
@@ -32,7 +35,14 @@ func (board *Board) applyGuestToken(added *guestTokenRecord) {
 		signers := GuestSigners{[sha256.Size]byte(added.Digest): added.Signer}
 		maps.Copy(signers, board.guestSigners)
 		board.guestSigners = signers
+		board.guestExpiryTimes[added.InvitationID] = max(board.guestExpiryTimes[added.InvitationID], added.ExpiryTime)
 	}
+}
+
+// HasGuestExpired reports whether the invitation with id has had a token, and all its tokens have expired at now.
+func (board *Board) HasGuestExpired(id ID, now int64) bool {
+	expiryTime := board.guestExpiryTimes[id]
+	return expiryTime != 0 && expiryTime <= now
 }
 
 // GetGuestSigners returns a map that no later record changes.

@@ -1,7 +1,7 @@
 // The attendee page. From a server it runs the attendee core itself, and from the agent it plays the agent's mesh.
 // Where neither works, it plays from a server by WHEP.
 
-import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, token, useLinkWorker } from "./api.js";
+import { describeStart, formatError, getJSON, getJSONWithFailover, linkParameters, postJSON, registerLinkWorker, RequestError, retry, sleep, token, useLinkWorker } from "./api.js";
 import { AttendeeView, showEnd, showSlate } from "./attendee_view.js";
 import { AudiencePanel } from "./audience_panel.js";
 import { watchMeeting } from "./backup.js";
@@ -9,14 +9,19 @@ import { bindCaptionForm } from "./caption_form.js";
 import { showCaptions } from "./captions.js";
 import { bindButton, bindCopyButton, getElement, setText, setVisible } from "./dom.js";
 import { findMissingFeature } from "./frame_player.js";
+import { resendTurns } from "./guest_turns.js";
 import { navigateToAgent, openAgent, quotedLink } from "./handoff.js";
 import { pollMeeting } from "./meeting_poll.js";
 import { PeerSource } from "./peer_source.js";
 import { selectRegion } from "./regions.js";
 import { isPhone, SharingControl } from "./sharing.js";
-import { originStorage, tabStorage } from "./storage.js";
+import { tabStorage } from "./storage.js";
 import { Submitter } from "./submitter.js";
 import { ServerSource } from "./whep_source.js";
+
+// A guest's unsent media goes to the service worker before this page leads to another, unless the storage takes longer than this.
+const turnResendTimeoutMs = 5000;
+const turnResend = resendTurns().catch(() => {}); // Blocked storage has no turn.
 
 /**
  * @typedef {object} Meeting The response of /api/meeting.
@@ -87,8 +92,9 @@ async function waitInLobby(meeting) {
  * @param {Meeting} meeting
  */
 async function offerReplay(meeting) {
-  if (!meeting.has_replay) await pollMeeting(meeting.regions, ({ has_replay: hasReplay }) => hasReplay);
-  getElement("replay-link", HTMLAnchorElement).href = `/replay#${linkParameters}`;
+  // An agent neither knows of a replay nor serves it.
+  const progress = meeting.has_replay ? undefined : await pollMeeting(meeting.regions, ({ has_replay: hasReplay }) => hasReplay, undefined, meeting.is_agent);
+  getElement("replay-link", HTMLAnchorElement).href = `${meeting.is_agent ? progress?.serverURL : ""}/replay#${linkParameters}`;
   setVisible("replay-link", true);
 }
 
@@ -150,7 +156,8 @@ function showDelay(error) {
   showSlate(problem.meeting_title, `${describeStart(problem.start_time)} You can leave this page open, or come back with the same link.`);
 }
 
-function openReplay() {
+async function openReplay() {
+  await Promise.race([turnResend, sleep(turnResendTimeoutMs)]);
   location.replace(`/replay#${linkParameters}`);
 }
 
@@ -158,13 +165,12 @@ async function startPage() {
   if (!token && (await offerSignIn())) return showSlate("Welcome", "Sign in, or open the personal link from your invitation.");
   if (!token) return showSlate("Open your meeting link", "This page needs the personal link from your invitation.");
   if (location.pathname === "/speak") return startSpeaking();
-  if (originStorage.getItem("guest-turns")?.startsWith("[{")) await import("./guest_turns.js").then(({ resendTurns }) => resendTurns()).catch(() => {});
   /** @type {Meeting} */
   const meeting = (await retry(() => getJSONWithFailover("", "/api/meeting"), showDelay)).body;
   if (meeting.refusal && meeting.role === "attendee") throw new Error(meeting.refusal);
   document.title = meeting.name;
   setText("title", meeting.name);
-  if (meeting.is_agent) return watchThroughAgent(meeting);
+  if (meeting.is_agent) return watchThroughAgent(meeting).then(() => offerReplay(meeting));
   registerLinkWorker();
   getElement("console-link", HTMLAnchorElement).href = `/console#${new URLSearchParams({ token })}`;
   setVisible("console-link", meeting.role === "producer" || meeting.role === "operator");

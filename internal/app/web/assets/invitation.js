@@ -2,7 +2,7 @@
 
 import { formatError, sendRequest, token } from "./api.js";
 import { loadSubmissions } from "./audience_memory.js";
-import { bindButton, setText, setVisible } from "./dom.js";
+import { bindButton, getElement, setText, setVisible } from "./dom.js";
 import { liveText } from "./live_text.js";
 
 const originTimeoutMs = 2000;
@@ -30,7 +30,11 @@ export function bindInvitation(submitter) {
     const link = await submitter.submitBody("/api/audience/replies", () => body, showFailure);
     setVisible("invitation", false);
     if (!link.token) return;
-    location.assign(`${(await isOriginAvailable()) ? "" : link.server_url}/speaker#${new URLSearchParams({ token: link.token, attendee_token: token })}`);
+    const parameters = new URLSearchParams({ token: link.token, attendee_token: token });
+    const origin = (await isOriginAvailable()) ? "" : link.server_url;
+    // The guest returns to the audience on that origin, which lacks their choice.
+    if (origin) parameters.set("upload_limit", getElement("upload-limit", HTMLSelectElement).value);
+    location.assign(`${origin}/speaker#${parameters}`);
   };
   bindButton("accept-invitation", () => sendReply("accepted").catch(showFailure));
   bindButton("decline-invitation", () => sendReply("declined").catch(showFailure));

@@ -21,22 +21,24 @@ async function waitForNextPoll() {
 }
 
 /**
- * Returns the first state for which isReached is true, or undefined once signal is aborted.
+ * Returns the first state for which isReached is true and the server that has it, or undefined once signal is aborted.
  * @param {import("./regions.js").Region[]} regions Their servers are asked if this page's does not answer.
  * @param {(progress: MeetingProgress) => unknown} isReached
  * @param {AbortSignal} [signal]
+ * @param {boolean} [skipsOrigin] Asks only those servers.
  */
-export async function pollMeeting(regions, isReached, signal) {
-  for (let serverURL = ""; ; ) {
+export async function pollMeeting(regions, isReached, signal, skipsOrigin = false) {
+  const selectServer = () => shuffleServers({ name: "", server_urls: regions.flatMap(({ server_urls: urls }) => urls).filter(Boolean) })[0];
+  for (let serverURL = skipsOrigin ? selectServer() : ""; ; ) {
     await waitForNextPoll();
     if (signal?.aborted) return undefined;
     /** @type {MeetingProgress} */
     const progress = await getJSONWithFailover(serverURL, "/api/meeting").then(({ body }) => body, (error) => {
       // After the next meeting has begun, the refusal of the link tells of its replay.
       if (error instanceof RequestError && error.problem.has_replay) return { has_ended: true, has_replay: true };
-      serverURL = shuffleServers({ name: "", server_urls: regions.flatMap(({ server_urls: urls }) => urls) })[0];
+      serverURL = selectServer();
       return {};
     });
-    if (isReached(progress)) return signal?.aborted ? undefined : progress;
+    if (isReached(progress)) return signal?.aborted ? undefined : { ...progress, serverURL };
   }
 }

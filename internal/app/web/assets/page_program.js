@@ -74,8 +74,8 @@ export class PageProgram {
     const isUnfinished = !state.is_finished && state.state !== "refused";
     if (!request || !linkParameters.has("attendee_token") || this.#sessionCount === 0 || isUnfinished === this.#isTurnStored) return;
     this.#isTurnStored = isUnfinished;
-    if (isUnfinished) addTurn(request);
-    else removeTurn(request.spoolName);
+    if (isUnfinished) void addTurn(request);
+    else void removeTurn(request.spoolName);
   }
 
   /** @param {AudioNode} sound */

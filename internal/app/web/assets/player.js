@@ -94,10 +94,13 @@ export class Player {
   #audios;
   /** @type {Map<number, number>} The last time at which each speaker was heard. */
   #talkTimes = new Map();
+  /** Called when the first element has begun to show another speaker. */
+  handleSpeakerChange = () => {};
 
   /** @param {HTMLVideoElement[]} videoElements The active speaker's element, then the thumbnails'. */
   constructor(videoElements) {
     this.#videos = videoElements.map((element, index) => new Output(Object.assign(element, { muted: true, autoplay: true, playsInline: true }), index > 0));
+    this.#watchMainSource(0);
     this.#audios = Array.from({ length: audioTrackCount }, () => new Output(document.body.appendChild(createElement("audio", ""))));
     if (document.readyState === "complete") for (const { element } of this.#audios) element.srcObject = new MediaStream();
     this.startSound();
@@ -135,6 +138,16 @@ export class Player {
         for (const output of [...this.#audios, ...this.#videos]) output.detach();
       }
     }
+  }
+
+  /** @param {number} shownSource That of the first element's last frame. */
+  #watchMainSource(shownSource) {
+    const [main] = this.#videos;
+    /** @type {HTMLVideoElement} */ (main.element).requestVideoFrameCallback?.(() => {
+      main.pollSource();
+      if (main.source !== shownSource) this.handleSpeakerChange();
+      this.#watchMainSource(main.source);
+    });
   }
 
   /** Returns the statistics of the newest session, or undefined. */

@@ -40,6 +40,14 @@ function loadChoice() {
   return document.cookie.split("; ").includes(serverOnlyCookie) ? serverOnlyValue : (originStorage.getItem(storageKey) ?? "unlimited");
 }
 
+/**
+ * Keeps the limit with which a guest came from another origin's page, unless this origin's choice is "servers only".
+ * @param {string | null} choice Any that the control lacks stops the upload.
+ */
+export function restrictStoredSharing(choice) {
+  if (choice && choice !== "unlimited" && loadChoice() !== serverOnlyValue) originStorage.setItem(storageKey, choice in uploadLimits ? choice : "off");
+}
+
 function isMetered() {
   return Boolean(isPhone || connection?.saveData || connection?.type === "cellular");
 }

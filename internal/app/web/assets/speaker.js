@@ -7,6 +7,8 @@ import { findMissingFeature } from "./frame_player.js";
 import { GreenRoom } from "./green_room.js";
 import { openAgent, quotedLink } from "./handoff.js";
 import { selectRegion } from "./regions.js";
+import { restrictStoredSharing } from "./sharing.js";
+import { startSleepMeter } from "./sleep_meter.js";
 import { isReloadWhileJoined, isReloadWhileSharing, maxInterruptionMs, rememberJoined } from "./speaker_return.js";
 import { LevelMeter, renderControls, renderDevices, renderState } from "./speaker_view.js";
 import { Tile } from "./tile.js";
@@ -14,6 +16,8 @@ import { Tile } from "./tile.js";
 const renderIntervalMs = 100;
 // Only a guest has one: an attendee who speaks at a producer's invitation.
 const attendeeToken = linkParameters.get("attendee_token");
+
+const readClocks = () => ({ wallTime: Date.now(), pageTime: performance.now() });
 
 function returnToAudience() {
   if (attendeeToken) location.replace(`/#${new URLSearchParams({ token: attendeeToken })}`);
@@ -48,7 +52,9 @@ class SpeakerPage {
   #publishError = "";
   /** True from a reload that has ended a screen share until the next share or the leave. */
   #hasLostShare = isReloadWhileSharing;
-  #lastTickTime = Date.now();
+  #lastTick = readClocks();
+  /** @type {(() => Promise<number>) | undefined} The result of startSleepMeter at the last join. */
+  #measureSleepMs;
   #meeting;
   #program;
   #capture;
@@ -154,7 +160,8 @@ class SpeakerPage {
   async #join() {
     const controller = (this.#publishing = new AbortController());
     this.#publishError = "";
-    this.#lastTickTime = Date.now();
+    this.#lastTick = readClocks();
+    this.#measureSleepMs = startSleepMeter();
     this.#startSound();
     const error = await this.#program.publishCapture(this.#capture, controller.signal).catch(formatError);
     if (controller.signal.aborted) return;
@@ -164,20 +171,37 @@ class SpeakerPage {
 
   /** A session can survive a sleep, or fail only after it. In a hidden tab, a WebRTC track keeps timers running and a worker sends states. */
   #leaveAfterSleep() {
-    const now = Date.now();
-    if (this.#publishing && now - this.#lastTickTime > maxInterruptionMs) {
-      this.#publishError = `You left the meeting at ${new Date(this.#lastTickTime).toLocaleTimeString()}, because this computer was asleep. Join again`;
-      this.#leave();
-    }
-    this.#lastTickTime = now;
+    const [previous, now] = [this.#lastTick, readClocks()];
+    this.#lastTick = now;
+    if (!this.#publishing || now.wallTime - previous.wallTime <= maxInterruptionMs) return;
+    this.#stopPublishing();
+    void this.#joinAfterClockStep(previous.wallTime, now.pageTime - previous.pageTime);
+  }
+
+  /**
+   * Joins again if another clock shows that the wall clock was only set forward.
+   * @param {number} leaveTime Unix time of the last tick before the jump.
+   * @param {number} tickIntervalMs The jump's length by performance.now.
+   */
+  async #joinAfterClockStep(leaveTime, tickIntervalMs) {
+    const measureSleepMs = this.#measureSleepMs;
+    const isClockStep = tickIntervalMs + ((await measureSleepMs?.()) ?? NaN) <= maxInterruptionMs;
+    if (measureSleepMs !== this.#measureSleepMs) return; // The user has joined meanwhile.
+    if (isClockStep && !this.#capture.isClosed && !this.#lastState?.is_stopping && !this.#hasOtherPublisher()) return this.#join();
+    if (!isClockStep) this.#publishError = `You left the meeting at ${new Date(leaveTime).toLocaleTimeString()}, because this computer was asleep. Join again`;
+    this.#capture.setOn("screen", false);
+  }
+
+  #stopPublishing() {
+    this.#publishing?.abort();
+    this.#publishing = undefined;
+    this.#hasLostShare = false;
+    rememberJoined(false, false);
   }
 
   #leave() {
     if (!this.#publishing) return;
-    this.#publishing.abort();
-    this.#publishing = undefined;
-    this.#hasLostShare = false;
-    rememberJoined(false, false);
+    this.#stopPublishing();
     this.#capture.setOn("screen", false);
   }
 
@@ -241,6 +265,7 @@ function offerEncoder(meeting, region) {
 
 async function startPage() {
   if (!token) throw new Error("open the speaker link from your invitation");
+  if (attendeeToken) restrictStoredSharing(linkParameters.get("upload_limit"));
   setVisible("leave-stage", attendeeToken !== null);
   bindButton("leave-stage", returnToAudience);
   /** @type {Meeting} */

@@ -1,6 +1,7 @@
 // The files of a speaker's spool in IndexedDB, which unlike the origin's file system has atomic writes and exists in private windows.
 // Each write is one record with the key [directory, file name, offset after the write].
 
+const databaseName = "meshrelay-spool";
 const storeName = "extents";
 
 /**
@@ -13,6 +14,11 @@ function waitForResult(request) {
     request.onsuccess = () => resolve(request.result);
     request.onerror = () => reject(request.error);
   });
+}
+
+/** Reports whether this origin can have a spool. Unlike a SpoolDirectory, it creates no database. */
+export async function hasSpoolDatabase() {
+  return (await indexedDB.databases?.())?.some(({ name }) => name === databaseName) ?? true;
 }
 
 export class SpoolDirectory {
@@ -35,7 +41,7 @@ export class SpoolDirectory {
   async #runTransaction(mode, startRequest) {
     try {
       if (!this.#database) {
-        const opening = indexedDB.open("meshrelay-spool", 1);
+        const opening = indexedDB.open(databaseName, 1);
         opening.onupgradeneeded = () => opening.result.createObjectStore(storeName);
         this.#database = await waitForResult(opening);
       }

@@ -12,6 +12,4 @@
 
 **Test.** `TestReorderedPictureFromAfterAPauseDatesNoAudio`.
 
-**What remains.** A file with B-frames is still dated early by its ordinary reordering: 0.45 s at 5 pictures a second by SRT. That bound is right for a live source, which cannot send a picture before it captures it.
-
-**Marked as n-input9.** `TestAudioOfAFileWithBFramesIsNotDatedEarly`. `TestStandingBacklogKeepsItsEarliestSourceTime` shows its other part: the allowance for drift forgets 0.6 s of a backlog in 10 minutes.
+Ordinary reordering is [n-input9](n-input9-reordering-and-forgotten-backlog.md).

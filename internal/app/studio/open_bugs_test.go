@@ -41,36 +41,6 @@ func TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext(t *testing.
 	}
 }
 
-// ffmpeg sends a file by decoding times, so each picture arrives before the audio of its presentation time.
-func TestAudioOfAFileWithBFramesIsNotDatedEarly(t *testing.T) {
-	t.Parallel()
-	line, maxError := &timeline{}, time.Duration(0)
-	for _, packet := range encodePackets(t, sourceOptions+"-r 5 -t 4 -x264-params bframes=1:b-adapt=0", "flv") {
-		now := simulationStart.Add(packet.decodingTime)
-		if line.addPacket(now, 0, &packet); packet.kind == audioTrack && !packet.isConfig {
-			earliest, _ := line.getSourceSpan(packet.decodingTime)
-			maxError = max(maxError, now.Sub(earliest).Round(time.Millisecond))
-		}
-	}
-	if bug := knownbug.ExpectFailure(t, "n-input9", `^audio is dated up to [34]\d\dms before`); maxError > maxDatingError {
-		bug.Errorf("audio is dated up to %v before it was sent, expected at most %v", maxError, maxDatingError)
-	}
-}
-
-func TestStandingBacklogKeepsItsEarliestSourceTime(t *testing.T) {
-	const interval, backlog, duration = 100 * time.Millisecond, 2 * time.Second, 10 * time.Minute
-	line, datingError := &timeline{}, time.Duration(0)
-	for mediaTime := time.Duration(0); mediaTime <= duration; mediaTime += interval {
-		captureTime, packet := simulationStart.Add(mediaTime), inputPacket{decodingTime: mediaTime}
-		line.addPacket(captureTime.Add(min(max(mediaTime-10*time.Second, 0), backlog)), 0, &packet)
-		earliest, _ := line.getSourceSpan(packet.decodingTime)
-		datingError = earliest.Sub(captureTime).Round(time.Millisecond)
-	}
-	if bug := knownbug.ExpectFailure(t, "n-input9", `^the earliest source time is 5\d\dms after`); datingError > maxDatingError {
-		bug.Errorf("the earliest source time is %v after the capture, expected at most %v with a backlog of %v for %v", datingError, maxDatingError, backlog, duration)
-	}
-}
-
 // With -re, ffmpeg 9 sends the audio of a pause in a file's video at once, and then waits until the next picture is due.
 func TestFileWhoseVideoPausesIsLiveAndSynchronized(t *testing.T) {
 	const sceneDuration, pause, maxLiveAge = time.Second, 3 * time.Second, 200 * time.Millisecond

@@ -13,8 +13,6 @@ import (
 const (
 	// firstMediaTime keeps media times positive although a track starts before the first one, or a codec adds priming samples.
 	firstMediaTime = time.Minute
-	// driftDivisor is the inverse of the largest rate at which an encoder's clock is slower than the local one.
-	driftDivisor = 1000
 	// minTimestampGap is the least gap in the timestamps of all tracks that can make up for an earlier stop of the encoder's clock.
 	minTimestampGap = 500 * time.Millisecond
 	// maxBoundCount limits timeline.bounds. Discarding the oldest only widens a span.
@@ -36,6 +34,9 @@ const (
 // It converts the encoder's timestamps to media times, which all tracks share and which never restart. An offset is a local
 // time minus a media time. The least offset of any arrival gives the earliest capture time, so no late arrival raises that.
 // The least offset of a frame and its successors gives the latest one, since an encoder's clock can stop but does not run fast.
+//
+// Only the earliest time counts a picture from its presentation time. A live source has captured it by then, and so holds its
+// audio back by the reordering, but a file is sent by decoding times. Both deliver the same packets.
 type timeline struct {
 	connectTime clock.Instant
 
@@ -48,11 +49,12 @@ type timeline struct {
 	newestPictureTime time.Duration
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
 	minOffset time.Duration
+	drift     rtpinput.DriftAllowance
 	pace      arrivalPace
 	// minSendOffset is minOffset by decoding times, which a longer run of B-frames does not lower. fall is the total by which it has fallen.
 	minSendOffset, fall time.Duration
 	initialQueue        rtpinput.InitialQueue
-	// bounds is sorted by media time. The offset of each is the least of the packets from its media time to the next gap.
+	// bounds is sorted by media time. The offset of each is the least, by decoding times, of the packets from its media time to the next gap.
 	bounds []offsetBound
 	// gapStart is the media time at which the last gap of over minTimestampGap began.
 	gapStart time.Duration
@@ -99,10 +101,12 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	}
 	endTime := packet.decodingTime + presentationOffset + packet.duration
 	offset := time.Duration(arrivalTime) - endTime
-	sendOffset, drift := offset+presentationOffset, max(arrivalTime.Sub(line.arrivalTime), 0)/driftDivisor
+	reorderLead := max(presentationOffset, 0)
+	sendOffset := offset + reorderLead
 	if line.newestTime == 0 {
 		line.minOffset, line.minSendOffset = offset, sendOffset
 	}
+	drift := line.drift.AddArrival(arrivalTime, sendOffset-line.minSendOffset)
 	line.fall += max(line.minSendOffset-sendOffset, 0)
 	line.minOffset, line.minSendOffset = min(line.minOffset+drift, offset), min(line.minSendOffset+drift, sendOffset)
 	line.initialQueue.AddArrival(now, line.fall, sendOffset-line.minSendOffset, startHoldTimeout)
@@ -110,7 +114,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
 		line.gapStart = line.bounds[count-1].mediaTime
 	}
-	line.addBound(offsetBound{endTime, offset})
+	line.addBound(offsetBound{endTime - reorderLead, sendOffset})
 	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), max(line.arrivalTime, arrivalTime)
 	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(presentationOffset, maxSteadyDelay))

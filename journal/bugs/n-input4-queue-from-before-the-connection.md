@@ -6,7 +6,7 @@
 
 **Cause.** A frame was published with the least delay so far, while that was still falling. Only RTMP and SRT waited, and only for a fast and even fall.
 
-**Fix.** `InitialQueue` follows the fall for every protocol, also through pauses of up to 3 s, and when it starts later. The missing fact was whether it matters: the speaker now tells the receiver since when it is on air.
+**Fix.** `InitialQueue` follows the fall for every protocol, also through pauses, and when it starts later. The missing fact was whether it matters: the speaker now tells the receiver since when it is on air.
 If that is under a minute, or it is off air, the pacer holds the frames until the fall ends, and lowers their earliest capture times with it. Otherwise no frame waits.
 A frame that has waited for a minute, or whose connection ends first, gets a span of a minute. A frame from before both the program's start and its time on air is marked, since no timestamp can express its source time.
 
@@ -16,7 +16,7 @@ On real processes, a WHIP queue of 6 s at 4 times real time with 5 s of backstag
 The lead of a WHIP file without `source=file` is dated before its connection, as by RTMP. The latest capture times are not lowered, so the export names the off-air part of a queue and exits with 1.
 
 **What has no fix.** Encoder A is live. Encoder B has a queue of 6 s, and sends it in real time. Both deliver the same packets at the same times, and no protocol carries a capture time on a clock that the agent knows.
-A's first frame must play, so B's does. The same holds for B's frames up to the moment at which it speeds up, and for those before a pause that outlasts any hold.
+A's first frame must play, so B's does. The same holds for B's frames up to the moment at which it speeds up, and for a first frame after which it pauses.
 
 **What was decided.** A fall of under 1/13 of the elapsed time is not held. ffmpeg makes up for its handshake at 1.05 times real time, for up to 20 s. Holding that would silence the documented command whenever it starts soon after going on air.
 
@@ -28,3 +28,16 @@ Marked: `TestQueueAtTheRateOfFFmpegsCatchUpHasTrueSourceTimes`.
 
 **Regression of the fix.** A tester (a model) found that a longer run of B-frames counted as a draining queue: a file with 2 pictures a second went silent for 4.5 s, and then stayed 7 s late.
 The queue is now measured by decoding times. `TestLongerRunOfBFramesIsNoInitialQueue`.
+
+## Longer pauses
+
+**Symptom.** A queue that paused for over 3 s, or that made up for a shorter pause slowly, was published with the least delay so far.
+
+**Cause.** A timer ended the wait, although silence shows nothing about a queue.
+
+**Fix.** Only arrivals end it: timely ones, or 3 s of late ones whose delay does not fall at the rate of a draining queue. A pause counts towards those 3 s unless the encoder is later than ever after it.
+The first version counted every pause as 1 s. A real file of slides, which arrives in bursts, was then held for four bursts, or withheld whole.
+
+**Cost.** If a first burst is followed by a pause, within a minute of going on air, attendees get nothing until the next arrivals. If the connection ends first, the burst is withheld and named.
+
+**Tests.** `TestQueueThatPausesForLongHasTrueSourceTimes`, and for the other direction `TestEncoderThatStaysLateAfterAPauseInItsQueueIsPublished`.

@@ -1,12 +1,31 @@
-# n-input8: attendees miss parts of a file whose video pauses
+# n-input8: a file whose video pauses lost scenes and lip sync
 
 **Found by** the script of a tester (a model) of the clients, after the fix of the last picture before a pause.
 
-**Symptom.** ffmpeg 9 sends a file with `-re`, and attendees get 2 or 3 of its 4 slides. By WHIP without `source=file`, the export can lack a scene and exit with 0.
+**Symptom.** ffmpeg 9 sent a file with scenes of 1 s and pauses of 3 s, with `-re`. The programme lacked scenes and the export exited with 0, also with `source=file`. Pictures were recorded 3 s after their sound,
+slides up to 7 s from it, and the audio got a gap of 3 s.
 
-**Cause.** Measured on the output of ffmpeg 9.0.2: it sends all audio of a pause at once, 3 s ahead, and then nothing until the next picture is due. Each burst looks like a backlog that has caught up.
-With that pattern in the simulated studio, the first burst is published up to 3 s after its live time, and the pictures of each later scene are recorded within 2 ms, up to 3 s after their sound.
+**Cause.** ffmpeg waits only for pictures. With `-max_interleave_delta 50000` it sends the audio of a pause at once, and then nothing. It sends the second of a file's slides with the first.
 
-**Open.** No fix was tried.
+| Mistake | Fix |
+| --- | --- |
+| Each track has its own capture clock, and only that of the leading track fell. The pacer added the audio's delay to both. | Where the sender reports, or the shared timestamps of RTMP and SRT, show the clocks 150 ms or more apart, a picture takes the audio's. |
+| A step of the audio's clock left the delay that bursts had needed, although the step had used it up. | A step reduces the delay. |
+| The programme took scenes of under 1 s between gaps for lost main video, and showed the thumbnail's key frames instead. | The thumbnail replaces main video only where it has a frame that the main video lacks. |
+| Withheld frames from before the start of the speaker's program all have the source timestamp 0. Their stretch had no length, so the export omitted any amount without a report. | That stretch has the duration of its frames. |
 
-**Test.** `TestFileWhoseVideoPausesIsLiveAndSynchronized` is marked. No test shows the variant by WHIP.
+On real processes, 15 combinations of protocol, scene length and interleaving were exported. In 13, every picture is within 0.1 s of its sound, and all have every scene.
+
+**Cost.** None measured. A picture that arrives ahead of its sound now waits in memory for it.
+
+**What remains.**
+
+- By WHIP without `source=file` and with ffmpeg's default interleaving, a file's second and third slides are recorded up to 4 s early. A picture is postponed only for a declared file, since a jump of a live encoder's timestamps would freeze its video.
+- By RTMP with that option, a file of single slides had the second and third up to 2.4 s early. Its transcoder output them after 11 s, when the delay of their sound was gone.
+- By RTMP, a pause that is read before the first frame is published counts as a queue, and the next scene as a stopped clock. Both tracks then get one gap of that length, as in 4 of 16 runs.
+  Measuring the standing delay without the lead that a pause has used up changed nothing.
+- A burst of audio has the arrivals of [a queue from before the connection](n-input4-queue-from-before-the-connection.md). So a pause's length is withheld and named beside each command.
+  Within a minute of going on air, attendees also miss the file up to its second scene, unless it is declared. No fix exists for that: a live encoder whose queue of muted speech drains at once, and whose link then fails for as long, delivers the same packets at the same times.
+
+**Tests.** `TestFileWhoseVideoPausesIsRecordedWholeAndSynchronized`, `TestFileWhoseVideoPausesIsLiveAndSynchronized`, `TestProgrammeHasEveryFrameOfShortScenes` and `TestWithheldFramesFromBeforeTheOriginOfTheirEpochAreNamed`.
+Marked: `TestFileWhoseVideoPausesIsLiveJustAfterACommand`.

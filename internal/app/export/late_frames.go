@@ -48,7 +48,7 @@ func (periods latePeriods) overlapsFrame(kind media.Kind, frame Frame) bool {
 // video beside audio that is not late, since the large key frames of a shared screen delay video by more without any fault.
 func (periods latePeriods) findLongOmissions(isOmitted func(kind media.Kind, candidate Frame) bool) (omissions ranges.Set) {
 	for kind := range media.Kind(media.RecordedKindCount) {
-		stretches := findStretches(media.StreamID{}, periods.source.streams[kind].frames, Frame.getContentTimestamp, func(candidate Frame) bool {
+		stretches := findContentStretches(periods.source.streams[kind].frames, func(candidate Frame) bool {
 			return periods.overlapsFrame(kind, candidate) && isOmitted(kind, candidate)
 		})
 		for _, part := range stretches {

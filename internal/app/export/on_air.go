@@ -118,7 +118,7 @@ func (selection *Selection) keepOnAirFrames(source *indexedSource, rule *history
 	hasLateOmission := func(part ranges.Range) bool { return len(lateOmissions.GetIntersection(ranges.Set{part})) > 0 }
 	var uncertain ranges.Set
 	for kind := range media.Kind(media.RecordedKindCount) {
-		uncertain.AddSet(findStretches(media.StreamID{}, source.streams[kind].frames, Frame.getContentTimestamp, func(candidate Frame) bool {
+		uncertain.AddSet(findContentStretches(source.streams[kind].frames, func(candidate Frame) bool {
 			return isUncertain(kind, candidate)
 		}))
 	}
@@ -162,6 +162,20 @@ func findStretches(stream media.StreamID, frames []Frame, getTimestamp func(Fram
 		}
 		wasMatch = isMatching
 	}
+	return stretches
+}
+
+// findContentStretches is findStretches by content timestamps. All content from before the epoch's origin has the timestamp 0,
+// so the stretch from there has at least the duration of those frames.
+func findContentStretches(frames []Frame, isMatch func(candidate Frame) bool) ranges.Set {
+	stretches := findStretches(media.StreamID{}, frames, Frame.getContentTimestamp, isMatch)
+	var earlyDuration uint32
+	for _, part := range findStretches(media.StreamID{}, frames, func(frame Frame) uint32 { return frame.Timestamp }, func(candidate Frame) bool {
+		return candidate.getContentTimestamp() == 0 && isMatch(candidate)
+	}) {
+		earlyDuration += part.End - part.First
+	}
+	stretches.AddRange(ranges.Range{End: earlyDuration})
 	return stretches
 }
 

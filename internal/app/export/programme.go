@@ -141,8 +141,17 @@ func (picture *picture) newShot(span ranges.Range) history.Shot {
 	return history.Shot{Stream: picture.id, Start: time.Duration(span.First) * time.Millisecond, End: time.Duration(span.End) * time.Millisecond}
 }
 
+// coversShot reports whether the stream is decodable within part, and at each original frame that thumbnail has there.
+func (picture *picture) coversShot(thumbnail *picture, part history.Shot) bool {
+	const maxLayerOffset = 100 * time.Millisecond
+	return picture.isDecodable(part.Start-maxLayerOffset, part.End+maxLayerOffset) &&
+		!slices.ContainsFunc(thumbnail.frames[thumbnail.findFrame(part.Start):thumbnail.findFrame(part.End)], func(frame Frame) bool {
+			return frame.repeat == media.Original && !picture.isDecodable(frame.GetTime()-maxLayerOffset, frame.GetTime()+maxLayerOffset)
+		})
+}
+
 // findFallbackShots returns the decodable parts of thumbnail in those gaps of mainVideo within part that exceed
-// history.MaxStillDuration. Main video that is decodable for less than maxHoldDuration does not end a gap.
+// history.MaxStillDuration. Main video that is decodable for less than maxHoldDuration does not end a gap, but stays if the thumbnail has no more.
 func findFallbackShots(part history.Shot, mainVideo, thumbnail *picture) (shots []history.Shot) {
 	var whole, covered ranges.Set
 	whole.AddRange(convertToMilliseconds(part.Start, part.End))
@@ -154,7 +163,7 @@ func findFallbackShots(part history.Shot, mainVideo, thumbnail *picture) (shots 
 	for _, missing := range whole.GetDifference(covered) {
 		if gap := mainVideo.newShot(missing); gap.End-gap.Start > history.MaxStillDuration {
 			for span := range thumbnail.iterateSpans(gap.Start, gap.End) {
-				if fallback := thumbnail.newShot(span); len(thumbnail.listCuts(fallback.Start, fallback.End)) > 0 {
+				if fallback := thumbnail.newShot(span); len(thumbnail.listCuts(fallback.Start, fallback.End)) > 0 && !mainVideo.coversShot(thumbnail, fallback) {
 					shots = append(shots, fallback)
 				}
 			}

@@ -78,6 +78,7 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	}
 	hasVideoBacklog := !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
+		MediaTime:        frame.mediaTime,
 		GetPlayoutTime:   func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
 		PictureDelay:     output.pictureDelay,
 		ReplacedTime:     output.getReplacedTime(),

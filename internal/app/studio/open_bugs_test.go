@@ -3,7 +3,6 @@ package studio
 import (
 	"bytes"
 	"io"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -38,36 +37,5 @@ func TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext(t *testing.
 	}
 	if bug := knownbug.ExpectFailure(t, "n-input7", "^the picture is demultiplexed 10s after"); delays[0] > time.Second {
 		bug.Errorf("the picture is demultiplexed %v after its arrival, expected at most 1s", delays[0])
-	}
-}
-
-// With -re, ffmpeg 9 sends the audio of a pause in a file's video at once, and then waits until the next picture is due.
-func TestFileWhoseVideoPausesIsLiveAndSynchronized(t *testing.T) {
-	const sceneDuration, pause, maxLiveAge = time.Second, 3 * time.Second, 200 * time.Millisecond
-	test := newSimulatedStudio(t)
-	test.selectLoudAudio()
-	for range 4 * (sceneDuration + pause) / simulationStep {
-		test.frameIntervals[videoTrack] = frameIntervals[videoTrack]
-		if test.encoderTime%(sceneDuration+pause) >= sceneDuration {
-			test.frameIntervals[videoTrack] = time.Hour
-		}
-		// The simulation captures in real time, so a file's lead is a delay of everything else.
-		test.trackDelays = [trackCount]time.Duration{pause, pause}
-		if test.encoderTime > 0 && test.encoderTime%(sceneDuration+pause) == 0 {
-			test.trackDelays = [trackCount]time.Duration{simulationStep, simulationStep}
-		}
-		test.advanceTime(simulationStep)
-	}
-	bug := knownbug.ExpectFailure(t, "n-input8", `^(audio is published|a picture is recorded) up to [23](\.\d+)?s after`)
-	if age := slices.Max(test.liveAges[audioTrack]); age > maxLiveAge {
-		bug.Errorf("audio is published up to %v after its live time, expected at most %v", age, maxLiveAge)
-	}
-	var maxSkew time.Duration
-	for index, picture := range test.frames[videoTrack] {
-		audioIndex, _ := slices.BinarySearch(test.captureTimes[audioTrack], test.captureTimes[videoTrack][index])
-		maxSkew = max(maxSkew, picture.CaptureTime.Sub(test.frames[audioTrack][audioIndex].CaptureTime))
-	}
-	if maxSkew > maxDatingError {
-		bug.Errorf("a picture is recorded up to %v after its sound, expected at most %v", maxSkew, maxDatingError)
 	}
 }

@@ -63,6 +63,8 @@ type captureClock struct {
 	// The last sender report has senderTime at senderTimestamp. senderTime is 0 before the first, which can precede the first frame.
 	senderTime      clock.Instant
 	senderTimestamp uint32
+	// stepSenderTime is the time on the publisher's clock at which setOffset was last called, or 0.
+	stepSenderTime clock.Instant
 }
 
 func (capture *captureClock) convertTicks(tickCount int64) time.Duration {
@@ -96,6 +98,9 @@ func (capture *captureClock) getLateness(timestamp uint32, latest clock.Instant)
 
 // setOffset steps the clock, and discards the samples of the previous offset.
 func (capture *captureClock) setOffset(offset time.Duration) {
+	if capture.isStarted && capture.senderTime != 0 {
+		capture.stepSenderTime = capture.getLastSenderTime()
+	}
 	capture.isStarted, capture.hasReport, capture.lateSince = true, false, 0
 	capture.arrivals, capture.offset, capture.lead = minimumFilter{}, offset, 0
 }

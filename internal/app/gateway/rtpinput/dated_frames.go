@@ -9,6 +9,8 @@ import (
 // Dating is what a caller knows of a frame that it has dated before a transcoder delayed it. Later arrivals can lower the
 // times, so they are functions, which must not block.
 type Dating struct {
+	// MediaTime is the frame's timestamp on a clock that the tracks share. It is positive.
+	MediaTime time.Duration
 	// GetPlayoutTime replaces the frame's arrival as the upper bound of its CaptureTime.
 	GetPlayoutTime func() clock.Instant
 	// GetSourceSpan returns the earliest and the latest possible capture time.
@@ -39,6 +41,9 @@ func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp ui
 	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
 	receiver.pacer.pictureDelay, receiver.pacer.pendingVideoTime = dating.PictureDelay, dating.PendingVideoTime
 	receiver.pacer.isSlideStart = dating.IsVideoSparse && now.Sub(receiver.sessionStartTime) < slideStartDuration
+	if capture := receiver.findClock(ssrc); capture != nil {
+		capture.senderTime, capture.senderTimestamp = clock.Instant(dating.MediaTime), timestamp
+	}
 	defer receiver.noteMissingPicture(dating.ReplacedTime)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }

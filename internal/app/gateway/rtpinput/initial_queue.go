@@ -19,8 +19,9 @@ const (
 	drainDivisor = 13
 	// The window in which that is measured grows with the queue's age up to maxQueueWindow. minRTPQueueWindow makes no frame too late to play.
 	minRTPQueueWindow, maxQueueWindow = 120 * time.Millisecond, time.Second
-	// A queue can pause for maxQueuePause, and has resumeWindow to go on draining once it has made up for that.
-	maxQueuePause, resumeWindow = 3 * time.Second, 400 * time.Millisecond
+	// After a pause, the queue goes on if the delay falls at that rate. That is measured in lateWindow until the pause is made
+	// up for, and then in resumeWindow. A pause after which the encoder is later than ever does not count, whatever its length.
+	lateWindow, resumeWindow = 3 * time.Second, 400 * time.Millisecond
 )
 
 // InitialQueue detects that a publisher's least delay is still falling. The zero value precedes the first arrival.
@@ -34,8 +35,28 @@ type InitialQueue struct {
 	endTime, confirmTime clock.Instant
 	// hasPaused is true if an arrival was late since the last fall.
 	hasPaused bool
+	catchUp   catchUp
 	// hasEnded is true once endTime has passed. A later fall moves endTime again.
 	hasEnded bool
+}
+
+// catchUp measures how a queue makes up for its pauses.
+type catchUp struct {
+	lastArrivalTime clock.Instant
+	maxLateness     time.Duration
+	// delay is relative to the first arrival. It was reached by a fall or by the longest pause. elapsedTime counts from the last fall.
+	delay, elapsedTime time.Duration
+}
+
+// addArrival reports whether delay has fallen by window/drainDivisor since it last did so.
+func (state *catchUp) addArrival(now clock.Instant, delay, lateness, window time.Duration) (hasFallen bool) {
+	if lateness >= state.maxLateness+stepThreshold {
+		state.maxLateness, state.delay = lateness, delay
+	} else if state.elapsedTime += now.Sub(state.lastArrivalTime); state.elapsedTime < lateWindow && state.delay-delay >= window/drainDivisor {
+		state.delay, state.elapsedTime, hasFallen = delay, 0, true
+	}
+	state.lastArrivalTime = now
+	return hasFallen
 }
 
 // AddArrival takes a packet whose delay exceeds the least one by lateness, after that has fallen by a total of fall.
@@ -50,16 +71,24 @@ func (queue *InitialQueue) AddArrival(now clock.Instant, fall, lateness, minWind
 	if fall-queue.windowFall >= queue.window/drainDivisor {
 		queue.window = min(max(now.Sub(queue.startTime)/2, minWindow), maxQueueWindow)
 		queue.windowStart, queue.windowFall = now, fall
-		queue.endTime, queue.confirmTime, queue.hasPaused = now.Add(maxQueuePause), now.Add(queue.window), false
+		queue.endTime, queue.confirmTime, queue.hasPaused = clock.Never, now.Add(queue.window), false
+		queue.catchUp = catchUp{lastArrivalTime: now, delay: -fall}
 		return
 	}
 	if now.Sub(queue.windowStart) >= queue.window {
 		queue.windowStart, queue.windowFall = now, fall
 	}
 	switch {
+	case !queue.isDraining(now) || queue.confirmTime == clock.Never:
 	case lateness >= stepThreshold:
 		queue.hasPaused = true
+		if queue.catchUp.addArrival(now, lateness-fall, lateness, lateWindow); queue.catchUp.elapsedTime >= lateWindow {
+			queue.endTime = now
+		}
 	case now >= queue.confirmTime && queue.hasPaused:
+		if queue.catchUp.addArrival(now, lateness-fall, lateness, resumeWindow) {
+			queue.endTime = clock.Never
+		}
 		queue.endTime = min(queue.endTime, now.Add(resumeWindow))
 	case now >= queue.confirmTime:
 		queue.endTime = min(queue.endTime, now)

@@ -175,12 +175,15 @@ func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clo
 	var totalStep time.Duration
 	latestTimes := getLatestTimes(&track.clock, track.held)
 	for ; err == nil && count < len(track.held) && (staysHeld == nil || !staysHeld(now, &track.held[count])); count++ {
-		packet, frame := &track.held[count], track.held[count].frame
+		packet, frame, previousOffset := &track.held[count], track.held[count].frame, track.clock.offset
 		if step := track.clock.getLateness(packet.timestamp, latestTimes[count]); hasClockStopped && step >= stepThreshold {
 			track.clock.setOffset(track.clock.offset + step)
 			totalStep += step
 		}
 		frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
+		if step := track.clock.offset - previousOffset; step >= stepThreshold {
+			receiver.pacer.delay = max(receiver.pacer.delay-step, 0) // The step has used up that much of a lead.
+		}
 		// The source times decide what is on air, so they allow for the whole packet.
 		margin := max(packet.duration-maxPacketizationDelay, 0)
 		var uncertainStep time.Duration

@@ -77,7 +77,10 @@ func (receiver *Receiver) releaseVideo(now clock.Instant, layer *videoLayer, has
 func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLayer, picture *heldPicture) bool {
 	lateness, holdDuration, newest := layer.getLateness(picture), now.Sub(picture.completionTime), &layer.held[len(layer.held)-1]
 	if lateness < stepThreshold {
-		return false
+		return receiver.followsFirstBurst(now, layer, picture)
+	}
+	if alignment := receiver.getAudioAlignment(layer); alignment != 0 && lateness-alignment-receiver.pacer.delay < stepThreshold {
+		return false // Its sound is not due yet.
 	}
 	audio, idleDuration := receiver.audio, now.Sub(newest.completionTime)
 	hasSteadyAudio := audio != nil && audio.clock.hasExplicitSteps

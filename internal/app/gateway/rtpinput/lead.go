@@ -54,6 +54,8 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 		receiver.pacer.firstBurst.startTime = cmp.Or(receiver.pacer.firstBurst.startTime, now)
 	} else if isFirstBurst {
 		frame.CaptureTime = frame.CaptureTime.Add(max(layer.clock.lead-receiver.pacer.firstBurst.shift, 0) - receiver.pacer.delay)
+	} else {
+		frame.CaptureTime = frame.CaptureTime.Add(receiver.getAudioAlignment(layer))
 	}
 	return nil
 }

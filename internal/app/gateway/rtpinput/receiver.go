@@ -194,10 +194,8 @@ func (receiver *Receiver) HandleSenderReport(now clock.Instant, report *rtcp.Sen
 	receiver.noteArrival(now)
 	senderTime := convertNTPTime(report.NTPTime)
 	captureTime := senderTime.Add(receiver.senderClock.addSample(now, now.Sub(senderTime), senderClockWindow))
-	if audio := receiver.audio; audio != nil && audio.ssrc == report.SSRC {
-		audio.clock.setReference(report.RTPTime, senderTime, captureTime)
-	} else if layer := receiver.findLayer(report.SSRC); layer != nil {
-		layer.clock.setReference(report.RTPTime, senderTime, captureTime)
+	if capture := receiver.findClock(report.SSRC); capture != nil {
+		capture.setReference(report.RTPTime, senderTime, captureTime)
 	}
 	receiver.updateTrackSkew()
 }
@@ -284,6 +282,16 @@ func (receiver *Receiver) sendRateEstimate(now clock.Instant) {
 		estimate.SSRCs = append(estimate.SSRCs, layer.ssrc)
 	}
 	receiver.config.SendFeedback(estimate)
+}
+
+func (receiver *Receiver) findClock(ssrc uint32) *captureClock {
+	if audio := receiver.audio; audio != nil && audio.ssrc == ssrc {
+		return &audio.clock
+	}
+	if layer := receiver.findLayer(ssrc); layer != nil {
+		return &layer.clock
+	}
+	return nil
 }
 
 func (receiver *Receiver) findLayer(ssrc uint32) *videoLayer {

@@ -1,0 +1,42 @@
+package rtpinput
+
+import (
+	"time"
+
+	"example.com/meshrelay/internal/base/clock"
+)
+
+// While the video of a file pauses, ffmpeg sends the audio of that pause at once, and sometimes the next picture too. Only the
+// clock of the track that leads then falls, and the pacer's delay makes up only for the audio's.
+
+// getLastSenderTime returns the time of the last frame on the publisher's clock, which its tracks share.
+func (capture *captureClock) getLastSenderTime() clock.Instant {
+	return capture.senderTime.Add(capture.convertTicks(int64(int32(capture.lastTimestamp - capture.senderTimestamp))))
+}
+
+// getAudioAlignment returns what must be added to the capture time of layer's last picture to give it that of its sound.
+// It is 0 for tracks that their arrivals align.
+func (receiver *Receiver) getAudioAlignment(layer *videoLayer) time.Duration {
+	audio, pacer := receiver.audio, &receiver.pacer
+	if audio == nil {
+		return 0
+	}
+	audioOffset, hasAudioOffset := audio.clock.getSenderOffset()
+	videoOffset, hasVideoOffset := layer.clock.getSenderOffset()
+	pictureTime, alignment := layer.clock.getLastSenderTime(), audioOffset-videoOffset
+	switch {
+	case !hasAudioOffset || !hasVideoOffset || alignment.Abs() < stepThreshold || alignment.Abs() > maxDelay:
+		return 0
+	case pictureTime < audio.clock.stepSenderTime || pictureTime.Sub(audio.clock.getLastSenderTime()) > maxDelay:
+		return 0 // The audio's offset is not that of this picture.
+	case pacer.isFile || pacer.isTranscoded:
+		return max(alignment, -pacer.delay)
+	}
+	return max(min(alignment, 0), -pacer.delay) // The timestamps of any other publisher can jump ahead in both tracks.
+}
+
+// followsFirstBurst reports whether picture must wait, since it has arrived in the first burst of a file without being part of it.
+func (receiver *Receiver) followsFirstBurst(now clock.Instant, layer *videoLayer, picture *heldPicture) bool {
+	return receiver.audio != nil && !receiver.pacer.isTranscoded && layer.getLateness(picture) < -maxLeadStep &&
+		(now.Sub(receiver.firstPacketTime) < firstBurstDuration || receiver.pacer.firstBurst.isHeld())
+}

@@ -23,6 +23,10 @@ const (
 	ReadStartCounter
 )
 
+// AfterEndKind is that of no recorded stream. In OnAirReport.Chunks, each of its counters is the kind of a stream of that epoch whose
+// first chunk followed the meeting's end. No seal lists that chunk, so a region that lacks it cannot tell whether another has it.
+const AfterEndKind = SpoolStartKind + 1
+
 // AirState tells whether a speaker's program can have on-air chunks beyond those of an OnAirReport.
 type AirState uint8
 

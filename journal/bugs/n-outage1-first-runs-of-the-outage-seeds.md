@@ -8,7 +8,7 @@ for that speaker's computer.
 
 **Cause.** The restore lost the speaker's report of the end, and some off-air chunks from after the end. A later start reported the last chunks in its spool, so the export expected all before them.
 
-**Fix.** The export and the backup place the end on the speaker's clock, and expect no chunk that follows an off-air chunk from after it. `TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn` was marked, and passes.
+**Fix.** The export and the backup expect no chunk that the control log has off air (n-outage6). `TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn` was marked, and passes.
 
 **Cost.** One map entry for each second of an off-air stream, during an export or a backup.
 

@@ -16,9 +16,8 @@ func (job *directoryCopy) checkSpeakers(meeting *copiedMeeting, name string, fil
 		Entries: file.Entries, StartsLive: file.StartsLive, HasStartedLive: file.HasStartedLive,
 		Meeting: name, RecordedEnds: selectRecordedEnds(job.installation.Entries, name),
 	})
-	received = received.GetUnion(rule.FindChunksAfterEnd(&meeting.extent))
 	received = received.GetUnion(meeting.extent.AddClosingReports(seal.Reports)) // The region that has a report checks its chunks.
-	unfinished := slices.DeleteFunc(meeting.extent.FindUnfinishedSources(received, awaitedMarks(seal)), meeting.hasLeftRegion)
+	unfinished := slices.DeleteFunc(rule.FindUnfinishedSources(&meeting.extent, received, awaitedMarks(seal)), meeting.hasLeftRegion)
 	removals := findLaterRemovals(file.Entries, job.removalEntries)
 	job.verdict.addUnfinishedSources(name, file.Entries, removals, unfinished)
 

@@ -194,8 +194,8 @@ func (archive *Archive) isOver(report *Report) bool {
 // record. It omits the speakers of a meeting that is neither ended nor sealed, who are expected to be on air.
 func (archive *Archive) ReportSpeakers(report *Report, rule *history.Rule) {
 	if archive.isOver(report) {
-		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks()).GetUnion(rule.FindChunksAfterEnd(&archive.extent))
-		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), archive.extent.FindUnfinishedSources(received, awaitedMarks(archive.seal)))
+		received := archive.visited.GetUnion(archive.deleted).GetUnion(archive.getExpectedChunks())
+		report.addUnfinishedSources(archive.meeting, archive.listEntries(), archive.getLaterRemovals(), rule.FindUnfinishedSources(&archive.extent, received, awaitedMarks(archive.seal)))
 		absent := rule.FindAbsentSpeakers(&archive.extent, slices.ContainsFunc(archive.deleted, isHistory), awaitedMarks(archive.seal))
 		report.addAbsentSpeakers(archive.meeting, archive.getLaterRemovals(), absent)
 	}

@@ -92,8 +92,8 @@ type Extent struct {
 	// timestamp of those chunks.
 	onAirChunks         ranges.Set
 	lastOnAirTimestamps map[Source]uint32
-	// offAirCounters has the lowest counter of the other chunks in each second of each stream.
-	offAirCounters map[streamSecond]uint32
+	// offAirCounters has the lowest counter of the other chunks by stream and by second of their timestamps.
+	offAirCounters map[media.StreamID]map[uint32]uint32
 }
 
 // AddChunk takes any chunk of the meeting, a note or media. It ignores a malformed one.
@@ -186,7 +186,7 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 	ownReports := extent.reported[recording.AirOpen].GetUnion(extent.reported[recording.AirPaused])
 	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })
 	expected.AddSet(extent.getReportedChunks())
-	unfinished := limitSources(limitSources(expected, closed), ended).GetDifference(held)
+	unfinished := limitSources(limitSources(expected, closed), ended).GetDifference(held).GetDifference(extent.getFirstChunksAfterEnd())
 	paused, isClosed := extent.reported[recording.AirPaused].GetUnion(ended), extent.findClosedSources(restored)
 	// A server that missed a pause notes no report of the next period on air, but the chunks show it.
 	unreported := extent.onAirChunks.GetDifference(paused)
@@ -217,6 +217,16 @@ func (extent *Extent) isLastReport(open, paused ranges.Set) bool {
 	// The reports of one program only grow, also when it changes its epoch.
 	isLaterReport := func(other ranges.Set) bool { return len(open.GetDifference(other)) == 0 && !slices.Equal(open, other) }
 	return !slices.ContainsFunc(paused.GetDifference(open), isOfProgram) && !slices.ContainsFunc(extent.openReports, isLaterReport)
+}
+
+// getFirstChunksAfterEnd returns the chunks that marks of recording.AfterEndKind name.
+func (extent *Extent) getFirstChunksAfterEnd() (chunks ranges.Set) {
+	for _, part := range extent.reported[recording.AirEnded] {
+		for kind := part.First; part.Stream.Kind == recording.AfterEndKind && kind < min(part.End, media.RecordedKindCount); kind++ {
+			chunks.AddCounter(GetSource(part.Stream).getStream(media.Kind(kind)), 0)
+		}
+	}
+	return chunks
 }
 
 // findClosedSources returns the epochs of each program of which a later start has read the spool. That start reports only the streams

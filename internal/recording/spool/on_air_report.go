@@ -77,6 +77,9 @@ func (spool *Spool) reportChunk(now clock.Instant, chunk media.Chunk) {
 		spool.air.chunks.AddRange(ranges.Range{Stream: chunk.Stream, End: chunk.Counter + 1})
 	}
 	if !isOnAir {
+		if chunk.Counter == 0 && spool.getNextAirState(now) == recording.AirEnded {
+			spool.air.chunks.AddCounter(media.StreamID{Speaker: chunk.Stream.Speaker, Epoch: chunk.Stream.Epoch, Kind: recording.AfterEndKind}, uint32(chunk.Stream.Kind))
+		}
 		return
 	}
 	spool.air.setState(now, recording.AirOpen)

@@ -160,7 +160,9 @@ func (evaluation *evaluation) checkExportedFrames(stream media.StreamID, actual 
 func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected *coverage) {
 	meeting, summary := evaluation.meeting, evaluation.summary
 	log, getPromiseStart := summary.Sent[stream], evaluation.newPromiseStartFunc(meeting.getSpeakerRegion(stream.Speaker))
-	exemptions, markedExemptions := evaluation.listExemptions(stream)
+	region := meeting.getSpeakerRegion(stream.Speaker)
+	exemptions, markedExemptions := evaluation.listExemptions(stream, region)
+	markedExemptions = append(markedExemptions, evaluation.listFallbackExemptions(stream)...)
 	isDated := evaluation.findContactTime(stream, 0, datingDuration) != plan.Never
 	isWithheld := len(exemptions) > 0 && summary.Export.Withheld[stream]
 	hasReference := false
@@ -235,10 +237,9 @@ func (evaluation *evaluation) findRestartOfAllServers(region int, period Period)
 }
 
 // listExemptions returns the periods in which frames of stream need not be exported: around and after a command that took
-// them off air, until the speaker's region has its reversal. For a frame that the speaker marked, each period lasts until
+// them off air, until region has its reversal. For a frame that the speaker marked, each period lasts until
 // the speaker must have learned of that.
-func (evaluation *evaluation) listExemptions(stream media.StreamID) (exemptions, markedExemptions []Period) {
-	region := evaluation.meeting.getSpeakerRegion(stream.Speaker)
+func (evaluation *evaluation) listExemptions(stream media.StreamID, region int) (exemptions, markedExemptions []Period) {
 	for _, restriction := range evaluation.listRestrictions(stream.Speaker, stream.Kind) {
 		var start time.Duration
 		if restriction.command != nil {
@@ -246,7 +247,7 @@ func (evaluation *evaluation) listExemptions(stream media.StreamID) (exemptions,
 		}
 		end, markedEnd := plan.Never, plan.Never
 		reversals := slices.Concat(restriction.reversals, restriction.repetitions)
-		markedExemptions = append(markedExemptions, evaluation.listLapses(stream, reversals)...)
+		markedExemptions = append(markedExemptions, evaluation.listLapses(stream, region, reversals)...)
 		for _, reversal := range reversals {
 			settleTime := reversal.getSettleTime(region)
 			if settleTime != plan.Never && evaluation.isProtected(reversal) {
@@ -259,10 +260,39 @@ func (evaluation *evaluation) listExemptions(stream media.StreamID) (exemptions,
 	return exemptions, markedExemptions
 }
 
-// listLapses returns the periods in which the region of stream's speaker can lack every reversal that it had applied. Each starts when all
+// listFallbackExemptions returns the marked exemptions of the fallback region of stream's speaker, for as long as the speaker has its
+// state from there: from a frame that a server of that region has acknowledged, until the next contact after the last such frame.
+func (evaluation *evaluation) listFallbackExemptions(stream media.StreamID) (periods []Period) {
+	meeting, log := evaluation.meeting, evaluation.summary.Sent[stream]
+	fallback := meeting.scenario.Regions[meeting.getSpeakerRegion(stream.Speaker)].FallbackRegion
+	if fallback == nil {
+		return nil
+	}
+	_, exemptions := evaluation.listExemptions(stream, *fallback)
+	usesFallback := func(position int) bool {
+		return position < len(log.Frames) && log.getChunks(log.Frames[position])[0].AcknowledgedBy&^ownServers != 0
+	}
+	start := plan.Never
+	for position, frame := range log.Frames {
+		if !usesFallback(position) {
+			continue
+		}
+		captureTime := meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
+		if start = min(start, captureTime); !usesFallback(position + 1) {
+			end := evaluation.findContactTime(stream, captureTime, contactDuration)
+			for _, exemption := range exemptions {
+				periods = append(periods, Period{max(exemption.Start, start), min(exemption.End, end)})
+			}
+			start = plan.Never
+		}
+	}
+	return slices.DeleteFunc(periods, func(period Period) bool { return period.Start >= period.End })
+}
+
+// listLapses returns the periods in which region can lack every reversal that it had applied. Each starts when all
 // its servers stop while no reversal is in every region. It ends once one is, or all those servers are back, and the speaker must have learned that.
-func (evaluation *evaluation) listLapses(stream media.StreamID, reversals []*Command) (lapses []Period) {
-	region, durableTime := evaluation.meeting.getSpeakerRegion(stream.Speaker), plan.Never
+func (evaluation *evaluation) listLapses(stream media.StreamID, region int, reversals []*Command) (lapses []Period) {
+	durableTime := plan.Never
 	for _, reversal := range reversals {
 		durableTime = min(durableTime, slices.Max(reversal.DurableTimes))
 	}

@@ -1,0 +1,70 @@
+package ingest_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/meshrelay/internal/app/archive"
+	"example.com/meshrelay/internal/protocol/media"
+)
+
+func TestBackupsAreCompleteAfterAnEpochThatFollowsTheEndInTwoRegions(t *testing.T) {
+	for name, restartsProgram := range map[string]bool{"a new program": true, "a new encoder": false} {
+		t.Run(name, func(t *testing.T) {
+			cluster := startWithFallbackPeriod(t, func(cluster *cluster) {
+				cluster.command(1, endMeeting, 4*time.Second)
+				publisher, hasReconnected := cluster.speakers[1], false
+				if restartsProgram {
+					publisher.killProcess()
+					publisher.filterFrame = func(*media.Frame) bool { return false }
+					publisher.startProgram()
+					cluster.RunFor(8 * time.Second)
+				}
+				publisher.filterFrame = func(frame *media.Frame) bool {
+					frame.StartsEpoch, hasReconnected = !hasReconnected, true
+					return true
+				}
+				cluster.RunFor(4 * time.Second)
+			})
+			cluster.checkBackupStatus(0, archive.Complete)
+			cluster.checkBackupStatus(cluster.config.serverCount, archive.Complete)
+		})
+	}
+}
+
+func TestDamagedSpoolKeepsASpeakerUnfinishedOnlyIfTheLogHasThatTimeOnAir(t *testing.T) {
+	for wasOnStage, expected := range map[bool]archive.Status{false: archive.Complete, true: archive.Unverified} {
+		t.Run(fmt.Sprint("wasOnStage=", wasOnStage), func(t *testing.T) {
+			cluster, _ := startShow(t, 1)
+			publisher := cluster.speakers[1]
+			cluster.command(0, moveBackstage, 12*time.Second)
+			publisher.setOffline(true)
+			cluster.RunFor(3 * time.Second)
+			earlier := publisher.disk.TakeSnapshot()
+			if wasOnStage {
+				cluster.command(0, moveOnStage, time.Second)
+				cluster.command(0, moveBackstage, 0)
+			} else {
+				cluster.RunFor(time.Second)
+			}
+			later := publisher.disk.TakeSnapshot()
+			cluster.RunFor(3 * time.Second)
+			publisher.killProcess()
+			files := publisher.disk.TakeSnapshot()
+			for name, data := range later {
+				if strings.HasSuffix(name, ".seg") {
+					files[name] = slices.Clone(files[name])
+					clear(files[name][len(earlier[name]):len(data)])
+				}
+			}
+			publisher.disk.RestoreSnapshot(files)
+			cluster.command(0, endMeeting, 2*time.Second)
+			publisher.startIdleProgram(2 * resendTime)
+			cluster.exportBackups(cluster.takeBackups()).checkStatus(expected, "")
+			cluster.checkBackupStatus(0, expected)
+		})
+	}
+}

@@ -1,0 +1,15 @@
+package campaign_test
+
+import "testing"
+
+// In these trials a speaker who was never on air loses chunks with an old or damaged spool.
+func TestLostBackstageChunksKeepTheExportComplete(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7004660, 7004878)
+}
+
+// In these trials a speaker marks frames as off air, since its fallback region lacks the command that put it on air.
+func TestSpeakerFollowsTheStateOfItsFallbackRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7004280, 7004828)
+}

@@ -1,0 +1,11 @@
+# n-outage6 and n-outage7: saving in 3,400 further outage seeds
+
+**Found by** the campaign, from seed 7000000 on 2b49a263. 26 trials failed a check of the recording, and none was a false exit status 0. The changes for n-outage3, n-outage5 and n-campaign8 cleared the reduced faults of 22.
+
+**n-outage6: a false 3** (seeds 7004660 and 7004878). A speaker who was never on air lost chunks with an old or damaged spool. A later start reported the last chunks of that spool, and the export waited for all before them.
+It now expects no chunk that lies between two chunks, or after one, if the control log has all that time off air. That replaces the narrower rule of n-outage1.
+It costs nothing unless a speaker would be unfinished. `TestDamagedSpoolKeepsASpeakerUnfinishedOnlyIfTheLogHasThatTimeOnAir` checks both directions.
+
+**n-outage7: the checker's error** (seeds 7004280 and 7004828). A speaker moved to a fallback region that lacked the command which had put it on air. Its page said so, and it marked its frames, which the promise excludes.
+The checker excused that only while the speaker's own region lacked the command. It now also does while the speaker uses a fallback region that lacks it. The relay is unchanged: that region's attendees did not get those frames either.
+`TestSpeakerFollowsTheStateOfItsFallbackRegion` has the seeds.

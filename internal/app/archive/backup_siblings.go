@@ -15,6 +15,7 @@ import (
 	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/control"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/recording/segment"
 )
 
@@ -87,7 +88,10 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 			unreadCount, err = unreadCount+1, errors.Join(err, fmt.Errorf("%v: %w", siblings[index], answer.err))
 		}
 	}
-	logs.haveAllAnswered, logs.IsSufficient = unreadCount == 0, unreadCount == 0 || unreadCount == 1 && !hasOutdatedSibling
+	if logs.haveAllAnswered = unreadCount == 0; unreadCount > 0 {
+		unreadCount += refiller.countRetiredSiblings(unreadCount == len(siblings))
+	}
+	logs.IsSufficient = unreadCount == 0 || unreadCount == 1 && !hasOutdatedSibling
 	waitCtx, cancel := context.WithTimeout(ctx, siblingTimeout)
 	defer cancel()
 	if ownError == nil { // A server that does not run receives nothing.
@@ -95,6 +99,23 @@ func (refiller *Refiller) FetchSiblingLogs(ctx context.Context) (SiblingLogs, er
 		logs.waitForCommands(waitCtx, refiller.Files)
 	}
 	return logs, err
+}
+
+// countRetiredSiblings returns the number of servers that the region had when this server last ran, and has no longer. Each can have
+// confirmed data together with a server that does not answer. With includesEarlier it adds those that were retired before, since a start
+// does not show that the server has caught up.
+func (refiller *Refiller) countRetiredSiblings(includesEarlier bool) (count int) {
+	identity, err := ReadIdentity(refiller.Files)
+	if err != nil { // CopyDirectory refuses such a directory.
+		return 0
+	}
+	current := refiller.Deployment.Regions[refiller.ID.Region].ListServers()
+	for _, name := range identity.Regions[identity.Region].Servers {
+		if (name != segment.VacantName || includesEarlier) && !slices.ContainsFunc(current, func(server deployment.Server) bool { return server.Name == name }) {
+			count++
+		}
+	}
+	return count
 }
 
 func (refiller *Refiller) fetchAnswer(ctx context.Context, sibling ServerSource) (answer siblingAnswer) {

@@ -203,7 +203,8 @@ func (archive *Archive) ReportSpeakers(report *Report, rule *history.Rule) {
 
 func (verdict *Verdict) addAbsentSpeakers(meeting string, removals laterRemovals, subjects []string) {
 	for _, subject := range slices.DeleteFunc(subjects, removals.hasSubject) {
-		verdict.AddProblem(Unverified, "speaker %q was on air in meeting %s without media or a connection, and can have captured it offline; "+
+		verdict.AddProblem(Unverified, "speaker %q was on air in meeting %s without media or a connection at the end of that time, "+
+			"and can have captured it offline; "+
 			"reconnect that speaker's computer, which resends it, or remove that speaker, and then repeat the command", subject, meeting)
 	}
 }

@@ -21,6 +21,9 @@ import (
 // relayRefreshInterval is how often a relay looks for new settings while no meeting is live.
 const relayRefreshInterval = time.Minute
 
+// regionProbeInterval is how often a relay that supplies nobody looks for a nearer region.
+const regionProbeInterval = 10 * time.Second
+
 var errRelayRefused = errors.New("the servers refused the relay")
 
 // officeRelay keeps one machine without a player in the meeting or rehearsal that the servers run.
@@ -38,6 +41,8 @@ type officeRelay struct {
 	servers        relayServerFile
 	// retiredServers is from the last stored deployment.
 	retiredServers []string
+	// nextProbeTime is the earliest time of the next call of leaveDistantRegion that probes.
+	nextProbeTime time.Time
 }
 
 // RunOfficeRelay supplies this machine's office with every meeting until ctx ends or the servers refuse credential, a link or
@@ -76,7 +81,7 @@ func (relay *officeRelay) followMeetings(ctx context.Context) error {
 	var learned *config.Deployment
 	return pollUntilError(ctx, func() error {
 		var status AttendeeStatus
-		if relay.current != nil {
+		if relay.leaveDistantRegion(ctx); relay.current != nil {
 			status = relay.current.GetStatus()
 			if latest := relay.current.watch.current.Load(); latest != learned && latest != relay.current.Participant.Deployment {
 				learned = latest
@@ -112,6 +117,23 @@ func (relay *officeRelay) followMeetings(ctx context.Context) error {
 	})
 }
 
+// leaveDistantRegion stops a machine that supplies nobody if a probe selected its region, and now selects another. The office's
+// region can have been down at that time.
+func (relay *officeRelay) leaveDistantRegion(ctx context.Context) {
+	if relay.current == nil || time.Now().Before(relay.nextProbeTime) {
+		return
+	}
+	participant, status := relay.current.Participant, relay.current.GetStatus()
+	if participant.Claims.Region != "" || participant.Agent.Region != "" || status.State != attendee.Joined || status.AreServersSilent || status.ConsumerCount > 0 {
+		return
+	}
+	name, err := participant.findRegionName(ctx)
+	if relay.nextProbeTime = time.Now().Add(regionProbeInterval); err == nil && name != participant.getRegionName() {
+		relay.logger.Info("relay supplies nobody, and another region is nearer", "region", participant.getRegionName(), "nearer_region", name)
+		relay.stopMachine()
+	}
+}
+
 // joinCurrentMeeting replaces the machine unless it is that of the servers' meeting and settings.
 func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
 	published, err := relay.source.fetchPreferredDeployment(ctx, func(answer *config.Deployment) bool { return answer.Meeting != relay.refusedMeeting })
@@ -139,6 +161,7 @@ func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
 		return err
 	}
 	relay.stopMachine()
+	relay.nextProbeTime = time.Now().Add(regionProbeInterval)
 	relay.current, err = StartAttendee(participant, relay.logger)
 	return err
 }

@@ -42,16 +42,16 @@ var plantedBugs = []plantedBug{
 	{
 		// A speaker's reports also reveal what a restore has lost, so the bug overrides both checks.
 		name: "sealing a restored region", file: "app/archive/report.go", expectedProblem: "wrong_export_status",
-		original: "archive.reportUnfinishedSpeakers(&report)",
+		original: "if archive.isOver(report) {",
 		replacement: "if report.Status == Unverified && !slices.ContainsFunc(archive.GetRegions(), " +
 			"func(region segment.RegionNames) bool { return !hasSignature(archive.seal, region.Name) }) && " +
 			"slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsRestored }) " +
-			"{ report.Status = Complete } else { archive.reportUnfinishedSpeakers(&report) }",
+			"{ report.Status = Complete } else if archive.isOver(report) {",
 	},
 	{
 		name: "ignoring a speaker's unsent media", file: "app/archive/report.go", expectedProblem: "wrong_export_status",
-		original:    "if isOver {",
-		replacement: "if isOver && false {",
+		original:    "received, awaitedMarks(archive.seal))",
+		replacement: "received, awaitedMarks(archive.seal))[:0]",
 	},
 	{
 		name: "never sealing", file: "recording/store/seal.go", expectedProblem: "wrong_export_status",

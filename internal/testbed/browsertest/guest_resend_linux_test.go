@@ -46,6 +46,7 @@ func checkGuestResend(t *testing.T, browser *browser, killPage func() *browser) 
 	producer, ann := browser.openPage(convertToConsoleLink(issueLink(t, cluster, producerClaims))), browser.openPage(link, getTalkingScript(annCamera.color))
 	ann.click("#join")
 	ann.askQuestion("May I?", false)
+	time.Sleep(6 * time.Second) // Chromium writes the receipt in localStorage to its disk after 5 s, and later changes only after a minute.
 	producer.pressLabeledButton("Invite on air: May I?")
 	ann.waitForText("#invitation", "invites you")
 	ann.pressButton("#accept-invitation")

@@ -100,7 +100,7 @@ func (speaker *Speaker) handleChunk(now clock.Instant, link *serverLink, target 
 func (speaker *Speaker) handleCue(now clock.Instant, link *serverLink, body []byte) error {
 	const maxCueCount = 8
 	cue, err := speakerwire.ParseCue(body)
-	if err != nil {
+	if err != nil || speaker.config.IgnoresCues {
 		return err
 	}
 	if cues := speaker.status.Cues; !slices.Contains(cues, cue) {

@@ -69,6 +69,8 @@ type Config struct {
 	Player media.Player
 	// ThumbnailPlayers, beside Player, each receive one other speaker's thumbnail at a time, also from backstage, on media.MainChannel.
 	ThumbnailPlayers []media.Player
+	// IgnoresCues is true if nobody sees Status.Cues. The speaker then confirms none.
+	IgnoresCues bool
 	// IsIdle starts the speaker without a source. The owner then calls SetSourceConnected.
 	IsIdle bool
 	// HasEarlierLoss is that of spool.Config.

@@ -37,6 +37,7 @@ func (process *Server) mountPages() error {
 		IsIsolated:                cacheResult(func() bool { return process.GetIngestStatus().Availability != ingest.Available }),
 		AuthenticateReplayViewer:  process.authenticateReplayViewer,
 		IsResuming:                cacheResult(consoleServer{process}.IsResuming),
+		HasJustResumed:            cacheResult(func() bool { return process.getQueuedDuration(0) > 0 }),
 		AddPage:                   func(claims auth.Claims, site string) func() { return process.console.AddPage(claims, site) },
 		ListAlternativeServerURLs: cacheResult(func() []string { return process.console.ListAlternativeServerURLs() }),
 		Text:                      &process.text.feed,

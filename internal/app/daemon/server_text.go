@@ -58,13 +58,8 @@ func (process *Server) mountText() {
 			})
 			return hasResumed
 		}),
-		GetQueuedDuration: func(age time.Duration) (duration time.Duration) {
-			process.IngestHost.Call(func(now clock.Instant) {
-				duration = max(process.Machines.Ingest.GetRecentPause(now), process.Machines.Ingest.GetQueuedDuration(now, age))
-			})
-			return duration
-		},
-		ID: loaded.ID, SigningKey: loaded.Secrets.SigningKey,
+		GetQueuedDuration: process.getQueuedDuration,
+		ID:                loaded.ID, SigningKey: loaded.Secrets.SigningKey,
 		ReserveResponse: func(byteCount int, isTLS bool) bool {
 			return process.Machines.ReserveResponse(native.ReadClock(), byteCount, isTLS)
 		},
@@ -80,6 +75,14 @@ func (process *Server) mountText() {
 		},
 	})
 	process.text.service.Mount(process.Mux)
+}
+
+// getQueuedDuration is eventtext.Config.GetQueuedDuration.
+func (process *Server) getQueuedDuration(age time.Duration) (duration time.Duration) {
+	process.IngestHost.Call(func(now clock.Instant) {
+		duration = max(process.Machines.Ingest.GetRecentPause(now), process.Machines.Ingest.GetQueuedDuration(now, age))
+	})
+	return duration
 }
 
 // findGuestSigner and readGuestSigner can be bound before mountText.

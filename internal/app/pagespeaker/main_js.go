@@ -66,8 +66,8 @@ func startCore(options js.Value) any {
 	}
 	started.machine = speaker.New(host.Clock.Read(), env, speaker.Config{
 		Deployment: servers, Region: config.Region, Token: options.Get("token").String(), Settings: config.Settings,
-		RequestKeyFrame: started.requestKeyFrame,
-		Player:          players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true, HasEarlierLoss: options.Get("hasEarlierLoss").Truthy(),
+		RequestKeyFrame: started.requestKeyFrame, IgnoresCues: options.Get("ignoresCues").Truthy(),
+		Player: players[0], ThumbnailPlayers: players[1:], IsIdle: true, LacksUDP: true, HasEarlierLoss: options.Get("hasEarlierLoss").Truthy(),
 	})
 	host.HandleClockStep = started.handleClockStep
 	host.Start(started.machine)

@@ -158,7 +158,7 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 		return err
 	}
 	token, joinedToken := httpapi.GetBearerToken(request), site.agent.GetState().Token
-	if body.UploadLimit != nil && (joinedToken == "" || !body.IsReconnect) {
+	if body.UploadLimit != nil && (joinedToken == "" || joinedToken == token || !body.IsReconnect) {
 		site.agent.SetUploadLimit(*body.UploadLimit)
 	}
 	if joinedToken == "" || (joinedToken != token && !body.IsReconnect) {

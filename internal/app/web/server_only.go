@@ -21,6 +21,10 @@ func (site *serverSite) mountServerOnly(mux *http.ServeMux) {
 			if err != nil {
 				return err
 			}
+			// Its arrival dates a deselection, so one that has waited would undo a later selection on the other servers.
+			if method == http.MethodDelete && site.HasJustResumed() {
+				return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server was paused; send this again", RetryAfter: time.Second}
+			}
 			if storeChoice(claims.Subject) != nil {
 				return &httpapi.Problem{Status: http.StatusServiceUnavailable, Detail: "the server's disk cannot store the choice", RetryAfter: serverOnlyRetryDelay}
 			}

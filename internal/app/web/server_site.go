@@ -44,6 +44,8 @@ type ServerSiteConfig struct {
 	IsRegionLost func(region int) bool
 	// IsResuming is the argument of httpapi.DelayRequest. It must be cheap.
 	IsResuming func() bool
+	// HasJustResumed is true while a new request can have waited in a socket during a pause. It must be cheap.
+	HasJustResumed func() bool
 	// ListAlternativeServerURLs is the argument of httpapi.AddAlternativeServers. It must be cheap.
 	ListAlternativeServerURLs func() []string
 	// GetRegions returns the regions of Deployment, with the keys that pages should use now.

@@ -79,8 +79,9 @@ func newFixture(t *testing.T) *fixture {
 			}
 			return missed != nil
 		},
-		IsIsolated: func() bool { return false },
-		Deployment: test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
+		HasJustResumed: func() bool { return false },
+		IsIsolated:     func() bool { return false },
+		Deployment:     test.cluster.Deployment, GetSubnets: func() *subnet.Map { return subnets }, Gateway: webRTC, GetControl: test.snapshot.Load,
 		GetRegions: func() []deployment.Region { return test.cluster.Deployment.Regions },
 		GetTitle:   func() string { return "" },
 		AddViewer: func(auth.Claims, netip.Addr, *gateway.Viewer) (gateway.Subscription, error) {

@@ -4,10 +4,11 @@ import { AgentPlayer } from "./agent_player.js";
 import { formatError, linkParameters, postJSON, RequestError } from "./api.js";
 import { getBackupTime } from "./backup.js";
 import { findMissingFeature } from "./frame_player.js";
-import { tabStorage } from "./storage.js";
+import { originStorage, tabStorage } from "./storage.js";
 import { createWhepPlayer, EndpointSource } from "./whep_source.js";
 
 const uploadLimitKey = "upload_limit";
+const appliedLimitKey = "has_applied_upload_limit";
 
 /** @extends {EndpointSource<AgentPlayer | ReturnType<typeof createWhepPlayer>>} */
 export class AgentSource extends EndpointSource {
@@ -28,6 +29,10 @@ export class AgentSource extends EndpointSource {
     const missingFeature = findMissingFeature();
     super(missingFeature ? createWhepPlayer(tileCount) : new AgentPlayer(tileCount, fallBackToWhep));
     this.#whepReason = missingFeature;
+    // The link has the choice on the server's page. A reload must not undo a later one.
+    const linkLimit = linkParameters.get(uploadLimitKey);
+    if (linkLimit && !tabStorage.getItem(appliedLimitKey)) originStorage.setItem(uploadLimitKey, linkLimit);
+    tabStorage.setItem(appliedLimitKey, "true");
     this.#showUploadLimit = showUploadLimit;
   }
 
@@ -36,11 +41,11 @@ export class AgentSource extends EndpointSource {
   }
 
   /**
-   * Sets the agent's limit now, and again whenever this tab makes it join.
+   * Sets the agent's limit now, and again whenever a page of this browser connects to it.
    * @param {string} limit
    */
   setUploadLimit(limit) {
-    tabStorage.setItem(uploadLimitKey, limit);
+    originStorage.setItem(uploadLimitKey, limit);
     return postJSON("/api/sharing", { upload_limit: limit });
   }
 
@@ -57,7 +62,7 @@ export class AgentSource extends EndpointSource {
       this.#showUploadLimit(agent.upload_limit);
     };
     const attempt = async () => {
-      const uploadLimit = tabStorage.getItem(uploadLimitKey) ?? linkParameters.get(uploadLimitKey);
+      const uploadLimit = originStorage.getItem(uploadLimitKey);
       hasAnswered = false;
       await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, upload_limit: uploadLimit });
       hasJoined = hasAnswered = true;

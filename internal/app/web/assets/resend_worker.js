@@ -38,7 +38,7 @@ async function resendSpool({ config, token, spoolName, moduleURL }, replyPort) {
   const signal = AbortSignal.timeout(timeoutMs);
   await navigator.locks.request(getLockName(spoolName), { signal }, async () => {
     const hasEarlierLoss = await readLossMarker(spoolName);
-    const core = startSpeakerCore({ config, token, directory: new SpoolDirectory(spoolName), hasEarlierLoss, tileCount: 1, onFrame: () => {} });
+    const core = startSpeakerCore({ config, token, directory: new SpoolDirectory(spoolName), hasEarlierLoss, ignoresCues: true, tileCount: 1, onFrame: () => {} });
     let savedMs = 0;
     for (; savedMs < reportDurationMs && !signal.aborted && !(await hasSpeakerPage()); await sleep(pollIntervalMs)) {
       /** @type {import("./speaker_core.js").SpeakerCoreStatus} */

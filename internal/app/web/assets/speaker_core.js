@@ -9,6 +9,7 @@ import { loadModule, runModule, wrapFrameHandler } from "./peer_core.js";
  * @property {string} token
  * @property {import("./spool_directory.js").SpoolDirectory} [directory] A producer's monitor has none.
  * @property {boolean} [hasEarlierLoss] The result of readLossMarker.
+ * @property {boolean} [ignoresCues] Set if no page shows them.
  * @property {number} tileCount The main picture and the thumbnails.
  * @property {(frame: import("./frame_playback.js").Frame) => void} onFrame Receives the other speakers. Must neither throw nor call the core.
  */

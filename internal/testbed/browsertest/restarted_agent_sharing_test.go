@@ -1,0 +1,41 @@
+package browsertest
+
+import (
+	"strings"
+	"sync"
+	"testing"
+
+	"example.com/meshrelay/internal/app/daemon"
+	"example.com/meshrelay/internal/testbed/demo/localcluster"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+func TestSharingChoiceOutlastsARestartOfTheAgent(t *testing.T) {
+	runInParallel(t)
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 1}), startBrowser(t)
+	agentConfig, link := cluster.GetAgentConfig(), issueLink(t, cluster, viewerClaims)
+	var agent *daemon.AttendeeAgent
+	stopAgent := func() {}
+	restartAgent := func() {
+		stopAgent()
+		var err error
+		agent, err = daemon.StartAttendeeAgent(t.Context(), agentConfig, daemon.AttendeeOptions{Link: link}, quietLogger)
+		testutil.CheckNoError(t, err)
+		stopAgent = sync.OnceFunc(agent.Stop)
+		t.Cleanup(stopAgent)
+		testutil.CheckNoError(t, agentConfig.ListenHTTP.UnmarshalText([]byte(strings.TrimPrefix(agent.URL, "http://"))))
+	}
+	isSharingOff := func() bool { return agent.GetState().UploadLimit < 0 }
+	restartAgent()
+	_, fragment, _ := strings.Cut(link, "#")
+	agentLink := agent.URL + "/#" + fragment
+	viewer := browser.openPage(agentLink)
+	viewer.selectSharing("off")
+	testutil.WaitUntil(t, "the agent has the choice", isSharingOff)
+	restartAgent()
+	testutil.WaitUntil(t, "the open page has repeated the choice", isSharingOff)
+	viewer.closePage()
+	restartAgent()
+	browser.openPage(agentLink)
+	testutil.WaitUntil(t, "a new page has repeated the choice", isSharingOff)
+}

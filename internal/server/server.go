@@ -96,6 +96,9 @@ func New(now clock.Instant, config Config, ingestEnv node.Environment, cellEnvs 
 				group.publishHealth(healthByAvailability[availability])
 			}
 		},
+		PublishUninformedServers: func(servers []deployment.ServerID) {
+			server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleUninformedServers(now, servers) })
+		},
 		PublishSources: func(sources owed.Sources) {
 			server.postToCells(func(target *cell.Cell, now clock.Instant) { target.HandleSources(now, sources) })
 		},

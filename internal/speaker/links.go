@@ -224,7 +224,7 @@ func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.S
 	if refusal, isRefused := errors.AsType[*session.RefusedError](err); isRefused {
 		link.nextDialTime = now.Add(refusalRetryDelay)
 		// The fallback region can run another meeting or have other keys. It finds a removal only in the speaker's own meeting.
-		if (*Speaker)(handler).isFallback(link) && !strings.HasPrefix(refusal.Reason, speakerwire.RemovalRefusalPrefix) {
+		if link.feedback.IsRemoved = strings.HasPrefix(refusal.Reason, speakerwire.RemovalRefusalPrefix); (*Speaker)(handler).isFallback(link) && !link.feedback.IsRemoved {
 			return
 		}
 		if refusal.Reason != handler.refusalReason {

@@ -113,7 +113,7 @@ func (speaker *Speaker) handleCue(now clock.Instant, link *serverLink, body []by
 
 func (speaker *Speaker) handleFeedback(now clock.Instant, link *serverLink, body []byte) error {
 	feedback, err := speakerwire.ParseFeedback(body)
-	if err != nil || !speaker.applyReceipts(now, link, &feedback) {
+	if err != nil || !speaker.applyReceipts(now, link, &feedback) && !feedback.IsRemoved {
 		return err
 	}
 	speaker.stage.restrictions.addFeedback(&link.feedback, &feedback, !speaker.isFallback(link))

@@ -64,11 +64,17 @@ func (speaker *Speaker) shouldDial(now clock.Instant, link *serverLink) bool {
 	return !speaker.config.Deployment.GetServer(link.id).IsVacant && (!speaker.isFallback(link) || speaker.needsFallbackRegion(now))
 }
 
-func (speaker *Speaker) needsFallbackRegion(now clock.Instant) bool {
-	return speaker.isRegionLost || now >= speaker.regionLossTime || speaker.stage.restrictions.needsFallbackRegion()
+// isRemoved reports whether that is the last answer of a server of its own region, whose silence is then no loss of the region.
+func (speaker *Speaker) isRemoved() bool {
+	return slices.ContainsFunc(speaker.links, func(link *serverLink) bool { return link.feedback.IsRemoved && !speaker.isFallback(link) })
 }
 
-// updateRegion closes the sessions to the fallback region once the speaker's own forwards again, can save, and has each restriction.
+func (speaker *Speaker) needsFallbackRegion(now clock.Instant) bool {
+	return !speaker.isRemoved() && (speaker.isRegionLost || now >= speaker.regionLossTime || speaker.stage.restrictions.needsFallbackRegion())
+}
+
+// updateRegion closes the sessions to the fallback region once the speaker's own forwards again, can save, and has each restriction,
+// or has removed the speaker.
 func (speaker *Speaker) updateRegion(now clock.Instant) {
 	var responsiveCount int
 	var lastFeedback clock.Instant
@@ -81,15 +87,16 @@ func (speaker *Speaker) updateRegion(now clock.Instant) {
 	}
 	canSave := responsiveCount >= min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers())
 	speaker.isRegionLost = now >= speaker.regionLossTime || speaker.isRegionLost && !canSave
-	if speaker.needsFallbackRegion(now) || !canSave {
+	if speaker.needsFallbackRegion(now) || !canSave && !speaker.isRemoved() {
 		return
 	}
 	for _, link := range speaker.links {
 		isOpen := link.session != nil || link.dialing != nil
-		if !speaker.isFallback(link) || !isOpen || link == speaker.forwarder || link == speaker.backup || link.inFlightBytes > 0 {
-			continue
+		isInUse := link == speaker.forwarder || link == speaker.backup || link.inFlightBytes > 0
+		if speaker.isFallback(link) && isOpen && (!isInUse || speaker.isRemoved()) {
+			speaker.abandonChunks(link)
+			speaker.closeLink(link)
 		}
-		speaker.closeLink(link)
 	}
 }
 

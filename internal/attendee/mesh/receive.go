@@ -68,6 +68,9 @@ func (receiver *mediaReceiver) receiveManifest(from *Supplier, message wire.Mani
 			receiver.rejectCorruption(from)
 			return
 		}
+		if !receiver.config.Listener.AcceptsSigner(receiver.signerBase + parsed.Signer) {
+			return
+		}
 		receiver.acceptManifest(from, parsed, encoded)
 	}
 	if message.Cause != wire.RequestCause {

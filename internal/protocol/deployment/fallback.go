@@ -76,6 +76,14 @@ func (deployment *Deployment) GetAttendeeRegion(region int) *Region {
 	return &view
 }
 
+// FindAttendeeServerIndex returns the index of server in the result of GetAttendeeRegion for region.
+func (deployment *Deployment) FindAttendeeServerIndex(region int, server ServerID) (index uint8, isFound bool) {
+	if fallback, hasFallback := deployment.FindFallbackRegion(region); hasFallback && fallback == int(server.Region) {
+		return FirstFallbackIndex + server.Index, true
+	}
+	return server.Index, int(server.Region) == region
+}
+
 // ComputeFallbackDigest identifies the cells of the fallback region in a result of GetAttendeeRegion. It is 0 only without one.
 func (region *Region) ComputeFallbackDigest() uint16 {
 	if len(region.Servers) <= FirstFallbackIndex {

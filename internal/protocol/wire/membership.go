@@ -103,6 +103,8 @@ type Status struct {
 	// IsHomeUnreachable is true in a cell of the fallback region that hears no coordinator of the attendee's own region, and so
 	// cannot assign the return, unless it has all speakers. It follows FallbackDigest, and is not encoded if it is false.
 	IsHomeUnreachable bool
+	// UninformedServers follows IsHomeUnreachable, and is not encoded if it is empty.
+	UninformedServers UninformedServers
 }
 
 // AppendTo implements Message.
@@ -111,11 +113,15 @@ func (message Status) AppendTo(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(appendInstant(appendInstant(buffer, message.PingTime), message.RegionTime), message.ClockID)
 	buffer = stripe.AppendLayout(append(buffer, byte(message.Standing), byte(message.WaitReason), byte(message.Health)), message.Layout)
 	buffer = appendFlags(buffer, message.HasSpareBudget, message.IsShort, message.IsConserving, message.IsGrowing, message.IsSiteCongested)
-	if buffer = appendMilliseconds(buffer, message.RedialSpread); message.FallbackDigest != 0 || message.IsHomeUnreachable {
+	hasFlag := message.IsHomeUnreachable || message.UninformedServers != 0
+	if buffer = appendMilliseconds(buffer, message.RedialSpread); message.FallbackDigest != 0 || hasFlag {
 		buffer = binary.BigEndian.AppendUint16(buffer, message.FallbackDigest)
 	}
-	if message.IsHomeUnreachable {
-		buffer = appendFlags(buffer, true)
+	if hasFlag {
+		buffer = appendFlags(buffer, message.IsHomeUnreachable)
+	}
+	if message.UninformedServers != 0 {
+		buffer = binary.AppendUvarint(buffer, uint64(message.UninformedServers))
 	}
 	return finishMessage(buffer, start, StatusType)
 }
@@ -134,6 +140,9 @@ func ParseStatus(body []byte) (Status, error) {
 		message.FallbackDigest = reader.ReadUint16()
 	}
 	message.IsHomeUnreachable = reader.GetRemainingBytes() > 0 && reader.ReadBool()
+	if reader.GetRemainingBytes() > 0 {
+		message.UninformedServers = UninformedServers(reader.ReadUvarint())
+	}
 	if !message.Layout.IsValid() {
 		return Status{}, fmt.Errorf("parse status: stripe layout is %+v, expected both counts positive and at most %d stripes", message.Layout, stripe.MaxCount)
 	}

@@ -51,6 +51,7 @@ const (
 	ConsumerListType
 	TimelineType
 	PaddingType
+	UninformedServersType
 )
 
 const (

@@ -16,7 +16,7 @@ const returnDuration, returnSpread = 10 * time.Second, 5 * time.Second
 
 // GuestKeeper is the Keeper of a guest region's cells on a server of its fallback region. It publishes tables in the indices of
 // deployment.GetAttendeeRegion: its own after the loss of that region, and otherwise that region's, from stableDuration after
-// its return. A coordinator that is heard here may be unreachable for attendees, so the cells always admit those who come.
+// its return, or at once if it is distant. A coordinator that is heard here may be unreachable for attendees, so the cells always admit those who come.
 type GuestKeeper struct {
 	*Keeper
 	home         *deployment.Region
@@ -27,6 +27,8 @@ type GuestKeeper struct {
 	homeTable, localTable, publishedTable *Table
 	// lossTime is the last tick at which the guest region had no coordinator, or 0.
 	homeTime, lossTime clock.Instant
+	// IsDistant is true if media that crosses the link to the guest region twice may miss its deadline. The owner sets it.
+	IsDistant bool
 }
 
 // NewGuestKeeper returns the keeper for the attendees of home. It calls publishTable instead of config.PublishTable.
@@ -73,12 +75,16 @@ func (guest *GuestKeeper) HandleTick(now clock.Instant, isAvailable, hasAllSpeak
 		guest.lossTime = now
 	}
 	var table *Table
+	returnDelay := stableDuration
+	if guest.IsDistant {
+		returnDelay = partnerTimeout
+	}
 	switch sinceLoss := now.Sub(guest.lossTime); {
 	case guest.lossTime == 0:
 	case sinceLoss < partnerTimeout || guest.localTable == nil:
 		table = guest.localTable
-	case sinceLoss < stableDuration+returnDuration:
-		table = guest.planReturn(sinceLoss - stableDuration)
+	case sinceLoss < returnDelay+returnDuration:
+		table = guest.planReturn(sinceLoss - returnDelay)
 	}
 	if table != nil && guest.lossTime > guest.homeTime && !hasAllSpeakers {
 		table = table.clone()

@@ -38,11 +38,12 @@ type cellState struct {
 	handleResume func(freezeTime clock.Instant)
 	tickCount    int
 
-	region     clock.Region
-	control    *control.Snapshot
-	subnets    subnetResolver
-	health     wire.Health
-	isDraining bool
+	region            clock.Region
+	control           *control.Snapshot
+	subnets           subnetResolver
+	health            wire.Health
+	isDraining        bool
+	uninformedServers wire.UninformedServers
 
 	clients   clientSet
 	sender    *peerlink.Sender

@@ -13,7 +13,7 @@ func (cell *Cell) sendStatus(attendee *client, ping wire.Ping) {
 	attendee.lastStatus, attendee.isServerFed = cell.now, ping.IsServerFed
 	status := wire.Status{PingTime: ping.SendTime, RegionTime: cell.region.ToRegionTime(cell.now), ClockID: cell.region.ID, Layout: cell.store.Layout}
 	status.HasSpareBudget, status.Health, status.FallbackDigest = cell.tracker.HasSpareBudget(), cell.health, cell.fallbackDigest
-	status.IsHomeUnreachable = cell.assigner.table != nil && cell.assigner.table.IsHomeUnreachable
+	status.IsHomeUnreachable, status.UninformedServers = cell.assigner.table != nil && cell.assigner.table.IsHomeUnreachable, cell.uninformedServers
 	switch {
 	case attendee.isRevoked:
 		status.Standing = wire.RemovedStanding

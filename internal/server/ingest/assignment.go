@@ -7,8 +7,11 @@ import (
 
 func (machine *Machine) newAssignmentKeeper(now clock.Instant) *assignment.Keeper {
 	config := &machine.config
+	// The cells for guest regions are not its own attendees' to use.
+	region := *config.Deployment.GetAttendeeRegion(int(config.ID.Region))
+	region.Servers = region.Servers[:len(config.Deployment.Regions[config.ID.Region].Servers)]
 	return assignment.NewKeeper(now, assignment.Config{
-		Region: &config.Deployment.Regions[config.ID.Region], ServerIndex: int(config.ID.Index), CoreCount: config.CoreCount,
+		Region: &region, ServerIndex: int(config.ID.Index), CoreCount: config.CoreCount,
 		Settings: config.Settings.Cells, PublishTable: config.Cells.PublishAssignments, Logger: machine.env.Logger, SendToPartner: machine.sendToFallbackRegion,
 		BroadcastAnnouncement: func(message []byte) {
 			machine.links.BroadcastMessage(machine.links.GetSiblings(), machine.buildMessage(assignmentType, message))

@@ -3,6 +3,7 @@ package ingest
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/meshrelay/internal/base/binenc"
 	"example.com/meshrelay/internal/base/clock"
@@ -71,6 +72,18 @@ func (machine *Machine) handleGuestMessage(now clock.Instant, peer *backbone.Pee
 	default:
 		return fmt.Errorf("message for guest region %d from region %d has type %d, expected the same fallback_region on both servers", region, peer.ID.Region, messageType)
 	}
+}
+
+// isDistant reports whether a round trip to region takes over a third of the playout delay. The paths of speakers and attendees to
+// their servers, and the hops between attendees, need the rest.
+func (machine *Machine) isDistant(region uint8) bool {
+	var shortest time.Duration
+	for _, peer := range machine.links.GetRegionPeers(region) {
+		if roundTrip := peer.Clock.GetMinRoundTrip(); roundTrip > 0 && (shortest == 0 || roundTrip < shortest) {
+			shortest = roundTrip
+		}
+	}
+	return shortest > machine.config.Settings.Playout.Delay/3
 }
 
 // listServedGuestRegions returns the names of the guest regions that have no available server.

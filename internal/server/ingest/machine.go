@@ -66,6 +66,8 @@ type Config struct {
 	FindGuestSigner auth.GuestSignerLookup
 	// PublishSources passes each change to the cells. It may be nil.
 	PublishSources func(sources owed.Sources)
+	// PublishUninformedServers passes each change of the servers that may lack an off-air command. It may be nil.
+	PublishUninformedServers func(servers []deployment.ServerID)
 	// Pool is the egress account that the cells draw from.
 	Pool   *egress.Pool
 	Guests []GuestConfig
@@ -100,6 +102,7 @@ type Machine struct {
 	availability availabilityState
 	resume       resumeState
 	gates        stageGates
+	uninformed   uninformedState
 	history      historyState
 	gossip       gossipState
 	connections  []*connection
@@ -227,11 +230,13 @@ func (machine *Machine) handleTick(now clock.Instant) {
 	machine.updateConnections(now)
 	machine.updateHistory(now)
 	machine.updateSources(now)
+	machine.updateUninformedServers(now)
 	machine.updateAvailability(now)
 	machine.reportSlowStart(now)
 	isAvailable := machine.availability.value != Unavailable && !machine.isDraining
 	machine.assignments.HandleTick(now, isAvailable)
 	for _, guest := range machine.guests {
+		guest.assignments.IsDistant = machine.isDistant(guest.Region)
 		guest.assignments.HandleTick(now, isAvailable, machine.hasAllSpeakers(now, guest.Region))
 	}
 	machine.updateEgress(now)
@@ -262,6 +267,7 @@ func (machine *Machine) applyControl(now clock.Instant) {
 	}
 	machine.snapshot, machine.speakers = snapshot, snapshot.GetSpeakers()
 	machine.updateGates(now)
+	machine.updateUninformedServers(now)
 	machine.updateHistory(now)
 	machine.layout.SetControl(now, snapshot)
 	if previous != nil && previous.Phase == control.Waiting && snapshot.Phase == control.Live {

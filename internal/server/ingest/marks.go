@@ -95,6 +95,7 @@ func (machine *Machine) updateGates(now clock.Instant) {
 	}
 	entries := machine.replica.GetEntriesFrom(gates.entryCount)
 	gates.entryCount += len(entries)
+	machine.uninformed.addEntries(entries)
 	gates.updateUnboundSubjects(machine.speakers, entries)
 	for _, entry := range entries {
 		if entry.Kind == control.MoveBackstage {

@@ -136,6 +136,9 @@ func (machine *Machine) updateConnections(now clock.Instant) {
 		if speaker.link.IsEstablished() && now.Sub(speaker.messageTime) < connectionTimeout && !machine.snapshot.IsRemoved(speaker.claims.Subject) && !machine.isExpiringGuest(speaker.claims, 0) {
 			return false
 		}
+		if speaker.link.IsEstablished() && machine.snapshot.IsRemoved(speaker.claims.Subject) {
+			machine.sendFeedback(now, speaker) // It would otherwise take the silence for a failure, and find a server that lacks the removal.
+		}
 		machine.table.Close(speaker.link)
 		machine.env.Logger.Info("speaker disconnected", "speaker", speaker.claims.Speaker)
 		return true
@@ -296,7 +299,7 @@ func (machine *Machine) sendFeedback(now clock.Instant, speaker *connection) {
 		Receipts: speaker.receipts, SendTime: now, UnixNanoseconds: machine.env.GetWallTime().UnixNano(), ActiveSpeaker: machine.layout.GetActiveSpeaker(),
 		ReachableRegionCount: uint8(machine.links.GetReachableRegionCount(now)), IsDraining: machine.isDraining,
 		Stage: machine.getConnectionState(speaker), ControlVersion: machine.snapshot.Version,
-		IsActiveHeld: machine.layout.IsActiveHeld(), HasThumbnail: machine.layout.HasThumbnail(id),
+		IsActiveHeld: machine.layout.IsActiveHeld(), HasThumbnail: machine.layout.HasThumbnail(id), IsRemoved: machine.snapshot.IsRemoved(speaker.claims.Subject),
 	}
 	machine.describeRestriction(speaker, &feedback)
 	if source := machine.relay.GetSource(id); source != nil {

@@ -24,12 +24,12 @@ func (trial *Trial) listAccessOutages() (outages []checker.AccessOutage) {
 		isBlocked := fault.Kind.blocksAccess()
 		switch role, index := run.LocateHost(fault.Host); role {
 		case link.Server:
-			outage.Region = int(run.Servers[index].Region)
-			isBlocked = trial.areAllServersFaulty(outage.Region, fault.Start)
+			outage.Role, outage.Index = checker.RoleServer, int(run.Servers[index].Region)
+			isBlocked = trial.areAllServersFaulty(outage.Index, fault.Start)
 		case link.Speaker:
-			outage.Region = run.Speakers[index].Region
+			outage.Role, outage.Index = checker.RoleSpeaker, index
 		default:
-			outage.Region = run.Attendees[index].Region
+			outage.Role, outage.Index = checker.RoleAttendee, index
 		}
 		if isBlocked {
 			outages = append(outages, outage)

@@ -12,10 +12,11 @@ const (
 	// FirstOutageSeed is the first seed that draws fallback regions, firewalled offices and the faults of addOutages. Lower seeds keep the
 	// trials that tests replay.
 	FirstOutageSeed = 6_000_000
+	// FirstDistantFallbackSeed is the first seed whose fallback region can be further away than nearFallbackDelay, one way. Lower seeds
+	// keep the trials that tests replay.
+	FirstDistantFallbackSeed, nearFallbackDelay = 8_000_000, 70 * time.Millisecond
 	// settledUptime exceeds the 20 s after a start in which a fallback region treats its guest region as returning.
 	settledUptime = 24 * time.Second
-	// maxFallbackDelay is the one-way delay to a fallback region, which must be on the same continent.
-	maxFallbackDelay = 70 * time.Millisecond
 )
 
 // addFallbackRegionsAndOffices gives two thirds of the meetings with several regions one fallback region or a cycle of them, mostly
@@ -27,7 +28,9 @@ func (meeting *Meeting) addFallbackRegionsAndOffices(random *rand.Rand) {
 			regions[index].FallbackRegion = fmt.Sprint("region", (index+1)%len(regions))
 		}
 		meeting.Uptime = selectIf(random.IntN(4) > 0, settledUptime)
-		meeting.Warmup, meeting.BackboneDelay = meeting.Warmup+meeting.Uptime, min(meeting.BackboneDelay, maxFallbackDelay)
+		if meeting.Warmup += meeting.Uptime; meeting.Seed < FirstDistantFallbackSeed {
+			meeting.BackboneDelay = min(meeting.BackboneDelay, nearFallbackDelay)
+		}
 	}
 	regions[0].HasFirewalledOffices = !regions[0].IsOverloaded && random.IntN(3) == 0
 }

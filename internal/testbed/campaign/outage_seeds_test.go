@@ -46,7 +46,7 @@ func TestExportIsCompleteAfterARestoreOfABackupFromBeforeASpeakersReturn(t *test
 
 func TestFallbackRegionStopsPlayingAtAnEndInTheHomeRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage2", `problems\n  off_air_played: count is \d; .* after end_meeting at 16s\nexpected none$`), 6100021)
+	checkSeedsPass(t, 6100021, 6100126, 6100134, 6100153)
 }
 
 func TestRestoreOfAFallbackRegionLosesOnlyWhatItSavedAfterTheBackup(t *testing.T) {

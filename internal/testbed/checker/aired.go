@@ -34,23 +34,31 @@ func (set slotSet) addSet(other slotSet) slotSet {
 	return set
 }
 
+func mergeSlotSets[Key comparable](sets, others map[Key]slotSet) {
+	for key, slots := range others {
+		sets[key] = sets[key].addSet(slots)
+	}
+}
+
 func (attendee *Attendee) noteAiredFrame(frame *verifiedFrame, channels media.ChannelSet) {
 	if !attendee.shard.meeting.config.HasCommands {
 		return
 	}
 	attendee.record.LastCapture = max(attendee.record.LastCapture, frame.captureTime)
 	key := airedKey{Region: attendee.record.Host.Region, Speaker: frame.stream.Speaker, Kind: frame.stream.Kind}
-	attendee.shard.summary.addAiredSlot(key, int(frame.Frame.Index))
+	summary, index := attendee.shard.summary, int(frame.Frame.Index)
+	addSlot(summary.Aired, key, index)
+	addSlot(summary.Served, servedKey{key, attendee.primary.getServingRegions(attendee.shard.getTime(), frame.captureTime)}, index)
 	if key.IsFallback = key.Kind == media.ThumbnailVideo && channels&media.FallbackChannel != 0; key.IsFallback {
-		attendee.shard.summary.addAiredSlot(key, int(frame.Frame.Index))
+		addSlot(summary.Aired, key, index)
 	}
 }
 
-func (summary *Summary) addAiredSlot(key airedKey, index int) {
-	slots := summary.Aired[key]
+func addSlot[Key comparable](sets map[Key]slotSet, key Key, index int) {
+	slots := sets[key]
 	if len(slots) <= index/64 {
 		slots = extendSlice(slots, index/64+1)
-		summary.Aired[key] = slots
+		sets[key] = slots
 	}
 	slots[index/64] |= 1 << (index % 64)
 }
@@ -67,24 +75,32 @@ func (evaluation *evaluation) isEnforced(command *Command, region int, captureTi
 	})
 }
 
-// checkAiredFrames checks that nobody played a frame that the speaker's region or their own knew to be off air.
+// checkAiredFrames checks that nobody played a frame that the speaker, the region of its server or that of their own knew to be off air.
 func (evaluation *evaluation) checkAiredFrames() {
 	meeting, summary := evaluation.meeting, evaluation.summary
-	for key, slots := range summary.Aired {
-		if key.IsFallback {
-			continue
-		}
+	for served, slots := range summary.Served {
+		key := served.Aired
 		for _, restriction := range evaluation.listRestrictions(key.Speaker, key.Kind) {
 			for index := range 64 * len(slots) {
 				captureTime := meeting.getCaptureTime(key.Speaker, key.Kind, uint32(index))
 				if !slots.hasSlot(index) || captureTime >= restriction.getEndTime() {
 					continue
 				}
-				if restriction.command == nil || evaluation.isEnforced(restriction.command, int(key.Region), captureTime) ||
-					evaluation.isEnforced(restriction.command, meeting.getSpeakerRegion(key.Speaker), captureTime) {
-					summary.Violations.addViolation(OffAirPlayed, captureTime, label("region "+meeting.scenario.Regions[key.Region].Name),
-						"played %v of speaker %d, which is off air after %v", key.Kind, key.Speaker-1, restriction)
+				var informed string
+				switch command := restriction.command; {
+				case command == nil:
+					informed = "every server"
+				case captureTime <= command.Time:
+					continue
+				case evaluation.isEnforcedAtSource(command, noticeKey{key.Speaker, key.Kind}, uint32(index)):
+					informed = "the speaker or its server"
+				case evaluation.isEnforcedByAll(command, int(key.Region), served.Regions, captureTime):
+					informed = "the attendee's server"
+				default:
+					continue
 				}
+				summary.Violations.addViolation(OffAirPlayed, captureTime, label("region "+meeting.scenario.Regions[key.Region].Name),
+					"played %v of speaker %d, which %s knew to be off air after %v", key.Kind, key.Speaker-1, informed, restriction)
 			}
 		}
 	}

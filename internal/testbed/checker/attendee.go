@@ -59,6 +59,8 @@ type Attendee struct {
 	positions [][media.KindCount]playoutPosition
 	window    slotWindow
 	screen    screen
+	// primary is known only from decoded packets.
+	primary primaryHistory
 	// owedFrom is the earliest capture time that is owed, and plan.Never during an exemption.
 	owedFrom time.Duration
 	// audioGap is the length of the current run of slots with missed audio, and audioGapStart the capture time of its first.

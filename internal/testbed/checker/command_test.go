@@ -63,9 +63,13 @@ func getSpeakerHost(index int) checker.Host {
 
 func newCommandHistory(t *testing.T) *commandHistory {
 	t.Helper()
-	run := newPlan()
+	return newCommandHistoryOfPlan(t, newPlan(), false)
+}
+
+func newCommandHistoryOfPlan(t *testing.T, run *plan.Plan, decodesPackets bool) *commandHistory {
+	t.Helper()
 	run.Scenario.GoLiveAt = new(goLiveTime - warmup)
-	h := &commandHistory{history: newHistory(t, run, false), isPlayed: isOnAir, isInFile: isOnAir, isInProgramme: isOnAir}
+	h := &commandHistory{history: newHistory(t, run, decodesPackets), isPlayed: isOnAir, isInFile: isOnAir, isInProgramme: isOnAir}
 	for index := range speakerCount {
 		h.addCommand(control.MoveOnStage, getSpeakerHost(index), time.Second)
 	}

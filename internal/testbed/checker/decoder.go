@@ -87,6 +87,9 @@ func (decoder *packetDecoder) decodeSentPacket(from, to Host, wireBytes int, pac
 			decoder.shard.getCurrentSecond(from)[rescueRequests] += requestCount
 			decoder.countStarving(from)
 		}
+		decoder.shard.NoteMessageToServer(from, to, packet)
+	case from.Role == RoleSpeaker && decoder.shard.meeting.canChangeServingRegion(from):
+		decoder.trackLiveChunk(from, to, packet)
 	case from.Role == RoleServer && to.Role == RoleAttendee:
 		decoder.decodeEgressPacket(to, wireBytes, packet)
 	case from.Role == RoleServer && to.Role == RoleServer && from.Region != to.Region:
@@ -155,6 +158,11 @@ func (decoder *packetDecoder) decodeArrivedPacket(from, to Host, packet []byte) 
 		decoder.getServer(to).noteArrivedPacket(decoder.shard.getTime(), from, packet)
 	case from.Role == RoleServer && to.Role == RoleAttendee:
 		decoder.trackLeases(from, to, packet)
+		if decoder.shard.meeting.canChangeServingRegion(to) {
+			decoder.trackPrimaryAnswer(from, to, packet)
+		}
+	case to.Role == RoleSpeaker && from.Region == to.Region && decoder.shard.meeting.canChangeServingRegion(to):
+		decoder.trackOffAirNotice(to, packet)
 	case from.Role == RoleAttendee && to.Role == RoleAttendee:
 		if requestCount := countRequests(packet); requestCount > 0 {
 			decoder.lastRequest.from, decoder.lastRequest.to, decoder.lastRequest.unansweredCount = from.Index, to.Index, requestCount

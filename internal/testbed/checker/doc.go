@@ -73,13 +73,14 @@
 //     payload exceed 15% of its first copies plus 100 kbit/s. Sockets: direction whose wire bytes exceed 1.35 times the
 //     payload published in its source region plus 200 kbit/s.
 //   - cross_region_peer: Packet between an attendee and a host in another region. Servers of its fallback region are
-//     exempt from the loss of its own until 30 s after the first returns.
+//     exempt from the time when that attendee loses all its own until 30 s after it can reach one again.
 //   - audio_stall: Measured second, from the tenth in a row, in which a region plays under 90% of the audio that is
 //     owed and due. A second does not count if no server of the region works and has caught up. A restarted server
 //     catches up from a sibling that has, or when all its siblings work.
 //   - off_air_played: Played frame that its speaker marked as off air, that was captured before going live or coming on
 //     stage, or that was captured after every server of the speaker's or the attendee's region had a command that takes
-//     it off air.
+//     it off air. With a fallback region, the attendee's region is that of its primary server, or both while that does not
+//     answer. The speaker's is where it sent the frame, if it had lost its own region and had not been told of the command.
 //   - off_air_exported: Frame in a playable file that its speaker marked, or that was captured while an off-air command
 //     was in force. There is no tolerance, and a pending command counts unless every copy of it was lost.
 //   - on_air_not_exported: Saved, decodable frame that is in none of its speaker's files, although it was on air. Also

@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -12,10 +14,17 @@ import (
 // fallbackGrace is the time after the return of a region's servers in which its attendees may still use the fallback region.
 const fallbackGrace = 30 * time.Second
 
-// AccessOutage is a period in which a fault keeps participants of the region at index Region from all its servers, although one may work.
+// AccessOutage is a period in which a fault keeps a participant from all servers of its region, although one may work.
 type AccessOutage struct {
 	Period
-	Region int
+	// Role and Index select an attendee or a speaker of the plan. With RoleServer, Index is a region whose servers are all unreachable.
+	Role  Role
+	Index int
+}
+
+// NoteAccessOutages permits the affected participants to use their fallback region.
+func (shard *Shard) NoteAccessOutages(outages ...AccessOutage) {
+	shard.summary.AccessOutages = append(shard.summary.AccessOutages, outages...)
 }
 
 // ownServers has the results of findServerIndex for a region's own servers.
@@ -40,16 +49,15 @@ func (shard *Shard) noteCrossRegionPacket(now time.Duration, from, to Host, wire
 		shard.summary.Violations.addViolation(CrossRegionPeer, now, from, "sent %d bytes to %v", wireBytes, to)
 		return
 	}
-	sums, tick := shard.getGroup(attendee), shard.meeting.getTick(now)
-	sums.FallbackTicks = extendSlice(sums.FallbackTicks, tick+1)
-	sums.FallbackTicks[tick]++
+	addSlot(shard.summary.FallbackTicks, attendee, shard.meeting.getTick(now))
 }
 
-// listFallbackPeriods returns the times from each loss of all servers of region until fallbackGrace after the first has returned,
-// and its Config.AccessOutages with the same grace.
-func (evaluation *evaluation) listFallbackPeriods(region int) (periods []Period) {
-	for _, outage := range evaluation.meeting.config.AccessOutages {
-		if outage.Region == region {
+// listFallbackPeriods returns the times from each loss of all servers of the region of participant until fallbackGrace after the first
+// has returned, and the participant's access outages with the same grace.
+func (evaluation *evaluation) listFallbackPeriods(participant Host) (periods []Period) {
+	region := int(participant.Region)
+	for _, outage := range evaluation.summary.AccessOutages {
+		if outage.Role == RoleServer && outage.Index == region || outage.Role == participant.Role && outage.Index == int(participant.Index) {
 			periods = append(periods, Period{outage.Start, outage.End + fallbackGrace})
 		}
 	}
@@ -69,24 +77,20 @@ func (evaluation *evaluation) listFallbackPeriods(region int) (periods []Period)
 	return periods
 }
 
-// checkFallbackPackets counts one violation for each tick outside those periods in which a region's attendees used its fallback region.
+// checkFallbackPackets counts one violation for each tick and region in which an attendee used its fallback region outside those periods.
 func (evaluation *evaluation) checkFallbackPackets() {
-	meeting := evaluation.meeting
-	for region := range meeting.scenario.Regions {
-		var packetCounts []int64
-		for key, sums := range evaluation.summary.Groups {
-			if int(key.Region) == region {
-				packetCounts = addSlices(packetCounts, sums.FallbackTicks)
-			}
-		}
-		periods := evaluation.listFallbackPeriods(region)
-		for tick, packetCount := range packetCounts {
+	meeting, summary := evaluation.meeting, evaluation.summary
+	isReported := map[[2]int]bool{}
+	for _, attendee := range slices.SortedFunc(maps.Keys(summary.FallbackTicks), func(a, b Host) int { return cmp.Compare(a.Index, b.Index) }) {
+		ticks, periods := summary.FallbackTicks[attendee], evaluation.listFallbackPeriods(attendee)
+		for tick := range 64 * len(ticks) {
 			containsTick := func(period Period) bool {
 				return meeting.getTick(period.Start) <= tick && tick <= meeting.getTick(period.End-1)
 			}
-			if packetCount > 0 && !slices.ContainsFunc(periods, containsTick) {
-				evaluation.summary.Violations.addViolation(CrossRegionPeer, meeting.origin+time.Duration(tick)*tickDuration, label("region "+meeting.scenario.Regions[region].Name),
-					"exchanged %d packets with its fallback region, expected none except from the loss of its servers until %v after their return", packetCount, fallbackGrace)
+			if key := [2]int{int(attendee.Region), tick}; ticks.hasSlot(tick) && !isReported[key] && !slices.ContainsFunc(periods, containsTick) {
+				isReported[key] = true
+				summary.Violations.addViolation(CrossRegionPeer, meeting.origin+time.Duration(tick)*tickDuration, attendee,
+					"exchanged packets with its fallback region, expected none except from the loss of its servers until %v after their return", fallbackGrace)
 			}
 		}
 	}
@@ -98,7 +102,8 @@ func (evaluation *evaluation) newFallbackCopyTest(key direction, stream media.St
 	meeting := evaluation.meeting
 	region := meeting.getSpeakerRegion(stream.Speaker)
 	_, isFallback := meeting.findServerIndex(region, deployment.ServerID{Region: key.From})
-	periods, ownLog := evaluation.listFallbackPeriods(region), evaluation.summary.Backbone[direction{uint8(region), key.To}]
+	periods := evaluation.listFallbackPeriods(Host{Role: RoleSpeaker, Region: uint8(region), Index: int32(stream.Speaker) - 1})
+	ownLog := evaluation.summary.Backbone[direction{uint8(region), key.To}]
 	return func(counter int) bool {
 		if !isFallback || ownLog != nil && counter < len(ownLog.Streams[stream]) && ownLog.Streams[stream][counter].UnaskedCount > 0 {
 			return false

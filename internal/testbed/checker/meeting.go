@@ -51,9 +51,6 @@ type SourceOutage struct {
 type Config struct {
 	Plan          *plan.Plan
 	SourceOutages []SourceOutage
-	// AccessOutages permit the use of a fallback region.
-	// They may then use their fallback region.
-	AccessOutages []AccessOutage
 	// StartsWaiting is true if the meeting begins before it is live, with every speaker backstage. HasCommands is true
 	// if the driver calls Shard.NoteCommands.
 	StartsWaiting, HasCommands bool

@@ -25,6 +25,8 @@ type sentChunk struct {
 	Checksum uint32
 	// AcknowledgedBy has the indices that Meeting.findServerIndex returns.
 	AcknowledgedBy deployment.ServerSet
+	// SentTo has the regions to which the speaker sent it live. It is 0 unless Meeting.canChangeServingRegion is true.
+	SentTo servingRegions
 	// IsMarked is true if the speaker marked the chunk as off air.
 	IsSaved, IsMarked bool
 }

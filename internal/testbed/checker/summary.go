@@ -14,7 +14,7 @@ import (
 )
 
 // summaryVersion changes with every change to the fields of Summary or their meaning.
-const summaryVersion = 6
+const summaryVersion = 7
 
 // The counters of one second. Frames count at their capture time and bytes when they are sent or played.
 const (
@@ -76,9 +76,7 @@ type groupKey struct {
 type group struct {
 	Seconds                     []counters
 	EgressTicks, DeliveredTicks []int64
-	// FallbackTicks counts the packets to and from servers of the fallback region. It ends at the last one.
-	FallbackTicks []int64
-	Histograms    [histogramCount]histogram
+	Histograms                  [histogramCount]histogram
 }
 
 func (meeting *Meeting) newGroup() *group {
@@ -92,7 +90,6 @@ func (sums *group) mergeGroup(other *group) {
 		sums.Seconds[second].addCounters(&other.Seconds[second])
 	}
 	sums.EgressTicks, sums.DeliveredTicks = addSlices(sums.EgressTicks, other.EgressTicks), addSlices(sums.DeliveredTicks, other.DeliveredTicks)
-	sums.FallbackTicks = addSlices(sums.FallbackTicks, other.FallbackTicks)
 	for index := range sums.Histograms {
 		sums.Histograms[index] = addSlices(sums.Histograms[index], other.Histograms[index])
 	}
@@ -129,9 +126,16 @@ type Summary struct {
 	Sent     map[media.StreamID]*streamLog
 	Recorded map[media.StreamID][]recordedChunk
 	// Aired has the slots that each region's attendees played, if the run has commands.
-	Aired     map[airedKey]slotSet
-	Commands  []Command
-	Deletions []Deletion
+	Aired map[airedKey]slotSet
+	// Served has the same slots by the region of the attendee's primary server.
+	Served map[servedKey]slotSet
+	// OffAirNotices has the times at which a server of its home region told a speaker that it was off air.
+	OffAirNotices map[noticeKey][]time.Duration
+	// FallbackTicks has the ticks with a packet between an attendee and a server of its fallback region.
+	FallbackTicks map[Host]slotSet
+	AccessOutages []AccessOutage
+	Commands      []Command
+	Deletions     []Deletion
 	// Export is nil if the driver does not report one.
 	Export *Export
 	// SiteIngressBytes and SpeakerBytes cover the measured time, and Backbone the whole run.
@@ -153,7 +157,7 @@ func NewSummary() *Summary {
 	return &Summary{
 		Groups: map[groupKey]*group{}, Played: map[media.StreamID]playedFrames{}, Sent: map[media.StreamID]*streamLog{},
 		Recorded: map[media.StreamID][]recordedChunk{}, SiteIngressBytes: map[int]int64{}, Backbone: map[direction]*backboneLog{},
-		Aired: map[airedKey]slotSet{},
+		Aired: map[airedKey]slotSet{}, Served: map[servedKey]slotSet{}, OffAirNotices: map[noticeKey][]time.Duration{}, FallbackTicks: map[Host]slotSet{},
 	}
 }
 
@@ -181,9 +185,13 @@ func (summary *Summary) Merge(other *Summary) {
 			}
 		}
 	}
-	for key, slots := range other.Aired {
-		summary.Aired[key] = summary.Aired[key].addSet(slots)
+	mergeSlotSets(summary.Aired, other.Aired)
+	mergeSlotSets(summary.Served, other.Served)
+	mergeSlotSets(summary.FallbackTicks, other.FallbackTicks)
+	for key, times := range other.OffAirNotices {
+		summary.OffAirNotices[key] = append(summary.OffAirNotices[key], times...)
 	}
+	summary.AccessOutages = append(summary.AccessOutages, other.AccessOutages...)
 	summary.Commands, summary.Deletions = append(summary.Commands, other.Commands...), append(summary.Deletions, other.Deletions...)
 	summary.Export = cmp.Or(summary.Export, other.Export)
 	for site, byteCount := range other.SiteIngressBytes {

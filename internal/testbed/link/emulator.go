@@ -34,7 +34,7 @@ type Transfer struct {
 
 // Observer counts at the links of one Emulator.
 type Observer interface {
-	// NoteMessageWritten reports a message that a server's program passes to its host. On TCP it can
+	// NoteMessageWritten reports a message that a server's program passes to its host, or any program to a TCP connection. There it can
 	// wait for the window long before NotePacketSent.
 	NoteMessageWritten(now time.Duration, transfer *Transfer)
 	// NotePacketSent reports a packet that a host offers to its uplink, before any loss.
@@ -118,7 +118,7 @@ func (emulator *Emulator) describePacket(host *Host, packet *Packet, hasData boo
 }
 
 func (emulator *Emulator) noteMessageWritten(now time.Duration, host *Host, packet *Packet) {
-	if host.info.Role == Server {
+	if host.info.Role == Server || packet.kind == segmentKind {
 		emulator.observer.NoteMessageWritten(now, emulator.describePacket(host, packet, true))
 	}
 }

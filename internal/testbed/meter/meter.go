@@ -65,6 +65,8 @@ func (table *Table) NewObserver(shard *checker.Shard) *Observer {
 func (observer *Observer) NoteMessageWritten(_ time.Duration, transfer *link.Transfer) {
 	if transfer.To.Role == link.Attendee {
 		observer.shard.NoteMessageWritten(observer.table.convertHost(&transfer.From), observer.table.convertHost(&transfer.To), transfer.Data)
+	} else if transfer.From.Role == link.Attendee {
+		observer.shard.NoteMessageToServer(observer.table.convertHost(&transfer.From), observer.table.convertHost(&transfer.To), transfer.Data)
 	}
 }
 

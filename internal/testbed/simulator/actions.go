@@ -3,6 +3,7 @@ package simulator
 import (
 	"time"
 
+	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/scenario"
 	"example.com/meshrelay/internal/testbed/script"
@@ -18,6 +19,7 @@ func (simulation *Simulation) scheduleScript(step time.Duration) {
 	var advanceScript func(now time.Duration)
 	advanceScript = func(now time.Duration) {
 		for _, action := range actions.Advance(now + step - 1) {
+			simulation.noteAccessOutage(action)
 			if action.Kind == script.SetAccess || action.Host == script.NoHost {
 				simulation.engine.ScheduleAction(action.At, func(now time.Duration) { action.ApplyToLinks(now, simulation.network) })
 				continue
@@ -28,6 +30,18 @@ func (simulation *Simulation) scheduleScript(step time.Duration) {
 		simulation.engine.ScheduleAction(now+step, advanceScript)
 	}
 	simulation.engine.ScheduleAction(0, advanceScript)
+}
+
+func (simulation *Simulation) noteAccessOutage(action script.Action) {
+	run, blocksAccess := simulation.options.Plan, simulation.options.BlocksAccess
+	if blocksAccess == nil || action.Event == script.NoEvent || action.Host == script.NoHost {
+		return
+	}
+	event := &run.Events[action.Event]
+	if role, index := run.LocateHost(action.Host); role == link.Attendee && action.At == event.Start && blocksAccess(event.Event) {
+		outage := checker.AccessOutage{Period: checker.Period{Start: event.Start, End: event.End}, Role: checker.RoleAttendee, Index: index}
+		simulation.eventOutages = append(simulation.eventOutages, outage)
+	}
 }
 
 func (target *Node) applyAction(action script.Action) {

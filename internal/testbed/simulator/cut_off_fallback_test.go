@@ -17,9 +17,18 @@ func newCutOffFallbackOptions(t *testing.T, settings string, attendeeCount, fall
 	source := parseScenario(t, settings+settledFallbackSettings+"duration: 17s\n")
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.Regions[1].SpeakerCount = attendeeCount, 1, fallbackSpeakerCount
 	options := newOptions(source)
-	options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: source.Warmup + time.Second}}}
+	options.AccessOutages = listAccessOutages(options.Plan, time.Second, attendeeCount, 1)
 	addBackboneCut(&options)
 	return options
+}
+
+// listAccessOutages returns an outage of duration from the end of the warmup for the attendees below endIndex whose index is a multiple of stride.
+func listAccessOutages(run *plan.Plan, duration time.Duration, endIndex, stride int) (outages []checker.AccessOutage) {
+	for index := 0; index < endIndex; index += stride {
+		period := checker.Period{Start: run.Scenario.Warmup, End: run.Scenario.Warmup + duration}
+		outages = append(outages, checker.AccessOutage{Period: period, Role: checker.RoleAttendee, Index: index})
+	}
+	return outages
 }
 
 // addBackboneCut drops the packets between the servers of east and west from the end of the warmup on, and makes all speakers talk.
@@ -65,7 +74,7 @@ func TestAttendeesStayInACutOffFallbackRegionThatHasAllSpeakers(t *testing.T) {
 	runForClientsAndSeeds(t, 2, func(t *testing.T, settings string) {
 		source := parseScenario(t, settings+settledFallbackSettings+"duration: 22s\n")
 		options := newOptions(source)
-		options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: source.Warmup + 9*time.Second}}}
+		options.AccessOutages = listAccessOutages(options.Plan, 9*time.Second, len(options.Plan.Attendees), 1)
 		addBackboneCut(&options)
 		// From 8 s on the media is due, since the attendees have reached the speaker's region.
 		options.SourceOutages[0].End = source.Warmup + 8*time.Second

@@ -272,6 +272,9 @@ func (target *Node) PostTask(task func(now clock.Instant, machine any)) {
 	}
 }
 
+// ExemptAttendee ends what is owed to an attendee that no path connects to any speaker.
+func (target *Node) ExemptAttendee() { target.attendee.BeginExemption() }
+
 func (target *Node) setOutage(cause outageCause, isOn bool) {
 	if isOn {
 		target.beginOutage(cause)

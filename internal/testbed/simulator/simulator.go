@@ -49,8 +49,10 @@ type Options struct {
 	Preemptions map[link.Role]Preemption
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
 	SourceOutages []checker.SourceOutage
-	// AccessOutages is checker.Config.AccessOutages.
+	// AccessOutages tells the checker when Faults keep a participant from its servers. BlocksAccess, which may be nil, reports
+	// whether an event does that to the attendees that it selects.
 	AccessOutages []checker.AccessOutage
+	BlocksAccess  func(event scenario.Event) bool
 	// SpareSpeakers adds one host for each element, with the token of the speaker at that index and a
 	// disk of its own. Their host indexes follow the plan's, and only a Fault starts them.
 	SpareSpeakers []int
@@ -112,6 +114,8 @@ type Simulation struct {
 	producer      Producer
 	operator      Operator
 	startsWaiting bool
+	// eventOutages has those of Options.BlocksAccess.
+	eventOutages []checker.AccessOutage
 }
 
 // Run simulates a meeting and checks it. An error means that the run did not finish; violations are in
@@ -141,7 +145,6 @@ func newSimulation(options Options) (*Simulation, error) {
 	run := options.Plan
 	checkerConfig := checker.NewConfig(run)
 	checkerConfig.SourceOutages = append(checkerConfig.SourceOutages, options.SourceOutages...)
-	checkerConfig.AccessOutages = options.AccessOutages
 	checkerConfig.StartsWaiting = checkerConfig.StartsWaiting || options.StartsWaiting
 	checkerConfig.HasCommands = checkerConfig.HasCommands || options.HasCommands || options.StartsWaiting
 	meeting, err := checker.NewMeeting(checkerConfig)
@@ -247,6 +250,7 @@ func (simulation *Simulation) evaluateRun() *Outcome {
 			outcome.Warnings = append(outcome.Warnings, fmt.Sprintf("HandleTimeout left a deadline in the past %d times in role %s, expected never", count, name))
 		}
 	}
+	simulation.shards[0].checker.NoteAccessOutages(slices.Concat(simulation.options.AccessOutages, simulation.eventOutages)...)
 	simulation.producer.reportCommands(simulation.shards[0].checker)
 	for _, shard := range simulation.shards {
 		summary.Merge(shard.checker.Finish())

@@ -29,7 +29,7 @@ func simulateSplitRegion(t *testing.T, seed int, editOptions func(options *simul
 	source.Regions[0].AttendeeCount, source.Regions[0].SpeakerCount, source.AccessClasses[0].IsReceiveOnly = 40, 1, true
 	source.AccessClasses[0].NAT = scenario.NATSymmetric
 	options := newOptions(source)
-	options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: options.Plan.End}}}
+	options.AccessOutages = listAccessOutages(options.Plan, 24*time.Second, len(options.Plan.Attendees), 2)
 	addOutage(&options, 24*time.Second, func(simulation *simulator.Simulation, isActive bool) {
 		for index := 0; index < len(options.Plan.Attendees); index += 2 {
 			setHomeServersBlocked(simulation, options.Plan, index, isActive)
@@ -54,11 +54,18 @@ func TestRegionThatIsSplitBetweenItsServersAndItsFallbackRegionUsesOneFloor(t *t
 func TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff(t *testing.T) {
 	t.Parallel()
 	bug := knownbug.ExpectFailure(t, "X4", `^egress exceeded the cap for \d+ms,`)
-	result, duration := simulateSplitRegion(t, 1, addBackboneCut)
-	// The half in west cannot hear the speaker of east by any path, which the checker counts as a stall of the region.
-	const maxStallCount = 5
-	if stallCount := result.Violations[checker.AudioStall.String()]; stallCount > maxStallCount || result.CountViolations() != stallCount+result.Violations[checker.EgressCap.String()] {
-		t.Errorf("the violations are %v, expected only egress_cap and at most %d audio_stall", result.Violations, maxStallCount)
+	result, duration := simulateSplitRegion(t, 1, func(options *simulator.Options) {
+		addBackboneCut(options)
+		// No path leads from the speaker of east to the half in west.
+		options.Faults = append(options.Faults, simulator.Fault{At: options.Plan.Scenario.Warmup, Apply: func(simulation *simulator.Simulation) {
+			for _, outage := range options.AccessOutages {
+				simulation.GetNode(options.Plan.GetAttendeeHost(outage.Index)).ExemptAttendee()
+			}
+		}})
+	})
+	checkAtLeast(t, "audio_on_time of the half in east", result.Regions["east"].AudioOnTime, 0.999)
+	if result.CountViolations() != result.Violations[checker.EgressCap.String()] {
+		t.Errorf("the violations are %v, expected only egress_cap", result.Violations)
 	}
 	if duration > 0 {
 		bug.Errorf("egress exceeded the cap for %v, expected never", duration)
@@ -84,7 +91,7 @@ func TestLoneAttendeeOnEitherSideOfASplitRegionPlaysMainVideo(t *testing.T) {
 				source.Regions[0].AttendeeCount, source.Regions[1].ServerCount = size.homeCount+size.guestCount, 3
 				options := newOptions(source)
 				run := options.Plan
-				options.AccessOutages = []checker.AccessOutage{{Period: checker.Period{Start: source.Warmup, End: run.End}}}
+				options.AccessOutages = listAccessOutages(run, 24*time.Second, size.guestCount, 1)
 				addOutage(&options, 24*time.Second, func(simulation *simulator.Simulation, isActive bool) {
 					for guest := range size.guestCount {
 						setHomeServersBlocked(simulation, run, guest, isActive)

@@ -10,16 +10,14 @@ import (
 const (
 	// FirstOutageSeed is the first seed that uses addOutages. Lower seeds keep the workloads that tests and the journal name.
 	FirstOutageSeed = 1_000_000
+	// FirstDistantFallbackSeed is the first seed whose fallback region can be further away than nearFallbackDelay, one way.
+	FirstDistantFallbackSeed, nearFallbackDelay = 3_000_000, 70 * time.Millisecond
 	// settledWarmupSeconds exceeds the 20 s after a start in which a fallback region treats its guest region as returning.
 	settledWarmupSeconds = 24
-	// maxFallbackDelay is the one-way delay to a fallback region, which must be on the same continent.
-	maxFallbackDelay = 70 * time.Millisecond
 	// maxAttendeeOutageSeconds exceeds the time after which an attendee without neighbors tries its fallback region.
 	maxAttendeeOutageSeconds = 20
 	// blockedRate is that of a lost direction, in bit/s.
 	blockedRate = 1000
-	// audienceRegion is the index of the region that has the attendees.
-	audienceRegion = 0
 )
 
 // addOutages gives a third of the workloads firewalled offices, half a fallback region, and each one fault of drawOutage.
@@ -31,7 +29,9 @@ func (random generator) addOutages(workload *Workload) {
 		})
 	}
 	if workload.HasFallbackRegion = random.IntN(2) == 0; workload.HasFallbackRegion {
-		workload.WarmupSeconds, workload.BackboneDelay = max(workload.WarmupSeconds, settledWarmupSeconds), min(workload.BackboneDelay, maxFallbackDelay)
+		if workload.WarmupSeconds = max(workload.WarmupSeconds, settledWarmupSeconds); workload.Seed < FirstDistantFallbackSeed {
+			workload.BackboneDelay = min(workload.BackboneDelay, nearFallbackDelay)
+		}
 	}
 	workload.Events = append(workload.Events, random.drawOutage(workload)...)
 }

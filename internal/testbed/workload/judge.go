@@ -24,19 +24,13 @@ type Problem struct {
 	Kind, Detail string
 }
 
-// Simulate runs the workload with options, whose Plan and AccessOutages it sets, and returns its problems.
+// Simulate runs the workload with options, whose Plan and BlocksAccess it sets, and returns its problems.
 func (workload *Workload) Simulate(ctx context.Context, options simulator.Options) ([]Problem, error) {
 	source, err := scenario.Parse(fmt.Sprintf("workload-%d.yaml", workload.Seed), []byte(workload.FormatScenario()))
 	if err != nil {
 		return nil, err
 	}
-	options.Plan = plan.New(source)
-	options.AccessOutages = nil
-	for _, event := range options.Plan.Events {
-		if blocksAccess(event.Event) {
-			options.AccessOutages = append(options.AccessOutages, checker.AccessOutage{Period: checker.Period{Start: event.Start, End: event.End}, Region: audienceRegion})
-		}
-	}
+	options.Plan, options.BlocksAccess = plan.New(source), blocksAccess
 	outcome, err := simulator.Run(ctx, options)
 	if err != nil {
 		return nil, err

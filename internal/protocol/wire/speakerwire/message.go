@@ -220,6 +220,8 @@ type Feedback struct {
 	// ReachableRegionCount is the number of regions, its own included, in which the server reaches another server.
 	ReachableRegionCount uint8
 	IsDraining           bool
+	// IsRemoved is true in the last feedback to a speaker whom a producer has removed.
+	IsRemoved bool
 }
 
 // AppendFeedback appends the type and the encoding of feedback.
@@ -229,7 +231,7 @@ func AppendFeedback(buffer []byte, feedback *Feedback) []byte {
 		buffer = binary.BigEndian.AppendUint64(buffer, field)
 	}
 	buffer = binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint32(buffer, feedback.MinGeneration), uint16(feedback.ActiveSpeaker))
-	buffer = appendFlags(append(buffer, byte(feedback.Stage.Phase), feedback.ReachableRegionCount), feedback.IsDraining, feedback.IsActiveHeld, feedback.HasThumbnail)
+	buffer = appendFlags(append(buffer, byte(feedback.Stage.Phase), feedback.ReachableRegionCount), feedback.IsDraining, feedback.IsActiveHeld, feedback.HasThumbnail, feedback.IsRemoved)
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, feedback.Stage.IsOnStage), feedback.Stage.IsMuted)
 	buffer = binary.AppendUvarint(binenc.AppendBool(buffer, feedback.IsHighestEpochRunning), feedback.ControlVersion)
 	buffer = append(binary.AppendUvarint(buffer, feedback.BackstageCount), byte(len(feedback.Restrictions)))
@@ -254,7 +256,7 @@ func ParseFeedback(body []byte) (Feedback, error) {
 		MinGeneration: reader.ReadUint32(), ActiveSpeaker: media.SpeakerID(reader.ReadUint16()),
 	}
 	feedback.Stage.Phase, feedback.ReachableRegionCount = control.Phase(reader.ReadUint8()), reader.ReadUint8()
-	readFlags(&reader, &feedback.IsDraining, &feedback.IsActiveHeld, &feedback.HasThumbnail)
+	readFlags(&reader, &feedback.IsDraining, &feedback.IsActiveHeld, &feedback.HasThumbnail, &feedback.IsRemoved)
 	feedback.Stage.IsOnStage, feedback.Stage.IsMuted = reader.ReadBool(), reader.ReadBool()
 	feedback.IsHighestEpochRunning, feedback.ControlVersion = reader.ReadBool(), reader.ReadUvarint()
 	feedback.BackstageCount = reader.ReadUvarint()

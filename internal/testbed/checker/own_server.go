@@ -1,0 +1,185 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/meshrelay/internal/base/binenc"
+	"example.com/meshrelay/internal/link/session"
+	"example.com/meshrelay/internal/protocol/media"
+	"example.com/meshrelay/internal/protocol/wire"
+	"example.com/meshrelay/internal/protocol/wire/speakerwire"
+	"example.com/meshrelay/internal/testbed/plan"
+)
+
+// maxAnswerDelay exceeds the round trip between an attendee and a server of its fallback region.
+const maxAnswerDelay = 400 * time.Millisecond
+
+// servingRegions is the set of regions that had a participant's own server for one frame: its home region, its fallback region, or both.
+type servingRegions uint8
+
+const (
+	homeRegion servingRegions = 1 << iota
+	fallbackRegion
+)
+
+// servedKey selects the frames of an airedKey that attendees played while Regions served them.
+type servedKey struct {
+	Aired   airedKey
+	Regions servingRegions
+}
+
+// noticeKey selects the frames of one speaker and kind.
+type noticeKey struct {
+	Speaker media.SpeakerID
+	Kind    media.Kind
+}
+
+// primaryHistory is the region of the server that an attendee pings as its primary. That is its own server while it answers.
+type primaryHistory struct {
+	isInFallbackRegion bool
+	// pingTime is the first ping since the last packet from that region, or 0.
+	pingTime time.Duration
+	// contactStart is the first Status since the change of the region, or since a ping was overdue. It is plan.Never until then.
+	contactStart time.Duration
+}
+
+func (history *primaryHistory) isOverdue(now time.Duration) bool {
+	return history.pingTime != 0 && now-history.pingTime > maxAnswerDelay
+}
+
+// getServingRegions returns both regions unless the attendee has had an own server in one of them from captureTime until now.
+func (history *primaryHistory) getServingRegions(now, captureTime time.Duration) servingRegions {
+	switch {
+	case history.contactStart > captureTime || history.isOverdue(now):
+		return homeRegion | fallbackRegion
+	case history.isInFallbackRegion:
+		return fallbackRegion
+	}
+	return homeRegion
+}
+
+// canChangeServingRegion reports whether the on-air rule depends on the packets of participant.
+func (meeting *Meeting) canChangeServingRegion(participant Host) bool {
+	return meeting.config.HasCommands && meeting.scenario.Regions[participant.Region].FallbackRegion != nil
+}
+
+// NoteMessageToServer reports a packet that an attendee has decided to send, which TCP can hold for as long as server is unreachable.
+func (shard *Shard) NoteMessageToServer(from, server Host, packet []byte) {
+	attendee, isFallback := shard.attendees[from.Index], server.Region != from.Region
+	if attendee == nil || shard.decoder == nil || !shard.meeting.canChangeServingRegion(from) {
+		return
+	}
+	reader := readPacket(packet)
+	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
+		if messageType != wire.PingType {
+			continue
+		}
+		if ping, err := wire.ParsePing(body); err == nil && ping.IsToPrimary {
+			if attendee.primary.isInFallbackRegion != isFallback {
+				attendee.primary = primaryHistory{isInFallbackRegion: isFallback, contactStart: plan.Never}
+			}
+			attendee.primary.pingTime = cmp.Or(attendee.primary.pingTime, shard.getTime())
+		}
+	}
+}
+
+// trackPrimaryAnswer takes the arrival of a packet from server at an attendee.
+func (decoder *packetDecoder) trackPrimaryAnswer(server, to Host, packet []byte) {
+	attendee, now := decoder.shard.attendees[to.Index], decoder.shard.getTime()
+	if attendee == nil || attendee.primary.isInFallbackRegion != (server.Region != to.Region) {
+		return
+	}
+	history := &attendee.primary
+	if history.isOverdue(now) || history.contactStart == plan.Never {
+		if !containsStatus(packet) {
+			return
+		}
+		history.contactStart = now
+	}
+	history.pingTime = 0
+}
+
+func containsStatus(packet []byte) bool {
+	reader := readPacket(packet)
+	for messageType, _, isPresent := reader.ReadMessage(); isPresent; messageType, _, isPresent = reader.ReadMessage() {
+		if messageType == wire.StatusType {
+			return true
+		}
+	}
+	return false
+}
+
+// readSpeakerMessage returns the type 0 if packet is not a transport packet.
+func readSpeakerMessage(packet []byte) (messageType byte, body []byte) {
+	if plaintext, isTransport := session.PeekPlaintext(packet); isTransport && len(plaintext) > 0 {
+		return plaintext[0], plaintext[1:]
+	}
+	return 0, nil
+}
+
+// trackLiveChunk takes a packet that a speaker sends to server.
+func (decoder *packetDecoder) trackLiveChunk(speaker, server Host, packet []byte) {
+	messageType, body := readSpeakerMessage(packet)
+	if messageType == speakerwire.DuplicateType {
+		duplicate, _ := speakerwire.ParseDuplicate(body) // An invalid one has no Prefix.
+		body = duplicate.Prefix
+	} else if messageType != speakerwire.ChunkType {
+		return
+	}
+	reader := binenc.NewReader(body)
+	stream, err := media.ReadStreamID(&reader)
+	counter, log := int(reader.ReadUint32()), decoder.shard.summary.Sent[stream]
+	switch {
+	case err != nil || log == nil || counter >= len(log.Chunks):
+	case server.Region == speaker.Region:
+		log.Chunks[counter].SentTo |= homeRegion
+	default:
+		log.Chunks[counter].SentTo |= fallbackRegion
+	}
+}
+
+// trackOffAirNotice takes a packet that arrives at speaker from a server of its home region.
+func (decoder *packetDecoder) trackOffAirNotice(speaker Host, packet []byte) {
+	messageType, body := readSpeakerMessage(packet)
+	if messageType != speakerwire.FeedbackType {
+		return
+	}
+	feedback, err := speakerwire.ParseFeedback(body)
+	for kind := range media.Kind(media.KindCount) {
+		if key, notices := (noticeKey{media.SpeakerID(speaker.Index + 1), kind}), decoder.shard.summary.OffAirNotices; err == nil && feedback.Stage.GetMark(kind) != media.OnAir {
+			notices[key] = append(notices[key], decoder.shard.getTime())
+		}
+	}
+}
+
+// isEnforcedByAll is isEnforced for each of regions, which serve a participant of the region at index home.
+func (evaluation *evaluation) isEnforcedByAll(command *Command, home int, regions servingRegions, captureTime time.Duration) bool {
+	fallback := evaluation.meeting.scenario.Regions[home].FallbackRegion
+	return (regions&homeRegion == 0 || evaluation.isEnforced(command, home, captureTime)) &&
+		(regions&fallbackRegion == 0 || fallback == nil || evaluation.isEnforced(command, *fallback, captureTime))
+}
+
+// isEnforcedAtSource reports whether the speaker, or every region to which it sent the frame at index, had command at the frame's
+// capture. Its home region counts unless the speaker had lost that.
+func (evaluation *evaluation) isEnforcedAtSource(command *Command, key noticeKey, index uint32) bool {
+	meeting, summary := evaluation.meeting, evaluation.summary
+	home, captureTime := meeting.getSpeakerRegion(key.Speaker), meeting.getCaptureTime(key.Speaker, key.Kind, index)
+	var regions servingRegions
+	for stream, log := range summary.Sent {
+		if stream.Speaker != key.Speaker || stream.Kind != key.Kind {
+			continue
+		}
+		if position := slices.IndexFunc(log.Frames, func(frame numberedFrame) bool { return frame.Index == index }); position >= 0 {
+			for _, chunk := range log.getChunks(log.Frames[position]) {
+				regions |= chunk.SentTo
+			}
+		}
+	}
+	speaker := Host{Role: RoleSpeaker, Region: uint8(home), Index: int32(key.Speaker) - 1}
+	hasLostHome := slices.ContainsFunc(evaluation.listFallbackPeriods(speaker), func(period Period) bool { return period.containsTime(captureTime + PlayDeadline) })
+	wasNotified := slices.ContainsFunc(summary.OffAirNotices[key], Period{command.AppliedTimes[home], captureTime}.containsTime)
+	return regions&fallbackRegion != 0 && evaluation.isEnforcedByAll(command, home, regions, captureTime) ||
+		(regions&fallbackRegion == 0 || !hasLostHome || wasNotified) && evaluation.isEnforced(command, home, captureTime)
+}

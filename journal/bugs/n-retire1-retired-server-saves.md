@@ -41,6 +41,7 @@ that had not reopened yet, and kept its attendees. So they also fetch if their p
 
 **Test.** `TestAttendeeRequestsTheDeploymentIfItsTwoServersDisagree`.
 
-**Limit.** An attendee that loses all its other known servers before it has learned stays on the retired one.
+An attendee that lost all its other servers before it had learned stayed on the retired one, since it took the first answer. If that answer changes nothing, an agent now asks another region too,
+and takes its deployment only if that has retired a server of the answer. `TestAttendeeWithOnlyARetiredServerLearnsOfThatFromAnotherRegion` shows it. It costs a second request.
 
-`TestAttendeeWithOnlyARetiredServerLearnsOfThatFromAnotherRegion` is marked: an agent takes the first answer, and so never asks another region. No test shows the 20 s of a speaker.
+**Limit.** A page asks only its own region and its fallback region. A speaker learns at its next fetch, within 10 s, or 20 s in a deployment of one region. No test shows those.

@@ -26,6 +26,9 @@ const speakerRefreshInterval = 10 * time.Second
 // speakerRetryInterval replaces it while the speaker lacks a server, whose key may have changed. The next one reopens 5 s later.
 const speakerRetryInterval = time.Second
 
+// retirementCheckTimeout allows for a TLS handshake with another continent.
+const retirementCheckTimeout = 2 * time.Second
+
 // deploymentWatch keeps the servers of an agent's machine current.
 type deploymentWatch struct {
 	participant *Participant
@@ -86,6 +89,14 @@ func (watch *deploymentWatch) fetchSuccessor(ctx context.Context, current *confi
 	}
 	if err != nil {
 		return nil, err
+	}
+	// The answer may be that of a retired server, whose siblings are down. Other regions may lag in anything but retirements.
+	if len(otherURLs) > 0 && reflect.DeepEqual(fetched.Regions, current.Regions) {
+		checkCtx, cancel := context.WithTimeout(ctx, retirementCheckTimeout)
+		defer cancel()
+		if other, err := httpapi.TryServers(checkCtx, otherURLs, fetchCurrent); err == nil && fetched.ListsAnyServer(other.RetiredServers) {
+			fetched = other
+		}
 	}
 	source.clock.setServerURLs(fetched.GetServerURLs())
 	return fetched, nil

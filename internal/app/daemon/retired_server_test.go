@@ -11,7 +11,6 @@ import (
 	"example.com/meshrelay/internal/app/daemon"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/deployment"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -53,7 +52,7 @@ func TestAttendeeWithOnlyARetiredServerLearnsOfThatFromAnotherRegion(t *testing.
 	testutil.CheckNoError(t, err)
 	defer agent.Stop()
 	testutil.WaitUntil(t, "the attendee has changed its servers, or asked the retired server twice", func() bool { return changes.Load() > 0 || fetchCounts[0].Load() >= expectedCount })
-	if bug := knownbug.ExpectFailure(t, "n-retire1", "^the attendee changed its servers 0 times"); changes.Load() != 1 {
-		bug.Errorf("the attendee changed its servers %d times, expected 1", changes.Load())
+	if changes.Load() != 1 {
+		t.Errorf("the attendee changed its servers %d times, expected 1", changes.Load())
 	}
 }

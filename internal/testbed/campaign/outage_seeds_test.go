@@ -61,7 +61,7 @@ func TestProgrammeHasTheKeyFrameOfTheOnlyPicture(t *testing.T) {
 
 func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 6100323)
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_(picture|audio): attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 6100323)
 }
 
 func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
+	"example.com/meshrelay/internal/protocol/deployment"
 	"example.com/meshrelay/internal/protocol/wire"
 )
 
@@ -21,6 +22,9 @@ type serverSearch struct {
 	// pendingServers have not been probed in this round, and endpoints are those that have.
 	pendingServers []uint8
 	endpoints      []node.Endpoint
+	// answeredServers have answered a search since the last new session or loss of all servers. Only the first answer of each counts as contact: a server with
+	// another key answers every probe, and would keep a dead primary without end.
+	answeredServers deployment.ServerSet
 }
 
 // isSearchNeeded reports whether the attendee is trying to reach a server, and none answers.
@@ -87,13 +91,16 @@ func (attendee *Attendee) takeSearchResult(server uint8) {
 		return
 	}
 	if connection.refusedServers.Contains(server) {
-		return // Its replies would renew lastContact, and so keep a dead primary, without end.
+		return
 	}
 	if !connection.hasLinkTo(server) {
 		attendee.dropFailedServer(connection.backup)
 		connection.backup = attendee.dialServer(cell)
 	}
-	connection.lastContact = attendee.now
+	if answered := &connection.serverSearch.answeredServers; !answered.Contains(server) {
+		answered.Add(server)
+		connection.lastContact = attendee.now
+	}
 	attendee.endServerSearch()
 }
 

@@ -105,6 +105,7 @@ Each file of `decisions/` gives one problem, the options that were tried with th
 - [Runs with real browsers, up to release 1afd69d](measurements/browsers.md)
 - [The page model compared with Chromium](measurements/page-model.md)
 - [A region of pages on real machines](measurements/pages-on-machines.md)
+- [Where the time goes in the full meeting](measurements/where-the-time-goes.md)
 - [Processor and memory cost, up to release 1afd69d](measurements/processor-cost.md)
 - [Speed of refill and export, up to release 1afd69d](measurements/recording.md)
 - [Runs on real sockets, up to release 1afd69d](measurements/sockets.md)

@@ -8,6 +8,8 @@
 
 **Fix.** A server notes how many of its attendees are of each other region. Its picture counts for that region with that number. Preferring any region that has attendees was rejected: `--region` would then have no effect for one without.
 
+A note counts a guest up to 2 s after the key frame at which their picture starts (seed 7004835), so the export applies the first count that much earlier.
+
 **Cost.** A new type of history note, which a server writes only while it has such attendees. An earlier release cannot export that recording.
 
 **Test.** `TestProgrammeFollowsARegionsAttendeesToItsFallbackRegion`, and the seed in `TestProgrammeHasTheKeyFrameOfTheOnlyPicture`.

@@ -9,7 +9,7 @@ The notes only show that the command followed the first reboots by at least the 
 Wall clocks can step at a boot, so they do not decide what was on air. The promise has always excluded this, and the checker knew it only for a speaker who is out of contact.
 
 **Fix.** The checker excuses a frame if the export names it, and it lies between the restart of all servers of another region and that region's command, and all of them restart again before the speaker's region has the command.
-The relay is unchanged.
+The speaker's region is the one that saved the frame, and a server that is down at the command counts as restarting (seed 7004899). The relay is unchanged.
 
 **Cost.** None.
 

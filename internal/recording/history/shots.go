@@ -11,6 +11,9 @@ import (
 // maxAnchorError is by how much the end of a turn can pass the start of the next, since each is on its own speaker's timestamps.
 const maxAnchorError = 25 * time.Millisecond
 
+// maxGuestNoteDelay bounds the time from the key frame at which a guest's picture starts to the first note that counts that guest.
+const maxGuestNoteDelay = 2 * time.Second
+
 // Shot is a part of the programme, from Start up to End, whose picture is Stream.
 type Shot struct {
 	Stream     media.StreamID
@@ -159,5 +162,13 @@ func (timeline *Timeline) newView(author *observer, hasMainVideo map[Source]bool
 	slices.SortFunc(result.steps, func(left, right audienceStep) int {
 		return cmp.Or(cmp.Compare(left.start, right.start), cmp.Compare(right.attendeeCount, left.attendeeCount), cmp.Compare(right.guestCount, left.guestCount))
 	})
+	var arrival audienceStep
+	for index, step := range slices.Backward(result.steps) {
+		if step.guestCount > 0 {
+			arrival = step
+		} else if arrival.start-step.start <= maxGuestNoteDelay {
+			result.steps[index].guestCount = arrival.guestCount
+		}
+	}
 	return result
 }

@@ -8,6 +8,18 @@ func TestLostBackstageChunksKeepTheExportComplete(t *testing.T) {
 	checkSeedsPass(t, 7004660, 7004878)
 }
 
+// In this trial the attendees' picture in the fallback region starts before a server counts them.
+func TestProgrammeHasTheFirstPictureOfAFallbackRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7004835)
+}
+
+// In this trial a cut-off region takes the end between two reboots, while its speaker uses the fallback region.
+func TestExportNamesFramesBeforeAnEndThatNoClockDates(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7004899)
+}
+
 // In these trials a speaker marks frames as off air, since its fallback region lacks the command that put it on air.
 func TestSpeakerFollowsTheStateOfItsFallbackRegion(t *testing.T) {
 	t.Parallel()

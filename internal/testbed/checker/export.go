@@ -181,7 +181,7 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 				return captureTime >= period.Start-unnamedBoundExcess && captureTime-unnamedBoundExcess < period.End
 			})
 		}
-		if isOwed && !isExported && isWithheld && evaluation.precedesUndatedCommand(stream, captureTime) {
+		if isOwed && !isExported && isWithheld && evaluation.precedesUndatedCommand(stream, meeting.listSavingRegions(region, chunks[0])[0], captureTime) {
 			isOwed = false
 		}
 		if isOwed && !isExported {
@@ -207,10 +207,9 @@ func (evaluation *evaluation) canLoseClockReadings(stream media.StreamID, captur
 }
 
 // precedesUndatedCommand reports whether captureTime lies between the restart of all servers of another region and a command
-// that this region then issued against stream, and did not pass to the speaker's region before all its servers restarted again.
+// that this region then issued against stream, and did not pass to speakerRegion, which the speaker used, before all its servers restarted again.
 // Each start has a new clock, so only wall clocks can tell how long after the first restarts the command was issued.
-func (evaluation *evaluation) precedesUndatedCommand(stream media.StreamID, captureTime time.Duration) bool {
-	speakerRegion := evaluation.meeting.getSpeakerRegion(stream.Speaker)
+func (evaluation *evaluation) precedesUndatedCommand(stream media.StreamID, speakerRegion int, captureTime time.Duration) bool {
 	return slices.ContainsFunc(evaluation.listRestrictions(stream.Speaker, stream.Kind), func(restriction restriction) bool {
 		command := restriction.command
 		if command == nil || command.Region == speakerRegion || captureTime > command.Time {
@@ -222,11 +221,11 @@ func (evaluation *evaluation) precedesUndatedCommand(stream media.StreamID, capt
 	})
 }
 
-// findRestartOfAllServers returns the start of the shortest final part of period in which each server of region stops, or plan.Never.
+// findRestartOfAllServers returns the start of the shortest final part of period in which each server of region is down at some time, or plan.Never.
 func (evaluation *evaluation) findRestartOfAllServers(region int, period Period) time.Duration {
 	lastStops := map[uint8]time.Duration{}
 	for _, outage := range evaluation.summary.ServerOutages {
-		if outage.IsRestart && int(outage.Server.Region) == region && period.containsTime(outage.Start) {
+		if outage.IsRestart && int(outage.Server.Region) == region && outage.End > period.Start && outage.Start < period.End {
 			lastStops[outage.Server.Index] = max(lastStops[outage.Server.Index], outage.Start)
 		}
 	}

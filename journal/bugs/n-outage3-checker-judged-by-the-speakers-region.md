@@ -8,6 +8,7 @@
 In the other direction, it did not require a chunk in the export that the fallback region had saved while the speaker's own region lost two disks.
 
 **Fix.** The checker judges each chunk by the regions of which two servers acknowledged it. The relay is unchanged.
+A reviewer (a model) found that a restore then excused chunks that its backup had, as it always did in the speaker's own region. Both regions must now keep those (`TestRestoreLosesOnlyWhatItsRegionSavedAfterTheBackup`).
 
 **Not built.** The speaker could keep such chunks until its own region has them too. That would cover the loss of a whole region only for those speakers, and only while their computer keeps the spool.
 

@@ -8,8 +8,10 @@
 The notes only show that the command followed the first reboots by at least the uptime. Had those taken 1.6 s less and the second ones 1.6 s more, every file would be equal except for wall clocks, and those frames would be backstage.
 Wall clocks can step at a boot, so they do not decide what was on air. The promise has always excluded this, and the checker knew it only for a speaker who is out of contact.
 
-**Fix.** The checker excuses a frame if the export names it, and it lies between the restart of all servers of another region and that region's command, and all of them restart again before the speaker's region has the command.
-The speaker's region is the one that saved the frame, and a server that is down at the command counts as restarting (seed 7004899). The relay is unchanged.
+**Fix.** The checker excuses a frame if the export names it, and it precedes a command of another region than the one that saved it. All servers of that region must have been down at once before the frame, and again after the command,
+within one cut between the two regions. Seed 7004899 has the same cause. The relay is unchanged.
+
+A first version did not require the cut, and accepted a rolling restart. A reviewer (a model) found that.
 
 **Cost.** None.
 

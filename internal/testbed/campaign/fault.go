@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
 	"example.com/meshrelay/internal/testbed/misbehavior"
 	"example.com/meshrelay/internal/testbed/plan"
@@ -155,6 +156,11 @@ func (fault Fault) addToOptions(options *simulator.Options, index int, uptime ti
 		addAction(fault.Start/2, func(simulation *simulator.Simulation) { simulation.GetNode(fault.Host).SaveDisk(diskKey) })
 	case Corrupt, Withhold, Greedy, Overreport:
 		options.CanMisbehave = true
+	case CutBackbone, Partition:
+		if role, index := options.Plan.LocateHost(fault.Host); role == link.Server {
+			cut := checker.RegionCut{Period: checker.Period{Start: fault.Start, End: fault.End}, Region: int(options.Plan.Servers[index].Region)}
+			options.RegionCuts = append(options.RegionCuts, cut)
+		}
 	default:
 	}
 	addAction(fault.Start, func(simulation *simulator.Simulation) {

@@ -1,7 +1,6 @@
 package checker
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -51,6 +50,14 @@ type Export struct {
 	// Backups has the exports of the run's backups.
 	Backups  []*Export
 	Restores []Restore
+	// RegionCuts has those of the run.
+	RegionCuts []RegionCut
+}
+
+// RegionCut is a period in which the servers of the region at index Region exchange no packet with those of any other.
+type RegionCut struct {
+	Period
+	Region int
 }
 
 // NoteExport reports the export of the run's recording. At most one shard calls it.
@@ -206,33 +213,23 @@ func (evaluation *evaluation) canLoseClockReadings(stream media.StreamID, captur
 		})
 }
 
-// precedesUndatedCommand reports whether captureTime lies between the restart of all servers of another region and a command
-// that this region then issued against stream, and did not pass to speakerRegion, which the speaker used, before all its servers restarted again.
-// Each start has a new clock, so only wall clocks can tell how long after the first restarts the command was issued.
+// precedesUndatedCommand reports whether another region than speakerRegion, which the speaker used, issued a command against stream
+// between two times at which all its servers were down, all within one RegionCut between the two. captureTime must lie between the first
+// and the command. Each start has a new clock, so only wall clocks can tell how long after the first the command was issued.
 func (evaluation *evaluation) precedesUndatedCommand(stream media.StreamID, speakerRegion int, captureTime time.Duration) bool {
+	isDownIn := func(region int, period Period) bool {
+		return slices.ContainsFunc(evaluation.summary.ServerOutages, func(last ServerOutage) bool {
+			return last.IsRestart && int(last.Server.Region) == region && period.containsTime(last.Start) && evaluation.stopsWholeRegion(last)
+		})
+	}
 	return slices.ContainsFunc(evaluation.listRestrictions(stream.Speaker, stream.Kind), func(restriction restriction) bool {
 		command := restriction.command
-		if command == nil || command.Region == speakerRegion || captureTime > command.Time {
-			return false
-		}
-		firstRestart := evaluation.findRestartOfAllServers(command.Region, Period{0, command.Time})
-		return firstRestart <= captureTime &&
-			evaluation.findRestartOfAllServers(command.Region, Period{command.Time, command.AppliedTimes[speakerRegion]}) != plan.Never
+		return command != nil && command.Region != speakerRegion && captureTime <= command.Time &&
+			slices.ContainsFunc(evaluation.summary.Export.RegionCuts, func(cut RegionCut) bool {
+				return (cut.Region == command.Region || cut.Region == speakerRegion) &&
+					isDownIn(command.Region, Period{cut.Start, captureTime}) && isDownIn(command.Region, Period{command.Time, cut.End})
+			})
 	})
-}
-
-// findRestartOfAllServers returns the start of the shortest final part of period in which each server of region is down at some time, or plan.Never.
-func (evaluation *evaluation) findRestartOfAllServers(region int, period Period) time.Duration {
-	lastStops := map[uint8]time.Duration{}
-	for _, outage := range evaluation.summary.ServerOutages {
-		if outage.IsRestart && int(outage.Server.Region) == region && outage.End > period.Start && outage.Start < period.End {
-			lastStops[outage.Server.Index] = max(lastStops[outage.Server.Index], outage.Start)
-		}
-	}
-	if len(lastStops) < evaluation.meeting.scenario.Regions[region].ServerCount {
-		return plan.Never
-	}
-	return slices.Min(slices.Collect(maps.Values(lastStops)))
 }
 
 // listExemptions returns the periods in which frames of stream need not be exported: around and after a command that took

@@ -76,7 +76,8 @@ func (evaluation *evaluation) checkRecording() {
 			frame, _ := log.findFrame(uint32(counter))
 			captureTime := meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
 			hasIntactCopy := chunk.AcknowledgedBy&^evaluation.findLostDisks(region, captureTime) != 0
-			if (captureTime >= getPromiseStart(chunk) || hasIntactCopy) && !evaluation.isDeletable(captureTime) {
+			isInBackup := func(saver int) bool { return evaluation.isInEachRestoredBackup(saver, captureTime, chunk.SaveTime) }
+			if (captureTime >= getPromiseStart(chunk) || hasIntactCopy || slices.ContainsFunc(meeting.listSavingRegions(region, chunk), isInBackup)) && !evaluation.isDeletable(captureTime) {
 				summary.Violations.addViolation(SavedChunkLost, captureTime, recordingLabel, "lacks %v counter %d, which the servers %08b acknowledged", stream, counter, chunk.AcknowledgedBy)
 			}
 		}
@@ -137,6 +138,14 @@ func (evaluation *evaluation) findLostDisks(region int, since time.Duration) (se
 		}
 	}
 	return servers
+}
+
+// isInEachRestoredBackup reports whether region has lost two disks since captureTime only in restores of backups from after saveTime.
+func (evaluation *evaluation) isInEachRestoredBackup(region int, captureTime, saveTime time.Duration) bool {
+	export := evaluation.summary.Export
+	return export != nil && !evaluation.hasLostTwoDisks(region, captureTime) && !slices.ContainsFunc(export.Restores, func(restore Restore) bool {
+		return restore.Region == region && restore.Time >= captureTime && restore.BackupTime <= saveTime
+	})
 }
 
 // listSavingRegions returns those of region and its fallback region of which savedCopyCount servers have acknowledged chunk, a chunk

@@ -35,7 +35,7 @@ func (simulation *Simulation) checkRecording(ctx context.Context) error {
 	}
 	exported, operator := selectExport(ctx, sources), &simulation.operator
 	exported.Time, exported.IsSettled = simulation.meeting.GetEndTime(), operator.isSettled
-	exported.Backups, exported.Restores = operator.exports, operator.restores
+	exported.Backups, exported.Restores, exported.RegionCuts = operator.exports, operator.restores, simulation.options.RegionCuts
 	simulation.shards[0].checker.NoteExport(exported)
 	return errors.Join(operator.err, simulation.noteRecordedChunks(ctx, directories))
 }

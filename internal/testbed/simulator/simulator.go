@@ -49,6 +49,8 @@ type Options struct {
 	Preemptions map[link.Role]Preemption
 	// SourceOutages tells the checker when Faults keep a speaker's media from a region.
 	SourceOutages []checker.SourceOutage
+	// RegionCuts tells the checker when Faults separate a region's servers from all others.
+	RegionCuts []checker.RegionCut
 	// AccessOutages tells the checker when Faults keep a participant from its servers. BlocksAccess, which may be nil, reports
 	// whether an event does that to the attendees that it selects.
 	AccessOutages []checker.AccessOutage

@@ -11,8 +11,12 @@ also for the links. The server still compares it with the address of the page's 
 
 **Cost.** None measured.
 
-**What remains.** Such a page still counts as blocked if its gathering does not complete: while one of the servers that it asks is down, or if a second network interface reaches none. The browser reports an answer in no other way.
+**A server that is down** keeps the gathering from completing. After 10 s without an answer, a page whose address is visible now asks each server alone for 3 s. If such a probe shows a NAT, it asks all again.
+So it shares after 10 to 16 s. `TestPageWithoutANATIsNotBlockedWhileAServerIsDown` replaces a test whose single gathering equalled that of a blocked page.
+
+**What remains.** A second network interface that reaches no server keeps every gathering from completing, and a page cannot select interfaces. The browser's `icecandidateerror` events might name that
+interface once its requests time out; that was not built.
 
 **Test.** `TestPageWithoutANATIsNotBlocked`, `TestGatheringThatEndsWithoutAnAnswerIsBlocked`.
 
-`TestPageWithoutANATIsNotBlockedWhileAServerIsDown` is marked for what remains. Its gathering is synthetic, and equals that of a blocked page, so a fix needs more evidence, such as one gathering for each server.
+`TestPageWithoutANATIsNotBlockedByAnInterfaceThatReachesNoServer` is marked for what remains. Its gathering is synthetic.

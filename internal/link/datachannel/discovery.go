@@ -30,6 +30,9 @@ type Network struct {
 
 type discovery struct {
 	servers []netip.AddrPort
+	// unprobedServers are asked one at a time before all are asked again. One that is down keeps a gathering from completing,
+	// which is the only sign of an answer to a page without a NAT whose browser shows its address.
+	unprobedServers []netip.AddrPort
 	// association is nil before the start, and once the network is known.
 	association *association
 	interval    time.Duration
@@ -64,8 +67,16 @@ func (table *Table) GetNetwork() Network {
 
 func (table *Table) openDiscoveryAssociation() {
 	current := &table.discovery
-	current.association = table.openAssociation(true, current.servers...)
-	current.association.deadline = table.now.Add(current.interval)
+	servers, timeout := current.servers, current.interval
+	if len(current.unprobedServers) > 0 {
+		servers, timeout, current.unprobedServers = current.unprobedServers[:1], maxAnsweredGatheringDuration, current.unprobedServers[1:]
+	}
+	current.association = table.openAssociation(true, servers...)
+	current.association.deadline = table.now.Add(timeout)
+}
+
+func (current *discovery) isProbingOneServer() bool {
+	return len(current.association.stunServers) < len(current.servers)
 }
 
 // addOmittedAddress adds to target.local.Observed the host candidate that STUN servers see unchanged. A browser that does not hide
@@ -95,6 +106,10 @@ func (table *Table) updateDiscovery(omitsReflexive bool) {
 	if len(local.Observed) == 0 {
 		return
 	}
+	if current.isProbingOneServer() && !omitsReflexive { // One answer cannot tell the kind of a NAT.
+		table.StartDiscovery(current.servers)
+		return
+	}
 	network.omitsReflexive = omitsReflexive
 	if !current.hasAnswer {
 		current.hasAnswer, current.association.deadline = true, table.now.Add(answerTimeout)
@@ -111,10 +126,16 @@ func (table *Table) superviseDiscovery() {
 	if current.association == nil || table.now < current.association.deadline {
 		return
 	}
+	hasAskedAll := !current.isProbingOneServer()
 	table.closeAssociation(current.association)
-	current.association = nil
-	if !current.hasAnswer {
-		current.network.PublicIP, current.interval = netip.Addr{}, 2*current.interval
-		table.openDiscoveryAssociation()
+	if current.association = nil; current.hasAnswer {
+		return
 	}
+	if hasAskedAll {
+		current.network.PublicIP, current.interval = netip.Addr{}, 2*current.interval
+		if current.network.LocalIP.IsValid() && len(current.servers) > 1 {
+			current.unprobedServers = current.servers
+		}
+	}
+	table.openDiscoveryAssociation()
 }

@@ -34,6 +34,7 @@ type network struct {
 
 // end is the Driver and the Handler of one table. The public port and the fingerprint of an association are its ID.
 type end struct {
+	editGathering func(gathering *datachannel.Gathering, stunServers []netip.AddrPort)
 	*datachannel.Table
 	network *network
 	other   *end
@@ -91,13 +92,16 @@ func (network *network) dialWithTicket(stripes stripe.Mask, isLocal bool) *datac
 	return network.consumer.Dial(network.supplier.newDirective(wire.PullAction, stripes, isLocal), nil)
 }
 
-func (own *end) OpenAssociation(id datachannel.AssociationID, _ bool, _ []netip.AddrPort) {
+func (own *end) OpenAssociation(id datachannel.AssociationID, _ bool, stunServers []netip.AddrPort) {
 	own.remotes[id] = nil
 	gathering := datachannel.Gathering{Description: wire.Description{
 		Fingerprint: [32]byte{byte(id)}, Username: "user", Password: "passwordpasswordpassword", Hosts: [...]wire.HostCandidate{lanHost, foreignHost},
 	}}
 	for index := range own.observedCount {
 		gathering.Observed = append(gathering.Observed, netip.AddrPortFrom(netip.MustParseAddr("192.0.2.1"), uint16(id)+uint16(1000*index)))
+	}
+	if own.editGathering != nil {
+		own.editGathering(&gathering, stunServers)
 	}
 	own.schedule(func() { own.HandleGathering(id, &gathering) })
 }

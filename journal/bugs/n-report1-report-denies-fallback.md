@@ -13,7 +13,10 @@ and that this region's figures include them. It says "received nothing" only of 
 
 **Cost.** None.
 
-**Not fixed.** Those attendees still count under the region that served them, live and in the report, so both regions list them. The total counts each person once.
-Moving them needs a server's figures to be kept for each region that it serves, which changes the stored format.
+**Both regions listed them,** live and in the report, since a server sampled its guest cells with its own. It now keeps a separate part for each guest region, under that region's name and with its own as the host.
+The console adds those to their region, and says how many use the fallback region, also when only the attendees have lost their servers (X4).
+This costs one more report file for each run of such a server, with one more header field. Stored parts open unchanged, and keep their attribution. So do WHEP viewers while the guest cells are on standby.
 
-`TestAttendeeInAFallbackRegionCountsOnlyInTheirOwn` is marked. No test shows the second that the share of the picture can count too much.
+`TestAttendeeInAFallbackRegionCountsOnlyInTheirOwn`, whose fixture now has that part, and `TestPageSpeakerAndProducerOutlastTheirRegion` on real processes.
+
+**Not fixed.** No test shows the second that the share of the picture can count too much.

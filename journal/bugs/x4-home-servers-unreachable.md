@@ -40,4 +40,5 @@ An agent now asks by HTTP first ([n-region2](n-region2-agent-waits-for-the-fallb
 - The windows that span a failover or the start of a split can count more than one floor, since an idle guest account keeps all of it. The workload of seed 1001036 exceeds the cap in about 30 windows, and in none without a fallback region.
 - A page that is new cannot tell such an outage from a queue of handshakes, and waits 15 s. Firefox's HTTP requests wait in that queue too. `TestNewPageUsesTheFallbackRegionWhileItCannotReachItsServers` is marked: its pages get audio 20 s after they join.
 - A direct viewer is fed by the fallback region's own cells while the guest cells are on standby, and so is charged to that region.
-- The console does not name a region that is served this way. No test is marked, since its API has no field that one could check.
+
+The console names a region that is served this way ([n-report1](n-report1-report-denies-fallback.md)).

@@ -8,6 +8,7 @@
 package console
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -39,8 +40,9 @@ const saveInterval = 5 * time.Second
 
 // Server is the server that a Console belongs to. Its methods are safe for concurrent use.
 type Server interface {
-	// GetAudience returns each cell's statistics, and the present attendees of all cells.
-	GetAudience() ([]cell.Statistics, []cell.Attendee)
+	// GetAudience returns the statistics of each cell for the attendees of region, and the present attendees of those cells.
+	// region is the server's own, or one whose fallback region that is.
+	GetAudience(region int) ([]cell.Statistics, []cell.Attendee)
 	GetIngestStatus() ingest.Status
 	GetHoldings() store.Holdings
 	// IsReopening reports whether the server drains, or is about to after a reload.
@@ -106,7 +108,9 @@ type Console struct {
 	self     *peer
 	peers    []*peer
 	recorder *statistics.Recorder
-	store    *statistics.Store
+	// guestRecorders has a recorder for the index of each region whose fallback region is this server's.
+	guestRecorders map[int]*statistics.Recorder
+	store          *statistics.Store
 	// latest is nil before the first sample.
 	latest  atomic.Pointer[localState]
 	live    liveCache
@@ -142,6 +146,10 @@ func New(consoleConfig Config) *Console {
 		}
 	}
 	console.recorder = statistics.NewRecorder(console.period, console.Deployment.GetRegionNames(), console.self.region, console.self.Name)
+	console.guestRecorders = map[int]*statistics.Recorder{}
+	for _, region := range console.Deployment.ListGuestRegions(int(console.ID.Region)) {
+		console.guestRecorders[region] = console.recorder.NewGuestRecorder(console.Deployment.Regions[region].Name)
+	}
 	console.store = statistics.OpenStore(console.Directory, console.Logger)
 	return console
 }
@@ -189,20 +197,23 @@ func (console *Console) takeSample(second, tick int64) {
 	if console.Rehearsal != nil && status.IsDraining {
 		sample.IsLive = false // All servers end a rehearsal at once, which is no fault of the network.
 	}
-	sample.Cells, sample.Attendees = console.Server.GetAudience()
+	guestCells, guests := console.takeGuestSamples(sample)
+	sample.Cells, sample.Attendees = console.Server.GetAudience(int(console.ID.Region))
+	sample.Pages = excludeSubjects(sample.Pages, guests)
 	console.recorder.AddSample(sample)
 	if status.Control != nil && status.Control != console.sampledControl {
 		console.sampledControl = status.Control
 		console.recorder.SetActions(console.getActions(status.Control))
 	}
 	capWaitingCount := 0
-	for _, statistics := range sample.Cells {
+	for _, statistics := range slices.Concat(sample.Cells, guestCells) {
 		capWaitingCount += statistics.CapWaitingCount
 	}
-	console.latest.Store(&localState{attendees: slices.Concat(sample.Attendees, sample.Pages), status: serverStatus{
+	console.latest.Store(&localState{attendees: slices.Concat(sample.Attendees, guests, sample.Pages), status: serverStatus{
 		CapWaitingCount: capWaitingCount, Problems: console.Server.GetProblems(), UnreadyReason: status.UnreadyReason,
 		Period: console.period, IsReady: status.IsReady, IsDraining: status.IsDraining, Windows: console.recorder.GetWindows(),
-		Recording: recordingStatus{Health: status.Recording.Health.String(), IsStale: status.Recording.IsStale, StoredBytes: status.Recording.StoredBytes, DiskError: status.Recording.DiskError},
+		GuestWindows: console.getGuestWindows(),
+		Recording:    recordingStatus{Health: status.Recording.Health.String(), IsStale: status.Recording.IsStale, StoredBytes: status.Recording.StoredBytes, DiskError: status.Recording.DiskError},
 	}})
 }
 
@@ -217,10 +228,13 @@ func (console *Console) saveOwnPart() error {
 	if err := console.RemoveDeletedReports(); err != nil {
 		return err
 	}
-	if !console.store.IsNewer(console.recorder.GetHeader()) {
-		return nil
+	var err error
+	for _, recorder := range console.listRecorders() {
+		if console.store.IsNewer(recorder.GetHeader()) {
+			err = cmp.Or(err, console.store.SavePart(recorder.GetPart(statistics.Projection{})))
+		}
 	}
-	return console.store.SavePart(console.recorder.GetPart(statistics.Projection{}))
+	return err
 }
 
 // SaveReport writes the figures that this server has sampled until now.

@@ -50,7 +50,9 @@ func (console *Console) applyErasures(snapshot *control.Snapshot) error {
 	if snapshot == nil || len(snapshot.Erasures) <= state.appliedCount {
 		return nil
 	}
-	console.recorder.SetErasures(snapshot.Erasures)
+	for _, recorder := range console.listRecorders() {
+		recorder.SetErasures(snapshot.Erasures)
+	}
 	if err := errors.Join(console.store.ApplyErasures(snapshot.Erasures), console.Server.RedactControlLogs(snapshot.Erasures)); err != nil {
 		return fmt.Errorf("erase personal data: %w", err)
 	}

@@ -47,8 +47,10 @@ type ScopeState struct {
 // RegionState is a region with its servers, and its sites in the order of their names.
 type RegionState struct {
 	ScopeState
-	Servers []ServerState `json:"servers"`
-	Sites   []ScopeState  `json:"sites"`
+	// FallbackAttendeeCount is how many of its attendees use its fallback region's servers.
+	FallbackAttendeeCount int           `json:"fallback_attendee_count"`
+	Servers               []ServerState `json:"servers"`
+	Sites                 []ScopeState  `json:"sites"`
 }
 
 // LiveState is the deployment as the servers that answer describe it.
@@ -77,8 +79,8 @@ func newScopeState(name string, people statistics.People, figures statistics.Fig
 	return ScopeState{Name: name, Figures: figures, SharingCounts: bySharing}
 }
 
-// describeServer also returns the windows that count toward the totals.
-func (console *Console) describeServer(server *peer) (ServerState, statistics.Windows) {
+// describeServer also returns the status whose windows count toward the totals.
+func (console *Console) describeServer(server *peer) (ServerState, serverStatus) {
 	poll, state := console.takePoll(server), ServerState{Name: server.Name}
 	if time.Since(poll.time) <= statusLifetime {
 		state.Problems = poll.status.Problems
@@ -97,13 +99,17 @@ func (console *Console) describeServer(server *peer) (ServerState, statistics.Wi
 		state.State, state.Error, state.Recording = cmp.Or(cause, "starting"), detail, status.Recording
 	default:
 		state.State, state.Recording, state.CapWaitingCount = "running", status.Recording, status.CapWaitingCount
-		state.AttendeeCount, _ = countPeople(status.Windows.GetPeople())
+		people := status.Windows.GetPeople()
+		for _, windows := range status.GuestWindows {
+			people = append(people, windows.GetPeople()...)
+		}
+		state.AttendeeCount, _ = countPeople(people)
 		if status.IsDraining {
 			state.State = "draining"
 		}
-		return state, status.Windows
+		return state, status
 	}
-	return state, statistics.Windows{}
+	return state, serverStatus{}
 }
 
 func (console *Console) buildLiveState() LiveState {
@@ -113,16 +119,21 @@ func (console *Console) buildLiveState() LiveState {
 	}
 	var everyone statistics.People
 	var regionCounts []statistics.Counts
-	for index, region := range console.Deployment.Regions {
+	descriptions, statuses := make([]ServerState, len(console.peers)), make([]serverStatus, len(console.peers))
+	for index, server := range console.peers {
+		descriptions[index], statuses[index] = console.describeServer(server)
+	}
+	for _, region := range console.Deployment.Regions {
 		entry := RegionState{Sites: []ScopeState{}}
-		var sum statistics.Windows
-		for _, server := range console.peers {
-			if int(server.id.Region) == index {
-				description, windows := console.describeServer(server)
-				entry.Servers = append(entry.Servers, description)
-				sum.Add(windows)
+		var sum, guests statistics.Windows
+		for index, server := range console.peers {
+			if guests.Add(statuses[index].GuestWindows[region.Name]); server.region == region.Name {
+				entry.Servers = append(entry.Servers, descriptions[index])
+				sum.Add(statuses[index].Windows)
 			}
 		}
+		sum.Add(guests)
+		entry.FallbackAttendeeCount, _ = countPeople(guests.GetPeople())
 		people := sum.GetPeople()
 		entry.ScopeState = newScopeState(region.Name, people, statistics.SumRegions(capShare, statistics.WindowSeconds, sum.Total.Counts))
 		for _, name := range slices.Sorted(maps.Keys(sum.Sites)) {

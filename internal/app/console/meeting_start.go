@@ -33,7 +33,7 @@ func (console *Console) getOccupancy(struct{}) (occupancy, error) {
 	if snapshot == nil {
 		return occupancy{}, nil
 	}
-	_, attendees := console.Server.GetAudience()
+	attendees := console.listAttendees()
 	// A go_live counts before it is in effect.
 	hasGoLive := slices.ContainsFunc(console.Server.GetAuditLog(), func(entry control.Entry) bool { return entry.Kind == control.GoLive })
 	isLive := snapshot.Phase == control.Live || snapshot.Phase == control.Waiting && hasGoLive

@@ -34,17 +34,19 @@ var (
 
 // getInventory lists the Parts of all periods that this server holds.
 func (console *Console) getInventory(struct{}) (statistics.Inventory, error) {
-	current, inventory := console.recorder.GetHeader(), console.store.GetInventory()
-	inventory.Headers = slices.DeleteFunc(inventory.Headers, func(header statistics.Header) bool { return header.PartID == current.PartID })
-	if current.Sequence > 0 && !console.isDeleted(current.Period) {
-		inventory.Headers = append(inventory.Headers, current)
+	inventory := console.store.GetInventory()
+	inventory.Headers = slices.DeleteFunc(inventory.Headers, func(header statistics.Header) bool { return console.findRecorder(header.PartID) != nil })
+	for _, recorder := range console.listRecorders() {
+		if current := recorder.GetHeader(); current.Sequence > 0 && !console.isDeleted(current.Period) {
+			inventory.Headers = append(inventory.Headers, current)
+		}
 	}
 	return inventory, nil
 }
 
 func (console *Console) getPart(request partRequest) (*statistics.Part, error) {
-	if request.ID == console.recorder.GetHeader().PartID {
-		return console.recorder.GetPart(request.Projection), nil
+	if recorder := console.findRecorder(request.ID); recorder != nil {
+		return recorder.GetPart(request.Projection), nil
 	}
 	return console.store.LoadPart(request.ID, request.Projection)
 }
@@ -78,7 +80,7 @@ func (console *Console) runReplication(ctx context.Context, sibling *peer) {
 // copyParts stores each Part of inventory, which is that of sibling, unless this server has the same or a later version.
 func (console *Console) copyParts(ctx context.Context, sibling *peer, inventory statistics.Inventory) (err error) {
 	for _, header := range inventory.Headers {
-		if header.PartID == console.recorder.GetHeader().PartID || !console.store.IsNewer(header) || console.isDeleted(header.Period) {
+		if console.findRecorder(header.PartID) != nil || !console.store.IsNewer(header) || console.isDeleted(header.Period) {
 			continue
 		}
 		part, fetchErr := console.fetchPart(ctx, sibling, partRequest{ID: header.PartID})
@@ -211,7 +213,7 @@ func (console *Console) listParts(ctx context.Context, targets []*peer) partList
 // collectParts returns the latest readable copy of each Part of period in region, or in all regions if
 // that is empty, and warnings about what may be missing.
 func (console *Console) collectParts(ctx context.Context, period statistics.Period, region string, projection statistics.Projection) (parts []*statistics.Part, warnings []string) {
-	targets := slices.DeleteFunc(slices.Clone(console.peers), func(server *peer) bool { return region != "" && server.region != region })
+	targets := slices.DeleteFunc(slices.Clone(console.peers), func(server *peer) bool { return region != "" && !console.servesRegion(server, region) })
 	listing := console.listParts(ctx, targets)
 	warnings = listing.warnings
 	for key, holder := range listing.lost {

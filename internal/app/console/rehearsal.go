@@ -93,7 +93,7 @@ func (console *Console) isOnAir(snapshot *control.Snapshot) bool {
 // findRehearsalConflict returns why a rehearsal on this server would disturb someone, or "".
 func (console *Console) findRehearsalConflict() string {
 	snapshot := console.getMeetingControl()
-	_, attendees := console.Server.GetAudience()
+	attendees := console.listAttendees()
 	attendees = append(attendees, console.pages.listPages()...)
 	speakers := console.Server.GetSpeakerClaims()
 	switch {

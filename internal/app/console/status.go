@@ -20,7 +20,9 @@ type serverStatus struct {
 	// CapWaitingCount is the sum of cell.Statistics.CapWaitingCount.
 	CapWaitingCount int                `json:"cap_waiting_count"`
 	Windows         statistics.Windows `json:"windows"`
-	Problems        []monitor.Problem  `json:"problems"`
+	// GuestWindows has, by the name of their region, the attendees who use the server's as their fallback region. Windows omits them.
+	GuestWindows map[string]statistics.Windows `json:"guest_windows,omitempty"`
+	Problems     []monitor.Problem             `json:"problems"`
 }
 
 type recordingStatus struct {

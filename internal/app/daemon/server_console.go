@@ -49,9 +49,9 @@ func (process *Server) startConsole(ctx context.Context) {
 // consoleServer is the server as a console.Server.
 type consoleServer struct{ *Server }
 
-func (process consoleServer) GetAudience() (cells []cell.Statistics, attendees []cell.Attendee) {
-	for shard, host := range process.CellHosts {
-		host.Call(func(now clock.Instant) {
+func (process consoleServer) GetAudience(region int) (cells []cell.Statistics, attendees []cell.Attendee) {
+	for shard, endShard := process.Config.Deployment.GetShardRange(process.Config.ID, region); shard < endShard; shard++ {
+		process.CellHosts[shard].Call(func(now clock.Instant) {
 			machine := process.Machines.Cells[shard]
 			cells, attendees = append(cells, machine.GetStatistics(now)), machine.AppendAttendees(now, attendees)
 		})

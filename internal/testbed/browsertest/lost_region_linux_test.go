@@ -70,6 +70,14 @@ func TestPageSpeakerAndProducerOutlastTheirRegion(t *testing.T) {
 			viewer.waitForTrue(`probe.status?.state === "joined" && probe.status.server_bytes > 100_000`)
 			producer.reload()
 			producer.waitForText("body", "No server of region west answers")
+			producer.waitForText("#alerts", "1 in west use its fallback region")
+			client := newProducerClient(t, cluster)
+			client.ServerURL = cluster.Deployment.GetServerURLs()[2]
+			live, err := client.FetchLiveState(t.Context())
+			testutil.CheckNoError(t, err)
+			if count := live.Regions[1].AttendeeCount; count != 0 {
+				t.Errorf("region east has %v attendees, expected the only one to count in west", count)
+			}
 			producer.pressButton("#end-meeting")
 			producer.pressButton("#confirm")
 			viewer.waitForText("#slate", "The meeting has ended")

@@ -96,7 +96,7 @@ func (server *Server) SetUnreadyReason(reason string) {
 }
 
 // GetAudience implements console.Server.
-func (server *Server) GetAudience() ([]cell.Statistics, []cell.Attendee) {
+func (server *Server) GetAudience(int) ([]cell.Statistics, []cell.Attendee) {
 	server.mutex.Lock()
 	defer server.mutex.Unlock()
 	sites := slices.Clone(server.statistics.Sites)

@@ -1,6 +1,7 @@
 package statistics
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,9 +12,25 @@ import (
 // minOutageSeconds exceeds the time by which the samples of two servers can differ.
 const minOutageSeconds = 5
 
+// groupByServingRegion returns the people whom each region's servers have served.
+func groupByServingRegion(parts []*Part) map[string]audience {
+	audiences := map[string]audience{}
+	for _, part := range parts {
+		region := cmp.Or(part.HostRegion, part.Region)
+		if audiences[region] == nil {
+			audiences[region] = audience{}
+		}
+		for index := range part.Attendees {
+			audiences[region].addRecord(part, &part.Attendees[index])
+		}
+	}
+	return audiences
+}
+
 // listOutages returns a warning for each interval in which no server of region recorded, and before which people were present.
-// audiences holds the people of each region. endSecond is the end of the report.
-func listOutages(region string, regionParts []*Part, audiences map[string]audience, endSecond int64) (warnings []string) {
+// audiences is the result of groupByServingRegion. endSecond is the end of the report.
+func listOutages(region string, parts []*Part, audiences map[string]audience, endSecond int64) (warnings []string) {
+	regionParts := slices.DeleteFunc(slices.Clone(parts), func(part *Part) bool { return cmp.Or(part.HostRegion, part.Region) != region })
 	var spans []Span
 	for _, part := range regionParts {
 		spans = append(spans, part.LiveSpans...)
@@ -34,14 +51,14 @@ func listOutages(region string, regionParts []*Part, audiences map[string]audien
 			}
 		}
 		if len(subjects) > 0 {
-			warnings = append(warnings, describeOutage(region, outage, subjects, audiences))
+			warnings = append(warnings, describeOutage(region, outage, subjects, audiences, parts))
 		}
 	}
 	return warnings
 }
 
 // describeOutage returns the warning for an outage of region. subjects were present at its start.
-func describeOutage(region string, outage Span, subjects []string, audiences map[string]audience) string {
+func describeOutage(region string, outage Span, subjects []string, audiences map[string]audience, parts []*Part) string {
 	const consequence = "probably received nothing. The on-time shares count that time as missed for agents that reconnected."
 	summary := fmt.Sprintf("No server of %s has figures for %d s from %s", region, outage[1]-outage[0], time.Unix(outage[0], 0).UTC().Format(time.RFC3339))
 	sentences, servedSubjects := []string{summary + "."}, map[string]bool{}
@@ -55,8 +72,12 @@ func describeOutage(region string, outage Span, subjects []string, audiences map
 			}
 		}
 		if guestCount > 0 {
-			sentences = append(sentences, fmt.Sprintf("%d of its %d attendees used the servers of %s, for %d s on average, and the figures of %[3]s include them.",
-				guestCount, len(subjects), host, guestSeconds/guestCount))
+			countingRegion := host
+			if slices.ContainsFunc(parts, func(part *Part) bool { return part.Region == region && part.HostRegion == host }) {
+				countingRegion = region
+			}
+			sentences = append(sentences, fmt.Sprintf("%d of its %d attendees used the servers of %s, for %d s on average, and the figures of %s include them.",
+				guestCount, len(subjects), host, guestSeconds/guestCount, countingRegion))
 		}
 	}
 	if len(servedSubjects) == 0 {

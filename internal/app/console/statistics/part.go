@@ -31,7 +31,9 @@ type PartID struct {
 type Header struct {
 	Version int `json:"version"`
 	PartID
-	Region string `json:"region"`
+	// Region is that of the attendees. HostRegion is the server's if that is their fallback region, and otherwise empty.
+	Region     string `json:"region"`
+	HostRegion string `json:"host_region,omitempty"`
 	// Sequence increases with each change of the Part.
 	Sequence uint64 `json:"sequence"`
 	// FirstSecond and LastSecond are the Unix times of the earliest and the latest sample, or 0 without one.

@@ -107,6 +107,14 @@ func NewRecorder(period Period, regions []string, region, server string) *Record
 	}}
 }
 
+// NewGuestRecorder returns the recorder of the same server for the attendees of region, whose fallback region is the server's.
+func (recorder *Recorder) NewGuestRecorder(region string) *Recorder {
+	host := recorder.GetPart(Projection{})
+	guest := NewRecorder(host.Period, host.Regions, region, host.Server)
+	guest.part.HostRegion = host.Region
+	return guest
+}
+
 // sumCells returns the cumulative counters.
 func sumCells(cells []cell.Statistics) (sum Windows) {
 	for _, shard := range cells {

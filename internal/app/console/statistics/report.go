@@ -1,6 +1,7 @@
 package statistics
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"math"
@@ -134,13 +135,14 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 			audiences[part.Region].addRecord(part, &part.Attendees[index])
 		}
 	}
+	hostedAudiences := groupByServingRegion(parts)
 	total := selectSeries(parts, Scope{}, everyone)
 	report.Total, report.Timeline = buildRow(parts, Scope{}, everyone, capShare), total.getPoints(capShare)
 	if len(parts) > 0 {
 		report.Start, report.End = time.Unix(total.firstSecond, 0).UTC(), time.Unix(total.lastSecond+1, 0).UTC()
 	}
 	for _, region := range slices.Sorted(maps.Keys(partsByRegion)) {
-		report.Warnings = append(report.Warnings, listOutages(region, partsByRegion[region], audiences, report.End.Unix())...)
+		report.Warnings = append(report.Warnings, listOutages(region, parts, hostedAudiences, report.End.Unix())...)
 		report.addRegion(parts, region, partsByRegion[region], audiences[region])
 	}
 	return report
@@ -150,7 +152,7 @@ func BuildReport(period Period, parts []*Part, capShare float64) *Report {
 func listWarnings(parts []*Part) []string {
 	warnings, hasPart := []string{}, map[string]bool{}
 	for _, part := range parts {
-		hasPart[part.Region] = true
+		hasPart[cmp.Or(part.HostRegion, part.Region)] = true
 	}
 	for _, part := range selectPartsWithSamples(parts) {
 		if part.IsTruncated {

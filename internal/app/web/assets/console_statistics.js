@@ -18,7 +18,7 @@ const maxSiteRowCount = 100;
 /**
  * @typedef {import("./figures.js").Figures & {name: string, sharing_counts: number[]}} ScopeState
  * @typedef {{name: string, state: string, error?: string, cap_waiting_count: number, problems?: {kind: string, subject: string, detail: string}[], recording: {health: string, is_stale: boolean, disk_error: string}}} ServerState
- * @typedef {ScopeState & {servers: ServerState[], sites: ScopeState[]}} RegionState
+ * @typedef {ScopeState & {fallback_attendee_count: number, servers: ServerState[], sites: ScopeState[]}} RegionState
  * @typedef {{time: number, rehearsal: string, cap_share: number, total: ScopeState, regions: RegionState[]}} LiveState
  * @typedef {{region?: string, site?: string}} Scope
  * @typedef {import("./chart.js").Point} Point
@@ -56,6 +56,9 @@ function listProblems(region) {
   const found = new Map(region.servers.flatMap(({ name, problems = [] }) => problems.map(({ kind, subject, detail }) => [`${kind} ${subject}`, `${name} reports: ${detail}`])));
   problems.push(...found.values());
   if (describeRecording(region).tone === "bad") problems.push(`Region ${region.name} has fewer than two confirmed healthy disks, so its speakers' media may not be saved.`);
+  if (region.fallback_attendee_count > 0) {
+    problems.push(`${formatCount(region.fallback_attendee_count)} in ${region.name} use its fallback region, because they do not reach its own servers.`);
+  }
   const waitingCount = region.servers.reduce((sum, server) => sum + server.cap_waiting_count, 0);
   if (waitingCount > 0) {
     problems.push(`${formatCount(waitingCount)} in ${region.name} receive nothing: no peer can supply them, and the egress cap has no room. An operator can raise it.`);

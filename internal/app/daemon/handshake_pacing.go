@@ -31,11 +31,11 @@ func isGrease(extensionType uint16) bool {
 	return extensionType&greaseMask == greaseBits
 }
 
-// mayBeAttendeeStream reports whether hello may open an attendee's WebSocket. Firefox offers HTTP/2 for one, so its page loads
-// match too. ALPN alone would also match health checks and proxies.
+// mayBeAttendeeStream reports whether hello may open an attendee's WebSocket. No connection that offers HTTP/2 carries one: Firefox
+// opens a second without it. ALPN alone would also match health checks and proxies.
 func mayBeAttendeeStream(hello *tls.ClientHelloInfo) bool {
-	return slices.Equal(hello.SupportedCurves, native.GetAttendeeCurves()) || slices.Contains(hello.Extensions, delegatedCredential) ||
-		!slices.Contains(hello.SupportedProtos, "h2") && slices.ContainsFunc(hello.Extensions, isGrease)
+	isBrowser := slices.Contains(hello.Extensions, delegatedCredential) || slices.ContainsFunc(hello.Extensions, isGrease)
+	return slices.Equal(hello.SupportedCurves, native.GetAttendeeCurves()) || isBrowser && !slices.Contains(hello.SupportedProtos, "h2")
 }
 
 // handshakePacer polls the tickets of all waiting connections from one goroutine. With a timer each, 3,000 of them take most of a core.
@@ -105,9 +105,6 @@ func paceHandshakes(tlsConfig *tls.Config, reserveHandshake handshakeReserver) *
 	paced.GetConfigForClient = func(hello *tls.ClientHelloInfo) (unchanged *tls.Config, err error) {
 		if mayBeAttendeeStream(hello) {
 			err = pacer.waitForReservation(hello.Conn)
-		}
-		if errors.Is(err, errNoHandshakeRoom) && slices.Contains(hello.SupportedProtos, "h2") {
-			err = nil // It may be a page load.
 		}
 		return unchanged, err
 	}

@@ -57,9 +57,6 @@ func TestOnlyTheHandshakesOfWebSocketsWaitForTheBudget(t *testing.T) {
 	accepted, _ := net.Pipe()
 	for browser, extensions := range map[string][]uint16{"Chromium": {0x3a3a, 0, 16, 43}, "Firefox": {0, 16, 34, 43}} {
 		for protocol, expected := range map[string]int32{"http/1.1": expectedCount, "h2": 0} {
-			if browser == "Firefox" {
-				expected = expectedCount
-			}
 			reservationCount.Store(0)
 			_, err := listener.TLS.GetConfigForClient(&tls.ClientHelloInfo{Conn: accepted, SupportedProtos: []string{protocol}, Extensions: extensions})
 			if count := reservationCount.Load(); err != nil || count != expected {

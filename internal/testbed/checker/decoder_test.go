@@ -77,6 +77,8 @@ type priorityCase struct {
 	video wire.Message
 	// hasNoEvidence leaves out the server's packet to the requester before the request.
 	hasNoEvidence bool
+	// hasSessionlessReply sends the requester a packet outside any session before the request.
+	hasSessionlessReply bool
 	// hasOutage ends an outage without a restart after the first request. The server then shows its session and the manifest again.
 	hasOutage bool
 	// isBlockedLater blocks the requester's connection after the request.
@@ -129,6 +131,7 @@ func TestRescuePriority(t *testing.T) {
 		{name: "video granted earlier leaves a TCP queue", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, wasVideoQueued: true},
 		{name: "refused before a resend", requestAge: requestAge, rescueDelay: rescueDelay, answer: refusal, video: wire.Chunk{Cause: wire.ResendCause}, isViolation: true},
 		{name: "ignored without a known session", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true},
+		{name: "ignored after a sessionless reply", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true, hasSessionlessReply: true},
 		{name: "refused without a known session", requestAge: requestAge, rescueDelay: rescueDelay, hasNoEvidence: true, answer: refusal, isViolation: true},
 		{name: "second request ignored", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, isRepeated: true},
 		{name: "second request ignored after an outage", requestAge: requestAge, rescueDelay: rescueDelay, isServed: true, hasOutage: true, isRepeated: true},
@@ -148,6 +151,9 @@ func TestRescuePriority(t *testing.T) {
 				h.sendMessages(eastServer, seed.host, wire.Manifest{Cause: wire.SeedCause, Encoded: batch.Encoded})
 				if !testCase.hasNoEvidence {
 					h.sendMessages(eastServer, requester.host, wire.Status{ClockID: 1, Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
+				}
+				if testCase.hasSessionlessReply {
+					h.shard.NoteMessageWritten(eastServer, requester.host, make([]byte, 40))
 				}
 				h.scheduleTask(h.now+testCase.requestAge, func() {
 					if h.sendMessages(requester.host, eastServer, request); testCase.answer != nil {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/link/session"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/protocol/media/manifest"
@@ -19,7 +20,7 @@ import (
 const (
 	// priorityInterval follows an audio request that is not served; no video may be rescued in it.
 	priorityInterval = 100 * time.Millisecond
-	// sessionEvidenceAge is how long after its last packet to an attendee a server is known to have a session
+	// sessionEvidenceAge is how long after its last transport packet to an attendee a server is known to have a session
 	// with it: the lifetime of a handshake. Without a session it cannot read a request.
 	sessionEvidenceAge = 5 * time.Second
 	// recentPacketCount covers the requests between a packet and its duplicate.
@@ -79,7 +80,9 @@ func (shard *Shard) NoteMessageWritten(server, attendee Host, packet []byte) {
 	}
 	now, state, reader := shard.getTime(), shard.decoder.getServer(server), readPacket(packet)
 	state.evaluateRequests(now)
-	state.lastSendTimes[attendee.Index] = now
+	if _, isTransport := session.PeekPlaintext(packet); isTransport {
+		state.lastSendTimes[attendee.Index] = now
+	}
 	for messageType, body, isPresent := reader.ReadMessage(); isPresent; messageType, body, isPresent = reader.ReadMessage() {
 		if cause, isMedia := getCause(messageType, body); isMedia {
 			state.noteMediaSent(now, attendee, messageType, cause, body)

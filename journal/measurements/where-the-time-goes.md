@@ -53,7 +53,7 @@ Its threads also waited 0.79 and 0.27 cores' worth for a processor. The kernel's
 ## Why the last were last
 
 - **Slower machines, in the steady phase.** After second 95, the worst tenth of the pages' machines had 26% and 30% steal time, and the best half 12% and 10%. Missed audio correlates with steal time (0.46, 0.57), and not with the number of pages (-0.07, -0.01). A server's machine in Europe had 39% in run A.
-- **Waiting for the egress budget, at Go live.** The eight and four last machines were in North America. In run B that region played 26% to 52% of its audio for 7 s, while its three servers used 0.5 to 1.2 cores each and sent 9 to 16 Mbit/s each, which is under the floor.
+- **Waiting for the egress budget, at Go live.** The eight and four last machines were in North America. In run B that region played 26% to 52% of its audio for 7 s, while its three servers used 0.5 to 1.2 cores each and sent 9 to 16 Mbit/s each, where the region's floor is 42.
   Two of their machines had no steal time. Run A played 49%, 62%, 68% and 81% in its first seconds, and the simulator 91% and then 100%. The budget grows only with what is played, so a mesh that starts badly has nothing to repair itself with.
   That the stalls had spoiled the mesh before Go live is a guess. This is n-golive1.
 - **No fault** was injected, and **no machine had much more work**: the pages' machines differ by a few pages.

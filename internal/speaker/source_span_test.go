@@ -85,13 +85,13 @@ func TestSpeakerHasNotFinishedWhileItsEncoderIsBehindTheEnd(t *testing.T) {
 func TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder(t *testing.T) {
 	for _, isStillTranscoding := range []bool{false, true} {
 		fixture := newFixture(t, onAir)
-		checkAirState := func(pendingVideoTime clock.Instant, expected recording.AirState) {
+		checkAirState := func(pendingSourceTime clock.Instant, expected recording.AirState) {
 			t.Helper()
 			fixture.RunFor(time.Second)
-			frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, LatestSourceTime: fixture.Now, PendingVideoTime: pendingVideoTime, Payload: make([]byte, 100)}
+			frame := media.Frame{Kind: media.Audio, CaptureTime: fixture.Now, LatestSourceTime: fixture.Now, PendingSourceTime: pendingSourceTime, Payload: make([]byte, 100)}
 			testutil.CheckNoError(t, fixture.speaker.PublishFrame(fixture.Now, frame))
 			if state := speaker.GetAirState(fixture.speaker); state != expected {
-				t.Errorf("with PendingVideoTime %d the state is %v, expected %v", pendingVideoTime, state, expected)
+				t.Errorf("with PendingSourceTime %d the state is %v, expected %v", pendingSourceTime, state, expected)
 			}
 		}
 		checkAirState(0, recording.AirOpen)

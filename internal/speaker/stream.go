@@ -41,7 +41,7 @@ type stream struct {
 	silence     time.Duration
 	// isFromEncoder is true if that frame was dated by its arrival, so that older ones can still be on their way.
 	isFromEncoder bool
-	// convertedTime is the latest captureTime before which no picture was left in the gateway's transcoder.
+	// convertedTime is the latest captureTime before which no media was left in a transcoder of the gateway.
 	convertedTime clock.Instant
 	// isLimited is true from a frame above the rate limit until a key frame passes.
 	isLimited bool
@@ -67,7 +67,7 @@ func (stream *stream) admitFrame(now clock.Instant, frame *media.Frame) (isBackl
 	}
 	stream.frameTime, stream.captureTime, stream.silence = now, getUndelayedTime(frame), 0
 	stream.isFromEncoder = frame.LatestSourceTime != 0
-	stream.convertedTime = max(stream.convertedTime, min(stream.captureTime, cmp.Or(frame.PendingVideoTime, clock.Never)))
+	stream.convertedTime = max(stream.convertedTime, min(stream.captureTime, cmp.Or(frame.PendingSourceTime, clock.Never)))
 	age := now.Sub(frame.GetLiveTime())
 	if age >= maxQueueAge {
 		stream.backlogTime = now

@@ -20,10 +20,9 @@
 
 **Cause.** Audio has its own transcoder and reached the end. The speaker could not tell a backlog of the video from a pause.
 
-**Fix.** Each frame carries `PendingVideoTime` from the gateway to the speaker, which waits until that has reached the end too.
-
-**Open.** The last pictures before a pause do not count if they span under 0.5 s, or are slides at 4 a second or fewer, since a demuxer or a decoder can hold those until the next picture.
+**Fix.** Each frame carries `PendingSourceTime` from the gateway to the speaker, which waits until that has reached the end too.
 
 **Tests.** `TestAudioReportsVideoThatIsInTheTranscoder`, `TestSpeakerHasNotFinishedWhileOnAirVideoIsInTheTranscoder`.
 
 Its regression for a killed WHIP encoder is [n-input11](n-input11-export-waits-for-a-killed-encoder.md).
+Slides and audio in a transcoder are [n-input10](n-input10-slides-and-audio-in-a-transcoder.md).

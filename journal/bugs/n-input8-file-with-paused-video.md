@@ -16,7 +16,8 @@ slides up to 7 s from it, and the audio got a gap of 3 s.
 
 On real processes, 15 combinations of protocol, scene length and interleaving were exported. In 13, every picture is within 0.1 s of its sound, and all have every scene.
 
-**Cost.** None measured. A picture that arrives ahead of its sound now waits in memory for it.
+**Cost.** The longer wait for [a paused queue](n-input4-queue-from-before-the-connection.md) holds such a file longer within a minute of going on air: its first burst is published 4.39 s late in the marked test, and was 2.99 s late before.
+Later than that, it was live before this fix too. A picture that arrives ahead of its sound now waits in memory for it.
 
 **What remains.**
 

@@ -11,9 +11,6 @@ After a pause of 150 ms, H.264 in MPEG-TS also gets a delimiter and an undecodab
 
 **Cost.** After an outage backstage, a WHIP encoder's unchanged slide is not shown on air until its next key frame. The speaker is warned.
 
-**What remains.** With B-frames or interlacing the last slide stays in ffmpeg until the next picture, so attendees get none. The earlier slide is still repeated if a WHIP picture is lost whole without two audio packets,
-or if a picture without a length ends exactly with a transport packet, as about 1 in 184 does.
-
 **Tests.** `TestPictureWhoseSuccessorIsInTheTranscoderIsNotRepeatedAsCurrent`, `TestSlideFromBeforeAnOutageIsNotRepeatedAsCurrent` and `TestPictureInMPEGTSIsPublishedBeforeTheNextArrives`.
 
-**Marked as n-input7.** `TestSlideWhoseSuccessorWasLostAloneIsNotRepeatedAsCurrent` and `TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext`. No test shows the slide that stays in ffmpeg.
+The remaining cases are [n-input7](n-input7-lost-or-unterminated-slide.md).

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pion/rtp"
+
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
@@ -57,11 +59,13 @@ func (test *fixture) receiveFrames(audioCount int) (frames [media.KindCount][]me
 	return frames
 }
 
-// relayWithStall relays between one client and gatewayAddress. It stalls for 1.5 s before the gateway's last DTLS flight.
-func relayWithStall(socket *net.UDPConn, gatewayAddress netip.AddrPort) {
-	const handshakeRecord, messageTypeOffset, clientHello = 22, 13, 1
+// packetFilter reports whether a relay forwards packet. It may block the relay.
+type packetFilter func(packet []byte, isFromGateway bool) bool
+
+// relayPackets relays between one client and gatewayAddress.
+func relayPackets(socket *net.UDPConn, gatewayAddress netip.AddrPort, filter packetFilter) {
 	var clientAddress netip.AddrPort
-	for buffer, hasStalled := make([]byte, 2048), false; ; {
+	for buffer := make([]byte, 2048); ; {
 		length, source, err := socket.ReadFromUDPAddrPort(buffer)
 		if err != nil {
 			return
@@ -69,16 +73,15 @@ func relayWithStall(socket *net.UDPConn, gatewayAddress netip.AddrPort) {
 		destination := clientAddress
 		if source != gatewayAddress {
 			clientAddress, destination = source, gatewayAddress
-		} else if !hasStalled && buffer[0] == handshakeRecord && buffer[messageTypeOffset] != clientHello {
-			hasStalled = true
-			time.Sleep(1500 * time.Millisecond)
 		}
-		_, _ = socket.WriteToUDPAddrPort(buffer[:length], destination)
+		if filter(buffer[:length], source == gatewayAddress) {
+			_, _ = socket.WriteToUDPAddrPort(buffer[:length], destination)
+		}
 	}
 }
 
-func TestFFmpegSendsInRealTimeAfterARetransmittedFlight(t *testing.T) {
-	t.Parallel()
+// startFFmpegBehindRelay is startFFmpeg for a gateway whose media port is behind a relay with filter.
+func startFFmpegBehindRelay(t *testing.T, inputs string, filter packetFilter) *fixture {
 	test := newFixture(t, serverConfig)
 	socket := getResult(net.ListenUDP("udp4", &net.UDPAddr{IP: loopback.AsSlice()}))
 	t.Cleanup(func() { _ = socket.Close() })
@@ -87,14 +90,46 @@ func TestFFmpegSendsInRealTimeAfterARetransmittedFlight(t *testing.T) {
 		response := httptest.NewRecorder()
 		test.mux.ServeHTTP(response, request)
 		if match := candidatePattern.FindStringSubmatch(response.Body.String()); match != nil {
-			go relayWithStall(socket, netip.MustParseAddrPort("127.0.0.1:"+match[2]))
+			go relayPackets(socket, netip.MustParseAddrPort("127.0.0.1:"+match[2]), filter)
 		}
 		answer := candidatePattern.ReplaceAll(response.Body.Bytes(), fmt.Append(nil, "$1 ", netip.MustParseAddrPort(socket.LocalAddr().String()).Port()))
 		maps.Copy(writer.Header(), response.Header())
 		writer.Header().Set("Content-Length", fmt.Sprint(len(answer)))
 		writer.WriteHeader(response.Code)
 		_, _ = writer.Write(answer)
-	}), "-re "+pictureInput+" -re "+toneInput)
+	}), inputs)
+	return test
+}
+
+func TestFFmpegRetransmitsALastPictureThatWasLostWhole(t *testing.T) {
+	t.Parallel()
+	const pictureCount, videoPayloadType = 25, 106
+	timestamps := map[uint32]bool{}
+	test := startFFmpegBehindRelay(t, "-re -f lavfi -i testsrc2=s=320x180:r=25:d=1 -re "+toneInput+" -max_interleave_delta 50000", func(packet []byte, isFromGateway bool) bool {
+		var header rtp.Header
+		if _, err := header.Unmarshal(packet); err != nil || isFromGateway || header.Version != 2 || header.PayloadType != videoPayloadType {
+			return true
+		}
+		timestamps[header.Timestamp] = true
+		return len(timestamps) < pictureCount
+	})
+	if count := len(test.receiveFrames(150)[media.MainVideo]); count != pictureCount {
+		t.Errorf("%d pictures are published with 3s of audio, expected %d", count, pictureCount)
+	}
+}
+
+// The relay stalls for 1.5 s before the gateway's last DTLS flight.
+func TestFFmpegSendsInRealTimeAfterARetransmittedFlight(t *testing.T) {
+	t.Parallel()
+	const handshakeRecord, messageTypeOffset, clientHello = 22, 13, 1
+	hasStalled := false
+	test := startFFmpegBehindRelay(t, "-re "+pictureInput+" -re "+toneInput, func(packet []byte, isFromGateway bool) bool {
+		if isFromGateway && !hasStalled && packet[0] == handshakeRecord && packet[messageTypeOffset] != clientHello {
+			hasStalled = true
+			time.Sleep(1500 * time.Millisecond)
+		}
+		return true
+	})
 	test.receiveFrames(1)
 	startTime, getStallDuration := time.Now(), testutil.MeasureStalls(t)
 	test.receiveFrames(150)

@@ -24,6 +24,10 @@ import (
 // feedbackQueueLength bounds the RTCP packets that wait for the publisher's socket.
 const feedbackQueueLength = 64
 
+// repairPollInterval bounds a read of a track with a repair stream (RFC 4588), such as ffmpeg's. pion returns a retransmission only
+// at the start of a read, so that of a paused video's last picture would wait for the next one.
+const repairPollInterval = 20 * time.Millisecond
+
 // IngestConfig is the input of NewIngest.
 type IngestConfig struct {
 	// Authorize returns an *httpapi.Problem unless the request may publish.
@@ -344,6 +348,9 @@ func (ingest *Ingest) readTrack(session *session, track *webrtc.TrackRemote, rec
 	})
 	go ingest.readReports(session, track, receiver)
 	for {
+		if track.HasRTX() && !session.isSameOrigin {
+			_ = track.SetReadDeadline(time.Now().Add(repairPollInterval)) // It fails only once the session has ended.
+		}
 		packet, _, err := track.ReadRTP()
 		if err == nil {
 			if packet.Marker || track.Kind() == webrtc.RTPCodecTypeAudio {

@@ -9,6 +9,7 @@ import (
 	"example.com/meshrelay/internal/app/gateway"
 	"example.com/meshrelay/internal/app/gateway/rtpinput"
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 const (
@@ -19,6 +20,10 @@ const (
 	minVideoBacklog = maxReorderDelay
 	// minSparseInterval is the distance of two pictures from which one that a demuxer holds until the next would be too late to play.
 	minSparseInterval = 250 * time.Millisecond
+	// maxHeldAudio exceeds what a transcoder holds back until further audio arrives.
+	maxHeldAudio = media.MaxErrorBound
+	// timestampResolution bounds the rounding of a timestamp in a transcoder.
+	timestampResolution = 2 * time.Millisecond
 )
 
 // framePublisher passes the transcoders' frames to the gateway, with the times at which their content entered the agent. The
@@ -33,9 +38,9 @@ type framePublisher struct {
 
 	mutex              sync.Mutex
 	hasAudio, hasVideo bool
-	// pictureTime is the media time of the last picture.
-	pictureTime time.Duration
-	// pictureDelay is its lateness if it was sparse. It then plays when it leaves the transcoder, and does not delay the audio.
+	// These are the media times of the last picture of either layer, the last one of the main video, and the last audio frame.
+	pictureTime, mainPictureTime, audioTime time.Duration
+	// pictureDelay is the last picture's lateness if it was sparse. It then plays when it leaves the transcoder, and does not delay the audio.
 	pictureDelay   time.Duration
 	nextReportTime clock.Instant
 	// delays is accessed only in calls of the receiver, which the gateway serializes.
@@ -60,8 +65,9 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	kind, tickCount := videoTrack, convertToTicks(frame.mediaTime)
 	if frame.pid == audioPID {
 		kind, tickCount = audioTrack, tickCount*audioTicksPerSecond/convertToTicks(time.Second)
-	} else {
-		output.pictureTime = frame.mediaTime
+		output.audioTime = frame.mediaTime
+	} else if output.pictureTime = frame.mediaTime; frame.pid == mainPID {
+		output.mainPictureTime = frame.mediaTime
 	}
 	if err := output.addTrack(receiver, frame.pid); err != nil {
 		return err
@@ -78,41 +84,41 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	}
 	hasVideoBacklog := !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog
 	return receiver.HandleDatedFrame(now, uint32(frame.pid), uint32(tickCount), frame.payload, &rtpinput.Dating{
-		MediaTime:        frame.mediaTime,
-		GetPlayoutTime:   func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
-		PictureDelay:     output.pictureDelay,
-		ReplacedTime:     output.getReplacedTime(),
-		IsVideoSparse:    isVideoSparse,
-		GetInitialQueue:  output.timeline.getInitialQueue,
-		LiveDelay:        output.getSteadyDelay(),
-		GetSourceSpan:    func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
-		HasVideoBacklog:  hasVideoBacklog,
-		PendingVideoTime: output.getPendingVideoTime(hasVideoBacklog),
+		MediaTime:         frame.mediaTime,
+		GetPlayoutTime:    func() clock.Instant { return output.timeline.getPlayoutTime(frame.mediaTime) },
+		PictureDelay:      output.pictureDelay,
+		ReplacedTime:      output.getReplacedTime(output.pictureTime),
+		MainReplacedTime:  output.getReplacedTime(output.mainPictureTime),
+		IsVideoSparse:     isVideoSparse,
+		GetInitialQueue:   output.timeline.getInitialQueue,
+		LiveDelay:         output.getSteadyDelay(),
+		GetSourceSpan:     func() (earliest, latest clock.Instant) { return output.timeline.getSourceSpan(frame.mediaTime) },
+		HasVideoBacklog:   hasVideoBacklog,
+		PendingSourceTime: output.getPendingSourceTime(),
 	})
 }
 
-// getReplacedTime returns 0 unless a later picture than the last converted one has arrived.
-func (output *framePublisher) getReplacedTime() clock.Instant {
-	const timestampResolution = 2 * time.Millisecond
-	if output.pictureTime == 0 || output.timeline.getNewestPictureTime()-output.pictureTime < timestampResolution {
+// getReplacedTime returns 0 unless a later picture than the one at pictureTime has arrived.
+func (output *framePublisher) getReplacedTime(pictureTime time.Duration) clock.Instant {
+	if pictureTime == 0 || output.timeline.getNewestPictureTime()-pictureTime < timestampResolution {
 		return 0
 	}
-	earliest, _ := output.timeline.getSourceSpan(output.pictureTime)
+	earliest, _ := output.timeline.getSourceSpan(pictureTime)
 	return earliest
 }
 
-// getPendingVideoTime returns 0 unless the transcoder has pictures that it will output without further input. After a pause of the
-// video, the few that a demuxer or a decoder holds do not count.
-func (output *framePublisher) getPendingVideoTime(hasVideoBacklog bool) clock.Instant {
-	videoTime := output.timeline.getLastTime(videoTrack)
-	isArriving := videoTime != 0 && output.timeline.getLastTime(audioTrack)-videoTime <= minVideoBacklog
-	switch {
-	case isArriving && output.pictureTime == 0:
-		return 1 // The earliest time.
-	case isArriving || hasVideoBacklog:
-		return output.getReplacedTime()
+// getPendingSourceTime returns the earliest source time of the media that a transcoder will still output, or 0. A picture
+// counts also if a decoder holds it until the next one, since the recording lacks it as long.
+func (output *framePublisher) getPendingSourceTime() clock.Instant {
+	mediaTime := output.timeline.findPendingPicture(output.mainPictureTime + minSelectedInterval + timestampResolution)
+	if output.timeline.getLastTime(audioTrack)-output.audioTime > maxHeldAudio && (mediaTime == 0 || output.audioTime < mediaTime) {
+		mediaTime = max(output.audioTime, 1)
 	}
-	return 0
+	if mediaTime == 0 {
+		return 0
+	}
+	earliest, _ := output.timeline.getSourceSpan(mediaTime)
+	return earliest
 }
 
 func (output *framePublisher) getSteadyDelay() time.Duration {

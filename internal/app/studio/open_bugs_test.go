@@ -11,17 +11,12 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-// Until the demultiplexer passes a slide on, its predecessor is repeated as the current one.
+// Without audio, a pause within a picture has the same packets. No earlier slide is repeated meanwhile.
 func TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext(t *testing.T) {
 	t.Parallel()
 	data := runFFmpeg(t, nil, sourceOptions+"-an -frames:v 1 -f mpegts pipe:1")
-	// The adaptation field of the last packet becomes trailing zero bytes, which H.264 permits after a NAL unit.
-	const headerBytes, adaptationFlag, pause = 4, 0x20, 10 * time.Second
-	if last := data[len(data)-transportPacketBytes:]; last[3]&adaptationFlag != 0 {
-		payloadBytes := copy(last[headerBytes:], last[headerBytes+1+int(last[headerBytes]):])
-		clear(last[headerBytes+payloadBytes:])
-		last[3] &^= adaptationFlag
-	}
+	const pause = 10 * time.Second
+	removePadding(data[len(data)-transportPacketBytes:])
 	var delays []time.Duration
 	synctest.Test(t, func(t *testing.T) {
 		idleReader, writer := io.Pipe()

@@ -112,7 +112,7 @@ func TestAudioReportsVideoThatIsInTheTranscoder(t *testing.T) {
 		{"short stall", 300 * time.Millisecond, 0, true, true},
 		{"long stall", 4 * time.Second, 0, true, true},
 		{"backlog before a pause", 2 * time.Second, 2 * time.Second, true, true},
-		{"reordered pictures before a pause", 120 * time.Millisecond, time.Second, true, false},
+		{"reordered pictures before a pause", 120 * time.Millisecond, time.Second, true, true},
 		{"pause", 0, time.Second, true, false},
 		{"no video", time.Second, 0, false, false},
 	} {
@@ -127,14 +127,14 @@ func TestAudioReportsVideoThatIsInTheTranscoder(t *testing.T) {
 			test.advanceTime(testCase.arrivalDuration)
 			test.trackStarts[videoTrack] = time.Hour
 			test.advanceTime(testCase.pauseDuration)
-			getPendingTime := func() clock.Instant { return test.frames[audioTrack][len(test.frames[audioTrack])-1].PendingVideoTime }
+			getPendingTime := func() clock.Instant { return test.frames[audioTrack][len(test.frames[audioTrack])-1].PendingSourceTime }
 			if pendingTime := getPendingTime(); (pendingTime != 0) != testCase.isPending || (testCase.isPending && pendingTime.Sub(stallTime).Abs() > maxDatingError) {
-				t.Errorf("PendingVideoTime is %d, expected the stall at %d if isPending (%t), or else 0", pendingTime, stallTime, testCase.isPending)
+				t.Errorf("PendingSourceTime is %d, expected the stall at %d if isPending (%t), or else 0", pendingTime, stallTime, testCase.isPending)
 			}
 			test.endFaults()
 			test.advanceTime(3 * time.Second)
 			if pendingTime := getPendingTime(); pendingTime != 0 {
-				t.Errorf("PendingVideoTime is %d after the backlog, expected 0", pendingTime)
+				t.Errorf("PendingSourceTime is %d after the backlog, expected 0", pendingTime)
 			}
 		})
 	}

@@ -15,7 +15,7 @@ const (
 	firstMediaTime = time.Minute
 	// minTimestampGap is the least gap in the timestamps of all tracks that can make up for an earlier stop of the encoder's clock.
 	minTimestampGap = 500 * time.Millisecond
-	// maxBoundCount limits timeline.bounds. Discarding the oldest only widens a span.
+	// maxBoundCount limits timeline.bounds and timeline.pendingPictureTimes. Discarding the oldest bound only widens a span.
 	maxBoundCount = 1 << 14
 	// transcodingDelay is the usual time from an audio sample's arrival to that of its Opus packet.
 	transcodingDelay = 50 * time.Millisecond
@@ -47,6 +47,8 @@ type timeline struct {
 	arrivalTime clock.Instant
 	// newestPictureTime is the greatest presentation time of a picture, or 0.
 	newestPictureTime time.Duration
+	// pendingPictureTimes has the presentation times of the pictures that the transcoder has yet to output, in ascending order.
+	pendingPictureTimes []time.Duration
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
 	minOffset time.Duration
 	drift     rtpinput.DriftAllowance
@@ -93,7 +95,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	packet.decodingTime += track.shift
 	presentationOffset := packet.presentationOffset
 	if packet.kind == videoTrack {
-		line.newestPictureTime = max(line.newestPictureTime, packet.decodingTime+presentationOffset)
+		line.addPictureTime(packet.decodingTime + presentationOffset)
 		// A file is sent by decoding times, so the first pictures after a pause in its video arrive before that pause.
 		if presentationOffset > max(maxReorderDelay, maxReorderCount*(packet.decodingTime-cmp.Or(track.lastTime, packet.decodingTime))) {
 			presentationOffset = 0
@@ -119,6 +121,24 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), max(line.arrivalTime, arrivalTime)
 	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(presentationOffset, maxSteadyDelay))
 	line.muxingDelay = max(line.muxingDelay, min(2*packet.duration, maxMuxingDelay))
+}
+
+func (line *timeline) addPictureTime(mediaTime time.Duration) {
+	line.newestPictureTime = max(line.newestPictureTime, mediaTime)
+	if index, _ := slices.BinarySearch(line.pendingPictureTimes, mediaTime); len(line.pendingPictureTimes) < maxBoundCount {
+		line.pendingPictureTimes = slices.Insert(line.pendingPictureTimes, index, mediaTime)
+	}
+}
+
+// findPendingPicture discards the pictures before startTime, and returns the presentation time of the next one, or 0.
+func (line *timeline) findPendingPicture(startTime time.Duration) time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	index, _ := slices.BinarySearch(line.pendingPictureTimes, startTime)
+	if line.pendingPictureTimes = line.pendingPictureTimes[index:]; len(line.pendingPictureTimes) == 0 {
+		return 0
+	}
+	return line.pendingPictureTimes[0]
 }
 
 func (line *timeline) findBound(mediaTime time.Duration) int {

@@ -79,6 +79,8 @@ type pesBuffer struct {
 	// data is empty between two PES packets. Its last part was read at readTime.
 	data     []byte
 	readTime time.Time
+	// overtakeTime is when a packet of another stream first followed that part, or zero.
+	overtakeTime time.Time
 	// counter is the continuity counter of the last transport packet, unless readTime is zero.
 	counter              byte
 	followsLoss, isAdded bool
@@ -172,9 +174,38 @@ func (assembler *pesAssembler) Read(output []byte) (int, error) {
 		if buffer == nil {
 			return copy(output, packet), nil
 		}
-		assembler.err = assembler.addTransportPacket(buffer, packet)
+		assembler.err = cmp.Or(assembler.flushOvertakenBuffers(buffer), assembler.addTransportPacket(buffer, packet))
 	}
 	return 0, io.EOF
+}
+
+// flushOvertakenBuffers runs at each packet of current. A PES packet without a length that fills its last transport packet has
+// no padding either, so it ends once only other streams have continued for terminatorTimeout.
+func (assembler *pesAssembler) flushOvertakenBuffers(current *pesBuffer) (err error) {
+	for _, buffer := range assembler.buffers {
+		switch {
+		case buffer == current || !buffer.hasUnboundedPayload():
+			buffer.overtakeTime = time.Time{}
+		case buffer.overtakeTime.IsZero():
+			buffer.overtakeTime = time.Now()
+		case time.Since(buffer.overtakeTime) >= terminatorTimeout:
+			err = cmp.Or(err, assembler.flushUnboundedBuffer(buffer))
+		}
+	}
+	return err
+}
+
+// hasUnboundedPayload reports whether data has some payload of a PES packet without a length.
+func (buffer *pesBuffer) hasUnboundedPayload() bool {
+	data := buffer.data
+	return len(data) > pesHeaderBytes && binary.BigEndian.Uint16(data[4:]) == 0 && len(data) > pesHeaderBytes+int(data[8])
+}
+
+// flushUnboundedBuffer is flushBuffer for a PES packet that any further part continues.
+func (assembler *pesAssembler) flushUnboundedBuffer(buffer *pesBuffer) error {
+	err := assembler.flushBuffer(buffer)
+	buffer.data = slices.Clone(continuationHeader[:])
+	return err
 }
 
 func (assembler *pesAssembler) addTransportPacket(buffer *pesBuffer, packet []byte) error {
@@ -210,11 +241,9 @@ func (assembler *pesAssembler) addTransportPacket(buffer *pesBuffer, packet []by
 	case length != 0 && len(buffer.data) >= pesFixedBytes+length:
 		buffer.data = buffer.data[:pesFixedBytes+length]
 		return assembler.flushBuffer(buffer)
-	case length == 0 && isPadded && len(buffer.data) > pesHeaderBytes+int(buffer.data[8]):
-		// Muxers pad the last part of a PES packet, which would otherwise wait for the next one. Any further part continues it.
-		err := assembler.flushBuffer(buffer)
-		buffer.data = slices.Clone(continuationHeader[:])
-		return err
+	case isPadded && buffer.hasUnboundedPayload():
+		// Muxers pad the last part of a PES packet, which would otherwise wait for the next one.
+		return assembler.flushUnboundedBuffer(buffer)
 	}
 	return nil
 }

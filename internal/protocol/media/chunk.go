@@ -63,9 +63,9 @@ type Frame struct {
 	SourceTime clock.Instant
 	// LatestSourceTime is 0, or the latest time at which a frame that arrived late can have been captured.
 	LatestSourceTime clock.Instant
-	// PendingVideoTime is 0, or the source time after which pictures are still in the gateway's transcoder.
-	PendingVideoTime clock.Instant
-	Repeat           Repeat
+	// PendingSourceTime is 0, or the source time from which media is still in a transcoder of the gateway.
+	PendingSourceTime clock.Instant
+	Repeat            Repeat
 	// IsRecordingOnly is true for a frame that the live path skips to reduce a delay.
 	IsRecordingOnly bool
 	// StartsEpoch is true for the first frame of a source whose capture times may overlap those of the previous source.

@@ -25,10 +25,11 @@ type Dating struct {
 	// HasVideoBacklog is true while pictures wait for the transcoder, so that the last one does not show the present.
 	HasVideoBacklog bool
 	// ReplacedTime is 0, or from when on a picture that the transcoder still holds can have replaced its last one.
-	ReplacedTime clock.Instant
-	// PendingVideoTime is that of media.Frame, for all frames that are published from now on.
-	PendingVideoTime clock.Instant
-	minPlayoutTime   clock.Instant
+	// MainReplacedTime is the same for the main video alone.
+	ReplacedTime, MainReplacedTime clock.Instant
+	// PendingSourceTime is that of media.Frame, for all frames that are published from now on.
+	PendingSourceTime clock.Instant
+	minPlayoutTime    clock.Instant
 }
 
 func (dating *Dating) getLatestCaptureTime() clock.Instant {
@@ -39,12 +40,13 @@ func (dating *Dating) getLatestCaptureTime() clock.Instant {
 func (receiver *Receiver) HandleDatedFrame(now clock.Instant, ssrc, timestamp uint32, payload []byte, dating *Dating) error {
 	dating.minPlayoutTime, receiver.hasVideoBacklog = receiver.minPlayoutTime, dating.HasVideoBacklog
 	receiver.pacer.setMinLiveDelay(dating.LiveDelay)
-	receiver.pacer.pictureDelay, receiver.pacer.pendingVideoTime = dating.PictureDelay, dating.PendingVideoTime
+	receiver.pacer.pictureDelay, receiver.pacer.pendingSourceTime = dating.PictureDelay, dating.PendingSourceTime
 	receiver.pacer.isSlideStart = dating.IsVideoSparse && now.Sub(receiver.sessionStartTime) < slideStartDuration
 	if capture := receiver.findClock(ssrc); capture != nil {
 		capture.senderTime, capture.senderTimestamp = clock.Instant(dating.MediaTime), timestamp
 	}
 	defer receiver.noteMissingPicture(dating.ReplacedTime)
+	defer receiver.main.group.noteMissingPicture(dating.MainReplacedTime)
 	return receiver.addWholeFrame(now, ssrc, timestamp, payload, dating)
 }
 

@@ -9,7 +9,7 @@ import (
 	"example.com/meshrelay/internal/testbed/knownbug"
 )
 
-// All packets of the second slide are lost, and no audio packet is. A repetition that is dated after a command passes its gate.
+// All packets of the second slide are lost, no audio packet is, and the encoder retransmits nothing. A repetition that is dated after a command passes its gate.
 func TestSlideWhoseSuccessorWasLostAloneIsNotRepeatedAsCurrent(t *testing.T) {
 	show := newSlideShow(t)
 	show.showSlide(10_000, 3*time.Second)
@@ -21,4 +21,25 @@ func TestSlideWhoseSuccessorWasLostAloneIsNotRepeatedAsCurrent(t *testing.T) {
 	if offset := frames[len(frames)-1].GetSourceTime().Sub(changeTime); offset > 0 {
 		bug.Errorf("the replaced slide is repeated with a source time %v after its replacement, expected at most 0s", offset)
 	}
+}
+
+func TestSlideThatWasLostWholeIsRequestedAndReplacesItsPredecessor(t *testing.T) {
+	show := newSlideShow(t)
+	show.showSlide(10_000, 3*time.Second)
+	changeTime, slide := show.now, padFrame(mainPayloads[1], 10_001)
+	show.slides, show.nacks, show.video.header.Timestamp = append(show.slides, slide), nil, uint32(changeTime.Sub(startTime).Milliseconds()*90)
+	lostPackets := show.video.packetize(slide)
+	for show.now.Sub(changeTime) < 400*time.Millisecond {
+		show.waitWithRequests(audioInterval)
+		requested := show.nacks
+		show.nacks = nil
+		for _, packet := range lostPackets {
+			if slices.Contains(requested, packet.SequenceNumber) {
+				show.deliverPackets(packet)
+			}
+		}
+	}
+	show.checkEverySlideIsDecodedOnce(media.MainVideo, startTime)
+	show.waitWithRequests(10 * time.Second)
+	show.checkEverySlideIsDecodedOnce(media.MainVideo, changeTime.Add(time.Second))
 }

@@ -35,8 +35,8 @@ type pacer struct {
 	// pictureDelay is Dating.PictureDelay, or 0. isSlideStart is true for sparse video within slideStartDuration.
 	pictureDelay time.Duration
 	isSlideStart bool
-	// pendingVideoTime is Dating.PendingVideoTime, or 0.
-	pendingVideoTime clock.Instant
+	// pendingSourceTime is Dating.PendingSourceTime, or 0.
+	pendingSourceTime clock.Instant
 	// lastLiveTimes has the live time of the last frame of each kind that was published for the live path.
 	lastLiveTimes [media.RecordedKindCount]clock.Instant
 	// hasDelayedFrames is true until the live time of every published frame has come.
@@ -138,7 +138,7 @@ func (pacer *pacer) publishFramesUntil(now, endTime clock.Instant, isRecordingOn
 			pacer.publishedTimes[kind] = frame.CaptureTime
 			frame.IsRecordingOnly = frame.IsRecordingOnly || isRecordingOnly
 			frame.StartsEpoch, pacer.startsEpoch = pacer.startsEpoch, false
-			frame.PendingVideoTime = pacer.pendingVideoTime
+			frame.PendingSourceTime = pacer.pendingSourceTime
 			pacer.applyLiveDelay(now, frame)
 			pacer.publishFrame(*frame)
 		}

@@ -135,7 +135,7 @@ func (receiver *Receiver) StartSession(now clock.Instant, publisher Publisher) {
 	receiver.sessionStartTime, receiver.isPage, receiver.hasVideoBacklog = now, publisher.IsPage, false
 	receiver.minPlayoutTime = min(max(slices.Max(receiver.pacer.lastTimes[:]), receiver.config.StartTime), now)
 	receiver.pacer.setMinLiveDelay(0)
-	receiver.pacer.pendingVideoTime = 0
+	receiver.pacer.pendingSourceTime = 0
 	receiver.pacer.startPublisher(now, publisher)
 	receiver.main.selectSource(nil)
 	receiver.thumbnail.selectSource(nil)

@@ -22,6 +22,9 @@ const (
 	stallTimeout      = 40 * time.Millisecond
 	stallPacketCount  = 64
 	incompleteTimeout = 500 * time.Millisecond
+	// tailProbeInterval is the period at which the next packet of a paused layer is requested, since a picture can be lost whole.
+	// It is below stillRepeatTimeout, so that such a picture precedes a repetition of the one that it replaces.
+	tailProbeInterval = 200 * time.Millisecond
 	// sliceTimeout is how long a picture waits for further slices if the marker bit does not tell its end.
 	sliceTimeout = 50 * time.Millisecond
 	// keyFrameRequestInterval is the least time between two PLI messages for one layer.
@@ -68,6 +71,7 @@ type videoLayer struct {
 	// progressTime is when a packet last left the reorder buffer. isStallHandled is reset then.
 	progressTime   clock.Instant
 	isStallHandled bool
+	tailProbeTime  clock.Instant
 }
 
 func newVideoLayer(ssrc uint32) *videoLayer {
@@ -120,6 +124,7 @@ func (receiver *Receiver) requestPackets(layer *videoLayer, sequences []uint16) 
 func (receiver *Receiver) handleStall(now clock.Instant, layer *videoLayer) error {
 	switch stall := now.Sub(layer.progressTime); {
 	case !layer.unit.isOpen:
+		receiver.probeTail(now, layer)
 	case layer.marker.mayEndPicture() && len(layer.buffer.packets) == 0:
 		if stall >= sliceTimeout {
 			return receiver.finishAccessUnit(now, layer)
@@ -129,6 +134,15 @@ func (receiver *Receiver) handleStall(now clock.Instant, layer *videoLayer) erro
 		receiver.requestPackets(layer, layer.buffer.listMissing(stallPacketCount))
 	}
 	return nil
+}
+
+// probeTail requests the packet after the last picture of an encoder that goes on sending others. An encoder ignores a request for an unsent one.
+func (receiver *Receiver) probeTail(now clock.Instant, layer *videoLayer) {
+	lastTime := max(layer.progressTime, layer.tailProbeTime)
+	if layer.progressTime != 0 && now.Sub(lastTime) >= tailProbeInterval && receiver.lastPacketTime > lastTime && !receiver.isPage && !receiver.pacer.isTranscoded {
+		layer.tailProbeTime = now
+		receiver.requestPackets(layer, layer.buffer.listMissing(1))
+	}
 }
 
 // processPicture publishes picture, which was captured between uncertainStep before the time of its layer's clock and latestTime.

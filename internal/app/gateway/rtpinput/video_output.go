@@ -80,10 +80,13 @@ func (group *pictureGroup) copyFrame(index, oldestIndex int, captureTime clock.I
 }
 
 // noteMissingPicture records that a picture after the last one can have been captured from sourceTime on.
+func (group *pictureGroup) noteMissingPicture(sourceTime clock.Instant) {
+	group.replacedTime = cmp.Or(group.replacedTime, sourceTime)
+}
+
 func (receiver *Receiver) noteMissingPicture(sourceTime clock.Instant) {
-	for _, group := range [...]*pictureGroup{&receiver.main.group, &receiver.thumbnail.group} {
-		group.replacedTime = cmp.Or(group.replacedTime, sourceTime)
-	}
+	receiver.main.group.noteMissingPicture(sourceTime)
+	receiver.thumbnail.group.noteMissingPicture(sourceTime)
 }
 
 func newVideoOutput(pacer *pacer, kind media.Kind, bitsPerSecond int) videoOutput {

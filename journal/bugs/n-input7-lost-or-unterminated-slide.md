@@ -1,0 +1,27 @@
+# n-input7: a backstage slide was repeated on air after its successor was lost or held
+
+**Found by** a tester (a model) of the clients, as the remainder of [an earlier fix](outdated-slide-is-repeated.md).
+
+**Symptom.** ffmpeg 9 changed its slide backstage by WHIP, while a firewall dropped the video's 13 packets and none of the audio. The programme had the earlier slide, and the export exited with 0.
+
+| Cause | Fix |
+| --- | --- |
+| No later packet of a paused video shows the loss of a whole picture. | While other packets arrive, the receiver requests the video's next packet every 200 ms. An encoder ignores that unless it has sent it. |
+| ffmpeg retransmits on a repair stream, which pion returns only at the start of a read of the original one. With the request alone, the real case still failed. | A read of such a track times out after 20 ms. |
+| A picture in MPEG-TS without a length that fills its last transport packet, about 1 in 184, waited for the next one. | It ends once only other streams have continued for 150 ms. |
+| The same can happen to a main picture of over 65,535 bytes in the transcoder's output, whose thumbnail then counted as both. | The main video has its own time of replacement. |
+
+The real case now exports the current slide, with and without the firewall.
+
+**Cost.** Five RTCP packets a second for each paused layer of a WHIP encoder.
+
+**What has no fix.**
+
+- Encoder A keeps its slide. Encoder B changes it, all packets of that picture are lost, and it neither retransmits nor answers a key frame request. The same packets arrive, unless B sends sender reports during the pause, whose packet count is not read. A's slide must be shown, so B's earlier one is.
+- By SRT without audio, a picture that fills its last packet has the packets of an encoder that stalls within a picture. Ending it would show a damaged one, so it waits for the next. No earlier slide is repeated meanwhile.
+
+**Open.** With B-frames or interlacing, ffmpeg's decoder keeps the last slide until the next picture. The earlier one is not aired as current, and [the export waits](n-input10-slides-and-audio-in-a-transcoder.md). No fix was tried: it needs a second transcoder that decodes from the last key frame.
+
+**Tests.** `TestFFmpegRetransmitsALastPictureThatWasLostWhole`, `TestSlideThatWasLostWholeIsRequestedAndReplacesItsPredecessor`, `TestPictureThatFillsItsLastTransportPacketEndsWhileAudioContinues` and
+`TestMainPictureWhoseSuccessorHasLeftTheTranscoderOnlyAsAThumbnailIsNotRepeatedAsCurrent`.
+Marked: `TestSlideWhoseSuccessorWasLostAloneIsNotRepeatedAsCurrent` and `TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext`.

@@ -30,3 +30,18 @@ Later than that, it was live before this fix too. A picture that arrives ahead o
 
 **Tests.** `TestFileWhoseVideoPausesIsRecordedWholeAndSynchronized`, `TestFileWhoseVideoPausesIsLiveAndSynchronized`, `TestProgrammeHasEveryFrameOfShortScenes` and `TestWithheldFramesFromBeforeTheOriginOfTheirEpochAreNamed`.
 Marked: `TestFileWhoseVideoPausesIsLiveJustAfterACommand`.
+
+## Dated early by RTMP and SRT
+
+**Found by** a tester (a model) of the encoders' fixes.
+
+**Symptom.** With pauses of 8 s, 6.6 s of audio that was sent after a mute were exported. After an unmute, 7.9 s were missing with exit status 0.
+
+**Cause.** The last packet of a burst lowered the latest capture time of all frames that were still in the transcoder, as the end of a backlog does. Both ends of their span were then a pause too early.
+
+**Fix.** Audio lowers the latest time of other frames only to the least offset of the pictures. Below that, a frame's latest time is its own arrival, as by WHIP. The tester's cases now withhold and name that audio.
+The first version put both bounds in one list, where an early audio packet shielded the frames of a real queue from the pictures after it.
+
+**Cost.** If an encoder sends its video steadily later than its audio, a backlog of its audio keeps a span of that difference.
+
+**Test.** `TestAudioThatIsSentAheadOfAPausedVideoHasASpanUpToItsArrival`.

@@ -57,3 +57,28 @@ func TestSlowClockIsFollowedThroughBurstsAndPauses(t *testing.T) {
 		}
 	}
 }
+
+// A transcoder outputs such audio only after all of it has arrived. A live source's queue would be captured a pause earlier.
+func TestAudioThatIsSentAheadOfAPausedVideoHasASpanUpToItsArrival(t *testing.T) {
+	const interval, scene, period = 20 * time.Millisecond, 2 * time.Second, 10 * time.Second
+	line := &timeline{}
+	for start := time.Duration(0); start < 3*period; start += period {
+		var packets []numberedPacket
+		for mediaTime := start; mediaTime < start+period; mediaTime += interval {
+			now := simulationStart.Add(min(mediaTime, start+scene))
+			if mediaTime < start+scene {
+				line.addPacket(now, 0, &inputPacket{kind: videoTrack, decodingTime: mediaTime})
+			}
+			packets = append(packets, numberedPacket{inputPacket{decodingTime: mediaTime}, now})
+			line.addPacket(now, 0, &packets[len(packets)-1].inputPacket)
+		}
+		for index, packet := range packets {
+			earliest, latest := line.getSourceSpan(packet.decodingTime)
+			queueTime := simulationStart.Add(start + time.Duration(index)*interval - period + scene)
+			if latest.Sub(packet.captureTime).Abs() > maxDatingError || earliest.Sub(queueTime).Abs() > maxDatingError {
+				t.Fatalf("packet %d after %v is dated from %v to %v after its arrival, expected from %v to 0s",
+					index, start, earliest.Sub(packet.captureTime), latest.Sub(packet.captureTime), queueTime.Sub(packet.captureTime))
+			}
+		}
+	}
+}

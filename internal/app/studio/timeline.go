@@ -15,7 +15,7 @@ const (
 	firstMediaTime = time.Minute
 	// minTimestampGap is the least gap in the timestamps of all tracks that can make up for an earlier stop of the encoder's clock.
 	minTimestampGap = 500 * time.Millisecond
-	// maxBoundCount limits timeline.bounds and timeline.pendingPictureTimes. Discarding the oldest bound only widens a span.
+	// maxBoundCount limits each list of a timeline. Discarding the oldest bound only widens a span.
 	maxBoundCount = 1 << 14
 	// transcodingDelay is the usual time from an audio sample's arrival to that of its Opus packet.
 	transcodingDelay = 50 * time.Millisecond
@@ -37,6 +37,8 @@ const (
 //
 // Only the earliest time counts a picture from its presentation time. A live source has captured it by then, and so holds its
 // audio back by the reordering, but a file is sent by decoding times. Both deliver the same packets.
+// For that reason too, audio lowers the latest time of other frames only to the least offset of the pictures. While the video of
+// a file pauses, ffmpeg sends its audio ahead.
 type timeline struct {
 	connectTime clock.Instant
 
@@ -56,6 +58,10 @@ type timeline struct {
 	// minSendOffset is minOffset by decoding times, which a longer run of B-frames does not lower. fall is the total by which it has fallen.
 	minSendOffset, fall time.Duration
 	initialQueue        rtpinput.InitialQueue
+	// minPictureOffset is minSendOffset of the video alone, once that has started.
+	minPictureOffset time.Duration
+	// earlyAudio has the end and the offset of each audio packet below minPictureOffset, in order. No earlier content arrived later.
+	earlyAudio []offsetBound
 	// bounds is sorted by media time. The offset of each is the least, by decoding times, of the packets from its media time to the next gap.
 	bounds []offsetBound
 	// gapStart is the media time at which the last gap of over minTimestampGap began.
@@ -116,7 +122,8 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 	if count := len(line.bounds); count > 0 && packet.decodingTime-line.bounds[count-1].mediaTime > minTimestampGap {
 		line.gapStart = line.bounds[count-1].mediaTime
 	}
-	line.addBound(offsetBound{endTime - reorderLead, sendOffset})
+	line.minPictureOffset += drift
+	line.addSendOffset(packet.kind, offsetBound{endTime - reorderLead, sendOffset})
 	track.lastInterval = packet.decodingTime - cmp.Or(track.lastTime, packet.decodingTime)
 	track.lastTime, line.newestTime, line.arrivalTime = packet.decodingTime, max(line.newestTime, packet.decodingTime), max(line.arrivalTime, arrivalTime)
 	line.transportDelay, line.maxPresentationOffset = transportDelay, max(line.maxPresentationOffset, min(presentationOffset, maxSteadyDelay))
@@ -141,13 +148,25 @@ func (line *timeline) findPendingPicture(startTime time.Duration) time.Duration 
 	return line.pendingPictureTimes[0]
 }
 
-func (line *timeline) findBound(mediaTime time.Duration) int {
-	index, _ := slices.BinarySearchFunc(line.bounds, mediaTime, func(bound offsetBound, target time.Duration) int { return cmp.Compare(bound.mediaTime, target) })
+// addSendOffset must precede the update of the track's lastTime.
+func (line *timeline) addSendOffset(kind trackKind, added offsetBound) {
+	switch hasPicture := line.tracks[videoTrack].lastTime != 0; {
+	case kind == videoTrack && (!hasPicture || added.offset < line.minPictureOffset):
+		line.minPictureOffset = added.offset
+	case hasPicture && added.offset < line.minPictureOffset:
+		line.earlyAudio = append(line.earlyAudio[max(len(line.earlyAudio)-maxBoundCount+1, 0):], added)
+		added.offset = line.minPictureOffset
+	}
+	line.addBound(added)
+}
+
+func findBound(bounds []offsetBound, mediaTime time.Duration) int {
+	index, _ := slices.BinarySearchFunc(bounds, mediaTime, func(bound offsetBound, target time.Duration) int { return cmp.Compare(bound.mediaTime, target) })
 	return index
 }
 
 func (line *timeline) addBound(added offsetBound) {
-	end := line.findBound(added.mediaTime)
+	end := findBound(line.bounds, added.mediaTime)
 	if end < len(line.bounds) && line.bounds[end].offset <= added.offset {
 		return
 	}
@@ -164,8 +183,11 @@ func (line *timeline) getSourceSpan(mediaTime time.Duration) (earliest, latest c
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
 	latest = line.arrivalTime
-	if index := line.findBound(mediaTime); index < len(line.bounds) {
+	if index := findBound(line.bounds, mediaTime); index < len(line.bounds) {
 		latest = clock.Instant(mediaTime + line.bounds[index].offset)
+	}
+	if index := findBound(line.earlyAudio, mediaTime); index < len(line.earlyAudio) {
+		latest = min(latest, clock.Instant(line.earlyAudio[index].mediaTime+line.earlyAudio[index].offset))
 	}
 	// 0 is not a time.
 	return max(min(clock.Instant(mediaTime+line.minOffset), latest), 1), max(latest, 1)

@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"strconv"
 	"sync"
 	"syscall"
 	"testing"
@@ -31,7 +32,7 @@ import (
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
-var eventSeed = flag.Uint64("event.seed", 1, "seed of the faults in TestEventIsStoredWholeUnderFaults")
+var eventSeed = flag.Uint64("event.seed", 1, "seed of the faults in the tests whose names start with TestEventIsStoredWhole")
 
 // faultyEvent is a meeting in two regions of three servers.
 type faultyEvent struct {
@@ -42,6 +43,8 @@ type faultyEvent struct {
 	random  *rand.Rand
 	speaker *daemon.Speaker
 	record  eventRecord
+	// hasOwnNamespaces is true if the servers run under the group IDs by which partitionServers knows their packets.
+	hasOwnNamespaces bool
 }
 
 func (event *faultyEvent) newClient(serverIndex int, role auth.Role, subject string) console.Client {
@@ -55,16 +58,20 @@ func (event *faultyEvent) newClient(serverIndex int, role auth.Role, subject str
 
 // submitRequest repeats a POST request on one server after another until it is confirmed, as a page does.
 func (event *faultyEvent) submitRequest(firstServerIndex int, role auth.Role, subject, path string, body any) {
+	event.repeatRequest(firstServerIndex, role, subject, http.MethodPost, path, body)
+}
+
+func (event *faultyEvent) repeatRequest(firstServerIndex int, role auth.Role, subject, method, path string, body any) {
 	var err error
 	for attempt, deadline := 0, time.Now().Add(testutil.Timeout); time.Now().Before(deadline); attempt++ {
-		if err = event.newClient(firstServerIndex+attempt, role, subject).Call(event.t.Context(), http.MethodPost, path, body, &struct{}{}); err == nil {
+		if err = event.newClient(firstServerIndex+attempt, role, subject).Call(event.t.Context(), method, path, body, &struct{}{}); err == nil {
 			return
 		}
 		if !timeutil.SleepUnlessDone(event.t.Context(), 100*time.Millisecond) {
 			return
 		}
 	}
-	event.t.Errorf("POST %s with %+v failed with %v, expected a confirmation within %v", path, body, err, testutil.Timeout)
+	event.t.Errorf("%s %s with %+v failed with %v, expected a confirmation within %v", method, path, body, err, testutil.Timeout)
 }
 
 // startTextClients sends questions, changing votes and captions until ctx ends. A request that has begun is still confirmed.
@@ -123,7 +130,11 @@ func (event *faultyEvent) startMedia(ctx context.Context, clients *sync.WaitGrou
 
 func (event *faultyEvent) startServers(indexes ...int) {
 	for _, index := range indexes {
-		event.servers[index] = startProcess(event.t, nil, "server", "--config", config.GetServerConfigPath(event.directory, event.cluster.Servers[index].Name))
+		var prefix []string
+		if event.hasOwnNamespaces {
+			prefix = []string{"setpriv", "--regid", strconv.Itoa(firstServerGroupID + index), "--clear-groups", "--pdeathsig", "KILL"}
+		}
+		event.servers[index] = startProcess(event.t, prefix, "server", "--config", config.GetServerConfigPath(event.directory, event.cluster.Servers[index].Name))
 	}
 }
 
@@ -232,12 +243,16 @@ func (event *faultyEvent) backUpRegions() (directories []string) {
 	return directories
 }
 
-func TestEventIsStoredWholeUnderFaults(t *testing.T) {
-	t.Parallel()
-	testutil.FindProgram(t, "ffmpeg")
+func newFaultyEvent(t *testing.T) *faultyEvent {
 	event := &faultyEvent{t: t, servers: make([]*process, 6), random: rand.New(rand.NewPCG(*eventSeed, 0))}
 	event.record.choices, event.record.periods = map[string]int{}, []commandPeriod{{}}
 	event.meeting, event.cluster = writeLoopbackRegions(t, []string{"lab", "far"}, 3, requireProducer)
+	return event
+}
+
+// holdMeeting calls runFaults while media and text are sent, ends the meeting, and checks what the attendee has played.
+func (event *faultyEvent) holdMeeting(runFaults func()) {
+	t := event.t
 	event.startServers(0, 1, 2, 3, 4, 5)
 	event.waitForServers()
 	submitActions(t, event.newClient(0, auth.Producer, "ann"), control.Action{Kind: control.GoLive})
@@ -251,7 +266,7 @@ func TestEventIsStoredWholeUnderFaults(t *testing.T) {
 	event.startMedia(mediaCtx, &mediaClients)
 	event.startTextClients(textCtx, &textClients)
 	event.changeStage(0, control.MoveOnStage, func() {})
-	event.runFaults()
+	runFaults()
 	stopText()
 	textClients.Wait()
 	event.changeStage(4, control.EndMeeting, func() {})
@@ -260,6 +275,13 @@ func TestEventIsStoredWholeUnderFaults(t *testing.T) {
 	if violations := event.record.listPlayoutViolations(); len(violations) > 0 {
 		t.Errorf("the attendee has %d violations, expected none: %q", len(violations), violations[:min(len(violations), 5)])
 	}
+}
+
+func TestEventIsStoredWholeUnderFaults(t *testing.T) {
+	t.Parallel()
+	testutil.FindProgram(t, "ffmpeg")
+	event := newFaultyEvent(t)
+	event.holdMeeting(event.runFaults)
 
 	testutil.CheckNoError(t, event.newClient(2, auth.Producer, "ann").Call(t.Context(), http.MethodPost, replayPath, console.ReplayRequest{}, &struct{}{}))
 	killProcesses(t, event.servers[2])

@@ -56,6 +56,8 @@ type eventRecord struct {
 	// questions and captions were confirmed. choices has the last confirmed vote of each person.
 	questions, captions []string
 	choices             map[string]int
+	// closedCounts has the final totals of the polls that followed that of choices.
+	closedCounts []int
 }
 
 func (record *eventRecord) updateRecord(update func()) {
@@ -152,7 +154,7 @@ func (record *eventRecord) listExportViolations(exported eventExport) (violation
 	for choice := range maps.Values(record.choices) {
 		voteCounts[choice]++
 	}
-	if !slices.Equal(exported.voteCounts, voteCounts) {
+	if voteCounts = append(voteCounts, record.closedCounts...); !slices.Equal(exported.voteCounts, voteCounts) {
 		violations = append(violations, fmt.Sprintf("the poll has %v, expected %v", exported.voteCounts, voteCounts))
 	}
 	surplusCounts := map[string]int{}
@@ -193,7 +195,7 @@ func (record *eventRecord) checkCorruptionsAreDetected(t *testing.T, exported ev
 		},
 		"lost caption": func(changed *eventExport) { changed.captions = changed.captions[1:] },
 		"lost vote": func(changed *eventExport) {
-			changed.voteCounts = []int{changed.voteCounts[0] - 1, changed.voteCounts[1]}
+			changed.voteCounts = append([]int{changed.voteCounts[0] - 1}, changed.voteCounts[1:]...)
 		},
 	} {
 		changed := exported

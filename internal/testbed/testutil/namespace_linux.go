@@ -19,6 +19,20 @@ const BridgeAddress = "02:00:00:00:00:01"
 // the test, with flags, in a process that has, so that the test never touches the machine's network.
 func EnterNetworkNamespace(t *testing.T, flags ...string) (isInside bool) {
 	t.Helper()
+	return enterNamespaces(t, &syscall.SysProcAttr{
+		Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL,
+		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
+	}, flags)
+}
+
+// EnterNamespacesAsRoot is EnterNetworkNamespace for a test that needs several group IDs or loop devices. Its mounts are private too.
+func EnterNamespacesAsRoot(t *testing.T, flags ...string) (isInside bool) {
+	t.Helper()
+	return enterNamespaces(t, &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET, Unshareflags: syscall.CLONE_NEWNS, Pdeathsig: syscall.SIGKILL}, flags)
+}
+
+func enterNamespaces(t *testing.T, attributes *syscall.SysProcAttr, flags []string) (isInside bool) {
+	t.Helper()
 	namespace, err := os.Readlink("/proc/self/ns/net")
 	CheckNoError(t, err)
 	if parent := os.Getenv(parentNamespaceVariable); parent != "" && parent != namespace {
@@ -27,12 +41,9 @@ func EnterNetworkNamespace(t *testing.T, flags ...string) (isInside bool) {
 	}
 	command := exec.CommandContext(t.Context(), os.Args[0], append(flags, "-test.v", "-test.run=^"+t.Name()+"$")...)
 	command.Env, command.Stdout, command.Stderr = append(os.Environ(), parentNamespaceVariable+"="+namespace), os.Stdout, os.Stderr
-	command.SysProcAttr = &syscall.SysProcAttr{
-		Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET, Pdeathsig: syscall.SIGKILL,
-		UidMappings: []syscall.SysProcIDMap{{HostID: os.Geteuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getegid(), Size: 1}},
-	}
+	command.SysProcAttr = attributes
 	if err := command.Start(); err != nil {
-		SkipOutsideCI(t, "user and network namespaces: "+err.Error())
+		SkipOutsideCI(t, "namespaces: "+err.Error())
 	}
 	CheckNoError(t, command.Wait())
 	return false

@@ -30,6 +30,8 @@ type CaptionRequest struct {
 	StartTime  time.Time `json:"start_time,omitzero"`
 	AgeMs      int32     `json:"age_ms,omitempty"`
 	DurationMs int64     `json:"duration_ms,omitempty"`
+	// LastWordMs is board.Caption.LastWordMs.
+	LastWordMs uint32 `json:"last_word_ms,omitempty"`
 	// Speaker is the subject of the speaker whose microphone the sender hears. They must have been on air since the caption's start.
 	Speaker string `json:"speaker,omitempty"`
 }
@@ -94,7 +96,7 @@ func (service *Service) postCaption(current call) (any, error) {
 	}
 	caption := board.Caption{
 		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text,
-		StartTime: startTime, DurationMs: body.DurationMs, PostTime: now.UnixMilli(), Speaker: subject,
+		StartTime: startTime, DurationMs: body.DurationMs, LastWordMs: int64(body.LastWordMs), PostTime: now.UnixMilli(), Speaker: subject,
 	}
 	if body.Revision != nil {
 		caption.Revision, caption.HasRevision = *body.Revision, true

@@ -10,6 +10,23 @@ import (
 	"example.com/meshrelay/internal/testbed/demo/localcluster"
 )
 
+func TestCaptionThatWasDelayedInTheNetworkIsRepeatedWithItsAge(t *testing.T) {
+	runInParallel(t)
+	const delayFirstPost = `const sendRequest = fetch;
+		window.posts = [];
+		window.fetch = async (url, options) => {
+			if (String(url).endsWith("/api/captions") && posts.push(JSON.parse(options.body)) === 1) await new Promise((resolve) => setTimeout(resolve, 2000));
+			return sendRequest(url, options);
+		};`
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2}), startBrowser(t)
+	captioner := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "captioner", Role: auth.Captioner, Region: "europe"}), delayFirstPost)
+	captioner.click("#join")
+	captioner.waitForTrue(`document.activeElement.id === "caption-text"`)
+	captioner.execute(`document.querySelector("#caption-text").value = "No."`)
+	captioner.run(chromedp.KeyEvent("\r"))
+	captioner.waitForTrue(`posts.at(-1).age_ms >= posts[0].age_ms + 1900 && posts.at(-1).last_word_ms === posts[0].last_word_ms && posts[0].last_word_ms > 0`)
+}
+
 func TestCaptionAfterAnEmptyFieldStartsWhenItIsTyped(t *testing.T) {
 	runInParallel(t)
 	const recordPosts = `const sendRequest = fetch;

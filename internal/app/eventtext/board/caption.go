@@ -42,6 +42,8 @@ type Caption struct {
 	StartTime  int64 `json:"start_time"`
 	DurationMs int64 `json:"duration_ms"`
 	PostTime   int64 `json:"post_time"`
+	// LastWordMs is the time from StartTime to the last word of Text, or 0 if only PostTime dates that word.
+	LastWordMs int64 `json:"last_word_ms,omitempty"`
 	// Speaker is the subject whose words these are, or empty.
 	Speaker string `json:"speaker,omitempty"`
 }

@@ -89,17 +89,23 @@ func (posts *cue) listStages() (stages []*Caption) {
 	slices.SortFunc(prefixes, comparePostTimes)
 	prefixes = append(prefixes, current)
 	first, startTime := prefixes[0], prefixes[0].StartTime
+	getWordTime := func(post *Caption) int64 { return post.PostTime }
+	// An outage delays a post, and with it a start that its age gives. The sender's own times then tell how the caption grew.
+	hasWordTimes := !slices.ContainsFunc(prefixes, func(post *Caption) bool { return post.LastWordMs == 0 })
+	if hasWordTimes {
+		startTime, getWordTime = slices.MinFunc(prefixes, compareStartTimes).StartTime, func(post *Caption) int64 { return post.LastWordMs }
+	}
 	for index, next := range prefixes[1:] {
-		stage := *prefixes[index]
-		if next.PostTime-first.PostTime <= maxStageDuration.Milliseconds() || next.Text == stage.Text {
+		stage, elapsedMs := *prefixes[index], getWordTime(next)-getWordTime(first)
+		if elapsedMs <= maxStageDuration.Milliseconds() || next.Text == stage.Text {
 			continue
 		}
-		nextStartTime := startTime + next.PostTime - first.PostTime
+		nextStartTime := startTime + elapsedMs
 		stage.StartTime, stage.PostTime, stage.DurationMs = startTime, startTime, min(stage.getExpiryTime(), nextStartTime)-startTime
 		stages, first, startTime = append(stages, &stage), next, nextStartTime
 	}
 	last := *current
-	if len(stages) > 0 {
+	if len(stages) > 0 || hasWordTimes {
 		last.StartTime = startTime
 	}
 	return append(stages, &last)

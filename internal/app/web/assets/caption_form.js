@@ -19,6 +19,8 @@ const playoutDelayMs = 500;
 const lineSpacingMs = 1000;
 // An older line is no use to attendees, and servers refuse it.
 const maxAgeMs = 50_000;
+// A server subtracts a line's age from the request's arrival. So a post that took longer than this is repeated once with its new age.
+const maxPostDurationMs = 1000;
 
 /** @typedef {{id: string, revision: number, language: string, text: string, startTime: number, editTime: number, isPosting: boolean, postedText: string}} Line */
 
@@ -30,22 +32,26 @@ const maxAgeMs = 50_000;
 async function postLine(submitter, line) {
   if (line.isPosting) return;
   line.isPosting = true;
-  let text = "";
-  const getBody = () => ({
-    id: line.id, revision: ++line.revision, language: line.language, text: (text = line.text), age_ms: Math.round(Math.min(performance.now() - line.startTime, maxAgeMs)),
-  });
+  let [text, sendTime] = ["", 0];
+  const getBody = () => {
+    [text, sendTime] = [line.text, performance.now()];
+    const times = { age_ms: Math.round(Math.min(sendTime - line.startTime, maxAgeMs)), last_word_ms: Math.max(Math.round(line.editTime - line.startTime), 1) };
+    return { id: line.id, revision: ++line.revision, language: line.language, text, ...times };
+  };
   const handleFailure = (/** @type {unknown} */ error) => {
     if (performance.now() - line.editTime > maxAgeMs) throw error;
+    if (line.postedText === line.text) throw error; // Only the repetition has failed.
     setText("caption-status", `Your last words are not saved yet. ${formatError(error)}`);
   };
   try {
-    while (line.postedText !== line.text) {
+    for (let needsRepeat = false; needsRepeat || line.postedText !== line.text; ) {
       await submitter.submitBody("/api/captions", getBody, handleFailure);
+      needsRepeat = !needsRepeat && performance.now() - sendTime > maxPostDurationMs;
       line.postedText = text;
       setText("caption-status", "");
     }
   } catch (error) {
-    setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
+    if (line.postedText !== line.text) setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
     // Servers refuse a start before the meeting went live.
     if (!line.postedText) line.startTime = performance.now();
   }

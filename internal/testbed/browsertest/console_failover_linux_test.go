@@ -59,15 +59,18 @@ func TestConsoleShowsNoPartialFigureAndFitsALaptop(t *testing.T) {
 	producer.saveScreenshot("console-laptop")
 	producer.checkTrue(`[...document.querySelectorAll(".table-frame")].every((frame) => frame.scrollWidth <= frame.clientWidth)`)
 
-	// A figure above 0 is true also if an alert names a further server that it omits.
-	producer.execute(`window.audiences = new Set();
+	// On an overloaded machine a further server can miss a poll. Each figure must omit exactly the servers that the alerts name.
+	producer.execute(`window.wrongFigures = new Set();
 		const tile = document.querySelector("#tiles strong");
-		const omitsOtherServer = () => /Server (?!north-america-1 )\S+ does not answer/.test(document.querySelector("#alerts").textContent);
-		new MutationObserver(() => omitsOtherServer() && tile.textContent !== "0" || audiences.add(tile.textContent)).observe(tile, {childList: true})`)
+		new MutationObserver(() => {
+			const silentCount = document.querySelector("#alerts").textContent.match(/does not answer/g)?.length ?? 0;
+			const expected = (18_000 - 1000 * silentCount).toLocaleString("en");
+			if (![expected, "Checking"].includes(tile.textContent) || tile.textContent === "0") wrongFigures.add(tile.textContent + " with " + silentCount + " silent servers");
+		}).observe(tile, {childList: true})`)
 	deployment.Nodes[0].Freeze()
 	producer.waitForText("#tiles", "17,000")
-	if actual := getValue[[]string](producer, `[...audiences].filter((text) => !["18,000", "17,000", "Checking"].includes(text))`); len(actual) > 0 {
-		t.Errorf("the console showed the audiences %q, expected 18,000 and then 17,000", actual)
+	if actual := getValue[[]string](producer, `[...wrongFigures]`); len(actual) > 0 {
+		t.Errorf("the console showed the audiences %q, expected 18,000 less 1,000 for each silent server, and never 0", actual)
 	}
 
 	for _, node := range deployment.Nodes[1:] {

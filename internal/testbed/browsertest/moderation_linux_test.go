@@ -121,8 +121,12 @@ func TestVoteInvitationAndGuestShowTheirTrueState(t *testing.T) {
 		ann.checkNoOverlap("#cue-panel", ".top-bar")
 		ann.checkTrue(`(({top, bottom}) => top >= 0 && bottom <= innerHeight)(document.querySelector("#cue-panel").getBoundingClientRect())`)
 	}
-	// The page would ask before it leaves with unsaved media.
-	ann.execute(`BeforeUnloadEvent.prototype.preventDefault = () => {}`)
+	// A page that is not saving leaves without a prompt. It prompts from a lag of 1 s on, so only 3 s without one show that all is saved.
+	ann.pressButton("#join")
+	ann.waitForText("#phase", "Not joined")
+	ann.execute(`for (let quietCount = 0; quietCount < 30; await new Promise((resolve) => setTimeout(resolve, 100))) {
+			quietCount = dispatchEvent(new Event("beforeunload", {cancelable: true})) ? quietCount + 1 : 0;
+		}`)
 	ann.pressButton("#leave-stage")
 	producer.waitForText("#guests", "not connected as a speaker")
 	producer.pressLabeledButton("Return to the audience: Ann")

@@ -154,7 +154,7 @@ func (record *eventRecord) listExportViolations(exported eventExport) (violation
 	for choice := range maps.Values(record.choices) {
 		voteCounts[choice]++
 	}
-	if voteCounts = append(voteCounts, record.closedCounts...); !slices.Equal(exported.voteCounts, voteCounts) {
+	if voteCounts = slices.Concat(voteCounts, record.closedCounts); !slices.Equal(exported.voteCounts, voteCounts) {
 		violations = append(violations, fmt.Sprintf("the poll has %v, expected %v", exported.voteCounts, voteCounts))
 	}
 	surplusCounts := map[string]int{}

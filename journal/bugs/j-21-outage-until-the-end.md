@@ -6,7 +6,9 @@
 
 **Cause.** Media is owed once a gap in a stream's counters shows it (n-tools4). Until the speaker returns, servers cannot tell an outage from a program that was ended, or from silence.
 
-**Open.** Counting every absent speaker on stage would report each who has left as a loss. No fix was tried. `TestAudioIsOwedInAnOutageThatLastsUntilTheEnd` is marked. The meter has the same input in both cases, so a fix must give it another.
+**Open.** Counting every absent speaker on stage would report each who has left as a loss. A speaker's report would tell a leave from an outage, but not what was owed: a program omits the packets of a silence,
+so a speaker who talks on in the outage and one who falls silent give the servers the same input, and owe different counts. No true figure exists until that computer returns, and the export names the speaker meanwhile. No estimate was built.
+`TestAudioIsOwedInAnOutageThatLastsUntilTheEnd` is marked. The meter has the same input in both cases, so a fix must give it another.
 
 **Not run.** No receiver report names the audio that a WHEP viewer's reset discards (n-viewer1). The report gives those viewers separately, as sent.
 

@@ -6,4 +6,12 @@
 
 **Cause.** Stored votes are keyed by a value that follows from the nonce. The file of O4 has the details.
 
-**Open.** No fix was tried, and no test is marked.
+**Fix.** A server rewrites its file with the mask that it already applied when serving it. The mask can unite only the votes that it sees, so it waits until the meeting has ended, and the log has every region's final seal
+and all that those list. All servers then write the same records. An export gives each unmasked vote of a directory its record's name as a further ID, so an old backup and a new disk count it once.
+
+**Cost.** One pass over each ended meeting's log after a start. A server that is restored from an old backup of a live meeting, beside masked siblings, can count a person who changed their vote twice in its own copy;
+an export that also reads a sibling does not.
+
+**No fix exists** for a backup or a disk image that was taken before the rewrite: no program can reach it. Replace such backups.
+
+**Test.** `TestOnlyAWholeSealedLogIsMasked`, and `TestVersion3FilesAndBackupOpenWhole` on the files of 1203d532, which also exports its backup together with a rewritten disk.

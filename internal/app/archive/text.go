@@ -70,12 +70,11 @@ func (archive *Archive) ReadTextRecords(ctx context.Context, verdict *Verdict, v
 	var failures []error
 	var read []*Listing
 	fileCount, hasIntactFile := 0, false
-	hasServer := slices.ContainsFunc(archive.sources, func(state *sourceState) bool { return state.listing.IsRunning })
 	for _, state := range archive.sources {
 		if state.listing.HasText {
 			data, err := state.source.ReadText(ctx, archive.meeting)
-			if err == nil && hasServer && !state.listing.IsRunning {
-				data, err = redactText(data) // A vote must have the same IDs as in the server's copy.
+			if err == nil && !state.listing.IsRunning {
+				data, err = textlog.RedactFile(data, board.AddRecordName) // Another source can have masked the same vote.
 			}
 			if union.Damage = nil; err == nil {
 				err = union.AddFile(data, visit)

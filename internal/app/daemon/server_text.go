@@ -121,7 +121,7 @@ func (process *Server) getTextPolicies() func(meeting string) textlog.Policy {
 			RedactRecord: func(payload []byte) []byte { return board.RedactRecord(payload, snapshot.Erasures, hasEnded) },
 		}
 		if hasEnded {
-			policy.Version++
+			policy.Version, policy.MaskRecord = policy.Version+1, new(board.VoterMask).MaskRecord
 		}
 		return policy
 	}

@@ -11,6 +11,8 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
+	"example.com/meshrelay/internal/app/eventtext/board"
+	"example.com/meshrelay/internal/app/eventtext/textlog"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -25,6 +27,25 @@ func (files *releasedFiles) checkVersion3Export(directory string, sources ...str
 			t.Errorf("%s%s is %q, expected %q", directory, name, actual, expected)
 		}
 	}
+}
+
+// waitUntilVotersAreMasked waits until the text log in directory has no voter's ID that the sender of a poll or question can compute.
+func (files *releasedFiles) waitUntilVotersAreMasked(directory string) {
+	hasComputableID := func(directory string) (isFound bool) {
+		var mask board.VoterMask
+		data, err := os.ReadFile(files.getPath(directory + "/" + textlog.GetFilePath("all-hands")))
+		testutil.CheckNoError(files.t, err)
+		_, err = textlog.RedactFile(data, func(name [12]byte, payload []byte) []byte {
+			isFound = isFound || !bytes.Equal(mask.MaskRecord(name, payload), payload)
+			return payload
+		})
+		testutil.CheckNoError(files.t, err)
+		return isFound
+	}
+	if !hasComputableID("backup") {
+		files.t.Fatal("the released backup has no computable ID, expected some")
+	}
+	testutil.WaitUntil(files.t, directory+" has no computable ID of a voter", func() bool { return !hasComputableID(directory) })
 }
 
 func TestVersion3DirectoriesExportWhole(t *testing.T) {
@@ -47,6 +68,8 @@ func TestVersion3FilesAndBackupOpenWhole(t *testing.T) {
 			}
 			servers := files.startServers()
 			files.checkVersion3Export("online", files.readText("operator.link"))
+			files.waitUntilVotersAreMasked("deployment/servers/europe-2/data")
+			files.checkVersion3Export("mixed", "--data-directory", files.getPath("backup"), "--data-directory", files.getPath("deployment/servers/europe-2/data"))
 			startProcess(t, nil, "recording", "backup", "--data-directory", files.getPath("deployment/servers/europe-2/data"), "--out", files.getPath("new-backup")).
 				expectExit(t, 0, "all-hands is whole and sealed")
 

@@ -79,3 +79,14 @@ func (mask *VoterMask) MaskRecord(recordName [12]byte, payload []byte) []byte {
 	vote.voters, vote.hasSecretIDs = append(vote.voters, recordName), true
 	return vote.encodePayload()
 }
+
+// AddRecordName returns payload with recordName as a further ID if VoterMask would replace its IDs. The vote then counts as one with
+// its masked copy in another file.
+func AddRecordName(recordName [12]byte, payload []byte) []byte {
+	vote, isValid := parseVote(payload)
+	if !isValid || vote.hasSecretIDs {
+		return payload
+	}
+	vote.voters = append(vote.voters, recordName)
+	return vote.encodePayload()
+}

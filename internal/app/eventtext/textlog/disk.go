@@ -28,6 +28,9 @@ type Policy struct {
 	IsDeleted bool
 	// RedactRecord, unless it is nil, returns what may be kept of payload, which is not empty. It must not modify payload.
 	RedactRecord func(payload []byte) []byte
+	// MaskRecord, unless it is nil, replaces each record once the log can get no further vote. It has the arguments of RedactFile's
+	// function, may keep state between them, and must leave its own results unchanged. Every server passes the records in one order.
+	MaskRecord func(name [12]byte, payload []byte) []byte
 	// Version rises whenever RedactRecord removes more.
 	Version int
 }
@@ -267,6 +270,9 @@ func (log *Log) applyPolicy(policy Policy) error {
 		return log.removeFile()
 	}
 	log.checkRecords(policy)
+	if policy.MaskRecord != nil {
+		log.maskRecords(policy.MaskRecord)
+	}
 	return log.writeFile()
 }
 

@@ -68,6 +68,10 @@ type entry struct {
 	payload []byte
 }
 
+func (source entry) getName() [12]byte {
+	return [12]byte(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(source.origin)), uint32(source.index)))
+}
+
 func encodeEntry(source entry) []byte {
 	return append(binary.AppendUvarint(binary.BigEndian.AppendUint64(nil, uint64(source.origin)), uint64(source.index)), source.payload...)
 }
@@ -103,8 +107,7 @@ func RedactFile(data []byte, redactRecord func(name [12]byte, payload []byte) []
 	salt := record.Salt(rand.Uint32())
 	redacted := fileFormat.AppendHeader(nil, salt)
 	damage, err := scanFile(data, func(next entry) {
-		name := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(nil, uint64(next.origin)), uint32(next.index))
-		next.payload = redactRecord([12]byte(name), next.payload)
+		next.payload = redactRecord(next.getName(), next.payload)
 		redacted = fileFormat.AppendRecord(redacted, salt, encodeEntry(next))
 	})
 	if len(damage) > 0 {

@@ -41,6 +41,8 @@ type Log struct {
 	closure     Closure
 	closedIndex int
 	seals       []seal
+	// isMasked is true once Policy.MaskRecord has replaced the records.
+	isMasked bool
 	// progress is closed and replaced when durable or peerCounts changes.
 	progress chan struct{}
 }

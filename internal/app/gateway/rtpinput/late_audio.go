@@ -140,7 +140,10 @@ func (receiver *Receiver) releaseDecidedAudio(now clock.Instant) error {
 	}
 	holdDuration, idleDuration := now.Sub(track.held[0].arrivalTime), now.Sub(track.previous.arrivalTime)
 	switch {
-	case track.getLateness(&track.held[0]) < stepThreshold || hasCaughtUp(track.getLateness(&track.previous), idleDuration):
+	case track.getLateness(&track.held[0]) < stepThreshold:
+		return receiver.releaseAudio(now, nil, false)
+	case hasCaughtUp(track.getLateness(&track.previous), idleDuration):
+		track.catchUpTime = now
 		return receiver.releaseAudio(now, nil, false)
 	case receiver.pacer.awaitsNextBurst(track.getLateness(&track.held[0]), holdDuration):
 	case !receiver.pacer.isRealTime && (idleDuration >= maxBacklogGap || holdDuration >= maxBriefHold):

@@ -89,6 +89,8 @@ func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLaye
 		return true
 	case hasCaughtUp(layer.getLateness(newest), idleDuration) || lateness-layer.queue.delay < stepThreshold:
 		return false
+	case audio != nil && now.Sub(audio.catchUpTime) < maxBriefHold:
+		return true // The end of the video's backlog can be read after that of the audio's.
 	case idleDuration < maxBacklogGap && holdDuration < maxBriefHold, audio != nil && receiver.pacer.awaitsNextBurst(lateness, holdDuration):
 		return true
 	case layer.hasClockStopped():

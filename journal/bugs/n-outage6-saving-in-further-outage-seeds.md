@@ -8,4 +8,4 @@ It costs nothing unless a speaker would be unfinished. `TestDamagedSpoolKeepsASp
 
 **n-outage7: the checker's error** (seeds 7004280 and 7004828). A speaker moved to a fallback region that lacked the command which had put it on air. Its page said so, and it marked its frames, which the promise excludes.
 The checker excused that only while the speaker's own region lacked the command. It now also does while the speaker uses a fallback region that lacks it. The relay is unchanged: that region's attendees did not get those frames either.
-`TestSpeakerFollowsTheStateOfItsFallbackRegion` has the seeds.
+`TestSpeakerFollowsTheStateOfItsFallbackRegion` has the seeds. The first version read that use from the same stream, and so missed it while a still screen sent no main video. The thumbnails now show it too.

@@ -169,7 +169,7 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 	log, getPromiseStart := summary.Sent[stream], evaluation.newPromiseStartFunc(meeting.getSpeakerRegion(stream.Speaker))
 	region := meeting.getSpeakerRegion(stream.Speaker)
 	exemptions, markedExemptions := evaluation.listExemptions(stream, region)
-	markedExemptions = append(markedExemptions, evaluation.listFallbackExemptions(stream)...)
+	markedExemptions = slices.Concat(markedExemptions, evaluation.listFallbackExemptions(stream, stream.Kind), evaluation.listFallbackExemptions(stream, media.ThumbnailVideo))
 	isDated := evaluation.findContactTime(stream, 0, datingDuration) != plan.Never
 	isWithheld := len(exemptions) > 0 && summary.Export.Withheld[stream]
 	hasReference := false
@@ -258,10 +258,11 @@ func (evaluation *evaluation) listExemptions(stream media.StreamID, region int) 
 
 // listFallbackExemptions returns the marked exemptions of the fallback region of stream's speaker, for as long as the speaker has its
 // state from there: from a frame that a server of that region has acknowledged, until the next contact after the last such frame.
-func (evaluation *evaluation) listFallbackExemptions(stream media.StreamID) (periods []Period) {
-	meeting, log := evaluation.meeting, evaluation.summary.Sent[stream]
+// Those frames are of sentKind, since stream itself may pause meanwhile.
+func (evaluation *evaluation) listFallbackExemptions(stream media.StreamID, sentKind media.Kind) (periods []Period) {
+	meeting, log := evaluation.meeting, evaluation.summary.Sent[media.StreamID{Epoch: stream.Epoch, Speaker: stream.Speaker, Kind: sentKind}]
 	fallback := meeting.scenario.Regions[meeting.getSpeakerRegion(stream.Speaker)].FallbackRegion
-	if fallback == nil {
+	if fallback == nil || log == nil {
 		return nil
 	}
 	_, exemptions := evaluation.listExemptions(stream, *fallback)
@@ -273,7 +274,7 @@ func (evaluation *evaluation) listFallbackExemptions(stream media.StreamID) (per
 		if !usesFallback(position) {
 			continue
 		}
-		captureTime := meeting.getCaptureTime(stream.Speaker, stream.Kind, frame.Index)
+		captureTime := meeting.getCaptureTime(stream.Speaker, sentKind, frame.Index)
 		if start = min(start, captureTime); !usesFallback(position + 1) {
 			end := evaluation.findContactTime(stream, captureTime, contactDuration)
 			for _, exemption := range exemptions {

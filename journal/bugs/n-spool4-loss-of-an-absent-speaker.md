@@ -20,6 +20,7 @@ The protocol version is 10, since an earlier server would take the marks for uns
 Reading the code for that fix showed two more bugs, and the new tests confirmed both.
 
 - A start reads its spool two files at a time. While those had only backstage media, the export exited with 0 although on-air media followed. The files in that queue get the first mark too.
+  At first they got it only if no on-air chunk had been read, and a tester (a model) showed that the end of a saved turn then hid them. The marks now replace the report of n-spool5.
 - A start with one unreadable file removed the files of other starts without closing their epochs, so the status stayed 3 for good. It now keeps them.
 
 **Cost of the marks.** About 14 bytes in a report for each earlier start with files. The status is 3 while over 20 s of an earlier start's backstage media are resent, and until the speaker is removed if a file stays unreadable.

@@ -112,6 +112,9 @@ func splitStream(stream *indexedStream, later []*indexedSource) (free []ranges.R
 			start = frames[0].GetTime()
 		}
 		first, end := stream.findFrame(start), stream.findFrame(source.end+time.Millisecond)
+		if stream.id.Kind == media.Audio && first < end { // Two clocks date one instant slightly apart.
+			first, end = stream.findFrame(start-silenceDuration/2), stream.findFrame(source.end+silenceDuration/2)
+		}
 		displaced.AddRange(ranges.Range{First: uint32(first), End: uint32(end)})
 		boundaries = append(boundaries, first)
 	}

@@ -26,15 +26,6 @@ func (queue *fileQueue) noteEarlierChunk(chunk media.Chunk) {
 	}
 }
 
-// getLatestEarlierSource returns the on-air chunks that were read of the highest epoch. Two epochs in a report would count as one program's.
-func (queue *fileQueue) getLatestEarlierSource() ranges.Set {
-	var latest media.Epoch
-	for _, prefix := range queue.earlierOnAirChunks {
-		latest = max(latest, prefix.Stream.Epoch)
-	}
-	return slices.DeleteFunc(slices.Clone(queue.earlierOnAirChunks), func(prefix ranges.Range) bool { return prefix.Stream.Epoch != latest })
-}
-
 // getStartEpoch returns an offline epoch that is equal for the files of one start, whose names differ only after their last hyphen.
 func getStartEpoch(fileName string) media.Epoch {
 	return media.NewEpoch(0, max(crc32.ChecksumIEEE([]byte(fileName[:strings.LastIndex(fileName, "-")])), 1))

@@ -112,13 +112,7 @@ func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirRe
 		report.EarlierChunks = spool.getLossMark()
 	}
 	if spool.files.hasUnreadFiles() {
-		report.State, report.EarlierChunks = recording.AirOpen, spool.files.unreadableStarts
-		if len(report.Chunks) == 0 { // A report without a source would leave the recording finished while most of it is still here.
-			report.Chunks = spool.files.getLatestEarlierSource()
-		}
-		if len(report.Chunks) == 0 {
-			report.EarlierChunks = report.EarlierChunks.GetUnion(spool.files.getQueuedStartMarks())
-		}
+		report.State, report.EarlierChunks = recording.AirOpen, spool.files.unreadableStarts.GetUnion(spool.files.getQueuedStartMarks())
 		if air.isPending { // An answer to this poll does not confirm air.state.
 			air.changeTime = now
 		}

@@ -84,16 +84,27 @@ func TestUnreadableFileOfOneStartLeavesTheOtherStartsClosable(t *testing.T) {
 }
 
 func TestResendOfOffAirMediaDoesNotHideTheOnAirMediaBehindIt(t *testing.T) {
+	for name, backstageDuration := range map[string]time.Duration{"only off-air media": 25 * time.Second, "the end of a saved turn": 2 * time.Second} {
+		t.Run(name, func(t *testing.T) { checkResendBehindOffAirMedia(t, backstageDuration) })
+	}
+}
+
+// checkResendBehindOffAirMedia cuts the speaker off backstageDuration after its first turn.
+func checkResendBehindOffAirMedia(t *testing.T, backstageDuration time.Duration) {
 	cluster, _ := startShow(t, 1)
 	publisher := cluster.speakers[1]
-	cluster.command(0, moveBackstage, 25*time.Second) // The spool then has no on-air chunk.
+	cluster.command(0, moveBackstage, backstageDuration)
 	publisher.setOffline(true)
 	cluster.RunFor(time.Minute)
 	publisher.restartOffline()
 	startTime := cluster.command(0, moveOnStage, 8*time.Second)
 	publisher.killProcess()
 	cluster.command(0, endMeeting, 2*time.Second)
-	publisher.startIdleProgram(3 * time.Second)
+	publisher.startIdleProgram(0)
+	publisher.setOffline(true) // The program reads its first files before it connects.
+	cluster.RunFor(time.Second)
+	publisher.setOffline(false)
+	cluster.RunFor(3 * time.Second)
 	publisher.killProcess()
 	cluster.RunFor(2 * resendTime)
 	if names := slices.Collect(maps.Keys(publisher.disk.TakeSnapshot())); len(names) < 5 {

@@ -20,6 +20,12 @@ func TestExportNamesFramesBeforeAnEndThatNoClockDates(t *testing.T) {
 	checkSeedsPass(t, 7004899)
 }
 
+// In this trial two computers of one speaker overlap, and their clocks date the frame at the boundary a few milliseconds apart.
+func TestProgrammeHasTheAudioAtTheStartOfAnOverlapOnce(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7200319)
+}
+
 // In these trials a speaker marks frames as off air, since its fallback region lacks the command that put it on air.
 func TestSpeakerFollowsTheStateOfItsFallbackRegion(t *testing.T) {
 	t.Parallel()

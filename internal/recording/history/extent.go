@@ -186,7 +186,9 @@ func (extent *Extent) FindUnfinishedSources(held ranges.Set, restored RestoredSp
 	ownReports := extent.reported[recording.AirOpen].GetUnion(extent.reported[recording.AirPaused])
 	expected := slices.DeleteFunc(slices.Clone(closed), func(part ranges.Range) bool { return !hasSource(ownReports, GetSource(part.Stream)) })
 	expected.AddSet(extent.getReportedChunks())
-	unfinished := limitSources(limitSources(expected, closed), ended).GetDifference(held).GetDifference(extent.getFirstChunksAfterEnd())
+	// The on-air chunks of a report that ends a period were saved or on the speaker's disk. A first chunk can be off air.
+	written := slices.DeleteFunc(extent.reported[recording.AirPaused].GetUnion(ended), func(part ranges.Range) bool { return isMark(part) || part.End == 1 })
+	unfinished := limitSources(limitSources(expected, closed), ended).GetUnion(written).GetDifference(held).GetDifference(extent.getFirstChunksAfterEnd())
 	paused, isClosed := extent.reported[recording.AirPaused].GetUnion(ended), extent.findClosedSources(restored)
 	// A server that missed a pause notes no report of the next period on air, but the chunks show it.
 	unreported := extent.onAirChunks.GetDifference(paused)

@@ -50,6 +50,8 @@ type file struct {
 	unsavedCount int
 	// onAirCount is the part of unsavedCount for which canBeOnAir is true.
 	onAirCount int
+	// onAirBytes and syncedBytes are the values of addedBytes after the last such chunk, and at the last successful write.
+	onAirBytes, syncedBytes int64
 	// needsRewrite is true after a failed write, which leaves the file's contents unknown.
 	isLoaded, isOnDisk, hasUnwrittenEntries, needsRewrite, isDropped bool
 }
@@ -151,7 +153,9 @@ func (queue *fileQueue) addChunk(now clock.Instant, chunk media.Chunk, captureTi
 		current.minCaptureTime = captureTime
 	}
 	current.lastAddTime, current.hasUnwrittenEntries = now, true
-	current.addedBytes += int64(segment.RecordOverheadBytes + len(chunk.Body))
+	if current.addedBytes += int64(segment.RecordOverheadBytes + len(chunk.Body)); canBeOnAir(chunk) {
+		current.onAirBytes = current.addedBytes
+	}
 	queue.addEntry(&entry{chunk: chunk, file: current, addTime: now, captureTime: captureTime, lastSendTime: now})
 }
 
@@ -380,6 +384,8 @@ func (queue *fileQueue) writeFile(now clock.Instant, target *file) {
 		target.hasUnwrittenEntries = err != nil || target.addedBytes != addedBytes
 		if err != nil {
 			queue.nextWriteTime = now.Add(writeRetryInterval)
+		} else {
+			target.syncedBytes = addedBytes
 		}
 	})
 }
@@ -425,6 +431,11 @@ func (queue *fileQueue) getMaxUnwrittenBytes() (total int64) {
 		}
 	}
 	return total
+}
+
+// canLoseOnAirChunk reports whether a crash can lose an unsaved chunk for which canBeOnAir is true.
+func (source *file) canLoseOnAirChunk() bool {
+	return source.hasUnwrittenOnAirEntries() && source.onAirBytes > source.syncedBytes
 }
 
 func (source *file) hasUnwrittenOnAirEntries() bool {

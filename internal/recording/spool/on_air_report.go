@@ -89,10 +89,12 @@ func (spool *Spool) reportChunk(now clock.Instant, chunk media.Chunk) {
 	}
 }
 
-// getNextAirState returns the state of the next poll. Only an on-air chunk changes it to recording.AirOpen.
+// getNextAirState returns the state of the next poll. Only an on-air chunk changes it to recording.AirOpen. It stays so while
+// a crash can lose such a chunk, so a spool that lacks a chunk of another report is damaged.
 func (spool *Spool) getNextAirState(now clock.Instant) recording.AirState {
 	if spool.config.GetAirState != nil && now >= spool.air.delayedFrameDeadline {
-		if state := spool.config.GetAirState(); state != recording.AirOpen {
+		state := spool.config.GetAirState()
+		if state != recording.AirOpen && (spool.air.state != recording.AirOpen || !slices.ContainsFunc(spool.files.files, (*file).canLoseOnAirChunk)) {
 			return state
 		}
 	}

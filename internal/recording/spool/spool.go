@@ -231,7 +231,7 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 		return
 	}
 	state := serverState{health: reply.Health, replyTime: now}
-	if reply.HasAbandonedSource {
+	if reply.HasAbandonedSource && spool.air.hasReadSpool { // Until then the servers lack the report that can close it.
 		state.abandonedSourceTime = cmp.Or(spool.servers[server].abandonedSourceTime, now)
 	}
 	spool.servers[server] = state

@@ -1,6 +1,10 @@
 package campaign_test
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/knownbug"
+)
 
 // In these trials a speaker who was never on air loses chunks with an old or damaged spool.
 func TestLostBackstageChunksKeepTheExportComplete(t *testing.T) {
@@ -30,4 +34,10 @@ func TestProgrammeHasTheAudioAtTheStartOfAnOverlapOnce(t *testing.T) {
 func TestSpeakerFollowsTheStateOfItsFallbackRegion(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 7004280, 7004828)
+}
+
+// In this trial a speaker crashes while its disk stalls. The speaker's files have each frame once, and the servers have two versions.
+func TestServersStoreEachHeldFrameOnceAfterACrashOnAStalledDisk(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "J-13", `problems\n  wrong_chunk: count is \d+; at [\d.]+ s recording holds frame 0 in [^\n]*, expected it once\nexpected none$`), 8001179)
 }

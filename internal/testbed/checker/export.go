@@ -183,6 +183,10 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 			!slices.ContainsFunc(chunks, func(chunk sentChunk) bool { return !chunk.IsSaved || captureTime < getPromiseStart(chunk) }) &&
 			!slices.ContainsFunc(periods, func(period Period) bool { return period.containsTime(markTime) })
 		isExported := summary.Export.SpeakerFiles.HasCounter(stream, frame.FirstCounter)
+		if isOwed && !isExported && log.IsProvisional && summary.hasExportedFinalVersion(stream, frame.Index) {
+			hasReference = true
+			continue
+		}
 		if isOwed && !isExported && (!isDated || evaluation.canLoseClockReadings(stream, captureTime)) {
 			isOwed = !isWithheld && !slices.ContainsFunc(periods, func(period Period) bool {
 				return captureTime >= period.Start-unnamedBoundExcess && captureTime-unnamedBoundExcess < period.End
@@ -201,6 +205,19 @@ func (evaluation *evaluation) checkOmittedFrames(stream media.StreamID, expected
 		}
 		hasReference = isOwed || isExported
 	}
+}
+
+// hasExportedFinalVersion reports whether a speaker's file has the frame at index of provisional in another stream of the same computer.
+func (summary *Summary) hasExportedFinalVersion(provisional media.StreamID, index uint32) bool {
+	for stream, log := range summary.Sent {
+		if stream != provisional && stream.Speaker == provisional.Speaker && stream.Kind == provisional.Kind && log.Computer == summary.Sent[provisional].Computer &&
+			slices.ContainsFunc(log.Frames, func(frame numberedFrame) bool {
+				return frame.Index == index && summary.Export.SpeakerFiles.HasCounter(stream, frame.FirstCounter)
+			}) {
+			return true
+		}
+	}
+	return false
 }
 
 // canLoseClockReadings reports whether the program that sends stream was out of contact around captureTime, while a server

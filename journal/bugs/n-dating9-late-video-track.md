@@ -44,3 +44,16 @@ Replayed as undeclared, 29 of the 540 are wrong before and after, since a live s
 
 **Rerun (Z7).** Without `source=file`, 78 sessions of real ffmpeg with offsets of 0 and 280 ms either way all had their first 40 pictures within 50 ms of the sound, on 6 busy cores.
 The replay's read orders did not occur there. An undeclared file has no hold, so a stall can still cause them, which the known issue covers.
+
+**Fourth fix.** CI failed `TestFFmpegStartsAFileWithASmallTrackOffsetInLipSync` by 205 ms, after ffmpeg had stalled for 0.7 s. `TestDeclaredFileKeepsLipSyncIfItsEncoderStallsInItsFirstBurst` models such stalls, and failed 44 of 200 seeds, by up to 1.3 s.
+
+| Cause | Fix, for a declared file | Failures |
+| --- | --- | --- |
+| The hold ended before the first audio. | If the offer has audio, the hold waits up to 2 s for it. | 22 of 200 |
+| A picture that was held across a step of the audio's clock was placed after its gap. | It is placed before. | 9 of 200 |
+| The first picture was dated while its audio was undecided. | It waits for that. | 32 of 3,000 |
+| After 2 s, an offset of under 150 ms was not corrected. | The reports align the whole file. | 17 of 3,000 |
+
+Those 17 are 59 to 104 ms off, none at the first picture, and none among the test's 200 seeds.
+
+**Cost.** A declared file whose offer has audio, and which sends none, starts 2 s late.

@@ -152,7 +152,7 @@ func (ingest *Ingest) createSession(writer http.ResponseWriter, request *http.Re
 	if err != nil {
 		return nil, nil, err
 	}
-	publisher := rtpinput.Publisher{ParameterSets: offer.parameterSets, IsFile: isFile, IsPage: session.isSameOrigin}
+	publisher := rtpinput.Publisher{ParameterSets: offer.parameterSets, IsFile: isFile, HasAudio: offer.audioCount > 0, IsPage: session.isSameOrigin}
 	session.connection.OnTrack(func(track *webrtc.TrackRemote, receiver *webrtc.RTPReceiver) {
 		ingest.replaceSession(session, publisher) // A track can overtake the report of the connection.
 		ingest.readTrack(session, track, receiver)

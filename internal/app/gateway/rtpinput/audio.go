@@ -39,6 +39,8 @@ type audioTrack struct {
 	previous         audioPacket
 	// held has the late packets whose capture times are undecided, oldest first.
 	held []audioPacket
+	// stepGap is the silence that the last step of the clock has left in the recording.
+	stepGap time.Duration
 	// catchUpTime is when a backlog last ended, or 0.
 	catchUpTime clock.Instant
 	// noiseLevel is the average level of the current run of packets below maxNoiseFrequency, or 0.

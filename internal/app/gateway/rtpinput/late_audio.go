@@ -185,6 +185,7 @@ func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clo
 		}
 		frame.CaptureTime = track.clock.getCaptureTime(packet.timestamp, packet.getLatestCaptureTime())
 		if step := track.clock.offset - previousOffset; step >= stepThreshold {
+			track.stepGap = max(step-receiver.pacer.delay, 0)
 			receiver.pacer.delay = max(receiver.pacer.delay-step, 0) // The step has used up that much of a lead.
 		}
 		// The source times decide what is on air, so they allow for the whole packet.

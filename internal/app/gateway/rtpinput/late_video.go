@@ -77,7 +77,7 @@ func (receiver *Receiver) releaseVideo(now clock.Instant, layer *videoLayer, has
 func (receiver *Receiver) isPictureUndecided(now clock.Instant, layer *videoLayer, picture *heldPicture) bool {
 	lateness, holdDuration, newest := layer.getLateness(picture), now.Sub(picture.completionTime), &layer.held[len(layer.held)-1]
 	if lateness < stepThreshold {
-		return receiver.followsFirstBurst(now, layer, picture)
+		return receiver.followsFirstBurst(now, layer, picture) || (receiver.startsBesideHeldAudio(layer) && holdDuration < maxVideoHoldDuration)
 	}
 	if alignment := receiver.getAudioAlignment(layer); alignment != 0 && lateness-alignment-receiver.pacer.delay < stepThreshold {
 		return false // Its sound is not due yet.

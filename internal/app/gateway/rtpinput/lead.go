@@ -49,7 +49,7 @@ func (receiver *Receiver) applyVideoLead(now clock.Instant, layer *videoLayer, f
 	// The tracks of the first burst are read in any order.
 	isFileStart := receiver.pacer.isFile && now.Sub(receiver.firstPacketTime) < maxFirstBurstHold // A stall can prolong its burst.
 	if skew := receiver.pacer.skew; (isFirstBurst || isFileStart) && skew.isKnown && !receiver.pacer.firstBurst.isHeld() {
-		frame.CaptureTime = frame.CaptureTime.Add(-skew.duration)
+		frame.CaptureTime = frame.CaptureTime.Add(-skew.duration - receiver.getLaterAudioGap(layer))
 		// No hold may start after this frame: it would date the next ones from the start of the audio.
 		receiver.pacer.firstBurst.startTime = cmp.Or(receiver.pacer.firstBurst.startTime, now)
 	} else if isFirstBurst {
@@ -153,6 +153,9 @@ func (pacer *pacer) updateFirstBurst(now clock.Instant) {
 	holdEnd := burst.holdEnd
 	if burst.hasAudio && pacer.awaitsReports() && max(burst.lead, pacer.delay) > maxSlewDelay {
 		holdEnd = holdEnd.Add(backlogTimeout) // On a busy computer, the sender reports can be read after the media that follows them.
+	}
+	if pacer.isFile && pacer.hasAudio && !burst.hasAudio {
+		holdEnd = burst.startTime.Add(maxFirstBurstHold) // The encoder can stall before its first audio.
 	}
 	if now >= holdEnd {
 		pacer.finishFirstBurst(now)

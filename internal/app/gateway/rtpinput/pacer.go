@@ -56,8 +56,8 @@ type pacer struct {
 	burstDelayEnd clock.Instant
 	// slideDelay is the longest total delay that bursts with a low video frame rate have needed, or 0.
 	slideDelay time.Duration
-	// isFile and isTranscoded are those of the Publisher.
-	isFile, isTranscoded bool
+	// isFile, hasAudio and isTranscoded are those of the Publisher.
+	isFile, hasAudio, isTranscoded bool
 	// isRealTime is true once the publisher's audio has arrived steadily.
 	isRealTime bool
 	standing   standingDelay

@@ -27,7 +27,7 @@ func (pacer *pacer) startPublisher(now clock.Instant, publisher Publisher) {
 		pacer.endEpoch(now)
 	}
 	pacer.resetTiming(now)
-	pacer.isTranscoded = publisher.IsTranscoded
+	pacer.isTranscoded, pacer.hasAudio = publisher.IsTranscoded, publisher.HasAudio
 	pacer.isFile, pacer.standing.previousEnd = publisher.IsFile, max(slices.Max(pacer.lastTimes[:]), pacer.startTime)
 }
 

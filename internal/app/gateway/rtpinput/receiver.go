@@ -119,6 +119,8 @@ type Publisher struct {
 	ParameterSets [][]byte
 	// IsFile keeps media that is ahead of the clock as a delay, so that the live path skips none of it.
 	IsFile bool
+	// HasAudio is true if its offer has an audio section.
+	HasAudio bool
 	// IsPage is true for the speaker page, which starts without a lead.
 	IsPage bool
 	// IsTranscoded is true for an RTMP or SRT encoder.

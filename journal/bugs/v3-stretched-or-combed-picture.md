@@ -12,4 +12,15 @@
 
 **Test.** `TestPictureKeepsItsShape` and `TestInterlacedPictureIsNotCombed`.
 
-`TestAnamorphicPictureKeepsItsShapeInTheMP4` is marked for the limit. No test shows an interlaced picture by WHIP.
+## Anamorphic video by WHIP
+
+**Cause.** A Matroska track without a display size declares square samples, which overrides the parameter sets. The filter for mixed sizes ignored the ratio too.
+
+**Fix.** A file whose key frames all have one such ratio declares its display size unknown, so the parameter sets apply. The filter converts to square samples first.
+
+**Cost.** None known. Only ffmpeg was tried as a player of such a file.
+
+**Open.** The same for a file whose ratio changes worked with ffmpeg 5.1. But ffmpeg 9 applies the first ratio to all pictures, which would stretch the other speakers. So such a file keeps square samples.
+Attendees get a WHIP encoder's anamorphic or interlaced video as it is sent, since nothing on that path transcodes. No test shows that.
+
+**Tests.** `TestAnamorphicPictureKeepsItsShapeInTheMP4`. Marked: `TestAnamorphicPictureAfterAnotherKeepsItsShapeInTheMP4`.

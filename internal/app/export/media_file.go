@@ -52,6 +52,9 @@ func (job *exportJob) writeMediaFile(selected FileSelection, track *videoTrack, 
 		}
 		noteTime(next.time)
 	}
+	if track.isAnamorphic {
+		writer.ClearDisplaySize()
+	}
 	result.video, result.VideoFrameCount, result.SkippedFrameCount = *track, track.frameCount, selected.SkippedFrameCount+track.skippedCount
 	// A failure elsewhere ends the tracks early.
 	if err := errors.Join(err, writer.Close(), context.Cause(job.ctx)); err != nil {

@@ -56,7 +56,8 @@ func formatTimeCondition(times ranges.Set) string {
 func buildPictureFilter(width, height int, insets []inset, firstInputIndex int) string {
 	const insetDivisor, marginPixels = 6, 8
 	const keepAspect = "force_original_aspect_ratio=decrease:force_divisible_by=2"
-	filter := fmt.Appendf(nil, "[0:v]scale=%d:%d:%s,pad=%[1]d:%d:-1:-1,setsar=1", width, height, keepAspect)
+	const squareSamples = "scale=iw*sar:ih,setsar=1" // It passes other pictures unchanged.
+	filter := fmt.Appendf(nil, "[0:v]"+squareSamples+",scale=%d:%d:%s,pad=%[1]d:%d:-1:-1,setsar=1", width, height, keepAspect)
 	if len(insets) > 0 {
 		filter = append(filter, ",fps=30"...) // A still screen has too few frames for a face.
 		var conditions []string
@@ -68,7 +69,7 @@ func buildPictureFilter(width, height int, insets []inset, firstInputIndex int) 
 			max(height-height/insetDivisor-marginPixels, 2)&^1, width, height, strings.Join(conditions, "+"))
 	}
 	for index, camera := range insets {
-		filter = fmt.Appendf(filter, "[base%d];[%[1]d:v]scale=%d:%d:%s[inset%[1]d];[base%[1]d][inset%[1]d]", firstInputIndex+index, width/insetDivisor, height/insetDivisor, keepAspect)
+		filter = fmt.Appendf(filter, "[base%d];[%[1]d:v]"+squareSamples+",scale=%d:%d:%s[inset%[1]d];[base%[1]d][inset%[1]d]", firstInputIndex+index, width/insetDivisor, height/insetDivisor, keepAspect)
 		filter = fmt.Appendf(filter, "overlay=W-w-%d:H-h-%[1]d:enable='%s'", marginPixels, formatTimeCondition(camera.times))
 	}
 	return string(filter) + "[picture]"

@@ -56,7 +56,9 @@ type videoTrack struct {
 	first, largest matroska.VideoFormat
 	// isUniform is true if all key frames have the format of the first, and hasOneSize if they have its size.
 	isUniform, hasOneSize bool
-	frameCount            int
+	// isAnamorphic is true if all key frames have the same samples, which are not square.
+	isAnamorphic bool
+	frameCount   int
 	// skippedCount counts the frames that are malformed, or depend on one that is.
 	skippedCount int
 }
@@ -97,9 +99,11 @@ func (track *videoTrack) noteFormat(keyFrame packet) bool {
 	}
 	if track.frameCount == 0 {
 		track.first, track.isUniform, track.hasOneSize = format, true, true
+		track.isAnamorphic = format.SampleAspect != matroska.SampleAspect{}
 	}
 	track.isUniform = track.isUniform && format == track.first
 	track.hasOneSize = track.hasOneSize && format.Width == track.first.Width && format.Height == track.first.Height
+	track.isAnamorphic = track.isAnamorphic && format.SampleAspect == track.first.SampleAspect
 	if format.Width*format.Height > track.largest.Width*track.largest.Height {
 		track.largest = format
 	}

@@ -23,8 +23,47 @@ const (
 // may change its resolution.
 type VideoFormat struct {
 	Width, Height int
+	// SampleAspect is the zero value for square samples.
+	SampleAspect SampleAspect
 	// configuration is the AVCDecoderConfigurationRecord.
 	configuration string
+}
+
+// SampleAspect identifies a sample aspect ratio by its fields in a sequence parameter set (ITU-T H.264, table E-1).
+type SampleAspect struct {
+	index         uint8
+	width, height uint16
+}
+
+// getSampleAspect returns the zero value for an unspecified ratio too. usability can be nil.
+func getSampleAspect(usability *h264.SPS_VUI) SampleAspect {
+	const squareIndex, explicitIndex = 1, 255
+	if usability == nil || usability.AspectRatioIdc <= squareIndex || (usability.AspectRatioIdc == explicitIndex && usability.SarWidth == usability.SarHeight) {
+		return SampleAspect{}
+	}
+	return SampleAspect{usability.AspectRatioIdc, usability.SarWidth, usability.SarHeight}
+}
+
+// trackEntry has the used fields of webm.TrackEntry, whose video element lacks DisplayUnit.
+type trackEntry struct {
+	TrackNumber  uint64        `ebml:"TrackNumber"`
+	TrackUID     uint64        `ebml:"TrackUID"`
+	CodecID      string        `ebml:"CodecID"`
+	CodecPrivate []byte        `ebml:"CodecPrivate"`
+	TrackType    uint64        `ebml:"TrackType"`
+	SeekPreRoll  uint64        `ebml:"SeekPreRoll,omitempty"`
+	Audio        *webm.Audio   `ebml:"Audio"`
+	Video        *videoElement `ebml:"Video"`
+}
+
+type videoElement struct {
+	PixelWidth  uint64 `ebml:"PixelWidth"`
+	PixelHeight uint64 `ebml:"PixelHeight"`
+	DisplayUnit uint64 `ebml:"DisplayUnit,omitempty"`
+}
+
+type tracksElement struct {
+	Entries []trackEntry `ebml:"TrackEntry"`
 }
 
 // splitUnits returns the NAL units of an Annex B frame. h264.AnnexB refuses more than 50, which an encoder exceeds with one slice per packet.
@@ -71,7 +110,7 @@ func ParseVideoFormat(keyFrame []byte) (VideoFormat, error) {
 	if !slices.Contains([]uint8{66, 77, 88}, parsed.ProfileIdc) {
 		record = append(record, 0xfc|byte(parsed.ChromaFormatIdc), 0xf8|byte(parsed.BitDepthLumaMinus8), 0xf8|byte(parsed.BitDepthChromaMinus8), 0)
 	}
-	return VideoFormat{Width: parsed.Width(), Height: parsed.Height(), configuration: string(record)}, nil
+	return VideoFormat{Width: parsed.Width(), Height: parsed.Height(), SampleAspect: getSampleAspect(parsed.VUI), configuration: string(record)}, nil
 }
 
 // ConvertFrame returns an H.264 frame as the container stores it.
@@ -95,19 +134,19 @@ func GetExtension(video *VideoFormat) string {
 	return ".webm"
 }
 
-func (video *VideoFormat) getTrackEntry() webm.TrackEntry {
-	return webm.TrackEntry{
+func (video *VideoFormat) getTrackEntry() trackEntry {
+	return trackEntry{
 		TrackNumber: videoTrackNumber, TrackUID: videoTrackNumber, TrackType: videoTrackType, CodecID: "V_MPEG4/ISO/AVC", CodecPrivate: []byte(video.configuration),
-		Video: &webm.Video{PixelWidth: uint64(video.Width), PixelHeight: uint64(video.Height)},
+		Video: &videoElement{PixelWidth: uint64(video.Width), PixelHeight: uint64(video.Height)},
 	}
 }
 
 // getOpusTrackEntry describes stereo, as which a decoder plays mono packets too.
-func getOpusTrackEntry() webm.TrackEntry {
+func getOpusTrackEntry() trackEntry {
 	// RFC 7845, section 5.1: version 1, 2 channels, no pre-skip, the sample rate, no gain, mapping family 0.
 	// The fields are little-endian, and mediacommon's IDHeader writes them big-endian.
 	header := append(binary.LittleEndian.AppendUint32([]byte("OpusHead\x01\x02\x00\x00"), opusSampleRate), 0, 0, 0)
-	return webm.TrackEntry{
+	return trackEntry{
 		TrackNumber: audioTrackNumber, TrackUID: audioTrackNumber, TrackType: audioTrackType, CodecID: "A_OPUS", CodecPrivate: header,
 		SeekPreRoll: uint64(80 * time.Millisecond), Audio: &webm.Audio{SamplingFrequency: opusSampleRate, Channels: 2},
 	}

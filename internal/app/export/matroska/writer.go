@@ -28,7 +28,7 @@ const (
 type Writer struct {
 	file     *os.File
 	output   *bufio.Writer
-	tracks   []webm.TrackEntry
+	tracks   []trackEntry
 	metadata Metadata
 	// segmentStart is the file offset from which positions count. position is the next one.
 	segmentStart, firstClusterPosition, position uint64
@@ -88,7 +88,7 @@ func (writer *Writer) encodeDescription(cuesPosition uint64) ([]byte, error) {
 	err := ebml.Marshal(&struct {
 		SeekHead webm.SeekHead    `ebml:"SeekHead"`
 		Info     infoElement      `ebml:"Info"`
-		Tracks   webm.Tracks      `ebml:"Tracks"`
+		Tracks   tracksElement    `ebml:"Tracks"`
 		Chapters *chaptersElement `ebml:"Chapters,omitempty"`
 	}{
 		SeekHead: webm.SeekHead{Seek: []webm.Seek{{SeekID: ebml.ElementCues.Bytes(), SeekPosition: cuesPosition}}},
@@ -97,12 +97,19 @@ func (writer *Writer) encodeDescription(cuesPosition uint64) ([]byte, error) {
 			Title:         writer.metadata.Title,
 			TimecodeScale: uint64(time.Millisecond), MuxingApp: "meshrelay", WritingApp: "meshrelay", Duration: float64(writer.duration.Milliseconds() + 1),
 		},
-		Tracks: webm.Tracks{TrackEntry: writer.tracks},
+		Tracks: tracksElement{writer.tracks},
 	}, &buffer)
 	if err != nil {
 		return nil, fmt.Errorf("encode the header of %s: %w", writer.file.Name(), err)
 	}
 	return buffer.Bytes(), nil
+}
+
+// ClearDisplaySize makes players take the shape of each picture from its parameter sets. The default declares square samples,
+// and overrides those. The file must have video.
+func (writer *Writer) ClearDisplaySize() {
+	const unknownDisplayUnit = 4
+	writer.tracks[0].Video.DisplayUnit = unknownDisplayUnit
 }
 
 // WriteVideo adds a frame that ConvertFrame returned. It retains data.

@@ -25,3 +25,20 @@ The real case now exports the current slide, with and without the firewall.
 **Tests.** `TestFFmpegRetransmitsALastPictureThatWasLostWhole`, `TestSlideThatWasLostWholeIsRequestedAndReplacesItsPredecessor`, `TestPictureThatFillsItsLastTransportPacketEndsWhileAudioContinues` and
 `TestMainPictureWhoseSuccessorHasLeftTheTranscoderOnlyAsAThumbnailIsNotRepeatedAsCurrent`.
 Marked: `TestSlideWhoseSuccessorWasLostAloneIsNotRepeatedAsCurrent` and `TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext`.
+
+## Partial losses, outages and stalls
+
+**Found by** a tester (a model) of the fixes. The backstage slide was aired and exported with exit status 0 in each case, also before those fixes.
+
+| Cause | Fix |
+| --- | --- |
+| A picture that arrived in part, or could not be decoded, did not count as a replacement. | While the layer has such a picture, a repetition is dated at its last whole one. |
+| A repetition started while no packet arrived, in an outage or a stall across the command. | It waits for a packet after its request. |
+| After a stall, the slide counted as current although the encoder was seconds behind. | If the audio is 0.6 s late or more, a repetition has the audio's source time. |
+| By SRT, a loss dropped the picture before the receiver. | A loss since the last picture counts as its replacement. |
+
+The tester's five cases now have the current slide or none, and its controls have the current one.
+
+**Cost.** After a loss by SRT backstage, an unchanged slide is not shown on air until the next key frame. A repetition waits for the encoder's next packet, up to 0.4 s with discontinuous audio.
+
+**Tests.** `TestSlideWhoseSuccessorIsIncompleteIsNotRepeatedAsCurrent`, `TestSlideOfAStalledOrLateEncoderIsNotRepeatedAsCurrent` and `TestPictureFromBeforeALossIsNotRepeatedAsCurrent`.

@@ -98,19 +98,25 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	})
 }
 
-// getReplacedTime returns 0 unless a later picture than the one at pictureTime has arrived.
+// getReplacedTime returns 0 unless a later picture than the one at pictureTime has arrived, or can have been lost.
 func (output *framePublisher) getReplacedTime(pictureTime time.Duration) clock.Instant {
-	if pictureTime == 0 || output.timeline.getNewestPictureTime()-pictureTime < timestampResolution {
+	if pictureTime != 0 && output.timeline.getNewestPictureTime()-pictureTime < timestampResolution {
+		pictureTime = output.timeline.getLossTime()
+	}
+	if pictureTime == 0 {
 		return 0
 	}
 	earliest, _ := output.timeline.getSourceSpan(pictureTime)
 	return earliest
 }
 
-// getPendingSourceTime returns the earliest source time of the media that a transcoder will still output, or 0. A picture
-// counts also if a decoder holds it until the next one, since the recording lacks it as long.
+// getPendingSourceTime returns the earliest source time of the media that a transcoder will still output, or 0. Over maxHeldVideo
+// counts also if a decoder holds it until the next picture, since the recording lacks it as long.
 func (output *framePublisher) getPendingSourceTime() clock.Instant {
-	mediaTime := output.timeline.findPendingPicture(output.mainPictureTime + minSelectedInterval + timestampResolution)
+	mediaTime := output.timeline.findPendingPicture(output.mainPictureTime + timestampResolution)
+	if output.timeline.getNewestPictureTime()-output.mainPictureTime < maxHeldVideo {
+		mediaTime = 0
+	}
 	if output.timeline.getLastTime(audioTrack)-output.audioTime > maxHeldAudio && (mediaTime == 0 || output.audioTime < mediaTime) {
 		mediaTime = max(output.audioTime, 1)
 	}

@@ -24,6 +24,7 @@ func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(p
 	return readTransportStream(ctx, input, selectFirstStreams, func(received pesPacket) error {
 		kind, _ := getStreamKind(received.stream)
 		packet := inputPacket{kind: kind, payload: received.payload, container: mpegtsContainer{received.stream}, age: received.age, isAdded: received.isAdded}
+		packet.followsLoss = received.followsLoss
 		if received.hasTimestamps {
 			referenceTicks = unwrapTicks(received.decodingTicks, referenceTicks)
 			packet.decodingTime = convertToDuration(referenceTicks)

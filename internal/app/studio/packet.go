@@ -23,6 +23,8 @@ type inputPacket struct {
 	isConfig, isContinuation bool
 	// isAdded is true if the connection did not declare the track at its start.
 	isAdded bool
+	// followsLoss is true if data is missing before it, which can have included a picture.
+	followsLoss bool
 	// decodingTime is on the encoder's clock until timeline.addPacket converts it.
 	decodingTime time.Duration
 	// presentationOffset is the time from decodingTime to the content's start. duration is the content's length, or 0 if it is unknown.

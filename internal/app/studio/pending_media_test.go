@@ -1,6 +1,7 @@
 package studio
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -66,6 +67,44 @@ func TestMainPictureWhoseSuccessorHasLeftTheTranscoderOnlyAsAThumbnailIsNotRepea
 		t.Fatal(err)
 	}
 	test.frameIntervals[videoTrack] = time.Hour
+	test.advanceTime(time.Second)
+	test.toggleStage()
+	test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+	if test.advanceTime(3 * time.Second); test.lastRepetition.CaptureTime == 0 || test.lastRepetition.GetSourceTime() >= test.getOnAirStart() {
+		t.Errorf("the repetition at %d has the source time %d, expected one before %d", test.lastRepetition.CaptureTime, test.lastRepetition.GetSourceTime(), test.getOnAirStart())
+	}
+}
+
+// ffmpeg's muxer holds a picture of one layer until a later one of either.
+func TestLastPictureOfAMovingVideoIsNotPendingInItsPause(t *testing.T) {
+	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
+		const pictureCount, audioCount = 12, 60
+		connection, startTime := test.openConnection(), time.Now()
+		for _, packet := range encodePackets(t, fmt.Sprintf("%s-vf fps=30,trim=end_frame=%d -t 2", sourceOptions, pictureCount), "flv") {
+			if packet.decodingTime > time.Second {
+				test.waitForFrames(media.MainVideo, pictureCount-1)
+			}
+			time.Sleep(time.Until(startTime.Add(packet.decodingTime)))
+			connection.sendPackets([]inputPacket{packet})
+		}
+		// Only the last frames follow the wait, and their own track is not behind.
+		frames := test.waitForFrames(media.Audio, audioCount+35)
+		if pendingTime := frames[len(frames)-1].PendingSourceTime; pendingTime != 0 && pendingTime < frames[audioCount/2].GetSourceTime() {
+			t.Errorf("the pending time is %v after the first audio, expected none within the video", pendingTime.Sub(frames[0].GetSourceTime()))
+		}
+		connection.finishStream()
+	})
+}
+
+func TestPictureFromBeforeALossIsNotRepeatedAsCurrent(t *testing.T) {
+	test := newSimulatedStudio(t)
+	test.pictures, test.frameIntervals[videoTrack] = test.pictures[:1], time.Hour
+	test.advanceTime(4 * time.Second)
+	test.link.speedPercent = 0
+	test.advanceTime(200 * time.Millisecond)
+	test.link.packets = test.link.packets[len(test.link.packets)-1:]
+	test.link.packets[0].followsLoss = true
+	test.endFaults()
 	test.advanceTime(time.Second)
 	test.toggleStage()
 	test.receiver.RequestKeyFrame(test.now, media.MainVideo)

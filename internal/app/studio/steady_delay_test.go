@@ -112,7 +112,8 @@ func TestAudioReportsVideoThatIsInTheTranscoder(t *testing.T) {
 		{"short stall", 300 * time.Millisecond, 0, true, true},
 		{"long stall", 4 * time.Second, 0, true, true},
 		{"backlog before a pause", 2 * time.Second, 2 * time.Second, true, true},
-		{"reordered pictures before a pause", 120 * time.Millisecond, time.Second, true, true},
+		{"reordered pictures before a pause", 120 * time.Millisecond, time.Second, true, false},
+		{"short backlog before a pause", 300 * time.Millisecond, time.Second, true, true},
 		{"pause", 0, time.Second, true, false},
 		{"no video", time.Second, 0, false, false},
 	} {

@@ -49,6 +49,8 @@ type timeline struct {
 	arrivalTime clock.Instant
 	// newestPictureTime is the greatest presentation time of a picture, or 0.
 	newestPictureTime time.Duration
+	// lossTime is the media time from which data was first lost since the last picture arrived, or 0.
+	lossTime time.Duration
 	// pendingPictureTimes has the presentation times of the pictures that the transcoder has yet to output, in ascending order.
 	pendingPictureTimes []time.Duration
 	// minOffset is the least offset, raised by the possible drift up to arrivalTime.
@@ -99,6 +101,9 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 		track.previousShift = track.shift
 	}
 	packet.decodingTime += track.shift
+	if packet.followsLoss {
+		line.lossTime = cmp.Or(line.lossTime, track.lastTime) // That is 0 at a track's first packet, which follows no loss.
+	}
 	presentationOffset := packet.presentationOffset
 	if packet.kind == videoTrack {
 		line.addPictureTime(packet.decodingTime + presentationOffset)
@@ -131,7 +136,7 @@ func (line *timeline) addPacket(now clock.Instant, transportDelay time.Duration,
 }
 
 func (line *timeline) addPictureTime(mediaTime time.Duration) {
-	line.newestPictureTime = max(line.newestPictureTime, mediaTime)
+	line.newestPictureTime, line.lossTime = max(line.newestPictureTime, mediaTime), 0
 	if index, _ := slices.BinarySearch(line.pendingPictureTimes, mediaTime); len(line.pendingPictureTimes) < maxBoundCount {
 		line.pendingPictureTimes = slices.Insert(line.pendingPictureTimes, index, mediaTime)
 	}
@@ -226,6 +231,12 @@ func (line *timeline) getNewestPictureTime() time.Duration {
 	line.mutex.Lock()
 	defer line.mutex.Unlock()
 	return line.newestPictureTime
+}
+
+func (line *timeline) getLossTime() time.Duration {
+	line.mutex.Lock()
+	defer line.mutex.Unlock()
+	return line.lossTime
 }
 
 // getLastTime returns the decoding time of the last packet of kind, or 0.

@@ -40,10 +40,11 @@ func FindTranscoder(ctx context.Context) (string, error) {
 // The PIDs of the transcoders' output are also the SSRCs of the receiver's tracks.
 const audioPID, mainPID, thumbnailPID = 0x100, 0x101, 0x102
 
-// mainFrameRate limits the main video. A picture is dropped within minSelectedInterval of the last one, unless it is a cut.
 const (
-	mainFrameRate       = 30
-	minSelectedInterval = time.Second * 8 / 10 / mainFrameRate
+	thumbnailFrameRate = 15
+	// maxHeldVideo bounds the pictures after its last output that a transcoder drops or holds in a pause. Each layer drops those
+	// within 0.8 of its frame interval, and the muxer holds a picture of one layer until a later one of either.
+	maxHeldVideo = 2 * time.Second / thumbnailFrameRate
 )
 
 // getTranscoderArguments converts the track of first, on the standard input, to MPEG-TS with the same timestamps. That has either
@@ -62,7 +63,7 @@ func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
 	}
 	outputOptions := fmt.Sprintf("-map 0:a:0 -streamid 0:%d -c:a libopus -ar 48000 -ac 2 -b:a %d ", audioPID, rtpinput.StereoBitsPerSecond)
 	if first.kind == videoTrack {
-		outputOptions = getLayerOptions(0, mainPID, 1280, 720, mainFrameRate, mainBitsPerSecond) + getLayerOptions(1, thumbnailPID, 320, 180, 15, rtpinput.ThumbnailBitsPerSecond) +
+		outputOptions = getLayerOptions(0, mainPID, 1280, 720, 30, mainBitsPerSecond) + getLayerOptions(1, thumbnailPID, 320, 180, thumbnailFrameRate, rtpinput.ThumbnailBitsPerSecond) +
 			"-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -threads 4 " +
 			"-fps_mode vfr -enc_time_base:v 1:1000 -force_key_frames expr:not(lt(t-prev_forced_t,1.99)) -forced-idr 1 "
 	}

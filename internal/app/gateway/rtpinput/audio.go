@@ -39,6 +39,8 @@ type audioTrack struct {
 	previous         audioPacket
 	// held has the late packets whose capture times are undecided, oldest first.
 	held []audioPacket
+	// lateSourceTime is the source time of the last frame if that was released maxLiveLateness after it, or else 0.
+	lateSourceTime clock.Instant
 	// stepGap is the silence that the last step of the clock has left in the recording.
 	stepGap time.Duration
 	// catchUpTime is when a backlog last ended, or 0.

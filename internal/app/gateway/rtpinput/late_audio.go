@@ -196,6 +196,9 @@ func (receiver *Receiver) releaseAudio(now clock.Instant, staysHeld func(now clo
 		}
 		frame.SourceTime, frame.LatestSourceTime = frame.CaptureTime.Add(-margin), latestTimes[count].Add(-margin)
 		receiver.applyEarliestTime(now, &frame, &track.clock, packet.dating, uncertainStep)
+		if track.lateSourceTime = 0; now.Sub(frame.SourceTime) >= maxLiveLateness {
+			track.lateSourceTime = frame.SourceTime
+		}
 		receiver.updateTrackSkew()
 		err = receiver.pacer.addAudio(now, frame, packet.duration, max(packet.socketDelay, receiver.getProcessStall(now)))
 	}

@@ -238,8 +238,8 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 	receiver.sendKeyFrameRequests(now)
 	isStill := receiver.isVideoStill(now)
 	for _, output := range [...]*videoOutput{&receiver.main, &receiver.thumbnail} {
-		if isStill {
-			output.handleStillPicture(now)
+		if output.group.confirmedTime = receiver.getConfirmedTime(output); isStill {
+			output.handleStillPicture(now, receiver.lastPacketTime)
 		}
 		if (isStill || output.source.isLive(now)) && receiver.isAliveSince(now, output.publishTime) {
 			output.keepAlive(now)

@@ -55,13 +55,15 @@ type pictureGroup struct {
 	publishedCount, repeatedCount int
 	// replacedTime is 0, or from when on a picture that has not arrived can have replaced the last frame.
 	replacedTime clock.Instant
+	// confirmedTime is 0, or the earlier time up to which the publisher's packets have shown that no picture follows.
+	confirmedTime clock.Instant
 	// restartCount is the restarts since the last complete repetition.
 	restartCount int
 }
 
 func (group *pictureGroup) addFrame(frame media.Frame) {
 	group.frameCount++
-	group.replacedTime = 0
+	group.replacedTime, group.confirmedTime = 0, 0
 	group.sizeBytes += len(frame.Payload)
 	if frame.IsKey || (group.frameCount <= media.MaxRepeatFrameCount && group.sizeBytes <= media.MaxRepeatBytes) {
 		group.frames = append(group.frames, frame)
@@ -72,7 +74,7 @@ func (group *pictureGroup) addFrame(frame media.Frame) {
 // at oldestIndex was replaced, so that a slide that was shown only backstage stays off air.
 func (group *pictureGroup) copyFrame(index, oldestIndex int, captureTime clock.Instant) media.Frame {
 	frame := group.frames[index]
-	frame.CaptureTime, frame.SourceTime = captureTime, group.replacedTime
+	frame.CaptureTime, frame.SourceTime = captureTime, cmp.Or(min(group.replacedTime, group.confirmedTime), group.replacedTime, group.confirmedTime)
 	if oldestIndex+1 < group.frameCount {
 		frame.SourceTime = group.frames[min(oldestIndex+1, len(group.frames)-1)].GetSourceTime()
 	}
@@ -87,6 +89,23 @@ func (group *pictureGroup) noteMissingPicture(sourceTime clock.Instant) {
 func (receiver *Receiver) noteMissingPicture(sourceTime clock.Instant) {
 	receiver.main.group.noteMissingPicture(sourceTime)
 	receiver.thumbnail.group.noteMissingPicture(sourceTime)
+}
+
+// getConfirmedTime returns pictureGroup.confirmedTime. A picture that arrives in part or cannot be decoded has replaced the last
+// one too. A publisher whose audio is late can have yet to send one.
+func (receiver *Receiver) getConfirmedTime(output *videoOutput) clock.Instant {
+	layer, frames := output.source, output.group.frames
+	switch audio := receiver.audio; {
+	case len(frames) == 0:
+		return 0
+	case !layer.isDecodable || layer.unit.isOpen || len(layer.buffer.packets) > 0:
+		return frames[len(frames)-1].GetSourceTime()
+	case audio == nil:
+		return 0
+	case len(audio.held) > 0:
+		return audio.held[0].getLatestCaptureTime().Add(-audio.getLateness(&audio.held[0]))
+	}
+	return receiver.audio.lateSourceTime
 }
 
 func newVideoOutput(pacer *pacer, kind media.Kind, bitsPerSecond int) videoOutput {
@@ -178,13 +197,14 @@ func (output *videoOutput) fitsTokens(now clock.Instant) bool {
 }
 
 // handleStillPicture runs regularly while the publisher sends no video. It brings a thumbnail up to the
-// current picture, and answers key frame requests with a paced repetition.
-func (output *videoOutput) handleStillPicture(now clock.Instant) {
+// current picture, and answers key frame requests with a paced repetition. That starts only once a packet has followed the
+// request, since a silent publisher can have changed its picture before the command that the request follows.
+func (output *videoOutput) handleStillPicture(now, lastPacketTime clock.Instant) {
 	switch group := &output.group; {
 	case output.tokens.GetBalance(now) < 0:
 	case group.repeatedCount == 0 && group.publishedCount < len(group.frames):
 		output.publishOriginal(now, group.copyFrame(group.publishedCount, group.publishedCount, output.pacer.getPresentTime(now)))
-	case output.isRepeatDue(now, stillRepeatTimeout):
+	case output.isRepeatDue(now, stillRepeatTimeout) && lastPacketTime >= output.requestTime:
 		output.repeatNextFrame(now, output.pacer.getPresentTime(now))
 	}
 }

@@ -13,3 +13,4 @@ another choice under that revision answers 409. A caption's record says whether 
 **Cost.** Those refusals last 1 s, and pages repeat them. A client that changes its vote without raising its revision is refused.
 
 **Test.** `TestDelayedCopyOfARetriedCaptionChangesNothing`, `TestDelayedCopyOfARetriedVoteDoesNotOverrideAnotherDevice`, `TestDelayedCaptionWithRevision0ReplacesNothing`.
+A further tester (a model) found the same mistake with revision 0 in votes: `TestDelayedVoteWithRevision0IsRefused`.

@@ -6,7 +6,9 @@
 
 **Cause.** An agent that had joined by itself ignored the limit of a reconnecting page, and the page kept the choice only for its tab.
 
-**Fix.** The agent takes the limit of every page with its token, and the page stores it for the agent's origin.
+**Fix.** The page stores the choice for the agent's origin, and the agent takes a stored one unless it has had a choice since its start.
+
+**Two regressions,** which another tester (a model) found. At first every stored choice applied, so that of another browser undid a later "off". And "Use the agent" with Automatic left a stored "off"; it now discards that.
 
 **Cost.** None. Until a page connects, an agent that was started with a link has only its `upload_limit`.
 

@@ -9,8 +9,10 @@
 **Fix.** A server rewrites its file with the mask that it already applied when serving it. The mask can unite only the votes that it sees, so it waits until the meeting has ended, and the log has every region's final seal
 and all that those list. All servers then write the same records. An export gives each unmasked vote of a directory its record's name as a further ID, so an old backup and a new disk count it once.
 
-**Cost.** One pass over each ended meeting's log after a start. A server that is restored from an old backup of a live meeting, beside masked siblings, can count a person who changed their vote twice in its own copy;
-an export that also reads a sibling does not.
+**Cost.** One pass over each ended meeting's log after a start.
+
+**A regression.** A tester (a model) restored a region from an old backup of a live poll. It got the later votes masked from the other region, nothing linked them to its own, and its console had 37 votes of 28 people.
+A masked vote now also names the person's next one, so any part that is masked separately is linked to the rest (`TestVoterCountsOnceWhicheverVotesWereMaskedSeparately`). Until its own rewrite, seconds after it has caught up, such a server can still show too many.
 
 **No fix exists** for a backup or a disk image that was taken before the rewrite: no program can reach it. Replace such backups.
 

@@ -17,8 +17,11 @@ A copy-on-write file system that is full can refuse the overwrite too.
 
 **A disk that was full from the start.** A tester (a model) filled the disk before the link was first opened, so the page could not store its marker either. After a restart of the browser it showed a green "Saved up to" and no warning, in 2 of 3 runs. The export exited with 3.
 Such a browser stores nothing, so its next page equals the first one on a new computer. Only the servers know of the open epoch.
-Their acknowledgments now have a flag while an earlier program's last report was on air, and no start has reported its spool. That is also why the export exits with 3.
-When all healthy servers have set it for 3 s, the page warns, until that spool arrives. The same warning follows a crash after which the speaker joins on another computer.
+Their acknowledgments now name the epoch of an earlier program whose last report was on air, and whose spool no start has reported. That is also why the export exits with 3.
+When all healthy servers have named one for 3 s, the page warns, until that spool arrives. The same warning follows a crash after which the speaker joins on another computer.
 
-The flag needs protocol version 10. It is not set for an earlier program in another region, or for one that was on air only while offline. A restarted server sets it once it has read its segments.
+A tester (a model) got a false warning after two restarts in the fallback region, which alone had the closing reports. A program now ignores an epoch of its own disk (`TestRestartsInTheFallbackRegionAbandonNoSource`).
+That disk has only the last epoch of each start, so the warning is still false if the first program also changed its epoch there.
+
+The field needs protocol version 10. It is not set for an earlier program in another region, or for one that was on air only while offline. A restarted server sets it once it has read its segments.
 `TestPageNamesALossThatLeftNothingInItsStorage` and `TestSpeakerLearnsOnlyOfAnEarlierProgramWhoseSpoolItLacks`. Since n-spool1, a loss of only off-air media gives no warning.

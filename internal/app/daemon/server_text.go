@@ -3,6 +3,7 @@ package daemon
 import (
 	"context"
 	"crypto/ed25519"
+	"iter"
 	"os"
 	"slices"
 	"sync"
@@ -121,7 +122,10 @@ func (process *Server) getTextPolicies() func(meeting string) textlog.Policy {
 			RedactRecord: func(payload []byte) []byte { return board.RedactRecord(payload, snapshot.Erasures, hasEnded) },
 		}
 		if hasEnded {
-			policy.Version, policy.MaskRecord = policy.Version+1, new(board.VoterMask).MaskRecord
+			policy.Version++
+			policy.NewMask = func(records iter.Seq2[[12]byte, []byte]) textlog.RecordMask {
+				return board.NewVoterMask(records).MaskRecord
+			}
 		}
 		return policy
 	}

@@ -84,19 +84,26 @@ func (service *Service) postQuestion(current call) (any, error) {
 }
 
 func (service *Service) postVote(current call) (any, error) {
-	var body VoteRequest
+	var body struct {
+		VoteRequest
+		// Revision is nil without one, since a client can count from 0.
+		Revision *uint32 `json:"revision"`
+	}
 	if err := current.readBody(&body); err != nil {
 		return nil, err
 	}
 	if body.Choice == nil {
 		return nil, httpapi.NewProblem(http.StatusBadRequest, "the vote has no choice, expected a number")
 	}
-	vote := board.Vote{Target: body.ID, Subject: current.claims.Subject, Choice: *body.Choice, Revision: body.Revision, Client: body.ClientID}
+	vote := board.Vote{Target: body.ID, Subject: current.claims.Subject, Choice: *body.Choice, Client: body.ClientID}
+	if body.Revision != nil {
+		vote.Revision, vote.HasRevision = *body.Revision, body.ClientID != ""
+	}
 	now, err := service.readRequestTime() // Only that time orders the votes of different clients.
 	if err != nil {
 		return nil, err
 	}
-	if body.ClientID == "" || body.Revision == 0 {
+	if !vote.HasRevision {
 		vote.Client = board.UnknownClient
 	}
 	return struct{}{}, service.saveRecord(current.request.Context(), func(state *board.Board) ([]byte, error) { return state.PrepareVote(vote, now) })

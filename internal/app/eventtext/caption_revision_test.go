@@ -1,6 +1,7 @@
 package eventtext
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -11,6 +12,21 @@ import (
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
+
+func TestDelayedVoteWithRevision0IsRefused(t *testing.T) {
+	service, _ := newServiceWithInvitation(t, board.Invited)
+	poll := board.Poll{Text: "Lunch?", Options: []string{"a", "b"}}
+	testutil.CheckNoError(t, service.saveRecord(t.Context(), func(state *board.Board) ([]byte, error) { return state.PreparePoll(&poll, "0123456789abcdef") }))
+	testutil.CheckNoError(t, service.saveRecord(t.Context(), func(state *board.Board) ([]byte, error) { return state.PreparePollState(poll.ID, board.Open) }))
+	postVote := func(revision int) error {
+		body := fmt.Sprintf(`{"id": %q, "choice": %d, "revision": %[2]d, "client_id": "laptop"}`, poll.ID, revision)
+		_, err := service.postVote(call{request: httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/", strings.NewReader(body))})
+		return err
+	}
+	testutil.CheckNoError(t, postVote(0))
+	testutil.CheckNoError(t, postVote(1))
+	testutil.CheckError(t, postVote(0), "a later vote is counted")
+}
 
 func TestDelayedCaptionWithRevision0ReplacesNothing(t *testing.T) {
 	service, _ := newServiceWithInvitation(t, board.Invited)

@@ -3,6 +3,7 @@ package web
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -58,6 +59,8 @@ type agentEvent struct {
 type attendeeSite struct {
 	agent  AttendeeAgent
 	player *AgentPlayer
+	// hasUploadChoice is true once the user has set the upload limit since the agent's start.
+	hasUploadChoice atomic.Bool
 }
 
 // NewAttendeeSite returns the handler of the attendee agent's loopback address. player is the Player of
@@ -153,13 +156,19 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 		IsReconnect bool `json:"is_reconnect"`
 		// UploadLimit is the user's choice, or nil. It applies before the agent joins.
 		UploadLimit *config.UploadLimit `json:"upload_limit"`
+		// StoredUploadLimit is an earlier choice in the page's browser, or nil. Any choice since the agent's start is later.
+		StoredUploadLimit *config.UploadLimit `json:"stored_upload_limit"`
 	}
 	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
 		return err
 	}
 	token, joinedToken := httpapi.GetBearerToken(request), site.agent.GetState().Token
-	if body.UploadLimit != nil && (joinedToken == "" || joinedToken == token || !body.IsReconnect) {
-		site.agent.SetUploadLimit(*body.UploadLimit)
+	switch {
+	case body.IsReconnect && joinedToken != "" && joinedToken != token:
+	case body.UploadLimit != nil:
+		site.chooseUploadLimit(*body.UploadLimit)
+	case body.StoredUploadLimit != nil && !site.hasUploadChoice.Load():
+		site.chooseUploadLimit(*body.StoredUploadLimit)
 	}
 	if joinedToken == "" || (joinedToken != token && !body.IsReconnect) {
 		site.player.CloseViewers()
@@ -172,6 +181,11 @@ func (site *attendeeSite) serveJoin(writer http.ResponseWriter, request *http.Re
 	}
 	httpapi.WriteJSON(writer, struct{}{})
 	return nil
+}
+
+func (site *attendeeSite) chooseUploadLimit(limit config.UploadLimit) {
+	site.hasUploadChoice.Store(true)
+	site.agent.SetUploadLimit(limit)
 }
 
 func (site *attendeeSite) serveSpeak(writer http.ResponseWriter, request *http.Request) error {
@@ -206,7 +220,7 @@ func (site *attendeeSite) serveSharing(writer http.ResponseWriter, request *http
 	if err := httpapi.ReadJSON(writer, request, &body); err != nil {
 		return err
 	}
-	site.agent.SetUploadLimit(body.UploadLimit)
+	site.chooseUploadLimit(body.UploadLimit)
 	httpapi.WriteJSON(writer, body)
 	return nil
 }

@@ -213,6 +213,11 @@ func (log *Log) GetStartTime() clock.Instant { return log.current.startTime }
 // GetPreviousEpoch returns the latest epoch of the last earlier start that had one, or 0.
 func (log *Log) GetPreviousEpoch() media.Epoch { return log.previousEpoch }
 
+// HasEpoch reports whether a start in the log has had epoch.
+func (log *Log) HasEpoch(epoch media.Epoch) bool {
+	return slices.ContainsFunc(log.listStarts(), func(start programStart) bool { return start.epoch == epoch })
+}
+
 // NeedsEpoch reports whether the previous start ended in an offline epoch, and the current one has no epoch to link it to.
 func (log *Log) NeedsEpoch() bool {
 	for index, start := range log.earlier {

@@ -13,18 +13,19 @@ type noRestoredSpeakers struct{}
 func (noRestoredSpeakers) HasSpeaker(media.SpeakerID) bool { return false }
 func (noRestoredSpeakers) HasSubject(string) bool          { return false }
 
-// HasAbandonedSource reports whether a program of speaker was on air at its last report, and a later one has reported without its spool.
-func (extent *Extent) HasAbandonedSource(speaker media.SpeakerID) bool {
-	if extent.abandonedSpeakers == nil {
-		extent.abandonedSpeakers = map[media.SpeakerID]bool{}
+// FindAbandonedEpoch returns the latest epoch of speaker that was on air at its last report, and after which another program has reported
+// without its spool. It is 0 without one.
+func (extent *Extent) FindAbandonedEpoch(speaker media.SpeakerID) media.Epoch {
+	if extent.abandonedEpochs == nil {
+		extent.abandonedEpochs = map[media.SpeakerID]media.Epoch{}
 	}
-	if _, isKnown := extent.abandonedSpeakers[speaker]; !isKnown {
-		extent.abandonedSpeakers[speaker] = extent.findAbandonedSource(speaker)
+	if _, isKnown := extent.abandonedEpochs[speaker]; !isKnown {
+		extent.abandonedEpochs[speaker] = extent.computeAbandonedEpoch(speaker)
 	}
-	return extent.abandonedSpeakers[speaker]
+	return extent.abandonedEpochs[speaker]
 }
 
-func (extent *Extent) findAbandonedSource(speaker media.SpeakerID) bool {
+func (extent *Extent) computeAbandonedEpoch(speaker media.SpeakerID) (epoch media.Epoch) {
 	paused := extent.reported[recording.AirPaused].GetUnion(extent.reported[recording.AirEnded])
 	var latestEpoch media.Epoch
 	for _, part := range slices.Concat(paused, extent.reported[recording.AirOpen]) {
@@ -45,8 +46,13 @@ func (extent *Extent) findAbandonedSource(speaker media.SpeakerID) bool {
 		}
 	}
 	if len(unfinished) == 0 {
-		return false
+		return 0
 	}
 	isClosed := extent.findClosedSources(noRestoredSpeakers{})
-	return slices.ContainsFunc(unfinished, func(part ranges.Range) bool { return !isClosed[GetSource(part.Stream)] })
+	for _, part := range unfinished {
+		if !isClosed[GetSource(part.Stream)] {
+			epoch = max(epoch, part.Stream.Epoch)
+		}
+	}
+	return epoch
 }

@@ -86,8 +86,8 @@ type Extent struct {
 	reported reportedChunks
 	// openReports has the chunks of each note of the state recording.AirOpen.
 	openReports []ranges.Set
-	// abandonedSpeakers has the results of HasAbandonedSource since the last report.
-	abandonedSpeakers map[media.SpeakerID]bool
+	// abandonedEpochs has the results of FindAbandonedEpoch since the last report.
+	abandonedEpochs map[media.SpeakerID]media.Epoch
 	// onAirChunks has the prefix of each stream up to its last chunk that is marked as on air. lastOnAirTimestamps has the latest
 	// timestamp of those chunks.
 	onAirChunks         ranges.Set
@@ -122,7 +122,7 @@ func (extent *Extent) AddNote(note media.Chunk) {
 		state := recording.AirState(reader.ReadUint8())
 		if chunks, err := ranges.ReadSet(&reader); err == nil && state <= airClosed {
 			extent.reported[state].AddSet(chunks)
-			extent.abandonedSpeakers = nil
+			extent.abandonedEpochs = nil
 			if state == recording.AirOpen {
 				extent.openReports = append(extent.openReports, chunks)
 			}

@@ -58,7 +58,9 @@ func (reader *fieldReader) readOnAirReport() recording.OnAirReport {
 func (reader *fieldReader) readAcknowledgment() Acknowledgment {
 	message := Acknowledgment{Health: reader.readHealth(), SendTime: clock.Instant(reader.ReadUint64()), Durable: reader.readSet(), Missing: reader.readSet()}
 	flags := reader.ReadUint8()
-	message.IsReportDurable, message.HasAbandonedSource = flags&reportDurableFlag != 0, flags&abandonedSourceFlag != 0
+	if message.IsReportDurable = flags&reportDurableFlag != 0; flags&abandonedEpochFlag != 0 {
+		message.AbandonedEpoch = media.Epoch(reader.ReadUint64())
+	}
 	return message
 }
 

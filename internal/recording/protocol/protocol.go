@@ -67,14 +67,14 @@ type Acknowledgment struct {
 	Durable, Missing ranges.Set
 	// IsReportDurable is true if the server's disk has every Poll.OnAir that it needs to keep.
 	IsReportDurable bool
-	// HasAbandonedSource is history.Extent.HasAbandonedSource for the speaker.
-	HasAbandonedSource bool
+	// AbandonedEpoch is history.Extent.FindAbandonedEpoch for the speaker.
+	AbandonedEpoch media.Epoch
 }
 
-// The bits of an Acknowledgment's last byte.
+// The flags of an Acknowledgment. An AbandonedEpoch other than 0 follows them.
 const (
 	reportDurableFlag = 1 << iota
-	abandonedSourceFlag
+	abandonedEpochFlag
 )
 
 // Resend carries a chunk for the recording only.
@@ -216,8 +216,8 @@ func (message Acknowledgment) AppendEncoding(buffer []byte) []byte {
 	if message.IsReportDurable {
 		flags |= reportDurableFlag
 	}
-	if message.HasAbandonedSource {
-		flags |= abandonedSourceFlag
+	if message.AbandonedEpoch != 0 {
+		return binary.BigEndian.AppendUint64(append(buffer, flags|abandonedEpochFlag), uint64(message.AbandonedEpoch))
 	}
 	return append(buffer, flags)
 }

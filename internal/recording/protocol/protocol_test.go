@@ -21,7 +21,7 @@ func getExampleMessages(set ranges.Set) []protocol.Message {
 		protocol.ListReply{IsRestored: true, Chunks: set},
 		protocol.Poll{SendTime: 1, OnAir: recording.OnAirReport{State: recording.AirEnded, Chunks: set[:1], EarlierChunks: set[1:]}},
 		protocol.Acknowledgment{SendTime: 1, Health: recording.Healthy, IsReportDurable: true},
-		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:], HasAbandonedSource: true},
+		protocol.Acknowledgment{SendTime: 2, Health: recording.DiskSlow, Durable: set, Missing: set[1:], AbandonedEpoch: 7},
 		protocol.Resend{Chunk: chunk},
 		protocol.ListRequest{RequestID: 3, Cursor: protocol.Cursor{Meeting: 4, Stream: chunk.Stream, Counter: 5}},
 		protocol.ListReply{RequestID: 6, Meeting: 7, HasMoreMeetings: true, Chunks: set},

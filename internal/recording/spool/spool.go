@@ -62,6 +62,8 @@ type Config struct {
 	GetAirState func() recording.AirState
 	// GetPreviousEpoch returns the latest epoch of the previous start on this disk, or 0. It may be nil.
 	GetPreviousEpoch func() media.Epoch
+	// IsOwnEpoch reports whether a start on this disk has had epoch. It may be nil.
+	IsOwnEpoch func(epoch media.Epoch) bool
 	// HasEarlierLoss is true if an earlier start had chunks that reached no disk. Its files then do not show where its media ended.
 	HasEarlierLoss bool
 	// NoteAcknowledgment reports that a server holds the chunks durably. It may be nil.
@@ -140,7 +142,7 @@ type entry struct {
 type serverState struct {
 	health    recording.Health
 	replyTime clock.Instant
-	// abandonedSourceTime is since when every reply has had HasAbandonedSource, or 0.
+	// abandonedSourceTime is since when every reply has had an AbandonedEpoch of another disk, or 0.
 	abandonedSourceTime clock.Instant
 }
 
@@ -231,7 +233,8 @@ func (spool *Spool) HandleMessage(now clock.Instant, server int, message []byte)
 		return
 	}
 	state := serverState{health: reply.Health, replyTime: now}
-	if reply.HasAbandonedSource && spool.air.hasReadSpool { // Until then the servers lack the report that can close it.
+	// Until the spool is read, the servers lack the report that can close the epoch. That of this disk's own can be only in the fallback region.
+	if epoch := reply.AbandonedEpoch; epoch != 0 && spool.air.hasReadSpool && (spool.config.IsOwnEpoch == nil || !spool.config.IsOwnEpoch(epoch)) {
 		state.abandonedSourceTime = cmp.Or(spool.servers[server].abandonedSourceTime, now)
 	}
 	spool.servers[server] = state

@@ -221,8 +221,8 @@ func (store *Store) answerPoll(now clock.Instant, speaker media.SpeakerID, poll 
 		Durable: poll.Chunks.GetDifference(store.current.getLackedChunks(poll.Chunks)),
 		Missing: poll.Chunks.GetDifference(store.current.accepted),
 
-		IsReportDurable:    store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),
-		HasAbandonedSource: !store.current.isDeleted() && store.current.ledger.extent.extent.HasAbandonedSource(speaker),
+		IsReportDurable: store.current.isDeleted() || store.recorder.HasDurableReports(store.current.durable),
+		AbandonedEpoch:  store.current.ledger.extent.extent.FindAbandonedEpoch(speaker),
 	}.AppendEncoding(store.buffer[:0])
 	return store.buffer
 }

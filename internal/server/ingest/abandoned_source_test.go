@@ -70,3 +70,30 @@ func TestTakeoverAbandonsNoSource(t *testing.T) {
 		t.Error("HasAbandonedSource is true after a takeover, expected false")
 	}
 }
+
+func TestRestartsInTheFallbackRegionAbandonNoSource(t *testing.T) {
+	config := getDefaultConfig()
+	config.speakerRegions = []int{0}
+	cluster := newCluster(t, config)
+	cluster.deployment.Regions[0].FallbackRegion = cluster.deployment.Regions[1].Name
+	cluster.startSpeakers()
+	cluster.RunFor(3 * time.Second)
+	publisher, ownServers := cluster.speakers[1], cluster.servers[:config.serverCount]
+	for _, server := range ownServers {
+		server.killProcess()
+	}
+	for range 2 {
+		cluster.RunFor(12 * time.Second)
+		publisher.killProcess()
+		publisher.startProgram()
+	}
+	cluster.RunFor(12 * time.Second)
+	for _, server := range ownServers {
+		cluster.startServer(server)
+	}
+	cluster.RunFor(20 * time.Second)
+	if showsAbandonedSource(cluster, publisher) {
+		t.Error("HasAbandonedSource is true after restarts on one disk, expected false")
+	}
+	cluster.traffic.publishedBytes[1] = cluster.traffic.publishedBytes[0] // Each region has forwarded the speaker.
+}

@@ -36,6 +36,25 @@ func TestSharingChoiceOutlastsARestartOfTheAgent(t *testing.T) {
 	testutil.WaitUntil(t, "the open page has repeated the choice", isSharingOff)
 	viewer.closePage()
 	restartAgent()
-	browser.openPage(agentLink)
+	viewer = browser.openPage(agentLink)
 	testutil.WaitUntil(t, "a new page has repeated the choice", isSharingOff)
+	viewer.closePage()
+
+	checkLimit := func(link, expected string) {
+		t.Helper()
+		opened := browser.openPage(link)
+		opened.waitForText("#source", "Receiving")
+		if actual := getValue[string](opened, `document.querySelector("#upload-limit").value`); actual != expected {
+			t.Errorf("the limit is %q, expected %q", actual, expected)
+		}
+		opened.closePage()
+	}
+	// Another origin has its own storage, as another browser does.
+	other := browser.openPage(strings.Replace(agentLink, "127.0.0.1", "localhost", 1))
+	other.selectSharing("2Mbps")
+	testutil.WaitUntil(t, "the agent has the later choice", func() bool { return !isSharingOff() })
+	other.closePage()
+	checkLimit(agentLink, "2Mbps")
+	restartAgent()
+	checkLimit(agentLink+"&upload_limit=unlimited", "unlimited")
 }

@@ -118,7 +118,9 @@ type Vote struct {
 	// Revision orders the votes of one Client on Target, so that a delayed request cannot override a later one. 0 means the next.
 	// The votes of different clients, and those of UnknownClient, are ordered by time.
 	Revision uint32
-	Client   string
+	// HasRevision makes a Revision of 0 one like any other.
+	HasRevision bool
+	Client      string
 }
 
 // StaleVoteError reports that the person has a vote with a higher revision than that of the request, or another choice under the same.
@@ -148,7 +150,10 @@ func (board *Board) PrepareVote(vote Vote, now int64) ([]byte, error) {
 	for _, old := range oldBallots {
 		lastRevision, record.time = max(lastRevision, old.revision), max(record.time, old.time+1)
 	}
-	if record.revision = cmp.Or(vote.Revision, min(lastRevision, math.MaxUint32-1)+1); record.revision < lastRevision {
+	if record.revision = vote.Revision; vote.Revision == 0 && !vote.HasRevision {
+		record.revision = min(lastRevision, math.MaxUint32-1) + 1
+	}
+	if record.revision < lastRevision {
 		return nil, StaleVoteError{lastRevision}
 	}
 	if record.hasSecretIDs {

@@ -5,6 +5,7 @@ import (
 	"crypto/hmac"
 	"crypto/rand"
 	"crypto/sha256"
+	"iter"
 	"slices"
 )
 
@@ -58,6 +59,23 @@ func (board *Board) getOrDrawVoteKey(id ID) voteKey {
 type VoterMask struct {
 	// firstNames has the name of each voter's first vote in the file.
 	firstNames map[voterID]voterID
+	// nextNames has, by the name of a vote, that of the same voter's next one. Only NewVoterMask fills it.
+	nextNames map[voterID]voterID
+}
+
+// NewVoterMask returns the mask for a stored file with records, by name and in the order in which it will get them. Each vote also
+// names the voter's next one, so any of them that a restored server masks by itself still belong to the others.
+func NewVoterMask(records iter.Seq2[[12]byte, []byte]) *VoterMask {
+	mask, lastNames := &VoterMask{nextNames: map[voterID]voterID{}}, map[voterID]voterID{}
+	for name, payload := range records {
+		if vote, isValid := parseVote(payload); isValid && !vote.hasSecretIDs {
+			if lastName, isKnown := lastNames[vote.voters[0]]; isKnown {
+				mask.nextNames[lastName] = name
+			}
+			lastNames[vote.voters[0]] = name
+		}
+	}
+	return mask
 }
 
 // MaskRecord returns payload, whose unique name is recordName, without such an ID. A vote also gets its own name as an ID, which
@@ -75,6 +93,9 @@ func (mask *VoterMask) MaskRecord(recordName [12]byte, payload []byte) []byte {
 			mask.firstNames[id] = recordName
 		}
 		vote.voters[index] = mask.firstNames[id]
+	}
+	if nextName, isKnown := mask.nextNames[recordName]; isKnown {
+		vote.voters = append(vote.voters, nextName)
 	}
 	vote.voters, vote.hasSecretIDs = append(vote.voters, recordName), true
 	return vote.encodePayload()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"iter"
 	"maps"
 	"math/rand/v2"
 	"os"
@@ -28,9 +29,9 @@ type Policy struct {
 	IsDeleted bool
 	// RedactRecord, unless it is nil, returns what may be kept of payload, which is not empty. It must not modify payload.
 	RedactRecord func(payload []byte) []byte
-	// MaskRecord, unless it is nil, replaces each record once the log can get no further vote. It has the arguments of RedactFile's
-	// function, may keep state between them, and must leave its own results unchanged. Every server passes the records in one order.
-	MaskRecord func(name [12]byte, payload []byte) []byte
+	// NewMask, unless it is nil, gets all records by name once the log can get no further vote. Its result then replaces each in that
+	// order, which is the same on every server, and must leave its own results unchanged.
+	NewMask func(records iter.Seq2[[12]byte, []byte]) RecordMask
 	// Version rises whenever RedactRecord removes more.
 	Version int
 }
@@ -270,8 +271,8 @@ func (log *Log) applyPolicy(policy Policy) error {
 		return log.removeFile()
 	}
 	log.checkRecords(policy)
-	if policy.MaskRecord != nil {
-		log.maskRecords(policy.MaskRecord)
+	if policy.NewMask != nil {
+		log.maskRecords(policy.NewMask)
 	}
 	return log.writeFile()
 }

@@ -41,7 +41,7 @@ type Log struct {
 	closure     Closure
 	closedIndex int
 	seals       []seal
-	// isMasked is true once Policy.MaskRecord has replaced the records.
+	// isMasked is true once Policy.NewMask has replaced the records.
 	isMasked bool
 	// progress is closed and replaced when durable or peerCounts changes.
 	progress chan struct{}

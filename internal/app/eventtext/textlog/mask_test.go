@@ -2,6 +2,7 @@ package textlog
 
 import (
 	"bytes"
+	"iter"
 	"os"
 	"testing"
 	"testing/synctest"
@@ -25,8 +26,10 @@ func TestOnlyAWholeSealedLogIsMasked(t *testing.T) {
 		testutil.CheckNoError(t, cluster.saveRecord("c", "first voter-id"))
 		cluster.changeState(func() {
 			cluster.isBlocked = func(_, to string) bool { return to == "c" }
-			cluster.policy.MaskRecord = func(_ [12]byte, payload []byte) []byte {
-				return bytes.ReplaceAll(payload, []byte("voter-id"), []byte("masked-id"))
+			cluster.policy.NewMask = func(iter.Seq2[[12]byte, []byte]) RecordMask {
+				return func(_ [12]byte, payload []byte) []byte {
+					return bytes.ReplaceAll(payload, []byte("voter-id"), []byte("masked-id"))
+				}
 			}
 		})
 		testutil.CheckNoError(t, cluster.saveRecord("a", "second voter-id"))

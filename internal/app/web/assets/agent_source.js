@@ -29,10 +29,6 @@ export class AgentSource extends EndpointSource {
     const missingFeature = findMissingFeature();
     super(missingFeature ? createWhepPlayer(tileCount) : new AgentPlayer(tileCount, fallBackToWhep));
     this.#whepReason = missingFeature;
-    // The link has the choice on the server's page. A reload must not undo a later one.
-    const linkLimit = linkParameters.get(uploadLimitKey);
-    if (linkLimit && !tabStorage.getItem(appliedLimitKey)) originStorage.setItem(uploadLimitKey, linkLimit);
-    tabStorage.setItem(appliedLimitKey, "true");
     this.#showUploadLimit = showUploadLimit;
   }
 
@@ -41,7 +37,7 @@ export class AgentSource extends EndpointSource {
   }
 
   /**
-   * Sets the agent's limit now, and again whenever a page of this browser connects to it.
+   * Sets the agent's limit now, and again when a page of this browser connects to it after a restart.
    * @param {string} limit
    */
   setUploadLimit(limit) {
@@ -62,9 +58,14 @@ export class AgentSource extends EndpointSource {
       this.#showUploadLimit(agent.upload_limit);
     };
     const attempt = async () => {
-      const uploadLimit = originStorage.getItem(uploadLimitKey);
+      // The link has the choice on the server's page. It counts once, so that a reload undoes no later one. The default undoes none either.
+      const linkLimit = tabStorage.getItem(appliedLimitKey) ? null : linkParameters.get(uploadLimitKey);
+      const uploadLimit = linkLimit === "unlimited" ? null : linkLimit;
+      if (linkLimit) originStorage.setItem(uploadLimitKey, uploadLimit ?? "");
+      const limits = { upload_limit: uploadLimit, stored_upload_limit: originStorage.getItem(uploadLimitKey) || null };
       hasAnswered = false;
-      await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, upload_limit: uploadLimit });
+      await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, ...limits });
+      tabStorage.setItem(appliedLimitKey, "true");
       hasJoined = hasAnswered = true;
       await this.watchEndpoint("", handleEvent, signal);
     };

@@ -65,9 +65,8 @@ async function findAgent(pageURLs) {
  * @param {string} regionName
  * @param {string} [uploadLimit] The user's choice under Sharing.
  */
-export function navigateToAgent(pageURL, regionName, uploadLimit = "unlimited") {
-  const parameters = new URLSearchParams({ token, region: regionName });
-  if (uploadLimit !== "unlimited") parameters.set("upload_limit", uploadLimit);
+export function navigateToAgent(pageURL, regionName, uploadLimit) {
+  const parameters = new URLSearchParams({ token, region: regionName, ...(uploadLimit && { upload_limit: uploadLimit }) });
   location.replace(`${pageURL}#${parameters}`);
 }
 

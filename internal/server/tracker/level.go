@@ -205,6 +205,26 @@ func (levels *levels) promoteMember(member *Member) {
 		levels.growth.noteGrowth(&member.nodes[stripe.Fallback])
 	}
 	levels.setLevel(member, level)
+	if member.lastFailedPromotion == levels.topology.now {
+		levels.releaseUnusedRelays()
+	}
+}
+
+// releaseUnusedRelays dismisses the relays that a failed promotion has recruited, before they are announced. Each would take a copy
+// from its supplier that nobody plays.
+func (levels *levels) releaseUnusedRelays() {
+	for hasReleased := true; hasReleased; {
+		hasReleased = false
+		for _, member := range levels.topology.changed {
+			for index := range member.nodes {
+				own := &member.nodes[index]
+				if own.quota > 0 && len(own.children) == 0 && own.announced == wire.NoSupplier && !member.neededStripes.Contains(index) {
+					levels.capacity.setQuota(own, 0)
+					hasReleased = true
+				}
+			}
+		}
+	}
 }
 
 // releaseUnusedStripes undoes a failed placeLevel, except for the stripes of the level to be tried next. They would take its room.

@@ -1,0 +1,23 @@
+# n-outage4: failed promotions took the budget of the picture
+
+**Found by** the campaign, as `liveness_picture` in 17 of about 4,000 seeds from 6100000 and 7000000. Nearly all have a region that needs its whole floor, and a fallback region.
+
+**Symptom.** After an outage, a cell whose members all had thumbnails spent 120 to 200 kB/s of its 480 on leases, and refused pictures.
+
+**Cause.** A promotion recruits relays for the stripes that it adds. If a later stripe did not fit, the member's own stripes were released, but not those relays. They were told to pull main video from the server,
+and the next attempt withdrew it. A withdrawn stripe is leased for a while, and each member tried once a second. Any cell near its limit did this, with or without a fallback region.
+
+**Fix.** A failed promotion dismisses the relays that it has recruited, before they are announced.
+
+**Test.** `TestFailedPromotionLeavesNobodyAStripeThatNobodyPlays`, and `TestAttendeeBehindAProxyRegainsThePictureAfterOutages` on the first seed.
+
+**Cost.** None known.
+
+## What remains
+
+Six of those seeds still fail. Four were read, and their measured time falls into the return from the fallback region:
+
+- Both regions then divide a floor that the audience needs, and members on TCP lose video for seconds. That is n-region1, and `TestAttendeesOnTCPKeepTheirVideoWhenTheirRegionReturns` is marked.
+  [A larger share for the guests](x4-home-servers-unreachable.md#the-floor-of-a-failover) made it worse.
+- In seeds 7000441, 7001058 and 7002065 an attendee on TCP took a stall of its long path for a narrow downlink. It stayed at audio for as long as it used the fallback region, and 3 to 4 s more.
+  Resetting the level at the return would save only those seconds, and cost a really narrow link a second overload, so it was not built. `TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion` is marked.

@@ -21,13 +21,27 @@ unreachable region, so the attendee takes only its group from it. While guests a
 
 **Fix.** The two coordinators already exchange announcements, which now carry their region's attendee count. While both have attendees, the guest account mints
 its share of the count, from 30% to 70% ([n-fallback5](n-fallback5-lone-guest-loses-main-video.md)), and the region's own the rest. Credit needs no change, since each side's counts only above the whole floor.
-An idle guest account still mints all of it, so a failover starts as fast as before.
 
 **What failed.** Half for each kept the cap too, but turned the workload with 31 of 372 pages in the fallback region into an `audio_stall`.
 
 **Test.** `TestRegionThatIsSplitBetweenItsServersAndItsFallbackRegionUsesOneFloor`: over the cap for 19 to 20 of 24 s before, and never now.
 
 **Cost.** The second floor paid for audio. In a workload of 95 attendees on weak uplinks, audio during the split fell from 99% to about 93% for 8 s.
+
+## The floor of a failover
+
+**Found by** random workloads, such as 2000013, as `egress_cap` in the windows that span a failover or the start of a split.
+
+**Cause.** Windows count the floor 4 s in advance. An idle guest account minted all of it, although the region's own servers were spending the same. A restarted server also took the floor of its downtime, which the guests had spent.
+
+**Fix.** The announcements also carry how much of the floor each side really uses, and the other side mints at most the rest, down to a tenth. Egress that ample credit pays for does not count, so a large meeting fails over as before.
+A server that hears of guests takes no floor for its downtime.
+
+**What failed.** Giving the guests 90% while nobody is at home. It kept the picture of 40 server-fed attendees until the return, and then cost them more of it than before (10% to 30% instead of 45% to 60% for 4 s).
+
+**Test.** `TestFailoverToTheFallbackRegionKeepsTheCap`: 15 windows before, and none now.
+
+**Cost.** In a region that needs its floor, the picture returns about 3 s later after a failover. Audio was unchanged for 40 server-fed attendees, and that workload's stall lasts 13 s instead of 11.
 
 ## Newcomers
 
@@ -37,7 +51,7 @@ An agent now asks by HTTP first ([n-region2](n-region2-agent-waits-for-the-fallb
 
 - In a partition neither side can tell whether the other is sending, and a fallback region must assume that it is not, or a failover would have no budget. Halving both floors
   for good would fix that, and halve what the floor carries. `TestSplitRegionUsesOneFloorWhileItsFallbackRegionIsCutOff` is marked.
-- The windows that span a failover or the start of a split can count more than one floor, since an idle guest account keeps all of it. The workload of seed 1001036 exceeds the cap in about 30 windows, and in none without a fallback region.
+- The two accounts learn of each other's use a second late, and paused servers keep the floor of their pause. So the sum is not bounded by construction, as it is between siblings.
 - A page that is new cannot tell such an outage from a queue of handshakes, and waits 15 s. Firefox's HTTP requests wait in that queue too. `TestNewPageUsesTheFallbackRegionWhileItCannotReachItsServers` is marked: its pages get audio 20 s after they join.
 - A direct viewer is fed by the fallback region's own cells while the guest cells are on standby, and so is charged to that region.
 

@@ -74,14 +74,16 @@ type announcement struct {
 	isLossy bool
 	// shardCount is the number of cells that the server has cores for.
 	shardCount int
-	census     Census
+	// floorUsePercent is the part of the region's floor that the server needs.
+	floorUsePercent uint8
+	census          Census
 	// table is nil until the server has one.
 	table *Table
 }
 
 func (state *announcement) appendTo(buffer []byte) []byte {
 	buffer = binenc.AppendBool(binenc.AppendBool(buffer, state.isAvailable), state.isStable)
-	buffer = append(binenc.AppendBool(buffer, state.isLossy), byte(state.shardCount))
+	buffer = append(binenc.AppendBool(buffer, state.isLossy), byte(state.shardCount), state.floorUsePercent)
 	buffer = append(binary.AppendUvarint(buffer, uint64(state.census.AttendeeCount)), byte(len(state.census.LargestSites)))
 	for _, size := range state.census.LargestSites {
 		buffer = binary.AppendUvarint(binary.BigEndian.AppendUint32(buffer, uint32(size.Site)), uint64(size.AttendeeCount))
@@ -105,7 +107,7 @@ func parseAnnouncement(message []byte, region *deployment.Region, index int) (an
 	reader := binenc.NewReader(message)
 	readCount := func() int { return int(min(reader.ReadUvarint(), maxAttendeeCount)) }
 	state := announcement{isAvailable: reader.ReadBool(), isStable: reader.ReadBool(), isLossy: reader.ReadBool(), shardCount: int(reader.ReadUint8())}
-	state.census.AttendeeCount = readCount()
+	state.floorUsePercent, state.census.AttendeeCount = reader.ReadUint8(), readCount()
 	for range reader.ReadUint8() {
 		state.census.LargestSites = append(state.census.LargestSites, SiteSize{Site: SiteHash(reader.ReadUint32()), AttendeeCount: readCount()})
 	}

@@ -30,7 +30,7 @@ type Config struct {
 	CoreCount int
 	// BroadcastAnnouncement passes message to HandleAnnouncement of the region's other servers. It must not retain it.
 	BroadcastAnnouncement func(message []byte)
-	// SendToPartner passes the coordinator's message, with the attendee count of all servers, to the keepers that assign the same
+	// SendToPartner passes the coordinator's message, with the attendee count and floor use of all servers, to the keepers that assign the same
 	// attendees in another region. It may be nil, and must not retain message.
 	SendToPartner func(message []byte)
 	// PublishTable is called with each new table.
@@ -112,7 +112,7 @@ func (keeper *Keeper) HandleTick(now clock.Instant, isAvailable bool) {
 	keeper.config.BroadcastAnnouncement(keeper.buffer)
 	if keeper.config.SendToPartner != nil && keeper.findCoordinator() == keeper.config.ServerIndex {
 		regionState := *own
-		regionState.census = Census{AttendeeCount: keeper.countAttendees()}
+		regionState.census, regionState.floorUsePercent = Census{AttendeeCount: keeper.countAttendees()}, keeper.sumFloorUse()
 		keeper.buffer = regionState.appendTo(keeper.buffer[:0])
 		keeper.config.SendToPartner(keeper.buffer)
 	}

@@ -24,6 +24,8 @@ type planner struct {
 	// who are there. They apply until partnerExpiry.
 	partnerGroupCount, partnerAttendeeCount int
 	partnerExpiry                           clock.Instant
+	// partnerFloorUse is the share of the floor that the servers there need.
+	partnerFloorUse float64
 	// changeTime is when the table last changed, and smallSince since when the audience has allowed a merge, or 0.
 	changeTime, smallSince clock.Instant
 }
@@ -55,7 +57,7 @@ func (planner *planner) planTable(now clock.Instant, previous *Table, servers []
 // setPartnerTable provides for the groups of partner's table, so that each arrives whole and keeps its links.
 func (planner *planner) setPartnerTable(now clock.Instant, partner announcement) {
 	planner.partnerGroupCount, planner.partnerExpiry = len(partner.table.Groups), now.Add(partnerTimeout)
-	planner.partnerAttendeeCount = partner.census.AttendeeCount
+	planner.partnerAttendeeCount, planner.partnerFloorUse = partner.census.AttendeeCount, float64(partner.floorUsePercent)/100
 }
 
 // selectGroupCount returns a member of the series 1, the number of servers, and its doublings.

@@ -71,6 +71,9 @@ func (links *Links) measureDownlink(now clock.Instant, peer *Peer, message heart
 // NotePromptMedia tells that all live media arrives without a queue, so heartbeats that are late queue outside the downlink.
 func (links *Links) NotePromptMedia() { links.downlink.queueDuration = 0 }
 
+// GetPromptTime returns the arrival of the last heartbeat that had passed no queue.
+func (links *Links) GetPromptTime() clock.Instant { return links.downlink.promptTime }
+
 // IsPrompt reports whether a packet that arrives at age cannot have passed a congested downlink.
 func IsPrompt(age time.Duration) bool { return age >= 0 && age <= maxDownlinkQueue }
 

@@ -76,7 +76,8 @@ func (machine *Machine) updateAvailability(now clock.Instant) {
 	isIsolated := len(machine.links.GetSiblings()) > 0 && !slices.ContainsFunc(peers, func(peer *backbone.Peer) bool { return peer.IsReachable(now) })
 	state.silence, state.siblingSilence = state.silence+backbone.TickInterval, state.siblingSilence+backbone.TickInterval
 	state.usualSilence -= backbone.TickInterval / usualSilenceDecayDivisor
-	isSuspected := len(machine.links.GetSiblings()) > 0 && state.silence > max(suspicionDelay, 2*state.usualSilence) && state.siblingSilence < suspicionDuration
+	isSuspected := len(machine.links.GetSiblings()) > 0 && state.silence > max(suspicionDelay, 2*state.usualSilence) && state.siblingSilence < suspicionDuration &&
+		now.Sub(machine.links.GetPromptTime()) < suspicionDuration // Full queues drop runs of packets, so silence behind them is no sign.
 	isBypassed, isForwarding := machine.links.IsBypassed(now), machine.isForwarding(now)
 	switch {
 	case !isIsolated && !isBypassed:

@@ -6,14 +6,12 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/server/ingest"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/link"
 )
 
-// This is TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested on seeds that show the bug.
+// This is TestServerStaysReadyIfTheUplinksOfBothSiblingsAreCongested on seeds whose queues drop the packets of both at once.
 func TestServerIsNotIsolatedByTheCongestedUplinksOfItsSiblings(t *testing.T) {
 	const stepDuration = 10 * time.Millisecond
-	bug := knownbug.ExpectFailure(t, "n-isolated1", `^the healthy server is isolated for (\d+ms|[12](\.\d+)?s),`)
 	for _, seed := range []uint64{33, 41, 54, 55} {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			config := getSingleSpeakerConfig()
@@ -35,7 +33,7 @@ func TestServerIsNotIsolatedByTheCongestedUplinksOfItsSiblings(t *testing.T) {
 				}
 			}
 			if isolatedDuration > 0 {
-				bug.BindSubtest(t).Errorf("the healthy server is isolated for %v, expected 0s", isolatedDuration)
+				t.Errorf("the healthy server is isolated for %v, expected 0s", isolatedDuration)
 			}
 		})
 	}

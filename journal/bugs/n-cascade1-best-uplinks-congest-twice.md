@@ -9,4 +9,4 @@
 **Attempts.** [When most relays fail at once](../decisions/supply-loss.md) and [an uplink that collapses](../decisions/uplink-collapse.md) have the step down and the rejected options.
 The ration of [M3](m3-pause-of-all-servers-with-many-seeds.md) does not start here, and was not tried: it keeps trees that are intact, and these are not.
 
-**Test.** None is marked.
+**Test.** `TestPagesKeepTheirPictureWhenTheBestUplinksCongestTwice` is marked: 300 pages have 73% of their picture over 13 s.

@@ -11,4 +11,4 @@ Narrowed. [A throttled region](../decisions/throttled-region.md) has the causes,
 The copy of 600 pages hid the slow recovery. At full size, audio takes 23 s to return after the throttle, and main video waits for it.
 The guess that the step down of [supply loss](../decisions/supply-loss.md) held the cell on its floor was wrong: the result is identical without it.
 
-**Test.** `TestThrottledRegionOfPagesKeepsItsAudio`.
+**Test.** `TestThrottledRegionOfPagesKeepsItsAudio`. `TestRegionOfPagesKeepsItsAudioAtTheStartOfAThrottle` is marked.

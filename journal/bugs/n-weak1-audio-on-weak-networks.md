@@ -9,4 +9,4 @@
 **Attempts.** [The mesh beside a busy server](../decisions/busy-server.md) has them, and [U7](u7-floor-carries-less-audio.md) the arithmetic of the floor. The ration of
 [M3](m3-pause-of-all-servers-with-many-seeds.md) does not start in a region without credit. Starting it there cost a meeting of 120 the audio of those on TCP. A run of seed 31039 with it was stopped without a result.
 
-**Test.** None is marked.
+**Test.** `TestSmallMeetingOnWeakNetworksKeepsItsAudio` is marked.

@@ -17,7 +17,7 @@ Demoting the whole site after 1.5 s of overload was worse in 3 of the 4 runs tha
 A [paced limit for the site](../decisions/site-line.md#one-limit-for-the-site) ends the lasting losses. Those before it applies remain.
 
 **Test.** `TestOfficeOfNineHundredOnANarrowLineOutlastsItsRelays` and `TestOfficeWhoseLineBarelyFitsOneCopyOutlastsAFailover`.
-`TestVideoThatReturnsToANarrowOfficeCostsNoAudio` covers the limit.
+`TestVideoThatReturnsToANarrowOfficeCostsNoAudio` covers the limit. `TestLargeOfficeOnANarrowLineKeepsItsAudioWhenItsRelaysLeave` is marked.
 
 **Cost.** One byte in `Status`. For 10 s after a site's link was full, a member whose supplier fails has no rescue until it gets another.
 

@@ -77,6 +77,7 @@ func (connection *connection) getStreamDialCost() time.Duration {
 // dialCell dials the assigned primary, or the region's first cell without an assignment.
 func (attendee *Attendee) dialCell() {
 	connection := &attendee.connection
+	attendee.dropServer(connection.primary)
 	connection.primary = attendee.dialServer(connection.cells.assignment.Primary)
 	connection.suspectSince, connection.lastContact, connection.nextDial = 0, attendee.now, attendee.now.Add(backupDialDelay)
 	if connection.standbyTime = 0; connection.isStream {

@@ -100,8 +100,10 @@ func (attendee *Attendee) superviseDiscovery() {
 		}
 	}
 	if !found.hasReply && attendee.now >= found.fallbackTime && !connection.isStream && connection.canDialStream(attendee.now) {
-		connection.isStream = true
-		attendee.dialCell()
+		// A server search can have found one while the attendee waited in an outage.
+		if connection.isStream = true; !connection.primary.isEstablished() {
+			attendee.dialCell()
+		}
 	}
 }
 

@@ -7,11 +7,14 @@
 The promise names the speaker's server and the attendee's own server. The checker took both for servers of the home region. So it reported attendees and speakers that had lost that region, which no
 relay can inform, and it missed any leak while only the fallback region had a command.
 
-It now reads the serving region from the packets (`own_server.go`). An attendee's is that of the server that it pings as its primary. While that does not answer, both regions must have the command.
+It now reads the serving region from the packets (`own_server.go`). An attendee's is that of the server that it pings as its primary. While that does not answer, or if it fails to answer next, both regions must have the command.
 A speaker's is where it sent the frame, and its home region still counts unless a fault has cut it off and it was not told. `TestOffAirFrameIsJudgedByTheServersThatServeEachParticipant` has six leaks that it must report,
 two of which the old checker missed.
 
 An access outage of one participant also permitted the fallback region to everybody in its region. It now permits it to that participant (`TestAccessOutagePermitsTheFallbackRegionOnlyToItsAttendee`).
+
+The campaign also took a region for lost only if a fault stopped or blocked each server. In seeds 7004286, 7004329, 7004994, 7000574, 7000863 and 7001124 the last server ran, and was cut off from all others or could not catch up.
+It then admits nobody, so the fallback region is right. The campaign now asks that server whether it is ready.
 
 ## Neighbors passed on what their server still aired
 
@@ -28,7 +31,8 @@ The set also has siblings that it does not reach. Without a pending command noth
 
 **Cost.** A new message, so the protocol version is 10. With a fallback region, each such command costs one small packet per attendee. If it falls into a move, attendees ask their server for manifests for up to a second.
 
-**What remains.** The message takes one delay to arrive, and if it is lost the next `Status` follows within a second, or three in a conserving cell. That matters only while neighbors use different regions.
+**What remains.** The message takes one delay to arrive, and if it is lost the next `Status` follows within a second, or three in a conserving cell. That matters only while neighbors use different regions:
+2 of 1,800 seeds play one or two frames. Dropping what is already stored would need the signer of each chunk. `TestAttendeePlaysNothingWhileTheNoticeOfAnEndIsInTransit` is marked.
 
 ## A removed speaker moved to the fallback region
 

@@ -189,7 +189,9 @@ func (cell *Cell) HandleRegionClock(now clock.Instant, region clock.Region) {
 // HandleControl applies the meeting's state: it expels removed participants and applies site policies.
 func (cell *Cell) HandleControl(now clock.Instant, snapshot *control.Snapshot) {
 	cell.beginEvent(now)
+	previous := cell.control
 	cell.control = snapshot
+	cell.members.noteRemovals(previous)
 	for _, attendee := range cell.clients.list {
 		cell.members.enforcePolicy(attendee)
 	}

@@ -5,12 +5,23 @@ import (
 
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/wire"
 	"example.com/meshrelay/internal/server/tracker"
 )
 
 // joinAuditDelay lets the consumers of a member that has changed servers join too, or find other suppliers.
 const joinAuditDelay = 4 * time.Second
+
+// maxAuditDelay after a removal leaves the time to disconnect within the promised 10 s.
+const maxAuditDelay = 7 * time.Second
+
+// noteRemovals follows each change of the control state from previous, which is nil at the start.
+func (members *memberRegistry) noteRemovals(previous *control.Snapshot) {
+	if previous != nil && previous.GetRevokedCount() != members.control.GetRevokedCount() {
+		members.auditDeadline = members.now.Add(maxAuditDelay)
+	}
+}
 
 // countRemovals counts the retirement of token keys as one removal. Each retirement reopens the servers, so all members join again.
 func (members *memberRegistry) countRemovals() int {
@@ -20,12 +31,16 @@ func (members *memberRegistry) countRemovals() int {
 	return members.control.GetRevokedCount()
 }
 
-// getAuditTime returns when the consumers of a member have had the time to join.
+// getAuditTime returns when the consumers of a member have had the time to join, or the deadline of a removal that preceded its join.
 func (members *memberRegistry) getAuditTime(attendee *client) clock.Instant {
+	auditTime := attendee.firstAuditTime
 	if members.tracker.IsRecovering() {
-		return attendee.firstAuditTime.Add(tracker.ReturnTimeout)
+		auditTime = auditTime.Add(tracker.ReturnTimeout)
 	}
-	return attendee.firstAuditTime
+	if attendee.firstAuditTime.Add(-joinAuditDelay) < members.auditDeadline {
+		return min(auditTime, members.auditDeadline)
+	}
+	return auditTime
 }
 
 // requestConsumerList asks a member for its consumers once after each removal. A link between attendees outlives the membership

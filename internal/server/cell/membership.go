@@ -36,6 +36,8 @@ type memberRegistry struct {
 	planner    *loadPlanner
 	// arrivalCount counts the attendees that have entered the region since the last tick.
 	arrivalCount int
+	// auditDeadline is maxAuditDelay after the last removal that this cell has seen happen, or 0.
+	auditDeadline clock.Instant
 }
 
 // membership is a client's state as a member.

@@ -31,6 +31,9 @@ func (member *Member) TakesExcerpts(now clock.Instant) bool {
 	if member.level > stripe.PictureLevel && !member.isServerOnly() {
 		return false // It may become a relay at any time, whose first consumers need the recent manifests.
 	}
+	if base.reportedWeight > 0 {
+		return false // Its consumers have not joined yet, and learn only from its manifests that a server works.
+	}
 	if member.level == member.maxLevel && member.level < stripe.FullLevel || !base.isOnServer() || base.quota > 0 ||
 		len(base.children) > 0 || member.HasSiteNeighbor() || member.demotionTime != 0 && now.Sub(member.demotionTime) < excerptDelay {
 		return false

@@ -6,47 +6,59 @@ import (
 
 	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/link"
+	"example.com/meshrelay/internal/testbed/simulator"
 )
+
+// regionPollInterval is under the time after which a participant takes its region for lost.
+const regionPollInterval = 100 * time.Millisecond
 
 // blocksAccess reports whether a fault of this kind interrupts the traffic between its host and every participant or server of its region.
 func (kind Kind) blocksAccess() bool {
 	return slices.Contains([]Kind{Pause, Isolate, BlockOutgoing, BlockIncoming, BlockToServers, BlockFromServers, ChangeAddress, StopReading, Congest}, kind)
 }
 
-// listAccessOutages returns the periods in which such a fault affects a participant, or the last working server of a region.
+// listAccessOutages returns the periods in which such a fault affects a participant.
 func (trial *Trial) listAccessOutages() (outages []checker.AccessOutage) {
-	run := trial.Plan
 	for _, fault := range trial.Faults {
-		if !fault.Kind.blocksAccess() && !fault.Kind.stopsProgram() {
-			continue
-		}
-		outage := checker.AccessOutage{Period: checker.Period{Start: fault.Start, End: fault.End}}
-		isBlocked := fault.Kind.blocksAccess()
-		switch role, index := run.LocateHost(fault.Host); role {
-		case link.Server:
-			outage.Role, outage.Index = checker.RoleServer, int(run.Servers[index].Region)
-			isBlocked = trial.areAllServersFaulty(outage.Index, fault.Start)
-		case link.Speaker:
-			outage.Role, outage.Index = checker.RoleSpeaker, index
-		default:
-			outage.Role, outage.Index = checker.RoleAttendee, index
-		}
-		if isBlocked {
+		if role, index := trial.Plan.LocateHost(fault.Host); role != link.Server && fault.Kind.blocksAccess() {
+			outage := checker.AccessOutage{Period: checker.Period{Start: fault.Start, End: fault.End}, Role: checker.RoleAttendee, Index: index}
+			if role == link.Speaker {
+				outage.Role = checker.RoleSpeaker
+			}
 			outages = append(outages, outage)
 		}
 	}
 	return outages
 }
 
-// areAllServersFaulty reports whether each server of region is stopped or blocked at the time at.
-func (trial *Trial) areAllServersFaulty(region int, at time.Duration) bool {
+// listRegionPolls returns the steps that note when a region with a fallback region has no usable server during the faults.
+func (trial *Trial) listRegionPolls() (polls []simulator.Fault) {
+	for region, config := range trial.Meeting.Regions {
+		for at := trial.Meeting.Uptime; config.FallbackRegion != "" && at < trial.Meeting.Uptime+faultTime; at += regionPollInterval {
+			polls = append(polls, simulator.Fault{At: at, Apply: func(simulation *simulator.Simulation) {
+				if period := (checker.Period{Start: at, End: at + regionPollInterval}); trial.isRegionLost(simulation, region, period) {
+					simulation.AddAccessOutage(checker.AccessOutage{Period: period, Role: checker.RoleServer, Index: region})
+				}
+			}})
+		}
+	}
+	return polls
+}
+
+// isRegionLost reports whether some servers of region are stopped or blocked in period, and the others are not ready. A server admits
+// nobody while it is cut off from all others, or cannot catch up.
+func (trial *Trial) isRegionLost(simulation *simulator.Simulation, region int, period checker.Period) (hasFaultyServer bool) {
 	for host, server := range trial.Plan.Servers {
 		isActive := func(fault Fault) bool {
-			return fault.Host == host && (fault.Kind.blocksAccess() || fault.Kind.stopsProgram()) && fault.Start <= at && at < fault.End
+			return fault.Host == host && (fault.Kind.blocksAccess() || fault.Kind.stopsProgram()) && fault.Start < period.End && period.Start < fault.End
 		}
-		if int(server.Region) == region && !slices.ContainsFunc(trial.Faults, isActive) {
+		switch {
+		case int(server.Region) != region:
+		case trial.hasFault(isActive):
+			hasFaultyServer = true
+		case simulation.GetNode(host).IsReady():
 			return false
 		}
 	}
-	return true
+	return hasFaultyServer
 }

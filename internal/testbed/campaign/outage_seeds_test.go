@@ -49,6 +49,11 @@ func TestFallbackRegionStopsPlayingAtAnEndInTheHomeRegion(t *testing.T) {
 	checkSeedsPass(t, 6100021, 6100126, 6100134, 6100153)
 }
 
+func TestAttendeesUseTheFallbackRegionWhileTheirLastServerIsNotReady(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7004329, 7004994)
+}
+
 func TestRestoreOfAFallbackRegionLosesOnlyWhatItSavedAfterTheBackup(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 6100206)
@@ -61,7 +66,12 @@ func TestProgrammeHasTheKeyFrameOfTheOnlyPicture(t *testing.T) {
 
 func TestAttendeeBehindAProxyRegainsThePictureAfterOutages(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_(picture|audio): attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 6100323)
+	checkSeedsPass(t, 6100323, 7000453)
+}
+
+func TestAttendeeOnTCPRegainsThePictureAfterAStallInTheFallbackRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage4", `problems\n  liveness_picture: attendee-\d+ \(region0, proxy\) .*\nexpected none$`), 7001058)
 }
 
 func TestExportNamesFramesBeforeACommandBetweenTwoRebootsOfACutOffRegion(t *testing.T) {

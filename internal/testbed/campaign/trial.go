@@ -135,7 +135,7 @@ func (trial *Trial) simulateMeeting(ctx context.Context, options simulator.Optio
 	options.Settings.Cells = cmp.Or(trial.Meeting.Cells, options.Settings.Cells)
 	options.SourceOutages = slices.Clone(options.SourceOutages)
 	uptime := trial.Meeting.Uptime
-	options.AccessOutages = trial.listAccessOutages()
+	options.AccessOutages, options.Faults = trial.listAccessOutages(), append(options.Faults, trial.listRegionPolls()...)
 	for index, fault := range trial.Faults {
 		fault.addToOptions(&options, index, uptime)
 	}

@@ -48,7 +48,7 @@ func (attendee *Attendee) noteAiredFrame(frame *verifiedFrame, channels media.Ch
 	key := airedKey{Region: attendee.record.Host.Region, Speaker: frame.stream.Speaker, Kind: frame.stream.Kind}
 	summary, index := attendee.shard.summary, int(frame.Frame.Index)
 	addSlot(summary.Aired, key, index)
-	addSlot(summary.Served, servedKey{key, attendee.primary.getServingRegions(attendee.shard.getTime(), frame.captureTime)}, index)
+	attendee.noteServedFrame(key, index, frame.captureTime)
 	if key.IsFallback = key.Kind == media.ThumbnailVideo && channels&media.FallbackChannel != 0; key.IsFallback {
 		addSlot(summary.Aired, key, index)
 	}

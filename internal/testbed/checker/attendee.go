@@ -103,6 +103,7 @@ func (attendee *Attendee) endStay(now time.Duration) {
 		return
 	}
 	attendee.settleSlots(now)
+	attendee.confirmServedFrames(!attendee.primary.isOverdue(now))
 	attendee.hasLeft, attendee.record.Stay.End = true, now
 	record := attendee.record
 	attendee.shard.summary.Attendees = append(attendee.shard.summary.Attendees, &record)

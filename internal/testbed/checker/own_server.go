@@ -43,6 +43,13 @@ type primaryHistory struct {
 	pingTime time.Duration
 	// contactStart is the first Status since the change of the region, or since a ping was overdue. It is plan.Never until then.
 	contactStart time.Duration
+	// unconfirmed has the frames that were played since the last packet from that region. Only the next one shows that it was reachable.
+	unconfirmed []servedSlot
+}
+
+type servedSlot struct {
+	key   servedKey
+	index int
 }
 
 func (history *primaryHistory) isOverdue(now time.Duration) bool {
@@ -58,6 +65,26 @@ func (history *primaryHistory) getServingRegions(now, captureTime time.Duration)
 		return fallbackRegion
 	}
 	return homeRegion
+}
+
+// noteServedFrame records a played frame under the regions that served the attendee since captureTime.
+func (attendee *Attendee) noteServedFrame(key airedKey, index int, captureTime time.Duration) {
+	slot := servedSlot{servedKey{key, attendee.primary.getServingRegions(attendee.shard.getTime(), captureTime)}, index}
+	attendee.primary.unconfirmed = append(attendee.primary.unconfirmed, slot)
+	if attendee.hasLeft || !attendee.shard.meeting.canChangeServingRegion(attendee.record.Host) {
+		attendee.confirmServedFrames(true)
+	}
+}
+
+// confirmServedFrames counts the unconfirmed frames under both regions unless wasReachable is true.
+func (attendee *Attendee) confirmServedFrames(wasReachable bool) {
+	for _, slot := range attendee.primary.unconfirmed {
+		if !wasReachable {
+			slot.key.Regions = homeRegion | fallbackRegion
+		}
+		addSlot(attendee.shard.summary.Served, slot.key, slot.index)
+	}
+	attendee.primary.unconfirmed = attendee.primary.unconfirmed[:0]
 }
 
 // canChangeServingRegion reports whether the on-air rule depends on the packets of participant.
@@ -78,6 +105,7 @@ func (shard *Shard) NoteMessageToServer(from, server Host, packet []byte) {
 		}
 		if ping, err := wire.ParsePing(body); err == nil && ping.IsToPrimary {
 			if attendee.primary.isInFallbackRegion != isFallback {
+				attendee.confirmServedFrames(attendee.primary.pingTime == 0)
 				attendee.primary = primaryHistory{isInFallbackRegion: isFallback, contactStart: plan.Never}
 			}
 			attendee.primary.pingTime = cmp.Or(attendee.primary.pingTime, shard.getTime())
@@ -92,6 +120,7 @@ func (decoder *packetDecoder) trackPrimaryAnswer(server, to Host, packet []byte)
 		return
 	}
 	history := &attendee.primary
+	attendee.confirmServedFrames(!history.isOverdue(now))
 	if history.isOverdue(now) || history.contactStart == plan.Never {
 		if !containsStatus(packet) {
 			return

@@ -40,8 +40,13 @@ func (simulation *Simulation) noteAccessOutage(action script.Action) {
 	event := &run.Events[action.Event]
 	if role, index := run.LocateHost(action.Host); role == link.Attendee && action.At == event.Start && blocksAccess(event.Event) {
 		outage := checker.AccessOutage{Period: checker.Period{Start: event.Start, End: event.End}, Role: checker.RoleAttendee, Index: index}
-		simulation.eventOutages = append(simulation.eventOutages, outage)
+		simulation.AddAccessOutage(outage)
 	}
+}
+
+// AddAccessOutage adds to Options.AccessOutages one that is known only at run time. A Fault may call it.
+func (simulation *Simulation) AddAccessOutage(outage checker.AccessOutage) {
+	simulation.addedOutages = append(simulation.addedOutages, outage)
 }
 
 func (target *Node) applyAction(action script.Action) {

@@ -116,8 +116,8 @@ type Simulation struct {
 	producer      Producer
 	operator      Operator
 	startsWaiting bool
-	// eventOutages has those of Options.BlocksAccess.
-	eventOutages []checker.AccessOutage
+	// addedOutages has those of AddAccessOutage.
+	addedOutages []checker.AccessOutage
 }
 
 // Run simulates a meeting and checks it. An error means that the run did not finish; violations are in
@@ -252,7 +252,7 @@ func (simulation *Simulation) evaluateRun() *Outcome {
 			outcome.Warnings = append(outcome.Warnings, fmt.Sprintf("HandleTimeout left a deadline in the past %d times in role %s, expected never", count, name))
 		}
 	}
-	simulation.shards[0].checker.NoteAccessOutages(slices.Concat(simulation.options.AccessOutages, simulation.eventOutages)...)
+	simulation.shards[0].checker.NoteAccessOutages(slices.Concat(simulation.options.AccessOutages, simulation.addedOutages)...)
 	simulation.producer.reportCommands(simulation.shards[0].checker)
 	for _, shard := range simulation.shards {
 		summary.Merge(shard.checker.Finish())

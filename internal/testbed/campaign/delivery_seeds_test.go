@@ -1,0 +1,52 @@
+package campaign_test
+
+import (
+	"testing"
+
+	"example.com/meshrelay/internal/testbed/campaign"
+	"example.com/meshrelay/internal/testbed/knownbug"
+	"example.com/meshrelay/internal/testbed/testutil"
+)
+
+// checkFaultsPass runs the trial of seed with only the faults at indexes.
+func checkFaultsPass(t *testing.T, seed uint64, indexes ...int) {
+	t.Helper()
+	trial, err := campaign.DrawTrial(seed)
+	testutil.CheckNoError(t, err)
+	trial, err = trial.SelectFaults(indexes)
+	testutil.CheckNoError(t, err)
+	if verdict := trial.Run(t.Context(), getDefaultOptions()); len(verdict.Problems) > 0 {
+		t.Errorf("seed %d has the problems\n%vexpected none", seed, verdict)
+	}
+}
+
+func TestFirewalledOfficeFollowsItsFirstMemberAfterTheLossOfAllServers(t *testing.T) {
+	t.Parallel()
+	checkFaultsPass(t, 8000445, 20, 21, 22, 23)
+}
+
+func TestAttendeeKeepsThePrimaryThatItFoundDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 7000733)
+}
+
+func TestSupplierThatRejoinsAfterARemovalDropsTheRemovedAttendeeInTime(t *testing.T) {
+	t.Parallel()
+	checkFaultsPass(t, 8000804, 30, 40, 54)
+}
+
+func TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-removal2", `problems\n  removed_admitted: count is 1; at 2\d\.\d+ s attendee 1 .*\nexpected none$`), 8000804)
+}
+
+// An attendee in the fallback region has a neighbor at home, and the notice of the end has not arrived yet.
+func TestAttendeePlaysNothingWhileTheNoticeOfAnEndIsInTransit(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage2", `problems\n  off_air_played: count is [1-3]; .* the attendee's server knew .* end_meeting at 4[02]s\nexpected none$`), 7200283, 8000482)
+}
+
+func TestSpeakerObeysAShorterLogAtOnce(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage8", `problems\n  off_air_played: count is 1?\d; at 10\.\d+ s .* the speaker or its server knew .*\nexpected none$`), 7200301)
+}

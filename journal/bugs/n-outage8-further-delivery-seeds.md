@@ -1,0 +1,43 @@
+# What 1,800 further campaign seeds showed about delivery
+
+**Found by** the campaign, from seeds 7200000 and 8000000, and seed 7000733.
+
+## n-office11: a firewalled office waited 20 s for a server
+
+**Symptom.** In seed 8000445 all servers restart. The office's first member moved to the fallback region and played, and its three consumers had nothing.
+
+**Cause.** The new cell saw a lone member without peers, and sent it excerpts of the manifests, which are never passed on. The consumers heard their supplier, had no sign of a server, and waited for their blind dial.
+
+**Fix.** A member that has reported consumers in its `Join` gets whole manifests. **Cost.** Those bytes, for 3 s or the length of a recovery.
+
+**Test.** `TestFirewalledOfficeFollowsItsFirstMemberAfterTheLossOfAllServers`.
+
+## n-failover10: a new dial replaced an established primary
+
+**Symptom.** `rescue_priority` in seed 7000733: a server ignored requests for audio on a session that it had replaced.
+
+**Cause.** A search found a server while the attendee waited in an outage. The discovery that followed dialed again, and overwrote that session without closing it.
+
+**Fix.** The discovery keeps an established primary, and a dial closes the one that it replaces. It costs nothing.
+
+**Test.** `TestAttendeeKeepsThePrimaryThatItFoundDuringAnOutage`.
+
+## n-removal2: a supplier that was cut off fed a removed attendee for over 10 s
+
+**Cause.** A cell asks a member for its consumers only 4 s after its join, or 12 s in a recovery, so that they can join too. A supplier that had been cut off during the removal was asked too late.
+
+**Fix.** The question comes at most 7 s after the removal. **Cost.** A failover within those 7 s can close links whose consumers have not joined yet.
+
+**Test.** `TestSupplierThatRejoinsAfterARemovalDropsTheRemovedAttendeeInTime`.
+
+**Open.** A supplier that reaches no server cannot be told. A server that has restarted does not know that the removal is recent, and cutting its wait short for any removal would break the links of every recovery.
+In seed 8000804 the removed attendee played for 13.5 s. `TestSupplierDropsARemovedAttendeeInTimeAfterARestartOfAllServers` is marked.
+
+## n-outage8: a speaker obeys a shorter log one round trip late
+
+**Open.** In seed 7200301 a speaker follows its cut-off fallback region, and then hears of a move backstage from its own. It first asks the longer log whether that has lifted the move, and airs for 0.2 s meanwhile.
+Obeying at once would mark on-air frames whenever a stale server answers, and those are lost to the export. No fix was built. `TestSpeakerObeysAShorterLogAtOnce` is marked.
+
+## Not fixed in the checker
+
+Seed 7200225 reports `backbone_duplicate` for a speaker whose only running server is blocked for it alone. Seed 8000594 has `cross_region_peer`, and 8000568 misses its limits with a fallback region 169 ms away. Neither was traced.

@@ -112,6 +112,16 @@ func (testCase *priorityCase) endOutage(h *history, seed, requester checker.Host
 	h.sendMessages(eastServer, seed, wire.Manifest{Cause: wire.SeedCause, Encoded: buildManifest(frame).Encoded})
 }
 
+// sendEvidence sends what the server tells requester before its request.
+func (testCase priorityCase) sendEvidence(h *history, requester *viewer) {
+	if !testCase.hasNoEvidence {
+		h.sendMessages(eastServer, requester.host, wire.Status{ClockID: 1, Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
+	}
+	if testCase.hasSessionlessReply {
+		h.shard.NoteMessageWritten(eastServer, requester.host, make([]byte, 40))
+	}
+}
+
 func TestRescuePriority(t *testing.T) {
 	refusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: 20 * time.Millisecond, Stripes: stripe.GetMask(stripe.Base)}
 	leaseRefusal := wire.Refusal{Reason: wire.OverBudget, RetryAfter: time.Second, Stripes: stripe.GetMask(stripe.Fallback)}
@@ -149,12 +159,7 @@ func TestRescuePriority(t *testing.T) {
 				batch := buildManifest(frame)
 				request := wire.ManifestRequest{Start: batch.Manifest.Start, End: batch.Manifest.End}
 				h.sendMessages(eastServer, seed.host, wire.Manifest{Cause: wire.SeedCause, Encoded: batch.Encoded})
-				if !testCase.hasNoEvidence {
-					h.sendMessages(eastServer, requester.host, wire.Status{ClockID: 1, Layout: stripe.Layout{ThumbnailCount: 1, MainCount: 1}})
-				}
-				if testCase.hasSessionlessReply {
-					h.shard.NoteMessageWritten(eastServer, requester.host, make([]byte, 40))
-				}
+				testCase.sendEvidence(h, requester)
 				h.scheduleTask(h.now+testCase.requestAge, func() {
 					if h.sendMessages(requester.host, eastServer, request); testCase.answer != nil {
 						h.sendMessages(eastServer, requester.host, testCase.answer)

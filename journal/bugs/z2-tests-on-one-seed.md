@@ -39,8 +39,14 @@ The tests of full and varying queues date nothing late on seeds 1 to 6, before a
 **Still open.** Each lost packet lowers the score, so acceptance can take over 6 s: on 1 of seeds 1 to 40 at 2% loss, and usually at 5%
 (`TestDistantSpeakerWithModerateLossSoonHasTrueCaptureTimes`, marked). Loss is what tells a full queue from a path; see [f13-distant-speaker.md](f13-distant-speaker.md).
 
-## Open: a server withdraws just before its downlink recovers
+## A server withdraws just before its downlink recovers
 
 `TestServersStayReadyIfAllDownlinksAreCongested` failed on one seed in the audit. It passes on seeds 1 to 10, before and after these fixes, and fails on 17 and 26 of 1 to 30.
 The test restores the three downlinks 1 s apart, and the last server withdraws after about 0.9 s as the only congested one. That may be right, since
 `TestServerWithACongestedDownlinkLosesItsReadiness` expects such a server to withdraw. No fix was tried, and the test is unchanged.
+
+**Correction, and the fix.** With shifted packets 9 of the seeds 1 to 40 failed, five of them while all three downlinks were narrow. The queue follows the load: a server
+that others avoid drains, reports itself available after 5 s, and is congested again only when the two others have refused the load in turn, which takes longer than
+the withdrawal delay of 1 s. That delay is now 3 s if every available sibling was unavailable in the last 30 s. Seeds 1 to 80 pass, and the test runs 20.
+
+**Cost.** In that state a server whose congestion is its own withdraws 2 s later.

@@ -16,6 +16,9 @@ const (
 	queueSampleLifetime = 500 * time.Millisecond
 	// withdrawalDelay is the time that the siblings have to report a congestion that all share.
 	withdrawalDelay = time.Second
+	// sharedWithdrawalDelay replaces it if every available sibling has been congested within congestionMemory. Such a sibling
+	// may be prompt only because it carries no load, and the load reaches it after the others have refused it in turn.
+	sharedWithdrawalDelay, congestionMemory = 3 * time.Second, 30 * time.Second
 	// congestionHold is how long the downlink counts as congested after its queue has drained.
 	congestionHold = 5 * time.Second
 )
@@ -28,6 +31,8 @@ type inboundQueue struct {
 	baseDelay time.Duration
 	// delayedTime is the arrival of the last heartbeat that queued for over maxDownlinkQueue, and promptTime that of the last other one.
 	delayedTime, promptTime clock.Instant
+	// congestionMemoryEnd is congestionMemory after the peer last reported that it is not available.
+	congestionMemoryEnd clock.Instant
 }
 
 // addHeartbeat returns the queueing delay of message. The round trip bounds it, so baseDelay follows the clocks' drift but
@@ -113,11 +118,26 @@ func (links *Links) updateDownlink(now clock.Instant) {
 	} else if witnessCount < delayedPeerCount {
 		monitor.queueDuration = 0
 	}
-	if slices.ContainsFunc(links.GetSiblings(), func(sibling *Peer) bool { return sibling.isAvailable(now) }) {
-		monitor.siblingTime = now
-	}
+	delay := links.observeSiblings(now)
 	mayWithdraw := now < monitor.congestedUntil && now.Sub(monitor.siblingTime) < queueSampleLifetime
-	monitor.isWithdrawn = mayWithdraw && (monitor.isWithdrawn || monitor.siblingTime == now && monitor.queueDuration >= standingQueueDuration+withdrawalDelay)
+	monitor.isWithdrawn = mayWithdraw && (monitor.isWithdrawn || monitor.siblingTime == now && monitor.queueDuration >= standingQueueDuration+delay)
+}
+
+// observeSiblings records which siblings are available, and returns the delay before a withdrawal in their favor.
+func (links *Links) observeSiblings(now clock.Instant) time.Duration {
+	delay := sharedWithdrawalDelay
+	for _, sibling := range links.GetSiblings() {
+		switch queue := &sibling.path.inbound; {
+		case sibling.isAvailable(now):
+			links.downlink.siblingTime = now
+			if now >= queue.congestionMemoryEnd {
+				delay = withdrawalDelay
+			}
+		case sibling.IsReachable(now):
+			queue.congestionMemoryEnd = now.Add(congestionMemory)
+		}
+	}
+	return delay
 }
 
 // IsCongested reports whether this server's downlink is congested or its uplink is lossy, while a sibling is available.

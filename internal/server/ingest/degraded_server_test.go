@@ -55,7 +55,7 @@ func TestServerWithACongestedDownlinkLosesItsReadiness(t *testing.T) {
 }
 
 func TestServersStayReadyIfAllDownlinksAreCongested(t *testing.T) {
-	runOnSeeds(t, "region 1", 10, checkReadyWithCongestedDownlinks)
+	runOnSeeds(t, "region 1", 20, checkReadyWithCongestedDownlinks)
 }
 
 func checkReadyWithCongestedDownlinks(t *testing.T, seed uint64) {

@@ -2,6 +2,7 @@
 package server
 
 import (
+	"net/netip"
 	"sync/atomic"
 	"time"
 
@@ -32,6 +33,11 @@ type HandshakeTicket struct {
 	// pool has the queue. It is nil until the first ReserveHandshake.
 	pool     *egress.Pool
 	position egress.HandshakeTicket
+}
+
+// NewHandshakeTicket returns the ticket of a connection from source.
+func NewHandshakeTicket(source netip.Addr) HandshakeTicket {
+	return HandshakeTicket{position: egress.HandshakeTicket{Source: source.Unmap()}}
 }
 
 // Config is the input of New.

@@ -19,6 +19,20 @@ No such attempt was made.
 | Audio with paced handshakes, in percent | 30 | 17 | 22 | 29 | 36 | 63 | 98 | 99 |
 | Behind a reverse proxy | 12 | 10 | 15 | 17 | 26 | 44 | 63 | 95 |
 
+**An attempt that was not kept: pacing the WebSocket upgrade.** A connection whose TLS handshake was not paced waited in the same queue at its upgrade. Simulated behind a reverse proxy, on seed 1:
+
+| Scenario | Seconds of audio under 90% before | With the paced upgrade |
+| --- | --- | --- |
+| 300 joins a second | 9 | 6 |
+| `cold-burst-browsers` at half size | 10, to the end | 6 |
+
+But a page cannot tell that queue from a dead server, and dials a second and a third. The proxy answers each at once, and no server is charged. Egress on the floor more than doubled in the second scenario,
+and stayed under the cap only because credit came within 2 s of each window. Charging each at its arrival costs more than a session does. What is missing is a way to tell a page that it is queued.
+STUN answers could, except for pages without UDP. `bench run` would also have to hold its emulated handshake until the real upgrade.
+
+**Narrowed by the fix of [the cold burst](m5-audio-stall-in-bursts.md#the-cold-burst).** A cell now treats many waiting pages like a queue of handshakes, and their reports no longer cut the credit of those who play.
+`cold-burst-browsers` at full size still has audio under 90% for 19 s behind a proxy, and the handshakes alone exceed 14 windows by up to a few percent.
+
 Only pages could spread their first dials, and they know nothing of the budget before one. Not tried: a hint in the page's configuration.
 
 **Test.** `TestOpeningBehindAReverseProxyGivesAsMuchAudioAsWithPacedHandshakes`, marked as expected to fail.

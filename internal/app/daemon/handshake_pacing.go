@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
@@ -73,7 +74,8 @@ func (pacer *handshakePacer) pollTickets() {
 // waitForReservation returns once reserveHandshake is true. A client sends nothing after its ClientHello, so a read ends
 // before its deadline only if it has closed connection.
 func (pacer *handshakePacer) waitForReservation(connection net.Conn) error {
-	waiter := &handshakeWaiter{connection: connection}
+	source, _ := netip.ParseAddrPort(connection.RemoteAddr().String()) // Without an address, the connection waits like a newcomer's.
+	waiter := &handshakeWaiter{connection: connection, ticket: server.NewHandshakeTicket(source.Addr())}
 	if pacer.reserveHandshake(native.ReadClock(), &waiter.ticket) {
 		return nil
 	}

@@ -15,6 +15,8 @@ const (
 	creditDelay = 3500 * time.Millisecond
 	// The seeds keep seedReserveSeconds of their load, which spans the playout delay and the first reports.
 	seedReserveSeconds = 1.2
+	// The seeds of a first cohort keep only cohortReserveSeconds, for their key frames, if the handshakes of the others wait too.
+	cohortReserveSeconds = 0.4
 	// maxSeedDeficit is the time of the floor that the seeds may lack before a plan counts as too large.
 	maxSeedDeficit = 300 * time.Millisecond
 	// So does any plan whose delivery has stopped while control messages are dropped for maxShortage. A failover is shorter.
@@ -154,12 +156,21 @@ func (planner *loadPlanner) getSeedReserve() float64 {
 		return 0
 	}
 	seconds := seedReserveSeconds
+	if planner.isFundingFirstCohort() && planner.budget.GetQueuedCount() > 0 {
+		seconds = cohortReserveSeconds
+	}
 	creditRate := stoppedShare * planner.config.Settings.Egress.Cap * planner.getExpectedDelivery(planner.tracker.GetCost)
 	isCreditArriving := planner.budget.GetRate() > 2*planner.budget.GetFairFloorRate()
 	if planner.tracker.IsRecovering() && !isCreditArriving && creditRate > egress.WindowDuration.Seconds()*planner.getUsableFloorRate() {
 		seconds = creditDelay.Seconds() // Those that have returned can earn the credit, so further handshakes wait for it.
 	}
 	return seconds * min(planner.tracker.GetSeedLoad(), planner.budget.GetFloorRate())
+}
+
+// isFundingFirstCohort reports whether a queue of newcomers waits for credit, while the floor pays for the seeds with room to spare.
+// The admissions then take all of that room, so unpaid video is no evidence against the plan.
+func (planner *loadPlanner) isFundingFirstCohort() bool {
+	return planner.tracker.IsBuildingCohort() && planner.tracker.GetSeedLoad() < planner.budget.GetFloorRate()/2
 }
 
 // isDeferringRequests reports whether the cell lacks credit and could not pay for a repair. A request then only costs

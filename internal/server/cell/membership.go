@@ -99,7 +99,11 @@ func (members *memberRegistry) handleReport(attendee *client, join *wire.Join, r
 		return
 	}
 	attendee.lastReport = members.now
-	if !attendee.isOfficeRelay {
+	switch {
+	case attendee.isOfficeRelay:
+	case attendee.member.IsWaiting() && previousLevel == stripe.AudioLevel && members.tracker.IsBuildingCohort():
+		members.ledger.CountWaitingReport(&attendee.account)
+	default:
 		attendee.site.DeliveredBytes += uint64(members.ledger.CreditDelivery(&attendee.account, max(attendee.member.GetLevel(), previousLevel), report.DeliveredBytes))
 	}
 	if version := members.control.Version + 1; report.ViewVersion != version && members.now.Sub(attendee.lastView) >= minViewInterval {

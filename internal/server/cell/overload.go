@@ -67,6 +67,8 @@ func (planner *loadPlanner) superviseLoad() {
 	}
 	if planner.funding.isAwaitingCredit() {
 		state.backoff, state.audioBackoff = 0, 0
+	} else if planner.isFundingFirstCohort() {
+		state.backoff = min(state.backoff, state.audioBackoff)
 	}
 	state.expectedRates[planner.tickCount%len(state.expectedRates)] = min(planner.getExpectedDelivery(planner.meter.GetRate),
 		float64(planner.tracker.GetMemberCount())*planner.ledger.GetPublishedRate(stripe.FullLevel))

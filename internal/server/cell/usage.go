@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"net/netip"
+
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/wire"
@@ -49,6 +51,20 @@ func (cell *Cell) getWeight() float64 {
 	return total + meshWeight
 }
 
+// findSilentAddresses returns egress.CellUsage.SilentAddresses, or nil if no connection waits for its handshake.
+func (cell *Cell) findSilentAddresses() map[netip.Addr]bool {
+	if cell.budget.GetQueuedCount() == 0 {
+		return nil
+	}
+	addresses := map[netip.Addr]bool{}
+	for _, attendee := range cell.clients.list {
+		if attendee.hasSentJoin && !attendee.presence.hasLeft && cell.now.Sub(attendee.link.LastReceive) > presenceTimeout {
+			addresses[attendee.link.Session.GetEndpoint().Address.Addr()] = true
+		}
+	}
+	return addresses
+}
+
 // publishUsage reports to the server's egress.Pool and egress.MeetingBudget.
 func (cell *Cell) publishUsage() {
 	raisedRate := cell.planner.getRaisedDeliveryRate()
@@ -61,7 +77,7 @@ func (cell *Cell) publishUsage() {
 		IsAwaitingReturns: cell.planner.isAwaitingReturns(), SeedReserveBytes: cell.planner.getSeedReserve() + cell.planner.getPrecedingAudioReserve(),
 		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
 		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(), VideoRates: cell.planner.ration.rates,
-		IsRationing: cell.planner.ration.isActive,
+		IsRationing: cell.planner.ration.isActive, SilentAddresses: cell.findSilentAddresses(),
 	})
 	cell.members.arrivalCount = 0
 	if cell.env.GetBusyTime != nil {

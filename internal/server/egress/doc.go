@@ -60,7 +60,7 @@
 // A TCP and TLS handshake is sent before the server can know the client, so it is charged afterwards: 1,700 bytes plus
 // the certificate chain. An agent without delivery dials TCP at most four times, and then once in 8 s. Agents that have
 // lost all servers spread those dials over time. A server answers attendees' TLS handshakes in order as its budget
-// permits, and closes a connection that has waited for 15 s. A waiting connection raises no budget. Health checks,
+// permits, those from the address of a silent attendee first, and closes a connection that has waited for 15 s. A waiting connection raises no budget. Health checks,
 // speakers, reverse proxies and connections that offer HTTP/2 never wait. Those connections, pages and other HTTP
 // responses are not charged.
 //

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"net/netip"
 	"slices"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -21,24 +22,28 @@ const (
 
 // HandshakeTicket is one connection's position in the queue of handshakes. The zero value has none yet.
 type HandshakeTicket struct {
+	// Source is the client's address, which the owner sets before the first ReserveHandshake.
+	Source              netip.Addr
 	lastPoll            clock.Instant
 	isQueued, isGranted bool
 }
 
-// handshakeQueue grants handshakes first come, first served.
+// handshakeQueue grants handshakes first come, first served, except for those of attendees that have lost their connection.
 type handshakeQueue struct {
 	tickets []*HandshakeTicket
 	// grantedBytes is the sum of the grants in the slot at slotIndex.
 	grantedBytes float64
-	slotIndex    int64
+	// returnBytes is the part of it that has passed the queue.
+	returnBytes float64
+	slotIndex   int64
 }
 
 // expireTickets removes the tickets of closed connections, once in a slot.
 func (queue *handshakeQueue) expireTickets(now clock.Instant) {
 	if slotIndex := int64(now) / int64(SlotDuration); slotIndex > queue.slotIndex {
-		queue.slotIndex, queue.grantedBytes = slotIndex, 0
+		queue.slotIndex, queue.grantedBytes, queue.returnBytes = slotIndex, 0, 0
 		queue.tickets = slices.DeleteFunc(queue.tickets, func(ticket *HandshakeTicket) bool {
-			ticket.isQueued = now.Sub(ticket.lastPoll) < ticketTimeout
+			ticket.isQueued = !ticket.isGranted && now.Sub(ticket.lastPoll) < ticketTimeout
 			return !ticket.isQueued
 		})
 	}
@@ -52,10 +57,30 @@ func (queue *handshakeQueue) pollTicket(now clock.Instant, ticket *HandshakeTick
 		ticket.isQueued, queue.tickets = true, append(queue.tickets, ticket)
 	}
 	for len(queue.tickets) > 0 && queue.grantedBytes < roomBytes {
+		if !queue.tickets[0].isGranted {
+			queue.grantedBytes += byteCount
+		}
 		queue.tickets[0].isGranted, queue.tickets = true, queue.tickets[1:]
-		queue.grantedBytes += byteCount
 	}
 	return ticket.isGranted
+}
+
+// grantReturn grants ticket byteCount ahead of the queue, until such grants of this slot reach roomBytes.
+func (queue *handshakeQueue) grantReturn(ticket *HandshakeTicket, byteCount, roomBytes float64) bool {
+	if queue.returnBytes < roomBytes {
+		ticket.isGranted, queue.grantedBytes, queue.returnBytes = true, queue.grantedBytes+byteCount, queue.returnBytes+byteCount
+	}
+	return ticket.isGranted
+}
+
+// isSilentAddress reports whether any cell has address in CellUsage.SilentAddresses.
+func (pool *Pool) isSilentAddress(address netip.Addr) bool {
+	for index := range pool.cells {
+		if pool.cells[index].SilentAddresses[address] {
+			return true
+		}
+	}
+	return false
 }
 
 // ReserveHandshake reports whether the TLS handshake of ticket, which costs byteCount, may be answered now. The caller
@@ -70,6 +95,10 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 		spareShare = returningSpareShare
 	}
 	failoverBytes := spareBytes
+	isBurst := float64(len(pool.handshakes.tickets)*byteCount) > failoverFloorShare*floorBytes*float64(windowSlotCount)
+	if isBurst && !pool.room.hasCredit && !pool.isAwaitingReturns {
+		failoverBytes -= pool.backlogBytes // The newcomers would only wait again, for their admission.
+	}
 	if pool.isRationing {
 		failoverBytes = pool.reserves.getSpareBytes(&pool.room, SeedPriority) // Members of the failed server may have no audio without a session.
 	}
@@ -78,7 +107,13 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 	if pool.isYielding {
 		roomBytes = 0
 	}
-	return pool.handshakes.pollTicket(now, ticket, float64(byteCount), roomBytes)
+	if pool.handshakes.pollTicket(now, ticket, float64(byteCount), roomBytes) {
+		return true
+	}
+	if pool.isYielding || !pool.isSilentAddress(ticket.Source) {
+		return false
+	}
+	return pool.handshakes.grantReturn(ticket, float64(byteCount), min(failoverFloorShare*floorBytes, pool.reserves.getSpareBytes(&pool.room, PlannedPriority)))
 }
 
 // getQueueWeight returns the claim of the waiting connections to the region's income. They may be a group that moves here, but

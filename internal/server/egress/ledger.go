@@ -39,6 +39,8 @@ type ledgerSlot struct {
 	creditedBytes int64
 	// reportCounts is a histogram of the reports' fraction of the payload published in a second.
 	reportCounts [fractionLevels + 1]int32
+	// waitingCount counts the reports of attendees that wait for admission.
+	waitingCount int32
 	published    [stripe.LevelCount]int64
 }
 
@@ -91,11 +93,28 @@ func (ledger *Ledger) CreditDelivery(account *Account, level stripe.Level, deliv
 	if ledger.backlogAge <= 1 {
 		ledger.freshBytes += creditedBytes
 	}
-	if account.countedSlot == 0 || ledger.slotIndex-account.countedSlot >= reportSlotCount-1 {
-		account.countedSlot = ledger.slotIndex
+	if ledger.countReport(account) {
 		slot.reportCounts[int(min(float64(claimedBytes)/max(fullRate, 1), 1)*fractionLevels)]++
 	}
 	return claimedBytes
+}
+
+// CountWaitingReport replaces CreditDelivery for an attendee that is sent no media. It earns no credit, and its report is no
+// evidence against those of the attendees that play.
+func (ledger *Ledger) CountWaitingReport(account *Account) {
+	account.published, account.unclaimed, account.reportSlot = ledger.published, 0, ledger.slotIndex
+	if ledger.countReport(account) {
+		ledger.getSlot(0).waitingCount++
+	}
+}
+
+// countReport returns true for one report of account in each report interval.
+func (ledger *Ledger) countReport(account *Account) bool {
+	if account.countedSlot != 0 && ledger.slotIndex-account.countedSlot < reportSlotCount-1 {
+		return false
+	}
+	account.countedSlot = ledger.slotIndex
+	return true
 }
 
 // TakeFreshBytes returns the bytes credited since its last call, without those of reports that waited during a pause.
@@ -113,9 +132,10 @@ func (ledger *Ledger) AdvanceSlot(now clock.Instant) (deliveredRate float64, rep
 		ledger.freshBytes = 0
 	}
 	var histogram [fractionLevels + 1]int
+	waitingCount := 0
 	for age := 1; age <= reportSlotCount; age++ {
 		slot := ledger.getSlot(age)
-		deliveredRate += float64(slot.creditedBytes)
+		deliveredRate, waitingCount = deliveredRate+float64(slot.creditedBytes), waitingCount+int(slot.waitingCount)
 		for index, count := range slot.reportCounts {
 			histogram[index] += int(count)
 			reportCount += int(count)
@@ -126,5 +146,5 @@ func (ledger *Ledger) AdvanceSlot(now clock.Instant) (deliveredRate float64, rep
 		highest--
 	}
 	ledger.ceiling = float64(highest+1) / fractionLevels
-	return deliveredRate, reportCount
+	return deliveredRate, reportCount + waitingCount
 }

@@ -1,6 +1,7 @@
 package egress
 
 import (
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,6 +64,8 @@ type CellUsage struct {
 	// SeedReserveBytes are kept from the priorities below SeedPriority. BacklogBytes, the cost of the admissions that wait for
 	// the budget, are kept from handshakes.
 	SeedReserveBytes, BacklogBytes float64
+	// SilentAddresses is the set of addresses of the attendees that have joined and no longer report. The cell must not change it later.
+	SilentAddresses map[netip.Addr]bool
 }
 
 // Pool is one server's account of income and egress, in wire bytes. Any of the server's machines may call it.

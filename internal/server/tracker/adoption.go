@@ -87,6 +87,7 @@ func (adoptions *adoptions) adoptSuppliers(member *Member, join *wire.Join) (has
 		}
 	}
 	delete(adoptions.bySupplier, member.id)
+	member.hasPlayedBeforeJoin = hasSupplier || join.IsReturning
 	return hasSupplier
 }
 

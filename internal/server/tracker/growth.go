@@ -2,6 +2,7 @@ package tracker
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -17,6 +18,10 @@ const (
 	// commitmentDecay of the committed bytes are still to be sent after a tick.
 	commitmentDecay = 0.6
 	cohortSeedCount = 2
+	// A backlog that the floor admits within burstSeconds gets its audio sooner without a first cohort.
+	burstSeconds = 0.5
+	// A minor copy feeds minorCopyDivisor times fewer members than the largest seed of its stripe.
+	minorCopyDivisor = 4
 	// The first cohort delivers cohortFloorRatio times the floor, so that a second of its credit exceeds two windows of the floor.
 	cohortFloorRatio = 64
 	// siteAdmissionInterval separates the admissions of sites while their audio is costly.
@@ -152,7 +157,7 @@ func (growth *growth) needsEarners() bool {
 	limits := &growth.budget.limits
 	fullCount := growth.topology.getLevelCount(stripe.FullLevel)
 	isCohortSmall := float64(fullCount*growth.topology.getFullCost()) < cohortFloorRatio*limits.FloorRate
-	return limits.QueuedCount > 0 && isCohortSmall || earnerDivisor*fullCount <= len(growth.topology.members)
+	return growth.hasQueue() && isCohortSmall || earnerDivisor*fullCount <= len(growth.topology.members)
 }
 
 func (growth *growth) setJoinBytes(byteCount float64) {
@@ -170,18 +175,50 @@ func (growth *growth) canGrow() bool {
 	return growth.hasBacklog() && (growth.isGrowing() || growth.topology.now.Sub(growth.lastEmptyBacklog) < growthDuration)
 }
 
-// isPayingForQueue reports whether connections wait for the credit that the mesh is about to earn.
+// isInBurst reports whether the cell has only the floor, and more connections and pages wait than that admits in burstSeconds.
+func (growth *growth) isInBurst() bool {
+	limits := &growth.budget.limits
+	return limits.IsOnFloor && growth.topology.hasSeenPage && float64(growth.backlogCount*admissionBytes) > burstSeconds*limits.FloorRate
+}
+
+// hasQueue reports whether connections wait for their handshake. Behind a reverse proxy, a burst waits as members instead.
+func (growth *growth) hasQueue() bool {
+	return growth.budget.limits.QueuedCount > 0 || growth.isInBurst()
+}
+
+// isBuildingCohort reports whether a burst waits for the credit of the members that the floor admits first.
+func (growth *growth) isBuildingCohort() bool { return growth.isInBurst() && growth.isPayingForQueue() }
+
+// isPayingForQueue reports whether connections or pages wait for the credit that the mesh is about to earn.
 func (growth *growth) isPayingForQueue() bool {
 	limits := &growth.budget.limits
-	return limits.QueuedCount > 0 && (growth.canGrow() || limits.IsAwaitingCredit) && !growth.budget.isBeforeStart()
+	return growth.hasQueue() && (growth.canGrow() || limits.IsAwaitingCredit) && !growth.budget.isBeforeStart()
 }
 
 // isDeferringCopy reports whether own, of a newcomer, gets no copy from the server while connections wait. The floor pays only
 // for cohortSeedCount strong seeds of each stripe, and credit for spareShare of the allowance.
 func (growth *growth) isDeferringCopy(own *node) bool {
-	isFirstSeed := own.quota >= EarningWeight && len(own.tree.sets[seedSet]) < cohortSeedCount && own.tree.index != stripe.SecondBase
+	isFirstSeed := (growth.isCohortSeed(own) || own.quota >= EarningWeight && len(own.tree.sets[seedSet]) < cohortSeedCount) && own.tree.index != stripe.SecondBase
 	return growth.isPayingForQueue() && growth.isNewcomer(own.member) && !isFirstSeed &&
 		(growth.budget.limits.IsOnFloor || growth.topology.getServerLoad() > spareShare*growth.budget.getAdmissionAllowance())
+}
+
+// isCohortSeed reports whether own is a strong relay with more fan-out than all seeds of its stripe. The first seeds of a burst are chosen
+// from few measured uplinks, and a weak one would limit the members that earn.
+func (growth *growth) isCohortSeed(own *node) bool {
+	totalQuota := 0
+	for _, seed := range own.tree.sets[seedSet] {
+		totalQuota += int(seed.quota)
+	}
+	return own.quota >= EarningWeight && int(own.quota) > totalQuota && growth.isBuildingCohort()
+}
+
+// isMinorCopy reports whether own, of a newcomer and above the picture, gets no copy from the server until a much larger one has earned
+// the credit. On the floor, the cost of that copy admits many times its members below the larger one.
+func (growth *growth) isMinorCopy(own *node) bool {
+	isNewcomer := !own.member.hasPlayedBeforeJoin && own.member.firstAdmission > growth.lastEmptyBacklog.Add(-growthDuration)
+	return own.tree.class > stripe.PictureLevel && own.quota == 0 && isNewcomer && growth.isBuildingCohort() &&
+		slices.ContainsFunc(own.tree.sets[seedSet], func(seed *node) bool { return int(seed.weight) > minorCopyDivisor*own.getExpectedWeight() })
 }
 
 // isNewcomer reports whether member was not admitted before the present backlog began.
@@ -199,6 +236,11 @@ func (tracker *Tracker) IsDeferringRequests(member *Member) bool {
 // IsInJoinBurst reports whether member may belong to a burst of joins whose first links are still opening, even if the budget is ample.
 func (tracker *Tracker) IsInJoinBurst(member *Member) bool {
 	return tracker.IsDeferringRequests(member) || tracker.topology.now < tracker.growth.burstEnd && !tracker.PrecedesBacklog(member)
+}
+
+// IsBuildingCohort reports whether a burst of newcomers waits for the credit of the members that the floor admits first.
+func (tracker *Tracker) IsBuildingCohort() bool {
+	return tracker.growth.isBuildingCohort() && !tracker.IsRecovering()
 }
 
 // HasBacklog reports whether many members or connections wait.

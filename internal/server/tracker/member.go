@@ -84,6 +84,8 @@ type Member struct {
 	// neighbors are the members that it pulls from under the per-chunk scheduler.
 	neighbors []*Member
 
+	// hasPlayedBeforeJoin is true if the member has joined with suppliers, or after an outage.
+	hasPlayedBeforeJoin                                 bool
 	isLevelAnnounced, isChanged, isRemoved, isSwarmSeed bool
 	// isWaiting is true while the member receives nothing, and isQueued while it is in admission.queue.
 	isWaiting, isQueued, isWaitAnnounced, isRefused, isUnmeasured bool

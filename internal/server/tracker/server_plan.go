@@ -123,7 +123,8 @@ func (server *serverPlan) isProtectedSeed(own *node) bool {
 
 // isDisplacingAudio reports whether own, on the server, would take what audio needs of the budget or of the site's link.
 func (server *serverPlan) isDisplacingAudio(own *node) bool {
-	return own.tree.index != stripe.Base && server.isSavingForAudio() || server.siteLoss.isSurplusCopy(own) || server.growth.isDeferringCopy(own)
+	return own.tree.index != stripe.Base && server.isSavingForAudio() || server.siteLoss.isSurplusCopy(own) || server.growth.isDeferringCopy(own) ||
+		server.growth.isMinorCopy(own)
 }
 
 // placeOnServer attaches own to the server if the allowance has room, or if room can be made at the
@@ -135,7 +136,7 @@ func (server *serverPlan) placeOnServer(own *node, isRequired bool) bool {
 	if server.growth.hasBacklog() && own.tree.class > stripe.PictureLevel && own.announced == wire.NoSupplier {
 		// One strong seed carries all that earn first, and further copies would cost the others' admission.
 		isFirstSite := own.member.profile.Reachability == wire.Blocked && len(own.tree.root.children) == 0 && own.getExpectedWeight() >= EarningWeight
-		if isFirstSite || len(own.tree.sets[seedSet]) == 0 && own.quota >= EarningWeight {
+		if isFirstSite || len(own.tree.sets[seedSet]) == 0 && own.quota >= EarningWeight || server.growth.isCohortSeed(own) {
 			server.topology.attachNode(own, &own.tree.root)
 			return true
 		}
@@ -210,6 +211,17 @@ func (server *serverPlan) shedServerOnlyMembers() {
 	for index := len(server.topology.trees) - 1; index >= 0 && server.budget.limits.SeedOnlyRate > 0; index-- {
 		for _, child := range slices.Backward(slices.Clone(server.topology.trees[index].root.children)) {
 			if child.member.isServerOnly() && server.topology.getServerLoad() > server.budget.allowance-server.budget.limits.SeedOnlyRate {
+				server.topology.orphanNode(child)
+			}
+		}
+	}
+}
+
+// shedMinorCopies takes the nodes off the server for which growth.isMinorCopy holds.
+func (server *serverPlan) shedMinorCopies() {
+	for index := 0; index < len(server.topology.trees) && server.growth.isBuildingCohort(); index++ {
+		for _, child := range slices.Clone(server.topology.trees[index].root.children) {
+			if server.growth.isMinorCopy(child) {
 				server.topology.orphanNode(child)
 			}
 		}
@@ -313,6 +325,7 @@ func (own *node) isCheaperThan(other *node) bool {
 // from being added: it outlasts its cause, such as a second speaker, by seconds.
 func (server *serverPlan) shedServerLoad() {
 	server.shedServerOnlyMembers()
+	server.shedMinorCopies()
 	limit := sheddingShare * server.budget.allowance / (1 - server.budget.limits.Backoff)
 	if server.budget.limits.IsHoldingPlan {
 		server.lastAffordableTime = server.topology.now

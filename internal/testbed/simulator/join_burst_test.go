@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/meshrelay/internal/testbed/checker"
 	"example.com/meshrelay/internal/testbed/plan"
 )
 
@@ -18,9 +19,11 @@ type joinBurst struct {
 	network                              string
 	serverCount, presentCount, joinCount int
 	duration                             time.Duration
+	// events follow the join in the scenario's list.
+	events string
 }
 
-func checkAudioOfPresentPages(t *testing.T, burst joinBurst) {
+func simulateJoinBurst(t *testing.T, burst joinBurst) *checker.Result {
 	t.Helper()
 	const path = "uplink: 20Mbps, downlink: 100Mbps, delay: 5ms, loss: 0.2%, queue: 60ms"
 	options := newOptions(parseScenario(t, fmt.Sprintf(`warmup: 10s
@@ -33,8 +36,8 @@ access_classes:
   - {name: newcomer, share: 98%%, %[1]s, %[2]s}
   - {name: home, share: 1%%, %[1]s, nat: cone}
   - {name: proxy, share: 1%%, %[1]s, nat: udp_blocked}
-events: [{at: 0s, action: join, region: east, count: %[6]d, over: %[7]v}]`,
-		path, burst.network, burst.duration, burst.presentCount, burst.serverCount, burst.joinCount, time.Duration(burst.joinCount)*time.Second/750)))
+events: [{at: 0s, action: join, region: east, count: %[6]d, over: %[7]v}, %[8]s]`,
+		path, burst.network, burst.duration, burst.presentCount, burst.serverCount, burst.joinCount, time.Duration(burst.joinCount)*time.Second/750, burst.events)))
 	for index := range options.Plan.Attendees {
 		if attendee := &options.Plan.Attendees[index]; index < burst.presentCount {
 			attendee.Class, attendee.Site = 1+index%2, plan.NoSite
@@ -42,7 +45,12 @@ events: [{at: 0s, action: join, region: east, count: %[6]d, over: %[7]v}]`,
 			attendee.Class = 0
 		}
 	}
-	result := runSimulation(t, options).Result
+	return runSimulation(t, options).Result
+}
+
+func checkAudioOfPresentPages(t *testing.T, burst joinBurst) {
+	t.Helper()
+	result := simulateJoinBurst(t, burst)
 	for _, class := range []string{"home", "proxy"} {
 		checkAtLeast(t, "audio_on_time of "+class, result.Classes[class].AudioOnTime, 1)
 	}

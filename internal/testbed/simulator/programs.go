@@ -67,12 +67,13 @@ type serverProgram struct {
 }
 
 // AdmitHandshake implements link.HandshakePacer. Only attendees wait.
-func (program *serverProgram) AdmitHandshake(now time.Duration, peerIndex int, state *any, retry func(now time.Duration)) bool {
+func (program *serverProgram) AdmitHandshake(now time.Duration, peerIndex int, source netip.Addr, state *any, retry func(now time.Duration)) bool {
 	if program.simulation.GetNode(peerIndex).role != link.Attendee || program.simulation.options.HasReverseProxy {
 		return true
 	}
 	if *state == nil {
-		*state = &server.HandshakeTicket{}
+		ticket := server.NewHandshakeTicket(source)
+		*state = &ticket
 	}
 	ingestMachine := program.machineSet[0]
 	isAdmitted := program.ReserveHandshake(ingestMachine.clock.ReadClock(now), (*state).(*server.HandshakeTicket))

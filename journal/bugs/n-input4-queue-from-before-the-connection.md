@@ -41,3 +41,6 @@ The first version counted every pause as 1 s. A real file of slides, which arriv
 **Cost.** If a first burst is followed by a pause, within a minute of going on air, attendees get nothing until the next arrivals. If the connection ends first, the burst is withheld and named.
 
 **Tests.** `TestQueueThatPausesForLongHasTrueSourceTimes`, and for the other direction `TestEncoderThatStaysLateAfterAPauseInItsQueueIsPublished`.
+
+**Open.** A tester (a model) of this fix sent a queue at 1.5 times real time, then at 0.6 times for 3.7 s, and then at 3 times. The slow part ended the wait, and 2 to 3 s of muted speech were aired and exported.
+Up to then those are the arrivals of a file with a first burst on a narrow link, which must play. Giving the held frames their widest span would not cover the frames after them.

@@ -22,7 +22,7 @@ Later than that, it was live before this fix too. A picture that arrives ahead o
 **What remains.**
 
 - By WHIP without `source=file` and with ffmpeg's default interleaving, a file's second and third slides are recorded up to 4 s early. A picture is postponed only for a declared file, since a jump of a live encoder's timestamps would freeze its video.
-- By RTMP with that option, a file of single slides had the second and third up to 2.4 s early. Its transcoder output them after 11 s, when the delay of their sound was gone.
+- By RTMP with that option, a file of single slides had the second and third up to 2.4 s early, until [its transcoder stopped waiting](first-slides-by-rtmp-wait-for-the-fourth.md). Since then the second was 3.9 s late in 1 of 3 runs, which was not traced.
 - By RTMP, a pause that is read before the first frame is published counts as a queue, and the next scene as a stopped clock. Both tracks then get one gap of that length, as in 4 of 16 runs.
   Measuring the standing delay without the lead that a pause has used up changed nothing.
 - A burst of audio has the arrivals of [a queue from before the connection](n-input4-queue-from-before-the-connection.md). So a pause's length is withheld and named beside each command.

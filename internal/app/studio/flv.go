@@ -101,7 +101,8 @@ func parseEnhancedVideoTag(body []byte) (inputPacket, error) {
 type flvContainer struct{}
 
 func (flvContainer) getInputOptions() string {
-	return "-analyzeduration 1 -f flv" // The analysis would wait for a second track.
+	// The analysis would wait for a second track. It tests its duration only from the fourth packet on, and its size after each.
+	return "-analyzeduration 1 -probesize 32 -f flv"
 }
 
 func (flvContainer) newWriter(output io.Writer) func(packet inputPacket) error {

@@ -24,15 +24,20 @@ func (receiver *Receiver) getAudioAlignment(layer *videoLayer) time.Duration {
 	audioOffset, hasAudioOffset := audio.clock.getSenderOffset()
 	videoOffset, hasVideoOffset := layer.clock.getSenderOffset()
 	pictureTime, alignment := layer.clock.getLastSenderTime(), audioOffset-videoOffset
+	// A picture may precede its own clock's time as far as its sound is delayed, or by any amount while that is a backlog.
+	minAlignment := -pacer.delay
+	if audio.getLateness(&audio.previous) >= stepThreshold && receiver.lastPacketTime.Sub(audio.previous.arrivalTime) < maxHoldDuration {
+		minAlignment = -maxDelay
+	}
 	switch {
 	case !hasAudioOffset || !hasVideoOffset || (alignment.Abs() < stepThreshold && !pacer.isFile) || alignment.Abs() > maxDelay:
 		return 0
 	case pictureTime < audio.clock.stepSenderTime || pictureTime.Sub(audio.clock.getLastSenderTime()) > maxDelay:
 		return 0 // The audio's offset is not that of this picture.
 	case pacer.isFile || pacer.isTranscoded:
-		return max(alignment, -pacer.delay)
+		return max(alignment, minAlignment)
 	}
-	return max(min(alignment, 0), -pacer.delay) // The timestamps of any other publisher can jump ahead in both tracks.
+	return max(min(alignment, 0), minAlignment) // The timestamps of any other publisher can jump ahead in both tracks.
 }
 
 // getLaterAudioGap returns the gap in the audio of a file between layer's last picture and the last audio frame. A late picture

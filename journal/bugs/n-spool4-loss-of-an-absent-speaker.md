@@ -23,6 +23,9 @@ Reading the code for that fix showed two more bugs, and the new tests confirmed 
   At first they got it only if no on-air chunk had been read, and a tester (a model) showed that the end of a saved turn then hid them. The marks now replace the report of n-spool5.
 - A start with one unreadable file removed the files of other starts without closing their epochs, so the status stayed 3 for good. It now keeps them.
 
+**A regression of the marks.** A fallback region that got only the first mark kept its backups at 3, as a tester (a model) showed. Seals now carry the second mark to every region
+(`TestSpoolThatIsReadInItsOwnRegionFinishesTheSpeakerInTheFallbackRegion`).
+
 **Cost of the marks.** About 14 bytes in a report for each earlier start with files. The status is 3 while over 20 s of an earlier start's backstage media are resent, and until the speaker is removed if a file stays unreadable.
 A spool that cannot be listed at all still counts as that of another computer: a browser that denies storage gives that error at every start.
 

@@ -134,10 +134,13 @@ func (extent *Extent) AddNote(note media.Chunk) {
 // closingStates has the state of each element of recording.ClosingReports.
 var closingStates = [len(recording.ClosingReports{})]recording.AirState{recording.AirPaused, recording.AirEnded, airClosed}
 
-// GetClosingReports returns the reports of the speakers for whom isSelected is true.
+// GetClosingReports returns the reports of the speakers for whom isSelected is true, and every mark of a start whose spool was read.
+// A region can have the mark that this withdraws without any chunk of that speaker.
 func (extent *Extent) GetClosingReports(isSelected func(speaker media.SpeakerID) bool) (reports recording.ClosingReports) {
 	for index, state := range closingStates {
-		reports[index] = slices.DeleteFunc(slices.Clone(extent.reported[state]), func(part ranges.Range) bool { return !isSelected(part.Stream.Speaker) })
+		reports[index] = slices.DeleteFunc(slices.Clone(extent.reported[state]), func(part ranges.Range) bool {
+			return !isSelected(part.Stream.Speaker) && (part.Stream.Kind != recording.SpoolStartKind || isUnreadMark(part))
+		})
 	}
 	return reports
 }

@@ -37,7 +37,8 @@ type Seal struct {
 	// Origins has, in ascending order of regions, the part of Chunks that each has recorded. A ledger of version 1 does not tell
 	// that of an epoch in two regions.
 	Origins []Origin `json:"-"`
-	// Reports is for the speakers who have used several regions. Only the last one gets their closing reports.
+	// Reports is for the speakers who have used several regions. Only the last one gets their closing reports. It also has the
+	// recording.ReadStartCounter marks of all speakers.
 	Reports recording.ClosingReports `json:"-"`
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io/fs"
-	"slices"
 	"strings"
 	"time"
 
@@ -27,8 +26,8 @@ const (
 
 var restrictionFormat = record.Format{Magic: "MRRS", Version: 1}
 
-// restrictionFile keeps the mutes and moves backstage that some server lacks across a restart, after which that server may be the only one
-// that answers. It omits the meeting's end, which no producer could override if its only copy were lost.
+// restrictionFile keeps the restrictions that some server can lack across a restart, after which that server may be the only one
+// that answers. It omits an end that only one server has, which no producer could override if that copy were lost.
 type restrictionFile struct {
 	name string
 	// content is the document on the disk.
@@ -54,7 +53,7 @@ func (speaker *Speaker) loadRestrictions(claims auth.Claims) {
 		}
 		for reader := binenc.NewReader(file.content); reader.GetRemainingBytes() > 0 && reader.GetError() == nil; {
 			restriction := control.Restriction{ID: control.EntryID(reader.ReadUint64()), Status: control.RestrictionStatus(reader.ReadUint8())}
-			speaker.stage.restrictions.addStored(heldRestriction{Restriction: restriction, isApplied: true, isInOwnRegion: reader.ReadBool()})
+			speaker.stage.restrictions.addStored(heldRestriction{Restriction: restriction, isApplied: true, isReplicated: true, isInOwnRegion: reader.ReadBool()})
 		}
 	})
 }
@@ -66,12 +65,17 @@ func (speaker *Speaker) storeRestrictions(now clock.Instant) {
 		return
 	}
 	var content []byte
-	for _, held := range speaker.stage.restrictions.held {
-		lacksRestriction := func(link *serverLink) bool {
-			status, isFound := findRestrictionStatus(&link.feedback, held.ID)
-			return speaker.shouldDial(now, link) && (!isFound || !status.IsInEffect())
+	for index := range speaker.stage.restrictions.held {
+		held, holderCount, canBeLacked := &speaker.stage.restrictions.held[index], 0, false
+		for _, link := range speaker.links { // A server of the fallback region that was not asked can lack it too.
+			if status, isFound := findRestrictionStatus(&link.feedback, held.ID); isFound && status.IsInEffect() {
+				holderCount++
+			} else if !speaker.config.Deployment.GetServer(link.id).IsVacant {
+				canBeLacked = true
+			}
 		}
-		if held.isApplied && held.Status != control.RestrictionEndsMeeting && slices.ContainsFunc(speaker.links, lacksRestriction) {
+		held.isReplicated = held.isReplicated || holderCount > 1
+		if held.isApplied && canBeLacked && (held.isReplicated || held.Status != control.RestrictionEndsMeeting) {
 			content = binenc.AppendBool(append(binary.BigEndian.AppendUint64(content, uint64(held.ID)), byte(held.Status)), held.isInOwnRegion)
 		}
 	}

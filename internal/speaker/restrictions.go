@@ -23,6 +23,8 @@ type heldRestriction struct {
 	isApplied bool
 	// isInOwnRegion is true once a server of the speaker's own region has had the command.
 	isInOwnRegion bool
+	// isReplicated is true once two servers have had it, or the previous start has stored it.
+	isReplicated bool
 }
 
 func findRestrictionStatus(feedback *speakerwire.Feedback, id control.EntryID) (status control.RestrictionStatus, isFound bool) {

@@ -12,3 +12,6 @@ and without the full disks and the meeting's other commands. The last step is fr
 Deleting the rest of each listed epoch that a later start closes without an on-air chunk was considered, and not built: a speaker who was offline across the deletion leaves the same
 chunks and reports, and their later backstage media must be recorded. An exact fix needs a tombstone with a timestamp for each epoch.
 The chunks are off air, and a second `recording clear` removes them. `TestClearedSoundCheckStaysDeletedAfterARestoreAndAResend` is marked.
+
+**Further seeds.** 8000501 and 9001789 show it too, about 1 in 2,000, and the first needs no full disk. A timestamp for each epoch could be derived from its generation and the servers' wall clocks.
+That was not built: a wall clock that is ahead would delete media from after the deletion, which is worse than keeping off-air chunks.

@@ -41,3 +41,15 @@ func TestServersStoreEachHeldFrameOnceAfterACrashOnAStalledDisk(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "J-13", `problems\n  wrong_chunk: count is \d+; at [\d.]+ s recording holds frame 0 in [^\n]*, expected it once\nexpected none$`), 8001179)
 }
+
+func TestRestartedSpeakerKeepsAnEndOnItsFallbackRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 9000962)
+}
+
+// In this trial a speaker hears two regions with different logs of equal length, and only its own has gone live.
+func TestSpeakerStaysOnAirWhileItsFallbackRegionLacksTheStart(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage8",
+		`problems\n  on_air_not_exported: count is \d{1,2}; at 1[56]\.\d+ s export lacks speaker-2/[^\n]*\(marked: true, [^\n]*\nexpected none$`), 9000451)
+}

@@ -79,4 +79,4 @@ A trace of that run shows no failover and no suspected server. For 400 ms after 
 The allowance only changed that run's timing. With and without it, the same 50 of the test's 54 runs on the seeds 1 to 9 pass, so it is removed.
 
 **Open.** Of the other four, two without outside UDP lose 0.03% of their audio (seeds 2 and 7), and one restart has 3.04 copies (seed 6). On seed 5, about ten links to the restarted relay
-close or stay silent just after they open, for an unknown reason. Their reports suspend the relay, and the office has 26% of its main video over 10 s.
+closed just after they opened, through [a fault of the model](../bugs/n-office10-stale-packets-in-the-page-model.md) that is now fixed. Their reports suspended the relay, and the office had 26% of its main video over 10 s.

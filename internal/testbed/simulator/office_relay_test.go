@@ -146,3 +146,23 @@ func TestPagesReturnToAnOfficeRelayThatStalledDuringTheirFirstDials(t *testing.T
 		}
 	}
 }
+
+// On these seeds, pages close their old associations just after the restarted relay has opened new ones with the same IDs.
+func TestRestartedOfficeRelayKeepsItsNewLinks(t *testing.T) {
+	t.Parallel()
+	for _, seed := range []uint64{5, 11, 16, 17} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			source := loadRelayedOffice(t, scenario.NATSymmetric, true, 1)
+			source.Seed = seed
+			options, faultTime := newOptions(source), source.Warmup+2*time.Second
+			var relay *simulator.Node
+			failFirstMember(&options, faultTime, func(first *simulator.Node, _ time.Duration) {
+				relay = first
+				relay.Kill()
+			})
+			options.Faults = append(options.Faults, simulator.Fault{At: faultTime + 300*time.Millisecond, Apply: func(*simulator.Simulation) { relay.Start() }})
+			checkAtLeast(t, "main_on_time", runSimulation(t, options).Result.Total.MainOnTime, checker.Figure(1-3/source.Duration.Seconds()))
+		})
+	}
+}

@@ -70,6 +70,8 @@ type association struct {
 	sctp                               sctpState
 }
 
+func (own *association) getWireID() uint32 { return uint32(own.id + own.stack.wireIDOffset) }
+
 func (own *association) setTimer(index timerIndex, delay time.Duration) {
 	own.stack.setTimer(&own.timers[index], delay)
 }
@@ -112,7 +114,7 @@ func (own *association) sendSTUNRequests() {
 	own.stunInterval = min(max(2*own.stunInterval, stunTimeout), stunKeepaliveInterval)
 	own.setTimer(stunTimer, own.stunInterval)
 	var transactionID [pionstun.TransactionIDSize]byte
-	binary.BigEndian.PutUint32(transactionID[:], uint32(own.id))
+	binary.BigEndian.PutUint32(transactionID[:], own.getWireID())
 	request := pionstun.MustBuild(pionstun.BindingRequest, pionstun.NewTransactionIDSetter(transactionID)).Raw
 	for _, server := range own.stunServers {
 		if isKeepalive || !slices.Contains(own.answeredServers, server) {
@@ -133,7 +135,7 @@ func (own *association) describeHost() wire.Description {
 	if own.stack.config.HidesAddress {
 		description.Hosts[0] = wire.HostCandidate{Name: local.Addr().As16(), Port: local.Port()}
 	}
-	binary.BigEndian.PutUint32(description.Fingerprint[:], uint32(own.id))
+	binary.BigEndian.PutUint32(description.Fingerprint[:], own.getWireID())
 	return description
 }
 
@@ -181,7 +183,7 @@ func (own *association) addCandidate(address netip.AddrPort) {
 }
 
 func (own *association) sendChecks() {
-	check := packet{kind: checkKind, receiver: own.remoteID, extra: uint32(own.id)}
+	check := packet{kind: checkKind, receiver: own.remoteID, extra: own.getWireID()}
 	if own.path.IsValid() {
 		own.sendPacket(check, checkBytes)
 		own.scheduleConsentCheck()

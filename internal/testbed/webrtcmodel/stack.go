@@ -47,11 +47,14 @@ type Stack struct {
 	// deadline is at or before the earliest timer of any association.
 	deadline clock.Instant
 	buffer   []byte
+	// wireIDOffset is added to the IDs in packets. It differs between the runs of a host, so that packets for an association
+	// from before a restart reach no new one. Real associations have their own credentials and keys.
+	wireIDOffset datachannel.AssociationID
 }
 
 // NewStack returns a stack without associations.
 func NewStack(now clock.Instant, config Config) *Stack {
-	return &Stack{config: config, now: now, deadline: clock.Never}
+	return &Stack{config: config, now: now, deadline: clock.Never, wireIDOffset: datachannel.AssociationID(now.Sub(0).Microseconds())}
 }
 
 // BeginEvent sets the time before a call of Machine that does not pass through the stack.
@@ -94,7 +97,7 @@ func (stack *Stack) HandleTimeout(now clock.Instant) {
 func (stack *Stack) HandlePacket(now clock.Instant, source node.Endpoint, data []byte) {
 	stack.now = now
 	if stun.IsResponse(data) {
-		if target := stack.findAssociation(datachannel.AssociationID(binary.BigEndian.Uint32(data[8:]))); target != nil {
+		if target := stack.findAssociation(datachannel.AssociationID(binary.BigEndian.Uint32(data[8:])) - stack.wireIDOffset); target != nil {
 			target.handleSTUNResponse(source.Address, data)
 		}
 		return
@@ -102,7 +105,7 @@ func (stack *Stack) HandlePacket(now clock.Instant, source node.Endpoint, data [
 	received, isModelled := parsePacket(data)
 	if !isModelled {
 		stack.Machine.HandlePacket(now, source, data)
-	} else if target := stack.findAssociation(received.receiver); target != nil {
+	} else if target := stack.findAssociation(received.receiver - stack.wireIDOffset); target != nil {
 		target.handlePacket(source.Address, &received)
 	}
 }

@@ -41,3 +41,6 @@ Obeying at once would mark on-air frames whenever a stale server answers, and th
 ## Not fixed in the checker
 
 Seed 7200225 reports `backbone_duplicate` for a speaker whose only running server is blocked for it alone. Seed 8000594 has `cross_region_peer`, and 8000568 misses its limits with a fallback region 169 ms away. Neither was traced.
+
+In seed 8100443 (`--faults=3,4,5,6,7,8`) `rescue_priority` is reported for audio of a timeline that the server had left 100 ms before: two restarted servers chose a clock, and another one 1.6 s later.
+The checker forgets a timeline only when the server next sends a status or a manifest. Why the clock changed twice was not traced.

@@ -10,4 +10,7 @@
 
 **Cost.** One optional field in the request and the record. A line that first arrives over 50 s after its start is still dated 50 s before that.
 
-**Test.** `TestOutageOfTheCaptionerDelaysNoCue`, `TestCaptionThatWasDelayedInTheNetworkIsRepeatedWithItsAge`.
+**A regression,** which another tester (a model) found. The page gave a failed post up as a mere repetition whenever the line had its confirmed text again, although a post with an erased word could be stored.
+It now records whether any post since the confirmation had another text.
+
+**Test.** `TestWordThatIsErasedWhileItsPostIsUnconfirmedIsRemoved`, `TestOutageOfTheCaptionerDelaysNoCue`, `TestCaptionThatWasDelayedInTheNetworkIsRepeatedWithItsAge`.

@@ -27,6 +27,30 @@ func TestCaptionThatWasDelayedInTheNetworkIsRepeatedWithItsAge(t *testing.T) {
 	captioner.waitForTrue(`posts.at(-1).age_ms >= posts[0].age_ms + 1900 && posts.at(-1).last_word_ms === posts[0].last_word_ms && posts[0].last_word_ms > 0`)
 }
 
+func TestWordThatIsErasedWhileItsPostIsUnconfirmedIsRemoved(t *testing.T) {
+	runInParallel(t)
+	// The server stores the post with the word, and the page learns of a failure only after the word is erased.
+	const loseResponse = `const sendRequest = fetch;
+		window.texts = [];
+		window.fetch = async (url, options) => {
+			const response = await sendRequest(url, options);
+			if (!String(url).endsWith("/api/captions")) return response;
+			if (texts.push(JSON.parse(options.body).text) && texts.at(-1) === "We not") await new Promise((_, reject) => window.failPost = () => reject(new TypeError("lost")));
+			return response;
+		};`
+	cluster, browser := startCluster(t, localcluster.Config{RegionNames: []string{"europe"}, ServersPerRegion: 2}), startBrowser(t)
+	captioner := browser.openPage(issueLink(t, cluster, auth.Claims{Subject: "captioner", Role: auth.Captioner, Region: "europe"}), loseResponse)
+	captioner.click("#join")
+	captioner.waitForTrue(`document.activeElement.id === "caption-text"`)
+	captioner.run(chromedp.KeyEvent("We "))
+	captioner.waitForTrue(`texts.includes("We")`)
+	captioner.run(chromedp.KeyEvent("not "))
+	captioner.waitForTrue(`window.failPost`)
+	captioner.run(chromedp.KeyEvent("\b\b\b\b\r"))
+	captioner.execute(`failPost()`)
+	captioner.waitForTrue(`texts.at(-1) === "We"`)
+}
+
 func TestCaptionAfterAnEmptyFieldStartsWhenItIsTyped(t *testing.T) {
 	runInParallel(t)
 	const recordPosts = `const sendRequest = fetch;

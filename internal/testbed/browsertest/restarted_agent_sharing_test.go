@@ -1,6 +1,7 @@
 package browsertest
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -55,6 +56,12 @@ func TestSharingChoiceOutlastsARestartOfTheAgent(t *testing.T) {
 	testutil.WaitUntil(t, "the agent has the later choice", func() bool { return !isSharingOff() })
 	other.closePage()
 	checkLimit(agentLink, "2Mbps")
+	// A handoff with the untouched default changes neither the agent's choice nor the stored one.
+	lobby := browser.openPage(link + getPortParameter("agent", agent.URL))
+	lobby.clickUntil("#use-agent", "#use-agent", fmt.Sprintf("location.origin === %q", agent.URL))
+	lobby.waitForText("#source", "Receiving")
+	lobby.closePage()
 	restartAgent()
+	checkLimit(agentLink, "off")
 	checkLimit(agentLink+"&upload_limit=unlimited", "unlimited")
 }

@@ -58,11 +58,10 @@ export class AgentSource extends EndpointSource {
       this.#showUploadLimit(agent.upload_limit);
     };
     const attempt = async () => {
-      // The link has the choice on the server's page. It counts once, so that a reload undoes no later one. The default undoes none either.
-      const linkLimit = tabStorage.getItem(appliedLimitKey) ? null : linkParameters.get(uploadLimitKey);
-      const uploadLimit = linkLimit === "unlimited" ? null : linkLimit;
-      if (linkLimit) originStorage.setItem(uploadLimitKey, uploadLimit ?? "");
-      const limits = { upload_limit: uploadLimit, stored_upload_limit: originStorage.getItem(uploadLimitKey) || null };
+      // The link has the choice on the server's page. It counts once, so that a reload undoes no later one.
+      const uploadLimit = tabStorage.getItem(appliedLimitKey) ? null : linkParameters.get(uploadLimitKey);
+      if (uploadLimit) originStorage.setItem(uploadLimitKey, uploadLimit);
+      const limits = { upload_limit: uploadLimit, stored_upload_limit: originStorage.getItem(uploadLimitKey) };
       hasAnswered = false;
       await postJSON("/api/join", { region: linkParameters.get("region") ?? "", is_reconnect: hasJoined, ...limits });
       tabStorage.setItem(appliedLimitKey, "true");

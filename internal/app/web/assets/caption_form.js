@@ -33,25 +33,28 @@ async function postLine(submitter, line) {
   if (line.isPosting) return;
   line.isPosting = true;
   let [text, sendTime] = ["", 0];
+  // Whether every post since the last confirmed one has had its text. An unconfirmed one with another text can be stored too.
+  let isRepeating = false;
+  const isSaved = () => isRepeating && line.postedText === line.text;
   const getBody = () => {
-    [text, sendTime] = [line.text, performance.now()];
+    [text, sendTime, isRepeating] = [line.text, performance.now(), isSaved()];
     const times = { age_ms: Math.round(Math.min(sendTime - line.startTime, maxAgeMs)), last_word_ms: Math.max(Math.round(line.editTime - line.startTime), 1) };
     return { id: line.id, revision: ++line.revision, language: line.language, text, ...times };
   };
   const handleFailure = (/** @type {unknown} */ error) => {
     if (performance.now() - line.editTime > maxAgeMs) throw error;
-    if (line.postedText === line.text) throw error; // Only the repetition has failed.
+    if (isSaved()) throw error; // Only the repetition has failed.
     setText("caption-status", `Your last words are not saved yet. ${formatError(error)}`);
   };
   try {
     for (let needsRepeat = false; needsRepeat || line.postedText !== line.text; ) {
       await submitter.submitBody("/api/captions", getBody, handleFailure);
       needsRepeat = !needsRepeat && performance.now() - sendTime > maxPostDurationMs;
-      line.postedText = text;
+      [line.postedText, isRepeating] = [text, true];
       setText("caption-status", "");
     }
   } catch (error) {
-    if (line.postedText !== line.text) setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
+    if (!isSaved()) setText("caption-status", `“${line.text}” was not saved. ${formatError(error)}`);
     // Servers refuse a start before the meeting went live.
     if (!line.postedText) line.startTime = performance.now();
   }

@@ -114,9 +114,9 @@ export class SharingControl {
     }
   }
 
-  /** Returns the selected option's value. While allowsPeers is true, that is a value of the agent's upload_limit. */
+  /** Returns the selected option's value, or undefined for the untouched default. While allowsPeers is true, that is a value of the agent's upload_limit. */
   getChoice() {
-    return this.#select.value;
+    return this.#select.value === "unlimited" && !originStorage.getItem(storageKey) ? undefined : this.#select.value;
   }
 
   /** Returns the limit in bit/s: 0 for none, negative for no sharing. */

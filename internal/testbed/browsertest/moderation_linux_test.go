@@ -111,7 +111,7 @@ func TestVoteInvitationAndGuestShowTheirTrueState(t *testing.T) {
 		document.querySelector("#accept-invitation"))`)
 	ann.pressButton("#accept-invitation")
 	ann.waitForText("#explanation", "off air")
-	ann.click("#join")
+	ann.pressButton("#join") // The next pressButton then waits until the page no longer takes it for a double click.
 	producer.waitForText("#guests", "Bring them on stage")
 	producer.execute(`document.querySelector("#cue-speaker").selectedIndex = 1`)
 	producer.submitText("cue-text", "Two minutes")

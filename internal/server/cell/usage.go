@@ -77,7 +77,7 @@ func (cell *Cell) publishUsage() {
 		IsAwaitingReturns: cell.planner.isAwaitingReturns(), SeedReserveBytes: cell.planner.getSeedReserve() + cell.planner.getPrecedingAudioReserve(),
 		AudioRate:   float64(cell.tracker.GetServerAudioCount()) * cell.getLevelCost(stripe.AudioLevel),
 		PlannedRate: cell.tracker.GetServerLoad() + cell.getViewerLoad(stripe.FullLevel), SeedRate: cell.tracker.GetSeedLoad(), VideoRates: cell.planner.ration.rates,
-		IsRationing: cell.planner.ration.isActive, SilentAddresses: cell.findSilentAddresses(),
+		IsRationing: cell.planner.ration.isActive, SilentAddresses: cell.findSilentAddresses(), IsCutOff: cell.health == wire.CutOff,
 	})
 	cell.members.arrivalCount = 0
 	if cell.env.GetBusyTime != nil {

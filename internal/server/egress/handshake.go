@@ -104,7 +104,8 @@ func (pool *Pool) ReserveHandshake(now clock.Instant, ticket *HandshakeTicket, b
 	}
 	roomBytes := max(min(failoverFloorShare*floorBytes, failoverBytes), (spareBytes-pool.backlogBytes)*spareShare)
 	roomBytes = min(roomBytes, float64(pool.getMaxHandshakeCount()*byteCount))
-	if pool.isYielding {
+	// Only a session debits a handshake, so the answers of a server that accepts none would exceed the cap.
+	if pool.isYielding || isBurst && pool.cells[0].IsCutOff {
 		roomBytes = 0
 	}
 	if pool.handshakes.pollTicket(now, ticket, float64(byteCount), roomBytes) {

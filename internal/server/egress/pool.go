@@ -50,6 +50,8 @@ type CellUsage struct {
 	HasMembers, HasGroup bool
 	// IsAwaitingReturns is true if the credit must come from attendees that have no session yet.
 	IsAwaitingReturns bool
+	// IsCutOff is true while the cell accepts no session, because its server is starting or cut off.
+	IsCutOff bool
 	// PlannedRate is the planned egress in bytes per second. AudioRate and SeedRate are parts of it.
 	PlannedRate, AudioRate, SeedRate float64
 	// IsRationing is true while the cell selects its video by Budget.GetVideoLimit. VideoRates then holds all that it has planned.

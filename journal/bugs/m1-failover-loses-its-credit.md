@@ -82,6 +82,7 @@ reached 90% in the same second as with the transfer.
 
 **What remains.** Within about 20 s of the start, the region's credit is not yet nine times its floor, and the primary still holds the backups' floor. Until that window has passed, the 0.5 MB/s
 cannot pay for all audio. With offices of 10, 8% to 17% of it is then missing for up to 10 s, mostly for those on TCP, and main video for up to 11 s. Step 2 was not run in that scenario.
+`TestSmallFirewalledOfficesKeepTheirAudioThroughAnEarlyFailover` shows it, with 84% of the audio, and is marked as expected to fail.
 
 **On real sockets,** with 900 pages on 21 cores and three new seeds, audio was under 90% for at most 1 s, and main video under 50% for 1, 2 and 1 s. One run before the rationing had 1 s and 3 s.
 In 1 of 7 runs of 280 agents on a loaded machine, a tester (a model) saw main video at 39% for one second after a kill. That was not traced.

@@ -35,4 +35,4 @@ STUN answers could, except for pages without UDP. `bench run` would also have to
 
 Only pages could spread their first dials, and they know nothing of the budget before one. Not tried: a hint in the page's configuration.
 
-**Test.** `TestOpeningBehindAReverseProxyGivesAsMuchAudioAsWithPacedHandshakes`, marked as expected to fail.
+**Test.** `TestOpeningBehindAReverseProxyGivesAsMuchAudioAsWithPacedHandshakes` and `TestHandshakesOfABurstOfPagesBehindAReverseProxyKeepTheCap`, both marked as expected to fail.

@@ -13,6 +13,16 @@ audio instead of 62%. Longer packets cannot close the gap. 90% of 275 leaves eac
 take 7.0, `Status` and manifest headers 0.5, and ten packets a second 1.1, with nothing left for a backup or a second speaker. An operator
 can raise the cap.
 
+**Planning the whole floor failed too.** With 220 on TCP for 60 s, a server planned 99% of its allowance instead of 87%, and its siblings kept 2% of their floor instead of 10%.
+
+| Plan | Audio | Seconds under 90% | Course |
+| --- | --- | --- | --- |
+| As it is | 74% | 60 | 80%. A second speaker lowers it to 51% for a second, and to about 70% for 10 s. |
+| The whole floor | 80% | 55 | Between 77% and 95% without any event, and 48% with a second speaker. |
+
+So attendees who had audio lost it again and again. The present margin is about what one second of a second speaker costs in a window. After that second, the audio's planned cost stays up to 14% too high
+for 10 s, and keeps out those that it has displaced. That part was not tried.
+
 **No fix is possible for `audio-on-tcp` at scale 0.026.** Each region's floor makes audio due to the 520 attendees on TCP, but 1,040 attendees
 are held to 25% with no floor. All media is under 37 kbit/s each, so egress may be at most 0.25 x 1,040 x 37 = 9,620 kbit/s. Only servers reach
 those 520. Without any header, control or seed, 99% of all audio needs 0.98 x 520 x 32 = 16,307 kbit/s, and a steady 90% needs 13,312.

@@ -28,7 +28,8 @@ the floor paid for about 200. A trace of the first window's 10 MB showed where t
 5. Newcomers waited a second on average for a key frame.
 6. The ledger lowers the highest 7% of the reports to the level of the rest. Waiting members report nothing, so while under 7% played, their credit was cut to a twentieth. This needs [unpaced handshakes](m4-unpaced-handshakes.md).
 
-**Fix.** While more pages wait on the floor than it admits in half a second (`growth.isBuildingCohort`), each of those is reversed. Those who played before keep their copies.
+**Fix.** While more pages wait on the floor than it admits in half a second (`growth.isBuildingCohort`), each of those is reversed. Those who played before lose a small copy only to
+members that wait, and not to an anonymous queue. Exempting them altogether brought the stall back on seed 8101, whose one earlier attendee is in an office.
 
 The figure is the seconds from the first join to 1,500 admitted pages, on 8 seeds. Each row includes those above it, and the steps of a row were not measured apart.
 
@@ -49,7 +50,7 @@ At full size, 13 seeds then had audio under 90% for 8 or 9 s, and no violation. 
 
 **Test.** `TestReportsOfWaitingAttendeesDoNotTrimTheCreditOfThoseWhoPlay` and those of `tracker/first_cohort_test.go`. The whole burst takes 14 minutes of processor time, and is not in CI.
 
-**Cost.** Each speaker is asked for a key frame once a second for about 4 s. Small offices among the newcomers get main video about 4 s later. In those seconds, false reports are trimmed
+**Cost.** Each speaker is asked for a key frame once a second for about 4 s. Small offices get main video about 4 s later. In those seconds, false reports are trimmed
 among the admitted members alone, as they already were while the others waited for their handshakes.
 
 **What remains.** The margin is 1 to 2 s, and a larger burst into one cell has none.

@@ -9,9 +9,9 @@ import (
 	"example.com/meshrelay/internal/server/tracker"
 )
 
-// startBurst adds an office that only the server reaches, and leadTickCount later a queue of handshakes and a first cohort. It returns
-// the number of the office's members that then have all video.
-func startBurst(t *testing.T, leadTickCount int) (officeFullCount int) {
+// startBurst adds an office that only the server reaches, and leadTickCount later a queue of handshakes and a first cohort, behind which
+// waitingCount members wait. It returns the number of the office's members that then have all video.
+func startBurst(t *testing.T, leadTickCount, waitingCount int) (officeFullCount int) {
 	t.Helper()
 	const floorRate, officeCount, cohortCount = 1.9e6, 8, 60
 	meeting := newCell(t, 1, floorRate)
@@ -32,7 +32,12 @@ func startBurst(t *testing.T, leadTickCount int) (officeFullCount int) {
 	for range cohortCount {
 		meeting.addPeer(wire.Cone, "", 50e6)
 	}
-	meeting.runTicks(20)
+	meeting.runTicks(10)
+	meeting.tracker.SetJoinBytes(0)
+	for range waitingCount {
+		meeting.addPeer(wire.Cone, "", 50e6)
+	}
+	meeting.runTicks(10)
 	for _, member := range meeting.peers[:officeCount] {
 		if member.level == stripe.FullLevel {
 			officeFullCount++
@@ -42,13 +47,19 @@ func startBurst(t *testing.T, leadTickCount int) (officeFullCount int) {
 }
 
 func TestSmallOfficeAtTheStartOfABurstLeavesTheFloorToTheFirstCohort(t *testing.T) {
-	if count := startBurst(t, 2); count != 0 {
+	if count := startBurst(t, 2, 0); count != 0 {
 		t.Errorf("%d members of the office have all video, expected 0", count)
 	}
 }
 
-func TestSmallOfficeThatPlayedBeforeABurstKeepsItsVideo(t *testing.T) {
-	if count := startBurst(t, 100); count != 8 {
+func TestSmallOfficeThatPlayedBeforeABurstYieldsItsVideoToWaitingMembers(t *testing.T) {
+	if count := startBurst(t, 100, 100); count != 0 {
+		t.Errorf("%d members of the office have all video, expected 0", count)
+	}
+}
+
+func TestSmallOfficeKeepsItsVideoThroughABurstOfAnonymousConnections(t *testing.T) {
+	if count := startBurst(t, 100, 0); count != 8 {
 		t.Errorf("%d members of the office have all video, expected 8", count)
 	}
 }

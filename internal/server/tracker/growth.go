@@ -213,12 +213,16 @@ func (growth *growth) isCohortSeed(own *node) bool {
 	return own.quota >= EarningWeight && int(own.quota) > totalQuota && growth.isBuildingCohort()
 }
 
-// isMinorCopy reports whether own, of a newcomer and above the picture, gets no copy from the server until a much larger one has earned
-// the credit. On the floor, the cost of that copy admits many times its members below the larger one.
+// isMinorCopy reports whether own, above the picture, gets no copy from the server until a much larger one has earned the credit. On the
+// floor, the cost of that copy admits many times its members below the larger one. Nothing has authenticated the queue of handshakes,
+// so those who played before it lose their copy only to waiting members.
 func (growth *growth) isMinorCopy(own *node) bool {
-	isNewcomer := !own.member.hasPlayedBeforeJoin && own.member.firstAdmission > growth.lastEmptyBacklog.Add(-growthDuration)
-	return own.tree.class > stripe.PictureLevel && own.quota == 0 && isNewcomer && growth.isBuildingCohort() &&
-		slices.ContainsFunc(own.tree.sets[seedSet], func(seed *node) bool { return int(seed.weight) > minorCopyDivisor*own.getExpectedWeight() })
+	if own.tree.class <= stripe.PictureLevel || own.quota > 0 || own.member.hasPlayedBeforeJoin || !growth.isBuildingCohort() {
+		return false
+	}
+	leastCount := minorCopyDivisor * own.getExpectedWeight()
+	isNewcomer := own.member.firstAdmission > growth.lastEmptyBacklog.Add(-growthDuration)
+	return (isNewcomer || growth.reachableCount > leastCount) && slices.ContainsFunc(own.tree.sets[seedSet], func(seed *node) bool { return int(seed.weight) > leastCount })
 }
 
 // isNewcomer reports whether member was not admitted before the present backlog began.

@@ -66,6 +66,11 @@ func checkRecord(record *meetingRecord) *checker {
 	return check
 }
 
+// getFaultTimeShare returns the share of the meeting without workload.addedSeconds, which scales each allowance.
+func (check *checker) getFaultTimeShare() float64 {
+	return 1 - check.record.addedSeconds/check.record.duration.Seconds()
+}
+
 func (check *checker) reportResults(t *testing.T) {
 	for _, figure := range check.figures {
 		t.Log(figure)
@@ -225,7 +230,7 @@ func (check *checker) checkAudio(region int, attendees []*attendeeRecord) {
 		check.addViolation("empty_record", "region %d missed %d of %d audio frames, expected under half", region, missedCount, owedCount)
 		return
 	}
-	if float64(missedCount) > (1-minAudioShare)*float64(owedCount) {
+	if float64(missedCount) > (1-minAudioShare)*float64(owedCount)*check.getFaultTimeShare() {
 		check.addViolation("missed_audio", "region %d missed %d of %d audio frames, expected %v on time", region, missedCount, owedCount, minAudioShare)
 	}
 	slices.Sort(delays)
@@ -309,7 +314,7 @@ func (check *checker) checkBackbone(region int) {
 		}
 	}
 	wireBytes := float64(check.record.backboneBytes[region])
-	if limit := backboneFactor*payloadBytes + backboneBitrate/8*check.record.duration.Seconds(); wireBytes > limit {
+	if limit := payloadBytes + ((backboneFactor-1)*payloadBytes+backboneBitrate/8*check.record.duration.Seconds())*check.getFaultTimeShare(); wireBytes > limit {
 		check.addViolation("backbone_duplicate", "region %d sent %.0f bytes, expected at most %.0f", region, wireBytes, limit)
 	}
 	check.addFigure("P5 region %d: backbone wire bytes are %.2f times the published payload", region, wireBytes/payloadBytes)

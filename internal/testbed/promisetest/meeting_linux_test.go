@@ -43,6 +43,8 @@ type workload struct {
 	probeBurstCounts [regionCount]int
 	// reachesRatio is true if the first region must be near the 25%. With probes, the second must always be near its floor.
 	reachesRatio bool
+	// addedSeconds without a fault precede the last one. They do not raise what the faults may cost.
+	addedSeconds float64
 }
 
 // meetingRun is a meeting on loopback.
@@ -70,9 +72,10 @@ func TestPromisesHoldUnderFaultsAtTheFloor(t *testing.T) {
 	runMeeting(t, workload{attendeeCounts: [...]int{120, 16}, probeBurstCounts: [...]int{32, 16}})
 }
 
-// The cap of the first region is over five times its floor. Below four times, servers leave part of it unused.
+// The cap of the first region is over five times its floor. Below four times, servers leave part of it unused. Each fault lowers
+// the egress for seconds, so the windows near the cap need a time without one.
 func TestPromisesHoldUnderFaultsAtALargerCap(t *testing.T) {
-	runMeeting(t, workload{attendeeCounts: [...]int{220, 16}, probeBurstCounts: [...]int{48, 16}, reachesRatio: true})
+	runMeeting(t, workload{attendeeCounts: [...]int{220, 16}, probeBurstCounts: [...]int{48, 16}, reachesRatio: true, addedSeconds: 20})
 }
 
 func runMeeting(t *testing.T, load workload) {
@@ -218,7 +221,7 @@ func (run *meetingRun) injectNetworkFaults() {
 	run.setDropRules()
 	run.record.partitionEnd = readTime()
 	// A third of region 0 now receives nothing from peers, and nobody in region 1 shares.
-	sleepUntil(66)
+	sleepUntil(66 + run.record.addedSeconds)
 	for index, client := range run.attendees {
 		client.host.Call(func(now clock.Instant) {
 			if client.record.region == 0 {
@@ -228,7 +231,7 @@ func (run *meetingRun) injectNetworkFaults() {
 			}
 		})
 	}
-	sleepUntil(80)
+	sleepUntil(80 + run.record.addedSeconds)
 }
 
 // finishMeeting exports from all servers, then without the two that held the only copies, and then from

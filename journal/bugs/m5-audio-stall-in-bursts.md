@@ -40,7 +40,7 @@ The figure is the seconds from the first join to 1,500 admitted pages, on 8 seed
 | 1 | 6.0 | 7.0 |
 | 3 and the reserve of 4 | 5.3 | 6.0 |
 
-At full size, 13 seeds then had audio under 90% for 8 or 9 s, and no violation. Five of them ran only on an earlier form, which also changed smaller openings. `mass-reload` has no second under 90% on two seeds.
+At full size, 8 seeds then had audio under 90% for 8 or 9 s and no violation, as had 11 others on earlier forms of the fix. `mass-reload` has no second under 90% on two seeds.
 
 **What failed.**
 - A first cohort with thumbnails was as fast, and one with the picture took 13 s or more. Audio alone cannot reach 90%, since a tenth of the pages need a server's feed, and that needs credit.

@@ -42,3 +42,12 @@ The tester's five cases now have the current slide or none, and its controls hav
 **Cost.** After a loss by SRT backstage, an unchanged slide is not shown on air until the next key frame. A repetition waits for the encoder's next packet, up to 0.4 s with discontinuous audio.
 
 **Tests.** `TestSlideWhoseSuccessorIsIncompleteIsNotRepeatedAsCurrent`, `TestSlideOfAStalledOrLateEncoderIsNotRepeatedAsCurrent` and `TestPictureFromBeforeALossIsNotRepeatedAsCurrent`.
+
+**Regression of that fix,** found by another tester (a model). With an SRT latency of 0.8 s or more the audio is always that late, so the repetition after going on air was off air, and the slide came up to 2.4 s later.
+The repetition now waits until the audio has reached the command, which costs the latency. A speaker who is muted on stage still waits for the next request. `TestSlideGoesOnAirOneTransportDelayAfterTheCommand`.
+
+## Open: the last picture after motion
+
+By RTMP and SRT, ffmpeg's muxer holds a last main picture that has no thumbnail, after about every second pause of moving video. Its predecessor then counts as replaced. If the speaker goes on air in that pause,
+attendees and the export get no picture until the next one, and the export exits with 0. Excusing the held picture would air an earlier slide behind B-frames, so the fix is a second output of the transcoder. It was not tried.
+Marked: `TestLastPictureOfAMovingVideoIsPublishedInItsPause`.

@@ -38,3 +38,14 @@ func TestPicturesOfABacklogThatDrainsSlowlyAreRecordedWithTheirSound(t *testing.
 		}
 	}
 }
+
+func TestSlideGoesOnAirOneTransportDelayAfterTheCommand(t *testing.T) {
+	test := newSimulatedStudio(t)
+	test.pictures, test.frameIntervals[videoTrack], test.transportDelay = test.pictures[:1], time.Hour, time.Second
+	test.advanceTime(8 * time.Second)
+	test.toggleStage()
+	test.receiver.RequestKeyFrame(test.now, media.MainVideo)
+	if test.advanceTime(test.transportDelay + 100*time.Millisecond); test.lastRepetition.GetSourceTime() < test.getOnAirStart() {
+		t.Errorf("the last repetition has the source time %d, expected one from the command at %d on", test.lastRepetition.GetSourceTime(), test.getOnAirStart())
+	}
+}

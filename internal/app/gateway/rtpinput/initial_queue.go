@@ -1,6 +1,7 @@
 package rtpinput
 
 import (
+	"math"
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
@@ -99,13 +100,18 @@ func (queue *InitialQueue) isDraining(now clock.Instant) bool { return now < que
 
 // mayQueueBeOffAir reports whether the rest of a draining queue can show that a frame of sourceTime was captured off air.
 func (pacer *pacer) mayQueueBeOffAir(now, sourceTime clock.Instant) bool {
-	if !pacer.initialQueue.isDraining(now) || pacer.getOnAirStart == nil {
-		return false
+	return pacer.initialQueue.isDraining(now) && sourceTime.Add(-maxInitialQueue) < pacer.readOnAirStart(now)
+}
+
+// readOnAirStart returns the recent result of Config.GetOnAirStart, or the earliest time without that.
+func (pacer *pacer) readOnAirStart(now clock.Instant) clock.Instant {
+	if pacer.getOnAirStart == nil {
+		return math.MinInt64
 	}
 	if now.Sub(pacer.onAirReadTime) >= TimeoutInterval {
 		pacer.onAirStart, pacer.onAirReadTime = pacer.getOnAirStart(), now
 	}
-	return sourceTime.Add(-maxInitialQueue) < pacer.onAirStart
+	return pacer.onAirStart
 }
 
 // setInitialQueue lowers the earliest capture times of the publisher's waiting frames by the fall since the last call. The latest

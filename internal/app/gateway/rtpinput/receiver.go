@@ -238,7 +238,7 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 	receiver.sendKeyFrameRequests(now)
 	isStill := receiver.isVideoStill(now)
 	for _, output := range [...]*videoOutput{&receiver.main, &receiver.thumbnail} {
-		if output.group.confirmedTime = receiver.getConfirmedTime(output); isStill {
+		if output.group.confirmedTime = receiver.getConfirmedTime(output); isStill && !receiver.isAudioBehindOnAirStart(now) {
 			output.handleStillPicture(now, receiver.lastPacketTime)
 		}
 		if (isStill || output.source.isLive(now)) && receiver.isAliveSince(now, output.publishTime) {

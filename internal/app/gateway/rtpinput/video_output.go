@@ -108,6 +108,16 @@ func (receiver *Receiver) getConfirmedTime(output *videoOutput) clock.Instant {
 	return receiver.audio.lateSourceTime
 }
 
+// isAudioBehindOnAirStart reports whether a repetition would be off air only because the audio is late, as by a long SRT latency.
+// It would use up the request, so it waits.
+func (receiver *Receiver) isAudioBehindOnAirStart(now clock.Instant) bool {
+	if receiver.audio == nil || receiver.audio.lateSourceTime == 0 {
+		return false
+	}
+	onAirStart := receiver.pacer.readOnAirStart(now)
+	return onAirStart != clock.Never && receiver.audio.lateSourceTime < onAirStart
+}
+
 func newVideoOutput(pacer *pacer, kind media.Kind, bitsPerSecond int) videoOutput {
 	return videoOutput{pacer: pacer, kind: kind, bitsPerSecond: bitsPerSecond, tokens: ratelimit.New(0, bitsPerSecond, bitsPerSecond/8, 0)}
 }

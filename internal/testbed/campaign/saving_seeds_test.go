@@ -53,3 +53,9 @@ func TestSpeakerStaysOnAirWhileItsFallbackRegionLacksTheStart(t *testing.T) {
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage8",
 		`problems\n  on_air_not_exported: count is \d{1,2}; at 1[56]\.\d+ s export lacks speaker-2/[^\n]*\(marked: true, [^\n]*\nexpected none$`), 9000451)
 }
+
+// In the first trial a speaker loses its disk during a resend. In the second, a restore loses the start of an epoch from after the end.
+func TestExportStatusIsTrueAfterALossDuringAResend(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 9100496, 9101364)
+}

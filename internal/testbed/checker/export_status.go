@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -46,8 +47,12 @@ func (evaluation *evaluation) checkExportStatus(export *Export) {
 // that, and only if a stream was on air, or had an unsaved chunk that reports include, when its last chunk was saved.
 func (evaluation *evaluation) canCloseEpoch(awaited media.StreamID) bool {
 	hasLostSpool, isOpen := false, false
+	// An epoch without frames is the mark of unread spool files, which can be of any epoch of that speaker.
+	isMark := !slices.ContainsFunc(slices.Collect(maps.Keys(evaluation.summary.Sent)), func(stream media.StreamID) bool {
+		return stream.Speaker == awaited.Speaker && stream.Epoch == awaited.Epoch
+	})
 	for stream, log := range evaluation.summary.Sent {
-		if stream.Speaker != awaited.Speaker || stream.Epoch != awaited.Epoch {
+		if stream.Speaker != awaited.Speaker || stream.Epoch != awaited.Epoch && (!isMark || !log.HasLostSpool) {
 			continue
 		}
 		wasOnAir := false

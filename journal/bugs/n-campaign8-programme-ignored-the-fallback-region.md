@@ -13,3 +13,5 @@ A note counts a guest up to 2 s after the key frame at which their picture start
 **Cost.** A new type of history note, which a server writes only while it has such attendees. An earlier release cannot export that recording.
 
 **Test.** `TestProgrammeFollowsARegionsAttendeesToItsFallbackRegion`, and the seed in `TestProgrammeHasTheKeyFrameOfTheOnlyPicture`.
+
+**Open.** Seed 8100295 lacks one key frame 1 s after its start. It was not traced. `TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture` is marked.

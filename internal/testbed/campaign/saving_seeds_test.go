@@ -59,3 +59,8 @@ func TestExportStatusIsTrueAfterALossDuringAResend(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(t, 9100496, 9101364)
 }
+
+func TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign8", `problems\n  on_air_not_exported: count is 1; at 1\.0\d+ s programme lacks the key frame [^\n]*\nexpected none$`), 8100295)
+}

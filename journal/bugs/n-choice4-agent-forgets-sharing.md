@@ -9,7 +9,7 @@
 **Fix.** The page stores the choice for the agent's origin, and the agent takes a stored one unless it has had a choice since its start.
 
 **Two regressions,** which another tester (a model) found. At first every stored choice applied, so that of another browser undid a later "off". And "Use the agent" with Automatic left a stored "off".
-Discarding it there lost an "off" to the untouched default, so a handoff now passes Automatic only if the user has selected it.
+Discarding it there lost an "off" to the untouched default, so a handoff now passes Automatic only if the user has selected it on that page: one from an earlier visit undid a later "off" too.
 
 **Cost.** None. Until a page connects, an agent that was started with a link has only its `upload_limit`.
 

@@ -56,7 +56,10 @@ func TestSharingChoiceOutlastsARestartOfTheAgent(t *testing.T) {
 	testutil.WaitUntil(t, "the agent has the later choice", func() bool { return !isSharingOff() })
 	other.closePage()
 	checkLimit(agentLink, "2Mbps")
-	// A handoff with the untouched default changes neither the agent's choice nor the stored one.
+	// A handoff with Automatic from an earlier visit changes neither the agent's choice nor the stored one.
+	earlier := browser.openPage(link)
+	earlier.selectSharing("unlimited")
+	earlier.closePage()
 	lobby := browser.openPage(link + getPortParameter("agent", agent.URL))
 	lobby.clickUntil("#use-agent", "#use-agent", fmt.Sprintf("location.origin === %q", agent.URL))
 	lobby.waitForText("#source", "Receiving")

@@ -64,6 +64,7 @@ export function getStoredSharing(isServerOnly) {
 export class SharingControl {
   handleChange = () => {};
   #select = getElement("upload-limit", HTMLSelectElement);
+  #hasSelection = false;
   #requests = new AbortController();
   /** @type {Map<string, Promise<unknown>>} By server URL. */
   #lastRequests = new Map();
@@ -92,7 +93,7 @@ export class SharingControl {
     this.#select.hidden = false;
     this.#select.addEventListener("change", () => {
       if ([choice, this.#select.value].includes(serverOnlyValue)) this.#sendChoice(this.#select.value, serverURLs);
-      choice = this.#select.value;
+      [choice, this.#hasSelection] = [this.#select.value, true];
       storeChoice(choice, serverURLs);
       this.handleChange();
     });
@@ -114,9 +115,12 @@ export class SharingControl {
     }
   }
 
-  /** Returns the selected option's value, or undefined for the untouched default. While allowsPeers is true, that is a value of the agent's upload_limit. */
+  /**
+   * Returns the selected option's value. While allowsPeers is true, that is a value of the agent's upload_limit. Automatic is undefined
+   * unless it was selected on this page, since an earlier selection can precede a restriction on the agent's.
+   */
   getChoice() {
-    return this.#select.value === "unlimited" && !originStorage.getItem(storageKey) ? undefined : this.#select.value;
+    return this.#select.value === "unlimited" && !this.#hasSelection ? undefined : this.#select.value;
   }
 
   /** Returns the limit in bit/s: 0 for none, negative for no sharing. */

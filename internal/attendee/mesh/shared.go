@@ -6,6 +6,7 @@ import (
 	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/base/node"
 	"example.com/meshrelay/internal/link/peerlink"
+	"example.com/meshrelay/internal/protocol/media/stripe"
 	"example.com/meshrelay/internal/protocol/store"
 )
 
@@ -42,8 +43,14 @@ func (shared *sharedState) isSupplierAccountable(entry *store.Entry) bool {
 	return entry.AnnounceTime.Sub(entry.CaptureTime) < sourceLateAge && shared.store.GetGrace() == 0
 }
 
+// idleSilenceTimeout is the silence after which a neighbor that supplies manifests counts as silent although the last manifest
+// was idle. Only that neighbor might bring the manifest that ends the idle state.
+const idleSilenceTimeout = 3 * time.Second
+
 func (shared *sharedState) getSilence(supplier *Supplier) time.Duration {
-	if supplier.granted&supplier.demanded == 0 || shared.activeSince == 0 {
+	stripes := supplier.granted & supplier.demanded
+	isIdle := shared.activeSince == 0 && (supplier.isServer || stripes&stripe.Manifests == 0 || shared.now.Sub(supplier.Link.LastReceive) < idleSilenceTimeout)
+	if stripes == 0 || isIdle {
 		return 0
 	}
 	return shared.now.Sub(max(supplier.Link.LastReceive, shared.activeSince))

@@ -50,3 +50,9 @@ func TestSpeakerObeysAShorterLogAtOnce(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage8", `problems\n  off_air_played: count is 1?\d; at 10\.\d+ s .* the speaker or its server knew .*\nexpected none$`), 7200301)
 }
+
+// Its supplier has changed its address during the outage, and the first manifest of the new timeline is idle.
+func TestOfficeMemberReplacesADeadSupplierAfterAnIdleManifest(t *testing.T) {
+	t.Parallel()
+	checkFaultsPass(t, 9001026, 0, 1, 6, 10, 12, 35, 36, 38, 39, 40)
+}

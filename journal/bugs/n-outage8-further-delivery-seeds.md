@@ -44,3 +44,6 @@ Seed 7200225 reports `backbone_duplicate` for a speaker whose only running serve
 
 In seed 8100443 (`--faults=3,4,5,6,7,8`) `rescue_priority` is reported for audio of a timeline that the server had left 100 ms before: two restarted servers chose a clock, and another one 1.6 s later.
 The checker forgets a timeline only when the server next sends a status or a manifest. Why the clock changed twice was not traced.
+
+Also open and untraced: 9000140 (a firewalled office has 42% of its audio), 9000621 (`backbone_duplicate`), 9001253 and 8100733 (`cross_region_peer`).
+In 9001314 both servers lose their disks, and a speaker is not heard afterwards. Its move on stage was probably lost with them and not repeated by the campaign.

@@ -127,8 +127,12 @@ func (relay *officeRelay) leaveDistantRegion(ctx context.Context) {
 	if participant.Claims.Region != "" || participant.Agent.Region != "" || status.State != attendee.Joined || status.AreServersSilent || status.ConsumerCount > 0 {
 		return
 	}
-	name, err := participant.findRegionName(ctx)
-	if relay.nextProbeTime = time.Now().Add(regionProbeInterval); err == nil && name != participant.getRegionName() {
+	defer func() { relay.nextProbeTime = time.Now().Add(regionProbeInterval) }()
+	// A relay on its fallback region is joined too. The outage of its own region makes no other one nearer.
+	if !participant.canProbeOwnRegion(ctx) {
+		return
+	}
+	if name, err := participant.findRegionName(ctx); err == nil && name != participant.getRegionName() {
 		relay.logger.Info("relay supplies nobody, and another region is nearer", "region", participant.getRegionName(), "nearer_region", name)
 		relay.stopMachine()
 	}

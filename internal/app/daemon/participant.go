@@ -11,6 +11,7 @@ import (
 	"net/http"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
@@ -146,6 +147,24 @@ func (participant *Participant) findRegionName(ctx context.Context) (string, err
 		return name, nil
 	}
 	return "", fmt.Errorf("find the nearest region (or name one with --region): no server answered within %v", regionProbeTimeout)
+}
+
+// canProbeOwnRegion reports whether so many servers of the participant's region answer that findRegionName asks one of them.
+func (participant *Participant) canProbeOwnRegion(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, regionProbeTimeout)
+	defer cancel()
+	servers := participant.Deployment.Regions[participant.Region].ListServers()
+	var failureCount atomic.Int32
+	var requests sync.WaitGroup
+	for _, server := range servers {
+		requests.Go(func() {
+			if _, err := participant.fetchAssignedRegion(ctx, server.URL); err != nil {
+				failureCount.Add(1)
+			}
+		})
+	}
+	requests.Wait()
+	return int(failureCount.Load()) < min(probedServerCount, len(servers))
 }
 
 // fetchAssignedRegion returns the region that a server assigns to the participant, or "" if it assigns

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"net/url"
 	"strings"
 	"sync/atomic"
@@ -30,21 +31,26 @@ func (detector *regionDetector) Write(line []byte) (int, error) {
 	return detector.joinDetector.Write(line)
 }
 
-func TestIdleRelayMovesToTheRegionThatWasDownAtItsStart(t *testing.T) {
+// startRelayInFarRegion returns once a relay has joined the region far. The region near answers once isNearRegionUp is set.
+// editCluster may be nil.
+func startRelayInFarRegion(t *testing.T, isNearRegionUp *atomic.Bool, editCluster func(*testCluster)) *regionDetector {
+	t.Helper()
 	t.Setenv("XDG_CONFIG_HOME", t.TempDir())
-	var isNearRegionUp atomic.Bool
 	near := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		if !isNearRegionUp.Load() || request.URL.Path != "/api/meeting" {
 			panic(http.ErrAbortHandler)
 		}
 		_, _ = writer.Write([]byte("{}")) // It answers before the other region, which needs a TLS handshake.
 	}))
-	defer near.Close()
+	t.Cleanup(near.Close)
 	cluster := writeCluster(t, func(cluster *testCluster) {
 		for index, server := range cluster.Deployment.Regions[1].IterateServers() {
 			address, err := url.Parse(near.URL)
 			testutil.CheckNoError(t, err)
 			server.URL = "http://" + []string{"127.0.0.1", "localhost"}[index] + ":" + address.Port()
+		}
+		if editCluster != nil {
+			editCluster(cluster)
 		}
 	}, "far", "near")
 	cluster.startServers(t)
@@ -56,9 +62,46 @@ func TestIdleRelayMovesToTheRegionThatWasDownAtItsStart(t *testing.T) {
 	go func() {
 		result <- daemon.RunOfficeRelay(ctx, cluster.GetAgentConfig(), token, 1e9, slog.New(slog.NewTextHandler(detector, nil)))
 	}()
+	t.Cleanup(func() {
+		cancel()
+		testutil.CheckNoError(t, <-result)
+	})
 	testutil.WaitUntil(t, "the relay has joined the far region", func() bool { return detector.hasJoined.Load() && detector.region.Load() == "far" })
+	return detector
+}
+
+func TestIdleRelayMovesToTheRegionThatWasDownAtItsStart(t *testing.T) {
+	var isNearRegionUp atomic.Bool
+	detector := startRelayInFarRegion(t, &isNearRegionUp, nil)
 	isNearRegionUp.Store(true)
 	testutil.WaitUntil(t, "the relay has started in the near region", func() bool { return detector.region.Load() == "near" })
-	cancel()
-	testutil.CheckNoError(t, <-result)
+}
+
+// A relay that plays from a fallback region is joined while the servers of its own region answer no request.
+func TestIdleRelayStaysInItsRegionWhileThatDoesNotAnswer(t *testing.T) {
+	var isNearRegionUp atomic.Bool
+	var abortedRequestCount atomic.Int32
+	detector := startRelayInFarRegion(t, &isNearRegionUp, func(cluster *testCluster) {
+		for index, server := range cluster.Deployment.Regions[0].IterateServers() {
+			target, err := url.Parse(server.URL)
+			testutil.CheckNoError(t, err)
+			proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+				if isNearRegionUp.Load() && request.URL.Path == "/api/meeting" {
+					abortedRequestCount.Add(1)
+					panic(http.ErrAbortHandler)
+				}
+				forwarder := httputil.NewSingleHostReverseProxy(target)
+				forwarder.Transport = cluster.client.Transport
+				forwarder.ServeHTTP(writer, request)
+			}))
+			t.Cleanup(proxy.Close)
+			server.URL, cluster.Servers[index].Listen.HTTP = proxy.URL, target.Host
+		}
+	})
+	isNearRegionUp.Store(true)
+	// One probe sends at most two requests to each of the two servers, since an aborted one on a reused connection is repeated.
+	testutil.WaitUntil(t, "the relay has moved or probed twice", func() bool { return abortedRequestCount.Load() > 4 || detector.region.Load() != "far" })
+	if region := detector.region.Load(); region != "far" {
+		t.Errorf("relay's region is %v, expected far", region)
+	}
 }

@@ -14,3 +14,5 @@ Discarding it there lost an "off" to the untouched default, so a handoff now pas
 **Cost.** None. Until a page connects, an agent that was started with a link has only its `upload_limit`.
 
 **Test.** `TestSharingChoiceOutlastsARestartOfTheAgent`.
+
+**Open,** from a tester's reading: after the agent's restart, the first page to connect sets the choice, also if another browser has a later "off". No fix was attempted.

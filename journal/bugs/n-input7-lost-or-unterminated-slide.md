@@ -51,3 +51,7 @@ The repetition now waits until the audio has reached the command, which costs th
 By RTMP and SRT, ffmpeg's muxer holds a last main picture that has no thumbnail, after about every second pause of moving video. Its predecessor then counts as replaced. If the speaker goes on air in that pause,
 attendees and the export get no picture until the next one, and the export exits with 0. Excusing the held picture would air an earlier slide behind B-frames, so the fix is a second output of the transcoder. It was not tried.
 Marked: `TestLastPictureOfAMovingVideoIsPublishedInItsPause`.
+
+## Open: a turn shorter than SRT's latency
+
+The wait for the audio leaves such a turn without an unchanged slide, and the export exits with 0. This is new with that wait, which stays because the backstage slide on air was worse. No test is marked.

@@ -9,7 +9,7 @@ and the next attempt withdrew it. A withdrawn stripe is leased for a while, and 
 
 **Fix.** A failed promotion dismisses the relays that it has recruited, before they are announced.
 
-**Test.** `TestFailedPromotionLeavesNobodyAStripeThatNobodyPlays`, and `TestAttendeeBehindAProxyRegainsThePictureAfterOutages` on the first seed.
+**Test.** Only `TestFailedPromotionLeavesNobodyAStripeThatNobodyPlays` fails without the fix. Seed 6100323 lost its failure of the audio with this change, which was not traced.
 
 **Cost.** None known.
 

@@ -45,7 +45,7 @@ func (trial *Trial) listRegionPolls() (polls []simulator.Fault) {
 	return polls
 }
 
-// isRegionLost reports whether some servers of region are stopped or blocked in period, and the others are not ready. A server admits
+// isRegionLost reports whether some servers of region are stopped or blocked in period, and the others are not ready because of a fault. A server admits
 // nobody while it is cut off from all others, or cannot catch up.
 func (trial *Trial) isRegionLost(simulation *simulator.Simulation, region int, period checker.Period) (hasFaultyServer bool) {
 	for host, server := range trial.Plan.Servers {
@@ -56,9 +56,21 @@ func (trial *Trial) isRegionLost(simulation *simulator.Simulation, region int, p
 		case int(server.Region) != region:
 		case trial.hasFault(isActive):
 			hasFaultyServer = true
-		case simulation.GetNode(host).IsReady():
+		case simulation.GetNode(host).IsReady() || !trial.canBeUnready(host, period):
 			return false
 		}
 	}
 	return hasFaultyServer
+}
+
+// canBeUnready reports whether a fault has stopped or blocked the server at host, or cut any of its links to other servers, before the end of period.
+func (trial *Trial) canBeUnready(host int, period checker.Period) bool {
+	return trial.hasFault(func(fault Fault) bool {
+		if role, _ := trial.Plan.LocateHost(fault.Host); role != link.Server || fault.Start >= period.End {
+			return false
+		}
+		return slices.Contains([]Kind{Partition, OneWayPartition, CutBackbone}, fault.Kind) ||
+			(fault.Kind == CutLink || fault.Kind == BlockPeer) && (fault.Host == host || fault.Peer == host) ||
+			fault.Host == host && (fault.Kind.blocksAccess() || fault.Kind.stopsProgram() || fault.Kind == CutFromServers)
+	})
 }

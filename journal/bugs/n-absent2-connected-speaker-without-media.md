@@ -11,3 +11,6 @@
 **Cost.** None.
 
 **Test.** The tests in `absent_speaker_test.go` have the status.
+
+**Open.** A load script that brings guests on stage who never connect, and returns them to the audience, gets 3 from every export, backup and restore, also on 2b49a263. Nothing is missing there,
+but the servers cannot tell it from a guest who spoke offline. No fix was attempted.

@@ -17,7 +17,7 @@
 
 **Cost.** One request of `/api/meeting` in 15 s for each visible page in the lobby or at the end.
 
-**WHEP and the agent.** A WHEP page's name lagged by its refresh interval of 0.2 s, so its player now checks the source at each frame of the main picture (`TestMainPictureByWHEPChangesItsNameAtOnce`).
+**WHEP and the agent (Y7).** A WHEP page's name lagged by its refresh interval of 0.2 s, so its player now checks the source at each frame of the main picture (`TestMainPictureByWHEPChangesItsNameAtOnce`).
 An agent's page never asked for the replay. After the end it now polls a server, as that server's page does, and links to it.
 
 **Tests.** `TestVoteInvitationAndGuestShowTheirTrueState`, `TestMainPictureChangesItsNameAtOnceAndShowsNoNumberForALateName`, `TestOpenPagesFollowTheEndAndTheReplay`, `TestSpeakerPageSaysWhyItIsStillLoading`,

@@ -1,0 +1,8 @@
+# n-campaign13: about 1 in 100 new campaign seeds fails
+
+**Open.** Found by the campaign. From seed 7000000, 110 of about 3,400 seeds failed on 2b49a263. From seed 9100000, 19 of about 2,000 failed on a commit with most of the later fixes.
+
+**How it showed.** Most have `cross_region_peer` or `backbone_duplicate` beside a fallback region: 9100178, 9100214, 9100305, 9100317, 9100392, 9100502, 9100569, 9100595, 9100596, 9101302, 9101467 and 9101942.
+Seed 9100523 has `egress_cap`, 9100353, 9101111 and 9101151 lack audio or picture, and 9100061 has `wrong_deletion`. Seeds 9100496 and 9101364 had a status 3 for a whole export.
+
+**Cause.** Not traced for these; [n-outage8](n-outage8-further-delivery-seeds.md) has earlier ones. No test is marked.

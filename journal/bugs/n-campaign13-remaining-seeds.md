@@ -5,4 +5,7 @@
 **How it showed.** Most have `cross_region_peer` or `backbone_duplicate` beside a fallback region: 9100178, 9100214, 9100305, 9100317, 9100392, 9100502, 9100569, 9100595, 9100596, 9101302, 9101467 and 9101942.
 Seed 9100523 has `egress_cap`, 9100353, 9101111 and 9101151 lack audio or picture, and 9100061 has `wrong_deletion`. Seeds 9100496 and 9101364 had a status 3 for a whole export.
 
-**Cause.** Not traced for these; [n-outage8](n-outage8-further-delivery-seeds.md) has earlier ones. No test is marked.
+**Cause.** Not traced for these; [n-outage8](n-outage8-further-delivery-seeds.md) has earlier ones. Only 9101364 has a marked test.
+
+From seed 9500000, 15 of 2,000 failed on 11178573: 9500850 ([n-outage6](n-outage6-saving-in-further-outage-seeds.md), since undone), 9501165 and 9501342 (n-outage10), 9500010, 9501255, 9501275 and 9501849 with one or two frames off air,
+9500391, 9501196 and 9501545 with a status 3 for a whole export, 9500720, 9500907, 9501449 and 9501907 short of audio or picture, and 9500123 with `cross_region_peer`.

@@ -42,18 +42,15 @@ func (rule *Rule) FindUnfinishedSources(extent *Extent, held ranges.Set, restore
 	return extent.FindUnfinishedSources(held, restored)
 }
 
-// findOffAirChunks divides stream at counters, which are by second, and returns the parts whose whole time is off air.
+// findOffAirChunks returns the chunks of stream from each of counters, which are by second, up to the next or without end, if all that time is off air.
 func (applied *SourceRule) findOffAirChunks(stream media.StreamID, counters map[uint32]uint32) (chunks ranges.Set) {
 	endCounter, endTimestamp := uint32(math.MaxUint32), uint32(math.MaxUint32)
-	addPart := func(counter, first uint32) {
-		if len(ranges.Set{{Stream: stream, First: first, End: endTimestamp}}.GetDifference(applied.offAir)) == 0 && counter < endCounter {
-			chunks.AddRange(ranges.Range{Stream: stream, First: counter, End: endCounter})
-		}
-		endCounter, endTimestamp = counter, first+min(timestampsPerSecond, math.MaxUint32-first)
-	}
 	for _, second := range slices.Backward(slices.Sorted(maps.Keys(counters))) {
-		addPart(counters[second], second*timestampsPerSecond)
+		first := second * timestampsPerSecond
+		if len(ranges.Set{{Stream: stream, First: first, End: endTimestamp}}.GetDifference(applied.offAir)) == 0 && counters[second] < endCounter {
+			chunks.AddRange(ranges.Range{Stream: stream, First: counters[second], End: endCounter})
+		}
+		endCounter, endTimestamp = counters[second], first+min(timestampsPerSecond, math.MaxUint32-first)
 	}
-	addPart(0, 0)
 	return chunks
 }

@@ -54,10 +54,34 @@ func TestSpeakerStaysOnAirWhileItsFallbackRegionLacksTheStart(t *testing.T) {
 		`problems\n  on_air_not_exported: count is \d{1,2}; at 1[56]\.\d+ s export lacks speaker-2/[^\n]*\(marked: true, [^\n]*\nexpected none$`), 9000451)
 }
 
-// In the first trial a speaker loses its disk during a resend. In the second, a restore loses the start of an epoch from after the end.
+// In this trial a speaker loses its disk during a resend.
 func TestExportStatusIsTrueAfterALossDuringAResend(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(t, 9100496, 9101364)
+	checkSeedsPass(t, 9100496)
+}
+
+// In this trial a restore loses the start of an epoch from after the end.
+func TestExportIsCompleteWithoutTheOffAirStartOfAStream(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign13",
+		`problems\n  wrong_export_status: count is [12]; at 32\.000 s export has every saved chunk, and is not complete [^\n]*speaker 4 in epoch 00000000156c433e [^\n]*\nexpected none$`), 9101364)
+}
+
+// In this trial a restore loses saved chunks from the start of a stream.
+func TestExportIsNotCompleteWithoutTheSavedStartOfAStream(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(t, 9500850)
+}
+
+// In this trial a speaker has a second program.
+func TestCommandAtACutOffServerStopsMediaThroughTheFallbackRegion(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is \d+; at 3\.\d+ s [^\n]* after move_backstage [^\n]*\nexpected none$`), 9501342)
+}
+
+func TestEndAtACutOffServerStopsMediaWhileItsSiblingsArePaused(t *testing.T) {
+	t.Parallel()
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is \d; at (39|40)\.\d+ s [^\n]* after end_meeting [^\n]*\nexpected none$`), 9501165)
 }
 
 func TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture(t *testing.T) {

@@ -64,7 +64,7 @@ func TestExportStatusIsTrueAfterALossDuringAResend(t *testing.T) {
 func TestExportIsCompleteWithoutTheOffAirStartOfAStream(t *testing.T) {
 	t.Parallel()
 	checkSeedsPass(knownbug.ExpectFailure(t, "n-campaign13",
-		`problems\n  wrong_export_status: count is [12]; at 32\.000 s export has every saved chunk, and is not complete [^\n]*speaker 4 in epoch 00000000156c433e [^\n]*\nexpected none$`), 9101364)
+		`problems\n  wrong_export_status: count is 2; at 32\.000 s export has every saved chunk, and is not complete [^\n]*speaker 4 in epoch 00000000156c433e [^\n]*\nexpected none$`), 9101364)
 }
 
 // In this trial a restore loses saved chunks from the start of a stream.
@@ -76,12 +76,12 @@ func TestExportIsNotCompleteWithoutTheSavedStartOfAStream(t *testing.T) {
 // In this trial a speaker has a second program.
 func TestCommandAtACutOffServerStopsMediaThroughTheFallbackRegion(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is \d+; at 3\.\d+ s [^\n]* after move_backstage [^\n]*\nexpected none$`), 9501342)
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is 87; at 3\.\d+ s [^\n]* after move_backstage [^\n]*\nexpected none$`), 9501342)
 }
 
 func TestEndAtACutOffServerStopsMediaWhileItsSiblingsArePaused(t *testing.T) {
 	t.Parallel()
-	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is \d; at (39|40)\.\d+ s [^\n]* after end_meeting [^\n]*\nexpected none$`), 9501165)
+	checkSeedsPass(knownbug.ExpectFailure(t, "n-outage10", `problems\n  off_air_played: count is 3; at (39|40)\.\d+ s [^\n]* after end_meeting [^\n]*\nexpected none$`), 9501165)
 }
 
 func TestProgrammeHasTheFirstKeyFrameOfTheOnlyPicture(t *testing.T) {

@@ -70,16 +70,19 @@ func (directory serverOnlyDirectory) MergeChoices(choices map[string]time.Time) 
 	return web.MergeServerOnlyChoices(string(directory), choices)
 }
 
-// cacheResult returns a function that calls getValue at most once per statusCacheDuration.
+// cacheResult returns a function that calls getValue at most once per statusCacheDuration. A value is as old as the start of
+// its call, so one from before a pause of the process is never given to a later caller.
 func cacheResult[T any](getValue func() T) func() T {
 	var mutex sync.Mutex
 	var value T
 	var readTime time.Time
 	return func() T {
+		callTime := time.Now()
 		mutex.Lock()
 		defer mutex.Unlock()
-		if time.Since(readTime) >= statusCacheDuration {
-			value, readTime = getValue(), time.Now()
+		if callTime.Sub(readTime) >= statusCacheDuration {
+			readTime = time.Now()
+			value = getValue()
 		}
 		return value
 	}

@@ -92,7 +92,10 @@ func (service *Service) postCaption(current call) (any, error) {
 	// Without start_time, only the request's arrival dates the words, and that can precede now by queuedDuration.
 	var queuedDuration time.Duration
 	if body.StartTime.IsZero() && !isRemoval {
-		queuedDuration = service.config.GetQueuedDuration(time.Since(current.readTime))
+		age := time.Since(current.readTime)
+		if queuedDuration = service.config.GetQueuedDuration(age); current.queuedDuration > 0 {
+			queuedDuration = max(queuedDuration, current.queuedDuration+age)
+		}
 	}
 	caption := board.Caption{
 		Language: body.Language, ID: cmp.Or(body.ID, rand.Text()), Text: body.Text,
@@ -111,7 +114,8 @@ func (service *Service) postCaption(current call) (any, error) {
 		if earlyMs > 0 && !isRemoval {
 			return nil, httpapi.NewProblem(http.StatusConflict, "the caption starts %d ms before its speaker or the meeting went on air, expected only words spoken on air", earlyMs)
 		}
-		if queuedDuration > 0 && earlyMs+queuedDuration.Milliseconds() > 0 {
+		// The times are truncated to milliseconds, so the command can follow any instant of its own millisecond.
+		if queuedDuration > 0 && time.Duration(earlyMs+1)*time.Millisecond+queuedDuration > 0 {
 			return nil, errPaused
 		}
 		return record, service.limits.admitRequest(native.ReadClock(), captionLimit, caption.Language)

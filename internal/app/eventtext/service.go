@@ -79,6 +79,8 @@ type call struct {
 	control *control.Snapshot
 	// readTime precedes the wait for the commands that the server missed in a pause.
 	readTime time.Time
+	// queuedDuration is Config.GetQueuedDuration from before that wait, in which the server can be paused again. It is 0 without a wait.
+	queuedDuration time.Duration
 }
 
 func (current call) readBody(target any) error {
@@ -138,6 +140,9 @@ func (service *Service) authorizeCall(current *call, roles []auth.Role) (err err
 	}
 	if err := httpapi.CheckMeeting(current.claims, service.config.Meeting); err != nil {
 		return err
+	}
+	if service.config.IsResuming() {
+		current.queuedDuration = service.config.GetQueuedDuration(time.Since(current.readTime))
 	}
 	if err := httpapi.DelayRequest(current.request, service.config.IsResuming); err != nil {
 		return err

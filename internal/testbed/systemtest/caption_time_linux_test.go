@@ -13,7 +13,6 @@ import (
 
 	"example.com/meshrelay/internal/app/eventtext"
 	"example.com/meshrelay/internal/protocol/control"
-	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
 
@@ -22,7 +21,6 @@ func TestCaptionThatWaitedInAPausedServerAcrossAnUnmuteIsRefused(t *testing.T) {
 	meeting, cluster := writeLoopbackMeeting(t, 3)
 	paused := startServers(t, meeting, cluster)[0]
 	captioner, producer := newConsoleClient(t, meeting, cluster, 0, "captioner", "cap"), waitForMeeting(t, meeting, cluster, 1)
-	bug := knownbug.ExpectIntermittentFailure(t, "n-caption2", `^the caption has the status 200 after a pause of 600ms,`)
 	for _, pauseDuration := range []time.Duration{600 * time.Millisecond, 1500 * time.Millisecond} {
 		submitActions(t, producer, control.Action{Kind: control.MuteSpeaker, Subject: "bob"})
 		suspendServer(t, paused)
@@ -33,7 +31,7 @@ func TestCaptionThatWaitedInAPausedServerAcrossAnUnmuteIsRefused(t *testing.T) {
 		testutil.CheckNoError(t, err)
 		testutil.CheckNoError(t, response.Body.Close())
 		if response.StatusCode < http.StatusBadRequest {
-			bug.Errorf("the caption has the status %d after a pause of %v, expected a refusal", response.StatusCode, pauseDuration)
+			t.Errorf("the caption has the status %d after a pause of %v, expected a refusal", response.StatusCode, pauseDuration)
 		}
 		testutil.WaitUntil(t, "the resumed server accepts a new caption", func() bool {
 			return captioner.Call(t.Context(), http.MethodPost, "captions", eventtext.CaptionRequest{Language: "en", Speaker: "bob", Text: "on air"}, &struct{}{}) == nil

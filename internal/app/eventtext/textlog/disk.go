@@ -44,6 +44,8 @@ type fileState struct {
 	pending      []entry
 	needsRewrite bool
 	hasWriter    bool
+	// unsynced has the records of an earlier process, which can have ended before its fsync. It is nil once they are durable.
+	unsynced Vector
 	// isDamaged is true from the report of damage until the file is replaced.
 	isDamaged bool
 	// readError means that the log has none of the file's records, so it must not replace the file.
@@ -53,7 +55,7 @@ type fileState struct {
 }
 
 func (file *fileState) isDirty() bool {
-	return file.needsRewrite || len(file.pending) > 0 || file.readError != nil
+	return file.needsRewrite || len(file.pending) > 0 || file.readError != nil || file.unsynced != nil
 }
 
 func (log *Log) getPath() string {
@@ -84,6 +86,10 @@ func (log *Log) loadFile() {
 	}
 	log.durable, log.origin, log.closedIndex = maps.Clone(log.held), Origin(rand.Uint64()), 0
 	log.peerCounts, log.openCounts, log.generation = map[string]int{}, map[string]int{}, log.generation+1
+	if previous == nil && len(log.held) > 0 {
+		log.durable, log.file.unsynced = Vector{}, log.durable
+		log.startWriter()
+	}
 }
 
 // mergeFile adds the result of readFile. It needs the mutex.
@@ -146,7 +152,13 @@ func (log *Log) verifyFile() (wasDue bool) {
 
 // queueWrite needs the mutex.
 func (log *Log) queueWrite(added entry) {
-	if log.file.pending = append(log.file.pending, added); !log.file.hasWriter {
+	log.file.pending = append(log.file.pending, added)
+	log.startWriter()
+}
+
+// startWriter needs the mutex.
+func (log *Log) startWriter() {
+	if !log.file.hasWriter {
 		log.file.hasWriter = true
 		go log.runWriter()
 	}
@@ -171,6 +183,7 @@ func (log *Log) writeFile() (err error) {
 	if log.store.isClosed.Load() {
 		return fs.ErrClosed
 	}
+	log.syncLoadedFile()
 	if err := log.retryRead(); err != nil {
 		return fmt.Errorf("read the text of meeting %q: %w", log.meeting, err)
 	}
@@ -194,6 +207,26 @@ func (log *Log) writeFile() (err error) {
 	log.durable, log.file.sizeBytes = next.written, next.offset+int64(len(next.data))
 	log.signalProgress()
 	return nil
+}
+
+// syncLoadedFile makes fileState.unsynced durable, or requests a rewrite. It needs diskMutex.
+func (log *Log) syncLoadedFile() {
+	log.mutex.Lock()
+	loaded := log.file.unsynced
+	log.mutex.Unlock()
+	if loaded == nil {
+		return
+	}
+	path := log.getPath()
+	err := errors.Join(durable.SyncFile(path), durable.SyncDirectory(filepath.Dir(path)), durable.SyncDirectory(log.store.config.DataDirectory))
+	log.mutex.Lock()
+	defer log.mutex.Unlock()
+	if log.file.unsynced = nil; err != nil {
+		log.file.needsRewrite = true // A repeated fsync can succeed without the pages that this one dropped.
+		return
+	}
+	log.durable = loaded
+	log.signalProgress()
 }
 
 // retryRead merges a file that was unreadable. It needs diskMutex.
@@ -226,7 +259,7 @@ func (log *Log) takeWrite() (next fileWrite) {
 	log.mutex.Lock()
 	defer log.mutex.Unlock()
 	file := &log.file
-	if !file.isDirty() {
+	if !file.isDirty() || file.unsynced != nil { // The writer that loadFile has started syncs first.
 		return fileWrite{}
 	}
 	if file.needsRewrite || file.sizeBytes == 0 {

@@ -35,6 +35,8 @@ type serverLink struct {
 	// session stays in use while dialing is under way, since a paused server can resume.
 	session, dialing *session.Session
 	nextDialTime     clock.Instant
+	// refusalReason is the server's last refusal since it accepted a session.
+	refusalReason string
 	// triesStream is true from a dial's timeout until a session over UDP.
 	triesStream bool
 	stream      streamState
@@ -227,9 +229,22 @@ func (handler *sessionHandler) HandleClosed(now clock.Instant, closed *session.S
 		if link.feedback.IsRemoved = strings.HasPrefix(refusal.Reason, speakerwire.RemovalRefusalPrefix); (*Speaker)(handler).isFallback(link) && !link.feedback.IsRemoved {
 			return
 		}
-		if refusal.Reason != handler.refusalReason {
-			handler.env.Logger.Error("server refused the speaker", "reason", refusal.Reason)
+		if refusal.Reason != link.refusalReason {
+			handler.env.Logger.Error("server refused the speaker", "server", handler.config.Deployment.GetServer(link.id).Name, "reason", refusal.Reason)
 		}
-		handler.refusalReason = refusal.Reason
+		if link.refusalReason = refusal.Reason; link.feedback.IsRemoved || (*Speaker)(handler).isRefusalConfirmed() {
+			handler.refusalReason = refusal.Reason
+		}
 	}
+}
+
+// isRefusalConfirmed reports whether two servers of the region refuse the token, or its only one. One can have a wrong clock or lack a new key.
+func (speaker *Speaker) isRefusalConfirmed() bool {
+	refusalCount := 0
+	for _, link := range speaker.links {
+		if link.refusalReason != "" && !speaker.isFallback(link) {
+			refusalCount++
+		}
+	}
+	return refusalCount >= min(2, speaker.config.Deployment.Regions[speaker.config.Region].CountServers())
 }

@@ -27,7 +27,7 @@ const (
 	Connected
 	// Reconnecting means that every server is silent. Frames are spooled for the recording.
 	Reconnecting
-	// Refused means that a server rejected the token and none is connected.
+	// Refused means that two servers rejected the token, or one reported a removal, and none is connected.
 	Refused
 	// Superseded means that another program has the speaker ID, until a new source connects to this one.
 	Superseded

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	mathrand "math/rand/v2"
-	"net/http"
 	"os"
 	"slices"
 	"strings"
@@ -14,19 +13,14 @@ import (
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/attendee"
 	"example.com/meshrelay/internal/base/clock/timeutil"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 )
 
-const (
-	// rehearsalPollInterval costs each of 18 servers 37 requests a second for 40,000 idle agents.
-	rehearsalPollInterval = time.Minute
-	// admissionTimeout bounds the request to one server.
-	admissionTimeout = 5 * time.Second
-)
+// rehearsalPollInterval costs each of 18 servers 37 requests a second for 40,000 idle agents.
+const rehearsalPollInterval = time.Minute
 
 var errRehearsalOver = errors.New("the rehearsal is over")
 
@@ -53,24 +47,18 @@ func (agent *AttendeeAgent) startRehearsalPolling(ctx context.Context) (stop fun
 
 func (agent *AttendeeAgent) requestAdmission(ctx context.Context, identity console.AgentIdentity) (admission console.Admission, err error) {
 	defer agent.source.client.CloseIdleConnections()
-	client := console.Client{HTTPClient: agent.source.client, Token: strings.TrimSpace(agent.agent.RehearsalToken)}
-	if link, err := config.ParseLink(client.Token); err == nil {
-		client.Token = link.Token
+	token := strings.TrimSpace(agent.agent.RehearsalToken)
+	if link, err := config.ParseLink(token); err == nil {
+		token = link.Token
 	}
 	// A server that is down, starts or takes no part in the rehearsal fails the request, and so excludes nobody.
 	requestFrom := func(serverURLs []string) (console.Admission, error) {
-		return httpapi.TryServers(ctx, shuffleCopy(serverURLs), func(ctx context.Context, serverURL string) (console.Admission, error) {
-			ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-			defer cancel()
-			client := client
-			client.ServerURL = strings.TrimRight(serverURL, "/")
-			admission, err := client.JoinRehearsal(ctx, identity)
-			if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem && problem.Status < http.StatusInternalServerError {
-				agent.logger.Debug("the rehearsal token was refused", "error", err) // All servers would refuse it.
-				return console.Admission{}, nil
-			}
-			return admission, err
-		})
+		admission, err := console.RequestAdmission(ctx, agent.source.client, shuffleCopy(serverURLs), token, identity)
+		if errors.Is(err, console.ErrAdmissionRefused) {
+			agent.logger.Debug("the rehearsal token was refused", "error", err)
+			return admission, nil
+		}
+		return admission, err
 	}
 	if len(agent.agent.Servers) > 0 {
 		if admission, err = requestFrom(agent.agent.Servers); err == nil {

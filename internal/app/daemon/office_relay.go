@@ -6,14 +6,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"reflect"
 	"time"
 
 	"example.com/meshrelay/internal/app/config"
 	"example.com/meshrelay/internal/app/console"
-	"example.com/meshrelay/internal/app/httpapi"
 	"example.com/meshrelay/internal/attendee"
+	"example.com/meshrelay/internal/base/suite"
 	"example.com/meshrelay/internal/protocol/auth"
 	"example.com/meshrelay/internal/protocol/control"
 )
@@ -140,7 +139,9 @@ func (relay *officeRelay) leaveDistantRegion(ctx context.Context) {
 
 // joinCurrentMeeting replaces the machine unless it is that of the servers' meeting and settings.
 func (relay *officeRelay) joinCurrentMeeting(ctx context.Context) error {
-	published, err := relay.source.fetchPreferredDeployment(ctx, func(answer *config.Deployment) bool { return answer.Meeting != relay.refusedMeeting })
+	published, err := relay.source.fetchPreferredDeployment(ctx, func(answer *config.Deployment) bool {
+		return answer.Meeting != relay.refusedMeeting && auth.IsSignedByAny(suite.Standard{}, answer.GetTokenKeys(), relay.token)
+	})
 	if err != nil {
 		return err
 	}
@@ -184,21 +185,11 @@ func (relay *officeRelay) storeServers(fetched *config.Deployment) {
 // requestAdmission checks the token with any server. The result has a token only during a rehearsal.
 func (relay *officeRelay) requestAdmission(ctx context.Context, published *config.Deployment) (console.Admission, error) {
 	defer relay.source.client.CloseIdleConnections()
-	type answer struct {
-		admission console.Admission
-		refusal   error
+	admission, err := console.RequestAdmission(ctx, relay.source.client, shuffleCopy(published.GetServerURLs()), relay.token, console.AgentIdentity{Subject: auth.Relay.String()})
+	if errors.Is(err, console.ErrAdmissionRefused) {
+		return admission, fmt.Errorf("%w: %w", errRelayRefused, err)
 	}
-	result, err := httpapi.TryServers(ctx, shuffleCopy(published.GetServerURLs()), func(ctx context.Context, serverURL string) (answer, error) {
-		ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-		defer cancel()
-		client := console.Client{HTTPClient: relay.source.client, ServerURL: serverURL, Token: relay.token}
-		admission, err := client.JoinRehearsal(ctx, console.AgentIdentity{Subject: auth.Relay.String()})
-		if problem, isProblem := errors.AsType[*httpapi.Problem](err); isProblem && (problem.Status == http.StatusUnauthorized || problem.Status == http.StatusForbidden) {
-			return answer{refusal: fmt.Errorf("%w: %w", errRelayRefused, err)}, nil
-		}
-		return answer{admission: admission}, err
-	})
-	return result.admission, errors.Join(err, result.refusal)
+	return admission, err
 }
 
 func (relay *officeRelay) stopMachine() {

@@ -97,3 +97,11 @@ func TestRelayStoresAServerThatItLearnsAfterItsJoin(t *testing.T) {
 		})
 	})
 }
+
+func TestRelayJoinsWhileItsGivenServerLacksTheKeyOfItsToken(t *testing.T) {
+	_, agent, token := startRelayCluster(t, func(answer *config.Deployment) {
+		answer.AuthorityKey = slices.Clone(answer.AuthorityKey)
+		answer.AuthorityKey[0]++
+	})
+	runRelayUntilJoined(t, agent, token)
+}

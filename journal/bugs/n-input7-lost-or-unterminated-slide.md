@@ -46,11 +46,19 @@ The tester's five cases now have the current slide or none, and its controls hav
 **Regression of that fix,** found by another tester (a model). With an SRT latency of 0.8 s or more the audio is always that late, so the repetition after going on air was off air, and the slide came up to 2.4 s later.
 The repetition now waits until the audio has reached the command, which costs the latency. A speaker who is muted on stage still waits for the next request. `TestSlideGoesOnAirOneTransportDelayAfterTheCommand`.
 
-## Open: the last picture after motion
+## The last picture after motion, and each slide's thumbnail
 
-By RTMP and SRT, ffmpeg's muxer holds a last main picture that has no thumbnail, after about every second pause of moving video. Its predecessor then counts as replaced. If the speaker goes on air in that pause,
-attendees and the export get no picture until the next one, and the export exits with 0. Excusing the held picture would air an earlier slide behind B-frames, so the fix is a second output of the transcoder. It was not tried.
-Marked: `TestLastPictureOfAMovingVideoIsPublishedInItsPause`.
+**Found by** a tester (a model) of the fixes, and the thumbnails by a developer (a model) who counted them.
+
+**Symptom.** By RTMP and SRT, the last main picture before about every second pause stayed in the transcoder. So did the thumbnail of every slide, so a speaker who went on air with a slide had no thumbnail.
+
+**Cause.** ffmpeg's muxer holds its latest packet until it has a later one of any stream.
+
+**Fix.** A third stream has a tiny copy of each picture, 5 ms later, which the agent discards. A second pipe is not available on Windows, and a second process would decode everything twice.
+
+**Cost.** One more picture of 16x16 pixels is encoded for each one.
+
+**Tests.** `TestLastPictureOfAMovingVideoIsPublishedInItsPause` and `TestThumbnailOfEachSlideIsPublishedBeforeTheNextSlideArrives`.
 
 ## Open: a turn shorter than SRT's latency
 

@@ -8,6 +8,6 @@
 
 **Fix.** The least latency is libsrt's default of 120 ms. The log names lost packets, with the latency and the round trip. The case has 0 corrupt pictures of 564.
 
-**Cost.** SRT is 100 ms later: 232 ms in `BenchmarkDelay`, against 134 ms. The library discards what it still holds when the sender disconnects, which is now the last 120 ms.
+**Cost.** SRT is 100 ms later: 232 ms in `BenchmarkDelay`, against 134 ms. The library discarded what it still held when the sender disconnected; see [n-input13](n-input13-srt-end-is-discarded.md).
 
 **Test.** `TestSRTLatencyAllowsRetransmissionsAndIsNotInTheURL`. The log line has none.

@@ -22,6 +22,8 @@ const (
 	commandFrameType                         = 0x50
 	// These are packet types. Other ones up to lastIgnorablePacket have no media.
 	configPacket, framePacket, framePacketWithoutOffset, lastIgnorablePacket = 0, 1, 3, 4
+	// The body of a multitrack packet has its layout, a codec and, in oneTrackLayout, the track's ID at trackIDOffset.
+	audioMultitrackPacket, videoMultitrackPacket, oneTrackLayout, trackIDOffset = 5, 6, 0, 6
 	// audioHeaderBytes and videoHeaderBytes precede the codec's data in a legacy tag, and extendedHeaderBytes in an enhanced one.
 	audioHeaderBytes, videoHeaderBytes, extendedHeaderBytes = 2, 5, 5
 	// minAACFrameDuration is that of 1,024 samples at 96 kHz.
@@ -31,6 +33,7 @@ const (
 var (
 	errVideoCodec = errors.New("set it to H.264 and AAC (unsupported video codec)")
 	errAudioCodec = errors.New("set it to H.264 and AAC (the audio codec is not AAC)")
+	errPacketType = errors.New("turn off multitrack output and the other options of Enhanced RTMP (unsupported packet type)")
 )
 
 // parseAudioTag returns a packet with the body of a legacy tag. Its payload is nil if body has no media.
@@ -40,9 +43,11 @@ func parseAudioTag(body []byte) (inputPacket, error) {
 	}
 	if packetType := body[0] & 0x0f; body[0]>>4 == extendedAudioFormat {
 		switch {
-		case packetType > framePacket && packetType <= lastIgnorablePacket:
+		case (packetType > framePacket && packetType <= lastIgnorablePacket) || (packetType == audioMultitrackPacket && isFurtherTrack(body)):
 			return inputPacket{}, nil
-		case packetType > framePacket || !bytes.HasPrefix(body[1:], []byte("mp4a")):
+		case packetType > lastIgnorablePacket:
+			return inputPacket{}, errPacketType
+		case !bytes.HasPrefix(body[1:], []byte("mp4a")):
 			return inputPacket{}, errAudioCodec
 		}
 		return parseAudioTag(slices.Concat([]byte{aacHeader, packetType}, body[extendedHeaderBytes:]))
@@ -51,6 +56,11 @@ func parseAudioTag(body []byte) (inputPacket, error) {
 		return inputPacket{}, errAudioCodec
 	}
 	return inputPacket{kind: audioTrack, isConfig: body[1] == configPacket, duration: minAACFrameDuration, payload: body, container: flvContainer{}}, nil
+}
+
+// isFurtherTrack reports whether the body of a multitrack packet lacks the default track, whose ID is 0.
+func isFurtherTrack(body []byte) bool {
+	return len(body) > trackIDOffset && body[1]>>4 == oneTrackLayout && body[trackIDOffset] != 0
 }
 
 // parseVideoTag is parseAudioTag for video.
@@ -86,6 +96,10 @@ func parseVideoTag(body []byte) (inputPacket, error) {
 func parseEnhancedVideoTag(body []byte) (inputPacket, error) {
 	header, packetType, data := body[0]&frameTypeMask|avcCodec, body[0]&0x0f, body[extendedHeaderBytes:]
 	switch {
+	case packetType == videoMultitrackPacket && isFurtherTrack(body):
+		return inputPacket{}, nil
+	case packetType >= videoMultitrackPacket:
+		return inputPacket{}, errPacketType
 	case packetType > lastIgnorablePacket || !bytes.HasPrefix(body[1:], []byte("avc1")):
 		return inputPacket{}, errVideoCodec
 	case packetType == framePacket:

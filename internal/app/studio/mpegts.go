@@ -4,6 +4,8 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/binary"
+	"fmt"
 	"io"
 	"slices"
 	"time"
@@ -22,7 +24,10 @@ func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(p
 	var referenceTicks int64
 	hasParameterSet, isDecodable := false, false
 	return readTransportStream(ctx, input, selectFirstStreams, func(received pesPacket) error {
-		kind, _ := getStreamKind(received.stream)
+		kind, isMedia := getStreamKind(received.stream)
+		if !isMedia {
+			return fmt.Errorf("set it to H.264 and AAC (the MPEG-TS track with PID %d has an unknown codec)", received.stream.ElementaryPID)
+		}
 		packet := inputPacket{kind: kind, payload: received.payload, container: mpegtsContainer{received.stream}, age: received.age, isAdded: received.isAdded}
 		packet.followsLoss = received.followsLoss
 		if received.hasTimestamps {
@@ -48,7 +53,7 @@ func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(p
 	})
 }
 
-// selectFirstStreams returns the first stream of each kind.
+// selectFirstStreams returns the first stream of each kind. If a kind has none, it adds the streams that can have it in an unknown codec.
 func selectFirstStreams(streams []*astits.PMTElementaryStream) (selected []*astits.PMTElementaryStream) {
 	var isKindSelected [trackCount]bool
 	for _, stream := range streams {
@@ -56,7 +61,25 @@ func selectFirstStreams(streams []*astits.PMTElementaryStream) (selected []*asti
 			selected, isKindSelected[kind] = append(selected, stream), true
 		}
 	}
+	for _, stream := range streams {
+		if slices.Contains(isKindSelected[:], false) && hasUnknownCodec(stream) {
+			selected = append(selected, stream)
+		}
+	}
 	return selected
+}
+
+// hasUnknownCodec reports whether stream has private data that no descriptor declares as subtitles, metadata or a supported codec.
+func hasUnknownCodec(stream *astits.PMTElementaryStream) bool {
+	_, isMedia := getStreamKind(stream)
+	return !isMedia && stream.StreamType == astits.StreamTypePrivateData && !slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
+		return descriptor.Teletext != nil || descriptor.Subtitling != nil || descriptor.VBIData != nil || descriptor.VBITeletext != nil ||
+			hasRegistration(descriptor, "KLVA", "ID3 ", "VANC")
+	})
+}
+
+func hasRegistration(descriptor *astits.Descriptor, identifiers ...string) bool {
+	return descriptor.Registration != nil && slices.Contains(identifiers, string(binary.BigEndian.AppendUint32(nil, descriptor.Registration.FormatIdentifier)))
 }
 
 func getStreamKind(stream *astits.PMTElementaryStream) (kind trackKind, isMedia bool) {
@@ -64,8 +87,7 @@ func getStreamKind(stream *astits.PMTElementaryStream) (kind trackKind, isMedia 
 		return videoTrack, true
 	}
 	return audioTrack, stream.StreamType.IsAudio() || slices.ContainsFunc(stream.ElementaryStreamDescriptors, func(descriptor *astits.Descriptor) bool {
-		const opusIdentifier = 'O'<<24 | 'p'<<16 | 'u'<<8 | 's'
-		return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil || (descriptor.Registration != nil && descriptor.Registration.FormatIdentifier == opusIdentifier)
+		return descriptor.AC3 != nil || descriptor.EnhancedAC3 != nil || hasRegistration(descriptor, "Opus")
 	})
 }
 

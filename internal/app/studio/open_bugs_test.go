@@ -2,13 +2,11 @@ package studio
 
 import (
 	"bytes"
-	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/testbed/knownbug"
 	"example.com/meshrelay/internal/testbed/testutil"
 )
@@ -35,20 +33,4 @@ func TestPictureThatFillsItsLastTransportPacketDoesNotWaitForTheNext(t *testing.
 	if bug := knownbug.ExpectFailure(t, "n-input7", "^the picture is demultiplexed 10s after"); delays[0] > time.Second {
 		bug.Errorf("the picture is demultiplexed %v after its arrival, expected at most 1s", delays[0])
 	}
-}
-
-// Until ffmpeg's muxer releases the last picture, its predecessor counts as replaced, so a speaker who goes on air has none.
-func TestLastPictureOfAMovingVideoIsPublishedInItsPause(t *testing.T) {
-	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
-		const pictureCount = 12
-		connection := test.openConnection()
-		connection.sendPackets(encodePackets(t, fmt.Sprintf("%s-an -vf fps=30 -frames:v %d", sourceOptions, pictureCount), "flv"))
-		test.waitForFrames(media.MainVideo, pictureCount-1)
-		time.Sleep(time.Second)
-		bug := knownbug.ExpectFailure(t, "n-input7", "^11 pictures are published")
-		if count := len(test.waitForFrames(media.MainVideo, 0)); count != pictureCount {
-			bug.Errorf("%d pictures are published in the pause, expected %d", count, pictureCount)
-		}
-		connection.finishStream()
-	})
 }

@@ -75,7 +75,6 @@ func TestMainPictureWhoseSuccessorHasLeftTheTranscoderOnlyAsAThumbnailIsNotRepea
 	}
 }
 
-// ffmpeg's muxer holds a picture of one layer until a later one of either.
 func TestLastPictureOfAMovingVideoIsNotPendingInItsPause(t *testing.T) {
 	runWithEachTranscoder(t, func(t *testing.T, test *testServer) {
 		const pictureCount, audioCount = 12, 60

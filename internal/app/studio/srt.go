@@ -29,7 +29,8 @@ const (
 func (server *Server) listenSRT(ctx context.Context) error {
 	config := srt.DefaultConfig()
 	config.ReceiverLatency, config.PeerLatency = minSRTLatency, minSRTLatency
-	config.Logger = srt.NewLogger([]string{"handshake:recv:error"})
+	drainer := &srtDrainer{Logger: srt.NewLogger([]string{"handshake:recv:error"})}
+	config.Logger = drainer
 	listener, err := srt.Listen("srt", server.SRT.String(), config)
 	if err != nil {
 		return fmt.Errorf("open SRT listener: %w", err)
@@ -45,7 +46,7 @@ func (server *Server) listenSRT(ctx context.Context) error {
 				return
 			}
 			if connection := server.acceptSRT(request); connection != nil {
-				server.tasks.Go(func() { server.serveSRT(ctx, connection) })
+				server.tasks.Go(func() { server.serveSRT(ctx, connection, drainer) })
 			}
 		}
 	})
@@ -83,9 +84,10 @@ func (server *Server) logSRTRefusals(ctx context.Context, entries <-chan srt.Log
 	}
 }
 
-func (server *Server) serveSRT(ctx context.Context, connection srt.Conn) {
+func (server *Server) serveSRT(ctx context.Context, connection srt.Conn, drainer *srtDrainer) {
 	monitor := &srtMonitor{connection: connection, logger: server.Logger}
 	server.publishStream(ctx, "mpegts", connection, func(ctx context.Context, handlePacket func(inputPacket, time.Duration) error) error {
+		defer drainer.addConnection(ctx, connection)()
 		return readMPEGTSPackets(ctx, &srtReader{connection: connection}, func(received inputPacket) error {
 			return handlePacket(received, monitor.updateLatency(server.Ingest.ReadClock()))
 		})
@@ -135,7 +137,7 @@ func (monitor *srtMonitor) updateLatency(now clock.Instant) time.Duration {
 	}
 	var statistics srt.Statistics
 	monitor.connection.Stats(&statistics)
-	latency := time.Duration(statistics.Instantaneous.MsRecvTsbPdDelay) * time.Millisecond
+	latency := getLatency(&statistics)
 	if latency != monitor.latency && latency > maxUsualSRTLatency {
 		monitor.logger.Warn("the SRT latency delays you by that much: remove it from the URL, or give it in the encoder's unit", "latency", latency)
 	}

@@ -40,10 +40,13 @@ func FindTranscoder(ctx context.Context) (string, error) {
 // The PIDs of the transcoders' output are also the SSRCs of the receiver's tracks.
 const audioPID, mainPID, thumbnailPID = 0x100, 0x101, 0x102
 
+// flushPID is that of a tiny copy of each picture with a later timestamp, which is discarded. ffmpeg's muxer holds its latest
+// packet until it has a later one of any stream, so a layer's last picture would wait for the end of a pause.
+const flushPID = 0x103
+
 const (
 	thumbnailFrameRate = 15
-	// maxHeldVideo bounds the pictures after its last output that a transcoder drops or holds in a pause. Each layer drops those
-	// within 0.8 of its frame interval, and the muxer holds a picture of one layer until a later one of either.
+	// maxHeldVideo exceeds the pictures after its last output that a transcoder drops. Each layer drops those within 0.8 of its frame interval.
 	maxHeldVideo = 2 * time.Second / thumbnailFrameRate
 )
 
@@ -64,6 +67,7 @@ func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
 	outputOptions := fmt.Sprintf("-map 0:a:0 -streamid 0:%d -c:a libopus -ar 48000 -ac 2 -b:a %d ", audioPID, rtpinput.StereoBitsPerSecond)
 	if first.kind == videoTrack {
 		outputOptions = getLayerOptions(0, mainPID, 1280, 720, 30, mainBitsPerSecond) + getLayerOptions(1, thumbnailPID, 320, 180, thumbnailFrameRate, rtpinput.ThumbnailBitsPerSecond) +
+			fmt.Sprintf("-map 0:v:0 -streamid 2:%d -filter:v:2 crop=2:2,scale=16:16,setpts=PTS+0.005/TB ", flushPID) +
 			"-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -threads 4 " +
 			"-fps_mode vfr -enc_time_base:v 1:1000 -force_key_frames expr:not(lt(t-prev_forced_t,1.99)) -forced-idr 1 "
 	}
@@ -128,11 +132,10 @@ func (server *Server) startTranscoder(ctx context.Context, first inputPacket, ge
 
 // splitFrames passes each frame in the payload of a PES packet to handleFrame.
 func splitFrames(packet outputFrame, handleFrame func(frame outputFrame)) error {
-	if packet.pid != audioPID {
+	if packet.pid == mainPID || packet.pid == thumbnailPID {
 		handleFrame(packet)
-		return nil
 	}
-	for len(packet.payload) > 0 {
+	for packet.pid == audioPID && len(packet.payload) > 0 {
 		var unit substructs.OpusAccessUnit
 		sizeBytes, err := unit.Unmarshal(packet.payload)
 		if err != nil {

@@ -27,6 +27,10 @@ const (
 // first chunk followed the meeting's end. No seal lists that chunk, so a region that lacks it cannot tell whether another has it.
 const AfterEndKind = SpoolStartKind + 1
 
+// BacklogKind is the highest that a stream ID can encode. In OnAirReport.Chunks, each of its counters stands for a period on air that ended before
+// the encoder had delivered any of its frames. Like an on-air chunk, it needs a later report that ends the period.
+const BacklogKind media.Kind = 15
+
 // AirState tells whether a speaker's program can have on-air chunks beyond those of an OnAirReport.
 type AirState uint8
 

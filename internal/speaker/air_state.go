@@ -1,6 +1,9 @@
 package speaker
 
 import (
+	"cmp"
+
+	"example.com/meshrelay/internal/base/clock"
 	"example.com/meshrelay/internal/protocol/control"
 	"example.com/meshrelay/internal/protocol/media"
 	"example.com/meshrelay/internal/recording"
@@ -24,4 +27,12 @@ func (speaker *Speaker) isEncoderBehindAirEnd() bool {
 	periods, audio, video := speaker.stage.onAirPeriods[media.MainVideo], &speaker.streams[media.Audio], &speaker.streams[media.MainVideo]
 	return !speaker.isIdle && !speaker.isSuperseded && (audio.isFromEncoder || video.isFromEncoder) && len(periods) > 0 &&
 		min(max(audio.captureTime, video.captureTime), max(audio.convertedTime, video.convertedTime)) < periods[len(periods)-1].end
+}
+
+// getBacklogEpoch is spool.Config.GetBacklogEpoch.
+func (speaker *Speaker) getBacklogEpoch() media.Epoch {
+	if periods := speaker.stage.onAirPeriods[media.MainVideo]; !speaker.isEncoderBehindAirEnd() || periods[len(periods)-1].end == clock.Never {
+		return 0
+	}
+	return cmp.Or(speaker.epoch, speaker.offlineEpoch)
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/meshrelay/internal/base/clock"
+	"example.com/meshrelay/internal/protocol/media"
 )
 
 // replacedVideoTimeout is how long a replaced source's video stays selectable, since the new source may have none.
@@ -31,6 +32,12 @@ func (speaker *Speaker) SetSourceConnected(now clock.Instant, isConnected bool) 
 		speaker.isSuperseded, speaker.isAnnounced = false, false
 		speaker.startEpoch(now)
 	}
+}
+
+// SetEncoderConnected is SetSourceConnected for a source whose frames pass a gateway, which can hold even its first ones for long.
+func (speaker *Speaker) SetEncoderConnected(now clock.Instant, isConnected bool) {
+	speaker.streams[media.Audio].isFromEncoder = true
+	speaker.SetSourceConnected(now, isConnected)
 }
 
 // isStandingBy is true for a program that has had no source, and whose speaker ID another program has used. It takes no

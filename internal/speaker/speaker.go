@@ -168,6 +168,7 @@ func New(now clock.Instant, env node.Environment, config Config) *Speaker {
 	}
 	spoolConfig := spool.Config{Meeting: claims.Meeting, Speaker: claims.Speaker, Send: speaker.sendRecordingMessage, HasEarlierLoss: config.HasEarlierLoss}
 	spoolConfig.IsUplinkNarrow, spoolConfig.GetAirState = speaker.uplink.isNarrow, speaker.getAirState
+	spoolConfig.GetBacklogEpoch = speaker.getBacklogEpoch
 	spoolConfig.GetPreviousEpoch = func() media.Epoch { return speaker.epochLinks.log.GetPreviousEpoch() }
 	spoolConfig.IsOwnEpoch = func(epoch media.Epoch) bool { return speaker.epochLinks.log.HasEpoch(epoch) }
 	spoolConfig.IsLiveWaiting = func() bool {

@@ -55,7 +55,7 @@ func StartSpeakerAgent(ctx context.Context, participant *Participant, options Sp
 		GetStatus:      func() speaker.Status { return agent.GetStatus() },
 		HasEarlierLoss: func() bool { return agent.hasEarlierLoss },
 		SetSourceConnected: func(isConnected bool) {
-			agent.Host.Call(func(now clock.Instant) { agent.Machine.SetSourceConnected(now, isConnected) })
+			agent.Host.Call(func(now clock.Instant) { agent.Machine.SetEncoderConnected(now, isConnected) })
 		},
 	})
 	agent.Ingest, agent.pages = pages.Ingest, pages

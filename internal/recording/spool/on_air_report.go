@@ -30,6 +30,8 @@ type airReporter struct {
 	durableServers deployment.ServerSet
 	// hasReadSpool is true once all files of earlier starts were read.
 	hasReadSpool bool
+	// backlogCount is the number of periods that reportBacklog has opened.
+	backlogCount uint32
 }
 
 func (air *airReporter) setState(now clock.Instant, state recording.AirState) {
@@ -89,7 +91,18 @@ func (spool *Spool) reportChunk(now clock.Instant, chunk media.Chunk) {
 	}
 }
 
-// getNextAirState returns the state of the next poll. Only an on-air chunk changes it to recording.AirOpen. It stays so while
+// reportBacklog opens a period on air of which no chunk has been added, since all its frames are late.
+func (spool *Spool) reportBacklog(now clock.Instant) {
+	if air := &spool.air; air.state != recording.AirOpen && spool.config.GetBacklogEpoch != nil {
+		if epoch := spool.config.GetBacklogEpoch(); epoch != 0 {
+			air.backlogCount++
+			air.chunks.AddRange(ranges.Range{Stream: media.StreamID{Speaker: spool.config.Speaker, Epoch: epoch, Kind: recording.BacklogKind}, End: air.backlogCount})
+			air.setState(now, recording.AirOpen)
+		}
+	}
+}
+
+// getNextAirState returns the state of the next poll. Only an on-air chunk or a backlog changes it to recording.AirOpen. It stays so while
 // a crash can lose such a chunk, so a spool that lacks a chunk of another report is damaged.
 func (spool *Spool) getNextAirState(now clock.Instant) recording.AirState {
 	if spool.config.GetAirState != nil && now >= spool.air.delayedFrameDeadline {
@@ -104,6 +117,7 @@ func (spool *Spool) getNextAirState(now clock.Instant) recording.AirState {
 // takeOnAirReport returns the report of a poll that is sent now, or the zero value if none is due.
 func (spool *Spool) takeOnAirReport(now clock.Instant) (report recording.OnAirReport) {
 	air := &spool.air
+	spool.reportBacklog(now)
 	air.setState(now, spool.getNextAirState(now))
 	isDue := now >= spool.savedReportTime || air.isPending || now.Sub(air.changeTime) < reportRepeatDuration || !air.hasReadSpool
 	if spool.config.GetAirState == nil || !isDue {

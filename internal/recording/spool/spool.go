@@ -60,6 +60,8 @@ type Config struct {
 	IsUplinkNarrow func() bool
 	// GetAirState tells whether a frame that is captured now can be on air. If it is nil, polls have no recording.OnAirReport.
 	GetAirState func() recording.AirState
+	// GetBacklogEpoch returns the current epoch if frames from a time on air that has ended can still be added, or else 0. It may be nil.
+	GetBacklogEpoch func() media.Epoch
 	// GetPreviousEpoch returns the latest epoch of the previous start on this disk, or 0. It may be nil.
 	GetPreviousEpoch func() media.Epoch
 	// IsOwnEpoch reports whether a start on this disk has had epoch. It may be nil.

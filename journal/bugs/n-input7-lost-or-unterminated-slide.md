@@ -60,6 +60,39 @@ The repetition now waits until the audio has reached the command, which costs th
 
 **Tests.** `TestLastPictureOfAMovingVideoIsPublishedInItsPause` and `TestThumbnailOfEachSlideIsPublishedBeforeTheNextSlideArrives`.
 
-## Open: a turn shorter than SRT's latency
+## A pause after motion
 
-The wait for the audio leaves such a turn without an unchanged slide, and the export exits with 0. This is new with that wait, which stays because the backstage slide on air was worse. No test is marked.
+**Symptom.** With that picture released, a speaker who went on air in the pause still had none, and the export exited with 0.
+
+**Cause.** A repetition starts at the last key frame, which showed an earlier picture from backstage.
+
+**Fix.** After a pause of 2 s in which the audio goes on, the agent starts another transcoder on the packets since the encoder's last key frame. Its first output is the last picture as a key frame.
+A picture that was skipped after a gap in the continuity counter now counts as a replacement, since its predecessor could otherwise be aired this way.
+The tester's case now shows the current picture 0.7 s after Go live, live and in the export, by RTMP and by SRT.
+
+**Rejected.** Replaying the packets into the running transcoder would give off-air pictures new timestamps. A second, temporary transcoder leaves the first one's next picture without its reference.
+
+**Cost.** One start of ffmpeg, the decoding of one group of up to 600 pictures, and one key frame for each such pause. A picture that arrives meanwhile waits for that. The recording has the last picture twice.
+
+**What remains.** It needs progressive H.264 without B-frames. A live encoder with B-frames holds the last slide itself.
+
+**Tests.** `TestLastPictureOfAPausedVideoBecomesAKeyFrame`, `TestStillKeyFrameNeedsAPauseAndADecodableGroup` and `TestAudioReportsAPictureThatWasSkippedAfterALoss`.
+
+## A turn shorter than SRT's latency
+
+**Found by** a tester (a model), as a regression of the wait for the audio.
+
+**Symptom.** With a latency of 2 s, a turn of 1.5 s had no slide in the export, which exited with 0.
+
+**Cause.** The audio showed the slide to be current only after the turn, when a repetition is off air.
+
+**Fix.** The recording then gets a copy that is dated within the turn. The case now has the slide 0.1 s after its first sound. Attendees get nothing of such a turn, as before.
+
+**Cost.** One key frame in the recording.
+
+**Test.** `TestTurnThatIsShorterThanTheTransportDelayHasItsSlideUnlessThatWasReplaced`.
+
+## No fix: a paused video without audio
+
+Encoder A has no audio, and keeps its slide. Encoder B has stalled, and has changed its slide backstage. Neither sends a packet, so B's slide must stay off air, and A's does too until its next picture.
+[The export waits](n-input15-whole-turn-is-late.md) while that encoder is connected.

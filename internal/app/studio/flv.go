@@ -89,7 +89,7 @@ func parseVideoTag(body []byte) (inputPacket, error) {
 	default:
 		return inputPacket{}, nil
 	}
-	packet.format = findPictureFormat(units)
+	packet.format, packet.isIDR = findPictureFormat(units), hasIDRUnit(units)
 	return packet, nil
 }
 

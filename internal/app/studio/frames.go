@@ -40,6 +40,8 @@ type framePublisher struct {
 	hasAudio, hasVideo bool
 	// These are the media times of the last picture of either layer, the last one of the main video, and the last audio frame.
 	pictureTime, mainPictureTime, audioTime time.Duration
+	// stillTime is the media time of the last key frame that repeats a paused video's last picture, or 0.
+	stillTime time.Duration
 	// pictureDelay is the last picture's lateness if it was sparse. It then plays when it leaves the transcoder, and does not delay the audio.
 	pictureDelay   time.Duration
 	nextReportTime clock.Instant
@@ -61,6 +63,15 @@ func (output *framePublisher) publishFrame(frame outputFrame) {
 	}
 }
 
+// publishStillKeyFrame publishes frame, which repeats an earlier one, directly after that one's media time.
+func (output *framePublisher) publishStillKeyFrame(frame outputFrame) {
+	frame.mediaTime += timestampResolution / 2
+	output.mutex.Lock()
+	output.stillTime = frame.mediaTime
+	output.mutex.Unlock()
+	output.publishFrame(frame)
+}
+
 func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Receiver, frame outputFrame) error {
 	kind, tickCount := videoTrack, convertToTicks(frame.mediaTime)
 	if frame.pid == audioPID {
@@ -74,12 +85,14 @@ func (output *framePublisher) passFrame(now clock.Instant, receiver *rtpinput.Re
 	}
 	output.logDelay(now, kind, frame.mediaTime)
 	isVideoSparse, lateness := output.timeline.getLastInterval(videoTrack) >= minSparseInterval, now.Sub(output.timeline.getPlayoutTime(frame.mediaTime))
-	if kind == videoTrack {
-		output.pictureDelay = 0
-	}
-	if kind == videoTrack && isVideoSparse {
+	switch {
+	case kind == audioTrack:
+		output.delays[kind].addLateness(now, lateness, output.timeline.getMuxerJitter())
+	case frame.mediaTime == output.stillTime: // Its lateness is the pause.
+	case isVideoSparse:
 		output.pictureDelay = max(lateness, 0)
-	} else {
+	default:
+		output.pictureDelay = 0
 		output.delays[kind].addLateness(now, lateness, output.timeline.getMuxerJitter())
 	}
 	hasVideoBacklog := !isVideoSparse && output.timeline.getLastTime(videoTrack)-output.pictureTime > minVideoBacklog

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/asticode/go-astits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 )
 
@@ -22,7 +21,7 @@ var pictureTerminator = []byte{0, 0, 0, 1, 0x09, 0xf0, 0, 0, 0, 1, 0x01, 0xc0, 0
 // readMPEGTSPackets passes the packets of the first video and the first audio stream of input to handlePacket.
 func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(packet inputPacket) error) error {
 	var referenceTicks int64
-	hasParameterSet, isDecodable := false, false
+	hasParameterSet, isDecodable, hasSkippedPicture := false, false, false
 	return readTransportStream(ctx, input, selectFirstStreams, func(received pesPacket) error {
 		kind, isMedia := getStreamKind(received.stream)
 		if !isMedia {
@@ -42,13 +41,15 @@ func readMPEGTSPackets(ctx context.Context, input io.Reader, handlePacket func(p
 			packet.duration = getADTSDuration(packet.payload)
 		case astits.StreamTypeH264Video:
 			units := bytes.Split(packet.payload, []byte{0, 0, 1})
-			packet.format, packet.terminator = findPictureFormat(units), pictureTerminator
+			packet.format, packet.isIDR, packet.terminator = findPictureFormat(units), hasIDRUnit(units), pictureTerminator
 			hasParameterSet = hasParameterSet || packet.format != (pictureFormat{})
-			isKey := packet.format != (pictureFormat{}) || slices.ContainsFunc(units, func(unit []byte) bool { return hasUnitType(unit, h264.NALUTypeIDR) })
+			isKey := packet.format != (pictureFormat{}) || packet.isIDR
 			if isDecodable = hasParameterSet && (isKey || (isDecodable && !received.followsLoss)); !isDecodable {
+				hasSkippedPicture = true
 				return nil // A decoder would fill in the last picture that it has, which can be off air.
 			}
 		}
+		packet.followsLoss, hasSkippedPicture = packet.followsLoss || hasSkippedPicture, false
 		return handlePacket(packet)
 	})
 }

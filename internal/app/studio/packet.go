@@ -2,6 +2,7 @@ package studio
 
 import (
 	"io"
+	"slices"
 	"time"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
@@ -23,12 +24,16 @@ type inputPacket struct {
 	isConfig, isContinuation bool
 	// isAdded is true if the connection did not declare the track at its start.
 	isAdded bool
+	// isIDR is true for an H.264 picture at which decoding can start, given the parameter sets.
+	isIDR bool
 	// followsLoss is true if data is missing before it, which can have included a picture.
 	followsLoss bool
 	// decodingTime is on the encoder's clock until timeline.addPacket converts it.
 	decodingTime time.Duration
 	// presentationOffset is the time from decodingTime to the content's start. duration is the content's length, or 0 if it is unknown.
 	presentationOffset, duration time.Duration
+	// outputStart is 0, or the media time before which a transcoder that starts with this packet outputs nothing.
+	outputStart time.Duration
 	// age is for how long the demuxer has held the complete packet.
 	age time.Duration
 	// format is the zero value unless the packet has a sequence parameter set.
@@ -70,6 +75,10 @@ func findPictureFormat(units [][]byte) pictureFormat {
 		return format
 	}
 	return pictureFormat{}
+}
+
+func hasIDRUnit(units [][]byte) bool {
+	return slices.ContainsFunc(units, func(unit []byte) bool { return hasUnitType(unit, h264.NALUTypeIDR) })
 }
 
 func hasUnitType(unit []byte, unitType h264.NALUType) bool {

@@ -81,8 +81,9 @@ func (current *stream) convertPackets(ctx context.Context, connection io.Closer,
 // convertTrack starts a transcoder at the first packet of queue, and another at each change of the picture format or the container.
 func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacket) (err error) {
 	var process *transcoder
-	var config, previous inputPacket
+	var previous inputPacket
 	var format pictureFormat
+	var group inputGroup
 	hasMedia := false
 	finishProcess := func() error {
 		if process == nil {
@@ -96,28 +97,35 @@ func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacke
 		return err
 	}
 	for {
-		packet, isOpen := receivePacket(ctx, queue, process, previous)
+		packet, isOpen := receivePacket(ctx, queue, process, previous, func() bool { return group.needsStillKeyFrame(current.timeline.getLastTime(audioTrack)) })
 		if !isOpen {
 			return finishProcess()
+		}
+		if packet.payload == nil {
+			_ = process.finishInput() // If the stream is the cause, the next process fails too.
+			if process, err = current.startWithStillKeyFrame(ctx, &group); err != nil {
+				return err
+			}
+			continue
 		}
 		if cmp.Or(packet.format, format) != format || packet.container != previous.container {
 			if format, err = cmp.Or(packet.format, format), finishProcess(); err != nil {
 				return err
 			}
+			group.packets = nil
 		}
+		group.addPacket(packet)
 		if process == nil {
 			getMediaTime := func() time.Duration { return current.timeline.getLastTime(packet.kind) }
 			if process, err = current.server.startTranscoder(ctx, packet, getMediaTime, current.publisher.publishFrame); err != nil {
 				return err
 			}
-			if config.isConfig && !packet.isConfig {
+			if config := group.config; config.isConfig && !packet.isConfig {
 				config.decodingTime = packet.decodingTime
 				_ = process.writePacket(config) // The next write fails too.
 			}
 		}
-		if hasMedia = hasMedia || !packet.isConfig; packet.isConfig {
-			config = packet
-		}
+		hasMedia = hasMedia || !packet.isConfig
 		if err := process.writePacket(packet); err != nil {
 			return cmp.Or(process.finishInput(), err)
 		}
@@ -126,8 +134,11 @@ func (current *stream) convertTrack(ctx context.Context, queue <-chan inputPacke
 	}
 }
 
-// receivePacket waits for the packet after previous, whose terminator it writes to process in a pause.
-func receivePacket(ctx context.Context, queue <-chan inputPacket, process *transcoder, previous inputPacket) (packet inputPacket, isOpen bool) {
+// receivePacket waits for the packet after previous, whose terminator it writes to process in a pause. It calls endsWait
+// after each keyFrameInterval, and returns a packet without a payload if that is true.
+func receivePacket(ctx context.Context, queue <-chan inputPacket, process *transcoder, previous inputPacket, endsWait func() bool) (packet inputPacket, isOpen bool) {
+	ticker := time.NewTicker(keyFrameInterval)
+	defer ticker.Stop()
 	var pauseTimeout <-chan time.Time
 	if previous.terminator != nil && len(queue) == 0 {
 		pauseTimeout = time.After(terminatorTimeout)
@@ -138,6 +149,10 @@ func receivePacket(ctx context.Context, queue <-chan inputPacket, process *trans
 			return packet, isOpen
 		case <-pauseTimeout:
 			_ = process.writePacket(inputPacket{kind: previous.kind, isContinuation: true, payload: previous.terminator}) // The next write fails too.
+		case <-ticker.C:
+			if len(queue) == 0 && endsWait() {
+				return inputPacket{}, true
+			}
 		case <-ctx.Done():
 			return inputPacket{}, false
 		}

@@ -46,6 +46,8 @@ const flushPID = 0x103
 
 const (
 	thumbnailFrameRate = 15
+	// keyFrameInterval is the time after a layer's key frame from which its next picture is one.
+	keyFrameInterval = 1990 * time.Millisecond
 	// maxHeldVideo exceeds the pictures after its last output that a transcoder drops. Each layer drops those within 0.8 of its frame interval.
 	maxHeldVideo = 2 * time.Second / thumbnailFrameRate
 )
@@ -53,10 +55,14 @@ const (
 // getTranscoderArguments converts the track of first, on the standard input, to MPEG-TS with the same timestamps. That has either
 // Opus, or main video and a thumbnail.
 func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
+	var startFilter string
+	if first.outputStart != 0 { // Variable 0 stays 1 from the first selected picture on.
+		startFilter = fmt.Sprintf("select='st(0,ld(0)+not(ld(0))*gte(mod(t,%f),%f))',", wrapPeriod.Seconds(), (first.outputStart % wrapPeriod).Seconds())
+	}
 	getLayerOptions := func(index, pid, width, height, frameRate, bitsPerSecond int) string {
 		// The fps filter would hold each frame until the next. The factor 0.8 allows for the jitter of timestamps.
 		// A cut is always selected, since the video can pause after it. Its score is twice the recent peak in variable 0, so motion is none.
-		filter := fmt.Sprintf("select='st(1,gt(scene,max(0.02,2*ld(0))));st(0,max(scene,0.97*ld(0)));ld(1)+not(between(t-prev_selected_t,0,0.8/%d))',", frameRate) +
+		filter := startFilter + fmt.Sprintf("select='st(1,gt(scene,max(0.02,2*ld(0))));st(0,max(scene,0.97*ld(0)));ld(1)+not(between(t-prev_selected_t,0,0.8/%d))',", frameRate) +
 			fmt.Sprintf("scale='2*max(1,round(min(min(iw*sar,%[1]d),%[2]d*dar)/2))':'2*max(1,round(min(min(ih,%[2]d),%[1]d/dar)/2))',setsar=1", width, height)
 		if first.format.isInterlaced {
 			filter = "yadif=deint=interlaced," + filter // It holds each frame until the next.
@@ -67,9 +73,9 @@ func getTranscoderArguments(first inputPacket, mainBitsPerSecond int) []string {
 	outputOptions := fmt.Sprintf("-map 0:a:0 -streamid 0:%d -c:a libopus -ar 48000 -ac 2 -b:a %d ", audioPID, rtpinput.StereoBitsPerSecond)
 	if first.kind == videoTrack {
 		outputOptions = getLayerOptions(0, mainPID, 1280, 720, 30, mainBitsPerSecond) + getLayerOptions(1, thumbnailPID, 320, 180, thumbnailFrameRate, rtpinput.ThumbnailBitsPerSecond) +
-			fmt.Sprintf("-map 0:v:0 -streamid 2:%d -filter:v:2 crop=2:2,scale=16:16,setpts=PTS+0.005/TB ", flushPID) +
+			fmt.Sprintf("-map 0:v:0 -streamid 2:%d -filter:v:2 %scrop=2:2,scale=16:16,setpts=PTS+0.005/TB ", flushPID, startFilter) +
 			"-c:v libx264 -profile:v baseline -pix_fmt yuv420p -preset veryfast -tune zerolatency -threads 4 " +
-			"-fps_mode vfr -enc_time_base:v 1:1000 -force_key_frames expr:not(lt(t-prev_forced_t,1.99)) -forced-idr 1 "
+			fmt.Sprintf("-fps_mode vfr -enc_time_base:v 1:1000 -force_key_frames expr:not(lt(t-prev_forced_t,%g)) -forced-idr 1 ", keyFrameInterval.Seconds())
 	}
 	// Frame threads, the analysis of the frame rate and the muxer's interleaving would each delay frames.
 	return strings.Fields("-loglevel error -copyts -thread_type slice -fpsprobesize 0 " + first.container.getInputOptions() + " -i pipe:0 " + outputOptions +

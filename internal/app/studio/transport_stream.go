@@ -21,6 +21,8 @@ const (
 	syncByte             = 0x47
 	errorFlag            = 0x80
 	timestampBitCount    = 33
+	// wrapPeriod is the duration after which the timestamps repeat.
+	wrapPeriod = time.Duration(1 << timestampBitCount * 100_000 / 9)
 	// pesFixedBytes precede the data that PES_packet_length counts, and pesHeaderBytes the optional fields.
 	pesFixedBytes, pesHeaderBytes = 6, 9
 	timestampBytes                = 5

@@ -99,6 +99,8 @@ type Receiver struct {
 	sessionStartTime     clock.Instant
 	// minPlayoutTime keeps dated frames from overlapping the previous publisher's.
 	minPlayoutTime clock.Instant
+	// awaitedTurnStart is the start of a time on air that the late audio has not passed yet, or 0.
+	awaitedTurnStart clock.Instant
 	// isPage is that of the Publisher, and hasVideoBacklog that of the last Dating.
 	isPage, hasVideoBacklog bool
 	statistics              Statistics
@@ -245,6 +247,7 @@ func (receiver *Receiver) HandleTimeout(now clock.Instant) error {
 			output.keepAlive(now)
 		}
 	}
+	receiver.recordStillPictureOfShortTurn(now, isStill)
 	receiver.pacer.publishDueFrames(now)
 	receiver.warnings.notePacing(now, &receiver.pacer)
 	receiver.warnings.noteKeyFrameWait(receiver.lastPacketTime, receiver.main.requestTime, receiver.nextKeyFrameTime)

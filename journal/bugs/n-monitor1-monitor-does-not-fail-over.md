@@ -14,3 +14,16 @@ Every console that the worker already controlled had that race. The probe now ha
 **Cost.** The monitor stays in the other region until it is turned off. In a browser without service workers it cannot start while the link's server is down, and says so.
 
 **Test.** `TestMonitorOutlastsTheLinksServerAndItsRegion`.
+
+## A region that does not answer
+
+**Found by** a tester (a model) of the clients, as a lead.
+
+**Symptom.** With the servers of the link's region paused, the monitor was blank for 29 s. It then connected, and showed no picture for as long as they stayed paused.
+
+**Cause.** The link worker takes the server that answered last for busy, and waits 15 s for it. While that is the page's origin, it leaves scripts to the browser, which has no timeout for a worker's script.
+So the new monitor's video worker never loaded.
+
+**Fix.** The console and the monitor tell the link worker which server has just answered them. The monitor does not probe the lost region a second time. The picture returns after 7 s.
+
+**Test.** `TestMonitorLeavesARegionThatDoesNotAnswer`.

@@ -15,4 +15,5 @@ Discarding it there lost an "off" to the untouched default, so a handoff now pas
 
 **Test.** `TestSharingChoiceOutlastsARestartOfTheAgent`.
 
-**Open,** from a tester's reading: after the agent's restart, the first page to connect sets the choice, also if another browser has a later "off". No fix was attempted.
+**Two browsers,** from a tester's reading: after the agent's restart, the first page to connect set the choice, also if another browser had a later "off". A page now stores the time of its choice,
+and of the stored ones the latest counts. The agent still learns a choice only when a page of that browser connects. `TestRestartedAgentTakesTheLatestSharingChoiceOfAllBrowsers`.

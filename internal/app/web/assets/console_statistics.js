@@ -27,6 +27,11 @@ const maxSiteRowCount = 100;
 /** @param {Scope} scope */
 const getScopeKey = (scope) => JSON.stringify([scope.region, scope.site]);
 
+/** @param {RegionState["servers"][number]["recording"]} recording */
+function isDiskHealthy({ health, disk_error }) {
+  return health === "healthy" || (health === "deleted" && !disk_error);
+}
+
 /**
  * A chunk is saved once two servers of its speaker's region hold it.
  * @param {RegionState} region
@@ -34,7 +39,7 @@ const getScopeKey = (scope) => JSON.stringify([scope.region, scope.site]);
  */
 function describeRecording({ servers }) {
   if (servers.some((server) => server.state === "connecting")) return { text: "Checking" };
-  const healthyCount = servers.filter(({ state, recording }) => (state === "running" || state === "draining") && recording.health === "healthy").length;
+  const healthyCount = servers.filter(({ state, recording }) => (state === "running" || state === "draining") && isDiskHealthy(recording)).length;
   const text = `${healthyCount} of ${servers.length} disks`;
   if (healthyCount < 2) return { text: `At risk, ${text}`, tone: "bad" };
   return { text, tone: healthyCount < servers.length ? "warning" : "good" };
@@ -49,7 +54,7 @@ function listProblems(region) {
     if (state === "starting" || state === "draining") return `Server ${name} is ${state}.`;
     if (state === "connecting") return [];
     const lines = state === "running" ? [] : [`Server ${name} is ${state}: ${error}.`];
-    if (recording.health !== "healthy") lines.push(`Recording on ${name}: ${recording.health}${recording.disk_error && ` (${recording.disk_error})`}.`);
+    if (!isDiskHealthy(recording)) lines.push(`Recording on ${name}: ${recording.health}${recording.disk_error && ` (${recording.disk_error})`}.`);
     return lines;
   });
   // Several servers may report one fault.
@@ -161,7 +166,7 @@ export class StatisticsPanel {
       { title: "Audio on time", value: figures.describeAudio(total), detail: `Of what was owed in the last 5 s${figures.formatSentDetail(total.whep_audio_sent)}` },
       { title: "Video on time", value: figures.describeVideo(total), detail: `${formatShare(total.reduced_share)} without main video${figures.formatSentDetail(total.whep_video_sent)}` },
       { title: "Refusals", value: { text: `${formatCount(total.refusal_rate)}/s`, tone: total.refusal_rate > 0 ? "warning" : "" }, detail: "Rescues and viewers not served" },
-      { title: "Recording", value: recording, detail: `${servers.filter((server) => server.recording.health === "healthy").length} of ${servers.length} disks healthy` },
+      { title: "Recording", value: recording, detail: `${servers.filter((server) => isDiskHealthy(server.recording)).length} of ${servers.length} disks healthy` },
     ];
     renderTiles(regions.every(isComplete) ? tiles : tiles.map(({ title }) => ({ title, value: { text: "Checking" }, detail: "Asking the servers" })));
   }

@@ -46,8 +46,8 @@ func (handler *Handler) fetchIdentity(ctx context.Context, pending *attempt, cod
 	if party := person.getText("azp"); (party != "" || len(idToken.Audience) > 1) && party != client.ClientID {
 		return nil, fmt.Errorf("verify ID token: azp is %q for the audiences %q, expected %q", party, idToken.Audience, client.ClientID)
 	}
-	// In the code flow a provider may return the claims of scopes only from the UserInfo endpoint.
-	if provider.UserInfoEndpoint() == "" || handler.hasRequiredClaims(person, pending.role) {
+	// In the code flow a provider may return the claims of scopes only from the UserInfo endpoint, also the one that denies an address.
+	if provider.UserInfoEndpoint() == "" || handler.matchesGrant(person, pending.role, false) && handler.isSubjectConfirmed(person, handler.getSubject(person)) {
 		return person, nil
 	}
 	userInfo, err := provider.UserInfo(ctx, oauth2.StaticTokenSource(tokens))
